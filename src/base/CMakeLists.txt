@@ -1,0 +1,1 @@
+tidemark_subsystem(USES fmt::fmt spdlog::spdlog PkgConfig::xxhash Threads::Threads)

@@ -1,0 +1,81 @@
+// One group: both sites, their nodes and the shards. Plain data, valid once load_config made it.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace tidemark::config {
+
+struct Address {
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+struct Site {
+  std::string name;
+  std::vector<Address> etcd;  // Client addresses, reached over mutual TLS.
+};
+
+struct Node {
+  std::string name;
+  std::string site;
+  Address address;  // Where peers and the command line reach it, and where it listens.
+  std::string data_dir;
+  std::string nbd_socket;               // Default: DATA_DIR/nbd.sock.
+  std::optional<Address> nbd_address;   // NBD over TCP as well. Off by default.
+  std::optional<Address> http_address;  // Metrics and the status page. Off by default.
+  // For tests on one machine, which would otherwise hide a wrong clock bound.
+  Nanos clock_offset{};
+  double clock_drift_ppm = 0;
+};
+
+struct Volume {
+  std::string name;
+  std::uint64_t size = 0;
+  std::string database;  // Volumes of one database are never parted. Default: name up to its dot.
+  // By node: an existing raw file or block device to use in place of one under the data folder.
+  std::map<std::string, std::string> paths;
+};
+
+struct Shard {
+  std::string name;
+  std::map<std::string, std::string> home;  // The home node in each site, by site name.
+  std::vector<Volume> volumes;
+};
+
+struct Config {
+  std::string group;
+  std::string first_source;  // The source site of epoch 1.
+  // Holds ca.crt, and NAME.crt with NAME.key for each node and for "operator".
+  std::string tls_dir;
+
+  bool replicate = true;  // False: serve and journal only, to measure what replication adds.
+  std::optional<std::uint64_t> bandwidth_cap;  // Bytes a second, for the whole group.
+  Nanos cut_period = 25ms;
+
+  // Each is per shard.
+  std::uint64_t journal_size = 256 * kMiB;
+  std::uint64_t save_size = 4 * kGiB;  // Most old content kept for cycles held by reference.
+
+  std::map<std::string, Site> sites;  // Exactly two.
+  std::map<std::string, Node> nodes;
+  std::map<std::string, Shard> shards;
+
+  const std::string& other_site(const std::string& site) const {
+    return sites.begin()->first == site ? sites.rbegin()->first : sites.begin()->first;
+  }
+  std::vector<std::string> nodes_of(const std::string& site) const {
+    std::vector<std::string> names;
+    for (const auto& [name, node] : nodes) {
+      if (node.site == site) names.push_back(name);
+    }
+    return names;
+  }
+};
+
+}  // namespace tidemark::config

@@ -1,0 +1,16 @@
+// Reads and checks the group's TOML file.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "config/config.h"
+
+namespace tidemark::config {
+
+// An error names the file, the line and what to do. Relative paths start at the file's folder.
+Result<Config> load_config(const std::string& path);
+Result<Config> parse_config(std::string_view text, const std::string& path);
+
+}  // namespace tidemark::config

@@ -1,0 +1,53 @@
+// Cuts by bounded time, for one node of the source site. Loop thread only.
+//
+// Every node follows the leader's clock and vouches for its shards. The node that is the leader
+// also announces cut times, collects the vouches and numbers the complete cuts. Two nodes that
+// both think they lead cost cuts, never a wrong one.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cut/gate.h"
+#include "env/env.h"
+
+namespace tidemark::cut {
+
+struct Options {
+  std::string node;
+  std::uint64_t epoch = 0;              // Nodes of other epochs are refused.
+  std::vector<std::string> site_nodes;  // Peers with other names are refused.
+  std::vector<std::string> shards;      // Every member: a cut is complete when all vouch.
+  Nanos period = 25ms;
+};
+
+struct Stats {
+  // Of this node.
+  std::optional<Nanos> bound_width;  // latest - earliest, now. None without a leader.
+  std::uint64_t marked = 0;
+  std::uint64_t completed = 0;
+  // How many replies were held for up to 1 us << index.
+  std::vector<std::uint64_t> holds;
+  Nanos longest_hold{};
+  std::uint64_t long_holds = 0;  // Allowed past 2 ms, because no cut had completed for 15 s.
+  // At the leader: the shards that did not vouch, once no cut has completed for 1 s.
+  std::vector<std::string> blocking_shards;
+  Nanos period{};
+};
+
+class Cuts {
+ public:
+  // Listens on the service "cut" while it lives.
+  static std::unique_ptr<Cuts> start(env::Env env, Options options);
+  virtual ~Cuts() = default;
+
+  // The site's leader, which may be this node; empty if none. Each time that this node becomes
+  // the leader, it starts a new term.
+  virtual void set_leader(const std::string& node) = 0;
+  // This node answers for `shard` from now on. Destroy the gate before this object.
+  virtual std::unique_ptr<Gate> join(const std::string& shard, GateEvents events) = 0;
+  virtual Stats stats() const = 0;
+};
+
+}  // namespace tidemark::cut

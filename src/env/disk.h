@@ -1,0 +1,62 @@
+// Files. Every call blocks and may be made from any thread, so the loop makes only those that
+// the page cache answers. A write survives a kill when it returns, and a power cut after sync().
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace tidemark::env {
+
+struct Range {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+class File {
+ public:
+  virtual ~File() = default;
+  // Fills all of `out`. Bytes past the end of the file read as zeroes.
+  virtual Status read(std::uint64_t offset, std::span<char> out) = 0;
+  // The same without waiting for the device. False if it would have to; `out` is then undefined.
+  virtual bool read_cached(std::uint64_t offset, std::span<char> out) = 0;
+  // Writes all of `data`. A full disk gives code ENOSPC.
+  virtual Status write(std::uint64_t offset, ByteView data) = 0;
+  // Makes the range read as zeroes, and frees its blocks. The size stays.
+  virtual Status zero(Range range) = 0;
+  // Reserves blocks for the range, growing the file, so that writes there cannot meet ENOSPC.
+  virtual Status allocate(Range range) = 0;
+  virtual Status resize(std::uint64_t size) = 0;
+  virtual Result<std::uint64_t> size() = 0;
+  // The first run at or after `offset` that may hold data; none if only a hole is left.
+  virtual Result<std::optional<Range>> next_data(std::uint64_t offset) = 0;
+  // Starts writing dirty pages back without waiting, so that a later sync() is short.
+  virtual void start_writeback() = 0;
+  // After a failure the unsynced writes may be gone, though a second call may report success.
+  virtual Status sync() = 0;
+};
+
+enum class OpenMode { kExisting, kCreate };
+
+// Files and folders are created for their owner only. A creation, rename or removal survives a
+// power cut after sync_folder() on its parent.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  // kExisting gives code ENOENT for a missing file. kCreate keeps what a file already holds.
+  virtual Result<std::shared_ptr<File>> open(const std::string& path, OpenMode mode) = 0;
+  virtual Status make_folders(const std::string& path) = 0;  // Durable when it returns.
+  virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;  // Sorted names.
+  virtual Status rename(const std::string& from, const std::string& to) = 0;
+  virtual Status remove(const std::string& path) = 0;  // Recursive. A missing path is no error.
+  virtual Status sync_folder(const std::string& path) = 0;
+  virtual Result<std::uint64_t> free_bytes(const std::string& path) = 0;
+};
+
+}  // namespace tidemark::env

@@ -1,0 +1,37 @@
+// The site's etcd, as a linearizable store of keys. Loop thread only. Keys are relative to the
+// group's prefix. Every call ends within about two seconds, so guard callbacks with a Lifetime.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/callback.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace tidemark::env {
+
+// The revision at which a key last changed. Zero for a key that does not exist.
+enum class Revision : std::int64_t {};
+
+struct Entry {
+  Bytes value;
+  Revision revision{};
+};
+
+class Etcd {
+ public:
+  virtual ~Etcd() = default;
+  virtual void get(const std::string& key, Callback<Result<Entry>> done) = 0;
+  // Every key that starts with `prefix`, read at one revision.
+  virtual void get_prefix(const std::string& prefix,
+                          Callback<Result<std::map<std::string, Entry>>> done) = 0;
+  // Writes `value` if the key is still at `expected`. Gives the new revision, or none if the key
+  // had moved. After an error the write may have happened, or may still happen.
+  virtual void compare_and_swap(const std::string& key, Revision expected, Bytes value,
+                                Callback<Result<std::optional<Revision>>> done) = 0;
+};
+
+}  // namespace tidemark::env

@@ -1,0 +1,63 @@
+// Authenticated, ordered message channels between the members of one group. Loop thread only.
+//
+// A channel delivers a prefix of what was sent, and then closes. It never reconnects; see Dialer.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/callback.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace tidemark::env {
+
+struct Message {
+  Bytes head;  // A protobuf message.
+  Bytes body;  // Bulk data, if any.
+};
+inline constexpr std::uint64_t kMaxMessageBytes = 64 * kMiB;  // A larger one closes the channel.
+
+// What the peer's certificate proves.
+struct Peer {
+  std::string name;  // A node's name, or an operator's.
+  bool is_operator = false;
+};
+
+struct ChannelEvents {
+  Callback<Message> on_message;
+  Callback<Error> on_close;  // At most once, and last. Not called when the owner destroys it.
+};
+
+// Destroying a channel closes it, also from inside its events; what is still queued may be lost.
+class Channel {
+ public:
+  virtual ~Channel() = default;
+  // Queues the message, also while connecting. Does nothing once closed. The sender bounds the
+  // queue, by acknowledgements or by queued_bytes().
+  virtual void send(Message message) = 0;
+  virtual std::uint64_t queued_bytes() const = 0;
+  // For an accepted channel: set them before the accept callback returns.
+  virtual void set_events(ChannelEvents events) = 0;
+  virtual const Peer& peer() const = 0;
+};
+
+struct ChannelOptions {
+  // Both ends close after hearing nothing for this long. The channel keeps itself alive.
+  Nanos silence_limit = 2s;
+  // Bulk traffic may spread over several connections, since one cannot fill a long link.
+  bool bulk = false;
+};
+
+class Network {
+ public:
+  virtual ~Network() = default;
+  // Connects to a service of a configured node, which may be this one.
+  virtual std::unique_ptr<Channel> connect(const std::string& node, const std::string& service,
+                                           ChannelOptions options, ChannelEvents events) = 0;
+  // Replaces the service's acceptor. With an empty one, callers are closed.
+  virtual void listen(const std::string& service, Callback<std::unique_ptr<Channel>> accept) = 0;
+};
+
+}  // namespace tidemark::env

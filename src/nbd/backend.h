@@ -1,0 +1,54 @@
+// What the NBD server asks of the node. Loop thread only.
+//
+// The server checks ranges and flags first, and passes requests on in the order that it read
+// them. A `done` is called exactly once, perhaps before the call returns, and must be safe to
+// call after its connection has gone.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/callback.h"
+#include "base/result.h"
+#include "base/units.h"
+
+namespace tidemark::nbd {
+
+// The largest read or write, as advertised. Trim and write-zeroes may be any size.
+inline constexpr std::uint32_t kMaxPayloadBytes = 32 * kMiB;
+
+struct Run {
+  std::uint64_t length = 0;
+  bool is_hole = false;  // A hole reads as zeroes.
+};
+
+// Error::code is the errno for the client; 0 means EIO.
+class Export {
+ public:
+  virtual ~Export() = default;
+  virtual std::uint64_t size() const = 0;
+  virtual bool read_only() const = 0;
+  virtual void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) = 0;
+  // `data` need only last for the call.
+  virtual void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) = 0;
+  // Both trim and write-zeroes.
+  virtual void zero(std::uint64_t offset, std::uint64_t length, bool fua,
+                    Callback<Status> done) = 0;
+  // Covers writes answered on every connection.
+  virtual void flush(Callback<Status> done) = 0;
+  // Consecutive runs from `offset`: at least one, and no further than `length`.
+  virtual void block_status(std::uint64_t offset, std::uint64_t length,
+                            Callback<Result<std::vector<Run>>> done) = 0;
+};
+
+class Catalog {
+ public:
+  virtual ~Catalog() = default;
+  virtual std::vector<std::string> names() const = 0;
+  // An error's message goes to the client. Code ENOENT: no such export; any other: refused now.
+  virtual Result<std::shared_ptr<Export>> open(const std::string& name) = 0;
+};
+
+}  // namespace tidemark::nbd

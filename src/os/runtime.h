@@ -1,0 +1,38 @@
+// The real clock, loop, disk and network of one process.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "config/config.h"
+#include "env/env.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace tidemark::os {
+
+// Destroy everything that was made from it first.
+class Runtime {
+ public:
+  // `identity` names the certificate in the config's tls_dir. If it is a node's name, the runtime
+  // has that node's clock offset and listens on its address. `config` must outlive it.
+  static Result<std::unique_ptr<Runtime>> create(const config::Config& config,
+                                                 const std::string& identity);
+  virtual ~Runtime() = default;
+
+  virtual env::Clock& clock() = 0;
+  virtual env::Loop& loop() = 0;
+  virtual env::Disk& disk() = 0;
+  virtual env::Network& network() = 0;
+  // For the other edges: the NBD listener, the etcd client, HTTP.
+  virtual boost::asio::io_context& context() = 0;
+
+  virtual void on_signal(int number, Callback<> handler) = 0;
+  // Runs the loop on this thread until stop(). May be called again afterwards.
+  virtual void run() = 0;
+  virtual void stop() = 0;
+};
+
+}  // namespace tidemark::os

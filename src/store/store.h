@@ -1,0 +1,138 @@
+// One shard's data, in either site: a checksummed ring journal in front of sparse raw volume
+// files, an overlay that serves what is not yet applied, and an applier that stops at a limit.
+//
+//   tail <= applied <= scheduled <= durable <= written <= head
+//
+// Invariant: no byte reaches a volume before its record is durable, or beyond the apply limit.
+// Staging takes records that must leave the journal before they may be applied; see
+// set_spill_limit(). The store knows nothing of sites, cuts or peers. Loop thread only, except
+// where a declaration says otherwise. Destroying it is like a kill: it drops pending callbacks.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "env/env.h"
+#include "store/image.h"
+#include "store/record.h"
+
+namespace tidemark::store {
+
+inline constexpr std::uint64_t kMaxRecordPayload = 256 * kKiB;  // Callers split larger writes.
+inline constexpr std::uint64_t kMaxStateBytes = 60 * kKiB;
+
+struct VolumeSpec {
+  std::string name;
+  std::uint64_t size = 0;
+  std::string path;  // Empty: FOLDER/volumes/NAME. A file that is already there keeps its data.
+};
+
+struct Options {
+  std::string folder;
+  std::string owner;  // Names the group, site and shard. A store made for another is refused.
+  std::uint64_t journal_size = 0;  // At least 1 MiB. Used when the store is made.
+  std::vector<VolumeSpec> volumes;
+};
+
+struct Events {
+  // Any of the marks moved, room was freed, or space_wanted() changed.
+  Callback<> on_progress;
+  // A failed sync or write, or damage. The store does nothing more, and its marks stay.
+  Callback<Error> on_failure;
+};
+
+struct Note {
+  Lsn end{};
+  Bytes bytes;
+};
+
+// Keeps journal records from being overwritten while it lives, so it must be brief. Make it on
+// the loop; read and destroy it on any thread.
+class JournalReader {
+ public:
+  virtual ~JournalReader() = default;
+  // Calls `visit` with each record and its payload, in order. Blocks, and verifies checksums.
+  virtual Status for_each(const std::function<void(const Record&, ByteView)>& visit) = 0;
+};
+
+class Store {
+ public:
+  // Opens or makes the store, recovers it, makes all that it found durable, and starts a new
+  // incarnation. Blocks. Nothing is applied until a limit is set.
+  static Result<std::unique_ptr<Store>> open(env::Env env, Options options);
+  virtual ~Store() = default;
+  virtual void set_events(Events events) = 0;
+
+  // --- Identity and the owner's state
+  virtual std::uint64_t id() const = 0;  // Random, from when the store was made.
+  // `lsn` is a record boundary, at most head(). The hash is known from tail() on.
+  virtual Position position(Lsn lsn) const = 0;
+  // False for a point of another store, or of a future that this disk lost or truncated.
+  virtual bool has_in_history(const Position& position) const = 0;
+  virtual const Bytes& state() const = 0;  // The newest durable one. Empty in a new store.
+  // Replaces the state atomically. `done` runs once it, or a later one, is durable.
+  virtual void save_state(Bytes state, Callback<> done) = 0;
+  // As found by open(), oldest first: the last note to leave the journal, and all still in it.
+  virtual std::vector<Note> take_recovered_notes() = 0;
+
+  // --- Appending. Each needs has_room(), and returns the record's end. Records are written
+  // together at the end of the loop's turn. The store syncs by itself to bound unsynced bytes.
+  virtual bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const = 0;
+  virtual Lsn append_write(VolumeId volume, std::uint64_t offset, ByteView data) = 0;
+  virtual Lsn append_zero(const Extent& extent) = 0;
+  virtual Lsn append_note(ByteView note) = 0;  // At most 4 KiB.
+  virtual void request_sync() = 0;             // durable() will reach the present head().
+
+  // --- Marks
+  virtual Lsn head() const = 0;
+  virtual Lsn written() const = 0;    // Survives a kill.
+  virtual Lsn durable() const = 0;    // Survives a power cut.
+  virtual Lsn scheduled() const = 0;  // Handed to the applier, for the volumes or for staging.
+  virtual Lsn applied() const = 0;    // In the volumes or in staging.
+  virtual Lsn tail() const = 0;       // The oldest record still in the journal.
+  virtual std::uint64_t capacity() const = 0;  // The most that head() - tail() can be.
+
+  // --- Reading the newest content. A read shows all appended before the call, and may show what
+  // is appended before `done`. `done` may run before the call returns.
+  virtual std::optional<std::uint64_t> volume_size(VolumeId volume) const = 0;
+  virtual void read(const Extent& extent, Callback<Result<Bytes>> done) = 0;
+  // Sorted runs within `extent` that may hold data. At most `max_runs`: if that many come back,
+  // nothing is said about what follows the last.
+  virtual void data_runs(const Extent& extent, std::size_t max_runs,
+                         Callback<Result<std::vector<Extent>>> done) = 0;
+
+  // --- Reading the journal, from tail() on.
+  // The last record boundary in (from, limit] within `max_bytes` of `from`, or else the first.
+  // `from` if it equals `limit`. Both are boundaries.
+  virtual Lsn boundary_within(Lsn from, Lsn limit, std::uint64_t max_bytes) const = 0;
+  virtual std::unique_ptr<JournalReader> read_journal(Lsn from, Lsn to) = 0;  // to <= written().
+
+  // --- The applier. Limits are record boundaries; a lower one than before is ignored. It works in
+  // batches and checkpoints in the background, sooner as the journal fills.
+  virtual void set_apply_limit(Lsn limit) = 0;
+  // When the journal is over half full, records between the apply limit and this one may move to
+  // staging, where they fold by extent. The caller promises that no later apply limit or
+  // truncation falls strictly between the apply limit and this one, also after a restart. Once
+  // the apply limit passes staged records, they drain into the volumes.
+  virtual void set_spill_limit(Lsn limit) = 0;
+  // Durably forgets all after `lsn`, staged or not, and starts a new incarnation there. `lsn` is
+  // at least the apply limit. Does not wait for the applier to catch up. Append nothing until
+  // `done`.
+  virtual void truncate(Lsn lsn, Callback<> done) = 0;
+  // Bytes of disk that must be freed before the applier or staging can go on; it retries by itself.
+  virtual std::uint64_t space_wanted() const = 0;
+  virtual std::uint64_t staged_bytes() const = 0;
+
+  // --- Work on the applier's worker, in order with applying. It never sees staged records that
+  // are within the apply limit: they have drained first.
+  // The observer sees records from `from` on (at least scheduled()), until it is removed.
+  virtual void add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) = 0;
+  virtual void remove_observer(const std::shared_ptr<ApplyObserver>& observer) = 0;
+  // Runs `work` when the applier has taken all up to `lsn` and nothing after, then `done` on the
+  // loop. `lsn` is a boundary, at least scheduled(). Jobs for one lsn run in the order given.
+  virtual void run_at(Lsn lsn, Callback<Image&> work, Callback<> done) = 0;
+};
+
+}  // namespace tidemark::store
