@@ -1,0 +1,160 @@
+#include "pki/issue.h"
+
+#include <fcntl.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "pki/openssl.h"
+
+namespace tidemark::pki {
+namespace {
+
+using Certificate = Owned<X509, X509_free>;
+using Key = Owned<EVP_PKEY, EVP_PKEY_free>;
+using Stream = Owned<BIO, BIO_free>;
+
+constexpr std::chrono::days kAuthorityLife{20 * 365};
+constexpr int kBackdatedDays = 1;  // A host whose wall clock is behind must accept it too.
+constexpr int kSerialBits = 127;
+
+bool exists(const std::string& path) { return access(path.c_str(), F_OK) == 0; }
+
+// `write_pem` takes a BIO*, and returns 1 on success.
+Status save(const std::filesystem::path& path, mode_t mode, auto write_pem) {
+  std::string draft = path.string() + ".XXXXXX";
+  const int file = mkostemp(draft.data(), O_CLOEXEC);
+  const int folder = open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC);
+  const Stream stream(BIO_new_fd(file, BIO_CLOSE));
+  const Stream folder_closer(BIO_new_fd(folder, BIO_CLOSE));
+  if (file >= 0 && write_pem(stream.get()) == 1 && fchmod(file, mode) == 0 && fsync(file) == 0 &&
+      rename(draft.c_str(), path.c_str()) == 0 && fsync(folder) == 0) {
+    return {};
+  }
+  const std::string cause = std::generic_category().message(errno);
+  unlink(draft.c_str());
+  return fail("cannot write {}: {}", path.string(), cause);
+}
+
+template <typename Object>
+Result<Object> load(const std::string& path, auto read_pem) {
+  const Stream stream(BIO_new_file(path.c_str(), "r"));
+  Object object(stream ? read_pem(stream.get(), nullptr, nullptr, nullptr) : nullptr);
+  if (!object) return fail("cannot read {}: {}", path, take_openssl_error());
+  return object;
+}
+
+Result<Key> load_or_make_key(const std::string& path) {
+  if (exists(path)) return load<Key>(path, PEM_read_bio_PrivateKey);
+  Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
+  if (!key) return fail("cannot make a key: {}", take_openssl_error());
+  TRY(save(path, 0600, [&](BIO* out) {
+    return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  }));
+  return key;
+}
+
+Result<Certificate> draft_certificate(const std::string& group, std::string_view role,
+                                      const std::string& name, std::chrono::days life) {
+  Certificate draft(X509_new());
+  auto add = [&](const char* field, std::string_view text) {
+    return X509_NAME_add_entry_by_txt(X509_get_subject_name(draft.get()), field, MBSTRING_UTF8,
+                                      reinterpret_cast<const unsigned char*>(text.data()),
+                                      static_cast<int>(text.size()), -1, 0);
+  };
+  const Owned<BIGNUM, BN_free> serial(BN_new());
+  if (draft && serial && X509_set_version(draft.get(), X509_VERSION_3) &&
+      BN_rand(serial.get(), kSerialBits, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) &&
+      BN_to_ASN1_INTEGER(serial.get(), X509_get_serialNumber(draft.get())) &&
+      X509_time_adj_ex(X509_getm_notBefore(draft.get()), -kBackdatedDays, 0, nullptr) &&
+      X509_time_adj_ex(X509_getm_notAfter(draft.get()), static_cast<int>(life.count()), 0,
+                       nullptr) &&
+      add("O", group) && add("OU", role) && add("CN", name)) {
+    return draft;
+  }
+  return fail("cannot certify '{}' of group '{}': {}", name, group, take_openssl_error());
+}
+
+Status add_hosts(X509& certificate, const std::vector<std::string>& hosts) {
+  if (hosts.empty()) return {};
+  const Owned<GENERAL_NAMES, GENERAL_NAMES_free> names(GENERAL_NAMES_new());
+  for (const std::string& host : hosts) {
+    const Owned<ASN1_OCTET_STRING, ASN1_OCTET_STRING_free> address(a2i_IPADDRESS(host.c_str()));
+    const int type = address ? GEN_IPADD : GEN_DNS;
+    GENERAL_NAME* name = a2i_GENERAL_NAME(nullptr, nullptr, nullptr, type, host.c_str(), 0);
+    if (name == nullptr || sk_GENERAL_NAME_push(names.get(), name) <= 0) {
+      return fail("cannot certify host '{}': {}", host, take_openssl_error());
+    }
+  }
+  if (X509_add1_ext_i2d(&certificate, NID_subject_alt_name, names.get(), 0, 0) == 1) return {};
+  return fail("cannot certify the hosts: {}", take_openssl_error());
+}
+
+struct Signer {
+  X509* certificate;
+  EVP_PKEY* key;
+};
+
+// Certifies the key at STEM.key, in STEM.crt. With no `authority`, it becomes one.
+Status certify(const std::string& stem, X509& draft, const Signer* authority) {
+  const auto key = load_or_make_key(stem + ".key");
+  TRY(key);
+  const Signer signer = authority != nullptr ? *authority : Signer{&draft, key->get()};
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, signer.certificate, &draft, nullptr, nullptr, 0);
+  auto extend = [&](int nid, const char* value) {
+    const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
+        X509V3_EXT_conf_nid(nullptr, &context, nid, value));
+    return extension && X509_add_ext(&draft, extension.get(), -1);
+  };
+  auto limit_uses = [&] {
+    if (authority == nullptr) {
+      return extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0") &&
+             extend(NID_key_usage, "critical,keyCertSign,cRLSign");
+    }
+    return extend(NID_basic_constraints, "critical,CA:FALSE") &&
+           extend(NID_key_usage, "critical,digitalSignature") &&
+           extend(NID_ext_key_usage, "serverAuth,clientAuth") &&
+           extend(NID_authority_key_identifier, "keyid");
+  };
+  if (X509_set_pubkey(&draft, key->get()) &&
+      X509_set_issuer_name(&draft, X509_get_subject_name(signer.certificate)) &&
+      extend(NID_subject_key_identifier, "hash") && limit_uses() &&
+      X509_check_private_key(signer.certificate, signer.key) &&
+      X509_sign(&draft, signer.key, EVP_sha256()) > 0) {
+    return save(stem + ".crt", 0644, [&](BIO* out) { return PEM_write_bio_X509(out, &draft); });
+  }
+  return fail("cannot sign {}.crt: {}", stem, take_openssl_error());
+}
+
+}  // namespace
+
+Status make_authority(const std::string& dir, const std::string& group) {
+  if (exists(dir + "/ca.crt")) return {};
+  const auto draft = draft_certificate(group, "authority", "Tidemark authority", kAuthorityLife);
+  TRY(draft);
+  std::error_code error;
+  std::filesystem::create_directories(dir, error);
+  if (error) return fail("cannot make {}: {}", dir, error.message());
+  return certify(dir + "/ca", **draft, nullptr);
+}
+
+Status issue(const std::string& dir, const Subject& subject, std::chrono::days life) {
+  if (subject.name == "ca" || subject.name.find_first_of("/\0", 0, 2) != std::string::npos) {
+    return fail("cannot certify '{}': the name must be a file name, and not 'ca'", subject.name);
+  }
+  const auto authority = load<Certificate>(dir + "/ca.crt", PEM_read_bio_X509);
+  TRY(authority);
+  const auto authority_key = load<Key>(dir + "/ca.key", PEM_read_bio_PrivateKey);
+  TRY(authority_key);
+  const auto draft = draft_certificate(subject.group, role_name(subject.role), subject.name, life);
+  TRY(draft);
+  TRY(add_hosts(**draft, subject.hosts));
+  const Signer signer{authority->get(), authority_key->get()};
+  return certify(dir + "/" + subject.name, **draft, &signer);
+}
+
+}  // namespace tidemark::pki

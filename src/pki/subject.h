@@ -1,0 +1,27 @@
+// Who a certificate speaks for: O is the group, OU the role and CN the name.
+#pragma once
+
+#include <openssl/types.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tidemark::pki {
+
+enum class Role { kNode, kOperator, kEtcd };
+std::string_view role_name(Role role);
+
+struct Subject {
+  std::string group;
+  std::string name;
+  Role role = Role::kNode;
+  std::vector<std::string> hosts;  // IP addresses or DNS names, for clients that check them.
+};
+
+// Leaves `hosts` empty. Verifies nothing.
+Result<Subject> read_subject(const X509& certificate);
+
+}  // namespace tidemark::pki
