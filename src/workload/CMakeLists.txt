@@ -1,0 +1,2 @@
+tidemark_subsystem(USES tm_base tm_config CLI11::CLI11 nlohmann_json::nlohmann_json
+                        PkgConfig::libnbd PkgConfig::zstd)
