@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_base tomlplusplus::tomlplusplus)
+tidemark_subsystem(USES tm_base tomlplusplus::tomlplusplus absl::strings)

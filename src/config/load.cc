@@ -1,0 +1,86 @@
+#include "config/load.h"
+
+#include <cerrno>
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <system_error>
+
+#include "config/sections.h"
+
+namespace tidemark::config {
+namespace {
+
+Result<toml::table> parse_toml(std::string_view text, const std::string& path) {
+  if (text.size() > kMaxConfigBytes) {
+    return fail("{}: a config file has at most {} MiB: is this the right file?", path,
+                kMaxConfigBytes / kMiB);
+  }
+  if (text.contains('\0')) return fail("{}:1: holds NUL bytes: save it as UTF-8 text", path);
+  try {
+    return toml::parse(text);
+  } catch (const toml::parse_error& error) {
+    return fail("{}:{}: not valid TOML at column {}: {}", path, error.source().begin.line,
+                error.source().begin.column, error.description());
+  }
+}
+
+void read_replication(const Field& table, Config& config) {
+  table.allow_only({"enabled", "bandwidth_cap", "cut_period"});
+  if (const Field field = table["enabled"]) config.replicate = field.boolean();
+  if (const Field field = table["bandwidth_cap"]) {
+    config.bandwidth_cap = field.rate("10 kB/s", "1 TB/s");
+  }
+  if (const Field field = table["cut_period"]) config.cut_period = field.duration("1 ms", "10 s");
+}
+
+void read_storage(const Field& table, Config& config) {
+  table.allow_only({"journal_size", "save_size"});
+  if (const Field field = table["journal_size"]) {
+    config.journal_size = field.size("1 MiB", "16 GiB");
+  }
+  if (const Field field = table["save_size"]) config.save_size = field.size("0 B", "1 PiB");
+}
+
+}  // namespace
+
+Result<Config> parse_config(std::string_view text, const std::string& path) {
+  const Result<toml::table> table = parse_toml(text, path);
+  TRY(table);
+  std::error_code error;
+  Source source{.path = path, .folder = std::filesystem::absolute(path, error).parent_path()};
+  if (error) return fail("{}: cannot find its folder: {}", path, error.message());
+
+  const Field root(source, *table);
+  root.allow_only(
+      {"group", "first_source", "tls_dir", "replication", "storage", "sites", "nodes", "shards"});
+  Config config{.group = root["group"].name()};
+  const Field tls_dir = root["tls_dir"];
+  config.tls_dir = tls_dir ? tls_dir.path() : source.resolve("tls");
+  read_replication(root["replication"], config);
+  read_storage(root["storage"], config);
+  Claims claims;
+  read_sites(root["sites"], claims, config);
+  config.first_source = root["first_source"].one_of(names_in(config.sites), "a site");
+  read_nodes(root["nodes"], claims, config);
+  read_shards(root["shards"], claims, config);
+  if (source.mistake) return std::unexpected(*source.mistake);
+  return config;
+}
+
+Result<Config> load_config(const std::string& path) {
+  const auto close = [](std::FILE* file) { std::fclose(file); };
+  const std::unique_ptr<std::FILE, decltype(close)> file(std::fopen(path.c_str(), "re"));
+  std::string text;
+  if (file) {
+    text.resize(kMaxConfigBytes + 1);
+    text.resize(std::fread(text.data(), 1, text.size(), file.get()));
+  }
+  if (!file || std::ferror(file.get()) != 0) {
+    return fail("{}: cannot read the config file: {}", path,
+                std::generic_category().message(errno));
+  }
+  return parse_config(text, path);
+}
+
+}  // namespace tidemark::config
