@@ -1,0 +1,3 @@
+if(TIDEMARK_TESTS)
+  tidemark_subsystem(USES tm_env)
+endif()
