@@ -1,0 +1,62 @@
+// The commands that act on nodes, etcd members or whole sites, and ps, which lists them.
+#include "lab/commands.h"
+#include "lab/network.h"
+
+namespace tidemark::lab {
+namespace {
+
+void add_verb(CLI::App& app, const std::string& name, const std::string& summary,
+              const std::function<Status(const Lab&, const Members&)>& action) {
+  const auto names = std::make_shared<std::vector<std::string>>();
+  add_lab_command(app, name, summary,
+                  [names, action](const Lab& lab) -> Status {
+                    const auto members = lab.select(*names);
+                    TRY(members);
+                    return action(lab, *members);
+                  })
+      ->add_option("members", *names, "Such as east-0, west-etcd-1, west-etcd, east or all")
+      ->required();
+}
+
+Status list_members(const Lab& lab, bool as_json) {
+  nlohmann::json all;
+  for (const Member& member : lab.layout().active()) {
+    const auto process = lab.process_of(member);
+    const char* state = !process ? "down" : process->paused() ? "paused" : "running";
+    all[member.name] = {{"state", state},
+                        {"pid", process ? nlohmann::json(process->pid()) : nlohmann::json()},
+                        {"address", member.address},
+                        {"port", member.port()},
+                        {"data_dir", lab.layout().data_of(member).string()}};
+    if (as_json) continue;
+    fmt::print("{:<13} {:<8} {:<21} {}\n", member.name, state, member.endpoint(),
+               process ? std::to_string(process->pid()) : "-");
+  }
+  if (as_json) fmt::print("{}\n", all.dump(2));
+  return {};
+}
+
+}  // namespace
+
+void add_member_commands(CLI::App& app) {
+  add_verb(app, "kill", "End members with SIGKILL", &Lab::kill);
+  add_verb(app, "stop", "End members with SIGTERM", &Lab::stop);
+  add_verb(app, "start", "Start members that are not running", &Lab::start);
+  add_verb(app, "pause", "Freeze members with SIGSTOP", &Lab::pause);
+  add_verb(app, "resume", "Let paused members go on", &Lab::resume);
+  add_verb(app, "wipe", "Kill members and empty their disks", &Lab::wipe);
+  add_verb(app, "isolate", "Silently drop the members' traffic, all but NBD",
+           [](const Lab& lab, const Members& members) {
+             return set_isolated(lab.layout().slot, members, true);
+           });
+  add_verb(app, "reconnect", "Undo isolate", [](const Lab& lab, const Members& members) {
+    return set_isolated(lab.layout().slot, members, false);
+  });
+
+  const auto as_json = std::make_shared<bool>();
+  add_lab_command(app, "ps", "List the members, with their states, addresses and pids",
+                  [as_json](const Lab& lab) { return list_members(lab, *as_json); })
+      ->add_flag("--json", *as_json, "For scripts");
+}
+
+}  // namespace tidemark::lab
