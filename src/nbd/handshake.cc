@@ -1,0 +1,168 @@
+#include "nbd/handshake.h"
+
+#include <cerrno>
+
+namespace tidemark::nbd {
+namespace {
+
+constexpr std::size_t kOptionHeaderBytes = 16;
+constexpr std::uint32_t kMinimumBlockBytes = 1;
+constexpr std::uint32_t kPreferredBlockBytes = 4 * kKiB;
+
+bool is_string(ByteView text) { return text.size() <= kMaxStringBytes && !text.contains('\0'); }
+
+}  // namespace
+
+Handshake::Handshake(Catalog& catalog, Outbox& outbox) : catalog_(catalog), outbox_(outbox) {
+  outbox_.append(
+      Packed(kGreetingMagic, kOptionMagic, std::uint16_t{kFixedNewstyle | kNoZeroes}).view());
+}
+
+Result<std::size_t> Handshake::step(ByteView input) {
+  Unpacker message(input);
+  if (!client_flags_) {
+    const auto flags = message.number<std::uint32_t>();
+    if (message.overran()) return 0;
+    if ((flags & ~std::uint32_t{kFixedNewstyle | kNoZeroes}) != 0) {
+      return fail("unknown client flags {:#x}: is this an NBD client?", flags);
+    }
+    client_flags_ = flags;
+    return sizeof flags;
+  }
+  const auto magic = message.number<std::uint64_t>();
+  option_ = message.number<Option>();
+  const auto length = message.number<std::uint32_t>();
+  if (message.overran()) return 0;
+  if (magic != kOptionMagic) return fail("an option has the wrong magic number {:#x}", magic);
+  if (length > kMaxOptionBytes) {
+    return fail("an option has {} bytes, and the limit is {}", length, kMaxOptionBytes);
+  }
+  const ByteView data = message.bytes(length);
+  if (message.overran()) return 0;
+  TRY(answer(data));
+  return kOptionHeaderBytes + length;
+}
+
+Status Handshake::answer(ByteView data) {
+  if (!data.empty() && (option_ == Option::kList || option_ == Option::kStructuredReply)) {
+    reply(OptionReply::kInvalid, "this option takes no data");
+    return {};
+  }
+  switch (option_) {
+    case Option::kExportName:
+      return export_name(std::string(data));
+    case Option::kAbort:
+      aborted_ = true;
+      reply(OptionReply::kAck);
+      break;
+    case Option::kList:
+      list();
+      break;
+    case Option::kInfo:
+    case Option::kGo:
+      info(Unpacker(data));
+      break;
+    case Option::kStructuredReply:
+      terms_.structured = true;
+      reply(OptionReply::kAck);
+      break;
+    case Option::kListMetaContext:
+    case Option::kSetMetaContext:
+      meta_context(Unpacker(data));
+      break;
+    default:
+      reply(OptionReply::kUnsupported, "this option is not supported");
+  }
+  return {};
+}
+
+Status Handshake::export_name(const std::string& name) {
+  if (!is_string(name)) return fail("the export name is too long or holds a NUL");
+  auto target = catalog_.open(name);
+  TRY(target);  // This option has no way to report an error.
+  outbox_.append(Packed((*target)->size(), flags_of(**target)).view());
+  constexpr std::size_t kPaddingBytes = 124;
+  if ((*client_flags_ & kNoZeroes) == 0) outbox_.append(Bytes(kPaddingBytes, '\0'));
+  choose(name, std::move(*target));
+  return {};
+}
+
+void Handshake::list() {
+  for (const std::string& name : catalog_.names()) {
+    reply(OptionReply::kServer, Packed(static_cast<std::uint32_t>(name.size())) + name);
+  }
+  reply(OptionReply::kAck);
+}
+
+void Handshake::info(Unpacker data) {
+  const std::string name(data.string());
+  bool wants_name = false;
+  for (auto left = data.number<std::uint16_t>(); left > 0 && !data.overran(); --left) {
+    wants_name |= data.number<Info>() == Info::kName;
+  }
+  if (!data.ended_exactly() || !is_string(name)) {
+    return reply(OptionReply::kInvalid, "malformed request for an export");
+  }
+  std::shared_ptr<Export> target = open(name);
+  if (!target) return;
+  reply(OptionReply::kInfo, Packed(Info::kExport, target->size(), flags_of(*target)).view());
+  reply(
+      OptionReply::kInfo,
+      Packed(Info::kBlockSize, kMinimumBlockBytes, kPreferredBlockBytes, kMaxPayloadBytes).view());
+  if (wants_name) reply(OptionReply::kInfo, Packed(Info::kName) + name);
+  reply(OptionReply::kAck);
+  if (option_ == Option::kGo) choose(name, std::move(target));
+}
+
+void Handshake::meta_context(Unpacker data) {
+  const bool selecting = option_ == Option::kSetMetaContext;
+  if (selecting) context_export_.reset();  // Even if this attempt fails.
+  const std::string name(data.string());
+  auto left = data.number<std::uint32_t>();
+  bool matches = !selecting && left == 0;
+  for (; left > 0 && !data.overran(); --left) {
+    const ByteView query = data.string();
+    matches |= query == kAllocationContext || (!selecting && query == "base:");
+  }
+  if (!data.ended_exactly() || !is_string(name)) {
+    return reply(OptionReply::kInvalid, "malformed request for metadata contexts");
+  }
+  if (selecting && !terms_.structured) {
+    return reply(OptionReply::kInvalid, "negotiate structured replies first");
+  }
+  // The export is not opened: every one has this context, and GO reports a refusal better.
+  if (matches) {
+    reply(OptionReply::kMetaContext,
+          Packed(selecting ? kAllocationContextId : 0) + kAllocationContext);
+    if (selecting) context_export_ = name;
+  }
+  reply(OptionReply::kAck);
+}
+
+std::shared_ptr<Export> Handshake::open(const std::string& name) {
+  auto target = catalog_.open(name);
+  if (target) return std::move(*target);
+  reply(target.error().code == ENOENT ? OptionReply::kUnknown : OptionReply::kPolicy,
+        ByteView(target.error().message).substr(0, kMaxStringBytes));
+  return nullptr;
+}
+
+void Handshake::choose(const std::string& name, std::shared_ptr<Export> target) {
+  terms_.name = name;
+  terms_.target = std::move(target);
+  terms_.block_status = context_export_ == name;
+}
+
+std::uint16_t Handshake::flags_of(const Export& target) const {
+  using namespace export_flag;
+  return kHasFlags | kFlush | kFua | kMultiConn | kCache | (terms_.structured ? kDontFragment : 0) |
+         (target.read_only() ? kReadOnly : kTrim | kWriteZeroes | kFastZero);
+}
+
+void Handshake::reply(OptionReply type, ByteView data) {
+  outbox_.append(
+      Packed(kOptionReplyMagic, option_, type, static_cast<std::uint32_t>(data.size())).view());
+  outbox_.append(data);
+}
+
+}  // namespace tidemark::nbd

@@ -1,0 +1,54 @@
+// The fixed newstyle handshake: from the greeting until the client has chosen an export.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "nbd/backend.h"
+#include "nbd/outbox.h"
+#include "nbd/protocol.h"
+
+namespace tidemark::nbd {
+
+inline constexpr std::size_t kMaxOptionBytes = 16 * kKiB;
+
+// What the two sides agreed on.
+struct Terms {
+  std::string name;
+  std::shared_ptr<Export> target;  // Set when the handshake has succeeded.
+  bool structured = false;
+  bool block_status = false;
+};
+
+class Handshake {
+ public:
+  Handshake(Catalog& catalog, Outbox& outbox);
+
+  // Answers the message at the front of `input` and returns its size, or 0 if it is not all there.
+  // An error ends the connection.
+  Result<std::size_t> step(ByteView input);
+  bool aborted() const { return aborted_; }
+  Terms& terms() { return terms_; }
+
+ private:
+  Status answer(ByteView data);
+  Status export_name(const std::string& name);
+  void list();
+  void info(Unpacker data);
+  void meta_context(Unpacker data);
+  std::shared_ptr<Export> open(const std::string& name);
+  void choose(const std::string& name, std::shared_ptr<Export> target);
+  std::uint16_t flags_of(const Export& target) const;
+  void reply(OptionReply type, ByteView data = {});
+
+  Catalog& catalog_;
+  Outbox& outbox_;
+  std::optional<std::uint32_t> client_flags_;
+  Option option_{};                            // The one being answered.
+  std::optional<std::string> context_export_;  // For which base:allocation was selected.
+  Terms terms_;
+  bool aborted_ = false;
+};
+
+}  // namespace tidemark::nbd

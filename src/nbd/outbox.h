@@ -1,0 +1,33 @@
+// Bytes that wait to be sent. Small replies share a segment; large ones are never copied.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <deque>
+#include <span>
+
+#include "base/units.h"
+
+namespace tidemark::nbd {
+
+class Outbox {
+ public:
+  void append(ByteView bytes);
+  void adopt(Bytes bytes);
+
+  bool empty() const { return held_ == 0; }
+  // A segment counts until the whole of it is sent.
+  std::size_t held() const { return held_; }
+
+  // Points `pieces` at the first `most` unsent bytes, and returns those that it filled.
+  std::span<iovec> gather(std::span<iovec> pieces, std::size_t most);
+  void drop_sent(std::size_t count);
+
+ private:
+  std::deque<Bytes> segments_;
+  std::size_t sent_of_first_ = 0;
+  std::size_t held_ = 0;
+  bool last_is_shared_ = false;
+};
+
+}  // namespace tidemark::nbd

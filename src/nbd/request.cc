@@ -1,0 +1,143 @@
+#include "nbd/request.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/check.h"
+
+namespace tidemark::nbd {
+namespace {
+
+std::unexpected<Error> refuse(int code, const char* message) {
+  return std::unexpected(Error{message, code});
+}
+
+std::uint16_t allowed_flags(Command command, const Terms& terms) {
+  using namespace command_flag;
+  if (command == Command::kRead && terms.structured) return kFua | kDontFragment;
+  if (command == Command::kWriteZeroes) return kFua | kNoHole | kFastZero;
+  if (command == Command::kBlockStatus) return kFua | kRequestOne;
+  return kFua;
+}
+
+// The protocol has its own short list, with Linux's numbers.
+std::uint32_t wire_error(const Request& request, int code) {
+  switch (code) {
+    case EPERM:
+    case EROFS:
+    case EACCES:
+      return EPERM;
+    case ENOSPC:
+    case EDQUOT:
+    case EFBIG:
+      return ENOSPC;
+    case EINVAL:
+    case ENOMEM:
+    case ESHUTDOWN:
+      return code;
+    case ENOTSUP:
+      return request.has(command_flag::kFastZero) ? ENOTSUP : EIO;
+    default:
+      return EIO;
+  }
+}
+
+void put_simple(Outbox& outbox, const Request& request, std::uint32_t error) {
+  outbox.append(Packed(kSimpleReplyMagic, error, request.cookie).view());
+}
+
+// Every structured reply is one chunk: `fields`, and then `tail_bytes` that the caller adds.
+template <typename... Fields>
+void put_chunk(Outbox& outbox, const Request& request, Chunk type, std::size_t tail_bytes,
+               Fields... fields) {
+  const auto length = static_cast<std::uint32_t>((sizeof fields + ...) + tail_bytes);
+  outbox.append(
+      Packed(kStructuredReplyMagic, kLastChunk, type, request.cookie, length, fields...).view());
+}
+
+void put_error(Outbox& outbox, const Terms& terms, const Request& request, const Error& error) {
+  const std::uint32_t code = wire_error(request, error.code);
+  if (!terms.structured) return put_simple(outbox, request, code);
+  const ByteView message = ByteView(error.message).substr(0, kMaxStringBytes);
+  put_chunk(outbox, request, Chunk::kError, message.size(), code,
+            static_cast<std::uint16_t>(message.size()));
+  outbox.append(message);
+}
+
+}  // namespace
+
+Result<Request> parse_request(ByteView input) {
+  Unpacker header(input);
+  const auto magic = header.number<std::uint32_t>();
+  const Request request{.flags = header.number<std::uint16_t>(),
+                        .command = header.number<Command>(),
+                        .cookie = header.number<std::uint64_t>(),
+                        .offset = header.number<std::uint64_t>(),
+                        .length = header.number<std::uint32_t>()};
+  if (magic != kRequestMagic) return fail("a request has the wrong magic number {:#x}", magic);
+  if (request.payload_bytes() > kMaxPayloadBytes) {
+    return fail("a write has {} bytes, and the limit is {}", request.length, kMaxPayloadBytes);
+  }
+  return request;
+}
+
+Status check_request(const Request& request, const Terms& terms) {
+  const Command command = request.command;
+  if (command > Command::kBlockStatus) return refuse(EINVAL, "unknown command");
+  if ((request.flags & ~allowed_flags(command, terms)) != 0) {
+    return refuse(EINVAL, "a flag does not apply to this command");
+  }
+  if (command == Command::kFlush) return {};
+  if (request.changes_data() && terms.target->read_only()) {
+    return refuse(EPERM, "the export is read-only");
+  }
+  if (request.length == 0) return refuse(EINVAL, "the length is zero");
+  const std::uint64_t size = terms.target->size();
+  if (request.offset > size || request.length > size - request.offset) {
+    return refuse(command == Command::kWrite || command == Command::kWriteZeroes ? ENOSPC : EINVAL,
+                  "the range passes the end of the export");
+  }
+  if (command == Command::kRead && request.length > kMaxPayloadBytes) {
+    return refuse(EINVAL, "the read is longer than the maximum block size");
+  }
+  if (command == Command::kBlockStatus && !terms.block_status) {
+    return refuse(EINVAL, "no metadata context was selected for this export");
+  }
+  if (request.has(command_flag::kNoHole) && request.has(command_flag::kFastZero)) {
+    return refuse(ENOTSUP, "zeroing without a hole is no faster than writing");
+  }
+  return {};
+}
+
+void put_reply(Outbox& outbox, const Terms& terms, const Request& request, const Status& status) {
+  if (!status) return put_error(outbox, terms, request, status.error());
+  put_simple(outbox, request, 0);
+}
+
+void put_reply(Outbox& outbox, const Terms& terms, const Request& request, Result<Bytes> data) {
+  if (!data) return put_error(outbox, terms, request, data.error());
+  CHECK(data->size() == request.length);
+  if (terms.structured) {
+    put_chunk(outbox, request, Chunk::kData, data->size(), request.offset);
+  } else {
+    put_simple(outbox, request, 0);
+  }
+  outbox.adopt(std::move(*data));
+}
+
+void put_reply(Outbox& outbox, const Terms& terms, const Request& request,
+               const Result<std::vector<Run>>& runs) {
+  if (!runs) return put_error(outbox, terms, request, runs.error());
+  CHECK(!runs->empty());
+  const std::size_t count =
+      std::min(runs->size(), request.has(command_flag::kRequestOne) ? 1 : kMaxRunsInReply);
+  constexpr std::size_t kRunBytes = 8;
+  put_chunk(outbox, request, Chunk::kBlockStatus, count * kRunBytes, kAllocationContextId);
+  for (const Run& run : std::span(*runs).first(count)) {
+    CHECK(run.length > 0 && run.length <= request.length);
+    outbox.append(
+        Packed(static_cast<std::uint32_t>(run.length), run.is_hole ? kHoleOfZeroes : 0).view());
+  }
+}
+
+}  // namespace tidemark::nbd

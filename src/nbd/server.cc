@@ -1,0 +1,323 @@
+#include "nbd/server.h"
+
+#include <poll.h>
+#include <spdlog/logger.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <boost/asio/basic_socket_acceptor.hpp>
+#include <boost/asio/generic/stream_protocol.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <filesystem>
+#include <list>
+
+#include "nbd/session.h"
+
+namespace tidemark::nbd {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+using Protocol = asio::generic::stream_protocol;
+using Executor = asio::io_context::executor_type;
+using Socket = asio::basic_stream_socket<Protocol, Executor>;
+using Acceptor = asio::basic_socket_acceptor<Protocol, Executor>;
+
+constexpr int kSweepsPerPatience = 6;
+constexpr int kWarningsPerSweep = 10;
+constexpr int kUnixSendBufferBytes = 4 * kMiB;  // TCP sizes its own.
+
+// Moves bytes between a socket and its session. A turn is at most one receive and one send.
+class Connection final : public Link, public std::enable_shared_from_this<Connection> {
+ public:
+  // `on_closed` is given the reason, or nothing if the client left or the node asked for it.
+  Connection(Socket socket, bool is_tcp, Catalog& catalog, std::shared_ptr<Commons> commons,
+             Callback<const Status&> on_closed)
+      : socket_(std::move(socket)),
+        is_tcp_(is_tcp),
+        session_(std::make_shared<Session>(*this, catalog, std::move(commons))),
+        on_closed_(std::move(on_closed)) {
+    error_code ignored;
+    if (is_tcp) {
+      std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+      std::ignore = socket_.set_option(Socket::keep_alive(true), ignored);
+    } else {
+      std::ignore = socket_.set_option(Socket::send_buffer_size(kUnixSendBufferBytes), ignored);
+    }
+  }
+
+  void wake() override {
+    if (std::exchange(turn_posted_, true)) return;
+    asio::post(socket_.get_executor(), [self = shared_from_this()] {
+      self->turn_posted_ = false;
+      self->turn();
+    });
+  }
+
+  bool hung_up() override {
+    pollfd state{.fd = socket_.native_handle(), .events = POLLRDHUP};
+    while (::poll(&state, 1, 0) < 0 && errno == EINTR) {
+    }
+    return state.revents != 0;
+  }
+
+  bool hides_hang_up() const override { return is_tcp_; }
+  const Session& session() const { return *session_; }
+
+  void send_and_close() {
+    send();
+    close({});
+  }
+
+  void sweep(bool others_wait) {
+    silent_sweeps_ = session_->waits_for_client() ? silent_sweeps_ + 1 : 0;
+    if (session_->in_handshake() && ++handshake_sweeps_ > kSweepsPerPatience) {
+      close(fail("the handshake took too long"));
+    } else if (others_wait && silent_sweeps_ > kSweepsPerPatience) {
+      close(fail("the client is stuck, and holds memory that others wait for"));
+    }
+  }
+
+ private:
+  using Wants = Session::Wants;
+  enum class Ready { kYes, kNo, kWatched };
+
+  void turn() {
+    if (!socket_.is_open()) return;
+    if (const Status status = session_->wants() == Wants::kInput ? receive() : session_->resume();
+        !status) {
+      return close(status);
+    }
+    const bool sent = send();
+    if (session_->finished()) close({});
+    if (!socket_.is_open()) return;
+
+    const Wants wants = session_->wants();
+    if (wants == Wants::kTurn || (wants == Wants::kRoom && sent)) wake();
+    if (wants == Wants::kInput) turn_when(readable_, Socket::wait_read);
+    if (session_->has_output()) turn_when(writable_, Socket::wait_write);
+  }
+
+  void turn_when(Ready& ready, Socket::wait_type event) {
+    if (ready == Ready::kYes) wake();
+    if (ready != Ready::kNo) return;
+    ready = Ready::kWatched;
+    socket_.async_wait(event, [self = shared_from_this(), &ready](error_code) {
+      ready = Ready::kYes;
+      self->turn();
+    });
+  }
+
+  Status receive() {
+    if (readable_ != Ready::kYes) return {};
+    std::span<char> space = session_->space();
+    space = space.first(std::min(space.size(), 2 * kTurnBytes));
+    const ssize_t count = ::recv(socket_.native_handle(), space.data(), space.size(), MSG_DONTWAIT);
+    if (count == 0 || (count < 0 && errno != EAGAIN)) {
+      close({});
+      return {};
+    }
+    // A short read has emptied the socket; another would only say EAGAIN.
+    const bool drained = count < std::ssize(space);
+    if (drained) readable_ = Ready::kNo;
+    silent_sweeps_ = 0;
+    return session_->received(std::max<ssize_t>(count, 0), drained);
+  }
+
+  bool send() {
+    if (!socket_.is_open() || writable_ != Ready::kYes || !session_->has_output()) return false;
+    std::array<iovec, 256> room;
+    const std::span<iovec> pieces = session_->output(room);
+    const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+    const ssize_t count = ::sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (count < 0) {
+      writable_ = Ready::kNo;
+      if (errno != EAGAIN) close({});
+      return false;
+    }
+    silent_sweeps_ = 0;
+    session_->sent(count);
+    return true;
+  }
+
+  void close(const Status& why) {
+    if (!socket_.is_open()) return;
+    error_code ignored;
+    std::ignore = socket_.close(ignored);
+    session_->close();
+    on_closed_(why);
+  }
+
+  Socket socket_;
+  bool is_tcp_;
+  std::shared_ptr<Session> session_;
+  Callback<const Status&> on_closed_;
+  Ready readable_ = Ready::kNo;
+  Ready writable_ = Ready::kYes;
+  bool turn_posted_ = false;
+  int handshake_sweeps_ = 0;
+  int silent_sweeps_ = 0;
+};
+
+class AsioServer final : public Server {
+ public:
+  AsioServer(asio::io_context& context, Catalog& catalog, spdlog::logger& log, Limits limits)
+      : context_(context), catalog_(catalog), log_(log), limits_(limits), sweeper_(context) {
+    sweep_later();
+  }
+
+  ~AsioServer() override {
+    disconnect_all();
+    if (!unix_path_.empty()) ::unlink(unix_path_.c_str());
+  }
+
+  // These two throw what Asio throws.
+  void listen_unix(const std::string& path) {
+    const Protocol::endpoint endpoint = asio::local::stream_protocol::endpoint(path);
+    if (std::filesystem::is_socket(path)) {
+      Socket probe(context_, endpoint.protocol());
+      probe.non_blocking(true);
+      if (::connect(probe.native_handle(), endpoint.data(), endpoint.size()) < 0 &&
+          errno == ECONNREFUSED) {
+        std::filesystem::remove(path);
+      }
+    }
+    Listener& listener = listeners_.emplace_back(context_, endpoint.protocol());
+    listener.acceptor.bind(endpoint);
+    unix_path_ = path;
+    // Nobody can connect before listen(), so the mode that bind() gave is never of use.
+    using std::filesystem::perms;
+    std::filesystem::permissions(path, perms::owner_read | perms::owner_write);
+    listener.acceptor.listen();
+    accept(listener, false);
+  }
+
+  void listen_tcp(const TcpEndpoint& where) {
+    asio::ip::tcp::resolver resolver(context_);
+    asio::ip::tcp::endpoint address =
+        *resolver.resolve(where.host, std::to_string(where.port), resolver.passive).begin();
+    Listener& listener = listeners_.emplace_back(context_, address.protocol());
+    listener.acceptor.set_option(Acceptor::reuse_address(true));
+    listener.acceptor.bind(address);
+    listener.acceptor.listen();
+    std::memcpy(address.data(), listener.acceptor.local_endpoint().data(), address.size());
+    tcp_port_ = address.port();
+    accept(listener, true);
+  }
+
+  void disconnect(const std::string& export_name) override {
+    for (const auto& connection : snapshot()) {
+      const Session& session = connection->session();
+      if (!session.in_handshake() && session.export_name() == export_name) {
+        connection->send_and_close();
+      }
+    }
+  }
+
+  void disconnect_all() final {
+    for (const auto& connection : snapshot()) connection->send_and_close();
+  }
+
+  std::size_t connection_count() const override { return connections_.size(); }
+  std::uint16_t tcp_port() const override { return tcp_port_; }
+
+ private:
+  struct Listener {
+    Listener(asio::io_context& context, const Protocol& protocol)
+        : acceptor(context, protocol), retry(context) {}
+    Acceptor acceptor;
+    asio::steady_timer retry;
+  };
+
+  // Closing a connection takes it off the list.
+  std::list<std::shared_ptr<Connection>> snapshot() const { return connections_; }
+
+  void accept(Listener& listener, bool is_tcp) {
+    listener.acceptor.async_accept(
+        lifetime_.guard([this, &listener, is_tcp](error_code error, Socket socket) {
+          if (!error) {
+            serve(std::move(socket), is_tcp);
+            return accept(listener, is_tcp);
+          }
+          warn("cannot accept a connection: " + error.message());
+          listener.retry.expires_after(100ms);
+          listener.retry.async_wait(
+              lifetime_.guard([this, &listener, is_tcp](error_code) { accept(listener, is_tcp); }));
+        }));
+  }
+
+  void serve(Socket socket, bool is_tcp) {
+    if (connections_.size() >= limits_.connections) {
+      return warn(fmt::format("refused a connection: {} are open", connections_.size()));
+    }
+    const auto place = connections_.emplace(connections_.end());
+    *place = std::make_shared<Connection>(
+        std::move(socket), is_tcp, catalog_, commons_, [this, place](const Status& why) {
+          if (!why) {
+            warn(fmt::format("closed a connection to {:?}: {:?}", (*place)->session().export_name(),
+                             why.error().message));
+          }
+          connections_.erase(place);
+        });
+    (*place)->wake();
+  }
+
+  void sweep_later() {
+    sweeper_.expires_after(limits_.patience / kSweepsPerPatience);
+    sweeper_.async_wait(lifetime_.guard([this](error_code) {
+      if (const int warnings = std::exchange(warnings_, 0); warnings > kWarningsPerSweep) {
+        log_.warn("nbd: {} more warnings were left out", warnings - kWarningsPerSweep);
+      }
+      for (const auto& connection : snapshot()) connection->sweep(commons_->budget.has_waiters());
+      sweep_later();
+    }));
+  }
+
+  void warn(const std::string& message) {
+    if (++warnings_ <= kWarningsPerSweep) log_.warn("nbd: {}", message);
+  }
+
+  asio::io_context& context_;
+  Catalog& catalog_;
+  spdlog::logger& log_;
+  Limits limits_;
+  std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
+  std::list<Listener> listeners_;
+  std::list<std::shared_ptr<Connection>> connections_;
+  asio::steady_timer sweeper_;
+  std::string unix_path_;
+  std::uint16_t tcp_port_ = 0;
+  int warnings_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::listen(asio::io_context& context, Catalog& catalog,
+                                               const Endpoints& endpoints, spdlog::logger& log,
+                                               Limits limits) {
+  auto server = std::make_unique<AsioServer>(context, catalog, log, limits);
+  std::string place = endpoints.unix_path;
+  const auto failure = [&](const std::error_code& error) {
+    return fail("cannot listen for NBD on {}: {}{}", place, error.message(),
+                error.value() == EADDRINUSE ? " (is this node already running?)" : "");
+  };
+  try {
+    server->listen_unix(endpoints.unix_path);
+    if (endpoints.tcp) {
+      place = fmt::format("{} port {}", endpoints.tcp->host, endpoints.tcp->port);
+      server->listen_tcp(*endpoints.tcp);
+    }
+  } catch (const boost::system::system_error& error) {
+    return failure(error.code());
+  } catch (const std::system_error& error) {
+    return failure(error.code());
+  }
+  return server;
+}
+
+}  // namespace tidemark::nbd

@@ -1,0 +1,56 @@
+// The NBD server: listens, and runs a session for each connection. Loop thread only.
+//
+// Destroying it closes every connection and removes the Unix socket. The context, the catalog and
+// the logger must outlive it. docs/nbd.md lists the features and the limits.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "nbd/backend.h"
+
+namespace boost::asio {
+class io_context;
+}
+namespace spdlog {
+class logger;
+}
+
+namespace tidemark::nbd {
+
+struct TcpEndpoint {
+  std::string host;
+  std::uint16_t port = 0;  // Zero: any free one.
+};
+
+struct Endpoints {
+  std::string unix_path;  // In a folder that exists. Only its owner may connect.
+  std::optional<TcpEndpoint> tcp;
+};
+
+struct Limits {
+  std::size_t connections = 4096;
+  // For a handshake, and for a silent client that holds memory which others wait for.
+  Nanos patience = 30s;
+};
+
+class Server {
+ public:
+  // Replaces a socket that nobody listens on, and nothing else.
+  static Result<std::unique_ptr<Server>> listen(boost::asio::io_context& context, Catalog& catalog,
+                                                const Endpoints& endpoints, spdlog::logger& log,
+                                                Limits limits = {});
+  virtual ~Server() = default;
+
+  // After these return, nothing more is passed on from the connections that were open. Replies
+  // that are ready get one attempt to leave. Both may be called from inside an Export's method.
+  virtual void disconnect(const std::string& export_name) = 0;
+  virtual void disconnect_all() = 0;
+
+  virtual std::size_t connection_count() const = 0;
+  virtual std::uint16_t tcp_port() const = 0;  // Zero without TCP.
+};
+
+}  // namespace tidemark::nbd

@@ -1,0 +1,233 @@
+#include "nbd/session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/rules.h"
+
+namespace tidemark::nbd {
+namespace {
+
+constexpr std::uint32_t kFillBytes = 128 * kKiB;
+
+std::size_t cost_of(const Request& request) {
+  if (request.command == Command::kRead && request.length <= kMaxPayloadBytes) {
+    return kRequestOverheadBytes + request.length;
+  }
+  if (request.command == Command::kBlockStatus) {
+    return kRequestOverheadBytes + kMaxRunsInReply * sizeof(Run);
+  }
+  return kRequestOverheadBytes + request.payload_bytes();
+}
+
+}  // namespace
+
+Session::Session(Link& link, Catalog& catalog, std::shared_ptr<Commons> commons)
+    : link_(&link),
+      commons_(std::move(commons)),
+      account_(commons_->budget, [this] { link_->wake(); }),
+      inbox_(commons_->scratch),
+      handshake_(std::in_place, catalog, outbox_) {}
+
+Status Session::received(std::size_t count, bool drained) {
+  inbox_.add(count);
+  Status status = resume();
+  if (drained && wants_ == Wants::kInput) sessions_when_held_back_.reset();
+  return status;
+}
+
+Status Session::resume() {
+  if (wants_ == Wants::kNothing) return {};
+  in_turn_ = true;
+  turn_cost_ = 0;
+  Step step;
+  while (step && !*step && link_ != nullptr) {
+    if (turn_cost_ >= kTurnBytes && !inbox_.unread().empty()) {
+      step = Wants::kTurn;
+    } else {
+      step = handshake_ ? step_handshake() : step_request();
+    }
+  }
+  in_turn_ = false;
+  if (!step || link_ == nullptr) {
+    close();
+    TRY(step);
+    return {};
+  }
+  wants_ = **step;
+  if (wants_ == Wants::kRoom && traffic_ != nullptr && !sessions_when_held_back_) {
+    sessions_when_held_back_ = traffic_->sessions;
+  }
+  inbox_.park(front_need_);
+  settle();
+  return {};
+}
+
+void Session::sent(std::size_t count) {
+  outbox_.drop_sent(count);
+  settle();
+}
+
+void Session::close() {
+  link_ = nullptr;
+  wants_ = Wants::kNothing;
+  account_.stop_waiting();
+  if (in_turn_) return;  // The backend may be looking at the inbox. resume() calls this again.
+  inbox_.consume(inbox_.unread().size());
+  inbox_.park(0);
+  front_need_ = front_cost_ = 0;
+  outbox_ = {};
+  handshake_.reset();
+  terms_.target.reset();
+  settle();
+}
+
+void Session::settle() { account_.hold(front_cost_ + in_flight_ + outbox_.held()); }
+
+bool Session::reserve(std::size_t cost) {
+  if (front_cost_ > 0) return true;
+  settle();
+  if (!account_.admits(cost)) return false;
+  front_cost_ = cost;
+  return true;
+}
+
+Session::Step Session::step_handshake() {
+  if (outbox_.held() > kAllowanceBytes) return Wants::kRoom;
+  const Result<std::size_t> used = handshake_->step(inbox_.unread());
+  TRY(used);
+  if (*used == 0) return Wants::kInput;
+  inbox_.consume(*used);
+  turn_cost_ += kTurnBytes / 8;
+  if (handshake_->aborted()) return Wants::kNothing;
+  if (handshake_->terms().target) {
+    terms_ = std::move(handshake_->terms());
+    handshake_.reset();
+    traffic_ = &commons_->traffic[terms_.name];
+    number_ = ++traffic_->sessions;
+    others_requests_ = traffic_->requests;
+  }
+  return std::nullopt;
+}
+
+Session::Step Session::step_request() {
+  const ByteView input = inbox_.unread();
+  if (input.size() < kRequestHeaderBytes) return Wants::kInput;
+  const Result<Request> request = parse_request(input);
+  TRY(request);
+  if (request->command == Command::kDisconnect) return Wants::kNothing;
+  if (fill_) return step_fill(*request);
+  if (!reserve(cost_of(*request))) return Wants::kRoom;
+  front_need_ = kRequestHeaderBytes + request->payload_bytes();
+  if (input.size() < front_need_) return Wants::kInput;
+  const ByteView message = input.substr(0, std::exchange(front_need_, 0));
+
+  const Status valid = check_request(*request, terms_);
+  if (!valid || request->command == Command::kCache) {  // A hint, which may be ignored.
+    put_reply(outbox_, terms_, *request, valid);
+    turn_cost_ += std::exchange(front_cost_, 0);
+  } else if (request->has(command_flag::kNoHole)) {
+    front_cost_ = 0;
+    fill_.emplace();
+    return std::nullopt;
+  } else {
+    TRY(take_place_in_order(*request));
+    pass_on(*request, message.substr(kRequestHeaderBytes));
+  }
+  inbox_.consume(message.size());
+  return std::nullopt;
+}
+
+// Export::zero may leave a hole, so zeroes that must be allocated are written out. The request
+// stays at the front meanwhile, under the same bounds and order as a series of writes.
+Session::Step Session::step_fill(const Request& request) {
+  const std::uint32_t length = std::min(kFillBytes, request.length - fill_->passed_on);
+  if (length == 0 || !fill_->status) {
+    if (fill_->unanswered > 0) return Wants::kRoom;
+    account_.stop_waiting();
+    put_reply(outbox_, terms_, request, fill_->status);
+    fill_.reset();
+    inbox_.consume(kRequestHeaderBytes);
+    return std::nullopt;
+  }
+  if (!reserve(kRequestOverheadBytes + length)) return Wants::kRoom;
+  TRY(take_place_in_order(request));
+  static const Bytes kZeroes(kFillBytes, '\0');
+  const std::uint64_t offset = request.offset + fill_->passed_on;
+  fill_->passed_on += length;
+  ++fill_->unanswered;
+  terms_.target->write(offset, ByteView(kZeroes).substr(0, length), request.has(command_flag::kFua),
+                       [self = shared_from_this(), slot = occupy_slot(request)](Status status) {
+                         --self->fill_->unanswered;
+                         if (!status) self->fill_->status = std::move(status);
+                         self->free_slot(slot);
+                         self->settle();
+                       });
+  return std::nullopt;
+}
+
+// The socket is asked only if another connection has used the export since it was last asked.
+Status Session::take_place_in_order(const Request& request) {
+  if (request.changes_data() && rule_holds("drop-stale-writes")) {
+    const std::uint64_t others = traffic_->requests - own_requests_;
+    if (std::exchange(others_requests_, others) != others && link_->hung_up()) {
+      return fail("the client hung up and another connection went on: its last writes are dropped");
+    }
+    if (sessions_when_held_back_ && traffic_->newest_writer > *sessions_when_held_back_ &&
+        link_->hides_hang_up()) {
+      return fail("a newer connection wrote while this one was held back: its writes are dropped");
+    }
+    traffic_->newest_writer = std::max(traffic_->newest_writer, number_);
+  }
+  ++own_requests_;
+  ++traffic_->requests;
+  return {};
+}
+
+std::uint32_t Session::occupy_slot(const Request& request) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(static_cast<std::uint32_t>(slots_.size()));
+    slots_.emplace_back();
+  }
+  const std::uint32_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  slots_[slot] = {request, front_cost_};
+  turn_cost_ += front_cost_;
+  in_flight_ += std::exchange(front_cost_, 0);
+  return slot;
+}
+
+Request Session::free_slot(std::uint32_t slot) {
+  in_flight_ -= slots_[slot].cost;
+  free_slots_.push_back(slot);
+  if (link_ != nullptr && !in_turn_) link_->wake();
+  return slots_[slot].request;
+}
+
+// The request waits in a slot, so that the callback is small enough to need no allocation.
+auto Session::reply_when_done(const Request& request) {
+  return [self = shared_from_this(), slot = occupy_slot(request)](auto result) {
+    const Request answered = self->free_slot(slot);
+    if (self->link_ != nullptr) put_reply(self->outbox_, self->terms_, answered, std::move(result));
+    self->settle();
+  };
+}
+
+void Session::pass_on(const Request& request, ByteView payload) {
+  Export& target = *terms_.target;
+  const bool fua = request.has(command_flag::kFua);
+  switch (request.command) {
+    case Command::kRead:
+      return target.read(request.offset, request.length, reply_when_done(request));
+    case Command::kWrite:
+      return target.write(request.offset, payload, fua, reply_when_done(request));
+    case Command::kFlush:
+      return target.flush(reply_when_done(request));
+    case Command::kBlockStatus:
+      return target.block_status(request.offset, request.length, reply_when_done(request));
+    default:
+      return target.zero(request.offset, request.length, fua, reply_when_done(request));
+  }
+}
+
+}  // namespace tidemark::nbd

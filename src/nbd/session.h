@@ -1,0 +1,132 @@
+// One NBD connection, with no I/O of its own: bytes in, calls to an Export, bytes out.
+//
+// Invariants: a request is passed on only when all of it has arrived, and in the order received.
+// A client that loses a connection resends on another and then writes newer data, so no write of a
+// dropped connection is passed on after a request that another connection sent since the drop.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "nbd/budget.h"
+#include "nbd/inbox.h"
+#include "nbd/request.h"
+
+namespace tidemark::nbd {
+
+// A call passes on requests up to about this cost, and then lets other connections have the loop.
+inline constexpr std::size_t kTurnBytes = 256 * kKiB;
+
+// The socket, as a session sees it.
+class Link {
+ public:
+  virtual ~Link() = default;
+  // Asks for a later turn: there is something to send, or to resume().
+  virtual void wake() = 0;
+  // Whether the client has stopped sending, even if what it sent is still unread.
+  virtual bool hung_up() = 0;
+  // True for TCP, where a close can be stuck at the client behind data that we have not taken.
+  virtual bool hides_hang_up() const = 0;
+};
+
+// What the sessions of one server share.
+struct Commons {
+  struct Traffic {
+    std::uint64_t sessions = 0;       // Ever opened. Each is numbered by this count.
+    std::uint64_t newest_writer = 0;  // The highest numbered session that has written.
+    std::uint64_t requests = 0;
+  };
+  Budget budget;
+  std::map<std::string, Traffic> traffic;  // By export.
+  std::vector<char> scratch = std::vector<char>(128 * kKiB);
+};
+
+// Make it with make_shared: requests in flight keep it, and their share of the budget, alive.
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  enum class Wants {
+    kInput,    // Call space(), and then received() even if nothing came.
+    kTurn,     // Call resume() soon.
+    kRoom,     // Call resume() after a wake() or after sending.
+    kNothing,  // No more requests are taken. Close once finished().
+  };
+
+  // `link` and `catalog` must last until close().
+  Session(Link& link, Catalog& catalog, std::shared_ptr<Commons> commons);
+
+  Wants wants() const { return wants_; }
+  std::span<char> space() { return inbox_.space(front_need_); }
+  // An error ends the connection. `drained`: the socket had no more.
+  Status received(std::size_t count, bool drained);
+  Status resume();
+
+  bool has_output() const { return !outbox_.empty(); }
+  std::span<iovec> output(std::span<iovec> pieces) {
+    return outbox_.gather(pieces, 2 * kTurnBytes);
+  }
+  void sent(std::size_t count);
+
+  bool finished() const { return wants_ == Wants::kNothing && in_flight_ == 0 && !has_output(); }
+  // Drops whatever was not yet passed on. The backend may cause this from inside a call.
+  void close();
+
+  bool in_handshake() const { return handshake_.has_value(); }
+  const std::string& export_name() const { return terms_.name; }
+  // Whether it holds memory that only the client can free, by reading or by finishing a write.
+  bool waits_for_client() const { return has_output() || front_need_ > kRequestHeaderBytes; }
+
+ private:
+  struct Slot {
+    Request request;
+    std::size_t cost = 0;
+  };
+  // The write-zeroes at the front of the inbox, while it is passed on as plain writes.
+  struct Fill {
+    std::uint32_t passed_on = 0;
+    std::size_t unanswered = 0;
+    Status status;
+  };
+
+  // Each returns what stops the session, or nothing if it made progress.
+  using Step = Result<std::optional<Wants>>;
+  Step step_handshake();
+  Step step_request();
+  Step step_fill(const Request& request);
+
+  bool reserve(std::size_t cost);
+  Status take_place_in_order(const Request& request);
+  void pass_on(const Request& request, ByteView payload);
+  std::uint32_t occupy_slot(const Request& request);
+  Request free_slot(std::uint32_t slot);
+  auto reply_when_done(const Request& request);
+  void settle();
+
+  Link* link_;  // Null once closed.
+  std::shared_ptr<Commons> commons_;
+  Account account_;
+  Inbox inbox_;
+  Outbox outbox_;
+  std::optional<Handshake> handshake_;
+  Terms terms_;
+  Wants wants_ = Wants::kInput;
+  bool in_turn_ = false;
+  std::size_t turn_cost_ = 0;
+
+  std::size_t front_need_ = 0;  // The size of the write that is arriving,
+  std::size_t front_cost_ = 0;  // and what is reserved for it.
+  std::optional<Fill> fill_;
+  std::vector<Slot> slots_;
+  std::vector<std::uint32_t> free_slots_;
+  std::size_t in_flight_ = 0;  // The cost of the occupied slots.
+
+  Commons::Traffic* traffic_ = nullptr;
+  std::uint64_t number_ = 0;
+  std::uint64_t own_requests_ = 0;
+  std::uint64_t others_requests_ = 0;  // As of when the client was last known to be connected.
+  std::optional<std::uint64_t> sessions_when_held_back_;  // Until the socket is drained again.
+};
+
+}  // namespace tidemark::nbd
