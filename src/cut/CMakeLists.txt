@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_env)
+tidemark_subsystem(USES tm_env PkgConfig::xxhash)

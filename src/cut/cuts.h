@@ -27,7 +27,7 @@ struct Stats {
   std::optional<Nanos> bound_width;  // latest - earliest, now. None without a leader.
   std::uint64_t marked = 0;
   std::uint64_t completed = 0;
-  // How many replies were held for up to 1 us << index.
+  // How many replies were held for up to 1 us << index. Each counts in its first bucket only.
   std::vector<std::uint64_t> holds;
   Nanos longest_hold{};
   std::uint64_t long_holds = 0;  // Allowed past 2 ms, because no cut had completed for 15 s.

@@ -1,0 +1,46 @@
+// Bounds the leader's clock from round trips. No I/O: the caller passes in its steady readings.
+//
+// Cuts only ever ask when the leader's clock passes some time, so the bound is kept inverted:
+// `latest < T` is "before surely_before(T)", and `earliest > T` is "after surely_after(T)".
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/units.h"
+
+namespace tidemark::cut {
+
+// One round trip. Its answers hold for a local reading if no clock fault lies between the two.
+struct Exchange {
+  Nanos sent{};
+  Nanos leader{};  // The leader's reading, taken between the other two.
+  Nanos received{};
+
+  Nanos surely_before(Nanos leader_time) const;
+  Nanos surely_after(Nanos leader_time) const;
+};
+
+// The local readings between which the leader's clock passes a cut's time.
+struct Window {
+  Nanos opens{};
+  Nanos closes{};
+  Nanos width() const { return closes - opens; }
+};
+
+class ClockBound {
+ public:
+  // Forgets the exchanges that this one contradicts: a clock jumped or stalled.
+  void add(const Exchange& exchange);
+  void clear() { exchanges_.clear(); }
+
+  // None without an exchange in the last second. It is wider than the best exchanges allow, as
+  // far as the hold limit leaves room, so that a later and ordinary exchange can confirm it.
+  std::optional<Window> window(Nanos leader_time, Nanos now, bool patient) const;
+  std::optional<Nanos> width(Nanos now) const;
+
+ private:
+  std::deque<Exchange> exchanges_;
+};
+
+}  // namespace tidemark::cut

@@ -1,0 +1,78 @@
+#include "cut/holds.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace tidemark::cut {
+namespace {
+
+constexpr Nanos kLimit = 2ms;
+constexpr Nanos kPatientLimit = 20ms;
+constexpr Nanos kLeastLateness = 150us;
+constexpr Nanos kMostLateness = 500us;
+constexpr Nanos kTimerPadding = 15us;  // Timers run on another clock, which may be slewed.
+constexpr std::size_t kBuckets = 16;
+
+std::size_t bucket_of(Nanos held) {
+  const auto micros = std::chrono::ceil<std::chrono::microseconds>(std::max<Nanos>(held, 1ns));
+  return std::min<std::size_t>(std::bit_width<std::uint64_t>(micros.count() - 1), kBuckets - 1);
+}
+
+}  // namespace
+
+Holds::Holds(env::Env env, Callback<Ticket> on_release)
+    : env_(env),
+      on_release_(std::move(on_release)),
+      timer_(env.loop.timer([this] { on_timer(); })),
+      histogram_(kBuckets) {}
+
+Nanos Holds::longest_allowed(bool patient) const {
+  return (patient ? kPatientLimit : kLimit) -
+         std::clamp(2 * mean_lateness_, kLeastLateness, kMostLateness);
+}
+
+void Holds::add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callback<> reply) {
+  if (until - now > kLimit) ++long_holds_;
+  held_.push_back({&owner, ticket, now, until, std::move(reply)});
+  if (!timer_->is_set() || until < timer_target_) set_timer(until, now);
+}
+
+void Holds::set_timer(Nanos until, Nanos now) {
+  timer_target_ = until;
+  timer_->set(std::clamp(until - now, 0ns, kPatientLimit) + kTimerPadding);
+}
+
+template <typename Predicate>
+void Holds::release_if(Predicate is_due) {
+  // One at a time, since a reply may add a hold or destroy a gate.
+  for (auto due = std::ranges::find_if(held_, is_due); due != held_.end();
+       due = std::ranges::find_if(held_, is_due)) {
+    Held held = std::move(*due);
+    held_.erase(due);
+    const Nanos length = env_.clock.steady() - held.since;
+    ++histogram_[bucket_of(length)];
+    longest_ = std::max(longest_, length);
+    on_release_(held.ticket);
+    held.reply();
+  }
+}
+
+void Holds::on_timer() {
+  const Nanos now = env_.clock.steady();
+  mean_lateness_ += (std::clamp(now - timer_target_, 0ns, kLimit) - mean_lateness_) / 16;
+  release_if([due = std::max(now, timer_target_)](const Held& held) { return held.until <= due; });
+  if (held_.empty()) return;
+  set_timer(std::ranges::min_element(held_, {}, &Held::until)->until, env_.clock.steady());
+}
+
+void Holds::release_all_of(const Gate& owner) {
+  release_if([&](const Held& held) { return held.owner == &owner; });
+}
+
+void Holds::fill(Stats& stats) const {
+  stats.holds = histogram_;
+  stats.longest_hold = longest_;
+  stats.long_holds = long_holds_;
+}
+
+}  // namespace tidemark::cut

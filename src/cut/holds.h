@@ -1,0 +1,50 @@
+// The replies that a node is holding, and how long it has held them. Loop thread only.
+// There is one entry for each request in flight at most, which the front end bounds.
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "cut/cuts.h"
+
+namespace tidemark::cut {
+
+class Holds {
+ public:
+  // `on_release` runs right before each reply.
+  Holds(env::Env env, Callback<Ticket> on_release);
+
+  // The longest hold that still ends within the limit if the timer is as late as it has been.
+  Nanos longest_allowed(bool patient) const;
+  // Calls `reply` when the timer for `until` fires, even if the clock has stalled short of it.
+  void add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callback<> reply);
+  void release_all_of(const Gate& owner);
+  void fill(Stats& stats) const;
+
+ private:
+  struct Held {
+    const Gate* owner;
+    Ticket ticket;
+    Nanos since;
+    Nanos until;
+    Callback<> reply;
+  };
+
+  void set_timer(Nanos until, Nanos now);
+  void on_timer();
+  template <typename Predicate>
+  void release_if(Predicate is_due);
+
+  env::Env env_;
+  Callback<Ticket> on_release_;
+  std::deque<Held> held_;
+  std::unique_ptr<env::Timer> timer_;
+  Nanos timer_target_{};
+  Nanos mean_lateness_{};
+  std::vector<std::uint64_t> histogram_;
+  Nanos longest_{};
+  std::uint64_t long_holds_ = 0;
+};
+
+}  // namespace tidemark::cut

@@ -1,0 +1,213 @@
+#include "cut/leader.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+
+namespace tidemark::cut {
+namespace {
+
+constexpr Nanos kVouchTimeout = 200ms;
+constexpr Nanos kNameBlockersAfter = 1s;
+constexpr std::uint64_t kMostQueuedBytes = 64 * kKiB;  // Past it, the member is dropped.
+
+Status check_hello(const wire::Hello& hello, const Options& options) {
+  if (hello.version() != kVersion) {
+    return fail("it speaks version {} of the cut protocol, and the leader speaks version {}",
+                hello.version(), kVersion);
+  }
+  if (hello.epoch() != options.epoch) {
+    return fail("it is in epoch {}, and the leader is in epoch {}", hello.epoch(), options.epoch);
+  }
+  if (rule_holds("same-members") && hello.shards_hash() != hash_shards(options.shards)) {
+    return fail("its list of shards differs from the leader's; give all nodes the same config");
+  }
+  return {};
+}
+
+}  // namespace
+
+Leader::Leader(env::Env env, const Options& options)
+    : env_(env),
+      options_(options),
+      term_(Term{rule_holds("random-term") ? env.loop.random() : 1}),
+      schedule_(options.period, options.site_nodes.size(), env.clock.steady()),
+      tally_(options.shards.size()),
+      last_declined_(options.shards.size(), Nanos::min()),
+      timer_(env.loop.timer([this] { advance(); })) {}
+
+void Leader::accept(std::unique_ptr<env::Channel> channel) {
+  const std::string node = channel->peer().name;
+  if (channel->peer().is_operator || std::ranges::count(options_.site_nodes, node) == 0) {
+    if (logged_refusals_.try_emplace("").second) {
+      env_.log.error("{} may not take part in cuts: it is not a node of this site", node);
+    }
+    return;
+  }
+  drop(node);
+  channel->set_events({.on_message =
+                           [this, node](const env::Message& message) {
+                             if (const Status status = on_message(node, message); !status) {
+                               log_refusal(node, status.error().message);
+                               drop(node);
+                             }
+                           },
+                       .on_close = [this, node](const Error&) { drop(node); }});
+  sessions_[node].channel = std::move(channel);
+}
+
+void Leader::drop(const std::string& node) {
+  const auto session = sessions_.find(node);
+  if (session == sessions_.end()) return;
+  roster_changed_ |= !session->second.shards.empty();
+  sessions_.erase(session);
+  advance();
+}
+
+void Leader::log_refusal(const std::string& node, const std::string& reason) {
+  if (std::exchange(logged_refusals_[node], reason) == reason) return;
+  env_.log.error("{} may not take part in cuts: {}", node, reason);
+}
+
+Status Leader::on_message(const std::string& node, const env::Message& message) {
+  const Nanos now = env_.clock.steady();
+  Session& session = sessions_.at(node);
+  const auto parsed = parse_to_leader(message.head);
+  TRY(parsed);
+  if (parsed->has_hello() == session.welcomed) return fail("it sent a message out of turn");
+  if (session.channel->queued_bytes() > kMostQueuedBytes) return fail("it does not read");
+
+  if (parsed->has_probe()) {
+    wire::ToMember reply;
+    reply.mutable_echo()->set_time(now.count());
+    reply.set_idle(schedule_.is_idle());
+    session.channel->send({.head = reply.SerializeAsString()});
+    session.bound_width = Nanos{parsed->probe().bound_width()};
+  }
+  if (parsed->has_hello()) on_hello(node, parsed->hello());
+  if (parsed->has_claim()) TRY(on_claim(session, parsed->claim()));
+  if (parsed->has_verdict()) on_verdict(session, parsed->verdict());
+  if (parsed->wrote()) schedule_.note_write(now);
+  roster_changed_ |= std::exchange(session.silent, false);
+  advance();
+  return {};
+}
+
+void Leader::on_hello(const std::string& node, const wire::Hello& hello) {
+  Session& session = sessions_.at(node);
+  wire::ToMember reply;
+  if (const Status status = check_hello(hello, options_)) {
+    session.welcomed = true;
+    reply.set_term(std::to_underlying(term_));
+  } else {
+    // The member closes the channel. Closing it here could lose the reason.
+    log_refusal(node, status.error().message);
+    reply.set_refusal(fmt::format("{} is refused: {}", node, status.error().message));
+  }
+  session.channel->send({.head = reply.SerializeAsString()});
+}
+
+Status Leader::on_claim(Session& session, const wire::Claim& claim) {
+  const auto is_unknown = [&](std::uint32_t shard) { return shard >= options_.shards.size(); };
+  if (std::ranges::any_of(claim.shards(), is_unknown)) return fail("it claims an unknown shard");
+  roster_changed_ |= !std::ranges::equal(session.shards, claim.shards());
+  session.shards.assign(claim.shards().begin(), claim.shards().end());
+  return {};
+}
+
+void Leader::on_verdict(const Session& session, const wire::Verdict& verdict) {
+  tally_.raise_number(verdict.highest_number());
+  if (verdict.vouches()) return tally_.vouch(Nanos{verdict.time()}, session.shards);
+  tally_.fail(Nanos{verdict.time()});
+  for (const std::uint32_t shard : session.shards) last_declined_[shard] = env_.clock.steady();
+}
+
+std::vector<std::uint32_t> Leader::unready_shards() const {
+  std::vector<int> claimants(options_.shards.size());
+  std::vector<bool> silent(options_.shards.size());
+  for (const auto& [node, session] : sessions_) {
+    for (const std::uint32_t shard : session.shards) {
+      ++claimants[shard];
+      silent[shard] = session.silent;
+    }
+  }
+  std::vector<std::uint32_t> unready;
+  for (std::uint32_t shard = 0; shard < claimants.size(); ++shard) {
+    const bool contested = rule_holds("one-claimant") && claimants[shard] > 1;
+    if (claimants[shard] == 0 || contested || silent[shard]) unready.push_back(shard);
+  }
+  return unready;
+}
+
+void Leader::time_out_cuts(Nanos now) {
+  const auto oldest = tally_.oldest_open();
+  if (!oldest || now < *oldest + kVouchTimeout) return;
+  const auto missing = tally_.missing(*oldest);
+  for (const std::uint32_t shard : missing) last_declined_[shard] = now;
+  for (auto& [node, session] : sessions_) {
+    session.silent |=
+        !session.shards.empty() && std::ranges::binary_search(missing, session.shards[0]);
+  }
+  roster_changed_ = true;
+}
+
+void Leader::advance() {
+  const Nanos now = env_.clock.steady();
+  time_out_cuts(now);
+  if (std::exchange(roster_changed_, false)) {
+    tally_.fail_all();
+    ready_ = !options_.shards.empty() && unready_shards().empty();
+  }
+
+  wire::ToMember news;
+  for (const Outcome& outcome : tally_.take_outcomes()) {
+    wire::Outcome& sent = *news.add_outcomes();
+    sent.set_time(outcome.time.count());
+    sent.set_number(outcome.number);
+    if (outcome.number != 0) schedule_.note_complete(now);
+    schedule_.update_idleness(now);
+  }
+  // An announcement that is nearly due rides with the outcomes, which saves a message.
+  const Nanos early = news.outcomes().empty() ? 0ns : schedule_.notice();
+  if (ready_ && now + early >= schedule_.announce_by()) {
+    const auto [time, patient] = schedule_.take_next(now);
+    tally_.open(time);
+    news.mutable_announcement()->set_time(time.count());
+    news.mutable_announcement()->set_patient(patient);
+    if (patient) env_.log.warn("no cut has completed for 15 s: one may hold replies up to 20 ms");
+  }
+  if (news.has_announcement() || !news.outcomes().empty()) broadcast(news);
+
+  Nanos next = ready_ ? schedule_.announce_by() : Nanos::max();
+  if (const auto oldest = tally_.oldest_open()) next = std::min(next, *oldest + kVouchTimeout);
+  if (next == Nanos::max()) return timer_->cancel();
+  if (std::exchange(timer_target_, next) != next || !timer_->is_set()) {
+    timer_->set(std::max(next - now, 0ns));
+  }
+}
+
+void Leader::broadcast(wire::ToMember& news) {
+  news.set_idle(schedule_.is_idle());
+  const Bytes bytes = news.SerializeAsString();
+  Nanos widest{};
+  for (const auto& [node, session] : sessions_) {
+    if (session.shards.empty()) continue;
+    session.channel->send({.head = bytes});
+    widest = std::max(widest, session.bound_width);
+  }
+  schedule_.note_widest_bound(widest);
+}
+
+void Leader::fill(Stats& stats) const {
+  stats.period = schedule_.period();
+  const Nanos recently = env_.clock.steady() - kNameBlockersAfter;
+  if (schedule_.last_complete() > recently) return;
+  const auto unready = unready_shards();
+  for (std::uint32_t shard = 0; shard < options_.shards.size(); ++shard) {
+    if (last_declined_[shard] > recently || std::ranges::binary_search(unready, shard)) {
+      stats.blocking_shards.push_back(options_.shards[shard]);
+    }
+  }
+}
+
+}  // namespace tidemark::cut

@@ -1,0 +1,64 @@
+// One term of the leader: serves its clock, announces cuts and decides them. Loop thread only.
+//
+// Invariant: a cut is open only while each shard has had the same one claimant since it was
+// announced. So a node's vouch covers exactly the shards that it last claimed.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cut/cuts.h"
+#include "cut/protocol.h"
+#include "cut/schedule.h"
+#include "cut/tally.h"
+
+namespace tidemark::cut {
+
+class Leader {
+ public:
+  // `options` outlives this, and its shards are sorted.
+  Leader(env::Env env, const Options& options);
+
+  void accept(std::unique_ptr<env::Channel> channel);
+  void fill(Stats& stats) const;
+
+ private:
+  struct Session {
+    std::unique_ptr<env::Channel> channel;
+    bool welcomed = false;
+    bool silent = false;  // It let a cut time out, and has not been heard since.
+    std::vector<std::uint32_t> shards;
+    Nanos bound_width{};
+  };
+
+  Status on_message(const std::string& node, const env::Message& message);
+  void on_hello(const std::string& node, const wire::Hello& hello);
+  Status on_claim(Session& session, const wire::Claim& claim);
+  void on_verdict(const Session& session, const wire::Verdict& verdict);
+  void drop(const std::string& node);
+  void log_refusal(const std::string& node, const std::string& reason);
+
+  // The shards with no claimant, a silent one, or more than one.
+  std::vector<std::uint32_t> unready_shards() const;
+  void time_out_cuts(Nanos now);
+  // Sends what was decided, announces the next cut if it is due, and sets the timer.
+  void advance();
+  void broadcast(wire::ToMember& news);
+
+  env::Env env_;
+  const Options& options_;
+  Term term_;
+  Schedule schedule_;
+  Tally tally_;
+  std::map<std::string, Session> sessions_;
+  bool ready_ = false;                                  // unready_shards() is empty.
+  bool roster_changed_ = false;                         // ready_ is out of date.
+  std::vector<Nanos> last_declined_;                    // By shard.
+  std::map<std::string, std::string> logged_refusals_;  // By node; "" stands for all strangers.
+  std::unique_ptr<env::Timer> timer_;
+  Nanos timer_target_{};
+};
+
+}  // namespace tidemark::cut

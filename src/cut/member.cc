@@ -1,0 +1,159 @@
+#include "cut/member.h"
+
+namespace tidemark::cut {
+namespace {
+
+constexpr int kExchangesBeforeClaim = 4;
+constexpr Nanos kLongestProbeGap = 300ms;  // Above the idle period, whose checks then suffice.
+constexpr Nanos kRetryStep = 200us;
+constexpr int kMostRetrySteps = 16;
+constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
+constexpr Nanos kDelayAfterRefusal = 1s;
+
+}  // namespace
+
+Member::Member(env::Env env, const Options& options)
+    : env_(env),
+      options_(options),
+      timeline_(env, bound_,
+                {.on_gates_changed = [this] { claim(); },
+                 .on_check_due =
+                     [this] {
+                       retries_ = 0;
+                       probe_soon();
+                     },
+                 .on_verdict = [this](Nanos time, bool vouches) { send_verdict(time, vouches); },
+                 .on_request = [this] { wake_timer_->set(kWakeDelay); }}),
+      dialer_(env, kService, {},
+              {.on_dial = [this] { greet(); },
+               .on_message = [this](const env::Message& message) { on_message(message); },
+               .on_close = [this](const Error&) { reset(); }}),
+      probe_timer_(env.loop.timer([this] { probe(); })),
+      wake_timer_(env.loop.timer([this] { wake_leader_on_write(); })) {}
+
+void Member::follow(const std::string& leader) {
+  if (leader == dialer_.node()) return;
+  dialer_.aim_at(leader);
+  reset();
+}
+
+void Member::fill(Stats& stats) const {
+  stats.bound_width = bound_.width(env_.clock.steady());
+  timeline_.fill(stats);
+}
+
+void Member::reset() {
+  term_.reset();
+  probe_.reset();
+  first_exchanges_ = 0;
+  leader_is_idle_ = false;
+  probe_timer_->cancel();
+  bound_.clear();
+  timeline_.abandon();
+}
+
+void Member::greet() {
+  wire::ToLeader message;
+  message.mutable_hello()->set_version(kVersion);
+  message.mutable_hello()->set_epoch(options_.epoch);
+  message.mutable_hello()->set_shards_hash(hash_shards(options_.shards));
+  send(message);
+}
+
+void Member::give_up(const std::string& reason) {
+  if (std::exchange(logged_reason_, reason) != reason) {
+    env_.log.error("cannot take part in the cuts of {}: {}", dialer_.node(), reason);
+  }
+  dialer_.redial(kDelayAfterRefusal);
+  reset();
+}
+
+void Member::on_message(const env::Message& message) {
+  const Nanos received = env_.clock.steady();
+  const auto parsed = parse_to_member(message.head);
+  if (!parsed) return give_up(parsed.error().message);
+  if (!parsed->refusal().empty()) return give_up(parsed->refusal());
+  if (parsed->has_term() == term_.has_value() || (parsed->has_echo() && !probe_)) {
+    return give_up("the leader sent a message out of turn");
+  }
+  if (!term_) {
+    term_ = Term{parsed->term()};
+    logged_reason_.clear();
+    return probe_soon();
+  }
+  if (parsed->has_echo()) {
+    const Probe probe = *std::exchange(probe_, std::nullopt);
+    on_echo({probe.sent, Nanos{parsed->echo().time()}, received}, probe.marked);
+  }
+  if (parsed->has_announcement()) {
+    const auto& announcement = parsed->announcement();
+    timeline_.announce({*term_, Nanos{announcement.time()}}, announcement.patient());
+  }
+  if (!std::exchange(leader_is_idle_, parsed->idle())) wake_leader_on_write();
+  const Term term = *term_;  // A gate's event may change the leader.
+  for (const auto& outcome : parsed->outcomes()) {
+    timeline_.decide({term, Nanos{outcome.time()}}, outcome.number());
+  }
+}
+
+void Member::on_echo(const Exchange& exchange, Ticket marked) {
+  bound_.add(exchange);
+  timeline_.check(exchange, marked);
+  if (first_exchanges_ < kExchangesBeforeClaim) {
+    ++first_exchanges_;
+    claim();
+  }
+  if (first_exchanges_ < kExchangesBeforeClaim || timeline_.needs_check()) {
+    retries_ = std::min(retries_ + 1, kMostRetrySteps);
+    probe_soon();
+  } else {
+    retries_ = 0;
+    probe_timer_->set(kLongestProbeGap);
+  }
+}
+
+void Member::probe_soon() {
+  if (probe_) return;  // Its echo decides whether another is needed.
+  const Nanos spread = probe_spread(options_.site_nodes.size()) + retries_ * kRetryStep + 1ns;
+  probe_timer_->set(Nanos{env_.loop.random() % spread.count()});
+}
+
+void Member::probe() {
+  wire::ToLeader message;
+  message.mutable_probe()->set_bound_width(bound_.width(env_.clock.steady()).value_or(0ns).count());
+  probe_ = {env_.clock.steady(), timeline_.newest_marked()};
+  send(message);
+}
+
+void Member::claim() {
+  if (first_exchanges_ < kExchangesBeforeClaim) return;
+  wire::ToLeader message;
+  const auto shards = timeline_.shards();
+  message.mutable_claim()->mutable_shards()->Add(shards.begin(), shards.end());
+  send(message);
+}
+
+void Member::send_verdict(Nanos time, bool vouches) {
+  wire::ToLeader message;
+  message.mutable_verdict()->set_time(time.count());
+  message.mutable_verdict()->set_vouches(vouches);
+  message.mutable_verdict()->set_highest_number(timeline_.highest_number());
+  message.set_wrote(timeline_.take_wrote());
+  leader_is_idle_ &= !message.wrote();
+  send(message);
+}
+
+void Member::wake_leader_on_write() {
+  if (!leader_is_idle_) return;
+  if (!timeline_.take_wrote()) return timeline_.watch_requests();
+  leader_is_idle_ = false;
+  wire::ToLeader message;
+  message.set_wrote(true);
+  send(message);
+}
+
+void Member::send(const wire::ToLeader& message) {
+  dialer_.send({.head = message.SerializeAsString()});
+}
+
+}  // namespace tidemark::cut

@@ -1,0 +1,45 @@
+// One announced cut at one node, and the evidence on which the node may vouch for it. No I/O.
+//
+// The window is fixed when the cut is announced, from earlier exchanges. The node vouches once
+// later exchanges agree that its last inside request preceded the cut's time and that its first
+// outside reply followed it. One clock fault can falsify the earlier or the later ones, not both.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.h"
+#include "cut/clock_bound.h"
+#include "cut/gate.h"
+
+namespace tidemark::cut {
+
+struct OpenCut {
+  enum class State { kAnnounced, kMarked, kChecking, kVouched };
+
+  CutId id;
+  Window window;
+  bool patient = false;
+  Ticket ticket{};  // Requests with this ticket or a higher one are outside.
+  State state = State::kAnnounced;
+  bool spoiled = false;  // The node will not vouch, so nothing is held for it any more.
+
+  Nanos last_inside{};
+  Nanos marked_at{};
+  Nanos marked_at_boot{};  // Read before marked_at.
+  std::optional<Nanos> first_outside_reply;
+
+  int checks = 0;
+  Nanos checked_opens = Nanos::min();  // The window's opening, by the later exchanges.
+  bool replies_confirmed = false;
+
+  // True while an outside reply must wait for the window to close.
+  bool guards_replies() const { return !spoiled && !replies_confirmed && !first_outside_reply; }
+  void note_outside_reply(Nanos now);
+  // Takes an exchange that began after the mark. True once the node may vouch.
+  bool check(const Exchange& exchange);
+  // For a cut that passed its check: a boot reading from before the cut's time.
+  Nanos not_before() const;
+};
+
+}  // namespace tidemark::cut

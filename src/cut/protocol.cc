@@ -1,0 +1,48 @@
+#include "cut/protocol.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace tidemark::cut {
+namespace {
+
+bool is_sane_time(std::int64_t time) {
+  constexpr std::int64_t kLimit = std::int64_t{1} << 61;
+  return -kLimit < time && time < kLimit;
+}
+
+bool is_sane_number(std::uint64_t number) { return number < std::uint64_t{1} << 63; }
+
+}  // namespace
+
+std::uint64_t hash_shards(const std::vector<std::string>& sorted_shards) {
+  std::uint64_t hash = 0;
+  for (const auto& shard : sorted_shards) hash = XXH64(shard.data(), shard.size(), hash);
+  return hash;
+}
+
+Result<wire::ToLeader> parse_to_leader(const Bytes& bytes) {
+  wire::ToLeader message;
+  if (!message.ParseFromString(bytes)) return fail("a cut message does not parse");
+  if (!is_sane_time(message.verdict().time()) ||
+      !is_sane_number(message.verdict().highest_number())) {
+    return fail("a cut message holds a time or a number out of range");
+  }
+  return message;
+}
+
+Result<wire::ToMember> parse_to_member(const Bytes& bytes) {
+  wire::ToMember message;
+  if (!message.ParseFromString(bytes)) return fail("a cut message does not parse");
+  const auto is_sane = [](const wire::Outcome& outcome) {
+    return is_sane_time(outcome.time()) && is_sane_number(outcome.number());
+  };
+  if (!is_sane_time(message.echo().time()) || !is_sane_time(message.announcement().time()) ||
+      !std::ranges::all_of(message.outcomes(), is_sane)) {
+    return fail("a cut message holds a time or a number out of range");
+  }
+  return message;
+}
+
+}  // namespace tidemark::cut

@@ -1,0 +1,25 @@
+// What both ends of the "cut" service agree on, and the checks on what a peer sent.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "cut/cut.pb.h"
+
+namespace tidemark::cut {
+
+inline constexpr const char* kService = "cut";
+inline constexpr std::uint32_t kVersion = 1;
+
+// Nodes spread their probes over this long, so that they do not queue at the leader.
+constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }
+
+std::uint64_t hash_shards(const std::vector<std::string>& sorted_shards);
+
+// What these return is safe to compute with: no time or number is near an overflow.
+Result<wire::ToLeader> parse_to_leader(const Bytes& bytes);
+Result<wire::ToMember> parse_to_member(const Bytes& bytes);
+
+}  // namespace tidemark::cut
