@@ -8,7 +8,7 @@ namespace {
 
 constexpr Nanos kLimit = 2ms;
 constexpr Nanos kPatientLimit = 20ms;
-constexpr Nanos kLeastLateness = 150us;
+constexpr Nanos kLeastLateness = 250us;
 constexpr Nanos kMostLateness = 500us;
 constexpr Nanos kTimerPadding = 15us;  // Timers run on another clock, which may be slewed.
 constexpr std::size_t kBuckets = 16;

@@ -1,0 +1,169 @@
+// What cuts promise on a site with sound clocks.
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+
+#include "cut/tests/site.h"
+
+namespace tidemark::cut {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Nanos slowest_decision(const History& history) {
+  Nanos slowest{};
+  for (const auto& report : history.reports) {
+    slowest = std::max(slowest, report.reported - report.not_before);
+  }
+  return slowest;
+}
+
+TEST(Cuts, SixtyBusyNodesCompleteEachCutPromptly) {
+  Site site(60);
+  site.start_load({.mean_gap = 10us});
+  site.world.run_for(200ms);
+  EXPECT_GE(site.whole_cuts_during(1s), 39);
+  EXPECT_LT(slowest_decision(site.history), 25ms);
+  EXPECT_LT(site.longest_hold, 1ms);
+  EXPECT_GT(site.nodes[1].cuts->stats().longest_hold, 0ms);
+  site.expect_right();
+}
+
+TEST(Cuts, SixHundredNodesCompleteCuts) {
+  Site site(600);
+  site.start_load({.mean_gap = 20us});
+  EXPECT_GE(site.whole_cuts_during(1s), 6);
+  site.expect_right();
+}
+
+TEST(Cuts, ReadsLeaveASiteIdleAndAWriteWakesIt) {
+  Site site(5);
+  site.submit(site.nodes[3], false);
+  site.start_load({.mean_gap = 1ms, .reads = 1, .dependents = 0});
+  site.world.run_for(2s);
+  EXPECT_EQ(site.whole_cuts_during(5s), 20);
+
+  site.run_until_marked(site.nodes[3]);
+  site.world.run_for(30ms);
+  site.submit(site.nodes[3], false);
+  EXPECT_GE(site.whole_cuts_during(30ms), 1);
+  EXPECT_EQ(site.nodes[0].cuts->stats().period, 25ms);
+}
+
+TEST(Cuts, WideBoundsLengthenThePeriod) {
+  Site site(8);
+  site.world.network().inside_sites().delay = {700us, 900us};
+  site.start_load({});
+  EXPECT_GE(site.whole_cuts_during(3s), 20);
+  EXPECT_GT(site.nodes[0].cuts->stats().period, 50ms);
+  EXPECT_LE(site.longest_hold, 2ms);
+  site.expect_right();
+}
+
+TEST(Cuts, BoundsTooWideCostOneLongHoldEveryFifteenSeconds) {
+  Site site(3);
+  site.world.network().inside_sites().delay = {3ms, 4ms};
+  site.start_load({.mean_gap = 200us});
+  EXPECT_EQ(site.whole_cuts_during(15s), 0);
+  EXPECT_LE(site.longest_hold, 2ms);
+  EXPECT_THAT(site.nodes[0].cuts->stats().blocking_shards, testing::Contains("s1"));
+  EXPECT_EQ(site.nodes[1].cuts->stats().long_holds, 0);
+
+  EXPECT_EQ(site.whole_cuts_during(14s), 1);
+  EXPECT_LE(site.longest_hold, 20ms);
+  EXPECT_GT(site.nodes[1].cuts->stats().long_holds, 0);
+  site.expect_right();
+}
+
+TEST(Cuts, APausedNodeIsNamedAndCostsTheOthersNothing) {
+  Site site(4);
+  site.start_load({});
+  site.world.run_for(300ms);
+  site.nodes[2].machine.pause();
+  site.world.run_for(300ms);
+  EXPECT_EQ(site.nodes[1].gate->first_undecided(), std::nullopt);
+  const auto marked = site.nodes[1].cuts->stats().marked;
+  site.world.run_for(1s);
+  EXPECT_EQ(site.nodes[1].cuts->stats().marked, marked);
+  EXPECT_THAT(site.nodes[0].cuts->stats().blocking_shards, ElementsAre("s2"));
+
+  site.nodes[2].machine.resume();
+  EXPECT_GE(site.whole_cuts_during(500ms), 15);
+  EXPECT_THAT(site.nodes[0].cuts->stats().blocking_shards, IsEmpty());
+  site.expect_right();
+}
+
+TEST(Cuts, ACutIsDecidedThoughTheLeaderFallsSilent) {
+  Site site(3);
+  site.start_load({});
+  site.run_until_marked(site.nodes[1]);
+  site.nodes[0].machine.pause();
+  ASSERT_NE(site.nodes[1].gate->first_undecided(), std::nullopt);
+  site.world.run_for(350ms);
+  EXPECT_EQ(site.nodes[1].gate->first_undecided(), std::nullopt);
+}
+
+TEST(Cuts, AWithdrawnCutIsNotReported) {
+  Site site(3);
+  site.start_load({});
+  site.run_until_marked(site.nodes[1]);
+  Gate& gate = *site.nodes[1].gate;
+  const Lsn marked = *gate.first_undecided();
+  gate.withdraw_before(marked);
+  EXPECT_EQ(gate.first_undecided(), marked);
+  gate.withdraw_before(marked + 1);
+  EXPECT_EQ(gate.first_undecided(), std::nullopt);
+  site.world.run_for(15ms);
+  EXPECT_THAT(site.history.reports, IsEmpty());
+  EXPECT_GE(site.whole_cuts_during(50ms), 1);
+}
+
+TEST(Cuts, ADestroyedGateCallsItsHeldReplies) {
+  Site site(3);
+  site.run_until_marked(site.nodes[1]);
+  auto& gate = site.nodes[1].gate;
+  const Ticket ticket = gate->sequence();
+  ASSERT_FALSE(gate->may_reply(ticket));
+  bool replied = false;
+  gate->hold(ticket, [&] { replied = true; });
+  gate.reset();
+  EXPECT_TRUE(replied);
+  site.world.run_for(100ms);
+  EXPECT_THAT(site.history.reports, IsEmpty());
+}
+
+TEST(Cuts, RaisedNumbersAreHonoured) {
+  Site site(3);
+  site.run_until_marked(site.nodes[1]);
+  site.nodes[1].gate->raise_number(500);
+  site.world.run_for(65ms);
+  EXPECT_THAT(site.history.numbers("s2"), ElementsAre(501, 502, 503));
+}
+
+TEST(Cuts, AShardWithTwoClaimantsStopsCuts) {
+  Site site(3);
+  Site::Node& spare = site.add_node("spare", "s1", site.nodes[1].options);
+  site.set_leader("n0");
+  site.start_load({});
+  site.world.run_for(1100ms);
+  EXPECT_THAT(site.history.reports, IsEmpty());
+  EXPECT_THAT(site.nodes[0].cuts->stats().blocking_shards, ElementsAre("s1"));
+  spare.gate.reset();
+  EXPECT_GE(site.whole_cuts_during(200ms), 5);
+}
+
+TEST(Cuts, ANodeOfAnotherEpochIsRefusedWithOneLogLine) {
+  Site site(2);
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(10);
+  spdlog::logger& logger = site.nodes[0].machine.env().log;
+  logger.sinks().push_back(log);
+  logger.set_level(spdlog::level::info);
+  site.nodes[1].options.epoch = 2;
+  site.restart(site.nodes[1]);
+  site.set_leader("n0");
+  EXPECT_EQ(site.whole_cuts_during(10s), 0);
+  EXPECT_THAT(log->last_formatted(), ElementsAre(testing::HasSubstr("it is in epoch 2")));
+}
+
+}  // namespace
+}  // namespace tidemark::cut

@@ -1,0 +1,69 @@
+// Seeded runs under load and faults. Clock faults are two seconds apart, as cuts assume.
+#include <gtest/gtest.h>
+
+#include "cut/tests/site.h"
+
+namespace tidemark::cut {
+namespace {
+
+void disturb_a_clock(Site& site) {
+  sim::Random& random = site.world.random();
+  sim::Clock& clock = random.pick(site.nodes).machine.clock();
+  const Nanos size = random.between(50us, random.chance(0.7) ? 3ms : 400ms);
+  if (random.chance(0.5)) return clock.stall(size);
+  clock.jump(size);
+}
+
+void disturb_a_node(Site& site, std::string& leader) {
+  sim::Random& random = site.world.random();
+  Site::Node& node = random.pick(site.nodes);
+  const Nanos length = random.between(1ms, 300ms);
+  switch (random.below(5)) {
+    case 0:
+      node.machine.pause();
+      site.world.run_for(length);
+      return node.machine.resume();
+    case 1:
+      site.world.network().isolate(node.machine.name());
+      site.world.run_for(length);
+      return site.world.network().heal_all();
+    case 2:
+      site.restart(node);
+      return node.cuts->set_leader(leader);
+    case 3:
+      node.gate.reset();
+      site.world.run_for(length / 10);
+      return site.join(node);
+    default:  // The news spreads slowly, so two nodes lead for a while.
+      leader = node.machine.name();
+      for (Site::Node& follower : site.nodes) {
+        follower.cuts->set_leader(leader);
+        site.world.run_for(random.between(0ms, length / 8));
+      }
+  }
+}
+
+class Faults : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Faults, CutsStayRightAndKeepCompleting) {
+  Site site(2 + GetParam() % 7, GetParam());
+  sim::Random& random = site.world.random();
+  site.world.network().inside_sites().delay = {20us, random.between(30us, 700us)};
+  site.start_load({.mean_gap = 150us});
+  std::string leader = "n0";
+  for (int round = 0; round < 4; ++round) {
+    site.world.after(random.between(0ms, 400ms), [&] { disturb_a_clock(site); });
+    for (int fault = 0; fault < round; ++fault) {
+      disturb_a_node(site, leader);
+      site.world.run_for(random.between(0ms, 100ms));
+    }
+    site.world.run_for(1800ms);
+    EXPECT_GE(site.whole_cuts_during(1s), 30) << "round " << round;
+  }
+  site.expect_right();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Faults, testing::Range<std::uint64_t>(1, 41));
+
+}  // namespace
+}  // namespace tidemark::cut

@@ -1,0 +1,66 @@
+#include "cut/tests/history.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tidemark::cut {
+
+std::map<CutId, History::Edges> History::edges() const {
+  std::map<CutId, Edges> cuts;
+  for (const auto& [shard, writes] : journals) {
+    std::vector<Nanos> submitted_before(writes.size() + 1, Nanos::min());
+    std::vector<Nanos> shown_from(writes.size() + 1, Nanos::max());
+    for (std::size_t i = 0; i < writes.size(); ++i) {
+      submitted_before[i + 1] = std::max(submitted_before[i], writes[i].submitted);
+      const std::size_t back = writes.size() - 1 - i;
+      shown_from[back] = std::min(shown_from[back + 1], writes[back].shown);
+    }
+    for (const Report& report : reports) {
+      if (report.shard != shard) continue;
+      Edges& cut = cuts[report.cut.id];
+      ++cut.shards;
+      cut.last_submitted_inside =
+          std::max(cut.last_submitted_inside, submitted_before[report.writes_inside]);
+      cut.first_shown_outside = std::min(cut.first_shown_outside, shown_from[report.writes_inside]);
+      cut.latest_not_before = std::max(cut.latest_not_before, report.not_before);
+    }
+  }
+  return cuts;
+}
+
+std::vector<std::string> History::order_violations() const {
+  std::vector<std::string> found;
+  for (const auto& [id, cut] : edges()) {
+    if (cut.last_submitted_inside <= cut.first_shown_outside) continue;
+    found.push_back(fmt::format("a write submitted at {} ns is inside, one shown at {} ns outside",
+                                cut.last_submitted_inside.count(),
+                                cut.first_shown_outside.count()));
+  }
+  return found;
+}
+
+std::vector<std::string> History::understated_lags() const {
+  std::vector<std::string> found;
+  for (const auto& [id, cut] : edges()) {
+    if (cut.latest_not_before <= cut.first_shown_outside) continue;
+    found.push_back(fmt::format("a cut dated {} ns lacks a write shown at {} ns",
+                                cut.latest_not_before.count(), cut.first_shown_outside.count()));
+  }
+  return found;
+}
+
+std::vector<std::uint64_t> History::numbers(const std::string& shard) const {
+  std::vector<std::uint64_t> numbers;
+  for (const Report& report : reports) {
+    if (report.shard == shard) numbers.push_back(report.cut.number);
+  }
+  return numbers;
+}
+
+std::size_t History::whole_cuts() const {
+  return std::ranges::count_if(
+      edges(), [&](const auto& cut) { return cut.second.shards == journals.size(); });
+}
+
+}  // namespace tidemark::cut

@@ -1,0 +1,135 @@
+#include "cut/tests/site.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "base/rules.h"
+
+namespace tidemark::cut {
+
+Site::Site(std::size_t size, std::uint64_t seed) : world(seed) {
+#ifdef TIDEMARK_RULE_SWITCHES
+  if (const char* rule = std::getenv("TIDEMARK_REMOVE_RULE")) removed_rule = rule;
+#endif
+  Options options{.epoch = 1, .site_nodes = {"spare"}};
+  for (std::size_t i = 0; i < size; ++i) {
+    options.site_nodes.push_back(fmt::format("n{}", i));
+    options.shards.push_back(fmt::format("s{}", i));
+  }
+  for (std::size_t i = 0; i < size; ++i)
+    add_node(fmt::format("n{}", i), options.shards[i], options);
+  set_leader("n0");
+}
+
+Site::~Site() {
+  is_loaded_ = false;
+  for (Node& node : nodes) node.gate.reset();
+}
+
+Site::Node& Site::add_node(const std::string& name, const std::string& shard, Options options) {
+  options.node = name;
+  Node& node = nodes.emplace_back(world.add_machine(name, "east"), std::move(options), shard);
+  node.machine.clock().set_drift_ppm(static_cast<double>(world.random().below(201)) - 100);
+  node.machine.on_death([&node] {
+    node.life.renew();
+    node.gate.reset();
+    node.cuts.reset();
+  });
+  node.cuts = Cuts::start(node.machine.env(), node.options);
+  join(node);
+  return node;
+}
+
+void Site::restart(Node& node) {
+  node.machine.restart();
+  node.cuts = Cuts::start(node.machine.env(), node.options);
+  join(node);
+  if (const auto known = history.numbers(node.shard); !known.empty()) {
+    node.gate->raise_number(known.back());
+  }
+}
+
+void Site::join(Node& node) {
+  auto on_complete = [this, &node](const CompleteCut& complete) {
+    const Nanos age = node.machine.clock().boot() - complete.not_before;
+    history.reports.push_back({node.shard, complete.cut, std::to_underlying(complete.lsn),
+                               world.now() - age, world.now()});
+  };
+  auto on_marked = [&node] {
+    if (node.on_marked) node.on_marked();
+  };
+  auto head = [&journal = history.journals[node.shard]] { return Lsn{journal.size()}; };
+  node.gate = node.cuts->join(node.shard, {head, on_marked, on_complete});
+}
+
+void Site::set_leader(const std::string& leader) {
+  for (Node& node : nodes) {
+    if (node.cuts) node.cuts->set_leader(leader);
+  }
+}
+
+void Site::start_load(Load load) {
+  load_ = load;
+  if (!std::exchange(is_loaded_, true)) arrive();
+}
+
+void Site::arrive() {
+  if (!is_loaded_) return;
+  submit(world.random().pick(nodes), world.random().chance(load_.reads));
+  world.after(world.random().between(0ns, 2 * load_.mean_gap), [this] { arrive(); });
+}
+
+void Site::submit(Node& node, bool is_read) {
+  node.machine.env().loop.post([this, &node, is_read, submitted = world.now()] {
+    if (node.gate) serve(node, is_read, submitted);
+  });
+}
+
+void Site::serve(Node& node, bool is_read, Nanos submitted) {
+  auto& journal = history.journals[node.shard];
+  if (is_read && journal.empty()) return;
+  const Ticket ticket = node.gate->sequence();
+  if (is_read) return reply(node, ticket, journal.size() - 1);
+  journal.push_back({submitted});
+  auto on_written = node.life.guard(
+      [this, &node, ticket, write = journal.size() - 1] { reply(node, ticket, write); });
+  world.after(world.random().draw(load_.disk),
+              [&node, on_written] { node.machine.env().loop.post(on_written); });
+}
+
+void Site::reply(Node& node, Ticket ticket, std::size_t shown_write) {
+  auto answer = node.life.guard([this, &node, shown_write, ready = world.now()] {
+    Nanos& shown = history.journals[node.shard][shown_write].shown;
+    shown = std::min(shown, world.now());
+    longest_hold = std::max(longest_hold, world.now() - ready);
+    if (is_loaded_ && world.random().chance(load_.dependents))
+      submit(world.random().pick(nodes), false);
+  });
+  if (!node.gate) return;
+  if (node.gate->may_reply(ticket)) return answer();
+  node.gate->hold(ticket, answer);
+}
+
+void Site::run_until_marked(Node& node) {
+  const auto marked = node.cuts->stats().marked;
+  ASSERT_TRUE(world.run_until([&] { return node.cuts->stats().marked > marked; }, 5s));
+}
+
+std::size_t Site::whole_cuts_during(Nanos duration) {
+  const std::size_t before = history.whole_cuts();
+  world.run_for(duration);
+  return history.whole_cuts() - before;
+}
+
+void Site::expect_right() const {
+  EXPECT_THAT(history.order_violations(), testing::IsEmpty());
+  EXPECT_THAT(history.understated_lags(), testing::IsEmpty());
+  for (const auto& [shard, journal] : history.journals) {
+    const auto numbers = history.numbers(shard);
+    EXPECT_EQ(std::ranges::adjacent_find(numbers, std::greater_equal{}), numbers.end()) << shard;
+  }
+}
+
+}  // namespace tidemark::cut
