@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_store)
+tidemark_subsystem(USES tm_store PkgConfig::xxhash TESTS_USE tm_sim)

@@ -58,6 +58,7 @@ struct Summary {
   std::uint64_t saved_bytes = 0;
   std::uint64_t memory_bytes = 0;
   std::uint64_t merges = 0;  // Times that closed cycles were merged into the open one.
+  bool holds_marks = false;  // Some marked extents are undelivered: only read() can send them.
 };
 
 struct Piece {

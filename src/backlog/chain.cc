@@ -1,0 +1,330 @@
+// Decides what happens to the ledger, logs it, and saves old content on its behalf.
+#include "backlog/chain.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "backlog/change_log.h"
+#include "backlog/ledger.h"
+#include "backlog/varint.h"
+#include "base/check.h"
+#include "base/rules.h"
+
+namespace tidemark::backlog {
+namespace {
+
+using enum ChangeKind;
+
+constexpr std::size_t kExtentsPerStep = 1024;  // Memory is checked between steps.
+
+// Removes what `set` covers from `extents`, which are in one volume, and returns it.
+std::vector<Extent> take_covered(std::vector<Extent>& extents, const ExtentSet& set) {
+  std::vector<Extent> covered;
+  std::vector<Extent> left;
+  for (Extent rest : extents) {
+    for (ExtentSet::Reader reader(set, begin_of(rest)); rest.length > 0;) {
+      const auto found = reader.next();
+      if (!found || begin_of(*found) >= end_of(rest)) break;
+      const auto end = std::min(found->end(), rest.end());
+      if (found->offset > rest.offset) {
+        left.push_back({rest.volume, rest.offset, found->offset - rest.offset});
+      }
+      covered.push_back({rest.volume, found->offset, end - found->offset});
+      rest = {rest.volume, end, rest.end() - end};
+    }
+    if (rest.length > 0) left.push_back(rest);
+  }
+  extents = std::move(left);
+  return covered;
+}
+
+// The cycle that should join the next one. Ties go to the newest.
+std::size_t choose_fold(const std::deque<Cycle>& closed) {
+  const auto worth = [&](std::size_t i) {
+    const bool being_read =
+        closed[i].stage != Stage::kUnread || closed[i + 1].stage != Stage::kUnread;
+    const auto cut = closed[i].cut_number;
+    return std::pair(being_read, cut == 0 ? -1 : std::countr_zero(cut));
+  };
+  std::size_t best = 0;
+  for (std::size_t i = 1; i + 1 < closed.size(); ++i) {
+    if (worth(i) <= worth(best)) best = i;
+  }
+  return best;
+}
+
+class LoggedChain final : public Chain {
+ public:
+  LoggedChain(env::Disk& disk, Options options, std::shared_ptr<env::File> saves)
+      : options_(std::move(options)),
+        save_file_(std::move(saves), options_.save_bytes),
+        log_(disk, options_.folder,
+             [this](const ChangeSink& sink) { return ledger_.snapshot(sink); }) {}
+
+  Status recover(Lsn applied) {
+    const auto loaded = log_.load([&](const Change& change) -> Status {
+      if (!ledger_.apply(change)) return fail("a change does not fit those before it");
+      return {};
+    });
+    TRY(loaded);
+    if (!*loaded) return reset(applied, {});
+    // Only committed records pass a checkpoint without being logged.
+    if (applied > ledger_.applied()) {
+      record({.kind = kCommit, .lsn = applied});
+      record({.kind = kTrack, .lsn = applied});
+    }
+    if (!ledger_.closed().empty()) record({.kind = kWithdraw});
+    keep_bounds();
+    return {};
+  }
+
+  Status before_apply(store::Image& image, std::span<const store::Record> records) override {
+    // Records that come again are already accounted for.
+    records = records.subspan(count_up_to(records, ledger_.applied()));
+    if (const auto committed = count_up_to(records, ledger_.base()); committed > 0) {
+      record_unless_idle({.kind = kTrack, .lsn = records[committed - 1].end});
+      records = records.subspan(committed);
+    }
+    while (!records.empty()) {
+      const auto delivered = count_up_to(records, ledger_.reached());
+      const auto count = std::min(delivered > 0 ? delivered : records.size(), kExtentsPerStep);
+      track(image, records.first(count));
+      records = records.subspan(count);
+    }
+    return {};
+  }
+
+  Status before_checkpoint(Lsn /*lsn*/) override {
+    return rule_holds("sync-extents-before-checkpoint") ? sync() : Status{};
+  }
+
+  Summary summary() const override {
+    Summary summary = ledger_.summary();
+    summary.saved_bytes = save_file_.used_bytes();
+    return summary;
+  }
+
+  Status close(Lsn end, std::uint64_t cut_number) override {
+    // No reader could use such a cycle. Marks stay open until one can.
+    if (end < ledger_.applied() || end < ledger_.reached()) return {};
+    if (end == ledger_.reached() && !ledger_.open_is_marked()) return {};
+    record({.kind = kClose, .id = new_id(), .lsn = end, .number = cut_number});
+    auto& closed = ledger_.closed();
+    while (closed.size() > std::max<std::size_t>(options_.max_cycles, 1)) {
+      record({.kind = kFold, .id = new_id(), .number = choose_fold(closed)});
+    }
+    for (Cycle& cycle : closed) build_filter(cycle);
+    tidy();
+    return {};
+  }
+
+  Result<std::optional<Chunk>> read(store::Image& image, Lsn exact, const Cursor& partial,
+                                    std::uint64_t max_bytes) override {
+    const auto index = choose_cycle(exact, partial);
+    if (!index) return std::nullopt;
+    Cycle& cycle = ledger_.closed()[*index];
+    const bool resumes = find_started(ledger_.closed(), partial) == index;
+    if (cycle.stage == Stage::kUnread) {
+      record({.kind = kStart, .number = *index});
+      // So that the target's cursor still spares work after a crash. Nothing else depends on it.
+      std::ignore = log_.sync();
+    }
+    auto chunk =
+        read_chunk(image, save_file_, cycle, resumes ? place_of(partial) : Place{}, max_bytes);
+    TRY(chunk);
+    chunk->cycle = ledger_.info(*index);
+    if (!rule_holds("save-until-delivered")) cycle.saves.erase_before(place_of(chunk->next));
+    if (chunk->ends_cycle && cycle.marked && cycle.stage != Stage::kReadOut) {
+      record({.kind = kReadOut, .number = *index});
+      log_.flush();
+    }
+    return std::move(*chunk);
+  }
+
+  void deliver(const Delivery& delivery) override {
+    record_unless_idle({.kind = kDeliver, .delivery = delivery});
+    tidy();
+    log_.flush();
+  }
+
+  void commit(Lsn lsn) override {
+    if (lsn <= ledger_.base()) return;
+    record_unless_idle({.kind = kCommit, .lsn = lsn});
+    tidy();
+  }
+
+  Status rewind(const Delivery& delivery) override {
+    record({.kind = kRewind, .delivery = delivery});
+    keep_bounds();
+    return sync();
+  }
+
+  Status reset(Lsn applied, Bytes memo) override {
+    ledger_ = {};
+    log_.discard();
+    record({.kind = kPositions, .lsn = applied, .number = std::to_underlying(applied)});
+    record({.kind = kMemo, .memo = std::move(memo)});
+    tidy();
+    return sync();
+  }
+
+  Status mark(std::span<const Extent> extents, Bytes memo) override {
+    for (const Extent& extent : extents) {
+      if (extent.length > kMaxOffset || extent.offset > kMaxOffset - extent.length) {
+        return fail("cannot mark {} bytes at offset {}", extent.length, extent.offset);
+      }
+    }
+    // The new memo goes with the last step, so a crash never keeps it without its extents.
+    do {
+      const auto step = extents.first(std::min(extents.size(), kExtentsPerStep));
+      extents = extents.subspan(step.size());
+      Change change{.kind = kMark, .memo = extents.empty() ? memo : ledger_.memo()};
+      std::ranges::copy_if(step, std::back_inserter(change.extents), &Extent::length);
+      record(change);
+      keep_bounds();
+    } while (!extents.empty());
+    return {};
+  }
+
+  Status sync() override {
+    auto synced = log_.sync();
+    if (synced || synced.error().code != ENOSPC || save_file_.used_bytes() == 0) return synced;
+    record({.kind = kWithdraw});  // Frees the disk that old content takes.
+    tidy();
+    return log_.sync();
+  }
+
+  std::vector<Extent> changed(const Cursor& from, std::size_t max_extents) const override {
+    return list_union(ledger_.sets(), place_of(from), max_extents);
+  }
+
+ private:
+  static std::size_t count_up_to(std::span<const store::Record> records, Lsn lsn) {
+    return std::ranges::upper_bound(records, lsn, {}, &store::Record::end) - records.begin();
+  }
+
+  void record(const Change& change) {
+    if (std::exchange(positions_unlogged_, false)) log_.append(ledger_.positions());
+    CHECK(ledger_.apply(change));
+    log_.append(change);
+  }
+
+  // For changes that add no extents. This is what makes the healthy state free of I/O.
+  void record_unless_idle(const Change& change) {
+    if (!ledger_.idle()) return record(change);
+    CHECK(ledger_.apply(change));
+    positions_unlogged_ = true;
+  }
+
+  void track(store::Image& image, std::span<const store::Record> records) {
+    Change change{.kind = kTrack, .lsn = records.back().end};
+    for (const store::Record& record : records) {
+      if (record.kind == store::RecordKind::kNote || record.extent.length == 0) continue;
+      change.extents.push_back(record.extent);
+    }
+    std::ranges::sort(change.extents);
+    if (!ledger_.closed().empty()) {
+      // The image has taken none of these yet, so where they overlap one save serves them all.
+      ExtentSet written;
+      for (const Extent& extent : change.extents) written.add(extent);
+      if (!save_all(image, written)) record({.kind = kWithdraw});
+    }
+    record(change);
+    keep_bounds();
+  }
+
+  Status save_all(store::Image& image, const ExtentSet& written) {
+    for (ExtentSet::Reader reader(written); const auto extent = reader.next();) {
+      TRY(save(image, *extent));
+    }
+    return {};
+  }
+
+  // A byte's present content belongs to the newest cycle that holds it. Any older one that needs
+  // the byte saved its own content when a newer one first wrote there.
+  Status save(store::Image& image, const Extent& extent) {
+    auto& closed = ledger_.closed();
+    for (const Cycle& cycle : closed) cycle.filter.prefetch(extent);
+    std::vector<Extent> rest{extent};
+    take_covered(rest, ledger_.open().extents);
+    const auto save_for = [&](Cycle& owner, const Cycle& holder) -> Status {
+      if (rest.empty() || !holder.filter.may_touch(extent)) return {};
+      for (const Extent& part : take_covered(rest, holder.extents)) {
+        TRY(save_content(image, part, save_file_, owner.saves));
+      }
+      return {};
+    };
+    for (auto cycle = closed.rbegin(); cycle != closed.rend(); ++cycle) {
+      TRY(save_for(*cycle, *cycle));
+    }
+    for (const Cycle& cycle : ledger_.withdrawn()) TRY(save_for(closed.front(), cycle));
+    return {};
+  }
+
+  std::optional<std::size_t> choose_cycle(Lsn exact, const Cursor& partial) {
+    const auto& closed = ledger_.closed();
+    const auto named = find_started(closed, partial);
+    const std::size_t first = named ? *named + (place_of(partial) == kPastTheEnd ? 1 : 0) : 0;
+    for (auto i = first; i < closed.size(); ++i) {
+      const bool marked = ledger_.is_marked(i);
+      if (closed[i].end > exact || (marked && closed[i].end == exact)) return i;
+      if (marked && closed[i].stage != Stage::kReadOut) {  // The reader is past marks it never had.
+        record({.kind = kWithdraw});
+        tidy();
+        break;
+      }
+    }
+    return std::nullopt;
+  }
+
+  // The few cycles that are too large for a filter are searched directly.
+  void build_filter(Cycle& cycle) const {
+    const auto size = ExtentFilter::kMaxBytesPerExtent * cycle.extents.count();
+    if (cycle.filter.memory_bytes() > 0 || size > options_.memory_bytes / 32) return;
+    if (ledger_.memory_bytes() + size > high_memory_bytes()) return;
+    cycle.filter = ExtentFilter(cycle.extents);
+  }
+
+  // The rest of the allowance is for buffers, one step's growth and the allocator's slack.
+  std::uint64_t high_memory_bytes() const { return options_.memory_bytes / 16 * 13; }
+
+  void keep_bounds() {
+    if (ledger_.memory_bytes() > high_memory_bytes()) {
+      record({.kind = kShrink, .number = options_.memory_bytes / 16 * 11});
+    }
+    tidy();
+  }
+
+  void tidy() {
+    save_file_.shrink_if_unused();
+    log_.compact_if_large(ledger_.memory_bytes() + ledger_.memo().size());
+  }
+
+  CycleId new_id() {
+    ++ids_made_;
+    return CycleId{XXH64(&ids_made_, sizeof ids_made_, options_.random) | 1};
+  }
+
+  Options options_;
+  SaveFile save_file_;  // Before the ledger, whose cycles hold its segments.
+  Ledger ledger_;
+  ChangeLog log_;
+  bool positions_unlogged_ = false;
+  std::uint64_t ids_made_ = 0;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<Chain>> Chain::open(env::Disk& disk, Options options, Lsn applied) {
+  TRY(disk.make_folders(options.folder));
+  auto saves = disk.open(options.folder + "/saves", env::OpenMode::kCreate);
+  TRY(saves);
+  TRY((*saves)->resize(0));
+  auto chain = std::make_shared<LoggedChain>(disk, std::move(options), std::move(*saves));
+  TRY(chain->recover(applied));
+  return chain;
+}
+
+}  // namespace tidemark::backlog

@@ -1,0 +1,74 @@
+// The chain's sets, and the rules by which extents move between them. It does no I/O, and all that
+// must survive a crash changes only through apply().
+//
+// A merge *withdraws* the closed cycles. Those that a reader had begun stay apart, unreadable, so
+// that a late cursor can still subtract from them. They count as part of the first closed cycle, or
+// of the open one if there is none, and join it for good when a reader next starts.
+#pragma once
+
+#include <deque>
+
+#include "backlog/change.h"
+#include "backlog/cycle.h"
+
+namespace tidemark::backlog {
+
+class Ledger {
+ public:
+  // False if the change makes no sense here, which only a damaged log can cause.
+  [[nodiscard]] bool apply(const Change& change);
+  // Gives changes that rebuild this state in a new ledger.
+  Status snapshot(const ChangeSink& sink) const;
+  Change positions() const;
+
+  Lsn base() const { return base_; }
+  Lsn applied() const { return applied_; }
+  Lsn reached() const { return std::max(base_, delivery_.exact); }  // The target has all up to it.
+  const Bytes& memo() const { return memo_; }
+  // No sets: deliveries, commits and committed records then change only positions().
+  bool idle() const;
+
+  const Cycle& open() const { return open_; }
+  const std::deque<Cycle>& withdrawn() const { return withdrawn_; }
+  std::deque<Cycle>& closed() { return closed_; }  // The caller may change filters and saves.
+  // These three count the withdrawn cycles in.
+  bool open_is_marked() const;
+  bool is_marked(std::size_t closed_index) const;
+  CycleInfo info(std::size_t closed_index) const;
+
+  std::vector<const ExtentSet*> sets() const;
+  std::uint64_t memory_bytes() const;
+  Summary summary() const;
+
+ private:
+  void track(const Change& change);
+  void close(const Change& change);
+  void fold(std::size_t index, CycleId id);
+  void start(std::size_t index);
+  void deliver(const Delivery& delivery);
+  void follow_cursor(std::deque<Cycle>& cycles, const Cursor& cursor);
+  void settle();
+  void retire(Cycle& cycle, ExtentSet extents);
+  void withdraw();
+  void merge_into(Cycle& cycle, std::deque<Cycle>& others);
+  void shrink(std::uint64_t limit);
+  bool restore(std::deque<Cycle>& cycles, const Change& change);
+  std::uint64_t withdrawn_bytes() const;
+  bool withdrawn_is_marked() const;
+
+  Lsn base_{};
+  Lsn applied_{};  // Every record up to here is committed, or in a set.
+  Delivery delivery_;
+  Bytes memo_;
+  std::deque<Cycle> delivered_;  // Not yet committed.
+  std::deque<Cycle> withdrawn_;
+  std::deque<Cycle> closed_;
+  Cycle open_;
+  std::uint64_t merges_ = 0;
+};
+
+// The cycle that `cursor` names, if a reader has begun it.
+std::optional<std::size_t> find_started(const std::deque<Cycle>& cycles, const Cursor& cursor);
+inline Place place_of(const Cursor& cursor) { return {cursor.volume, cursor.offset}; }
+
+}  // namespace tidemark::backlog
