@@ -61,7 +61,7 @@ class Store {
  public:
   // Opens or makes the store, recovers it, makes all that it found durable, and starts a new
   // incarnation. Blocks. Nothing is applied until a limit is set.
-  static Result<std::unique_ptr<Store>> open(env::Env env, Options options);
+  static Result<std::unique_ptr<Store>> open(env::Env env, const Options& options);
   virtual ~Store() = default;
   virtual void set_events(Events events) = 0;
 
@@ -119,14 +119,15 @@ class Store {
   virtual void set_spill_limit(Lsn limit) = 0;
   // Durably forgets all after `lsn`, staged or not, and starts a new incarnation there. `lsn` is
   // at least the apply limit. Does not wait for the applier to catch up. Append nothing until
-  // `done`.
+  // `done`; the marks fall just before it. Limits, jobs and observers beyond `lsn` move down to it.
   virtual void truncate(Lsn lsn, Callback<> done) = 0;
   // Bytes of disk that must be freed before the applier or staging can go on; it retries by itself.
   virtual std::uint64_t space_wanted() const = 0;
   virtual std::uint64_t staged_bytes() const = 0;
 
-  // --- Work on the applier's worker, in order with applying. It never sees staged records that
-  // are within the apply limit: they have drained first.
+  // --- Work on the applier's worker, in order with applying. Its Image shows staged records
+  // once the apply limit has passed them, drained or not, and never before. An observer sees them
+  // at that moment, folded: one record for each extent, each spanning all the staged lsns.
   // The observer sees records from `from` on (at least scheduled()), until it is removed.
   virtual void add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) = 0;
   virtual void remove_observer(const std::shared_ptr<ApplyObserver>& observer) = 0;

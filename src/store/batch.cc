@@ -1,0 +1,45 @@
+#include "store/batch.h"
+
+#include "store/extent_map.h"
+
+namespace tidemark::store {
+
+Status Batch::load(const Ring& ring) {
+  if (!records_.empty()) return {};
+  bytes_.resize(to_.lsn - from_.lsn);
+  TRY(ring.read(from_.lsn, bytes_));
+  std::vector<Record> records;
+  ExtentMap folded;
+  const Boundary reached =
+      decode_records(bytes_, from_, [&](const Record& record, const Header&, ByteView payload) {
+        records.push_back(record);
+        folded.add(record);
+        if (record.kind == RecordKind::kNote) last_note_ = Note{record.end, Bytes(payload)};
+        return true;
+      });
+  if (reached != to_) return ring.damaged_at(reached.lsn);
+  records_ = std::move(records);
+  for (const Piece& piece : folded.pieces()) {
+    Change& change = changes_.emplace_back(piece.extent);
+    if (piece.source == Piece::Source::kJournal) {
+      change.data = ByteView(bytes_).substr(piece.at - from_.lsn, piece.extent.length);
+    }
+  }
+  return {};
+}
+
+void Batch::advance(pb::Point& point) const {
+  point.set_lsn(std::to_underlying(to_.lsn));
+  point.set_hash(to_.hash);
+  if (!last_note_) return;
+  point.set_note_end(std::to_underlying(last_note_->end));
+  point.set_note(last_note_->bytes);
+}
+
+void Batch::shrink() {
+  changes_ = std::vector<Change>();
+  records_ = std::vector<Record>();
+  Bytes().swap(bytes_);
+}
+
+}  // namespace tidemark::store

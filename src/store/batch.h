@@ -1,0 +1,38 @@
+// Consecutive records, read back from the journal, verified and folded. Runs on a worker.
+#pragma once
+
+#include <vector>
+
+#include "store/ring.h"
+#include "store/store.h"
+#include "store/volumes.h"
+
+namespace tidemark::store {
+
+class Batch {
+ public:
+  Batch(Boundary from, Boundary to) : from_(from), to_(to) {}
+  Batch(const Batch&) = delete;
+  Batch& operator=(const Batch&) = delete;
+
+  // Does nothing once it has succeeded.
+  Status load(const Ring& ring);
+
+  std::span<const Record> records() const { return records_; }
+  // The net effect of the records: sorted and disjoint.
+  std::span<const Change> changes() const { return changes_; }
+  // Moves `point` from the batch's beginning to its end.
+  void advance(pb::Point& point) const;
+  // Frees all that advance() does not need, so that the loop does not have to.
+  void shrink();
+
+ private:
+  Boundary from_;
+  Boundary to_;
+  Bytes bytes_;
+  std::vector<Record> records_;
+  std::vector<Change> changes_;  // Their data lies in bytes_.
+  std::optional<Note> last_note_;
+};
+
+}  // namespace tidemark::store

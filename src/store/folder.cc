@@ -1,0 +1,129 @@
+#include "store/folder.h"
+
+#include <algorithm>
+
+#include "store/lineage.h"
+
+namespace tidemark::store {
+namespace {
+
+constexpr std::uint64_t kMinJournalBytes = 1 * kMiB;
+constexpr const char* kSuperblock = "superblock";
+constexpr const char* kUnfinished = "superblock.new";
+constexpr const char* kJournal = "journal";
+
+std::string path_of(const Options& options, const char* name) {
+  return options.folder + "/" + name;
+}
+
+// The superblock gets its name last, and has another until then: that tells a store that was
+// never finished from one that has lost its superblock.
+Status make_store(env::Env env, const Options& options) {
+  if (options.journal_size < kMinJournalBytes) {
+    return fail("a journal needs at least {} bytes, not {}", kMinJournalBytes,
+                options.journal_size);
+  }
+  const std::string unfinished = path_of(options, kUnfinished);
+  const auto file = env.disk.open(unfinished, env::OpenMode::kCreate);
+  TRY(file);
+  TRY(env.disk.sync_folder(options.folder));
+
+  pb::Superblock superblock;
+  superblock.set_id(env.loop.random() | 1);
+  superblock.set_owner(options.owner);
+  superblock.set_journal_size(options.journal_size / kPageBytes * kPageBytes);
+  superblock.mutable_checkpoint()->set_hash(superblock.id());
+  const auto journal = env.disk.open(path_of(options, kJournal), env::OpenMode::kCreate);
+  TRY(journal);
+  TRY((*journal)->allocate({0, superblock.journal_size()}));
+  TRY((*journal)->sync());
+  TRY(env.disk.sync_folder(options.folder));
+
+  SuperblockFile slots(*file, unfinished);
+  TRY(slots.allocate());
+  TRY(slots.write(superblock.SerializeAsString()));
+  return env.disk.rename(unfinished, path_of(options, kSuperblock));
+}
+
+Status make_store_if_absent(env::Env env, const Options& options) {
+  TRY(env.disk.make_folders(options.folder));
+  const auto names = env.disk.list(options.folder);
+  TRY(names);
+  const auto has = [&](const char* name) { return std::ranges::count(*names, name) != 0; };
+  if (!has(kSuperblock)) {
+    if (has(kJournal) && !has(kUnfinished)) {
+      return fail("the store in {} has lost its superblock; empty the folder to rebuild this copy",
+                  options.folder);
+    }
+    TRY(make_store(env, options));
+  }
+  return env.disk.sync_folder(options.folder);
+}
+
+Result<Ring> open_ring(env::Disk& disk, const std::string& path, std::uint64_t expected_size) {
+  const auto file = disk.open(path, env::OpenMode::kExisting);
+  TRY(file);
+  const auto size = (*file)->size();
+  TRY(size);
+  if (*size < std::max(expected_size, kMinJournalBytes)) {
+    return fail("journal {} was cut from {} bytes to {}", path, expected_size, *size);
+  }
+  return Ring(*file, path, expected_size);
+}
+
+// A volume may leave the options only when nothing is waiting to be written to it.
+Status check_nothing_is_orphaned(const pb::Superblock& superblock, const Options& options,
+                                 const RecoveredJournal& journal, const Staging* staging) {
+  for (const pb::Volume& volume : superblock.volumes()) {
+    if (std::ranges::count(options.volumes, volume.name(), &VolumeSpec::name) != 0) continue;
+    const VolumeId id = volume_id(volume.name());
+    bool is_needed = std::ranges::any_of(journal.records, [&](const Record& record) {
+      return record.kind != RecordKind::kNote && record.extent.volume == id;
+    });
+    if (staging != nullptr) {
+      const auto& extents = staging->index().extents();
+      const auto first = extents.lower_bound({id, 0});
+      is_needed |= first != extents.end() && first->first.first == id;
+    }
+    if (is_needed) {
+      return fail("volume {} still has unapplied writes in {}; keep it configured until it is idle",
+                  volume.name(), options.folder);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
+  TRY(make_store_if_absent(env, options));
+  const std::string path = path_of(options, kSuperblock);
+  const auto file = env.disk.open(path, env::OpenMode::kExisting);
+  TRY(file);
+  SuperblockFile slots(*file, path);
+  auto superblock = slots.load();
+  TRY(superblock);
+  if (superblock->owner() != options.owner) {
+    return fail("the store in {} belongs to {}, not to {}", options.folder, superblock->owner(),
+                options.owner);
+  }
+  // What was loaded may not have been durable, and recovery removes what it does not name.
+  TRY(slots.write(superblock->SerializeAsString()));
+
+  auto ring = open_ring(env.disk, path_of(options, kJournal), superblock->journal_size());
+  TRY(ring);
+  auto journal = recover_journal(*ring, *superblock);
+  TRY(journal);
+  auto staging = Staging::recover(env.disk, options.folder, *superblock);
+  TRY(staging);
+  TRY(check_nothing_is_orphaned(*superblock, options, *journal, staging->get()));
+  auto volumes = Volumes::open(env.disk, options, *superblock);
+  TRY(volumes);
+
+  TRY(begin_incarnation(*superblock, journal->head.lsn, env.loop.random()));
+  TRY(slots.write(superblock->SerializeAsString()));
+  return OpenedFolder{std::move(slots),    std::move(*superblock), std::move(*ring),
+                      std::move(*journal), std::move(*volumes),    std::move(*staging)};
+}
+
+}  // namespace tidemark::store

@@ -1,0 +1,47 @@
+#include "store/lineage.h"
+
+#include <algorithm>
+
+namespace tidemark::store {
+namespace {
+
+constexpr int kMaxIncarnations = 4096;
+
+// The number of incarnations that began before `lsn`.
+int count_before(const pb::Lineage& lineage, Lsn lsn) {
+  const auto& firsts = lineage.first_lsns();
+  return static_cast<int>(std::lower_bound(firsts.begin(), firsts.end(), std::to_underlying(lsn)) -
+                          firsts.begin());
+}
+
+}  // namespace
+
+std::uint64_t writer_up_to(const pb::Lineage& lineage, Lsn end) {
+  const int count = count_before(lineage, end);
+  return count == 0 ? 0 : lineage.incarnations(count - 1);
+}
+
+std::uint64_t newest_incarnation(const pb::Lineage& lineage) {
+  return lineage.incarnations().empty() ? 0 : *lineage.incarnations().rbegin();
+}
+
+Status begin_incarnation(pb::Superblock& superblock, Lsn lsn, std::uint64_t random) {
+  auto& incarnations = *superblock.mutable_lineage()->mutable_incarnations();
+  auto& firsts = *superblock.mutable_lineage()->mutable_first_lsns();
+  const int kept = count_before(superblock.lineage(), lsn);
+  incarnations.Truncate(kept);
+  firsts.Truncate(kept);
+  if (kept >= kMaxIncarnations) {
+    if (firsts[1] > superblock.checkpoint().lsn()) {
+      return fail("the journal holds unapplied records of {} runs, which is the limit", kept);
+    }
+    incarnations.erase(incarnations.begin());
+    firsts.erase(firsts.begin());
+  }
+  incarnations.Add(random | 1);  // Zero means none.
+  firsts.Add(std::to_underlying(lsn));
+  superblock.set_durable(std::to_underlying(lsn));
+  return {};
+}
+
+}  // namespace tidemark::store

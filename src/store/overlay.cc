@@ -1,0 +1,159 @@
+#include "store/overlay.h"
+
+#include <algorithm>
+
+namespace tidemark::store {
+namespace {
+
+using enum Piece::Source;
+
+constexpr int kRetiredPerTurn = 256;
+// Larger reads would keep the loop too long, even from the cache.
+constexpr std::uint64_t kMaxInlineBytes = 256 * kKiB;
+constexpr std::size_t kMaxInlinePieces = 32;
+constexpr std::size_t kMaxPiecesForRuns = 4096;  // What follows them counts as data.
+
+std::span<char> part_for(const Piece& piece, const Extent& whole, std::span<char> out) {
+  return out.subspan(piece.extent.offset - whole.offset, piece.extent.length);
+}
+
+Result<Bytes> read_pieces(const Extent& extent, std::span<const Piece> pieces, const Ring& ring,
+                          Image& below) {
+  Bytes out(extent.length, '\0');
+  for (const Piece& piece : pieces) {
+    const std::span<char> part = part_for(piece, extent, out);
+    if (piece.source == kJournal) TRY(ring.read(piece.at, part));
+    if (piece.source == kBelow) TRY(below.read(extent.volume, piece.extent.offset, part));
+  }
+  return out;
+}
+
+Result<std::vector<Extent>> find_runs(std::span<const Piece> pieces, std::size_t max_runs,
+                                      Image& below) {
+  std::vector<Extent> runs;
+  for (const Piece& piece : pieces) {
+    if (piece.source == kZero) continue;
+    Extent rest = piece.extent;
+    while (rest.length != 0) {
+      const auto found = piece.source == kJournal ? std::optional(rest) : below.next_data(rest);
+      TRY(found);
+      if (!*found) break;
+      const Extent run = **found;
+      if (!runs.empty() && runs.back().end() == run.offset) {
+        runs.back().length += run.length;
+      } else if (runs.size() < max_runs) {
+        runs.push_back(run);
+      } else {
+        return runs;
+      }
+      rest = {rest.volume, run.end(), rest.end() - run.end()};
+    }
+  }
+  return runs;
+}
+
+}  // namespace
+
+Overlay::Overlay(env::Loop& loop, Host& host, Journal& journal, std::shared_ptr<Volumes> volumes)
+    : loop_(loop),
+      host_(host),
+      journal_(journal),
+      volumes_(std::move(volumes)),
+      retired_(journal.tail()) {
+  for (const Record& record : journal.records()) map_.add(record);
+}
+
+template <typename Work, typename Done>
+void Overlay::compute(Work work, Done done) {
+  Reader& reader = *std::ranges::min_element(readers_, {}, &Reader::jobs);
+  if (!reader.worker) reader.worker = loop_.worker("store-read", env::Priority::kUrgent);
+  ++reader.jobs;
+  reader.worker->compute(std::move(work), [&reader, done = std::move(done)](auto result) mutable {
+    --reader.jobs;
+    done(std::move(result));
+  });
+}
+
+void Overlay::retire(Lsn applied) {
+  if (retired_ >= applied) return;
+  auto record = journal_.record_after(retired_);
+  for (int count = 0; count < kRetiredPerTurn && retired_ < applied; ++count, ++record) {
+    map_.remove(*record);
+    retired_ = record->end;
+  }
+  if (retired_ < applied) host_.wake();
+}
+
+void Overlay::truncate(Lsn lsn, Callback<> done) {
+  if (lsn == journal_.head()) return done();
+  compute(
+      [first = journal_.record_after(std::min(retired_, lsn)), last = journal_.record_after(lsn)] {
+        ExtentMap map;
+        for (auto record = first; record != last; ++record) map.add(*record);
+        return map;
+      },
+      [this, lsn, done = std::move(done)](ExtentMap map) mutable {
+        // Freeing a large map takes long, too.
+        compute([old = std::exchange(map_, std::move(map))]() mutable { return old = {}, true; },
+                [](bool) {});
+        retired_ = std::min(retired_, lsn);
+        done();
+      });
+}
+
+void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
+                   Callback<Result<Bytes>> done) {
+  std::vector<Piece> pieces;
+  Lsn oldest = journal_.head();
+  map_.cover(extent, [&](const Piece& piece) {
+    pieces.push_back(piece);
+    if (piece.source != kJournal) return true;
+    oldest = std::min(oldest, piece.at);
+    if (piece.at >= journal_.written()) journal_.flush();
+    return true;
+  });
+  if (host_.is_halted()) return done(fail("the store has failed, and serves no reads"));
+
+  if (extent.length <= kMaxInlineBytes && pieces.size() <= kMaxInlinePieces) {
+    Bytes out(extent.length, '\0');
+    if (read_cached(extent, pieces, staging != nullptr, out)) return done(std::move(out));
+  }
+  compute(
+      [extent, pieces = std::move(pieces), &ring = journal_.ring(), pin = journal_.pin(oldest),
+       below = StagedImage(volumes_, std::move(staging))]() mutable {
+        const Journal::Pin held = std::move(pin);
+        return read_pieces(extent, pieces, ring, below);
+      },
+      std::move(done));
+}
+
+bool Overlay::read_cached(const Extent& extent, std::span<const Piece> pieces, bool has_staging,
+                          std::span<char> out) const {
+  return std::ranges::all_of(pieces, [&](const Piece& piece) {
+    const std::span<char> part = part_for(piece, extent, out);
+    if (piece.source == kJournal) return journal_.ring().read_cached(piece.at, part);
+    return piece.source == kZero ||
+           (!has_staging && volumes_->read_cached(extent.volume, piece.extent.offset, part));
+  });
+}
+
+void Overlay::data_runs(const Extent& extent, std::size_t max_runs,
+                        std::shared_ptr<Staging> staging,
+                        Callback<Result<std::vector<Extent>>> done) {
+  std::vector<Piece> pieces;
+  map_.cover(extent, [&](const Piece& piece) {
+    if (pieces.size() < kMaxPiecesForRuns) {
+      pieces.push_back(piece);
+      return true;
+    }
+    const std::uint64_t offset = piece.extent.offset;
+    pieces.push_back({{extent.volume, offset, extent.end() - offset}, kJournal});
+    return false;
+  });
+  compute([pieces = std::move(pieces), max_runs,
+           below = StagedImage(volumes_, std::move(staging))]() mutable {
+    return find_runs(pieces, max_runs, below);
+  }, std::move(done));
+}
+
+}  // namespace tidemark::store

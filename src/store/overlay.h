@@ -1,0 +1,52 @@
+// Serves reads: records that are not yet applied, over staging, over the volumes.
+// Loop thread only. What the page cache cannot answer at once goes to a worker.
+//
+// Invariant: the map covers exactly the records from retired() to the head, and the journal's
+// tail does not pass retired().
+#pragma once
+
+#include <array>
+
+#include "store/extent_map.h"
+#include "store/journal.h"
+#include "store/staging.h"
+
+namespace tidemark::store {
+
+class Overlay {
+ public:
+  Overlay(env::Loop& loop, Host& host, Journal& journal, std::shared_ptr<Volumes> volumes);
+
+  void add(const Record& record) { map_.add(record); }
+  // Forgets records up to `applied`, a bounded number in each turn.
+  void retire(Lsn applied);
+  Lsn retired() const { return retired_; }
+  // Forgets the records after `lsn`, and shows again what they hid. Until `done`, the journal's
+  // records must not change, and retire() must not be called.
+  void truncate(Lsn lsn, Callback<> done);
+
+  void read(const Extent& extent, std::shared_ptr<Staging> staging, Callback<Result<Bytes>> done);
+  void data_runs(const Extent& extent, std::size_t max_runs, std::shared_ptr<Staging> staging,
+                 Callback<Result<std::vector<Extent>>> done);
+
+ private:
+  struct Reader {
+    std::unique_ptr<env::Worker> worker;  // Made when first needed.
+    std::size_t jobs = 0;
+  };
+
+  bool read_cached(const Extent& extent, std::span<const Piece> pieces, bool has_staging,
+                   std::span<char> out) const;
+  template <typename Work, typename Done>
+  void compute(Work work, Done done);
+
+  env::Loop& loop_;
+  Host& host_;
+  Journal& journal_;
+  std::shared_ptr<Volumes> volumes_;
+  ExtentMap map_;
+  Lsn retired_;
+  std::array<Reader, 4> readers_;
+};
+
+}  // namespace tidemark::store

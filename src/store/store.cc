@@ -1,0 +1,227 @@
+#include "store/store.h"
+
+#include "base/check.h"
+#include "base/rules.h"
+#include "store/folder.h"
+#include "store/lineage.h"
+#include "store/truncator.h"
+
+namespace tidemark::store {
+namespace {
+
+// Joins the parts. They do their work in turn(), and the owner's callbacks, which may destroy the
+// store, run only where nothing follows them.
+class JournaledStore final : public Store, private Host {
+ public:
+  JournaledStore(env::Env env, const std::string& folder, OpenedFolder opened)
+      : loop_(env.loop),
+        notes_(std::move(opened.journal.notes)),
+        volumes_(std::move(opened.volumes)),
+        superblock_(loop_, *this, std::move(opened.superblock_file), std::move(opened.superblock)),
+        journal_(loop_, *this, std::move(opened.ring), std::move(opened.journal),
+                 newest_incarnation(superblock_.contents().lineage())),
+        overlay_(loop_, *this, journal_, volumes_),
+        applier_(env, *this, journal_, folder, volumes_, std::move(opened.staging),
+                 superblock_.contents()),
+        checkpointer_(env, *this, journal_, applier_, superblock_),
+        truncator_({loop_, *this, superblock_, journal_, overlay_, applier_, checkpointer_}),
+        reported_(progress()) {
+    wake();
+  }
+
+  void set_events(Events events) override { events_ = std::make_shared<Events>(std::move(events)); }
+
+  std::uint64_t id() const override { return superblock_.contents().id(); }
+
+  Position position(Lsn lsn) const override {
+    if (lsn == Lsn{}) return {id(), lsn, id()};
+    return {writer_up_to(superblock_.contents().lineage(), lsn), lsn,
+            journal_.boundary_at(lsn).value_or(Boundary{}).hash};
+  }
+
+  bool has_in_history(const Position& claimed) const override {
+    if (claimed.lsn > head()) return false;
+    if (!rule_holds("history-matches")) return true;
+    const Position own = position(claimed.lsn);
+    if (own.incarnation == 0 || own.incarnation != claimed.incarnation) return false;
+    if (own.hash == 0) return claimed.lsn < tail();
+    return claimed.hash == 0 || claimed.hash == own.hash;
+  }
+
+  const Bytes& state() const override { return superblock_.durable_state(); }
+
+  void save_state(Bytes state, Callback<> done) override {
+    CHECK(state.size() <= kMaxStateBytes);
+    superblock_.contents().set_state(std::move(state));
+    superblock_.contents().set_durable(std::to_underlying(journal_.lasting()));
+    superblock_.save(deferred(std::move(done)));
+  }
+
+  std::vector<Note> take_recovered_notes() override { return std::exchange(notes_, {}); }
+
+  bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const override {
+    return !is_halted_ && journal_.has_room(payload_bytes, records);
+  }
+
+  Lsn append_write(VolumeId volume, std::uint64_t offset, ByteView data) override {
+    CHECK(data.size() <= kMaxRecordPayload);
+    return append_change(RecordKind::kWrite, {volume, offset, data.size()}, data);
+  }
+
+  Lsn append_zero(const Extent& extent) override {
+    return append_change(RecordKind::kZero, extent, {});
+  }
+
+  Lsn append_note(ByteView note) override {
+    CHECK(note.size() <= kMaxNoteBytes);
+    return journal_.append(RecordKind::kNote, {.length = note.size()}, note).end;
+  }
+
+  void request_sync() override { journal_.request_sync(); }
+
+  Lsn head() const override { return journal_.head(); }
+  Lsn written() const override { return journal_.written(); }
+  Lsn durable() const override { return journal_.durable(); }
+  Lsn scheduled() const override { return applier_.scheduled(); }
+  Lsn applied() const override { return applier_.applied(); }
+  Lsn tail() const override { return journal_.tail(); }
+  std::uint64_t capacity() const override { return journal_.ring().capacity(); }
+
+  std::optional<std::uint64_t> volume_size(VolumeId volume) const override {
+    return volumes_->size(volume);
+  }
+
+  void read(const Extent& extent, Callback<Result<Bytes>> done) override {
+    if (const Status valid = volumes_->check_holds(extent); !valid) {
+      return done(std::unexpected(valid.error()));
+    }
+    overlay_.read(extent, applier_.staging(), std::move(done));
+  }
+
+  void data_runs(const Extent& extent, std::size_t max_runs,
+                 Callback<Result<std::vector<Extent>>> done) override {
+    if (const Status valid = volumes_->check_holds(extent); !valid) {
+      return done(std::unexpected(valid.error()));
+    }
+    overlay_.data_runs(extent, max_runs, applier_.staging(), std::move(done));
+  }
+
+  Lsn boundary_within(Lsn from, Lsn limit, std::uint64_t max_bytes) const override {
+    return journal_.boundary_within(from, limit, max_bytes);
+  }
+
+  std::unique_ptr<JournalReader> read_journal(Lsn from, Lsn to) override {
+    return journal_.reader(from, to);
+  }
+
+  void set_apply_limit(Lsn limit) override {
+    applier_.set_apply_limit(limit);
+    if (limit > scheduled() || applier_.staging()) wake();
+  }
+
+  void set_spill_limit(Lsn limit) override {
+    applier_.set_spill_limit(limit);
+    if (limit > scheduled()) wake();
+  }
+
+  void truncate(Lsn lsn, Callback<> done) override {
+    truncator_.request(lsn, deferred(std::move(done)));
+    wake();
+  }
+
+  std::uint64_t space_wanted() const override {
+    return std::max(applier_.space_wanted(), checkpointer_.space_wanted());
+  }
+  std::uint64_t staged_bytes() const override { return applier_.staged_bytes(); }
+
+  void add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) override {
+    applier_.add_observer(std::move(observer), from);
+  }
+
+  void remove_observer(const std::shared_ptr<ApplyObserver>& observer) override {
+    applier_.remove_observer(observer);
+  }
+
+  void run_at(Lsn lsn, Callback<Image&> work, Callback<> done) override {
+    applier_.run_at(lsn, std::move(work), std::move(done));
+    wake();
+  }
+
+ private:
+  using Progress = std::tuple<Lsn, Lsn, Lsn, Lsn, Lsn, std::uint64_t, std::uint64_t>;
+
+  Progress progress() const {
+    return {written(), durable(), scheduled(), applied(), tail(), space_wanted(), staged_bytes()};
+  }
+
+  Lsn append_change(RecordKind kind, const Extent& extent, ByteView payload) {
+    CHECK(volumes_->check_holds(extent));
+    const Record& record = journal_.append(kind, extent, payload);
+    overlay_.add(record);
+    return record.end;
+  }
+
+  // Makes a callback that may destroy the store safe to call from inside a part.
+  Callback<> deferred(Callback<> done) {
+    return [this, done = std::move(done)]() mutable {
+      if (done) loop_.post(lifetime_.guard(std::move(done)));
+    };
+  }
+
+  void wake() override {
+    if (std::exchange(is_turn_posted_, true)) return;
+    loop_.post(lifetime_.guard([this] { turn(); }));
+  }
+
+  void halt(Error error) override {
+    if (std::exchange(is_halted_, true)) return;
+    loop_.post(lifetime_.guard([this, error = std::move(error)] {
+      if (const auto events = events_; events->on_failure) events->on_failure(error);
+    }));
+  }
+
+  bool is_halted() const override { return is_halted_; }
+
+  void turn() {
+    is_turn_posted_ = false;
+    journal_.flush();
+    if (is_halted_) return;
+    if (truncator_.is_pending()) {
+      truncator_.pump();
+    } else {
+      checkpointer_.pump();
+      applier_.pump();
+      overlay_.retire(applied());
+      journal_.release(std::min(checkpointer_.checkpoint(), overlay_.retired()));
+    }
+    if (const Progress now = progress(); now != std::exchange(reported_, now)) {
+      if (const auto events = events_; events->on_progress) events->on_progress();
+    }
+  }
+
+  env::Loop& loop_;
+  std::shared_ptr<Events> events_ = std::make_shared<Events>();
+  bool is_turn_posted_ = false;
+  bool is_halted_ = false;
+  std::vector<Note> notes_;
+  std::shared_ptr<Volumes> volumes_;
+  // Each part, and so its workers, is destroyed before the parts that it uses.
+  Superblock superblock_;
+  Journal journal_;
+  Overlay overlay_;
+  Applier applier_;
+  Checkpointer checkpointer_;
+  Truncator truncator_;
+  Progress reported_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Store>> Store::open(env::Env env, const Options& options) {
+  auto opened = open_folder(env, options);
+  TRY(opened);
+  return std::make_unique<JournaledStore>(env, options.folder, std::move(*opened));
+}
+
+}  // namespace tidemark::store

@@ -1,0 +1,116 @@
+#include "store/superblock.h"
+
+#include <xxhash.h>
+
+#include <array>
+#include <cstring>
+#include <optional>
+
+namespace tidemark::store {
+namespace {
+
+constexpr std::array<char, 8> kMagic{'T', 'M', 'S', 'T', 'O', 'R', 'E', '\n'};
+constexpr std::uint32_t kVersion = 1;
+
+struct SlotHeader {
+  std::uint64_t checksum = 0;  // Of the rest of the header, and the body.
+  std::array<char, 8> magic = kMagic;
+  std::uint32_t version = kVersion;
+  std::uint32_t body_bytes = 0;
+  std::uint64_t sequence = 0;
+};
+
+struct Slot {
+  SlotHeader header;
+  ByteView bytes;  // Header and body.
+};
+
+std::uint64_t checksum_of(ByteView slot) {
+  slot.remove_prefix(sizeof SlotHeader::checksum);
+  return XXH3_64bits(slot.data(), slot.size());
+}
+
+std::optional<Slot> intact_slot(ByteView bytes) {
+  SlotHeader header;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  bytes = bytes.substr(0, sizeof header + header.body_bytes);
+  if (header.magic != kMagic || header.checksum != checksum_of(bytes)) return std::nullopt;
+  return Slot{header, bytes};
+}
+
+}  // namespace
+
+Result<pb::Superblock> SuperblockFile::load() {
+  Bytes bytes(2 * kSlotBytes, '\0');
+  TRY(file_->read(0, bytes));
+  const auto first = intact_slot(ByteView(bytes).substr(0, kSlotBytes));
+  const auto second = intact_slot(ByteView(bytes).substr(kSlotBytes));
+  if (!first && !second) return fail("both copies of superblock {} are damaged", path_);
+  const Slot& newest = first ? *first : *second;  // The first is always written first.
+  if (newest.header.version != kVersion) {
+    return fail("superblock {} has format version {}, and this program reads only version {}",
+                path_, newest.header.version, kVersion);
+  }
+  pb::Superblock contents;
+  if (!contents.ParseFromString(Bytes(newest.bytes.substr(sizeof(SlotHeader)))) ||
+      contents.lineage().incarnations_size() != contents.lineage().first_lsns_size()) {
+    return fail("superblock {} cannot be understood", path_);
+  }
+  // The next write overwrites the first slot, so the second must be on the disk. If it is older
+  // than the first, it was synced before the first was written.
+  if (first && (!second || second->header.sequence >= first->header.sequence)) {
+    TRY(write_slot(1, first->bytes));
+  }
+  sequence_ = newest.header.sequence;
+  return contents;
+}
+
+Status SuperblockFile::write(ByteView serialized) {
+  if (sizeof(SlotHeader) + serialized.size() > kSlotBytes) {
+    return fail("superblock {} cannot hold {} bytes: the shard has too many volumes", path_,
+                serialized.size());
+  }
+  const SlotHeader header{.body_bytes = static_cast<std::uint32_t>(serialized.size()),
+                          .sequence = ++sequence_};
+  Bytes slot(reinterpret_cast<const char*>(&header), sizeof header);
+  slot.append(serialized);
+  const std::uint64_t checksum = checksum_of(slot);
+  std::memcpy(slot.data(), &checksum, sizeof checksum);
+  TRY(write_slot(0, slot));
+  return write_slot(1, slot);
+}
+
+Status SuperblockFile::write_slot(int index, ByteView slot) {
+  TRY(file_->write(index * kSlotBytes, slot));
+  return file_->sync();
+}
+
+Superblock::Superblock(env::Loop& loop, Host& host, SuperblockFile file, pb::Superblock contents)
+    : host_(host),
+      file_(std::move(file)),
+      contents_(std::move(contents)),
+      durable_state_(contents_.state()),
+      worker_(loop.worker("superblock", env::Priority::kUrgent)) {}
+
+void Superblock::save(Callback<> done) {
+  if (host_.is_halted()) return;
+  waiting_.push_back(std::move(done));
+  start_write();
+}
+
+void Superblock::start_write() {
+  if (is_writing_ || waiting_.empty()) return;
+  is_writing_ = true;
+  worker_->compute([this, bytes = contents_.SerializeAsString()] { return file_.write(bytes); },
+                   [this, state = contents_.state(),
+                    covered = std::exchange(waiting_, {})](const Status& status) mutable {
+                     if (!status) host_.halt(status.error());
+                     if (host_.is_halted()) return;
+                     durable_state_ = std::move(state);
+                     for (Callback<>& done : covered) done();
+                     is_writing_ = false;
+                     start_write();
+                   });
+}
+
+}  // namespace tidemark::store

@@ -1,0 +1,165 @@
+#include "store/volumes.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <set>
+
+#include "store/extent_map.h"
+
+namespace tidemark::store {
+namespace {
+
+// Writeback starts in steps of this size, so that a checkpoint leaves the device no long queue.
+constexpr std::uint64_t kWritebackBytes = 4 * kMiB;
+
+Result<std::shared_ptr<env::File>> open_known(env::Disk& disk, const VolumeSpec& spec,
+                                              const std::string& path, std::uint64_t known_size) {
+  if (spec.size < known_size) {
+    return fail("volume {} has {} bytes and cannot shrink to {}", spec.name, known_size, spec.size);
+  }
+  auto file = disk.open(path, env::OpenMode::kExisting);
+  if (!file && file.error().code == ENOENT) {
+    return fail("the file of volume {}, {}, is missing; put it back or rebuild this copy",
+                spec.name, path);
+  }
+  TRY(file);
+  const auto size = (*file)->size();
+  TRY(size);
+  if (*size < known_size) {
+    return fail("the file of volume {}, {}, was cut from {} bytes to {}", spec.name, path,
+                known_size, *size);
+  }
+  if (*size < spec.size) TRY((*file)->resize(spec.size));
+  if (known_size < spec.size) TRY((*file)->sync());
+  return file;
+}
+
+Result<std::shared_ptr<env::File>> open_new(env::Disk& disk, const VolumeSpec& spec,
+                                            const std::string& path) {
+  auto file = disk.open(path, env::OpenMode::kCreate);
+  TRY(file);
+  const auto size = (*file)->size();
+  TRY(size);
+  if (*size > spec.size) {
+    return fail("{} already has {} bytes, more than the {} of volume {}", path, *size, spec.size,
+                spec.name);
+  }
+  TRY((*file)->resize(spec.size));
+  TRY((*file)->sync());
+  return file;
+}
+
+bool continues(const Change& earlier, const Change& later) {
+  return !earlier.data.empty() && !later.data.empty() &&
+         earlier.extent.volume == later.extent.volume &&
+         earlier.extent.end() == later.extent.offset;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<Volumes>> Volumes::open(env::Disk& disk, const Options& options,
+                                               pb::Superblock& superblock) {
+  std::map<std::string, std::uint64_t> known;
+  for (const pb::Volume& volume : superblock.volumes()) known[volume.name()] = volume.size();
+  superblock.clear_volumes();
+
+  auto volumes = std::make_shared<Volumes>();
+  std::set<std::string> changed_folders;
+  for (const VolumeSpec& spec : options.volumes) {
+    if (spec.path.empty() && spec.name.contains('/')) {
+      return fail("volume name {} cannot be a file name", spec.name);
+    }
+    const std::string path =
+        spec.path.empty() ? options.folder + "/volumes/" + spec.name : spec.path;
+    const auto before = known.find(spec.name);
+    if (before == known.end()) {
+      std::string folder = std::filesystem::path(path).parent_path();
+      if (folder.empty()) folder = ".";
+      if (changed_folders.insert(folder).second) TRY(disk.make_folders(folder));
+    }
+    const auto file = before == known.end() ? open_new(disk, spec, path)
+                                            : open_known(disk, spec, path, before->second);
+    TRY(file);
+    if (!volumes->volumes_.emplace(volume_id(spec.name), Volume{spec.size, *file}).second) {
+      return fail("volume {} has the same id as another of its shard; rename it", spec.name);
+    }
+    pb::Volume& listed = *superblock.add_volumes();
+    listed.set_name(spec.name);
+    listed.set_size(spec.size);
+  }
+  for (const std::string& folder : changed_folders) TRY(disk.sync_folder(folder));
+  return volumes;
+}
+
+std::optional<std::uint64_t> Volumes::size(VolumeId volume) const {
+  const auto found = volumes_.find(volume);
+  return found == volumes_.end() ? std::nullopt : std::optional(found->second.size);
+}
+
+Status Volumes::check_holds(const Extent& extent) const {
+  const auto bytes = size(extent.volume);
+  if (bytes && extent.offset <= *bytes && extent.length <= *bytes - extent.offset) return {};
+  return fail("no volume with id {:08x} has {} bytes at offset {}",
+              std::to_underlying(extent.volume), extent.length, extent.offset);
+}
+
+Status Volumes::read(VolumeId volume, std::uint64_t offset, std::span<char> out) {
+  TRY(check_holds({volume, offset, out.size()}));
+  return volumes_.at(volume).file->read(offset, out);
+}
+
+bool Volumes::read_cached(VolumeId volume, std::uint64_t offset, std::span<char> out) {
+  return volumes_.at(volume).file->read_cached(offset, out);
+}
+
+Result<std::optional<Extent>> Volumes::next_data(const Extent& extent) {
+  TRY(check_holds({extent.volume, 0, 0}));
+  if (extent.length == 0) return std::nullopt;
+  const auto run = volumes_.at(extent.volume).file->next_data(extent.offset);
+  TRY(run);
+  if (!*run || (*run)->offset >= extent.end()) return std::nullopt;
+  return intersection({extent.volume, (*run)->offset, (*run)->length}, extent);
+}
+
+Status Volumes::apply(std::span<const Change> changes) {
+  Bytes joined;
+  while (!changes.empty()) {
+    std::size_t count = 1;
+    while (count < changes.size() && continues(changes[count - 1], changes[count])) ++count;
+    Change run = changes.front();
+    if (count > 1) {
+      joined.clear();
+      for (const Change& change : changes.first(count)) joined.append(change.data);
+      run.data = joined;
+      run.extent.length = joined.size();
+    }
+    TRY(write(run));
+    changes = changes.subspan(count);
+  }
+  return {};
+}
+
+Status Volumes::write(const Change& change) {
+  TRY(check_holds(change.extent));
+  Volume& volume = volumes_.at(change.extent.volume);
+  volume.is_unsynced = true;
+  if (change.data.empty()) return volume.file->zero({change.extent.offset, change.extent.length});
+  TRY(volume.file->write(change.extent.offset, change.data));
+  volume.dirty_bytes += change.data.size();
+  if (volume.dirty_bytes >= kWritebackBytes) {
+    volume.dirty_bytes = 0;
+    volume.file->start_writeback();
+  }
+  return {};
+}
+
+std::vector<std::shared_ptr<env::File>> Volumes::take_unsynced() {
+  std::vector<std::shared_ptr<env::File>> files;
+  for (auto& [id, volume] : volumes_) {
+    if (std::exchange(volume.is_unsynced, false)) files.push_back(volume.file);
+  }
+  return files;
+}
+
+}  // namespace tidemark::store

@@ -1,0 +1,52 @@
+// A store's raw volume files. Any thread may read; only the applier's worker changes them.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "env/disk.h"
+#include "store/image.h"
+#include "store/store.h"
+#include "store/superblock.pb.h"
+
+namespace tidemark::store {
+
+// New content for an extent.
+struct Change {
+  Extent extent;
+  ByteView data;  // Empty for zeroes.
+};
+
+class Volumes final : public Image {
+ public:
+  // Opens, creates or grows each file, durably, and replaces the superblock's list.
+  static Result<std::shared_ptr<Volumes>> open(env::Disk& disk, const Options& options,
+                                               pb::Superblock& superblock);
+
+  std::optional<std::uint64_t> size(VolumeId volume) const;
+  Status check_holds(const Extent& extent) const;
+
+  Status read(VolumeId volume, std::uint64_t offset, std::span<char> out) override;
+  bool read_cached(VolumeId volume, std::uint64_t offset, std::span<char> out);
+  Result<std::optional<Extent>> next_data(const Extent& extent) override;
+
+  // Neighbours among the sorted, disjoint `changes` share one write.
+  Status apply(std::span<const Change> changes);
+  // The files changed since the last call.
+  std::vector<std::shared_ptr<env::File>> take_unsynced();
+
+ private:
+  struct Volume {
+    std::uint64_t size = 0;
+    std::shared_ptr<env::File> file;
+    bool is_unsynced = false;
+    std::uint64_t dirty_bytes = 0;  // Since writeback was last started.
+  };
+
+  Status write(const Change& change);
+
+  std::map<VolumeId, Volume> volumes_;
+};
+
+}  // namespace tidemark::store
