@@ -97,8 +97,17 @@ void Overlay::truncate(Lsn lsn, Callback<> done) {
         compute([old = std::exchange(map_, std::move(map))]() mutable { return old = {}, true; },
                 [](bool) {});
         retired_ = std::min(retired_, lsn);
-        done();
+        // Reads under way may be using the dropped records, which new ones will overwrite.
+        after_earlier_reads(0, std::move(done));
       });
+}
+
+void Overlay::after_earlier_reads(std::size_t first_reader, Callback<> done) {
+  if (first_reader == readers_.size() || !readers_[first_reader].worker) return done();
+  readers_[first_reader].worker->run([] {},
+                                     [this, first_reader, done = std::move(done)]() mutable {
+                                       after_earlier_reads(first_reader + 1, std::move(done));
+                                     });
 }
 
 void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
@@ -150,10 +159,12 @@ void Overlay::data_runs(const Extent& extent, std::size_t max_runs,
     pieces.push_back({{extent.volume, offset, extent.end() - offset}, kJournal});
     return false;
   });
-  compute([pieces = std::move(pieces), max_runs,
-           below = StagedImage(volumes_, std::move(staging))]() mutable {
-    return find_runs(pieces, max_runs, below);
-  }, std::move(done));
+  compute(
+      [pieces = std::move(pieces), max_runs,
+       below = StagedImage(volumes_, std::move(staging))]() mutable {
+        return find_runs(pieces, max_runs, below);
+      },
+      std::move(done));
 }
 
 }  // namespace tidemark::store

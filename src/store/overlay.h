@@ -35,6 +35,7 @@ class Overlay {
     std::size_t jobs = 0;
   };
 
+  void after_earlier_reads(std::size_t first_reader, Callback<> done);
   bool read_cached(const Extent& extent, std::span<const Piece> pieces, bool has_staging,
                    std::span<char> out) const;
   template <typename Work, typename Done>
