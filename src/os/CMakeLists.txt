@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_env tm_config)
+tidemark_subsystem(USES tm_env tm_config tm_pki Boost::headers OpenSSL::SSL)

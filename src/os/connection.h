@@ -1,0 +1,102 @@
+// One TCP connection that carries frames under TLS, between two members of a group. No frame goes
+// either way before the peer's certificate has passed, bar a refusal.
+//
+// The owner is never called from inside its own calls, and may destroy the connection when called.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "os/frame.h"
+#include "os/reactor.h"
+#include "os/tls_stream.h"
+#include "os/turns.h"
+
+namespace tidemark::os {
+
+// What the connections of one network share.
+struct Transport {
+  Reactor& reactor;
+  std::string group;
+  TlsIdentity identity;
+  Turns turns;
+  Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
+};
+
+class Connection {
+ public:
+  class Owner {
+   public:
+    // False stops the reading, before the payload is allocated, until resume().
+    virtual bool admit(Connection& from, const FrameHeader& header) = 0;
+    virtual void on_frame(Connection& from, Frame frame) = 0;
+    // Writing that flush() left for later has stopped: the connection is idle, or blocked.
+    virtual void on_written(Connection& to) = 0;
+    virtual void on_end(Connection& ended, Error error) = 0;  // Must destroy it.
+
+   protected:
+    ~Owner() = default;
+  };
+
+  Connection(Transport& transport, Owner& owner, const config::Node& dialled);
+  Connection(Transport& transport, Owner& owner, std::unique_ptr<Socket> accepted);
+
+  void hand_to(Owner& owner) { owner_ = &owner; }
+  // Reads only in turns, and leaves little unsent in the kernel, where no other stripe can take it.
+  void set_bulk();
+  const env::Peer& peer() const { return peer_; }
+
+  void enqueue(Frame frame);
+  void flush();  // A few bytes go at once; more go in turns.
+  void send(Frame frame);
+  // Tells the peer why, as far as the socket takes it now. Destroy the connection next.
+  void refuse(const std::string& reason);
+  bool is_idle() const { return writing_ == Writing::kIdle; }
+  bool is_blocked() const { return writing_ == Writing::kBlocked; }
+
+  void resume();
+  bool is_paused() const { return is_paused_; }
+  // Whether anything has arrived since the last call, read or not.
+  bool has_heard();
+
+ private:
+  enum class Writing { kNotYet, kIdle, kInTurn, kBlocked, kBroken };
+
+  Connection(Transport& transport, Owner& owner);
+  void start_tls(TlsStream::Side side);
+  void shake_hands();
+  Status check_peer();
+  void tune_for_bulk();
+
+  void wait_to_read();
+  void read_in_turn();
+  void read_slice();
+
+  void write_in_turn();
+  void write_slice();
+  Result<bool> push_slice();
+
+  void end(Error error) { owner_->on_end(*this, std::move(error)); }
+
+  Transport& transport_;
+  Owner* owner_;
+  std::optional<std::string> dialled_;
+  env::Peer peer_;
+  std::unique_ptr<Socket> socket_;
+  std::optional<TlsStream> tls_;
+  std::unique_ptr<env::Timer> greeting_timer_;
+  bool is_bulk_ = false;
+
+  FrameParser parser_;
+  bool is_paused_ = false;
+  std::uint64_t bytes_heard_ = 0;
+
+  Writing writing_ = Writing::kNotYet;
+  std::deque<Bytes> pieces_;   // Not yet encrypted.
+  std::size_t encrypted_ = 0;  // Of the first piece.
+
+  Lifetime lifetime_;
+  std::shared_ptr<char> alive_ = std::make_shared<char>();
+};
+
+}  // namespace tidemark::os

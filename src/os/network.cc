@@ -1,0 +1,134 @@
+#include "os/network.h"
+
+#include <algorithm>
+#include <list>
+#include <map>
+
+namespace tidemark::os {
+namespace {
+
+using Acceptor = Callback<std::unique_ptr<env::Channel>>;
+
+// Owns each accepted connection until its hello.
+class TlsNetwork final : public env::Network, private Connection::Owner {
+ public:
+  TlsNetwork(const config::Config& config, TlsIdentity identity, const env::Clock& clock,
+             Reactor& reactor, NetworkLimits limits)
+      : config_(config),
+        limits_(limits),
+        transport_{reactor, config.group, std::move(identity), {clock, reactor}, limits.greeting} {}
+
+  Status open_port(const config::Address& address) {
+    auto listener = transport_.reactor.listen(address, [this](std::unique_ptr<Socket> socket) {
+      if (ungreeted_.size() >= limits_.most_ungreeted) ungreeted_.pop_front();
+      Owner& owner = *this;
+      ungreeted_.push_back(std::make_unique<Connection>(transport_, owner, std::move(socket)));
+    });
+    TRY(listener);
+    listener_ = std::move(*listener);
+    return {};
+  }
+
+  std::unique_ptr<env::Channel> connect(const std::string& node, const std::string& service,
+                                        env::ChannelOptions options,
+                                        env::ChannelEvents events) override {
+    Hello hello;
+    hello.set_service(service);
+    hello.set_channel(transport_.reactor.random());
+    hello.set_bulk(options.bulk);
+    hello.set_silence_limit_ns(options.silence_limit.count());
+    auto channel = std::make_unique<StripedChannel>(transport_, limits_.stripes, std::move(hello),
+                                                    env::Peer{node});
+    channel->set_events(std::move(events));
+    if (const auto found = config_.nodes.find(node); found != config_.nodes.end()) {
+      channel->dial(found->second);
+    } else {
+      channel->close_soon({"the config has no such node"});
+    }
+    return channel;
+  }
+
+  void listen(const std::string& service, Acceptor accept) override {
+    if (accept) {
+      services_[service] = std::make_shared<Acceptor>(std::move(accept));
+    } else {
+      services_.erase(service);
+    }
+  }
+
+ private:
+  bool admit(Connection& /*from*/, const FrameHeader& header) override {
+    return header.kind == FrameKind::kHello;  // Any other waits out the greeting limit, unread.
+  }
+
+  void on_frame(Connection& from, Frame frame) override {
+    auto connection = release(from);
+    Hello hello;
+    if (!hello.ParseFromString(frame.message.head)) return from.refuse("the hello is malformed");
+    if (hello.joins()) return join(std::move(connection), hello);
+    open_channel(std::move(connection), hello);
+  }
+
+  void on_written(Connection& /*to*/) override {}  // Only the preamble is sent before the hello.
+  void on_end(Connection& ended, Error /*error*/) override { release(ended); }
+
+  std::unique_ptr<Connection> release(const Connection& connection) {
+    const auto found =
+        std::ranges::find(ungreeted_, &connection, &std::unique_ptr<Connection>::get);
+    auto released = std::move(*found);
+    ungreeted_.erase(found);
+    return released;
+  }
+
+  void open_channel(std::unique_ptr<Connection> connection, const Hello& hello) {
+    const auto service = services_.find(hello.service());
+    if (service == services_.end()) return connection->refuse("this service is not offered now");
+    auto channel =
+        std::make_unique<StripedChannel>(transport_, limits_.stripes, hello, connection->peer());
+    if (hello.bulk()) {
+      std::erase_if(bulk_channels_, [](const auto& entry) { return entry.second.expired(); });
+      bulk_channels_[key_of(*connection, hello)] = channel->while_open();
+    }
+    channel->accept(std::move(connection));
+    const auto accept = service->second;  // It may replace itself.
+    (*accept)(std::move(channel));
+  }
+
+  void join(std::unique_ptr<Connection> connection, const Hello& hello) {
+    const auto found = bulk_channels_.find(key_of(*connection, hello));
+    const auto channel = found == bulk_channels_.end() ? nullptr : found->second.lock();
+    if (!channel || !channel->can_widen())
+      return connection->refuse("no channel takes this stripe");
+    channel->accept(std::move(connection));
+  }
+
+  using ChannelKey = std::tuple<std::string, bool, std::uint64_t>;
+  static ChannelKey key_of(const Connection& connection, const Hello& hello) {
+    return {connection.peer().name, connection.peer().is_operator, hello.channel()};
+  }
+
+  const config::Config& config_;
+  NetworkLimits limits_;
+  Transport transport_;
+  std::map<std::string, std::shared_ptr<Acceptor>> services_;
+  std::map<ChannelKey, std::weak_ptr<StripedChannel>> bulk_channels_;
+  std::list<std::unique_ptr<Connection>> ungreeted_;  // Oldest first.
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<env::Network>> make_network(const config::Config& config,
+                                                   const std::string& identity,
+                                                   const env::Clock& clock, Reactor& reactor,
+                                                   NetworkLimits limits) {
+  auto tls = TlsIdentity::load(config.tls_dir, identity);
+  TRY(tls);
+  auto network = std::make_unique<TlsNetwork>(config, std::move(*tls), clock, reactor, limits);
+  if (const auto node = config.nodes.find(identity); node != config.nodes.end()) {
+    TRY(network->open_port(node->second.address));
+  }
+  return network;
+}
+
+}  // namespace tidemark::os

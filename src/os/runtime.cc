@@ -1,0 +1,73 @@
+#include "os/runtime.h"
+
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "os/clock.h"
+#include "os/disk.h"
+#include "os/network.h"
+#include "os/reactor.h"
+
+namespace tidemark::os {
+namespace {
+
+constexpr Nanos kTimerSlack = 1us;
+
+void prepare_process() {
+  // Both turn into errors of the call that met them.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
+}
+
+class SystemRuntime final : public Runtime {
+ public:
+  Status start(const config::Config& config, const std::string& identity) {
+    const auto found = config.nodes.find(identity);
+    const config::Node node = found == config.nodes.end() ? config::Node{} : found->second;
+    auto clock = make_clock(node.clock_offset, node.clock_drift_ppm);
+    TRY(clock);
+    clock_ = std::move(*clock);
+    reactor_ = Reactor::create(*clock_);
+    auto network = make_network(config, identity, *clock_, *reactor_);
+    TRY(network);
+    network_ = std::move(*network);
+    return {};
+  }
+
+  env::Clock& clock() override { return *clock_; }
+  env::Loop& loop() override { return *reactor_; }
+  env::Disk& disk() override { return disk_; }
+  env::Network& network() override { return *network_; }
+  boost::asio::io_context& context() override { return reactor_->context(); }
+
+  void on_signal(int number, Callback<> handler) override {
+    reactor_->on_signal(number, std::move(handler));
+  }
+  void run() override { reactor_->run(); }
+  void stop() override { reactor_->stop(); }
+
+ private:
+  Disk disk_;
+  std::unique_ptr<env::Clock> clock_;
+  std::unique_ptr<Reactor> reactor_;
+  std::unique_ptr<env::Network> network_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Runtime>> Runtime::create(const config::Config& config,
+                                                 const std::string& identity) {
+  prepare_process();
+  auto runtime = std::make_unique<SystemRuntime>();
+  TRY(runtime->start(config, identity));
+  return runtime;
+}
+
+}  // namespace tidemark::os

@@ -1,0 +1,204 @@
+#include "os/striped_channel.h"
+
+#include <algorithm>
+
+namespace tidemark::os {
+namespace {
+
+// Silence is counted in ticks, not read off a clock: a loop that was paused counts just one.
+constexpr int kTicksPerSilenceLimit = 4;
+constexpr Nanos kShortestTick = 1ms;
+constexpr std::uint64_t kBatchBytes = 64 * kKiB;  // Small messages that waited go out together.
+
+Nanos tick_for(Nanos limit) { return std::max(limit / kTicksPerSilenceLimit, kShortestTick); }
+
+}  // namespace
+
+StripedChannel::StripedChannel(Transport& transport, StripeLimits limits, Hello hello,
+                               env::Peer peer)
+    : transport_(transport),
+      limits_(limits),
+      hello_(std::move(hello)),
+      peer_(std::move(peer)),
+      events_(std::make_shared<env::ChannelEvents>()),
+      arrivals_(limits.reorder_bytes),
+      ticker_(transport.reactor.timer([this] { tick(); })) {
+  ticker_->set(tick_for(silence_limit()));
+}
+
+void StripedChannel::dial(const config::Node& node) {
+  dialled_ = node;
+  dial_up_to(1);
+}
+
+void StripedChannel::dial_up_to(std::size_t stripes) {
+  while (stripes_.size() < stripes) {
+    hello_.set_joins(!stripes_.empty());
+    Owner& owner = *this;
+    add_stripe(std::make_unique<Connection>(transport_, owner, *dialled_), !hello_.joins())
+        .connection->send({.kind = FrameKind::kHello, .message = {hello_.SerializeAsString()}});
+  }
+}
+
+void StripedChannel::accept(std::unique_ptr<Connection> connection) {
+  connection->hand_to(*this);
+  add_stripe(std::move(connection), true).connection->send({.kind = FrameKind::kWelcome});
+  dispatch();
+}
+
+StripedChannel::Stripe& StripedChannel::add_stripe(std::unique_ptr<Connection> connection,
+                                                   bool may_carry) {
+  if (hello_.bulk()) connection->set_bulk();
+  return stripes_.emplace_back(std::move(connection), may_carry);
+}
+
+std::vector<StripedChannel::Stripe>::iterator StripedChannel::stripe_of(
+    const Connection& connection) {
+  return std::ranges::find(stripes_, &connection,
+                           [](const Stripe& stripe) { return stripe.connection.get(); });
+}
+
+bool StripedChannel::can_widen() const {
+  return hello_.bulk() && stripes_.size() < limits_.most_stripes;
+}
+
+void StripedChannel::set_events(env::ChannelEvents events) {
+  events_ = std::make_shared<env::ChannelEvents>(std::move(events));
+}
+
+void StripedChannel::send(env::Message message) {
+  if (!open_) return;
+  const std::uint64_t bytes = size_of(message);
+  if (bytes > env::kMaxMessageBytes) {
+    return close_soon(
+        {fmt::format("a message has {} bytes; the limit is {}", bytes, env::kMaxMessageBytes)});
+  }
+  queue_bytes_ += bytes;
+  backlog_bytes_ += bytes;
+  queue_.push_back(std::move(message));
+  dispatch();
+}
+
+std::uint64_t StripedChannel::queued_bytes() const {
+  std::uint64_t bytes = queue_bytes_;
+  for (const Stripe& stripe : stripes_) bytes += stripe.writing_bytes;
+  return bytes;
+}
+
+// Stripes are used in rotation, which keeps all their congestion windows open.
+void StripedChannel::dispatch() {
+  for (std::size_t left = stripes_.size(); left > 0 && !queue_.empty(); --left) {
+    last_used_ = (last_used_ + 1) % stripes_.size();
+    Stripe& stripe = stripes_[last_used_];
+    if (!stripe.may_carry || !stripe.connection->is_idle()) continue;
+    std::uint64_t bytes = 0;
+    for (std::uint64_t framing = 0; !queue_.empty() && bytes + framing < kBatchBytes;
+         framing += FrameHeader::kBytes) {
+      bytes += size_of(queue_.front());
+      stripe.connection->enqueue({FrameKind::kMessage, next_number_++, std::move(queue_.front())});
+      queue_.pop_front();
+    }
+    queue_bytes_ -= bytes;
+    stripe.connection->flush();
+    if (!stripe.connection->is_idle()) stripe.writing_bytes = bytes;
+  }
+  if (queue_.empty()) {
+    backlog_bytes_ = 0;
+  } else {
+    widen_if_backed_up();
+  }
+}
+
+void StripedChannel::widen_if_backed_up() {
+  auto is_blocked = [](const Stripe& stripe) { return stripe.connection->is_blocked(); };
+  if (!can_widen() || backlog_bytes_ < limits_.backlog_bytes) return;
+  if (!std::ranges::all_of(stripes_, is_blocked)) return;
+  backlog_bytes_ = 0;
+  const std::size_t wanted = std::min(stripes_.size() * 2, limits_.most_stripes);
+  if (dialled_) return dial_up_to(wanted);
+  stripes_.front().connection->send({.kind = FrameKind::kWiden, .number = wanted});
+}
+
+void StripedChannel::on_written(Connection& to) {
+  if (to.is_idle()) stripe_of(to)->writing_bytes = 0;
+  dispatch();
+}
+
+bool StripedChannel::admit(Connection& /*from*/, const FrameHeader& header) {
+  return header.kind != FrameKind::kMessage ||
+         arrivals_.admit(header.number, header.payload_bytes());
+}
+
+void StripedChannel::on_frame(Connection& from, Frame frame) {
+  if (frame.kind == FrameKind::kRefusal) return on_end(from, {"refused: " + frame.message.head});
+  if (frame.kind == FrameKind::kKeepAlive) return;
+  if (frame.kind == FrameKind::kWelcome && dialled_) {
+    stripe_of(from)->may_carry = true;
+    return dispatch();
+  }
+  if (frame.kind == FrameKind::kWiden && dialled_ && hello_.bulk()) {
+    return dial_up_to(std::min(frame.number, limits_.most_stripes));
+  }
+  if (frame.kind == FrameKind::kMessage && stripe_of(from)->may_carry) {
+    return receive(frame.number, std::move(frame.message));
+  }
+  close({fmt::format("a frame of kind {} is out of place", std::to_underlying(frame.kind))});
+}
+
+void StripedChannel::receive(std::uint64_t number, env::Message message) {
+  if (const Status pushed = arrivals_.push(number, std::move(message)); !pushed) {
+    return close(pushed.error());
+  }
+  const auto open = while_open();
+  while (auto due = arrivals_.pop()) {
+    for (Stripe& stripe : stripes_) stripe.connection->resume();
+    const auto events = events_;
+    if (events->on_message) events->on_message(std::move(*due));
+    if (open.expired()) return;
+  }
+}
+
+void StripedChannel::tick() {
+  ticker_->set(tick_for(silence_limit()));
+  auto is_paused = [](const Stripe& stripe) { return stripe.connection->is_paused(); };
+  if (std::ranges::all_of(stripes_, is_paused)) return close({"the peer skipped a message"});
+  for (Stripe& stripe : stripes_) {
+    Connection& connection = *stripe.connection;
+    if (connection.is_idle()) connection.send({.kind = FrameKind::kKeepAlive});
+    stripe.silent_ticks =
+        connection.has_heard() || connection.is_paused() ? 0 : stripe.silent_ticks + 1;
+  }
+  const Stripe& quietest = *std::ranges::max_element(stripes_, {}, &Stripe::silent_ticks);
+  if (quietest.silent_ticks < kTicksPerSilenceLimit) return;
+  on_end(*quietest.connection, {fmt::format("silent for {} s", to_seconds(silence_limit()))});
+}
+
+void StripedChannel::on_end(Connection& ended, Error error) {
+  const auto stripe = stripe_of(ended);
+  if (stripe->may_carry) return close(std::move(error));
+  stripes_.erase(stripe);  // If the peer did use it, the peer closes the channel.
+}
+
+void StripedChannel::drop_everything() {
+  open_.reset();
+  ticker_->cancel();
+  stripes_.clear();
+  queue_.clear();
+  queue_bytes_ = 0;
+  arrivals_ = ReorderBuffer(0);
+}
+
+void StripedChannel::close_soon(Error error) {
+  drop_everything();
+  transport_.reactor.post(lifetime_.guard([this, error = std::move(error)] { close(error); }));
+}
+
+void StripedChannel::close(Error error) {
+  drop_everything();
+  error.message =
+      fmt::format("channel '{}' with {}: {}", hello_.service(), peer_.name, error.message);
+  const auto events = events_;
+  if (events->on_close) events->on_close(std::move(error));
+}
+
+}  // namespace tidemark::os

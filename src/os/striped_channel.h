@@ -1,0 +1,84 @@
+// env::Channel on one connection or, for bulk traffic that backs up, on several: its stripes.
+// Messages are numbered, and each goes whole to a stripe that has written its last one. The end of
+// any stripe that may have carried a message closes the channel, so no gap is ever skipped.
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "os/connection.h"
+#include "os/hello.pb.h"
+#include "os/reorder_buffer.h"
+
+namespace tidemark::os {
+
+struct StripeLimits {
+  std::size_t most_stripes = 8;
+  // The stripes double when all are blocked, and this much was sent without the queue emptying.
+  std::uint64_t backlog_bytes = kMiB;
+  std::uint64_t reorder_bytes = 32 * kMiB;  // Beyond it, stripes that are ahead are not read.
+};
+
+class StripedChannel final : public env::Channel, private Connection::Owner {
+ public:
+  StripedChannel(Transport& transport, StripeLimits limits, Hello hello, env::Peer peer);
+
+  // Call one of these first.
+  void dial(const config::Node& node);
+  void accept(std::unique_ptr<Connection> connection);  // Also for each further stripe.
+  void close_soon(Error error);
+
+  bool can_widen() const;
+  // Expires when the channel closes or is destroyed.
+  std::weak_ptr<StripedChannel> while_open() const { return open_; }
+
+  void send(env::Message message) override;
+  std::uint64_t queued_bytes() const override;
+  void set_events(env::ChannelEvents events) override;
+  const env::Peer& peer() const override { return peer_; }
+
+ private:
+  struct Stripe {
+    std::unique_ptr<Connection> connection;
+    bool may_carry = false;           // A dialled stripe after the first waits for its welcome.
+    std::uint64_t writing_bytes = 0;  // Counts while the connection is not idle.
+    int silent_ticks = 0;
+  };
+
+  bool admit(Connection& from, const FrameHeader& header) override;
+  void on_frame(Connection& from, Frame frame) override;
+  void on_written(Connection& to) override;
+  void on_end(Connection& ended, Error error) override;
+
+  Stripe& add_stripe(std::unique_ptr<Connection> connection, bool may_carry);
+  std::vector<Stripe>::iterator stripe_of(const Connection& connection);
+  void dial_up_to(std::size_t stripes);
+  void dispatch();
+  void widen_if_backed_up();
+  void receive(std::uint64_t number, env::Message message);
+  void tick();
+  Nanos silence_limit() const { return Nanos(hello_.silence_limit_ns()); }
+  void drop_everything();
+  void close(Error error);
+
+  Transport& transport_;
+  StripeLimits limits_;
+  Hello hello_;
+  env::Peer peer_;
+  std::optional<config::Node> dialled_;
+  std::shared_ptr<env::ChannelEvents> events_;  // Shared with a running event, which may end us.
+
+  std::vector<Stripe> stripes_;
+  std::size_t last_used_ = 0;
+  std::deque<env::Message> queue_;
+  std::uint64_t queue_bytes_ = 0;
+  std::uint64_t backlog_bytes_ = 0;
+  std::uint64_t next_number_ = 0;
+  ReorderBuffer arrivals_;
+
+  std::unique_ptr<env::Timer> ticker_;
+  std::shared_ptr<StripedChannel> open_{this, [](StripedChannel*) {}};
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::os

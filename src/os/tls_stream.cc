@@ -1,0 +1,103 @@
+#include "os/tls_stream.h"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "base/check.h"
+
+namespace tidemark::os {
+namespace {
+
+constexpr std::size_t kReadAheadBytes = 64 * kKiB;
+// One AES-GCM key is good for 2^24 records (RFC 8446, 5.5), which a busy stream sends in minutes.
+constexpr std::uint64_t kWritesPerKey = 1 << 14;
+
+// A BIO that appends to the Bytes in its data pointer.
+const BIO_METHOD* appending_method() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "append");
+    BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+      static_cast<Bytes*>(BIO_get_data(bio))->append(data, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return method;
+  }();
+  return kMethod;
+}
+
+}  // namespace
+
+TlsStream::TlsStream(SSL_CTX* context, int socket, Side side)
+    : socket_(socket), ssl_(SSL_new(context)) {
+  BIO* in = BIO_new_socket(socket, BIO_NOCLOSE);
+  BIO* out = BIO_new(appending_method());
+  CHECK(ssl_ && in && out);
+  BIO_set_data(out, &unsent_);
+  SSL_set_bio(ssl_.get(), in, out);
+  SSL_set_read_ahead(ssl_.get(), 1);
+  SSL_set_default_read_buffer_len(ssl_.get(), kReadAheadBytes);
+  // Frames carry their length, so an end without notice cannot pass off half a message.
+  SSL_set_options(ssl_.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
+  (side == Side::kDialler ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+}
+
+Result<bool> TlsStream::shake_hands() {
+  ERR_clear_error();
+  const int outcome = SSL_do_handshake(ssl_.get());
+  if (outcome != 1) TRY(check_only_waiting(outcome));
+  return outcome == 1;
+}
+
+Result<pki::Subject> TlsStream::peer() const {
+  const X509* certificate = SSL_get0_peer_certificate(ssl_.get());
+  if (certificate == nullptr) return fail("no certificate was shown");
+  return pki::read_subject(*certificate);
+}
+
+Result<std::size_t> TlsStream::read(std::span<char> out) {
+  if (ERR_peek_error() != 0) ERR_clear_error();  // Another's error would pass for ours.
+  std::size_t count = 0;
+  const int outcome = SSL_read_ex(ssl_.get(), out.data(), out.size(), &count);
+  if (outcome == 1) return count;
+  TRY(check_only_waiting(outcome));
+  return 0;
+}
+
+Status TlsStream::write(ByteView data) {
+  if (++writes_ % kWritesPerKey == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  std::size_t count = 0;
+  if (SSL_write_ex(ssl_.get(), data.data(), data.size(), &count) == 1) return {};
+  return fail("TLS: {}", pki::take_openssl_error());
+}
+
+Result<bool> TlsStream::flush() {
+  if (unsent_bytes() == 0) return true;
+  const ssize_t count =
+      TEMP_FAILURE_RETRY(send(socket_, unsent_.data() + sent_, unsent_bytes(), MSG_NOSIGNAL));
+  if (count < 0 && errno != EAGAIN) return fail("{}", std::generic_category().message(errno));
+  if (count > 0) sent_ += count;
+  if (unsent_bytes() > 0) return false;
+  unsent_.clear();
+  sent_ = 0;
+  return true;
+}
+
+Status TlsStream::check_only_waiting(int outcome) const {
+  const int code = errno;
+  const int kind = SSL_get_error(ssl_.get(), outcome);
+  if (kind == SSL_ERROR_WANT_READ) return {};
+  const std::string cause = pki::take_openssl_error();
+  if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
+    return fail("its certificate is refused: {}", X509_verify_cert_error_string(verdict));
+  }
+  if (kind == SSL_ERROR_SSL) return fail("TLS: {}", cause);
+  if (kind == SSL_ERROR_SYSCALL && code != 0) {
+    return fail("{}", std::generic_category().message(code));
+  }
+  return fail("closed by the peer");
+}
+
+}  // namespace tidemark::os

@@ -1,0 +1,110 @@
+#include "os/worker.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <tuple>
+
+namespace tidemark::os {
+namespace {
+
+constexpr std::size_t kLongestThreadName = 15;
+// A third of the loop's share when both want one core. Replication must not starve outright.
+constexpr int kBackgroundNice = 5;
+
+class ThreadWorker final : public env::Worker {
+ public:
+  ThreadWorker(env::Loop& loop, std::string_view name, env::Priority priority)
+      : loop_(loop), name_(name.substr(0, kLongestThreadName)), priority_(priority) {}
+
+  ~ThreadWorker() override {
+    {
+      const std::scoped_lock lock(mutex_);
+      is_stopping_ = true;
+    }
+    wake_.notify_one();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  void run(Callback<> work, Callback<> done) override {
+    const bool reports = done != nullptr;
+    if (reports) dones_.push_back(std::move(done));
+    {
+      const std::scoped_lock lock(mutex_);
+      jobs_.push_back({std::move(work), reports});
+    }
+    wake_.notify_one();
+    if (!thread_.joinable()) thread_ = std::thread([this] { serve(); });
+  }
+
+ private:
+  struct Job {
+    Callback<> work;
+    bool reports = false;
+  };
+
+  void serve() {
+    pthread_setname_np(pthread_self(), name_.c_str());
+    if (priority_ == env::Priority::kBackground) {
+      // A batch thread that wakes does not preempt the running one. Linux keeps nice by thread.
+      const sched_param none{};
+      pthread_setschedparam(pthread_self(), SCHED_BATCH, &none);
+      std::ignore = nice(kBackgroundNice);
+    }
+    while (auto job = next_job()) {
+      std::exchange(job->work, nullptr)();
+      if (job->reports) report_finished();
+    }
+  }
+
+  // Waits for a job. None once the worker is being destroyed.
+  std::optional<Job> next_job() {
+    std::unique_lock lock(mutex_);
+    wake_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+    if (is_stopping_) return std::nullopt;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    return job;
+  }
+
+  // One trip to the loop reports every job that finishes before it arrives.
+  void report_finished() {
+    if (finished_.fetch_add(1) > 0) return;
+    loop_.post([this, alive = std::weak_ptr(alive_)] {
+      if (alive.expired()) return;
+      for (auto count = finished_.exchange(0); count > 0 && !alive.expired(); --count) {
+        Callback<> done = std::move(dones_.front());
+        dones_.pop_front();
+        done();
+      }
+    });
+  }
+
+  env::Loop& loop_;
+  const std::string name_;
+  const env::Priority priority_;
+  std::thread thread_;
+  std::deque<Callback<>> dones_;  // Loop thread only.
+  std::atomic<std::size_t> finished_ = 0;
+
+  std::mutex mutex_;  // Guards the next two.
+  std::deque<Job> jobs_;
+  bool is_stopping_ = false;
+  std::condition_variable wake_;
+  const std::shared_ptr<char> alive_ = std::make_shared<char>();
+};
+
+}  // namespace
+
+std::unique_ptr<env::Worker> make_worker(env::Loop& loop, std::string_view name,
+                                         env::Priority priority) {
+  return std::make_unique<ThreadWorker>(loop, name, priority);
+}
+
+}  // namespace tidemark::os
