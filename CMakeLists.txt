@@ -13,3 +13,7 @@ foreach(subsystem IN LISTS subsystems)
   cmake_path(GET subsystem PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+
+if(TIDEMARK_TESTS)
+  include(cmake/Fuzz.cmake)
+endif()

@@ -1,0 +1,149 @@
+"""A lab in a folder of its own. Keyword arguments become options, as in programs.words."""
+
+import json
+import shutil
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+import nbd
+
+from .programs import BIN, Finished, run, wait_until, words
+
+Status = dict[str, Any]
+
+
+class Lab:
+    def __init__(self, name: str = "lab") -> None:
+        self.scratch = Path(tempfile.mkdtemp(prefix="tidemark-"))  # Removed by close().
+        self.scratch.chmod(0o755)  # Engines such as PostgreSQL do not run as root.
+        self.dir = self.scratch / name
+        self.config = self.dir / "cluster.toml"
+        self.record = self.scratch / "record"
+        self._background: list[subprocess.Popen[bytes]] = []
+
+    def command(self, verb: str, *arguments: object, check: bool = True,
+                **options: object) -> Finished:
+        """Any `tidemark-lab VERB --dir`."""
+        return run(BIN / "tidemark-lab", verb, *arguments, check=check, dir=self.dir, **options)
+
+    def tidemark(self, *arguments: object, check: bool = True, **options: object) -> Finished:
+        """Any `tidemark ... --config`."""
+        return run(BIN / "tidemark", *arguments, check=check, config=self.config, **options)
+
+    def up(self, **options: Any) -> None:
+        """Small unless told otherwise: 2 hosts, 4 databases and 2 standby nodes."""
+        options = {"hosts": 2, "volume_size": "256MiB", **options}
+        self.command("up", **options)
+
+    def link(self, *state: str, **shape: Any) -> None:
+        self.command("link", *state, **shape)
+
+    def kill(self, *names: str) -> None:
+        self.command("kill", *names)
+
+    def stop(self, *names: str) -> None:
+        self.command("stop", *names)
+
+    def start(self, *names: str) -> None:
+        self.command("start", *names)
+
+    def pause(self, *names: str) -> None:
+        self.command("pause", *names)
+
+    def resume(self, *names: str) -> None:
+        self.command("resume", *names)
+
+    def wipe(self, *names: str) -> None:
+        self.command("wipe", *names)
+
+    def isolate(self, *names: str) -> None:
+        self.command("isolate", *names)
+
+    def reconnect(self, *names: str) -> None:
+        self.command("reconnect", *names)
+
+    def members(self) -> dict[str, dict[str, Any]]:
+        """By name: state, pid, address, port and data_dir."""
+        return json.loads(self.command("ps", json=True).stdout)
+
+    def volume_file(self, node: str, shard: str, volume: str) -> Path:
+        return self.dir / "data" / node / "shards" / shard / "volumes" / volume
+
+    def status(self, site: str) -> Status:
+        return json.loads(self.tidemark("status", site=site, json=True).stdout)
+
+    def wait_for_status(self, site: str, timeout: float = 60, **expected: object) -> Status:
+        def matching() -> Status:
+            status = self.status(site)
+            assert all(status[key] == value for key, value in expected.items()), status
+            return status
+        return wait_until(matching, f"{site} to report {expected}", timeout)
+
+    def wait_until_replicated(self, target: str = "west", timeout: float = 60) -> None:
+        """Until the target's lag shows that it holds all that was acknowledged before this call."""
+        called = time.monotonic()
+
+        def caught_up() -> bool:
+            waited = time.monotonic() - called
+            status = self.status(target)
+            lag = status["lag_seconds"]
+            assert status["promotable"] and lag is not None and lag < waited, status
+            return True
+        wait_until(caught_up, f"{target} to catch up", timeout)
+
+    def exports(self, site: str) -> dict[str, str]:
+        """Each volume's NBD URI."""
+        lines = self.tidemark("exports", site=site).stdout.splitlines()
+        return dict(line.split(" ", 1) for line in lines)
+
+    def connect(self, site: str, volume: str) -> nbd.NBD:
+        handle = nbd.NBD()
+        handle.connect_uri(self.exports(site)[volume])
+        return handle
+
+    def promote(self, site: str = "west", check: bool = True, **options: object) -> Finished:
+        return self.tidemark("promote", check=check, site=site, yes=True, **options)
+
+    def load(self, site: str = "east", check: bool = True, **options: object) -> Finished:
+        """Runs the mail load to its end. Give it `rate` and `duration`."""
+        return run(*self._workload("load", site, options), check=check)
+
+    def start_load(self, site: str = "east", **options: object) -> subprocess.Popen[bytes]:
+        return self.spawn("load", *self._workload("load", site, options))
+
+    def check(self, site: str = "west", check: bool = True, **options: object) -> Finished:
+        """Checks a site's image against what the load recorded."""
+        return run(*self._workload("check", site, options), check=check)
+
+    def spawn(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
+        """Starts a program that ends with the lab at the latest. Its output is `log(name)`."""
+        with open(self.dir / "logs" / f"{name}.log", "ab") as log:
+            process = subprocess.Popen(words(*arguments), stdin=subprocess.DEVNULL, stdout=log,
+                                       stderr=log)
+        self._background.append(process)
+        return process
+
+    def log(self, name: str) -> str:
+        return (self.dir / "logs" / f"{name}.log").read_text(errors="replace")
+
+    def log_ends(self) -> str:
+        ends = []
+        for path in sorted(self.dir.glob("logs/*.log")):
+            lines = self.log(path.stem).splitlines()[-3 if "etcd" in path.stem else -40:]
+            ends += [f"==> {path.name}", *lines]
+        return "\n".join(ends)
+
+    def close(self) -> None:
+        for process in self._background:
+            process.kill()
+        self.command("down")  # Before the wait: a client of a paused node may be unable to die.
+        for process in self._background:
+            process.wait()
+        shutil.rmtree(self.scratch)
+
+    def _workload(self, verb: str, site: str, options: dict[str, object]) -> list[str]:
+        options = {"record": self.record, **options}
+        return words(BIN / "tidemark-lab", verb, config=self.config, site=site, **options)
