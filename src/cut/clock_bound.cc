@@ -18,7 +18,8 @@ struct Choice {
   std::size_t eighths;
   Nanos widest;
 };
-constexpr std::array<Choice, 4> kChoices{{{6, 1000us}, {4, 1300us}, {2, 1500us}, {1, 0us}}};
+constexpr std::array<Choice, 5> kChoices{
+    {{6, 1000us}, {4, 1300us}, {2, 1500us}, {1, 1700us}, {0, Nanos{}}}};
 
 // 250 ppm between the two clocks, and their granularity.
 Nanos error_over(Nanos span) { return std::chrono::abs(span) / 4000 + 2us; }

@@ -1,10 +1,14 @@
 #include "cut/member.h"
 
+#include <algorithm>
+
 namespace tidemark::cut {
 namespace {
 
 constexpr int kExchangesBeforeClaim = 4;
 constexpr Nanos kLongestProbeGap = 300ms;  // Above the idle period, whose checks then suffice.
+constexpr Nanos kShortestProbeGap = 10ms;
+constexpr Nanos kWideBound = 1ms;
 constexpr Nanos kRetryStep = 200us;
 constexpr int kMostRetrySteps = 16;
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
@@ -108,8 +112,15 @@ void Member::on_echo(const Exchange& exchange, Ticket marked) {
     probe_soon();
   } else {
     retries_ = 0;
-    probe_timer_->set(kLongestProbeGap);
+    probe_timer_->set(probe_gap());
   }
+}
+
+// A wide bound has no room for the drift allowance of old exchanges, so it is kept fresh.
+Nanos Member::probe_gap() const {
+  if (leader_is_idle_ || bound_.width(env_.clock.steady()) < kWideBound) return kLongestProbeGap;
+  return std::clamp(8 * probe_spread(options_.site_nodes.size()), kShortestProbeGap,
+                    kLongestProbeGap);
 }
 
 void Member::probe_soon() {

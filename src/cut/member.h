@@ -35,6 +35,7 @@ class Member {
   void on_echo(const Exchange& exchange, Ticket marked);
   void give_up(const std::string& reason);
   void probe();
+  Nanos probe_gap() const;
   void probe_soon();
   void claim();
   void send_verdict(Nanos time, bool vouches);
