@@ -1,0 +1,104 @@
+#include "etcd/client.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "etcd/gateway.h"
+#include "etcd/members.h"
+
+namespace tidemark::etcd {
+namespace {
+
+constexpr const char* kRoot = "/tidemark/";
+
+bool says_key_moved(const std::string& reply) {
+  const auto revision = parse_swap(reply);
+  return revision && !*revision;
+}
+
+class Client final : public env::Etcd {
+ public:
+  Client(boost::asio::io_context& io, const config::Site& site, Credentials credentials,
+         const std::string& group, Options options)
+      : members_(io, site.etcd, std::move(credentials)),
+        prefix_(kRoot + group + "/"),
+        options_(options) {}
+
+  void get(const std::string& key, Callback<Result<env::Entry>> done) override {
+    read(get_request(prefix_ + key),
+         [key, done = std::move(done)](Result<Entries> entries) mutable {
+           if (!entries) return done(std::unexpected(entries.error()));
+           done(std::move((*entries)[key]));
+         });
+  }
+
+  void get_prefix(const std::string& prefix, Callback<Result<Entries>> done) override {
+    read(prefix_request(prefix_ + prefix), std::move(done));
+  }
+
+  // Copies are safe, because the first to succeed moves the key and so fails the rest.
+  void compare_and_swap(const std::string& key, env::Revision expected, Bytes value,
+                        Callback<Result<std::optional<env::Revision>>> done) override {
+    auto on_reply = [this, done = std::move(done)](Result<std::string> reply) mutable {
+      if (!reply) return done(std::unexpected(reply.error()));
+      const auto revision = parse_swap(*reply);
+      if (revision && *revision) trim_history_if_due(**revision);
+      done(revision);
+    };
+    members_.submit(
+        {swap_request(prefix_ + key, expected, value), std::move(on_reply), says_key_moved});
+  }
+
+ private:
+  void read(Request request, Callback<Result<Entries>> done) {
+    auto on_reply = [this, done = std::move(done)](Result<std::string> reply) mutable {
+      done(reply ? relative_entries(*reply) : std::unexpected(reply.error()));
+    };
+    members_.submit({std::move(request), std::move(on_reply)});
+  }
+
+  Result<Entries> relative_entries(const std::string& reply) const {
+    auto whole = parse_entries(reply);
+    TRY(whole);
+    Entries relative;
+    for (auto& [key, entry] : *whole) {
+      if (!key.starts_with(prefix_)) return fail("etcd sent a key from outside {}", prefix_);
+      relative[key.substr(prefix_.size())] = std::move(entry);
+    }
+    return relative;
+  }
+
+  // Each revision has one writer, so the one who gets a round number does this for all. If it
+  // fails, the next round makes up for it. Compaction drops every key's history, which another
+  // program may need, so an etcd that holds other keys is left to its own flags.
+  void trim_history_if_due(env::Revision written) {
+    const std::int64_t oldest_kept = std::to_underlying(written) - options_.history_revisions;
+    if (oldest_kept <= 0 || oldest_kept % options_.history_revisions != 0) return;
+    auto on_reply = [this, oldest_kept](const Result<std::string>& reply) {
+      if (!reply || parse_other_keys(*reply).value_or(true)) return;
+      members_.submit({compaction_request(env::Revision{oldest_kept}), [](const auto&) {}});
+    };
+    members_.submit({other_keys_request(kRoot), on_reply});
+  }
+
+  Members members_;
+  std::string prefix_;
+  Options options_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<env::Etcd>> connect(boost::asio::io_context& io,
+                                           const config::Config& config, const std::string& site,
+                                           const std::string& identity, Options options) {
+  CHECK(options.history_revisions > 0);
+  const auto found = config.sites.find(site);
+  if (found == config.sites.end() || found->second.etcd.empty()) {
+    return fail("the config lists no etcd for site \"{}\"", site);
+  }
+  Credentials credentials{config.tls_dir, identity};
+  TRY(check_credentials(credentials));
+  return std::make_unique<Client>(io, found->second, std::move(credentials), config.group, options);
+}
+
+}  // namespace tidemark::etcd

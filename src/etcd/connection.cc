@@ -1,0 +1,143 @@
+#include "etcd/connection.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <optional>
+#include <utility>
+
+#include "config/address.h"
+
+namespace tidemark::etcd {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr std::uint64_t kMaxReplyBytes = 64 * kMiB;
+
+Result<asio::ssl::context> load_context(const Credentials& credentials) {
+  asio::ssl::context context(asio::ssl::context::tls_client);
+  std::string path;
+  try {
+    context.load_verify_file(path = credentials.tls_dir + "/ca.crt");
+    const std::string stem = credentials.tls_dir + "/" + credentials.identity;
+    context.use_certificate_chain_file(path = stem + ".crt");
+    context.use_private_key_file(path = stem + ".key", asio::ssl::context::pem);
+  } catch (const boost::system::system_error& error) {
+    return fail("cannot use {}: {}", path, error.code().message());
+  }
+  context.set_verify_mode(asio::ssl::verify_peer);
+  return context;
+}
+
+}  // namespace
+
+Status check_credentials(const Credentials& credentials) {
+  TRY(load_context(credentials));
+  return {};
+}
+
+// Shared with the operation in progress, which needs its buffers until it ends.
+class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
+ public:
+  Exchange(asio::io_context& io, config::Address member, Credentials credentials)
+      : member_(std::move(member)),
+        credentials_(std::move(credentials)),
+        resolver_(io),
+        socket_(io) {}
+
+  void post(const Request& request, Callback<Result<std::string>> done) {
+    request_ = {http::verb::post, request.path, 11, request.body};
+    request_.set(http::field::host, config::format_address(member_));
+    request_.set(http::field::content_type, "application/json");
+    request_.prepare_payload();
+    done_ = std::move(done);
+    may_have_sent_ = false;
+    tls_ ? write() : dial();
+  }
+
+  void close() {
+    done_ = nullptr;
+    resolver_.cancel();
+    socket_ = tcp::socket(socket_.get_executor());
+  }
+
+  bool may_have_sent() const { return may_have_sent_; }
+
+ private:
+  // A handler that goes on to `next`, unless the step failed or the owner has gone.
+  auto then(const char* step, auto next) {
+    return
+        [self = shared_from_this(), step, next](error_code error, const auto&... results) -> void {
+          if (!self->done_) return;
+          if (error) return self->finish(fail("cannot {}: {}", step, error.message()));
+          next(results...);
+        };
+  }
+
+  void dial() {
+    resolver_.async_resolve(
+        member_.host, std::to_string(member_.port), tcp::resolver::numeric_service,
+        then("resolve", [this](const tcp::resolver::results_type& endpoints) {
+          asio::async_connect(socket_, endpoints,
+                              then("connect", [this](const tcp::endpoint&) { shake_hands(); }));
+        }));
+  }
+
+  void shake_hands() {
+    error_code error;
+    if (socket_.set_option(tcp::no_delay(true), error)) return finish(fail("{}", error.message()));
+    auto context = load_context(credentials_);
+    if (!context) return finish(std::unexpected(context.error()));
+    tls_.emplace(socket_, *context);  // Takes its own reference to the context.
+    tls_->set_verify_callback(asio::ssl::host_name_verification(member_.host));
+    tls_->async_handshake(asio::ssl::stream_base::client,
+                          then("agree on TLS", [this] { write(); }));
+  }
+
+  void write() {
+    may_have_sent_ = true;
+    http::async_write(*tls_, request_, then("send", [this](std::size_t) { read(); }));
+  }
+
+  void read() {
+    parser_.emplace();
+    parser_->body_limit(kMaxReplyBytes);
+    http::async_read(*tls_, buffer_, *parser_, then("read the reply", [this](std::size_t) {
+      auto& reply = parser_->get();
+      if (reply.result() == http::status::ok) return finish(std::move(reply.body()));
+      finish(fail("HTTP {}: {}", reply.result_int(), describe_refusal(reply.body())));
+    }));
+  }
+
+  void finish(Result<std::string> result) { std::exchange(done_, nullptr)(std::move(result)); }
+
+  config::Address member_;
+  Credentials credentials_;
+  tcp::resolver resolver_;
+  tcp::socket socket_;
+  std::optional<asio::ssl::stream<tcp::socket&>> tls_;
+  boost::beast::flat_buffer buffer_;
+  http::request<http::string_body> request_;
+  std::optional<http::response_parser<http::string_body>> parser_;
+  Callback<Result<std::string>> done_;
+  bool may_have_sent_ = false;
+};
+
+Connection::Connection(asio::io_context& io, config::Address member, Credentials credentials)
+    : exchange_(std::make_shared<Exchange>(io, std::move(member), std::move(credentials))) {}
+
+Connection::~Connection() { exchange_->close(); }
+
+void Connection::post(const Request& request, Callback<Result<std::string>> done) {
+  exchange_->post(request, std::move(done));
+}
+
+bool Connection::may_have_sent() const { return exchange_->may_have_sent(); }
+
+}  // namespace tidemark::etcd

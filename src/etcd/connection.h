@@ -1,0 +1,40 @@
+// One HTTPS connection to one etcd member, kept alive, with one request at a time and no timeout.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/callback.h"
+#include "base/result.h"
+#include "config/config.h"
+#include "etcd/gateway.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace tidemark::etcd {
+
+// Read again for each connection, so that renewed files take effect.
+struct Credentials {
+  std::string tls_dir;
+  std::string identity;
+};
+Status check_credentials(const Credentials& credentials);
+
+class Connection {
+ public:
+  Connection(boost::asio::io_context& io, config::Address member, Credentials credentials);
+  ~Connection();  // Closes it, and `done` is not called. Allowed inside `done`.
+
+  // Dials if need be. Gives the body of a 200 reply. After an error, destroy the connection.
+  void post(const Request& request, Callback<Result<std::string>> done);
+  // Whether any of the latest request may have reached the member.
+  bool may_have_sent() const;
+
+ private:
+  class Exchange;
+  std::shared_ptr<Exchange> exchange_;
+};
+
+}  // namespace tidemark::etcd

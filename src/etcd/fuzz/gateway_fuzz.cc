@@ -1,0 +1,16 @@
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <tuple>
+
+#include "etcd/gateway.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  using namespace tidemark::etcd;
+  const std::string reply(data, data + size);
+  std::ignore = parse_entries(reply);
+  std::ignore = parse_swap(reply);
+  std::ignore = parse_other_keys(reply);
+  std::ignore = describe_refusal(reply);
+  return 0;
+}

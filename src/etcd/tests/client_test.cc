@@ -1,0 +1,221 @@
+#include "etcd/client.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <filesystem>
+
+#include "base/check.h"
+#include "etcd/members.h"
+#include "etcd/tests/real_etcd.h"
+#include "pki/issue.h"
+
+namespace tidemark::etcd {
+namespace {
+
+using env::Revision;
+using testing::HasSubstr;
+using Swapped = Result<std::optional<Revision>>;
+
+class EtcdClient : public testing::Test {
+ protected:
+  void start(std::size_t members, Options options = {}) {
+    cluster_.emplace(members);
+    client_ = connect(io_, cluster_->config(), "a", "a1", options).value();
+    read("anything");
+  }
+
+  void run_until(auto is_done) {
+    for (io_.restart(); !is_done();) CHECK(io_.run_one() > 0);
+  }
+
+  template <typename T>
+  Result<T> await(auto begin) {
+    std::optional<Result<T>> result;
+    begin([&](Result<T> answer) { result = std::move(answer); });
+    run_until([&] { return result.has_value(); });
+    return *result;
+  }
+
+  Result<env::Entry> get(env::Etcd& client, const std::string& key) {
+    return await<env::Entry>([&](auto done) { client.get(key, done); });
+  }
+
+  // Waits out start-up and elections.
+  env::Entry read(const std::string& key) {
+    for (int tries = 0;; ++tries) {
+      const auto entry = get(*client_, key);
+      if (entry) return *entry;
+      if (tries == 30) throw std::runtime_error(entry.error().message);
+    }
+  }
+
+  Swapped swap(const std::string& key, Revision expected, const Bytes& value) {
+    return await<std::optional<Revision>>(
+        [&](auto done) { client_->compare_and_swap(key, expected, value, done); });
+  }
+
+  // The only writer must never hear that the key had moved.
+  void write(const std::string& key, const Bytes& value) {
+    for (env::Entry entry = read(key); entry.value != value; entry = read(key)) {
+      const Swapped result = swap(key, entry.revision, value);
+      ASSERT_TRUE(!result || result->has_value());
+    }
+  }
+
+  Result<std::string> post(const Request& request) {
+    const config::Config& config = cluster_->config();
+    Connection connection(io_, config.sites.at("a").etcd[0], {config.tls_dir, "a1"});
+    return await<std::string>([&](auto done) { connection.post(request, done); });
+  }
+
+  bool remembers(int revision) {
+    return post({"/v3/kv/range", fmt::format(R"({{"key":"aw==","revision":"{}"}})", revision)})
+        .has_value();
+  }
+
+  boost::asio::io_context io_;
+  std::optional<RealEtcd> cluster_;
+  std::unique_ptr<env::Etcd> client_;
+};
+
+TEST_F(EtcdClient, SwapsOnlyAtTheExpectedRevision) {
+  start(1);
+  EXPECT_EQ(read("k").revision, Revision{});
+  const Bytes binary("\0\xff\"\n", 4);
+  const Revision first = swap("k", Revision{}, binary).value().value();
+  EXPECT_EQ(read("k").value, binary);
+  EXPECT_EQ(read("k").revision, first);
+  EXPECT_EQ(swap("k", Revision{}, "late").value(), std::nullopt);
+  EXPECT_GT(swap("k", first, "").value().value(), first);
+  EXPECT_EQ(read("k").value, "");
+}
+
+TEST_F(EtcdClient, ListsAPrefixOfItsOwnGroupOnly) {
+  start(1);
+  for (const char* key : {"shard/1", "shard/\xff", "shard0", "shar"}) write(key, key);
+  ASSERT_TRUE(post(swap_request("/tidemark/mail2/shard/2", Revision{}, "other")));
+  const auto list = [&](const std::string& prefix) {
+    return await<Entries>([&](auto done) { client_->get_prefix(prefix, done); }).value();
+  };
+  using testing::Key;
+  EXPECT_THAT(list("shard/"), testing::ElementsAre(Key("shard/1"), Key("shard/\xff")));
+  EXPECT_EQ(list("shard/\xff").size(), 1);
+  EXPECT_EQ(list("").size(), 4);
+  EXPECT_THAT(post(get_request("/tidemark/mail/shar")).value(), HasSubstr("kvs"));
+}
+
+// Whichever member leads is hit in its turn.
+TEST_F(EtcdClient, RidesOutTheDeathOrPauseOfEachMember) {
+  start(3);
+  for (std::size_t member = 0; member < 3; ++member) {
+    cluster_->pause(member);
+    write("k", fmt::format("paused {}", member));
+    cluster_->resume(member);
+  }
+  for (std::size_t member = 0; member < 3; ++member) {
+    cluster_->kill(member);
+    write("k", fmt::format("killed {}", member));
+    cluster_->start(member);
+  }
+  EXPECT_EQ(read("k").value, "killed 2");
+}
+
+TEST_F(EtcdClient, ASlowWriteIsNeverTakenForALostRace) {
+  start(1);
+  for (int round = 0; round < 3; ++round) {
+    // Leaves idle connections, so that several copies reach the paused member.
+    int answers = 0;
+    for (int call = 0; call < 4; ++call) client_->get("k", [&](const auto&) { ++answers; });
+    run_until([&] { return answers == 4; });
+    const Revision before = read("k").revision;
+    cluster_->pause(0);
+    boost::asio::steady_timer timer(io_, 1s);
+    timer.async_wait([&](auto) { cluster_->resume(0); });
+    const Swapped result = swap("k", before, std::to_string(round));
+    EXPECT_TRUE(!result || *result == read("k").revision);
+  }
+}
+
+TEST_F(EtcdClient, WithoutAQuorumEveryCallEndsInAnError) {
+  start(3);
+  cluster_->kill(1);
+  cluster_->kill(2);
+  std::vector<std::string> errors;
+  for (int call = 0; call < 2000; ++call) {
+    client_->get("k",
+                 [&](const auto& entry) { errors.push_back(entry ? "" : entry.error().message); });
+  }
+  EXPECT_TRUE(errors.empty());
+  run_until([&] { return errors.size() == 2000; });
+  EXPECT_THAT(errors, testing::Each(HasSubstr("etcd is not")));
+  EXPECT_THAT(errors, testing::Contains(HasSubstr("Connection refused")));
+  EXPECT_THAT(errors.front(), HasSubstr("too many calls"));
+}
+
+TEST_F(EtcdClient, MayBeDestroyedInItsOwnCallback) {
+  start(1);
+  int answers = 0;
+  for (int call = 0; call < 20; ++call) {
+    client_->get("k", [&](const auto&) {
+      ++answers;
+      client_.reset();
+    });
+  }
+  io_.restart();
+  io_.run();
+  EXPECT_EQ(answers, 1);
+}
+
+TEST_F(EtcdClient, TrimsHistoryUnlessEtcdIsShared) {
+  start(1, {.history_revisions = 10});
+  int value = 0;
+  while (remembers(2) || value == 0) {
+    ASSERT_LT(value, 500);
+    write("k", std::to_string(++value));
+  }
+  ASSERT_TRUE(post(swap_request("/zoo", Revision{}, "another program's")));
+  const auto shared_since = std::to_underlying(read("k").revision);
+  for (int more = 0; more < 50; ++more) write("k", std::to_string(++value));
+  EXPECT_TRUE(remembers(static_cast<int>(shared_since)));
+}
+
+TEST_F(EtcdClient, RefusesAMemberWhoseCertificateNamesAnotherHost) {
+  start(1);
+  config::Config config = cluster_->config();
+  ASSERT_TRUE(pki::issue(config.tls_dir, {"mail", "etcd", pki::Role::kEtcd, {"other.example"}}));
+  cluster_->kill(0);
+  cluster_->start(0);
+  std::string error;
+  for (int tries = 0; tries < 30 && !error.contains("certificate verify failed"); ++tries) {
+    const auto entry = get(*client_, "k");
+    ASSERT_FALSE(entry);
+    error = entry.error().message;
+  }
+  EXPECT_THAT(error, HasSubstr("certificate verify failed"));
+}
+
+TEST_F(EtcdClient, IsRefusedWithAStrangersCertificateUntilItIsReplaced) {
+  start(1);
+  const std::string& dir = cluster_->config().tls_dir;
+  ASSERT_TRUE(pki::make_authority(dir + "/other", "other"));
+  ASSERT_TRUE(pki::issue(dir + "/other", {"other", "a2"}));
+  for (const char* file : {"/a2.crt", "/a2.key"}) {
+    std::filesystem::copy(dir + "/other" + file, dir + file);
+  }
+  client_ = connect(io_, cluster_->config(), "a", "a2").value();
+  EXPECT_FALSE(get(*client_, "k"));
+  ASSERT_TRUE(pki::issue(dir, {"mail", "a2"}));
+  EXPECT_EQ(read("k").revision, Revision{});
+}
+
+TEST_F(EtcdClient, NamesAMissingSiteOrFile) {
+  config::Config config{.tls_dir = "/nowhere"};
+  EXPECT_THAT(connect(io_, config, "a", "a1").error().message, HasSubstr("site \"a\""));
+  config.sites["a"].etcd = {{"127.0.0.1", 1}};
+  EXPECT_THAT(connect(io_, config, "a", "a1").error().message, HasSubstr("/nowhere/ca.crt"));
+}
+
+}  // namespace
+}  // namespace tidemark::etcd
