@@ -17,7 +17,7 @@
 
 namespace tidemark::workload {
 
-enum class Mix { kMail, kLargePages };                      // Pages of 4 KiB, or of 32 KiB.
+enum class Mix { kMail, kLargePages };                    // Pages of 4 KiB, or of 32 KiB.
 enum class Durability { kLogFua, kFua, kFlush, kPlain };  // kLogFua leaves pages plain.
 
 struct Phase {
@@ -42,13 +42,13 @@ struct LoadOptions {
   Mix mix = Mix::kMail;
   Content content = Content::kMail;
   Durability durability = Durability::kLogFua;
-  bool overwrite = true;      // False: no place is written twice until its volume is full.
-  double skew = 0.6;          // Zipf exponent over databases.
-  double chain_share = 0.3;   // Of page writes: those that lead to a log write on another host.
-  double read_share = 0.05;   // Of those links: the ones that pass through a read.
-  double zeroing_share = 0;   // Of page writes: those replaced by a trim or write-zeroes.
-  std::uint64_t seed = 0;     // 0: a fresh one. All parts of a run need the same.
-  unsigned threads = 0;       // 0: one for each 40,000 writes a second.
+  bool overwrite = true;     // False: no place is written twice until its volume is full.
+  double skew = 0.6;         // Zipf exponent over databases.
+  double chain_share = 0.3;  // Of page writes: those that lead to a log write on another host.
+  double read_share = 0.05;  // Of those links: the ones that pass through a read.
+  double zeroing_share = 0;  // Of page writes: those replaced by a trim or write-zeroes.
+  std::uint64_t seed = 0;    // 0: a fresh one. All parts of a run need the same.
+  unsigned threads = 0;      // 0: one for each 40,000 writes a second.
   Part part;
   Nanos drain_timeout = 5s;  // How long to wait for the last answers.
 
@@ -86,6 +86,19 @@ struct LoadCounts {
   std::uint64_t cross_part_dependencies = 0;
   std::uint64_t disconnects = 0;
   std::uint64_t wraps = 0;  // Times that a volume was full, and was begun again.
+};
+
+inline constexpr std::pair<const char*, std::uint64_t LoadCounts::*> kLoadCounts[] = {
+    {"acknowledged", &LoadCounts::acknowledged},
+    {"bytes", &LoadCounts::bytes},
+    {"errors", &LoadCounts::errors},
+    {"unanswered", &LoadCounts::unanswered},
+    {"unsent", &LoadCounts::unsent},
+    {"reads", &LoadCounts::reads},
+    {"wrong_reads", &LoadCounts::wrong_reads},
+    {"cross_part_dependencies", &LoadCounts::cross_part_dependencies},
+    {"disconnects", &LoadCounts::disconnects},
+    {"wraps", &LoadCounts::wraps},
 };
 
 struct LoadReport : LoadCounts {

@@ -1,0 +1,91 @@
+#include "workload/system.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/wait.h>
+
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <ctime>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+namespace tidemark::workload {
+
+Nanos boot_time() {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return std::chrono::seconds(now.tv_sec) + Nanos(now.tv_nsec);
+}
+
+std::unexpected<Error> system_failure(const std::string& what) {
+  return fail("{}: {}", what, std::strerror(errno));
+}
+
+Result<std::string> read_file(const std::string& path) {
+  const std::ifstream file(path, std::ios::binary);
+  if (!file) return system_failure("cannot read " + path);
+  std::ostringstream content;
+  content << file.rdbuf();
+  return std::move(content).str();
+}
+
+Status write_file(const std::string& path, std::string_view content) {
+  const std::string draft = path + ".new";
+  std::ofstream file(draft, std::ios::binary);
+  file << content;
+  file.close();
+  if (!file || rename(draft.c_str(), path.c_str()) != 0) {
+    return system_failure("cannot write " + path);
+  }
+  return {};
+}
+
+Status run_tidemark(std::vector<std::string> arguments,
+                    const std::function<void(std::string_view)>& on_line,
+                    const std::function<bool()>& cancelled) {
+  std::string program = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "tidemark";
+  std::vector<char*> argv{program.data()};
+  for (std::string& argument : arguments) argv.push_back(argument.data());
+  argv.push_back(nullptr);
+
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return system_failure("cannot make a pipe");
+  const Descriptor output(ends[0]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
+  pid_t child = 0;
+  const int error = posix_spawn(&child, program.c_str(), &actions, nullptr, argv.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  close(ends[1]);
+  if (error != 0) return fail("cannot run {}: {}", program, std::strerror(error));
+
+  std::string text;
+  for (std::array<char, 16384> buffer{};;) {
+    if (cancelled()) {
+      kill(child, SIGKILL);
+      break;
+    }
+    pollfd readable{.fd = output.get(), .events = POLLIN};
+    if (poll(&readable, 1, 50) <= 0) continue;
+    const ssize_t length = read(output.get(), buffer.data(), buffer.size());
+    if (length <= 0) break;
+    text.append(buffer.data(), length);
+    for (std::size_t end = 0; (end = text.find('\n')) != std::string::npos;) {
+      on_line(std::string_view(text).substr(0, end));
+      text.erase(0, end + 1);
+    }
+  }
+  int status = 0;
+  while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
+  }
+  if (status != 0) return fail("`tidemark {}` failed", arguments.front());
+  return {};
+}
+
+}  // namespace tidemark::workload
