@@ -11,12 +11,29 @@
 namespace tidemark::config {
 namespace {
 
+// toml++ 3.3 recurses once for each dot of a key, with no limit.
+Status check_dots(std::string_view text, const std::string& path) {
+  constexpr std::size_t kMostDots = 4096;
+  std::size_t line = 1;
+  std::size_t dots = 0;
+  for (const char c : text) {
+    if (c == '\n') {
+      ++line;
+      dots = 0;
+    } else if (c == '.' && ++dots > kMostDots) {
+      return fail("{}:{}: a line has at most {} dots: split it", path, line, kMostDots);
+    }
+  }
+  return {};
+}
+
 Result<toml::table> parse_toml(std::string_view text, const std::string& path) {
   if (text.size() > kMaxConfigBytes) {
     return fail("{}: a config file has at most {} MiB: is this the right file?", path,
                 kMaxConfigBytes / kMiB);
   }
   if (text.contains('\0')) return fail("{}:1: holds NUL bytes: save it as UTF-8 text", path);
+  TRY(check_dots(text, path));
   try {
     return toml::parse(text);
   } catch (const toml::parse_error& error) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/rules.h"
-
 namespace tidemark::nbd {
 namespace {
 
@@ -128,7 +126,7 @@ Session::Step Session::step_request() {
     turn_cost_ += std::exchange(front_cost_, 0);
   } else if (request->has(command_flag::kNoHole)) {
     front_cost_ = 0;
-    fill_.emplace();
+    fill_ = Fill{};
     return std::nullopt;
   } else {
     TRY(take_place_in_order(*request));
@@ -168,7 +166,7 @@ Session::Step Session::step_fill(const Request& request) {
 
 // The socket is asked only if another connection has used the export since it was last asked.
 Status Session::take_place_in_order(const Request& request) {
-  if (request.changes_data() && rule_holds("drop-stale-writes")) {
+  if (request.changes_data()) {
     const std::uint64_t others = traffic_->requests - own_requests_;
     if (std::exchange(others_requests_, others) != others && link_->hung_up()) {
       return fail("the client hung up and another connection went on: its last writes are dropped");

@@ -1,0 +1,258 @@
+#include "nbd/server.h"
+
+#include <gmock/gmock.h>
+#include <libnbd.h>
+#include <spdlog/logger.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/write.hpp>
+#include <filesystem>
+#include <fstream>
+#include <future>
+#include <thread>
+
+#include "nbd/tests/memory_backend.h"
+#include "nbd/tests/wire.h"
+
+namespace tidemark::nbd {
+namespace {
+
+namespace asio = boost::asio;
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using Client = std::shared_ptr<nbd_handle>;
+using RawSocket = asio::local::stream_protocol::socket;
+
+constexpr std::size_t kSize = 40 * kMiB;
+
+// The server runs on a thread of its own, and libnbd blocks the test's.
+class NbdServer : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_NE(mkdtemp(folder_.data()), nullptr);
+    path_ = folder_ + "/nbd.sock";
+    restart({});
+  }
+  void TearDown() override {
+    on_loop([&] { server_.reset(); });
+    context_.stop();
+    thread_.join();
+    fs::remove_all(folder_);
+  }
+
+  template <typename F>
+  std::invoke_result_t<F> on_loop(F task) {
+    std::packaged_task<std::invoke_result_t<F>()> call(task);
+    auto result = call.get_future();
+    asio::post(context_, [call = std::move(call)]() mutable { call(); });
+    return result.get();
+  }
+  template <typename F>
+  void await(F condition) {
+    const auto deadline = std::chrono::steady_clock::now() + 60s;
+    while (!on_loop(condition)) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+  void await_connections(std::size_t count) {
+    await([&] { return server_->connection_count() == count; });
+  }
+
+  void restart(Limits limits) {
+    on_loop([&] {
+      server_.reset();
+      server_ = Server::listen(context_, catalog_, {path_, TcpEndpoint{"127.0.0.1"}}, log_, limits)
+                    .value();
+    });
+  }
+  Status try_listen(const std::string& path) {
+    return on_loop([&]() -> Status {
+      TRY(Server::listen(context_, catalog_, {path}, log_));
+      return {};
+    });
+  }
+
+  static Client client_for(const char* name) {
+    Client client(nbd_create(), nbd_close);
+    nbd_set_export_name(client.get(), name);
+    nbd_add_meta_context(client.get(), LIBNBD_CONTEXT_BASE_ALLOCATION);
+    return client;
+  }
+  Client connect(Client client = client_for("vol")) {
+    EXPECT_EQ(nbd_connect_unix(client.get(), path_.c_str()), 0) << nbd_get_error();
+    return client;
+  }
+  RawSocket connect_raw(const Bytes& first_bytes) {
+    RawSocket socket(context_);
+    socket.connect(path_);
+    socket.wait(RawSocket::wait_read);
+    if (!first_bytes.empty()) socket.send(asio::buffer(first_bytes));
+    return socket;
+  }
+  static Bytes read(const Client& client, std::uint64_t offset, std::size_t length) {
+    Bytes data(length, '?');
+    EXPECT_EQ(nbd_pread(client.get(), data.data(), length, offset, 0), 0) << nbd_get_error();
+    return data;
+  }
+  static bool write(const Client& client, std::uint64_t offset, ByteView data, int flags = 0) {
+    return nbd_pwrite(client.get(), data.data(), data.size(), offset, flags) == 0;
+  }
+
+  std::string folder_ = "/tmp/tidemark-nbd-XXXXXX";
+  std::string path_;
+  asio::io_context context_;
+  asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
+  spdlog::logger log_{"nbd"};
+  MemoryCatalog catalog_;
+  MemoryExport& volume_ = catalog_.add("vol", kSize);
+  MemoryExport& other_ = catalog_.add("other", kMiB);
+  std::unique_ptr<Server> server_;
+  std::thread thread_{[this] { context_.run(); }};
+};
+
+TEST_F(NbdServer, LibnbdWritesAndReadsInEveryDialect) {
+  const Client simple = client_for("vol");
+  nbd_set_request_structured_replies(simple.get(), false);
+  const Client padded = client_for("vol");
+  nbd_set_handshake_flags(padded.get(), 0);  // Forces NBD_OPT_EXPORT_NAME.
+  const Client tcp = client_for("vol");
+  ASSERT_EQ(nbd_connect_tcp(tcp.get(), "127.0.0.1", std::to_string(server_->tcp_port()).c_str()),
+            0);
+  char fill = 'a';
+  for (const Client& client : {connect(), connect(simple), connect(padded), tcp}) {
+    EXPECT_EQ(nbd_get_size(client.get()), kSize);
+    EXPECT_EQ(nbd_can_multi_conn(client.get()), 1);
+    for (const std::size_t length : {1U, 4096U, 100'001U, kMaxPayloadBytes}) {
+      const Bytes data(length, fill++);
+      ASSERT_TRUE(write(client, 3, data)) << nbd_get_error();
+      EXPECT_TRUE(read(client, 3, length) == data);
+    }
+    EXPECT_EQ(nbd_shutdown(client.get(), 0), 0);
+  }
+  await_connections(0);
+}
+
+TEST_F(NbdServer, ZeroesTrimsSyncsAndMaps) {
+  const Client client = connect();
+  ASSERT_TRUE(write(client, 0, Bytes(4096, 'x'), LIBNBD_CMD_FLAG_FUA));
+  EXPECT_EQ(nbd_trim(client.get(), 512, 512, LIBNBD_CMD_FLAG_FUA), 0);
+  EXPECT_EQ(nbd_zero(client.get(), 1024, 2048, LIBNBD_CMD_FLAG_FAST_ZERO), 0);
+  EXPECT_EQ(nbd_cache(client.get(), 4096, 0, 0), 0);
+  EXPECT_EQ(nbd_flush(client.get(), 0), 0);
+  EXPECT_EQ(on_loop([&] { return volume_.durable_calls; }), 3);
+
+  std::vector<std::uint32_t> map;
+  const nbd_extent_callback keep{
+      [](void* out, const char*, std::uint64_t, std::uint32_t* entries, std::size_t count, int*) {
+        static_cast<decltype(map)*>(out)->assign(entries, entries + count);
+        return 0;
+      },
+      &map};
+  ASSERT_EQ(nbd_block_status(client.get(), 4096, 0, keep, 0), 0);
+  EXPECT_THAT(map, ElementsAre(512, 0, 512, 3, 1024, 0, 1024, 3, 1024, 0));
+  ASSERT_EQ(nbd_block_status(client.get(), 4096, 512, keep, LIBNBD_CMD_FLAG_REQ_ONE), 0);
+  EXPECT_THAT(map, ElementsAre(512, 3));
+
+  on_loop([&] { volume_.failure = Error{"the disk is full", ENOSPC}; });
+  EXPECT_FALSE(write(client, 0, "x"));
+  EXPECT_EQ(nbd_get_errno(), ENOSPC);
+}
+
+TEST_F(NbdServer, ListsExportsAndRefusesOthers) {
+  const Client client = client_for("missing");
+  nbd_set_opt_mode(client.get(), true);
+  connect(client);
+  std::vector<std::string> names;
+  const nbd_list_callback keep{[](void* out, const char* name, const char*) {
+                                 static_cast<decltype(names)*>(out)->emplace_back(name);
+                                 return 0;
+                               },
+                               &names};
+  EXPECT_EQ(nbd_opt_list(client.get(), keep), 2);
+  EXPECT_THAT(names, ElementsAre("other", "vol"));
+  EXPECT_EQ(nbd_opt_go(client.get()), -1);
+  EXPECT_EQ(nbd_get_errno(), ENOENT);
+}
+
+TEST_F(NbdServer, DisconnectEndsOnlyThatExportsConnections) {
+  const Client client = connect();
+  const Client bystander = connect(client_for("other"));
+  on_loop([&] { volume_.on_call = [&] { server_->disconnect("vol"); }; });
+  EXPECT_FALSE(write(client, 0, "x"));
+  EXPECT_TRUE(write(bystander, 0, "x"));
+  on_loop([&] { server_->disconnect_all(); });
+  EXPECT_FALSE(write(bystander, 0, "x"));
+}
+
+TEST_F(NbdServer, AResentAndOverwrittenWriteDoesNotComeBackAfterAStall) {
+  on_loop([&] { volume_.stalled = true; });
+  {
+    // The trims fill the connection's budget, so the write behind them has to wait.
+    constexpr int kTrims = kConnectionBytes / kRequestOverheadBytes;
+    RawSocket dropped = connect_raw(hello() + go("vol"));
+    asio::write(dropped, asio::buffer(repeated(request(Command::kTrim, 9, 1), kTrims + 1) +
+                                      write_request(0, "old")));
+    await([&] { return volume_.calls >= kTrims - 1; });
+  }
+  on_loop([&] { volume_.stalled = false; });
+  const Client client = connect();
+  ASSERT_TRUE(write(client, 0, "old"));
+  ASSERT_TRUE(write(client, 0, "new"));
+  on_loop([&] { volume_.end_stall(); });
+  await_connections(1);
+  EXPECT_EQ(read(client, 0, 3), "new");
+}
+
+TEST_F(NbdServer, AnswersMayOutliveTheServer) {
+  on_loop([&] { volume_.stalled = true; });
+  const RawSocket socket = connect_raw(hello() + go("vol") + write_request(0, "x"));
+  await([&] { return volume_.calls == 1; });
+  on_loop([&] {
+    server_.reset();
+    volume_.end_stall();
+  });
+  EXPECT_FALSE(fs::exists(path_));
+}
+
+TEST_F(NbdServer, ASlowHandshakeIsEnded) {
+  restart({.patience = 60ms});
+  const RawSocket silent = connect_raw("");
+  await_connections(0);
+}
+
+TEST_F(NbdServer, StuckClientsGiveUpTheirMemoryToOthers) {
+  restart({.patience = 3s});
+  const Bytes read_and_never_look = hello() + go("vol") + request(Command::kRead, 0, 30 * kMiB);
+  const RawSocket first = connect_raw(read_and_never_look);
+  const RawSocket second = connect_raw(read_and_never_look);
+  await([&] { return volume_.calls == 2; });
+  EXPECT_EQ(read(connect(), 0, kMaxPayloadBytes).find('?'), Bytes::npos);
+}
+
+TEST_F(NbdServer, ConnectionsAreLimited) {
+  restart({.connections = 1});
+  const Client first = connect();
+  EXPECT_EQ(nbd_connect_unix(client_for("vol").get(), path_.c_str()), -1);
+  EXPECT_TRUE(write(first, 0, "x"));
+}
+
+TEST_F(NbdServer, TheSocketIsPrivateAndOnlyAStaleOneIsReplaced) {
+  EXPECT_EQ(fs::status(path_).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  EXPECT_THAT(try_listen(path_).error().message, HasSubstr("already running"));
+  EXPECT_TRUE(write(connect(), 0, "x"));
+
+  std::ofstream(folder_ + "/file") << "precious";
+  EXPECT_FALSE(try_listen(folder_ + "/file"));
+  EXPECT_EQ(fs::file_size(folder_ + "/file"), 8);
+
+  asio::local::stream_protocol::acceptor(context_, folder_ + "/stale").close();
+  EXPECT_TRUE(try_listen(folder_ + "/stale"));
+}
+
+}  // namespace
+}  // namespace tidemark::nbd

@@ -1,0 +1,239 @@
+#include <gmock/gmock.h>
+
+#include <list>
+#include <random>
+
+#include "nbd/tests/memory_backend.h"
+#include "nbd/tests/wire.h"
+
+namespace tidemark::nbd {
+namespace {
+
+using testing::HasSubstr;
+using enum Command;
+
+constexpr std::uint32_t kSize = 40 * kMiB;
+
+Bytes simple_reply(std::uint32_t error, std::uint64_t cookie) {
+  return Packed(kSimpleReplyMagic, error, cookie) + "";
+}
+OptionReply first_reply(const Bytes& output) {
+  return Unpacker(ByteView(output).substr(12)).number<OptionReply>();
+}
+
+class NbdSession : public testing::Test {
+ protected:
+  FakeLink& connect(const Bytes& handshake = go("vol")) {
+    FakeLink& link = links_.emplace_back(catalog_, commons_);
+    link.exchange(hello() + handshake);
+    return link;
+  }
+  // Leaves a write of "old" in the socket, behind more than the session will take.
+  FakeLink& stalled_with_old_write() {
+    volume_.stalled = true;
+    FakeLink& link = connect();
+    link.exchange(repeated(write_request(kMiB, Bytes(kMiB, 'x')), 9) + write_request(0, "old"));
+    EXPECT_EQ(link.session->wants(), Session::Wants::kRoom);
+    return link;
+  }
+  void TearDown() override {
+    links_.clear();
+    volume_.end_stall();
+    EXPECT_EQ(commons_->budget.used(), 0);
+    EXPECT_FALSE(commons_->budget.has_waiters());
+  }
+
+  MemoryCatalog catalog_;
+  MemoryExport& volume_ = catalog_.add("vol", kSize);
+  std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
+  std::list<FakeLink> links_;
+};
+
+TEST_F(NbdSession, RefusedOptionsLeaveTheHandshakeOpen) {
+  FakeLink& link = connect("");
+  EXPECT_EQ(first_reply(link.exchange(option(Option{5}))), OptionReply::kUnsupported);
+  EXPECT_EQ(first_reply(link.exchange(option(Option::kList, "x"))), OptionReply::kInvalid);
+  EXPECT_EQ(first_reply(link.exchange(option(Option::kGo, "\xff\xff\xff\xff"))),
+            OptionReply::kInvalid);
+  EXPECT_EQ(first_reply(link.exchange(select_allocation("vol"))), OptionReply::kInvalid);
+  EXPECT_EQ(first_reply(link.exchange(go("other"))), OptionReply::kUnknown);
+  const Bytes refusal = link.exchange(go("standby"));
+  EXPECT_EQ(first_reply(refusal), OptionReply::kPolicy);
+  EXPECT_THAT(refusal, HasSubstr("promote this site first"));
+  EXPECT_EQ(first_reply(link.exchange(option(Option::kAbort))), OptionReply::kAck);
+  EXPECT_TRUE(link.session->finished());
+}
+
+TEST_F(NbdSession, AStreamThatCannotBeFollowedEndsTheConnection) {
+  EXPECT_FALSE(connect("GET / HTTP/1.1\r\n\r\n").status);
+  EXPECT_FALSE(connect(option(Option::kList, Bytes(kMaxOptionBytes + 1, 'x'))).status);
+  EXPECT_FALSE(connect(option(Option::kExportName, "other")).status);
+  EXPECT_FALSE(connect(go("vol") + Bytes(kRequestHeaderBytes, 'x')).status);
+  EXPECT_FALSE(connect(go("vol") + request(kWrite, 0, kMaxPayloadBytes + 1)).status);
+  EXPECT_EQ(volume_.calls, 0);
+}
+
+TEST_F(NbdSession, BadRequestsAreAnsweredAndNeverPassedOn) {
+  FakeLink& link = connect();
+  EXPECT_EQ(link.exchange(write_request(kSize - 1, "ab")), simple_reply(ENOSPC, kSize - 1));
+  EXPECT_EQ(link.exchange(request(kRead, ~0ULL, 2)), simple_reply(EINVAL, ~0ULL));
+  for (const Bytes& bad :
+       {request(kRead, 0, 0), request(kRead, 0, kMaxPayloadBytes + 1), request(kTrim, 0, kSize + 1),
+        request(Command{99}, 0, 1), request(kBlockStatus, 0, 1),
+        request(kRead, 0, 1, command_flag::kDontFragment),
+        request(kWrite, 0, 1, command_flag::kNoHole) + "x"}) {
+    EXPECT_EQ(link.exchange(bad), simple_reply(EINVAL, 0));
+  }
+  volume_.is_read_only = true;
+  EXPECT_EQ(link.exchange(write_request(0, "a") + request(kTrim, 1, 1)),
+            simple_reply(EPERM, 0) + simple_reply(EPERM, 1));
+  EXPECT_EQ(volume_.calls, 0);
+}
+
+TEST_F(NbdSession, AContextHoldsOnlyForTheExportThatItWasSelectedFor) {
+  FakeLink& link =
+      connect(option(Option::kStructuredReply) + select_allocation("other") + go("vol"));
+  EXPECT_THAT(link.exchange(request(kBlockStatus, 0, 512)), HasSubstr("no metadata context"));
+}
+
+TEST_F(NbdSession, BackendErrorsBecomeTheProtocolsOwn) {
+  FakeLink& link = connect();
+  for (const auto& [code, wire] : std::map<int, int>{
+           {0, EIO}, {EBADF, EIO}, {EROFS, EPERM}, {EDQUOT, ENOSPC}, {ESHUTDOWN, ESHUTDOWN}}) {
+    volume_.failure = Error{"broken", code};
+    EXPECT_EQ(link.exchange(request(kRead, 0, 8)), simple_reply(wire, 0));
+  }
+}
+
+TEST_F(NbdSession, HowTheStreamIsSplitChangesNothing) {
+  std::mt19937 random(7);
+  Bytes model(kSize, '\0');
+  for (const std::size_t most : {13, 4097, 50'000, 1'000'000}) {
+    FakeLink& link = connect();
+    link.most_at_once = most;
+    Bytes input;
+    Bytes expected;
+    for (int i = 0; i < 60; ++i) {
+      const std::uint32_t length = 1 + random() % (i % 3 == 0 ? std::min(most * 9, kMiB) : 900);
+      const std::uint32_t offset = random() % kMiB;
+      Bytes data(length, '\0');
+      std::ranges::generate(data, std::ref(random));
+      model.replace(offset, length, data);
+      input += write_request(offset, data) + request(kRead, offset / 2, length);
+      expected += simple_reply(0, offset) + simple_reply(0, offset / 2);
+      expected += model.substr(offset / 2, length);
+    }
+    EXPECT_TRUE(link.exchange(input) == expected) << most;
+  }
+}
+
+TEST_F(NbdSession, AHalfReceivedWriteIsNeverPassedOn) {
+  FakeLink& link = connect();
+  link.exchange(request(kWrite, 0, 4096) + Bytes(4095, 'x'));
+  link.session->close();
+  EXPECT_EQ(volume_.calls, 0);
+}
+
+TEST_F(NbdSession, DisconnectWaitsForOutstandingRequests) {
+  volume_.stalled = true;
+  FakeLink& link = connect();
+  link.exchange(write_request(0, "a") + request(kDisconnect, 0, 0) + write_request(1, "b"));
+  EXPECT_FALSE(link.session->finished());
+  volume_.end_stall();
+  EXPECT_EQ(link.exchange(), simple_reply(0, 0));
+  EXPECT_TRUE(link.session->finished());
+  EXPECT_EQ(volume_.calls, 1);
+}
+
+TEST_F(NbdSession, TheBackendMayCloseTheSessionFromInsideAWrite) {
+  FakeLink& link = connect();
+  volume_.on_call = [&] { link.session->close(); };
+  link.exchange(write_request(0, Bytes(kMiB, 'a')) + write_request(0, "b"));
+  EXPECT_TRUE(volume_.content.starts_with(Bytes(kMiB, 'a')));
+}
+
+TEST_F(NbdSession, NoHoleWritesRealZeroesAndReportsAFailure) {
+  volume_.content.assign(kSize, 'x');
+  FakeLink& link = connect();
+  const Bytes fill = request(kWriteZeroes, 1, kSize - 2, command_flag::kNoHole);
+  volume_.stalled = true;
+  EXPECT_EQ(link.exchange(fill + write_request(5, "later")), "");
+  EXPECT_LE(commons_->budget.used(), kConnectionBytes);
+  volume_.end_stall();
+  EXPECT_EQ(link.exchange(), simple_reply(0, 1) + simple_reply(0, 5));
+  EXPECT_EQ(std::ranges::count(volume_.content, '\0'), kSize - 7);
+  EXPECT_EQ(volume_.zero_calls, 0);
+  volume_.failure = Error{"full", ENOSPC};
+  EXPECT_EQ(link.exchange(fill), simple_reply(ENOSPC, 1));
+  EXPECT_EQ(
+      link.exchange(request(kWriteZeroes, 0, 1, command_flag::kNoHole | command_flag::kFastZero)),
+      simple_reply(ENOTSUP, 0));
+}
+
+TEST_F(NbdSession, ATurnIsShortAndRequestsInFlightAreBounded) {
+  volume_.stalled = true;
+  FakeLink& link = connect();
+  const Bytes trims = repeated(request(kTrim, 0, 1), 4500);
+  const std::span<char> space = link.session->space();
+  ASSERT_TRUE(link.session->received(trims.copy(space.data(), space.size()), true));
+  EXPECT_EQ(volume_.calls, kTurnBytes / kRequestOverheadBytes);
+  link.exchange();
+  EXPECT_EQ(volume_.calls, kConnectionBytes / kRequestOverheadBytes);
+  volume_.end_stall();
+  EXPECT_TRUE(link.exchange() == repeated(simple_reply(0, 0), 4500));
+}
+
+TEST_F(NbdSession, AFullServerQueuesLargeRequestsButNotSmallOnes) {
+  for (int i = 0; i < 2; ++i) {
+    connect().reads_replies = false;
+    links_.back().exchange(repeated(request(kRead, 0, kMaxPayloadBytes), 2));
+  }
+  FakeLink& large = connect();
+  FakeLink& medium = connect();
+  EXPECT_EQ(large.exchange(request(kRead, 0, kMaxPayloadBytes)), "");
+  EXPECT_EQ(medium.exchange(request(kRead, 0, kMiB)), "");
+  EXPECT_EQ(volume_.calls, 2);
+  EXPECT_EQ(connect().exchange(write_request(0, "log")), simple_reply(0, 0));
+  large.woken = false;
+  links_.pop_front();
+  EXPECT_TRUE(large.woken);
+  EXPECT_EQ(large.exchange().size(), 16 + kMaxPayloadBytes);
+  EXPECT_TRUE(medium.woken);
+  EXPECT_EQ(medium.exchange().size(), 16 + kMiB);
+}
+
+TEST_F(NbdSession, AWriteLeftInADroppedSocketLosesToOneOnASiblingConnection) {
+  FakeLink& sibling = connect();
+  FakeLink& dropped = stalled_with_old_write();
+  dropped.has_hung_up = true;
+  sibling.exchange(write_request(0, "new"));
+  volume_.end_stall();
+  dropped.exchange();
+  EXPECT_FALSE(dropped.status);
+  EXPECT_TRUE(volume_.content.starts_with("new"));
+}
+
+TEST_F(NbdSession, OverTcpAHeldBackConnectionLosesToANewerWriter) {
+  FakeLink& older = stalled_with_old_write();
+  older.is_tcp = true;
+  connect().exchange(write_request(0, "new"));
+  volume_.end_stall();
+  older.exchange();
+  EXPECT_FALSE(older.status);
+  EXPECT_TRUE(volume_.content.starts_with("new"));
+}
+
+TEST_F(NbdSession, AHeldBackConnectionSurvivesSiblingsAndNewReaders) {
+  FakeLink& sibling = connect();
+  FakeLink& held = stalled_with_old_write();
+  held.is_tcp = true;
+  sibling.exchange(write_request(9, "other"));
+  connect().exchange(request(kRead, 0, 1));
+  volume_.end_stall();
+  held.exchange();
+  EXPECT_TRUE(held.status);
+  EXPECT_TRUE(volume_.content.starts_with("old"));
+}
+
+}  // namespace
+}  // namespace tidemark::nbd
