@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <cerrno>
+#include <climits>
 
 #include "backlog/change_log.h"
 #include "backlog/ledger.h"
@@ -40,17 +42,18 @@ std::vector<Extent> take_covered(std::vector<Extent>& extents, const ExtentSet& 
   return covered;
 }
 
-// The cycle that should join the next one. Ties go to the newest.
+// The cycle that should join the next one. Ties go to the newest. If every boundary touches a cycle
+// being read, it is the oldest: a reader whose cursor a fold voids must find no finished cycle
+// before the folded one, for it would be sent again over newer data.
 std::size_t choose_fold(const std::deque<Cycle>& closed) {
-  const auto worth = [&](std::size_t i) {
-    const bool being_read =
-        closed[i].stage != Stage::kUnread || closed[i + 1].stage != Stage::kUnread;
-    const auto cut = closed[i].cut_number;
-    return std::pair(being_read, cut == 0 ? -1 : std::countr_zero(cut));
-  };
   std::size_t best = 0;
-  for (std::size_t i = 1; i + 1 < closed.size(); ++i) {
-    if (worth(i) <= worth(best)) best = i;
+  int least_worth = INT_MAX;
+  for (std::size_t i = 0; i + 1 < closed.size(); ++i) {
+    if (closed[i].stage != Stage::kUnread || closed[i + 1].stage != Stage::kUnread) continue;
+    const int worth = closed[i].cut_number == 0 ? -1 : std::countr_zero(closed[i].cut_number);
+    if (worth > least_worth) continue;
+    best = i;
+    least_worth = worth;
   }
   return best;
 }

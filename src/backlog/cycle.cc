@@ -65,8 +65,10 @@ void add_piece(Chunk& chunk, const Piece& piece) {
   chunk.pieces.push_back(piece);
 }
 
-// Stops early if the chunk runs out of pieces.
-void add_data(Chunk& chunk, Extent extent, ByteView data) {
+// Adds what read_front() gave, with zero blocks apart. Stops early if the chunk runs out of pieces.
+void add_front(Chunk& chunk, const Piece& front, ByteView data) {
+  if (front.is_zero) return add_piece(chunk, front);
+  Extent extent = front.extent;
   while (!data.empty() && chunk.pieces.size() < kMaxChunkPieces) {
     const auto block = data.substr(0, kZeroBlockBytes - extent.offset % kZeroBlockBytes);
     const bool is_zero = all_zero(block);
@@ -80,16 +82,22 @@ void add_data(Chunk& chunk, Extent extent, ByteView data) {
 }  // namespace
 
 Status save_content(store::Image& image, Extent extent, SaveFile& file, Saves& saves) {
-  Bytes data;
+  Bytes buffer;
   while (extent.length > 0) {
-    const auto piece = read_front(image, extent, store::kMaxRecordPayload, data);
-    TRY(piece);
-    if (piece->is_zero || all_zero(data)) {
-      saves.put_zeroes(piece->extent);
-    } else {
-      TRY(saves.put(file, begin_of(extent), data));
+    const auto front = read_front(image, extent, store::kMaxRecordPayload, buffer);
+    TRY(front);
+    Chunk old;
+    add_front(old, *front, buffer);
+    ByteView data = old.data;
+    for (const Piece& piece : old.pieces) {
+      if (piece.is_zero) {
+        saves.put_zeroes(piece.extent);
+      } else {
+        TRY(saves.put(file, begin_of(piece.extent), data.substr(0, piece.extent.length)));
+        data.remove_prefix(piece.extent.length);
+      }
+      drop_front(extent, piece.extent.length);
     }
-    drop_front(extent, piece->extent.length);
   }
   return {};
 }
@@ -108,12 +116,8 @@ Result<Chunk> read_chunk(store::Image& image, const SaveFile& file, const Cycle&
     if (scanned >= kScannedPerSentByte * max_bytes) break;
     const auto piece = read_old_front(image, file, cycle.saves, *rest, room, data);
     TRY(piece);
-    if (piece->is_zero) {
-      add_piece(chunk, *piece);
-    } else {
-      add_data(chunk, piece->extent, data);
-      scanned += data.size();
-    }
+    add_front(chunk, *piece, data);
+    if (!piece->is_zero) scanned += data.size();
     drop_front(*rest, chunk.pieces.back().extent.end() - rest->offset);
     if (rest->length == 0) rest = reader.next();
   }
