@@ -11,7 +11,7 @@ constexpr std::string_view kBase64 =
     "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
 constexpr std::size_t kTagDigits = 11;
 constexpr std::size_t kSlack = 96;     // The generators overshoot the sector rather than branch.
-constexpr unsigned kTextPercent = 36;  // Sets how well mail compresses.
+constexpr unsigned kTextPercent = 27;  // Sets how well mail compresses.
 constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
 constexpr std::uint64_t kOddInverse = 0xf1de83e19937733d;
 static_assert(kOdd * kOddInverse == 1);

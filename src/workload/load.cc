@@ -1,7 +1,5 @@
 #include "workload/load.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <filesystem>
 #include <future>
@@ -67,7 +65,8 @@ Status continue_record(const LoadOptions& options, Manifest& manifest,
   }
   std::error_code error;
   if (!fs::equivalent(options.after, options.record, error)) {
-    fs::copy(options.after, options.record, fs::copy_options::overwrite_existing, error);
+    fs::copy(options.after, options.record,
+             fs::copy_options::overwrite_existing | fs::copy_options::recursive, error);
   }
   if (error) return fail("cannot copy {}: {}", options.after, error.message());
   return {};
@@ -188,11 +187,6 @@ LoadReport summarize(const Drivers& drivers, const Manifest& manifest, Nanos ela
 
 Result<LoadReport> run_load(const LoadOptions& options) {
   TRY(validate(options));
-  rlimit files{};  // Each volume takes a descriptor.
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-
   LoadState shared{options, options.exports};
   std::ranges::sort(shared.exports, {}, &Export::volume);
   auto databases = plan_databases(shared.exports, options.skew, options.part.count);
