@@ -46,6 +46,7 @@ class Cuts {
   // the leader, it starts a new term.
   virtual void set_leader(const std::string& node) = 0;
   // This node answers for `shard` from now on. Destroy the gate before this object.
+  // The shard is one of Options::shards, and has no other gate here.
   virtual std::unique_ptr<Gate> join(const std::string& shard, GateEvents events) = 0;
   virtual Stats stats() const = 0;
 };

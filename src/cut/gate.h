@@ -17,6 +17,8 @@ struct CompleteCut {
   Nanos not_before{};
 };
 
+// head and on_marked may run inside sequence() of any gate of the node. The others run from the
+// loop.
 struct GateEvents {
   std::move_only_function<Lsn()> head;
   Callback<> on_marked;               // A cut was marked at head(): a good time to sync.

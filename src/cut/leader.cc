@@ -174,7 +174,10 @@ void Leader::advance() {
     tally_.open(time);
     news.mutable_announcement()->set_time(time.count());
     news.mutable_announcement()->set_patient(patient);
-    if (patient) env_.log.warn("no cut has completed for 15 s: one may hold replies up to 20 ms");
+    if (patient &&
+        std::exchange(warned_since_, schedule_.last_complete()) != schedule_.last_complete()) {
+      env_.log.warn("no cut has completed for 15 s: one may hold replies up to 20 ms");
+    }
   }
   if (news.has_announcement() || !news.outcomes().empty()) broadcast(news);
 

@@ -59,6 +59,7 @@ class Leader {
   std::map<std::string, std::string> logged_refusals_;  // By node; "" stands for all strangers.
   std::unique_ptr<env::Timer> timer_;
   Nanos timer_target_{};
+  std::optional<Nanos> warned_since_;  // The start of the last gap in cuts that was logged.
 };
 
 }  // namespace tidemark::cut

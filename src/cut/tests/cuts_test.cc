@@ -100,6 +100,7 @@ TEST(Cuts, ACutIsDecidedThoughTheLeaderFallsSilent) {
   site.nodes[0].machine.pause();
   ASSERT_NE(site.nodes[1].gate->first_undecided(), std::nullopt);
   site.world.run_for(350ms);
+  EXPECT_GT(site.nodes[1].decisions, 0);
   EXPECT_EQ(site.nodes[1].gate->first_undecided(), std::nullopt);
 }
 
@@ -114,6 +115,7 @@ TEST(Cuts, AWithdrawnCutIsNotReported) {
   gate.withdraw_before(marked + 1);
   EXPECT_EQ(gate.first_undecided(), std::nullopt);
   site.world.run_for(15ms);
+  EXPECT_EQ(site.nodes[1].decisions, 1);
   EXPECT_THAT(site.history.reports, IsEmpty());
   EXPECT_GE(site.whole_cuts_during(50ms), 1);
 }

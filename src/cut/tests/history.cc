@@ -29,23 +29,16 @@ std::map<CutId, History::Edges> History::edges() const {
   return cuts;
 }
 
-std::vector<std::string> History::order_violations() const {
+std::vector<std::string> History::violations() const {
   std::vector<std::string> found;
   for (const auto& [id, cut] : edges()) {
-    if (cut.last_submitted_inside <= cut.first_shown_outside) continue;
-    found.push_back(fmt::format("a write submitted at {} ns is inside, one shown at {} ns outside",
-                                cut.last_submitted_inside.count(),
-                                cut.first_shown_outside.count()));
-  }
-  return found;
-}
-
-std::vector<std::string> History::understated_lags() const {
-  std::vector<std::string> found;
-  for (const auto& [id, cut] : edges()) {
-    if (cut.latest_not_before <= cut.first_shown_outside) continue;
-    found.push_back(fmt::format("a cut dated {} ns lacks a write shown at {} ns",
-                                cut.latest_not_before.count(), cut.first_shown_outside.count()));
+    const auto must_precede_outside = [&](const char* what, Nanos time) {
+      if (time <= cut.first_shown_outside) return;
+      found.push_back(fmt::format("{} at {} ns, after an outside write was shown at {} ns", what,
+                                  time.count(), cut.first_shown_outside.count()));
+    };
+    must_precede_outside("order: an inside write was submitted", cut.last_submitted_inside);
+    must_precede_outside("lag: a cut was dated", cut.latest_not_before);
   }
   return found;
 }

@@ -25,9 +25,8 @@ struct History {
   std::map<std::string, std::vector<Write>> journals;  // One write takes one byte.
   std::vector<Report> reports;
 
-  // Each gives one line for each cut that breaks its promise.
-  std::vector<std::string> order_violations() const;
-  std::vector<std::string> understated_lags() const;
+  // One line for each cut that breaks real-time order or would understate lag.
+  std::vector<std::string> violations() const;
   std::vector<std::uint64_t> numbers(const std::string& shard) const;
   // Cuts that every shard was told of.
   std::size_t whole_cuts() const;

@@ -61,7 +61,8 @@ void Site::join(Node& node) {
     if (node.on_marked) node.on_marked();
   };
   auto head = [&journal = history.journals[node.shard]] { return Lsn{journal.size()}; };
-  node.gate = node.cuts->join(node.shard, {head, on_marked, on_complete});
+  node.gate =
+      node.cuts->join(node.shard, {head, on_marked, on_complete, [&node] { ++node.decisions; }});
 }
 
 void Site::set_leader(const std::string& leader) {
@@ -124,8 +125,7 @@ std::size_t Site::whole_cuts_during(Nanos duration) {
 }
 
 void Site::expect_right() const {
-  EXPECT_THAT(history.order_violations(), testing::IsEmpty());
-  EXPECT_THAT(history.understated_lags(), testing::IsEmpty());
+  EXPECT_THAT(history.violations(), testing::IsEmpty());
   for (const auto& [shard, journal] : history.journals) {
     const auto numbers = history.numbers(shard);
     EXPECT_EQ(std::ranges::adjacent_find(numbers, std::greater_equal{}), numbers.end()) << shard;

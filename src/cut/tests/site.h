@@ -22,6 +22,7 @@ class Site {
     std::unique_ptr<Gate> gate;
     Lifetime life;
     Callback<> on_marked;
+    int decisions = 0;
   };
 
   struct Load {
