@@ -31,7 +31,8 @@ std::map<CutId, History::Edges> History::edges() const {
 
 std::vector<std::string> History::violations() const {
   std::vector<std::string> found;
-  for (const auto& [id, cut] : edges()) {
+  for (const auto& entry : edges()) {
+    const Edges& cut = entry.second;
     const auto must_precede_outside = [&](const char* what, Nanos time) {
       if (time <= cut.first_shown_outside) return;
       found.push_back(fmt::format("{} at {} ns, after an outside write was shown at {} ns", what,
