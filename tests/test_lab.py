@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import re
 import select
 import socket
 import time
@@ -11,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Lab, run, wait_until
+from harness import BIN, Lab, run, wait_until
 
 
 def config_of(lab: Lab) -> dict:
@@ -210,3 +211,10 @@ def test_bad_options_are_refused_by_name(lab, options, complaint):
     refused = lab.command("up", check=False, **options)
     assert refused.returncode != 0 and complaint in refused.stderr
     assert not claims_of(lab)
+
+
+def test_demo_keeps_what_crossed_and_says_what_was_lost():
+    story = run(BIN / "tidemark-lab", "demo", rate=300, healthy="5s").stdout
+    assert "The copy is consistent" in story
+    kept = re.search(r"Kept: (\d+) of (\d+)", story)
+    assert kept and 0 < int(kept[1]) < int(kept[2]), story

@@ -1,3 +1,3 @@
-tidemark_subsystem(USES tm_base tm_config tm_pki CLI11::CLI11 PkgConfig::libnbd
+tidemark_subsystem(USES tm_base tm_config tm_pki tm_workload CLI11::CLI11 PkgConfig::libnbd
                         nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
 tidemark_program(tidemark-lab)

@@ -31,6 +31,14 @@ class Descriptor {
 // "WHAT: " and the text of errno.
 std::unexpected<Error> system_failure(std::string_view what);
 
+// For a step that must be followed by cleaning up.
+template <typename Step>
+Status without_exceptions(Step step) try {
+  return step();
+} catch (const std::exception& error) {
+  return fail("{}", error.what());
+}
+
 // Empty if the file cannot be read.
 std::string read_file(const Path& path);
 std::string last_lines(const Path& path, int count);

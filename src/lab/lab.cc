@@ -84,15 +84,18 @@ Result<Lab> Lab::create(const Path& dir, const Options& options) {
   const auto slot = claim_once(*folder);
   TRY(slot);
   Layout layout{*folder, *slot, options.hosts, options.standby_nodes, options.replicate};
-  if (const auto built = build(layout, options); !built) return abandon(dir, built.error());
+  const Status built = without_exceptions([&] { return build(layout, options); });
+  if (!built) return abandon(dir, built.error());
   return Lab(std::move(layout));
 }
 
 Result<Lab> Lab::up(const Path& dir, const Options& options, Nanos limit) {
   auto lab = create(dir, options);
   TRY(lab);
-  auto ready = lab->start(lab->layout_.active());
-  if (ready) ready = lab->wait_until_ready(limit);
+  const Status ready = without_exceptions([&]() -> Status {
+    TRY(lab->start(lab->layout_.active()));
+    return lab->wait_until_ready(limit);
+  });
   if (!ready) return abandon(dir, ready.error());
   return lab;
 }

@@ -1,6 +1,7 @@
 #include <sys/resource.h>
 
 #include "lab/commands.h"
+#include "workload/commands.h"
 
 namespace {
 
@@ -22,6 +23,8 @@ int main(int argc, char** argv) try {
   lab::add_up_commands(app);
   lab::add_link_commands(app);
   lab::add_member_commands(app);
+  workload::add_commands(app);
+  lab::add_demo_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 } catch (const std::exception& error) {

@@ -82,7 +82,7 @@ Status Lab::launch(const Members& members) const {
 Status Lab::start(const Members& members) const {
   Members waiting = those(members, [&](const Member& member) { return !process_of(member); });
   // A wiped etcd member goes last, since the others must take it back.
-  std::ranges::stable_partition(
+  std::ranges::partition(
       waiting, [&](const Member& member) { return !needs_new_identity(layout_, member); });
   TRY(launch(waiting));
 

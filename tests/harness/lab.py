@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import tempfile
 import time
+from functools import partialmethod
 from pathlib import Path
 from typing import Any
 
@@ -38,32 +39,15 @@ class Lab:
         options = {"hosts": 2, "volume_size": "256MiB", **options}
         self.command("up", **options)
 
-    def link(self, *state: str, **shape: Any) -> None:
-        self.command("link", *state, **shape)
-
-    def kill(self, *names: str) -> None:
-        self.command("kill", *names)
-
-    def stop(self, *names: str) -> None:
-        self.command("stop", *names)
-
-    def start(self, *names: str) -> None:
-        self.command("start", *names)
-
-    def pause(self, *names: str) -> None:
-        self.command("pause", *names)
-
-    def resume(self, *names: str) -> None:
-        self.command("resume", *names)
-
-    def wipe(self, *names: str) -> None:
-        self.command("wipe", *names)
-
-    def isolate(self, *names: str) -> None:
-        self.command("isolate", *names)
-
-    def reconnect(self, *names: str) -> None:
-        self.command("reconnect", *names)
+    link = partialmethod(command, "link")
+    kill = partialmethod(command, "kill")
+    stop = partialmethod(command, "stop")
+    start = partialmethod(command, "start")
+    pause = partialmethod(command, "pause")
+    resume = partialmethod(command, "resume")
+    wipe = partialmethod(command, "wipe")
+    isolate = partialmethod(command, "isolate")
+    reconnect = partialmethod(command, "reconnect")
 
     def members(self) -> dict[str, dict[str, Any]]:
         """By name: state, pid, address, port and data_dir."""
