@@ -27,7 +27,7 @@ std::optional<std::string> canonical_host(const std::string& host) {
     return canonical_ip(AF_INET, host);
   }
   constexpr std::size_t kLongestDnsName = 253;
-  const std::string name = absl::AsciiStrToLower(host);
+  std::string name = absl::AsciiStrToLower(host);
   if (name.size() > kLongestDnsName || !absl::ascii_isalnum(name.front()) || name.contains("..") ||
       name.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-_") != std::string::npos) {
     return std::nullopt;

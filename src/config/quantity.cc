@@ -138,7 +138,7 @@ std::string format_duration(Nanos time) {
   if (time < 59'950ms) return rounded(to_seconds(time)) + " s";
   const auto two_units = [](std::int64_t small, std::int64_t per_large, const char* large_name,
                             const char* small_name) {
-    const std::string large = fmt::format("{} {}", small / per_large, large_name);
+    std::string large = fmt::format("{} {}", small / per_large, large_name);
     if (small % per_large == 0) return large;
     return fmt::format("{} {} {}", large, small % per_large, small_name);
   };

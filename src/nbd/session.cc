@@ -115,6 +115,11 @@ Session::Step Session::step_request() {
   TRY(request);
   if (request->command == Command::kDisconnect) return Wants::kNothing;
   if (fill_) return step_fill(*request);
+  // Reading far ahead of the socket would only push the data out of the CPU's cache.
+  if (request->command == Command::kRead && outbox_.held() >= kTurnBytes) {
+    account_.stop_waiting();
+    return Wants::kRoom;
+  }
   if (!reserve(cost_of(*request))) return Wants::kRoom;
   front_need_ = kRequestHeaderBytes + request->payload_bytes();
   if (input.size() < front_need_) return Wants::kInput;
