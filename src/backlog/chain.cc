@@ -228,37 +228,31 @@ class LoggedChain final : public Chain {
       change.extents.push_back(record.extent);
     }
     std::ranges::sort(change.extents);
-    if (!ledger_.closed().empty()) {
-      // The image has taken none of these yet, so where they overlap one save serves them all.
-      ExtentSet written;
-      for (const Extent& extent : change.extents) written.add(extent);
-      if (!save_all(image, written)) record({.kind = kWithdraw});
-    }
+    if (!ledger_.closed().empty() && !save(image, change.extents)) record({.kind = kWithdraw});
     record(change);
     keep_bounds();
   }
 
-  Status save_all(store::Image& image, const ExtentSet& written) {
-    for (ExtentSet::Reader reader(written); const auto extent = reader.next();) {
-      TRY(save(image, *extent));
-    }
-    return {};
-  }
-
   // A byte's present content belongs to the newest cycle that holds it. Any older one that needs
   // the byte saved its own content when a newer one first wrote there.
-  Status save(store::Image& image, const Extent& extent) {
-    auto& closed = ledger_.closed();
-    for (const Cycle& cycle : closed) cycle.filter.prefetch(extent);
-    std::vector<Extent> rest{extent};
-    take_covered(rest, ledger_.open().extents);
+  Status save(store::Image& image, const std::vector<Extent>& writes) {
+    // The image has taken none of them yet, so where they overlap one save serves them all.
+    ExtentSet written;
+    for (const Extent& extent : writes) written.add(extent);
+    const auto extents = list_union({&written}, {}, writes.size());
+    std::vector<std::vector<Extent>> unclaimed;
+    for (const Extent& extent : extents) {
+      take_covered(unclaimed.emplace_back(1, extent), ledger_.open().extents);
+    }
     const auto save_for = [&](Cycle& owner, const Cycle& holder) -> Status {
-      if (rest.empty() || !holder.filter.may_touch(extent)) return {};
-      for (const Extent& part : take_covered(rest, holder.extents)) {
-        TRY(save_content(image, part, save_file_, owner.saves));
+      for (const std::size_t index : holder.filter.select(extents)) {
+        for (const Extent& part : take_covered(unclaimed[index], holder.extents)) {
+          TRY(save_content(image, part, save_file_, owner.saves));
+        }
       }
       return {};
     };
+    auto& closed = ledger_.closed();
     for (auto cycle = closed.rbegin(); cycle != closed.rend(); ++cycle) {
       TRY(save_for(*cycle, *cycle));
     }

@@ -5,7 +5,7 @@
 
 namespace tidemark::backlog {
 namespace {
-constexpr std::uint64_t kGranulesPerWord = 8;
+constexpr std::uint64_t kGranulesPerWord = 6;
 constexpr std::uint64_t kMaxProbes = 32;
 }  // namespace
 
@@ -30,9 +30,18 @@ void ExtentFilter::add(const ExtentSet& set) {
   }
 }
 
-void ExtentFilter::prefetch(const Extent& extent) const {
-  if (words_.empty()) return;
-  __builtin_prefetch(&words_[probe(extent.volume, extent.offset >> shift_).word]);
+[[gnu::flatten]] std::vector<std::size_t> ExtentFilter::select(
+    std::span<const Extent> extents) const {
+  constexpr std::size_t kPrefetchAhead = 16;
+  std::vector<std::size_t> selected;
+  for (std::size_t i = 0; i < extents.size(); ++i) {
+    if (!words_.empty() && i + kPrefetchAhead < extents.size()) {
+      const Extent& later = extents[i + kPrefetchAhead];
+      __builtin_prefetch(&words_[probe(later.volume, later.offset >> shift_).word]);
+    }
+    if (may_touch(extents[i])) selected.push_back(i);
+  }
+  return selected;
 }
 
 bool ExtentFilter::may_touch(const Extent& extent) const {
@@ -47,7 +56,7 @@ bool ExtentFilter::may_touch(const Extent& extent) const {
 ExtentFilter::Probe ExtentFilter::probe(VolumeId volume, std::uint64_t granule) const {
   const auto hash = XXH3_64bits_withSeed(&granule, sizeof granule, std::to_underlying(volume));
   const auto bit = [&](int shift) { return std::uint64_t{1} << (hash >> shift) % 64; };
-  return {(hash >> 32) * words_.size() >> 32, bit(0) | bit(6) | bit(12) | bit(18)};
+  return {(hash >> 32) * words_.size() >> 32, bit(0) | bit(6) | bit(12) | bit(18) | bit(24)};
 }
 
 }  // namespace tidemark::backlog

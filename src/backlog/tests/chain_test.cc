@@ -22,6 +22,19 @@ TEST_F(ChainTest, CycleNeverShipsALaterCyclesData) {
   EXPECT_TRUE(target_is(second));
 }
 
+TEST_F(ChainTest, CoarseningNeverShipsALaterCyclesData) {
+  options.memory_bytes = 8 * kKiB;
+  reopen();
+  for (std::uint64_t i = 0; i < 1500; ++i) write(at(8 * i, 2), 'a');
+  close();
+  write(at(4, 2), 'b');  // In a gap of the closed cycle.
+  for (std::uint64_t i = 0; i < 2000; ++i) write(at(64 * kKiB + 8 * i, 2), 'b');
+  const Bytes image = close();
+  send_cycle();
+  EXPECT_EQ(sent.exact, applied);
+  EXPECT_TRUE(target_is(image));
+}
+
 TEST_F(ChainTest, OldContentIsKeptUntilDeliveredNotUntilSent) {
   write(at(0, 4096), 'a');
   write(at(8192, 4096), 'a');

@@ -103,12 +103,12 @@ TEST(ExtentFilter, NeverMissesAndRarelyErrs) {
   std::vector<Extent> all;
   ExtentFilter filter(draw(random, 5000, all));
   filter.add(draw(random, 100, all));
-  for (const Extent& extent : all) {
-    ASSERT_TRUE(filter.may_touch({extent.volume, extent.offset + random.below(extent.length), 1}));
-  }
-  int wrong = 0;
-  for (int i = 0; i < 10'000; ++i) wrong += filter.may_touch({VolumeId{9}, random.below(kTiB), 1});
-  EXPECT_LT(wrong, 500);
+  for (Extent& extent : all)
+    extent = {extent.volume, extent.offset + random.below(extent.length), 1};
+  EXPECT_EQ(filter.select(all).size(), all.size());
+  std::vector<Extent> others(10'000);
+  for (Extent& extent : others) extent = {VolumeId{9}, random.below(kTiB), 1};
+  EXPECT_LT(filter.select(others).size(), 500);
 }
 
 }  // namespace
