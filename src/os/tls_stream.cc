@@ -89,9 +89,11 @@ Status TlsStream::check_only_waiting(int outcome) const {
   const int code = errno;
   const int kind = SSL_get_error(ssl_.get(), outcome);
   if (kind == SSL_ERROR_WANT_READ) return {};
+  const int reason = ERR_GET_REASON(ERR_peek_error());
   const std::string cause = pki::take_openssl_error();
-  if (const long verdict = SSL_get_verify_result(ssl_.get()); verdict != X509_V_OK) {
-    return fail("its certificate is refused: {}", X509_verify_cert_error_string(verdict));
+  if (reason == SSL_R_CERTIFICATE_VERIFY_FAILED) {
+    return fail("its certificate is refused: {}",
+                X509_verify_cert_error_string(SSL_get_verify_result(ssl_.get())));
   }
   if (kind == SSL_ERROR_SSL) return fail("TLS: {}", cause);
   if (kind == SSL_ERROR_SYSCALL && code != 0) {

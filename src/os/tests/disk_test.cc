@@ -1,0 +1,103 @@
+#include "os/disk.h"
+
+#include <sys/stat.h>
+
+#include "os/folder_lock.h"
+#include "os/tests/fixture.h"
+
+namespace tidemark::os {
+namespace {
+
+namespace fs = std::filesystem;
+using env::OpenMode;
+using testing::HasSubstr;
+
+class RealDisk : public testing::TestWithParam<std::string> {
+ protected:
+  std::string at(const std::string& name) const { return folder_.path() + "/" + name; }
+  Bytes read(std::uint64_t offset, std::size_t length) {
+    Bytes bytes(length, '?');
+    EXPECT_TRUE(file_->read(offset, bytes));
+    return bytes;
+  }
+
+  ScratchFolder folder_{GetParam()};
+  Disk disk_;
+  std::shared_ptr<env::File> file_ = disk_.open(at("file"), OpenMode::kCreate).value();
+};
+
+TEST_P(RealDisk, ReadsZeroesPastTheEndCachedOrNot) {
+  ASSERT_TRUE(file_->write(1, "abc"));
+  EXPECT_EQ(read(0, 6), Bytes("\0abc\0\0", 6));
+  Bytes cached(6, '?');
+  ASSERT_TRUE(file_->read_cached(0, cached));
+  EXPECT_EQ(cached, read(0, 6));
+  file_->start_writeback();
+  EXPECT_TRUE(file_->sync());
+  EXPECT_EQ(disk_.open(at("file"), OpenMode::kCreate).value()->size(), 4);
+}
+
+TEST_P(RealDisk, FindsAndFreesDataInAHugeSparseFile) {
+  ASSERT_TRUE(file_->resize(4 * kTiB));
+  EXPECT_FALSE(file_->next_data(0).value());
+  ASSERT_TRUE(file_->write(3 * kTiB, Bytes(4 * kMiB, 'x')));
+  const env::Range found = file_->next_data(0).value().value();
+  EXPECT_EQ(found.offset, 3 * kTiB);
+  EXPECT_EQ(found.length, 4 * kMiB);
+  ASSERT_TRUE(file_->zero({3 * kTiB + 1, 2}));
+  EXPECT_EQ(read(3 * kTiB, 4), Bytes("x\0\0x", 4));
+  ASSERT_TRUE(file_->zero({0, 0}));
+  ASSERT_TRUE(file_->zero({0, 5 * kTiB}));
+  EXPECT_FALSE(file_->next_data(0).value());
+  EXPECT_FALSE(file_->next_data(5 * kTiB).value());
+  EXPECT_EQ(file_->size(), 4 * kTiB);
+}
+
+TEST_P(RealDisk, AllocatingGrowsAFileAndKeepsItsData) {
+  ASSERT_TRUE(file_->write(0, "abc"));
+  ASSERT_TRUE(file_->allocate({0, kMiB}));
+  EXPECT_EQ(file_->size(), kMiB);
+  EXPECT_EQ(read(0, 4), Bytes("abc\0", 4));
+  EXPECT_GT(disk_.free_bytes(at("file")).value(), 0);
+}
+
+TEST_P(RealDisk, FoldersArePrivateSortedAndRemovable) {
+  ASSERT_TRUE(disk_.make_folders(at("z/y/")));
+  ASSERT_TRUE(disk_.make_folders(at("z/y")));
+  EXPECT_EQ(fs::status(at("z")).permissions(), fs::perms{0700});
+  EXPECT_EQ(fs::status(at("file")).permissions(), fs::perms{0600});
+  ASSERT_TRUE(disk_.rename(at("file"), at("z/a")));
+  EXPECT_THAT(disk_.list(at("z")).value(), testing::ElementsAre("a", "y"));
+  ASSERT_TRUE(disk_.remove(at("z")));
+  EXPECT_TRUE(disk_.remove(at("z")));
+  EXPECT_TRUE(disk_.list(folder_.path()).value().empty());
+}
+
+TEST_P(RealDisk, ErrorsNameThePath) {
+  const std::string missing = at("missing");
+  for (const Error& error :
+       {disk_.open(missing, OpenMode::kExisting).error(), disk_.list(missing).error(),
+        disk_.rename(missing, at("b")).error(), disk_.sync_folder(missing).error(),
+        disk_.free_bytes(missing).error()}) {
+    EXPECT_EQ(error.code, ENOENT);
+    EXPECT_THAT(error.message, HasSubstr(missing));
+  }
+  EXPECT_THAT(disk_.make_folders(at("file/x")).error().message, HasSubstr(at("file")));
+  EXPECT_THAT(file_->write(UINT64_MAX, "x").error().message, HasSubstr(at("file")));
+  ASSERT_EQ(mkfifo(at("pipe").c_str(), 0600), 0);
+  EXPECT_THAT(disk_.open(at("pipe"), OpenMode::kExisting).error().message, HasSubstr("neither"));
+}
+
+TEST_P(RealDisk, AFolderHasOneHolderAtATime) {
+  {
+    const auto held = lock_folder(at("data/a"));
+    ASSERT_TRUE(held);
+    EXPECT_THAT(lock_folder(at("data/../data/a")).error().message, HasSubstr("in use"));
+  }
+  EXPECT_TRUE(lock_folder(at("data/a")));
+}
+
+INSTANTIATE_TEST_SUITE_P(OnDiskAndInMemory, RealDisk, testing::Values("/var/tmp/", "/dev/shm/"));
+
+}  // namespace
+}  // namespace tidemark::os

@@ -1,0 +1,160 @@
+#include <sched.h>
+
+#include <csignal>
+#include <numeric>
+#include <semaphore>
+#include <thread>
+
+#include "os/runtime.h"
+#include "os/tests/fixture.h"
+
+namespace tidemark::os {
+namespace {
+
+using env::Priority;
+using Timer = LoopTest;
+using Worker = LoopTest;
+using WholeRuntime = NetworkTest;
+
+TEST(Clock, SkewDependsOnlyOnTheSettings) {
+  const auto plain = make_clock(0ns, 0).value();
+  const auto skewed = make_clock(1h, 500'000).value();
+  for (const auto read : {&env::Clock::steady, &env::Clock::boot}) {
+    const Nanos before = std::invoke(read, plain);
+    const Nanos reading = std::invoke(read, skewed);
+    const Nanos after = std::invoke(read, plain);
+    EXPECT_GE(reading, 1h + before + before / 2);
+    EXPECT_LE(reading, 1h + after + after / 2);
+  }
+  EXPECT_EQ(skewed->boot_id(), make_clock(1h, 500'000).value()->boot_id());
+  EXPECT_NE(skewed->boot_id(), plain->boot_id());
+}
+
+TEST_F(Timer, NeverFiresEarlyOnASlowClock) {
+  const auto slow = make_clock(0ns, -500'000).value();
+  const auto loop = Reactor::create(*slow);
+  const auto timer = loop->timer([&] { loop->stop(); });
+  const Nanos start = slow->steady();
+  timer->set(10ms);
+  loop->run();
+  EXPECT_GE(slow->steady() - start, 10ms);
+  EXPECT_FALSE(timer->is_set());
+}
+
+TEST_F(Timer, AnExpiryThatIsAlreadyQueuedCanBeTakenBack) {
+  int fired = 0;
+  std::array<std::unique_ptr<env::Timer>, 3> later;
+  const auto first = reactor_->timer([&] {
+    later[0]->cancel();
+    later[1]->set(Nanos::max());
+    later[2].reset();
+  });
+  first->set(0ns);
+  for (auto& timer : later) (timer = reactor_->timer([&] { ++fired; }))->set(1ms);
+  std::this_thread::sleep_for(2ms);
+  run_for(5ms);
+  EXPECT_EQ(fired, 0);
+  EXPECT_FALSE(later[0]->is_set());
+  EXPECT_TRUE(later[1]->is_set());
+}
+
+TEST_F(Timer, MayBeSetOrDestroyedByItsCallback) {
+  std::unique_ptr<env::Timer> timer;
+  std::string trace;
+  timer = reactor_->timer([&, mark = std::string(40, 'x')] {
+    trace.empty() ? timer->set(-1s) : timer.reset();
+    trace += mark;
+  });
+  timer->set(0ns);
+  ASSERT_TRUE(run_until([&] { return !timer; }));
+  EXPECT_EQ(trace, std::string(80, 'x'));
+}
+
+TEST_F(Worker, RunsInOrderOffTheLoopAndReportsInOrderOnIt) {
+  const auto worker = reactor_->worker("a-name-longer-than-linux-allows", Priority::kUrgent);
+  const auto loop_thread = std::this_thread::get_id();
+  std::vector<int> worked;
+  std::vector<int> reported;
+  for (int job = 0; job < 5000; ++job) {
+    worker->run([&] { EXPECT_NE(std::this_thread::get_id(), loop_thread); }, nullptr);
+    worker->compute([&, job] { return worked.emplace_back(job); },
+                    [&](int result) {
+                      EXPECT_EQ(std::this_thread::get_id(), loop_thread);
+                      reported.push_back(result);
+                    });
+  }
+  EXPECT_TRUE(reported.empty());
+  ASSERT_TRUE(run_until([&] { return reported.size() == 5000; }));
+  std::vector<int> expected(5000);
+  std::iota(expected.begin(), expected.end(), 0);
+  EXPECT_EQ(worked, expected);
+  EXPECT_EQ(reported, expected);
+}
+
+TEST_F(Worker, DestructionWaitsForTheRunningJobAndDropsEveryDone) {
+  auto worker = reactor_->worker("test", Priority::kUrgent);
+  std::binary_semaphore started(0);
+  bool has_finished = false;
+  int dones = 0;
+  worker->run([] {}, [&] { ++dones; });
+  auto slow_job = [&] {
+    started.release();
+    std::this_thread::sleep_for(20ms);
+    has_finished = true;
+  };
+  worker->run(slow_job, [&] { ++dones; });
+  started.acquire();
+  worker.reset();
+  EXPECT_TRUE(has_finished);
+  run_for(2ms);
+  EXPECT_EQ(dones, 0);
+}
+
+TEST_F(Worker, ADoneMayDestroyIt) {
+  auto worker = reactor_->worker("test", Priority::kUrgent);
+  std::binary_semaphore all_ran(0);
+  int dones = 0;
+  auto destroy = [&] {
+    worker.reset();
+    ++dones;
+  };
+  for (int job = 0; job < 3; ++job) worker->run([] {}, destroy);
+  worker->run([&] { all_ran.release(); }, nullptr);
+  all_ran.acquire();
+  ASSERT_TRUE(run_until([&] { return !worker; }));
+  run_for(2ms);
+  EXPECT_EQ(dones, 1);
+}
+
+TEST_F(Worker, OnlyABackgroundOneIsABatchThread) {
+  const int own_policy = sched_getscheduler(0);
+  for (const Priority priority : {Priority::kBackground, Priority::kUrgent}) {
+    std::optional<int> policy;
+    const auto worker = reactor_->worker("test", priority);
+    worker->compute([] { return sched_getscheduler(0); }, [&](int found) { policy = found; });
+    ASSERT_TRUE(run_until([&] { return policy.has_value(); }));
+    EXPECT_EQ(policy, priority == Priority::kBackground ? SCHED_BATCH : own_policy);
+  }
+}
+
+TEST_F(WholeRuntime, HasItsNodesClockHearsSignalsAndRunsAgain) {
+  config_.nodes["a"].clock_offset = 1000h;
+  const auto runtime = Runtime::create(config_, "a").value();
+  EXPECT_GT(runtime->clock().steady(), clock_->steady() + 999h);
+  EXPECT_NE(runtime->loop().random(), runtime->loop().random());
+  int signals = 0;
+  runtime->on_signal(SIGUSR1, [&] {
+    ++signals;
+    runtime->stop();
+  });
+  for (int round = 1; round <= 2; ++round) {
+    runtime->loop().post([] { raise(SIGUSR1); });
+    runtime->run();
+    EXPECT_EQ(signals, round);
+  }
+  EXPECT_THAT(Runtime::create(config_, "nobody").error().message,
+              testing::HasSubstr("nobody.crt: No such file"));
+}
+
+}  // namespace
+}  // namespace tidemark::os
