@@ -77,8 +77,7 @@ const Record& Journal::append(RecordKind kind, const Extent& extent, ByteView pa
 }
 
 void Journal::request_sync() {
-  sync_wanted_ = head();
-  if (sync_wanted_ > durable()) host_.wake();
+  if (std::exchange(sync_wanted_, head()) < head()) host_.wake();
 }
 
 void Journal::flush() {
