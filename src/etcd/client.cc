@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "etcd/gateway.h"
 #include "etcd/members.h"
+#include "os/tls_context.h"
 
 namespace tidemark::etcd {
 namespace {
@@ -97,7 +98,7 @@ Result<std::unique_ptr<env::Etcd>> connect(boost::asio::io_context& io,
     return fail("the config lists no etcd for site \"{}\"", site);
   }
   Credentials credentials{config.tls_dir, identity};
-  TRY(check_credentials(credentials));
+  TRY(os::make_tls_context(config.tls_dir, identity));
   return std::make_unique<Client>(io, found->second, std::move(credentials), config.group, options);
 }
 

@@ -1,5 +1,10 @@
 #include "etcd/connection.h"
 
+// With sanitizers on, GCC 12 reports a false use of an empty optional inside Beast.
+#ifndef __clang__
+#pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
+#endif
+
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -9,6 +14,7 @@
 #include <utility>
 
 #include "config/address.h"
+#include "os/tls_context.h"
 
 namespace tidemark::etcd {
 namespace {
@@ -20,27 +26,7 @@ using boost::system::error_code;
 
 constexpr std::uint64_t kMaxReplyBytes = 64 * kMiB;
 
-Result<asio::ssl::context> load_context(const Credentials& credentials) {
-  asio::ssl::context context(asio::ssl::context::tls_client);
-  std::string path;
-  try {
-    context.load_verify_file(path = credentials.tls_dir + "/ca.crt");
-    const std::string stem = credentials.tls_dir + "/" + credentials.identity;
-    context.use_certificate_chain_file(path = stem + ".crt");
-    context.use_private_key_file(path = stem + ".key", asio::ssl::context::pem);
-  } catch (const boost::system::system_error& error) {
-    return fail("cannot use {}: {}", path, error.code().message());
-  }
-  context.set_verify_mode(asio::ssl::verify_peer);
-  return context;
-}
-
 }  // namespace
-
-Status check_credentials(const Credentials& credentials) {
-  TRY(load_context(credentials));
-  return {};
-}
 
 // Shared with the operation in progress, which needs its buffers until it ends.
 class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
@@ -92,9 +78,10 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   void shake_hands() {
     error_code error;
     if (socket_.set_option(tcp::no_delay(true), error)) return finish(fail("{}", error.message()));
-    auto context = load_context(credentials_);
-    if (!context) return finish(std::unexpected(context.error()));
-    tls_.emplace(socket_, *context);  // Takes its own reference to the context.
+    auto loaded = os::make_tls_context(credentials_.tls_dir, credentials_.identity);
+    if (!loaded) return finish(std::unexpected(loaded.error()));
+    asio::ssl::context context(loaded->release());
+    tls_.emplace(socket_, context);  // Takes its own reference to the context.
     tls_->set_verify_callback(asio::ssl::host_name_verification(member_.host));
     tls_->async_handshake(asio::ssl::stream_base::client,
                           then("agree on TLS", [this] { write(); }));

@@ -20,7 +20,6 @@ struct Credentials {
   std::string tls_dir;
   std::string identity;
 };
-Status check_credentials(const Credentials& credentials);
 
 class Connection {
  public:

@@ -33,11 +33,12 @@ class Members::Call {
   void send_copy() {
     const std::size_t member = latest_member_ = owner_.preferred_;
     causes_.try_emplace(member, "no answer");
-    const auto copy = copies_.insert(copies_.end(), {member, owner_.connection_to(member)});
+    const auto copy = copies_.emplace(copies_.end(), member, owner_.connection_to(member));
     copy->connection->post(job_.request, [this, copy](Result<std::string> reply) {
       Copy ended = std::move(*copy);
       copies_.erase(copy);
-      reply ? on_reply(std::move(ended), std::move(*reply)) : on_error(ended, reply.error());
+      if (!reply) return on_error(ended, reply.error());
+      on_reply(ended, std::move(*reply));
     });
     wait();
   }
@@ -73,7 +74,7 @@ class Members::Call {
     }
   }
 
-  void on_reply(Copy copy, std::string reply) {
+  void on_reply(Copy& copy, std::string reply) {
     owner_.preferred_ = copy.member;
     owner_.members_[copy.member].idle.push_back(std::move(copy.connection));
     std::erase_if(copies_, [](const Copy& other) { return !other.connection->may_have_sent(); });

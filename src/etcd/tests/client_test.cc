@@ -51,7 +51,7 @@ class EtcdClient : public testing::Test {
     }
   }
 
-  Swapped swap(const std::string& key, Revision expected, const Bytes& value) {
+  Swapped try_swap(const std::string& key, Revision expected, const Bytes& value) {
     return await<std::optional<Revision>>(
         [&](auto done) { client_->compare_and_swap(key, expected, value, done); });
   }
@@ -59,7 +59,7 @@ class EtcdClient : public testing::Test {
   // The only writer must never hear that the key had moved.
   void write(const std::string& key, const Bytes& value) {
     for (env::Entry entry = read(key); entry.value != value; entry = read(key)) {
-      const Swapped result = swap(key, entry.revision, value);
+      const Swapped result = try_swap(key, entry.revision, value);
       ASSERT_TRUE(!result || result->has_value());
     }
   }
@@ -84,11 +84,11 @@ TEST_F(EtcdClient, SwapsOnlyAtTheExpectedRevision) {
   start(1);
   EXPECT_EQ(read("k").revision, Revision{});
   const Bytes binary("\0\xff\"\n", 4);
-  const Revision first = swap("k", Revision{}, binary).value().value();
+  const Revision first = try_swap("k", Revision{}, binary).value().value();
   EXPECT_EQ(read("k").value, binary);
   EXPECT_EQ(read("k").revision, first);
-  EXPECT_EQ(swap("k", Revision{}, "late").value(), std::nullopt);
-  EXPECT_GT(swap("k", first, "").value().value(), first);
+  EXPECT_EQ(try_swap("k", Revision{}, "late").value(), std::nullopt);
+  EXPECT_GT(try_swap("k", first, "").value().value(), first);
   EXPECT_EQ(read("k").value, "");
 }
 
@@ -133,7 +133,7 @@ TEST_F(EtcdClient, ASlowWriteIsNeverTakenForALostRace) {
     cluster_->pause(0);
     boost::asio::steady_timer timer(io_, 1s);
     timer.async_wait([&](auto) { cluster_->resume(0); });
-    const Swapped result = swap("k", before, std::to_string(round));
+    const Swapped result = try_swap("k", before, std::to_string(round));
     EXPECT_TRUE(!result || *result == read("k").revision);
   }
 }
@@ -210,11 +210,20 @@ TEST_F(EtcdClient, IsRefusedWithAStrangersCertificateUntilItIsReplaced) {
   EXPECT_EQ(read("k").revision, Revision{});
 }
 
+TEST_F(EtcdClient, PassesOnEtcdsReasonForARefusal) {
+  start(1);
+  ASSERT_TRUE(post({"/v3/auth/user/add", R"({"name":"root","password":"test"})"}));
+  ASSERT_TRUE(post({"/v3/auth/role/add", R"({"name":"root"})"}));
+  ASSERT_TRUE(post({"/v3/auth/user/grant", R"({"user":"root","role":"root"})"}));
+  ASSERT_TRUE(post({"/v3/auth/enable", "{}"}));
+  EXPECT_THAT(get(*client_, "k").error().message, HasSubstr("HTTP 400: CommonName"));
+}
+
 TEST_F(EtcdClient, NamesAMissingSiteOrFile) {
   config::Config config{.tls_dir = "/nowhere"};
   EXPECT_THAT(connect(io_, config, "a", "a1").error().message, HasSubstr("site \"a\""));
   config.sites["a"].etcd = {{"127.0.0.1", 1}};
-  EXPECT_THAT(connect(io_, config, "a", "a1").error().message, HasSubstr("/nowhere/ca.crt"));
+  EXPECT_THAT(connect(io_, config, "a", "a1").error().message, HasSubstr("/nowhere/"));
 }
 
 }  // namespace
