@@ -30,8 +30,8 @@ Status save(const std::filesystem::path& path, mode_t mode, auto write_pem) {
   const int folder = open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC);
   const Stream stream(BIO_new_fd(file, BIO_CLOSE));
   const Stream folder_closer(BIO_new_fd(folder, BIO_CLOSE));
-  if (file >= 0 && write_pem(stream.get()) == 1 && fchmod(file, mode) == 0 && fsync(file) == 0 &&
-      rename(draft.c_str(), path.c_str()) == 0 && fsync(folder) == 0) {
+  if (file >= 0 && folder >= 0 && write_pem(stream.get()) == 1 && fchmod(file, mode) == 0 &&
+      fsync(file) == 0 && rename(draft.c_str(), path.c_str()) == 0 && fsync(folder) == 0) {
     return {};
   }
   const std::string cause = std::generic_category().message(errno);

@@ -64,8 +64,8 @@ TEST_P(RealDisk, AllocatingGrowsAFileAndKeepsItsData) {
 TEST_P(RealDisk, FoldersArePrivateSortedAndRemovable) {
   ASSERT_TRUE(disk_.make_folders(at("z/y/")));
   ASSERT_TRUE(disk_.make_folders(at("z/y")));
-  EXPECT_EQ(fs::status(at("z")).permissions(), fs::perms{0700});
-  EXPECT_EQ(fs::status(at("file")).permissions(), fs::perms{0600});
+  EXPECT_EQ(fs::status(at("z")).permissions(), fs::perms::owner_all);
+  EXPECT_EQ(fs::status(at("file")).permissions(), fs::perms::owner_read | fs::perms::owner_write);
   ASSERT_TRUE(disk_.rename(at("file"), at("z/a")));
   EXPECT_THAT(disk_.list(at("z")).value(), testing::ElementsAre("a", "y"));
   ASSERT_TRUE(disk_.remove(at("z")));

@@ -59,7 +59,7 @@ TEST_F(Issue, CertificateCarriesItsSubjectAndServesBothEnds) {
 TEST_F(Issue, KeysAreForTheirOwnerOnly) {
   ASSERT_TRUE(issue(dir_, {"bank", "a1"}));
   for (const char* key : {"/ca.key", "/a1.key"}) {
-    EXPECT_EQ(fs::status(dir_ + key).permissions(), fs::perms{0600});
+    EXPECT_EQ(fs::status(dir_ + key).permissions(), fs::perms::owner_read | fs::perms::owner_write);
   }
 }
 
