@@ -125,10 +125,9 @@ std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit) {
 void Applier::start_apply(Lsn limit) {
   const std::shared_ptr<Batch> batch = schedule_batch(limit);
   is_drains_turn_ = true;
-  start({.work = [this, batch, staging = staging_, image = image(),
-                  observers = observers_before(scheduled_)]() mutable -> Status {
+  start({.work = [this, batch, staging = staging_, image = image()]() mutable -> Status {
            TRY(batch->load(journal_.ring()));
-           TRY(show(observers, image, batch->records()));
+           TRY(show(step_->observers, image, batch->records()));
            TRY(volumes_->apply(batch->changes()));
            if (staging) {
              for (const Change& change : batch->changes()) TRY(staging->forget(change.extent));
@@ -137,7 +136,8 @@ void Applier::start_apply(Lsn limit) {
            return {};
          },
          .on_success = [this, batch] { batch->advance(applied_); },
-         .space_needed = scheduled_ - applied()});
+         .space_needed = scheduled_ - applied(),
+         .observers = observers_before(scheduled_)});
 }
 
 void Applier::start_spill() {
@@ -169,18 +169,19 @@ void Applier::start_spill() {
 
 // The image takes all that is staged at once, so this is when observers see it.
 void Applier::start_commit() {
-  start({.work = [staging = staging_, image = image(), begin = Lsn{manifest_.before().lsn()},
-                  end = scheduled_, observers = observers_before(scheduled_)]() mutable -> Status {
-           if (observers.empty() || staging->index().extents().empty()) return {};
+  start({.work = [this, staging = staging_, image = image(), begin = Lsn{manifest_.before().lsn()},
+                  end = scheduled_]() mutable -> Status {
+           if (step_->observers.empty() || staging->index().extents().empty()) return {};
            std::vector<Record> records;
            for (const auto& entry : staging->index().extents()) {
              const auto kind = entry.second.is_zero() ? RecordKind::kZero : RecordKind::kWrite;
              records.push_back({begin, end, kind, extent_of(entry)});
            }
-           return show(observers, image, records);
+           return show(step_->observers, image, records);
          },
          .on_success = [this] { manifest_.set_is_draining(true); },
-         .space_needed = kBatchBytes});
+         .space_needed = kBatchBytes,
+         .observers = observers_before(scheduled_)});
 }
 
 void Applier::start_drain() {
@@ -196,6 +197,9 @@ void Applier::start(Step step) {
 }
 
 void Applier::run_step() {
+  std::erase_if(step_->observers, [&](const auto& observer) {
+    return std::ranges::count(watches_, observer, &Watch::observer) == 0;
+  });
   is_running_ = true;
   worker_->compute(
       [&step = *step_, staging = staging_] {

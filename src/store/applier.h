@@ -72,7 +72,8 @@ class Applier {
   struct Step {
     std::move_only_function<Status()> work;
     Callback<> on_success;
-    std::uint64_t space_needed = 0;  // `work` may raise it.
+    std::uint64_t space_needed = 0;  // `work` may change it.
+    Observers observers;             // Those that have yet to see it.
     std::uint64_t staged_bytes = 0;
     bool is_staging_empty = true;
   };

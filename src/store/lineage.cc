@@ -5,7 +5,8 @@
 namespace tidemark::store {
 namespace {
 
-constexpr int kMaxIncarnations = 4096;
+constexpr int kRememberedIncarnations = 4096;
+constexpr int kMaxIncarnations = 8192;  // While the journal needs them all.
 
 // The number of incarnations that began before `lsn`.
 int count_before(const pb::Lineage& lineage, Lsn lsn) {
@@ -31,12 +32,12 @@ Status begin_incarnation(pb::Superblock& superblock, Lsn lsn, std::uint64_t rand
   const int kept = count_before(superblock.lineage(), lsn);
   incarnations.Truncate(kept);
   firsts.Truncate(kept);
-  if (kept >= kMaxIncarnations) {
-    if (firsts[1] > superblock.checkpoint().lsn()) {
-      return fail("the journal holds unapplied records of {} runs, which is the limit", kept);
-    }
+  while (firsts.size() >= kRememberedIncarnations && firsts[1] <= superblock.checkpoint().lsn()) {
     incarnations.erase(incarnations.begin());
     firsts.erase(firsts.begin());
+  }
+  if (firsts.size() >= kMaxIncarnations) {
+    return fail("the journal holds unapplied records of {} runs, which is the limit", kept);
   }
   incarnations.Add(random | 1);  // Zero means none.
   firsts.Add(std::to_underlying(lsn));

@@ -121,7 +121,10 @@ void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
     if (piece.at >= journal_.written()) journal_.flush();
     return true;
   });
-  if (host_.is_halted()) return done(fail("the store has failed, and serves no reads"));
+  if (host_.is_halted()) {
+    // Not at once, so that the owner hears the cause first.
+    return compute([]() -> Result<Bytes> { return fail("the store has failed"); }, std::move(done));
+  }
 
   if (extent.length <= kMaxInlineBytes && pieces.size() <= kMaxInlinePieces) {
     Bytes out(extent.length, '\0');
