@@ -42,7 +42,7 @@ class ReservedPort {
   config::Address address() const { return {"127.0.0.1", ntohs(address_.sin_port)}; }
   Descriptor call() {
     Descriptor caller(socket(AF_INET, SOCK_STREAM, 0));
-    CHECK(connect(caller.get(), raw(), sizeof address_) == 0);
+    CHECK(caller.is_open() && connect(caller.get(), raw(), sizeof address_) == 0);
     return caller;
   }
 

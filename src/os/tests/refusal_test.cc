@@ -180,7 +180,7 @@ TEST_F(BadCaller, BrokenFramesCloseTheChannel) {
            {encode_header({FrameKind::kMessage, 1, 1, UINT32_MAX}), "the limit is"},
            {encode_header({FrameKind::kMessage, 2, 0, 60 * kMiB}), "skipped a message"},
            {encode_header({FrameKind::kWiden, 8}), "out of place"},
-           {encode_header({FrameKind{99}}), "unknown kind 99"}}) {
+           {Bytes(FrameHeader::kBytes, 99), "unknown kind 99"}}) {
     say(fmt::format("{}{}{}", greeting(), first, frame));
     hear_out();
     EXPECT_THAT(why_closed(callee_), HasSubstr(reason));
