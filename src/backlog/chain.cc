@@ -289,7 +289,9 @@ class LoggedChain final : public Chain {
 
   void keep_bounds() {
     if (ledger_.memory_bytes() > high_memory_bytes()) {
-      record({.kind = kShrink, .number = options_.memory_bytes / 16 * 11});
+      ledger_.shrink(options_.memory_bytes / 16 * 11);
+      log_.discard();
+      std::ignore = log_.sync();  // If it fails, the next checkpoint tries again.
     }
     tidy();
   }

@@ -10,6 +10,7 @@ namespace tidemark::backlog {
 
 // Each kind's comment names the fields that it uses. The numbers are on disk.
 enum class ChangeKind : std::uint8_t {
+  kNone = 0,      // Never valid.
   kTrack = 1,     // extents, which the records up to lsn wrote
   kMark = 2,      // extents, memo
   kClose = 3,     // id, lsn, number (the cut's)
@@ -20,14 +21,13 @@ enum class ChangeKind : std::uint8_t {
   kCommit = 8,    // lsn
   kWithdraw = 9,  //
   kRewind = 10,   // delivery
-  kShrink = 11,   // number (the memory to come down to)
   // A snapshot is made of the rest.
-  kPositions = 12,      // lsn (applied), number (base), delivery
-  kMemo = 13,           // memo
-  kExtents = 14,        // extents and flags for the open cycle
-  kMakeDelivered = 15,  // The open cycle becomes one of these, with id, lsn, number and flags.
-  kMakeWithdrawn = 16,
-  kMakeClosed = 17,
+  kPositions = 11,      // lsn (applied), number (base), delivery
+  kMemo = 12,           // memo
+  kExtents = 13,        // extents and flags for the open cycle
+  kMakeDelivered = 14,  // The open cycle becomes one of these, with id, lsn, number and flags.
+  kMakeWithdrawn = 15,
+  kMakeClosed = 16,
 };
 
 struct Change {

@@ -98,6 +98,11 @@ Result<bool> ChangeLog::load(const ChangeSink& sink) {
     const auto change = decode_change(body);
     if (!change || !sink(*change)) return false;
     tail = {body_offset + frame.length, frame.checksum, {}};
+    // After a failed sync, the page cache may show bytes that no later sync would write.
+    if (tail.offset > header.synced_bytes) {
+      TRY(file.write(body_offset - sizeof frame,
+                     Bytes(bytes_of(frame).data(), sizeof frame) + body));
+    }
   }
   if (tail.offset < header.synced_bytes || tail.offset == sizeof header) return false;
 

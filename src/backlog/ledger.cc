@@ -46,6 +46,8 @@ std::optional<std::size_t> find_started(const std::deque<Cycle>& cycles, const C
 bool Ledger::apply(const Change& change) {
   using enum ChangeKind;
   switch (change.kind) {
+    case kNone:
+      break;
     case kTrack:
       track(change);
       return true;
@@ -90,9 +92,6 @@ bool Ledger::apply(const Change& change) {
       merge_into(open_, delivered_);
       delivery_ = change.delivery;
       settle();
-      return true;
-    case kShrink:
-      shrink(change.number);
       return true;
     case kPositions:
       applied_ = change.lsn;

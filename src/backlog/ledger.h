@@ -1,5 +1,5 @@
 // The chain's sets, and the rules by which extents move between them. It does no I/O, and all that
-// must survive a crash changes only through apply().
+// must survive a crash changes only through apply() and shrink().
 //
 // A merge *withdraws* the closed cycles. Those that a reader had begun stay apart, unreadable, so
 // that a late cursor can still subtract from them. They count as part of the first closed cycle, or
@@ -20,6 +20,9 @@ class Ledger {
   // Gives changes that rebuild this state in a new ledger.
   Status snapshot(const ChangeSink& sink) const;
   Change positions() const;
+  // Merges and coarsens down to `limit` bytes of memory. How far it goes depends on filters, saves
+  // and the layout of leaves, so it cannot be replayed: a snapshot must follow it.
+  void shrink(std::uint64_t limit);
 
   Lsn base() const { return base_; }
   Lsn applied() const { return applied_; }
@@ -51,7 +54,6 @@ class Ledger {
   void retire(Cycle& cycle, ExtentSet extents);
   void withdraw();
   void merge_into(Cycle& cycle, std::deque<Cycle>& others);
-  void shrink(std::uint64_t limit);
   bool restore(std::deque<Cycle>& cycles, const Change& change);
   std::uint64_t withdrawn_bytes() const;
   bool withdrawn_is_marked() const;

@@ -231,6 +231,35 @@ TEST_F(ChainTest, FlippedBitNeverYieldsAChainThatLacksAnExtent) {
   }
 }
 
+TEST_F(ChainTest, ChangesSeenAfterAFailedSyncAreMadeDurable) {
+  for (std::uint64_t i = 0; i < 50; ++i) {
+    write(at(2 * i, 1), 'a');
+    disk.faults().sync_error_chance = 1;
+    ASSERT_FALSE(chain->sync());
+    disk.faults().sync_error_chance = 0;
+    disk.kill();
+    applied = Lsn{i};  // The checkpoint did not move, so the record comes again.
+    reopen();
+    write(at(2 * i, 1), 'a');
+    cut_power_after_checkpoint();
+    ASSERT_EQ(chain->changed({}, 100).size(), i + 1);
+  }
+}
+
+TEST_F(ChainTest, MergeForcedByTheMemoryOfSavesSurvivesARestart) {
+  options.memory_bytes = 8 * kKiB;
+  reopen();
+  write(at(0, 1000), 'a');
+  close();
+  for (std::uint64_t i = 0; chain->summary().merges == 0; ++i) write(at(2 * i, 1), 'b');
+  close();
+  send(400);
+  acknowledge();
+  cut_power_after_checkpoint();
+  close();
+  EXPECT_EQ(send_cycle(), 600);
+}
+
 TEST_F(ChainTest, UnknownVersionIsRefusedByName) {
   disk.flip_bit("/chain/changes", 8, 1);
   EXPECT_THAT(Chain::open(disk, options, applied).error().message, HasSubstr("version 3"));
