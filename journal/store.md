@@ -1,0 +1,61 @@
+# The store: journal, superblock and staging
+
+The problem: one store must serve both sites, keep every durable write through any stop, notice
+damage, and keep the loop thread free of anything slow. Unless a number is given, an option below was
+rejected by reasoning and never built.
+
+## Telling damage from a torn tail
+
+- *A checksum alone* cannot: both end the scan.
+- *The durable mark in each record* catches damage to all but the last sync, and an idle store's last
+  sync may be its only one.
+- *Chosen:* the mark in each record, plus an end mark that is rewritten after each sync and replaced
+  by the next record. It costs one cached write for each sync. A test flips a bit in every byte of a
+  synced journal, and each is refused.
+
+Finding those headers beyond a bad record needs a check that does not depend on the running hash,
+hence the second checksum, the seal. Seeding it with the incarnation also disposes of stale records,
+so a truncation is one superblock write and erases nothing.
+
+## Staging
+
+- *Sparse shadow files, overwritten in place,* fold for free. But after a crash a block may be newer
+  than its checkpointed checksum, so a flipped bit could not be told from an unfinished write.
+- *Copy-on-write 4 KiB blocks* fix that, but turn each 2.7 KB write into a read and a larger write.
+- *Chosen:* an append-only file with a checksum for each extent, and holes punched after each
+  checkpoint. Rewriting a 4 MB cycle ten times grew the disk's use by less than 1 MiB.
+
+The first interface had jobs and observers wait until staging had drained. After a promotion that
+would hold the applier, fill the journal and stall the mail engines. Now committed staging is part of
+the image at once, later records go straight to the volumes and delete what they cover from its index,
+and one staging at a time is enough.
+
+## Preallocation
+
+4 KiB writes with `O_DSYNC` on ext4 (virtio disk, busy machine, one run each) took 406 us into
+`fallocate`d space and 211 us into written space. Filling the journal with zeroes would remove that
+cost from its first lap, but the same disk wrote 231 MB/s, so 72 journals of 256 MiB would take over
+80 s to make. They are only allocated.
+
+## Speed
+
+`store_bench FOLDER DEPTH`: a closed loop of 2,700-byte durable writes, half sequential and half
+random, with the applier and checkpoints running. One run each, on 32 cores at a load average near 30.
+
+| Disk | Depth | Writes/s | p50 | p99 | Loop CPU a write |
+|---|---|---|---|---|---|
+| tmpfs | 1 | 12,058 | 89 us | 166 us | 49 us |
+| tmpfs | 32 | 114,871 | 95 us | 280 us | 3.9 us |
+| tmpfs | 1,024 | 218,512 | 1.9 ms | 2.6 ms | 3.3 us |
+| ext4 | 1 | 1,663 | 489 us | 4.0 ms | 65 us |
+| ext4 | 32 | 33,432 | 802 us | 3.4 ms | 5.3 us |
+| ext4 | 1,024 | 89,014 | 5.2 ms | 9.1 ms | 3.0 us |
+
+At depth on ext4 the journal alone writes 244 MB/s, about what `dd` got from that disk.
+
+## Mistakes that the tests found
+
+- A truncation that waited for a sync asked for it on every turn, and each request posted another
+  turn. The simulator's clock stood still; a real node would have spun for the length of a sync.
+- A read that met a failed journal write reported its error before the store reported the cause.
+- The lineage had a hard bound of 4,096, which truncations could reach between two checkpoints.
