@@ -78,9 +78,10 @@ Result<Phase> parse_phase(std::string_view text, Mix mix) {
   const auto duration = config::parse_duration(text.substr(colon + 1));
   TRY(duration);
   Phase phase{.duration = *duration};
-  const auto number = std::from_chars(text.data(), &text[colon], phase.writes_per_second);
-  if (number.ec == std::errc() && number.ptr == &text[colon]) return phase;
-  const auto bytes = config::parse_rate(text.substr(0, colon));
+  const std::string_view rate = text.substr(0, colon);
+  const auto number = std::from_chars(rate.begin(), rate.end(), phase.writes_per_second);
+  if (number.ec == std::errc() && number.ptr == rate.end()) return phase;
+  const auto bytes = config::parse_rate(rate);
   TRY(bytes);
   phase.writes_per_second = static_cast<double>(*bytes) / mean_write_bytes(mix);
   return phase;
