@@ -148,7 +148,7 @@ class LoggedChain final : public Chain {
 
   void deliver(const Delivery& delivery) override {
     record_unless_idle({.kind = kDeliver, .delivery = delivery});
-    tidy();
+    keep_bounds();  // Splitting a set takes a little memory.
     log_.flush();
   }
 
