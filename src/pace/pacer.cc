@@ -1,0 +1,105 @@
+#include "pace/pacer.h"
+
+#include <algorithm>
+
+namespace tidemark::pace {
+namespace {
+
+constexpr const char* kCapKey = "bandwidth-cap";
+constexpr std::uint32_t kCapFormat = 1;
+constexpr Nanos kGrantInterval = 5ms;
+constexpr Nanos kCapInterval = 1s;
+
+}  // namespace
+
+void set_cap(env::Etcd& etcd, std::optional<std::uint64_t> cap, Callback<Status> done) {
+  proto::Cap value;
+  value.set_format(kCapFormat);
+  value.set_is_set(cap.has_value());
+  value.set_bytes_per_second(cap.value_or(0));
+  etcd.get(kCapKey, [&etcd, value, done = std::move(done)](Result<env::Entry> entry) mutable {
+    if (!entry) return done(std::unexpected(entry.error()));
+    etcd.compare_and_swap(kCapKey, entry->revision, value.SerializeAsString(),
+                          [done = std::move(done)](auto swapped) mutable {
+                            if (!swapped) return done(std::unexpected(swapped.error()));
+                            if (!*swapped) return done(fail("someone else just changed the cap"));
+                            done({});
+                          });
+  });
+}
+
+Pacer::Pacer(env::Env env, std::set<std::string> site_nodes, std::set<std::string> shards,
+             std::uint64_t configured_cap)
+    : env_(env),
+      site_nodes_(std::move(site_nodes)),
+      shards_(std::move(shards)),
+      configured_cap_(configured_cap),
+      cap_(configured_cap),
+      grant_timer_(env.loop.timer([this] { grant(); })),
+      cap_timer_(env.loop.timer([this] { read_cap(); })),
+      callers_(env.network, kService,
+               {[this](const env::Peer& peer) { return site_nodes_.contains(peer.name); },
+                [this](wire::CallerId caller, const proto::Demands& demands, const Bytes&) {
+                  on_demands(caller, demands);
+                },
+                [this](wire::CallerId caller) {
+                  std::erase_if(members_,
+                                [&](auto& entry) { return entry.second.caller == caller; });
+                  grant_timer_->set(0ns);
+                }}) {
+  read_cap();
+}
+
+void Pacer::on_demands(wire::CallerId caller, const proto::Demands& demands) {
+  for (const proto::Demand& demand : demands.demands()) {
+    if (!shards_.contains(demand.shard())) continue;
+    Member& member = members_[demand.shard()];
+    if (member.caller != caller) member = {.caller = caller};
+    member.demand = {demand.next_cut(), demand.waiting_bytes(), demand.in_flight_bytes()};
+    member.round_trip = std::chrono::microseconds(demand.round_trip_us());
+    link_.add_delivered(demand.delivered_bytes(), env_.clock.steady());
+  }
+  if (!grant_timer_->is_set()) grant_timer_->set(kGrantInterval);
+}
+
+void Pacer::grant() {
+  // Until then the nodes keep to the cap that the last leader gave them.
+  if (!has_asked_for_cap_ || members_.empty()) return;
+  std::vector<Demand> demands;
+  std::vector<Nanos> round_trips;
+  for (const auto& [shard, member] : members_) {
+    demands.push_back(member.demand);
+    if (member.round_trip > 0ns) round_trips.push_back(member.round_trip);
+  }
+  std::ranges::sort(round_trips);
+  const Nanos round_trip = round_trips.empty() ? 0ns : round_trips[round_trips.size() / 2];
+  const auto shares = share_out(demands, link_.window_bytes(round_trip, cap_), cap_);
+
+  auto share = shares.begin();
+  for (auto& [shard, member] : members_) {
+    if (std::exchange(member.granted, *share) != *share) {
+      proto::Grant grant;
+      grant.set_shard(shard);
+      grant.set_window_bytes(share->window_bytes);
+      grant.set_bytes_per_second(share->bytes_per_second);
+      grant.set_group_cap(cap_);
+      callers_.send(member.caller, wire::pack(grant));
+    }
+    ++share;
+  }
+}
+
+void Pacer::read_cap() {
+  env_.etcd.get(kCapKey, lifetime_.guard([this](Result<env::Entry> entry) {
+    cap_timer_->set(kCapInterval);
+    has_asked_for_cap_ = true;
+    if (entry) {
+      const auto value = wire::unpack<proto::Cap>(entry->value);
+      const bool is_set = value && value->format() == kCapFormat && value->is_set();
+      cap_ = is_set ? value->bytes_per_second() : configured_cap_;
+    }
+    grant();
+  }));
+}
+
+}  // namespace tidemark::pace

@@ -1,0 +1,51 @@
+// The leader's side of pacing: gathers the shards' demands and grants them shares of the link.
+// Pacing affects only speed, never the image, so it needs no agreement on who leads.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "pace/pace.pb.h"
+#include "pace/share.h"
+#include "wire/callers.h"
+
+namespace tidemark::pace {
+
+inline constexpr const char* kService = "pace";
+
+// Changes the cap of a running site. None: go back to the config's. Zero: no limit.
+void set_cap(env::Etcd& etcd, std::optional<std::uint64_t> cap, Callback<Status> done);
+
+class Pacer {
+ public:
+  Pacer(env::Env env, std::set<std::string> site_nodes, std::set<std::string> shards,
+        std::uint64_t configured_cap);
+
+ private:
+  struct Member {
+    wire::CallerId caller{};
+    Demand demand;
+    Nanos round_trip{};
+    std::optional<Share> granted;
+  };
+
+  void on_demands(wire::CallerId caller, const proto::Demands& demands);
+  void grant();
+  void read_cap();
+
+  env::Env env_;
+  std::set<std::string> site_nodes_;
+  std::set<std::string> shards_;
+  std::uint64_t configured_cap_;
+  std::uint64_t cap_;
+  bool has_asked_for_cap_ = false;
+  std::map<std::string, Member> members_;
+  LinkEstimate link_;
+  std::unique_ptr<env::Timer> grant_timer_;
+  std::unique_ptr<env::Timer> cap_timer_;
+  wire::Callers<proto::Demands> callers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::pace

@@ -1,0 +1,79 @@
+#include "wire/record.h"
+
+#include <algorithm>
+
+#include "wire/pack.h"
+
+namespace tidemark::wire {
+namespace {
+
+constexpr std::uint32_t kRecordFormat = 1;
+
+// A rejoin clears `deposed` within an epoch, so a record without it is the later one.
+auto stage(const SiteRecord& record) {
+  return std::pair(record.epoch().number(), !record.deposed());
+}
+
+}  // namespace
+
+Role role_of(const SiteRecord& record, const std::string& site) {
+  if (record.epoch().source_site() == site) return Role::kSource;
+  return record.deposed() ? Role::kDeposed : Role::kTarget;
+}
+
+std::string_view to_string(Role role) {
+  if (role == Role::kSource) return "source";
+  return role == Role::kTarget ? "target" : "deposed";
+}
+
+SiteRecord record_entering(const Epoch& epoch, const std::string& site) {
+  SiteRecord record;
+  record.set_format(kRecordFormat);
+  *record.mutable_epoch() = epoch;
+  record.set_deposed(epoch.source_site() != site);
+  return record;
+}
+
+SiteRecord first_record(const std::string& first_source) {
+  Epoch epoch;
+  epoch.set_number(1);
+  epoch.set_source_site(first_source);
+  return record_entering(epoch, first_source);
+}
+
+bool raise(SiteRecord& record, const SiteRecord& other) {
+  if (stage(other) < stage(record)) return false;
+  if (stage(other) > stage(record)) {
+    record = other;
+    return true;
+  }
+  const bool later_cut = other.committed().number() > record.committed().number();
+  const bool higher_floor = other.floor() > record.floor();
+  if (later_cut) *record.mutable_committed() = other.committed();
+  if (higher_floor) record.set_floor(other.floor());
+  return later_cut || higher_floor;
+}
+
+bool same(const SiteRecord& a, const SiteRecord& b) {
+  return stage(a) == stage(b) && a.committed().number() == b.committed().number() &&
+         a.floor() == b.floor();
+}
+
+std::uint64_t lowest_live_number(const SiteRecord& record) {
+  return std::max(record.floor(), record.committed().number() + 1);
+}
+
+Status check_format(std::string_view what, std::uint32_t found, std::uint32_t known) {
+  if (found == known) return {};
+  return fail("{} has format {}, but this build knows only format {}: run a build that knows it",
+              what, found, known);
+}
+
+Result<SiteRecord> parse_record(const Bytes& bytes) {
+  auto record = unpack<SiteRecord>(bytes);
+  if (!record) return fail("the site record in etcd cannot be parsed");
+  TRY(check_format("the site record in etcd", record->format(), kRecordFormat));
+  return *record;
+}
+
+}  // namespace tidemark::wire

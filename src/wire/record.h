@@ -1,0 +1,31 @@
+// The order of site records. etcd can go backwards, so everyone keeps the highest that it has seen.
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "base/units.h"
+#include "wire/common.pb.h"
+
+namespace tidemark::wire {
+
+enum class Role { kSource, kTarget, kDeposed };
+Role role_of(const SiteRecord& record, const std::string& site);
+std::string_view to_string(Role role);
+
+// The record with which `site` enters `epoch`. A site that is not its source is deposed by it.
+SiteRecord record_entering(const Epoch& epoch, const std::string& site);
+SiteRecord first_record(const std::string& first_source);
+
+// Raises `record` to cover `other`. True if it changed.
+bool raise(SiteRecord& record, const SiteRecord& other);
+bool same(const SiteRecord& a, const SiteRecord& b);
+
+// The lowest number of a cut that may still be committed.
+std::uint64_t lowest_live_number(const SiteRecord& record);
+
+// Refuses a format that this build does not know.
+Status check_format(std::string_view what, std::uint32_t found, std::uint32_t known);
+Result<SiteRecord> parse_record(const Bytes& bytes);
+
+}  // namespace tidemark::wire
