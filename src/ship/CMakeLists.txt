@@ -1,0 +1,1 @@
+tidemark_subsystem(USES tm_backlog tm_cut tm_pace tm_store tm_wire PkgConfig::zstd)

@@ -1,0 +1,28 @@
+// The complete cuts of one source shard that may still be committed, oldest first.
+//
+// It lives in memory only: a lost cut merely joins two cycles. When it grows too long it keeps the
+// numbers with the most trailing zero bits, as every other shard does.
+#pragma once
+
+#include <deque>
+
+#include "cut/gate.h"
+
+namespace tidemark::ship {
+
+class CutList {
+ public:
+  void add(const cut::CompleteCut& cut);
+  void drop_below(std::uint64_t number);
+
+  // The first cut at or after `lsn` that is numbered at least `number`, or null.
+  const cut::CompleteCut* first_from(Lsn lsn, std::uint64_t number) const;
+  // What first_from() would be numbered at least, counting cuts that are still to come.
+  std::uint64_t next_number(Lsn lsn, std::uint64_t number) const;
+
+ private:
+  std::deque<cut::CompleteCut> cuts_;
+  std::uint64_t last_number_ = 0;
+};
+
+}  // namespace tidemark::ship

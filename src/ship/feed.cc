@@ -1,0 +1,144 @@
+#include "ship/feed.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+#include "ship/batch.h"
+
+namespace tidemark::ship {
+namespace {
+
+constexpr std::uint64_t kWorthwhileBytes = 128 * kKiB;
+
+// The next chunk, closing the open cycle at `applied` if no closed one is left.
+Result<backlog::Chunk> read_chain(backlog::Chain& chain, store::Image& image,
+                                  const backlog::Delivery& sent, Lsn applied,
+                                  std::uint64_t max_bytes) {
+  auto chunk = chain.read(image, sent.exact, sent.partial, max_bytes);
+  if (chunk && !*chunk) {
+    TRY(chain.close(applied, 0));
+    chunk = chain.read(image, sent.exact, sent.partial, max_bytes);
+  }
+  TRY(chunk);
+  if (*chunk) return std::move(**chunk);
+  return backlog::Chunk{.cycle = {.end = applied}, .next = sent.partial, .ends_cycle = true};
+}
+
+}  // namespace
+
+Status Draft::read_journal() {
+  if (!journal) return {};
+  data.reserve(bytes);
+  return std::exchange(journal, nullptr)->for_each([this](const auto& record, ByteView payload) {
+    if (record.kind == store::RecordKind::kNote) return;
+    add_piece(head, {record.extent, record.kind == store::RecordKind::kZero});
+    data.append(payload);
+  });
+}
+
+Feed::Feed(Outbox& outbox, proto::Progress start) : outbox_(outbox), sent_(std::move(start)) {
+  sent_.set_format(kVersion);
+  sent_.clear_cut();
+}
+
+bool Feed::reads_chain() const { return sent_.round() != 0 || position() < outbox_.limit(); }
+
+const cut::CompleteCut* Feed::next_cut() const {
+  const Lsn fuzzy_until{rule_holds("no-cut-under-newer-content") ? sent_.newest().lsn() : 0};
+  return outbox_.cuts().first_from(std::max(position(), fuzzy_until), sent_.next_cut());
+}
+
+Feed::Supply Feed::supply() const {
+  if (is_reading_) return Supply::kNothing;
+  const cut::CompleteCut* cut = next_cut();
+  if (cut != nullptr && cut->lsn == position() && sent_.round() == 0) return Supply::kCutOnly;
+  if (reads_chain()) return Supply::kPlenty;
+  const Lsn settled = outbox_.settled();
+  if (settled <= position()) return Supply::kNothing;
+  const bool reaches_cut = cut != nullptr && cut->lsn <= settled;
+  return reaches_cut || settled - position() >= kWorthwhileBytes ? Supply::kPlenty
+                                                                 : Supply::kTrickle;
+}
+
+void Feed::next(std::uint64_t max_bytes, Callback<Result<Draft>> done) {
+  max_bytes = std::min(max_bytes, kMaxBatchBytes);
+  if (supply() == Supply::kCutOnly) {
+    Draft draft;
+    stamp(draft);
+    return done(std::move(draft));
+  }
+  if (!reads_chain()) return done(from_journal(max_bytes));
+
+  is_reading_ = true;
+  outbox_.leave_fuzzy_range();
+  outbox_.with_chain(
+      [sent = delivery_of(sent_), applied = outbox_.flush_limit(), max_bytes](backlog::Chain& chain,
+                                                                              store::Image& image) {
+        return read_chain(chain, image, sent, applied, max_bytes);
+      },
+      lifetime_.guard([this, done = std::move(done)](Result<backlog::Chunk> chunk) mutable {
+        is_reading_ = false;
+        if (!chunk) return done(std::unexpected(chunk.error()));
+        done(from_chunk(std::move(*chunk)));
+      }));
+}
+
+Draft Feed::from_journal(std::uint64_t max_bytes) {
+  const cut::CompleteCut* cut = next_cut();
+  const Lsn limit = cut != nullptr ? std::min(cut->lsn, outbox_.settled()) : outbox_.settled();
+  const Lsn to = outbox_.store().boundary_within(position(), limit, max_bytes);
+  Draft draft{.journal = outbox_.store().read_journal(position(), to), .bytes = to - position()};
+  advance_to(to);
+  stamp(draft);
+  return draft;
+}
+
+Draft Feed::from_chunk(backlog::Chunk chunk) {
+  Draft draft{.data = std::move(chunk.data)};
+  draft.bytes = draft.data.size();
+  for (const backlog::Piece& piece : chunk.pieces) add_piece(draft.head, piece);
+  *sent_.mutable_partial() = to_wire(chunk.next);
+  if (chunk.cycle.end > Lsn{sent_.newest().lsn()}) {
+    *sent_.mutable_newest() = to_wire(outbox_.store().position(chunk.cycle.end));
+  }
+  if (chunk.ends_cycle) {
+    // What a comparison marked is always in the first cycle.
+    sent_.set_round(0);
+    advance_to(std::max(position(), chunk.cycle.end));
+  }
+  stamp(draft);
+  return draft;
+}
+
+void Feed::advance_to(Lsn lsn) {
+  *sent_.mutable_exact() = to_wire(outbox_.store().position(lsn));
+  if (lsn >= Lsn{sent_.newest().lsn()}) sent_.clear_newest();
+}
+
+void Feed::stamp(Draft& draft) {
+  const cut::CompleteCut* cut = next_cut();
+  if (cut != nullptr && cut->lsn == position() && sent_.round() == 0) {
+    draft.cut = *cut;
+    sent_.set_next_cut(cut->cut.number + 1);
+  } else if (cut != nullptr) {
+    sent_.set_next_cut(cut->cut.number);
+  }
+  sent_.set_batches(sent_.batches() + 1);
+  *draft.head.mutable_after() = sent_;
+  draft.head.set_backlog_bytes(waiting_bytes());
+}
+
+void Feed::skip_cuts_below(std::uint64_t number) {
+  sent_.set_next_cut(std::max(sent_.next_cut(), number));
+}
+
+std::uint64_t Feed::waiting_bytes() const {
+  return outbox_.bytes_after(position(), sent_.round() != 0);
+}
+
+std::uint64_t Feed::next_cut_number() const {
+  return outbox_.cuts().next_number(std::max(position(), Lsn{sent_.newest().lsn()}),
+                                    sent_.next_cut());
+}
+
+}  // namespace tidemark::ship

@@ -1,0 +1,173 @@
+#include "ship/inbox.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+#include "wire/pack.h"
+#include "wire/record.h"
+
+namespace tidemark::ship {
+namespace {
+
+constexpr std::uint64_t kNoteBytes = 512;  // More than any Progress takes.
+constexpr std::size_t kMaxCuts = 8192;     // Past this the sender waits, and thins its own cuts.
+constexpr Nanos kStoreDelay = 200ms;       // Delays applying, not the commit.
+
+std::uint64_t number_of(const proto::HeldCut& held) { return held.cut().name().number(); }
+
+bool is_cut(const proto::HeldCut& held, const wire::CutName& name) {
+  if (!rule_holds("commit-by-identity")) return number_of(held) == name.number();
+  return wire::cut_of(held.cut().name()) == wire::cut_of(name);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Inbox>> Inbox::open(env::Env env, store::Store& store, Commitment stored,
+                                           Events events) {
+  auto inbox = std::make_unique<Inbox>(env, store, std::move(stored), std::move(events));
+  TRY(inbox->recover());
+  return inbox;
+}
+
+Inbox::Inbox(env::Env env, store::Store& store, Commitment stored, Events events)
+    : env_(env),
+      store_(store),
+      events_(std::move(events)),
+      known_(stored),
+      stored_(std::move(stored)),
+      durable_end_(store.tail()),
+      store_timer_(env.loop.timer([this] { store_now(); })) {}
+
+Status Inbox::recover() {
+  for (const store::Note& note : store_.take_recovered_notes()) {
+    const auto progress = wire::unpack<proto::Progress>(note.bytes);
+    if (!progress) return fail("a note in the journal cannot be parsed");
+    TRY(wire::check_format("a note in the journal", progress->format(), kVersion));
+    take_as_durable(note.end, *progress);
+  }
+  // The applier may have stopped, and the journal been released, inside a whole batch.
+  durable_end_ = std::max(durable_end_, store_.tail());
+  auto opened = lifetime_.guard([this] {
+    is_open_ = true;
+    act_on(stored_);
+    events_.on_cuts();
+  });
+  if (store_.head() > durable_end_ && rule_holds("drop-half-a-batch")) {
+    store_.truncate(durable_end_, opened);
+  } else {
+    env_.loop.post(opened);
+  }
+  return {};
+}
+
+bool Inbox::has_room(const Pieces& pieces) const {
+  return is_open_ && cuts_.size() < kMaxCuts &&
+         store_.has_room(pieces.data_bytes + kNoteBytes, pieces.list.size() + 1);
+}
+
+void Inbox::append(const Pieces& pieces, ByteView data, const proto::Progress& after) {
+  for (const auto& [extent, is_zero] : pieces.list) {
+    if (is_zero) {
+      store_.append_zero(extent);
+    } else {
+      store_.append_write(extent.volume, extent.offset, data.substr(0, extent.length));
+      data.remove_prefix(extent.length);
+    }
+  }
+  unsynced_.push_back({store_.append_note(after.SerializeAsString()), after});
+  store_.request_sync();
+}
+
+void Inbox::on_store_progress() {
+  if (!is_open_) return;
+  const auto offered = std::pair(cuts_.size(), durable_.next_cut());
+  while (!unsynced_.empty() && unsynced_.front().end <= store_.durable()) {
+    take_as_durable(unsynced_.front().end, unsynced_.front().progress);
+    unsynced_.pop_front();
+  }
+  set_limits();
+  store_soon();
+  if (offered != std::pair(cuts_.size(), durable_.next_cut())) events_.on_cuts();
+  events_.on_change();
+}
+
+void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
+  durable_ = progress;
+  durable_.clear_cut();
+  durable_end_ = end;
+  const std::uint64_t number = progress.cut().name().number();
+  const bool is_live = progress.has_cut() && progress.epoch() == stored_.record.epoch().number() &&
+                       number >= wire::lowest_live_number(stored_.record);
+  if (!is_live || (!cuts_.empty() && number <= number_of(cuts_.back()))) return;
+  proto::HeldCut& held = cuts_.emplace_back();
+  *held.mutable_cut() = progress.cut();
+  *held.mutable_source_position() = progress.exact();
+  held.set_lsn(std::to_underlying(end));
+}
+
+void Inbox::on_record(const wire::SiteRecord& record) {
+  // Looked up first: a cut that an earlier record voided must never become the image.
+  const auto held = find(record.committed());
+  if (!wire::raise(known_.record, record)) return;
+  if (held) known_.image = held;
+  store_soon();
+  events_.on_cuts();
+  events_.on_change();
+}
+
+std::optional<proto::HeldCut> Inbox::find(const wire::CutName& cut) const {
+  if (known_.image && is_cut(*known_.image, cut)) return known_.image;
+  if (cut.number() < wire::lowest_live_number(known_.record)) return std::nullopt;
+  const auto found = std::ranges::lower_bound(cuts_, cut.number(), {}, number_of);
+  if (found == cuts_.end() || !is_cut(*found, cut)) return std::nullopt;
+  return *found;
+}
+
+bool Inbox::is_in_step() const {
+  return known_.image && is_cut(*known_.image, known_.record.committed());
+}
+
+std::vector<wire::CutName> Inbox::live_cuts(std::size_t most) const {
+  std::vector<wire::CutName> names;
+  auto cut =
+      std::ranges::lower_bound(cuts_, wire::lowest_live_number(known_.record), {}, number_of);
+  for (; cut != cuts_.end() && names.size() < most; ++cut) names.push_back(cut->cut().name());
+  return names;
+}
+
+void Inbox::store_soon() {
+  if (!is_open_ || is_storing_ || wire::same(known_.record, stored_.record)) return;
+  if (store_.head() - store_.applied() > store_.capacity() / 8) return store_now();
+  if (!store_timer_->is_set()) store_timer_->set(kStoreDelay);
+}
+
+void Inbox::store_now() {
+  store_timer_->cancel();
+  is_storing_ = true;
+  if (!rule_holds("store-commit-before-apply") && known_.image) {
+    store_.set_apply_limit(Lsn{known_.image->lsn()});
+  }
+  events_.store(known_, lifetime_.guard([this, stored = known_] {
+    is_storing_ = false;
+    act_on(stored);
+  }));
+}
+
+void Inbox::act_on(const Commitment& stored) {
+  stored_ = stored;
+  const std::uint64_t lowest = wire::lowest_live_number(stored_.record);
+  while (!cuts_.empty() && number_of(cuts_.front()) < lowest) cuts_.pop_front();
+  set_limits();
+  store_soon();
+  events_.on_change();
+}
+
+void Inbox::set_limits() {
+  const bool protects_cut = !cuts_.empty() && rule_holds("keep-reported-cuts");
+  const Lsn foldable = protects_cut ? Lsn{cuts_.front().lsn()} : durable_end_;
+  if (!stored_.image) return store_.set_apply_limit(foldable);
+  store_.set_apply_limit(Lsn{stored_.image->lsn()});
+  store_.set_spill_limit(foldable);
+}
+
+}  // namespace tidemark::ship

@@ -1,0 +1,82 @@
+// A target shard's journal of batches, and the cuts that it holds. It sets the applier's limits.
+//
+// Invariants:
+//  - The journal ends at a whole batch: a note with the new Progress follows each one.
+//  - Nothing past the committed cut touches a volume, unless the copy has no image yet.
+//  - A cut that was reported stays whole until a stored site record has passed or voided it.
+//  - Nothing is ever taken back, except by a promotion: a resend only adds newer content.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "ship/batch.h"
+#include "ship/protocol.h"
+
+namespace tidemark::ship {
+
+// What must be durable before the inbox acts on it.
+struct Commitment {
+  wire::SiteRecord record;
+  std::optional<proto::HeldCut> image;  // The newest committed cut that this copy holds.
+};
+
+class Inbox {
+ public:
+  struct Events {
+    Callback<const Commitment&, Callback<>> store;  // Makes it durable, then calls back.
+    Callback<> on_change;                           // Anything below may have changed.
+    Callback<> on_cuts;                             // live_cuts() or next_cut() changed.
+  };
+
+  // Drops a half-journaled batch; it is not settled until then.
+  static Result<std::unique_ptr<Inbox>> open(env::Env env, store::Store& store, Commitment stored,
+                                             Events events);
+  Inbox(env::Env env, store::Store& store, Commitment stored, Events events);
+
+  bool has_room(const Pieces& pieces) const;
+  void append(const Pieces& pieces, ByteView data, const proto::Progress& after);
+  void on_store_progress();
+  // Takes a later record of the same epoch.
+  void on_record(const wire::SiteRecord& record);
+
+  store::Store& store() const { return store_; }
+  bool is_settled() const { return is_open_ && unsynced_.empty(); }
+  const proto::Progress& durable() const { return durable_; }
+  const Commitment& commitment() const { return known_; }
+  // This copy at `cut`, if that is its committed cut or a durable later one.
+  std::optional<proto::HeldCut> find(const wire::CutName& cut) const;
+  bool is_in_step() const;
+  // Durable cuts that may still be committed, oldest first.
+  std::vector<wire::CutName> live_cuts(std::size_t most) const;
+
+ private:
+  struct Unsynced {
+    Lsn end{};
+    proto::Progress progress;
+  };
+
+  Status recover();
+  void take_as_durable(Lsn end, const proto::Progress& progress);
+  void store_soon();
+  void store_now();
+  void act_on(const Commitment& stored);
+  void set_limits();
+
+  env::Env env_;
+  store::Store& store_;
+  Events events_;
+  Commitment known_;
+  Commitment stored_;
+  bool is_open_ = false;
+  bool is_storing_ = false;
+  std::deque<Unsynced> unsynced_;
+  proto::Progress durable_;
+  Lsn durable_end_{};
+  std::deque<proto::HeldCut> cuts_;  // Durable, and live as far as `stored_` says.
+  std::unique_ptr<env::Timer> store_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::ship

@@ -1,0 +1,47 @@
+#include "ship/protocol.h"
+
+namespace tidemark::ship {
+
+wire::Position to_wire(const store::Position& position) {
+  wire::Position out;
+  out.set_incarnation(position.incarnation);
+  out.set_lsn(std::to_underlying(position.lsn));
+  out.set_hash(position.hash);
+  return out;
+}
+
+store::Position from_wire(const wire::Position& position) {
+  return {position.incarnation(), Lsn{position.lsn()}, position.hash()};
+}
+
+proto::Cursor to_wire(const backlog::Cursor& cursor) {
+  proto::Cursor out;
+  out.set_cycle(std::to_underlying(cursor.cycle));
+  out.set_volume(std::to_underlying(cursor.volume));
+  out.set_offset(cursor.offset);
+  return out;
+}
+
+backlog::Cursor from_wire(const proto::Cursor& cursor) {
+  return {backlog::CycleId{cursor.cycle()}, VolumeId{cursor.volume()}, cursor.offset()};
+}
+
+backlog::Delivery delivery_of(const proto::Progress& progress) {
+  return {progress.batches(), Lsn{progress.exact().lsn()}, from_wire(progress.partial())};
+}
+
+proto::Moment moment_of(const env::Clock& clock, Nanos boot_time) {
+  proto::Moment moment;
+  moment.set_boot_id(clock.boot_id());
+  moment.set_boot_ns(boot_time.count());
+  return moment;
+}
+
+std::optional<Nanos> age_of(const env::Clock& clock, const proto::Moment& moment) {
+  if (moment.boot_id() != clock.boot_id()) return std::nullopt;
+  const Nanos age = clock.boot() - Nanos{moment.boot_ns()};
+  if (age < 0ns) return std::nullopt;
+  return age + age / kDriftDivisor;
+}
+
+}  // namespace tidemark::ship

@@ -1,0 +1,43 @@
+// Constants and conversions that both ends of shipping share.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "backlog/chain.h"
+#include "env/loop.h"
+#include "ship/ship.pb.h"
+#include "store/store.h"
+
+namespace tidemark::ship {
+
+inline constexpr std::uint32_t kVersion = 1;
+// A target journals a batch whole, so the largest must fit the free half of the smallest journal.
+inline constexpr std::uint64_t kMaxBatchBytes = store::kMaxRecordPayload;
+// Clocks of two machines are trusted to keep within this of each other's rate.
+inline constexpr std::int64_t kDriftDivisor = 2000;
+
+using VolumeSizes = std::map<VolumeId, std::uint64_t>;
+
+// What both ends of a shard must agree on.
+struct Terms {
+  std::string shard;
+  wire::Epoch epoch;
+  VolumeSizes volumes;
+  std::uint64_t members = 0;
+};
+
+inline std::string service_of(const std::string& shard) { return "ship/" + shard; }
+
+wire::Position to_wire(const store::Position& position);
+store::Position from_wire(const wire::Position& position);
+proto::Cursor to_wire(const backlog::Cursor& cursor);
+backlog::Cursor from_wire(const proto::Cursor& cursor);
+backlog::Delivery delivery_of(const proto::Progress& progress);
+
+proto::Moment moment_of(const env::Clock& clock, Nanos boot_time);
+// An upper bound on the time since `moment`. None if it was not read in this boot of this machine.
+std::optional<Nanos> age_of(const env::Clock& clock, const proto::Moment& moment);
+
+}  // namespace tidemark::ship

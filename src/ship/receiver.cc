@@ -1,0 +1,127 @@
+#include "ship/receiver.h"
+
+#include "wire/pack.h"
+#include "wire/record.h"
+
+namespace tidemark::ship {
+namespace {
+
+constexpr std::size_t kMaxUnpacked = 8;
+// Twice what a sender keeps in flight, so only a broken one is ever refused.
+constexpr std::uint64_t kMaxArrivedBytes = 64 * kMiB;
+constexpr std::size_t kMaxArrivedBatches = 2048;
+constexpr std::size_t kMaxProgressBytes = 400;
+
+}  // namespace
+
+Status check_hello(const proto::Hello& hello, const Terms& terms) {
+  TRY(wire::check_format("the source's shipping protocol", hello.version(), kVersion));
+  VolumeSizes theirs;
+  for (const proto::Volume& volume : hello.volumes()) theirs[VolumeId{volume.id()}] = volume.size();
+  if (theirs != terms.volumes || hello.members() != terms.members) {
+    return fail("the sites' configs name different shards or volumes: give both the same file");
+  }
+  return {};
+}
+
+Receiver::Receiver(env::Env env, Inbox& inbox, env::Worker& worker, const Terms& terms,
+                   Events events)
+    : env_(env), inbox_(inbox), worker_(worker), terms_(terms), events_(std::move(events)) {}
+
+void Receiver::on_message(proto::ToTarget message, Bytes body) {
+  if (acknowledged_ && message.has_batch()) {
+    const Status taken = take(std::move(*message.mutable_batch()), std::move(body));
+    if (!taken) events_.on_error(taken.error());
+  } else if (acknowledged_ && message.has_digest_request()) {
+    auto reply = [this](Result<proto::Digests> digests) {
+      if (!digests) return events_.on_error(digests.error());
+      proto::ToSource answer;
+      *answer.mutable_digests() = std::move(*digests);
+      events_.send(wire::pack(answer));
+    };
+    scan_ = std::make_unique<DigestScan>(env_.loop, inbox_.store(), terms_.volumes,
+                                         message.digest_request(), reply);
+  } else {
+    events_.on_error({"the source sent something unexpected"});
+  }
+}
+
+Status Receiver::take(proto::Batch head, Bytes body) {
+  auto pieces = pieces_of(head, terms_.volumes);
+  TRY(pieces);
+  const proto::Progress& after = head.after();
+  if (after.format() != kVersion || after.epoch() != terms_.epoch.number() ||
+      after.ByteSizeLong() > kMaxProgressBytes ||
+      (!head.is_compressed() && body.size() != pieces->data_bytes)) {
+    return fail("a batch is malformed");
+  }
+  arrived_bytes_ += body.size();
+  if (arrived_bytes_ > kMaxArrivedBytes || arrived_.size() >= kMaxArrivedBatches) {
+    return fail("the source sent far more than was acknowledged");
+  }
+  arrived_.push_back({std::move(*head.mutable_after()), std::move(*pieces), std::move(body),
+                      head.is_compressed()});
+  on_inbox_change();
+  return {};
+}
+
+void Receiver::on_inbox_change() {
+  do {
+    while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces)) {
+      const Batch& batch = unpacked_.front();
+      inbox_.append(batch.pieces, batch.data, batch.after);
+      unpacked_.pop_front();
+    }
+    unpack_more();
+  } while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces));
+  acknowledge();
+}
+
+void Receiver::unpack_more() {
+  while (!arrived_.empty() && unpacking_ + unpacked_.size() < kMaxUnpacked) {
+    Batch batch = std::move(arrived_.front());
+    arrived_.pop_front();
+    arrived_bytes_ -= batch.data.size();
+    if (!batch.is_compressed && unpacking_ == 0) {
+      unpacked_.push_back(std::move(batch));
+      continue;
+    }
+    ++unpacking_;
+    worker_.compute(
+        [batch = std::move(batch), decompressor = decompressor_]() mutable -> Result<Batch> {
+          if (!batch.is_compressed) return std::move(batch);
+          auto plain = decompressor->decompress(batch.data, batch.pieces.data_bytes);
+          TRY(plain);
+          batch.data = std::move(*plain);
+          return std::move(batch);
+        },
+        lifetime_.guard([this](Result<Batch> unpacked) {
+          --unpacking_;
+          if (!unpacked) return events_.on_error(unpacked.error());
+          unpacked_.push_back(std::move(*unpacked));
+          on_inbox_change();
+        }));
+  }
+}
+
+void Receiver::acknowledge() {
+  // The first ack must cover all that an earlier channel left in the journal.
+  if (!acknowledged_ && !inbox_.is_settled()) return;
+  const Commitment& commitment = inbox_.commitment();
+  const std::uint64_t lowest_live = wire::lowest_live_number(commitment.record);
+  const std::uint64_t committed = inbox_.is_in_step() ? commitment.record.committed().number() : 0;
+  const auto news = std::tuple(inbox_.durable().batches(), lowest_live, committed, is_full());
+  if (std::exchange(acknowledged_, news) == news) return;
+
+  proto::ToSource message;
+  proto::Ack& ack = *message.mutable_ack();
+  *ack.mutable_durable() = inbox_.durable();
+  if (inbox_.is_in_step()) *ack.mutable_committed() = *commitment.image;
+  ack.set_lowest_live_cut(lowest_live);
+  ack.set_is_full(is_full());
+  *ack.mutable_sent_at() = moment_of(env_.clock, env_.clock.boot());
+  ack.set_store_id(inbox_.store().id());
+  events_.send(wire::pack(message));
+}
+
+}  // namespace tidemark::ship

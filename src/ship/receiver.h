@@ -1,0 +1,60 @@
+// The target's end of one channel: checks and unpacks batches into the inbox, and acknowledges
+// them once they are durable. Destroying it drops what it has not yet journaled.
+#pragma once
+
+#include <deque>
+
+#include "ship/codec.h"
+#include "ship/digest.h"
+#include "ship/inbox.h"
+
+namespace tidemark::ship {
+
+// Why a target cannot take this source's stream, the epoch apart.
+Status check_hello(const proto::Hello& hello, const Terms& terms);
+
+class Receiver {
+ public:
+  struct Events {
+    Callback<env::Message> send;
+    Callback<Error> on_error;  // May destroy this object.
+  };
+
+  // `worker` decompresses. `terms` must outlive it.
+  Receiver(env::Env env, Inbox& inbox, env::Worker& worker, const Terms& terms, Events events);
+
+  void on_message(proto::ToTarget message, Bytes body);
+  // Call once after construction, and whenever the inbox has changed.
+  void on_inbox_change();
+
+  bool is_full() const { return !unpacked_.empty(); }
+
+ private:
+  struct Batch {
+    proto::Progress after;
+    Pieces pieces;
+    Bytes data;
+    bool is_compressed = false;
+  };
+
+  Status take(proto::Batch head, Bytes body);
+  void unpack_more();
+  void acknowledge();
+
+  env::Env env_;
+  Inbox& inbox_;
+  env::Worker& worker_;
+  const Terms& terms_;
+  Events events_;
+  std::shared_ptr<Decompressor> decompressor_ = std::make_shared<Decompressor>();
+  std::deque<Batch> arrived_;
+  std::uint64_t arrived_bytes_ = 0;
+  std::size_t unpacking_ = 0;
+  std::deque<Batch> unpacked_;  // Waiting for room in the journal.
+  std::unique_ptr<DigestScan> scan_;
+  // What the last ack said: batches, lowest live cut, committed cut, full.
+  std::optional<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, bool>> acknowledged_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::ship

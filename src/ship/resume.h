@@ -1,0 +1,46 @@
+// Works out, on a new channel, where shipping goes on. Destroying it cancels it.
+//
+//   The target holds                                  | So
+//   --------------------------------------------------|--------------------------------------
+//   all that it ever acknowledged                     | go on from there
+//   less, but nothing older than the chain's base     | send again all that changed since base
+//   nothing, another epoch, or something older        | compare by checksums, then send
+//
+// A comparison survives the loss of the channel and of either process.
+#pragma once
+
+#include "ship/outbox.h"
+#include "ship/protocol.h"
+
+namespace tidemark::ship {
+
+class Resume {
+ public:
+  struct Events {
+    Callback<proto::DigestRequest> ask_digests;
+    Callback<Result<proto::Progress>> done;  // What to take the target as holding.
+  };
+
+  // The target's position, if it is of this epoch, must be in the store's history.
+  Resume(env::Env env, Outbox& outbox, const VolumeSizes& volumes, std::uint64_t epoch,
+         const proto::Ack& first_ack, Events events);
+
+  void on_digests(proto::Digests digests);
+  // The share of the volumes that is compared. None if there is no comparison.
+  std::optional<double> compared() const;
+
+ private:
+  void compare(proto::Comparison comparison);
+  void finish(Result<proto::Progress> progress);
+
+  Outbox& outbox_;
+  const VolumeSizes& volumes_;
+  proto::Progress target_;
+  std::uint64_t epoch_;
+  std::optional<proto::Comparison> comparison_;
+  std::optional<proto::DigestRequest> asked_;
+  Events events_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::ship

@@ -1,0 +1,166 @@
+#include "ship/sender.h"
+
+#include "base/rules.h"
+#include "wire/pack.h"
+
+namespace tidemark::ship {
+namespace {
+constexpr Nanos kRetryDelay = 1s;
+constexpr env::ChannelOptions kChannel{.silence_limit = 2s, .bulk = true};
+}  // namespace
+
+Sender::Sender(env::Env env, Outbox& outbox, pace::Client& pacing, Terms terms, Events events)
+    : env_(env),
+      outbox_(outbox),
+      terms_(std::move(terms)),
+      events_(std::move(events)),
+      allowance_(pacing, terms_.shard,
+                 {[this] { return transmitter_ ? transmitter_->demand() : pace::Demand{}; },
+                  [this] {
+                    if (transmitter_) transmitter_->pump();
+                  }}),
+      worker_(env.loop.worker("ship", env::Priority::kBackground)),
+      target_(env, service_of(terms_.shard), kChannel,
+              {[this] { greet(); }, [this](const env::Message& message) { on_message(message); },
+               [this](const Error& error) { end_session(error); }}) {}
+
+void Sender::on_progress() {
+  if (transmitter_) transmitter_->pump();
+  outbox_.make_room(transmitter_ ? std::optional(transmitter_->position()) : std::nullopt);
+}
+
+void Sender::greet() {
+  resume_.reset();
+  transmitter_.reset();
+  target_clock_ = {};
+  proto::ToTarget message;
+  proto::Hello& hello = *message.mutable_hello();
+  hello.set_version(kVersion);
+  *hello.mutable_epoch() = terms_.epoch;
+  hello.set_members(terms_.members);
+  for (const auto& [id, size] : terms_.volumes) {
+    proto::Volume& volume = *hello.add_volumes();
+    volume.set_id(std::to_underlying(id));
+    volume.set_size(size);
+  }
+  target_.send(wire::pack(message));
+}
+
+void Sender::on_message(const env::Message& message) {
+  auto parsed = wire::unpack<proto::ToSource>(message.head);
+  if (parsed && parsed->has_refusal()) return on_refusal(parsed->refusal());
+  if (parsed && parsed->has_digests() && resume_) {
+    return resume_->on_digests(std::move(*parsed->mutable_digests()));
+  }
+  if (!parsed || !parsed->has_ack()) return hang_up({"the standby sent something unexpected"});
+  last_ack_ = parsed->ack();
+  target_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
+  if (last_ack_->lowest_live_cut() > 0)
+    outbox_.gate().raise_number(last_ack_->lowest_live_cut() - 1);
+  outbox_.cuts().drop_below(last_ack_->lowest_live_cut());
+  if (transmitter_) return on_ack(*last_ack_);
+  if (!resume_) begin_resume(*last_ack_);
+}
+
+void Sender::on_refusal(const proto::Refusal& refusal) {
+  hang_up({refusal.reason()});
+  if (refusal.epoch().number() > terms_.epoch.number()) events_.on_higher_epoch(refusal.epoch());
+}
+
+void Sender::begin_resume(const proto::Ack& ack) {
+  const proto::Progress& held = ack.durable();
+  const store::Store& store = outbox_.store();
+  // Content of a cycle by reference may be newer than `exact`, so both must be ours.
+  const bool is_ours = store.has_in_history(from_wire(held.exact())) &&
+                       (!held.has_newest() || store.has_in_history(from_wire(held.newest())));
+  if (held.epoch() == terms_.epoch.number() && !is_ours && rule_holds("compare-histories")) {
+    last_ack_.reset();
+    hang_up({"the standby holds writes that this disk does not"});
+    return events_.on_writes_lost();
+  }
+  if (held.epoch() == terms_.epoch.number() && held.next_cut() > 0) {
+    outbox_.gate().raise_number(held.next_cut() - 1);
+  }
+  auto ask = [this](const proto::DigestRequest& request) {
+    proto::ToTarget message;
+    *message.mutable_digest_request() = request;
+    target_.send(wire::pack(message));
+  };
+  auto done = [this](Result<proto::Progress> start) {
+    if (!start) return hang_up(start.error());
+    begin_shipping(std::move(*start));
+  };
+  resume_ = std::make_unique<Resume>(env_, outbox_, terms_.volumes, terms_.epoch.number(), ack,
+                                     Resume::Events{ask, done});
+}
+
+void Sender::begin_shipping(proto::Progress start) {
+  if (!problem_.empty()) env_.log.info("{}: shipping to {} again", terms_.shard, target_.node());
+  problem_.clear();
+  resume_.reset();
+  delivered_ = start;
+  first_batch_ = start.batches();
+  auto send = [this](env::Message message, std::uint64_t plain_bytes) {
+    shipped_bytes_ += plain_bytes;
+    wire_bytes_ += message.head.size() + message.body.size();
+    target_.send(std::move(message));
+  };
+  transmitter_ = std::make_unique<Transmitter>(
+      env_, outbox_, allowance_, *worker_, std::move(start), target_clock_,
+      Transmitter::Events{send, [this](const Error& error) { hang_up(error); }});
+  on_ack(*last_ack_);
+}
+
+void Sender::on_ack(const proto::Ack& ack) {
+  if (ack.durable().batches() > first_batch_) {
+    if (Lsn{ack.durable().exact().lsn()} > transmitter_->position()) {
+      return hang_up({"the standby acknowledged more than it was sent"});
+    }
+    delivered_ = ack.durable();
+    outbox_.on_delivered(delivery_of(*delivered_));
+  }
+  const Lsn committed{ack.committed().source_position().lsn()};
+  if (delivered_->round() == 0 && committed <= Lsn{delivered_->exact().lsn()}) {
+    outbox_.on_committed(committed);
+  }
+  transmitter_->on_ack(ack);
+}
+
+void Sender::hang_up(const Error& error) {
+  target_.redial(kRetryDelay);
+  end_session(error);
+}
+
+void Sender::end_session(const Error& error) {
+  // Said once for each outage, however often the reason changes while it lasts.
+  if (problem_.empty()) {
+    env_.log.warn("{}: not shipping to {}: {}", terms_.shard, target_.node(), error.message);
+  }
+  problem_ = error.message;
+  resume_.reset();
+  transmitter_.reset();
+  allowance_.on_demand_gone();
+}
+
+SenderStatus Sender::status() const {
+  const Lsn exact = delivered_ ? Lsn{delivered_->exact().lsn()} : outbox_.summary().base;
+  const bool owes_marked = resume_ || !delivered_ || delivered_->round() != 0;
+  SenderStatus status{
+      .is_connected = resume_ || transmitter_,
+      .is_target_full = transmitter_ && transmitter_->is_target_full(),
+      .is_by_reference = exact < outbox_.limit() || (delivered_ && delivered_->round() != 0),
+      .target_lacks_image = last_ack_ && !last_ack_->has_committed(),
+      .compared = resume_ ? resume_->compared() : std::nullopt,
+      .problem = resume_ ? "" : problem_,
+      .backlog_bytes = outbox_.bytes_after(exact, owes_marked),
+      .oldest_waiting_cut = delivered_ ? delivered_->next_cut() : 0,
+      .shipped_bytes = shipped_bytes_,
+      .wire_bytes = wire_bytes_};
+  if (last_ack_ && last_ack_->has_committed()) {
+    status.committed_cut = last_ack_->committed().cut().name().number();
+    status.lag = age_of(env_.clock, last_ack_->committed().cut().at_source());
+  }
+  return status;
+}
+
+}  // namespace tidemark::ship

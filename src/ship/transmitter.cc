@@ -1,0 +1,115 @@
+#include "ship/transmitter.h"
+
+#include "wire/pack.h"
+
+namespace tidemark::ship {
+namespace {
+
+constexpr std::size_t kMaxEncoding = 4;  // Each pins its part of the journal.
+constexpr std::size_t kMaxBatchesInFlight = 1024;
+constexpr std::uint64_t kMaxBytesInFlight = 32 * kMiB;
+constexpr Nanos kTrickleDelay = 50ms;  // Usually a cut comes first.
+
+Result<env::Message> read_and_compress(Draft& draft, Compressor& compressor) {
+  TRY(draft.read_journal());
+  draft.bytes = draft.data.size();
+  draft.head.set_is_compressed(compressor.compress(draft.data));
+  proto::ToTarget head;
+  *head.mutable_batch() = std::move(draft.head);
+  return wire::pack(head, std::move(draft.data));
+}
+
+}  // namespace
+
+Transmitter::Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowance,
+                         env::Worker& worker, proto::Progress start, const PeerClock& target_clock,
+                         Events events)
+    : env_(env),
+      allowance_(allowance),
+      worker_(worker),
+      events_(std::move(events)),
+      feed_(outbox, std::move(start)),
+      target_clock_(target_clock),
+      trickle_timer_(env.loop.timer([this] {
+        is_trickle_due_ = true;
+        pump();
+      })) {}
+
+void Transmitter::pump() {
+  while (may_start_batch()) {
+    is_trickle_due_ = false;
+    trickle_timer_->cancel();
+    feed_.next(allowance_.step_bytes(), [this](Result<Draft> draft) {
+      if (draft) return encode(std::move(*draft));
+      events_.on_error(draft.error());
+    });
+  }
+}
+
+bool Transmitter::may_start_batch() {
+  if (is_target_full_ || encoding_ >= kMaxEncoding || in_flight_.size() >= kMaxBatchesInFlight ||
+      in_flight_bytes_ >= kMaxBytesInFlight) {
+    return false;
+  }
+  const Feed::Supply supply = feed_.supply();
+  if (supply == Feed::Supply::kNothing) return false;
+  if (supply == Feed::Supply::kCutOnly) return true;
+  if (supply == Feed::Supply::kTrickle && !is_trickle_due_) {
+    if (!trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);
+    return false;
+  }
+  return allowance_.may_send(in_flight_bytes_);
+}
+
+void Transmitter::encode(Draft draft) {
+  if (draft.cut) {
+    proto::DatedCut& cut = *draft.head.mutable_after()->mutable_cut();
+    *cut.mutable_name() = wire::name_of(draft.cut->cut);
+    *cut.mutable_at_source() = moment_of(env_.clock, draft.cut->not_before);
+    *cut.mutable_at_target() = target_clock_.at_least(draft.cut->not_before);
+  }
+  const std::uint64_t batches = draft.head.after().batches();
+  const std::uint64_t reserved = draft.bytes;
+  ++encoding_;
+  in_flight_bytes_ += reserved;
+  auto shared = std::make_shared<Draft>(std::move(draft));
+  worker_.compute(
+      [shared, compressor = compressor_] { return read_and_compress(*shared, *compressor); },
+      lifetime_.guard([=, this](Result<env::Message> message) {
+        --encoding_;
+        in_flight_bytes_ -= reserved;
+        if (!message) return events_.on_error(message.error());
+        send(std::move(*message), batches, shared->bytes);
+        pump();
+      }));
+  env_.loop.post(lifetime_.guard([this] { pump(); }));
+}
+
+void Transmitter::send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes) {
+  const std::uint64_t bytes = message.head.size() + message.body.size();
+  in_flight_.push_back({batches, bytes, env_.clock.steady()});
+  in_flight_bytes_ += bytes;
+  allowance_.on_sent(bytes);
+  events_.send(std::move(message), plain_bytes);
+}
+
+void Transmitter::on_ack(const proto::Ack& ack) {
+  feed_.skip_cuts_below(ack.lowest_live_cut());
+  if (ack.is_full() && !is_target_full_) allowance_.on_demand_gone();
+  is_target_full_ = ack.is_full();
+  while (!in_flight_.empty() && in_flight_.front().batches <= ack.durable().batches()) {
+    const InFlight& done = in_flight_.front();
+    in_flight_bytes_ -= done.bytes;
+    allowance_.on_delivered(done.bytes, env_.clock.steady() - done.sent_at);
+    in_flight_.pop_front();
+  }
+  pump();
+}
+
+pace::Demand Transmitter::demand() const {
+  // What a full target has not acknowledged waits in its memory, not on the link.
+  if (is_target_full_) return {};
+  return {feed_.next_cut_number(), feed_.waiting_bytes(), in_flight_bytes_};
+}
+
+}  // namespace tidemark::ship

@@ -1,0 +1,61 @@
+// Sends one channel's batches as fast as the pacer allows, and tracks them until acknowledged.
+// Destroying it cancels it.
+#pragma once
+
+#include <deque>
+
+#include "pace/client.h"
+#include "ship/codec.h"
+#include "ship/feed.h"
+#include "ship/peer_clock.h"
+
+namespace tidemark::ship {
+
+class Transmitter {
+ public:
+  struct Events {
+    // With the size of the data before compression.
+    Callback<env::Message, std::uint64_t> send;
+    Callback<Error> on_error;  // May destroy this object.
+  };
+
+  // `worker` reads and compresses.
+  Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowance, env::Worker& worker,
+              proto::Progress start, const PeerClock& target_clock, Events events);
+
+  // Call whenever there may be something to send, or room to send it.
+  void pump();
+  void on_ack(const proto::Ack& ack);
+
+  Lsn position() const { return feed_.position(); }
+  bool is_target_full() const { return is_target_full_; }
+  pace::Demand demand() const;
+
+ private:
+  struct InFlight {
+    std::uint64_t batches = 0;
+    std::uint64_t bytes = 0;
+    Nanos sent_at{};
+  };
+
+  bool may_start_batch();
+  void encode(Draft draft);
+  void send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes);
+
+  env::Env env_;
+  pace::Allowance& allowance_;
+  env::Worker& worker_;
+  Events events_;
+  Feed feed_;
+  const PeerClock& target_clock_;
+  std::shared_ptr<Compressor> compressor_ = std::make_shared<Compressor>();
+  std::size_t encoding_ = 0;
+  std::deque<InFlight> in_flight_;
+  std::uint64_t in_flight_bytes_ = 0;  // With those being encoded.
+  bool is_target_full_ = false;
+  bool is_trickle_due_ = false;
+  std::unique_ptr<env::Timer> trickle_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::ship
