@@ -1,0 +1,50 @@
+// Makes a target site the source of a new epoch, at its committed cut.
+//
+// The one step that decides is a compare-and-swap on the site record. All before it only reads,
+// and all after it follows from the record, so a promotion can be interrupted and run again; the
+// nodes even finish it by themselves. Destroying this object interrupts it.
+#pragma once
+
+#include <string>
+
+#include "admin/site_status.h"
+
+namespace tidemark::admin {
+
+struct PromotionOptions {
+  std::string site;
+  std::string by;  // For the logs.
+  // The site's etcd is gone for good: freeze the nodes' commits, and take their highest record.
+  bool without_etcd = false;
+};
+
+class Promotion {
+ public:
+  struct Events {
+    // Shown what would be lost; false stops the promotion. Not asked if it is only being finished.
+    std::move_only_function<bool(const SiteStatus&)> confirm;
+    Callback<Result<wire::Epoch>> done;  // Once every export takes writes. May destroy this.
+  };
+
+  Promotion(env::Env env, const config::Config& config, PromotionOptions options, Events events);
+
+ private:
+  void read_record(Callback<const wire::SiteRecord&, env::Revision> then);
+  void inspect();
+  Status check(const SiteStatus& status) const;
+  void decide_in_etcd(wire::SiteRecord highest);
+  void decide_among_nodes();
+  wire::Epoch epoch_after(const wire::SiteRecord& record) const;
+  void enter(const wire::Epoch& epoch);
+  void finish(Result<wire::Epoch> outcome);
+
+  env::Env env_;
+  const config::Config& config_;
+  PromotionOptions options_;
+  Events events_;
+  Survey survey_;
+  int etcd_failures_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::admin

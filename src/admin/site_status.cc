@@ -1,0 +1,154 @@
+#include "admin/site_status.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "config/quantity.h"
+
+namespace tidemark::admin {
+namespace {
+
+using Shard = proto::ShardStatus;
+using Shards = std::map<std::string, const Shard*>;
+
+constexpr Nanos kStreamingLag = 1s;
+constexpr std::uint64_t kSmallBacklogBytes = 256 * kKiB;
+
+// Many shards or nodes usually share one cause, and are then listed on one line.
+class Problems {
+ public:
+  void add(const std::string& who, const std::string& what) {
+    if (!what.empty()) names_[what].push_back(who);
+  }
+  std::vector<std::string> lines() const {
+    std::vector<std::string> lines;
+    lines.reserve(names_.size());
+    for (const auto& [what, who] : names_) lines.push_back(name_a_few(who) + ": " + what);
+    return lines;
+  }
+
+ private:
+  std::map<std::string, std::vector<std::string>> names_;
+};
+
+std::vector<std::string> problems_of(const Answers& answers) {
+  Problems problems;
+  for (const auto& [node, reason] : answers.silent) problems.add(node, reason);
+  for (const auto& [node, status] : answers.nodes) {
+    problems.add(node, status.problem());
+    for (const std::string& shard : status.cuts().blocking_shards()) {
+      problems.add(shard, "does not vouch for cuts, so none completes");
+    }
+    if (status.cuts().long_holds() > 0) {
+      problems.add(node, "has held writes for over 2 ms, as its clock bound was too wide");
+    }
+    for (const Shard& shard : status.shards()) {
+      problems.add(shard.name(), shard.problem());
+      if (shard.space_wanted_bytes() == 0) continue;
+      problems.add(node,
+                   fmt::format("the disk is full: free {} for shard {}",
+                               config::format_size(shard.space_wanted_bytes()), shard.name()));
+    }
+  }
+  return problems.lines();
+}
+
+// Every shard's figure bounds the age of a cut that is committed for all, so the least will do.
+std::optional<Nanos> lag_of(const Shards& shards, const Answers& answers) {
+  std::optional<Nanos> least;
+  for (const auto& [name, shard] : shards) {
+    if (shard->has_lag_ns()) least = std::min(least.value_or(Nanos::max()), Nanos{shard->lag_ns()});
+  }
+  if (least) *least += answers.answered_at - answers.asked_at;
+  return least;
+}
+
+State state_of(const SiteStatus& status, const Shards& shards, const config::Config& config) {
+  auto count = [&](auto test) {
+    return static_cast<std::size_t>(
+        std::ranges::count_if(shards, [&](const auto& entry) { return test(*entry.second); }));
+  };
+  if (status.role == wire::Role::kDeposed) return State::kFenced;
+  if (!config.replicate) return State::kUnreplicated;
+  const std::size_t connected = count([](const Shard& shard) { return shard.is_connected(); });
+  if (count([](const Shard& shard) { return shard.phase() == Shard::STARTING; }) > 0) {
+    return State::kStarting;
+  }
+  if (count([](const Shard& shard) { return shard.phase() == Shard::STOPPED; }) > 0) {
+    return State::kStalled;
+  }
+  if (connected == 0) return State::kDisconnected;
+  if (connected < config.shards.size()) return State::kStalled;
+  if (!status.shards_without_image.empty()) return State::kCopying;
+  if (status.lag && *status.lag < kStreamingLag) return State::kStreaming;
+  const bool is_blocked =
+      count([](const Shard& shard) { return shard.space_wanted_bytes() > 0; }) > 0;
+  const bool has_work =
+      count([](const Shard& shard) {
+        return !shard.is_target_full() &&
+               (shard.backlog_bytes() > kSmallBacklogBytes || shard.has_compared());
+      }) > 0;
+  return has_work && !is_blocked ? State::kCatchingUp : State::kStalled;
+}
+
+}  // namespace
+
+std::string_view to_string(State state) {
+  static constexpr std::array kNames{"streaming",    "catching-up",  "copying",
+                                     "stalled",      "disconnected", "starting",
+                                     "unreplicated", "fenced",       "unreachable"};
+  return kNames.at(static_cast<std::size_t>(state));
+}
+
+std::string name_a_few(const std::vector<std::string>& names) {
+  constexpr std::size_t kShown = 4;
+  if (names.size() <= kShown) return fmt::format("{}", fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kShown - 1, ", "),
+                     names.size() - kShown + 1);
+}
+
+SiteStatus summarize(const config::Config& config, const std::string& site,
+                     const Answers& answers) {
+  SiteStatus status{.site = site,
+                    .role = wire::role_of(answers.highest, site),
+                    .epoch = answers.highest.epoch(),
+                    .committed_cut = answers.highest.committed().number(),
+                    .problems = problems_of(answers)};
+  Shards shards;
+  for (const auto& [node, answer] : answers.nodes) {
+    if (status.leader.empty() || answer.leader() == node) status.leader = answer.leader();
+    // A node that is still in an older epoch says nothing about this one.
+    if (answer.record().epoch().number() != status.epoch.number()) continue;
+    for (const Shard& shard : answer.shards()) shards[shard.name()] = &shard;
+  }
+
+  const bool is_target = status.role == wire::Role::kTarget;
+  status.is_serving = status.role == wire::Role::kSource;
+  std::uint64_t slowest_cut = UINT64_MAX;
+  for (const auto& [name, configured] : config.shards) {
+    const Shard* shard = shards.contains(name) ? shards.at(name) : nullptr;
+    if (shard == nullptr || shard->phase() != Shard::SERVING) status.is_serving = false;
+    if (shard == nullptr ? is_target : !shard->is_in_step()) {
+      status.shards_without_image.push_back(name);
+    }
+    const std::uint64_t next_cut =
+        shard != nullptr && shard->is_connected() ? shard->next_cut() : 0;
+    if (next_cut < slowest_cut)
+      std::tie(slowest_cut, status.slowest_shard) = std::pair(next_cut, name);
+    if (shard == nullptr) continue;
+    status.backlog_bytes += shard->backlog_bytes();
+    status.committed_cut = std::max(status.committed_cut, shard->committed_cut());
+  }
+
+  status.is_promotable = is_target && status.shards_without_image.empty();
+  if (status.shards_without_image.empty()) status.lag = lag_of(shards, answers);
+  if (!answers.nodes.empty()) status.state = state_of(status, shards, config);
+  const bool is_behind = status.state == State::kCatchingUp || status.state == State::kCopying ||
+                         status.state == State::kStalled;
+  if (!is_behind) status.slowest_shard.clear();
+  return status;
+}
+
+}  // namespace tidemark::admin

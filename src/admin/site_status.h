@@ -1,0 +1,48 @@
+// What the nodes' answers say about a site as a whole.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/survey.h"
+#include "config/config.h"
+#include "wire/record.h"
+
+namespace tidemark::admin {
+
+enum class State {
+  kStreaming,     // Cuts are committed as they are made.
+  kCatchingUp,    // A backlog is being sent.
+  kCopying,       // The standby has no image yet, and is getting one.
+  kStalled,       // The recovery point stands still; `problems` says why.
+  kDisconnected,  // No shard reaches the other site.
+  kStarting,
+  kUnreplicated,
+  kFenced,
+  kUnreachable,  // No node of this site answers.
+};
+std::string_view to_string(State state);
+
+struct SiteStatus {
+  std::string site;
+  wire::Role role = wire::Role::kTarget;
+  wire::Epoch epoch;
+  State state = State::kUnreachable;
+  bool is_promotable = false;  // Only a target can be.
+  bool is_serving = false;     // Every shard takes writes.
+  std::uint64_t committed_cut = 0;
+  std::optional<Nanos> lag;  // An upper bound at Answers::answered_at.
+  std::uint64_t backlog_bytes = 0;
+  std::string slowest_shard;  // The one that holds the group back, if any does.
+  std::string leader;
+  std::vector<std::string> shards_without_image;  // Or whose node does not answer.
+  std::vector<std::string> problems;
+};
+
+SiteStatus summarize(const config::Config& config, const std::string& site, const Answers& answers);
+
+// "a, b, c and 57 more".
+std::string name_a_few(const std::vector<std::string>& names);
+
+}  // namespace tidemark::admin

@@ -1,0 +1,91 @@
+#include "admin/survey.h"
+
+#include "wire/pack.h"
+#include "wire/record.h"
+
+namespace tidemark::admin {
+namespace {
+
+constexpr Nanos kRedialInterval = 250ms;
+constexpr Nanos kPatience = 1s;
+constexpr Nanos kPatiencePerHandshake = 10ms;
+
+}  // namespace
+
+Survey::Survey(env::Env env, const std::vector<std::string>& nodes, wire::SiteRecord first_record)
+    : env_(env), highest_(std::move(first_record)), timer_(env.loop.timer([this] { finish(); })) {
+  for (const std::string& node : nodes) lines_[node];
+}
+
+void Survey::learn(const wire::SiteRecord& record) { wire::raise(highest_, record); }
+
+void Survey::ask_afresh(Callback<Answers> done) {
+  for (auto& [node, line] : lines_) line.is_responsive = true;
+  const Nanos patience = kPatience + kPatiencePerHandshake * std::ssize(lines_);
+  ask({}, patience, [this, done = std::move(done)](const Answers&) mutable {
+    ask({}, kPatience, std::move(done));
+  });
+}
+
+void Survey::ask(proto::Request request, Nanos patience, Callback<Answers> done) {
+  const bool is_order = request.order_case() != proto::Request::ORDER_NOT_SET;
+  done_ = std::move(done);
+  answers_ = {.asked_at = env_.clock.boot()};
+  request.set_id(++round_);
+  *request.mutable_known() = highest_;
+  for (auto& [node, line] : lines_) {
+    const bool may_dial =
+        is_order || line.is_responsive || line.dialled_at + kRedialInterval <= answers_.asked_at;
+    if (!line.channel && may_dial) dial(node, line);
+    if (!line.channel || (line.owes_answer && !is_order)) continue;
+    line.channel->send(wire::pack(request));
+    line.owes_answer = true;
+    line.is_awaited = line.is_responsive || is_order;
+    if (line.is_awaited) ++awaited_;
+  }
+  timer_->set(awaited_ > 0 ? patience : 0ns);
+}
+
+void Survey::dial(const std::string& node, Line& line) {
+  line.dialled_at = env_.clock.boot();
+  auto on_close = [this, &line](const Error& error) {
+    line.problem = error.message;
+    line.is_responsive = line.owes_answer = false;
+    stop_awaiting(line);
+    line.channel.reset();
+  };
+  line.channel = env_.network.connect(
+      node, kService, {.silence_limit = 10s},
+      {[this, node](const env::Message& message) { on_answer(node, message); }, on_close});
+}
+
+void Survey::on_answer(const std::string& node, const env::Message& message) {
+  auto status = wire::unpack<proto::NodeStatus>(message.head);
+  if (!status) return;
+  Line& line = lines_.at(node);
+  learn(status->record());
+  if (status->id() != round_ && line.is_awaited) return;
+  line.is_responsive = true;
+  line.owes_answer = false;
+  line.problem.clear();
+  if (status->id() == round_ && done_) answers_.nodes[node] = std::move(*status);
+  stop_awaiting(line);
+}
+
+void Survey::stop_awaiting(Line& line) {
+  if (std::exchange(line.is_awaited, false) && --awaited_ == 0) timer_->set(0ns);
+}
+
+void Survey::finish() {
+  for (auto& [node, line] : lines_) {
+    if (std::exchange(line.is_awaited, false)) line.is_responsive = false;
+    if (answers_.nodes.contains(node)) continue;
+    answers_.silent[node] = line.problem.empty() ? "no answer in time" : line.problem;
+  }
+  awaited_ = 0;
+  answers_.highest = highest_;
+  answers_.answered_at = env_.clock.boot();
+  std::exchange(done_, {})(std::exchange(answers_, {}));
+}
+
+}  // namespace tidemark::admin

@@ -1,0 +1,59 @@
+// Puts one request at a time to every node of a site, over channels that it keeps open.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "admin/admin.pb.h"
+#include "env/env.h"
+
+namespace tidemark::admin {
+
+inline constexpr const char* kService = "admin";
+
+struct Answers {
+  std::map<std::string, proto::NodeStatus> nodes;
+  std::map<std::string, std::string> silent;  // The other nodes, each with the reason.
+  wire::SiteRecord highest;                   // Of all that this survey has seen.
+  Nanos asked_at{};                           // On this machine's boot clock.
+  Nanos answered_at{};
+};
+
+class Survey {
+ public:
+  Survey(env::Env env, const std::vector<std::string>& nodes, wire::SiteRecord first_record);
+
+  // Waits up to `patience` for each node, but not for one that failed to answer the last time,
+  // unless the request is an order. `done` may destroy the survey.
+  void ask(proto::Request request, Nanos patience, Callback<Answers> done);
+  // Asks twice: the first round connects, and learns the record that the second is judged by.
+  void ask_afresh(Callback<Answers> done);
+  void learn(const wire::SiteRecord& record);
+
+ private:
+  struct Line {
+    std::unique_ptr<env::Channel> channel;
+    Nanos dialled_at = Nanos::min();
+    bool is_responsive = true;
+    bool owes_answer = false;
+    bool is_awaited = false;
+    std::string problem;
+  };
+
+  void dial(const std::string& node, Line& line);
+  void on_answer(const std::string& node, const env::Message& message);
+  void stop_awaiting(Line& line);
+  void finish();
+
+  env::Env env_;
+  std::map<std::string, Line> lines_;
+  wire::SiteRecord highest_;
+  std::uint64_t round_ = 0;
+  std::size_t awaited_ = 0;
+  Answers answers_;
+  Callback<Answers> done_;
+  std::unique_ptr<env::Timer> timer_;
+};
+
+}  // namespace tidemark::admin

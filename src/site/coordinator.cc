@@ -1,0 +1,115 @@
+#include "site/coordinator.h"
+
+#include "base/rules.h"
+#include "site/tally.h"
+#include "wire/record.h"
+
+namespace tidemark::site {
+namespace {
+
+constexpr Nanos kReadInterval = 500ms;  // Notices a promotion that was interrupted.
+constexpr Nanos kRetryDelay = 50ms;
+constexpr Nanos kIsolationLimit = 3s;
+
+}  // namespace
+
+Coordinator::Coordinator(env::Env env, Members members, wire::SiteRecord record,
+                         Callback<> on_isolated)
+    : env_(env),
+      members_(std::move(members)),
+      on_isolated_(std::move(on_isolated)),
+      record_(std::move(record)),
+      reached_at_(env.clock.steady()),
+      read_timer_(env.loop.timer([this] { read(); })),
+      reach_timer_(env.loop.timer([this] { check_reach(); })),
+      callers_(env.network, kService,
+               {[this](const env::Peer& peer) { return members_.nodes.contains(peer.name); },
+                [this](wire::CallerId caller, proto::Report report, const Bytes&) {
+                  on_report(caller, std::move(report));
+                },
+                [this](wire::CallerId caller) { reports_.erase(caller); }}) {
+  read();
+  check_reach();
+}
+
+void Coordinator::on_report(wire::CallerId caller, proto::Report report) {
+  if (rule_holds("take-the-highest-record")) learn(report.record());
+  if (has_read_ && !reports_.contains(caller)) callers_.send(caller, wire::pack(record_));
+  reports_[caller] = std::move(report);
+  decide_soon();
+}
+
+void Coordinator::learn(const wire::SiteRecord& record) {
+  if (wire::raise(record_, record) && has_read_) callers_.broadcast(wire::pack(record_));
+}
+
+void Coordinator::decide_soon() {
+  if (std::exchange(is_decision_posted_, true)) return;
+  env_.loop.post(lifetime_.guard([this] {
+    is_decision_posted_ = false;
+    decide();
+  }));
+}
+
+void Coordinator::decide() {
+  if (is_busy_ || !stored_) return;
+  wire::SiteRecord next = record_;
+  if (wire::role_of(record_, members_.site) == wire::Role::kTarget) {
+    std::map<std::string, const proto::Offer*> offers;
+    for (const auto& [caller, report] : reports_) {
+      if (report.record().epoch().number() != record_.epoch().number()) continue;
+      for (const proto::Offer& offer : report.offers()) {
+        if (members_.shards.contains(offer.shard())) offers[offer.shard()] = &offer;
+      }
+    }
+    next = next_record(record_, members_.shards.size(), offers);
+  }
+  if (wire::same(next, stored_->record)) return;
+
+  is_busy_ = true;
+  auto on_swapped = [this, next](Result<std::optional<env::Revision>> swapped) {
+    is_busy_ = false;
+    if (!swapped) return on_etcd_failure(swapped.error());
+    if (!*swapped) return read();
+    stored_ = {next, **swapped};
+    read_timer_->set(kReadInterval);
+    learn(next);
+    decide();
+  };
+  env_.etcd.compare_and_swap(kRecordKey, stored_->revision, next.SerializeAsString(),
+                             lifetime_.guard(on_swapped));
+}
+
+void Coordinator::read() {
+  if (is_busy_) return;
+  is_busy_ = true;
+  env_.etcd.get(kRecordKey, lifetime_.guard([this](Result<env::Entry> entry) {
+    is_busy_ = false;
+    if (!entry) return on_etcd_failure(entry.error());
+    const auto record =
+        entry->value.empty() ? wire::SiteRecord{} : wire::parse_record(entry->value);
+    if (!record) return on_etcd_failure(record.error());
+    if (!std::exchange(etcd_problem_, {}).empty()) env_.log.info("etcd answers again");
+    stored_ = {*record, entry->revision};
+    read_timer_->set(kReadInterval);
+    learn(*record);
+    if (!std::exchange(has_read_, true)) callers_.broadcast(wire::pack(record_));
+    decide();
+  }));
+}
+
+void Coordinator::on_etcd_failure(const Error& error) {
+  if (etcd_problem_.empty()) env_.log.warn("cannot keep the site record: {}", error.message);
+  etcd_problem_ = error.message;
+  stored_.reset();
+  read_timer_->set(kRetryDelay);
+}
+
+void Coordinator::check_reach() {
+  reach_timer_->set(kReadInterval);
+  const Nanos now = env_.clock.steady();
+  if (2 * reports_.size() >= members_.nodes.size() || !etcd_problem_.empty()) reached_at_ = now;
+  if (now - reached_at_ >= kIsolationLimit) on_isolated_();
+}
+
+}  // namespace tidemark::site

@@ -1,0 +1,64 @@
+// The leader's keeping of the site record: commits cuts by compare-and-swap, and tells every node.
+//
+// Invariant: a record is announced only after etcd or a node has had it. A promotion changes the
+// same key, so no commit can follow it. If etcd has gone backwards, it is raised again.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "site/site.pb.h"
+#include "wire/callers.h"
+
+namespace tidemark::site {
+
+inline constexpr const char* kService = "site";
+inline constexpr const char* kRecordKey = "record";
+
+struct Members {
+  std::string site;
+  std::set<std::string> nodes;
+  std::set<std::string> shards;
+};
+
+class Coordinator {
+ public:
+  // `on_isolated`: most nodes have not reached this one for a while. It may not destroy this.
+  Coordinator(env::Env env, Members members, wire::SiteRecord record, Callback<> on_isolated);
+
+  // Why etcd could not be used, the last time. Empty if it could.
+  const std::string& etcd_problem() const { return etcd_problem_; }
+
+ private:
+  struct Stored {
+    wire::SiteRecord record;
+    env::Revision revision{};
+  };
+
+  void on_report(wire::CallerId caller, proto::Report report);
+  void learn(const wire::SiteRecord& record);
+  void decide_soon();
+  void decide();
+  void read();
+  void on_etcd_failure(const Error& error);
+  void check_reach();
+
+  env::Env env_;
+  Members members_;
+  Callback<> on_isolated_;
+  wire::SiteRecord record_;
+  std::optional<Stored> stored_;  // As far as is known.
+  std::map<wire::CallerId, proto::Report> reports_;
+  bool has_read_ = false;  // Until then, this node's record may be stale, and is not announced.
+  bool is_busy_ = false;
+  bool is_decision_posted_ = false;
+  std::string etcd_problem_;
+  Nanos reached_at_;
+  std::unique_ptr<env::Timer> read_timer_;
+  std::unique_ptr<env::Timer> reach_timer_;
+  wire::Callers<proto::Report> callers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::site

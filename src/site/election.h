@@ -1,0 +1,41 @@
+// Elects the site's leader through one etcd key, which the leader keeps rewriting. A node takes
+// the key over when it has stood still for a while. Nothing that is safe depends on there being
+// only one leader, so a leader that cannot reach etcd carries on until it hears of another.
+#pragma once
+
+#include <string>
+
+#include "env/env.h"
+
+namespace tidemark::site {
+
+class Election {
+ public:
+  Election(env::Env env, std::string node, std::size_t nodes_in_site,
+           Callback<const std::string&> on_leader);
+
+  // The leader does not answer: look at the key now, and often.
+  void suspect_leader();
+  // Lets another node lead, if one can.
+  void resign();
+
+ private:
+  void step();
+  void read();
+  void write();
+  void learn(const std::string& leader);
+
+  env::Env env_;
+  std::string node_;
+  Nanos calm_interval_;
+  Callback<const std::string&> on_leader_;
+  std::string leader_;
+  env::Revision revision_{};
+  std::optional<Nanos> changed_at_;  // When `revision_` was first seen.
+  Nanos abstain_until_ = Nanos::min();
+  bool is_suspicious_ = false;
+  std::unique_ptr<env::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::site

@@ -1,0 +1,72 @@
+#include "site/membership.h"
+
+#include "wire/record.h"
+
+namespace tidemark::site {
+
+Membership::Membership(env::Env env, std::string node, Members members, wire::SiteRecord record,
+                       Events events)
+    : env_(env),
+      node_(std::move(node)),
+      members_(std::move(members)),
+      record_(std::move(record)),
+      events_(std::move(events)),
+      leader_(
+          env, kService, {.silence_limit = 1s},
+          {[this] { report(); }, [this](const env::Message& message) { on_announcement(message); },
+           [this](const Error&) { election_.suspect_leader(); }}),
+      election_(env, node_, members_.nodes.size(),
+                [this](const std::string& leader) { follow(leader); }) {}
+
+std::string Membership::problem() const {
+  if (coordinator_ && !coordinator_->etcd_problem().empty()) return coordinator_->etcd_problem();
+  if (leader().empty()) return "knows no leader: is the site's etcd running?";
+  if (!leader_.has_answered()) return fmt::format("cannot reach the leader, {}", leader());
+  return "";
+}
+
+void Membership::follow(const std::string& leader) {
+  coordinator_.reset();
+  if (leader == node_) {
+    env_.log.info("leading site {}", members_.site);
+    auto resign = [this] { env_.loop.post(lifetime_.guard([this] { election_.resign(); })); };
+    coordinator_ = std::make_unique<Coordinator>(env_, members_, record_, resign);
+  }
+  leader_.aim_at(members_.nodes.contains(leader) ? leader : "");
+  events_.on_leader();
+}
+
+void Membership::on_announcement(const env::Message& message) {
+  const auto record = wire::parse_record(message.head);
+  if (!record) return leader_.redial(1s);
+  if (is_frozen_ && record->epoch().number() <= record_.epoch().number()) return;
+  is_frozen_ = false;
+  const bool is_news = !std::exchange(is_informed_, true);
+  if (wire::raise(record_, *record) || is_news) events_.on_record();
+}
+
+void Membership::learn(const wire::SiteRecord& record) {
+  if (record.epoch().number() > record_.epoch().number()) is_frozen_ = false;
+  if (!wire::raise(record_, record)) return;
+  events_.on_record();
+  offers_changed();
+}
+
+void Membership::offers_changed() {
+  if (std::exchange(is_report_posted_, true)) return;
+  env_.loop.post(lifetime_.guard([this] {
+    is_report_posted_ = false;
+    report();
+  }));
+}
+
+void Membership::report() {
+  proto::Report report;
+  *report.mutable_record() = record_;
+  if (!is_frozen_) {
+    for (proto::Offer& offer : events_.offers()) *report.add_offers() = std::move(offer);
+  }
+  leader_.send(wire::pack(report));
+}
+
+}  // namespace tidemark::site

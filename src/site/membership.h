@@ -1,0 +1,57 @@
+// A node's place in its site: follows the leader, or leads, and keeps the highest site record.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "env/dialer.h"
+#include "site/coordinator.h"
+#include "site/election.h"
+
+namespace tidemark::site {
+
+class Membership {
+ public:
+  struct Events {
+    Callback<> on_record;  // record() rose, or is_informed() became true.
+    Callback<> on_leader;
+    std::move_only_function<std::vector<proto::Offer>()> offers;
+  };
+
+  // `record` is the highest that the node's own disk holds.
+  Membership(env::Env env, std::string node, Members members, wire::SiteRecord record,
+             Events events);
+
+  const wire::SiteRecord& record() const { return record_; }
+  // It has heard from a leader, so its record is not only its own disk's opinion.
+  bool is_informed() const { return is_informed_; }
+  const std::string& leader() const { return leader_.node(); }
+  std::string problem() const;
+
+  // A record from elsewhere than the leader: from an operator, or from the other site.
+  void learn(const wire::SiteRecord& record);
+  void offers_changed();
+  // While frozen, the node takes no commit from the leader, only a new epoch.
+  void freeze_commits() { is_frozen_ = true; }
+
+ private:
+  void follow(const std::string& leader);
+  void on_announcement(const env::Message& message);
+  void report();
+
+  env::Env env_;
+  std::string node_;
+  Members members_;
+  wire::SiteRecord record_;
+  Events events_;
+  bool is_informed_ = false;
+  bool is_frozen_ = false;
+  bool is_report_posted_ = false;
+  std::unique_ptr<Coordinator> coordinator_;
+  env::Dialer leader_;
+  Election election_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::site
