@@ -1,0 +1,31 @@
+#include "cli/command.h"
+
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+
+namespace tidemark::cli {
+
+CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description,
+                      std::function<Status()> run) {
+  return *app.add_subcommand(name, description)->callback([run = std::move(run)] {
+    const Status outcome = run();
+    if (outcome) return;
+    std::fflush(stdout);
+    fmt::print(stderr, "tidemark: {}\n", outcome.error().message);
+    throw CLI::RuntimeError(1);
+  });
+}
+
+CLI::App& add_site_command(CLI::App& app, const std::string& name, const std::string& description,
+                           std::function<Status(const Target&)> run) {
+  auto target = std::make_shared<Target>();
+  CLI::App& command =
+      add_command(app, name, description, [target, run = std::move(run)] { return run(*target); });
+  command.add_option("--config", target->config_path, "The group's TOML file")->required();
+  command.add_option("--site", target->site, "The site to act on")->required();
+  command.add_option("--identity", target->identity, "The certificate to use, from tls_dir")
+      ->capture_default_str();
+  return command;
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,26 @@
+// How a command joins the program. Each has a file of its own, and is listed in main.cc.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <functional>
+#include <memory>
+
+#include "cli/session.h"
+
+namespace tidemark::cli {
+
+// Adds a subcommand. An error from `run` is printed, and the program then exits with 1.
+CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description,
+                      std::function<Status()> run);
+
+// The same, with --config, --site and --identity.
+CLI::App& add_site_command(CLI::App& app, const std::string& name, const std::string& description,
+                           std::function<Status(const Target&)> run);
+
+void add_exports_command(CLI::App& app);
+void add_limit_command(CLI::App& app);
+void add_node_command(CLI::App& app);
+void add_promote_command(CLI::App& app);
+void add_status_command(CLI::App& app);
+
+}  // namespace tidemark::cli

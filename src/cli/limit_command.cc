@@ -1,0 +1,41 @@
+#include "cli/command.h"
+#include "config/quantity.h"
+#include "pace/pacer.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr std::uint64_t kLeastCap = 100'000;
+
+Status set_limit(const Target& target, const std::string& rate) {
+  std::optional<std::uint64_t> cap;
+  if (rate == "none") {
+    cap = 0;
+  } else if (rate != "config") {
+    const auto parsed = config::parse_rate(rate);
+    TRY(parsed);
+    if (*parsed < kLeastCap) return fail("a cap must be at least 100 kB/s; \"none\" lifts it");
+    cap = *parsed;
+  }
+  const auto session = Session::open(target);
+  TRY(session);
+  TRY((*session)->await<Status>(
+      [&](auto done) { pace::set_cap((*session)->env().etcd, cap, done); }));
+  fmt::print("From about a second on, site {} ships with {}.\n", target.site,
+             !cap        ? "the cap in its config"
+             : *cap == 0 ? "no cap"
+                         : "a cap of " + config::format_size(*cap) + "/s");
+  return {};
+}
+
+}  // namespace
+
+void add_limit_command(CLI::App& app) {
+  auto rate = std::make_shared<std::string>();
+  add_site_command(app, "limit", "Change the bandwidth cap of a running site",
+                   [rate](const Target& target) { return set_limit(target, *rate); })
+      .add_option("rate", *rate, "Such as 150MB/s; or \"none\"; or \"config\" to go back")
+      ->required();
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,23 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/command.h"
+
+int main(int argc, char** argv) try {
+  using namespace tidemark::cli;
+  CLI::App app("Keeps a remote site's copy of block volumes current and in write order.",
+               "tidemark");
+  app.set_version_flag("--version", "tidemark " TIDEMARK_VERSION);
+  app.require_subcommand(1);
+  add_node_command(app);
+  add_status_command(app);
+  add_exports_command(app);
+  add_promote_command(app);
+  add_limit_command(app);
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "tidemark: %s\n", error.what());
+  return 1;
+}

@@ -1,0 +1,66 @@
+#include <malloc.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+#include "config/load.h"
+#include "nbd/server.h"
+#include "node/node.h"
+#include "os/folder_lock.h"
+
+namespace tidemark::cli {
+namespace {
+
+struct NodeOptions {
+  std::string config_path;
+  std::string name;
+};
+
+Status run_node(const NodeOptions& options) {
+  // Batches and large requests come and go many times a second; mapping each anew costs more.
+  mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
+  mallopt(M_TRIM_THRESHOLD, 16 * kMiB);
+
+  auto config = config::load_config(options.config_path);
+  TRY(config);
+  if (!config->nodes.contains(options.name)) {
+    return fail("{} has no node \"{}\"", options.config_path, options.name);
+  }
+  const config::Node self = config->nodes.at(options.name);
+  const auto lock = os::lock_folder(self.data_dir);
+  TRY(lock);
+  const auto opened = Session::open(std::move(*config), self.site, self.name);
+  TRY(opened);
+  Session& session = **opened;
+  os::Runtime& runtime = session.runtime();
+
+  node::Node node(session.env(), session.config(), self.name);
+  nbd::Endpoints endpoints{.unix_path = self.nbd_socket};
+  if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
+  const auto server = nbd::Server::listen(runtime.context(), node, endpoints, session.env().log);
+  TRY(server);
+
+  bool is_stopping = false;
+  for (const int signal : {SIGTERM, SIGINT}) {
+    runtime.on_signal(signal, [&] {
+      if (std::exchange(is_stopping, true)) return runtime.stop();
+      // Clients that reconnect then resend what was not answered, and see no error.
+      (*server)->disconnect_all();
+      node.shut_down([&] { runtime.stop(); });
+    });
+  }
+  runtime.run();
+  return {};
+}
+
+}  // namespace
+
+void add_node_command(CLI::App& app) {
+  auto options = std::make_shared<NodeOptions>();
+  CLI::App& command = add_command(app, "node", "Run one node until SIGTERM or SIGINT",
+                                  [options] { return run_node(*options); });
+  command.add_option("--config", options->config_path, "The group's TOML file")->required();
+  command.add_option("--name", options->name, "The node to be")->required();
+}
+
+}  // namespace tidemark::cli

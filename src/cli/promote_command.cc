@@ -1,0 +1,62 @@
+#include "admin/promotion.h"
+#include "cli/command.h"
+#include "config/quantity.h"
+
+namespace tidemark::cli {
+namespace {
+
+struct PromoteOptions {
+  bool yes = false;
+  bool without_etcd = false;
+};
+
+void say_what_is_lost(const admin::SiteStatus& status) {
+  const std::string& source = status.epoch.source_site();
+  fmt::print("Site {} holds cut {} of every volume.\n", status.site, status.committed_cut);
+  if (status.lag) {
+    fmt::print("Promoting it loses at most the writes that {} acknowledged in the last {}.\n",
+               source, config::format_duration(*status.lag));
+  } else {
+    fmt::print(
+        "Promoting it loses all that {} acknowledged after that cut, whose age is unknown.\n",
+        source);
+  }
+  if (status.state != admin::State::kDisconnected) {
+    fmt::print("Site {} is still connected. It will be fenced, and refuse writes.\n", source);
+  }
+  std::fflush(stdout);
+}
+
+Status promote(const Target& target, const PromoteOptions& options) {
+  const auto opened = Session::open(target);
+  TRY(opened);
+  Session& session = **opened;
+  auto confirm = [&](const admin::SiteStatus& status) {
+    say_what_is_lost(status);
+    return options.yes;
+  };
+  std::optional<admin::Promotion> promotion;
+  const auto epoch = session.await<Result<wire::Epoch>>([&](auto done) {
+    promotion.emplace(session.env(), session.config(),
+                      admin::PromotionOptions{target.site, target.identity, options.without_etcd},
+                      admin::Promotion::Events{confirm, done});
+  });
+  TRY(epoch);
+  fmt::print("Site {} is the source of epoch {}, and its exports take writes.\n", target.site,
+             epoch->number());
+  return {};
+}
+
+}  // namespace
+
+void add_promote_command(CLI::App& app) {
+  auto options = std::make_shared<PromoteOptions>();
+  CLI::App& command =
+      add_site_command(app, "promote", "Make the standby the source, at its committed cut",
+                       [options](const Target& target) { return promote(target, *options); });
+  command.add_flag("--yes", options->yes, "Do it. Without this, only say what would be lost");
+  command.add_flag("--without-etcd", options->without_etcd,
+                   "The site's etcd is gone for good: decide among the nodes");
+}
+
+}  // namespace tidemark::cli

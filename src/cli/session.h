@@ -1,0 +1,55 @@
+// What a command works with: the config, and the real clock, network and etcd of one site.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "config/config.h"
+#include "os/runtime.h"
+
+namespace tidemark::cli {
+
+// The options that every command on a site takes.
+struct Target {
+  std::string config_path;
+  std::string site;
+  std::string identity = "operator";
+};
+
+// Loads the config, and checks that it has the site.
+Result<config::Config> load_site_config(const Target& target);
+
+class Session {
+ public:
+  static Result<std::unique_ptr<Session>> open(const Target& target);
+  static Result<std::unique_ptr<Session>> open(config::Config config, const std::string& site,
+                                               const std::string& identity);
+  Session(config::Config config, std::string site, const std::string& identity);
+
+  const config::Config& config() const { return config_; }
+  const std::string& site() const { return site_; }
+  os::Runtime& runtime() const { return *runtime_; }
+  env::Env env();
+
+  // Calls `start` with a callback, and runs the loop until that is given a T.
+  template <typename T, typename Start>
+  T await(Start start) {
+    std::optional<T> outcome;
+    start([&](T value) {
+      outcome = std::move(value);
+      runtime_->stop();
+    });
+    while (!outcome) runtime_->run();
+    return std::move(*outcome);
+  }
+
+ private:
+  config::Config config_;
+  std::string site_;
+  spdlog::logger log_;
+  std::unique_ptr<os::Runtime> runtime_;
+  std::unique_ptr<env::Etcd> etcd_;
+};
+
+}  // namespace tidemark::cli

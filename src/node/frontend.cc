@@ -1,0 +1,180 @@
+#include "node/frontend.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+
+namespace tidemark::node {
+namespace {
+
+constexpr std::size_t kMaxDataRuns = 1024;
+
+bool overlap(const Extent& a, const Extent& b) {
+  return a.volume == b.volume && a.offset < b.end() && b.offset < a.end();
+}
+
+std::vector<nbd::Run> runs_of(const Extent& asked, const std::vector<Extent>& data) {
+  std::vector<nbd::Run> runs;
+  std::uint64_t at = asked.offset;
+  for (const Extent& run : data) {
+    if (run.offset > at) runs.push_back({run.offset - at, true});
+    runs.push_back({run.length, false});
+    at = run.end();
+  }
+  if (at < asked.end() && data.size() < kMaxDataRuns) runs.push_back({asked.end() - at, true});
+  return runs;
+}
+
+}  // namespace
+
+template <typename T>
+Callback<Result<T>> Frontend::when_showable(const Extent& extent, Callback<Result<T>> done) {
+  return [self = shared_from_this(), extent, done = std::move(done)](Result<T> found) mutable {
+    if (!found) return done(std::move(found));
+    self->await_showable(
+        extent, [found = std::move(found), done = std::move(done)](const Status& shown) mutable {
+          done(shown ? std::move(found) : std::unexpected(shown.error()));
+        });
+  };
+}
+
+class Frontend::Volume : public nbd::Export {
+ public:
+  Volume(std::shared_ptr<Frontend> frontend, VolumeId id, std::uint64_t size)
+      : frontend_(std::move(frontend)), id_(id), size_(size) {}
+
+  std::uint64_t size() const override { return size_; }
+  bool read_only() const override { return false; }
+
+  void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
+    if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
+    const Extent extent{id_, offset, length};
+    frontend_->store_->read(extent, frontend_->when_showable<Bytes>(extent, std::move(done)));
+  }
+
+  void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
+    frontend_->change({{id_, offset, data.size()}, data, fua, std::move(done)});
+  }
+
+  void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
+    frontend_->change({{id_, offset, length}, {}, fua, std::move(done)});
+  }
+
+  void flush(Callback<Status> done) override { frontend_->flush(std::move(done)); }
+
+  void block_status(std::uint64_t offset, std::uint64_t length,
+                    Callback<Result<std::vector<nbd::Run>>> done) override {
+    if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
+    const Extent extent{id_, offset, length};
+    auto convert = [extent, done = std::move(done)](Result<std::vector<Extent>> data) mutable {
+      if (!data) return done(std::unexpected(data.error()));
+      done(runs_of(extent, *data));
+    };
+    frontend_->store_->data_runs(
+        extent, kMaxDataRuns,
+        frontend_->when_showable<std::vector<Extent>>(extent, std::move(convert)));
+  }
+
+ private:
+  std::shared_ptr<Frontend> frontend_;
+  VolumeId id_;
+  std::uint64_t size_;
+};
+
+std::shared_ptr<nbd::Export> Frontend::open(VolumeId volume) {
+  return std::make_shared<Volume>(shared_from_this(), volume, *store_->volume_size(volume));
+}
+
+void Frontend::change(Change change) {
+  if (store_ == nullptr) return change.done(std::unexpected(closed_because_));
+  if (change.extent.length == 0) return change.done({});
+  if (blocked_.empty() && try_append(change)) return;
+  auto copy = std::make_unique<Bytes>(change.data);
+  change.data = *copy;
+  blocked_.push_back({std::move(change), std::move(copy)});
+}
+
+bool Frontend::try_append(Change& change) {
+  // A write goes in whole, so that no cut tears it, unless it is too large for the journal.
+  const std::uint64_t most = store_->capacity() / 4;
+  const VolumeId volume = change.extent.volume;
+  const bool is_zero = change.data.empty();
+  std::optional<cut::Ticket> ticket;
+  do {
+    ByteView part = change.data.substr(0, most);
+    if (!store_->has_room(part.size(), 1 + part.size() / store::kMaxRecordPayload)) return false;
+    std::uint64_t offset = change.extent.end() - change.data.size();
+    change.data.remove_prefix(part.size());
+    ticket = sequence();
+    if (is_zero) store_->append_zero(change.extent);
+    while (!part.empty()) {
+      const ByteView record = part.substr(0, store::kMaxRecordPayload);
+      store_->append_write(volume, offset, record);
+      offset += record.size();
+      part.remove_prefix(record.size());
+    }
+  } while (!change.data.empty());
+
+  if (change.fua) store_->request_sync();
+  (change.fua ? until_durable_ : until_written_)
+      .push_back({store_->head(), change.extent, ticket, std::move(change.done)});
+  return true;
+}
+
+void Frontend::flush(Callback<Status> done) {
+  if (store_ == nullptr) return done(std::unexpected(closed_because_));
+  if (store_->durable() == store_->head()) return done({});
+  store_->request_sync();
+  until_durable_.push_back({store_->head(), {}, std::nullopt, std::move(done)});
+}
+
+// Whatever a read shows may be depended on, so it must be as safe as its writer was promised.
+void Frontend::await_showable(const Extent& extent, Callback<Status> done) {
+  if (store_ == nullptr) return done(std::unexpected(closed_because_));
+  const auto ticket = rule_holds("hold-reads") ? sequence() : std::nullopt;
+  auto shows = [&](const Pending& write) { return overlap(write.extent, extent); };
+  Pending pending{store_->head(), {}, ticket, std::move(done)};
+  if (std::ranges::any_of(until_durable_, shows)) {
+    store_->request_sync();
+    until_durable_.push_back(std::move(pending));
+  } else if (store_->written() < store_->head()) {
+    until_written_.push_back(std::move(pending));
+  } else {
+    answer(std::move(pending));
+  }
+}
+
+std::optional<cut::Ticket> Frontend::sequence() {
+  if (gate_ == nullptr) return std::nullopt;
+  return gate_->sequence();
+}
+
+void Frontend::on_store_progress() {
+  auto release = [this](std::deque<Pending>& queue, Lsn (store::Store::*mark)() const) {
+    while (!queue.empty() && queue.front().until <= (store_->*mark)()) {
+      Pending pending = std::move(queue.front());
+      queue.pop_front();
+      answer(std::move(pending));
+    }
+  };
+  release(until_written_, &store::Store::written);
+  release(until_durable_, &store::Store::durable);
+  while (!blocked_.empty() && try_append(blocked_.front().change)) blocked_.pop_front();
+}
+
+void Frontend::answer(Pending pending) {
+  if (!pending.ticket || gate_->may_reply(*pending.ticket)) return pending.done({});
+  gate_->hold(*pending.ticket, [done = std::move(pending.done)]() mutable { done({}); });
+}
+
+void Frontend::close(const Error& reason) {
+  store_ = nullptr;
+  gate_ = nullptr;
+  closed_because_ = reason;
+  for (Blocked& blocked : std::exchange(blocked_, {})) blocked.change.done(std::unexpected(reason));
+  for (auto* queue : {&until_written_, &until_durable_}) {
+    for (Pending& pending : std::exchange(*queue, {})) pending.done(std::unexpected(reason));
+  }
+}
+
+}  // namespace tidemark::node

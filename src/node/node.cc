@@ -1,0 +1,205 @@
+#include "node/node.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <ranges>
+
+#include "admin/survey.h"
+#include "wire/record.h"
+
+namespace tidemark::node {
+namespace {
+
+admin::proto::CutStatus describe(const cut::Stats& stats) {
+  admin::proto::CutStatus status;
+  if (stats.bound_width) status.set_bound_width_ns(stats.bound_width->count());
+  status.set_marked(stats.marked);
+  status.set_completed(stats.completed);
+  status.mutable_holds()->Assign(stats.holds.begin(), stats.holds.end());
+  status.set_longest_hold_ns(stats.longest_hold.count());
+  status.set_long_holds(stats.long_holds);
+  for (const std::string& shard : stats.blocking_shards) status.add_blocking_shards(shard);
+  return status;
+}
+
+}  // namespace
+
+Node::Node(env::Env env, const config::Config& config, const std::string& name)
+    : env_(env),
+      config_(config),
+      self_(config.nodes.at(name)),
+      stored_record_(wire::first_record(config.first_source)),
+      admin_(env.network, admin::kService,
+             {[](const env::Peer&) { return true; },
+              [this](wire::CallerId caller, const admin::proto::Request& request, const Bytes&) {
+                on_request(caller, request);
+              }}) {
+  for (const auto& [shard_name, configured] : config.shards) {
+    if (configured.home.at(self_.site) != name) continue;
+    auto shard = std::make_unique<Shard>(
+        env, config, self_, configured,
+        Shard::Events{
+            [this](const wire::Epoch& epoch) { learn_epoch(epoch); },
+            [this] {
+              if (membership_) membership_->offers_changed();
+            },
+            [this] { env_.loop.post(lifetime_.guard([this] { answer_settled_orders(); })); },
+            [this]() -> SourceServices& { return source(); }});
+    wire::raise(stored_record_, shard->stored_record());
+    for (const config::Volume& volume : configured.volumes) {
+      shard_of_volume_[volume.name] = shard.get();
+    }
+    shards_[shard_name] = std::move(shard);
+  }
+  if (config.replicate) {
+    auto offers = [this] {
+      std::vector<site::proto::Offer> all;
+      for (const auto& [shard_name, shard] : shards_) {
+        if (auto offer = shard->offer()) all.push_back(std::move(*offer));
+      }
+      return all;
+    };
+    membership_ = std::make_unique<site::Membership>(
+        env, name, members(), stored_record_,
+        site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, offers});
+  }
+  on_record();
+}
+
+Node::~Node() { shards_.clear(); }
+
+site::Members Node::members() const {
+  const auto nodes = config_.nodes_of(self_.site);
+  const auto shards = std::views::keys(config_.shards);
+  return {self_.site, {nodes.begin(), nodes.end()}, {shards.begin(), shards.end()}};
+}
+
+const wire::SiteRecord& Node::record() const {
+  return membership_ ? membership_->record() : stored_record_;
+}
+
+void Node::learn_epoch(const wire::Epoch& epoch) {
+  if (membership_) membership_->learn(wire::record_entering(epoch, self_.site));
+}
+
+void Node::on_record() {
+  const wire::Epoch& epoch = record().epoch();
+  const wire::Role role = wire::role_of(record(), self_.site);
+  if (std::exchange(epoch_, epoch.number()) != epoch.number()) {
+    env_.log.info("epoch {}: site {} is {}{}", epoch.number(), self_.site, wire::to_string(role),
+                  epoch.number() == 1
+                      ? ""
+                      : fmt::format("; {} promoted site {} at cut {}, at Unix time {}",
+                                    epoch.promoted_by(), epoch.source_site(),
+                                    epoch.parent_cut().number(), epoch.promoted_at_unix_s()));
+    for (auto& [name, shard] : shards_) shard->leave_epoch(record());
+    pacer_.reset();
+    source_.reset();
+  }
+  for (auto& [name, shard] : shards_) {
+    shard->follow(record(), membership_ && membership_->is_informed());
+  }
+  // A node without shards may still have to lead.
+  if (role == wire::Role::kSource && membership_) source();
+  answer_settled_orders();
+}
+
+SourceServices& Node::source() {
+  const std::uint64_t epoch = record().epoch().number();
+  if (source_) return *source_;
+  const site::Members all = members();
+  source_ = SourceServices{
+      cut::Cuts::start(env_, {.node = self_.name,
+                              .epoch = epoch,
+                              .site_nodes = {all.nodes.begin(), all.nodes.end()},
+                              .shards = {all.shards.begin(), all.shards.end()},
+                              .period = config_.cut_period}),
+      std::make_unique<pace::Client>(env_, all.shards.size(), config_.bandwidth_cap.value_or(0))};
+  on_leader();
+  return *source_;
+}
+
+void Node::on_leader() {
+  pacer_.reset();
+  if (!source_) return;
+  const std::string& leader = membership_->leader();
+  if (leader == self_.name) {
+    site::Members all = members();
+    pacer_ = std::make_unique<pace::Pacer>(env_, std::move(all.nodes), std::move(all.shards),
+                                           config_.bandwidth_cap.value_or(0));
+  }
+  source_->cuts->set_leader(leader);
+  source_->pacing->set_leader(leader);
+}
+
+void Node::shut_down(Callback<> done) {
+  auto left = std::make_shared<std::size_t>(shards_.size() + 1);
+  auto one_done = [left, done = std::make_shared<Callback<>>(std::move(done))] {
+    if (--*left == 0) (*done)();
+  };
+  for (auto& [name, shard] : shards_) shard->shut_down(one_done);
+  env_.loop.post(lifetime_.guard(one_done));
+}
+
+std::vector<std::string> Node::names() const {
+  const auto names = std::views::keys(shard_of_volume_);
+  return {names.begin(), names.end()};
+}
+
+Result<std::shared_ptr<nbd::Export>> Node::open(const std::string& name) {
+  const auto shard = shard_of_volume_.find(name);
+  if (shard == shard_of_volume_.end()) {
+    return std::unexpected(Error{fmt::format("node {} has no such volume", self_.name), ENOENT});
+  }
+  return shard->second->open(volume_id(name));
+}
+
+admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
+  admin::proto::NodeStatus status;
+  *status.mutable_record() = record();
+  for (const auto& [name, shard] : shards_) *status.add_shards() = shard->status(known);
+  if (membership_) {
+    status.set_leader(membership_->leader());
+    status.set_problem(membership_->problem());
+  }
+  if (source_) {
+    *status.mutable_cuts() = describe(source_->cuts->stats());
+    status.set_bandwidth_cap(source_->pacing->cap());
+  }
+  return status;
+}
+
+void Node::on_request(wire::CallerId caller, const admin::proto::Request& request) {
+  std::string refusal;
+  if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) {
+    if (!admin_.peer(caller).is_operator) {
+      refusal = "only an operator's certificate may give orders";
+    } else if (!membership_) {
+      refusal = "replication is off in its config";
+    } else if (request.has_enter()) {
+      waiting_orders_.push_back({caller, request.id()});
+      learn_epoch(request.enter());
+      return answer_settled_orders();
+    } else {
+      membership_->freeze_commits();
+    }
+  }
+  admin::proto::NodeStatus answer = status(request.known());
+  answer.set_id(request.id());
+  answer.set_refusal(refusal);
+  admin_.send(caller, wire::pack(answer));
+}
+
+void Node::answer_settled_orders() {
+  if (waiting_orders_.empty()) return;
+  if (!std::ranges::all_of(shards_, [](const auto& entry) { return entry.second->is_settled(); })) {
+    return;
+  }
+  admin::proto::NodeStatus answer = status(record());
+  for (const WaitingOrder& order : std::exchange(waiting_orders_, {})) {
+    answer.set_id(order.id);
+    admin_.send(order.caller, wire::pack(answer));
+  }
+}
+
+}  // namespace tidemark::node

@@ -1,0 +1,61 @@
+// One node: its shards, its place in the site, and its answers to the command line. It does no I/O
+// of its own, so the program and the simulator run the same code. Loop thread only.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "admin/admin.pb.h"
+#include "config/config.h"
+#include "nbd/backend.h"
+#include "node/shard.h"
+#include "pace/pacer.h"
+#include "site/membership.h"
+
+namespace tidemark::node {
+
+class Node : public nbd::Catalog {
+ public:
+  // Opens the stores, which blocks. `config` must outlive it. Destroying it is like a kill.
+  Node(env::Env env, const config::Config& config, const std::string& name);
+  ~Node() override;
+
+  // Stops serving, and calls back once all that was acknowledged is durable.
+  void shut_down(Callback<> done);
+
+  std::vector<std::string> names() const override;
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
+  admin::proto::NodeStatus status(const wire::SiteRecord& known) const;
+
+ private:
+  struct WaitingOrder {
+    wire::CallerId caller{};
+    std::uint64_t id = 0;
+  };
+
+  site::Members members() const;
+  const wire::SiteRecord& record() const;
+  void learn_epoch(const wire::Epoch& epoch);
+  void on_record();
+  void on_leader();
+  SourceServices& source();
+  void on_request(wire::CallerId caller, const admin::proto::Request& request);
+  void answer_settled_orders();
+
+  env::Env env_;
+  const config::Config& config_;
+  const config::Node& self_;
+  wire::SiteRecord stored_record_;
+  std::unique_ptr<site::Membership> membership_;  // Null without replication.
+  std::uint64_t epoch_ = 0;
+  std::optional<SourceServices> source_;  // Of that epoch.
+  std::unique_ptr<pace::Pacer> pacer_;
+  std::map<std::string, std::unique_ptr<Shard>> shards_;
+  std::map<std::string, Shard*> shard_of_volume_;
+  std::vector<WaitingOrder> waiting_orders_;
+  wire::Callers<admin::proto::Request> admin_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::node
