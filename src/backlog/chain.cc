@@ -148,7 +148,11 @@ class LoggedChain final : public Chain {
 
   void deliver(const Delivery& delivery) override {
     record_unless_idle({.kind = kDeliver, .delivery = delivery});
-    keep_bounds();  // Splitting a set takes a little memory.
+    if (ledger_.memory_bytes() > options_.memory_bytes / 8 * 7) {  // Splitting sets takes a little.
+      ledger_.shrink_delivered(low_memory_bytes());
+      write_snapshot();
+    }
+    tidy();
     log_.flush();
   }
 
@@ -286,12 +290,17 @@ class LoggedChain final : public Chain {
 
   // The rest of the allowance is for buffers, one step's growth and the allocator's slack.
   std::uint64_t high_memory_bytes() const { return options_.memory_bytes / 16 * 13; }
+  std::uint64_t low_memory_bytes() const { return options_.memory_bytes / 16 * 11; }
+
+  void write_snapshot() {
+    log_.discard();
+    std::ignore = log_.sync();  // If it fails, the next checkpoint tries again.
+  }
 
   void keep_bounds() {
     if (ledger_.memory_bytes() > high_memory_bytes()) {
-      ledger_.shrink(options_.memory_bytes / 16 * 11);
-      log_.discard();
-      std::ignore = log_.sync();  // If it fails, the next checkpoint tries again.
+      ledger_.shrink(low_memory_bytes());
+      write_snapshot();
     }
     tidy();
   }

@@ -247,15 +247,18 @@ void Ledger::merge_into(Cycle& cycle, std::deque<Cycle>& others) {
   cycle.extents = unite(std::move(sets));
 }
 
+void Ledger::shrink_delivered(std::uint64_t limit) {
+  if (memory_of(delivered_) <= limit / 4) return;
+  Cycle all;
+  all.end = delivered_.back().end;
+  merge_into(all, delivered_);
+  all.extents.coarsen(limit / 4);
+  delivered_.push_back(std::move(all));
+}
+
 // Gives up what is cheapest first: the detail of delivered sets, then the cuts, then exact ranges.
 void Ledger::shrink(std::uint64_t limit) {
-  if (memory_of(delivered_) > limit / 4) {
-    Cycle all;
-    all.end = delivered_.back().end;
-    merge_into(all, delivered_);
-    all.extents.coarsen(limit / 4);
-    delivered_.push_back(std::move(all));
-  }
+  shrink_delivered(limit);
   if (memory_bytes() <= limit) return;
   if (rule_holds("coarsen-only-open-cycle")) {
     withdraw();

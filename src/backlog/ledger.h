@@ -23,6 +23,7 @@ class Ledger {
   // Merges and coarsens down to `limit` bytes of memory. How far it goes depends on filters, saves
   // and the layout of leaves, so it cannot be replayed: a snapshot must follow it.
   void shrink(std::uint64_t limit);
+  void shrink_delivered(std::uint64_t limit);  // Only its first step, which withdraws nothing.
 
   Lsn base() const { return base_; }
   Lsn applied() const { return applied_; }
