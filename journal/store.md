@@ -59,3 +59,7 @@ At depth on ext4 the journal alone writes 244 MB/s, about what `dd` got from tha
   turn. The simulator's clock stood still; a real node would have spun for the length of a sync.
 - A read that met a failed journal write reported its error before the store reported the cause.
 - The lineage had a hard bound of 4,096, which truncations could reach between two checkpoints.
+- Seed 1083 of the model test read wrong bytes: a journal sync had failed and dropped the unsynced
+  pages, and the loop served a read from them before it heard. Reads from the journal now verify their
+  whole record, and a file whose sync failed fails every later read. The model accepts an error from a
+  read only while syncs are being failed, and only if the store then stops.

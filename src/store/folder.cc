@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/latched_file.h"
 #include "store/lineage.h"
 
 namespace tidemark::store {
@@ -61,7 +62,7 @@ Status make_store_if_absent(env::Env env, const Options& options) {
 }
 
 Result<Ring> open_ring(env::Disk& disk, const std::string& path, std::uint64_t expected_size) {
-  const auto file = disk.open(path, env::OpenMode::kExisting);
+  const auto file = open_latched(disk, path, env::OpenMode::kExisting);
   TRY(file);
   const auto size = (*file)->size();
   TRY(size);

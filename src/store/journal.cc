@@ -123,6 +123,10 @@ Journal::Records::const_iterator Journal::record_after(Lsn lsn) const {
   return std::ranges::upper_bound(records_, lsn, {}, &Record::end);
 }
 
+Boundary Journal::boundary_before(const Records::const_iterator& record) const {
+  return record == records_.begin() ? tail_ : Boundary{record->begin, std::prev(record)->hash};
+}
+
 std::optional<Boundary> Journal::boundary_at(Lsn lsn) const {
   if (lsn == tail()) return tail_;
   const auto record = std::ranges::lower_bound(records_, lsn, {}, &Record::end);

@@ -39,6 +39,7 @@ class Journal {
   const Records& records() const { return records_; }
   // The first record that ends after `lsn`.
   Records::const_iterator record_after(Lsn lsn) const;
+  Boundary boundary_before(const Records::const_iterator& record) const;
   std::optional<Boundary> boundary_at(Lsn lsn) const;
   Lsn boundary_within(Lsn from, Lsn limit, std::uint64_t max_bytes) const;
 

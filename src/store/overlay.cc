@@ -13,17 +13,56 @@ constexpr std::uint64_t kMaxInlineBytes = 256 * kKiB;
 constexpr std::size_t kMaxInlinePieces = 32;
 constexpr std::size_t kMaxPiecesForRuns = 4096;  // What follows them counts as data.
 
-std::span<char> part_for(const Piece& piece, const Extent& whole, std::span<char> out) {
-  return out.subspan(piece.extent.offset - whole.offset, piece.extent.length);
+// A piece of a read. If it lies in the journal, its whole record is read, to verify it.
+struct Fetch {
+  Piece piece;
+  Boundary record_begin;
+  Boundary record_end;
+
+  std::uint64_t record_bytes() const { return record_end.lsn - record_begin.lsn; }
+  std::span<char> part_of(std::span<char> out, const Extent& whole) const {
+    return out.subspan(piece.extent.offset - whole.offset, piece.extent.length);
+  }
+  bool copy_if_intact(ByteView record, std::span<char> part) const {
+    const auto take = [](const Record&, const Header&, ByteView) { return true; };
+    if (decode_records(record, record_begin, take) != record_end) return false;
+    record.copy(part.data(), part.size(), piece.at - record_begin.lsn);
+    return true;
+  }
+};
+
+std::optional<Bytes> read_cached(const Extent& extent, std::span<const Fetch> fetches,
+                                 const Ring& ring, Volumes* volumes) {
+  Bytes out(extent.length, '\0');
+  Bytes record;
+  for (const Fetch& fetch : fetches) {
+    const std::span<char> part = fetch.part_of(out, extent);
+    if (fetch.piece.source == kJournal) {
+      record.resize(fetch.record_bytes());
+      if (!ring.read_cached(fetch.record_begin.lsn, record)) return std::nullopt;
+      if (!fetch.copy_if_intact(record, part)) return std::nullopt;
+    } else if (fetch.piece.source == kBelow) {
+      if (volumes == nullptr) return std::nullopt;
+      if (!volumes->read_cached(extent.volume, fetch.piece.extent.offset, part))
+        return std::nullopt;
+    }
+  }
+  return out;
 }
 
-Result<Bytes> read_pieces(const Extent& extent, std::span<const Piece> pieces, const Ring& ring,
-                          Image& below) {
+Result<Bytes> read_blocking(const Extent& extent, std::span<const Fetch> fetches, const Ring& ring,
+                            Image& below) {
   Bytes out(extent.length, '\0');
-  for (const Piece& piece : pieces) {
-    const std::span<char> part = part_for(piece, extent, out);
-    if (piece.source == kJournal) TRY(ring.read(piece.at, part));
-    if (piece.source == kBelow) TRY(below.read(extent.volume, piece.extent.offset, part));
+  Bytes record;
+  for (const Fetch& fetch : fetches) {
+    const std::span<char> part = fetch.part_of(out, extent);
+    if (fetch.piece.source == kJournal) {
+      record.resize(fetch.record_bytes());
+      TRY(ring.read(fetch.record_begin.lsn, record));
+      if (!fetch.copy_if_intact(record, part)) return ring.damaged_at(fetch.record_begin.lsn);
+    } else if (fetch.piece.source == kBelow) {
+      TRY(below.read(extent.volume, fetch.piece.extent.offset, part));
+    }
   }
   return out;
 }
@@ -112,13 +151,18 @@ void Overlay::after_earlier_reads(std::size_t first_reader, Callback<> done) {
 
 void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
                    Callback<Result<Bytes>> done) {
-  std::vector<Piece> pieces;
+  std::vector<Fetch> fetches;
   Lsn oldest = journal_.head();
+  std::uint64_t bytes = extent.length;
   map_.cover(extent, [&](const Piece& piece) {
-    pieces.push_back(piece);
+    Fetch& fetch = fetches.emplace_back(piece);
     if (piece.source != kJournal) return true;
-    oldest = std::min(oldest, piece.at);
-    if (piece.at >= journal_.written()) journal_.flush();
+    const auto record = journal_.record_after(piece.at);
+    fetch.record_begin = journal_.boundary_before(record);
+    fetch.record_end = {record->end, record->hash};
+    bytes += fetch.record_bytes();
+    oldest = std::min(oldest, record->begin);
+    if (record->end > journal_.written()) journal_.flush();
     return true;
   });
   if (host_.is_halted()) {
@@ -126,27 +170,18 @@ void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
     return compute([]() -> Result<Bytes> { return fail("the store has failed"); }, std::move(done));
   }
 
-  if (extent.length <= kMaxInlineBytes && pieces.size() <= kMaxInlinePieces) {
-    Bytes out(extent.length, '\0');
-    if (read_cached(extent, pieces, staging != nullptr, out)) return done(std::move(out));
+  if (bytes <= kMaxInlineBytes && fetches.size() <= kMaxInlinePieces) {
+    // Only a worker may ask staging what it covers.
+    auto out = read_cached(extent, fetches, journal_.ring(), staging ? nullptr : volumes_.get());
+    if (out) return done(std::move(*out));
   }
   compute(
-      [extent, pieces = std::move(pieces), &ring = journal_.ring(), pin = journal_.pin(oldest),
+      [extent, fetches = std::move(fetches), &ring = journal_.ring(), pin = journal_.pin(oldest),
        below = StagedImage(volumes_, std::move(staging))]() mutable {
         const Journal::Pin held = std::move(pin);
-        return read_pieces(extent, pieces, ring, below);
+        return read_blocking(extent, fetches, ring, below);
       },
       std::move(done));
-}
-
-bool Overlay::read_cached(const Extent& extent, std::span<const Piece> pieces, bool has_staging,
-                          std::span<char> out) const {
-  return std::ranges::all_of(pieces, [&](const Piece& piece) {
-    const std::span<char> part = part_for(piece, extent, out);
-    if (piece.source == kJournal) return journal_.ring().read_cached(piece.at, part);
-    return piece.source == kZero ||
-           (!has_staging && volumes_->read_cached(extent.volume, piece.extent.offset, part));
-  });
 }
 
 void Overlay::data_runs(const Extent& extent, std::size_t max_runs,

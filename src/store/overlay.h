@@ -36,8 +36,6 @@ class Overlay {
   };
 
   void after_earlier_reads(std::size_t first_reader, Callback<> done);
-  bool read_cached(const Extent& extent, std::span<const Piece> pieces, bool has_staging,
-                   std::span<char> out) const;
   template <typename Work, typename Done>
   void compute(Work work, Done done);
 

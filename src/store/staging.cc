@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "store/latched_file.h"
 #include "store/ring.h"
 
 namespace tidemark::store {
@@ -52,7 +53,7 @@ Result<std::shared_ptr<Staging>> Staging::recover(env::Disk& disk, const std::st
 }
 
 Status Staging::load(const pb::IndexFile& saved) {
-  const auto file = disk_.open(folder_ + "/" + kDataFile, env::OpenMode::kExisting);
+  const auto file = open_latched(disk_, folder_ + "/" + kDataFile, env::OpenMode::kExisting);
   TRY(file);
   data_ = *file;
   TRY(index_.load(saved));
@@ -71,7 +72,7 @@ Status Staging::load(const pb::IndexFile& saved) {
 Status Staging::create_files() {
   if (data_) return {};
   TRY(disk_.make_folders(folder_));
-  const auto file = disk_.open(folder_ + "/" + kDataFile, env::OpenMode::kCreate);
+  const auto file = open_latched(disk_, folder_ + "/" + kDataFile, env::OpenMode::kCreate);
   TRY(file);
   data_ = *file;
   return {};

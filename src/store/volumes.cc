@@ -6,6 +6,7 @@
 #include <set>
 
 #include "store/extent_map.h"
+#include "store/latched_file.h"
 
 namespace tidemark::store {
 namespace {
@@ -18,7 +19,7 @@ Result<std::shared_ptr<env::File>> open_known(env::Disk& disk, const VolumeSpec&
   if (spec.size < known_size) {
     return fail("volume {} has {} bytes and cannot shrink to {}", spec.name, known_size, spec.size);
   }
-  auto file = disk.open(path, env::OpenMode::kExisting);
+  auto file = open_latched(disk, path, env::OpenMode::kExisting);
   if (!file && file.error().code == ENOENT) {
     return fail("the file of volume {}, {}, is missing; put it back or rebuild this copy",
                 spec.name, path);
@@ -37,7 +38,7 @@ Result<std::shared_ptr<env::File>> open_known(env::Disk& disk, const VolumeSpec&
 
 Result<std::shared_ptr<env::File>> open_new(env::Disk& disk, const VolumeSpec& spec,
                                             const std::string& path) {
-  auto file = disk.open(path, env::OpenMode::kCreate);
+  auto file = open_latched(disk, path, env::OpenMode::kCreate);
   TRY(file);
   const auto size = (*file)->size();
   TRY(size);

@@ -145,10 +145,19 @@ class Model : public Rig {
     if (save_state(states_.back())) states_ = {states_.back()};
   }
 
+  // An error is a right answer only from a store that has met a failed sync, and then stops.
+  bool stops_after(const auto& outcome) {
+    if (!outcome && is_working()) {
+      EXPECT_NE(disk.faults().sync_error_chance, 0) << outcome.error().message;
+      wait_until([] { return false; });
+    }
+    return !is_working();
+  }
+
   void check_read() {
     const Extent extent = random_extent(kVolumeBytes);
     const Result<Bytes> bytes = read(extent);
-    if (!is_working()) return;
+    if (stops_after(bytes)) return;
     ASSERT_TRUE(bytes) << bytes.error().message;
     EXPECT_TRUE(*bytes == newest_[extent.volume].substr(extent.offset, extent.length));
   }
@@ -158,7 +167,7 @@ class Model : public Rig {
     if (!wait_until([&] { return store->scheduled() >= apply_limit_; })) return;
     for (const auto& [volume, expected] : content_at(apply_limit_)) {
       const Result<Bytes> bytes = read_image({volume, 0, kVolumeBytes});
-      if (!is_working()) return;
+      if (stops_after(bytes)) return;
       EXPECT_TRUE(bytes == expected) << "the image is not that of the apply limit";
     }
   }
@@ -166,15 +175,18 @@ class Model : public Rig {
   void check_data_runs() {
     const Extent extent = random_extent(kVolumeBytes);
     Bytes rest = newest_[extent.volume].substr(extent.offset, extent.length);
-    const bool answered = wait_for([&](Callback<> done) {
+    Status outcome;
+    wait_for([&](Callback<> done) {
       store->data_runs(extent, 1000, [&, done = std::move(done)](const auto& runs) mutable {
+        if (!runs) outcome = std::unexpected(runs.error());
         for (const Extent& run : runs.value_or(std::vector<Extent>())) {
           rest.replace(run.offset - extent.offset, run.length, run.length, '\0');
         }
         done();
       });
     });
-    EXPECT_TRUE(!answered || rest == Bytes(extent.length, 0)) << "data lies outside the runs";
+    EXPECT_TRUE(stops_after(outcome) || rest == Bytes(extent.length, 0))
+        << "data lies outside the runs";
   }
 
   void check_journal() {
@@ -183,10 +195,11 @@ class Model : public Rig {
     const auto reader = store->read_journal(store->tail(), to);
     world.run_for(2ms);
     if (!is_working()) return;
-    EXPECT_TRUE(reader->for_each([&](const Record& record, ByteView payload) {
+    const Status outcome = reader->for_each([&](const Record& record, ByteView payload) {
       EXPECT_EQ(record.hash, entry->end.hash);
       EXPECT_TRUE(payload == entry++->bytes);
-    }));
+    });
+    if (stops_after(outcome)) return;
     EXPECT_TRUE(entry == history_.end() || entry->end.lsn > to);
   }
 

@@ -81,10 +81,11 @@ TEST_F(Recovery, WipedJournalIsRefusedIfTheSuperblockKnowsBetter) {
   EXPECT_THAT(open_error(), HasSubstr("is damaged at position 0"));
 }
 
-TEST_F(Recovery, DamageWhileRunningIsNeitherAppliedNorShipped) {
+TEST_F(Recovery, DamageWhileRunningIsNeverServedShippedOrApplied) {
   write(kLog, 0, "12345678");
   const Lsn end = sync();
   disk.flip_bit(kJournal, kInPayload);
+  EXPECT_FALSE(read({kLog, 0, 1}));
   EXPECT_FALSE(store->read_journal({}, end)->for_each([](auto&&...) { ADD_FAILURE(); }));
   store->set_apply_limit(end);
   ASSERT_TRUE(world.run_until([&] { return failure.has_value(); }));
@@ -108,6 +109,22 @@ TEST_F(Recovery, FailedSyncIsNeverRetriedIntoSuccess) {
   cut_power();
   restart();
   EXPECT_EQ(store->head(), found);
+}
+
+TEST(FailedSync, NeverLetsAReadShowOlderData) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Rig rig(seed);
+    rig.restart();
+    rig.write(kLog, 0, "new");
+    rig.store->set_apply_limit(rig.sync());
+    rig.world.run_for(1s);
+    rig.machine.timing().done = {1s, 1s};  // The loop hears late of the checkpoint's failure.
+    rig.disk.faults().sync_error_chance = 1;
+    while (rig.is_working()) {
+      rig.store->read({kLog, 0, 3}, [](const auto& got) { EXPECT_EQ(got.value_or("new"), "new"); });
+      rig.world.run_for(100ms);
+    }
+  }
 }
 
 TEST_F(Recovery, OneDamagedSlotDoesNotBringBackAnOlderState) {

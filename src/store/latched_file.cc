@@ -1,0 +1,55 @@
+#include "store/latched_file.h"
+
+#include <atomic>
+
+namespace tidemark::store {
+namespace {
+
+class LatchedFile final : public env::File {
+ public:
+  explicit LatchedFile(std::shared_ptr<env::File> file) : file_(std::move(file)) {}
+
+  Status read(std::uint64_t offset, std::span<char> out) override {
+    TRY(file_->read(offset, out));
+    return health();
+  }
+  bool read_cached(std::uint64_t offset, std::span<char> out) override {
+    return file_->read_cached(offset, out) && !has_failed_;
+  }
+  Result<std::optional<env::Range>> next_data(std::uint64_t offset) override {
+    auto run = file_->next_data(offset);
+    TRY(health());
+    return run;
+  }
+  Status sync() override {
+    TRY(health());
+    failure_ = file_->sync();
+    has_failed_ = !failure_;
+    return failure_;
+  }
+
+  Status write(std::uint64_t offset, ByteView data) override { return file_->write(offset, data); }
+  Status zero(env::Range range) override { return file_->zero(range); }
+  Status allocate(env::Range range) override { return file_->allocate(range); }
+  Status resize(std::uint64_t size) override { return file_->resize(size); }
+  Result<std::uint64_t> size() override { return file_->size(); }
+  void start_writeback() override { file_->start_writeback(); }
+
+ private:
+  Status health() const { return has_failed_ ? failure_ : Status{}; }
+
+  std::shared_ptr<env::File> file_;
+  Status failure_;  // Only one thread syncs. The others look only once has_failed_ is set.
+  std::atomic<bool> has_failed_ = false;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<env::File>> open_latched(env::Disk& disk, const std::string& path,
+                                                env::OpenMode mode) {
+  auto file = disk.open(path, mode);
+  TRY(file);
+  return std::make_shared<LatchedFile>(std::move(*file));
+}
+
+}  // namespace tidemark::store
