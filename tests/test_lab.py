@@ -180,7 +180,8 @@ def test_labs_that_start_together_share_no_address(make_lab):
 def test_up_shows_the_log_of_a_node_that_dies_and_leaves_nothing(lab):
     failed = lab.command("up", check=False, set="nodes.east-1.data_dir=/dev/null/east-1")
     assert failed.returncode == 1
-    assert "east-1 is not running" in failed.stderr and "/dev/null/east-1" in failed.stderr
+    assert "east-1 is not running" in failed.stderr
+    assert "/dev/null" in lab.log("east-1") and lab.log("east-1").splitlines()[-1] in failed.stderr
     assert not claims_of(lab)
 
 
