@@ -69,6 +69,10 @@ struct Config {
   const std::string& other_site(const std::string& site) const {
     return sites.begin()->first == site ? sites.rbegin()->first : sites.begin()->first;
   }
+  // The nodes that hold `shard` while `site` is the target, its home first.
+  std::vector<std::string> copies_of(const Shard& shard, const std::string& site) const {
+    return {shard.home.at(site)};
+  }
   std::vector<std::string> nodes_of(const std::string& site) const {
     std::vector<std::string> names;
     for (const auto& [name, node] : nodes) {

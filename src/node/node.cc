@@ -8,21 +8,6 @@
 #include "wire/record.h"
 
 namespace tidemark::node {
-namespace {
-
-admin::proto::CutStatus describe(const cut::Stats& stats) {
-  admin::proto::CutStatus status;
-  if (stats.bound_width) status.set_bound_width_ns(stats.bound_width->count());
-  status.set_marked(stats.marked);
-  status.set_completed(stats.completed);
-  status.mutable_holds()->Assign(stats.holds.begin(), stats.holds.end());
-  status.set_longest_hold_ns(stats.longest_hold.count());
-  status.set_long_holds(stats.long_holds);
-  for (const std::string& shard : stats.blocking_shards) status.add_blocking_shards(shard);
-  return status;
-}
-
-}  // namespace
 
 Node::Node(env::Env env, const config::Config& config, const std::string& name)
     : env_(env),
@@ -44,7 +29,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name)
               if (membership_) membership_->offers_changed();
             },
             [this] { env_.loop.post(lifetime_.guard([this] { answer_settled_orders(); })); },
-            [this]() -> SourceServices& { return source(); }});
+            [this]() -> SourceSite& { return source(); }});
     wire::raise(stored_record_, shard->stored_record());
     for (const config::Volume& volume : configured.volumes) {
       shard_of_volume_[volume.name] = shard.get();
@@ -93,7 +78,6 @@ void Node::on_record() {
                                     epoch.promoted_by(), epoch.source_site(),
                                     epoch.parent_cut().number(), epoch.promoted_at_unix_s()));
     for (auto& [name, shard] : shards_) shard->leave_epoch(record());
-    pacer_.reset();
     source_.reset();
   }
   for (auto& [name, shard] : shards_) {
@@ -104,32 +88,16 @@ void Node::on_record() {
   answer_settled_orders();
 }
 
-SourceServices& Node::source() {
-  const std::uint64_t epoch = record().epoch().number();
-  if (source_) return *source_;
-  const site::Members all = members();
-  source_ = SourceServices{
-      cut::Cuts::start(env_, {.node = self_.name,
-                              .epoch = epoch,
-                              .site_nodes = {all.nodes.begin(), all.nodes.end()},
-                              .shards = {all.shards.begin(), all.shards.end()},
-                              .period = config_.cut_period}),
-      std::make_unique<pace::Client>(env_, all.shards.size(), config_.bandwidth_cap.value_or(0))};
-  on_leader();
+SourceSite& Node::source() {
+  if (!source_) {
+    source_.emplace(env_, config_, self_, record().epoch());
+    on_leader();
+  }
   return *source_;
 }
 
 void Node::on_leader() {
-  pacer_.reset();
-  if (!source_) return;
-  const std::string& leader = membership_->leader();
-  if (leader == self_.name) {
-    site::Members all = members();
-    pacer_ = std::make_unique<pace::Pacer>(env_, std::move(all.nodes), std::move(all.shards),
-                                           config_.bandwidth_cap.value_or(0));
-  }
-  source_->cuts->set_leader(leader);
-  source_->pacing->set_leader(leader);
+  if (source_) source_->set_leader(membership_->leader());
 }
 
 void Node::shut_down(Callback<> done) {
@@ -162,10 +130,7 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
     status.set_leader(membership_->leader());
     status.set_problem(membership_->problem());
   }
-  if (source_) {
-    *status.mutable_cuts() = describe(source_->cuts->stats());
-    status.set_bandwidth_cap(source_->pacing->cap());
-  }
+  if (source_) source_->describe(status);
   return status;
 }
 

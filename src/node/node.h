@@ -10,7 +10,6 @@
 #include "config/config.h"
 #include "nbd/backend.h"
 #include "node/shard.h"
-#include "pace/pacer.h"
 #include "site/membership.h"
 
 namespace tidemark::node {
@@ -39,7 +38,7 @@ class Node : public nbd::Catalog {
   void learn_epoch(const wire::Epoch& epoch);
   void on_record();
   void on_leader();
-  SourceServices& source();
+  SourceSite& source();
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
   void answer_settled_orders();
 
@@ -49,8 +48,7 @@ class Node : public nbd::Catalog {
   wire::SiteRecord stored_record_;
   std::unique_ptr<site::Membership> membership_;  // Null without replication.
   std::uint64_t epoch_ = 0;
-  std::optional<SourceServices> source_;  // Of that epoch.
-  std::unique_ptr<pace::Pacer> pacer_;
+  std::optional<SourceSite> source_;  // Of that epoch.
   std::map<std::string, std::unique_ptr<Shard>> shards_;
   std::map<std::string, Shard*> shard_of_volume_;
   std::vector<WaitingOrder> waiting_orders_;

@@ -6,6 +6,7 @@ namespace tidemark::node {
 namespace {
 // Cuts usually ask for a sync sooner. Without them, plain writes must still ship and be applied.
 constexpr Nanos kSyncDelay = 100ms;
+constexpr Nanos kWitnessIntervalPerShard = 15ms;  // Bounds etcd's load.
 }  // namespace
 
 Primary::Primary(env::Env env, store::Store& store, Events events)
@@ -16,26 +17,31 @@ Primary::Primary(env::Env env, store::Store& store, Events events)
 
 Primary::~Primary() { close({"the node is stopping", ESHUTDOWN}); }
 
-Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& store,
-                                                SourceServices& services, Options options,
-                                                Events events) {
+Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& store, SourceSite& site,
+                                                const Options& options, Events events) {
   auto primary = std::make_unique<Primary>(env, store, std::move(events));
   Primary* self = primary.get();
-  const ship::Terms& terms = options.terms;
-  self->gate_ = services.cuts->join(terms.shard, self->gate_events());
-  auto outbox = ship::Outbox::open(env, store, *self->gate_, options.backlog, options.epoch_begin);
+  const config::Config& config = site.config();
+  const ship::Terms terms = terms_of(config, options.shard, site.epoch());
+  self->target_nodes_ = config.copies_of(options.shard, config.other_site(site.node().site));
+  self->gate_ = site.cuts().join(terms.shard, self->gate_events());
+  auto outbox = ship::Outbox::open(env, store, *self->gate_,
+                                   {.folder = options.backlog_folder,
+                                    .save_bytes = config.save_size,
+                                    .random = env.loop.random()},
+                                   options.epoch_begin);
   TRY(outbox);
   self->outbox_ = std::move(*outbox);
   self->sender_ = std::make_unique<ship::Sender>(
-      env, *self->outbox_, *services.pacing, terms,
+      env, *self->outbox_, site.pacing(), terms,
       ship::Sender::Events{
           [self](wire::Epoch epoch) { self->events_.on_higher_epoch(std::move(epoch)); },
           [self] { self->events_.on_lost("the standby"); }});
   self->witness_ = std::make_unique<Witness>(
-      env, store, terms.shard, terms.epoch.number(), options.witness_interval,
-      Witness::Events{[self, node = options.target_node] { self->serve(node); },
-                      [self] { self->events_.on_lost("etcd"); }});
-  if (options.is_known_current) self->serve(options.target_node);
+      env, store, terms.shard, terms.epoch.number(),
+      std::max<Nanos>(1s, kWitnessIntervalPerShard * std::ssize(config.shards)),
+      Witness::Events{[self] { self->serve(); }, [self] { self->events_.on_lost("etcd"); }});
+  if (options.is_known_current) self->serve();
   self->on_store_progress();
   return primary;
 }
@@ -61,10 +67,10 @@ cut::GateEvents Primary::gate_events() {
               }};
 }
 
-void Primary::serve(const std::string& target_node) {
+void Primary::serve() {
   if (frontend_) return;
   frontend_ = std::make_shared<Frontend>(store_, gate_.get());
-  sender_->aim_at(target_node);
+  sender_->aim_at(target_nodes_);
   events_.on_serving();
 }
 
@@ -76,6 +82,11 @@ void Primary::on_store_progress() {
   } else if (store_.durable() - store_.scheduled() >= std::min(store_.capacity() / 8, kMiB)) {
     store_.set_apply_limit(store_.durable());
   }
+}
+
+void Primary::shut_down(Callback<> done) {
+  close({"the node is stopping", ESHUTDOWN});
+  env_.loop.post(std::move(done));
 }
 
 void Primary::close(const Error& reason) {

@@ -4,28 +4,19 @@
 #include <memory>
 
 #include "admin/admin.pb.h"
-#include "config/config.h"
-#include "cut/cuts.h"
 #include "node/frontend.h"
+#include "node/source_site.h"
 #include "node/witness.h"
 #include "ship/sender.h"
 
 namespace tidemark::node {
 
-// What a node's source shards share. It outlives them.
-struct SourceServices {
-  std::unique_ptr<cut::Cuts> cuts;
-  std::unique_ptr<pace::Client> pacing;
-};
-
 class Primary {
  public:
   struct Options {
-    ship::Terms terms;
-    std::string target_node;
-    backlog::Options backlog;
+    const config::Shard& shard;
+    std::string backlog_folder;
     Lsn epoch_begin{};
-    Nanos witness_interval{};
     // It has just shown that it holds the epoch's first cut, so it need not wait for etcd.
     bool is_known_current = false;
   };
@@ -36,9 +27,8 @@ class Primary {
     Callback<std::string> on_lost;  // This disk lacks acknowledged writes; says who knows.
   };
 
-  static Result<std::unique_ptr<Primary>> start(env::Env env, store::Store& store,
-                                                SourceServices& services, Options options,
-                                                Events events);
+  static Result<std::unique_ptr<Primary>> start(env::Env env, store::Store& store, SourceSite& site,
+                                                const Options& options, Events events);
   // Serves and applies, with no cuts and no shipping.
   static std::unique_ptr<Primary> start_unreplicated(env::Env env, store::Store& store);
   Primary(env::Env env, store::Store& store, Events events);
@@ -46,16 +36,19 @@ class Primary {
 
   Frontend* frontend() const { return frontend_.get(); }  // Null until it serves.
   void on_store_progress();
+  // Stops serving, and hands over what it can before the process ends.
+  void shut_down(Callback<> done);
   void close(const Error& reason);
   void describe(admin::proto::ShardStatus& status) const;
 
  private:
-  void serve(const std::string& target_node);
+  void serve();
   cut::GateEvents gate_events();
 
   env::Env env_;
   store::Store& store_;
   Events events_;
+  std::vector<std::string> target_nodes_;
   std::unique_ptr<cut::Gate> gate_;
   std::unique_ptr<ship::Outbox> outbox_;
   std::unique_ptr<ship::Sender> sender_;

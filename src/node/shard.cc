@@ -1,7 +1,5 @@
 #include "node/shard.h"
 
-#include <xxhash.h>
-
 #include <cerrno>
 
 #include "base/rules.h"
@@ -11,7 +9,6 @@ namespace tidemark::node {
 namespace {
 
 constexpr std::uint32_t kStateFormat = 1;
-constexpr Nanos kWitnessIntervalPerShard = 15ms;  // Bounds etcd's load.
 
 std::set<std::string> as_set(const std::vector<std::string>& names) {
   return {names.begin(), names.end()};
@@ -145,8 +142,9 @@ Status Shard::start_replica() {
   auto on_settled = [this] {
     if (wire::role_of(record_, node_.site) == wire::Role::kSource) settle_soon();
   };
-  auto replica = Replica::start(env_, *store_, terms(state_.record().epoch()), std::move(stored),
-                                {store, [this] { events_.on_offer(); }, on_settled});
+  auto replica =
+      Replica::start(env_, *store_, terms_of(config_, shard_, state_.record().epoch()),
+                     std::move(stored), {store, [this] { events_.on_offer(); }, on_settled});
   TRY(replica);
   replica_ = std::move(*replica);
   return {};
@@ -196,15 +194,8 @@ Status Shard::start_primary(bool is_known_current) {
   };
   auto primary =
       Primary::start(env_, *store_, events_.source(),
-                     {.terms = terms(record_.epoch()),
-                      .target_node = shard_.home.at(config_.other_site(node_.site)),
-                      .backlog = {.folder = fmt::format("{}/epoch-{}", backlog, epoch),
-                                  .save_bytes = config_.save_size,
-                                  .random = env_.loop.random()},
-                      .epoch_begin = Lsn{state_.epoch_begin()},
-                      .witness_interval = std::max<Nanos>(
-                          1s, kWitnessIntervalPerShard * std::ssize(config_.shards)),
-                      .is_known_current = is_known_current},
+                     {shard_, fmt::format("{}/epoch-{}", backlog, epoch), Lsn{state_.epoch_begin()},
+                      is_known_current},
                      {[this] { events_.on_phase(); },
                       later([this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); }),
                       later([this](const std::string& evidence) { give_up_as_lost(evidence); })});
@@ -241,7 +232,7 @@ void Shard::stop(const Error& reason) {
   stopped_because_ = reason.message;
   leave_role({reason.message, EIO});
   events_.on_phase();
-  if (on_drained_) std::exchange(on_drained_, {})();
+  if (on_stopped_) std::exchange(on_stopped_, {})();
 }
 
 void Shard::give_up_as_lost(const std::string& evidence) {
@@ -261,27 +252,21 @@ void Shard::save(Callback<> done) {
 void Shard::on_store_progress() {
   if (primary_) primary_->on_store_progress();
   if (replica_) replica_->inbox().on_store_progress();
-  if (on_drained_ && store_->durable() == store_->head()) std::exchange(on_drained_, {})();
+  if (is_draining_ && on_stopped_ && store_->durable() == store_->head())
+    std::exchange(on_stopped_, {})();
 }
 
 void Shard::shut_down(Callback<> done) {
   if (!stopped_because_.empty()) return done();
   stopped_because_ = "the node is stopping";
-  leave_role({stopped_because_, ESHUTDOWN});
-  if (store_->durable() == store_->head()) return done();
-  on_drained_ = std::move(done);
-  store_->request_sync();
-}
-
-ship::Terms Shard::terms(const wire::Epoch& epoch) const {
-  ship::Terms terms{.shard = shard_.name, .epoch = epoch};
-  for (const config::Volume& volume : shard_.volumes) {
-    terms.volumes[volume_id(volume.name)] = volume.size;
-  }
-  for (const auto& [name, shard] : config_.shards) {
-    terms.members = XXH64(name.data(), name.size(), terms.members);
-  }
-  return terms;
+  on_stopped_ = std::move(done);
+  auto drain = lifetime_.guard([this] {
+    leave_role({stopped_because_, ESHUTDOWN});
+    is_draining_ = true;
+    store_->request_sync();
+    on_store_progress();
+  });
+  primary_ ? primary_->shut_down(drain) : drain();
 }
 
 bool Shard::is_settled() const {

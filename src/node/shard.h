@@ -28,8 +28,8 @@ class Shard {
   struct Events {
     Callback<wire::Epoch> on_higher_epoch;
     Callback<> on_offer;
-    Callback<> on_phase;                                // It may have become settled, or stopped.
-    std::move_only_function<SourceServices&()> source;  // Of the record's epoch.
+    Callback<> on_phase;                            // It may have become settled, or stopped.
+    std::move_only_function<SourceSite&()> source;  // Of the record's epoch.
   };
 
   // A store that cannot be opened leaves the shard stopped, and says why. Blocks.
@@ -66,7 +66,6 @@ class Shard {
   void give_up_as_lost(const std::string& evidence);
   void save(Callback<> done);
   void on_store_progress();
-  ship::Terms terms(const wire::Epoch& epoch) const;
   std::string folder() const;
   Error why_not_serving() const;
 
@@ -81,7 +80,8 @@ class Shard {
   bool is_informed_ = false;
   bool is_changing_role_ = false;
   std::string stopped_because_;
-  Callback<> on_drained_;
+  Callback<> on_stopped_;
+  bool is_draining_ = false;
   std::unique_ptr<Primary> primary_;
   std::unique_ptr<Replica> replica_;
   Door door_;

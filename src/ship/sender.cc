@@ -4,10 +4,6 @@
 #include "wire/pack.h"
 
 namespace tidemark::ship {
-namespace {
-constexpr Nanos kRetryDelay = 1s;
-constexpr env::ChannelOptions kChannel{.silence_limit = 2s, .bulk = true};
-}  // namespace
 
 Sender::Sender(env::Env env, Outbox& outbox, pace::Client& pacing, Terms terms, Events events)
     : env_(env),
@@ -20,51 +16,31 @@ Sender::Sender(env::Env env, Outbox& outbox, pace::Client& pacing, Terms terms, 
                     if (transmitter_) transmitter_->pump();
                   }}),
       worker_(env.loop.worker("ship", env::Priority::kBackground)),
-      target_(env, service_of(terms_.shard), kChannel,
-              {[this] { greet(); }, [this](const env::Message& message) { on_message(message); },
-               [this](const Error& error) { end_session(error); }}) {}
+      target_(env, terms_,
+              {[this] { on_dial(); },
+               [this](proto::ToSource message) { on_message(std::move(message)); },
+               [this](const Error& error) { end_session(error); },
+               [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); }}) {}
 
 void Sender::on_progress() {
   if (transmitter_) transmitter_->pump();
   outbox_.make_room(transmitter_ ? std::optional(transmitter_->position()) : std::nullopt);
 }
 
-void Sender::greet() {
-  resume_.reset();
-  transmitter_.reset();
-  target_clock_ = {};
-  proto::ToTarget message;
-  proto::Hello& hello = *message.mutable_hello();
-  hello.set_version(kVersion);
-  *hello.mutable_epoch() = terms_.epoch;
-  hello.set_members(terms_.members);
-  for (const auto& [id, size] : terms_.volumes) {
-    proto::Volume& volume = *hello.add_volumes();
-    volume.set_id(std::to_underlying(id));
-    volume.set_size(size);
-  }
-  target_.send(wire::pack(message));
-}
+void Sender::on_dial() { target_clock_ = {}; }
 
-void Sender::on_message(const env::Message& message) {
-  auto parsed = wire::unpack<proto::ToSource>(message.head);
-  if (parsed && parsed->has_refusal()) return on_refusal(parsed->refusal());
-  if (parsed && parsed->has_digests() && resume_) {
-    return resume_->on_digests(std::move(*parsed->mutable_digests()));
+void Sender::on_message(proto::ToSource message) {
+  if (message.has_digests() && resume_) {
+    return resume_->on_digests(std::move(*message.mutable_digests()));
   }
-  if (!parsed || !parsed->has_ack()) return hang_up({"the standby sent something unexpected"});
-  last_ack_ = parsed->ack();
+  if (!message.has_ack()) return target_.hang_up({"the standby sent something unexpected"});
+  last_ack_ = std::move(*message.mutable_ack());
   target_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
   if (last_ack_->lowest_live_cut() > 0)
     outbox_.gate().raise_number(last_ack_->lowest_live_cut() - 1);
   outbox_.cuts().drop_below(last_ack_->lowest_live_cut());
   if (transmitter_) return on_ack(*last_ack_);
   if (!resume_) begin_resume(*last_ack_);
-}
-
-void Sender::on_refusal(const proto::Refusal& refusal) {
-  hang_up({refusal.reason()});
-  if (refusal.epoch().number() > terms_.epoch.number()) events_.on_higher_epoch(refusal.epoch());
 }
 
 void Sender::begin_resume(const proto::Ack& ack) {
@@ -75,7 +51,7 @@ void Sender::begin_resume(const proto::Ack& ack) {
                        (!held.has_newest() || store.has_in_history(from_wire(held.newest())));
   if (held.epoch() == terms_.epoch.number() && !is_ours && rule_holds("compare-histories")) {
     last_ack_.reset();
-    hang_up({"the standby holds writes that this disk does not"});
+    target_.hang_up({"the standby holds writes that this disk does not"});
     return events_.on_writes_lost();
   }
   if (held.epoch() == terms_.epoch.number() && held.next_cut() > 0) {
@@ -87,7 +63,7 @@ void Sender::begin_resume(const proto::Ack& ack) {
     target_.send(wire::pack(message));
   };
   auto done = [this](Result<proto::Progress> start) {
-    if (!start) return hang_up(start.error());
+    if (!start) return target_.hang_up(start.error());
     begin_shipping(std::move(*start));
   };
   resume_ = std::make_unique<Resume>(env_, outbox_, terms_.volumes, terms_.epoch.number(), ack,
@@ -107,14 +83,14 @@ void Sender::begin_shipping(proto::Progress start) {
   };
   transmitter_ = std::make_unique<Transmitter>(
       env_, outbox_, allowance_, *worker_, std::move(start), target_clock_,
-      Transmitter::Events{send, [this](const Error& error) { hang_up(error); }});
+      Transmitter::Events{send, [this](const Error& error) { target_.hang_up(error); }});
   on_ack(*last_ack_);
 }
 
 void Sender::on_ack(const proto::Ack& ack) {
   if (ack.durable().batches() > first_batch_) {
     if (Lsn{ack.durable().exact().lsn()} > transmitter_->position()) {
-      return hang_up({"the standby acknowledged more than it was sent"});
+      return target_.hang_up({"the standby acknowledged more than it was sent"});
     }
     delivered_ = ack.durable();
     outbox_.on_delivered(delivery_of(*delivered_));
@@ -124,11 +100,6 @@ void Sender::on_ack(const proto::Ack& ack) {
     outbox_.on_committed(committed);
   }
   transmitter_->on_ack(ack);
-}
-
-void Sender::hang_up(const Error& error) {
-  target_.redial(kRetryDelay);
-  end_session(error);
 }
 
 void Sender::end_session(const Error& error) {

@@ -4,10 +4,10 @@
 #include <memory>
 #include <string>
 
-#include "env/dialer.h"
 #include "pace/client.h"
 #include "ship/outbox.h"
 #include "ship/resume.h"
+#include "ship/target_line.h"
 #include "ship/transmitter.h"
 
 namespace tidemark::ship {
@@ -38,19 +38,18 @@ class Sender {
 
   Sender(env::Env env, Outbox& outbox, pace::Client& pacing, Terms terms, Events events);
 
-  void aim_at(const std::string& node) { target_.aim_at(node); }
+  // The nodes that hold a copy of the shard. Whichever leads the copies takes the stream.
+  void aim_at(std::vector<std::string> nodes) { target_.aim_at(std::move(nodes)); }
   // Call when the journal has grown or a cut was decided.
   void on_progress();
   SenderStatus status() const;
 
  private:
-  void greet();
-  void on_message(const env::Message& message);
-  void on_refusal(const proto::Refusal& refusal);
+  void on_dial();
+  void on_message(proto::ToSource message);
   void begin_resume(const proto::Ack& ack);
   void begin_shipping(proto::Progress start);
   void on_ack(const proto::Ack& ack);
-  void hang_up(const Error& error);
   void end_session(const Error& error);
 
   env::Env env_;
@@ -68,7 +67,7 @@ class Sender {
   std::string problem_;
   std::uint64_t shipped_bytes_ = 0;
   std::uint64_t wire_bytes_ = 0;
-  env::Dialer target_;
+  TargetLine target_;
 };
 
 }  // namespace tidemark::ship

@@ -1,0 +1,43 @@
+// What a node does for its site while that is the source of one epoch, apart from its own shards:
+// it follows or leads the cuts and the pacing. It outlives the node's primaries.
+#pragma once
+
+#include <memory>
+
+#include "admin/admin.pb.h"
+#include "config/config.h"
+#include "cut/cuts.h"
+#include "pace/client.h"
+#include "pace/pacer.h"
+#include "ship/protocol.h"
+
+namespace tidemark::node {
+
+ship::Terms terms_of(const config::Config& config, const config::Shard& shard,
+                     const wire::Epoch& epoch);
+
+class SourceSite {
+ public:
+  SourceSite(env::Env env, const config::Config& config, const config::Node& node,
+             wire::Epoch epoch);
+
+  void set_leader(const std::string& leader);
+  void describe(admin::proto::NodeStatus& status) const;
+
+  const config::Config& config() const { return config_; }
+  const config::Node& node() const { return node_; }
+  const wire::Epoch& epoch() const { return epoch_; }
+  cut::Cuts& cuts() const { return *cuts_; }
+  pace::Client& pacing() { return pacing_; }
+
+ private:
+  env::Env env_;
+  const config::Config& config_;
+  const config::Node& node_;
+  wire::Epoch epoch_;
+  std::unique_ptr<cut::Cuts> cuts_;
+  pace::Client pacing_;
+  std::unique_ptr<pace::Pacer> pacer_;  // At the leader.
+};
+
+}  // namespace tidemark::node

@@ -1,0 +1,39 @@
+// The source's channel to a shard's target: finds the copy that takes the stream, and greets it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "env/dialer.h"
+#include "ship/protocol.h"
+
+namespace tidemark::ship {
+
+class TargetLine {
+ public:
+  struct Events {
+    Callback<> on_dial;
+    Callback<proto::ToSource> on_message;   // Never a refusal.
+    Callback<Error> on_close;               // Also after hang_up(). A redial follows.
+    Callback<wire::Epoch> on_higher_epoch;  // May not destroy the line.
+  };
+
+  TargetLine(env::Env env, Terms terms, Events events);
+
+  void aim_at(std::vector<std::string> nodes);
+  void send(env::Message message) { dialer_.send(std::move(message)); }
+  void hang_up(const Error& reason);
+  const std::string& node() const { return dialer_.node(); }
+
+ private:
+  void greet();
+  void on_message(const env::Message& message);
+  void try_next_copy(Nanos delay);
+
+  Terms terms_;
+  Events events_;
+  std::vector<std::string> nodes_;
+  env::Dialer dialer_;
+};
+
+}  // namespace tidemark::ship
