@@ -63,3 +63,6 @@ At depth on ext4 the journal alone writes 244 MB/s, about what `dd` got from tha
   pages, and the loop served a read from them before it heard. Reads from the journal now verify their
   whole record, and a file whose sync failed fails every later read. The model accepts an error from a
   read only while syncs are being failed, and only if the store then stops.
+- Seed 5617: `staged_bytes()` fell to zero while staged zeroes had yet to drain.
+- Seed 1514 lost a punched hole whose first sync had failed: the simulated disk took the replayed
+  punch for a no-op. The store relies on a repeated `zero()` and a good sync being durable.

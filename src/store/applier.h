@@ -32,7 +32,10 @@ class Applier {
   Lsn scheduled() const { return scheduled_; }
   Lsn applied() const { return Lsn{applied_.lsn()}; }
   std::uint64_t space_wanted() const { return space_wanted_; }
-  std::uint64_t staged_bytes() const { return staged_bytes_; }
+  // Staged zeroes take no space, but must not look as if they had drained.
+  std::uint64_t staged_bytes() const {
+    return is_staging_empty_ ? 0 : std::max<std::uint64_t>(staged_bytes_, 1);
+  }
   const std::shared_ptr<Staging>& staging() const { return staging_; }
   bool is_running() const { return is_running_; }
   bool has_drained() const { return staging_ && manifest_.is_draining() && is_staging_empty_; }

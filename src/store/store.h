@@ -123,7 +123,7 @@ class Store {
   virtual void truncate(Lsn lsn, Callback<> done) = 0;
   // Bytes of disk that must be freed before the applier or staging can go on; it retries by itself.
   virtual std::uint64_t space_wanted() const = 0;
-  virtual std::uint64_t staged_bytes() const = 0;
+  virtual std::uint64_t staged_bytes() const = 0;  // Zero only when nothing is left to drain.
 
   // --- Work on the applier's worker, in order with applying. Its Image shows staged records
   // once the apply limit has passed them, drained or not, and never before. An observer sees them
