@@ -85,6 +85,9 @@ void add_lab_options(CLI::App& command, Options& options) {
   command.option_defaults()->always_capture_default(false);
   command.add_option("--save-size", options.save_size, "Most old content kept, for each shard")
       ->check(size);
+  command
+      .add_option("--disk-size", options.disk_size, "Give each node a tmpfs, which `fill` needs")
+      ->check(size);
   command.add_option("--bandwidth-cap", options.bandwidth_cap, "Most that replication may send")
       ->check(accepted_by(config::parse_rate));
   command.add_option("--set", options.settings, "Any other setting of the config; may be repeated")

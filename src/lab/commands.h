@@ -12,6 +12,7 @@ void add_up_commands(CLI::App& app);
 void add_link_commands(CLI::App& app);
 void add_member_commands(CLI::App& app);
 void add_demo_command(CLI::App& app);
+void add_chaos_command(CLI::App& app);
 
 // An error from `action` is printed, and the program exits with 1.
 CLI::App* add_command(CLI::App& app, const std::string& name, const std::string& summary,

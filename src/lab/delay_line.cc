@@ -18,14 +18,14 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-Result<Descriptor> open_wan(const Path& network) {
-  const Descriptor space(::open(network.c_str(), O_RDONLY));
-  if (::setns(space.get(), CLONE_NEWNET) != 0) return system_failure(network.string());
-  Descriptor tun(::open("/dev/net/tun", O_RDWR | O_NONBLOCK));
-  if (!tun) return system_failure("/dev/net/tun");
+Result<os::Descriptor> open_wan(const Path& network) {
+  const os::Descriptor space(::open(network.c_str(), O_RDONLY));
+  if (::setns(space.get(), CLONE_NEWNET) != 0) return os::cannot("enter", network.string());
+  os::Descriptor tun(::open("/dev/net/tun", O_RDWR | O_NONBLOCK));
+  if (!tun.is_open()) return os::cannot("open", "/dev/net/tun");
   ifreq request{{"wan"}};
   request.ifr_flags = IFF_TUN | IFF_NO_PI;
-  if (::ioctl(tun.get(), TUNSETIFF, &request) != 0) return system_failure("cannot attach to wan");
+  if (::ioctl(tun.get(), TUNSETIFF, &request) != 0) return os::cannot("attach to", "wan");
   return tun;
 }
 

@@ -1,11 +1,11 @@
 // demo: the rolling disaster, told as it happens.
 #include <atomic>
-#include <csignal>
 #include <future>
 
 #include "config/quantity.h"
 #include "lab/commands.h"
 #include "lab/network.h"
+#include "lab/scratch.h"
 #include "workload/check.h"
 #include "workload/load.h"
 
@@ -22,14 +22,6 @@ struct Request {
   Nanos healthy = 10s;
 };
 
-std::atomic<bool> interrupted;
-
-template <typename... Args>
-void say(fmt::format_string<Args...> format, Args&&... args) {
-  fmt::print("{}\n", fmt::format(format, std::forward<Args>(args)...));
-  std::fflush(stdout);
-}
-
 std::string in_words(double seconds) {
   return config::format_duration(
       std::chrono::duration_cast<Nanos>(std::chrono::duration<double>(seconds)));
@@ -40,7 +32,7 @@ Status show_lag(const Lab& lab, Nanos time) {
   const auto end = Clock::now() + time;
   for (auto next = Clock::now() + 1s; next < end + 1s; next += 1s) {
     std::this_thread::sleep_until(std::min(next, end));
-    if (interrupted) return fail("interrupted");
+    if (is_interrupted()) return fail("interrupted");
     const auto west = lab.status(Site::kWest);
     TRY(west);
     const auto& lag = west->at("lag_seconds");
@@ -121,18 +113,7 @@ Status tell(const Request& request, const Path& dir) {
 
 Status demo(const Request& request) {
   if (!request.options.replicate) return fail("the demo needs replication");
-  std::string dir = std::filesystem::temp_directory_path() / "tidemark-demo-XXXXXX";
-  if (::mkdtemp(dir.data()) == nullptr) return system_failure("cannot make " + dir);
-  // The lab's processes would outlive this one, so it must reach `down` whatever happens.
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
-    std::signal(signal, [](int) { interrupted = true; });
-  }
-  Status told = without_exceptions([&] { return tell(request, dir); });
-  const Status removed = Lab::down(dir);
-  if (!told && !interrupted) return fail("{}\nThe logs are in {}", told.error().message, dir);
-  TRY(removed);
-  std::filesystem::remove_all(dir);
-  return told;
+  return in_scratch_folder("demo", [&](const Path& dir) { return tell(request, dir); });
 }
 
 }  // namespace

@@ -1,35 +1,16 @@
-// Small files and descriptors. Failures of std::filesystem itself are thrown, and end the command.
+// Small files. Failures of std::filesystem itself are thrown, and end the command.
 #pragma once
-
-#include <unistd.h>
 
 #include <filesystem>
 #include <string>
 #include <string_view>
-#include <utility>
 
 #include "base/result.h"
+#include "workload/system.h"
 
 namespace tidemark::lab {
 
 using Path = std::filesystem::path;
-
-class Descriptor {
- public:
-  explicit Descriptor(int fd) : fd_(fd) {}
-  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  ~Descriptor() {
-    if (fd_ >= 0) ::close(fd_);
-  }
-  int get() const { return fd_; }
-  explicit operator bool() const { return fd_ >= 0; }
-
- private:
-  int fd_;
-};
-
-// "WHAT: " and the text of errno.
-std::unexpected<Error> system_failure(std::string_view what);
 
 // For a step that must be followed by cleaning up.
 template <typename Step>

@@ -6,6 +6,7 @@
 
 #include <csignal>
 
+#include "lab/disks.h"
 #include "lab/group_files.h"
 #include "lab/network.h"
 
@@ -54,6 +55,7 @@ Status build(const Layout& layout, const Options& options) {
   TRY(prepare_folder(layout));
   TRY(write_config(layout, options));
   TRY(write_certificates(layout));
+  if (options.disk_size) TRY(mount_disks(layout, *options.disk_size));
   TRY(build_network(layout));
   return build_link(layout, options.link);
 }
@@ -67,8 +69,8 @@ std::unexpected<Error> abandon(const Path& dir, Error cause) {
 
 Result<Slot> claim_once(const Path& dir) {
   create_directories(dir);
-  const Descriptor lock(::open(dir.c_str(), O_RDONLY | O_CLOEXEC));
-  if (::flock(lock.get(), LOCK_EX) != 0) return system_failure("cannot lock " + dir.string());
+  const os::Descriptor lock(::open(dir.c_str(), O_RDONLY | O_CLOEXEC));
+  if (::flock(lock.get(), LOCK_EX) != 0) return os::cannot("lock", dir.string());
   if (Slot::of(dir)) {
     return fail("a lab is up in {0} already; `tidemark-lab down --dir {0}` ends it", dir.string());
   }
@@ -126,6 +128,7 @@ Status Lab::down(const Path& dir) {
     if (auto process = Process::find(record)) processes.push_back(std::move(*process));
   }
   TRY(end_processes(processes, SIGKILL));
+  TRY(unmount_disks(*slot));
   TRY(remove_network(*slot));
   slot->release();
   return {};

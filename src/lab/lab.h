@@ -36,7 +36,11 @@ class Lab {
   Status stop(const Members& members) const;   // SIGTERM: nodes first, since they need their etcd.
   Status pause(const Members& members) const;
   Status resume(const Members& members) const;
-  Status wipe(const Members& members) const;  // Kills them, and empties their disks.
+  Status wipe(const Members& members) const;       // Kills them, and empties their disks.
+  Status snapshot(const Members& members) const;   // Copies their disks as a kill would leave them.
+  Status roll_back(const Members& members) const;  // Kills them, and puts those copies back.
+  // Fails with the end of its log if one is not.
+  Status check_running(const Members& members) const;
 
   // Until the west is promotable (if there is replication) and the east's exports answer. Fails
   // with the end of its log if a member is not running.
@@ -51,7 +55,6 @@ class Lab {
   explicit Lab(Layout layout) : layout_(std::move(layout)) {}
   std::vector<Process> processes_of(const Members& members) const;
   Status launch(const Members& members) const;
-  Status check_running(const Members& members) const;
 
   Layout layout_;
 };

@@ -49,6 +49,7 @@ struct Layout {
   }
   Path data_folder() const { return dir / "data"; }
   Path data_of(const Member& member) const { return data_folder() / member.name; }
+  Path snapshot_of(const Member& member) const { return data_folder() / (member.name + ".old"); }
   Path log_folder() const { return dir / "logs"; }
   Path log_of(const std::string& name) const { return log_folder() / (name + ".log"); }
   Path record_of(const std::string& name) const { return slot.record_folder() / name; }

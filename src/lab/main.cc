@@ -25,6 +25,7 @@ int main(int argc, char** argv) try {
   lab::add_member_commands(app);
   workload::add_commands(app);
   lab::add_demo_command(app);
+  lab::add_chaos_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 } catch (const std::exception& error) {

@@ -1,5 +1,6 @@
 // The commands that act on nodes, etcd members or whole sites, and ps, which lists them.
 #include "lab/commands.h"
+#include "lab/disks.h"
 #include "lab/network.h"
 
 namespace tidemark::lab {
@@ -45,6 +46,14 @@ void add_member_commands(CLI::App& app) {
   add_verb(app, "pause", "Freeze members with SIGSTOP", &Lab::pause);
   add_verb(app, "resume", "Let paused members go on", &Lab::resume);
   add_verb(app, "wipe", "Kill members and empty their disks", &Lab::wipe);
+  add_verb(app, "snapshot", "Copy members' disks, for roll-back", &Lab::snapshot);
+  add_verb(app, "roll-back", "Kill members and give them their old disks", &Lab::roll_back);
+  add_verb(
+      app, "fill", "Use up the free space of nodes' disks",
+      [](const Lab& lab, const Members& members) { return set_full(lab.layout(), members, true); });
+  add_verb(app, "free", "Undo fill", [](const Lab& lab, const Members& members) {
+    return set_full(lab.layout(), members, false);
+  });
   add_verb(app, "isolate", "Silently drop the members' traffic, all but NBD",
            [](const Lab& lab, const Members& members) {
              return set_isolated(lab.layout().slot, members, true);

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <map>
 
+#include "lab/disks.h"
 #include "lab/etcd.h"
 #include "lab/lab.h"
 
@@ -135,8 +136,33 @@ Status Lab::resume(const Members& members) const {
 Status Lab::wipe(const Members& members) const {
   TRY(kill(members));
   for (const Member& member : members) {
-    const bool had_data = remove_all(layout_.data_of(member)) > 0;
+    const bool had_data = empty_disk(layout_.data_of(member));
     if (had_data && !member.is_node()) TRY(note_wiped(layout_, member));
+  }
+  return {};
+}
+
+Status Lab::snapshot(const Members& members) const {
+  const Members running = those(members, [&](const Member& member) {
+    const auto process = process_of(member);
+    return process && !process->paused();
+  });
+  TRY(pause(running));
+  Status copied;
+  for (const Member& member : members) {
+    if (copied) copied = copy_disk(layout_.data_of(member), layout_.snapshot_of(member));
+  }
+  TRY(resume(running));
+  return copied;
+}
+
+Status Lab::roll_back(const Members& members) const {
+  for (const Member& member : members) {
+    if (!exists(layout_.snapshot_of(member))) return fail("{} has no snapshot", member.name);
+  }
+  TRY(kill(members));
+  for (const Member& member : members) {
+    TRY(copy_disk(layout_.snapshot_of(member), layout_.data_of(member)));
   }
   return {};
 }

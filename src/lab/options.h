@@ -18,6 +18,7 @@ struct Options {
   std::string volume_size = "1GiB";
   std::string journal_size = "64MiB";
   std::optional<std::string> save_size;
+  std::optional<std::string> disk_size;  // Gives each node a tmpfs of its own.
   std::optional<std::string> bandwidth_cap;
   std::vector<std::string> settings;  // TABLE.KEY=VALUE, laid over the config last.
   LinkShape link;

@@ -44,7 +44,7 @@ Result<pid_t> spawn(const Command& command, Streams streams) {
   argv.push_back(nullptr);
 
   const pid_t pid = ::fork();
-  if (pid < 0) return system_failure("cannot start " + command.argv[0]);
+  if (pid < 0) return os::cannot("start", command.argv[0]);
   if (pid > 0) return pid;
 
   const auto require = [](bool succeeded, const char* what) {
@@ -65,17 +65,15 @@ Result<pid_t> spawn(const Command& command, Streams streams) {
   std::unreachable();
 }
 
-Path path_of(const Descriptor& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
-
 }  // namespace
 
 Process::Process(pid_t pid)
     : pid_(pid), handle_(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))) {}
 
 Result<Process> Process::start(const Command& command, const Path& log, const Path& record) {
-  const Descriptor nothing(::open("/dev/null", O_RDONLY | O_CLOEXEC));
-  const Descriptor output(::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  if (!output) return system_failure("cannot open " + log.string());
+  const os::Descriptor nothing(::open("/dev/null", O_RDONLY | O_CLOEXEC));
+  const os::Descriptor output(::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!output.is_open()) return os::cannot("open", log.string());
   const auto pid = spawn(command, {nothing.get(), output.get(), output.get()});
   TRY(pid);
   Process process(*pid);
@@ -92,7 +90,7 @@ std::optional<Process> Process::find(const Path& record) {
   if (!(std::istringstream(read_file(record)) >> pid >> started)) return std::nullopt;
   // The handle is taken before the start time is compared, so the pid cannot be reused in between.
   Process process(pid);
-  if (!process.handle_ || start_time(pid) != started) return std::nullopt;
+  if (!process.handle_.is_open() || start_time(pid) != started) return std::nullopt;
   if (process.wait_for_exit(0s)) return std::nullopt;
   return process;
 }
@@ -137,20 +135,21 @@ Status end_processes(std::span<const Process> processes, int signal) {
 }
 
 Result<std::string> run(const Command& command, std::string_view input, Nanos limit) {
-  const Descriptor in(::memfd_create("input", MFD_CLOEXEC));
-  const Descriptor out(::memfd_create("output", MFD_CLOEXEC));
-  const Descriptor errors(::memfd_create("errors", MFD_CLOEXEC));
-  if (!out || !errors || ::pwrite(in.get(), input.data(), input.size(), 0) != std::ssize(input)) {
-    return system_failure("cannot start " + command.argv[0]);
+  const os::Descriptor in(::memfd_create("input", MFD_CLOEXEC));
+  const os::Descriptor out(::memfd_create("output", MFD_CLOEXEC));
+  const os::Descriptor errors(::memfd_create("errors", MFD_CLOEXEC));
+  if (!out.is_open() || !errors.is_open() ||
+      ::pwrite(in.get(), input.data(), input.size(), 0) != std::ssize(input)) {
+    return os::cannot("start", command.argv[0]);
   }
   const auto pid = spawn(command, {in.get(), out.get(), errors.get()});
   TRY(pid);
   const Process process(*pid);
   const bool ended = process.wait_for_exit(limit);
   if (!ended) process.signal(SIGKILL);
-  if (process.reap() == 0) return read_file(path_of(out));
+  if (process.reap() == 0) return read_file(workload::path_of(out));
   return fail("`{}` {}:{}{}", fmt::join(command.argv, " "), ended ? "failed" : "took too long",
-              last_lines(path_of(out), 40), last_lines(path_of(errors), 20));
+              last_lines(workload::path_of(out), 40), last_lines(workload::path_of(errors), 20));
 }
 
 Result<bool> poll_until(Nanos limit, Nanos interval, const std::function<Result<bool>()>& done) {

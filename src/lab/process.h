@@ -40,7 +40,7 @@ class Process {
   friend Result<std::string> run(const Command&, std::string_view, Nanos);
   explicit Process(pid_t pid);
   pid_t pid_;
-  Descriptor handle_;
+  os::Descriptor handle_;
 };
 
 // Sends all of them `signal` at once, and waits until they are gone.

@@ -56,7 +56,7 @@ Result<Slot> Slot::claim(const Path& dir) {
     };
     if (std::ranges::any_of(*routed, overlaps)) continue;
     if (::symlink(dir.c_str(), slot.claim_path().c_str()) == 0) return slot;
-    if (errno != EEXIST) return system_failure("cannot create " + slot.claim_path().string());
+    if (errno != EEXIST) return os::cannot("create", slot.claim_path().string());
   }
   return fail("other labs (see {}) or the host's routes take all the addresses that a lab may use",
               kClaims);

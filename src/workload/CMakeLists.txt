@@ -1,2 +1,2 @@
-tidemark_subsystem(USES tm_base tm_config CLI11::CLI11 nlohmann_json::nlohmann_json
+tidemark_subsystem(USES tm_base tm_config tm_os CLI11::CLI11 nlohmann_json::nlohmann_json
                         PkgConfig::libnbd PkgConfig::zstd)

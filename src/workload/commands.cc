@@ -18,7 +18,6 @@ std::atomic<bool> interrupted = false;
 
 struct CommonFlags {
   std::string config, site, exports_file, images, part = "0/1";
-  bool tcp = false;
   bool json = false;
 
   void add_to(CLI::App& command, std::string& record) {
@@ -27,7 +26,6 @@ struct CommonFlags {
     auto* site_flag = command.add_option("--site", site, "The site to use")->needs(config_flag);
     command.add_option("--exports", exports_file, "A file of \"VOLUME NBD-URI\" lines")
         ->excludes(site_flag);
-    command.add_flag("--tcp", tcp, "Use the nodes' nbd_address where they have one");
     command.add_flag("--json", json, "Print the report as JSON");
   }
 
@@ -39,7 +37,7 @@ struct CommonFlags {
       return parse_exports(*text);
     }
     if (site.empty()) return fail("name the volumes, with --config and --site or with --exports");
-    return site_exports(config, site, tcp);
+    return site_exports(config, site);
   }
 
   Result<Part> parsed_part() const {

@@ -112,8 +112,8 @@ class Driver {
   unsigned stream_;
   StreamWriter record_;
   Random random_;
-  Descriptor epoll_;
-  Descriptor timer_;
+  os::Descriptor epoll_;
+  os::Descriptor timer_;
   Nanos timer_set_for_{};
   Nanos next_tending_{};
   Nanos start_{};

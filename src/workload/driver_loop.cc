@@ -51,7 +51,7 @@ Driver::Volume* Driver::open_volume(std::size_t index) {
 Status Driver::connect() {
   epoll_event tick{.events = EPOLLIN | EPOLLET, .data = {.ptr = nullptr}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, timer_.get(), &tick) != 0) {
-    return system_failure("cannot set up epoll");
+    return os::cannot("set up", "epoll");
   }
   const Nanos deadline = boot_time() + kConnectTimeout;
   for (const auto& [index, volume] : volumes_) {

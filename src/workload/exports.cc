@@ -11,7 +11,7 @@
 namespace tidemark::workload {
 namespace {
 
-constexpr Nanos kExportsTimeout = 5s;
+constexpr Nanos kExportsTimeout = 30s;
 
 std::string host_of(const std::string& uri) {
   constexpr std::string_view kKey = "socket=";
@@ -19,40 +19,6 @@ std::string host_of(const std::string& uri) {
   const bool local = socket != std::string::npos;
   const std::size_t start = local ? socket + kKey.size() : uri.find("://") + 3;
   return uri.substr(start, uri.find(local ? '&' : '/', start) - start);
-}
-
-std::string percent_encode(const std::string& text) {
-  std::string encoded;
-  for (const unsigned char c : text) {
-    const bool plain = std::isalnum(c) != 0 || std::string_view("/._-").contains(char(c));
-    encoded += plain ? std::string(1, char(c)) : fmt::format("%{:02X}", c);
-  }
-  return encoded;
-}
-
-std::string uri_on(const config::Node& node, const std::string& volume, bool tcp) {
-  const std::string name = percent_encode(volume);
-  if (!tcp || !node.nbd_address) {
-    return fmt::format("nbd+unix:///{}?socket={}", name, percent_encode(node.nbd_socket));
-  }
-  const auto& [host, port] = *node.nbd_address;
-  return fmt::format("nbd://{}:{}/{}", host.contains(':') ? "[" + host + "]" : host, port, name);
-}
-
-// By volume: the socket or address at which the site says that it is served.
-std::map<std::string, std::string> ask_site(const std::string& config_path,
-                                            const std::string& site) {
-  std::map<std::string, std::string> hosts;
-  const Nanos deadline = boot_time() + kExportsTimeout;
-  const auto on_line = [&](std::string_view line) {
-    for (const Export& found : parse_exports(line).value_or(Exports{})) {
-      hosts[found.volume] = found.host;
-    }
-  };
-  // A site in trouble may have no answer, while most volumes are still at home.
-  std::ignore = run_tidemark({"exports", "--config", config_path, "--site", site}, on_line,
-                             [&] { return boot_time() > deadline; });
-  return hosts;
 }
 
 }  // namespace
@@ -78,28 +44,23 @@ Result<Exports> parse_exports(std::string_view text) {
   return exports;
 }
 
-Result<Exports> site_exports(const std::string& config_path, const std::string& site, bool tcp) {
+Result<Exports> site_exports(const std::string& config_path, const std::string& site) {
   const auto config = config::load_config(config_path);
   TRY(config);
-  if (!config->sites.contains(site)) return fail("{} has no site named {}", config_path, site);
-  std::map<std::string, const config::Node*> node_at;
-  for (const std::string& name : config->nodes_of(site)) {
-    const config::Node& node = config->nodes.at(name);
-    for (const bool by_tcp : {false, true}) {
-      // Machines may all use the same socket path, which then names none of them.
-      const auto [entry, fresh] = node_at.emplace(host_of(uri_on(node, "", by_tcp)), &node);
-      if (!fresh && entry->second != &node) entry->second = nullptr;
-    }
-  }
-  auto served_at = ask_site(config_path, site);
-  Exports exports;
+  std::string text;
+  const Nanos deadline = boot_time() + kExportsTimeout;
+  TRY(run_tidemark(
+      {"exports", "--config", config_path, "--site", site},
+      [&](std::string_view line) { text.append(line).append("\n"); },
+      [&] { return boot_time() > deadline; }));
+  auto exports = parse_exports(text);
+  TRY(exports);
+  // Machines may all use the same socket path, which then tells none of them apart.
+  std::map<std::string, std::string> homes;
   for (const auto& [name, shard] : config->shards) {
-    for (const config::Volume& volume : shard.volumes) {
-      const config::Node* node = node_at[served_at[volume.name]];
-      if (node == nullptr) node = &config->nodes.at(shard.home.at(site));
-      exports.push_back({volume.name, uri_on(*node, volume.name, tcp), node->name});
-    }
+    for (const config::Volume& volume : shard.volumes) homes[volume.name] = shard.home.at(site);
   }
+  for (Export& found : *exports) found.host = homes[found.volume];
   return exports;
 }
 

@@ -19,10 +19,8 @@ using Exports = std::vector<Export>;
 // Lines of "VOLUME NBD-URI". The host is the URI's socket or address.
 Result<Exports> parse_exports(std::string_view text);
 
-// Asks `tidemark exports` where the site serves each volume now. A volume for which it has no
-// answer is looked for on its home node. With `tcp`, a node's nbd_address replaces its socket.
-Result<Exports> site_exports(const std::string& config_path, const std::string& site,
-                             bool tcp = false);
+// Asks `tidemark exports` where the site serves each volume now. The host is its home node.
+Result<Exports> site_exports(const std::string& config_path, const std::string& site);
 
 // Each file of the folder is the volume of that name, less any ".img" or ".raw".
 Result<Exports> image_files(const std::string& folder);

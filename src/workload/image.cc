@@ -47,20 +47,20 @@ Result<std::uint64_t> read_ranges(const Ranges& ranges, std::uint64_t size, cons
 }
 
 Result<std::uint64_t> read_raw_file(const std::string& path, const ImageVisitor& visit) {
-  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const os::Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   const off_t size = lseek(file.get(), 0, SEEK_END);
-  if (size < 0) return system_failure("cannot read " + path);
+  if (size < 0) return os::cannot("read", path);
   Ranges ranges;
   for (off_t at = 0; at < size;) {
     const off_t start = lseek(file.get(), at, SEEK_DATA);
     if (start < 0 && errno == ENXIO) break;
     at = lseek(file.get(), start, SEEK_HOLE);
-    if (at < 0) return system_failure("cannot find the holes of " + path);
+    if (at < 0) return os::cannot("find the holes of", path);
     add_data(ranges, start, at);
   }
   const auto read = [&](std::uint64_t offset, std::span<char> out) -> Status {
     const ssize_t length = pread(file.get(), out.data(), out.size(), static_cast<off_t>(offset));
-    if (length != std::ssize(out)) return system_failure("cannot read " + path);
+    if (length != std::ssize(out)) return os::cannot("read", path);
     return {};
   };
   return read_ranges(ranges, size, read, visit);

@@ -24,7 +24,7 @@ std::optional<LagSample> parse_lag_sample(const std::string& site, std::string_v
 }
 
 std::vector<LagSample> watch_lag(const std::string& config_path, const std::string& site,
-                                 const std::atomic<bool>& ended) {
+                                 Nanos interval, const std::atomic<bool>& ended) {
   std::vector<LagSample> samples;
   const auto on_line = [&](std::string_view line) {
     const std::int64_t now = boot_time().count();
@@ -32,7 +32,7 @@ std::vector<LagSample> watch_lag(const std::string& config_path, const std::stri
   };
   for (;;) {
     std::ignore = run_tidemark({"status", "--config", config_path, "--site", site, "--json",
-                                "--watch", "--interval", "10ms"},
+                                "--watch", "--interval", fmt::format("{}us", interval / 1us)},
                                on_line, [&] { return ended.load(); });
     if (ended) return samples;
     on_line("");

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/units.h"
 #include "workload/manifest.h"
 
 namespace tidemark::workload {
@@ -16,6 +17,6 @@ std::optional<LagSample> parse_lag_sample(const std::string& site, std::string_v
 
 // Blocks until `ended` is set. Whenever the status command fails, that is one unknown sample.
 std::vector<LagSample> watch_lag(const std::string& config_path, const std::string& site,
-                                 const std::atomic<bool>& ended);
+                                 Nanos interval, const std::atomic<bool>& ended);
 
 }  // namespace tidemark::workload

@@ -205,7 +205,7 @@ Result<LoadReport> run_load(const LoadOptions& options) {
   watchers.reserve(options.watch_lag.size());
   for (const std::string& site : options.watch_lag) {
     watchers.push_back(std::async(std::launch::async, watch_lag, options.config_path, site,
-                                  std::cref(shared.ended)));
+                                  options.lag_interval, std::cref(shared.ended)));
   }
   if (options.on_started) options.on_started();
   const Nanos start = boot_time() + 10ms;  // Time for the threads to start.

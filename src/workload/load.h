@@ -55,6 +55,7 @@ struct LoadOptions {
   // Sites whose reported lag is sampled, by `tidemark status --config config_path`.
   std::vector<std::string> watch_lag;
   std::string config_path;
+  Nanos lag_interval = 10ms;
 
   // Set it from any thread to end the load early, such as when the site is gone.
   const std::atomic<bool>* stop = nullptr;

@@ -82,12 +82,12 @@ Status Record::map_stream(const std::string& folder, std::size_t manifest, std::
   const StreamSummary& summary = owner.streams[number];
   if (summary.writes == 0) return {};
   const std::string path = owner.stream_path(folder, number);
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.get() < 0) return system_failure("cannot read " + path);
+  const os::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0) return os::cannot("read", path);
   const auto length = static_cast<std::size_t>(lseek(file.get(), 0, SEEK_END));
   if (length / sizeof(Write) != summary.writes) return fail("{} has the wrong length", path);
   void* start = mmap(nullptr, length, PROT_READ, MAP_SHARED, file.get(), 0);
-  if (start == MAP_FAILED) return system_failure("cannot map " + path);
+  if (start == MAP_FAILED) return os::cannot("map", path);
   const std::shared_ptr<void> mapping(start, [length](void* at) { munmap(at, length); });
   if (XXH3_64bits(start, length) != summary.xxh3) return fail("{} fails its checksum", path);
 

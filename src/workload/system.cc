@@ -3,11 +3,11 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <array>
 #include <csignal>
-#include <cstring>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
@@ -21,25 +21,25 @@ Nanos boot_time() {
   return std::chrono::seconds(now.tv_sec) + Nanos(now.tv_nsec);
 }
 
-std::unexpected<Error> system_failure(const std::string& what) {
-  return fail("{}: {}", what, std::strerror(errno));
-}
-
 Result<std::string> read_file(const std::string& path) {
   const std::ifstream file(path, std::ios::binary);
-  if (!file) return system_failure("cannot read " + path);
+  if (!file) return os::cannot("read", path);
   std::ostringstream content;
   content << file.rdbuf();
   return std::move(content).str();
 }
 
+std::string path_of(const os::Descriptor& file) {
+  return fmt::format("/proc/self/fd/{}", file.get());
+}
+
 Status write_file(const std::string& path, std::string_view content) {
-  const std::string draft = path + ".new";
+  const std::string draft = fmt::format("{}.{}", path, gettid());
   std::ofstream file(draft, std::ios::binary);
   file << content;
   file.close();
   if (!file || rename(draft.c_str(), path.c_str()) != 0) {
-    return system_failure("cannot write " + path);
+    return os::cannot("write", path);
   }
   return {};
 }
@@ -53,17 +53,18 @@ Status run_tidemark(std::vector<std::string> arguments,
   argv.push_back(nullptr);
 
   std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) return system_failure("cannot make a pipe");
-  const Descriptor output(ends[0]);
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return os::cannot("make", "a pipe");
+  const os::Descriptor output(ends[0]);
+  const os::Descriptor errors(memfd_create("errors", MFD_CLOEXEC));
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, ends[1], STDOUT_FILENO);
-  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
+  posix_spawn_file_actions_adddup2(&actions, errors.get(), STDERR_FILENO);
   pid_t child = 0;
   const int error = posix_spawn(&child, program.c_str(), &actions, nullptr, argv.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
   close(ends[1]);
-  if (error != 0) return fail("cannot run {}: {}", program, std::strerror(error));
+  if (error != 0) return os::cannot("run", program, error);
 
   std::string text;
   for (std::array<char, 16384> buffer{};;) {
@@ -84,7 +85,9 @@ Status run_tidemark(std::vector<std::string> arguments,
   int status = 0;
   while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
   }
-  if (status != 0) return fail("`tidemark {}` failed", arguments.front());
+  if (status != 0)
+    return fail("`tidemark {}` failed: {}", arguments.front(),
+                read_file(path_of(errors)).value_or(""));
   return {};
 }
 

@@ -46,6 +46,10 @@ class Lab:
     pause = partialmethod(command, "pause")
     resume = partialmethod(command, "resume")
     wipe = partialmethod(command, "wipe")
+    snapshot = partialmethod(command, "snapshot")
+    roll_back = partialmethod(command, "roll-back")
+    fill = partialmethod(command, "fill")
+    free = partialmethod(command, "free")
     isolate = partialmethod(command, "isolate")
     reconnect = partialmethod(command, "reconnect")
 

@@ -1,0 +1,97 @@
+// chaos: many rounds, several at once, and their sum.
+#include <fmt/format.h>
+
+#include <atomic>
+#include <random>
+#include <thread>
+
+#include "lab/chaos_round.h"
+#include "lab/commands.h"
+#include "lab/scratch.h"
+
+namespace tidemark::lab {
+namespace {
+
+struct Request {
+  std::uint64_t seed = std::random_device()();
+  unsigned rounds = 1;
+  unsigned jobs = 1;
+  bool dry_run = false;
+};
+
+struct Tally {
+  std::mutex mutex;
+  unsigned failovers = 0;
+  unsigned without_image = 0;
+  std::vector<std::uint64_t> failed;
+};
+
+void play_seed(std::uint64_t seed, Tally& tally) {
+  const Plan plan = plan_round(seed);
+  say("{}", plan.describe());
+  const Nanos start = workload::boot_time();
+  Outcome outcome;
+  const Status passed =
+      in_scratch_folder(fmt::format("chaos-{}", seed), [&](const Path& dir) -> Status {
+        const auto played = play_round(plan, dir);
+        TRY(played);
+        outcome = *played;
+        return {};
+      });
+  const std::lock_guard lock(tally.mutex);
+  if (!passed) {
+    tally.failed.push_back(seed);
+    return say("seed {} FAILED: {}", seed, passed.error().message);
+  }
+  ++(outcome.failed_over ? tally.failovers : tally.without_image);
+  say("seed {} passed in {:.1f} s: {} writes, caught up in {:.1f} s, {}", seed,
+      to_seconds(workload::boot_time() - start), outcome.acknowledged, to_seconds(outcome.recovery),
+      outcome.failed_over ? fmt::format("lost the last {:.2f} s, {} lag readings held",
+                                        outcome.lost_seconds, outcome.lag_samples)
+                          : "then the west lost a disk and refused to be promoted");
+}
+
+Status chaos(const Request& request) {
+  if (request.dry_run) {
+    for (unsigned round = 0; round < request.rounds; ++round) {
+      say("{}", plan_round(request.seed + round).describe());
+    }
+    return {};
+  }
+  Tally tally;
+  std::atomic<unsigned> next;
+  std::vector<std::jthread> jobs(request.jobs);
+  for (std::jthread& job : jobs) {
+    job = std::jthread([&] {
+      for (unsigned round = 0; !is_interrupted() && (round = next++) < request.rounds;) {
+        play_seed(request.seed + round, tally);
+      }
+    });
+  }
+  jobs.clear();
+  say("Failovers passed: {}. Rightly refused: {}. Failed: {}.", tally.failovers,
+      tally.without_image, tally.failed.size());
+  if (!tally.failed.empty()) return fail("these seeds failed: {}", fmt::join(tally.failed, " "));
+  if (is_interrupted()) return fail("interrupted");
+  return {};
+}
+
+}  // namespace
+
+void add_chaos_command(CLI::App& app) {
+  const auto request = std::make_shared<Request>();
+  CLI::App* command =
+      add_command(app, "chaos", "Random faults under load, a failover and the checks",
+                  [request] { return chaos(*request); });
+  command->add_option("--seed", request->seed,
+                      "Of the first round; each later one adds 1. Default: a fresh one");
+  command->add_option("--rounds", request->rounds, "How many labs, each with one failover")
+      ->check(CLI::Range(1, 1'000'000))
+      ->capture_default_str();
+  command->add_option("--jobs", request->jobs, "How many at once")
+      ->check(CLI::Range(1, 64))
+      ->capture_default_str();
+  command->add_flag("--dry-run", request->dry_run, "Only print what each round would do");
+}
+
+}  // namespace tidemark::lab

@@ -1,0 +1,32 @@
+// All that a seed decides about a round of chaos. Plain data, the same on every machine.
+#pragma once
+
+#include "lab/faults.h"
+#include "workload/load.h"
+
+namespace tidemark::lab {
+
+// A stretch of load, with a burst above the link somewhere in it, and faults.
+struct Act {
+  Nanos time{};
+  std::vector<workload::Phase> phases;  // The last goes on until the load is told to stop.
+  std::vector<Fault> faults;
+
+  // No fault strikes the east, so no write may fail or stall.
+  bool spares_the_source() const;
+};
+
+struct Plan {
+  std::uint64_t seed = 0;
+  Options lab;
+  workload::LoadOptions load;  // Its shape only.
+  Act recoverable;             // Its faults heal, and the group must catch up.
+  Act last;                    // The east dies at its end, amid its faults.
+  Nanos between_deaths{};      // Of the east's nodes. Zero: all at once.
+
+  std::string describe() const;
+};
+
+Plan plan_round(std::uint64_t seed);
+
+}  // namespace tidemark::lab
