@@ -1,0 +1,51 @@
+// Readings of a running lab, from `tidemark status` and from /proc, and what lies between two.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bench/figures.h"
+#include "lab/lab.h"
+
+namespace tidemark::bench {
+
+// A shard's counters start again when its node does.
+struct ShardReading {
+  double shipped_bytes = 0;
+  double wire_bytes = 0;
+};
+
+struct Usage {
+  double cpu_seconds = 0;
+  double peak_memory_bytes = 0;
+};
+
+struct Reading {
+  Nanos at{};  // On CLOCK_BOOTTIME.
+  std::string state;
+  std::optional<double> lag_seconds;
+  double backlog_bytes = 0;
+  double saved_bytes = 0;
+  double link_bytes = 0;  // All that has reached the west, packet headers too.
+  double cuts_marked = 0;
+  double cuts_completed = 0;
+  std::vector<double> holds;  // How many were up to 1 us << index.
+  double longest_hold_seconds = 0;
+  std::map<std::string, ShardReading> shards;
+  std::map<std::string, std::map<std::string, Usage>> usage;  // By role, then member.
+
+  double sum(double ShardReading::* counter) const;
+};
+
+// Asks the east.
+Result<Reading> take_reading(const lab::Lab& lab);
+double link_bytes(const lab::Lab& lab);
+
+// No node may have restarted between the two.
+Figures link_between(const Reading& from, const Reading& to, double link_bytes_per_second);
+Figures cuts_between(const Reading& from, const Reading& to);
+Figures usage_between(const Reading& from, const Reading& to);
+
+}  // namespace tidemark::bench

@@ -1,0 +1,159 @@
+#include "bench/rig.h"
+
+#include <csignal>
+
+#include "config/quantity.h"
+#include "lab/network.h"
+#include "workload/check.h"
+#include "workload/system.h"
+
+namespace tidemark::bench {
+namespace {
+
+using lab::Site;
+
+constexpr Nanos kStartLimit = 10min;
+constexpr Nanos kLongestLoad = 24h;
+
+std::atomic<bool> interrupted;
+
+}  // namespace
+
+Result<Figures> Rig::with(const Setup& setup, const std::function<Result<Figures>(Rig&)>& measure) {
+  std::string dir = setup.dir / "tidemark-bench-XXXXXX";
+  if (::mkdtemp(dir.data()) == nullptr) return lab::system_failure("cannot make " + dir);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
+    std::signal(signal, [](int) { interrupted = true; });
+  }
+  Figures figures;
+  const Status measured = lab::without_exceptions([&]() -> Status {
+    auto lab = lab::Lab::up(dir, setup.lab, kStartLimit);
+    TRY(lab);
+    Rig rig(setup, std::move(*lab));
+    const auto found = measure(rig);
+    TRY(found);
+    figures = *found;
+    figures["timeline"] = rig.timeline_;
+    return {};
+  });
+  TRY(lab::Lab::down(dir));
+  if (!measured && !interrupted) {
+    return fail("{}\nThe lab's files are in {}", measured.error().message, dir);
+  }
+  std::filesystem::remove_all(dir);
+  TRY(measured);
+  return figures;
+}
+
+Rig::Rig(const Setup& setup, lab::Lab lab)
+    : setup_(setup), lab_(std::move(lab)), began_at_(workload::boot_time()) {}
+
+Status Rig::set_link_up(bool is_up) const { return lab::set_link_cut(lab_.layout().slot, !is_up); }
+
+Status Rig::start_load(double bytes_per_second) {
+  workload::LoadOptions options = setup_.load;
+  options.config_path = lab_.layout().config_file();
+  options.relocate = [config = options.config_path] {
+    return workload::site_exports(config, name_of(Site::kEast));
+  };
+  const auto exports = options.relocate();
+  TRY(exports);
+  options.exports = *exports;
+  options.record = record();
+  if (std::filesystem::exists(record())) options.after = record();
+  options.phases = {{bytes_per_second / workload::mean_write_bytes(options.mix), kLongestLoad}};
+  if (setup_.lab.replicate) options.watch_lag = {name_of(Site::kWest)};
+  stop_ = false;
+  options.stop = &stop_;
+  const auto started = std::make_shared<std::atomic<bool>>();
+  options.on_started = [started] { *started = true; };
+  load_ = std::async(std::launch::async, workload::run_load, std::move(options));
+  while (!*started) {  // Only a load that could not start ends by itself.
+    if (load_.wait_for(1ms) == std::future_status::ready)
+      return fail("{}", load_.get().error().message);
+  }
+  return {};
+}
+
+Result<workload::LoadReport> Rig::end_load() {
+  stop_ = true;
+  auto report = load_.get();
+  TRY(report);
+  if (report->errors + report->wrong_reads > 0) {
+    return fail("{} requests failed and {} reads were wrong: {}", report->errors,
+                report->wrong_reads, report->first_error);
+  }
+  return report;
+}
+
+Result<Reading> Rig::read() {
+  if (interrupted) return fail("interrupted");
+  auto reading = take_reading(lab_);
+  TRY(reading);
+  timeline_.push_back(
+      {{"at_seconds", to_seconds(reading->at - began_at_)},
+       {"state", reading->state},
+       {"lag_seconds", reading->lag_seconds ? Figures(*reading->lag_seconds) : Figures()},
+       {"backlog_bytes", reading->backlog_bytes},
+       {"saved_bytes", reading->saved_bytes},
+       {"link_bytes", reading->link_bytes},
+       {"shipped_bytes", reading->sum(&ShardReading::shipped_bytes)}});
+  return reading;
+}
+
+Result<Reading> Rig::wait_for(Nanos time) {
+  const Nanos end = workload::boot_time() + time;
+  // A reading dials every node, so those between the first and the last are kept few.
+  const Nanos step = std::max<Nanos>(1s, 100ms * setup_.lab.hosts);
+  while (workload::boot_time() + 2 * step < end) {
+    std::this_thread::sleep_for(step);
+    TRY(read());
+  }
+  std::this_thread::sleep_for(end - workload::boot_time());
+  return read();
+}
+
+Result<Reading> Rig::wait_until(Nanos limit, const std::function<bool(const Reading&)>& done) {
+  const Nanos end = workload::boot_time() + limit;
+  while (true) {
+    auto reading = wait_for(1s);
+    if (!reading || done(*reading)) return reading;
+    if (reading->at > end) {
+      return fail("after {} the east is still {}, with a backlog of {}",
+                  config::format_duration(limit), reading->state,
+                  config::format_size(std::llround(reading->backlog_bytes)));
+    }
+  }
+}
+
+Result<Figures> Rig::fail_over(bool expect_all) {
+  TRY(lab_.kill(*lab_.select({name_of(Site::kEast)})));
+  const auto before = lab_.status(Site::kWest);
+  TRY(before);
+  const Nanos asked_at = workload::boot_time();
+  TRY(lab::run(lab_.site_command("tidemark", "promote", Site::kWest, {"--yes"})));
+  const Nanos took = workload::boot_time() - asked_at;
+  auto figures = check(Site::kWest, expect_all);
+  TRY(figures);
+  (*figures)["promotion_seconds"] = to_seconds(took);
+  (*figures)["committed_cut"] = before->at("committed_cut").get<std::uint64_t>();
+  return figures;
+}
+
+Result<Figures> Rig::check_east() const { return check(Site::kEast, true); }
+
+Result<Figures> Rig::check(Site site, bool expect_all) const {
+  const auto exports = workload::site_exports(lab_.layout().config_file(), name_of(site));
+  TRY(exports);
+  const auto report =
+      workload::run_check({.exports = *exports, .record = record(), .expect_all = expect_all});
+  TRY(report);
+  if (!report->passed())
+    return fail("the {}'s image is WRONG: {}", name_of(site), report->violation);
+  return Figures{{"verdict", "passed"},
+                 {"verified_bytes", report->bytes_verified},
+                 {"lost_seconds", report->loss.seconds},
+                 {"lags_audited", report->lag_samples}};
+}
+
+}  // namespace tidemark::bench

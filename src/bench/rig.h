@@ -1,0 +1,66 @@
+// One lab with a load on it, for the length of one measurement.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <future>
+
+#include "bench/gauges.h"
+#include "workload/load.h"
+
+namespace tidemark::bench {
+
+struct Setup {
+  lab::Path dir = std::filesystem::temp_directory_path();  // The lab gets a new folder in it.
+  lab::Options lab;
+  workload::LoadOptions load;  // Only what says how to write; the rig sets where and how fast.
+  Nanos duration{};
+  double databases_per_host = 2;  // Unless `lab` says how many there are.
+
+  double link_bytes_per_second() const { return static_cast<double>(lab.link.bytes_per_second); }
+};
+
+class Rig {
+ public:
+  // Brings the lab up, runs `measure` and takes the lab down, also on a signal. Its folder stays
+  // only after a failure.
+  static Result<Figures> with(const Setup& setup,
+                              const std::function<Result<Figures>(Rig&)>& measure);
+
+  const lab::Lab& lab() const { return lab_; }
+  Status set_link_up(bool is_up) const;
+
+  // Writes until end_load(). A later load goes on where the last one ended.
+  Status start_load(double bytes_per_second);
+  // Fails if a write was refused or a read was wrong.
+  Result<workload::LoadReport> end_load();
+
+  // Each reading also joins the figures' "timeline".
+  Result<Reading> read();
+  // These take about a reading a second, and give the last. Reaching `limit` is a failure.
+  Result<Reading> wait_for(Nanos time);
+  Result<Reading> wait_until(Nanos limit, const std::function<bool(const Reading&)>& done);
+
+  // Both end with the checker, and fail if it does. The load must have ended.
+  // Kills the east and promotes the west. With `expect_all` nothing may be lost.
+  Result<Figures> fail_over(bool expect_all);
+  Result<Figures> check_east() const;
+
+  Rig(const Rig&) = delete;
+  Rig& operator=(const Rig&) = delete;
+  ~Rig() { stop_ = true; }
+
+ private:
+  Rig(const Setup& setup, lab::Lab lab);
+  Result<Figures> check(lab::Site site, bool expect_all) const;
+  std::string record() const { return lab_.layout().dir / "record"; }
+
+  const Setup& setup_;
+  lab::Lab lab_;
+  Nanos began_at_;
+  Figures timeline_ = Figures::array();
+  std::atomic<bool> stop_;
+  std::future<Result<workload::LoadReport>> load_;
+};
+
+}  // namespace tidemark::bench

@@ -1,0 +1,21 @@
+// A scenario is one file that adds one command, with add_scenario().
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "bench/rig.h"
+
+namespace tidemark::bench {
+
+void add_steady(CLI::App& bench);
+
+// What the defaults' hosts and rates are multiplied by: 1 on a machine with 32 cores or more.
+double machine_scale();
+
+// `defaults` are for 32 cores. Adds the options that change them, and prints the method and what
+// `run` found. `summary` is both the command's help and the method's first line.
+CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::string& summary,
+                       Setup defaults, std::function<Result<Figures>(const Setup&)> run);
+
+}  // namespace tidemark::bench
