@@ -1,27 +1,30 @@
 # make           build/bin/tidemark and build/bin/tidemark-lab
 # make demo      a rolling disaster under mail load, and what it lost
-# make test      unit, simulation and end-to-end tests (PYTEST_ARGS picks among the last)
+# make package   build/tidemark_VERSION_ARCH.deb
+# make test      test-unit (the simulator too), then test-system (PYTEST_ARGS picks among those)
 # make lint      formatting and static checks
-# make sanitize  the tests, under AddressSanitizer and UndefinedBehaviorSanitizer
+# make sanitize  the tests, under sanitize-address (with undefined behaviour) and sanitize-thread
 # make fuzz      every fuzzer, for FUZZ_SECONDS each
 #
 # Each installs the Debian packages that it lacks. The lab needs root, and uses sudo to get it.
 
 BUILD ?= build
-CORES := $(shell nproc)
+export CORES ?= $(shell nproc)
 # A lab is a dozen processes, so end-to-end tests get four cores each.
 LABS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 FUZZ_SECONDS ?= 20
-AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
+AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env=ASAN_OPTIONS,UBSAN_OPTIONS,TSAN_OPTIONS)
+COMPILE = cmake --build $(BUILD) --parallel $(CORES)
 
-.PHONY: programs everything configured demo test lint sanitize fuzz clean
+.PHONY: programs everything configured demo package test test-unit test-system lint sanitize \
+        sanitize-address sanitize-thread fuzz clean
 .NOTPARALLEL:
 
 programs: configured
-	cmake --build $(BUILD) --target tidemark tidemark-lab
+	$(COMPILE) --target tidemark tidemark-lab
 
 everything: configured
-	cmake --build $(BUILD)
+	$(COMPILE)
 
 configured:
 	@tools/install-packages build
@@ -32,9 +35,18 @@ demo: programs
 	@tools/install-packages lab
 	$(AS_ROOT) $(BUILD)/bin/tidemark-lab demo
 
-test: everything
+package: programs
+	@tools/install-packages package
+	packaging/make-deb $(BUILD)/bin $(BUILD)
+
+test: test-unit test-system
+
+test-unit: everything
 	@tools/install-packages lab test
 	ctest --test-dir $(BUILD) --parallel $(CORES) --timeout 600 --output-on-failure --no-tests=error
+
+test-system: everything
+	@tools/install-packages lab package test
 	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
 	  /usr/bin/python3 -B -m pytest --numprocesses $(LABS) $(PYTEST_ARGS)
 
@@ -42,17 +54,22 @@ lint: everything
 	@tools/install-packages test lint
 	tools/lint $(BUILD)
 
-sanitize:
-	$(MAKE) test BUILD=build-sanitize CMAKE_ARGS=-DTIDEMARK_SANITIZE=address,undefined
+sanitize: sanitize-address sanitize-thread
+
+sanitize-address: SANITIZERS = address,undefined
+sanitize-thread: SANITIZERS = thread
+sanitize-address sanitize-thread:
+	tools/fail-on-sanitizer-reports build-$@/reports \
+	  $(MAKE) --keep-going test BUILD=build-$@ CMAKE_ARGS=-DTIDEMARK_SANITIZE=$(SANITIZERS)
 
 fuzz:
 	@tools/install-packages fuzz
 	$(MAKE) configured BUILD=build-fuzz CMAKE_ARGS="-DCMAKE_CXX_COMPILER=clang++-19 \
 	  -DTIDEMARK_FUZZ=ON -DTIDEMARK_SANITIZE=address,undefined,fuzzer-no-link"
 	cmake -B build-fuzz -DTIDEMARK_FUZZ_SECONDS=$(FUZZ_SECONDS)
-	cmake --build build-fuzz --target fuzzers
+	cmake --build build-fuzz --parallel $(CORES) --target fuzzers
 	ctest --test-dir build-fuzz --label-regex fuzz --parallel $(CORES) --output-on-failure \
 	  --no-tests=error
 
 clean:
-	rm -rf build build-sanitize build-fuzz
+	rm -rf build build-sanitize-address build-sanitize-thread build-fuzz

@@ -15,6 +15,13 @@ add_link_options(-fuse-ld=mold)
 if(TIDEMARK_SANITIZE)
   add_compile_options(-fsanitize=${TIDEMARK_SANITIZE} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${TIDEMARK_SANITIZE})
+  if(CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+    # Asio's fences draw -Wtsan, and instrumented code draws false flow warnings.
+    add_compile_options(-O1 -Wno-tsan -Wno-maybe-uninitialized -Wno-array-bounds
+                        -Wno-stringop-overflow)
+    # As two shared libraries, only one of these would obey log_path.
+    add_link_options(-static-libasan -static-libubsan)
+  endif()
 endif()
 if(TIDEMARK_RULE_SWITCHES)
   add_compile_definitions(TIDEMARK_RULE_SWITCHES)
