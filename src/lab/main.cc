@@ -1,5 +1,6 @@
 #include <sys/resource.h>
 
+#include "bench/commands.h"
 #include "lab/commands.h"
 #include "workload/commands.h"
 
@@ -26,6 +27,7 @@ int main(int argc, char** argv) try {
   workload::add_commands(app);
   lab::add_demo_command(app);
   lab::add_chaos_command(app);
+  bench::add_commands(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 } catch (const std::exception& error) {
