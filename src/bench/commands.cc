@@ -6,8 +6,12 @@ namespace tidemark::bench {
 
 void add_commands(CLI::App& app) {
   CLI::App& bench = *app.add_subcommand("bench", "Measure one scenario, in a lab of its own");
+  bench.footer("The lab lives under TMPDIR; TMPDIR=/dev/shm takes the disk out of the figures.");
   bench.require_subcommand(1);
   add_steady(bench);
+  add_burst(bench);
+  add_resync(bench);
+  add_latency(bench);
 }
 
 }  // namespace tidemark::bench

@@ -78,10 +78,11 @@ double link_bytes(const lab::Lab& lab) {
 }
 
 Result<Reading> take_reading(const lab::Lab& lab) {
+  const Nanos asked_at = workload::boot_time();
   const auto text =
       lab::run(lab.site_command("tidemark", "status", lab::Site::kEast, {"--json", "--details"}));
   TRY(text);
-  Reading reading{.at = workload::boot_time(), .link_bytes = link_bytes(lab)};
+  Reading reading{.asked_at = asked_at, .at = workload::boot_time(), .link_bytes = link_bytes(lab)};
   const auto status = nlohmann::json::parse(*text);
   reading.state = status.at("state");
   if (const auto& lag = status.at("lag_seconds"); !lag.is_null()) reading.lag_seconds = number(lag);

@@ -23,7 +23,8 @@ struct Usage {
 };
 
 struct Reading {
-  Nanos at{};  // On CLOCK_BOOTTIME.
+  Nanos asked_at{};  // Both are on CLOCK_BOOTTIME.
+  Nanos at{};
   std::string state;
   std::optional<double> lag_seconds;
   double backlog_bytes = 0;

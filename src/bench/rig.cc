@@ -1,9 +1,8 @@
 #include "bench/rig.h"
 
-#include <csignal>
-
 #include "config/quantity.h"
 #include "lab/network.h"
+#include "lab/scratch.h"
 #include "workload/check.h"
 #include "workload/system.h"
 
@@ -15,18 +14,11 @@ using lab::Site;
 constexpr Nanos kStartLimit = 10min;
 constexpr Nanos kLongestLoad = 24h;
 
-std::atomic<bool> interrupted;
-
 }  // namespace
 
 Result<Figures> Rig::with(const Setup& setup, const std::function<Result<Figures>(Rig&)>& measure) {
-  std::string dir = setup.dir / "tidemark-bench-XXXXXX";
-  if (::mkdtemp(dir.data()) == nullptr) return lab::system_failure("cannot make " + dir);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
-    std::signal(signal, [](int) { interrupted = true; });
-  }
   Figures figures;
-  const Status measured = lab::without_exceptions([&]() -> Status {
+  TRY(lab::in_scratch_folder("bench", [&](const lab::Path& dir) -> Status {
     auto lab = lab::Lab::up(dir, setup.lab, kStartLimit);
     TRY(lab);
     Rig rig(setup, std::move(*lab));
@@ -35,13 +27,7 @@ Result<Figures> Rig::with(const Setup& setup, const std::function<Result<Figures
     figures = *found;
     figures["timeline"] = rig.timeline_;
     return {};
-  });
-  TRY(lab::Lab::down(dir));
-  if (!measured && !interrupted) {
-    return fail("{}\nThe lab's files are in {}", measured.error().message, dir);
-  }
-  std::filesystem::remove_all(dir);
-  TRY(measured);
+  }));
   return figures;
 }
 
@@ -87,7 +73,7 @@ Result<workload::LoadReport> Rig::end_load() {
 }
 
 Result<Reading> Rig::read() {
-  if (interrupted) return fail("interrupted");
+  if (lab::is_interrupted()) return fail("interrupted");
   auto reading = take_reading(lab_);
   TRY(reading);
   timeline_.push_back(

@@ -11,7 +11,6 @@
 namespace tidemark::bench {
 
 struct Setup {
-  lab::Path dir = std::filesystem::temp_directory_path();  // The lab gets a new folder in it.
   lab::Options lab;
   workload::LoadOptions load;  // Only what says how to write; the rig sets where and how fast.
   Nanos duration{};
@@ -22,8 +21,7 @@ struct Setup {
 
 class Rig {
  public:
-  // Brings the lab up, runs `measure` and takes the lab down, also on a signal. Its folder stays
-  // only after a failure.
+  // Brings a lab up under TMPDIR, runs `measure` and takes it down, also on a signal.
   static Result<Figures> with(const Setup& setup,
                               const std::function<Result<Figures>(Rig&)>& measure);
 

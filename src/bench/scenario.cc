@@ -61,7 +61,8 @@ void scale_down(lab::Options& options) {
 
 Figures method_of(const std::string& summary, const Setup& setup) {
   struct statfs disk{};
-  const bool is_memory = statfs(setup.dir.c_str(), &disk) == 0 && disk.f_type == TMPFS_MAGIC;
+  const bool is_memory = statfs(std::filesystem::temp_directory_path().c_str(), &disk) == 0 &&
+                         disk.f_type == TMPFS_MAGIC;
   const lab::Options& lab = setup.lab;
   Figures method{{"what", summary},
                  {"cores", cores()},
@@ -108,12 +109,6 @@ CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::stri
     return {};
   });
   command.add_flag("--json", *as_json, "One JSON object, with a timeline");
-  command
-      .add_option_function<std::string>(
-          "--dir", [setup](const std::string& dir) { setup->dir = dir; },
-          "Where to make the lab's folder; /dev/shm takes the disk out of the figures")
-      ->check(CLI::ExistingDirectory)
-      ->default_str(setup->dir);
   if (setup->duration > 0ns) {
     lab::add_duration_option(command, "--duration", setup->duration, "How long to measure");
   }

@@ -9,6 +9,9 @@
 namespace tidemark::bench {
 
 void add_steady(CLI::App& bench);
+void add_burst(CLI::App& bench);
+void add_resync(CLI::App& bench);
+void add_latency(CLI::App& bench);
 
 // What the defaults' hosts and rates are multiplied by: 1 on a machine with 32 cores or more.
 double machine_scale();
