@@ -8,18 +8,17 @@
 namespace tidemark::cut {
 namespace {
 
-constexpr std::size_t kMostExchanges = 16;
+constexpr std::size_t kMostExchanges = 32;
 constexpr Nanos kOldestExchange = 1s;
+constexpr std::size_t kFewestExchanges = 4;
+constexpr Nanos kFresh = 300ms;  // The drift allowance of an older one would only widen the window.
 constexpr Nanos kSlack = 20us;
 constexpr int kPatientFactor = 10;
 
-// Which exchange to trust, counted from the best, if the window then is no wider than `widest`.
-struct Choice {
-  std::size_t eighths;
-  Nanos widest;
-};
-constexpr std::array<Choice, 5> kChoices{
-    {{6, 1000us}, {4, 1300us}, {2, 1500us}, {1, 1700us}, {0, Nanos{}}}};
+// A window has room for the exchange that ranks this many eighths down from the best.
+constexpr std::size_t kAmpleEighths = 6;   // If that is free,
+constexpr std::size_t kScarceEighths = 2;  // and at least this.
+constexpr Nanos kFreeWidth = 1ms;          // Such holds do not lengthen the period.
 
 // 250 ppm between the two clocks, and their granularity.
 Nanos error_over(Nanos span) { return std::chrono::abs(span) / 4000 + 2us; }
@@ -27,7 +26,8 @@ Nanos error_over(Nanos span) { return std::chrono::abs(span) / 4000 + 2us; }
 }  // namespace
 
 Nanos Exchange::surely_before(Nanos leader_time) const {
-  return sent + (leader_time - leader) - error_over(leader_time - leader);
+  const Nanos span = leader_time - (leader - turnaround);
+  return sent + span - error_over(span);
 }
 
 Nanos Exchange::surely_after(Nanos leader_time) const {
@@ -37,13 +37,17 @@ Nanos Exchange::surely_after(Nanos leader_time) const {
 void ClockBound::add(const Exchange& exchange) {
   std::erase_if(exchanges_, [&](const Exchange& old) {
     return old.surely_before(exchange.leader) > exchange.received ||
-           old.surely_after(exchange.leader) < exchange.sent;
+           old.surely_after(exchange.leader - exchange.turnaround) < exchange.sent;
   });
   exchanges_.push_back(exchange);
-  if (exchanges_.size() > kMostExchanges) exchanges_.pop_front();
+  while (exchanges_.size() > kMostExchanges || (exchanges_.size() > kFewestExchanges &&
+                                                exchange.sent - exchanges_.front().sent > kFresh)) {
+    exchanges_.pop_front();
+  }
 }
 
-std::optional<Window> ClockBound::window(Nanos leader_time, Nanos now, bool patient) const {
+std::optional<Window> ClockBound::window(Nanos leader_time, Nanos now, Nanos longest_hold,
+                                         bool patient) const {
   // The two directions queue independently, so each edge is ranked on its own.
   std::vector<Nanos> opens;
   std::vector<Nanos> closes;
@@ -57,19 +61,24 @@ std::optional<Window> ClockBound::window(Nanos leader_time, Nanos now, bool pati
   std::ranges::sort(closes);
 
   const int factor = patient ? kPatientFactor : 1;
-  Window window;
-  for (const Choice& choice : kChoices) {
-    const std::size_t rank = opens.size() * choice.eighths / 8;
-    window = {opens[rank] - kSlack * factor, closes[rank] + kSlack * factor};
-    if (window.width() <= choice.widest * factor) break;
-  }
+  const auto ranked = [&](std::size_t eighths) {
+    const std::size_t rank = opens.size() * eighths / 8;
+    return Window{opens[rank] - kSlack * factor, closes[0], closes[rank] + kSlack * factor};
+  };
+  std::size_t eighths = kAmpleEighths;
+  while (eighths > kScarceEighths && ranked(eighths).width() > kFreeWidth * factor) --eighths;
+  Window window = ranked(eighths);
+  // A hold can give up the room at the close when it runs short of time, but not this.
+  const Nanos spare = std::max(longest_hold - kSlack - (closes[0] - opens[0]), 0ns);
+  window.opens = std::max(window.opens, opens[0] - spare / 2);
   return window;
 }
 
 std::optional<Nanos> ClockBound::width(Nanos now) const {
   if (exchanges_.empty()) return std::nullopt;
   const Exchange& newest = exchanges_.back();
-  const auto present = window(newest.leader + (now - newest.received), now, /*patient=*/false);
+  const auto present =
+      window(newest.leader + (now - newest.received), now, kOldestExchange, /*patient=*/false);
   return present ? std::optional(present->width()) : std::nullopt;
 }
 

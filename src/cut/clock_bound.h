@@ -16,6 +16,7 @@ struct Exchange {
   Nanos sent{};
   Nanos leader{};  // The leader's reading, taken between the other two.
   Nanos received{};
+  Nanos turnaround{};  // The probe had reached the leader this long before its reading.
 
   Nanos surely_before(Nanos leader_time) const;
   Nanos surely_after(Nanos leader_time) const;
@@ -24,6 +25,7 @@ struct Exchange {
 // The local readings between which the leader's clock passes a cut's time.
 struct Window {
   Nanos opens{};
+  Nanos passed{};  // By the best exchange. What follows is room for the check.
   Nanos closes{};
   Nanos width() const { return closes - opens; }
 };
@@ -36,7 +38,8 @@ class ClockBound {
 
   // None without an exchange in the last second. It is wider than the best exchanges allow, as
   // far as the hold limit leaves room, so that a later and ordinary exchange can confirm it.
-  std::optional<Window> window(Nanos leader_time, Nanos now, bool patient) const;
+  std::optional<Window> window(Nanos leader_time, Nanos now, Nanos longest_hold,
+                               bool patient) const;
   std::optional<Nanos> width(Nanos now) const;
 
  private:

@@ -1,4 +1,4 @@
-// Cuts by bounded time, for one node of the source site. Loop thread only.
+// Cuts, for one node of the source site. Loop thread only.
 //
 // Every node follows the leader's clock and vouches for its shards. The node that is the leader
 // also announces cut times, collects the vouches and numbers the complete cuts. Two nodes that
@@ -14,12 +14,20 @@
 
 namespace tidemark::cut {
 
+enum class Method {
+  kBoundedTime,  // Each node holds replies while it is unsure that the leader's clock passed a
+                 // time.
+  kBarrier,      // Each node holds replies until the leader has heard that all do. Uses no clock.
+};
+
 struct Options {
   std::string node;
   std::uint64_t epoch = 0;              // Nodes of other epochs are refused.
   std::vector<std::string> site_nodes;  // Peers with other names are refused.
   std::vector<std::string> shards;      // Every member: a cut is complete when all vouch.
   Nanos period = 25ms;
+  Nanos hold_limit = 2ms;                // At most 20 ms.
+  Method method = Method::kBoundedTime;  // The leader's applies.
 };
 
 struct Stats {
@@ -30,7 +38,7 @@ struct Stats {
   // How many replies were held for up to 1 us << index. Each counts in its first bucket only.
   std::vector<std::uint64_t> holds;
   Nanos longest_hold{};
-  std::uint64_t long_holds = 0;  // Allowed past 2 ms, because no cut had completed for 15 s.
+  std::uint64_t long_holds = 0;  // Allowed past the limit, because no cut had completed for 15 s.
   // At the leader: the shards that did not vouch, once no cut has completed for 1 s.
   std::vector<std::string> blocking_shards;
   Nanos period{};

@@ -6,11 +6,11 @@
 namespace tidemark::cut {
 namespace {
 
-constexpr Nanos kLimit = 2ms;
 constexpr Nanos kPatientLimit = 20ms;
-constexpr Nanos kLeastLateness = 250us;
+constexpr Nanos kLeastLateness = 200us;
 constexpr Nanos kMostLateness = 500us;
 constexpr Nanos kTimerPadding = 15us;  // Timers run on another clock, which may be slewed.
+constexpr Nanos kSlowHold = 1ms;
 constexpr std::size_t kBuckets = 16;
 
 std::size_t bucket_of(Nanos held) {
@@ -20,19 +20,20 @@ std::size_t bucket_of(Nanos held) {
 
 }  // namespace
 
-Holds::Holds(env::Env env, Callback<Ticket> on_release)
+Holds::Holds(env::Env env, Nanos limit, Callback<Ticket> on_release)
     : env_(env),
+      limit_(limit),
       on_release_(std::move(on_release)),
       timer_(env.loop.timer([this] { on_timer(); })),
       histogram_(kBuckets) {}
 
 Nanos Holds::longest_allowed(bool patient) const {
-  return (patient ? kPatientLimit : kLimit) -
+  return (patient ? kPatientLimit : limit_) - kTimerPadding -
          std::clamp(2 * mean_lateness_, kLeastLateness, kMostLateness);
 }
 
 void Holds::add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callback<> reply) {
-  if (until - now > kLimit) ++long_holds_;
+  if (until - now > limit_) ++long_holds_;
   held_.push_back({&owner, ticket, now, until, std::move(reply)});
   if (!timer_->is_set() || until < timer_target_) set_timer(until, now);
 }
@@ -52,6 +53,8 @@ void Holds::release_if(Predicate is_due) {
     const Nanos length = env_.clock.steady() - held.since;
     ++histogram_[bucket_of(length)];
     longest_ = std::max(longest_, length);
+    // A wait for the processor would have delayed this reply anyway.
+    if (std::min(length, held.until - held.since + kLeastLateness) > kSlowHold) ++slow_replies_;
     on_release_(held.ticket);
     held.reply();
   }
@@ -59,7 +62,7 @@ void Holds::release_if(Predicate is_due) {
 
 void Holds::on_timer() {
   const Nanos now = env_.clock.steady();
-  mean_lateness_ += (std::clamp(now - timer_target_, 0ns, kLimit) - mean_lateness_) / 16;
+  mean_lateness_ += (std::clamp(now - timer_target_, 0ns, limit_) - mean_lateness_) / 16;
   release_if([due = std::max(now, timer_target_)](const Held& held) { return held.until <= due; });
   if (held_.empty()) return;
   set_timer(std::ranges::min_element(held_, {}, &Held::until)->until, env_.clock.steady());
@@ -67,6 +70,10 @@ void Holds::on_timer() {
 
 void Holds::release_all_of(const Gate& owner) {
   release_if([&](const Held& held) { return held.owner == &owner; });
+}
+
+void Holds::release_early(const std::function<bool(Ticket)>& is_free) {
+  release_if([&](const Held& held) { return is_free(held.ticket); });
 }
 
 void Holds::fill(Stats& stats) const {

@@ -3,7 +3,9 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "cut/cuts.h"
@@ -13,13 +15,16 @@ namespace tidemark::cut {
 class Holds {
  public:
   // `on_release` runs right before each reply.
-  Holds(env::Env env, Callback<Ticket> on_release);
+  Holds(env::Env env, Nanos limit, Callback<Ticket> on_release);
 
   // The longest hold that still ends within the limit if the timer is as late as it has been.
   Nanos longest_allowed(bool patient) const;
   // Calls `reply` when the timer for `until` fires, even if the clock has stalled short of it.
   void add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callback<> reply);
   void release_all_of(const Gate& owner);
+  void release_early(const std::function<bool(Ticket)>& is_free);
+  // How many were held for over 1 ms, since the last call.
+  std::uint32_t take_slow_replies() { return std::exchange(slow_replies_, 0); }
   void fill(Stats& stats) const;
 
  private:
@@ -37,6 +42,7 @@ class Holds {
   void release_if(Predicate is_due);
 
   env::Env env_;
+  Nanos limit_;
   Callback<Ticket> on_release_;
   std::deque<Held> held_;
   std::unique_ptr<env::Timer> timer_;
@@ -44,6 +50,7 @@ class Holds {
   Nanos mean_lateness_{};
   std::vector<std::uint64_t> histogram_;
   Nanos longest_{};
+  std::uint32_t slow_replies_ = 0;
   std::uint64_t long_holds_ = 0;
 };
 

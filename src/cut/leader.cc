@@ -31,8 +31,9 @@ Leader::Leader(env::Env env, const Options& options)
     : env_(env),
       options_(options),
       term_(Term{rule_holds("random-term") ? env.loop.random() : 1}),
-      schedule_(options.period, options.site_nodes.size(), env.clock.steady()),
+      schedule_(options, env.clock.steady()),
       tally_(options.shards.size()),
+      holding_(options.shards.size()),
       last_declined_(options.shards.size(), Nanos::min()),
       timer_(env.loop.timer([this] { advance(); })) {}
 
@@ -80,6 +81,7 @@ Status Leader::on_message(const std::string& node, const env::Message& message) 
   if (parsed->has_probe()) {
     wire::ToMember reply;
     reply.mutable_echo()->set_time(now.count());
+    reply.mutable_echo()->set_turnaround((now - message.arrived.value_or(now)).count());
     reply.set_idle(schedule_.is_idle());
     session.channel->send({.head = reply.SerializeAsString()});
     session.bound_width = Nanos{parsed->probe().bound_width()};
@@ -87,6 +89,7 @@ Status Leader::on_message(const std::string& node, const env::Message& message) 
   if (parsed->has_hello()) on_hello(node, parsed->hello());
   if (parsed->has_claim()) TRY(on_claim(session, parsed->claim()));
   if (parsed->has_verdict()) on_verdict(session, parsed->verdict());
+  if (parsed->has_holding()) on_holding(session, Nanos{parsed->holding()});
   if (parsed->wrote()) schedule_.note_write(now);
   roster_changed_ |= std::exchange(session.silent, false);
   advance();
@@ -117,9 +120,25 @@ Status Leader::on_claim(Session& session, const wire::Claim& claim) {
 
 void Leader::on_verdict(const Session& session, const wire::Verdict& verdict) {
   tally_.raise_number(verdict.highest_number());
-  if (verdict.vouches()) return tally_.vouch(Nanos{verdict.time()}, session.shards);
-  tally_.fail(Nanos{verdict.time()});
-  for (const std::uint32_t shard : session.shards) last_declined_[shard] = env_.clock.steady();
+  schedule_.note_replies(verdict.requests(), verdict.slow_replies());
+  const Nanos time{verdict.time()};
+  if (verdict.vouches()) return tally_.vouch(time, session.shards);
+  if (options_.method == Method::kBarrier && !tally_.is_open(time)) return;
+  // A node that gives up on a barrier was kept waiting by those that have not marked it.
+  for (const auto shard : holding_.is_open(time) ? holding_.missing(time) : session.shards) {
+    last_declined_[shard] = env_.clock.steady();
+  }
+  tally_.fail(time);
+}
+
+void Leader::on_holding(const Session& session, Nanos time) {
+  holding_.vouch(time, session.shards);
+  for (const Outcome& outcome : holding_.take_outcomes()) {
+    if (outcome.number == 0) continue;
+    wire::ToMember news;
+    news.set_release(outcome.time.count());
+    broadcast(news);
+  }
 }
 
 std::vector<std::uint32_t> Leader::unready_shards() const {
@@ -142,7 +161,7 @@ std::vector<std::uint32_t> Leader::unready_shards() const {
 void Leader::time_out_cuts(Nanos now) {
   const auto oldest = tally_.oldest_open();
   if (!oldest || now < *oldest + kVouchTimeout) return;
-  const auto missing = tally_.missing(*oldest);
+  const auto missing = (holding_.is_open(*oldest) ? holding_ : tally_).missing(*oldest);
   for (const std::uint32_t shard : missing) last_declined_[shard] = now;
   for (auto& [node, session] : sessions_) {
     session.silent |=
@@ -164,21 +183,13 @@ void Leader::advance() {
     wire::Outcome& sent = *news.add_outcomes();
     sent.set_time(outcome.time.count());
     sent.set_number(outcome.number);
+    holding_.fail(outcome.time);
     if (outcome.number != 0) schedule_.note_complete(now);
     schedule_.update_idleness(now);
   }
   // An announcement that is nearly due rides with the outcomes, which saves a message.
   const Nanos early = news.outcomes().empty() ? 0ns : schedule_.notice();
-  if (ready_ && now + early >= schedule_.announce_by()) {
-    const auto [time, patient] = schedule_.take_next(now);
-    tally_.open(time);
-    news.mutable_announcement()->set_time(time.count());
-    news.mutable_announcement()->set_patient(patient);
-    if (patient &&
-        std::exchange(warned_since_, schedule_.last_complete()) != schedule_.last_complete()) {
-      env_.log.warn("no cut has completed for 15 s: one may hold replies up to 20 ms");
-    }
-  }
+  if (ready_ && now + early >= schedule_.announce_by()) announce(now, *news.mutable_announcement());
   if (news.has_announcement() || !news.outcomes().empty()) broadcast(news);
 
   Nanos next = ready_ ? schedule_.announce_by() : Nanos::max();
@@ -186,6 +197,19 @@ void Leader::advance() {
   if (next == Nanos::max()) return timer_->cancel();
   if (std::exchange(timer_target_, next) != next || !timer_->is_set()) {
     timer_->set(std::max(next - now, 0ns));
+  }
+}
+
+void Leader::announce(Nanos now, wire::Announcement& announcement) {
+  const auto [time, patient] = schedule_.take_next(now);
+  tally_.open(time);
+  announcement.set_time(time.count());
+  announcement.set_patient(patient);
+  announcement.set_barrier(options_.method == Method::kBarrier);
+  if (announcement.barrier()) holding_.open(time);
+  if (patient &&
+      std::exchange(warned_since_, schedule_.last_complete()) != schedule_.last_complete()) {
+    env_.log.warn("no cut has completed for 15 s: one may hold replies up to 20 ms");
   }
 }
 

@@ -37,6 +37,7 @@ class Leader {
   void on_hello(const std::string& node, const wire::Hello& hello);
   Status on_claim(Session& session, const wire::Claim& claim);
   void on_verdict(const Session& session, const wire::Verdict& verdict);
+  void on_holding(const Session& session, Nanos time);
   void drop(const std::string& node);
   void log_refusal(const std::string& node, const std::string& reason);
 
@@ -45,6 +46,7 @@ class Leader {
   void time_out_cuts(Nanos now);
   // Sends what was decided, announces the next cut if it is due, and sets the timer.
   void advance();
+  void announce(Nanos now, wire::Announcement& announcement);
   void broadcast(wire::ToMember& news);
 
   env::Env env_;
@@ -52,6 +54,7 @@ class Leader {
   Term term_;
   Schedule schedule_;
   Tally tally_;
+  Tally holding_;  // Who has marked each barrier.
   std::map<std::string, Session> sessions_;
   bool ready_ = false;                                  // unready_shards() is empty.
   bool roster_changed_ = false;                         // ready_ is out of date.

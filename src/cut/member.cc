@@ -9,8 +9,6 @@ constexpr int kExchangesBeforeClaim = 4;
 constexpr Nanos kLongestProbeGap = 300ms;  // Above the idle period, whose checks then suffice.
 constexpr Nanos kShortestProbeGap = 10ms;
 constexpr Nanos kWideBound = 1ms;
-constexpr Nanos kRetryStep = 200us;
-constexpr int kMostRetrySteps = 16;
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
 constexpr Nanos kDelayAfterRefusal = 1s;
 
@@ -19,13 +17,9 @@ constexpr Nanos kDelayAfterRefusal = 1s;
 Member::Member(env::Env env, const Options& options)
     : env_(env),
       options_(options),
-      timeline_(env, bound_,
+      timeline_(env, bound_, options.hold_limit,
                 {.on_gates_changed = [this] { claim(); },
-                 .on_check_due =
-                     [this] {
-                       retries_ = 0;
-                       probe_soon();
-                     },
+                 .on_check_due = [this] { probe_soon(); },
                  .on_verdict = [this](Nanos time, bool vouches) { send_verdict(time, vouches); },
                  .on_request = [this] { wake_timer_->set(kWakeDelay); }}),
       dialer_(env, kService, {},
@@ -73,7 +67,7 @@ void Member::give_up(const std::string& reason) {
 }
 
 void Member::on_message(const env::Message& message) {
-  const Nanos received = env_.clock.steady();
+  const Nanos received = message.arrived.value_or(env_.clock.steady());
   const auto parsed = parse_to_member(message.head);
   if (!parsed) return give_up(parsed.error().message);
   if (!parsed->refusal().empty()) return give_up(parsed->refusal());
@@ -85,19 +79,29 @@ void Member::on_message(const env::Message& message) {
     logged_reason_.clear();
     return probe_soon();
   }
+  const Term term = *term_;  // A gate's event may change the leader.
   if (parsed->has_echo()) {
     const Probe probe = *std::exchange(probe_, std::nullopt);
-    on_echo({probe.sent, Nanos{parsed->echo().time()}, received}, probe.marked);
+    on_echo(
+        {probe.sent, Nanos{parsed->echo().time()}, received, Nanos{parsed->echo().turnaround()}},
+        probe.marked);
   }
-  if (parsed->has_announcement()) {
-    const auto& announcement = parsed->announcement();
-    timeline_.announce({*term_, Nanos{announcement.time()}}, announcement.patient());
-  }
+  if (parsed->has_release()) timeline_.release_barrier({term, Nanos{parsed->release()}});
+  if (parsed->has_announcement() && term_) on_announcement(parsed->announcement());
   if (!std::exchange(leader_is_idle_, parsed->idle())) wake_leader_on_write();
-  const Term term = *term_;  // A gate's event may change the leader.
   for (const auto& outcome : parsed->outcomes()) {
     timeline_.decide({term, Nanos{outcome.time()}}, outcome.number());
   }
+}
+
+void Member::on_announcement(const wire::Announcement& announcement) {
+  const CutId id{*term_, Nanos{announcement.time()}};
+  leader_uses_barriers_ = announcement.barrier();
+  if (!announcement.barrier()) return timeline_.announce(id, announcement.patient());
+  if (!timeline_.raise_barrier(id, announcement.patient())) return;
+  wire::ToLeader message;
+  message.set_holding(announcement.time());
+  send(message);
 }
 
 void Member::on_echo(const Exchange& exchange, Ticket marked) {
@@ -108,28 +112,28 @@ void Member::on_echo(const Exchange& exchange, Ticket marked) {
     claim();
   }
   if (first_exchanges_ < kExchangesBeforeClaim || timeline_.needs_check()) {
-    retries_ = std::min(retries_ + 1, kMostRetrySteps);
-    probe_soon();
+    probe();
   } else {
-    retries_ = 0;
     probe_timer_->set(probe_gap());
   }
 }
 
 // A wide bound has no room for the drift allowance of old exchanges, so it is kept fresh.
 Nanos Member::probe_gap() const {
-  if (leader_is_idle_ || bound_.width(env_.clock.steady()) < kWideBound) return kLongestProbeGap;
+  if (leader_is_idle_ || leader_uses_barriers_) return kLongestProbeGap;
+  if (bound_.width(env_.clock.steady()) < kWideBound) return kLongestProbeGap;
   return std::clamp(8 * probe_spread(options_.site_nodes.size()), kShortestProbeGap,
                     kLongestProbeGap);
 }
 
 void Member::probe_soon() {
   if (probe_) return;  // Its echo decides whether another is needed.
-  const Nanos spread = probe_spread(options_.site_nodes.size()) + retries_ * kRetryStep + 1ns;
+  const Nanos spread = probe_spread(options_.site_nodes.size()) + 1ns;
   probe_timer_->set(Nanos{env_.loop.random() % spread.count()});
 }
 
 void Member::probe() {
+  probe_timer_->cancel();
   wire::ToLeader message;
   message.mutable_probe()->set_bound_width(bound_.width(env_.clock.steady()).value_or(0ns).count());
   probe_ = {env_.clock.steady(), timeline_.newest_marked()};
@@ -149,6 +153,8 @@ void Member::send_verdict(Nanos time, bool vouches) {
   message.mutable_verdict()->set_time(time.count());
   message.mutable_verdict()->set_vouches(vouches);
   message.mutable_verdict()->set_highest_number(timeline_.highest_number());
+  message.mutable_verdict()->set_requests(timeline_.take_requests());
+  message.mutable_verdict()->set_slow_replies(timeline_.take_slow_replies());
   message.set_wrote(timeline_.take_wrote());
   leader_is_idle_ &= !message.wrote();
   send(message);

@@ -33,6 +33,7 @@ class Member {
   void greet();
   void on_message(const env::Message& message);
   void on_echo(const Exchange& exchange, Ticket marked);
+  void on_announcement(const wire::Announcement& announcement);
   void give_up(const std::string& reason);
   void probe();
   Nanos probe_gap() const;
@@ -55,8 +56,8 @@ class Member {
   std::optional<Term> term_;
   std::optional<Probe> probe_;  // The one in flight.
   int first_exchanges_ = 0;
-  int retries_ = 0;
   bool leader_is_idle_ = false;
+  bool leader_uses_barriers_ = false;
 };
 
 }  // namespace tidemark::cut

@@ -9,7 +9,7 @@ namespace tidemark::cut {
 void OpenCut::note_outside_reply(Nanos now) {
   if (!guards_replies()) return;
   first_outside_reply = now;
-  if (now <= window.closes) spoiled = true;
+  if (now <= window.passed && rule_holds("early-reply-spoils")) spoiled = true;
 }
 
 bool OpenCut::check(const Exchange& exchange) {
@@ -27,6 +27,7 @@ bool OpenCut::check(const Exchange& exchange) {
 }
 
 Nanos OpenCut::not_before() const {
+  if (is_barrier) return marked_at_boot;  // No outside reply went before every node had marked.
   const Nanos late = std::max(marked_at - std::min(window.opens, checked_opens), 0ns);
   return marked_at_boot - late - late / 500;  // The boot clock may be slewed against the steady.
 }

@@ -3,6 +3,8 @@
 // The window is fixed when the cut is announced, from earlier exchanges. The node vouches once
 // later exchanges agree that its last inside request preceded the cut's time and that its first
 // outside reply followed it. One clock fault can falsify the earlier or the later ones, not both.
+//
+// A barrier's window opens when it is announced, and only the leader's release shows it passed.
 #pragma once
 
 #include <cstdint>
@@ -20,6 +22,7 @@ struct OpenCut {
   CutId id;
   Window window;
   bool patient = false;
+  bool is_barrier = false;
   Ticket ticket{};  // Requests with this ticket or a higher one are outside.
   State state = State::kAnnounced;
   bool spoiled = false;  // The node will not vouch, so nothing is held for it any more.

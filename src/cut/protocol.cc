@@ -39,6 +39,7 @@ Result<wire::ToMember> parse_to_member(const Bytes& bytes) {
     return is_sane_time(outcome.time()) && is_sane_number(outcome.number());
   };
   if (!is_sane_time(message.echo().time()) || !is_sane_time(message.announcement().time()) ||
+      !is_sane_time(message.echo().turnaround()) || message.echo().turnaround() < 0 ||
       !std::ranges::all_of(message.outcomes(), is_sane)) {
     return fail("a cut message holds a time or a number out of range");
   }

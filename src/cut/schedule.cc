@@ -15,15 +15,15 @@ constexpr Nanos kWidestUsableBound = 20ms;
 constexpr Nanos kPatientAfter = 15s;
 constexpr Nanos kPatientRetry = 1s;
 
-// Replies wait longer than this in one part in kLongHoldShare of the time: outside the p99.
-constexpr Nanos kLongHold = 1ms;
-constexpr int kLongHoldShare = 125;
+constexpr double kSlowShare = 0.008;  // Of replies held for over 1 ms: outside the p99.
+constexpr double kFade = 0.9;
 
 }  // namespace
 
-Schedule::Schedule(Nanos shortest_period, std::size_t nodes, Nanos now)
-    : shortest_period_(shortest_period),
-      nodes_(nodes),
+Schedule::Schedule(const Options& options, Nanos now)
+    : shortest_period_(options.period),
+      uses_barriers_(options.method == Method::kBarrier),
+      nodes_(options.site_nodes.size()),
       last_time_(now),
       last_write_(now),
       last_complete_(now),
@@ -34,6 +34,11 @@ void Schedule::note_write(Nanos now) {
   idle_ = false;
 }
 
+void Schedule::note_replies(std::uint32_t all, std::uint32_t slow) {
+  recent_.replies += all;
+  recent_.slow_replies += slow;
+}
+
 void Schedule::note_widest_bound(Nanos width) {
   widest_bound_ = std::clamp(width, 0ns, kWidestUsableBound);
 }
@@ -41,15 +46,26 @@ void Schedule::note_widest_bound(Nanos width) {
 void Schedule::update_idleness(Nanos now) { idle_ = now - last_write_ > kIdleAfter; }
 
 Nanos Schedule::period() const {
-  const Nanos needed = std::max(kPeriodPerNode * static_cast<std::int64_t>(nodes_),
-                                (widest_bound_ - kLongHold) * kLongHoldShare);
+  const Nanos needed =
+      std::max(kPeriodPerNode * static_cast<std::int64_t>(nodes_), period_for_holds_);
   return std::max(shortest_period_, idle_ ? kLongestPeriod : std::min(needed, kLongestPeriod));
 }
 
-Nanos Schedule::notice() const { return kLeastNotice + widest_bound_ + probe_spread(nodes_); }
+Nanos Schedule::notice() const {
+  return uses_barriers_ ? 0ns : kLeastNotice + widest_bound_ + probe_spread(nodes_);
+}
 
 Schedule::Next Schedule::take_next(Nanos now) {
-  last_time_ = std::max(last_time_ + period(), now + notice());
+  const Nanos time = std::max(last_time_ + period(), now + notice());
+  if (recent_.replies > 0 && recent_.cuts > 0) {
+    const double mean_period = recent_.seconds / recent_.cuts;
+    const double seconds = mean_period * recent_.slow_replies / recent_.replies / kSlowShare;
+    period_for_holds_ = duration_cast<Nanos>(std::min(seconds, 1.0) * 1s);
+  }
+  recent_ = {recent_.cuts * kFade + 1,
+             recent_.seconds * kFade + to_seconds(std::min(time - last_time_, kLongestPeriod)),
+             recent_.replies * kFade, recent_.slow_replies * kFade};
+  last_time_ = time;
   const bool patient =
       now - last_complete_ >= kPatientAfter && now - last_patient_ >= kPatientRetry;
   if (patient) last_patient_ = now;

@@ -3,7 +3,7 @@
 
 #include <cstddef>
 
-#include "base/units.h"
+#include "cut/cuts.h"
 
 namespace tidemark::cut {
 
@@ -14,10 +14,11 @@ class Schedule {
     bool patient;
   };
 
-  Schedule(Nanos shortest_period, std::size_t nodes, Nanos now);
+  Schedule(const Options& options, Nanos now);
 
   void note_write(Nanos now);
   void note_complete(Nanos now) { last_complete_ = now; }
+  void note_replies(std::uint32_t all, std::uint32_t slow);
   void note_widest_bound(Nanos width);
   // Call only when is_idle() is about to reach every member, since they must end the idleness.
   void update_idleness(Nanos now);
@@ -31,7 +32,18 @@ class Schedule {
   Next take_next(Nanos now);
 
  private:
+  // Sums over the recent cuts, in which older ones fade.
+  struct Recent {
+    double cuts = 0;
+    double seconds = 0;
+    double replies = 0;
+    double slow_replies = 0;
+  };
+
   Nanos shortest_period_;
+  bool uses_barriers_;
+  Recent recent_;
+  Nanos period_for_holds_{};
   std::size_t nodes_;
   Nanos widest_bound_{};
   Nanos last_time_;

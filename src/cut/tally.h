@@ -32,6 +32,7 @@ class Tally {
 
   // What was decided since the last call, in order.
   std::vector<Outcome> take_outcomes();
+  bool is_open(Nanos time) const { return open_.contains(time); }
   std::optional<Nanos> oldest_open() const;
   std::vector<std::uint32_t> missing(Nanos open_time) const;
 

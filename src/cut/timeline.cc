@@ -12,7 +12,7 @@ namespace {
 using State = OpenCut::State;
 
 constexpr std::size_t kMostOpenCuts = 64;
-constexpr int kMostChecks = 24;
+constexpr int kMostChecks = 48;
 constexpr Nanos kDecisionTimeout = 300ms;  // From the mark. The leader's own is shorter.
 
 // When the timer has work for this cut.
@@ -20,16 +20,17 @@ Nanos next_step(const OpenCut& cut) {
   if (cut.spoiled) return Nanos::min();
   if (cut.state == State::kAnnounced) return cut.window.opens;
   const Nanos timeout = cut.marked_at + kDecisionTimeout;
-  return cut.state == State::kMarked ? std::min(cut.window.closes, timeout) : timeout;
+  return cut.state == State::kMarked && !cut.is_barrier ? std::min(cut.window.closes, timeout)
+                                                        : timeout;
 }
 
 }  // namespace
 
-Timeline::Timeline(env::Env env, const ClockBound& bound, Events events)
+Timeline::Timeline(env::Env env, const ClockBound& bound, Nanos hold_limit, Events events)
     : env_(env),
       bound_(bound),
       events_(std::move(events)),
-      holds_(env, [this](Ticket ticket) { note_reply(ticket, env_.clock.steady()); }),
+      holds_(env, hold_limit, [this](Ticket ticket) { note_reply(ticket, env_.clock.steady()); }),
       timer_(env.loop.timer([this] { advance(); })) {}
 
 // A gate's event may add or destroy gates.
@@ -59,13 +60,14 @@ void Timeline::remove_gate(std::uint32_t shard, const ShardGate& gate) {
 
 Ticket Timeline::sequence() {
   mark_due(/*for_request=*/true);
+  ++requests_;
   if (watching_requests_) {
     watching_requests_ = false;
     events_.on_request();
   }
   if (!rule_holds("marks-are-final")) {
     for (const OpenCut& cut : cuts_) {
-      const auto window = bound_.window(cut.id.time, last_request_, cut.patient);
+      const auto window = window_of(cut.id.time, cut.patient);
       if (cut.ticket == newest_marked_ && window && last_request_ < window->opens) return Ticket{};
     }
   }
@@ -107,7 +109,9 @@ Nanos Timeline::release_time(Ticket ticket, Nanos now) {
   Nanos until = now;
   for (OpenCut& cut : cuts_) {
     if (cut.ticket > ticket || !cut.guards_replies() || now > cut.window.closes) continue;
-    if (cut.window.closes - now < holds_.longest_allowed(cut.patient)) {
+    const Nanos deadline = now + holds_.longest_allowed(cut.patient);
+    if (cut.is_barrier || cut.window.passed < deadline) {
+      cut.window.closes = std::min(cut.window.closes, deadline);
       until = std::max(until, cut.window.closes + 1ns);
     } else {
       cut.spoiled = true;  // Holding for part of the window would buy nothing.
@@ -125,11 +129,13 @@ void Timeline::note_reply(Ticket ticket, Nanos now) {
   }
 }
 
+bool Timeline::is_guarded(Ticket ticket) const {
+  return std::ranges::any_of(
+      cuts_, [&](const OpenCut& cut) { return cut.ticket <= ticket && cut.guards_replies(); });
+}
+
 bool Timeline::may_reply(Ticket ticket) {
-  const auto guards = [&](const OpenCut& cut) {
-    return cut.ticket <= ticket && cut.guards_replies();
-  };
-  if (!rule_holds("hold-replies") || std::ranges::none_of(cuts_, guards)) return true;
+  if (!rule_holds("hold-replies") || !is_guarded(ticket)) return true;
   const Nanos now = env_.clock.steady();
   if (release_time(ticket, now) > now) return false;
   note_reply(ticket, now);
@@ -148,16 +154,41 @@ void Timeline::withdraw(Ticket cut) {
   set_timer();
 }
 
-void Timeline::announce(CutId id, bool patient) {
-  const auto window = bound_.window(id.time, env_.clock.steady(), patient);
+std::optional<Window> Timeline::window_of(Nanos time, bool patient) const {
+  return bound_.window(time, env_.clock.steady(), holds_.longest_allowed(patient), patient);
+}
+
+void Timeline::announce(CutId id, bool patient) { open(id, patient, window_of(id.time, patient)); }
+
+bool Timeline::raise_barrier(CutId id, bool patient) {
+  const Nanos now = env_.clock.steady();
+  last_request_ = std::min(last_request_, now - 1ns);
+  if (!open(id, patient, Window{now, Nanos::max(), Nanos::max()})) return false;
+  cuts_.back().is_barrier = true;
+  mark_due(/*for_request=*/false);
+  return true;
+}
+
+void Timeline::release_barrier(CutId id) {
+  const auto cut = std::ranges::find(cuts_, id, &OpenCut::id);
+  if (cut == cuts_.end() || !cut->is_barrier || cut->state != State::kMarked) return;
+  if (cut->spoiled) return;
+  cut->replies_confirmed = true;
+  cut->state = State::kVouched;
+  holds_.release_early([this](Ticket ticket) { return !is_guarded(ticket); });
+  events_.on_verdict(id.time, true);
+}
+
+bool Timeline::open(CutId id, bool patient, std::optional<Window> window) {
   if (!window || cuts_.size() >= kMostOpenCuts || last_request_ >= window->opens) {
     events_.on_verdict(id.time, false);
-    return;
+    return false;
   }
   newest_announced_ = Ticket{std::to_underlying(newest_announced_) + 1};
   cuts_.push_back({.id = id, .window = *window, .patient = patient, .ticket = newest_announced_});
   next_opening_ = std::min(next_opening_, window->opens);
   set_timer();
+  return true;
 }
 
 void Timeline::check(const Exchange& exchange, Ticket marked) {
@@ -188,6 +219,7 @@ void Timeline::decide(CutId id, std::uint64_t number) {
         [&](ShardGate& gate) { gate.complete(cut.ticket, {id, number}, cut.not_before()); });
   } else {
     forget(cut.ticket);
+    holds_.release_early([this](Ticket ticket) { return !is_guarded(ticket); });
   }
   set_timer();
   for_each_gate([](ShardGate& gate) { gate.report_decided(); });
@@ -215,7 +247,7 @@ void Timeline::advance() {
     if (cut.spoiled) {
       if (cut.state != State::kVouched) events_.on_verdict(cut.id.time, false);
       forget(cut.ticket);
-    } else if (cut.state == State::kMarked && now >= cut.window.closes) {
+    } else if (cut.state == State::kMarked && !cut.is_barrier && now >= cut.window.closes) {
       cut.state = State::kChecking;
       check_due = true;
     }

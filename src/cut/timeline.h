@@ -25,7 +25,7 @@ class Timeline {
     Callback<> on_request;  // Once after each watch_requests().
   };
 
-  Timeline(env::Env env, const ClockBound& bound, Events events);
+  Timeline(env::Env env, const ClockBound& bound, Nanos hold_limit, Events events);
 
   // For the gates. Of the gates' events, these call only head and on_marked.
   void add_gate(std::uint32_t shard, ShardGate& gate);
@@ -38,6 +38,9 @@ class Timeline {
 
   // For the link.
   void announce(CutId id, bool patient);
+  // Marks the cut at once. False if it was declined.
+  bool raise_barrier(CutId id, bool patient);
+  void release_barrier(CutId id);
   // `marked` is what newest_marked() was when the exchange began.
   void check(const Exchange& exchange, Ticket marked);
   void decide(CutId id, std::uint64_t number);  // Zero: it failed.
@@ -45,6 +48,8 @@ class Timeline {
   void abandon();
   void watch_requests() { watching_requests_ = true; }
   bool take_wrote();
+  std::uint32_t take_requests() { return std::exchange(requests_, 0); }
+  std::uint32_t take_slow_replies() { return holds_.take_slow_replies(); }
   bool needs_check() const;
   Ticket newest_marked() const { return newest_marked_; }
   std::uint64_t highest_number() const { return highest_number_; }
@@ -52,6 +57,9 @@ class Timeline {
   void fill(Stats& stats) const;
 
  private:
+  bool open(CutId id, bool patient, std::optional<Window> window);
+  std::optional<Window> window_of(Nanos time, bool patient) const;
+  bool is_guarded(Ticket ticket) const;
   // Marks the cuts whose windows have opened. A request is inside all the others.
   void mark_due(bool for_request);
   // When the ticket's reply may go. Spoils the cuts that it cannot wait for.
@@ -75,6 +83,7 @@ class Timeline {
   Ticket newest_marked_{};
   Nanos next_opening_ = Nanos::max();
   Nanos last_request_{};
+  std::uint32_t requests_ = 0;
   bool watching_requests_ = false;
   std::uint64_t highest_number_ = 0;
   std::uint64_t marked_ = 0;

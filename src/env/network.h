@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/callback.h"
@@ -16,6 +17,8 @@ namespace tidemark::env {
 struct Message {
   Bytes head;  // A protobuf message.
   Bytes body;  // Bulk data, if any.
+  // On a received message, where known: a steady reading by which it had reached this machine.
+  std::optional<Nanos> arrived;
 };
 inline constexpr std::uint64_t kMaxMessageBytes = 64 * kMiB;  // A larger one closes the channel.
 

@@ -40,7 +40,7 @@ Connection::Connection(Transport& transport, Owner& owner, std::unique_ptr<Socke
 }
 
 void Connection::start_tls(TlsStream::Side side) {
-  tls_.emplace(transport_.identity.context(), socket_->descriptor(), side);
+  tls_.emplace(transport_.identity.context(), socket_->descriptor(), side, transport_.clock);
   tune_for_bulk();
   transport_.turns.take(lifetime_.guard([this] { shake_hands(); }));
 }
@@ -120,7 +120,9 @@ void Connection::read_slice() {
     }
     if (parser_.state() == FrameParser::State::kHasFrame) {
       greeting_timer_.reset();
-      owner_->on_frame(*this, parser_.take());
+      Frame frame = parser_.take();
+      frame.message.arrived = tls_->arrival();
+      owner_->on_frame(*this, std::move(frame));
       if (alive.expired()) return;
       if (!tls_->has_read_ahead()) return wait_to_read();  // Saves a read that finds nothing.
       spent += kFrameCostBytes;

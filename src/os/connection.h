@@ -16,6 +16,7 @@ namespace tidemark::os {
 
 // What the connections of one network share.
 struct Transport {
+  const env::Clock& clock;
   Reactor& reactor;
   std::string group;
   TlsIdentity identity;

@@ -16,7 +16,8 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
              Reactor& reactor, NetworkLimits limits)
       : config_(config),
         limits_(limits),
-        transport_{reactor, config.group, std::move(identity), {clock, reactor}, limits.greeting} {}
+        transport_{clock,          reactor, config.group, std::move(identity), {clock, reactor},
+                   limits.greeting} {}
 
   Status open_port(const config::Address& address) {
     auto listener = transport_.reactor.listen(address, [this](std::unique_ptr<Socket> socket) {

@@ -3,6 +3,10 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <array>
+#include <cstring>
+#include <utility>
+
 #include "base/check.h"
 
 namespace tidemark::os {
@@ -12,15 +16,33 @@ constexpr std::size_t kReadAheadBytes = 64 * kKiB;
 // One AES-GCM key is good for 2^24 records (RFC 8446, 5.5), which a busy stream sends in minutes.
 constexpr std::uint64_t kWritesPerKey = 1 << 14;
 
-// A BIO that appends to the Bytes in its data pointer.
-const BIO_METHOD* appending_method() {
+std::optional<Nanos> stamp_of(const msghdr& header) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
+  timespec stamp{};
+  std::memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
+  return std::chrono::seconds(stamp.tv_sec) + Nanos(stamp.tv_nsec);
+}
+
+}  // namespace
+
+// A BIO that reads from the socket of the stream in its data pointer, and appends to its buffer.
+const BIO_METHOD* TlsStream::method() {
   static const BIO_METHOD* const kMethod = [] {
-    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "append");
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tidemark");
     BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
-      static_cast<Bytes*>(BIO_get_data(bio))->append(data, size);
+      static_cast<TlsStream*>(BIO_get_data(bio))->unsent_.append(data, size);
       return size;
     });
-    BIO_meth_set_ctrl(method, [](BIO*, int command, long, void*) -> long {
+    BIO_meth_set_read(method, [](BIO* bio, char* data, int size) {
+      const int count = static_cast<TlsStream*>(BIO_get_data(bio))->receive({data, data + size});
+      BIO_clear_retry_flags(bio);
+      if (count < 0 && errno == EAGAIN) BIO_set_retry_read(bio);
+      if (count == 0) BIO_set_flags(bio, BIO_FLAGS_IN_EOF);
+      return count;
+    });
+    BIO_meth_set_ctrl(method, [](BIO* bio, int command, long, void*) -> long {
+      if (command == BIO_CTRL_EOF) return BIO_test_flags(bio, BIO_FLAGS_IN_EOF) != 0 ? 1 : 0;
       return command == BIO_CTRL_FLUSH ? 1 : 0;
     });
     return method;
@@ -28,15 +50,27 @@ const BIO_METHOD* appending_method() {
   return kMethod;
 }
 
-}  // namespace
+int TlsStream::receive(std::span<char> out) {
+  iovec part{out.data(), out.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr header{.msg_iov = &part,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  arrivals_.before_read();
+  const ssize_t count = TEMP_FAILURE_RETRY(recvmsg(socket_, &header, 0));
+  if (count > 0) arrivals_.after_read(stamp_of(header), std::cmp_less(count, out.size()));
+  return static_cast<int>(count);
+}
 
-TlsStream::TlsStream(SSL_CTX* context, int socket, Side side)
-    : socket_(socket), ssl_(SSL_new(context)) {
-  BIO* in = BIO_new_socket(socket, BIO_NOCLOSE);
-  BIO* out = BIO_new(appending_method());
-  CHECK(ssl_ && in && out);
-  BIO_set_data(out, &unsent_);
-  SSL_set_bio(ssl_.get(), in, out);
+TlsStream::TlsStream(SSL_CTX* context, int socket, Side side, const env::Clock& clock)
+    : socket_(socket), arrivals_(clock), ssl_(SSL_new(context)) {
+  const int yes = 1;
+  setsockopt(socket, SOL_SOCKET, SO_TIMESTAMPNS, &yes, sizeof yes);
+  BIO* bio = BIO_new(method());
+  CHECK(ssl_ && bio);
+  BIO_set_data(bio, this);
+  SSL_set_bio(ssl_.get(), bio, bio);
   SSL_set_read_ahead(ssl_.get(), 1);
   SSL_set_default_read_buffer_len(ssl_.get(), kReadAheadBytes);
   // Frames carry their length, so an end without notice cannot pass off half a message.

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/units.h"
+#include "os/arrival_clock.h"
 #include "os/tls_context.h"
 #include "pki/subject.h"
 
@@ -14,7 +15,7 @@ class TlsStream {
  public:
   enum class Side { kDialler, kAcceptor };
 
-  TlsStream(SSL_CTX* context, int socket, Side side);
+  TlsStream(SSL_CTX* context, int socket, Side side, const env::Clock& clock);
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
 
@@ -24,15 +25,19 @@ class TlsStream {
   Result<std::size_t> read(std::span<char> out);  // Zero: wait until the socket is readable.
   bool has_read_ahead() const { return SSL_has_pending(ssl_.get()) == 1; }
   std::uint64_t bytes_heard() const { return BIO_number_read(SSL_get_rbio(ssl_.get())); }
+  std::optional<Nanos> arrival() const { return arrivals_.arrival(); }  // Of all read so far.
 
   Status write(ByteView data);  // Encrypts all of it into the buffer.
   Result<bool> flush();         // False: call again once the socket is writable.
   std::size_t unsent_bytes() const { return unsent_.size() - sent_; }
 
  private:
+  static const BIO_METHOD* method();
+  int receive(std::span<char> out);
   Status check_only_waiting(int outcome) const;
 
   int socket_;
+  ArrivalClock arrivals_;
   Bytes unsent_;
   std::size_t sent_ = 0;  // Of unsent_.
   std::uint64_t writes_ = 0;

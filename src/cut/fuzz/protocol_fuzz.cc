@@ -14,10 +14,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   if (const auto message = cut::parse_to_member(bytes)) {
     cut::ClockBound bound;
-    bound.add({1h, Nanos{message->echo().time()}, 1h + 1ms});
-    const auto window = bound.window(Nanos{message->announcement().time()}, 1h + 1ms,
+    bound.add({1h, Nanos{message->echo().time()}, 1h + 1ms, Nanos{message->echo().turnaround()}});
+    const auto window = bound.window(Nanos{message->announcement().time()}, 1h + 1ms, 2ms,
                                      message->announcement().patient());
-    CHECK(window->width() >= 1ms);
+    CHECK(window->passed <= window->closes);
   }
   return 0;
 }

@@ -55,8 +55,35 @@ TEST(Cuts, WideBoundsLengthenThePeriod) {
   site.world.network().inside_sites().delay = {700us, 900us};
   site.start_load({});
   EXPECT_GE(site.whole_cuts_during(3s), 20);
-  EXPECT_GT(site.nodes[0].cuts->stats().period, 50ms);
+  EXPECT_GT(site.nodes[0].cuts->stats().period, 25ms);
+  EXPECT_LT(site.replies_held_over_1ms, site.replies / 100);
   EXPECT_LE(site.longest_hold, 2ms);
+  site.expect_right();
+}
+
+TEST(Cuts, SixtyBusyNodesTwoMillisecondsApartCompleteCuts) {
+  Site site(60);
+  site.world.network().inside_sites().delay = {600us, 1400us};
+  site.start_load({.mean_gap = 10us});
+  site.world.run_for(1s);
+  site.replies = site.replies_held_over_1ms = 0;
+  EXPECT_GE(site.whole_cuts_during(2s), 20);
+  EXPECT_LE(site.longest_hold, 2ms);
+  EXPECT_LT(site.replies_held_over_1ms, site.replies / 100);
+  site.expect_right();
+}
+
+TEST(Cuts, AHigherHoldLimitSuitsASlowerNetwork) {
+  Site site(3);
+  site.world.network().inside_sites().delay = {1500us, 1700us};
+  for (Site::Node& node : site.nodes) {
+    node.options.hold_limit = 4ms;
+    site.restart(node);
+  }
+  site.set_leader("n0");
+  site.start_load({});
+  EXPECT_GE(site.whole_cuts_during(3s), 10);
+  EXPECT_LE(site.longest_hold, 4ms);
   site.expect_right();
 }
 

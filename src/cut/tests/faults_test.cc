@@ -43,10 +43,11 @@ void disturb_a_node(Site& site, std::string& leader) {
   }
 }
 
-class Faults : public testing::TestWithParam<std::uint64_t> {};
+class Faults : public testing::TestWithParam<std::tuple<std::uint64_t, Method>> {};
 
 TEST_P(Faults, CutsStayRightAndKeepCompleting) {
-  Site site(2 + GetParam() % 7, GetParam());
+  const auto [seed, method] = GetParam();
+  Site site(2 + seed % 7, seed, method);
   sim::Random& random = site.world.random();
   site.world.network().inside_sites().delay = {20us, random.between(30us, 700us)};
   site.start_load({.mean_gap = 150us});
@@ -63,7 +64,9 @@ TEST_P(Faults, CutsStayRightAndKeepCompleting) {
   site.expect_right();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Faults, testing::Range<std::uint64_t>(1, 41));
+INSTANTIATE_TEST_SUITE_P(Seeds, Faults,
+                         testing::Combine(testing::Range<std::uint64_t>(1, 41),
+                                          testing::Values(Method::kBoundedTime, Method::kBarrier)));
 
 }  // namespace
 }  // namespace tidemark::cut

@@ -9,11 +9,11 @@
 
 namespace tidemark::cut {
 
-Site::Site(std::size_t size, std::uint64_t seed) : world(seed) {
+Site::Site(std::size_t size, std::uint64_t seed, Method method) : world(seed) {
 #ifdef TIDEMARK_RULE_SWITCHES
   if (const char* rule = std::getenv("TIDEMARK_REMOVE_RULE")) removed_rule = rule;
 #endif
-  Options options{.epoch = 1, .site_nodes = {"spare"}};
+  Options options{.epoch = 1, .site_nodes = {"spare"}, .method = method};
   for (std::size_t i = 0; i < size; ++i) {
     options.site_nodes.push_back(fmt::format("n{}", i));
     options.shards.push_back(fmt::format("s{}", i));
@@ -105,6 +105,8 @@ void Site::reply(Node& node, Ticket ticket, std::size_t shown_write) {
     Nanos& shown = history.journals[node.shard][shown_write].shown;
     shown = std::min(shown, world.now());
     longest_hold = std::max(longest_hold, world.now() - ready);
+    ++replies;
+    if (world.now() - ready > 1ms) ++replies_held_over_1ms;
     if (is_loaded_ && world.random().chance(load_.dependents))
       submit(world.random().pick(nodes), false);
   });

@@ -32,7 +32,7 @@ class Site {
     sim::Delay disk{0us, 60us};  // From sequencing to the reply being ready.
   };
 
-  explicit Site(std::size_t size, std::uint64_t seed = 1);
+  explicit Site(std::size_t size, std::uint64_t seed = 1, Method method = Method::kBoundedTime);
   ~Site();
 
   Node& add_node(const std::string& name, const std::string& shard, Options options);
@@ -51,6 +51,8 @@ class Site {
   std::deque<Node> nodes;
   History history;
   Nanos longest_hold{};  // In true time.
+  std::size_t replies = 0;
+  std::size_t replies_held_over_1ms = 0;
 
  private:
   void arrive();

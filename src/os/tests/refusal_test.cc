@@ -97,7 +97,7 @@ class BadCaller : public Refusal {
   void open(const TlsContext& context) {
     socket_ = ports_["b"].call();
     fcntl(socket_.get(), F_SETFL, O_NONBLOCK);
-    tls_stream_.emplace(context.get(), socket_.get(), TlsStream::Side::kDialler);
+    tls_stream_.emplace(context.get(), socket_.get(), TlsStream::Side::kDialler, *clock_);
     ASSERT_TRUE(run_until([&] {
       const bool is_done = tls_stream_->shake_hands().value();
       return tls_stream_->flush().value() && is_done;
@@ -148,7 +148,7 @@ TEST_F(BadCaller, OlderTls) {
   SSL_CTX_set_max_proto_version(context.get(), TLS1_2_VERSION);
   socket_ = ports_["b"].call();
   fcntl(socket_.get(), F_SETFL, O_NONBLOCK);
-  TlsStream stream(context.get(), socket_.get(), TlsStream::Side::kDialler);
+  TlsStream stream(context.get(), socket_.get(), TlsStream::Side::kDialler, *clock_);
   Result<bool> is_done = stream.shake_hands();
   ASSERT_TRUE(stream.flush().value());
   ASSERT_TRUE(

@@ -1,0 +1,18 @@
+#include "cut/clock_bound.h"
+
+#include <gtest/gtest.h>
+
+namespace tidemark::cut {
+namespace {
+
+TEST(ClockBound, TheWaitAtTheLeaderDoesNotWidenTheWindow) {
+  ClockBound bound;  // Both clocks read the same, and each way takes 100 us.
+  bound.add({.sent = 1s, .leader = 1s + 5100us, .received = 1s + 5200us, .turnaround = 5ms});
+  const Window window = bound.window(1020ms, 1006ms, 2ms, /*patient=*/false).value_or(Window{});
+  EXPECT_LT(window.opens, 1020ms - 100us);
+  EXPECT_GT(window.passed, 1020ms + 100us);
+  EXPECT_LT(window.width(), 300us);
+}
+
+}  // namespace
+}  // namespace tidemark::cut
