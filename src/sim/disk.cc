@@ -86,6 +86,7 @@ class Disk::File final : public env::File {
       content_.sync();
       return {};
     }
+    ++disk_.counters_.failed_syncs;
     if (disk_.random_.chance(0.5)) {
       content_.abandon_dirty_pages();
     } else {
@@ -252,6 +253,11 @@ std::optional<std::string> Disk::flip_random_bit(std::string_view path_part) {
   const std::uint64_t bit = random_.below(run.length * 8);
   flip_bit(path, run.offset + bit / 8, bit % 8);
   return path;
+}
+
+const SparseFile* Disk::peek(const std::string& path) const {
+  const auto inode = tree_.find(path);
+  return inode ? &(*inode)->content : nullptr;
 }
 
 std::uint64_t Disk::bytes_used() const {

@@ -33,11 +33,14 @@ struct DiskFaults {
   std::uint64_t capacity = 1024 * kTiB;
   // Of each unsynced sector, size or name surviving a power cut. Unset: drawn for each cut.
   std::optional<double> keep_chance;
+
+  bool operator==(const DiskFaults&) const = default;
 };
 
 struct DiskCounters {
   std::uint64_t operations = 0;  // Calls that may change something; crash_after() counts these.
   std::uint64_t syncs = 0;
+  std::uint64_t failed_syncs = 0;  // Of files.
   std::uint64_t bytes_read = 0;
   std::uint64_t bytes_written = 0;
 };
@@ -77,6 +80,8 @@ class Disk final : public env::Disk {
 
   DiskFaults& faults() { return faults_; }
   const DiskCounters& counters() const { return counters_; }
+  // For the test itself: no fault applies, and nothing is counted. Null if there is no such file.
+  const SparseFile* peek(const std::string& path) const;
   std::uint64_t bytes_used() const;
   std::vector<std::string> files() const;  // Every file's path.
 

@@ -31,6 +31,7 @@ class Network {
   void isolate(const std::string& place) { partition(place, kAnywhere); }
   void rejoin(const std::string& place) { heal(place, kAnywhere); }
   void heal_all();
+  bool is_blocked(const Process& from, const Process& to) const;
   // Breaks the channels between two places. Both ends get on_close.
   void reset(const std::string& one, const std::string& other = kAnywhere);
 
@@ -67,7 +68,6 @@ class Network {
   };
 
   static bool is_in(const Process& process, const std::string& place);
-  bool is_blocked(const Process& from, const Process& to) const;
   Wire& wire(const std::string& from_site, const std::string& to_site);
   void refresh(const Connection& connection);
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <initializer_list>
 #include <iterator>
 
 #include "base/units.h"
@@ -36,6 +37,10 @@ class Random {
   }
   auto& pick(auto& items) {
     return *std::next(std::begin(items), static_cast<std::ptrdiff_t>(below(std::size(items))));
+  }
+  template <typename T>
+  T one_of(std::initializer_list<T> items) {
+    return pick(items);
   }
 
  private:

@@ -51,6 +51,20 @@ void SparseFile::read(std::uint64_t offset, std::span<char> out) const {
   }
 }
 
+void SparseFile::read_synced(std::uint64_t offset, std::span<char> out) const {
+  if (out.empty()) return;
+  read(offset, out);
+  const std::uint64_t end = pages_to_hold(offset + out.size());
+  for (auto it = dirty_.lower_bound(page_of(offset)); it != dirty_.end() && it->first < end; ++it) {
+    const Overlap part({offset, out.size()}, it->first);
+    if (const SharedPage& synced = it->second.older.front()) {
+      std::memcpy(out.data() + part.in_range, synced->data() + part.in_page, part.length);
+    } else {
+      std::memset(out.data() + part.in_range, 0, part.length);
+    }
+  }
+}
+
 std::optional<env::Range> SparseFile::next_data(std::uint64_t offset) const {
   auto page = pages_.lower_bound(page_of(offset));
   if (offset >= size_ || page == pages_.end()) return std::nullopt;

@@ -23,6 +23,8 @@ class SparseFile {
   std::uint64_t bytes_used() const { return blocks_.size() * kPageBytes; }
   std::uint64_t bytes_needed_for(env::Range range) const;
   void read(std::uint64_t offset, std::span<char> out) const;
+  // What is certain to be there after a power cut, were nothing unsynced to survive it.
+  void read_synced(std::uint64_t offset, std::span<char> out) const;
   std::optional<env::Range> next_data(std::uint64_t offset) const;
 
   void write(std::uint64_t offset, ByteView data);

@@ -1,0 +1,67 @@
+// One site's client of one shard. It connects to whichever node serves the shard, reads all of it
+// to learn what survived, and then records each request and answer in the oracle's history.
+//
+// A `done` runs if the request succeeds, from inside the node. A request that fails or stalls with
+// no fault in its own site is reported.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "simulation/oracle.h"
+
+namespace tidemark::simulation {
+
+struct Place {
+  std::size_t volume = 0;  // An index into the shard's volumes.
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
+class Client {
+ public:
+  Client(Hosts& hosts, Oracle& oracle, std::string site, const config::Shard& shard);
+  Client(const Client&) = delete;
+
+  const config::Shard& shard() const { return shard_; }
+  bool is_ready() const;  // Requests are ignored unless it is.
+  bool is_idle() const { return outstanding_.empty(); }
+  std::uint64_t answers() const { return answers_; }
+
+  void write(Place place, bool fua, Callback<> done = {});
+  void zero(Place place, bool fua, Callback<> done = {});
+  void flush(Callback<> done = {});
+  void read(Place place, Callback<> done = {});
+  void reconnect() { is_broken_ = true; }  // And so reads and checks the whole shard.
+
+ private:
+  void poll();
+  void connect();
+  void read_all(std::size_t volume, Image so_far, wire::Epoch epoch);
+  bool is_connected() const;
+  std::uint64_t in_image(Place place) const;
+  Callback<Status> on_changed(History::Prefix prefix, Callback<> done);
+  // Wraps the handler of a successful answer.
+  template <typename T, typename Then>
+  Callback<Result<T>> expect(Then then);
+  void on_error(const Error& error);
+
+  Hosts& hosts_;
+  Oracle& oracle_;
+  std::string site_;
+  std::vector<std::string> site_nodes_;
+  const config::Shard& shard_;
+  std::string node_;
+  std::uint64_t node_starts_ = 0;
+  std::uint64_t epoch_ = 0;
+  std::vector<std::shared_ptr<nbd::Export>> exports_;
+  History* history_ = nullptr;  // Once the shard has been read.
+  bool is_broken_ = false;
+  std::map<std::uint64_t, Nanos> outstanding_;  // When each was sent.
+  std::uint64_t requests_ = 0;
+  std::uint64_t answers_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,129 @@
+#include "simulation/cluster.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr Nanos kPollInterval = 2ms;
+
+void write_volumes(sim::Disk& disk, const std::string& folder, const config::Shard& shard,
+                   ByteView image) {
+  CHECK(disk.make_folders(folder));
+  for (const config::Volume& volume : shard.volumes) {
+    const auto file = disk.open(folder + "/" + volume.name, env::OpenMode::kCreate);
+    CHECK(file && (*file)->write(0, image.substr(0, volume.size)) && (*file)->sync());
+    image.remove_prefix(volume.size);
+  }
+  CHECK(disk.sync_folder(folder));
+}
+
+}  // namespace
+
+Cluster::Cluster(std::uint64_t seed, const Shape& shape) : Cluster(seed, config_of(shape)) {
+  if (shape.is_prefilled) prefill();
+}
+
+Cluster::Cluster(std::uint64_t seed, config::Config config)
+    : world_(seed), hosts_(world_, std::move(config)), oracle_(hosts_), traffic_(hosts_, oracle_) {
+  for (const auto& [name, site] : hosts_.config().sites)
+    consoles_.try_emplace(name, hosts_, oracle_, name);
+  for (const auto& [name, shard] : hosts_.config().shards) oracle_.begin(name, zeroed_image(shard));
+}
+
+void Cluster::prefill() {
+  for (const auto& [name, shard] : config().shards) {
+    for (const auto& [site, home] : shard.home) {
+      Image image = fresh_bytes(world_.random(), zeroed_image(shard).size());
+      write_volumes(machine(home).disk(), folder_of(config().nodes.at(home), shard) + "/volumes",
+                    shard, image);
+      if (site == config().first_source) oracle_.begin(name, std::move(image));
+    }
+  }
+}
+
+Status Cluster::start(Load load) {
+  hosts_.start_the_dead();
+  traffic_.start(load);
+  return await("a promotable standby", [&] { return console(target()).status().is_promotable; });
+}
+
+void Cluster::run_for(Nanos duration) {
+  world_.run_until([&] { return !oracle_.verdict(); }, duration);
+}
+
+Status Cluster::await(std::string_view what, const std::function<bool()>& is_done, Nanos limit) {
+  const Nanos deadline = world_.now() + limit;
+  while (oracle_.verdict() && !is_done()) {
+    if (world_.now() >= deadline) {
+      return fail("at {:.6f} s: gave up waiting for {}{}", to_seconds(world_.now()), what,
+                  describe());
+    }
+    run_for(kPollInterval);
+  }
+  return oracle_.verdict();
+}
+
+std::string Cluster::describe() {
+  std::string text;
+  for (const auto& [site, console] : consoles_) {
+    const admin::SiteStatus& status = console.status();
+    text +=
+        fmt::format("\n  {}: {} in epoch {}, {}, cut {}; {}", site, wire::to_string(status.role),
+                    status.epoch.number(), admin::to_string(status.state), status.committed_cut,
+                    fmt::join(status.problems, "; "));
+  }
+  return text;
+}
+
+const admin::SiteStatus& Cluster::fresh_status(const std::string& site) {
+  const Console& asked = console(site);
+  world_.run_until([&, now = world_.now()] { return asked.asked_at() > now; });
+  return asked.status();
+}
+
+Status Cluster::catch_up(Nanos limit) {
+  traffic_.stop();
+  TRY(await("the last answers", [&] { return traffic_.is_idle(); }, limit));
+  TRY(read_back(source()));
+  Status equal = fail("they do not both say streaming");
+  auto is_streaming = [&, since = world_.now()](const std::string& site) {
+    return console(site).asked_at() > since &&
+           console(site).status().state == admin::State::kStreaming;
+  };
+  std::uint64_t compared_cut = 0;
+  const Status awaited = await(
+      "equal sites",
+      [&] {
+        if (!is_streaming(source()) || !is_streaming(target())) return false;
+        if (std::exchange(compared_cut, oracle_.committed_cut()) != oracle_.committed_cut()) {
+          equal = oracle_.check_sites_are_equal();
+        }
+        return equal.has_value();
+      },
+      limit);
+  if (!awaited && oracle_.verdict())
+    return fail("{}\n  {}", awaited.error().message, equal.error().message);
+  return awaited;
+}
+
+Status Cluster::promote(const std::string& site, bool without_etcd) {
+  Console& at_site = console(site);
+  at_site.begin_promotion(without_etcd);
+  TRY(await("the promotion's end", [&] { return !at_site.is_promoting(); }, 120s));
+  TRY(at_site.promoted());
+  return read_back(site);
+}
+
+Status Cluster::read_back(const std::string& site) {
+  for (const auto& [name, shard] : config().shards) traffic_.client(site, name).reconnect();
+  return await("every shard to serve at " + site, [&] {
+    return std::ranges::all_of(config().shards, [&](const auto& shard) {
+      return traffic_.client(site, shard.first).is_ready();
+    });
+  });
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,56 @@
+#include "simulation/console.h"
+
+namespace tidemark::simulation {
+namespace {
+constexpr sim::Delay kStatusInterval{10ms, 400ms};
+constexpr Nanos kPatience = 300ms;
+}  // namespace
+
+Console::Console(Hosts& hosts, Oracle& oracle, const std::string& site)
+    : hosts_(hosts),
+      oracle_(oracle),
+      machine_(hosts.world().add_operator(site + "-operator", site)),
+      survey_(machine_.env(), hosts.config().nodes_of(site),
+              wire::first_record(hosts.config().first_source)) {
+  hosts.world().after(0ns, [this] { ask(); });
+}
+
+void Console::ask() {
+  sim::World& world = hosts_.world();
+  survey_.ask({}, kPatience, [this, &world, asked_at = world.now()](admin::Answers answers) {
+    answers_ = std::move(answers);
+    asked_at_ = asked_at;
+    status_ = admin::summarize(hosts_.config(), machine_.site(), answers_);
+    oracle_.check_status(status_, asked_at);
+    env().log.debug("{} {} in epoch {}, cut {}{}", wire::to_string(status_.role),
+                    admin::to_string(status_.state), status_.epoch.number(), status_.committed_cut,
+                    status_.is_promotable ? ", promotable" : "");
+    world.after(world.random().draw(kStatusInterval), [this] { ask(); });
+  });
+}
+
+void Console::begin_promotion(bool without_etcd) {
+  env().log.info("promotes{}", without_etcd ? " without etcd" : "");
+  promoted_ = fail("the promotion was interrupted");
+  confirmed_cut_ = 0;
+  auto confirm = [this](const admin::SiteStatus& shown) {
+    if (!shown.is_promotable) oracle_.report("a promotion went ahead without every shard");
+    confirmed_cut_ = shown.committed_cut;
+    return true;
+  };
+  auto done = [this](Result<wire::Epoch> outcome) {
+    env().log.info("promotion: {}", outcome ? "done" : outcome.error().message);
+    if (outcome && outcome->parent_cut().number() < confirmed_cut_) {
+      oracle_.report(fmt::format("the operator was shown cut {}, and got cut {}", confirmed_cut_,
+                                 outcome->parent_cut().number()));
+    }
+    promoted_ = std::move(outcome);
+    promotion_.reset();
+  };
+  promotion_ = std::make_unique<admin::Promotion>(
+      env(), hosts_.config(),
+      admin::PromotionOptions{machine_.site(), "the simulator", without_etcd},
+      admin::Promotion::Events{confirm, done});
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,87 @@
+#include "simulation/history.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tidemark::simulation {
+
+History::History(Image first)
+    : image_(std::move(first)),
+      fingerprint_(fingerprint_of(image_)),
+      prefixes_{{fingerprint_, 0}} {}
+
+History::Prefix History::send(std::uint64_t offset, ByteView data, bool fua, Stamp now) {
+  changes_.push_back({offset, image_.substr(offset, data.size()), fingerprint_, fua, now});
+  fingerprint_ -= fingerprint_of(image_, {offset, data.size()});
+  data.copy(&image_[offset], data.size());
+  fingerprint_ += fingerprint_of(image_, {offset, data.size()});
+  prefixes_.emplace(fingerprint_, head());
+  return head();
+}
+
+void History::show(Prefix prefix, Stamp now) {
+  for (; shown_ < prefix; ++shown_) changes_[shown_].shown = now;
+  if (prefix > 0 && changes_[prefix - 1].fua) flush(prefix);
+}
+
+Status History::read(std::uint64_t offset, ByteView data, Prefix least, Stamp now) {
+  // Each content that the range has had since, newest first, by the prefix that first had it.
+  std::vector<std::pair<Prefix, Bytes>> versions{{0, image_.substr(offset, data.size())}};
+  for (Prefix prefix = head(); prefix > least; --prefix) {
+    const Change& change = changes_[prefix - 1];
+    const std::uint64_t begin = std::max(offset, change.offset);
+    const std::uint64_t end =
+        std::min(offset + data.size(), change.offset + change.overwritten.size());
+    if (begin >= end) continue;
+    versions.back().first = prefix;
+    Bytes older = versions.back().second;
+    change.overwritten.copy(&older[begin - offset], end - begin, begin - change.offset);
+    versions.emplace_back(0, std::move(older));
+  }
+  for (const auto& [prefix, content] : std::views::reverse(versions)) {
+    if (content != data) continue;
+    show(prefix, now);
+    return {};
+  }
+  // A read may show part of a write that it overlaps in time.
+  for (std::size_t at = 0; at < data.size(); ++at) {
+    if (std::ranges::none_of(versions,
+                             [&](const auto& old) { return old.second[at] == data[at]; })) {
+      return fail("a read gave a wrong byte at {}", offset + at);
+    }
+  }
+  return {};
+}
+
+Status History::reopen(const Image& image, Stamp now) {
+  const Fingerprint content = fingerprint_of(image);
+  const auto [first, last] = prefixes_.equal_range(content);
+  if (first == last) return fail("it serves a content that it never had");
+  const Prefix kept = std::prev(last)->second;
+  if (kept < promised()) {
+    return fail("it lost a change that was {} at {:.6f} s", kept < durable_ ? "durable" : "shown",
+                to_seconds(changes_[kept].shown.time));
+  }
+  while (head() > kept) {
+    prefixes_.erase(std::prev(prefixes_.upper_bound(fingerprint_)));
+    fingerprint_ = changes_.back().before;
+    changes_.pop_back();
+  }
+  image_ = image;
+  shown_ = std::min(shown_, kept);
+  show(kept, now);
+  is_in_doubt_ = false;
+  return {};
+}
+
+std::vector<Window> History::windows_of(Fingerprint content) const {
+  std::vector<Window> windows;
+  for (auto [found, last] = prefixes_.equal_range(content); found != last; ++found) {
+    const Prefix prefix = found->second;
+    windows.push_back({prefix == 0 ? Stamp{} : changes_[prefix - 1].sent,
+                       prefix < promised() ? changes_[prefix].shown : kNever});
+  }
+  return windows;
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,75 @@
+// What clients sent to one shard in one epoch, and what they were told, in true time.
+//
+// A shard takes changes in the order in which they were sent, so every content that it may ever
+// show is that after some prefix of them. A prefix is recognised by its fingerprint.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/result.h"
+#include "simulation/image.h"
+
+namespace tidemark::simulation {
+
+// True time, with ties broken by the order of events.
+struct Stamp {
+  Nanos time = Nanos::min();
+  std::uint64_t order = 0;
+  friend auto operator<=>(const Stamp&, const Stamp&) = default;
+};
+inline constexpr Stamp kNever{Nanos::max()};
+
+// A content is a right cut at every moment after `from` and up to `until`.
+struct Window {
+  Stamp from;   // Its last change was sent.
+  Stamp until;  // A change that it lacks was first answered, or seen by a read.
+};
+
+class History {
+ public:
+  using Prefix = std::size_t;  // A number of changes.
+
+  explicit History(Image first);
+
+  Prefix head() const { return changes_.size(); }
+  Prefix shown() const { return shown_; }  // Answered or seen.
+  Fingerprint fingerprint() const { return fingerprint_; }
+
+  // Gives the prefix that ends with it.
+  Prefix send(std::uint64_t offset, ByteView data, bool fua, Stamp now);
+  void show(Prefix prefix, Stamp now);
+  void flush(Prefix prefix) { durable_ = std::max(durable_, prefix); }
+  // Checks the answer to a read that was sent when shown() was `least`.
+  Status read(std::uint64_t offset, ByteView data, Prefix least, Stamp now);
+
+  // The power was cut, or a sync failed: until reopen(), unflushed plain writes may be gone.
+  void doubt_unflushed() { is_in_doubt_ = true; }
+  // The shard serves again, with this content. Forgets what it lost, if it was allowed to.
+  Status reopen(const Image& image, Stamp now);
+
+  // One for each prefix with that content.
+  std::vector<Window> windows_of(Fingerprint content) const;
+
+ private:
+  struct Change {
+    std::uint64_t offset = 0;
+    Bytes overwritten;
+    Fingerprint before = 0;
+    bool fua = false;
+    Stamp sent;
+    Stamp shown = kNever;  // It, or a later one.
+  };
+
+  Prefix promised() const { return is_in_doubt_ ? durable_ : shown_; }
+
+  Image image_;  // At the head.
+  Fingerprint fingerprint_;
+  std::vector<Change> changes_;
+  std::multimap<Fingerprint, Prefix> prefixes_;
+  Prefix shown_ = 0;
+  Prefix durable_ = 0;
+  bool is_in_doubt_ = false;
+};
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,102 @@
+#include "simulation/hosts.h"
+
+namespace tidemark::simulation {
+namespace {
+constexpr Nanos kWatchInterval = 10ms;
+}
+
+Hosts::Hosts(sim::World& world, config::Config config) : world_(world), config_(std::move(config)) {
+  for (const auto& [name, node] : config_.nodes) {
+    sim::Machine& machine = world.add_machine(name, node.site);
+    machine.on_death([&host = hosts_[name]] { host.node.reset(); });
+    machine.kill();
+  }
+  watch();
+}
+
+Hosts::~Hosts() {
+  for (const auto& [name, host] : hosts_) machine(name).kill();
+}
+
+node::Node* Hosts::node(const std::string& name) const {
+  const sim::Machine& host = machine(name);
+  return host.is_running() && !host.is_paused() ? hosts_.at(name).node.get() : nullptr;
+}
+
+void Hosts::start(const std::string& name) {
+  machine(name).restart();
+  Host& host = hosts_.at(name);
+  ++host.starts;
+  host.is_stopping = false;
+  host.may_fail = has_disk_fault(name);
+  host.node = std::make_unique<node::Node>(machine(name).env(), config_, name);
+}
+
+void Hosts::start_the_dead() {
+  for (const auto& [name, host] : hosts_) {
+    if (!machine(name).is_running()) start(name);
+  }
+}
+
+void Hosts::stop(const std::string& name) {
+  node::Node* running = node(name);
+  Host& host = hosts_.at(name);
+  if (running == nullptr || host.is_stopping) return;
+  host.is_stopping = true;
+  running->shut_down([this, name] { machine(name).kill(); });
+}
+
+void Hosts::wipe(const std::string& name) {
+  machine(name).kill();
+  machine(name).disk().wipe();
+  hosts_.at(name).is_damaged = false;
+  hosts_.at(name).swapped_at = world_.now();
+}
+
+void Hosts::restore(const std::string& name, const sim::Disk::Snapshot& snapshot) {
+  machine(name).kill();
+  machine(name).disk().restore(snapshot);
+  hosts_.at(name).swapped_at = world_.now();
+}
+
+void Hosts::flip_bit(const std::string& name, std::string_view path_part) {
+  if (machine(name).disk().flip_random_bit(path_part)) hosts_.at(name).is_damaged = true;
+}
+
+bool Hosts::has_disk_fault(const std::string& name) const {
+  return machine(name).disk().faults() != sim::DiskFaults{};
+}
+
+bool Hosts::may_fail(const std::string& name) const {
+  const Host& host = hosts_.at(name);
+  return host.may_fail || host.is_stopping || is_harmed(name) || has_disk_fault(name);
+}
+
+std::uint64_t Hosts::loss_mark(const std::string& name) const {
+  return machine(name).clock().boot_id() + machine(name).disk().counters().failed_syncs;
+}
+
+bool Hosts::is_troubled(const std::string& site) const {
+  const sim::EtcdFaults& etcd = world_.etcd(site).faults();
+  if (etcd.down || etcd.error_chance > 0 || !etcd.unreachable_from.empty() ||
+      etcd.latency.most > sim::EtcdFaults{}.latency.most) {
+    return true;
+  }
+  const auto names = config_.nodes_of(site);
+  return std::ranges::any_of(names, [&](const std::string& name) {
+    auto is_cut_off = [&](const std::string& peer) {
+      return world_.network().is_blocked({name, site}, {peer, site});
+    };
+    return node(name) == nullptr || has_disk_fault(name) || std::ranges::any_of(names, is_cut_off);
+  });
+}
+
+void Hosts::watch() {
+  for (auto& [name, host] : hosts_) host.may_fail |= has_disk_fault(name);
+  for (const auto& [name, site] : config_.sites) {
+    if (is_troubled(name)) troubled_at_[name] = world_.now();
+  }
+  world_.after(kWatchInterval, [this] { watch(); });
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,215 @@
+#include "simulation/oracle.h"
+
+#include <ranges>
+
+#include "simulation/held_copy.h"
+#include "simulation/shape.h"
+#include "site/coordinator.h"
+#include "wire/pack.h"
+
+namespace tidemark::simulation {
+
+Oracle::Oracle(Hosts& hosts) : hosts_(hosts) {
+  log_of(wire::first_record(hosts.config().first_source).epoch());
+  for (const auto& [name, site] : hosts.config().sites) {
+    hosts.world().etcd(name).on_write([this, name](const auto& key, const env::Entry& entry) {
+      if (key == site::kRecordKey) on_record(name, entry.value);
+    });
+  }
+}
+
+void Oracle::report(const std::string& violation) {
+  if (verdict_) verdict_ = fail("at {:.6f} s: {}", to_seconds(hosts_.world().now()), violation);
+}
+
+void Oracle::begin(const std::string& shard, Image image) {
+  epochs_.at(1).shards.insert_or_assign(shard, Served{History(std::move(image))});
+}
+
+Oracle::EpochLog& Oracle::log_of(const wire::Epoch& epoch) {
+  EpochLog& log = epochs_.try_emplace(epoch.number(), EpochLog{epoch}).first->second;
+  if (log.epoch.source_site() != epoch.source_site() ||
+      wire::cut_of(log.epoch.parent_cut()) != wire::cut_of(epoch.parent_cut())) {
+    report(fmt::format("epoch {} begins both at cut {} and at cut {}", epoch.number(),
+                       log.epoch.parent_cut().number(), epoch.parent_cut().number()));
+  }
+  return log;
+}
+
+Oracle::Served& Oracle::served(EpochLog& log, const std::string& shard, const Image& first_seen) {
+  if (const auto known = log.shards.find(shard); known != log.shards.end()) return known->second;
+  EpochLog& parent = epochs_.at(log.epoch.number() - 1);
+  const auto cut = parent.cuts.find(log.epoch.parent_cut().number());
+  if (cut == parent.cuts.end()) {
+    report(fmt::format("epoch {} begins at a cut that was never committed", log.epoch.number()));
+  } else {
+    add_content(parent, cut->second, shard, first_seen);
+    if (const auto right = right_until(parent, cut->second); !right) report(right.error().message);
+  }
+  return log.shards.emplace(shard, Served{History(first_seen)}).first->second;
+}
+
+History& Oracle::history_of(Served& served) {
+  if (!served.node.empty() && hosts_.loss_mark(served.node) != served.loss_mark) {
+    served.history.doubt_unflushed();
+  }
+  return served.history;
+}
+
+History& Oracle::reopen(const wire::Epoch& epoch, const std::string& shard, const std::string& node,
+                        const Image& image) {
+  Served& known = served(log_of(epoch), shard, image);
+  if (const Status kept = history_of(known).reopen(image, now()); !kept) {
+    report(fmt::format("{} on {}: {}", shard, node, kept.error().message));
+  }
+  known.node = node;
+  known.loss_mark = hosts_.loss_mark(node);
+  return known.history;
+}
+
+std::uint64_t Oracle::committed_cut() const {
+  const auto& cuts = epochs_.rbegin()->second.cuts;
+  return cuts.empty() ? 0 : cuts.rbegin()->first;
+}
+
+void Oracle::on_record(const std::string& site, const Bytes& value) {
+  const auto record = wire::parse_record(value);
+  if (!record) return report(record.error().message);
+  EpochLog& log = log_of(record->epoch());
+  const wire::CutName& cut = record->committed();
+  if (wire::role_of(*record, site) != wire::Role::kTarget || cut.number() == 0) return;
+  // After a rollback etcd may commit what the nodes have passed, and they ignore it.
+  if (log.cuts.empty() || cut.number() > log.cuts.rbegin()->first)
+    return check_commit(log, site, cut);
+  log.cuts.try_emplace(cut.number(), CommittedCut{cut});
+}
+
+std::optional<Image> Oracle::read_copy(const std::string& node, const config::Shard& shard,
+                                       const wire::CutName& cut) const {
+  return read_held_cut(hosts_.machine(node).disk(),
+                       folder_of(hosts_.config().nodes.at(node), shard), shard, cut);
+}
+
+void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::CutName& name) {
+  ++cuts_checked_;
+  CommittedCut& cut = log.cuts[name.number()] = {name};
+  // A commit that loses the race with a promotion without etcd is of no consequence.
+  if (log.epoch.number() < epoch().number()) return;
+  for (const auto& [shard_name, shard] : hosts_.config().shards) {
+    bool is_excused = false;
+    for (const std::string& node : hosts_.config().copies_of(shard, site)) {
+      is_excused |= hosts_.is_harmed(node);
+      if (hosts_.is_damaged(node)) continue;
+      const auto image = read_copy(node, shard, name);
+      if (!image) continue;
+      served(log, shard_name, *image);
+      add_content(log, cut, shard_name, *image);
+    }
+    if (!cut.contents.contains(shard_name) && !is_excused) {
+      report(fmt::format("cut {} is committed, but no disk holds it of {}", name.number(),
+                         shard_name));
+    }
+  }
+  if (const auto right = right_until(log, cut); !right) report(right.error().message);
+}
+
+void Oracle::add_content(EpochLog& log, CommittedCut& cut, const std::string& shard,
+                         const Image& image) {
+  const Fingerprint content = fingerprint_of(image);
+  if (cut.contents.try_emplace(shard, content).first->second != content) {
+    report(fmt::format("{} has two different images at cut {} of epoch {}", shard,
+                       cut.name.number(), log.epoch.number()));
+  }
+}
+
+Result<Stamp> Oracle::right_until(EpochLog& log, const CommittedCut& cut) {
+  std::vector<Window> common{{Stamp{}, kNever}};
+  for (const auto& [shard, content] : cut.contents) {
+    if (!log.shards.contains(shard)) continue;
+    const auto windows = history_of(log.shards.at(shard)).windows_of(content);
+    if (windows.empty()) {
+      return fail("cut {} gives {} a content that the source never had, or has lost",
+                  cut.name.number(), shard);
+    }
+    std::vector<Window> narrowed;
+    for (const Window& one : common) {
+      for (const Window& other : windows) {
+        const Window both{std::max(one.from, other.from), std::min(one.until, other.until)};
+        if (both.from < both.until) narrowed.push_back(both);
+      }
+    }
+    if (narrowed.empty()) {
+      return fail("cut {} has a write that was sent at {:.6f} s without one shown at {:.6f} s",
+                  cut.name.number(), to_seconds(std::max(common[0].from, windows[0].from).time),
+                  to_seconds(std::min(common[0].until, windows[0].until).time));
+    }
+    common = std::move(narrowed);
+  }
+  return std::ranges::max(common, {}, &Window::until).until;
+}
+
+void Oracle::check_status(const admin::SiteStatus& status, Nanos asked_at) {
+  if (status.role == wire::Role::kDeposed && status.is_promotable) {
+    report("a deposed site is called promotable");
+  }
+  if (!status.lag && !status.is_promotable) return;
+  EpochLog& log = log_of(status.epoch);
+  const auto cut = log.cuts.find(status.committed_cut);
+  if (cut == log.cuts.end()) {
+    return report(fmt::format("{} reports cut {}, which was never committed", status.site,
+                              status.committed_cut));
+  }
+  if (status.is_promotable) check_promotable(log, status, asked_at);
+  if (!status.lag) return;
+  const Nanos answered_at = hosts_.world().now();
+  const auto right = right_until(log, cut->second);
+  if (!right) return report(right.error().message);
+  if (right->time < answered_at - *status.lag) {
+    report(fmt::format("{} reports a lag of {:.6f} s, but cut {} lacks a write shown {:.6f} s ago",
+                       status.site, to_seconds(*status.lag), status.committed_cut,
+                       to_seconds(answered_at - right->time)));
+  }
+}
+
+void Oracle::check_promotable(EpochLog& log, const admin::SiteStatus& status, Nanos asked_at) {
+  if (log.epoch.number() < epoch().number()) return;
+  for (const auto& [name, shard] : hosts_.config().shards) {
+    auto holds = [&](const std::string& node) {
+      if (hosts_.is_damaged(node) || hosts_.swapped_at(node) >= asked_at) return true;
+      for (auto cut = log.cuts.find(status.committed_cut); cut != log.cuts.end(); ++cut) {
+        const auto image = read_copy(node, shard, cut->second.name);
+        if (!image) continue;
+        add_content(log, cut->second, name, *image);
+        return true;
+      }
+      return false;
+    };
+    if (std::ranges::none_of(hosts_.config().copies_of(shard, status.site), holds)) {
+      report(fmt::format("{} is called promotable at cut {}, which no disk holds of {}",
+                         status.site, status.committed_cut, name));
+    }
+  }
+}
+
+Status Oracle::check_sites_are_equal() {
+  EpochLog& log = epochs_.rbegin()->second;
+  if (log.cuts.empty()) return fail("no cut is committed");
+  const config::Config& config = hosts_.config();
+  for (const auto& [name, shard] : config.shards) {
+    for (const auto& node : config.copies_of(shard, config.other_site(epoch().source_site()))) {
+      const auto image = read_copy(node, shard, log.cuts.rbegin()->second.name);
+      if (!image) return fail("{} does not hold the committed cut of {}", node, name);
+      if (fingerprint_of(*image) != served(log, name, *image).history.fingerprint()) {
+        return fail("the copy of {} on {} differs from the source", name, node);
+      }
+    }
+  }
+  return {};
+}
+
+bool Oracle::began_with_loss(const wire::Epoch& epoch) {
+  EpochLog& parent = epochs_.at(epoch.number() - 1);
+  return right_until(parent, parent.cuts.at(epoch.parent_cut().number())) != kNever;
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,49 @@
+#include "simulation/shape.h"
+
+#include <fmt/core.h>
+
+namespace tidemark::simulation {
+
+Shape draw_shape(sim::Random& random) {
+  return {.east_nodes = random.one_of({1, 2, 2, 3, 3, 3}),
+          .west_nodes = random.one_of({1, 2, 2, 3}),
+          .shards = random.one_of({1, 2, 2, 2, 3, 3, 4}),
+          .log_bytes = random.one_of({8, 32, 64}) * kKiB,
+          .data_bytes = random.one_of({32, 64, 128, 128, 320, 704}) * kKiB,
+          .journal_bytes = random.one_of({1024, 1024, 1024, 1536}) * kKiB,
+          .save_bytes = random.one_of({16, 64, 256, 4096}) * kKiB,
+          .cut_period = random.one_of({25ms, 25ms, 50ms, 100ms}),
+          .is_prefilled = random.chance(0.3)};
+}
+
+config::Config config_of(const Shape& shape) {
+  config::Config config{.group = "simulated", .first_source = "east"};
+  config.cut_period = shape.cut_period;
+  config.journal_size = shape.journal_bytes;
+  config.save_size = shape.save_bytes;
+  const std::map<std::string, int> sizes{{"east", shape.east_nodes}, {"west", shape.west_nodes}};
+  for (const auto& [site, nodes] : sizes) {
+    config.sites[site].name = site;
+    for (int index = 0; index < nodes; ++index) {
+      const std::string name = fmt::format("{}-{}", site, index);
+      config.nodes[name] = {.name = name, .site = site, .data_dir = "/data"};
+    }
+  }
+  for (int index = 0; index < shape.shards; ++index) {
+    const std::string name = fmt::format("s{}", index);
+    config::Shard& shard = config.shards[name];
+    shard.name = name;
+    shard.volumes = {{name + ".log", shape.log_bytes, name},
+                     {name + ".data", shape.data_bytes, name}};
+    for (const auto& [site, nodes] : sizes) {
+      shard.home[site] = fmt::format("{}-{}", site, index % nodes);
+    }
+  }
+  return config;
+}
+
+std::string folder_of(const config::Node& node, const config::Shard& shard) {
+  return node.data_dir + "/shards/" + shard.name;
+}
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,51 @@
+// Random requests to every shard that takes them, in either site.
+#pragma once
+
+#include <deque>
+
+#include "simulation/client.h"
+
+namespace tidemark::simulation {
+
+struct Load {
+  // A chain is small requests, each sent to any shard just after the last one was answered.
+  Nanos chain_gap = 100ms;  // On average, between the starts of two chains.
+  int longest_chain = 30;
+  // Large writes that wait for nothing. They fill journals.
+  std::uint64_t bulk_bytes_per_second = 512 * kKiB;
+  double fua_chance = 0.3;
+  double unaligned_chance = 0.3;
+};
+
+Load draw_load(sim::Random& random);
+
+class Traffic {
+ public:
+  Traffic(Hosts& hosts, Oracle& oracle);  // Clients connect, but send nothing until start().
+
+  void start(Load load = {});  // Replaces the last load.
+  void stop() { lifetime_.renew(); }
+  // Sends about that many bytes to one shard at once.
+  void burst(Client& client, std::uint64_t bytes);
+
+  Client& client(const std::string& site, const std::string& shard) {
+    return *clients_.at({site, shard});
+  }
+  Client* any_ready_client();  // Null if there is none.
+  bool is_idle() const;
+  std::uint64_t answers() const;
+
+ private:
+  void start_chain();
+  void step(int steps_left);
+  void send_bulk();
+  Place draw_place(const Client& client, std::uint64_t most_bytes);
+
+  sim::World& world_;
+  sim::Random& random_;
+  std::map<std::pair<std::string, std::string>, std::unique_ptr<Client>> clients_;
+  Load load_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::simulation
