@@ -46,7 +46,7 @@ Applier::Applier(env::Env env, Host& host, Journal& journal, std::string folder,
       worker_(env.loop.worker("applier", env::Priority::kBackground)) {}
 
 void Applier::add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) {
-  CHECK(from >= scheduled_);
+  CHECK(from >= imaged());
   watches_.push_back({std::move(observer), from});
 }
 

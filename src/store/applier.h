@@ -30,6 +30,9 @@ class Applier {
           const pb::Superblock& superblock);
 
   Lsn scheduled() const { return scheduled_; }
+  Lsn imaged() const {
+    return is_filling() && apply_limit_ < scheduled_ ? Lsn{manifest_.before().lsn()} : scheduled_;
+  }
   Lsn applied() const { return Lsn{applied_.lsn()}; }
   std::uint64_t space_wanted() const { return space_wanted_; }
   // Staged zeroes take no space, but must not look as if they had drained.

@@ -15,6 +15,10 @@ class Image {
   virtual Status read(VolumeId volume, std::uint64_t offset, std::span<char> out) = 0;
   // The first run within `extent` that may hold data. The rest before it reads as zeroes.
   virtual Result<std::optional<Extent>> next_data(const Extent& extent) = 0;
+  // Changes the image behind the journal's back, unseen by observers, for a repair or a rollback.
+  // Empty `data` stands for zeroes. Durable after sync(), unless a restart replays records over it.
+  virtual Status mend(const Extent& /*extent*/, ByteView /*data*/) { return fail("read-only"); }
+  virtual Status sync() { return {}; }
 };
 
 // Watches the applier, on its worker. If a call fails, the applier waits and makes it again.

@@ -235,6 +235,11 @@ Status StagedImage::read(VolumeId volume, std::uint64_t offset, std::span<char> 
   return {};
 }
 
+Status StagedImage::mend(const Extent& extent, ByteView data) {
+  const Change change{extent, data};
+  return volumes_->apply({&change, 1});
+}
+
 Result<std::optional<Extent>> StagedImage::next_data(const Extent& extent) {
   const auto staged = staging_ && extent.length != 0 ? staging_->next_data(extent) : std::nullopt;
   auto stored = volumes_->next_data(extent);

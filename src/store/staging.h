@@ -70,6 +70,8 @@ class StagedImage final : public Image {
 
   Status read(VolumeId volume, std::uint64_t offset, std::span<char> out) override;
   Result<std::optional<Extent>> next_data(const Extent& extent) override;
+  Status mend(const Extent& extent, ByteView data) override;
+  Status sync() override { return volumes_->sync(); }
 
  private:
   std::shared_ptr<Volumes> volumes_;

@@ -85,6 +85,8 @@ class JournaledStore final : public Store, private Host {
   Lsn scheduled() const override { return applier_.scheduled(); }
   Lsn applied() const override { return applier_.applied(); }
   Lsn tail() const override { return journal_.tail(); }
+  Lsn imaged() const override { return applier_.imaged(); }
+  bool is_at_rest() const override { return tail() == head() && !applier_.staging(); }
   std::uint64_t capacity() const override { return journal_.ring().capacity(); }
 
   std::optional<std::uint64_t> volume_size(VolumeId volume) const override {

@@ -92,6 +92,10 @@ class Store {
   virtual Lsn scheduled() const = 0;  // Handed to the applier, for the volumes or for staging.
   virtual Lsn applied() const = 0;    // In the volumes or in staging.
   virtual Lsn tail() const = 0;       // The oldest record still in the journal.
+  // scheduled(), or else where staging began while the apply limit has not passed it.
+  virtual Lsn imaged() const = 0;
+  virtual bool is_at_rest()
+      const = 0;  // All is in the volumes, and a restart would replay nothing.
   virtual std::uint64_t capacity() const = 0;  // The most that head() - tail() can be.
 
   // --- Reading the newest content. A read shows all appended before the call, and may show what
@@ -128,7 +132,7 @@ class Store {
   // --- Work on the applier's worker, in order with applying. Its Image shows staged records
   // once the apply limit has passed them, drained or not, and never before. An observer sees them
   // at that moment, folded: one record for each extent, each spanning all the staged lsns.
-  // The observer sees records from `from` on (at least scheduled()), until it is removed.
+  // The observer sees records from `from` on (at least imaged()), until it is removed.
   virtual void add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) = 0;
   virtual void remove_observer(const std::shared_ptr<ApplyObserver>& observer) = 0;
   // Runs `work` when the applier has taken all up to `lsn` and nothing after, then `done` on the

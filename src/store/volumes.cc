@@ -155,6 +155,13 @@ Status Volumes::write(const Change& change) {
   return {};
 }
 
+Status Volumes::sync() {
+  for (const auto& [id, volume] : volumes_) {
+    if (volume.is_unsynced) TRY(volume.file->sync());
+  }
+  return {};
+}
+
 std::vector<std::shared_ptr<env::File>> Volumes::take_unsynced() {
   std::vector<std::shared_ptr<env::File>> files;
   for (auto& [id, volume] : volumes_) {

@@ -30,6 +30,7 @@ class Volumes final : public Image {
   Status read(VolumeId volume, std::uint64_t offset, std::span<char> out) override;
   bool read_cached(VolumeId volume, std::uint64_t offset, std::span<char> out);
   Result<std::optional<Extent>> next_data(const Extent& extent) override;
+  Status sync() override;
 
   // Neighbours among the sorted, disjoint `changes` share one write.
   Status apply(std::span<const Change> changes);
