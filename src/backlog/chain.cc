@@ -72,7 +72,11 @@ class LoggedChain final : public Chain {
       return {};
     });
     TRY(loaded);
-    if (!*loaded) return reset(applied, {});
+    if (!*loaded) {
+      // A full disk must not stop a promotion. The next checkpoint waits for the log instead.
+      const Status begun = reset(applied, {});
+      return begun || begun.error().code == ENOSPC ? Status{} : begun;
+    }
     // Only committed records pass a checkpoint without being logged.
     if (applied > ledger_.applied()) {
       record({.kind = kCommit, .lsn = applied});
