@@ -105,6 +105,10 @@ void SparseFile::write(std::uint64_t offset, ByteView data) {
 void SparseFile::zero(env::Range range) {
   if (range.length == 0) return;
   const std::uint64_t end = range.offset + range.length;
+  for (auto it = dirty_.lower_bound(page_of(range.offset));
+       it != dirty_.end() && it->first < pages_to_hold(end); ++it) {
+    it->second.abandoned = false;
+  }
   auto page = pages_.lower_bound(page_of(range.offset));
   while (page != pages_.end() && page->first < pages_to_hold(end)) {
     remember(page->first, page->second);
