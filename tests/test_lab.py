@@ -219,3 +219,24 @@ def test_demo_keeps_what_crossed_and_says_what_was_lost():
     assert "The copy is consistent" in story
     kept = re.search(r"Kept: (\d+) of (\d+)", story)
     assert kept and 0 < int(kept[1]) < int(kept[2]), story
+
+
+def test_only_a_disk_of_its_own_is_filled_and_down_unmounts_it(make_lab):
+    shared, own = make_lab(), make_lab()
+    shared.up(no_start=True)
+    assert "--disk-size" in shared.fill("west-0", check=False).stderr
+    assert "no snapshot" in shared.roll_back("west-0", check=False).stderr
+
+    own.up(no_start=True, disk_size="8MiB")
+    file = own.dir / "data" / "west-0" / "file"
+    file.write_text("old")
+    own.snapshot("west-0")
+    own.fill("west-0")
+    with pytest.raises(OSError, match="No space left"):
+        file.write_bytes(bytes(65536))
+    own.free("west-0")
+    file.write_bytes(bytes(65536))
+    own.roll_back("west-0")
+    assert file.read_text() == "old"
+    own.command("down")
+    assert not file.parent.is_mount()

@@ -16,6 +16,7 @@ struct Request {
   std::uint64_t seed = std::random_device()();
   unsigned rounds = 1;
   unsigned jobs = 1;
+  Nanos patience = 60s;
   bool dry_run = false;
 };
 
@@ -26,14 +27,14 @@ struct Tally {
   std::vector<std::uint64_t> failed;
 };
 
-void play_seed(std::uint64_t seed, Tally& tally) {
+void play_seed(std::uint64_t seed, Nanos patience, Tally& tally) {
   const Plan plan = plan_round(seed);
   say("{}", plan.describe());
   const Nanos start = workload::boot_time();
   Outcome outcome;
   const Status passed =
       in_scratch_folder(fmt::format("chaos-{}", seed), [&](const Path& dir) -> Status {
-        const auto played = play_round(plan, dir);
+        const auto played = play_round(plan, dir, patience);
         TRY(played);
         outcome = *played;
         return {};
@@ -64,7 +65,7 @@ Status chaos(const Request& request) {
   for (std::jthread& job : jobs) {
     job = std::jthread([&] {
       for (unsigned round = 0; !is_interrupted() && (round = next++) < request.rounds;) {
-        play_seed(request.seed + round, tally);
+        play_seed(request.seed + round, request.patience, tally);
       }
     });
   }
@@ -91,6 +92,7 @@ void add_chaos_command(CLI::App& app) {
   command->add_option("--jobs", request->jobs, "How many at once")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
+  add_duration_option(*command, "--patience", request->patience, "How long a recovery may take");
   command->add_flag("--dry-run", request->dry_run, "Only print what each round would do");
 }
 

@@ -75,8 +75,13 @@ Act draw_act(Dice& dice, const Options& lab, Nanos time, int faults,
                 {kBurstRate, dice.between(100ms, 1500ms)},
                 {kCalmRate, 1h}};
   while (std::ssize(act.faults) < faults) {
-    if (const Fault fault = draw_fault(dice, lab, time); allowed(fault))
-      act.faults.push_back(fault);
+    Fault fault = draw_fault(dice, lab, time);
+    // The rarest states lie just after a fault begins or heals, so some aim there.
+    if (!act.faults.empty() && dice.one_in(3)) {
+      const Fault& earlier = act.faults.back();
+      fault.at = earlier.at + (dice.one_in(2) ? earlier.lasts : 0ns) + dice.between(0ms, 200ms);
+    }
+    if (fault.at < time && allowed(fault)) act.faults.push_back(fault);
   }
   std::ranges::stable_sort(act.faults, {}, &Fault::at);
   return act;
@@ -102,11 +107,11 @@ Plan plan_round(std::uint64_t seed) {
   plan.load.seed = seed + 1;  // Zero would ask for a fresh one.
   const bool spares_the_source = dice.one_in(3);
   // The loss of a source's disk is a disaster already.
-  plan.recoverable = draw_act(dice, plan.lab, 4s, dice.between(3, 7), [&](const Fault& fault) {
+  plan.recoverable = draw_act(dice, plan.lab, 4s, dice.between(4, 9), [&](const Fault& fault) {
     return !fault.is_in(Site::kEast) || (!spares_the_source && !fault.loses_a_nodes_data());
   });
   const Nanos time = dice.between(1s, 3500ms);
-  plan.last = draw_act(dice, plan.lab, time, dice.between(1, 4), [](const Fault&) { return true; });
+  plan.last = draw_act(dice, plan.lab, time, dice.between(1, 5), [](const Fault&) { return true; });
   if (dice.one_in(2)) plan.between_deaths = dice.between(10ms, 200ms);
   return plan;
 }

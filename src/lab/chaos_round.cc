@@ -15,7 +15,6 @@ namespace {
 
 using workload::boot_time;
 
-constexpr Nanos kPatience = 60s;
 constexpr Nanos kLongestWrite = 1s;  // Faults last up to 3 s, so a write that waits for one shows.
 
 bool any_fault(const Fault&) { return true; }
@@ -37,8 +36,11 @@ Status check_unharmed(const workload::LoadReport& load) {
 
 class Round {
  public:
-  Round(const Plan& plan, const Lab& lab)
-      : plan_(plan), lab_(lab), storm_(lab, [this](const std::string& line) { note(line); }) {}
+  Round(const Plan& plan, const Lab& lab, Nanos patience)
+      : patience_(patience),
+        plan_(plan),
+        lab_(lab),
+        storm_(lab, [this](const std::string& line) { note(line); }) {}
 
   Result<Outcome> play() {
     note(plan_.describe());
@@ -117,13 +119,13 @@ class Round {
   Status wait_for(Site site, std::string_view what,
                   const std::function<bool(const nlohmann::json&)>& holds) const {
     Result<nlohmann::json> status;
-    const auto held = poll_until(kPatience, 100ms, [&]() -> Result<bool> {
+    const auto held = poll_until(patience_, 100ms, [&]() -> Result<bool> {
       TRY(status = lab_.status(site));
       return holds(*status);
     });
     TRY(held);
     if (*held) return {};
-    return fail("after {} s the {} is not {}: {}", kPatience / 1s, name_of(site), what,
+    return fail("after {} s the {} is not {}: {}", patience_ / 1s, name_of(site), what,
                 status->dump());
   }
 
@@ -224,6 +226,7 @@ class Round {
     return lab_.check_running(*lab_.select({name_of(site)}));
   }
 
+  Nanos patience_;
   const Plan& plan_;
   const Lab& lab_;
   Storm storm_;
@@ -232,10 +235,10 @@ class Round {
 
 }  // namespace
 
-Result<Outcome> play_round(const Plan& plan, const Path& dir) {
-  const auto lab = Lab::up(dir, plan.lab, kPatience);
+Result<Outcome> play_round(const Plan& plan, const Path& dir, Nanos patience) {
+  const auto lab = Lab::up(dir, plan.lab, 120s);
   TRY(lab);
-  Round round(plan, *lab);
+  Round round(plan, *lab, patience);
   auto outcome = round.play();
   if (!outcome) round.keep_evidence();
   return outcome;

@@ -15,7 +15,7 @@ struct Outcome {
 };
 
 // An error names the promise that was broken. The lab in `dir` is left up, and logs/chaos.log says
-// when each step was taken.
-Result<Outcome> play_round(const Plan& plan, const Path& dir);
+// when each step was taken. `patience` is how long the group may take to recover.
+Result<Outcome> play_round(const Plan& plan, const Path& dir, Nanos patience);
 
 }  // namespace tidemark::lab

@@ -12,10 +12,6 @@ namespace tidemark::lab {
 
 using Path = std::filesystem::path;
 
-inline std::unexpected<Error> system_failure(std::string_view what) {
-  return fail("{}: {}", what, std::generic_category().message(errno));
-}
-
 // For a step that must be followed by cleaning up.
 template <typename Step>
 Status without_exceptions(Step step) try {

@@ -1,0 +1,258 @@
+"""Old, empty, damaged and full disks, of nodes and of etcd members."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Iterator
+
+import nbd
+import pytest
+
+from harness import Lab, wait_until
+
+DOCS = Path(__file__).parents[1] / "docs"
+SMALL = {"volume_size": "32MiB", "journal_size": "2MiB", "split": True}
+
+
+def write_mail(lab: Lab, duration: str = "1s", **options: object) -> None:
+    """A load in which no write may fail, on top of any earlier one."""
+    after = lab.record if lab.record.exists() else None
+    done = lab.load(rate=1500, duration=duration, after=after, json=True, **options)
+    report = json.loads(done.stdout)
+    assert report["acknowledged"] > 0 and report["errors"] == report["disconnects"] == 0, report
+
+
+@contextmanager
+def steady_mail(lab: Lab) -> Iterator[None]:
+    load = lab.start_load(rate=1500, duration="1h", watch_lag="west")
+    wait_until(lambda: list(lab.record.glob("*")), "the load to begin")
+    yield
+    load.send_signal(signal.SIGINT)
+    assert load.wait() == 0, lab.log("load")
+
+
+def fail_over_with_everything(lab: Lab) -> None:
+    lab.kill("east")
+    lab.promote()
+    lab.check("west", expect_all=True)
+
+
+def wait_for_problem(lab: Lab, site: str, words: str) -> None:
+    def named() -> bool:
+        problems = lab.status(site)["problems"]
+        assert any(words in problem for problem in problems), problems
+        return True
+    wait_until(named, f"{site} to say '{words}'")
+
+
+def lose_disk(lab: Lab, node: str, disk: str) -> None:
+    (lab.wipe if disk == "empty" else lab.roll_back)(node)
+
+
+def flip_bit_in_journal(lab: Lab, node: str, content: bytes) -> None:
+    with open(lab.dir / "data" / node / "shards" / "mbx000" / "journal", "r+b") as journal:
+        at = journal.read().index(content)
+        os.pwrite(journal.fileno(), bytes([content[0] ^ 1]), at)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_target_that_lost_its_disk_is_not_promotable_until_it_is_rebuilt(lab, disk):
+    lab.up(standby_nodes=1, **SMALL)
+    write_mail(lab)
+    lab.snapshot("west-0")
+    write_mail(lab, "2s")
+    lab.wait_until_replicated()
+
+    lab.link("down")
+    lose_disk(lab, "west-0", disk)
+    lab.start("west-0")
+    assert not lab.status("west")["promotable"]
+    assert "cannot be promoted" in lab.promote(check=False).stderr
+
+    # The copy takes seconds, and the east dies as soon as the status calls it complete.
+    lab.link("up", bandwidth="2MB/s")
+    assert lab.wait_for_status("west", state="copying")["lag_seconds"] is None
+    lab.wait_for_status("west", promotable=True)
+    fail_over_with_everything(lab)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+@pytest.mark.parametrize("link", ["up", "down"])
+def test_source_that_lost_its_disk_serves_nothing_and_spares_the_standby(lab, disk, link):
+    lab.up(**SMALL)
+    write_mail(lab)
+    lab.snapshot("east-0")
+    write_mail(lab, "3s")
+    lab.wait_until_replicated()
+
+    lab.link(link)
+    lose_disk(lab, "east-0", disk)
+    for _ in range(2):  # A restart does not make it forget.
+        lab.kill("east-0")
+        lab.start("east-0")
+        wait_for_problem(lab, "east", "old or empty")
+        with pytest.raises(nbd.Error):
+            lab.connect("east", "db000.log")
+    lab.link("up")
+    time.sleep(2)  # Time in which it could do harm.
+    fail_over_with_everything(lab)
+
+
+def test_source_that_lost_its_disk_and_its_etcd_spares_the_standby(lab):
+    lab.up(**SMALL)
+    write_mail(lab)
+    lab.wait_until_replicated()
+    lab.wipe("east")
+    lab.start("east")
+    wait_for_problem(lab, "east", "old or empty")
+    with pytest.raises(nbd.Error):
+        lab.connect("east", "db000.log")
+    fail_over_with_everything(lab)
+
+
+def test_flipped_bit_in_a_source_journal_is_neither_served_nor_shipped(lab):
+    lab.up(**SMALL)
+    write_mail(lab)
+    lab.wait_until_replicated()
+    lab.link("down")
+    content = os.urandom(4096)
+    volume = lab.connect("east", "db000.log")
+    volume.pwrite(content, 16 << 20, nbd.CMD_FLAG_FUA)
+    volume.pwrite(bytes(512), 17 << 20, nbd.CMD_FLAG_FUA)
+    lab.kill("east-0")
+    flip_bit_in_journal(lab, "east-0", content[:32])
+
+    lab.link("up")
+    lab.start("east-0")
+    wait_for_problem(lab, "east", "damaged")
+    with pytest.raises(nbd.Error):
+        lab.connect("east", "db000.log")
+    lab.kill("east")
+    lab.promote()
+    assert lab.connect("west", "db000.log").pread(4096, 16 << 20) in (content, bytes(4096))
+
+
+def test_flipped_bit_in_a_target_journal_is_found_and_an_emptied_disk_is_rebuilt(lab):
+    lab.up(standby_nodes=1, **SMALL)
+    lab.kill("west-etcd")  # Nothing commits, so the records stay in the journal.
+    content = os.urandom(4096)
+    volume = lab.connect("east", "db000.log")
+    journal = lab.dir / "data" / "west-0" / "shards" / "mbx000" / "journal"
+    for offset, data in enumerate([content, os.urandom(4096)]):
+        volume.pwrite(data, offset * 4096, nbd.CMD_FLAG_FUA)
+        wait_until(lambda: data in journal.read_bytes(), "the write to cross")
+    lab.stop("west-0")
+    flip_bit_in_journal(lab, "west-0", content[:32])
+
+    lab.start("west")
+    wait_for_problem(lab, "west", "damaged")
+    assert not lab.status("west")["promotable"]
+    assert lab.promote(check=False).returncode != 0
+
+    lab.wipe("west-0")
+    lab.start("west-0")
+    lab.wait_until_replicated()
+    lab.kill("east")
+    lab.promote()
+    assert lab.connect("west", "db000.log").pread(4096, 0) == content
+
+
+@pytest.mark.parametrize("node", ["east-0", "west-0"])
+@pytest.mark.parametrize("restart", [False, True])
+def test_full_disk_is_reported_and_freeing_it_resumes_the_work(lab, node, restart):
+    lab.up(standby_nodes=1, disk_size="400MiB", **SMALL)
+    site = node.split("-")[0]
+    with steady_mail(lab):
+        lab.fill(node)
+        wait_for_problem(lab, site, "the disk is full")
+        if restart:
+            lab.kill(node)
+            lab.start(node)
+            wait_for_problem(lab, site, "the disk is full")
+        assert lab.status("west")["promotable"]
+        lab.free(node)
+        lab.wait_for_status("east", serving=True)
+        lab.wait_for_status("west", state="streaming")
+    lab.wait_until_replicated()
+    fail_over_with_everything(lab)
+
+
+def test_target_with_a_full_disk_harms_no_write_and_can_be_promoted(lab):
+    lab.up(standby_nodes=1, disk_size="400MiB", **SMALL)
+    write_mail(lab)
+    lab.wait_until_replicated()
+    lab.fill("west-0")
+    write_mail(lab, "4s", watch_lag="west")
+    wait_for_problem(lab, "west", "the disk is full")
+    lab.kill("east")
+    lab.promote()
+    assert json.loads(lab.check("west", json=True).stdout)["loss"]["writes"] > 0
+    lab.free("west-0")
+    write_mail(lab, site="west")
+    lab.check("west", expect_all=True)
+
+
+def test_etcd_member_with_a_lost_disk_returns_by_the_documented_commands(lab):
+    lab.up(**SMALL)
+    members = lab.members()
+    lost = members["west-etcd-1"]
+    process = Path(f"/proc/{lost['pid']}")
+    settings = (process / "cmdline").read_text().rstrip("\0").split("\0")
+    group = process.stat().st_gid
+    others = ",".join(f"https://{members[name]['address']}:2379"
+                      for name in ("west-etcd-0", "west-etcd-2"))
+    commands = re.findall(r"```sh\n(.*?)```", (DOCS / "etcd.md").read_text(), re.DOTALL)[0]
+
+    with steady_mail(lab):
+        lab.kill("west-etcd-1")
+        shutil.rmtree(lost["data_dir"])
+        killed = lab.status("west")["committed_cut"]
+        wait_until(lambda: lab.status("west")["committed_cut"] > killed + 40, "a quorum of two")
+        subprocess.run(["sh", "-ec", commands], check=True, env=os.environ | {
+            "TLS": str(lab.dir / "tls"), "OTHERS": others, "NAME": "west-etcd-1",
+            "PEER_URL": f"https://{lost['address']}:2380"})
+        lab.spawn("replacement", "nsenter", f"--net=/proc/{members['west-0']['pid']}/ns/net",
+                  "setpriv", f"--regid={group}", "--keep-groups", *settings,
+                  "--initial-cluster-state=existing")
+        wait_until(lambda: list(Path(lost["data_dir"]).glob("member/wal/*.wal")), "it to join")
+        lab.kill("west-etcd-0")  # No cut commits from here on unless the replacement votes.
+    lab.wait_until_replicated()
+    fail_over_with_everything(lab)
+
+
+@pytest.mark.parametrize("site", ["east", "west"])
+def test_empty_cluster_replaces_a_lost_etcd(lab, site):
+    lab.up(**SMALL)
+    with steady_mail(lab):
+        lab.wait_until_replicated()
+        before = lab.status("west")["committed_cut"]
+        lab.wipe(f"{site}-etcd")
+        lab.start(f"{site}-etcd")
+        lab.wait_until_replicated()
+        lab.kill(f"{site}-0", f"{site}-1")
+        lab.start(site)
+        lab.wait_for_status("east", serving=True)
+    lab.wait_until_replicated()
+    assert lab.status("west")["committed_cut"] > before
+    fail_over_with_everything(lab)
+
+
+def test_site_promoted_without_etcd_takes_an_empty_cluster(lab):
+    lab.up(**SMALL)
+    write_mail(lab)
+    lab.wait_until_replicated()
+    lab.kill("east")
+    lab.wipe("west-etcd")
+    assert "--without-etcd" in lab.promote(check=False).stderr
+    lab.promote(without_etcd=True)
+    write_mail(lab, site="west")
+    lab.stop("west")
+    lab.start("west")
+    lab.wait_for_status("west", serving=True, epoch=2)
+    lab.check("west", expect_all=True)
