@@ -1,0 +1,77 @@
+"""The old primary cannot harm the promoted site, and stops for good once it has heard."""
+
+import hashlib
+
+import nbd
+import pytest
+
+from harness import Lab, run, wait_until
+
+
+def digests(lab: Lab, site: str) -> dict[str, str]:
+    found = {}
+    for volume, uri in lab.exports(site).items():
+        run("nbdcopy", uri, lab.scratch / "copy")
+        found[volume] = hashlib.sha256((lab.scratch / "copy").read_bytes()).hexdigest()
+    return found
+
+
+def restart(lab: Lab, site: str, **expected) -> None:
+    lab.kill(site)
+    lab.start(site)
+    lab.wait_for_status(site, **expected)
+
+
+def await_refusal_of_every_client(lab: Lab) -> None:
+    wait_until(lambda: all("is fenced" in lab.log(node) for node in ("east-0", "east-1")),
+               "both nodes to hear of the promotion")
+    for uri in lab.exports("east").values():
+        with pytest.raises(nbd.Error, match="policy"):
+            nbd.NBD().connect_uri(uri)
+
+
+@pytest.mark.parametrize("west_meanwhile", ["runs", "restarts", "loses its etcd"])
+def test_old_primary_returns_with_its_backlog_and_changes_nothing(lab, west_meanwhile):
+    lab.up(split=True, volume_size="16MiB")
+    lab.load(rate=500, duration="1s")
+    lab.wait_until_replicated()
+    lab.link("down")
+    lab.load(after=lab.record, rate=500, duration="1s")
+    lab.kill("east")
+    lab.promote()
+    lab.load("west", after=lab.record, rate=500, duration="1s")
+    promoted = digests(lab, "west")
+    if west_meanwhile == "loses its etcd":
+        lab.wipe("west-etcd")
+    if west_meanwhile != "runs":
+        restart(lab, "west", serving=True)
+
+    # It cannot tell a promotion from an outage, so it takes writes until the link returns.
+    lab.start("east")
+    lab.wait_for_status("east", serving=True)
+    client = lab.connect("east", "db000.log")
+    client.pwrite(b"stale" * 1000, 0, nbd.CMD_FLAG_FUA)
+    assert lab.status("east")["backlog_bytes"] > 0
+    lab.link("up")
+    await_refusal_of_every_client(lab)
+    with pytest.raises(nbd.Error):
+        client.pwrite(b"too late", 0)
+    assert digests(lab, "west") == promoted
+    restart(lab, "west", serving=True)
+    assert digests(lab, "west") == promoted
+    lab.check(expect_all=True)
+
+
+def test_fenced_site_stays_fenced_on_its_own_and_cannot_be_promoted(lab):
+    lab.up()
+    lab.load(rate=500, duration="1s")
+    assert "still connected" in lab.promote().stdout
+    await_refusal_of_every_client(lab)
+    lab.link("down")
+    for lose in (lab.kill, lab.wipe):
+        lose("east-etcd")
+        restart(lab, "east", state="fenced", promotable=False, serving=False, epoch=2)
+        await_refusal_of_every_client(lab)
+        for without_etcd in (False, True):
+            refused = lab.promote("east", check=False, without_etcd=without_etcd)
+            assert refused.returncode != 0 and "cannot be promoted" in refused.stderr
