@@ -178,9 +178,9 @@ def test_volume_of_nearly_16_tib_stays_sparse(lab):
 def test_restart_fails_plain_clients_and_only_delays_those_behind_qemu_nbd(lab, end):
     lab.up()
     uri, relay = lab.exports("east")[DATA], lab.scratch / "relay.sock"
-    lab.spawn("relay", "qemu-nbd", "--persistent", "--shared=0", f"--socket={relay}", "--image-opts",
-              f"driver=nbd,server.type=unix,server.path={lab.dir}/data/east-0/nbd.sock,"
-              f"export={DATA},reconnect-delay=300")
+    lab.spawn("relay", "qemu-nbd", "--persistent", "--shared=0", f"--socket={relay}",
+              "--image-opts", f"driver=nbd,export={DATA},reconnect-delay=300,"
+              f"server.type=unix,server.path={lab.dir}/data/east-0/nbd.sock")
     wait_until(lambda: run("nbdinfo", f"nbd+unix://?socket={relay}"), "the relay")
     direct = lab.connect("east", DATA)
     direct.pwrite(b"before", 0)
@@ -197,10 +197,8 @@ def test_restart_fails_plain_clients_and_only_delays_those_behind_qemu_nbd(lab, 
         waiting = thread.submit(write, relayed)
         lab.start("east-0")
         waiting.result()
-        with pytest.raises(OSError) as failure:
+        with pytest.raises(OSError):
             write(plain)
-        print("nbdfuse:", failure.value, lab.log("nbdfuse"))
-    with pytest.raises(nbd.Error) as error:
+    with pytest.raises(nbd.Error):
         direct.pread(6, 0)
-    print("libnbd:", error.value)
     assert lab.connect("east", DATA).pread(14, 0) == b"before, during"

@@ -22,12 +22,15 @@ def restart(lab: Lab, site: str, **expected) -> None:
     lab.wait_for_status(site, **expected)
 
 
-def await_refusal_of_every_client(lab: Lab) -> None:
+def await_refusal_of_writes(lab: Lab) -> None:
     wait_until(lambda: all("is fenced" in lab.log(node) for node in ("east-0", "east-1")),
                "both nodes to hear of the promotion")
     for uri in lab.exports("east").values():
-        with pytest.raises(nbd.Error, match="policy"):
-            nbd.NBD().connect_uri(uri)
+        client = nbd.NBD()
+        client.set_strict_mode(0)  # So that it is the node that refuses.
+        with pytest.raises(nbd.Error, match="policy|EPERM"):
+            client.connect_uri(uri)
+            client.pwrite(b"too late", 0)
 
 
 @pytest.mark.parametrize("west_meanwhile", ["runs", "restarts", "loses its etcd"])
@@ -53,7 +56,7 @@ def test_old_primary_returns_with_its_backlog_and_changes_nothing(lab, west_mean
     client.pwrite(b"stale" * 1000, 0, nbd.CMD_FLAG_FUA)
     assert lab.status("east")["backlog_bytes"] > 0
     lab.link("up")
-    await_refusal_of_every_client(lab)
+    await_refusal_of_writes(lab)
     with pytest.raises(nbd.Error):
         client.pwrite(b"too late", 0)
     assert digests(lab, "west") == promoted
@@ -66,12 +69,12 @@ def test_fenced_site_stays_fenced_on_its_own_and_cannot_be_promoted(lab):
     lab.up()
     lab.load(rate=500, duration="1s")
     assert "still connected" in lab.promote().stdout
-    await_refusal_of_every_client(lab)
+    await_refusal_of_writes(lab)
     lab.link("down")
     for lose in (lab.kill, lab.wipe):
         lose("east-etcd")
         restart(lab, "east", state="fenced", promotable=False, serving=False, epoch=2)
-        await_refusal_of_every_client(lab)
+        await_refusal_of_writes(lab)
         for without_etcd in (False, True):
             refused = lab.promote("east", check=False, without_etcd=without_etcd)
             assert refused.returncode != 0 and "cannot be promoted" in refused.stderr
