@@ -7,10 +7,10 @@
 namespace tidemark::pace {
 namespace {
 
-constexpr Nanos kHeldBackReport = 5ms;
+constexpr Nanos kHeldBackReport = 10ms;
 constexpr Nanos kFlowingReport = 50ms;
 constexpr Nanos kLongestSaving = 50ms;  // Unused rate is kept for this long.
-constexpr std::uint64_t kLeastStepBytes = 32 * kKiB;
+constexpr std::uint64_t kLeastStepBytes = 16 * kKiB;
 constexpr std::uint64_t kQuietBytes = 4 * kKiB;  // Cuts alone are not worth a report.
 
 }  // namespace
@@ -40,7 +40,7 @@ bool Allowance::may_send(std::uint64_t in_flight_bytes) {
 }
 
 std::uint64_t Allowance::step_bytes() const {
-  std::uint64_t step = share_.window_bytes / 2;
+  std::uint64_t step = share_.window_bytes / 3;
   if (share_.bytes_per_second > 0) step = std::min(step, share_.bytes_per_second / 20);
   return std::max(step, kLeastStepBytes);
 }
@@ -52,10 +52,7 @@ void Allowance::on_sent(std::uint64_t bytes) {
 void Allowance::on_delivered(std::uint64_t bytes, Nanos round_trip) {
   if (least_round_trip_ == 0ns || round_trip < least_round_trip_) least_round_trip_ = round_trip;
   unreported_bytes_ += bytes;
-  if (unreported_bytes_ >= kQuietBytes || share_.window_bytes < kFreeWindowBytes) {
-    client_.report_within(share_.window_bytes < kFreeWindowBytes ? kHeldBackReport
-                                                                 : kFlowingReport);
-  }
+  if (unreported_bytes_ >= kQuietBytes) client_.report_within(kFlowingReport);
 }
 
 void Allowance::on_demand_gone() {
@@ -94,7 +91,7 @@ void Client::set_leader(const std::string& node) {
 }
 
 Share Client::even_share() const {
-  return {kFreeWindowBytes, cap_ == 0 ? 0 : 1 + cap_ / shards_in_group_};
+  return {kLeaderlessWindowBytes, cap_ == 0 ? 0 : 1 + cap_ / shards_in_group_};
 }
 
 void Client::share_evenly() {
@@ -118,7 +115,7 @@ void Client::report() {
     demand.set_waiting_bytes(now.waiting_bytes);
     demand.set_in_flight_bytes(now.in_flight_bytes);
     demand.set_delivered_bytes(std::exchange(allowance->unreported_bytes_, 0));
-    demand.set_round_trip_us(allowance->least_round_trip_ / 1us);
+    demand.set_round_trip_us(std::exchange(allowance->least_round_trip_, 0ns) / 1us);
     // The leader acts on this until the next report, so a demand must not be left standing.
     if (now.waiting_bytes + now.in_flight_bytes >= kQuietBytes) report_within(kFlowingReport);
   }

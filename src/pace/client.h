@@ -44,7 +44,7 @@ class Allowance {
   double credit_bytes_ = 0;  // Negative after a batch, until the rate has paid for it.
   Nanos refilled_at_;
   std::uint64_t unreported_bytes_ = 0;
-  Nanos least_round_trip_{};
+  Nanos least_round_trip_{};  // Since the last report.
   std::unique_ptr<env::Timer> credit_timer_;
 };
 

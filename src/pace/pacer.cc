@@ -7,7 +7,7 @@ namespace {
 
 constexpr const char* kCapKey = "bandwidth-cap";
 constexpr std::uint32_t kCapFormat = 1;
-constexpr Nanos kGrantInterval = 5ms;
+constexpr Nanos kGrantInterval = 10ms;
 constexpr Nanos kCapInterval = 1s;
 
 }  // namespace
@@ -56,8 +56,8 @@ void Pacer::on_demands(wire::CallerId caller, const proto::Demands& demands) {
     Member& member = members_[demand.shard()];
     if (member.caller != caller) member = {.caller = caller};
     member.demand = {demand.next_cut(), demand.waiting_bytes(), demand.in_flight_bytes()};
-    member.round_trip = std::chrono::microseconds(demand.round_trip_us());
-    link_.add_delivered(demand.delivered_bytes(), env_.clock.steady());
+    const std::chrono::microseconds round_trip(demand.round_trip_us());
+    link_.add_delivered(demand.delivered_bytes(), round_trip, env_.clock.steady());
   }
   if (!grant_timer_->is_set()) grant_timer_->set(kGrantInterval);
 }
@@ -66,18 +66,14 @@ void Pacer::grant() {
   // Until then the nodes keep to the cap that the last leader gave them.
   if (!has_asked_for_cap_ || members_.empty()) return;
   std::vector<Demand> demands;
-  std::vector<Nanos> round_trips;
-  for (const auto& [shard, member] : members_) {
-    demands.push_back(member.demand);
-    if (member.round_trip > 0ns) round_trips.push_back(member.round_trip);
-  }
-  std::ranges::sort(round_trips);
-  const Nanos round_trip = round_trips.empty() ? 0ns : round_trips[round_trips.size() / 2];
-  const auto shares = share_out(demands, link_.window_bytes(round_trip, cap_), cap_);
+  demands.reserve(members_.size());
+  for (const auto& [shard, member] : members_) demands.push_back(member.demand);
+  const auto shares = share_out(demands, link_.bytes(cap_), cap_);
 
   auto share = shares.begin();
   for (auto& [shard, member] : members_) {
-    if (std::exchange(member.granted, *share) != *share) {
+    if (!member.granted || is_worth_granting(*member.granted, *share)) {
+      member.granted = *share;
       proto::Grant grant;
       grant.set_shard(shard);
       grant.set_window_bytes(share->window_bytes);

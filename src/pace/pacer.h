@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "pace/link_window.h"
 #include "pace/pace.pb.h"
 #include "pace/share.h"
 #include "wire/callers.h"
@@ -26,7 +27,6 @@ class Pacer {
   struct Member {
     wire::CallerId caller{};
     Demand demand;
-    Nanos round_trip{};
     std::optional<Share> granted;
   };
 
@@ -41,7 +41,7 @@ class Pacer {
   std::uint64_t cap_;
   bool has_asked_for_cap_ = false;
   std::map<std::string, Member> members_;
-  LinkEstimate link_;
+  LinkWindow link_;
   std::unique_ptr<env::Timer> grant_timer_;
   std::unique_ptr<env::Timer> cap_timer_;
   wire::Callers<proto::Demands> callers_;

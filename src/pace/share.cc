@@ -2,70 +2,96 @@
 
 #include <algorithm>
 #include <bit>
-#include <numeric>
+#include <cmath>
 
 namespace tidemark::pace {
 namespace {
 
-constexpr std::uint64_t kFirstStepBytes = 256 * kKiB;
-constexpr std::uint64_t kLeastLinkWindowBytes = 1 * kMiB;
-constexpr std::uint64_t kIdleWeightBytes = 512;  // Under a cap, keeps an idle shard's cuts moving.
-constexpr Nanos kSampleLength = 100ms;
-constexpr std::size_t kSamplesKept = 20;
-// Above 1, so that the estimate can grow and late acknowledgements do not idle the link.
-constexpr double kWindowGain = 2.5;
-constexpr Nanos kControlDelay = 10ms;
+constexpr double kFirstStepBytes = 256 * kKiB;
+constexpr double kIdleWeightBytes = 512;  // Under a cap, keeps an idle shard's cuts moving.
+constexpr double kHalvingLeadCuts = 8;    // A shard this far ahead gets half as much.
+constexpr double kMostHalvings = 60;
+constexpr std::uint64_t kLeastFreeWindowBytes = 128 * kKiB;
+constexpr std::uint64_t kLeastWindowBytes = 1 * kKiB;  // Any window admits a whole batch.
 
-// Growth is bounded, so that a shard that cannot use a window does not keep it from the others.
-std::uint64_t wanted(const Demand& demand) {
-  return demand.in_flight_bytes +
-         std::min(demand.waiting_bytes, demand.in_flight_bytes + kFirstStepBytes);
+struct Claim {
+  double weight = 0;
+  double wanted = 0;
+  double taken = 0;
+};
+
+std::vector<Claim> claims_of(const std::vector<Demand>& demands) {
+  std::uint64_t oldest = UINT64_MAX;
+  for (const Demand& demand : demands) {
+    if (demand.waiting_bytes > 0) oldest = std::min(oldest, demand.next_cut);
+  }
+  std::vector<Claim> claims;
+  claims.reserve(demands.size());
+  for (const Demand& demand : demands) {
+    const auto lead = static_cast<double>(demand.next_cut - std::min(oldest, demand.next_cut));
+    const auto waiting = static_cast<double>(demand.waiting_bytes);
+    const auto in_flight = static_cast<double>(demand.in_flight_bytes);
+    // Growth is bounded, so that a shard that cannot use a window does not keep it from the others.
+    claims.push_back(
+        {(1 + waiting + in_flight) * std::exp2(-std::min(lead / kHalvingLeadCuts, kMostHalvings)),
+         in_flight + std::min(waiting, in_flight + kFirstStepBytes)});
+  }
+  return claims;
+}
+
+// Divides `bytes` by weight, but gives no claim more than it wants. Returns what was taken.
+double fill(std::vector<Claim>& claims, double bytes) {
+  std::vector<Claim*> order;
+  order.reserve(claims.size());
+  for (Claim& claim : claims) order.push_back(&claim);
+  std::ranges::stable_sort(order, {},
+                           [](const Claim* claim) { return claim->wanted / claim->weight; });
+  // Summed from the end, since subtracting a large weight would lose the small ones.
+  std::vector<double> weight_from(order.size() + 1);
+  for (std::size_t i = order.size(); i-- > 0;)
+    weight_from[i] = weight_from[i + 1] + order[i]->weight;
+  double taken = 0;
+  for (std::size_t i = 0; i < order.size(); ++i) {
+    const double part = std::max(0.0, bytes - taken) * order[i]->weight / weight_from[i];
+    taken += order[i]->taken = std::min(order[i]->wanted, part);
+  }
+  return taken;
+}
+
+bool is_near(std::uint64_t a, std::uint64_t b) {
+  return std::max(a, b) - std::min(a, b) <= std::max(a, b) / 16;
 }
 
 }  // namespace
 
 std::vector<Share> share_out(const std::vector<Demand>& demands, std::uint64_t link_window_bytes,
                              std::uint64_t cap) {
-  std::vector<std::size_t> oldest_first(demands.size());
-  std::iota(oldest_first.begin(), oldest_first.end(), 0);
-  std::ranges::stable_sort(oldest_first, {}, [&](std::size_t i) { return demands[i].next_cut; });
-
-  std::vector<Share> shares(demands.size());
-  std::uint64_t left = link_window_bytes;
-  for (const std::size_t i : oldest_first) {
-    const std::uint64_t taken = std::min(wanted(demands[i]), left);
-    shares[i].window_bytes = taken;
-    left -= taken;
-  }
-  const auto weights =
-      static_cast<double>(link_window_bytes - left + kIdleWeightBytes * demands.size());
-  for (Share& share : shares) {
-    if (cap > 0) {
-      const double part = static_cast<double>(share.window_bytes + kIdleWeightBytes) / weights;
-      share.bytes_per_second = 1 + static_cast<std::uint64_t>(static_cast<double>(cap) * part);
+  std::vector<Claim> claims = claims_of(demands);
+  const double taken = fill(claims, static_cast<double>(link_window_bytes));
+  const bool has_room = taken + 1 < static_cast<double>(link_window_bytes);
+  const double weights = taken + kIdleWeightBytes * static_cast<double>(claims.size());
+  std::vector<Share> shares;
+  shares.reserve(claims.size());
+  for (const Claim& claim : claims) {
+    Share& share = shares.emplace_back(static_cast<std::uint64_t>(claim.taken));
+    if (has_room) {  // Rounded, so that a link with room needs few grants.
+      share.window_bytes = std::bit_ceil(std::max(
+          {kLeastFreeWindowBytes, 2 * share.window_bytes, link_window_bytes / claims.size()}));
+    } else if (claim.taken == claim.wanted) {  // Room to start on what it writes next.
+      share.window_bytes += kLeastWindowBytes;
+    } else if (share.window_bytes < kLeastWindowBytes) {
+      share.window_bytes = 0;
     }
-    // Rounded, so that a link with room needs no new grants.
-    if (left > 0) {
-      share.window_bytes = std::max(kFreeWindowBytes, std::bit_ceil(2 * share.window_bytes));
-    }
+    if (cap == 0) continue;
+    const double part = (claim.taken + kIdleWeightBytes) / weights;
+    share.bytes_per_second = 1 + static_cast<std::uint64_t>(static_cast<double>(cap) * part);
   }
   return shares;
 }
 
-void LinkEstimate::add_delivered(std::uint64_t bytes, Nanos now) {
-  sample_bytes_ += bytes;
-  if (now - sample_start_ < kSampleLength) return;
-  rates_.push_back(static_cast<double>(sample_bytes_) / to_seconds(now - sample_start_));
-  if (rates_.size() > kSamplesKept) rates_.pop_front();
-  sample_start_ = now;
-  sample_bytes_ = 0;
-}
-
-std::uint64_t LinkEstimate::window_bytes(Nanos round_trip, std::uint64_t cap) const {
-  double rate = rates_.empty() ? 0 : std::ranges::max(rates_);
-  if (cap > 0) rate = std::min(rate, static_cast<double>(cap));
-  const double bytes = kWindowGain * rate * to_seconds(round_trip + kControlDelay);
-  return std::max(kLeastLinkWindowBytes, static_cast<std::uint64_t>(bytes));
+bool is_worth_granting(const Share& granted, const Share& next) {
+  return next.bytes_per_second != granted.bytes_per_second ||
+         !is_near(granted.window_bytes, next.window_bytes);
 }
 
 }  // namespace tidemark::pace

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <vector>
 
 #include "base/units.h"
@@ -22,23 +21,17 @@ struct Share {
   friend bool operator==(const Share&, const Share&) = default;
 };
 
-// What a shard may have in flight while the link has room, and before it hears from a leader.
-inline constexpr std::uint64_t kFreeWindowBytes = 2 * kMiB;
+// What a shard may have in flight while it hears from no leader.
+inline constexpr std::uint64_t kLeaderlessWindowBytes = 256 * kKiB;
 
 // One share for each demand. `cap` is in bytes a second for all together; zero for none.
+//
+// Shards that are level share in proportion to their backlogs, and so stay level while each sends
+// at an even rate, which TCP needs. One that gets ahead soon gets next to nothing.
 std::vector<Share> share_out(const std::vector<Demand>& demands, std::uint64_t link_window_bytes,
                              std::uint64_t cap);
 
-// Learns how many bytes in flight keep the link busy and its queue short.
-class LinkEstimate {
- public:
-  void add_delivered(std::uint64_t bytes, Nanos now);
-  std::uint64_t window_bytes(Nanos round_trip, std::uint64_t cap) const;
-
- private:
-  Nanos sample_start_{};
-  std::uint64_t sample_bytes_ = 0;
-  std::deque<double> rates_;  // Of the last few samples, in bytes a second.
-};
+// Whether `next` differs enough from `granted` to be worth a message. A new rate always is.
+bool is_worth_granting(const Share& granted, const Share& next);
 
 }  // namespace tidemark::pace
