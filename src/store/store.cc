@@ -127,7 +127,12 @@ class JournaledStore final : public Store, private Host {
   }
 
   void truncate(Lsn lsn, Callback<> done) override {
-    truncator_.request(lsn, deferred(std::move(done)));
+    truncator_.request(lsn, loop_.random(), deferred(std::move(done)));
+    wake();
+  }
+
+  void resume_incarnation(std::uint64_t incarnation, Callback<> done) override {
+    truncator_.request(head(), incarnation, deferred(std::move(done)));
     wake();
   }
 

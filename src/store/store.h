@@ -125,6 +125,10 @@ class Store {
   // at least the apply limit. Does not wait for the applier to catch up. Append nothing until
   // `done`; the marks fall just before it. Limits, jobs and observers beyond `lsn` move down to it.
   virtual void truncate(Lsn lsn, Callback<> done) = 0;
+  // Like truncate(head()), but what follows is written as `incarnation`, which wrote up to head().
+  // Only for putting back the very records that it wrote there and a power cut took. Their hashes
+  // will differ. End it with truncate(head()).
+  virtual void resume_incarnation(std::uint64_t incarnation, Callback<> done) = 0;
   // Bytes of disk that must be freed before the applier or staging can go on; it retries by itself.
   virtual std::uint64_t space_wanted() const = 0;
   virtual std::uint64_t staged_bytes() const = 0;  // Zero only when nothing is left to drain.

@@ -37,9 +37,8 @@ void Truncator::start(Boundary head, const std::optional<pb::Point>& dropped_fro
     *contents.mutable_checkpoint() = *dropped_from;
     contents.clear_staging();
   }
-  if (const Status begun = begin_incarnation(contents, head.lsn, parts_.loop.random()); !begun) {
-    return parts_.host.halt(begun.error());
-  }
+  const Status begun = begin_incarnation(contents, head.lsn, requests_.front().next_incarnation);
+  if (!begun) return parts_.host.halt(begun.error());
   parts_.superblock.save([this, head, drops_staging = dropped_from.has_value()] {
     parts_.overlay.truncate(head.lsn, [this, head, drops_staging] { finish(head, drops_staging); });
   });

@@ -28,12 +28,15 @@ class Truncator {
 
   bool is_pending() const { return !requests_.empty(); }
   // `done` must not destroy the store.
-  void request(Lsn lsn, Callback<> done) { requests_.push_back({lsn, std::move(done)}); }
+  void request(Lsn lsn, std::uint64_t next_incarnation, Callback<> done) {
+    requests_.push_back({lsn, next_incarnation, std::move(done)});
+  }
   void pump();
 
  private:
   struct Request {
     Lsn lsn;
+    std::uint64_t next_incarnation;
     Callback<> done;
   };
 
