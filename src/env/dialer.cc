@@ -14,7 +14,9 @@ Dialer::Dialer(Env env, std::string service, ChannelOptions options, Events even
       options_(options),
       events_(std::move(events)),
       retry_(env.loop.timer([this] { dial(); })),
-      back_off_(kFirstBackOff) {}
+      back_off_(kFirstBackOff) {
+  options_.waits_its_turn = true;
+}
 
 void Dialer::aim_at(const std::string& node) {
   if (node == node_) return;
@@ -41,7 +43,8 @@ void Dialer::dial() {
     events_.on_message(std::move(message));
   };
   auto on_close = [this](Error error) {
-    redial(back_off_);
+    // Callers that lost a peer together must not all return together.
+    redial(back_off_ / 2 + Nanos(env_.loop.random() % back_off_.count()));
     back_off_ = std::min(back_off_ * 2, kLongestBackOff);
     if (events_.on_close) events_.on_close(std::move(error));
   };

@@ -1,4 +1,4 @@
-// Keeps one channel open to a service, redialling with a bounded back-off.
+// Keeps one channel open to a service, redialling with a bounded, random back-off.
 #pragma once
 
 #include <memory>

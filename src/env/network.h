@@ -51,6 +51,9 @@ struct ChannelOptions {
   Nanos silence_limit = 2s;
   // Bulk traffic may spread over several connections, since one cannot fill a long link.
   bool bulk = false;
+  // Once the peer's machine has taken the call, wait longer than the silence limit for the peer
+  // itself: it may have a queue of callers, and calling again would only lengthen it.
+  bool waits_its_turn = false;
 };
 
 class Network {

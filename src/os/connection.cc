@@ -42,7 +42,7 @@ Connection::Connection(Transport& transport, Owner& owner, std::unique_ptr<Socke
 void Connection::start_tls(TlsStream::Side side) {
   tls_.emplace(transport_.identity.context(), socket_->descriptor(), side, transport_.clock);
   tune_for_bulk();
-  transport_.turns.take(lifetime_.guard([this] { shake_hands(); }));
+  transport_.handshakes.take(lifetime_.guard([this] { shake_hands(); }));
 }
 
 void Connection::shake_hands() {
@@ -51,7 +51,7 @@ void Connection::shake_hands() {
   if (!is_done) return end(is_done.error());
   if (!*is_done) {
     if (!is_flushed) return end(is_flushed.error());
-    auto again = [this] { transport_.turns.take(lifetime_.guard([this] { shake_hands(); })); };
+    auto again = [this] { transport_.handshakes.take(lifetime_.guard([this] { shake_hands(); })); };
     return *is_flushed ? socket_->when_readable(again) : socket_->when_writable(again);
   }
   if (const Status passed = check_peer(); !passed) {

@@ -21,6 +21,7 @@ struct Transport {
   std::string group;
   TlsIdentity identity;
   Turns turns;
+  Turns handshakes;      // Apart, so that no open channel queues behind them.
   Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
 };
 
@@ -59,6 +60,8 @@ class Connection {
   bool is_paused() const { return is_paused_; }
   // Whether anything has arrived since the last call, read or not.
   bool has_heard();
+  // TCP is connected, and the peer's first frame is still to come.
+  bool awaits_greeting() const { return tls_ && greeting_timer_; }
 
  private:
   enum class Writing { kNotYet, kIdle, kInTurn, kBlocked, kBroken };

@@ -14,10 +14,13 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
  public:
   TlsNetwork(const config::Config& config, TlsIdentity identity, const env::Clock& clock,
              Reactor& reactor, NetworkLimits limits)
-      : config_(config),
-        limits_(limits),
-        transport_{clock,          reactor, config.group, std::move(identity), {clock, reactor},
-                   limits.greeting} {}
+      : config_(config), limits_(limits), transport_{clock,
+                                                     reactor,
+                                                     config.group,
+                                                     std::move(identity),
+                                                     {clock, reactor},
+                                                     {clock, reactor},
+                                                     limits.greeting} {}
 
   Status open_port(const config::Address& address) {
     auto listener = transport_.reactor.listen(address, [this](std::unique_ptr<Socket> socket) {
@@ -42,7 +45,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
                                                     env::Peer{node});
     channel->set_events(std::move(events));
     if (const auto found = config_.nodes.find(node); found != config_.nodes.end()) {
-      channel->dial(found->second);
+      channel->dial(found->second, options.waits_its_turn);
     } else {
       channel->close_soon({"the config has no such node"});
     }

@@ -8,7 +8,7 @@ namespace tidemark::os {
 
 struct NetworkLimits {
   Nanos greeting = 10s;
-  std::size_t most_ungreeted = 1024;  // One more caller pushes the oldest out.
+  std::size_t most_ungreeted = 4096;  // One more caller pushes the oldest out.
   StripeLimits stripes;
 };
 

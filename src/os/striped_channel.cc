@@ -7,6 +7,9 @@ namespace {
 
 // Silence is counted in ticks, not read off a clock: a loop that was paused counts just one.
 constexpr int kTicksPerSilenceLimit = 4;
+// On a congested link TCP may back one stripe off for seconds while the others flow. Closing the
+// channel for that would throw away all that is under way.
+constexpr int kTicksPerStuckStripe = 5 * kTicksPerSilenceLimit;
 constexpr Nanos kShortestTick = 1ms;
 constexpr std::uint64_t kBatchBytes = 64 * kKiB;  // Small messages that waited go out together.
 
@@ -26,7 +29,8 @@ StripedChannel::StripedChannel(Transport& transport, StripeLimits limits, Hello 
   ticker_->set(tick_for(silence_limit()));
 }
 
-void StripedChannel::dial(const config::Node& node) {
+void StripedChannel::dial(const config::Node& node, bool waits_its_turn) {
+  waits_its_turn_ = waits_its_turn;
   dialled_ = node;
   dial_up_to(1);
 }
@@ -165,12 +169,16 @@ void StripedChannel::tick() {
   for (Stripe& stripe : stripes_) {
     Connection& connection = *stripe.connection;
     if (connection.is_idle()) connection.send({.kind = FrameKind::kKeepAlive});
-    stripe.silent_ticks =
-        connection.has_heard() || connection.is_paused() ? 0 : stripe.silent_ticks + 1;
+    const bool is_excused =
+        connection.is_paused() || (waits_its_turn_ && connection.awaits_greeting());
+    stripe.silent_ticks = connection.has_heard() || is_excused ? 0 : stripe.silent_ticks + 1;
   }
-  const Stripe& quietest = *std::ranges::max_element(stripes_, {}, &Stripe::silent_ticks);
-  if (quietest.silent_ticks < kTicksPerSilenceLimit) return;
-  on_end(*quietest.connection, {fmt::format("silent for {} s", to_seconds(silence_limit()))});
+  const auto [liveliest, quietest] =
+      std::ranges::minmax_element(stripes_, {}, &Stripe::silent_ticks);
+  const bool is_peer_silent = liveliest->silent_ticks >= kTicksPerSilenceLimit;
+  if (is_peer_silent) return close({fmt::format("silent for {} s", to_seconds(silence_limit()))});
+  if (quietest->silent_ticks < kTicksPerStuckStripe) return;
+  on_end(*quietest->connection, {"one of its connections is stuck"});
 }
 
 void StripedChannel::on_end(Connection& ended, Error error) {

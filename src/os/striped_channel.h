@@ -24,7 +24,7 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
   StripedChannel(Transport& transport, StripeLimits limits, Hello hello, env::Peer peer);
 
   // Call one of these first.
-  void dial(const config::Node& node);
+  void dial(const config::Node& node, bool waits_its_turn);
   void accept(std::unique_ptr<Connection> connection);  // Also for each further stripe.
   void close_soon(Error error);
 
@@ -66,6 +66,7 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
   Hello hello_;
   env::Peer peer_;
   std::optional<config::Node> dialled_;
+  bool waits_its_turn_ = false;
   std::shared_ptr<env::ChannelEvents> events_;  // Shared with a running event, which may end us.
 
   std::vector<Stripe> stripes_;
