@@ -26,6 +26,10 @@ const cut::CompleteCut* CutList::first_from(Lsn lsn, std::uint64_t number) const
   return found == cuts_.end() ? nullptr : &*found;
 }
 
+std::size_t CutList::count_from(Lsn lsn) const {
+  return cuts_.end() - std::ranges::lower_bound(cuts_, lsn, {}, &cut::CompleteCut::lsn);
+}
+
 std::uint64_t CutList::next_number(Lsn lsn, std::uint64_t number) const {
   const auto* found = first_from(lsn, number);
   return found != nullptr ? found->cut.number : std::max(number, last_number_ + 1);

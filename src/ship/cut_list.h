@@ -19,6 +19,8 @@ class CutList {
   const cut::CompleteCut* first_from(Lsn lsn, std::uint64_t number) const;
   // What first_from() would be numbered at least, counting cuts that are still to come.
   std::uint64_t next_number(Lsn lsn, std::uint64_t number) const;
+  std::size_t count_from(Lsn lsn) const;
+  std::uint64_t last_number() const { return last_number_; }
 
  private:
   std::deque<cut::CompleteCut> cuts_;

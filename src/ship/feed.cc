@@ -9,6 +9,12 @@ namespace tidemark::ship {
 namespace {
 
 constexpr std::uint64_t kWorthwhileBytes = 128 * kKiB;
+constexpr std::uint64_t kBehindCuts = 8;
+
+struct ChainRead {
+  std::optional<Result<backlog::Chunk>> chunk;  // None if it must wait.
+  std::uint64_t merges = 0;
+};
 
 // The next chunk, closing the open cycle at `applied` if no closed one is left.
 Result<backlog::Chunk> read_chain(backlog::Chain& chain, store::Image& image,
@@ -36,7 +42,11 @@ Status Draft::read_journal() {
   });
 }
 
-Feed::Feed(Outbox& outbox, proto::Progress start) : outbox_(outbox), sent_(std::move(start)) {
+Feed::Feed(Outbox& outbox, proto::Progress start)
+    : outbox_(outbox),
+      sent_(std::move(start)),
+      delivered_batches_(sent_.batches()),
+      merges_at_last_read_(outbox.summary().merges) {
   sent_.set_format(kVersion);
   sent_.clear_cut();
 }
@@ -49,7 +59,7 @@ const cut::CompleteCut* Feed::next_cut() const {
 }
 
 Feed::Supply Feed::supply() const {
-  if (is_reading_) return Supply::kNothing;
+  if (is_reading_ || (waits_after_merge_ && has_unacknowledged())) return Supply::kNothing;
   const cut::CompleteCut* cut = next_cut();
   if (cut != nullptr && cut->lsn == position() && sent_.round() == 0) return Supply::kCutOnly;
   if (reads_chain()) return Supply::kPlenty;
@@ -60,7 +70,8 @@ Feed::Supply Feed::supply() const {
                                                                  : Supply::kTrickle;
 }
 
-void Feed::next(std::uint64_t max_bytes, Callback<Result<Draft>> done) {
+void Feed::next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> done) {
+  waits_after_merge_ = false;
   max_bytes = std::min(max_bytes, kMaxBatchBytes);
   if (supply() == Supply::kCutOnly) {
     Draft draft;
@@ -72,14 +83,20 @@ void Feed::next(std::uint64_t max_bytes, Callback<Result<Draft>> done) {
   is_reading_ = true;
   outbox_.leave_fuzzy_range();
   outbox_.with_chain(
-      [sent = delivery_of(sent_), applied = outbox_.flush_limit(), max_bytes](backlog::Chain& chain,
-                                                                              store::Image& image) {
-        return read_chain(chain, image, sent, applied, max_bytes);
+      [sent = delivery_of(sent_), applied = outbox_.flush_limit(), max_bytes,
+       is_in_flight = has_unacknowledged(),
+       known = merges_at_last_read_](backlog::Chain& chain, store::Image& image) {
+        const std::uint64_t merges = chain.summary().merges;
+        if (is_in_flight && merges != known) return ChainRead{{}, known};
+        return ChainRead{read_chain(chain, image, sent, applied, max_bytes), merges};
       },
-      lifetime_.guard([this, done = std::move(done)](Result<backlog::Chunk> chunk) mutable {
+      lifetime_.guard([this, done = std::move(done)](ChainRead read) mutable {
         is_reading_ = false;
-        if (!chunk) return done(std::unexpected(chunk.error()));
-        done(from_chunk(std::move(*chunk)));
+        merges_at_last_read_ = read.merges;
+        waits_after_merge_ = !read.chunk;
+        if (!read.chunk) return done(std::nullopt);
+        if (!*read.chunk) return done(std::unexpected(read.chunk->error()));
+        done(from_chunk(std::move(**read.chunk)));
       }));
 }
 
@@ -139,6 +156,10 @@ std::uint64_t Feed::waiting_bytes() const {
 std::uint64_t Feed::next_cut_number() const {
   return outbox_.cuts().next_number(std::max(position(), Lsn{sent_.newest().lsn()}),
                                     sent_.next_cut());
+}
+
+bool Feed::is_behind() const {
+  return reads_chain() || outbox_.cuts().last_number() > next_cut_number() + kBehindCuts;
 }
 
 }  // namespace tidemark::ship

@@ -4,6 +4,7 @@
 // Invariant: a batch names a cut only if the target's content after it is exactly that cut.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "ship/outbox.h"
@@ -33,17 +34,23 @@ class Feed {
     kPlenty,
   };
   Supply supply() const;
-  // Needs a supply. `done` may run before this returns.
-  void next(std::uint64_t max_bytes, Callback<Result<Draft>> done);
+  // Needs a supply. `done` may run before this returns. It gets none if the supply has gone.
+  void next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> done);
+  // The target has that many batches, and the outbox has been told.
+  void on_delivered(std::uint64_t batches) {
+    delivered_batches_ = std::max(delivered_batches_, batches);
+  }
 
   // Cuts numbered below this are of no use to the target.
   void skip_cuts_below(std::uint64_t number);
   Lsn position() const { return Lsn{sent_.exact().lsn()}; }
   std::uint64_t waiting_bytes() const;
   std::uint64_t next_cut_number() const;
+  bool is_behind() const;
 
  private:
   bool reads_chain() const;
+  bool has_unacknowledged() const { return delivered_batches_ < sent_.batches(); }
   const cut::CompleteCut* next_cut() const;
   Draft from_journal(std::uint64_t max_bytes);
   Draft from_chunk(backlog::Chunk chunk);
@@ -52,7 +59,12 @@ class Feed {
 
   Outbox& outbox_;
   proto::Progress sent_;
+  std::uint64_t delivered_batches_;
   bool is_reading_ = false;
+  // The first read after a merge voids the cursors of what is in flight, and that would be sent
+  // again. So it waits for the acknowledgements; else merges in every round trip stop all progress.
+  std::uint64_t merges_at_last_read_;
+  bool waits_after_merge_ = false;
   Lifetime lifetime_;
 };
 

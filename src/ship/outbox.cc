@@ -10,6 +10,8 @@ namespace {
 
 // Cycles by reference close at cuts whose number is a multiple of this, on every shard alike.
 constexpr std::uint64_t kAnchorStride = 32;
+// A shard with this many cuts unsent hands its records to the chain, where they fold.
+constexpr std::size_t kFoldBehindCuts = 2 * kAnchorStride;
 constexpr Nanos kNewsDelay = 100ms;
 
 }  // namespace
@@ -50,7 +52,16 @@ std::uint64_t Outbox::bytes_after(Lsn exact, bool owes_marked) const {
   return bytes;
 }
 
+void Outbox::fold_if_behind(std::optional<Lsn> sent) {
+  if (cuts_.count_from(sent.value_or(limit_)) < kFoldBehindCuts) return;
+  const auto* anchor = cuts_.first_from(Lsn{}, cuts_.last_number() / kAnchorStride * kAnchorStride);
+  if (anchor == nullptr || anchor->lsn <= limit_ || anchor->lsn > settled()) return;
+  pass_on_news();
+  if (anchor->lsn > limit_) apply_by_reference(anchor->lsn, sent);
+}
+
 void Outbox::make_room(std::optional<Lsn> sent) {
+  fold_if_behind(sent);
   const std::uint64_t capacity = store_.capacity();
   if (store_.head() - limit_ <= capacity / 2) return;
   pass_on_news();

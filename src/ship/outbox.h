@@ -1,9 +1,10 @@
 // All that a source shard holds for its target, connected or not. It sets the applier's limit.
 //
-// While the target keeps up, only committed records are applied. Once the journal is half full the
-// oldest are applied anyway, and the chain takes them by reference. So the chain covers what comes
-// before limit() and the journal what follows; there is no mode to switch, and writes never wait
-// for the link.
+// While the target keeps up, only committed records are applied. Once the journal is half full, or
+// the sender is many cuts behind, the oldest are applied anyway. The chain takes them by reference,
+// and a range written twice between two anchors crosses once. So the chain covers what comes before
+// limit() and the journal what follows; there is no mode to switch, and writes never wait for the
+// link.
 #pragma once
 
 #include <memory>
@@ -66,6 +67,7 @@ class Outbox {
   void run_job(Lsn at, Callback<backlog::Chain&, store::Image&> work, Callback<> done);
   void pass_on_news();
   void pass_on_news_soon();
+  void fold_if_behind(std::optional<Lsn> sent);
   void apply_by_reference(Lsn to, std::optional<Lsn> sent);
   void close_at(Lsn lsn, std::uint64_t cut_number);
 

@@ -10,10 +10,10 @@ constexpr std::size_t kMaxBatchesInFlight = 1024;
 constexpr std::uint64_t kMaxBytesInFlight = 32 * kMiB;
 constexpr Nanos kTrickleDelay = 50ms;  // Usually a cut comes first.
 
-Result<env::Message> read_and_compress(Draft& draft, Compressor& compressor) {
+Result<env::Message> read_and_compress(Draft& draft, Compressor& compressor, int level) {
   TRY(draft.read_journal());
   draft.bytes = draft.data.size();
-  draft.head.set_is_compressed(compressor.compress(draft.data));
+  draft.head.set_is_compressed(compressor.compress(draft.data, level));
   proto::ToTarget head;
   *head.mutable_batch() = std::move(draft.head);
   return wire::pack(head, std::move(draft.data));
@@ -30,6 +30,7 @@ Transmitter::Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowanc
       events_(std::move(events)),
       feed_(outbox, std::move(start)),
       target_clock_(target_clock),
+      effort_(env.clock.steady()),
       trickle_timer_(env.loop.timer([this] {
         is_trickle_due_ = true;
         pump();
@@ -39,9 +40,10 @@ void Transmitter::pump() {
   while (may_start_batch()) {
     is_trickle_due_ = false;
     trickle_timer_->cancel();
-    feed_.next(allowance_.step_bytes(), [this](Result<Draft> draft) {
-      if (draft) return encode(std::move(*draft));
-      events_.on_error(draft.error());
+    feed_.next(allowance_.step_bytes(), [this](Result<std::optional<Draft>> draft) {
+      if (!draft) return events_.on_error(draft.error());
+      if (*draft) return encode(std::move(**draft));
+      pump();
     });
   }
 }
@@ -73,9 +75,16 @@ void Transmitter::encode(Draft draft) {
   ++encoding_;
   in_flight_bytes_ += reserved;
   auto shared = std::make_shared<Draft>(std::move(draft));
+  auto took = std::make_shared<Nanos>();
   worker_.compute(
-      [shared, compressor = compressor_] { return read_and_compress(*shared, *compressor); },
+      [=, compressor = compressor_, level = effort_.zstd_level(), &clock = env_.clock] {
+        const Nanos began = clock.steady();
+        auto message = read_and_compress(*shared, *compressor, level);
+        *took = clock.steady() - began;
+        return message;
+      },
       lifetime_.guard([=, this](Result<env::Message> message) {
+        effort_.add_work(*took, feed_.is_behind(), env_.clock.steady());
         --encoding_;
         in_flight_bytes_ -= reserved;
         if (!message) return events_.on_error(message.error());
@@ -95,6 +104,7 @@ void Transmitter::send(env::Message message, std::uint64_t batches, std::uint64_
 
 void Transmitter::on_ack(const proto::Ack& ack) {
   feed_.skip_cuts_below(ack.lowest_live_cut());
+  feed_.on_delivered(ack.durable().batches());
   if (ack.is_full() && !is_target_full_) allowance_.on_demand_gone();
   is_target_full_ = ack.is_full();
   while (!in_flight_.empty() && in_flight_.front().batches <= ack.durable().batches()) {

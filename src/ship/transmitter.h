@@ -6,6 +6,7 @@
 
 #include "pace/client.h"
 #include "ship/codec.h"
+#include "ship/effort.h"
 #include "ship/feed.h"
 #include "ship/peer_clock.h"
 
@@ -49,6 +50,7 @@ class Transmitter {
   Feed feed_;
   const PeerClock& target_clock_;
   std::shared_ptr<Compressor> compressor_ = std::make_shared<Compressor>();
+  Effort effort_;
   std::size_t encoding_ = 0;
   std::deque<InFlight> in_flight_;
   std::uint64_t in_flight_bytes_ = 0;  // With those being encoded.
