@@ -1,0 +1,236 @@
+// The keeper's life beside its shard. keeper_orders.cc has its answers to the command line.
+#include "history/keeper.h"
+
+#include <cerrno>
+
+#include "base/rules.h"
+#include "history/protocol.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr Nanos kLongestHold = 1500ms;
+constexpr Nanos kWatchInterval = 250ms;
+constexpr int kMaxChecksBehind = 8;
+constexpr Nanos kRestInterval = 20ms;
+constexpr std::uint64_t kJournalsKeptFree = 4;
+// A cut is dated by a moment just before it. It came no later than this after that moment.
+constexpr Nanos kDatingSlack = 1s;
+
+bool reaches(const wire::CutName& cut, const wire::CutName& wanted) {
+  return cut.number() >= wanted.number() &&
+         (cut.term() != wanted.term() || cut.time_ns() >= wanted.time_ns());
+}
+
+}  // namespace
+
+Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, std::string shard,
+               std::string folder)
+    : env_(env),
+      store_(store),
+      config_(config),
+      shard_(std::move(shard)),
+      folder_(std::move(folder)),
+      cleaner_(env.loop.worker("history", env::Priority::kBackground)),
+      hold_timer_(env.loop.timer([this] { release(); })),
+      watch_timer_(env.loop.timer([this] { watch(); })),
+      service_(env.network, service_of(shard_),
+               {[](const env::Peer&) { return true; },
+                [this](wire::CallerId id, const proto::Request& request, Bytes body) {
+                  on_request(id, request, std::move(body));
+                },
+                [this](wire::CallerId id) { auto gone = callers_.extract(id); }}) {}
+
+Keeper::~Keeper() { leave({"the node is stopping", ESHUTDOWN}); }
+
+Status Keeper::follow(const ship::Inbox& inbox) {
+  const std::uint64_t epoch = inbox.commitment().record.epoch().number();
+  if (!window_ || window_->epoch() != epoch) {
+    window_.reset();
+    auto window =
+        Window::open(env_, store_, *cleaner_, config_.history, folder_ + "/history", epoch);
+    TRY(window);
+    window_ = std::move(*window);
+  }
+  inbox_ = &inbox;
+  image_ = inbox.commitment().image;
+  watch_timer_->set(kWatchInterval);
+  return {};
+}
+
+void Keeper::leave(const Error& reason) {
+  inbox_ = nullptr;
+  image_.reset();
+  newest_complete_.Clear();
+  held_back_ = {};
+  hold_timer_->cancel();
+  rest_timer_.reset();
+  const Error why{reason.message.empty() ? "the site is being promoted" : reason.message, EIO};
+  end_views(why);
+  for (auto& [id, caller] : callers_) reply(id, std::unexpected(why));
+  role_.renew();
+}
+
+void Keeper::forget_history() {
+  window_.reset();
+  // What is left after a failure is of an earlier epoch, so it is never used.
+  cleaner_->run(
+      [&disk = env_.disk, folder = folder_ + "/history"] { std::ignore = disk.remove(folder); },
+      {});
+}
+
+void Keeper::hold() { hold_timer_->set(kLongestHold); }
+
+void Keeper::release() {
+  hold_timer_->cancel();
+  if (held_back_) std::exchange(held_back_, {})();
+}
+
+void Keeper::on_stored(const ship::Commitment& stored, Callback<> apply) {
+  if (inbox_ == nullptr || !stored.image) return apply();
+  if (hold_timer_->is_set() && store_.head() - store_.applied() < store_.capacity() / 2) {
+    held_back_ = [this, stored, apply = std::move(apply)]() mutable {
+      on_stored(stored, std::move(apply));
+    };
+    return;
+  }
+  for (const ship::proto::HeldCut& held : inbox_->cuts()) {
+    if (held.cut().name().number() > stored.image->cut().name().number()) break;
+    // An earlier one has been folded into staging, or applied in a first copy.
+    if (Lsn{held.lsn()} < store_.scheduled()) continue;
+    const proto::Point point = point_of(held);
+    window_->on_cut(point, Lsn{held.lsn()});
+    offer(point, Lsn{held.lsn()});
+  }
+  image_ = stored.image;
+  apply();
+}
+
+void Keeper::on_complete(const cut::CompleteCut& cut) {
+  newest_complete_ = wire::name_of(cut.cut);
+  if (callers_.empty()) return;
+  proto::Point point;
+  *point.mutable_cut() = newest_complete_;
+  offer(point, cut.lsn);
+}
+
+proto::Point Keeper::point_of(const ship::proto::HeldCut& held) const {
+  const Nanos age = ship::age_of(env_.clock, held.cut().at_target()).value_or(0ns);
+  proto::Point point;
+  *point.mutable_cut() = held.cut().name();
+  point.set_unix_ms((env_.clock.wall() - std::max(age - kDatingSlack, 0ns)) / 1ms);
+  return point;
+}
+
+void Keeper::offer(const proto::Point& point, Lsn lsn) {
+  for (auto& [id, caller] : callers_) {
+    if (!caller.awaited || !reaches(point.cut(), *caller.awaited)) continue;
+    const auto snapshot = take_snapshot(point, lsn);
+    caller.snapshot = snapshot.value_or(nullptr);
+    reply(id, snapshot ? Status{} : std::unexpected(snapshot.error()));
+  }
+}
+
+Result<std::shared_ptr<Snapshot>> Keeper::take_snapshot(const proto::Point& point, Lsn lsn) {
+  if (lsn < store_.imaged()) return fail("its volumes have passed cut {}", point.cut().number());
+  // The file has no name, so nothing is left of it after a crash.
+  const std::string path = folder_ + "/view";
+  auto scratch = env_.disk.open(path, env::OpenMode::kCreate);
+  TRY(scratch);
+  TRY(env_.disk.remove(path));
+  const ViewLimits limits{config_.history.view_size, config_.history.view_memory};
+  if (!watch_timer_->is_set()) watch_timer_->set(kWatchInterval);
+  return std::make_shared<Snapshot>(
+      store_, *cleaner_, std::make_shared<View>(std::move(*scratch), limits), lsn, point);
+}
+
+Result<std::shared_ptr<nbd::Export>> Keeper::open(const std::string& name) {
+  const std::string volume = volume_of_export(name);
+  const auto size = store_.volume_size(volume_id(volume));
+  if (drill_ && size &&
+      name == drill_export_name(drill_->snapshot().point().cut().number(), volume)) {
+    return drill_->open(volume_id(volume), *size);
+  }
+  const bool has_ended = !drill_ended_because_.empty();
+  return std::unexpected(
+      Error{has_ended ? "the drill has ended: " + drill_ended_because_ : "no such drill is running",
+            ENOENT});
+}
+
+void Keeper::end_drill(const Error& reason) {
+  if (!drill_) return;
+  env_.log.info("{}: the drill ends: {}", shard_, reason.message);
+  drill_ended_because_ = reason.message;
+  std::exchange(drill_, nullptr)->snapshot().end({"the drill has ended: " + reason.message, EIO});
+}
+
+// False if there were none.
+bool Keeper::end_views(const Error& reason) {
+  bool had_any = drill_ != nullptr;
+  end_drill(reason);
+  for (auto& [id, caller] : callers_) {
+    if (!caller.snapshot || !caller.snapshot->health()) continue;
+    had_any = true;
+    caller.snapshot->end(reason);
+  }
+  return had_any;
+}
+
+void Keeper::watch() {
+  if (drill_) {
+    if (const Status health = drill_->snapshot().health(); !health) end_drill(health.error());
+  }
+  if (inbox_ != nullptr) window_->expire();
+  const bool has_history = inbox_ != nullptr && window_->bytes() != 0;
+  if (drill_ || !callers_.empty() || has_history) yield_to_replication();
+  const bool keeps_history = inbox_ != nullptr && config_.history.window != 0ns;
+  if (drill_ || !callers_.empty() || keeps_history) watch_timer_->set(kWatchInterval);
+}
+
+void Keeper::yield_to_replication() {
+  const bool has_history = inbox_ != nullptr && window_->bytes() != 0;
+  const std::uint64_t capacity = store_.capacity();
+  const std::uint64_t free = env_.disk.free_bytes(folder_).value_or(0);
+  if (store_.space_wanted() != 0 || free < kJournalsKeptFree * capacity) {
+    const std::string reason = "the disk is nearly full, and replication comes first";
+    if (!end_views({reason, ENOSPC}) && has_history) window_->drop_oldest(reason);
+    return;
+  }
+  // A source may apply whatever is durable; a target, what is committed.
+  const Lsn limit = image_ ? Lsn{image_->lsn()} : store_.durable();
+  const bool is_behind =
+      store_.applied() < limit && store_.head() - store_.applied() > capacity / 4 * 3;
+  checks_behind_ = is_behind ? checks_behind_ + 1 : 0;
+  if (checks_behind_ < kMaxChecksBehind) return;
+  checks_behind_ = 0;
+  const std::string reason = "the disk is too slow for it, and replication comes first";
+  if (!end_views({reason, EIO}) && has_history) window_->drop_all(reason);
+}
+
+void Keeper::roll_back(const wire::CutName& cut, Callback<Status> done) {
+  if (cut.number() == 0) return done({});
+  if (!window_) return done(fail("it keeps no history"));
+  auto restore = [this, done = std::move(done)](Result<LayerFiles> layers) mutable {
+    if (!layers) return done(std::unexpected(layers.error()));
+    auto outcome = std::make_shared<Status>();
+    store_.run_at(
+        store_.head(),
+        [outcome, &disk = env_.disk, layers = std::move(*layers)](store::Image& image) {
+          auto mend = [&](const Extent& extent, ByteView data) { return image.mend(extent, data); };
+          *outcome = replay_backwards(disk, layers, mend);
+          if (*outcome) *outcome = image.sync();
+        },
+        role_.guard([outcome, done = std::move(done)]() mutable { done(*outcome); }));
+  };
+  // A record that a restart could replay would undo the rollback.
+  rest_timer_ = env_.loop.timer([this, cut, restore = std::move(restore)]() mutable {
+    if (!store_.is_at_rest() && rule_holds("roll-back-at-rest")) {
+      return rest_timer_->set(kRestInterval);
+    }
+    env_.log.info("{}: returning the volumes to cut {}", shard_, cut.number());
+    window_->find(cut, store_.head(), role_.guard(std::move(restore)));
+  });
+  rest_timer_->set(0ns);
+}
+
+}  // namespace tidemark::history

@@ -1,0 +1,199 @@
+#include "history/layer.h"
+
+#include <xxhash.h>
+
+#include <array>
+#include <bit>
+
+#include "history/protocol.h"
+#include "wire/record.h"
+
+namespace tidemark::history {
+namespace {
+
+// The header and the two seals have a page each, so that writing one cannot tear another.
+constexpr std::uint64_t kPageBytes = 4 * kKiB;
+constexpr std::uint64_t kFirstEntry = 3 * kPageBytes;
+constexpr int kMaxEntryPieces = 4096;
+constexpr std::uint64_t kMaxFrameBytes = 256 * kKiB;
+
+struct FrameHead {
+  std::uint64_t length = 0;
+  std::uint64_t hash = 0;  // Seeded with the frame's offset.
+};
+using FrameHeadBytes = std::array<char, sizeof(FrameHead)>;
+
+Bytes frame(const google::protobuf::MessageLite& message, std::uint64_t at) {
+  const Bytes body = message.SerializeAsString();
+  const auto head = std::bit_cast<FrameHeadBytes>(
+      FrameHead{body.size(), XXH3_64bits_withSeed(body.data(), body.size(), at)});
+  return Bytes(head.data(), head.size()) + body;
+}
+
+// Gives where the frame ends.
+Result<std::uint64_t> read_frame(env::File& file, std::uint64_t at,
+                                 google::protobuf::MessageLite& message) {
+  FrameHeadBytes bytes{};
+  TRY(file.read(at, bytes));
+  const auto head = std::bit_cast<FrameHead>(bytes);
+  Bytes body(std::min(head.length, kMaxFrameBytes), '\0');
+  TRY(file.read(at + bytes.size(), body));
+  if (XXH3_64bits_withSeed(body.data(), body.size(), at) != head.hash ||
+      !message.ParseFromString(body)) {
+    return fail("the history is damaged at byte {} of one of its files", at);
+  }
+  return at + bytes.size() + body.size();
+}
+
+std::uint64_t slot_at(std::uint64_t slot) { return (1 + slot) * kPageBytes; }
+
+auto order_of(const proto::LayerSeal& seal) { return std::pair(seal.length(), seal.covered_lsn()); }
+
+}  // namespace
+
+std::string Layer::name_of(std::uint64_t cut_number) { return fmt::format("{:020}", cut_number); }
+
+Result<Layer> Layer::create(env::Disk& disk, const std::string& folder, proto::LayerHeader header) {
+  Layer layer;
+  const auto file = disk.open(folder + "/new", env::OpenMode::kCreate);
+  TRY(file);
+  layer.file_ = *file;
+  layer.header_ = std::move(header);
+  layer.header_.set_format(kVersion);
+  layer.written_ = kFirstEntry;
+  layer.seal_.set_length(kFirstEntry);
+  TRY(layer.file_->resize(0));
+  TRY(layer.file_->resize(kFirstEntry));
+  TRY(layer.file_->write(0, frame(layer.header_, 0)));
+  TRY(layer.seal(Lsn{layer.header_.lsn()}));
+  TRY(disk.rename(folder + "/new", folder + "/" + name_of(layer.header_.point().cut().number())));
+  TRY(disk.sync_folder(folder));
+  return layer;
+}
+
+Result<Layer> Layer::open(env::Disk& disk, const std::string& path) {
+  Layer layer;
+  const auto file = disk.open(path, env::OpenMode::kExisting);
+  TRY(file);
+  layer.file_ = *file;
+  TRY(read_frame(*layer.file_, 0, layer.header_));
+  TRY(wire::check_format(path, layer.header_.format(), kVersion));
+  for (const std::uint64_t slot : {0U, 1U}) {
+    proto::LayerSeal seal;
+    if (read_frame(*layer.file_, slot_at(slot), seal) && order_of(seal) > order_of(layer.seal_)) {
+      layer.seal_ = seal;
+      layer.free_slot_ = 1 - slot;
+    }
+  }
+  const auto size = layer.file_->size();
+  TRY(size);
+  if (layer.length() < kFirstEntry || layer.length() > *size) {
+    return fail("{} is damaged: it has no seal, or was cut short", path);
+  }
+  layer.written_ = layer.length();
+  return layer;
+}
+
+Status Layer::recover_tail() {
+  while (read_entry(written_, [](const Extent&, ByteView) { return Status{}; })) {
+    const auto entry = entry_at(written_);
+    TRY(entry);
+    written_ = entry->end;
+  }
+  TRY(file_->resize(written_));
+  TRY(file_->sync());
+  return seal(covered());
+}
+
+Status Layer::add(const Extent& extent, ByteView data) {
+  pending_.add_volumes(std::to_underlying(extent.volume));
+  pending_.add_offsets(extent.offset);
+  pending_.add_lengths(2 * extent.length + (data.empty() ? 1 : 0));
+  pending_.add_hashes(XXH3_64bits(data.data(), data.size()));
+  pending_data_.append(data);
+  const bool is_full = pending_.volumes_size() == kMaxEntryPieces || pending_data_.size() >= kMiB;
+  return is_full ? flush() : Status{};
+}
+
+Status Layer::flush() {
+  if (pending_.volumes().empty()) return {};
+  const Bytes entry = frame(pending_, written_) + pending_data_;
+  TRY(file_->write(written_, entry));
+  written_ += entry.size();
+  pending_.Clear();
+  pending_data_.clear();
+  return {};
+}
+
+Status Layer::sync() {
+  TRY(flush());
+  if (written_ == length()) return {};
+  TRY(file_->sync());
+  free_slot_ = 1 - free_slot_;  // The seal that was written last is now durable too.
+  seal_.set_length(written_);
+  return write_seal();
+}
+
+Status Layer::seal(Lsn covered) {
+  TRY(sync());
+  seal_.set_covered_lsn(std::max(seal_.covered_lsn(), std::to_underlying(covered)));
+  TRY(write_seal());
+  TRY(file_->sync());
+  free_slot_ = 1 - free_slot_;
+  return write_seal();
+}
+
+Status Layer::write_seal() {
+  return file_->write(slot_at(free_slot_), frame(seal_, slot_at(free_slot_)));
+}
+
+Result<Layer::Entry> Layer::entry_at(std::uint64_t at) const {
+  proto::LayerEntry head;
+  const auto data_at = read_frame(*file_, at, head);
+  TRY(data_at);
+  const int count = head.volumes_size();
+  if (head.offsets_size() != count || head.lengths_size() != count || head.hashes_size() != count) {
+    return fail("an entry of the history is malformed");
+  }
+  Entry entry{.end = *data_at};
+  for (int i = 0; i < count; ++i) {
+    const Extent extent{VolumeId{head.volumes(i)}, head.offsets(i), head.lengths(i) / 2};
+    Patch patch{.length = extent.length};
+    const bool has_data = head.lengths(i) % 2 == 0;
+    if (extent.end() <= extent.offset || (has_data && extent.length > kMaxPieceBytes)) {
+      return fail("an entry of the history names an impossible range");
+    }
+    if (has_data) {
+      patch = {extent.length, file_.get(), entry.end, head.hashes(i),
+               static_cast<std::uint32_t>(extent.length)};
+      entry.end += extent.length;
+    }
+    entry.parts.push_back({extent, patch});
+  }
+  return entry;
+}
+
+Result<std::vector<std::uint64_t>> Layer::list(std::uint64_t end, EntryVisitor visit) const {
+  std::vector<std::uint64_t> places;
+  for (std::uint64_t at = kFirstEntry; at < end;) {
+    const auto entry = entry_at(at);
+    TRY(entry);
+    TRY(visit(entry->parts));
+    places.push_back(std::exchange(at, entry->end));
+  }
+  return places;
+}
+
+Status Layer::read_entry(std::uint64_t at, PieceVisitor visit) const {
+  const auto entry = entry_at(at);
+  TRY(entry);
+  Bytes data;
+  for (const auto& [extent, patch] : entry->parts) {
+    data.resize(patch->piece_bytes);
+    TRY(patch->read(data));
+    TRY(visit(extent, data));
+  }
+  return {};
+}
+
+}  // namespace tidemark::history

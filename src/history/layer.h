@@ -1,0 +1,61 @@
+// One file of the history: what the volumes held at a point, wherever they were overwritten before
+// the next point. Where entries overlap, the first is right. See docs/formats/history.md.
+//
+// Every call blocks. A layer is used from one thread at a time.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "history/history.pb.h"
+#include "history/old_content.h"
+#include "history/patchwork.h"
+
+namespace tidemark::history {
+
+class Layer {
+ public:
+  using EntryVisitor = absl::FunctionRef<Status(const std::vector<Patchwork::Part>&)>;
+
+  // The file appears whole, and is durable when this returns.
+  static Result<Layer> create(env::Disk& disk, const std::string& folder,
+                              proto::LayerHeader header);
+  static Result<Layer> open(env::Disk& disk, const std::string& path);
+  static std::string name_of(std::uint64_t cut_number);
+
+  const proto::LayerHeader& header() const { return header_; }
+  const std::shared_ptr<env::File>& file() const { return file_; }
+  std::uint64_t length() const { return seal_.length(); }
+  Lsn covered() const { return Lsn{seal_.covered_lsn()}; }
+
+  // Takes in the whole entries that follow the seal, and cuts off a torn one. Call before add().
+  Status recover_tail();
+  Status add(const Extent& extent, ByteView data);  // As a PieceVisitor.
+  Status sync();                                    // All that was added is durable.
+  Status seal(Lsn covered);                         // The same, and so is the seal.
+
+  // Visits the entries up to `end`, oldest first, and gives where each begins. Reads no content.
+  Result<std::vector<std::uint64_t>> list(std::uint64_t end, EntryVisitor visit) const;
+  // Reads and checks the content of the entry at `at`.
+  Status read_entry(std::uint64_t at, PieceVisitor visit) const;
+
+ private:
+  struct Entry {
+    std::vector<Patchwork::Part> parts;
+    std::uint64_t end = 0;
+  };
+
+  Result<Entry> entry_at(std::uint64_t at) const;
+  Status flush();
+  Status write_seal();
+
+  std::shared_ptr<env::File> file_;
+  proto::LayerHeader header_;
+  proto::LayerSeal seal_;
+  std::uint64_t free_slot_ = 0;  // The other one holds the newest seal known to be durable.
+  std::uint64_t written_ = 0;
+  proto::LayerEntry pending_;
+  Bytes pending_data_;
+};
+
+}  // namespace tidemark::history

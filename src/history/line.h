@@ -1,0 +1,65 @@
+// The command line's channel to one copy of a shard. It has one request open at a time.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "config/config.h"
+#include "env/env.h"
+#include "history/history.pb.h"
+
+namespace tidemark::history {
+
+struct Answer {
+  proto::Reply reply;
+  Bytes body;
+};
+
+class Line {
+ public:
+  Line(env::Env env, std::string shard, std::string node);
+
+  const std::string& shard() const { return shard_; }
+  const std::string& node() const { return node_; }
+  // A refusal, a closed channel and the end of `patience` are errors that name the copy. After the
+  // last two, the next request dials again. `done` may destroy the line.
+  void ask(proto::Request request, Bytes body, Nanos patience, Callback<Result<Answer>> done);
+  void hang_up() { channel_.reset(); }  // The copy ends this line's view.
+
+ private:
+  void on_message(env::Message message);
+  void fail_with(const std::string& reason);
+
+  env::Env env_;
+  std::string shard_;
+  std::string node_;
+  std::unique_ptr<env::Channel> channel_;
+  std::unique_ptr<env::Timer> timer_;
+  std::uint64_t last_id_ = 0;
+  Callback<Result<Answer>> done_;
+};
+
+using Lines = std::vector<Line*>;
+using Answers = std::vector<Result<Answer>>;  // In the order of the lines.
+
+// Puts one request to each of at least one line.
+void ask_all(const Lines& lines, const proto::Request& request, Nanos patience,
+             Callback<Answers> done, const Bytes& body = {});
+// Fails with the first error, and says how many more there are.
+Status check_all(const Answers& answers);
+
+// A line to every copy of every shard in one site.
+class SiteLines {
+ public:
+  SiteLines(env::Env env, const config::Config& config, const std::string& site);
+  const Lines& all() const { return all_; }  // By shard, and then home first.
+  // Asks each for its state, which also connects.
+  void describe(Callback<Answers> done) const;
+
+ private:
+  std::vector<std::unique_ptr<Line>> owned_;
+  Lines all_;
+};
+
+}  // namespace tidemark::history

@@ -1,0 +1,16 @@
+// Points in time as an operator names them. A moment is the time since the Unix epoch.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace tidemark::history {
+
+// RFC 3339 with its zone ("2027-01-05T09:30:00Z"), or a duration before `now` ("10min ago").
+Result<Nanos> parse_moment(std::string_view text, Nanos now);
+std::string format_moment(Nanos moment);  // RFC 3339 in UTC, to the millisecond.
+
+}  // namespace tidemark::history

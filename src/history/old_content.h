@@ -1,0 +1,23 @@
+// Reading what an image holds before records overwrite it. Blocks.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "backlog/extent_set.h"
+#include "store/image.h"
+
+namespace tidemark::history {
+
+inline constexpr std::uint64_t kMaxPieceBytes = 64 * kKiB;  // Zeroes may be longer.
+
+// Empty `data` stands for zeroes.
+using PieceVisitor = absl::FunctionRef<Status(const Extent&, ByteView data)>;
+
+inline bool is_zeroes(ByteView data) { return data.find_first_not_of('\0') == ByteView::npos; }
+
+backlog::ExtentSet changed_by(std::span<const store::Record> records);
+
+// Tiles `extent` with its content, in order.
+Status read_pieces(store::Image& image, Extent extent, PieceVisitor visit);
+
+}  // namespace tidemark::history

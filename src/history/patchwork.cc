@@ -1,0 +1,97 @@
+#include "history/patchwork.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace tidemark::history {
+namespace {
+
+constexpr std::uint64_t kBytesPerPatch = 80;
+
+// The part of `patch`, which lies at `whole`, that lies at `part`.
+Patch narrowed(Patch patch, const Extent& whole, const Extent& part) {
+  const std::uint64_t skipped = part.offset - whole.offset;
+  if (patch.piece_bytes == 0) {
+    patch.at += skipped;
+  } else {
+    patch.skip += static_cast<std::uint32_t>(skipped);
+  }
+  patch.length = part.length;
+  return patch;
+}
+
+}  // namespace
+
+Status Patch::read(std::span<char> out) const {
+  if (file == nullptr) {
+    std::ranges::fill(out, '\0');
+    return {};
+  }
+  if (piece_bytes == 0) return file->read(at, out);
+  Bytes piece(piece_bytes, '\0');
+  TRY(file->read(at, piece));
+  if (XXH3_64bits(piece.data(), piece.size()) != hash) {
+    return fail("the history is damaged: saved content fails its checksum");
+  }
+  piece.copy(out.data(), out.size(), skip);
+  return {};
+}
+
+std::vector<Patchwork::Part> Patchwork::cover(const Extent& extent, std::size_t most) const {
+  std::vector<Part> parts;
+  auto entry = store::first_reaching(patches_, extent);
+  for (Extent rest = extent; rest.length != 0 && parts.size() < most;) {
+    Part part{rest};
+    if (store::starts_before_end(patches_, entry, rest)) {
+      const Extent whole = store::extent_of(*entry);
+      if (whole.offset > rest.offset) {
+        part.extent.length = whole.offset - rest.offset;
+      } else {
+        part.extent = store::intersection(whole, rest);
+        part.patch = narrowed(entry->second, whole, part.extent);
+        ++entry;
+      }
+    }
+    rest = {rest.volume, part.extent.end(), rest.end() - part.extent.end()};
+    parts.push_back(part);
+  }
+  return parts;
+}
+
+void Patchwork::split_at(VolumeId volume, std::uint64_t offset) {
+  const auto entry = store::first_reaching(patches_, {volume, offset, 0});
+  if (!store::starts_before_end(patches_, entry, {volume, offset, 0})) return;
+  const Extent whole = store::extent_of(*entry);
+  const Patch rest = narrowed(entry->second, whole, {volume, offset, whole.end() - offset});
+  entry->second.length = offset - whole.offset;
+  patches_[{volume, offset}] = rest;
+}
+
+void Patchwork::lay_over(const Extent& extent, Patch patch) {
+  split_at(extent.volume, extent.offset);
+  split_at(extent.volume, extent.end());
+  patches_.erase(patches_.lower_bound({extent.volume, extent.offset}),
+                 patches_.lower_bound({extent.volume, extent.end()}));
+  patch.length = extent.length;
+  patches_[{extent.volume, extent.offset}] = patch;
+}
+
+void Patchwork::lay_under(const Extent& extent, Patch patch) {
+  for (const Part& part : cover(extent)) {
+    if (part.patch) continue;
+    patches_[{extent.volume, part.extent.offset}] = narrowed(patch, extent, part.extent);
+  }
+}
+
+void Patchwork::lay_under(const Patchwork& other) {
+  for (const auto& entry : other.patches_) lay_under(store::extent_of(entry), entry.second);
+}
+
+void Patchwork::erase_before(store::VolumeOffset place) {
+  patches_.erase(patches_.begin(), store::first_reaching(patches_, {place.first, place.second, 0}));
+}
+
+std::uint64_t Patchwork::memory_bytes() const { return patches_.size() * kBytesPerPatch; }
+
+}  // namespace tidemark::history

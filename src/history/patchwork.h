@@ -1,0 +1,44 @@
+// Says, for disjoint byte ranges of volumes, in which file their content lies.
+#pragma once
+
+#include <vector>
+
+#include "env/disk.h"
+#include "store/extent_map.h"
+
+namespace tidemark::history {
+
+// Part of a piece of content that was stored whole.
+struct Patch {
+  std::uint64_t length = 0;
+  env::File* file = nullptr;      // Null for zeroes.
+  std::uint64_t at = 0;           // Of the piece, in the file.
+  std::uint64_t hash = 0;         // Of the piece.
+  std::uint32_t piece_bytes = 0;  // Zero if it has no hash.
+  std::uint32_t skip = 0;         // Where in the piece this part begins.
+
+  Status read(std::span<char> out) const;  // `out` has its length. Blocks.
+};
+
+class Patchwork {
+ public:
+  struct Part {
+    Extent extent;
+    std::optional<Patch> patch;  // None in a gap.
+  };
+
+  // Tiles `extent` in order, or its beginning if that takes more than `most` parts.
+  std::vector<Part> cover(const Extent& extent, std::size_t most = SIZE_MAX) const;
+  void lay_over(const Extent& extent, Patch patch);
+  void lay_under(const Extent& extent, Patch patch);  // Fills only the gaps.
+  void lay_under(const Patchwork& other);
+  void erase_before(store::VolumeOffset place);  // May leave a patch that straddles it.
+  std::uint64_t memory_bytes() const;
+
+ private:
+  void split_at(VolumeId volume, std::uint64_t offset);
+
+  absl::btree_map<store::VolumeOffset, Patch> patches_;
+};
+
+}  // namespace tidemark::history

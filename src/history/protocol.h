@@ -1,0 +1,39 @@
+// Constants and conversions that the nodes and the command line share.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+
+#include "base/ids.h"
+#include "history/history.pb.h"
+
+namespace tidemark::history {
+
+inline constexpr std::uint32_t kVersion = 1;
+// The most that one turn on the applier's worker reads or writes for a view.
+inline constexpr std::uint64_t kTurnBytes = 4 * kMiB;
+
+inline std::string service_of(const std::string& shard) { return "history/" + shard; }
+
+// No volume's name holds a slash, and a client of one cut's drill never reconnects to another's.
+inline std::string drill_export_name(std::uint64_t cut_number, const std::string& volume) {
+  return fmt::format("drill-{}/{}", cut_number, volume);
+}
+inline std::string volume_of_export(const std::string& name) {
+  return name.substr(name.find('/') + 1);
+}
+
+inline Extent extent_of(const proto::Range& range) {
+  return {VolumeId{range.volume()}, range.offset(), range.length()};
+}
+
+inline proto::Range range_of(const Extent& extent) {
+  proto::Range range;
+  range.set_volume(std::to_underlying(extent.volume));
+  range.set_offset(extent.offset);
+  range.set_length(extent.length);
+  return range;
+}
+
+}  // namespace tidemark::history

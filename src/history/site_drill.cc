@@ -1,0 +1,244 @@
+#include "history/site_drill.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+#include "base/rules.h"
+#include "history/moment.h"
+#include "wire/pack.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr Nanos kPatience = 5s;
+constexpr Nanos kHistoryPatience = 1h;  // A silent copy closes the channel long before.
+constexpr int kMaxAttempts = 4;
+
+bool is_same(const wire::CutName& a, const wire::CutName& b) {
+  return wire::cut_of(a) == wire::cut_of(b);
+}
+
+bool holds(const proto::State& state, const proto::Point& point) {
+  return std::ranges::any_of(state.points(),
+                             [&](const auto& held) { return is_same(held.cut(), point.cut()); });
+}
+
+}  // namespace
+
+SiteDrill::SiteDrill(env::Env env, const config::Config& config, std::string site)
+    : config_(config), site_(std::move(site)), lines_(env, config, site_) {}
+
+const proto::State* SiteDrill::state_of(std::size_t line) const {
+  return states_[line] ? &states_[line]->reply.state() : nullptr;
+}
+
+void SiteDrill::inspect(Callback<DrillStatus> done) {
+  lines_.describe([this, done = std::move(done)](Answers states) mutable {
+    states_ = std::move(states);
+    done(summarize());
+  });
+}
+
+DrillStatus SiteDrill::summarize() const {
+  struct Holders {
+    proto::Point point;
+    std::set<std::string> shards;
+  };
+  std::map<std::uint64_t, Holders> points;
+  DrillStatus status;
+  std::size_t drills = 0;
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    const Line& line = *lines_.all()[i];
+    const proto::State* state = state_of(i);
+    if (state == nullptr) {
+      status.problems.push_back(states_[i].error().message);
+      ++status.silent_copies;
+      continue;
+    }
+    if (!state->drill_ended_because().empty()) {
+      status.problems.push_back(fmt::format("{} on {}: its drill ended: {}", line.shard(),
+                                            line.node(), state->drill_ended_because()));
+    }
+    status.history_bytes += state->history_bytes();
+    for (const proto::Point& point : state->points()) {
+      Holders& holders = points[point.cut().number()];
+      if (holders.shards.empty() || point.unix_ms() > holders.point.unix_ms())
+        holders.point = point;
+      holders.shards.insert(line.shard());
+    }
+    if (!state->has_drill()) continue;
+    ++drills;
+    const proto::Drill& drill = state->drill();
+    if (!status.point) status.point = drill.point();
+    if (is_same(drill.point().cut(), status.point->cut()))
+      status.node_of[line.shard()] = line.node();
+    status.written_bytes += drill.written_bytes();
+    status.used_bytes += drill.used_bytes();
+  }
+  status.is_whole =
+      status.node_of.size() == config_.shards.size() && drills == status.node_of.size();
+  for (const Holders& holders : std::views::values(points)) {
+    if (holders.shards.size() == config_.shards.size()) status.points.push_back(holders.point);
+  }
+  return status;
+}
+
+Result<proto::Point> SiteDrill::point_at(const DrillStatus& status, Nanos unix_time) const {
+  if (status.points.empty()) {
+    return fail("site {} has no point in time that every shard can go back to{}", site_,
+                config_.history.window == 0ns ? ": history.window is not set"
+                : status.problems.empty()     ? ""
+                                              : ": " + status.problems.front());
+  }
+  for (const proto::Point& point : std::views::reverse(status.points)) {
+    if (point.unix_ms() <= unix_time / 1ms) return point;
+  }
+  return fail("the history of site {} begins later, at {}", site_,
+              format_moment(status.points.front().unix_ms() * 1ms));
+}
+
+// For each shard its home, or else another copy. After a failure, the one with the latest news.
+Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
+  std::map<std::string, std::size_t> chosen;
+  std::map<std::string, std::string> objections;
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    const Line& line = *lines_.all()[i];
+    const proto::State* state = state_of(i);
+    if (state == nullptr) {
+      objections.emplace(line.shard(), states_[i].error().message);
+    } else if (past != nullptr ? !holds(*state, *past) : !state->is_in_step()) {
+      objections.emplace(line.shard(), fmt::format("{} on {} {}", line.shard(), line.node(),
+                                                   state->is_target() ? "does not hold that cut yet"
+                                                                      : "is not a standby"));
+    } else if (auto& best = chosen.emplace(line.shard(), i).first->second;
+               attempts_ > 0 && state->newest().number() > state_of(best)->newest().number()) {
+      best = i;
+    }
+  }
+  Lines lines;
+  for (const std::string& shard : std::views::keys(config_.shards)) {
+    if (!chosen.contains(shard)) {
+      return fail("site {} cannot start a drill: {}", site_, objections.at(shard));
+    }
+    lines.push_back(lines_.all()[chosen.at(shard)]);
+  }
+  return lines;
+}
+
+void SiteDrill::start(std::optional<Nanos> unix_time, Callback<Result<DrillStatus>> done) {
+  unix_time_ = unix_time;
+  attempts_ = 0;
+  on_started_ = std::move(done);
+  inspect([this](const DrillStatus& status) { begin(status); });
+}
+
+void SiteDrill::begin(const DrillStatus& status) {
+  std::optional<proto::Point> past;
+  if (unix_time_) {
+    const auto point = point_at(status, *unix_time_);
+    if (!point) return finish(std::unexpected(point.error()));
+    past = *point;
+  }
+  if (status.is_whole && (!past || is_same(past->cut(), status.point->cut())))
+    return finish(status);
+  if (status.written_bytes != 0) {
+    return finish(fail("{} drill is running at cut {}, and was written to: stop it first",
+                       status.is_whole ? "another" : "part of a", status.point->cut().number()));
+  }
+  const auto lines = choose_copies(past ? &*past : nullptr);
+  if (!lines) return finish(std::unexpected(lines.error()));
+  stop(false, [this, lines = *lines, past](const Status& stopped) {
+    if (!stopped) return finish(std::unexpected(stopped.error()));
+    if (!past) return agree_on_cut(lines);
+    proto::Pin order;
+    *order.mutable_back_to() = past->cut();
+    pin(lines, order, past->cut());
+  });
+}
+
+// No copy has applied more than it knows to be committed, so all can still stop at the highest.
+void SiteDrill::agree_on_cut(const Lines& lines) {
+  proto::Request hold;
+  hold.set_hold(true);
+  ask_all(lines, hold, kPatience, [this, lines](const Answers& answers) {
+    if (const Status held = check_all(answers); !held) return retry(held.error());
+    proto::Pin order;
+    for (const auto& answer : answers) {
+      const wire::CutName& committed = answer->reply.state().newest();
+      if (committed.number() > order.not_before().number()) *order.mutable_not_before() = committed;
+    }
+    pin(lines, order, order.not_before());
+  });
+}
+
+void SiteDrill::pin(const Lines& lines, const proto::Pin& pin, const wire::CutName& cut) {
+  proto::Request request;
+  *request.mutable_pin() = pin;
+  const Nanos patience = pin.has_back_to() ? kHistoryPatience : kPatience;
+  ask_all(lines, request, patience, [this, lines, cut](const Answers& answers) {
+    if (const Status pinned = check_all(answers); !pinned) return retry(pinned.error());
+    for (const auto& answer : answers) {
+      if (!is_same(answer->reply.pinned().cut(), cut) && rule_holds("drill-at-one-cut")) {
+        return retry({fmt::format("a shard had already passed cut {}", cut.number())});
+      }
+    }
+    export_views(lines);
+  });
+}
+
+void SiteDrill::export_views(const Lines& lines) {
+  proto::Request request;
+  request.set_start_drill(true);
+  ask_all(lines, request, kPatience, [this, lines](const Answers& answers) {
+    if (const Status started = check_all(answers); !started) return retry(started.error());
+    DrillStatus status{.point = answers.front()->reply.state().drill().point(), .is_whole = true};
+    for (const Line* line : lines) status.node_of[line->shard()] = line->node();
+    finish(status);
+  });
+}
+
+void SiteDrill::retry(const Error& error) {
+  if (++attempts_ == kMaxAttempts) return finish(fail("no drill was started: {}", error.message));
+  inspect([this](const DrillStatus& status) { begin(status); });
+}
+
+void SiteDrill::finish(Result<DrillStatus> outcome) {
+  std::exchange(on_started_, {})(std::move(outcome));
+}
+
+void SiteDrill::order_where(absl::FunctionRef<bool(const proto::State&)> is_concerned,
+                            const proto::Request& order, Nanos patience, Callback<Status> done) {
+  Lines lines;
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    if (state_of(i) != nullptr && is_concerned(*state_of(i))) lines.push_back(lines_.all()[i]);
+  }
+  if (lines.empty()) return done({});
+  ask_all(lines, order, patience,
+          [done = std::move(done)](const Answers& answers) mutable { done(check_all(answers)); });
+}
+
+void SiteDrill::stop(bool may_discard, Callback<Status> done) {
+  proto::Request order;
+  order.set_stop_drill(may_discard ? UINT64_MAX : 0);
+  auto has_trace = [](const proto::State& state) {
+    return state.has_drill() || !state.drill_ended_because().empty();
+  };
+  order_where(has_trace, order, kPatience, std::move(done));
+}
+
+void SiteDrill::reserve(Nanos unix_time, Callback<Result<proto::Point>> done) {
+  inspect([this, unix_time, done = std::move(done)](const DrillStatus& status) mutable {
+    const auto point = point_at(status, unix_time);
+    if (!point) return done(point);
+    proto::Request order;
+    *order.mutable_reserve() = point->cut();
+    order_where([](const proto::State& state) { return state.is_in_step(); }, order,
+                kHistoryPatience,
+                [point, done = std::move(done)](const Status& sound) mutable {
+                  done(sound ? point : std::unexpected(sound.error()));
+                });
+  });
+}
+
+}  // namespace tidemark::history

@@ -1,0 +1,62 @@
+// What the command line does with a whole site's drill and history. One call at a time; destroying
+// the object interrupts it, and a start that is interrupted before its last step leaves nothing.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+
+#include "history/line.h"
+
+namespace tidemark::history {
+
+struct DrillStatus {
+  std::optional<proto::Point> point;           // Of the drill, if any shard has one.
+  std::map<std::string, std::string> node_of;  // By shard: where it runs at that point.
+  bool is_whole = false;                       // Every shard has it, and no copy has another.
+  std::uint64_t written_bytes = 0;
+  std::uint64_t used_bytes = 0;
+  std::size_t silent_copies = 0;
+  std::vector<std::string> problems;  // Copies that are silent, or whose drill has ended.
+  std::vector<proto::Point> points;   // That every shard can go back to, oldest first.
+  std::uint64_t history_bytes = 0;
+};
+
+class SiteDrill {
+ public:
+  SiteDrill(env::Env env, const config::Config& config, std::string site);
+
+  void inspect(Callback<DrillStatus> done);
+  // At the committed cut, or at the last point no later than `unix_time`. A whole drill that fits
+  // is left as it is, and any other is replaced, unless something was written to it.
+  void start(std::optional<Nanos> unix_time, Callback<Result<DrillStatus>> done);
+  // On every copy that answered inspect(). Without `may_discard`, not where something was written.
+  void stop(bool may_discard, Callback<Status> done);
+  // Finds the last point no later than `unix_time`, has its layers checked and keeps them for some
+  // minutes, for a promotion. Every copy that is in step must hold it: any may become the owner.
+  void reserve(Nanos unix_time, Callback<Result<proto::Point>> done);
+
+ private:
+  const proto::State* state_of(std::size_t line) const;
+  DrillStatus summarize() const;
+  Result<Lines> choose_copies(const proto::Point* past) const;
+  Result<proto::Point> point_at(const DrillStatus& status, Nanos unix_time) const;
+  void begin(const DrillStatus& status);
+  void agree_on_cut(const Lines& lines);
+  void pin(const Lines& lines, const proto::Pin& pin, const wire::CutName& cut);
+  void export_views(const Lines& lines);
+  void order_where(absl::FunctionRef<bool(const proto::State&)> is_concerned,
+                   const proto::Request& order, Nanos patience, Callback<Status> done);
+  void retry(const Error& error);
+  void finish(Result<DrillStatus> outcome);
+
+  const config::Config& config_;
+  std::string site_;
+  SiteLines lines_;
+  Answers states_;
+  std::optional<Nanos> unix_time_;
+  int attempts_ = 0;
+  Callback<Result<DrillStatus>> on_started_;
+};
+
+}  // namespace tidemark::history

@@ -1,0 +1,64 @@
+#include "history/snapshot.h"
+
+#include "history/protocol.h"
+
+namespace tidemark::history {
+namespace {
+constexpr std::uint64_t kLeastTaskBytes = 32 * kKiB;  // What a seek is worth.
+}
+
+Snapshot::Snapshot(store::Store& store, env::Worker& cleaner, std::shared_ptr<View> view, Lsn lsn,
+                   proto::Point point)
+    : store_(store),
+      cleaner_(cleaner),
+      view_(std::move(view)),
+      lsn_(lsn),
+      point_(std::move(point)) {
+  store_.add_observer(view_, lsn_);
+}
+
+Status Snapshot::health() const {
+  return view_ ? view_->health() : std::unexpected(ended_because_);
+}
+
+void Snapshot::end(const Error& reason) {
+  if (!view_) return;
+  ended_because_ = reason;
+  lifetime_.renew();
+  view_->abandon();
+  store_.remove_observer(view_);
+  // Closing a large file that has no name frees its blocks, which takes long.
+  cleaner_.run([view = std::exchange(view_, nullptr)]() mutable { view.reset(); }, {});
+  for (auto& done : std::exchange(running_, {})) done(std::unexpected(reason));
+  for (Task& task : std::exchange(waiting_, {})) task.done(std::unexpected(reason));
+}
+
+void Snapshot::enqueue(Task task) {
+  if (!view_) return task.done(std::unexpected(ended_because_));
+  waiting_.push_back(std::move(task));
+  take_turn();
+}
+
+void Snapshot::take_turn() {
+  if (!running_.empty() || waiting_.empty()) return;
+  std::vector<Callback<View&, store::Image&>> works;
+  for (std::uint64_t bytes = 0; !waiting_.empty() && bytes < kTurnBytes; waiting_.pop_front()) {
+    bytes += std::max(waiting_.front().bytes, kLeastTaskBytes);
+    works.push_back(std::move(waiting_.front().work));
+    running_.push_back(std::move(waiting_.front().done));
+  }
+  // An applier that waits for disk space runs no job, so a job must not keep the view's space.
+  auto work_all = [weak = std::weak_ptr(view_),
+                   works = std::move(works)](store::Image& image) mutable {
+    const auto view = weak.lock();
+    if (!view) return;
+    for (auto& work : works) work(*view, image);
+  };
+  store_.run_at(std::max(lsn_, store_.scheduled()), std::move(work_all), lifetime_.guard([this] {
+    const auto self = shared_from_this();
+    for (auto& done : std::exchange(running_, {})) done({});
+    take_turn();
+  }));
+}
+
+}  // namespace tidemark::history

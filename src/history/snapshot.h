@@ -1,0 +1,64 @@
+// A View as the loop sees it: ties it to a store at one lsn, and runs work on it in turns with the
+// applier, so that a busy client cannot starve replication. Loop thread only.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "history/history.pb.h"
+#include "history/view.h"
+#include "store/store.h"
+
+namespace tidemark::history {
+
+class Snapshot : public std::enable_shared_from_this<Snapshot> {
+ public:
+  // `lsn` is at least store.imaged(), and is never inside what spills to staging. The store and
+  // `cleaner`, which frees the disk, must last until end().
+  Snapshot(store::Store& store, env::Worker& cleaner, std::shared_ptr<View> view, Lsn lsn,
+           proto::Point point);
+  ~Snapshot() { end({"the view has ended"}); }
+
+  const proto::Point& point() const { return point_; }
+  Status health() const;
+  std::uint64_t used_bytes() const { return view_ ? view_->used_bytes() : 0; }
+  // Fails all work that is not done yet, and all later work.
+  void end(const Error& reason);
+
+  // Calls work(view, image) on the applier's worker, in order, and `done` exactly once with its
+  // Result. `bytes` is about how much it reads or writes.
+  template <typename Work, typename Done>
+  void run(std::uint64_t bytes, Work work, Done done) {
+    auto result = std::make_shared<std::invoke_result_t<Work&, View&, store::Image&>>();
+    enqueue({bytes,
+             [result, work = std::move(work)](View& view, store::Image& image) mutable {
+               *result = work(view, image);
+             },
+             [result, done = std::move(done)](const Status& ran) mutable {
+               if (!ran) return done(std::unexpected(ran.error()));
+               done(std::move(*result));
+             }});
+  }
+
+ private:
+  struct Task {
+    std::uint64_t bytes = 0;
+    Callback<View&, store::Image&> work;
+    Callback<Status> done;
+  };
+
+  void enqueue(Task task);
+  void take_turn();
+
+  store::Store& store_;
+  env::Worker& cleaner_;
+  std::shared_ptr<View> view_;  // Null once ended.
+  Lsn lsn_;
+  proto::Point point_;
+  Error ended_because_;
+  std::deque<Task> waiting_;  // Its callers bound them: the NBD server, or one a channel.
+  std::vector<Callback<Status>> running_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::history

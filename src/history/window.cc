@@ -1,0 +1,209 @@
+#include "history/window.h"
+
+#include <algorithm>
+#include <bit>
+#include <ranges>
+
+#include "wire/pack.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr std::int64_t kMaxPoints = 500;  // A view of the past keeps a file open for each.
+constexpr Nanos kLongestCutPeriod = 250ms;
+constexpr std::uint64_t kMaxStride = 32;  // A source that is behind keeps such cuts longest.
+constexpr Nanos kPauseAfterDrop = 10s;
+// A promotion that a restart interrupted still finds its point.
+constexpr Nanos kReserveAfterStart = 60s;
+
+}  // namespace
+
+Result<std::unique_ptr<Window>> Window::open(env::Env env, store::Store& store,
+                                             env::Worker& cleaner, const config::History& settings,
+                                             std::string folder, std::uint64_t epoch) {
+  auto window = std::make_unique<Window>(env, store, cleaner, settings, std::move(folder), epoch);
+  if (!env.disk.list(window->folder_)) return window;
+  auto newest = window->load();
+  if (newest) {
+    window->last_chosen_ = newest->header().point().cut();
+    window->record(std::move(*newest));
+    window->reserve(kReserveAfterStart);
+    return window;
+  }
+  TRY(remove_mark(env.disk, window->folder_));
+  window->drop_all(newest.error().message);
+  window->steps_.clear();
+  return window;
+}
+
+Window::Window(env::Env env, store::Store& store, env::Worker& cleaner,
+               const config::History& settings, std::string folder, std::uint64_t epoch)
+    : env_(env),
+      store_(store),
+      cleaner_(cleaner),
+      settings_(settings),
+      folder_(std::move(folder)),
+      epoch_(epoch) {
+  settings_.interval = std::max(settings.interval, settings.window / kMaxPoints);
+}
+
+Window::~Window() {
+  if (recorder_) store_.remove_observer(recorder_);
+}
+
+// Keeps the newest layers, as far back as they are sound and follow each other.
+Result<Layer> Window::load() {
+  if (settings_.window == 0ns) return fail("history.window is not set");
+  auto names = env_.disk.list(folder_);
+  TRY(names);
+  if (std::erase(*names, kMarkName) == 0) return fail("it is not whole");
+  std::erase(*names, "new");
+  if (names->empty()) return fail("it has no files");
+  auto newest = Layer::open(env_.disk, folder_ + "/" + names->back());
+  TRY(newest);
+  const proto::LayerHeader& header = newest->header();
+  if (header.store_id() != store_.id() || header.epoch() != epoch_) {
+    return fail("it is of another disk or epoch");
+  }
+  if (Lsn{header.lsn()} > store_.head() || newest->covered() < store_.tail()) {
+    return fail("the volumes have changed without it");
+  }
+  TRY(newest->recover_tail());
+  steps_.push_back({header.point()});
+  std::string wanted = Layer::name_of(header.previous_cut());
+  for (const std::string& name : *names | std::views::reverse | std::views::drop(1)) {
+    const auto layer = Layer::open(env_.disk, folder_ + "/" + name);
+    if (layer && name == wanted) {
+      steps_.push_front({layer->header().point(), layer->length()});
+      wanted = Layer::name_of(layer->header().previous_cut());
+    } else {
+      TRY(env_.disk.remove(folder_ + "/" + name));
+    }
+  }
+  return newest;
+}
+
+void Window::record(std::optional<Layer> newest) {
+  // Records before the newest point may be applied again, but their old content is saved.
+  const Lsn from = std::max(store_.imaged(), Lsn{newest ? newest->header().lsn() : 0});
+  recorder_ = std::make_shared<Recorder>(env_.disk, folder_, settings_.size, std::move(newest));
+  store_.add_observer(recorder_, from);
+}
+
+std::string Window::path_of(const Step& step) const {
+  return folder_ + "/" + Layer::name_of(step.point.cut().number());
+}
+
+std::vector<proto::Point> Window::points() const {
+  if (is_dropping_ || !recorder_ || !recorder_->health()) return {};
+  const auto points = std::views::transform(steps_, &Step::point);
+  return {points.begin(), points.end()};
+}
+
+std::uint64_t Window::bytes() const {
+  std::uint64_t bytes = recorder_ ? recorder_->layer_bytes() : 0;
+  for (const Step& step : steps_) bytes += step.bytes;
+  return bytes;
+}
+
+void Window::on_cut(const proto::Point& point, Lsn lsn) {
+  if (settings_.window == 0ns || is_dropping_ || env_.clock.steady() < paused_until_) return;
+  const wire::CutName& cut = point.cut();
+  const auto cuts = static_cast<std::uint64_t>(settings_.interval / kLongestCutPeriod);
+  const std::uint64_t stride = std::clamp<std::uint64_t>(std::bit_floor(cuts), 1, kMaxStride);
+  auto interval_of = [this](const wire::CutName& name) {
+    return std::pair(name.term(), Nanos{name.time_ns()} / settings_.interval);
+  };
+  if (cut.number() % stride != 0 || cut.number() <= last_chosen_.number() ||
+      interval_of(cut) == interval_of(last_chosen_)) {
+    return;
+  }
+  last_chosen_ = cut;
+  if (!recorder_) record(std::nullopt);
+  proto::LayerHeader header;
+  header.set_store_id(store_.id());
+  header.set_epoch(epoch_);
+  header.set_lsn(std::to_underlying(lsn));
+  *header.mutable_point() = point;
+  auto closed = std::make_shared<Result<std::uint64_t>>();
+  store_.run_at(
+      lsn,
+      [closed, header, recorder = recorder_](store::Image&) {
+        *closed = recorder->begin_layer(header);
+      },
+      lifetime_.guard([this, closed, point, recorder = std::weak_ptr(recorder_)] {
+        if (!recorder_ || recorder.lock() != recorder_) return;
+        if (!*closed) return drop_all(closed->error().message);
+        if (!steps_.empty()) steps_.back().bytes = **closed;
+        steps_.push_back({point});
+      }));
+}
+
+void Window::reserve(Nanos duration) {
+  reserved_until_ = std::max(reserved_until_, env_.clock.steady() + duration);
+}
+
+void Window::expire() {
+  if (!recorder_) return;
+  if (const Status health = recorder_->health(); !health) return drop_all(health.error().message);
+  if (env_.clock.steady() < reserved_until_) return;
+  const std::int64_t oldest_ms = (env_.clock.wall() - settings_.window) / 1ms;
+  while (steps_.size() > 1 && (steps_[1].point.unix_ms() <= oldest_ms || bytes() > settings_.size ||
+                               std::ssize(steps_) > 2 * kMaxPoints)) {
+    drop_oldest("");
+  }
+}
+
+void Window::drop_oldest(const std::string& reason) {
+  if (steps_.size() <= 1) return drop_all(reason);
+  // If this fails or is lost, the next start finds the layer again or removes it.
+  cleaner_.run([&disk = env_.disk, path = path_of(steps_[0])] { std::ignore = disk.remove(path); },
+               {});
+  steps_.pop_front();
+}
+
+// The recorder goes on until the mark is gone.
+void Window::drop_all(const std::string& reason) {
+  if (std::exchange(is_dropping_, true)) return;
+  env_.log.warn("{}: the history is dropped: {}", folder_, reason);
+  cleaner_.compute(
+      [&disk = env_.disk, folder = folder_, recorder = recorder_]() -> Status {
+        TRY(remove_mark(disk, folder));
+        if (recorder) recorder->abandon();
+        std::ignore = disk.remove(folder);
+        return {};
+      },
+      lifetime_.guard([this](const Status& unmarked) {
+        is_dropping_ = false;
+        if (!unmarked) return;
+        steps_.clear();
+        if (!recorder_) return;
+        store_.remove_observer(recorder_);
+        cleaner_.run([recorder = std::exchange(recorder_, nullptr)]() mutable { recorder.reset(); },
+                     {});
+        paused_until_ = env_.clock.steady() + kPauseAfterDrop;
+      }));
+}
+
+void Window::find(const wire::CutName& cut, Lsn lsn, Callback<Result<LayerFiles>> done) {
+  auto newest_bytes = std::make_shared<Result<std::uint64_t>>(fail("it keeps no history"));
+  auto measure = [newest_bytes, recorder = recorder_](store::Image&) {
+    if (recorder && recorder->health()) *newest_bytes = recorder->layer_bytes();
+  };
+  auto list = [this, cut, newest_bytes, recorder = recorder_, done = std::move(done)]() mutable {
+    if (!*newest_bytes) return done(std::unexpected(newest_bytes->error()));
+    LayerFiles layers;
+    for (const Step& step : steps_) {
+      if (layers.empty() && wire::cut_of(step.point.cut()) != wire::cut_of(cut)) continue;
+      layers.push_back({path_of(step), step.bytes});
+    }
+    if (layers.empty() || is_dropping_ || recorder != recorder_) {
+      return done(fail("its history does not hold cut {}", cut.number()));
+    }
+    layers.back().length = **newest_bytes;
+    done(std::move(layers));
+  };
+  store_.run_at(std::max(lsn, store_.scheduled()), measure, lifetime_.guard(std::move(list)));
+}
+
+}  // namespace tidemark::history

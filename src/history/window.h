@@ -1,0 +1,67 @@
+// A target shard's history: the points that it can go back to, each with a layer on disk.
+//
+// Copies choose their points without talking to each other, yet choose the same ones: the first
+// cut with a round number in each interval of the source's clock. Loop thread only.
+#pragma once
+
+#include <deque>
+
+#include "config/config.h"
+#include "history/recorder.h"
+#include "history/rewind.h"
+#include "store/store.h"
+
+namespace tidemark::history {
+
+class Window {
+ public:
+  // Loads what the folder holds of `epoch`, or drops it unless it is whole. Blocks. The store must
+  // have applied nothing unseen. An error means that a history could be neither kept nor dropped.
+  static Result<std::unique_ptr<Window>> open(env::Env env, store::Store& store,
+                                              env::Worker& cleaner, const config::History& settings,
+                                              std::string folder, std::uint64_t epoch);
+  Window(env::Env env, store::Store& store, env::Worker& cleaner, const config::History& settings,
+         std::string folder, std::uint64_t epoch);
+  ~Window();
+
+  std::uint64_t epoch() const { return epoch_; }
+  std::vector<proto::Point> points() const;
+  std::uint64_t bytes() const;
+
+  // The apply limit is about to pass this cut, which the applier has not passed.
+  void on_cut(const proto::Point& point, Lsn lsn);
+  // Drops what is too old or too much, unless it is reserved. Call it often.
+  void expire();
+  void reserve(Nanos duration);
+  void drop_oldest(const std::string& reason);
+  void drop_all(const std::string& reason);
+
+  // The layers from `cut` on, complete up to the applier's position when it reaches `lsn` or later.
+  void find(const wire::CutName& cut, Lsn lsn, Callback<Result<LayerFiles>> done);
+
+ private:
+  struct Step {
+    proto::Point point;
+    std::uint64_t bytes = 0;  // Not known here for the newest.
+  };
+
+  Result<Layer> load();
+  void record(std::optional<Layer> newest);
+  std::string path_of(const Step& step) const;
+
+  env::Env env_;
+  store::Store& store_;
+  env::Worker& cleaner_;
+  config::History settings_;
+  std::string folder_;
+  std::uint64_t epoch_;
+  std::deque<Step> steps_;
+  wire::CutName last_chosen_;
+  std::shared_ptr<Recorder> recorder_;  // Null while nothing is recorded.
+  bool is_dropping_ = false;
+  Nanos reserved_until_ = Nanos::min();
+  Nanos paused_until_ = Nanos::min();
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::history
