@@ -70,6 +70,7 @@ class Disk final : public env::Disk {
   // Lets `operations` more changes through, and crashes at the next. That one fails, though a
   // write may get partly done. The disk is then halted.
   void crash_after(std::uint64_t operations, Crash crash);
+  void disarm() { crash_.reset(); }
   void halt() { halted_ = true; }  // Every call fails with EIO, and has no effect.
   bool is_halted() const { return halted_; }
   void on_crash(Callback<Crash> hook) { on_crash_ = std::move(hook); }

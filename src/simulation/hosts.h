@@ -26,6 +26,7 @@ class Hosts {
   void start(const std::string& name);  // Kills it first if it runs.
   void start_the_dead();
   void stop(const std::string& name);  // Like SIGTERM.
+  bool is_stopping(const std::string& name) const { return hosts_.at(name).is_stopping; }
 
   // These harm a disk, which excuses a copy that is missing from it. The first two kill the node.
   void wipe(const std::string& name);

@@ -1,0 +1,79 @@
+#include "simulation/mayhem.h"
+
+namespace tidemark::simulation {
+
+void Mayhem::strike(const Strike& strike) {
+  say(strike.name);
+  strike.act(*this);
+}
+
+void Mayhem::say(std::string_view what) { cluster.console("east").env().log.info("*** {}", what); }
+
+std::string Mayhem::any_site() { return random.pick(cluster.config().sites).first; }
+
+std::string Mayhem::any_node(const std::string& site) {
+  const auto nodes = cluster.config().nodes_of(site);
+  return random.pick(nodes);
+}
+
+Nanos Mayhem::any_duration() {
+  return random.between(0ns, random.one_of<Nanos>({5ms, 100ms, 500ms, 2s, 6s}));
+}
+
+void Mayhem::later(Nanos delay, Callback<> act) {
+  cluster.world().after(delay, lifetime_.guard(std::move(act)));
+}
+
+void Mayhem::undo(Nanos delay, Callback<> revert) {
+  reverts_[++last_revert_] = std::move(revert);
+  later(delay, [this, id = last_revert_] { reverts_.extract(id).mapped()(); });
+}
+
+void Mayhem::start_later(const std::string& node) {
+  later(any_duration(), [this, node] {
+    if (cluster.machine(node).is_running()) return;
+    if (random.chance(0.15)) {
+      cluster.machine(node).disk().crash_after(
+          random.below(40), random.one_of({sim::Crash::kKill, sim::Crash::kPowerCut}));
+      start_later(node);
+    }
+    cluster.hosts().start(node);
+  });
+}
+
+void Mayhem::heal() {
+  say("heal");
+  lifetime_.renew();
+  for (auto& [id, revert] : std::exchange(reverts_, {})) revert();
+  for (const auto& [name, node] : cluster.config().nodes) cluster.machine(name).disk().disarm();
+  cluster.hosts().start_the_dead();
+}
+
+void Mayhem::mend() {
+  Hosts& hosts = cluster.hosts();
+  hosts.start_the_dead();
+  for (const auto& [name, configured] : cluster.config().nodes) {
+    const node::Node* node = hosts.node(name);
+    if (node == nullptr || hosts.is_stopping(name)) continue;
+    const admin::proto::NodeStatus status = node->status({});
+    for (const admin::proto::ShardStatus& shard : status.shards()) {
+      if (shard.phase() != admin::proto::ShardStatus::STOPPED) continue;
+      if (!hosts.may_fail(name)) {
+        return cluster.oracle().report(fmt::format("{} stopped {} for no fault of its disk: {}",
+                                                   name, shard.name(), shard.problem()));
+      }
+      const bool is_first_try = restarted_.insert(name).second;
+      if (!is_first_try && !hosts.is_damaged(name)) break;
+      if (!is_first_try && configured.site == cluster.source()) {
+        has_lost_source_ = true;
+        break;
+      }
+      if (!is_first_try) hosts.wipe(name);
+      hosts.start(name);
+      break;
+    }
+  }
+  later(300ms, [this] { mend(); });
+}
+
+}  // namespace tidemark::simulation

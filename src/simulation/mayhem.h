@@ -1,0 +1,51 @@
+// Strikes a cluster with random faults and operations, and plays the operator who mends it after.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "simulation/cluster.h"
+#include "simulation/strike.h"
+
+namespace tidemark::simulation {
+
+class Mayhem {
+ public:
+  explicit Mayhem(Cluster& cluster) : cluster(cluster), random(cluster.world().random()) {}
+
+  void strike(const Strike& strike);
+  // Undoes every fault now, and starts the dead.
+  void heal();
+  // Restarts nodes whose shards have stopped, and replaces damaged disks at the target.
+  void mend();
+  // A damaged disk has stopped a shard of the source, so only a failover is left.
+  bool has_lost_source() const { return has_lost_source_; }
+
+  // --- For strikes.
+  std::string any_site();
+  std::string any_node(const std::string& site);
+  std::string any_node() { return any_node(any_site()); }
+  Nanos any_duration();                     // From an instant to longer than every timeout.
+  void later(Nanos delay, Callback<> act);  // Dropped by heal().
+  void undo(Nanos delay,
+            Callback<> revert);  // Runs after the delay or at heal(), if that is sooner.
+  void start_later(const std::string& node);
+  void say(std::string_view what);
+
+  Cluster& cluster;
+  sim::Random& random;
+  bool has_served = false;  // Every shard has, so an empty disk at the source is a lost one.
+  Nanos next_clock_fault{};
+  std::string swapped_source;  // The node whose right disk is out.
+  std::string promoting;       // The site, from the first attempt until it is done.
+  bool without_etcd = false;
+
+ private:
+  std::map<std::uint64_t, Callback<>> reverts_;
+  std::uint64_t last_revert_ = 0;
+  std::set<std::string> restarted_;
+  bool has_lost_source_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::simulation

@@ -1,0 +1,24 @@
+// One random run: a group of a random shape under random load and faults. It is then healed, and
+// must catch up, and ends with a promotion whose image is read through the exports.
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+#include "base/units.h"
+
+namespace tidemark::simulation {
+
+struct RunOutcome {
+  Status verdict;
+  std::uint64_t trace_hash = 0;  // The same seed gives the same one.
+  std::uint64_t cuts_checked = 0;
+  std::uint64_t answers = 0;
+  std::uint64_t promotions = 0;
+  Nanos simulated{};
+};
+
+// `outside` names one strike that breaks an assumption, to be used as well.
+RunOutcome run_seed(std::uint64_t seed, std::string_view outside = "");
+
+}  // namespace tidemark::simulation

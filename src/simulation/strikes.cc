@@ -1,0 +1,341 @@
+#include <array>
+
+#include "simulation/mayhem.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr double kMostDriftPpm = 124;  // Either way, so two hosts differ by under 250.
+constexpr Nanos kBetweenClockFaults = 1600ms;
+constexpr Nanos kOldDiskAge = 2500ms;  // Over two of the intervals at which etcd witnesses a disk.
+
+// --- Processes
+
+void kill_node(Mayhem& m) {
+  const std::string node = m.any_node();
+  m.cluster.machine(node).kill();
+  m.start_later(node);
+}
+
+void cut_power(Mayhem& m) {
+  const std::string node = m.any_node();
+  m.cluster.machine(node).power_cut();
+  m.start_later(node);
+}
+
+void stop(Mayhem& m) {
+  const std::string node = m.any_node();
+  m.cluster.hosts().stop(node);
+  m.later(200ms, [&m, node] { m.start_later(node); });
+}
+
+void lose_site(Mayhem& m) {
+  const bool loses_power = m.random.chance(0.5);
+  for (const std::string& node : m.cluster.config().nodes_of(m.any_site())) {
+    loses_power ? m.cluster.machine(node).power_cut() : m.cluster.machine(node).kill();
+    m.start_later(node);
+  }
+}
+
+void crash_in_disk_operation(Mayhem& m) {
+  const std::string node = m.any_node();
+  m.cluster.machine(node).disk().crash_after(
+      m.random.below(30), m.random.one_of({sim::Crash::kKill, sim::Crash::kPowerCut}));
+  m.later(300ms, [&m, node] { m.start_later(node); });
+}
+
+void pause_node(Mayhem& m) {
+  sim::Machine& machine = m.cluster.machine(m.any_node());
+  machine.pause();
+  m.undo(m.any_duration(), [&machine] { machine.resume(); });
+}
+
+// --- Networks
+
+void block(Mayhem& m, const std::string& from, const std::string& to, Nanos duration) {
+  m.say(fmt::format("blocks {} to {} for {:.3f} s", from, to, to_seconds(duration)));
+  m.cluster.network().block(from, to);
+  m.undo(duration, [&m, from, to] { m.cluster.network().unblock(from, to); });
+}
+
+void partition(Mayhem& m, const std::string& one, const std::string& other, Nanos duration) {
+  block(m, one, other, duration);
+  if (m.random.chance(0.7)) block(m, other, one, duration);
+}
+
+void cut_link(Mayhem& m) {
+  const std::string site = m.any_site();
+  partition(m, site, m.cluster.config().other_site(site), m.random.between(100ms, 7s));
+}
+
+void flap_link(Mayhem& m) {
+  Nanos at{};
+  for (int flap = 0; flap < 6; ++flap) {
+    at += m.random.between(10ms, 300ms);
+    m.later(at, [&m] { m.cluster.network().reset("east", "west"); });
+  }
+}
+
+void part_two_nodes(Mayhem& m) {
+  const std::string one = m.any_node();
+  partition(m, one, m.any_node(), m.any_duration());
+}
+
+void part_node_from_site(Mayhem& m) {
+  const std::string node = m.any_node();
+  partition(m, node, m.any_site(), m.any_duration());
+}
+
+void reset_connections(Mayhem& m) { m.cluster.network().reset(m.any_node()); }
+
+void slow_link(Mayhem& m) {
+  sim::LinkConditions& link = m.cluster.network().between_sites();
+  link.bytes_per_second = m.random.one_of({100, 400, 2000}) * kKiB;
+  link.stall_chance = m.random.one_of({0.0, 0.02});
+  m.undo(m.random.between(1s, 8s), [&link] { link = {link.delay}; });
+}
+
+void lose_local_packets(Mayhem& m) {
+  sim::LinkConditions& local = m.cluster.network().inside_sites();
+  local.stall = {200us, m.random.one_of<Nanos>({3ms, 50ms})};
+  local.stall_chance = 0.05;
+  m.undo(m.any_duration(), [&local] { local.stall_chance = 0; });
+}
+
+// --- Clocks
+
+void upset_clock(Mayhem& m, sim::Clock& clock) {
+  const Nanos size = m.random.between(0ns, m.random.one_of<Nanos>({300us, 2ms, 30ms, 500ms}));
+  m.random.chance(0.5) ? clock.stall(size) : clock.jump(size);
+  m.next_clock_fault = m.cluster.world().now() + size + kBetweenClockFaults;
+}
+
+void stall_or_jump_clock(Mayhem& m) {
+  if (m.cluster.world().now() < m.next_clock_fault) return;
+  upset_clock(m, m.cluster.machine(m.any_node(m.cluster.source())).clock());
+}
+
+void drift(Mayhem& m, double most_ppm) {
+  for (const auto& [name, node] : m.cluster.config().nodes) {
+    m.cluster.machine(name).clock().set_drift_ppm(m.random.one_of({-1, 1}) * most_ppm);
+  }
+}
+
+void drift_clocks(Mayhem& m) { drift(m, kMostDriftPpm); }
+
+void step_wall_clock(Mayhem& m) {
+  m.cluster.machine(m.any_node()).clock().step_wall(m.random.between(-5h, 5h));
+}
+
+// --- Disks
+
+void upset_disk(Mayhem& m, const std::function<void(sim::Disk&)>& upset) {
+  const std::string node = m.any_node();
+  m.say(node);
+  sim::Disk& disk = m.cluster.machine(node).disk();
+  upset(disk);
+  m.undo(m.any_duration(), [&disk] { disk.faults() = {}; });
+  if (m.random.chance(0.5))
+    m.later(m.any_duration(), [&m, node] { m.cluster.hosts().start(node); });
+}
+
+void fail_syncs(Mayhem& m) {
+  upset_disk(m, [](sim::Disk& disk) { disk.faults().sync_error_chance = 0.05; });
+}
+
+void fail_reads_and_writes(Mayhem& m) {
+  upset_disk(m, [](sim::Disk& disk) {
+    disk.faults().read_error_chance = disk.faults().write_error_chance = 0.02;
+  });
+}
+
+void fill_disk(Mayhem& m) {
+  upset_disk(m, [&m](sim::Disk& disk) {
+    disk.faults().capacity = disk.bytes_used() + m.random.one_of({0, 16, 1100}) * kKiB;
+  });
+}
+
+// Volume files have no checksums.
+void flip_bit(Mayhem& m) {
+  const std::string node = m.any_node();
+  const auto* part = m.random.one_of({"/journal", "/superblock", "/staging/", "/backlog/"});
+  m.say(node + part);
+  m.cluster.hosts().flip_bit(node, part);
+}
+
+// Null stands for an empty disk.
+void swap_disk(Mayhem& m, const std::string& node, const sim::Disk::Snapshot& disk) {
+  m.say(node + (disk ? " gets an old disk" : " gets an empty disk"));
+  disk ? m.cluster.hosts().restore(node, disk) : m.cluster.hosts().wipe(node);
+  m.start_later(node);
+}
+
+void swap_target_disk(Mayhem& m) {
+  const std::string site = m.cluster.target();
+  const std::string node = m.any_node(site);
+  const auto old = m.random.chance(0.7) ? m.cluster.machine(node).disk().snapshot() : nullptr;
+  m.later(m.any_duration(), [&m, site, node, old] {
+    if (site == m.cluster.target() && m.promoting.empty()) swap_disk(m, node, old);
+  });
+}
+
+void lend_source_disk(Mayhem& m, const std::string& node, const sim::Disk::Snapshot& wrong) {
+  if (!m.has_served || !m.swapped_source.empty()) return;
+  m.swapped_source = node;
+  m.cluster.machine(node).kill();
+  m.undo(m.random.between(500ms, 4s),
+         [&m, node, right = m.cluster.machine(node).disk().snapshot()] {
+           m.say(node + " gets its own disk back");
+           m.cluster.hosts().restore(node, right);
+           m.cluster.hosts().start(node);
+           m.swapped_source.clear();
+         });
+  swap_disk(m, node, wrong);
+}
+
+void swap_source_disk(Mayhem& m) {
+  const std::string site = m.cluster.source();
+  const std::string node = m.any_node(site);
+  if (!m.promoting.empty()) return;
+  if (m.random.chance(0.4)) return lend_source_disk(m, node, nullptr);
+  const auto old = m.cluster.machine(node).disk().snapshot();
+  for (const auto& [name, shard] : m.cluster.config().shards) {
+    Client& client = m.cluster.traffic().client(site, name);
+    if (!client.is_ready()) return;
+    client.write({.length = 512}, true);
+  }
+  m.later(kOldDiskAge, [&m, site, node, old, taken_at = m.cluster.world().now()] {
+    if (m.cluster.hosts().troubled_at(site) < taken_at) lend_source_disk(m, node, old);
+  });
+}
+
+// --- etcd
+
+void upset_etcd(Mayhem& m) {
+  const std::string site = m.any_site();
+  if (m.without_etcd && site == m.promoting) return;
+  sim::EtcdFaults& faults = m.cluster.world().etcd(site).faults();
+  const std::uint64_t kind = m.random.below(4);
+  m.say(fmt::format("{}: {}", site, std::array{"down", "slow", "flaky", "cut off"}.at(kind)));
+  if (kind == 0) faults.down = true;
+  if (kind == 1) faults.latency.most = m.random.one_of<Nanos>({50ms, 1500ms});
+  if (kind == 2) faults.error_chance = 0.3;
+  if (kind == 3) faults.unreachable_from.insert(m.any_node(site));
+  m.undo(m.any_duration(), [&m, &faults, site] {
+    if (!m.without_etcd || site != m.promoting) faults = {};
+  });
+}
+
+void roll_back_etcd(Mayhem& m, const std::string& site) {
+  sim::Etcd& etcd = m.cluster.world().etcd(site);
+  m.later(m.any_duration(), [&m, &etcd, source = m.cluster.source(),
+                             old = m.random.chance(0.8) ? etcd.snapshot() : sim::Etcd::Snapshot{}] {
+    if (source != m.cluster.source()) return;
+    m.say("etcd goes back");
+    etcd.roll_back(old);
+  });
+}
+
+void roll_back_target_etcd(Mayhem& m) { roll_back_etcd(m, m.cluster.target()); }
+
+// --- Operations
+
+void burst(Mayhem& m) {
+  if (Client* client = m.cluster.traffic().any_ready_client()) {
+    m.cluster.traffic().burst(*client, m.random.one_of({600, 1200, 2400}) * kKiB);
+  }
+}
+
+void change_load(Mayhem& m) { m.cluster.traffic().start(draw_load(m.random)); }
+
+void promote(Mayhem& m) {
+  if (m.promoting.empty()) {
+    const std::string site = m.cluster.target();
+    if (!m.cluster.console(site).status().is_promotable || !m.swapped_source.empty()) return;
+    m.promoting = site;
+    m.cluster.oracle().expect_handover(true);
+    // With its etcd gone, a site that has lost a copy could never get it back.
+    m.without_etcd = m.random.chance(0.25) &&
+                     std::ranges::none_of(m.cluster.config().nodes_of(site), [&](const auto& node) {
+                       return m.cluster.hosts().is_harmed(node);
+                     });
+    if (m.without_etcd) m.cluster.world().etcd(site).faults().down = true;
+  }
+  Console& console = m.cluster.console(m.promoting);
+  console.begin_promotion(m.without_etcd);
+  if (m.random.chance(0.5)) {
+    m.later(m.random.between(0ms, 12ms), [&console] { console.interrupt_promotion(); });
+  }
+  if (m.random.chance(0.5))
+    m.later(m.random.between(0ms, 12ms), [&m] { crash_in_disk_operation(m); });
+}
+
+// --- Outside the assumptions
+
+void drift_wildly(Mayhem& m) {
+  drift(m, m.random.one_of({2'000.0, 20'000.0}));
+  m.undo(m.any_duration(), [&m] { drift(m, 0); });
+}
+
+void upset_clock_often(Mayhem& m) {
+  sim::Clock& clock = m.cluster.machine(m.any_node(m.cluster.source())).clock();
+  for (Nanos at{}; at < 1s; at += m.random.between(0ms, 10ms)) {
+    m.later(at, [&clock] { clock.jump(2ms); });
+    m.later(at + m.random.between(0ms, 2ms), [&clock] { clock.stall(2ms); });
+  }
+}
+
+void roll_back_source_etcd(Mayhem& m) { roll_back_etcd(m, m.cluster.source()); }
+
+void restore_fresh_source_disk(Mayhem& m) {
+  const std::string node = m.any_node(m.cluster.source());
+  m.later(m.random.between(0ms, 500ms),
+          [&m, node, old = m.cluster.machine(node).disk().snapshot()] {
+            lend_source_disk(m, node, old);
+          });
+}
+
+void flip_bit_in_volume(Mayhem& m) {
+  m.cluster.machine(m.any_node()).disk().flip_random_bit("/volumes/");
+}
+
+constexpr auto kStrikes = std::to_array<Strike>({
+    {"kill", 4, kill_node},
+    {"cut-power", 4, cut_power},
+    {"stop", 2, stop},
+    {"lose-site", 1, lose_site},
+    {"crash-in-disk-operation", 4, crash_in_disk_operation},
+    {"pause", 3, pause_node},
+    {"cut-link", 4, cut_link},
+    {"flap-link", 2, flap_link},
+    {"part-two-nodes", 2, part_two_nodes},
+    {"part-node-from-site", 3, part_node_from_site},
+    {"reset-connections", 2, reset_connections},
+    {"slow-link", 3, slow_link},
+    {"lose-local-packets", 1, lose_local_packets},
+    {"stall-or-jump-clock", 4, stall_or_jump_clock},
+    {"drift-clocks", 1, drift_clocks},
+    {"step-wall-clock", 1, step_wall_clock},
+    {"fail-syncs", 2, fail_syncs},
+    {"fail-reads-and-writes", 1, fail_reads_and_writes},
+    {"fill-disk", 2, fill_disk},
+    {"flip-bit", 2, flip_bit},
+    {"swap-target-disk", 3, swap_target_disk},
+    {"swap-source-disk", 2, swap_source_disk},
+    {"upset-etcd", 3, upset_etcd},
+    {"roll-back-target-etcd", 2, roll_back_target_etcd},
+    {"burst", 4, burst},
+    {"change-load", 1, change_load},
+    {"promote", 1, promote},
+    {"drift-wildly", 8, drift_wildly, true},
+    {"upset-clock-often", 8, upset_clock_often, true},
+    {"roll-back-source-etcd", 8, roll_back_source_etcd, true},
+    {"restore-fresh-source-disk", 8, restore_fresh_source_disk, true},
+    {"flip-bit-in-volume", 8, flip_bit_in_volume, true},
+});
+
+}  // namespace
+
+std::span<const Strike> all_strikes() { return kStrikes; }
+
+}  // namespace tidemark::simulation
