@@ -9,6 +9,7 @@ constexpr const char* kKey = "leader";
 constexpr Nanos kHeartbeat = 400ms;
 constexpr Nanos kTakeOverAfter = 1500ms;
 constexpr Nanos kWatchfulInterval = 250ms;
+constexpr Nanos kWatchfulIntervalPerNode = 3ms;
 constexpr Nanos kAbstention = 5s;
 constexpr Nanos kCalmIntervalPerNode = 20ms;  // Bounds etcd's load, however many nodes there are.
 
@@ -20,14 +21,21 @@ Election::Election(env::Env env, std::string node, std::size_t nodes_in_site,
       node_(std::move(node)),
       calm_interval_(
           std::max<Nanos>(1s, kCalmIntervalPerNode * static_cast<std::int64_t>(nodes_in_site))),
+      watchful_interval_(std::max<Nanos>(
+          kWatchfulInterval, kWatchfulIntervalPerNode * static_cast<std::int64_t>(nodes_in_site))),
       on_leader_(std::move(on_leader)),
       timer_(env.loop.timer([this] { step(); })) {
-  timer_->set(0ns);
+  look_soon();
+}
+
+// The nodes of a large site look in turn, or the leader's own heartbeat would queue behind them.
+void Election::look_soon() {
+  timer_->set(Nanos(env_.loop.random() % (watchful_interval_ - kWatchfulInterval + 1ns).count()));
 }
 
 void Election::suspect_leader() {
   if (std::exchange(is_suspicious_, true) || leader_ == node_) return;
-  if (timer_->is_set()) timer_->set(0ns);
+  if (timer_->is_set()) look_soon();
 }
 
 void Election::resign() {
@@ -39,7 +47,7 @@ void Election::step() { leader_ == node_ ? write() : read(); }
 
 void Election::read() {
   env_.etcd.get(kKey, lifetime_.guard([this](Result<env::Entry> entry) {
-    if (!entry) return timer_->set(kWatchfulInterval);
+    if (!entry) return timer_->set(watchful_interval_);
     const Nanos now = env_.clock.steady();
     const bool moved = !changed_at_ || entry->revision != revision_;
     if (moved) changed_at_ = now;
@@ -49,13 +57,13 @@ void Election::read() {
     if (is_free && now >= abstain_until_) return write();
     learn(entry->value == node_ ? "" : entry->value);
     const bool is_calm = !std::exchange(is_suspicious_, false) && moved;
-    timer_->set(is_calm ? calm_interval_ : kWatchfulInterval);
+    timer_->set(is_calm ? calm_interval_ : watchful_interval_);
   }));
 }
 
 void Election::write() {
   env_.etcd.compare_and_swap(kKey, revision_, node_, lifetime_.guard([this](auto swapped) {
-    if (!swapped) return timer_->set(kWatchfulInterval);
+    if (!swapped) return timer_->set(leader_ == node_ ? kWatchfulInterval : watchful_interval_);
     if (!*swapped) return read();
     revision_ = **swapped;
     changed_at_ = env_.clock.steady();

@@ -20,6 +20,7 @@ class Election {
   void resign();
 
  private:
+  void look_soon();
   void step();
   void read();
   void write();
@@ -28,6 +29,7 @@ class Election {
   env::Env env_;
   std::string node_;
   Nanos calm_interval_;
+  Nanos watchful_interval_;
   Callback<const std::string&> on_leader_;
   std::string leader_;
   env::Revision revision_{};
