@@ -130,6 +130,12 @@ Status certify(const std::string& stem, X509& draft, const Signer* authority) {
   return fail("cannot sign {}.crt: {}", stem, take_openssl_error());
 }
 
+std::chrono::days life_left(const X509& certificate) {
+  int days = 0, seconds = 0;
+  ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(&certificate));
+  return std::chrono::days(days);
+}
+
 }  // namespace
 
 Status make_authority(const std::string& dir, const std::string& group) {
@@ -155,6 +161,27 @@ Status issue(const std::string& dir, const Subject& subject, std::chrono::days l
   TRY(add_hosts(**draft, subject.hosts));
   const Signer signer{authority->get(), authority_key->get()};
   return certify(dir + "/" + subject.name, **draft, &signer);
+}
+
+Result<Standing> inspect(const std::string& dir, const std::string& name) {
+  const std::string path = dir + "/" + name + ".crt";
+  const auto authority = load<Certificate>(dir + "/ca.crt", PEM_read_bio_X509);
+  TRY(authority);
+  const auto certificate = load<Certificate>(path, PEM_read_bio_X509);
+  TRY(certificate);
+  const Owned<X509_STORE, X509_STORE_free> trusted(X509_STORE_new());
+  const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
+  if (!trusted || !check || !X509_STORE_add_cert(trusted.get(), authority->get()) ||
+      !X509_STORE_CTX_init(check.get(), trusted.get(), certificate->get(), nullptr)) {
+    return fail("cannot check {}: {}", path, take_openssl_error());
+  }
+  if (X509_verify_cert(check.get()) != 1) {
+    return fail("{} does not pass against ca.crt: {}", path,
+                X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  }
+  auto subject = read_subject(**certificate);
+  if (!subject) return fail("{}: {}", path, subject.error().message);
+  return Standing{std::move(*subject), std::min(life_left(**certificate), life_left(**authority))};
 }
 
 }  // namespace tidemark::pki

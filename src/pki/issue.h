@@ -20,4 +20,12 @@ Status make_authority(const std::string& dir, const std::string& group);
 Status issue(const std::string& dir, const Subject& subject,
              std::chrono::days life = kCertificateLife);
 
+struct Standing {
+  Subject subject;
+  std::chrono::days life_left;  // Until it or the authority expires, rounded down.
+};
+
+// Reads NAME.crt, and fails unless ca.crt vouches for it now. Needs no key.
+Result<Standing> inspect(const std::string& dir, const std::string& name);
+
 }  // namespace tidemark::pki

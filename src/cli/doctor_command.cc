@@ -1,0 +1,40 @@
+#include <algorithm>
+#include <array>
+
+#include "cli/command.h"
+#include "config/load.h"
+#include "setup/doctor.h"
+
+namespace tidemark::cli {
+namespace {
+
+Status consult(const Target& target) {
+  static constexpr std::array kLabels{"ok", "WARN", "FAIL"};
+  auto config = config::load_config(target.config_path);
+  TRY(config);
+  const setup::Report report = setup::examine(std::move(*config), target.identity);
+  for (const auto& [verdict, topic, text] : report.findings) {
+    fmt::print("{:<4}  {:<12}  {}\n", kLabels.at(std::to_underlying(verdict)), topic, text);
+  }
+  const auto failures =
+      std::ranges::count(report.findings, setup::Verdict::kFailure, &setup::Finding::verdict);
+  if (failures == 0) return {};
+  return fail("{} of {} checks failed", failures, report.findings.size());
+}
+
+}  // namespace
+
+void add_doctor_command(CLI::App& app) {
+  auto target = std::make_shared<Target>();
+  CLI::App& command = add_command(app, "doctor", "Check the set-up, and say what to change",
+                                  [target] { return consult(*target); });
+  command.add_option("--config", target->config_path, "The group's TOML file")->required();
+  command
+      .add_option("--name", target->identity,
+                  "The certificate to use. With a node's, this host's disks and buffers are "
+                  "checked too: run it as the node's user")
+      ->capture_default_str();
+  command.footer("Exits with 1 if a check fails. Warnings alone give 0.");
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,85 @@
+#include "cli/command.h"
+#include "setup/bundles.h"
+#include "setup/plan.h"
+
+namespace tidemark::cli {
+namespace {
+
+struct InitOptions {
+  std::string dir;
+  setup::Plan plan;
+  std::vector<std::vector<std::string>> adoptions;
+};
+
+Status init(InitOptions options) {
+  for (const auto& words : options.adoptions) {
+    if (words.size() != 4) return fail("--adopt takes four words: VOLUME SIZE HOST PATH");
+    options.plan.adoptions.push_back({words[0], words[1], words[2], words[3]});
+  }
+  const auto text = setup::write_out(options.plan);
+  TRY(text);
+  const auto config = setup::make_group_folder(options.dir, *text);
+  TRY(config);
+  fmt::print(
+      "Wrote {0}/cluster.toml, with {1} nodes and {2} shards.\n"
+      "Keep {0} to yourself: tls/ca.key signs for the whole group.\n"
+      "1. Copy {0}/hosts/HOST/ to /etc/tidemark on each host, and give it to the user tidemark.\n"
+      "2. Start tidemark-etcd where there is an etcd.env, and tidemark@NODE on each node's host.\n"
+      "3. Run `tidemark doctor --config {0}/cluster.toml`.\n"
+      "4. Keep a copy of {0}/operator in each site: a failover needs it.\n",
+      options.dir, config->nodes.size(), config->shards.size());
+  return {};
+}
+
+void add_site_options(CLI::App& command, const std::string& role, setup::SitePlan& site) {
+  command.add_option("--" + role, site.name, "The " + role + " site's name")->capture_default_str();
+  command.add_option("--" + role + "-hosts", site.hosts, "Its hosts' names or addresses")
+      ->required()
+      ->delimiter(',');
+  command
+      .add_option("--" + role + "-etcd", site.etcd_hosts,
+                  "The hosts of its etcd. Default: its first three, or else its first")
+      ->delimiter(',');
+}
+
+}  // namespace
+
+void add_init_command(CLI::App& app) {
+  auto options = std::make_shared<InitOptions>();
+  setup::Plan& plan = options->plan;
+  CLI::App& command =
+      add_command(app, "init", "Write the config, certificates and etcd settings of a new group",
+                  [options] { return init(*options); });
+  command.add_option("--dir", options->dir, "The folder to make")->required();
+  command.add_option("--group", plan.group, "The group's name")->required();
+  add_site_options(command, "source", plan.source);
+  add_site_options(command, "standby", plan.standby);
+  auto* databases =
+      command.add_option("--databases", plan.databases,
+                         "Each gets NAME.log and NAME.data. Dealt to the hosts in order");
+  databases->delimiter(',');
+  for (auto* size : {command.add_option("--log-size", plan.log_size, "Such as 64GiB"),
+                     command.add_option("--data-size", plan.data_size, "Such as 2TiB")}) {
+    databases->needs(size->needs(databases));
+  }
+  command
+      .add_option("--adopt", options->adoptions,
+                  "Serve a source host's raw file or block device, with its data; repeatable")
+      ->type_name("VOLUME SIZE HOST PATH");
+  command.add_option("--data-dir", plan.data_dir, "Where each host keeps journals and volumes")
+      ->capture_default_str();
+  command.add_option("--port", plan.port, "The nodes' port. etcd takes the next two")
+      ->check(CLI::Range(1, 65532))
+      ->capture_default_str();
+  command.add_flag("--http", plan.serves_http, "Serve metrics and a status page on PORT+3, to all");
+  command.add_option("--journal-size", plan.journal_size, "For each shard");
+  command.add_option("--save-size", plan.save_size, "For each shard");
+  command.add_option("--bandwidth-cap", plan.bandwidth_cap, "For the group, such as 300MB/s");
+  command.footer(
+      "Example:\n"
+      "  tidemark init --dir mail --group mail --source-hosts 192.0.2.{1..60} \\\n"
+      "    --standby-hosts 198.51.100.{1..20} --databases db{000..399} \\\n"
+      "    --log-size 64GiB --data-size 2TiB");
+}
+
+}  // namespace tidemark::cli

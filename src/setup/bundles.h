@@ -1,0 +1,24 @@
+// The operator's folder for one group, and the bundles in it that go to other machines.
+//
+//   cluster.toml   the config
+//   tls/           the authority's key, and every certificate and key
+//   hosts/HOST/    that host's /etc/tidemark: the config, its own keys and perhaps etcd.env
+//   operator/      the config and the operator's key, without the authority's
+#pragma once
+
+#include <chrono>
+#include <string>
+
+#include "base/result.h"
+#include "config/config.h"
+
+namespace tidemark::setup {
+
+// Makes the folder, which must not exist. After a failure it still does not.
+Result<config::Config> make_group_folder(const std::string& dir, const std::string& config_text);
+
+// Certifies every holder in the folder's config for `life` from now, and brings each bundle's
+// certificates and config up to date. Keys and etcd.env are kept. Safe to repeat after a failure.
+Result<config::Config> renew_bundles(const std::string& dir, std::chrono::days life);
+
+}  // namespace tidemark::setup

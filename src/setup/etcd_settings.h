@@ -1,0 +1,17 @@
+// The settings of one etcd member, as the environment file that tidemark-etcd.service reads.
+#pragma once
+
+#include <string>
+
+#include "config/config.h"
+
+namespace tidemark::setup {
+
+// Also the name of its certificate.
+std::string etcd_member_name(const config::Site& site, std::size_t member);
+
+// Peers use the port after the client port. The TLS files are named relative to the bundle.
+std::string etcd_settings(const config::Config& config, const config::Site& site,
+                          std::size_t member);
+
+}  // namespace tidemark::setup

@@ -1,0 +1,46 @@
+// The short description of a new group, and the config that it stands for. No I/O.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tidemark::setup {
+
+struct SitePlan {
+  std::string name;
+  std::vector<std::string> hosts;       // One node each: SITE-0, SITE-1, ...
+  std::vector<std::string> etcd_hosts;  // Default: the first three hosts, or else the first.
+};
+
+// A raw file or block device on a source host that already holds a volume.
+struct Adoption {
+  std::string volume;
+  std::string size;
+  std::string host;
+  std::string path;
+};
+
+struct Plan {
+  std::string group;
+  SitePlan source{"east"};
+  SitePlan standby{"west"};
+  std::vector<std::string> databases;  // Dealt out to the source's hosts in even runs, in order.
+  std::string log_size;
+  std::string data_size;
+  std::vector<Adoption> adoptions;
+  std::string data_dir = "/var/lib/tidemark";  // Each node and etcd member has a folder in it.
+  std::uint16_t port = 7400;  // The next three are for etcd's clients, etcd's peers and HTTP.
+  bool serves_http = false;
+  // Empty for the config's default.
+  std::string journal_size;
+  std::string save_size;
+  std::string bandwidth_cap;
+};
+
+// The text of cluster.toml. It is not yet checked as a config.
+Result<std::string> write_out(const Plan& plan);
+
+}  // namespace tidemark::setup

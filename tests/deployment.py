@@ -1,0 +1,103 @@
+"""A group that `tidemark init` made, with each host on a loopback address of its own.
+
+Each host has only its bundle, and its programs start as the systemd units start them.
+"""
+
+import json
+import os
+import random
+import shlex
+import shutil
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from harness import BIN, run, wait_until
+from harness.programs import Finished, words
+
+
+class Deployment:
+    def __init__(self) -> None:
+        self.scratch = Path(tempfile.mkdtemp(prefix="tidemark-"))
+        self.dir = self.scratch / "group"
+        self.config = self.scratch / "operator" / "cluster.toml"
+        net = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+        self.hosts = {site: [f"{net}.{first + i}" for i in range(3)]
+                      for site, first in [("east", 10), ("west", 20)]}
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def init(self, *arguments: object, check: bool = True, **options: object) -> Finished:
+        options = {"dir": self.dir, "group": "mail", "source_hosts": self.hosts["east"],
+                   "standby_hosts": self.hosts["west"], "databases": "db000..db001,db002",
+                   "log_size": "64MiB", "data_size": "64MiB", "journal_size": "16MiB",
+                   "save_size": "64MiB", "data_dir": self.scratch / "data", **options}
+        return run(BIN / "tidemark", "init", *arguments, check=check, **options)
+
+    def copy_bundles_out(self) -> None:
+        for bundle in [self.dir / "operator", *(self.dir / "hosts").iterdir()]:
+            shutil.copytree(bundle, self.scratch / bundle.name, dirs_exist_ok=True)
+
+    def etc(self, node: str) -> Path:
+        """What is /etc/tidemark on the node's host."""
+        site, index = node.split("-")
+        return self.scratch / self.hosts[site][int(index)]
+
+    def start_etcd(self, node: str, **changes: str) -> None:
+        lines = shlex.split((self.etc(node) / "etcd.env").read_text(), comments=True)
+        settings = dict(line.split("=", 1) for line in lines)
+        self._spawn(f"{node}.etcd", ["etcd"], self.etc(node), settings | changes)
+
+    def start_node(self, node: str) -> None:
+        self._spawn(node, words(BIN / "tidemark", "node", config=self.etc(node) / "cluster.toml",
+                                name=node), Path("/"), {})
+
+    def start(self) -> None:
+        self.copy_bundles_out()
+        for site, hosts in self.hosts.items():
+            for index in range(len(hosts)):
+                self.start_etcd(f"{site}-{index}")
+                self.start_node(f"{site}-{index}")
+        wait_until(lambda: self.status("west")["promotable"], "a first image")
+
+    def kill(self, prefix: str) -> None:
+        for name, process in self.processes.items():
+            if name.startswith(prefix):
+                process.kill()
+                process.wait()
+
+    def tidemark(self, *arguments: object, check: bool = True, **options: object) -> Finished:
+        return run(BIN / "tidemark", *arguments, check=check, config=self.config, **options)
+
+    def status(self, site: str) -> dict:
+        return json.loads(self.tidemark("status", site=site, json=True, check=False).stdout)
+
+    def wait_until_replicated(self) -> None:
+        """Until the west holds all that was acknowledged before this call."""
+        called = time.monotonic()
+
+        def caught_up() -> bool:
+            waited = time.monotonic() - called
+            lag = self.status("west")["lag_seconds"]
+            return lag is not None and lag < waited
+        wait_until(caught_up, "the west to catch up")
+
+    def doctor(self, node: str) -> Finished:
+        return run(BIN / "tidemark", "doctor", config=self.etc(node) / "cluster.toml", name=node,
+                   check=False)
+
+    def workload(self, verb: str, site: str, **options: object) -> list[str]:
+        return words(BIN / "tidemark-lab", verb, config=self.config, site=site,
+                     record=self.scratch / "record", **options)
+
+    def close(self) -> None:
+        self.kill("")
+        for log in sorted(self.scratch.glob("*.log")):  # pytest shows this after a failure.
+            ends = log.read_text().splitlines()[-3 if "etcd" in log.name else -20:]
+            print(f"==> {log.name}", *ends, sep="\n")
+        shutil.rmtree(self.scratch)
+
+    def _spawn(self, name: str, line: list[str], cwd: Path, settings: dict[str, str]) -> None:
+        with open(self.scratch / f"{name}.log", "ab") as log:
+            self.processes[name] = subprocess.Popen(line, cwd=cwd, env=os.environ | settings,
+                                                    stdout=log, stderr=log)

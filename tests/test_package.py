@@ -1,0 +1,87 @@
+"""The Debian package, installed in namespaces that vanish afterwards."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import BIN, run
+
+ROOT = Path(__file__).resolve().parents[1]
+
+# Changes to the system's folders go to memory, and the checkout and its build are out of sight.
+INSTALL = r"""
+set -eu
+mount -t tmpfs -o mode=755 none /run
+for folder in etc usr var; do
+  mkdir -p /run/overlay/$folder/{upper,work}
+  mount -t overlay overlay /$folder \
+    -o lowerdir=/$folder,upperdir=/run/overlay/$folder/upper,workdir=/run/overlay/$folder/work
+done
+rm -f /var/lib/dpkg/lock*
+dpkg --install "$1" >&2
+cp -r --no-preserve=mode "$2/tests" /run/tests
+cd /run
+mount -t tmpfs none "$3"
+mount -t tmpfs none "$2"
+ip link set lo up
+"""
+
+
+@pytest.fixture(scope="module")
+def package(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("package")
+    run(ROOT / "packaging" / "make-deb", BIN, folder)
+    yield next(folder.glob("tidemark_*.deb"))
+    shutil.rmtree(folder)
+
+
+def once_installed(package, script):
+    done = subprocess.run(["unshare", "--mount", "--net", "--pid", "--fork", "--mount-proc",
+                           "--kill-child", "bash", "-c", INSTALL + script, "-", package, ROOT, BIN],
+                          stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def test_lintian_finds_no_error(package):
+    run("lintian", "--fail-on", "error", package)
+
+
+def test_install_starts_nothing_and_purge_keeps_the_data(package):
+    said = once_installed(package, """
+        systemd-analyze verify tidemark@east-0.service tidemark-etcd.service 2>&1
+        find /etc/systemd -name 'tidemark*'
+        pgrep --uid tidemark || true
+        stat -c '%U %a' /etc/tidemark /var/lib/tidemark
+        echo mail | tee /etc/tidemark/key >/var/lib/tidemark/volume
+        dpkg --purge tidemark >&2
+        cat /etc/tidemark/key /var/lib/tidemark/volume
+    """)
+    assert said.splitlines() == ["tidemark 750", "tidemark 750", "mail", "mail"]
+
+
+def test_manual_and_completion_know_the_commands(package):
+    said = once_installed(package, """
+        MANWIDTH=200 man --warnings -l /usr/share/man/man1/tidemark-certs-renew.1.gz 2>&1
+        . /usr/share/bash-completion/completions/tidemark
+        offer() {
+          COMP_WORDS=("$@") COMP_CWORD=$(($# - 1))
+          _tidemark "$1" "${!#}"
+          echo "<${COMPREPLY[*]}>"
+        }
+        offer tidemark doc; offer tidemark certs ''; offer tidemark init --dir x --standby-
+    """)
+    assert "warning" not in said
+    assert "--days" in said and "How long the certificates last" in said
+    assert said.splitlines()[-3:] == ["<doctor>", "<renew>", "<--standby-hosts --standby-etcd>"]
+
+
+def test_installed_programs_run_the_demo_and_two_sites_as_the_service_user(package):
+    said = once_installed(package, """
+        tidemark-lab demo --hosts 2 --rate 500 --healthy 1s >&2
+        TIDEMARK_BIN=/usr/bin runuser -u tidemark -- /usr/bin/python3 -B -m pytest \
+          -p no:cacheprovider tests/test_setup.py::test_two_sites_made_by_init_fail_over
+    """)
+    assert "1 passed" in said

@@ -1,0 +1,221 @@
+"""`tidemark init`, `certs renew` and `doctor`, as docs/deployment.md uses them."""
+
+import random
+import re
+import socket
+import ssl
+import subprocess
+import tomllib
+from contextlib import closing
+
+import nbd
+import pytest
+
+from deployment import Deployment
+from harness import BIN, run, wait_until
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def group():
+    with closing(Deployment()) as deployment:
+        yield deployment
+
+
+def files_in(folder):
+    return {str(path.relative_to(folder)): path.read_bytes()
+            for path in folder.rglob("*") if path.is_file()}
+
+
+def has_finding(report, verdict, topic, text=""):
+    return re.search(rf"^{verdict} +{topic} .*{text}", report.stdout, re.MULTILINE)
+
+
+def test_init_spreads_800_volumes_and_gives_each_host_only_its_own_keys(group):
+    group.init(source_hosts=[f"mbx{i}.example.org" for i in range(60)],
+               standby_hosts=[f"2001:db8::{i + 1}" for i in range(20)],
+               databases=[f"db{i:03}" for i in range(400)])
+    shards = tomllib.loads((group.dir / "cluster.toml").read_text())["shards"].values()
+    assert {len(shard["databases"]) for shard in shards} == {6, 7}
+    assert sorted(shard["home"]["west"] for shard in shards) == sorted(
+        3 * [f"west-{i}" for i in range(20)])
+    exports = run(BIN / "tidemark", "exports", config=group.dir / "cluster.toml", site="west")
+    assert len(exports.stdout.splitlines()) == 800
+
+    def keys(bundle):
+        return sorted(path.stem for path in (group.dir / bundle).rglob("*.key"))
+    assert keys("hosts/mbx0.example.org") == ["east-0", "east-etcd-0"]
+    assert keys("hosts/mbx59.example.org") == ["east-59"]
+    assert keys("operator") == ["operator"]
+    assert len(keys("hosts")) == 60 + 20 + 6
+    assert {path.stat().st_mode & 0o777 for path in group.dir.rglob("*.key")} == {0o600}
+
+
+def test_init_never_overwrites(group):
+    group.init()
+    before = files_in(group.dir)
+    again = group.init(check=False, group="other")
+    assert again.returncode == 1 and "exists" in again.stderr
+    assert files_in(group.dir) == before
+
+
+@pytest.mark.parametrize("arguments, options, complaint", [
+    ([], {"log_size": "1G"}, "log_size"),
+    ([], {"databases": "db1,db1"}, "already defined"),
+    ([], {"standby": "east"}, "different names"),
+    ([], {"source_hosts": "../elsewhere"}, "../elsewhere"),
+    ([], {"source_hosts": "a,b", "standby_hosts": "b"}, "port"),
+    ([], {"group": 'x"\ny = 1'}, "cannot be a name"),
+    ([], {"data_dir": "data"}, "absolute"),
+    (["--adopt", "v", "1MiB", "stranger", "/dev/v"], {}, "not among --source-hosts"),
+    (["--adopt", "v", "1MiB"], {}, "four words"),
+])
+def test_init_refuses_a_bad_plan_and_leaves_nothing(group, arguments, options, complaint):
+    refused = group.init(*arguments, check=False, **options)
+    assert refused.returncode == 1 and complaint in refused.stderr
+    assert not group.dir.exists()
+
+
+def test_two_sites_made_by_init_fail_over(group):
+    group.init()
+    group.start()
+    run(*group.workload("load", "east", rate=500, duration="2s"))
+    report = wait_until(lambda: (seen := group.doctor("east-1")).returncode == 0 and seen, "health")
+    for topic in ["certificates", "east etcd", "west nodes", "east link", "buffers"]:
+        assert has_finding(report, "ok", topic), report.stdout
+    assert has_finding(report, "(ok|WARN)", "east clocks"), report.stdout
+    group.wait_until_replicated()
+
+    group.kill("east")
+    report = group.tidemark("doctor", check=False)
+    assert report.returncode == 1
+    assert has_finding(report, "FAIL", "east etcd", "Start tidemark-etcd"), report.stdout
+    assert has_finding(report, "FAIL", "east nodes", "east-0, east-1"), report.stdout
+    assert has_finding(report, "FAIL", "west link", "shard-0"), report.stdout
+
+    group.tidemark("promote", site="west", yes=True)
+    run(*group.workload("check", "west", expect_all=True))
+
+
+@pytest.fixture
+def device(tmp_path):
+    """A block device of 8 MiB of random bytes."""
+    (tmp_path / "backing").write_bytes(random.Random(1).randbytes(8 * MIB))
+    path = run("losetup", "--find", "--show", tmp_path / "backing").stdout.strip()
+    yield path
+    run("losetup", "--detach", path)
+
+
+def test_adopted_file_and_device_reach_the_standby_with_their_data(device, group):
+    image = group.scratch / "old mail's $raw.img"
+    image.write_bytes(random.Random(2).randbytes(4 * MIB))
+    with open(device, "rb") as opened:
+        expected = {"old.log": bytearray(opened.read()), "old.data": bytearray(image.read_bytes())}
+    east = group.hosts["east"]
+    group.init("--adopt", "old.log", "8MiB", east[0], device,
+               "--adopt", "old.data", "4MiB", east[1], image,
+               databases=None, log_size=None, data_size=None)
+    group.start()
+    assert has_finding(group.doctor("east-0"), "ok", "adopted", device)
+
+    def connect(site, volume):
+        exports = group.tidemark("exports", site=site).stdout.splitlines()
+        handle = nbd.NBD()
+        handle.connect_uri(dict(line.split(" ", 1) for line in exports)[volume])
+        return handle
+    for volume, content in expected.items():
+        handle = connect("east", volume)
+        handle.pwrite(b"new", 1000)
+        handle.zero(MIB, MIB + 512)
+        content[1000:1003] = b"new"
+        content[MIB + 512:2 * MIB + 512] = bytes(MIB)
+    group.wait_until_replicated()
+
+    def device_content():
+        with open(device, "rb") as opened:
+            return opened.read()
+    wait_until(lambda: device_content() == expected["old.log"], "the writes to reach the device")
+    group.kill("east")
+    group.tidemark("promote", site="west", yes=True)
+    for volume, content in expected.items():
+        assert connect("west", volume).pread(len(content), 0) == content
+
+
+def test_certificates_are_renewed_under_load_with_no_restart(group):
+    group.init()
+    run(BIN / "tidemark", "certs", "renew", dir=group.dir, days=2)
+    group.start()
+    assert has_finding(group.doctor("east-0"), "WARN", "certificates", "within 2 days")
+    tls = group.config.parent / "tls"
+    context = ssl.create_default_context(cafile=tls / "ca.crt")
+    context.load_cert_chain(tls / "operator.crt", tls / "operator.key")
+
+    def expiries():
+        for host in sum(group.hosts.values(), []):
+            for port in [7400, 7401, 7402]:  # The node, and etcd for clients and for peers.
+                with context.wrap_socket(socket.create_connection((host, port)),
+                                         server_hostname=host) as connection:
+                    yield ssl.cert_time_to_seconds(str((connection.getpeercert() or {})["notAfter"]))
+
+    old = max(expiries())
+    with subprocess.Popen(group.workload("load", "east", rate=500, duration="6s")) as load:
+        wait_until(lambda: list(group.scratch.glob("record/*")), "the load to start")
+        run(BIN / "tidemark", "certs", "renew", dir=group.dir)
+        group.copy_bundles_out()
+        assert min(expiries()) > old + 365 * 86400
+    assert load.returncode == 0
+    assert has_finding(group.doctor("east-0"), "ok", "certificates")
+    group.wait_until_replicated()
+    assert all(process.poll() is None for process in group.processes.values())
+    group.tidemark("promote", site="west", yes=True)
+    run(*group.workload("check", "west", expect_all=True))
+
+
+def test_renewal_needs_the_authority(group):
+    group.init()
+    before = files_in(group.dir)
+    refused = run(BIN / "tidemark", "certs", "renew", dir=group.dir / "operator", check=False)
+    assert refused.returncode == 1 and "ca.key" in refused.stderr
+    assert files_in(group.dir) == before
+
+
+def test_doctor_names_what_is_wrong_on_a_host(group):
+    large = group.scratch / "large.img"
+    large.write_bytes(bytes(2 * MIB))
+    host = group.hosts["east"][0]
+    group.init("--adopt", "lost", "1MiB", host, group.scratch / "no such file",
+               "--adopt", "large", "1MiB", host, large, data_size="1PiB", source_etcd=host)
+    group.init(dir=group.scratch / "stranger")
+    group.copy_bundles_out()
+    tls = group.etc("east-0") / "tls"
+    (tls / "east-0.key").chmod(0o644)
+    (tls / "ca.key").write_bytes((group.dir / "tls/ca.key").read_bytes())
+    (tls / "east-etcd-0.crt").write_bytes(
+        (group.scratch / "stranger/tls/east-etcd-0.crt").read_bytes())
+
+    report = group.doctor("east-0")
+    assert report.returncode == 1
+    for finding in [("WARN", "config", "three members"),
+                    ("FAIL", "file modes", "east-0.key"),
+                    ("WARN", "certificates", "ca.key is on a node's host"),
+                    ("FAIL", "certificates", "east-etcd-0.crt does not pass"),
+                    ("FAIL", "adopted", "lost: .*No such file"),
+                    ("FAIL", "adopted", "2097152 bytes"),
+                    ("WARN", "disk space", "add space")]:
+        assert has_finding(report, *finding), (finding, report.stdout)
+    assert not (group.scratch / "data").exists()
+
+
+def test_doctor_notices_an_etcd_that_it_shares(group):
+    host = group.hosts["east"][0]
+    group.init(source_etcd=host)
+    group.copy_bundles_out()
+    group.start_etcd("east-0")
+    report = wait_until(lambda: has_finding(seen := group.doctor("east-0"), "ok", "east etcd")
+                        and seen, "etcd")
+    assert "compaction" not in report.stdout
+    tls = group.config.parent / "tls"
+    run("etcdctl", "put", "/another/program", "x", endpoints=f"https://{host}:7401",
+        cacert=tls / "ca.crt", cert=tls / "operator.crt", key=tls / "operator.key")
+    assert has_finding(group.doctor("east-0"), "WARN", "east etcd", "--auto-compaction-mode")
