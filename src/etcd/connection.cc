@@ -25,6 +25,7 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr std::uint64_t kMaxReplyBytes = 64 * kMiB;
+constexpr Nanos kHandshakeLimit = 20s;
 
 }  // namespace
 
@@ -44,7 +45,7 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
     request_.prepare_payload();
     done_ = std::move(done);
     may_have_sent_ = false;
-    tls_ ? write() : dial();
+    if (!is_shaking_hands_) tls_ && !has_failed_ ? write() : dial();
   }
 
   void close() {
@@ -54,6 +55,11 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   bool may_have_sent() const { return may_have_sent_; }
+
+  bool keep_handshake() {
+    done_ = nullptr;
+    return is_shaking_hands_ && std::chrono::steady_clock::now() < handshake_deadline_;
+  }
 
  private:
   // A handler that goes on to `next`, unless the step failed or the owner has gone.
@@ -83,8 +89,15 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
     asio::ssl::context context(loaded->release());
     tls_.emplace(socket_, context);  // Takes its own reference to the context.
     tls_->set_verify_callback(asio::ssl::host_name_verification(member_.host));
-    tls_->async_handshake(asio::ssl::stream_base::client,
-                          then("agree on TLS", [this] { write(); }));
+    is_shaking_hands_ = true;
+    handshake_deadline_ = std::chrono::steady_clock::now() + kHandshakeLimit;
+    tls_->async_handshake(
+        asio::ssl::stream_base::client,
+        [this, next = then("agree on TLS", [this] { write(); })](error_code failure) {
+          is_shaking_hands_ = false;
+          has_failed_ = failure.failed();
+          next(failure);
+        });
   }
 
   void write() {
@@ -114,6 +127,9 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   std::optional<http::response_parser<http::string_body>> parser_;
   Callback<Result<std::string>> done_;
   bool may_have_sent_ = false;
+  bool is_shaking_hands_ = false;
+  bool has_failed_ = false;  // The last handshake.
+  std::chrono::steady_clock::time_point handshake_deadline_;
 };
 
 Connection::Connection(asio::io_context& io, config::Address member, Credentials credentials)
@@ -124,6 +140,8 @@ Connection::~Connection() { exchange_->close(); }
 void Connection::post(const Request& request, Callback<Result<std::string>> done) {
   exchange_->post(request, std::move(done));
 }
+
+bool Connection::keep_handshake() { return exchange_->keep_handshake(); }
 
 bool Connection::may_have_sent() const { return exchange_->may_have_sent(); }
 

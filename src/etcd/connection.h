@@ -30,6 +30,9 @@ class Connection {
   void post(const Request& request, Callback<Result<std::string>> done);
   // Whether any of the latest request may have reached the member.
   bool may_have_sent() const;
+  // If the TLS handshake is under way, drops the request and lets the handshake go on for the next
+  // post(). False if the connection is of no further use.
+  bool keep_handshake();
 
  private:
   class Exchange;

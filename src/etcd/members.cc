@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "config/address.h"
@@ -15,6 +16,7 @@ namespace {
 using SteadyClock = std::chrono::steady_clock;
 
 constexpr Nanos kPatience = 300ms;
+constexpr Nanos kLongPatience = 1s;
 constexpr Nanos kCallLimit = 2s;
 constexpr std::size_t kMaxCalls = 8;
 constexpr std::size_t kMaxWaiting = 1024;  // A further call fails at once.
@@ -51,14 +53,16 @@ class Members::Call {
 
   void wait() {
     timer_lifetime_.renew();  // A wait that has already ended cannot be cancelled.
-    timer_.expires_at(std::min(deadline_, SteadyClock::now() + kPatience));
+    timer_.expires_at(std::min(deadline_, SteadyClock::now() + owner_.patience_));
     timer_.async_wait(timer_lifetime_.guard([this](boost::system::error_code) { on_silence(); }));
   }
 
   void on_silence() {
-    if (is_in_doubt_ || SteadyClock::now() >= deadline_) return give_up();
     owner_.move_on_from(latest_member_);
+    if (SteadyClock::now() >= deadline_) owner_.patience_ = kLongPatience;
+    if (is_in_doubt_ || SteadyClock::now() >= deadline_) return give_up();
     quick_retries_ = 0;
+    keep_handshakes(owner_.preferred_);
     send_copy();
   }
 
@@ -77,7 +81,8 @@ class Members::Call {
   void on_reply(Copy& copy, std::string reply) {
     owner_.preferred_ = copy.member;
     owner_.members_[copy.member].idle.push_back(std::move(copy.connection));
-    std::erase_if(copies_, [](const Copy& other) { return !other.connection->may_have_sent(); });
+    if (deadline_ - SteadyClock::now() > kCallLimit - kPatience) owner_.patience_ = kPatience;
+    keep_handshakes();
     const bool has_rival = lost_a_sent_copy_ || !copies_.empty();
     if (!has_rival || job_.may_be_own_doing == nullptr || !job_.may_be_own_doing(reply)) {
       return finish(std::move(reply));
@@ -87,7 +92,19 @@ class Members::Call {
     if (copies_.empty()) give_up();
   }
 
+  // Drops the copies that were not sent, to one member or to all.
+  void keep_handshakes(std::optional<std::size_t> member = std::nullopt) {
+    std::erase_if(copies_, [&](Copy& copy) {
+      if (copy.connection->may_have_sent() || member.value_or(copy.member) != copy.member)
+        return false;
+      auto& idle = owner_.members_[copy.member].idle;
+      if (copy.connection->keep_handshake()) idle.insert(idle.begin(), std::move(copy.connection));
+      return true;
+    });
+  }
+
   void give_up() {
+    keep_handshakes();
     if (is_in_doubt_) {
       return finish(fail("etcd's answer to a write was lost, so it may or may not have happened"));
     }
@@ -123,7 +140,11 @@ class Members::Call {
 
 Members::Members(boost::asio::io_context& io, const std::vector<config::Address>& addresses,
                  Credentials credentials)
-    : io_(io), credentials_(std::move(credentials)), members_(addresses.size()) {
+    : io_(io),
+      credentials_(std::move(credentials)),
+      members_(addresses.size()),
+      preferred_(std::hash<std::string>{}(credentials_.identity) % addresses.size()),
+      patience_(kPatience) {
   for (std::size_t index = 0; index < addresses.size(); ++index) {
     members_[index].address = addresses[index];
   }

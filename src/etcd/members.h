@@ -3,6 +3,9 @@
 // A request goes to the member that answered last. If that fails, or is silent for 300 ms, a copy
 // goes to the next, and so on round. Earlier copies stay open, so a slow etcd still gets through.
 // Every request must therefore be safe to run twice.
+//
+// Hundreds of nodes must not keep a slow etcd slow. So a handshake outlives the call that began it,
+// and after a call that nobody answered, copies are a second apart.
 #pragma once
 
 #include <chrono>
@@ -51,7 +54,8 @@ class Members {
   boost::asio::io_context& io_;
   Credentials credentials_;
   std::vector<Member> members_;
-  std::size_t preferred_ = 0;
+  std::size_t preferred_;
+  Nanos patience_;
   std::list<Call> calls_;
   std::deque<Waiting> waiting_;
   Lifetime lifetime_;

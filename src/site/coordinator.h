@@ -54,6 +54,7 @@ class Coordinator {
   bool is_busy_ = false;
   bool is_decision_posted_ = false;
   std::string etcd_problem_;
+  std::size_t reached_ = 0;
   Nanos reached_at_;
   std::unique_ptr<env::Timer> read_timer_;
   std::unique_ptr<env::Timer> reach_timer_;
