@@ -1,7 +1,6 @@
 #include "admin/promotion.h"
 
-#include <fmt/format.h>
-
+#include "admin/orders.h"
 #include "base/rules.h"
 #include "site/coordinator.h"
 
@@ -9,14 +8,8 @@ namespace tidemark::admin {
 namespace {
 
 constexpr int kMaxEtcdFailures = 4;
-constexpr Nanos kOrderPatience = 30s;
-
-std::string first_refusal(const Answers& answers) {
-  for (const auto& [node, answer] : answers.nodes) {
-    if (!answer.refusal().empty()) return node + " refuses: " + answer.refusal();
-  }
-  return "";
-}
+constexpr int kMaxChoices = 20;
+constexpr Nanos kPatience = 2s;
 
 }  // namespace
 
@@ -62,14 +55,13 @@ void Promotion::inspect() {
       return finish(std::unexpected(possible.error()));
     }
     if (!events_.confirm(status)) return finish(fail("nothing was changed: add --yes to promote"));
-    options_.without_etcd ? decide_among_nodes() : decide_in_etcd(answers.highest);
+    freeze();
   });
 }
 
 Status Promotion::check(const SiteStatus& status) const {
-  const std::string causes = fmt::format("{}", fmt::join(status.problems, "\n  "));
   if (status.state == State::kUnreachable) {
-    return fail("no node of site {} answers:\n  {}", status.site, causes);
+    return fail("no node of site {} answers{}", status.site, causes_of(status));
   }
   if (status.role == wire::Role::kDeposed) {
     return fail(
@@ -81,73 +73,92 @@ Status Promotion::check(const SiteStatus& status) const {
     return fail("site {} has no image yet: its first copy is not complete", status.site);
   }
   if (!status.is_promotable && rule_holds("promote-only-with-every-shard")) {
-    return fail("site {} cannot be promoted: no node that answers holds cut {} of {}{}{}",
+    return fail("site {} cannot be promoted: no node that answers holds cut {} of {}{}",
                 status.site, status.committed_cut, name_a_few(status.shards_without_image),
-                causes.empty() ? "" : "\n  ", causes);
+                causes_of(status));
+  }
+  if (status.committed_cut < options_.planned_from_cut) {
+    return fail("site {} does not hold the source's last writes", status.site);
   }
   return {};
 }
 
-void Promotion::decide_in_etcd(wire::SiteRecord highest) {
-  read_record([this, highest](const wire::SiteRecord& stored, env::Revision revision) mutable {
-    if (!rule_holds("take-the-highest-record") && stored.has_epoch()) highest = stored;
-    wire::raise(highest, stored);
-    if (wire::role_of(highest, options_.site) == wire::Role::kSource) return enter(highest.epoch());
-    const wire::Epoch epoch = epoch_after(highest);
-    auto on_swapped = [this, highest, epoch](Result<std::optional<env::Revision>> swapped) {
-      if (swapped && *swapped) return enter(epoch);
-      if (!swapped && ++etcd_failures_ > kMaxEtcdFailures) {
-        return finish(fail("etcd did not confirm the promotion ({}): run this again",
-                           swapped.error().message));
-      }
-      decide_in_etcd(highest);
-    };
-    env_.etcd.compare_and_swap(site::kRecordKey, revision,
-                               wire::record_entering(epoch, options_.site).SerializeAsString(),
-                               lifetime_.guard(on_swapped));
+// The committed cut must stand still while the copies that hold it are chosen as owners.
+void Promotion::freeze() {
+  proto::Request order;
+  order.set_freeze(true);
+  give_order(survey_, config_, options_.site, order, [this](const Result<SiteStatus>& status) {
+    if (!status) return finish(std::unexpected(status.error()));
+    // etcd may have committed, and a status shown, a cut that no node has stored as committed.
+    if (status->complete_cut && rule_holds("promote-the-newest-complete-cut")) {
+      wire::SiteRecord newest = survey_.highest();
+      *newest.mutable_committed() = *status->complete_cut;
+      survey_.learn(newest);
+    }
+    if (options_.without_etcd) return choose(std::nullopt);
+    read_record([this](const wire::SiteRecord& stored, env::Revision revision) {
+      survey_.learn(stored);
+      choose(revision);
+    });
   });
 }
 
-void Promotion::decide_among_nodes() {
-  proto::Request freeze;
-  freeze.set_freeze(true);
-  survey_.ask(freeze, kOrderPatience, [this](const Answers& answers) {
-    if (const auto refusal = first_refusal(answers); !refusal.empty()) {
-      return finish(fail("{}", refusal));
-    }
+void Promotion::choose(std::optional<env::Revision> revision) {
+  if (++choices_ > kMaxChoices) return finish(fail("commits do not pause: run this again"));
+  const wire::SiteRecord known = survey_.highest();
+  survey_.ask({}, kPatience, [this, known, revision](const Answers& answers) {
     const SiteStatus status = summarize(config_, options_.site, answers);
     if (status.role == wire::Role::kSource) return enter(status.epoch);
+    if (!wire::same(answers.highest, known)) return freeze();
     if (const Status possible = check(status); !possible) {
       return finish(std::unexpected(possible.error()));
     }
-    enter(epoch_after(answers.highest));
+    const wire::Epoch epoch = epoch_after(known, status);
+    revision ? swap_record(epoch, *revision) : enter(epoch);
   });
 }
 
-wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record) const {
+void Promotion::swap_record(const wire::Epoch& epoch, env::Revision revision) {
+  auto on_swapped = [this, epoch](Result<std::optional<env::Revision>> swapped) {
+    if (swapped && *swapped) return enter(epoch);
+    if (!swapped && ++etcd_failures_ > kMaxEtcdFailures) {
+      return finish(
+          fail("etcd did not confirm the promotion ({}): run this again", swapped.error().message));
+    }
+    freeze();
+  };
+  env_.etcd.compare_and_swap(site::kRecordKey, revision,
+                             wire::record_entering(epoch, options_.site).SerializeAsString(),
+                             lifetime_.guard(on_swapped));
+}
+
+wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record, const SiteStatus& status) const {
   wire::Epoch epoch;
   epoch.set_number(record.epoch().number() + 1);
   epoch.set_source_site(options_.site);
   *epoch.mutable_parent_cut() = record.committed();
   epoch.set_promoted_by(options_.by);
   epoch.set_promoted_at_unix_s(env_.clock.wall() / 1s);
+  epoch.set_is_planned(options_.planned_from_cut != 0);
+  for (const auto& [shard, node] : status.node_of_shard) {
+    if (node != config_.shards.at(shard).home.at(options_.site))
+      (*epoch.mutable_owners())[shard] = node;
+  }
   return epoch;
 }
 
 void Promotion::enter(const wire::Epoch& epoch) {
   proto::Request order;
   *order.mutable_enter() = epoch;
-  survey_.ask(order, kOrderPatience, [this, epoch](const Answers& answers) {
-    if (const auto refusal = first_refusal(answers); !refusal.empty()) {
-      return finish(fail("{}", refusal));
-    }
-    const SiteStatus status = summarize(config_, options_.site, answers);
-    if (status.is_serving) return finish(epoch);
-    finish(
-        fail("site {} is the source of epoch {}, but not every export takes writes yet. Mend "
-             "what follows and run this again:\n  {}",
-             options_.site, epoch.number(), fmt::join(status.problems, "\n  ")));
-  });
+  give_order(
+      survey_, config_, options_.site, order, [this, epoch](const Result<SiteStatus>& status) {
+        if (!status) return finish(std::unexpected(status.error()));
+        if (status->is_serving) return finish(epoch);
+        finish(
+            fail("site {} is the source of epoch {}, but not every export takes writes yet. Mend "
+                 "what follows and run this again:{}",
+                 options_.site, epoch.number(), causes_of(*status)));
+      });
 }
 
 void Promotion::finish(Result<wire::Epoch> outcome) {

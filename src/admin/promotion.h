@@ -1,8 +1,8 @@
 // Makes a target site the source of a new epoch, at its committed cut.
 //
 // The one step that decides is a compare-and-swap on the site record. All before it only reads,
-// and all after it follows from the record, so a promotion can be interrupted and run again; the
-// nodes even finish it by themselves. Destroying this object interrupts it.
+// or pauses commits, and all after it follows from the record, so a promotion can be interrupted
+// and run again; the nodes even finish it by themselves. Destroying this object interrupts it.
 #pragma once
 
 #include <string>
@@ -14,8 +14,10 @@ namespace tidemark::admin {
 struct PromotionOptions {
   std::string site;
   std::string by;  // For the logs.
-  // The site's etcd is gone for good: freeze the nodes' commits, and take their highest record.
+  // The site's etcd is gone for good: take the nodes' highest record.
   bool without_etcd = false;
+  // For a switchover: any cut from this on holds all that the source acknowledged.
+  std::uint64_t planned_from_cut = 0;
 };
 
 class Promotion {
@@ -32,9 +34,10 @@ class Promotion {
   void read_record(Callback<const wire::SiteRecord&, env::Revision> then);
   void inspect();
   Status check(const SiteStatus& status) const;
-  void decide_in_etcd(wire::SiteRecord highest);
-  void decide_among_nodes();
-  wire::Epoch epoch_after(const wire::SiteRecord& record) const;
+  void freeze();
+  void choose(std::optional<env::Revision> revision);
+  void swap_record(const wire::Epoch& epoch, env::Revision revision);
+  wire::Epoch epoch_after(const wire::SiteRecord& record, const SiteStatus& status) const;
   void enter(const wire::Epoch& epoch);
   void finish(Result<wire::Epoch> outcome);
 
@@ -44,6 +47,7 @@ class Promotion {
   Events events_;
   Survey survey_;
   int etcd_failures_ = 0;
+  int choices_ = 0;
   Lifetime lifetime_;
 };
 

@@ -4,8 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
+#include <ranges>
+#include <set>
 
 #include "config/quantity.h"
+#include "wire/pack.h"
 
 namespace tidemark::admin {
 namespace {
@@ -20,7 +24,9 @@ constexpr std::uint64_t kSmallBacklogBytes = 256 * kKiB;
 class Problems {
  public:
   void add(const std::string& who, const std::string& what) {
-    if (!what.empty()) names_[what].push_back(who);
+    if (what.empty()) return;
+    std::vector<std::string>& names = names_[what];
+    if (std::ranges::count(names, who) == 0) names.push_back(who);
   }
   std::vector<std::string> lines() const {
     std::vector<std::string> lines;
@@ -46,6 +52,9 @@ std::vector<std::string> problems_of(const Answers& answers) {
     }
     for (const Shard& shard : status.shards()) {
       problems.add(shard.name(), shard.problem());
+      if (shard.phase() == Shard::QUIESCED) {
+        problems.add(shard.name(), "takes no writes: finish the switchover, or --cancel it");
+      }
       if (shard.space_wanted_bytes() == 0) continue;
       problems.add(node,
                    fmt::format("the disk is full: free {} for shard {}",
@@ -63,6 +72,84 @@ std::optional<Nanos> lag_of(const Shards& shards, const Answers& answers) {
   }
   if (least) *least += answers.answered_at - answers.asked_at;
   return least;
+}
+
+struct Copy {
+  std::string node;
+  const Shard* shard = nullptr;
+};
+using Copies = std::map<std::string, std::vector<Copy>>;
+
+// One shard's figures, from the copy (or the stand-in) that is doing its work.
+Shard merge(const std::vector<Copy>& copies) {
+  auto rank = [](const Copy& copy) {
+    const Shard::Phase phase = copy.shard->phase();
+    return std::tuple(copy.shard->is_connected(), phase != Shard::STOPPED, phase != Shard::STARTING,
+                      copy.shard->next_cut());
+  };
+  Shard merged = *std::ranges::max(copies, {}, rank).shard;
+  for (const auto& [node, shard] : copies) {
+    if (shard->phase() != Shard::RECEIVING || !shard->is_in_step()) continue;
+    merged.set_is_in_step(true);
+    if (shard->has_lag_ns() && (!merged.has_lag_ns() || shard->lag_ns() < merged.lag_ns())) {
+      merged.set_lag_ns(shard->lag_ns());
+    }
+  }
+  return merged;
+}
+
+void locate_shards(const config::Config& config, const Copies& copies, SiteStatus& status) {
+  Problems exposures;
+  for (const auto& [name, all] : copies) {
+    std::vector<std::string> nodes;
+    for (const auto& [node, shard] : all) {
+      exposures.add(node, shard->exposure());
+      const bool counts = status.role == wire::Role::kTarget    ? shard->is_in_step()
+                          : status.role == wire::Role::kDeposed ? shard->phase() == Shard::FENCED
+                                                                : !shard->is_stand_in();
+      if (counts) nodes.push_back(node);
+    }
+    if (nodes.empty()) continue;
+    const std::string& home = config.shards.at(name).home.at(status.site);
+    status.node_of_shard[name] = std::ranges::count(nodes, home) > 0 ? home : nodes.front();
+    if (status.role == wire::Role::kTarget && nodes.size() == 1) {
+      exposures.add(nodes.front(), "holds the only good copy of a shard");
+    }
+  }
+  status.exposures = exposures.lines();
+}
+
+std::optional<wire::CutName> newest_complete_cut(const config::Config& config, const Copies& copies,
+                                                 const wire::SiteRecord& record) {
+  std::map<std::pair<std::uint64_t, CutId>, std::set<std::string_view>> holders;
+  for (const auto& [name, all] : copies) {
+    for (const Copy& copy : all) {
+      for (const wire::CutName& cut : copy.shard->live_cuts()) {
+        holders[{cut.number(), wire::cut_of(cut).id}].insert(name);
+      }
+    }
+  }
+  for (const auto& [cut, shards] : holders | std::views::reverse) {
+    if (cut.first < wire::lowest_live_number(record)) break;
+    if (shards.size() == config.shards.size()) return wire::name_of({cut.second, cut.first});
+  }
+  return std::nullopt;
+}
+
+void note_quiescence(const config::Config& config, const Shards& shards, SiteStatus& status) {
+  std::size_t drained = 0;
+  std::uint64_t from_cut = 0;
+  for (const auto& [name, shard] : shards) {
+    if (shard->phase() != Shard::QUIESCED) continue;
+    ++status.quiesced_shards;
+    if (shard->is_connected() && shard->backlog_bytes() == 0 && shard->next_cut() > 0 &&
+        !shard->is_by_reference() && !shard->has_compared()) {
+      ++drained;
+    }
+    from_cut = std::max(from_cut, shard->next_cut());
+  }
+  status.is_quiesced = status.quiesced_shards == config.shards.size();
+  if (drained == config.shards.size()) status.drained_from_cut = from_cut;
 }
 
 State state_of(const SiteStatus& status, const Shards& shards, const config::Config& config) {
@@ -116,13 +203,21 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
                     .epoch = answers.highest.epoch(),
                     .committed_cut = answers.highest.committed().number(),
                     .problems = problems_of(answers)};
-  Shards shards;
+  Copies copies;
   for (const auto& [node, answer] : answers.nodes) {
     if (status.leader.empty() || answer.leader() == node) status.leader = answer.leader();
     // A node that is still in an older epoch says nothing about this one.
     if (answer.record().epoch().number() != status.epoch.number()) continue;
-    for (const Shard& shard : answer.shards()) shards[shard.name()] = &shard;
+    for (const Shard& shard : answer.shards()) {
+      if (config.shards.contains(shard.name())) copies[shard.name()].push_back({node, &shard});
+    }
   }
+  Shards shards;
+  std::deque<Shard> merged;
+  for (const auto& [name, all] : copies) shards[name] = &merged.emplace_back(merge(all));
+  locate_shards(config, copies, status);
+  note_quiescence(config, shards, status);
+  status.complete_cut = newest_complete_cut(config, copies, answers.highest);
 
   const bool is_target = status.role == wire::Role::kTarget;
   status.is_serving = status.role == wire::Role::kSource;

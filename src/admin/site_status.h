@@ -38,6 +38,17 @@ struct SiteStatus {
   std::string leader;
   std::vector<std::string> shards_without_image;  // Or whose node does not answer.
   std::vector<std::string> problems;
+  // Machines whose loss would now stall the recovery point or leave no image, each with the reason.
+  std::vector<std::string> exposures;
+  std::map<std::string, std::string> node_of_shard;  // At a target: of a copy that is in step.
+  // At a target: a later cut than the committed one that some copy of every shard holds.
+  std::optional<wire::CutName> complete_cut;
+
+  // For a switchover, at the source.
+  std::size_t quiesced_shards = 0;
+  bool is_quiesced = false;
+  // Once every shard is quiesced and has delivered all: any cut from this on holds every write.
+  std::optional<std::uint64_t> drained_from_cut;
 };
 
 SiteStatus summarize(const config::Config& config, const std::string& site, const Answers& answers);

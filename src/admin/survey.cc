@@ -40,7 +40,7 @@ void Survey::ask(proto::Request request, Nanos patience, Callback<Answers> done)
     if (!line.channel || (line.owes_answer && !is_order)) continue;
     line.channel->send(wire::pack(request));
     line.owes_answer = true;
-    line.is_awaited = line.is_responsive || is_order;
+    line.is_awaited = line.is_responsive;
     if (line.is_awaited) ++awaited_;
   }
   timer_->set(awaited_ > 0 ? patience : 0ns);

@@ -24,11 +24,12 @@ class Survey {
  public:
   Survey(env::Env env, const std::vector<std::string>& nodes, wire::SiteRecord first_record);
 
-  // Waits up to `patience` for each node, but not for one that failed to answer the last time,
-  // unless the request is an order. `done` may destroy the survey.
+  // Waits up to `patience` for each node, but not for one that failed to answer the last time.
+  // `done` may destroy the survey.
   void ask(proto::Request request, Nanos patience, Callback<Answers> done);
   // Asks twice: the first round connects, and learns the record that the second is judged by.
   void ask_afresh(Callback<Answers> done);
+  const wire::SiteRecord& highest() const { return highest_; }
   void learn(const wire::SiteRecord& record);
 
  private:

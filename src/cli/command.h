@@ -21,6 +21,9 @@ void add_exports_command(CLI::App& app);
 void add_limit_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_promote_command(CLI::App& app);
+void add_rejoin_command(CLI::App& app);
+void add_salvage_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_switchover_command(CLI::App& app);
 
 }  // namespace tidemark::cli

@@ -18,12 +18,23 @@ std::string uri_of(const config::Node& node, const std::string& volume) {
 }
 
 Status print_exports(const Target& target) {
-  const auto config = load_site_config(target);
-  TRY(config);
-  for (const auto& [name, shard] : config->shards) {
-    const config::Node& home = config->nodes.at(shard.home.at(target.site));
+  const auto opened = Session::open(target);
+  TRY(opened);
+  Session& session = **opened;
+  admin::Survey survey = session.survey();
+  const admin::SiteStatus status = session.look(survey);
+  if (status.state == admin::State::kUnreachable) {
+    fmt::print(stderr, "tidemark: no node answers, so these are the shards' home nodes\n");
+  }
+  for (const auto& [name, shard] : session.config().shards) {
+    std::string owner = shard.home.at(target.site);
+    if (status.role == wire::Role::kSource) owner = wire::owner_of(status.epoch, name, owner);
+    if (status.role == wire::Role::kDeposed && status.node_of_shard.contains(name)) {
+      owner = status.node_of_shard.at(name);
+    }
+    const config::Node& node = session.config().nodes.at(owner);
     for (const config::Volume& volume : shard.volumes) {
-      fmt::print("{} {}\n", volume.name, uri_of(home, volume.name));
+      fmt::print("{} {}\n", volume.name, uri_of(node, volume.name));
     }
   }
   return {};

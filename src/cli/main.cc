@@ -14,6 +14,9 @@ int main(int argc, char** argv) try {
   add_status_command(app);
   add_exports_command(app);
   add_promote_command(app);
+  add_salvage_command(app);
+  add_rejoin_command(app);
+  add_switchover_command(app);
   add_limit_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;

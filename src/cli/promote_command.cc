@@ -21,7 +21,7 @@ void say_what_is_lost(const admin::SiteStatus& status) {
         "Promoting it loses all that {} acknowledged after that cut, whose age is unknown.\n",
         source);
   }
-  if (status.state != admin::State::kDisconnected) {
+  if (status.state == admin::State::kStreaming || status.state == admin::State::kCatchingUp) {
     fmt::print("Site {} is still connected. It will be fenced, and refuse writes.\n", source);
   }
   std::fflush(stdout);

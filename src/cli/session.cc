@@ -1,9 +1,12 @@
 #include "cli/session.h"
 
+#include <openssl/ssl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include "config/load.h"
 #include "etcd/client.h"
+#include "os/tls_context.h"
+#include "pki/subject.h"
 
 namespace tidemark::cli {
 
@@ -27,8 +30,15 @@ Session::Session(config::Config config, std::string site, const std::string& ide
 Result<std::unique_ptr<Session>> Session::open(const Target& target) {
   auto config = load_site_config(target);
   TRY(config);
-  if (config->nodes.contains(target.identity)) {
-    return fail("{} is a node's certificate: commands need an operator's", target.identity);
+  // etcd takes any of the group's certificates, and a promotion writes there before it gives
+  // orders.
+  const auto tls = os::make_tls_context(config->tls_dir, target.identity);
+  TRY(tls);
+  const auto subject = pki::read_subject(*SSL_CTX_get0_certificate(tls->get()));
+  TRY(subject);
+  if (subject->role != pki::Role::kOperator) {
+    return fail("{}.crt has the role {}: commands need an operator's certificate", target.identity,
+                pki::role_name(subject->role));
   }
   return open(std::move(*config), target.site, target.identity);
 }
@@ -43,6 +53,23 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
   TRY(etcd);
   session->etcd_ = std::move(*etcd);
   return session;
+}
+
+admin::Survey Session::survey() {
+  return {env(), config_.nodes_of(site_), wire::first_record(config_.first_source)};
+}
+
+admin::SiteStatus Session::look(admin::Survey& survey) {
+  return summarize(config_, site_,
+                   await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }));
+}
+
+void Session::sleep(Nanos time) {
+  std::unique_ptr<env::Timer> timer;
+  await<bool>([&](auto done) {
+    timer = runtime_->loop().timer([done] { done(true); });
+    timer->set(time);
+  });
 }
 
 env::Env Session::env() {

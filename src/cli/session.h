@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "admin/site_status.h"
 #include "config/config.h"
 #include "os/runtime.h"
 
@@ -31,6 +32,10 @@ class Session {
   const std::string& site() const { return site_; }
   os::Runtime& runtime() const { return *runtime_; }
   env::Env env();
+
+  admin::Survey survey();  // Of the site.
+  admin::SiteStatus look(admin::Survey& survey);
+  void sleep(Nanos time);
 
   // Calls `start` with a callback, and runs the loop until that is given a T.
   template <typename T, typename Start>

@@ -48,6 +48,9 @@ struct Shard {
   std::vector<Volume> volumes;
 };
 
+// Whether a source shard sends its newest records to two other nodes of its site before answering.
+enum class Mirrors { kAuto, kOn, kOff };
+
 struct Config {
   std::string group;
   std::string first_source;  // The source site of epoch 1.
@@ -57,6 +60,10 @@ struct Config {
   bool replicate = true;  // False: serve and journal only, to measure what replication adds.
   std::optional<std::uint64_t> bandwidth_cap;  // Bytes a second, for the whole group.
   Nanos cut_period = 25ms;
+  int target_copies = 2;  // One or two. A site of one node keeps one.
+  Nanos cut_hold_limit = 2ms;
+  bool barrier_cuts = false;
+  Mirrors mirrors = Mirrors::kAuto;
 
   // Each is per shard.
   std::uint64_t journal_size = 256 * kMiB;
@@ -69,9 +76,15 @@ struct Config {
   const std::string& other_site(const std::string& site) const {
     return sites.begin()->first == site ? sites.rbegin()->first : sites.begin()->first;
   }
-  // The nodes that hold `shard` while `site` is the target, its home first.
+  // The nodes that hold `shard` while `site` is the target, its home, and the next by name.
   std::vector<std::string> copies_of(const Shard& shard, const std::string& site) const {
-    return {shard.home.at(site)};
+    const std::string& home = shard.home.at(site);
+    auto next = nodes.find(home);
+    do {
+      if (++next == nodes.end()) next = nodes.begin();
+    } while (next->second.site != site);
+    if (target_copies == 1 || next->first == home) return {home};
+    return {home, next->first};
   }
   std::vector<std::string> nodes_of(const std::string& site) const {
     std::vector<std::string> names;

@@ -43,12 +43,27 @@ Result<toml::table> parse_toml(std::string_view text, const std::string& path) {
 }
 
 void read_replication(const Field& table, Config& config) {
-  table.allow_only({"enabled", "bandwidth_cap", "cut_period"});
+  table.allow_only({"enabled", "bandwidth_cap", "cut_period", "cut_hold_limit", "cut_method",
+                    "mirrors", "target_copies"});
   if (const Field field = table["enabled"]) config.replicate = field.boolean();
   if (const Field field = table["bandwidth_cap"]) {
     config.bandwidth_cap = field.rate("10 kB/s", "1 TB/s");
   }
+  if (const Field field = table["target_copies"]) {
+    config.target_copies = field.number() == 1 ? 1 : 2;
+    if (field.number() != config.target_copies) field.refuse("write 1 or 2");
+  }
   if (const Field field = table["cut_period"]) config.cut_period = field.duration("1 ms", "10 s");
+  if (const Field field = table["cut_hold_limit"]) {
+    config.cut_hold_limit = field.duration("1 ms", "20 ms");
+  }
+  if (const Field field = table["cut_method"]) {
+    config.barrier_cuts = field.one_of({"bounded-time", "barrier"}, "a cut method") == "barrier";
+  }
+  if (const Field field = table["mirrors"]) {
+    const std::string mode = field.one_of({"auto", "on", "off"}, "a mirror mode");
+    if (mode != "auto") config.mirrors = mode == "on" ? Mirrors::kOn : Mirrors::kOff;
+  }
 }
 
 void read_storage(const Field& table, Config& config) {

@@ -1,47 +1,64 @@
 #include "node/door.h"
 
+#include <algorithm>
+#include <cerrno>
+
 namespace tidemark::node {
 
-Door::Door(env::Env env, std::string shard, std::set<std::string> other_site_nodes, Events events)
+Door::Door(env::Env env, const config::Config& config, const config::Node& node,
+           const config::Shard& shard, Events events)
     : env_(env),
-      shard_(std::move(shard)),
-      other_site_nodes_(std::move(other_site_nodes)),
+      config_(config),
+      node_(node),
+      shard_(shard),
       events_(std::move(events)),
-      callers_(env.network, ship::service_of(shard_),
-               {[this](const env::Peer& peer) { return other_site_nodes_.contains(peer.name); },
+      callers_(env.network, ship::service_of(shard.name),
+               {[this](const env::Peer& peer) {
+                  if (peer.is_operator || !config_.nodes.contains(peer.name)) return false;
+                  return config_.nodes.at(peer.name).site != node_.site ||
+                         std::ranges::count(config_.copies_of(shard_, node_.site), peer.name) > 0;
+                },
                 [this](wire::CallerId caller, ship::proto::ToTarget message, Bytes body) {
                   on_request(caller, std::move(message), std::move(body));
                 },
                 [this](wire::CallerId caller) {
-                  if (caller == source_) hang_up();
+                  if (caller == sender_) hang_up();
                 }}) {}
 
+bool Door::is_partner(wire::CallerId caller) const {
+  return config_.nodes.at(callers_.peer(caller).name).site == node_.site;
+}
+
 void Door::hang_up() {
-  if (!source_) return;
-  callers_.drop(*std::exchange(source_, std::nullopt));
+  if (!sender_) return;
+  callers_.drop(*std::exchange(sender_, std::nullopt));
   std::exchange(replica_, nullptr)->disconnect();
 }
 
 void Door::on_request(wire::CallerId caller, ship::proto::ToTarget message, Bytes body) {
-  if (caller == source_) return replica_->on_message(std::move(message), std::move(body));
+  if (caller == sender_) return replica_->on_message(std::move(message), std::move(body));
   if (!message.has_hello()) return;  // The rest of a stream that was refused.
-  const auto replica = admit(message.hello());
+  const auto replica = admit(caller, message.hello());
   if (!replica) return refuse(caller, replica.error());
   hang_up();
   last_refusal_.clear();
-  source_ = caller;
+  sender_ = caller;
   replica_ = *replica;
   auto on_error = [this, caller](const Error& error) {
     refuse(caller, error);
-    source_.reset();
+    sender_.reset();
     std::exchange(replica_, nullptr)->disconnect();
   };
   replica_->connect(
-      {[this, caller](env::Message reply) { callers_.send(caller, std::move(reply)); }, on_error});
+      is_partner(caller),
+      [this, caller](env::Message reply) { callers_.send(caller, std::move(reply)); }, on_error);
 }
 
-Result<Replica*> Door::admit(const ship::proto::Hello& hello) {
-  if (hello.epoch().number() > events_.epoch().number()) events_.on_higher_epoch(hello.epoch());
+Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& hello) {
+  // A partner's epoch comes by way of the site's leader, with the site's own standing in it.
+  if (hello.epoch().number() > events_.epoch().number() && !is_partner(caller)) {
+    events_.on_higher_epoch(hello.epoch());
+  }
   const wire::Epoch& epoch = events_.epoch();
   if (hello.epoch().number() < epoch.number()) {
     return fail("site {} was promoted, and is the source of epoch {}", epoch.source_site(),
@@ -50,7 +67,10 @@ Result<Replica*> Door::admit(const ship::proto::Hello& hello) {
   auto replica = events_.replica();
   TRY(replica);
   if (hello.epoch().number() != (*replica)->terms().epoch.number()) {
-    return fail("the standby is entering epoch {}", epoch.number());
+    return std::unexpected(Error{"the standby is entering the epoch", EAGAIN});
+  }
+  if (is_partner(caller) && sender_ && !is_partner(*sender_)) {
+    return std::unexpected(Error{"this copy takes the stream from the source itself", EBUSY});
   }
   TRY(ship::check_hello(hello, (*replica)->terms()));
   return replica;
@@ -58,11 +78,13 @@ Result<Replica*> Door::admit(const ship::proto::Hello& hello) {
 
 // The caller hangs up when it has read this.
 void Door::refuse(wire::CallerId caller, const Error& reason) {
-  if (std::exchange(last_refusal_, reason.message) != reason.message) {
-    env_.log.warn("{}: refused {}: {}", shard_, callers_.peer(caller).name, reason.message);
+  const bool is_routine = reason.code == EAGAIN || reason.code == EBUSY || is_partner(caller);
+  if (!is_routine && std::exchange(last_refusal_, reason.message) != reason.message) {
+    env_.log.warn("{}: refused {}: {}", shard_.name, callers_.peer(caller).name, reason.message);
   }
   ship::proto::ToSource message;
   message.mutable_refusal()->set_reason(reason.message);
+  message.mutable_refusal()->set_is_brief(reason.code == EAGAIN);
   *message.mutable_refusal()->mutable_epoch() = events_.epoch();
   callers_.send(caller, wire::pack(message));
 }

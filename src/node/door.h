@@ -1,10 +1,11 @@
-// Where the other site's source calls a shard, whatever the shard's role: this is the fence.
-// A caller from an older epoch is told of the newer one, and nothing of its is taken.
+// Where a shard is called by the other site's source, or by its partner copy, whatever the shard's
+// role. This is the fence: a caller from an older epoch is told of the newer one, and nothing of
+// its is taken.
 #pragma once
 
-#include <set>
 #include <string>
 
+#include "config/config.h"
 #include "node/replica.h"
 #include "wire/callers.h"
 
@@ -18,21 +19,24 @@ class Door {
     Callback<wire::Epoch> on_higher_epoch;
   };
 
-  Door(env::Env env, std::string shard, std::set<std::string> other_site_nodes, Events events);
+  Door(env::Env env, const config::Config& config, const config::Node& node,
+       const config::Shard& shard, Events events);
   // Call before the replica goes.
   void hang_up();
 
  private:
+  bool is_partner(wire::CallerId caller) const;
   void on_request(wire::CallerId caller, ship::proto::ToTarget message, Bytes body);
-  Result<Replica*> admit(const ship::proto::Hello& hello);
+  Result<Replica*> admit(wire::CallerId caller, const ship::proto::Hello& hello);
   void refuse(wire::CallerId caller, const Error& reason);
 
   env::Env env_;
-  std::string shard_;
-  std::set<std::string> other_site_nodes_;
+  const config::Config& config_;
+  const config::Node& node_;
+  const config::Shard& shard_;
   Events events_;
-  std::optional<wire::CallerId> source_;
-  Replica* replica_ = nullptr;  // While there is a source.
+  std::optional<wire::CallerId> sender_;
+  Replica* replica_ = nullptr;  // While there is a sender.
   std::string last_refusal_;
   wire::Callers<ship::proto::ToTarget> callers_;
 };

@@ -20,7 +20,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name)
                 on_request(caller, request);
               }}) {
   for (const auto& [shard_name, configured] : config.shards) {
-    if (configured.home.at(self_.site) != name) continue;
+    if (std::ranges::count(config.copies_of(configured, self_.site), name) == 0) continue;
     auto shard = std::make_unique<Shard>(
         env, config, self_, configured,
         Shard::Events{
@@ -110,8 +110,11 @@ void Node::shut_down(Callback<> done) {
 }
 
 std::vector<std::string> Node::names() const {
-  const auto names = std::views::keys(shard_of_volume_);
-  return {names.begin(), names.end()};
+  std::vector<std::string> names;
+  for (const auto& [name, shard] : shard_of_volume_) {
+    if (shard->is_exported_here()) names.push_back(name);
+  }
+  return names;
 }
 
 Result<std::shared_ptr<nbd::Export>> Node::open(const std::string& name) {
@@ -125,7 +128,9 @@ Result<std::shared_ptr<nbd::Export>> Node::open(const std::string& name) {
 admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   admin::proto::NodeStatus status;
   *status.mutable_record() = record();
-  for (const auto& [name, shard] : shards_) *status.add_shards() = shard->status(known);
+  for (const auto& [name, shard] : shards_) {
+    if (auto part = shard->status(known)) *status.add_shards() = std::move(*part);
+  }
   if (membership_) {
     status.set_leader(membership_->leader());
     status.set_problem(membership_->problem());
@@ -141,18 +146,33 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       refusal = "only an operator's certificate may give orders";
     } else if (!membership_) {
       refusal = "replication is off in its config";
-    } else if (request.has_enter()) {
-      waiting_orders_.push_back({caller, request.id()});
-      learn_epoch(request.enter());
-      return answer_settled_orders();
-    } else {
+    } else if (request.has_freeze()) {
       membership_->freeze_commits();
+    } else {
+      obey(request, admin_.peer(caller).name);
+      waiting_orders_.push_back({caller, request.id()});
+      return answer_settled_orders();
     }
   }
   admin::proto::NodeStatus answer = status(request.known());
   answer.set_id(request.id());
   answer.set_refusal(refusal);
   admin_.send(caller, wire::pack(answer));
+}
+
+void Node::obey(const admin::proto::Request& order, const std::string& from) {
+  if (order.has_enter()) return learn_epoch(order.enter());
+  if (order.has_quiesce()) {
+    env_.log.info("{} orders writes to {}", from, order.quiesce() ? "stop" : "go on");
+    for (auto& [name, shard] : shards_) shard->quiesce(order.quiesce());
+    return;
+  }
+  wire::SiteRecord rejoined = record();
+  wire::raise(rejoined, order.known());
+  if (!rejoined.deposed() || rejoined.epoch().number() != order.rejoin()) return;
+  env_.log.info("{} orders site {} to rejoin", from, self_.site);
+  rejoined.set_deposed(false);
+  membership_->learn(rejoined);
 }
 
 void Node::answer_settled_orders() {

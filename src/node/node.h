@@ -40,6 +40,7 @@ class Node : public nbd::Catalog {
   void on_leader();
   SourceSite& source();
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
+  void obey(const admin::proto::Request& order, const std::string& from);
   void answer_settled_orders();
 
   env::Env env_;

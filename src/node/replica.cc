@@ -1,53 +1,112 @@
 #include "node/replica.h"
 
+#include "base/rules.h"
 #include "wire/record.h"
 
 namespace tidemark::node {
 namespace {
-constexpr std::size_t kOfferedCuts = 64;
+constexpr int kOfferedCuts = 64;
 }
 
-Replica::Replica(env::Env env, ship::Terms terms)
+Replica::Replica(env::Env env, ship::Terms terms, std::string partner, Events events)
     : env_(env),
       terms_(std::move(terms)),
+      partner_(std::move(partner)),
+      events_(std::move(events)),
       worker_(env.loop.worker("unpack", env::Priority::kBackground)) {}
 
 Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& store,
-                                                ship::Terms terms, ship::Commitment stored,
-                                                Events events) {
-  auto replica = std::make_unique<Replica>(env, std::move(terms));
-  auto on_change = [self = replica.get(), on_settled = std::move(events.on_settled)]() mutable {
+                                                ship::Terms terms, std::string partner,
+                                                ship::Commitment stored, Events events) {
+  auto replica =
+      std::make_unique<Replica>(env, std::move(terms), std::move(partner), std::move(events));
+  Replica* self = replica.get();
+  auto on_change = [self] {
     if (self->receiver_) self->receiver_->on_inbox_change();
-    if (self->inbox_->is_settled()) on_settled();
+    if (self->inbox_->is_settled()) self->events_.on_settled();
   };
-  auto inbox = ship::Inbox::open(
-      env, store, std::move(stored),
-      {std::move(events.store), std::move(on_change), std::move(events.on_offer)});
+  auto on_cuts = [self] {
+    if (self->leads_) self->events_.on_offer();
+  };
+  auto inbox = ship::Inbox::open(env, store, std::move(stored),
+                                 {std::move(self->events_.store), on_change, on_cuts});
   TRY(inbox);
-  replica->inbox_ = std::move(*inbox);
+  self->inbox_ = std::move(*inbox);
+  self->leads_ = self->partner_.empty();
+  if (!self->partner_.empty()) {
+    const bool is_this_epoch = self->inbox_->newest().epoch() == self->terms_.epoch.number();
+    self->changes_.emplace(is_this_epoch ? self->inbox_->newest() : ship::proto::Progress{});
+  }
   return replica;
 }
 
-void Replica::connect(ship::Receiver::Events line) {
-  receiver_ = std::make_unique<ship::Receiver>(env_, *inbox_, *worker_, terms_, std::move(line));
+void Replica::connect(bool is_partner, Callback<env::Message> send, Callback<Error> on_error) {
+  is_from_partner_ = is_partner;
+  if (is_partner) lead(false);
+  receiver_ = std::make_unique<ship::Receiver>(
+      env_, *inbox_, *worker_, terms_,
+      ship::Receiver::Events{
+          .send = std::move(send),
+          .on_error = std::move(on_error),
+          .on_batch = [this](auto&&... batch) { on_batch(batch...); },
+          .confirmed = [this] { return confirmed(); },
+          .changes = [this](const auto& request,
+                            auto done) { events_.changes(request, std::move(done)); }});
   receiver_->on_inbox_change();
+}
+
+// A source that only calls to see what a copy holds does not make it lead.
+void Replica::lead(bool leads) {
+  if (std::exchange(leads_, leads) == leads) return;
+  relay_.reset();
+  if (leads) {
+    relay_ = std::make_unique<ship::Relay>(env_, *inbox_, *changes_, terms_, partner_, [this] {
+      env_.loop.post(lifetime_.guard([this] { on_confirmed(); }));
+    });
+  }
+  events_.on_offer();
 }
 
 void Replica::on_message(ship::proto::ToTarget message, Bytes body) {
   if (message.has_batch()) source_backlog_bytes_ = message.batch().backlog_bytes();
+  if (!is_from_partner_) lead(true);
   if (receiver_) receiver_->on_message(std::move(message), std::move(body));
 }
 
-site::proto::Offer Replica::offer() const {
+void Replica::on_batch(const ship::Pieces& pieces, ByteView data, const ship::proto::Batch& head) {
+  if (!changes_) return;
+  if (head.is_catch_up()) {
+    changes_.emplace(head.after());
+  } else {
+    changes_->add(pieces, head.after());
+  }
+  changes_->forget_up_to(Lsn{head.relay_exact()});
+  if (relay_) relay_->forward(pieces, data, head.after());
+}
+
+void Replica::on_confirmed() {
+  if (receiver_) receiver_->on_inbox_change();
+  const auto cut = confirmed() == nullptr ? std::nullopt : std::optional(confirmed()->next_cut());
+  if (std::exchange(confirmed_cut_, cut) != cut) events_.on_offer();
+}
+
+std::optional<site::proto::Offer> Replica::offer() const {
+  if (!leads_) return std::nullopt;
   site::proto::Offer offer;
   offer.set_shard(terms_.shard);
-  for (wire::CutName& cut : inbox_->live_cuts(kOfferedCuts)) *offer.add_cuts() = std::move(cut);
-  if (inbox_->durable().epoch() == terms_.epoch.number()) {
-    // With more cuts than fit, the first that is left out may come right after the last.
-    const bool is_cut_short = offer.cuts().size() == kOfferedCuts;
-    offer.set_next_cut(is_cut_short ? offer.cuts().rbegin()->number() + 1
-                                    : inbox_->durable().next_cut());
+  if (inbox_->durable().epoch() != terms_.epoch.number()) return offer;
+  std::uint64_t next_cut = inbox_->durable().next_cut();
+  if (confirmed() != nullptr && rule_holds("commit-waits-for-both-copies")) {
+    next_cut = std::min(next_cut, confirmed()->next_cut());
   }
+  for (wire::CutName& cut : inbox_->live_cuts(kOfferedCuts + 1)) {
+    if (cut.number() >= next_cut || offer.cuts_size() == kOfferedCuts) {
+      next_cut = std::min(next_cut, cut.number());
+      break;
+    }
+    *offer.add_cuts() = std::move(cut);
+  }
+  offer.set_next_cut(next_cut);
   return offer;
 }
 
@@ -56,7 +115,7 @@ void Replica::describe(const wire::SiteRecord& known, admin::proto::ShardStatus&
   if (known.epoch().number() == record.epoch().number()) wire::raise(record, known);
   const auto held = inbox_->find(record.committed());
   status.set_phase(admin::proto::ShardStatus::RECEIVING);
-  status.set_is_connected(receiver_ != nullptr);
+  status.set_is_connected(receiver_ && !is_from_partner_);
   status.set_is_in_step(held.has_value());
   if (held) {
     status.set_committed_cut(record.committed().number());
@@ -64,6 +123,8 @@ void Replica::describe(const wire::SiteRecord& known, admin::proto::ShardStatus&
       status.set_lag_ns(age->count());
     }
   }
+  for (wire::CutName& cut : inbox_->live_cuts(kOfferedCuts))
+    *status.add_live_cuts() = std::move(cut);
   status.set_next_cut(inbox_->durable().next_cut());
   status.set_backlog_bytes(source_backlog_bytes_);
   status.set_is_by_reference(inbox_->durable().has_newest() || inbox_->durable().round() != 0);

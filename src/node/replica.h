@@ -1,10 +1,12 @@
-// A shard while its site is the target: takes the source's stream into its inbox.
+// A copy of a shard while its site is the target. The copy that the source calls leads: it takes
+// the stream, relays it to its partner, and offers cuts for commit. The other only follows.
 #pragma once
 
 #include <memory>
 
 #include "admin/admin.pb.h"
 #include "ship/receiver.h"
+#include "ship/relay.h"
 #include "site/site.pb.h"
 
 namespace tidemark::node {
@@ -15,31 +17,47 @@ class Replica {
     Callback<const ship::Commitment&, Callback<>> store;
     Callback<> on_offer;    // offer() changed.
     Callback<> on_settled;  // Recovery is over, and all that was received is durable.
+    // What this copy changed while it was a source, if it can tell.
+    Callback<const ship::proto::ChangesRequest&, Callback<ship::proto::Changes>> changes;
   };
 
+  // `partner` is the node of the other copy. Empty if there is none.
   static Result<std::unique_ptr<Replica>> start(env::Env env, store::Store& store,
-                                                ship::Terms terms, ship::Commitment stored,
-                                                Events events);
-  Replica(env::Env env, ship::Terms terms);
+                                                ship::Terms terms, std::string partner,
+                                                ship::Commitment stored, Events events);
+  Replica(env::Env env, ship::Terms terms, std::string partner, Events events);
 
   ship::Inbox& inbox() const { return *inbox_; }
   const ship::Terms& terms() const { return terms_; }
-  // A source whose hello was in order. It replaces any earlier one.
-  void connect(ship::Receiver::Events line);
+  // A sender whose hello was in order. It replaces any earlier one.
+  void connect(bool is_partner, Callback<env::Message> send, Callback<Error> on_error);
   void disconnect() { receiver_.reset(); }
   void on_message(ship::proto::ToTarget message, Bytes body);
 
-  site::proto::Offer offer() const;
+  std::optional<site::proto::Offer> offer() const;
   // Judged by `known` if that is later than the copy's own record.
   void describe(const wire::SiteRecord& known, admin::proto::ShardStatus& status) const;
 
  private:
+  void lead(bool leads);
+  void on_batch(const ship::Pieces& pieces, ByteView data, const ship::proto::Batch& head);
+  void on_confirmed();
+  const ship::proto::Progress* confirmed() const { return relay_ ? relay_->confirmed() : nullptr; }
+
   env::Env env_;
   ship::Terms terms_;
+  std::string partner_;
+  Events events_;
   std::unique_ptr<ship::Inbox> inbox_;
+  std::optional<ship::RecentChanges> changes_;  // If there is a partner.
   std::unique_ptr<env::Worker> worker_;
+  std::unique_ptr<ship::Relay> relay_;
   std::unique_ptr<ship::Receiver> receiver_;
+  bool is_from_partner_ = false;
+  bool leads_ = false;
+  std::optional<std::uint64_t> confirmed_cut_;
   std::uint64_t source_backlog_bytes_ = 0;  // As last heard.
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::node

@@ -1,15 +1,18 @@
-// One shard on one node: its store, and the role that the site record gives it.
+// One copy of a shard on one node: its disk, and the role that the site record gives it.
 //
-//   the site is | this disk                              | it becomes
+//   the site is | this copy                              | it becomes
 //   ------------|----------------------------------------|---------------------------------------
-//   target      |                                        | a Replica
+//   source      | is not the epoch's owner of the shard  | idle, with its data left alone
 //   source      | served in this epoch                   | a Primary, once etcd says it is current
 //   source      | is new, in epoch 1                     | the same
 //   source      | holds the cut where the epoch begins   | truncated there, then a Primary
 //   source      | anything else                          | stopped: it never serves stale data
-//   deposed     |                                        | fenced, with its writes kept
+//   deposed     |                                        | fenced: read-only, with its writes kept
+//   target      | served in an earlier epoch             | rejoined, and then a Replica
+//   target      | anything else                          | a Replica
 //
-// A change of role is durable before the shard acts in it.
+// A change of role is durable before the shard acts in it. shard_source.cc and shard_target.cc
+// hold the steps into each side's roles.
 #pragma once
 
 #include <memory>
@@ -19,7 +22,9 @@
 #include "node/door.h"
 #include "node/primary.h"
 #include "node/replica.h"
-#include "node/state.pb.h"
+#include "node/salvage.h"
+#include "node/shard_disk.h"
+#include "wire/record.h"
 
 namespace tidemark::node {
 
@@ -37,52 +42,71 @@ class Shard {
         const config::Shard& shard, Events events);
   ~Shard();
 
-  const wire::SiteRecord& stored_record() const { return state_.record(); }
+  const wire::SiteRecord& stored_record() const { return disk_.state().record(); }
   // Stops serving, since `record` is of a later epoch. follow() comes next.
   void leave_epoch(const wire::SiteRecord& record);
   // `is_informed`: the record is the site's, not only what this node's disks say.
   void follow(const wire::SiteRecord& record, bool is_informed);
-  // It has done all that it can in the record's epoch.
+  // Durably stops taking requests for the rest of the epoch, while shipping goes on; or resumes.
+  void quiesce(bool is_quiesced);
+  // It has done all that it can for the record and the last order.
   bool is_settled() const;
   // Stops serving, and calls back once all that was acknowledged is durable.
   void shut_down(Callback<> done);
 
+  // Its volumes belong among this node's exports, though they may be refused for now.
+  bool is_exported_here() const;
   Result<std::shared_ptr<nbd::Export>> open(VolumeId volume);
   std::optional<site::proto::Offer> offer() const;
-  admin::proto::ShardStatus status(const wire::SiteRecord& known) const;
+  // None if this copy has no part in the epoch.
+  std::optional<admin::proto::ShardStatus> status(const wire::SiteRecord& known) const;
 
  private:
-  Status open_store();
+  wire::Role role() const { return wire::role_of(record_, node_.site); }
+  std::uint64_t epoch() const { return record_.epoch().number(); }
+  bool is_owner() const;
+  bool is_quiesced() const { return disk_.state().quiesced_epoch() == epoch(); }
   void settle();
   void settle_soon();
+  // Saves the state, and settles again once that is durable.
+  void change_role();
+  void leave_role(const Error& reason);
+  void open_disk();
+  void stop(const Error& reason);
+  void retry();
+  void on_store_progress();
+  Error why_not_serving() const;
+
   Status become_source();
-  Status start_replica();
   void promote();
   Status start_primary(bool is_known_current);
   Status start_unreplicated();
-  void fence();
-  void leave_role(const Error& reason);
-  void stop(const Error& reason);
   void give_up_as_lost(const std::string& evidence);
-  void save(Callback<> done);
-  void on_store_progress();
-  std::string folder() const;
-  Error why_not_serving() const;
+
+  Status become_target();
+  Status start_replica();
+  Status fence();
+  Status open_remains();
+  void rejoin();
 
   env::Env env_;
   const config::Config& config_;
   const config::Node& node_;
   const config::Shard& shard_;
   Events events_;
-  std::unique_ptr<store::Store> store_;
-  proto::ShardState state_;
+  ShardDisk disk_;
   wire::SiteRecord record_;
   bool is_informed_ = false;
   bool is_changing_role_ = false;
   std::string stopped_because_;
+  std::string logged_stop_;
+  std::unique_ptr<env::Timer> retry_timer_;  // After a full disk.
   Callback<> on_stopped_;
   bool is_draining_ = false;
   std::unique_ptr<Primary> primary_;
+  std::unique_ptr<Remains> remains_;
+  std::unique_ptr<Salvage> salvage_;
+  std::optional<Lsn> rejoin_note_;
   std::unique_ptr<Replica> replica_;
   Door door_;
   Lifetime lifetime_;

@@ -11,11 +11,6 @@ constexpr std::uint64_t kBlockBytes = 64 * kKiB;
 constexpr std::size_t kBlocksPerReply = 256;
 constexpr std::size_t kMaxDifferences = 16384;
 
-Extent block_at(VolumeId volume, std::uint64_t volume_size, std::uint64_t offset) {
-  const std::uint64_t begin = offset - offset % kBlockBytes;
-  return {volume, begin, std::min(kBlockBytes, volume_size - begin)};
-}
-
 // Compares one range, and says how far it came.
 class RangeComparison {
  public:
@@ -33,7 +28,7 @@ class RangeComparison {
       }
       TRY(pass_hole(offset));
       if (at_ < offset) return at_;
-      const Extent block = block_at(volume_, size, offset);
+      const Extent block = digest_block_at(volume_, size, offset);
       content.resize(block.length);
       TRY(image_.read(volume_, offset, content));
       const XXH128_hash_t theirs{range.hashes(2 * i), range.hashes(2 * i + 1)};
@@ -74,6 +69,11 @@ class RangeComparison {
 
 }  // namespace
 
+Extent digest_block_at(VolumeId volume, std::uint64_t volume_size, std::uint64_t offset) {
+  const std::uint64_t begin = offset - offset % kBlockBytes;
+  return {volume, begin, std::min(kBlockBytes, volume_size - begin)};
+}
+
 DigestScan::DigestScan(env::Loop& loop, store::Store& store, const VolumeSizes& volumes,
                        const proto::DigestRequest& request, Callback<Result<proto::Digests>> done)
     : loop_(loop),
@@ -105,7 +105,7 @@ void DigestScan::step() {
   auto on_runs = [this](Result<std::vector<Extent>> runs) {
     if (!runs) return std::exchange(done_, {})(std::unexpected(runs.error()));
     if (!runs->empty()) {
-      return hash_block(block_at(volume_->first, volume_->second, runs->front().offset));
+      return hash_block(digest_block_at(volume_->first, volume_->second, runs->front().offset));
     }
     digests_.mutable_ranges()->rbegin()->set_end(volume_->second);
     ++volume_;

@@ -8,7 +8,10 @@
 
 namespace tidemark::ship {
 
-// Hashes a bounded stretch of a store's newest content. The store must not change meanwhile.
+// The block that holds `offset`, of those that are hashed.
+Extent digest_block_at(VolumeId volume, std::uint64_t volume_size, std::uint64_t offset);
+
+// Hashes a bounded stretch of a store's newest content, each block as it is when it is read.
 // Destroying it cancels it.
 class DigestScan {
  public:

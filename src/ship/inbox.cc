@@ -40,11 +40,13 @@ Inbox::Inbox(env::Env env, store::Store& store, Commitment stored, Events events
 
 Status Inbox::recover() {
   for (const store::Note& note : store_.take_recovered_notes()) {
+    if (note.bytes.empty()) continue;  // From when the shard was a source.
     const auto progress = wire::unpack<proto::Progress>(note.bytes);
     if (!progress) return fail("a note in the journal cannot be parsed");
     TRY(wire::check_format("a note in the journal", progress->format(), kVersion));
     take_as_durable(note.end, *progress);
   }
+  newest_ = durable_;
   // The applier may have stopped, and the journal been released, inside a whole batch.
   durable_end_ = std::max(durable_end_, store_.tail());
   auto opened = lifetime_.guard([this] {
@@ -76,6 +78,8 @@ void Inbox::append(const Pieces& pieces, ByteView data, const proto::Progress& a
   }
   unsynced_.push_back({store_.append_note(after.SerializeAsString()), after});
   store_.request_sync();
+  newest_ = after;
+  newest_.clear_cut();
 }
 
 void Inbox::on_store_progress() {

@@ -44,6 +44,8 @@ class Inbox {
   store::Store& store() const { return store_; }
   bool is_settled() const { return is_open_ && unsynced_.empty(); }
   const proto::Progress& durable() const { return durable_; }
+  const proto::Progress& newest() const { return newest_; }  // Perhaps not yet durable.
+  std::size_t unsynced_batches() const { return unsynced_.size(); }
   const Commitment& commitment() const { return known_; }
   // This copy at `cut`, if that is its committed cut or a durable later one.
   std::optional<proto::HeldCut> find(const wire::CutName& cut) const;
@@ -73,6 +75,7 @@ class Inbox {
   bool is_storing_ = false;
   std::deque<Unsynced> unsynced_;
   proto::Progress durable_;
+  proto::Progress newest_;
   Lsn durable_end_{};
   std::deque<proto::HeldCut> cuts_;  // Durable, and live as far as `stored_` says.
   std::unique_ptr<env::Timer> store_timer_;

@@ -30,6 +30,25 @@ backlog::Delivery delivery_of(const proto::Progress& progress) {
   return {progress.batches(), Lsn{progress.exact().lsn()}, from_wire(progress.partial())};
 }
 
+Result<std::vector<Extent>> extents_of(const proto::Changes& changes, const VolumeSizes& volumes) {
+  const int count = changes.volumes_size();
+  if (changes.offsets_size() != count || changes.lengths_size() != count) {
+    return fail("a list of changes is malformed");
+  }
+  std::vector<Extent> extents;
+  for (int i = 0; i < count; ++i) {
+    const auto volume = volumes.find(VolumeId{changes.volumes(i)});
+    const std::uint64_t offset = changes.offsets(i);
+    if (volume == volumes.end() || offset >= volume->second) {
+      return fail("a list of changes names a place outside the shard's volumes");
+    }
+    // A coarsened set may reach past the end.
+    extents.push_back(
+        {volume->first, offset, std::min(changes.lengths(i), volume->second - offset)});
+  }
+  return extents;
+}
+
 proto::Moment moment_of(const env::Clock& clock, Nanos boot_time) {
   proto::Moment moment;
   moment.set_boot_id(clock.boot_id());

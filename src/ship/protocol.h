@@ -36,6 +36,17 @@ proto::Cursor to_wire(const backlog::Cursor& cursor);
 backlog::Cursor from_wire(const proto::Cursor& cursor);
 backlog::Delivery delivery_of(const proto::Progress& progress);
 
+// No differences are owed: the content is that at `exact`, but for newer changes.
+inline bool is_exact(const proto::Progress& progress) {
+  return progress.has_exact() && progress.round() == 0;
+}
+// No content is newer than this lsn of the source.
+inline Lsn reach_of(const proto::Progress& progress) {
+  return Lsn{std::max(progress.exact().lsn(), progress.newest().lsn())};
+}
+// Refuses extents outside `volumes`.
+Result<std::vector<Extent>> extents_of(const proto::Changes& changes, const VolumeSizes& volumes);
+
 proto::Moment moment_of(const env::Clock& clock, Nanos boot_time);
 // An upper bound on the time since `moment`. None if it was not read in this boot of this machine.
 std::optional<Nanos> age_of(const env::Clock& clock, const proto::Moment& moment);

@@ -33,25 +33,37 @@ void Receiver::on_message(proto::ToTarget message, Bytes body) {
     const Status taken = take(std::move(*message.mutable_batch()), std::move(body));
     if (!taken) events_.on_error(taken.error());
   } else if (acknowledged_ && message.has_digest_request()) {
-    auto reply = [this](Result<proto::Digests> digests) {
-      if (!digests) return events_.on_error(digests.error());
-      proto::ToSource answer;
-      *answer.mutable_digests() = std::move(*digests);
-      events_.send(wire::pack(answer));
-    };
-    scan_ = std::make_unique<DigestScan>(env_.loop, inbox_.store(), terms_.volumes,
-                                         message.digest_request(), reply);
+    answer(message.digest_request());
   } else {
     events_.on_error({"the source sent something unexpected"});
   }
+}
+
+void Receiver::answer(const proto::DigestRequest& request) {
+  auto reply = [this](Result<proto::Digests> digests) {
+    if (!digests) return events_.on_error(digests.error());
+    proto::ToSource message;
+    *message.mutable_digests() = std::move(*digests);
+    events_.send(wire::pack(message));
+  };
+  if (!request.has_changes()) {
+    scan_ = std::make_unique<DigestScan>(env_.loop, inbox_.store(), terms_.volumes, request, reply);
+    return;
+  }
+  events_.changes(request.changes(), lifetime_.guard([reply](proto::Changes changes) {
+    proto::Digests digests;
+    *digests.mutable_changes() = std::move(changes);
+    reply(std::move(digests));
+  }));
 }
 
 Status Receiver::take(proto::Batch head, Bytes body) {
   auto pieces = pieces_of(head, terms_.volumes);
   TRY(pieces);
   const proto::Progress& after = head.after();
-  if (after.format() != kVersion || after.epoch() != terms_.epoch.number() ||
-      after.ByteSizeLong() > kMaxProgressBytes ||
+  const bool is_of_epoch =
+      after.epoch() == terms_.epoch.number() || (head.is_catch_up() && after.epoch() == 0);
+  if (after.format() != kVersion || !is_of_epoch || after.ByteSizeLong() > kMaxProgressBytes ||
       (!head.is_compressed() && body.size() != pieces->data_bytes)) {
     return fail("a batch is malformed");
   }
@@ -59,8 +71,7 @@ Status Receiver::take(proto::Batch head, Bytes body) {
   if (arrived_bytes_ > kMaxArrivedBytes || arrived_.size() >= kMaxArrivedBatches) {
     return fail("the source sent far more than was acknowledged");
   }
-  arrived_.push_back({std::move(*head.mutable_after()), std::move(*pieces), std::move(body),
-                      head.is_compressed()});
+  arrived_.push_back({std::move(head), std::move(*pieces), std::move(body)});
   on_inbox_change();
   return {};
 }
@@ -69,7 +80,9 @@ void Receiver::on_inbox_change() {
   do {
     while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces)) {
       const Batch& batch = unpacked_.front();
-      inbox_.append(batch.pieces, batch.data, batch.after);
+      inbox_.append(batch.pieces, batch.data, batch.head.after());
+      ++appended_;
+      events_.on_batch(batch.pieces, batch.data, batch.head);
       unpacked_.pop_front();
     }
     unpack_more();
@@ -82,14 +95,14 @@ void Receiver::unpack_more() {
     Batch batch = std::move(arrived_.front());
     arrived_.pop_front();
     arrived_bytes_ -= batch.data.size();
-    if (!batch.is_compressed && unpacking_ == 0) {
+    if (!batch.head.is_compressed() && unpacking_ == 0) {
       unpacked_.push_back(std::move(batch));
       continue;
     }
     ++unpacking_;
     worker_.compute(
         [batch = std::move(batch), decompressor = decompressor_]() mutable -> Result<Batch> {
-          if (!batch.is_compressed) return std::move(batch);
+          if (!batch.head.is_compressed()) return std::move(batch);
           auto plain = decompressor->decompress(batch.data, batch.pieces.data_bytes);
           TRY(plain);
           batch.data = std::move(*plain);
@@ -110,12 +123,24 @@ void Receiver::acknowledge() {
   const Commitment& commitment = inbox_.commitment();
   const std::uint64_t lowest_live = wire::lowest_live_number(commitment.record);
   const std::uint64_t committed = inbox_.is_in_step() ? commitment.record.committed().number() : 0;
-  const auto news = std::tuple(inbox_.durable().batches(), lowest_live, committed, is_full());
-  if (std::exchange(acknowledged_, news) == news) return;
+  const proto::Progress* held = &inbox_.durable();
+  if (const proto::Progress* confirmed = events_.confirmed();
+      acknowledged_ && confirmed != nullptr) {
+    if (confirmed->batches() < held->batches()) held = confirmed;
+    if (held->batches() < acknowledged_progress_.batches()) held = &acknowledged_progress_;
+  }
+  const std::uint64_t taken = appended_ - inbox_.unsynced_batches();
+  // While a partner confirms, a batch is news only once it has.
+  const auto news = std::tuple(held == &inbox_.durable() ? taken : std::get<0>(*acknowledged_),
+                               lowest_live, committed, is_full());
+  const bool moved = held->batches() != acknowledged_progress_.batches();
+  if (std::exchange(acknowledged_, news) == news && !moved) return;
+  acknowledged_progress_ = *held;
 
   proto::ToSource message;
   proto::Ack& ack = *message.mutable_ack();
-  *ack.mutable_durable() = inbox_.durable();
+  *ack.mutable_durable() = acknowledged_progress_;
+  ack.set_batches_taken(taken);
   if (inbox_.is_in_step()) *ack.mutable_committed() = *commitment.image;
   ack.set_lowest_live_cut(lowest_live);
   ack.set_is_full(is_full());

@@ -17,7 +17,11 @@ class Receiver {
  public:
   struct Events {
     Callback<env::Message> send;
-    Callback<Error> on_error;  // May destroy this object.
+    Callback<Error> on_error;                                         // May destroy this object.
+    Callback<const Pieces&, ByteView, const proto::Batch&> on_batch;  // It was just appended.
+    // If not null, no more than this is acknowledged.
+    std::move_only_function<const proto::Progress*()> confirmed;
+    Callback<const proto::ChangesRequest&, Callback<proto::Changes>> changes;
   };
 
   // `worker` decompresses. `terms` must outlive it.
@@ -31,13 +35,13 @@ class Receiver {
 
  private:
   struct Batch {
-    proto::Progress after;
+    proto::Batch head;
     Pieces pieces;
     Bytes data;
-    bool is_compressed = false;
   };
 
   Status take(proto::Batch head, Bytes body);
+  void answer(const proto::DigestRequest& request);
   void unpack_more();
   void acknowledge();
 
@@ -52,8 +56,10 @@ class Receiver {
   std::size_t unpacking_ = 0;
   std::deque<Batch> unpacked_;  // Waiting for room in the journal.
   std::unique_ptr<DigestScan> scan_;
-  // What the last ack said: batches, lowest live cut, committed cut, full.
+  // What the last ack said: batches taken, lowest live cut, committed cut, full.
   std::optional<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, bool>> acknowledged_;
+  proto::Progress acknowledged_progress_;
+  std::uint64_t appended_ = 0;
   Lifetime lifetime_;
 };
 

@@ -18,6 +18,7 @@ struct Facts {
   proto::Progress target;
   std::uint64_t target_store = 0;
   bool is_this_epoch = false;
+  bool may_list_changes = false;
   Lsn applied{};
   std::uint64_t fresh_round = 0;
 };
@@ -32,7 +33,8 @@ Result<Plan> make_plan(backlog::Chain& chain, const Facts& facts) {
   const proto::Progress& target = facts.target;
   auto memo = wire::unpack<proto::Comparison>(summary.memo).value_or(proto::Comparison{});
   if (memo.round() != 0 && memo.peer_store() == facts.target_store &&
-      memo.peer_batches() == target.batches() && memo.first_batch() == summary.delivered.batches) {
+      memo.peer_batches() == target.batches() && memo.first_batch() == summary.delivered.batches &&
+      (!memo.has_parent() || (facts.may_list_changes && target.diverged_epoch() != 0))) {
     return Plan{memo.first_batch(), memo};
   }
 
@@ -49,14 +51,29 @@ Result<Plan> make_plan(backlog::Chain& chain, const Facts& facts) {
     return Plan{generation};
   }
 
-  memo.Clear();
+  // All that this site changed is still in the chain, so only the other's changes are missing.
+  const bool can_list = memo.has_parent() && facts.may_list_changes &&
+                        target.diverged_epoch() == memo.parent_epoch() &&
+                        summary.base == Lsn{memo.parent_base()};
+  if (!can_list) memo.Clear();
   memo.set_round(facts.fresh_round);
   memo.set_peer_store(facts.target_store);
   memo.set_peer_batches(target.batches());
   memo.set_first_batch(generation);
-  TRY(chain.reset(facts.applied, memo.SerializeAsString()));
-  TRY(chain.rewind({generation, facts.applied}));
+  memo.clear_next();
+  memo.clear_is_done();
+  TRY(can_list ? chain.mark({}, memo.SerializeAsString())
+               : chain.reset(facts.applied, memo.SerializeAsString()));
+  TRY(chain.rewind({generation, can_list ? summary.base : facts.applied}));
   return Plan{generation, memo};
+}
+
+Result<Differences> listed_differences(const proto::Changes& changes, const VolumeSizes& volumes) {
+  auto extents = extents_of(changes, volumes);
+  TRY(extents);
+  Differences listed{std::move(*extents)};
+  if (changes.has_next()) listed.next = from_wire(changes.next());
+  return listed;
 }
 
 Result<proto::Comparison> mark_differences(backlog::Chain& chain, const Differences& found,
@@ -71,15 +88,37 @@ Result<proto::Comparison> mark_differences(backlog::Chain& chain, const Differen
 
 }  // namespace
 
+Status begin_chain(env::Env env, const std::string& folder, Lsn base, std::uint64_t parent_epoch,
+                   const wire::Position& parent) {
+  const auto chain =
+      backlog::Chain::open(env.disk, {.folder = folder, .random = env.loop.random()}, base);
+  TRY(chain);
+  proto::Comparison memo;
+  *memo.mutable_parent() = parent;
+  memo.set_parent_epoch(parent_epoch);
+  memo.set_parent_base(std::to_underlying(base));
+  return (*chain)->reset(base, memo.SerializeAsString());
+}
+
 Resume::Resume(env::Env env, Outbox& outbox, const VolumeSizes& volumes, std::uint64_t epoch,
                const proto::Ack& first_ack, Events events)
     : outbox_(outbox),
       volumes_(volumes),
+      target_store_(first_ack.store_id()),
+      fresh_round_(env.loop.random() | 1U),
       target_(first_ack.durable()),
       epoch_(epoch),
       events_(std::move(events)) {
-  const Facts facts{target_, first_ack.store_id(), target_.epoch() == epoch, outbox.flush_limit(),
-                    env.loop.random() | 1U};
+  plan(true);
+}
+
+void Resume::plan(bool may_list_changes) {
+  const Facts facts{.target = target_,
+                    .target_store = target_store_,
+                    .is_this_epoch = target_.epoch() == epoch_,
+                    .may_list_changes = may_list_changes,
+                    .applied = outbox_.flush_limit(),
+                    .fresh_round = fresh_round_};
   outbox_.with_chain(
       [facts](backlog::Chain& chain, store::Image&) { return make_plan(chain, facts); },
       lifetime_.guard([this](Result<Plan> plan) {
@@ -96,6 +135,10 @@ void Resume::compare(proto::Comparison comparison) {
     asked_.emplace();
     *asked_->mutable_from() = comparison_->next();
     asked_->set_seed(comparison_->round());
+    if (comparison_->has_parent()) {
+      *asked_->mutable_changes()->mutable_from() = comparison_->next();
+      *asked_->mutable_changes()->mutable_since() = comparison_->parent();
+    }
     return events_.ask_digests(*asked_);
   }
   proto::Progress start;
@@ -109,11 +152,17 @@ void Resume::compare(proto::Comparison comparison) {
 
 void Resume::on_digests(proto::Digests digests) {
   if (!asked_) return finish(fail("the standby sent checksums that were not asked for"));
+  if (asked_->has_changes() && !digests.changes().is_known()) {
+    asked_.reset();
+    return plan(false);
+  }
   outbox_.with_chain(
       [volumes = volumes_, request = *std::exchange(asked_, std::nullopt),
        digests = std::move(digests), comparison = *comparison_](
           backlog::Chain& chain, store::Image& image) -> Result<proto::Comparison> {
-        const auto found = find_differences(image, volumes, request, digests);
+        const auto found = request.has_changes()
+                               ? listed_differences(digests.changes(), volumes)
+                               : find_differences(image, volumes, request, digests);
         TRY(found);
         return mark_differences(chain, *found, comparison);
       },

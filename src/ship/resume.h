@@ -4,6 +4,7 @@
 //   --------------------------------------------------|--------------------------------------
 //   all that it ever acknowledged                     | go on from there
 //   less, but nothing older than the chain's base     | send again all that changed since base
+//   what it served in the epoch before                | send what either site changed since
 //   nothing, another epoch, or something older        | compare by checksums, then send
 //
 // A comparison survives the loss of the channel and of either process.
@@ -13,6 +14,11 @@
 #include "ship/protocol.h"
 
 namespace tidemark::ship {
+
+// Starts the chain of a shard that was just promoted at `base`, which was `parent` in the journal
+// of the source of `parent_epoch`. Blocks.
+Status begin_chain(env::Env env, const std::string& folder, Lsn base, std::uint64_t parent_epoch,
+                   const wire::Position& parent);
 
 class Resume {
  public:
@@ -30,11 +36,14 @@ class Resume {
   std::optional<double> compared() const;
 
  private:
+  void plan(bool may_list_changes);
   void compare(proto::Comparison comparison);
   void finish(Result<proto::Progress> progress);
 
   Outbox& outbox_;
   const VolumeSizes& volumes_;
+  std::uint64_t target_store_;
+  std::uint64_t fresh_round_;
   proto::Progress target_;
   std::uint64_t epoch_;
   std::optional<proto::Comparison> comparison_;

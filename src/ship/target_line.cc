@@ -9,6 +9,10 @@ namespace {
 
 constexpr Nanos kRetryDelay = 1s;
 constexpr Nanos kOtherCopyDelay = 100ms;
+constexpr Nanos kLookAroundDelay = 10ms;
+constexpr int kMaxBriefRefusals = 50;
+constexpr int kUnusable = -1;
+constexpr int kInStep = 3;
 constexpr env::ChannelOptions kChannel{.silence_limit = 1500ms, .bulk = true};
 
 }  // namespace
@@ -20,12 +24,32 @@ TargetLine::TargetLine(env::Env env, Terms terms, Events events)
               {[this] { greet(); }, [this](const env::Message& message) { on_message(message); },
                [this](const Error& error) {
                  events_.on_close(error);
+                 note_unusable();
                  if (nodes_.size() > 1) try_next_copy(kOtherCopyDelay);
                }}) {}
 
 void TargetLine::aim_at(std::vector<std::string> nodes) {
   nodes_ = std::move(nodes);
+  home_ = nodes_.front();
   dialer_.aim_at(nodes_.front());
+}
+
+bool TargetLine::is_best_copy(const proto::Ack& first_ack) {
+  const proto::Progress& held = first_ack.durable();
+  const bool is_this_epoch = held.epoch() == terms_.epoch.number();
+  int rank = is_this_epoch || held.diverged_epoch() != 0 ? 1 : 0;
+  if (is_this_epoch && is_exact(held)) rank = first_ack.has_committed() ? kInStep : 2;
+  if (rank == kInStep || nodes_.size() == 1) return true;
+  ranks_[node()] = rank;
+  const auto other = ranks_.find(nodes_.back());
+  return other != ranks_.end() &&
+         (rank > other->second || (rank == other->second && node() == home_));
+}
+
+// Only a copy that fails while the other answers counts as unusable: else it may be the link.
+void TargetLine::note_unusable() {
+  if (ranks_.empty() || ranks_.contains(node())) return ranks_.clear();
+  ranks_[node()] = kUnusable;
 }
 
 void TargetLine::try_next_copy(Nanos delay) {
@@ -40,6 +64,7 @@ void TargetLine::hang_up(const Error& reason) {
 }
 
 void TargetLine::greet() {
+  has_chosen_ = false;
   proto::ToTarget message;
   proto::Hello& hello = *message.mutable_hello();
   hello.set_version(kVersion);
@@ -57,10 +82,20 @@ void TargetLine::greet() {
 void TargetLine::on_message(const env::Message& message) {
   auto parsed = wire::unpack<proto::ToSource>(message.head);
   if (!parsed) return hang_up({"the standby sent something that cannot be parsed"});
+  if (parsed->has_ack() && !has_chosen_) {
+    if (!is_best_copy(parsed->ack())) return try_next_copy(kLookAroundDelay);
+    has_chosen_ = true;
+    ranks_.clear();
+    brief_refusals_ = 0;
+  }
   if (!parsed->has_refusal()) return events_.on_message(std::move(*parsed));
   const proto::Refusal& refusal = parsed->refusal();
   events_.on_close(Error{refusal.reason()});
-  try_next_copy(refusal.try_other_copy() ? kOtherCopyDelay : kRetryDelay);
+  const bool has_other_choice = !ranks_.empty();
+  if (!refusal.is_brief() || ++brief_refusals_ > kMaxBriefRefusals) note_unusable();
+  try_next_copy(refusal.is_brief() || has_other_choice || (node() == home_ && nodes_.size() > 1)
+                    ? kOtherCopyDelay
+                    : kRetryDelay);
   if (refusal.epoch().number() > terms_.epoch.number()) events_.on_higher_epoch(refusal.epoch());
 }
 

@@ -1,4 +1,5 @@
 // The source's channel to a shard's target: finds the copy that takes the stream, and greets it.
+// It takes one that holds the committed cut at once, and else the better of the two.
 #pragma once
 
 #include <string>
@@ -28,11 +29,17 @@ class TargetLine {
  private:
   void greet();
   void on_message(const env::Message& message);
+  bool is_best_copy(const proto::Ack& first_ack);
+  void note_unusable();
   void try_next_copy(Nanos delay);
 
   Terms terms_;
   Events events_;
   std::vector<std::string> nodes_;
+  std::string home_;
+  bool has_chosen_ = false;
+  std::map<std::string, int> ranks_;  // Of the copies seen since the last choice.
+  int brief_refusals_ = 0;
   env::Dialer dialer_;
 };
 

@@ -59,7 +59,10 @@ void Coordinator::decide() {
     for (const auto& [caller, report] : reports_) {
       if (report.record().epoch().number() != record_.epoch().number()) continue;
       for (const proto::Offer& offer : report.offers()) {
-        if (members_.shards.contains(offer.shard())) offers[offer.shard()] = &offer;
+        if (!members_.shards.contains(offer.shard())) continue;
+        // Of two copies that both think they lead, the one that the source feeds is further on.
+        const proto::Offer*& best = offers[offer.shard()];
+        if (best == nullptr || offer.next_cut() > best->next_cut()) best = &offer;
       }
     }
     next = next_record(record_, members_.shards.size(), offers);
@@ -108,7 +111,10 @@ void Coordinator::on_etcd_failure(const Error& error) {
 void Coordinator::check_reach() {
   reach_timer_->set(kReadInterval);
   const Nanos now = env_.clock.steady();
-  if (2 * reports_.size() >= members_.nodes.size() || !etcd_problem_.empty()) reached_at_ = now;
+  // A large site takes a while to call, and resigning would make it start again.
+  const bool is_gaining = reports_.size() > std::exchange(reached_, reports_.size());
+  if (is_gaining || 2 * reached_ >= members_.nodes.size() || !etcd_problem_.empty())
+    reached_at_ = now;
   if (now - reached_at_ >= kIsolationLimit) on_isolated_();
 }
 

@@ -3,6 +3,10 @@
 #include "wire/record.h"
 
 namespace tidemark::site {
+namespace {
+// A promotion that was interrupted must not stop commits for long.
+constexpr Nanos kFreezeLength = 10s;
+}  // namespace
 
 Membership::Membership(env::Env env, std::string node, Members members, wire::SiteRecord record,
                        Events events)
@@ -11,6 +15,9 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
       members_(std::move(members)),
       record_(std::move(record)),
       events_(std::move(events)),
+      thaw_timer_(env.loop.timer([this] {
+        if (std::exchange(is_frozen_, false)) leader_.redial(0ns);
+      })),
       leader_(
           env, kService, {.silence_limit = 1s},
           {[this] { report(); }, [this](const env::Message& message) { on_announcement(message); },
@@ -49,6 +56,12 @@ void Membership::learn(const wire::SiteRecord& record) {
   if (record.epoch().number() > record_.epoch().number()) is_frozen_ = false;
   if (!wire::raise(record_, record)) return;
   events_.on_record();
+  offers_changed();
+}
+
+void Membership::freeze_commits() {
+  is_frozen_ = true;
+  thaw_timer_->set(kFreezeLength);
   offers_changed();
 }
 

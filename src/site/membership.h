@@ -32,8 +32,8 @@ class Membership {
   // A record from elsewhere than the leader: from an operator, or from the other site.
   void learn(const wire::SiteRecord& record);
   void offers_changed();
-  // While frozen, the node takes no commit from the leader, only a new epoch.
-  void freeze_commits() { is_frozen_ = true; }
+  // For a few seconds, or until a new epoch, the node offers no cut and takes no commit.
+  void freeze_commits();
 
  private:
   void follow(const std::string& leader);
@@ -49,6 +49,7 @@ class Membership {
   bool is_frozen_ = false;
   bool is_report_posted_ = false;
   std::unique_ptr<Coordinator> coordinator_;
+  std::unique_ptr<env::Timer> thaw_timer_;
   env::Dialer leader_;
   Election election_;
   Lifetime lifetime_;

@@ -26,6 +26,11 @@ std::string_view to_string(Role role) {
   return role == Role::kTarget ? "target" : "deposed";
 }
 
+const std::string& owner_of(const Epoch& epoch, const std::string& shard, const std::string& home) {
+  const auto owner = epoch.owners().find(shard);
+  return owner == epoch.owners().end() ? home : owner->second;
+}
+
 SiteRecord record_entering(const Epoch& epoch, const std::string& site) {
   SiteRecord record;
   record.set_format(kRecordFormat);

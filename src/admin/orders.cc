@@ -1,0 +1,40 @@
+#include "admin/orders.h"
+
+namespace tidemark::admin {
+namespace {
+constexpr Nanos kOrderPatience = 30s;
+}
+
+void give_order(Survey& survey, const config::Config& config, const std::string& site,
+                proto::Request order, Callback<Result<SiteStatus>> done) {
+  survey.ask(std::move(order), kOrderPatience,
+             [&config, site, done = std::move(done)](const Answers& answers) mutable {
+               for (const auto& [node, answer] : answers.nodes) {
+                 if (answer.refusal().empty()) continue;
+                 return done(fail("{} refuses: {}", node, answer.refusal()));
+               }
+               done(summarize(config, site, answers));
+             });
+}
+
+void order_rejoin(Survey& survey, const config::Config& config, const std::string& site,
+                  std::uint64_t epoch, Callback<Result<SiteStatus>> done) {
+  proto::Request order;
+  order.set_rejoin(epoch);
+  give_order(survey, config, site, order,
+             [done = std::move(done)](Result<SiteStatus> status) mutable {
+               if (status &&
+                   (status->role != wire::Role::kTarget || status->state == State::kUnreachable)) {
+                 return done(fail("site {} has not rejoined{}", status->site, causes_of(*status)));
+               }
+               done(std::move(status));
+             });
+}
+
+std::string causes_of(const SiteStatus& status) {
+  std::string text;
+  for (const std::string& problem : status.problems) text += "\n  " + problem;
+  return text;
+}
+
+}  // namespace tidemark::admin

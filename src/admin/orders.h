@@ -1,0 +1,19 @@
+// Steps that several commands share.
+#pragma once
+
+#include "admin/site_status.h"
+
+namespace tidemark::admin {
+
+// Gives an order to every node that answers, and judges the site by their replies.
+void give_order(Survey& survey, const config::Config& config, const std::string& site,
+                proto::Request order, Callback<Result<SiteStatus>> done);
+
+// Makes a deposed site the target of the epoch that deposed it. Safe to repeat.
+void order_rejoin(Survey& survey, const config::Config& config, const std::string& site,
+                  std::uint64_t epoch, Callback<Result<SiteStatus>> done);
+
+// The site's problems, each on a line of its own, to end a message with.
+std::string causes_of(const SiteStatus& status);
+
+}  // namespace tidemark::admin

@@ -1,0 +1,173 @@
+#include "admin/switchover.h"
+
+#include "admin/orders.h"
+#include "base/rules.h"
+#include "config/quantity.h"
+#include "site/coordinator.h"
+
+namespace tidemark::admin {
+namespace {
+
+constexpr Nanos kBacklogPoll = 1s;
+constexpr Nanos kDrainPoll = 10ms;
+constexpr Nanos kDrainLimit = 20s;  // Writes resume if the last of them has not crossed by then.
+constexpr Nanos kPatience = 1s;
+
+}  // namespace
+
+Switchover::Switchover(env::Env env, const config::Config& config, std::string site, std::string by,
+                       Events events)
+    : env_(env),
+      config_(config),
+      site_(std::move(site)),
+      old_site_(config.other_site(site_)),
+      by_(std::move(by)),
+      events_(std::move(events)),
+      target_(env, config.nodes_of(site_), wire::first_record(config.first_source)),
+      source_(env, config.nodes_of(old_site_), wire::first_record(config.first_source)) {}
+
+void Switchover::look(Callback<const SiteStatus&, const SiteStatus&> then) {
+  source_.ask_afresh([this, then = std::move(then)](const Answers& old_answers) mutable {
+    target_.ask_afresh([this, source = summarize(config_, old_site_, old_answers),
+                        then = std::move(then)](const Answers& answers) mutable {
+      then(source, summarize(config_, site_, answers));
+    });
+  });
+}
+
+void Switchover::run() {
+  give_up_at_ = env_.clock.steady() + kDrainLimit;
+  await_small_backlog();
+}
+
+void Switchover::await_small_backlog() {
+  look([this](const SiteStatus& source, const SiteStatus& target) {
+    for (const SiteStatus* site : {&source, &target}) {
+      if (site->state != State::kUnreachable) continue;
+      return finish(
+          fail("no node of site {} answers. A switchover needs both sites; after a "
+               "disaster, use promote{}",
+               site->site, causes_of(*site)));
+    }
+    if (target.role == wire::Role::kSource && target.epoch.number() >= source.epoch.number()) {
+      // Rejoining gives up what the old source kept, so only a switchover's own epoch may do it.
+      if (target.epoch.is_planned() || source.role == wire::Role::kTarget) return promote();
+      return finish(fail("site {} is already the source, by a promotion: salvage and rejoin {}",
+                         site_, old_site_));
+    }
+    if (target.role != wire::Role::kTarget) {
+      return finish(fail("site {} is deposed: rejoin it first", site_));
+    }
+    if (source.role != wire::Role::kSource || (!source.is_serving && source.quiesced_shards == 0)) {
+      return finish(fail("not every shard of site {} is running{}", old_site_, causes_of(source)));
+    }
+    if (target.is_promotable && target.state == State::kStreaming) return quiesce();
+    if (target.state != State::kDisconnected) give_up_at_ = env_.clock.steady() + kDrainLimit;
+    if (env_.clock.steady() > give_up_at_) {
+      return finish(fail("site {} does not reach {}{}", old_site_, site_, causes_of(source)));
+    }
+    events_.on_step(fmt::format("Waiting for {} to catch up: {}, with a backlog of {}", site_,
+                                to_string(target.state),
+                                config::format_size(source.backlog_bytes)));
+    again(kBacklogPoll, &Switchover::await_small_backlog);
+  });
+}
+
+void Switchover::quiesce() {
+  events_.on_step(fmt::format("Stopping writes at {}", old_site_));
+  proto::Request order;
+  order.set_quiesce(true);
+  give_order(source_, config_, old_site_, order, [this](const Result<SiteStatus>& source) {
+    if (!source) return finish(std::unexpected(source.error()));
+    if (!source->is_quiesced) {
+      return resume_writes(fail("not every shard of {} stopped{}", old_site_, causes_of(*source)));
+    }
+    give_up_at_ = env_.clock.steady() + kDrainLimit;
+    await_last_cut();
+  });
+}
+
+void Switchover::await_last_cut() {
+  source_.ask({}, kPatience, [this](const Answers& answers) {
+    const SiteStatus source = summarize(config_, old_site_, answers);
+    if (!last_cut_) last_cut_ = source.drained_from_cut;
+    if ((last_cut_ && source.committed_cut >= *last_cut_) || !rule_holds("switchover-drains")) {
+      return promote();
+    }
+    if (env_.clock.steady() < give_up_at_) return again(kDrainPoll, &Switchover::await_last_cut);
+    resume_writes(
+        fail("the last writes of {} were not committed in time{}", old_site_, causes_of(source)));
+  });
+}
+
+void Switchover::promote() {
+  auto done = [this](const Result<wire::Epoch>& epoch) {
+    if (epoch) return hand_over(*epoch);
+    finish(fail("{}\nSite {} takes no writes now. Run this again, or with --cancel",
+                epoch.error().message, old_site_));
+  };
+  promotion_ = std::make_unique<Promotion>(
+      env_, config_,
+      PromotionOptions{.site = site_, .by = by_, .planned_from_cut = last_cut_.value_or(0)},
+      Promotion::Events{[](const SiteStatus&) { return true; }, done});
+}
+
+void Switchover::hand_over(const wire::Epoch& epoch) {
+  events_.on_step(fmt::format("Site {} takes writes, in epoch {}", site_, epoch.number()));
+  proto::Request order;
+  *order.mutable_enter() = epoch;
+  give_order(source_, config_, old_site_, order, [this, epoch](const Result<SiteStatus>& fenced) {
+    if (!fenced) return finish(std::unexpected(fenced.error()));
+    order_rejoin(source_, config_, old_site_, epoch.number(),
+                 [this](const Result<SiteStatus>& rejoined) {
+                   if (!rejoined) return finish(std::unexpected(rejoined.error()));
+                   give_up_at_ = env_.clock.steady() + kDrainLimit;
+                   await_standby();
+                 });
+  });
+}
+
+void Switchover::await_standby() {
+  source_.ask({}, kPatience, [this](const Answers& answers) {
+    const SiteStatus standby = summarize(config_, old_site_, answers);
+    if (standby.is_promotable) return finish({});
+    if (env_.clock.steady() < give_up_at_) return again(kDrainPoll, &Switchover::await_standby);
+    events_.on_step(fmt::format("Site {} is not promotable yet{}", old_site_, causes_of(standby)));
+    finish({});
+  });
+}
+
+// An interrupted promotion may be in etcd before any node has heard of it.
+void Switchover::cancel() {
+  env_.etcd.get(site::kRecordKey, lifetime_.guard([this](const Result<env::Entry>& entry) {
+    if (entry && !entry->value.empty()) {
+      if (const auto record = wire::parse_record(entry->value)) target_.learn(*record);
+    }
+    look([this](const SiteStatus& source, const SiteStatus& target) {
+      if (target.role == wire::Role::kSource && target.epoch.number() >= source.epoch.number()) {
+        return finish(fail("site {} is already the source: run the switchover to its end", site_));
+      }
+      resume_writes({});
+    });
+  }));
+}
+
+void Switchover::resume_writes(Status outcome) {
+  proto::Request order;
+  order.set_quiesce(false);
+  give_order(source_, config_, old_site_, order, [this, outcome](const Result<SiteStatus>& source) {
+    if (!source) return finish(std::unexpected(source.error()));
+    if (source->is_serving) events_.on_step(fmt::format("Site {} takes writes again", old_site_));
+    if (source->is_serving || !outcome) return finish(outcome);
+    finish(fail("not every shard of {} takes writes yet{}", old_site_, causes_of(*source)));
+  });
+}
+
+void Switchover::again(Nanos delay, void (Switchover::*step)()) {
+  timer_ = env_.loop.timer([this, step] { (this->*step)(); });
+  timer_->set(delay);
+}
+
+void Switchover::finish(Status outcome) { std::exchange(events_.done, {})(std::move(outcome)); }
+
+}  // namespace tidemark::admin

@@ -1,0 +1,55 @@
+// Swaps the sites' roles and loses no acknowledged write: waits for the backlog to drain, stops the
+// source's writes durably, waits until a cut behind the last of them is committed, promotes the
+// target, and makes the old source its target.
+//
+// Each step follows from what the sites say, so it can be interrupted and run again. Until then, or
+// until it is cancelled, the source takes no writes. Destroying this object interrupts it.
+#pragma once
+
+#include "admin/promotion.h"
+
+namespace tidemark::admin {
+
+class Switchover {
+ public:
+  struct Events {
+    Callback<const std::string&> on_step;  // For people.
+    Callback<Status> done;                 // May destroy this.
+  };
+
+  // `env.etcd` is that of `site`, which is to become the source.
+  Switchover(env::Env env, const config::Config& config, std::string site, std::string by,
+             Events events);
+
+  void run();
+  // Lets the old source take writes again, if `site` was not yet promoted.
+  void cancel();
+
+ private:
+  void look(Callback<const SiteStatus&, const SiteStatus&> then);
+  void await_small_backlog();
+  void quiesce();
+  void await_last_cut();
+  void promote();
+  void hand_over(const wire::Epoch& epoch);
+  void await_standby();
+  void resume_writes(Status outcome);
+  void again(Nanos delay, void (Switchover::*step)());
+  void finish(Status outcome);
+
+  env::Env env_;
+  const config::Config& config_;
+  std::string site_;
+  std::string old_site_;
+  std::string by_;
+  Events events_;
+  Survey target_;
+  Survey source_;
+  std::optional<std::uint64_t> last_cut_;  // Any cut from this on holds every write.
+  Nanos give_up_at_{};
+  std::unique_ptr<Promotion> promotion_;
+  std::unique_ptr<env::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::admin

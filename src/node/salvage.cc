@@ -1,0 +1,85 @@
+#include "node/salvage.h"
+
+#include <cerrno>
+
+#include "ship/batch.h"
+
+namespace tidemark::node {
+namespace {
+
+class ReadOnlyExport : public nbd::Export {
+ public:
+  explicit ReadOnlyExport(std::shared_ptr<nbd::Export> volume) : volume_(std::move(volume)) {}
+
+  std::uint64_t size() const override { return volume_->size(); }
+  bool read_only() const override { return true; }
+  void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
+    volume_->read(offset, length, std::move(done));
+  }
+  void write(std::uint64_t, ByteView, bool, Callback<Status> done) override { done(refusal()); }
+  void zero(std::uint64_t, std::uint64_t, bool, Callback<Status> done) override { done(refusal()); }
+  void flush(Callback<Status> done) override { done({}); }
+  void block_status(std::uint64_t offset, std::uint64_t length,
+                    Callback<Result<std::vector<nbd::Run>>> done) override {
+    volume_->block_status(offset, length, std::move(done));
+  }
+
+ private:
+  static Status refusal() { return std::unexpected(Error{"the site is fenced", EPERM}); }
+
+  std::shared_ptr<nbd::Export> volume_;
+};
+
+}  // namespace
+
+Salvage::Salvage(env::Env env, store::Store& store, Remains& remains, ship::Terms terms)
+    : env_(env),
+      store_(store),
+      remains_(remains),
+      terms_(std::move(terms)),
+      frontend_(std::make_shared<Frontend>(store, nullptr)),
+      callers_(env.network, salvage_service_of(terms_.shard),
+               {[](const env::Peer& peer) { return peer.is_operator; },
+                [this](wire::CallerId caller, const auto&, const Bytes&) { send_next(caller); },
+                [this](wire::CallerId caller) { streams_.erase(caller); }}) {}
+
+Salvage::~Salvage() { frontend_->close({"the site is rejoining, or its node is stopping", EIO}); }
+
+std::shared_ptr<nbd::Export> Salvage::open(VolumeId volume) {
+  return std::make_shared<ReadOnlyExport>(frontend_->open(volume));
+}
+
+void Salvage::send_next(wire::CallerId caller) {
+  Stream& stream = streams_[caller];
+  if (stream.page && stream.page->has_content()) {
+    return stream.page->read([this, caller](Result<ship::Content> content) {
+      if (!content) return send_error(caller, content.error());
+      ship::proto::SalvageReply reply;
+      for (const auto& piece : content->pieces) ship::add_piece(*reply.mutable_batch(), piece);
+      callers_.send(caller, wire::pack(reply, std::move(content->data)));
+    });
+  }
+  if (!stream.next_page) return callers_.send(caller, wire::pack(ship::proto::SalvageReply{}));
+
+  ship::proto::ChangesRequest request;
+  *request.mutable_from() = *std::exchange(stream.next_page, std::nullopt);
+  auto on_page = [this, caller, &stream](const ship::proto::Changes& changes) {
+    const auto extents = ship::extents_of(changes, terms_.volumes);
+    if (!extents) return send_error(caller, extents.error());
+    backlog::ExtentSet set;
+    for (const Extent& extent : *extents) set.add(extent);
+    stream.page = std::make_unique<ship::CatchUp>(env_.loop, store_, terms_.volumes, std::move(set),
+                                                  ship::CatchUp::Events{});
+    if (changes.has_next()) stream.next_page = changes.next();
+    send_next(caller);
+  };
+  remains_.changes(request, stream.lifetime.guard(on_page));
+}
+
+void Salvage::send_error(wire::CallerId caller, const Error& error) {
+  ship::proto::SalvageReply reply;
+  reply.set_error(error.message);
+  callers_.send(caller, wire::pack(reply));
+}
+
+}  // namespace tidemark::node

@@ -1,0 +1,44 @@
+// What an operator can get from a deposed shard: its last image as read-only exports, and the
+// service "salvage/SHARD", which streams the content of all that changed since the last commit.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "node/frontend.h"
+#include "node/remains.h"
+#include "ship/catch_up.h"
+#include "wire/callers.h"
+
+namespace tidemark::node {
+
+inline std::string salvage_service_of(const std::string& shard) { return "salvage/" + shard; }
+
+class Salvage {
+ public:
+  // Destroy it before the store and the remains.
+  Salvage(env::Env env, store::Store& store, Remains& remains, ship::Terms terms);
+  ~Salvage();
+
+  std::shared_ptr<nbd::Export> open(VolumeId volume);
+
+ private:
+  struct Stream {
+    std::unique_ptr<ship::CatchUp> page;
+    std::optional<ship::proto::Cursor> next_page = ship::proto::Cursor{};
+    Lifetime lifetime;
+  };
+
+  void send_next(wire::CallerId caller);
+  void send_error(wire::CallerId caller, const Error& error);
+
+  env::Env env_;
+  store::Store& store_;
+  Remains& remains_;
+  ship::Terms terms_;
+  std::shared_ptr<Frontend> frontend_;
+  std::map<wire::CallerId, Stream> streams_;
+  wire::Callers<ship::proto::SalvageRequest> callers_;
+};
+
+}  // namespace tidemark::node

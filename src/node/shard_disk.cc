@@ -1,0 +1,66 @@
+#include "node/shard_disk.h"
+
+#include "wire/record.h"
+
+namespace tidemark::node {
+namespace {
+constexpr std::uint32_t kStateFormat = 1;
+}
+
+ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::Node& node,
+                     const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure)
+    : env_(env),
+      options_{.folder = node.data_dir + "/shards/" + shard.name,
+               .owner = fmt::format("{}/{}/{}", config.group, node.site, shard.name),
+               .journal_size = config.journal_size},
+      on_progress_(std::move(on_progress)),
+      on_failure_(std::move(on_failure)) {
+  for (const config::Volume& volume : shard.volumes) {
+    const auto path = volume.paths.find(node.name);
+    options_.volumes.push_back(
+        {volume.name, volume.size, path == volume.paths.end() ? "" : path->second});
+  }
+}
+
+bool ShardDisk::exists() const { return env_.disk.list(folder_).has_value(); }
+
+Status ShardDisk::open() {
+  store_.reset();
+  lifetime_.renew();
+  has_had_role_ = false;
+  auto store = store::Store::open(env_, options_);
+  TRY(store);
+  state_.Clear();
+  if (!(*store)->state().empty()) {
+    if (!state_.ParseFromString((*store)->state())) return fail("its state cannot be parsed");
+    TRY(wire::check_format("its state", state_.format(), kStateFormat));
+  }
+  state_.set_format(kStateFormat);
+  store_ = std::move(*store);
+  store_->set_events({[this] { on_progress_(); },
+                      [this](const Error& error) {
+                        env_.loop.post(lifetime_.guard([this, error] { on_failure_(error); }));
+                      }});
+  return {};
+}
+
+Status ShardDisk::open_for_new_role() {
+  if (!store_ || has_had_role_) TRY(open());
+  has_had_role_ = true;
+  return {};
+}
+
+void ShardDisk::save_state(Callback<> done) {
+  store_->save_state(state_.SerializeAsString(), std::move(done));
+}
+
+std::string ShardDisk::backlog_folder(std::uint64_t epoch) const {
+  return fmt::format("{}/backlog/epoch-{}", folder_, epoch);
+}
+
+Status ShardDisk::remove_backlogs() {
+  TRY(env_.disk.remove(folder_ + "/backlog"));
+  return env_.disk.sync_folder(folder_);
+}
+
+}  // namespace tidemark::node

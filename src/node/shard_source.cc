@@ -1,0 +1,124 @@
+// The steps by which a shard comes to serve.
+#include <cerrno>
+
+#include "base/rules.h"
+#include "node/shard.h"
+#include "ship/resume.h"
+
+namespace tidemark::node {
+
+Status Shard::become_source() {
+  if (primary_) return {};
+  if (!is_owner() && rule_holds("one-owner-for-each-shard")) {
+    leave_role({});
+    return {};
+  }
+  if (!disk_.is_open()) TRY(disk_.open());
+  proto::ShardState& state = disk_.state();
+  if (state.served_epoch() == epoch()) {
+    TRY(disk_.open_for_new_role());
+    return config_.replicate ? start_primary(false) : start_unreplicated();
+  }
+  if (epoch() == 1) {
+    *state.mutable_record() = record_;
+    state.set_served_epoch(1);
+    change_role();
+    return {};
+  }
+  if (!state.has_record() || state.served_epoch() != 0) {
+    give_up_as_lost("the promotion");
+    return {};
+  }
+  if (!replica_) TRY(start_replica());
+  door_.hang_up();
+  if (replica_->inbox().is_settled()) promote();
+  return {};
+}
+
+// Until the last step is durable, a restart finds the cut again and repeats the others.
+void Shard::promote() {
+  auto held = replica_->inbox().find(record_.epoch().parent_cut());
+  if (!held && !rule_holds("serve-only-the-promoted-cut")) {
+    held = replica_->inbox().commitment().image;
+  }
+  leave_role({});
+  if (!held) return give_up_as_lost("the promotion");
+  is_changing_role_ = true;
+  *disk_.state().mutable_record() = record_;
+  *disk_.state().mutable_image() = *held;
+  const Lsn end{held->lsn()};
+  auto serve = [this] {
+    is_changing_role_ = false;
+    if (!stopped_because_.empty()) return;
+    if (disk_.state().served_epoch() != epoch()) return settle_soon();
+    if (const Status started = start_primary(true); !started) stop(started.error());
+  };
+  auto begin_epoch = [this, end, serve, parent = held->source_position()] {
+    proto::ShardState& state = disk_.state();
+    const std::uint64_t epoch = state.record().epoch().number();
+    Status begun = disk_.remove_backlogs();
+    if (begun) begun = ship::begin_chain(env_, disk_.backlog_folder(epoch), end, epoch - 1, parent);
+    if (!begun) return stop(begun.error());
+    state.set_served_epoch(epoch);
+    state.set_epoch_begin(std::to_underlying(end));
+    state.clear_image();
+    state.clear_diverged_epoch();
+    disk_.save_state(lifetime_.guard(serve));
+  };
+  disk_.save_state(lifetime_.guard([this, end, begin_epoch] {
+    disk_.store().set_apply_limit(end);
+    disk_.store().truncate(end, lifetime_.guard(begin_epoch));
+  }));
+}
+
+Status Shard::start_primary(bool is_known_current) {
+  auto later = [this](auto act) {
+    return [this, act](auto news) {
+      env_.loop.post(lifetime_.guard([act, news = std::move(news)] { act(news); }));
+    };
+  };
+  auto on_lost = [this](const std::string& evidence) {
+    if (primary_) give_up_as_lost(evidence);
+  };
+  auto primary = Primary::start(
+      env_, disk_.store(), events_.source(),
+      {shard_, disk_.backlog_folder(epoch()), Lsn{disk_.state().epoch_begin()}, is_known_current},
+      {[this] { events_.on_phase(); },
+       later([this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); }),
+       later(on_lost)});
+  TRY(primary);
+  primary_ = std::move(*primary);
+  return {};
+}
+
+Status Shard::start_unreplicated() {
+  // What changes from now on is not tracked, so the next replicated run must compare.
+  TRY(disk_.remove_backlogs());
+  primary_ = Primary::start_unreplicated(env_, disk_.store());
+  return {};
+}
+
+void Shard::quiesce(bool quiesced) {
+  if (!primary_ || is_changing_role_ || quiesced == is_quiesced()) return;
+  disk_.state().set_quiesced_epoch(quiesced ? epoch() : 0);
+  if (!quiesced) {
+    leave_role({});
+  } else if (primary_->frontend() != nullptr) {
+    primary_->frontend()->close(why_not_serving());
+  }
+  change_role();
+}
+
+void Shard::give_up_as_lost(const std::string& evidence) {
+  proto::ShardState& state = disk_.state();
+  state.set_lost(fmt::format(
+      "its disk is old or empty: {} knows of writes that it lacks. It will not serve, and the "
+      "standby's image is left alone. Put the right disk back, or promote the standby",
+      evidence));
+  *state.mutable_record() = record_;
+  state.clear_image();
+  disk_.save_state([] {});
+  stop({state.lost()});
+}
+
+}  // namespace tidemark::node

@@ -1,0 +1,133 @@
+// The steps by which a shard stops serving, and comes to receive.
+#include "base/rules.h"
+#include "node/shard.h"
+
+namespace tidemark::node {
+
+Status Shard::become_target() {
+  if (!config_.replicate) return {};
+  if (replica_ && replica_->terms().epoch.number() == epoch()) {
+    replica_->inbox().on_record(record_);
+    return {};
+  }
+  if (!disk_.is_open()) TRY(disk_.open());
+  proto::ShardState& state = disk_.state();
+  if (state.served_epoch() != 0) {
+    salvage_.reset();
+    if (!remains_) return open_remains();
+    if (remains_->is_ready()) rejoin();
+    return {};
+  }
+  leave_role(why_not_serving());
+  if (state.record().epoch().number() != epoch() || state.record().deposed()) {
+    *state.mutable_record() = record_;
+    state.clear_image();
+    change_role();
+    return {};
+  }
+  TRY(start_replica());
+  replica_->inbox().on_record(record_);
+  events_.on_phase();
+  return {};
+}
+
+Status Shard::start_replica() {
+  TRY(disk_.open_for_new_role());
+  const proto::ShardState& state = disk_.state();
+  ship::Commitment stored{state.record()};
+  if (state.has_image()) stored.image = state.image();
+
+  Replica::Events events;
+  events.store = [this](const ship::Commitment& commitment, Callback<> done) {
+    *disk_.state().mutable_record() = commitment.record;
+    if (commitment.image) *disk_.state().mutable_image() = *commitment.image;
+    if (commitment.image && disk_.state().diverged_epoch() != 0) {
+      disk_.state().clear_diverged_epoch();
+      remains_.reset();
+      std::ignore = disk_.remove_backlogs();  // At worst it stays until the next promotion.
+    }
+    disk_.save_state(std::move(done));
+  };
+  events.on_offer = [this] { events_.on_offer(); };
+  events.on_settled = [this] {
+    if (role() == wire::Role::kSource) settle_soon();
+  };
+  events.changes = [this](const ship::proto::ChangesRequest& request,
+                          Callback<ship::proto::Changes> done) {
+    remains_ ? remains_->changes(request, std::move(done)) : done({});
+  };
+  if (state.diverged_epoch() != 0) {
+    auto remains = Remains::open(env_, disk_.store(), disk_.backlog_folder(state.diverged_epoch()),
+                                 {}, true, {});
+    TRY(remains);
+    remains_ = std::move(*remains);
+  }
+
+  auto partners = config_.copies_of(shard_, node_.site);
+  std::erase(partners, node_.name);
+  auto replica = Replica::start(
+      env_, disk_.store(), terms_of(config_, shard_, state.record().epoch()),
+      partners.empty() ? "" : partners.front(), std::move(stored), std::move(events));
+  TRY(replica);
+  replica_ = std::move(*replica);
+  return {};
+}
+
+Status Shard::fence() {
+  if (!disk_.is_open()) return {};
+  if (!wire::same(disk_.state().record(), record_) && rule_holds("fence-durably")) {
+    leave_role(why_not_serving());
+    env_.log.warn("{}: {}", shard_.name, why_not_serving().message);
+    *disk_.state().mutable_record() = record_;
+    disk_.state().clear_image();
+    change_role();
+    return {};
+  }
+  if (disk_.state().served_epoch() == 0) return {};
+  if (!remains_) return open_remains();
+  if (remains_->is_ready() && !salvage_) {
+    salvage_ = std::make_unique<Salvage>(env_, disk_.store(), *remains_,
+                                         terms_of(config_, shard_, record_.epoch()));
+    events_.on_phase();
+  }
+  return {};
+}
+
+Status Shard::open_remains() {
+  leave_role(why_not_serving());
+  TRY(disk_.open_for_new_role());
+  const proto::ShardState& state = disk_.state();
+  auto on_ready = [this](const Status& ready) {
+    env_.loop.post(lifetime_.guard([this, ready] { ready ? settle() : stop(ready.error()); }));
+  };
+  auto remains = Remains::open(env_, disk_.store(), disk_.backlog_folder(state.served_epoch()),
+                               Lsn{state.epoch_begin()}, false, on_ready);
+  TRY(remains);
+  remains_ = std::move(*remains);
+  return {};
+}
+
+// A note tells the new source that this copy can list its own changes. It must end the journal
+// before the state says that the shard is a target.
+void Shard::rejoin() {
+  store::Store& store = disk_.store();
+  proto::ShardState& state = disk_.state();
+  if (!rejoin_note_) {
+    ship::proto::Progress progress;
+    progress.set_format(ship::kVersion);
+    progress.set_diverged_epoch(state.served_epoch());
+    if (!store.has_room(progress.ByteSizeLong(), 1)) return;
+    rejoin_note_ = store.append_note(progress.SerializeAsString());
+    store.request_sync();
+  }
+  if (store.durable() < *rejoin_note_) return;
+  env_.log.info("{}: rejoins as a target of epoch {}", shard_.name, epoch());
+  *state.mutable_record() = record_;
+  state.set_diverged_epoch(state.served_epoch());
+  state.clear_served_epoch();
+  state.clear_lost();
+  leave_role({});
+  change_role();
+}
+
+}  // namespace tidemark::node

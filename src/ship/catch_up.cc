@@ -1,0 +1,126 @@
+#include "ship/catch_up.h"
+
+#include <algorithm>
+#include <map>
+
+namespace tidemark::ship {
+namespace {
+
+using backlog::Place;
+using Hashes = std::map<Place, std::pair<std::uint64_t, std::uint64_t>>;
+
+constexpr std::size_t kMaxPieces = 1024;
+constexpr std::uint64_t kMaxOwedWhileComparing = 64 * kMiB;
+
+Place end_of(const proto::Digests& digests) {
+  if (digests.ranges().empty()) return backlog::kPastTheEnd;
+  return {VolumeId{digests.ranges().rbegin()->volume()}, digests.ranges().rbegin()->end()};
+}
+
+Hashes hashes_before(const proto::Digests& digests, Place end) {
+  Hashes hashes;
+  for (const proto::DigestRange& range : digests.ranges()) {
+    for (int i = 0; i < range.block_offsets_size() && 2 * i + 1 < range.hashes_size(); ++i) {
+      const Place place{VolumeId{range.volume()}, range.block_offsets(i)};
+      if (place < end) hashes[place] = {range.hashes(2 * i), range.hashes(2 * i + 1)};
+    }
+  }
+  return hashes;
+}
+
+}  // namespace
+
+CatchUp::CatchUp(env::Loop& loop, store::Store& store, const VolumeSizes& volumes,
+                 std::optional<backlog::ExtentSet> changes, Events events)
+    : loop_(loop), store_(store), volumes_(volumes), events_(std::move(events)) {
+  if (changes) {
+    owed_ = std::move(*changes);
+  } else {
+    compare_from_ = Place{};
+    ask_if_idle();
+  }
+}
+
+void CatchUp::ask_if_idle() {
+  if (!compare_from_ || asked_ || owed_.bytes() > kMaxOwedWhileComparing) return;
+  asked_.emplace();
+  *asked_->mutable_from() = to_wire({{}, compare_from_->volume, compare_from_->offset});
+  asked_->set_seed(loop_.random());
+  events_.ask_digests(*asked_);
+}
+
+void CatchUp::on_digests(proto::Digests theirs) {
+  if (!asked_) return events_.on_compared(fail("the other copy sent checksums unasked"));
+  scan_ = std::make_unique<DigestScan>(
+      loop_, store_, volumes_, *asked_,
+      [this, theirs = std::move(theirs)](const Result<proto::Digests>& ours) {
+        if (!ours) return events_.on_compared(std::unexpected(ours.error()));
+        note_differences(*ours, theirs);
+        asked_.reset();
+        ask_if_idle();
+        events_.on_compared({});
+      });
+}
+
+void CatchUp::note_differences(const proto::Digests& ours, const proto::Digests& theirs) {
+  const Place end = std::min(end_of(ours), end_of(theirs));
+  const Hashes our_hashes = hashes_before(ours, end);
+  const Hashes their_hashes = hashes_before(theirs, end);
+  Hashes differing;
+  std::ranges::set_symmetric_difference(our_hashes, their_hashes,
+                                        std::inserter(differing, differing.end()));
+  for (const auto& [place, hash] : differing) {
+    const auto volume = volumes_.find(place.volume);
+    if (volume == volumes_.end() || place.offset >= volume->second) continue;
+    owed_.add(digest_block_at(place.volume, volume->second, place.offset));
+  }
+  compare_from_ = end;
+  if (end >= Place{volumes_.rbegin()->first, volumes_.rbegin()->second}) compare_from_.reset();
+}
+
+void CatchUp::read(Callback<Result<Content>> done) {
+  is_reading_ = true;
+  on_content_ = std::move(done);
+  loop_.post(lifetime_.guard([this] { read_more(); }));
+}
+
+void CatchUp::read_more() {
+  const auto extent = backlog::ExtentSet::Reader(owed_).next();
+  if (!extent || content_.pieces.size() >= kMaxPieces || content_.data.size() >= kMaxBatchBytes) {
+    return finish_read(std::exchange(content_, {}));
+  }
+  store_.data_runs(*extent, 1,
+                   lifetime_.guard([this, extent](const Result<std::vector<Extent>>& runs) {
+                     if (!runs) return finish_read(std::unexpected(runs.error()));
+                     read_run(*extent, *runs);
+                   }));
+}
+
+void CatchUp::read_run(const Extent& extent, const std::vector<Extent>& runs) {
+  const std::uint64_t data_begin = runs.empty() ? extent.end() : runs.front().offset;
+  if (data_begin > extent.offset) {
+    return add({extent.volume, extent.offset, data_begin - extent.offset}, {});
+  }
+  const Extent part{extent.volume, extent.offset,
+                    std::min(runs.front().length, kMaxBatchBytes - content_.data.size())};
+  store_.read(part, lifetime_.guard([this, part](const Result<Bytes>& data) {
+    if (!data) return finish_read(std::unexpected(data.error()));
+    add(part, *data);
+  }));
+}
+
+void CatchUp::add(const Extent& extent, ByteView data) {
+  content_.pieces.push_back({extent, data.empty()});
+  content_.data.append(data);
+  // A comparison adds only further on, so nothing before this extent is still owed.
+  owed_.take_before(backlog::end_of(extent));
+  loop_.post(lifetime_.guard([this] { read_more(); }));
+}
+
+void CatchUp::finish_read(Result<Content> content) {
+  is_reading_ = false;
+  ask_if_idle();
+  std::exchange(on_content_, {})(std::move(content));
+}
+
+}  // namespace tidemark::ship

@@ -1,0 +1,58 @@
+// Reads, from one copy of a shard, all that its partner lacks: known changes, or else whatever
+// differs by checksum. The store keeps changing meanwhile; the caller forwards those changes too,
+// in order with these reads, so every byte ends up right. Destroying it cancels it.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "backlog/extent_set.h"
+#include "ship/digest.h"
+
+namespace tidemark::ship {
+
+struct Content {
+  std::vector<backlog::Piece> pieces;
+  Bytes data;
+};
+
+class CatchUp {
+ public:
+  struct Events {
+    Callback<proto::DigestRequest> ask_digests;
+    Callback<Status> on_compared;  // There may be more to read, or nothing more to do.
+  };
+
+  // Without `changes`, it compares. `volumes` must outlive it.
+  CatchUp(env::Loop& loop, store::Store& store, const VolumeSizes& volumes,
+          std::optional<backlog::ExtentSet> changes, Events events);
+
+  void on_digests(proto::Digests theirs);
+  bool has_content() const { return !is_reading_ && !owed_.empty(); }
+  bool is_done() const { return !is_reading_ && owed_.empty() && !compare_from_; }
+  // One batch's worth, no older than the store is at this call. `done` runs later.
+  void read(Callback<Result<Content>> done);
+
+ private:
+  void ask_if_idle();
+  void note_differences(const proto::Digests& ours, const proto::Digests& theirs);
+  void read_more();
+  void read_run(const Extent& extent, const std::vector<Extent>& runs);
+  void add(const Extent& extent, ByteView data);
+  void finish_read(Result<Content> content);
+
+  env::Loop& loop_;
+  store::Store& store_;
+  const VolumeSizes& volumes_;
+  Events events_;
+  backlog::ExtentSet owed_;
+  std::optional<backlog::Place> compare_from_;
+  std::optional<proto::DigestRequest> asked_;
+  std::unique_ptr<DigestScan> scan_;
+  bool is_reading_ = false;
+  Content content_;
+  Callback<Result<Content>> on_content_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::ship

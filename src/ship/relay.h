@@ -1,0 +1,68 @@
+// Passes a shard's stream on from the copy that takes it to its partner in the same site, so that
+// data crosses the link once. The partner sees an ordinary source.
+//
+// A partner that is behind first catches up: it is sent what it lacks along with the live batches,
+// but no cuts, so its old image stays whole. It is then attached, and holds each batch as this copy
+// does. While it is, only what it has confirmed is acknowledged or offered for commit, so either
+// copy can be promoted. One that fails or dawdles is let go, and catches up again.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "ship/catch_up.h"
+#include "ship/inbox.h"
+#include "ship/peer_clock.h"
+#include "ship/recent_changes.h"
+#include "ship/target_line.h"
+
+namespace tidemark::ship {
+
+class Relay {
+ public:
+  // `on_confirmed`: confirmed() changed. All references must outlive the relay.
+  Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Terms& terms,
+        const std::string& partner, Callback<> on_confirmed);
+
+  // Call right after the batch was appended to the inbox.
+  void forward(const Pieces& pieces, ByteView data, const proto::Progress& after);
+  // What the attached partner holds durably. Null if none is attached.
+  const proto::Progress* confirmed() const;
+
+ private:
+  enum class Stage { kGreeting, kWaiting, kCatchingUp, kAttaching, kAttached };
+  struct Outgoing {
+    bool is_ready = true;  // False while its content is being read.
+    Content content;
+    std::optional<proto::Progress> after;  // None while catching up.
+    bool attaches = false;
+  };
+
+  void on_message(proto::ToSource message);
+  void on_ack(const proto::Ack& ack);
+  void begin_if_ahead();
+  void pump();
+  void send(Outgoing outgoing);
+  void on_silence();
+  void end_session(const Error& error);
+
+  env::Env env_;
+  Inbox& inbox_;
+  RecentChanges& changes_;
+  const Terms& terms_;
+  Callback<> on_confirmed_;
+  Stage stage_ = Stage::kGreeting;
+  proto::Ack partner_;      // Its last.
+  proto::Progress behind_;  // What it is left holding if catching up is interrupted.
+  PeerClock partner_clock_;
+  std::unique_ptr<CatchUp> catch_up_;
+  std::deque<Outgoing> queue_;
+  std::deque<std::uint64_t> unconfirmed_;  // The size of each batch sent.
+  std::uint64_t pending_bytes_ = 0;        // Queued or unconfirmed.
+  std::uint64_t confirmed_count_ = 0;
+  std::uint64_t attach_count_ = 0;  // The partner is attached once it has confirmed this many.
+  std::unique_ptr<env::Timer> patience_;
+  TargetLine line_;
+};
+
+}  // namespace tidemark::ship
