@@ -45,8 +45,8 @@ def once_installed(package, script):
     return done.stdout
 
 
-def test_lintian_finds_no_error(package):
-    run("lintian", "--fail-on", "error", package)
+def test_lintian_has_no_complaint(package):
+    run("lintian", "--fail-on", "error,warning", package)
 
 
 def test_install_starts_nothing_and_purge_keeps_the_data(package):
