@@ -137,7 +137,9 @@ void Frontend::await_showable(const Extent& extent, Callback<Status> done) {
   if (std::ranges::any_of(until_durable_, shows)) {
     store_->request_sync();
     until_durable_.push_back(std::move(pending));
-  } else if (store_->written() < store_->head()) {
+  } else if (store_->written() < store_->head() ||
+             (rule_holds("mirror-before-showing") && answerable() < store_->head() &&
+              (!blocked_.empty() || std::ranges::any_of(until_written_, shows)))) {
     until_written_.push_back(std::move(pending));
   } else {
     answer(std::move(pending));
@@ -149,9 +151,13 @@ std::optional<cut::Ticket> Frontend::sequence() {
   return gate_->sequence();
 }
 
+Lsn Frontend::answerable() const {
+  return guard_ != nullptr ? guard_->answerable() : store_->written();
+}
+
 void Frontend::on_store_progress() {
   auto release = [this](std::deque<Pending>& queue, Lsn (store::Store::*mark)() const) {
-    while (!queue.empty() && queue.front().until <= (store_->*mark)()) {
+    while (!queue.empty() && queue.front().until <= std::min((store_->*mark)(), answerable())) {
       Pending pending = std::move(queue.front());
       queue.pop_front();
       answer(std::move(pending));
@@ -170,6 +176,7 @@ void Frontend::answer(Pending pending) {
 void Frontend::close(const Error& reason) {
   store_ = nullptr;
   gate_ = nullptr;
+  guard_ = nullptr;
   closed_because_ = reason;
   for (Blocked& blocked : std::exchange(blocked_, {})) blocked.change.done(std::unexpected(reason));
   for (auto* queue : {&until_written_, &until_durable_}) {

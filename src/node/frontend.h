@@ -1,11 +1,12 @@
 // A source shard's reads and writes: puts each in journal order, and answers it once it is as
-// durable as it asked for and no cut holds it. Loop thread only.
+// durable as it asked for, a takeover would find it, and no cut holds it. Loop thread only.
 #pragma once
 
 #include <deque>
 #include <memory>
 
 #include "cut/gate.h"
+#include "mirror/guard.h"
 #include "nbd/backend.h"
 #include "store/store.h"
 
@@ -13,11 +14,13 @@ namespace tidemark::node {
 
 class Frontend : public std::enable_shared_from_this<Frontend> {
  public:
-  // Without a gate, nothing is held.
-  Frontend(store::Store& store, cut::Gate* gate) : store_(&store), gate_(gate) {}
+  // Without a gate and a guard, only the store is waited for.
+  Frontend(store::Store& store, cut::Gate* gate, const mirror::Guard* guard)
+      : store_(&store), gate_(gate), guard_(guard) {}
 
-  // The export may outlive the store and the gate, if close() was called before they went.
+  // The export may outlive those three, if close() was called before they went.
   std::shared_ptr<nbd::Export> open(VolumeId volume);
+  // Call when the store's marks or the guard's have moved.
   void on_store_progress();
   // Fails every request that is not answered yet, and all later ones.
   void close(const Error& reason);
@@ -38,7 +41,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   };
   struct Pending {
     Lsn until{};
-    Extent extent;  // Of a FUA write; else empty.
+    Extent extent;  // Of a write; else empty.
     std::optional<cut::Ticket> ticket;
     Callback<Status> done;
   };
@@ -50,10 +53,12 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   Callback<Result<T>> when_showable(const Extent& extent, Callback<Result<T>> done);
   void await_showable(const Extent& extent, Callback<Status> done);
   std::optional<cut::Ticket> sequence();
+  Lsn answerable() const;
   void answer(Pending pending);
 
   store::Store* store_;  // Null once closed.
   cut::Gate* gate_;
+  const mirror::Guard* guard_;
   Error closed_because_;
   std::deque<Blocked> blocked_;  // Waiting for room in the journal. The NBD server bounds them.
   std::deque<Pending> until_written_;

@@ -1,18 +1,27 @@
 #include "node/primary.h"
 
+#include <algorithm>
 #include <cerrno>
 
 namespace tidemark::node {
 namespace {
+
 // Cuts usually ask for a sync sooner. Without them, plain writes must still ship and be applied.
 constexpr Nanos kSyncDelay = 100ms;
-constexpr Nanos kWitnessIntervalPerShard = 15ms;  // Bounds etcd's load.
+constexpr Nanos kEtcdIntervalPerShard = 15ms;           // Bounds etcd's load.
+constexpr std::uint64_t kTailBytesPerNode = 24 * kMiB;  // At each of its neighbours.
+
+Nanos etcd_interval(const config::Config& config) {
+  return std::max<Nanos>(1s, kEtcdIntervalPerShard * std::ssize(config.shards));
+}
+
 }  // namespace
 
 Primary::Primary(env::Env env, store::Store& store, Events events)
     : env_(env),
       store_(store),
       events_(std::move(events)),
+      gate_([this] { return guard_ ? guard_->answerable() : store_.written(); }),
       sync_timer_(env.loop.timer([this] { store_.request_sync(); })) {}
 
 Primary::~Primary() { close({"the node is stopping", ESHUTDOWN}); }
@@ -22,35 +31,60 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
   auto primary = std::make_unique<Primary>(env, store, std::move(events));
   Primary* self = primary.get();
   const config::Config& config = site.config();
-  const ship::Terms terms = terms_of(config, options.shard, site.epoch());
+  self->site_ = &site;
+  self->terms_ = terms_of(config, options.shard, site.epoch());
   self->target_nodes_ = config.copies_of(options.shard, config.other_site(site.node().site));
-  self->gate_ = site.cuts().join(terms.shard, self->gate_events());
-  auto outbox = ship::Outbox::open(env, store, *self->gate_,
+  auto outbox = ship::Outbox::open(env, store, self->gate_,
                                    {.folder = options.backlog_folder,
                                     .save_bytes = config.save_size,
                                     .random = env.loop.random()},
                                    options.epoch_begin);
   TRY(outbox);
   self->outbox_ = std::move(*outbox);
-  self->sender_ = std::make_unique<ship::Sender>(
-      env, *self->outbox_, site.pacing(), terms,
-      ship::Sender::Events{
-          [self](wire::Epoch epoch) { self->events_.on_higher_epoch(std::move(epoch)); },
-          [self] { self->events_.on_lost("the standby"); }});
-  self->witness_ = std::make_unique<Witness>(
-      env, store, terms.shard, terms.epoch.number(),
-      std::max<Nanos>(1s, kWitnessIntervalPerShard * std::ssize(config.shards)),
-      Witness::Events{[self] { self->serve(); }, [self] { self->events_.on_lost("etcd"); }});
-  if (options.is_known_current) self->serve();
+  if (options.is_known_current) {
+    self->on_home();
+    self->serve();
+  } else {
+    self->homecoming_ = std::make_unique<mirror::Homecoming>(
+        env, store, self->terms_,
+        mirror::Homecoming::Events{[self] { self->on_home(); },
+                                   [self] { self->events_.on_lost("etcd"); }});
+  }
   self->on_store_progress();
   return primary;
 }
 
 std::unique_ptr<Primary> Primary::start_unreplicated(env::Env env, store::Store& store) {
   auto primary = std::make_unique<Primary>(env, store, Events{});
-  primary->frontend_ = std::make_shared<Frontend>(store, nullptr);
+  primary->frontend_ = std::make_shared<Frontend>(store, nullptr, nullptr);
   primary->on_store_progress();
   return primary;
+}
+
+void Primary::on_home() {
+  guard_ = std::make_unique<mirror::Guard>(
+      env_, store_, guard_options(),
+      mirror::Guard::Events{
+          [this] { return sender_ ? sender_->delivered() : std::nullopt; },
+          [this] { on_answerable(); }, [this] { set_present(frontend_ && guard_->is_present()); },
+          [this](const mirror::Custody& key) { site_->station().note_key(terms_.shard, key); }});
+  witness_ = std::make_unique<Witness>(
+      env_, store_, terms_.shard, terms_.epoch.number(), etcd_interval(site_->config()),
+      Witness::Events{[this] { serve(); }, [this] { events_.on_lost("etcd"); }});
+}
+
+mirror::Guard::Options Primary::guard_options() const {
+  const config::Config& config = site_->config();
+  const config::Node& node = site_->node();
+  std::vector<std::string> others = config.nodes_of(node.site);
+  std::ranges::rotate(others, std::ranges::find(others, node.name));
+  others.erase(others.begin());
+  const std::uint64_t shards_here = std::ranges::count(
+      config.shards, node.name, [&](const auto& entry) { return entry.second.home.at(node.site); });
+  return {.neighbours = {terms_.shard, std::move(others), mirror::Mode::kAuto},
+          .epoch = terms_.epoch.number(),
+          .tail_bytes = kTailBytesPerNode / std::max<std::uint64_t>(shards_here, 1),
+          .read_interval = etcd_interval(config)};
 }
 
 cut::GateEvents Primary::gate_events() {
@@ -58,65 +92,91 @@ cut::GateEvents Primary::gate_events() {
           .on_marked = [this] { store_.request_sync(); },
           .on_complete =
               [this](const cut::CompleteCut& cut) {
+                if (on_cut_) on_cut_(cut);
                 outbox_->cuts().add(cut);
                 sender_->on_progress();
               },
-          .on_decided =
-              [this] {
-                if (sender_) sender_->on_progress();
-              }};
+          .on_decided = [this] { sender_->on_progress(); }};
 }
 
 void Primary::serve() {
   if (frontend_) return;
-  frontend_ = std::make_shared<Frontend>(store_, gate_.get());
-  sender_->aim_at(target_nodes_);
+  frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get());
+  set_present(guard_->is_present());
   events_.on_serving();
 }
 
+void Primary::set_present(bool is_present) {
+  if (is_present == gate_.is_joined()) return;
+  if (!is_present) {
+    gate_.leave();
+    sender_.reset();
+    return site_->station().set_present(terms_.shard, false);
+  }
+  site_->station().set_present(terms_.shard, true);
+  sender_ = std::make_unique<ship::Sender>(
+      env_, *outbox_, site_->pacing(), terms_,
+      ship::Sender::Events{[this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
+                           [this] { events_.on_lost("the standby"); }});
+  sender_->aim_at(target_nodes_);
+  gate_.join(site_->cuts().join(terms_.shard, gate_events()));
+}
+
 void Primary::on_store_progress() {
-  if (frontend_) frontend_->on_store_progress();
+  if (homecoming_) homecoming_->on_store_progress();
+  if (guard_) guard_->on_store_progress();
+  on_answerable();
   if (store_.durable() < store_.head() && !sync_timer_->is_set()) sync_timer_->set(kSyncDelay);
-  if (sender_) {
-    sender_->on_progress();
-  } else if (store_.durable() - store_.scheduled() >= std::min(store_.capacity() / 8, kMiB)) {
+  if (!outbox_ && store_.durable() - store_.scheduled() >= std::min(store_.capacity() / 8, kMiB)) {
     store_.set_apply_limit(store_.durable());
   }
 }
 
+void Primary::on_answerable() {
+  if (frontend_) frontend_->on_store_progress();
+  if (sender_) {
+    sender_->on_progress();
+  } else if (outbox_) {
+    outbox_->make_room(std::nullopt);
+  }
+}
+
 void Primary::shut_down(Callback<> done) {
-  close({"the node is stopping", ESHUTDOWN});
-  env_.loop.post(std::move(done));
+  const Error reason{"the node is stopping", ESHUTDOWN};
+  if (!sender_) {
+    close(reason);
+    return env_.loop.post(std::move(done));
+  }
+  witness_.reset();
+  if (frontend_) std::exchange(frontend_, nullptr)->close(reason);
+  guard_->seal(std::move(done));
 }
 
 void Primary::close(const Error& reason) {
   if (frontend_) std::exchange(frontend_, nullptr)->close(reason);
-  sender_.reset();
+  set_present(false);
+  witness_.reset();
+  guard_.reset();
+  homecoming_.reset();
 }
 
 void Primary::describe(admin::proto::ShardStatus& status) const {
   status.set_phase(frontend_ ? admin::proto::ShardStatus::SERVING
                              : admin::proto::ShardStatus::STARTING);
-  if (!sender_) return;
-  const ship::SenderStatus sending = sender_->status();
-  if (!frontend_ && !witness_->problem().empty()) {
+  if (!outbox_) return;
+  status.set_is_in_step(true);
+  status.set_saved_bytes(outbox_->summary().saved_bytes);
+  if (frontend_) status.set_exposure(guard_->exposure());
+  if (sender_) {
+    describe_shipping(sender_->status(), status);
+  } else if (frontend_) {
+    status.set_problem("cannot answer writes until it reaches a neighbour or etcd");
+  } else if (witness_ && !witness_->problem().empty()) {
     status.set_problem("waits for etcd to confirm that its disk is current: " +
                        witness_->problem());
-  } else if (!sending.problem.empty()) {
-    status.set_problem("is not shipping: " + sending.problem);
+  } else if (homecoming_) {
+    status.set_problem(homecoming_->problem());
   }
-  status.set_is_connected(sending.is_connected);
-  status.set_is_in_step(!sending.target_lacks_image);
-  status.set_committed_cut(sending.committed_cut);
-  if (sending.lag) status.set_lag_ns(sending.lag->count());
-  status.set_next_cut(sending.oldest_waiting_cut);
-  status.set_backlog_bytes(sending.backlog_bytes);
-  status.set_is_by_reference(sending.is_by_reference);
-  status.set_is_target_full(sending.is_target_full);
-  if (sending.compared) status.set_compared(*sending.compared);
-  status.set_shipped_bytes(sending.shipped_bytes);
-  status.set_wire_bytes(sending.wire_bytes);
-  status.set_saved_bytes(outbox_->summary().saved_bytes);
 }
 
 }  // namespace tidemark::node

@@ -1,9 +1,12 @@
 // A shard while its site is the source: serves its volumes, takes part in cuts, and ships.
+// It first comes home (mirror/homecoming.h), and then has its disk confirmed (witness.h).
 #pragma once
 
 #include <memory>
 
 #include "admin/admin.pb.h"
+#include "mirror/homecoming.h"
+#include "mirror/switched_gate.h"
 #include "node/frontend.h"
 #include "node/source_site.h"
 #include "node/witness.h"
@@ -36,22 +39,33 @@ class Primary {
 
   Frontend* frontend() const { return frontend_.get(); }  // Null until it serves.
   void on_store_progress();
-  // Stops serving, and hands over what it can before the process ends.
+  // Tells of each complete cut, before the applier can pass it.
+  void watch_cuts(Callback<const cut::CompleteCut&> on_cut) { on_cut_ = std::move(on_cut); }
+  // Stops serving, and seals the shard so that another node can stand in for it.
   void shut_down(Callback<> done);
   void close(const Error& reason);
   void describe(admin::proto::ShardStatus& status) const;
 
  private:
+  void on_home();
+  mirror::Guard::Options guard_options() const;
   void serve();
+  void set_present(bool is_present);
+  void on_answerable();
   cut::GateEvents gate_events();
 
   env::Env env_;
   store::Store& store_;
   Events events_;
+  SourceSite* site_ = nullptr;  // Null without replication.
+  ship::Terms terms_;
+  Callback<const cut::CompleteCut&> on_cut_;
   std::vector<std::string> target_nodes_;
-  std::unique_ptr<cut::Gate> gate_;
+  mirror::SwitchedGate gate_;
   std::unique_ptr<ship::Outbox> outbox_;
-  std::unique_ptr<ship::Sender> sender_;
+  std::unique_ptr<mirror::Homecoming> homecoming_;
+  std::unique_ptr<mirror::Guard> guard_;
+  std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts.
   std::unique_ptr<Witness> witness_;
   std::shared_ptr<Frontend> frontend_;
   std::unique_ptr<env::Timer> sync_timer_;

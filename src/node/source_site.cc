@@ -12,7 +12,48 @@ std::vector<std::string> shard_names(const config::Config& config) {
   return {names.begin(), names.end()};
 }
 
+mirror::Group group_of(const config::Config& config, const std::string& site,
+                       const wire::Epoch& epoch) {
+  const auto nodes = config.nodes_of(site);
+  mirror::Group group{epoch.number(), {nodes.begin(), nodes.end()}};
+  for (const auto& [name, shard] : config.shards) {
+    group.shards[name] = {terms_of(config, shard, epoch),
+                          config.copies_of(shard, config.other_site(site))};
+  }
+  return group;
+}
+
+void describe_absent(const mirror::AbsentShard& shard, admin::proto::ShardStatus& status) {
+  status.set_name(shard.name);
+  status.set_is_stand_in(true);
+  status.set_is_in_step(true);
+  if (shard.shipping) describe_shipping(*shard.shipping, status);
+  status.set_phase(shard.obstacle.empty() ? admin::proto::ShardStatus::RECEIVING
+                                          : admin::proto::ShardStatus::STOPPED);
+  if (shard.obstacle.empty()) return;
+  status.set_problem(fmt::format(
+      "its node is away and cannot be stood in for, as {}. The recovery point stalls until you "
+      "start that node again, rebuild it with `tidemark restore`, or let the other shards go on "
+      "with `tidemark detach`",
+      shard.obstacle));
+}
+
 }  // namespace
+
+void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardStatus& status) {
+  if (!shipping.problem.empty()) status.set_problem("is not shipping: " + shipping.problem);
+  status.set_is_connected(shipping.is_connected);
+  status.set_is_in_step(!shipping.target_lacks_image);
+  status.set_committed_cut(shipping.committed_cut);
+  if (shipping.lag) status.set_lag_ns(shipping.lag->count());
+  status.set_next_cut(shipping.oldest_waiting_cut);
+  status.set_backlog_bytes(shipping.backlog_bytes);
+  status.set_is_by_reference(shipping.is_by_reference);
+  status.set_is_target_full(shipping.is_target_full);
+  if (shipping.compared) status.set_compared(*shipping.compared);
+  status.set_shipped_bytes(shipping.shipped_bytes);
+  status.set_wire_bytes(shipping.wire_bytes);
+}
 
 ship::Terms terms_of(const config::Config& config, const config::Shard& shard,
                      const wire::Epoch& epoch) {
@@ -37,7 +78,9 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
                                    .site_nodes = config.nodes_of(node.site),
                                    .shards = shard_names(config),
                                    .period = config.cut_period})),
-      pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)) {}
+      pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
+      station_(env, *cuts_, node.name, node.data_dir + "/tails",
+               group_of(config, node.site, epoch_)) {}
 
 void SourceSite::set_leader(const std::string& leader) {
   pacer_.reset();
@@ -50,9 +93,11 @@ void SourceSite::set_leader(const std::string& leader) {
   }
   cuts_->set_leader(leader);
   pacing_.set_leader(leader);
+  station_.set_leader(leader);
 }
 
 void SourceSite::describe(admin::proto::NodeStatus& status) const {
+  for (const auto& shard : station_.absent_shards()) describe_absent(shard, *status.add_shards());
   status.set_bandwidth_cap(pacing_.cap());
   const cut::Stats stats = cuts_->stats();
   admin::proto::CutStatus& cuts = *status.mutable_cuts();

@@ -1,5 +1,6 @@
 // What a node does for its site while that is the source of one epoch, apart from its own shards:
-// it follows or leads the cuts and the pacing. It outlives the node's primaries.
+// it follows or leads the cuts and the pacing, and covers for other nodes. It outlives the node's
+// primaries.
 #pragma once
 
 #include <memory>
@@ -7,6 +8,7 @@
 #include "admin/admin.pb.h"
 #include "config/config.h"
 #include "cut/cuts.h"
+#include "mirror/station.h"
 #include "pace/client.h"
 #include "pace/pacer.h"
 #include "ship/protocol.h"
@@ -15,6 +17,7 @@ namespace tidemark::node {
 
 ship::Terms terms_of(const config::Config& config, const config::Shard& shard,
                      const wire::Epoch& epoch);
+void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardStatus& status);
 
 class SourceSite {
  public:
@@ -29,6 +32,7 @@ class SourceSite {
   const wire::Epoch& epoch() const { return epoch_; }
   cut::Cuts& cuts() const { return *cuts_; }
   pace::Client& pacing() { return pacing_; }
+  mirror::Station& station() { return station_; }
 
  private:
   env::Env env_;
@@ -38,6 +42,7 @@ class SourceSite {
   std::unique_ptr<cut::Cuts> cuts_;
   pace::Client pacing_;
   std::unique_ptr<pace::Pacer> pacer_;  // At the leader.
+  mirror::Station station_;
 };
 
 }  // namespace tidemark::node

@@ -120,18 +120,26 @@ SenderStatus Sender::status() const {
       .is_connected = resume_ || transmitter_,
       .is_target_full = transmitter_ && transmitter_->is_target_full(),
       .is_by_reference = exact < outbox_.limit() || (delivered_ && delivered_->round() != 0),
-      .target_lacks_image = last_ack_ && !last_ack_->has_committed(),
       .compared = resume_ ? resume_->compared() : std::nullopt,
       .problem = resume_ ? "" : problem_,
       .backlog_bytes = outbox_.bytes_after(exact, owes_marked),
       .oldest_waiting_cut = delivered_ ? delivered_->next_cut() : 0,
       .shipped_bytes = shipped_bytes_,
       .wire_bytes = wire_bytes_};
-  if (last_ack_ && last_ack_->has_committed()) {
-    status.committed_cut = last_ack_->committed().cut().name().number();
-    status.lag = age_of(env_.clock, last_ack_->committed().cut().at_source());
-  }
+  if (last_ack_) status.note(*last_ack_, env_.clock);
   return status;
+}
+
+std::optional<Lsn> Sender::delivered() const {
+  if (!delivered_ || delivered_->round() != 0) return std::nullopt;
+  return Lsn{delivered_->exact().lsn()};
+}
+
+void SenderStatus::note(const proto::Ack& ack, const env::Clock& clock) {
+  target_lacks_image = !ack.has_committed();
+  if (target_lacks_image) return;
+  committed_cut = ack.committed().cut().name().number();
+  lag = age_of(clock, ack.committed().cut().at_source());
 }
 
 }  // namespace tidemark::ship

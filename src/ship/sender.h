@@ -25,6 +25,9 @@ struct SenderStatus {
   std::uint64_t oldest_waiting_cut = 0;
   std::uint64_t shipped_bytes = 0;  // Before compression.
   std::uint64_t wire_bytes = 0;
+
+  // Takes what the target last said of its image.
+  void note(const proto::Ack& ack, const env::Clock& clock);
 };
 
 class Sender {
@@ -43,6 +46,8 @@ class Sender {
   // Call when the journal has grown or a cut was decided.
   void on_progress();
   SenderStatus status() const;
+  // The target durably holds all up to here. None while that is not known.
+  std::optional<Lsn> delivered() const;
 
  private:
   void on_dial();

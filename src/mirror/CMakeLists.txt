@@ -1,0 +1,1 @@
+tidemark_subsystem(USES tm_cut tm_ship tm_store tm_wire TESTS_USE tm_simulation)

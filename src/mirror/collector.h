@@ -1,0 +1,55 @@
+// Fences the tails that a shard's key names, and fetches their records. It keeps trying the
+// neighbours that do not answer. Destroying it cancels it.
+#pragma once
+
+#include <list>
+
+#include "env/dialer.h"
+#include "mirror/custody.h"
+#include "mirror/run.h"
+
+namespace tidemark::mirror {
+
+class Collector {
+ public:
+  // Either may destroy the collector.
+  struct Events {
+    Callback<> on_change;  // A neighbour has answered, or a fetch has failed.
+    Callback<std::vector<Record>> on_records;
+  };
+
+  Collector(env::Env env, const Custody& custody, ship::VolumeSizes volumes, Events events);
+
+  bool has_all_answers() const;
+  bool has_all_tails() const;
+  // The furthest end, and the furthest mark of the shard's own disk, in the tails so far.
+  Lsn end() const { return furthest(&proto::Tail::end); }
+  Lsn durable() const { return furthest(&proto::Tail::durable); }
+  // Which neighbour is missing, and why. Empty if none is.
+  std::string problem() const;
+
+  // Asks for some records that begin at `from`, unless a fetch is under way. False if no
+  // neighbour that has answered holds them.
+  bool fetch(Lsn from);
+
+ private:
+  struct Neighbour {
+    proto::TailName name;
+    std::unique_ptr<env::Dialer> dialer;
+    bool is_lost = false;
+    std::optional<proto::Tail> fenced;
+    std::string problem = "has not answered";
+    std::optional<Lsn> asked;
+  };
+
+  void on_message(Neighbour& neighbour, const env::Message& message);
+  void hang_up(Neighbour& neighbour, const Error& reason);
+  void on_close(Neighbour& neighbour, const Error& reason);
+  Lsn furthest(std::uint64_t (proto::Tail::*mark)() const) const;
+
+  ship::VolumeSizes volumes_;
+  Events events_;
+  std::list<Neighbour> neighbours_;
+};
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,271 @@
+#include "mirror/guard.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+#include "ship/protocol.h"
+
+namespace tidemark::mirror {
+namespace {
+
+constexpr Nanos kTick = 100ms;
+constexpr Nanos kSealingTick = 10ms;
+constexpr Nanos kRetryDelay = 50ms;
+constexpr Nanos kLongestWait = 250ms;    // For either neighbour. Then it goes alone.
+constexpr Nanos kAbsentAfter = 1s;       // Without answering. It may have been taken over.
+constexpr Nanos kShortHandedLimit = 1s;  // To find a new neighbour. Then it goes alone.
+constexpr Nanos kLeastTimeBehind = 2s;   // So that a load near the bound does not flap.
+constexpr Nanos kLongestDrain = 3s;
+constexpr Nanos kLongestSealing = 5s;
+constexpr std::size_t kMostInDoubt = 16;  // Past it, no new neighbours are proposed.
+
+Lsn end_of(const Links& links) {
+  Lsn end{};
+  for (const auto& link : links) end = std::max(end, link->end());
+  return end;
+}
+
+std::size_t count_open(const Links& links) {
+  return std::ranges::count_if(links, [](const auto& link) { return link->is_open(); });
+}
+
+// How long `holds` has been true, which `since` remembers.
+Nanos lasted(std::optional<Nanos>& since, bool holds, Nanos now) {
+  since = holds ? since.value_or(now) : std::optional<Nanos>();
+  return now - since.value_or(now);
+}
+
+}  // namespace
+
+Guard::Guard(env::Env env, store::Store& store, Options options, Events events)
+    : env_(env),
+      store_(store),
+      options_(std::move(options)),
+      events_(std::move(events)),
+      run_(env.loop.random()),
+      run_begin_(store.head()),
+      neighbours_(env, store, options_.neighbours, [this] { on_link_change(); }),
+      answerable_(store.head()),
+      timer_(env.loop.timer([this] {
+        neighbours_.tick();
+        step();
+      })) {
+  timer_->set(0ns);
+}
+
+void Guard::on_store_progress() {
+  // While etcd is away it cannot go alone. A tail then loses its front, which a takeover notices.
+  const std::uint64_t head = std::to_underlying(store_.head());
+  const Lsn oldest{head - std::min(head, options_.tail_bytes / 4 * 5)};
+  neighbours_.pump(
+      std::max(events_.delivered().value_or(Lsn{}), std::min(oldest, store_.durable())));
+  advance();
+}
+
+bool Guard::advance() {
+  if (is_displaced_ && rule_holds("unseal-before-answering")) return false;
+  Lsn limit = store_.written();
+  auto wait_for = [&](const Links& links) {
+    const bool binds =
+        rule_holds("alone-before-answering") ? !links.empty() : count_open(links) > 0;
+    if (binds) limit = std::min(limit, end_of(links));
+  };
+  wait_for(registered_);
+  wait_for(proposed_);
+  std::ranges::for_each(in_doubt_, wait_for);
+  if (limit <= answerable_) return false;
+  answerable_ = limit;
+  waiting_since_.reset();
+  return true;
+}
+
+void Guard::on_link_change() {
+  const Links& links = neighbours_.all();
+  const bool is_steady = links.size() == registered_.size() && count_open(links) == links.size() &&
+                         count_open(registered_) == links.size() && proposed_.empty();
+  if (!is_steady) return step();
+  if (advance()) events_.on_answerable();
+}
+
+Links Guard::needed_links() const {
+  Links needed = registered_;
+  needed.insert(needed.end(), proposed_.begin(), proposed_.end());
+  for (const Links& links : in_doubt_) needed.insert(needed.end(), links.begin(), links.end());
+  return needed;
+}
+
+void Guard::step() {
+  if (!timer_->is_set()) timer_->set(on_sealed_ ? kSealingTick : kTick);
+  watch_backlog();
+  std::optional<Lsn> begin = events_.delivered();
+  if (begin && !rule_holds("mirror-from-the-target")) begin = store_.durable();
+  const bool may_mirror = !behind_until_ && !is_displaced_ && !sealing_since_;
+  neighbours_.tend(may_mirror ? begin : std::nullopt, needed_links());
+  sealing_since_ ? step_sealing() : change_key();
+  const bool has_advanced = advance();
+  watch_waiting();
+  if (has_advanced) events_.on_answerable();
+}
+
+void Guard::watch_backlog() {
+  const Nanos now = env_.clock.steady();
+  const Lsn delivered = events_.delivered().value_or(Lsn{});
+  const std::uint64_t backlog = store_.head() - delivered;
+  // A tail holds records of one incarnation, so the target must first have some of this run's.
+  if (delivered <= run_begin_) {
+    behind_until_ = behind_until_.value_or(now);
+  } else if (backlog > options_.tail_bytes) {
+    behind_until_ = now + kLeastTimeBehind;
+  } else if (behind_until_ && now >= *behind_until_ && backlog <= options_.tail_bytes / 2) {
+    behind_until_.reset();
+  }
+}
+
+void Guard::watch_waiting() {
+  if (sealing_since_) return;
+  const bool is_cut_off = !registered_.empty() && count_open(registered_) == 0;
+  const Nanos waited =
+      lasted(waiting_since_, is_cut_off || answerable_ < store_.written(), env_.clock.steady());
+  const bool is_present = !is_displaced_ && waited < kAbsentAfter;
+  if (std::exchange(is_present_, is_present) != is_present) events_.on_presence();
+}
+
+void Guard::change_key() {
+  const Nanos now = env_.clock.steady();
+  const bool is_stuck = waiting_since_ && now - *waiting_since_ >= kLongestWait;
+  const bool may_mirror = !behind_until_ && !is_displaced_ && !is_stuck && etcd_problem_.empty();
+  const Links best = may_mirror ? neighbours_.best() : Links{};
+  const bool is_settled = in_doubt_.empty() && !is_displaced_ && best == registered_;
+  proposed_ = is_settled || is_busy_ || in_doubt_.size() >= kMostInDoubt ? Links{} : best;
+  const Nanos short_handed = lasted(short_handed_since_, best.empty() && !is_settled, now);
+
+  if (is_busy_ || now < next_call_) return;
+  if (!key_ || !etcd_problem_.empty() || (is_settled && now >= next_read_)) return read();
+  if (is_settled) return;
+  if (!proposed_.empty()) {
+    if (end_of(proposed_) >= answerable_) write(Custody::MIRRORED, std::exchange(proposed_, {}));
+    return;
+  }
+  if (may_mirror && count_open(registered_) > 0 && short_handed < kShortHandedLimit) return;
+  // The target may hold all before a seal, so a power cut must not take that from this disk.
+  if (is_displaced_ && store_.durable() < std::min(Lsn{key_->custody.end()}, store_.head())) {
+    store_.request_sync();
+    return timer_->set(kSealingTick);
+  }
+  write(Custody::ALONE, {});
+}
+
+void Guard::seal(Callback<> done) {
+  on_sealed_ = std::move(done);
+  sealing_since_ = env_.clock.steady();
+  proposed_.clear();
+  store_.request_sync();
+  timer_->set(0ns);
+}
+
+void Guard::step_sealing() {
+  if (!on_sealed_) return;
+  const Nanos now = env_.clock.steady();
+  const bool is_sealed = key_ && key_->custody.state() == Custody::SEALED;
+  if (is_sealed || is_displaced_ || now - *sealing_since_ >= kLongestSealing) {
+    return env_.loop.post(std::exchange(on_sealed_, {}));
+  }
+  const std::optional<Lsn> delivered = events_.delivered();
+  const bool is_draining = delivered && *delivered < store_.head();
+  if (is_busy_ || now < next_call_ || store_.durable() < store_.head() ||
+      (is_draining && now - *sealing_since_ < kLongestDrain)) {
+    return;
+  }
+  if (!key_ || !etcd_problem_.empty()) return read();
+  write(Custody::SEALED, is_draining ? registered_ : Links{});
+}
+
+void Guard::read() {
+  is_busy_ = true;
+  const std::string& shard = options_.neighbours.shard;
+  env_.etcd.get(key_of(shard), lifetime_.guard([this, shard](Result<env::Entry> entry) {
+    auto key = parse_key(shard, std::move(entry));
+    if (!key) return on_etcd_answer(std::unexpected(key.error()));
+    if (!key_ || !key_->is(key->entry)) adopt(std::move(*key));
+    on_etcd_answer({});
+  }));
+}
+
+void Guard::write(Custody::State state, Links links) {
+  Custody next = alone_after({}, options_.epoch);
+  next.set_serial(serial_ + 1);
+  next.set_run(run_);
+  next.set_state(state);
+  *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
+  if (state == Custody::SEALED) next.set_end(std::to_underlying(store_.head()));
+  for (const auto& link : links) *next.add_tails() = link->name();
+  if (std::ranges::count(in_doubt_, links) == 0) in_doubt_.push_back(std::move(links));
+
+  is_busy_ = true;
+  auto on_swapped = [this, next](Result<std::optional<env::Revision>> swapped) {
+    if (!swapped) return on_etcd_answer(std::unexpected(swapped.error()));
+    if (!*swapped) return read();
+    adopt({{next.SerializeAsString(), **swapped}, next});
+    on_etcd_answer({});
+  };
+  env_.etcd.compare_and_swap(key_of(options_.neighbours.shard), key_->entry.revision,
+                             next.SerializeAsString(), lifetime_.guard(on_swapped));
+}
+
+// The key has left its last revision, so no swap from there can still succeed.
+void Guard::adopt(KeyState key) {
+  const Custody& custody = key.custody;
+  const Links known = needed_links();
+  const bool was_mirrored = !registered_.empty();
+  registered_.clear();
+  in_doubt_.clear();
+  proposed_.clear();
+  for (const proto::TailName& name : custody.tails()) {
+    const auto link =
+        std::ranges::find(known, name.id(), [](auto& one) { return one->name().id(); });
+    if (link != known.end()) registered_.push_back(*link);
+  }
+  const bool is_own = custody.run() == run_ && custody.serial() > serial_ && !custody.is_void() &&
+                      std::ssize(registered_) == custody.tails_size() &&
+                      (custody.state() == Custody::MIRRORED ||
+                       (custody.state() == Custody::SEALED && sealing_since_));
+  is_displaced_ = !is_own && custody.state() != Custody::ALONE && custody.epoch() >= options_.epoch;
+  if (!is_own) registered_.clear();
+  serial_ = std::max(serial_, custody.serial());
+  key_ = std::move(key);
+  events_.on_key(key_->custody);
+
+  const std::string& shard = options_.neighbours.shard;
+  if (is_displaced_) {
+    env_.log.warn("{}: the site has taken over its key; taking it back", shard);
+    neighbours_.close_all({"it was fenced"});
+  } else if (was_mirrored == registered_.empty() && !sealing_since_) {
+    env_.log.info("{}: {}", shard, was_mirrored ? exposure() : "is mirrored");
+  }
+}
+
+void Guard::on_etcd_answer(const Status& answer) {
+  is_busy_ = false;
+  etcd_problem_ = answer ? "" : answer.error().message;
+  const Nanos now = env_.clock.steady();
+  next_read_ = now + options_.read_interval;
+  if (!answer) next_call_ = now + kRetryDelay;
+  step();
+}
+
+std::string Guard::exposure() const {
+  const Lsn delivered = events_.delivered().value_or(Lsn{});
+  if (!registered_.empty() && count_open(registered_) == registered_.size() && !behind_until_) {
+    return "";
+  }
+  std::string reason = neighbours_.obstacle();
+  if (reason.empty() && behind_until_) {
+    reason = delivered <= run_begin_ ? "the standby has not caught up since it started"
+                                     : "the standby is further behind than neighbours can hold";
+  }
+  if (reason.empty() && !etcd_problem_.empty()) reason = "etcd failed: " + etcd_problem_;
+  if (reason.empty()) reason = neighbours_.last_failure();
+  return "is not mirrored, as " + (reason.empty() ? "it is looking for neighbours" : reason);
+}
+
+}  // namespace tidemark::mirror

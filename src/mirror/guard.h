@@ -1,0 +1,87 @@
+// Decides how far a source shard may answer, and keeps its key: alone, or mirrored and by whom.
+//
+// Invariant: for every value that the key has, or may yet get from a swap whose outcome is not
+// known, each record up to answerable() is in one of the tails that the value names. A value that
+// names none is ALONE. While a value of somebody else's stands, answerable() does not move.
+#pragma once
+
+#include "mirror/neighbours.h"
+
+namespace tidemark::mirror {
+
+class Guard {
+ public:
+  struct Options {
+    Neighbours::Options neighbours;
+    std::uint64_t epoch = 0;
+    std::uint64_t tail_bytes = 0;  // It goes alone when the target is further behind than this.
+    Nanos read_interval{};         // Bounds how long a change that others made goes unnoticed.
+  };
+  // None may destroy the guard.
+  struct Events {
+    std::function<std::optional<Lsn>()> delivered;  // The target has all before this.
+    Callback<> on_answerable;
+    Callback<> on_presence;
+    Callback<const Custody&> on_key;
+  };
+
+  // The key must be ALONE or of an earlier epoch, and this run must have appended nothing yet.
+  Guard(env::Env env, store::Store& store, Options options, Events events);
+
+  Lsn answerable() const { return answerable_; }
+  // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
+  bool is_present() const { return is_present_; }
+  // Why a crash would now stall the recovery point. Empty if it would not.
+  std::string exposure() const;
+
+  // Moves answerable() without an event.
+  void on_store_progress();
+  // Seals the shard at its head, once the target has that or has had its time. Nothing may be
+  // appended after this call. `done` runs from the loop, also if etcd could not be reached.
+  void seal(Callback<> done);
+
+ private:
+  void on_link_change();
+  void step();
+  void watch_backlog();
+  void watch_waiting();
+  bool advance();
+  Links needed_links() const;
+  void change_key();
+  void step_sealing();
+  void read();
+  void write(Custody::State state, Links links);
+  void adopt(KeyState key);
+  void on_etcd_answer(const Status& answer);
+
+  env::Env env_;
+  store::Store& store_;
+  Options options_;
+  Events events_;
+  std::uint64_t run_;
+  Lsn run_begin_;
+  Neighbours neighbours_;
+  Lsn answerable_;
+
+  std::optional<KeyState> key_;
+  std::uint64_t serial_ = 0;     // The highest seen.
+  bool is_displaced_ = false;    // The key's value is somebody else's, or stale.
+  Links registered_;             // What the key names.
+  std::vector<Links> in_doubt_;  // What swaps from the key's revision have named.
+  Links proposed_;               // For the next swap, once they hold all that was answered.
+  bool is_busy_ = false;
+  Nanos next_read_{};
+  Nanos next_call_{};
+  std::string etcd_problem_;
+
+  std::optional<Nanos> behind_until_;
+  std::optional<Nanos> short_handed_since_;
+  std::optional<Nanos> waiting_since_;
+  bool is_present_ = true;
+  Callback<> on_sealed_;
+  std::optional<Nanos> sealing_since_;
+  std::unique_ptr<env::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,57 @@
+// What a source shard does before it appends anything: gets back from its neighbours the records
+// that a power cut took from its journal, and then makes its key ALONE, which unseals it.
+//
+//   The key is                          | Before it is replaced, the disk
+//   ------------------------------------|-----------------------------------------------------
+//   ALONE, absent, or of an older epoch | needs nothing
+//   MIRRORED or TAKING_OVER             | gets what the neighbours hand over within a second
+//   SEALED                              | holds all up to the seal, however long that takes
+//
+// A disk that lacks what it had once made durable is old or empty, and leaves the key alone.
+#pragma once
+
+#include <deque>
+
+#include "mirror/collector.h"
+
+namespace tidemark::mirror {
+
+class Homecoming {
+ public:
+  // One of them is called, once. Neither may destroy this object before it returns.
+  struct Events {
+    Callback<> on_home;
+    Callback<> on_lost;
+  };
+
+  Homecoming(env::Env env, store::Store& store, ship::Terms terms, Events events);
+
+  void on_store_progress();
+  std::string problem() const;
+
+ private:
+  void read();
+  void on_key(KeyState key);
+  void collect();
+  void put_back();
+  void claim();
+  void retry(const Error& error);
+  void finish(Callback<>& event);
+  bool lacks_sealed_records() const;
+
+  env::Env env_;
+  store::Store& store_;
+  ship::Terms terms_;
+  Events events_;
+  KeyState key_;
+  std::unique_ptr<Collector> collector_;
+  Nanos patient_until_{};
+  std::deque<Record> fetched_;
+  bool is_putting_back_ = false;  // The store writes as the incarnation that the key names.
+  bool awaits_store_ = false;
+  std::string etcd_problem_;
+  std::unique_ptr<env::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::mirror

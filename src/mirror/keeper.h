@@ -1,0 +1,63 @@
+// A source node's service to its neighbours: keeps the tails of their journals.
+//
+// Invariants:
+//  - A tail has one writer, the channel that opened it, and no hole.
+//  - A tail is on disk, and takes no more records, before anyone is told where it ends.
+//  - A tail whose writer has gone is kept for as long as its shard's key names it.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "mirror/custody.h"
+#include "mirror/tail.h"
+#include "wire/callers.h"
+
+namespace tidemark::mirror {
+
+class Keeper {
+ public:
+  struct Events {
+    Callback<> on_orphans;
+    Callback<const std::string&, const Custody&> on_key;  // As just read, with its shard.
+  };
+
+  // Loads the fenced tails in `folder`, which blocks.
+  Keeper(env::Env env, std::string folder, std::set<std::string> site_nodes, Events events);
+
+  std::vector<std::uint64_t> orphans() const;
+
+ private:
+  struct Kept {
+    std::shared_ptr<Tail> tail;
+    std::optional<wire::CallerId> writer;
+    enum { kInMemory, kSaving, kSaved } place = kInMemory;
+    std::vector<wire::CallerId> fencers;  // Waiting until it is saved.
+  };
+
+  void load();
+  void on_request(wire::CallerId caller, proto::ToKeeper request, Bytes body);
+  Status serve(wire::CallerId caller, proto::ToKeeper request, Bytes body);
+  Status extend(Kept& kept, proto::ToKeeper request, Bytes body);
+  void fence(wire::CallerId caller, std::uint64_t id);
+  void on_saved(std::uint64_t id, const Status& saved);
+  void send_part(wire::CallerId caller, const Tail& tail, Lsn from, std::uint64_t max_bytes);
+  void refuse(wire::CallerId caller, const Error& reason);
+  void part_from(wire::CallerId caller);
+  void sweep();
+  void drop(std::uint64_t id);
+  std::string path_of(std::uint64_t id) const;
+
+  env::Env env_;
+  std::string folder_;
+  std::set<std::string> site_nodes_;
+  Events events_;
+  std::map<std::uint64_t, Kept> tails_;
+  std::map<wire::CallerId, std::uint64_t> tail_of_;
+  std::unique_ptr<env::Timer> sweep_timer_;
+  std::unique_ptr<env::Worker> worker_;
+  wire::Callers<proto::ToKeeper> callers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,81 @@
+// A shard's channel to one neighbour, and so one tail. It never reconnects.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "env/env.h"
+#include "mirror/custody.h"
+#include "store/store.h"
+
+namespace tidemark::mirror {
+
+// Reads each run once, however many links send it.
+class RunSource {
+ public:
+  struct Packed {
+    Lsn begin{};
+    Lsn end{};
+    env::Message message;
+  };
+
+  explicit RunSource(store::Store& store) : store_(store) {}
+  const store::Store& store() const { return store_; }
+  void set_trim(Lsn trim) { trim_ = trim; }
+  Result<const Packed*> run_from(Lsn lsn);
+  env::Message pack(proto::ToKeeper& request, Bytes body = {}) const;
+
+ private:
+  store::Store& store_;
+  Lsn trim_{};
+  std::optional<Packed> last_;
+};
+
+class Link {
+ public:
+  // `longest_round_trip`: the link fails if it is never that fast for some seconds.
+  // `on_change` follows an ack, or the end of the channel. It may destroy the link.
+  Link(env::Env env, RunSource& source, const std::string& shard, const std::string& node,
+       Nanos longest_round_trip, Callback<> on_change);
+
+  // Once it has proved fast enough, it needs begin_at(), and then catches up with the journal.
+  bool awaits_begin() const { return is_open() && is_fast_ && !sent_; }
+  void begin_at(Lsn lsn) { sent_ = received_ = lsn; }
+  void pump();
+  void tick();
+  void close(const Error& reason);
+
+  const proto::TailName& name() const { return name_; }
+  bool is_open() const { return channel_ != nullptr; }
+  bool is_live() const { return is_open() && end_ >= live_from_; }
+  bool is_too_slow() const;
+  Lsn end() const { return end_; }  // The neighbour's tail reached this. It stays after a close.
+  const std::string& problem() const { return problem_; }
+
+ private:
+  void ping();
+  void report(const Status& outcome);
+  Status on_message(const env::Message& message);
+  void on_pong();
+
+  env::Env env_;
+  RunSource& source_;
+  Nanos longest_round_trip_;
+  Callback<> on_change_;
+  proto::TailName name_;
+  std::unique_ptr<env::Channel> channel_;
+  std::string problem_;
+  std::optional<Lsn> sent_;
+  Lsn received_{};
+  Lsn end_{};
+  Lsn live_from_{UINT64_MAX};  // Where sending first caught up.
+  std::optional<Nanos> pinged_at_;
+  Nanos next_ping_{};
+  bool is_fast_ = false;
+  int slow_pings_ = 0;
+};
+
+using Links = std::vector<std::shared_ptr<Link>>;
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,109 @@
+#include "mirror/neighbours.h"
+
+#include <algorithm>
+
+namespace tidemark::mirror {
+namespace {
+
+constexpr std::size_t kNeighbours = 2;
+// Of the 1 ms that replication may add to a write.
+constexpr Nanos kLongestRoundTrip = 700us;
+constexpr Nanos kShunAfterFailure = 1s;
+constexpr Nanos kShunIfSlow = 10s;
+
+}  // namespace
+
+Neighbours::Neighbours(env::Env env, store::Store& store, Options options,
+                       std::function<void()> on_change)
+    : env_(env), options_(std::move(options)), on_change_(std::move(on_change)), source_(store) {}
+
+std::string Neighbours::obstacle() const {
+  if (options_.mode == Mode::kOff) return "replication.mirrors is \"off\"";
+  if (options_.candidates.empty()) return "the site has no other node";
+  if (options_.mode == Mode::kAuto && options_.candidates.size() < kNeighbours) {
+    return "the site has only one other node (set replication.mirrors to \"on\" to use it)";
+  }
+  return "";
+}
+
+bool Neighbours::is_shunned(const std::string& node) const {
+  const auto until = shunned_until_.find(node);
+  return until != shunned_until_.end() && env_.clock.steady() < until->second;
+}
+
+std::shared_ptr<Link> Neighbours::link_to(const std::string& node) const {
+  const auto link = std::ranges::find(links_, node, [](auto& one) { return one->name().node(); });
+  return link == links_.end() ? nullptr : *link;
+}
+
+std::vector<std::string> Neighbours::wanted_nodes() const {
+  std::vector<std::string> nodes;
+  for (const std::string& node : options_.candidates) {
+    if (!is_shunned(node)) nodes.push_back(node);
+    if (nodes.size() == kNeighbours) break;
+  }
+  return nodes;
+}
+
+void Neighbours::note_failures() {
+  for (const auto& link : links_) {
+    const std::string& node = link->name().node();
+    if (link->is_too_slow()) {
+      shunned_until_[node] = env_.clock.steady() + kShunIfSlow;
+      last_failure_ = fmt::format(
+          "the round trip to {} is over {} us (set replication.mirrors to \"on\" to accept that)",
+          node, kLongestRoundTrip / 1us);
+    } else if (!link->is_open()) {
+      shunned_until_[node] = env_.clock.steady() + kShunAfterFailure;
+      last_failure_ = fmt::format("its neighbour {} failed ({})", node, link->problem());
+    }
+  }
+}
+
+void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
+  note_failures();
+  const auto wanted = begin && obstacle().empty() ? wanted_nodes() : std::vector<std::string>{};
+  std::erase_if(links_, [&](const auto& link) {
+    if (std::ranges::count(needed, link) + std::ranges::count(wanted, link->name().node()) == 0) {
+      link->close({"it is not needed"});
+    }
+    return !link->is_open();
+  });
+  const Nanos longest = options_.mode == Mode::kOn ? Nanos::max() : kLongestRoundTrip;
+  for (const std::string& node : wanted) {
+    const auto link = link_to(node);
+    if (!link) {
+      links_.push_back(
+          std::make_shared<Link>(env_, source_, options_.shard, node, longest, on_change_));
+    } else if (link->awaits_begin() && *begin >= source_.store().tail()) {
+      link->begin_at(*begin);
+      link->pump();
+    }
+  }
+}
+
+void Neighbours::close_all(const Error& reason) {
+  for (const auto& link : std::exchange(links_, {})) link->close(reason);
+}
+
+void Neighbours::tick() {
+  for (const auto& link : links_) link->tick();
+}
+
+void Neighbours::pump(Lsn trim) {
+  source_.set_trim(trim);
+  for (const auto& link : links_) link->pump();
+}
+
+Links Neighbours::best() const {
+  Links best;
+  for (const std::string& node : options_.candidates) {
+    const auto link = link_to(node);
+    if (link && link->is_live() && !link->is_too_slow()) best.push_back(link);
+    if (best.size() == kNeighbours) return best;
+  }
+  const bool is_site_small = options_.candidates.size() < kNeighbours;
+  return is_site_small ? best : Links{};
+}
+
+}  // namespace tidemark::mirror

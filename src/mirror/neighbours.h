@@ -1,0 +1,54 @@
+// Chooses a shard's neighbours, and keeps a link to each: the first two nodes after its own, in
+// the order of their names, that have not failed lately.
+#pragma once
+
+#include <map>
+
+#include "mirror/link.h"
+
+namespace tidemark::mirror {
+
+enum class Mode { kAuto, kOn, kOff };
+
+class Neighbours {
+ public:
+  struct Options {
+    std::string shard;
+    std::vector<std::string> candidates;  // The best first.
+    Mode mode{};
+  };
+
+  // `on_change` is every link's.
+  Neighbours(env::Env env, store::Store& store, Options options, std::function<void()> on_change);
+
+  // Why the config or the size of the site rules mirrors out. Empty if they do not.
+  std::string obstacle() const;
+  // Opens and closes links. New tails begin at `begin`; with none, no link is wanted. Links in
+  // `needed` are never closed.
+  void tend(std::optional<Lsn> begin, const Links& needed);
+  void close_all(const Error& reason);
+  void tick();
+  // Sends what the journal has gained. The neighbours may drop what precedes `trim`.
+  void pump(Lsn trim);
+
+  // The live links to mirror on. Empty if there are too few.
+  Links best() const;
+  const Links& all() const { return links_; }
+  const std::string& last_failure() const { return last_failure_; }
+
+ private:
+  void note_failures();
+  std::vector<std::string> wanted_nodes() const;
+  std::shared_ptr<Link> link_to(const std::string& node) const;
+  bool is_shunned(const std::string& node) const;
+
+  env::Env env_;
+  Options options_;
+  std::function<void()> on_change_;
+  RunSource source_;
+  Links links_;  // At most one to each node.
+  std::map<std::string, Nanos> shunned_until_;
+  std::string last_failure_;
+};
+
+}  // namespace tidemark::mirror

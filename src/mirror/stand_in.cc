@@ -1,0 +1,152 @@
+#include "mirror/stand_in.h"
+
+#include "base/rules.h"
+#include "ship/batch.h"
+#include "wire/pack.h"
+
+namespace tidemark::mirror {
+namespace {
+
+constexpr std::uint64_t kMaxBytesInFlight = 8 * kMiB;
+constexpr std::uint64_t kMaxBatchesInFlight = 512;
+constexpr int kMaxPieces = 4096;
+
+}  // namespace
+
+StandIn::StandIn(env::Env env, cut::Cuts& cuts, const Shard& shard, const KeyState& seal,
+                 Callback<> on_end)
+    : env_(env),
+      terms_(shard.terms),
+      seal_(seal.custody),
+      watch_(env, cuts, terms_.shard, seal,
+             {[this](const std::vector<cut::CompleteCut>& checked) {
+                for (const cut::CompleteCut& cut : checked) cuts_.add(cut);
+                pump();
+              },
+              std::move(on_end)}),
+      target_(env, terms_,
+              {[this] { target_clock_ = {}; },
+               [this](const ship::proto::ToSource& message) { on_message(message); },
+               [this](const Error& error) {
+                 link_problem_ = error.message;
+                 sent_.reset();
+               },
+               // The node's own shards, or its leader, bring that news.
+               [](const wire::Epoch&) {}}) {
+  target_.aim_at(shard.target_nodes);
+}
+
+Status StandIn::check_target(const ship::proto::Progress& held) const {
+  if (held.epoch() != terms_.epoch.number() || held.round() != 0) {
+    return fail("the standby's copy of it is not complete");
+  }
+  if (Lsn{held.exact().lsn()} > end() || Lsn{held.newest().lsn()} > end()) {
+    return fail("the standby holds writes that its neighbours do not");
+  }
+  if (held.exact().incarnation() != seal_.durable().incarnation()) {
+    return fail("the standby lacks writes that only its disk holds");
+  }
+  return {};
+}
+
+void StandIn::on_message(const ship::proto::ToSource& message) {
+  if (!message.has_ack()) return target_.hang_up({"the standby sent something unexpected"});
+  last_ack_ = message.ack();
+  target_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
+  const std::uint64_t lowest_live = last_ack_->lowest_live_cut();
+  cuts_.drop_below(lowest_live);
+  if (!sent_) {
+    const Status usable = check_target(last_ack_->durable());
+    obstacle_ = usable ? "" : usable.error().message;
+    if (!usable) return target_.hang_up(usable.error());
+    link_problem_.clear();
+    sent_ = last_ack_->durable();
+  }
+  sent_->set_next_cut(std::max(sent_->next_cut(), lowest_live));
+  if (sent_->next_cut() > 0) watch_.raise_number(sent_->next_cut() - 1);
+  pump();
+}
+
+void StandIn::pump() {
+  if (!sent_ || last_ack_->is_full()) return;
+  auto has_room = [this] {
+    const ship::proto::Progress& held = last_ack_->durable();
+    return sent_->batches() - held.batches() < kMaxBatchesInFlight &&
+           position() - Lsn{held.exact().lsn()} < kMaxBytesInFlight;
+  };
+  if (position() < end() && has_room()) fetch();
+  while (position() == end() && has_room()) {
+    const cut::CompleteCut* cut = cuts_.first_from(end(), sent_->next_cut());
+    if (cut == nullptr) return;
+    sent_->set_next_cut(cut->cut.number + 1);
+    ship::proto::ToTarget message;
+    ship::proto::DatedCut& dated = *message.mutable_batch()->mutable_after()->mutable_cut();
+    *dated.mutable_name() = wire::name_of(cut->cut);
+    *dated.mutable_at_source() = ship::moment_of(env_.clock, cut->not_before);
+    *dated.mutable_at_target() = target_clock_.at_least(cut->not_before);
+    send(message, {});
+  }
+}
+
+void StandIn::fetch() {
+  if (!collector_) {
+    collector_ = std::make_unique<Collector>(
+        env_, seal_, terms_.volumes,
+        Collector::Events{[this] { pump(); },
+                          [this](const std::vector<Record>& records) {
+                            if (sent_ && records.front().begin == position()) send_records(records);
+                            pump();
+                          }});
+  }
+  if (collector_->fetch(position())) return obstacle_.clear();
+  obstacle_ = collector_->problem();
+  if (!collector_->has_all_tails()) return;
+  obstacle_ = "the standby lacks writes that only its disk holds";
+  if (!rule_holds("mirror-from-the-target")) advance_to(end());
+}
+
+void StandIn::send_records(const std::vector<Record>& records) {
+  ship::proto::ToTarget message;
+  Bytes data;
+  for (const Record& record : records) {
+    if (record.end > end()) break;
+    if (data.size() + record.payload.size() > ship::kMaxBatchBytes ||
+        message.batch().volumes_size() == kMaxPieces) {
+      send(message, std::exchange(data, {}));
+      message.Clear();
+    }
+    advance_to(record.end);
+    if (record.kind == store::RecordKind::kNote) continue;
+    ship::add_piece(*message.mutable_batch(),
+                    {record.extent, record.kind == store::RecordKind::kZero});
+    data += record.payload;
+  }
+  send(message, std::move(data));
+}
+
+// It names no hash: the node may have to write these records again, and they then get other ones.
+void StandIn::advance_to(Lsn lsn) {
+  *sent_->mutable_exact() = ship::to_wire(store::Position{seal_.durable().incarnation(), lsn});
+  sent_->clear_partial();
+  if (lsn >= Lsn{sent_->newest().lsn()}) sent_->clear_newest();
+}
+
+void StandIn::send(ship::proto::ToTarget& message, Bytes data) {
+  sent_->set_batches(sent_->batches() + 1);
+  message.mutable_batch()->mutable_after()->MergeFrom(*sent_);
+  message.mutable_batch()->set_backlog_bytes(end() - position());
+  target_.send(wire::pack(message, std::move(data)));
+}
+
+ship::SenderStatus StandIn::status() const {
+  ship::SenderStatus status{.is_connected = sent_ && obstacle_.empty(), .problem = link_problem_};
+  if (!last_ack_) return status;
+  const ship::proto::Progress& held = last_ack_->durable();
+  status.note(*last_ack_, env_.clock);
+  status.is_target_full = last_ack_->is_full();
+  status.backlog_bytes = end() - std::min(end(), Lsn{held.exact().lsn()});
+  status.oldest_waiting_cut = held.next_cut();
+  return status;
+}
+
+}  // namespace tidemark::mirror

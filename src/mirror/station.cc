@@ -1,0 +1,51 @@
+#include "mirror/station.h"
+
+namespace tidemark::mirror {
+
+Station::Station(env::Env env, cut::Cuts& cuts, std::string node, std::string folder, Group group)
+    : env_(env),
+      cuts_(cuts),
+      node_(std::move(node)),
+      group_(std::move(group)),
+      keeper_(env, std::move(folder), group_.site_nodes,
+              {[this] { on_change(); },
+               [this](const std::string& shard, const Custody& key) { note_key(shard, key); }}),
+      leader_(env, kWardenService, kChannel,
+              {[this] { leader_.send(wire::pack(report_)); }, [](const env::Message&) {}}) {
+  report_.set_version(kVersion);
+  on_change();
+}
+
+void Station::set_leader(const std::string& leader) {
+  if (leader != node_) {
+    warden_.reset();
+  } else if (!warden_) {
+    warden_ = std::make_unique<Warden>(env_, cuts_, group_, report_);
+  }
+  leader_.aim_at(warden_ ? "" : leader);
+}
+
+void Station::set_present(const std::string& shard, bool is_present) {
+  if (is_present ? present_.insert(shard).second : present_.erase(shard) > 0) on_change();
+}
+
+void Station::note_key(const std::string& shard, const Custody& custody) {
+  if (!group_.shards.contains(shard)) return;
+  std::uint64_t& highest = (*report_.mutable_serials())[shard];
+  if (custody.serial() <= highest) return;
+  highest = custody.serial();
+  on_change();
+}
+
+void Station::on_change() {
+  const std::vector<std::uint64_t> orphans = keeper_.orphans();
+  report_.mutable_orphans()->Assign(orphans.begin(), orphans.end());
+  report_.mutable_present()->Assign(present_.begin(), present_.end());
+  warden_ ? warden_->on_reports() : leader_.send(wire::pack(report_));
+}
+
+std::vector<AbsentShard> Station::absent_shards() const {
+  return warden_ ? warden_->absent_shards() : std::vector<AbsentShard>{};
+}
+
+}  // namespace tidemark::mirror

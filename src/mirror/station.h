@@ -1,0 +1,37 @@
+// One source node's part in surviving the loss of another: keeps its neighbours' tails, tells the
+// leader what it sees, and is the warden while it leads. Loop thread only, like all of mirror/.
+#pragma once
+
+#include "mirror/keeper.h"
+#include "mirror/warden.h"
+
+namespace tidemark::mirror {
+
+class Station {
+ public:
+  // Fenced tails are kept in `folder`. `cuts` outlives this.
+  Station(env::Env env, cut::Cuts& cuts, std::string node, std::string folder, Group group);
+
+  void set_leader(const std::string& leader);
+  // Whether this node answers for `shard`. Set it before the shard joins the cuts, and clear it
+  // only after the shard has left them.
+  void set_present(const std::string& shard, bool is_present);
+  void note_key(const std::string& shard, const Custody& custody);
+  // Empty, except at the leader.
+  std::vector<AbsentShard> absent_shards() const;
+
+ private:
+  void on_change();
+
+  env::Env env_;
+  cut::Cuts& cuts_;
+  std::string node_;
+  Group group_;
+  std::set<std::string> present_;
+  proto::Report report_;
+  Keeper keeper_;
+  std::unique_ptr<Warden> warden_;
+  env::Dialer leader_;
+};
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,47 @@
+// A shard's gate, which leaves the cuts while a stand-in may answer for the shard, and joins again.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cut/gate.h"
+
+namespace tidemark::mirror {
+
+class SwitchedGate final : public cut::Gate {
+ public:
+  // Records from `answerable` on count as undecided, so they do not ship: a stand-in could not
+  // follow on from there.
+  explicit SwitchedGate(std::function<Lsn()> answerable) : answerable_(std::move(answerable)) {}
+
+  bool is_joined() const { return gate_ != nullptr; }
+  void join(std::unique_ptr<cut::Gate> gate) {
+    gate_ = std::move(gate);
+    gate_->raise_number(number_);
+  }
+  void leave() { gate_.reset(); }
+
+  cut::Ticket sequence() override { return gate_ ? gate_->sequence() : cut::Ticket{}; }
+  bool may_reply(cut::Ticket ticket) override { return !gate_ || gate_->may_reply(ticket); }
+  void hold(cut::Ticket ticket, Callback<> reply) override {
+    gate_->hold(ticket, std::move(reply));
+  }
+  std::optional<Lsn> first_undecided() const override {
+    const std::optional<Lsn> marked = gate_ ? gate_->first_undecided() : std::nullopt;
+    return std::min(answerable_(), marked.value_or(Lsn{UINT64_MAX}));
+  }
+  void withdraw_before(Lsn lsn) override {
+    if (gate_) gate_->withdraw_before(lsn);
+  }
+  void raise_number(std::uint64_t number) override {
+    number_ = std::max(number_, number);
+    if (gate_) gate_->raise_number(number);
+  }
+
+ private:
+  std::function<Lsn()> answerable_;
+  std::unique_ptr<cut::Gate> gate_;
+  std::uint64_t number_ = 0;
+};
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,93 @@
+#include "mirror/tail.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "mirror/custody.h"
+#include "mirror/run.h"
+#include "wire/record.h"
+
+namespace tidemark::mirror {
+namespace {
+
+constexpr std::uint64_t kRunOverheadBytes = 512;
+constexpr std::uint64_t kRecordOverheadBytes = 32;
+
+std::uint64_t memory_of(const proto::Run& run) {
+  return kRunOverheadBytes + kRecordOverheadBytes * run.sizes_size() + run.data().size();
+}
+
+Bytes checksum_of(ByteView bytes) {
+  XXH64_canonical_t canonical;
+  XXH64_canonicalFromHash(&canonical, XXH3_64bits(bytes.data(), bytes.size()));
+  return {std::begin(canonical.digest), std::end(canonical.digest)};
+}
+
+}  // namespace
+
+Tail::Tail(std::string shard, std::uint64_t id) {
+  summary_.set_format(kVersion);
+  summary_.set_shard(std::move(shard));
+  summary_.set_id(id);
+}
+
+Status Tail::append(proto::Run run) {
+  if (received_ == Lsn{}) {
+    received_ = Lsn{run.begin()};
+    summary_.set_begin(run.begin());
+    summary_.set_end(run.begin());
+  }
+  if (Lsn{run.begin()} != received_ || end_of(run) < received_) {
+    return fail("its records do not follow on");
+  }
+  received_ = end_of(run);
+  if (run.is_whole()) summary_.set_end(std::to_underlying(received_));
+  memory_bytes_ += memory_of(run);
+  runs_.push_back(std::move(run));
+  return {};
+}
+
+void Tail::trim(Lsn lsn, Lsn durable) {
+  summary_.set_durable(std::max(summary_.durable(), std::to_underlying(durable)));
+  while (!runs_.empty() && end_of(runs_.front()) <= std::min(lsn, end())) {
+    summary_.set_begin(std::to_underlying(end_of(runs_.front())));
+    memory_bytes_ -= memory_of(runs_.front());
+    runs_.pop_front();
+  }
+}
+
+proto::Tail Tail::part(Lsn from, std::uint64_t max_bytes) const {
+  proto::Tail part = summary_;
+  std::uint64_t bytes = 0;
+  for (auto run = std::ranges::upper_bound(runs_, from, {}, end_of);
+       run != runs_.end() && Lsn{run->begin()} < end() && bytes < max_bytes; ++run) {
+    *part.add_runs() = *run;
+    bytes += memory_of(*run);
+  }
+  return part;
+}
+
+Bytes Tail::encode() const {
+  Bytes file = part(Lsn{}, UINT64_MAX).SerializeAsString();
+  file += checksum_of(file);
+  return file;
+}
+
+Result<Tail> Tail::decode(ByteView file) {
+  const ByteView content =
+      file.substr(0, file.size() - std::min(file.size(), sizeof(XXH64_hash_t)));
+  proto::Tail stored;
+  if (file.substr(content.size()) != checksum_of(content) ||
+      !stored.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
+    return fail("it is damaged or incomplete");
+  }
+  TRY(wire::check_format("it", stored.format(), kVersion));
+  Tail tail(stored.shard(), stored.id());
+  for (proto::Run& run : *stored.mutable_runs()) TRY(tail.append(std::move(run)));
+  stored.clear_runs();
+  tail.summary_ = stored;
+  return tail;
+}
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,201 @@
+#include "mirror/warden.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+
+namespace tidemark::mirror {
+namespace {
+
+constexpr Nanos kLookDelay = 10ms;  // Gathers the reports of one event.
+constexpr Nanos kLookInterval = 500ms;
+constexpr Nanos kCalmLookInterval = 5s;
+constexpr Nanos kNameAfter = 1500ms;  // A shard that has been absent for less may only be starting.
+
+}  // namespace
+
+Warden::Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::Report& own)
+    : env_(env),
+      cuts_(cuts),
+      group_(group),
+      own_(own),
+      timer_(env.loop.timer([this] { look(); })),
+      callers_(env.network, kWardenService,
+               {[this](const env::Peer& peer) {
+                  return !peer.is_operator && group_.site_nodes.contains(peer.name);
+                },
+                [this](wire::CallerId caller, proto::Report report, const Bytes&) {
+                  if (report.version() != kVersion) return;
+                  reports_[caller] = std::move(report);
+                  on_reports();
+                },
+                [this](wire::CallerId caller) {
+                  reports_.erase(caller);
+                  on_reports();
+                }}) {
+  for (const auto& [shard, configured] : group.shards) cases_[shard];
+  on_reports();
+}
+
+void Warden::on_reports() {
+  std::set<std::string_view> present(own_.present().begin(), own_.present().end());
+  orphans_ = {own_.orphans().begin(), own_.orphans().end()};
+  for (const auto& [caller, report] : reports_) {
+    present.insert(report.present().begin(), report.present().end());
+    orphans_.insert(report.orphans().begin(), report.orphans().end());
+  }
+  for (auto& [shard, state] : cases_) {
+    if (!present.contains(shard)) {
+      state.absent_since = state.absent_since.value_or(env_.clock.steady());
+      continue;
+    }
+    state.absent_since.reset();
+    state.collector.reset();
+    state.stand_in.reset();
+  }
+  look_soon();
+}
+
+void Warden::look_soon() {
+  if (!std::exchange(has_news_, true) && !is_looking_) timer_->set(kLookDelay);
+}
+
+void Warden::look() {
+  // Only a serial that was known before the read began can show that etcd went backwards.
+  auto note_serials = [this](const proto::Report& report) {
+    for (const auto& [shard, serial] : report.serials()) {
+      const auto state = cases_.find(shard);
+      if (state == cases_.end()) continue;
+      state->second.highest_serial = std::max(state->second.highest_serial, serial);
+    }
+  };
+  note_serials(own_);
+  for (const auto& [caller, report] : reports_) note_serials(report);
+
+  is_looking_ = true;
+  has_news_ = false;
+  env_.etcd.get_prefix(kKeyPrefix, lifetime_.guard([this](auto entries) {
+    is_looking_ = false;
+    const bool is_calm = entries && std::ranges::none_of(cases_, [](const auto& entry) {
+                           return entry.second.absent_since.has_value();
+                         });
+    timer_->set(has_news_ ? kLookDelay : is_calm ? kCalmLookInterval : kLookInterval);
+    etcd_problem_ = entries ? "" : entries.error().message;
+    if (entries) on_keys(std::move(*entries));
+  }));
+}
+
+void Warden::on_keys(std::map<std::string, env::Entry> entries) {
+  bool went_back = false;
+  for (auto& [shard, state] : cases_) {
+    const env::Entry& entry = entries[key_of(shard)];
+    if (!state.key.is(entry)) {
+      state.collector.reset();
+      state.stand_in.reset();
+      const auto key = parse_key(shard, entry);
+      if (!key) return void(etcd_problem_ = key.error().message);
+      state.key = *key;
+    }
+    const std::uint64_t serial = state.key.custody.serial();
+    went_back |= serial < state.highest_serial && state.stale_value != entry.value;
+    state.highest_serial = std::max(state.highest_serial, serial);
+  }
+  went_back &= rule_holds("void-when-etcd-goes-back");
+  if (went_back) env_.log.warn("etcd has gone backwards: voiding every seal and mirror");
+
+  for (auto& [shard, state] : cases_) {
+    if (went_back) state.stale_value = state.key.entry.value;
+    if (state.stale_value != state.key.entry.value) {
+      state.stale_value.reset();
+      if (state.absent_since) act(shard, state);
+      continue;
+    }
+    state.collector.reset();
+    state.stand_in.reset();
+    Custody voided = state.key.custody;
+    voided.set_is_void(true);
+    write(shard, state, voided);
+  }
+}
+
+void Warden::act(const std::string& shard, Case& absent) {
+  Custody custody = absent.key.custody;
+  if (custody.epoch() != group_.epoch || custody.is_void()) return;
+  const StandIn::Shard& configured = group_.shards.at(shard);
+  const auto orphaned = std::ranges::count_if(
+      custody.tails(), [this](const auto& tail) { return orphans_.contains(tail.id()); });
+  const int needed = rule_holds("no-tail-is-lost") ? custody.tails_size() : 1;
+
+  if (custody.state() == Custody::MIRRORED && orphaned >= needed) {
+    custody.set_state(Custody::TAKING_OVER);
+    write(shard, absent, custody);
+  } else if (custody.state() == Custody::TAKING_OVER) {
+    if (absent.collector) return seal_if_fenced(shard, absent);
+    env_.log.warn("{}: its node is away; taking over from its neighbours", shard);
+    absent.collector = std::make_unique<Collector>(
+        env_, custody, configured.terms.volumes,
+        Collector::Events{[this, &shard, &absent] { seal_if_fenced(shard, absent); }});
+  } else if (custody.state() == Custody::SEALED && !absent.stand_in) {
+    env_.log.info("{}: is sealed; standing in for its node", shard);
+    absent.stand_in =
+        std::make_unique<StandIn>(env_, cuts_, configured, absent.key, [this, &absent] {
+          look_soon();
+          absent.stand_in.reset();
+        });
+  }
+}
+
+void Warden::seal_if_fenced(const std::string& shard, Case& absent) {
+  const Collector& collector = *absent.collector;
+  if (rule_holds("no-tail-is-lost") ? !collector.has_all_tails() : !collector.has_all_answers()) {
+    return;
+  }
+  Custody sealed = absent.key.custody;
+  sealed.set_state(Custody::SEALED);
+  sealed.set_end(std::to_underlying(collector.end()));
+  write(shard, absent, sealed);
+}
+
+// Whatever the outcome, the next look shows it.
+void Warden::write(const std::string& shard, Case& absent, Custody next) {
+  if (std::exchange(absent.is_writing, true)) return;
+  next.set_format(kVersion);
+  next.set_serial(absent.highest_serial + 1);
+  env_.etcd.compare_and_swap(key_of(shard), absent.key.entry.revision, next.SerializeAsString(),
+                             lifetime_.guard([this, &absent](const auto&) {
+                               absent.is_writing = false;
+                               look_soon();
+                             }));
+}
+
+std::string Warden::obstacle_of(const Case& absent) const {
+  const Custody& custody = absent.key.custody;
+  if (absent.stand_in) return absent.stand_in->obstacle();
+  if (!etcd_problem_.empty()) return "etcd failed: " + etcd_problem_;
+  if (custody.is_void()) return "etcd has gone backwards";
+  if (custody.epoch() != group_.epoch || custody.state() == Custody::ALONE) {
+    return "it was not mirrored";
+  }
+  if (absent.collector) return absent.collector->problem();
+  for (const proto::TailName& tail : custody.tails()) {
+    if (orphans_.contains(tail.id())) continue;
+    return fmt::format("its neighbour {} is away, has restarted or still hears from it",
+                       tail.node());
+  }
+  return "the takeover has not finished";
+}
+
+std::vector<AbsentShard> Warden::absent_shards() const {
+  std::vector<AbsentShard> shards;
+  for (const auto& [shard, state] : cases_) {
+    if (!state.absent_since) continue;
+    const bool is_overdue = env_.clock.steady() - *state.absent_since >= kNameAfter;
+    if (!state.stand_in && !is_overdue) continue;
+    shards.push_back({shard,
+                      state.stand_in ? std::optional(state.stand_in->status()) : std::nullopt,
+                      is_overdue ? obstacle_of(state) : ""});
+  }
+  return shards;
+}
+
+}  // namespace tidemark::mirror

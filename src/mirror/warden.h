@@ -1,0 +1,69 @@
+// The source leader's care of shards whose nodes are away: takes over those that were mirrored,
+// and stands in for those that are sealed. All that it knows is in etcd and at the neighbours, so
+// a new leader carries on, and two leaders at once cost only time.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "mirror/stand_in.h"
+#include "wire/callers.h"
+
+namespace tidemark::mirror {
+
+struct Group {
+  std::uint64_t epoch = 0;
+  std::set<std::string> site_nodes;
+  std::map<std::string, StandIn::Shard> shards;
+};
+
+struct AbsentShard {
+  std::string name;
+  std::optional<ship::SenderStatus> shipping;  // If it has a stand-in.
+  std::string obstacle;                        // Why it stalls the recovery point, if it does.
+};
+
+class Warden {
+ public:
+  // `group` and `own`, which is this node's report, outlive it.
+  Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::Report& own);
+
+  // Call when `own` has changed. No shard that it names has a stand-in when this returns.
+  void on_reports();
+  std::vector<AbsentShard> absent_shards() const;
+
+ private:
+  struct Case {
+    KeyState key;
+    std::optional<Nanos> absent_since;
+    std::uint64_t highest_serial = 0;
+    std::optional<Bytes> stale_value;  // What the key held when etcd was seen to go backwards.
+    bool is_writing = false;
+    std::unique_ptr<Collector> collector;
+    std::unique_ptr<StandIn> stand_in;
+  };
+
+  void look_soon();
+  void look();
+  void on_keys(std::map<std::string, env::Entry> entries);
+  void act(const std::string& shard, Case& absent);
+  void seal_if_fenced(const std::string& shard, Case& absent);
+  void write(const std::string& shard, Case& absent, Custody next);
+  std::string obstacle_of(const Case& absent) const;
+
+  env::Env env_;
+  cut::Cuts& cuts_;
+  const Group& group_;
+  const proto::Report& own_;
+  std::map<wire::CallerId, proto::Report> reports_;
+  std::set<std::uint64_t> orphans_;
+  std::map<std::string, Case> cases_;  // One for each shard.
+  bool is_looking_ = false;
+  bool has_news_ = false;
+  std::string etcd_problem_;
+  std::unique_ptr<env::Timer> timer_;
+  wire::Callers<proto::Report> callers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::mirror
