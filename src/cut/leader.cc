@@ -7,7 +7,6 @@
 namespace tidemark::cut {
 namespace {
 
-constexpr Nanos kVouchTimeout = 200ms;
 constexpr Nanos kNameBlockersAfter = 1s;
 constexpr std::uint64_t kMostQueuedBytes = 64 * kKiB;  // Past it, the member is dropped.
 
@@ -160,7 +159,7 @@ std::vector<std::uint32_t> Leader::unready_shards() const {
 
 void Leader::time_out_cuts(Nanos now) {
   const auto oldest = tally_.oldest_open();
-  if (!oldest || now < *oldest + kVouchTimeout) return;
+  if (!oldest || now < *oldest + vouch_timeout(options_.site_nodes.size())) return;
   const auto missing = (holding_.is_open(*oldest) ? holding_ : tally_).missing(*oldest);
   for (const std::uint32_t shard : missing) last_declined_[shard] = now;
   for (auto& [node, session] : sessions_) {
@@ -188,12 +187,13 @@ void Leader::advance() {
     schedule_.update_idleness(now);
   }
   // An announcement that is nearly due rides with the outcomes, which saves a message.
-  const Nanos early = news.outcomes().empty() ? 0ns : schedule_.notice();
+  const Nanos early = news.outcomes().empty() ? 0ns : schedule_.lead();
   if (ready_ && now + early >= schedule_.announce_by()) announce(now, *news.mutable_announcement());
   if (news.has_announcement() || !news.outcomes().empty()) broadcast(news);
 
   Nanos next = ready_ ? schedule_.announce_by() : Nanos::max();
-  if (const auto oldest = tally_.oldest_open()) next = std::min(next, *oldest + kVouchTimeout);
+  if (const auto oldest = tally_.oldest_open())
+    next = std::min(next, *oldest + vouch_timeout(options_.site_nodes.size()));
   if (next == Nanos::max()) return timer_->cancel();
   if (std::exchange(timer_target_, next) != next || !timer_->is_set()) {
     timer_->set(std::max(next - now, 0ns));

@@ -17,7 +17,7 @@ constexpr Nanos kDelayAfterRefusal = 1s;
 Member::Member(env::Env env, const Options& options)
     : env_(env),
       options_(options),
-      timeline_(env, bound_, options.hold_limit,
+      timeline_(env, bound_, options,
                 {.on_gates_changed = [this] { claim(); },
                  .on_check_due = [this] { probe_soon(); },
                  .on_verdict = [this](Nanos time, bool vouches) { send_verdict(time, vouches); },

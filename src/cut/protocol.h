@@ -16,6 +16,9 @@ inline constexpr std::uint32_t kVersion = 1;
 // Nodes spread their probes over this long, so that they do not queue at the leader.
 constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }
 
+// How long the leader waits for verdicts. It takes longer to hear a large site.
+constexpr Nanos vouch_timeout(std::size_t nodes) { return 200ms + 20 * probe_spread(nodes); }
+
 std::uint64_t hash_shards(const std::vector<std::string>& sorted_shards);
 
 // What these return is safe to compute with: no time or number is near an overflow.

@@ -55,6 +55,12 @@ Nanos Schedule::notice() const {
   return uses_barriers_ ? 0ns : kLeastNotice + widest_bound_ + probe_spread(nodes_);
 }
 
+// A large site takes long to tell. An idle one must be free to cut soon after its first write.
+Nanos Schedule::lead() const {
+  if (uses_barriers_ || idle_) return notice();
+  return std::max(notice(), kPeriodPerNode * static_cast<std::int64_t>(nodes_) / 2);
+}
+
 Schedule::Next Schedule::take_next(Nanos now) {
   const Nanos time = std::max(last_time_ + period(), now + notice());
   if (recent_.replies > 0 && recent_.cuts > 0) {

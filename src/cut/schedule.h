@@ -28,7 +28,8 @@ class Schedule {
   Nanos last_complete() const { return last_complete_; }
   // How long before its time a cut must be announced.
   Nanos notice() const;
-  Nanos announce_by() const { return last_time_ + period() - notice(); }
+  Nanos lead() const;  // How long before its time it usually is.
+  Nanos announce_by() const { return last_time_ + period() - lead(); }
   Next take_next(Nanos now);
 
  private:

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/rules.h"
+#include "cut/protocol.h"
 #include "cut/shard_gate.h"
 
 namespace tidemark::cut {
@@ -13,24 +14,26 @@ using State = OpenCut::State;
 
 constexpr std::size_t kMostOpenCuts = 64;
 constexpr int kMostChecks = 48;
-constexpr Nanos kDecisionTimeout = 300ms;  // From the mark. The leader's own is shorter.
+constexpr Nanos kOutcomeGrace = 100ms;  // Past the leader's own timeout.
 
 // When the timer has work for this cut.
-Nanos next_step(const OpenCut& cut) {
+Nanos next_step(const OpenCut& cut, Nanos decision_timeout) {
   if (cut.spoiled) return Nanos::min();
   if (cut.state == State::kAnnounced) return cut.window.opens;
-  const Nanos timeout = cut.marked_at + kDecisionTimeout;
+  const Nanos timeout = cut.marked_at + decision_timeout;
   return cut.state == State::kMarked && !cut.is_barrier ? std::min(cut.window.closes, timeout)
                                                         : timeout;
 }
 
 }  // namespace
 
-Timeline::Timeline(env::Env env, const ClockBound& bound, Nanos hold_limit, Events events)
+Timeline::Timeline(env::Env env, const ClockBound& bound, const Options& options, Events events)
     : env_(env),
       bound_(bound),
       events_(std::move(events)),
-      holds_(env, hold_limit, [this](Ticket ticket) { note_reply(ticket, env_.clock.steady()); }),
+      decision_timeout_(vouch_timeout(options.site_nodes.size()) + kOutcomeGrace),
+      holds_(env, options.hold_limit,
+             [this](Ticket ticket) { note_reply(ticket, env_.clock.steady()); }),
       timer_(env.loop.timer([this] { advance(); })) {}
 
 // A gate's event may add or destroy gates.
@@ -241,7 +244,7 @@ void Timeline::advance() {
   const Nanos now = env_.clock.steady();
   bool check_due = false;
   for (OpenCut& cut : cuts_) {
-    if (cut.state != State::kAnnounced && now >= cut.marked_at + kDecisionTimeout) {
+    if (cut.state != State::kAnnounced && now >= cut.marked_at + decision_timeout_) {
       cut.spoiled = true;
     }
     if (cut.spoiled) {
@@ -262,7 +265,7 @@ void Timeline::advance() {
 void Timeline::set_timer() {
   if (cuts_.empty() && !gates_have_news_) return timer_->cancel();
   Nanos next = gates_have_news_ ? Nanos::min() : Nanos::max();
-  for (const OpenCut& cut : cuts_) next = std::min(next, next_step(cut));
+  for (const OpenCut& cut : cuts_) next = std::min(next, next_step(cut, decision_timeout_));
   const Nanos now = env_.clock.steady();
   timer_->set(std::max(next, now) - now);
 }

@@ -25,7 +25,7 @@ class Timeline {
     Callback<> on_request;  // Once after each watch_requests().
   };
 
-  Timeline(env::Env env, const ClockBound& bound, Nanos hold_limit, Events events);
+  Timeline(env::Env env, const ClockBound& bound, const Options& options, Events events);
 
   // For the gates. Of the gates' events, these call only head and on_marked.
   void add_gate(std::uint32_t shard, ShardGate& gate);
@@ -74,6 +74,7 @@ class Timeline {
   env::Env env_;
   const ClockBound& bound_;
   Events events_;
+  Nanos decision_timeout_;  // From the mark.
   std::map<std::uint32_t, ShardGate*> gates_;
   std::deque<OpenCut> cuts_;  // By ticket. When it is full, announcements are declined.
   Holds holds_;

@@ -138,6 +138,7 @@ void Connection::read_slice() {
 
 void Connection::enqueue(Frame frame) {
   if (writing_ == Writing::kBroken) return;
+  has_spoken_ |= frame.kind == FrameKind::kMessage;
   auto add = [this](Bytes piece) {
     if (!pieces_.empty() && pieces_.back().size() + piece.size() <= kSmallBytes) {
       pieces_.back() += piece;

@@ -60,6 +60,8 @@ class Connection {
   bool is_paused() const { return is_paused_; }
   // Whether anything has arrived since the last call, read or not.
   bool has_heard();
+  // Whether a message has been queued since the last call.
+  bool has_spoken() { return std::exchange(has_spoken_, false); }
   // TCP is connected, and the peer's first frame is still to come.
   bool awaits_greeting() const { return tls_ && greeting_timer_; }
 
@@ -95,6 +97,7 @@ class Connection {
   bool is_paused_ = false;
   std::uint64_t bytes_heard_ = 0;
 
+  bool has_spoken_ = false;
   Writing writing_ = Writing::kNotYet;
   std::deque<Bytes> pieces_;   // Not yet encrypted.
   std::size_t encrypted_ = 0;  // Of the first piece.

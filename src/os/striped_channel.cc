@@ -168,7 +168,8 @@ void StripedChannel::tick() {
   if (std::ranges::all_of(stripes_, is_paused)) return close({"the peer skipped a message"});
   for (Stripe& stripe : stripes_) {
     Connection& connection = *stripe.connection;
-    if (connection.is_idle()) connection.send({.kind = FrameKind::kKeepAlive});
+    if (!connection.has_spoken() && connection.is_idle())
+      connection.send({.kind = FrameKind::kKeepAlive});
     const bool is_excused =
         connection.is_paused() || (waits_its_turn_ && connection.awaits_greeting());
     stripe.silent_ticks = connection.has_heard() || is_excused ? 0 : stripe.silent_ticks + 1;

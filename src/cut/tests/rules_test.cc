@@ -15,7 +15,7 @@ TEST(CutRules, ARequestPastTheMarkIsHeldThoughLatestMovesBack) {
   Site site(0);
   const env::Env env = site.world.add_machine("alone", "east").env();
   ClockBound bound;
-  Timeline timeline(env, bound, 2ms, {[] {}, [] {}, [](Nanos, bool) {}, [] {}});
+  Timeline timeline(env, bound, Options{}, {[] {}, [] {}, [](Nanos, bool) {}, [] {}});
   ShardGate gate(timeline, 0, {.head = [] { return Lsn{}; }});
   const Nanos start = env.clock.steady();  // The leader's clock reads the same.
   bound.add({start - 1ms, start, start});
