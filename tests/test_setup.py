@@ -156,7 +156,8 @@ def test_certificates_are_renewed_under_load_with_no_restart(group):
             for port in [7400, 7401, 7402]:  # The node, and etcd for clients and for peers.
                 with context.wrap_socket(socket.create_connection((host, port)),
                                          server_hostname=host) as connection:
-                    yield ssl.cert_time_to_seconds(str((connection.getpeercert() or {})["notAfter"]))
+                    shown = connection.getpeercert() or {}
+                    yield ssl.cert_time_to_seconds(str(shown["notAfter"]))
 
     old = max(expiries())
     with subprocess.Popen(group.workload("load", "east", rate=500, duration="6s")) as load:

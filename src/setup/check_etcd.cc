@@ -12,7 +12,7 @@ namespace {
 
 using enum Verdict;
 
-// Twice what either Tidemark or the advised flags ever keep.
+// Over twice what Tidemark, or etcd with the advised flags, keeps at 40 commits a second.
 constexpr std::int64_t kLongHistory = 50'000;
 constexpr const char* kCompactionFlags =
     "start etcd with --auto-compaction-mode revision --auto-compaction-retention 10000";

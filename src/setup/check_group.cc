@@ -22,6 +22,7 @@ void check_nodes(const config::Config& config, const Visit& visit, Report& repor
   const std::string topic = visit.site + " nodes";
   if (!visit.answers.silent.empty()) {
     std::vector<std::string> names;
+    names.reserve(visit.answers.silent.size());
     for (const auto& [name, reason] : visit.answers.silent) names.push_back(name);
     const auto& [first, reason] = *visit.answers.silent.begin();
     report.add(kFailure, topic, "no answer from {} ({}). Start tidemark@{}, and open {}",
