@@ -14,16 +14,17 @@ kernel drops the mounts and loop devices. No teardown order is left to get wrong
 
 | Test | Result |
 |---|---|
-| Rolling disaster, `DISASTERS=20` | All 20 passed the checker, with 1,458 to 1,938 lag samples each from both sites, none understated. Each lost 8.1 to 8.3 s of writes, of which 8 s were the outage. |
+| Rolling disaster, `DISASTERS=20` | All 20 passed the checker, with 1,458 to 1,938 lag samples each from both sites, none understated. Each lost 8.1 to 8.3 s of writes, of which 8 s were the outage. All 20 passed again once the target kept two copies. |
 | A half-received cycle | In that run, seed 17 left the four shards waiting for cuts 139, 138, 139 and 138. One in 20 is luck, so another test sends one 15 MiB write over 1 MB/s, cuts the link once the west has journaled over 1 MiB of it, and finds none of it after promotion. |
 | PostgreSQL | Recovers, passes the page-LSN check and pg_amcheck, and takes new writes. The same data with an earlier WAL fails both checks, **and PostgreSQL starts on it all the same**. |
 | Dovecot, 12 runs | 122 accepted, 87 to 89 of them before the recovery point, 88 to 90 served, all whole. |
+| Linux 6.1's nbd driver with ext4 (`tools/qemu-nbd-client`) | Of four ways to attach, only `qemu-nbd` rode through restarts. All 124 synced files of the four were on the promoted site, and e2fsck found nothing. |
 
 ## What went wrong
 
 - **A node's certificate could promote.** The nodes refused its order, and `promote` printed that
   refusal, but it had already swapped the record in etcd, and the nodes followed the record. The command
-  had checked only the certificate's file name. It must check the role. etcd still takes any
+  had checked only the certificate's file name. It now checks the role. etcd still takes any
   certificate of the group ([security](../docs/security.md)). Closing that needs epochs signed by an
   operator's key, or etcd's roles, which its JSON gateway does not allow with our certificates.
 - **Wrong guess: what Dovecot serves after recovery is final.** The first run failed because message

@@ -13,7 +13,7 @@ from harness import Lab, run
 # Written from docs/formats/channel.md and the .proto files, since `tidemark` checks first.
 PREAMBLE = b"TMCH" + struct.pack("<I", 1)
 FRAME = struct.Struct("<BQII")
-MESSAGE, HELLO, REFUSAL = 1, 2, 4
+MESSAGE, HELLO, REFUSAL, KEEP_ALIVE = 1, 2, 4, 5
 FREEZE = b"\x08\x01\x20\x01"
 ENTER_EPOCH_2 = b"\x08\x01\x1a\x08\x08\x02\x12\x04west"
 
@@ -23,7 +23,8 @@ class Refused(Exception):
 
 
 def ask(lab: Lab, identity: Path | None, request: bytes = b"", service: bytes = b"admin") -> bytes:
-    """Sends one message to west-0, showing IDENTITY.crt, and gives the answer."""
+    """Sends one message to west-0, showing IDENTITY.crt, and gives the answer. That is empty if
+    the node keeps the channel open without answering."""
     context = ssl.create_default_context(cafile=lab.dir / "tls" / "ca.crt")
     context.check_hostname = False
     if identity:
@@ -39,7 +40,7 @@ def ask(lab: Lab, identity: Path | None, request: bytes = b"", service: bytes = 
         while header := stream.read(FRAME.size):
             kind, _, head, body = FRAME.unpack(header)
             content = stream.read(head + body)
-            if kind == MESSAGE:
+            if kind in (MESSAGE, KEEP_ALIVE):
                 return content
             if kind == REFUSAL:
                 raise Refused(content.decode())
@@ -107,9 +108,10 @@ def test_promote_with_a_nodes_certificate_under_another_name_changes_nothing(lab
     assert_still_the_standby(lab)
 
 
-def test_only_the_other_sites_nodes_may_ship(lab):
-    lab.up()
-    for identity in ("operator", "west-1"):
+def test_only_the_source_and_the_other_copy_may_ship(lab):
+    lab.up(standby_nodes=3)
+    assert ask(lab, lab.dir / "tls" / "east-0", service=b"ship/mbx000") == b""
+    for identity in ("operator", "west-2"):
         with pytest.raises(Refused):
             ask(lab, lab.dir / "tls" / identity, service=b"ship/mbx000")
 

@@ -29,10 +29,11 @@ def mail_load(lab: Lab, **options):
 
 
 def shards(lab: Lab, site: str) -> dict[str, dict[str, int]]:
-    """Each shard's progress, from `status --details`."""
+    """The progress of each shard's furthest copy, from `status --details`."""
     nodes = json.loads(lab.tidemark("status", site=site, json=True, details=True).stdout)["nodes"]
-    return {shard["name"]: {key: int(shard[key]) for key in ("next_cut", "journaled_bytes")}
-            for node in nodes.values() for shard in node["shards"]}
+    copies = [copy for node in nodes.values() for copy in node["shards"]]
+    return {copy["name"]: {key: int(copy[key]) for key in ("next_cut", "journaled_bytes")}
+            for copy in sorted(copies, key=lambda copy: int(copy["journaled_bytes"]))}
 
 
 def assert_takes_writes(lab: Lab) -> None:
