@@ -137,6 +137,7 @@ wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record, const SiteSta
   epoch.set_number(record.epoch().number() + 1);
   epoch.set_source_site(options_.site);
   *epoch.mutable_parent_cut() = record.committed();
+  if (options_.back_to.number() != 0) *epoch.mutable_back_to() = options_.back_to;
   epoch.set_promoted_by(options_.by);
   epoch.set_promoted_at_unix_s(env_.clock.wall() / 1s);
   epoch.set_is_planned(options_.planned_from_cut != 0);

@@ -18,6 +18,7 @@ struct PromotionOptions {
   bool without_etcd = false;
   // For a switchover: any cut from this on holds all that the source acknowledged.
   std::uint64_t planned_from_cut = 0;
+  wire::CutName back_to;  // If set: a point of the history, from history::SiteDrill::reserve().
 };
 
 class Promotion {

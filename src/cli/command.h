@@ -17,6 +17,12 @@ CLI::App& add_command(CLI::App& app, const std::string& name, const std::string&
 CLI::App& add_site_command(CLI::App& app, const std::string& name, const std::string& description,
                            std::function<Status(const Target&)> run);
 
+// The NBD URI of one of a node's exports.
+std::string uri_of(const config::Node& node, const std::string& volume);
+
+void add_certs_command(CLI::App& app);
+void add_doctor_command(CLI::App& app);
+void add_init_command(CLI::App& app);
 void add_exports_command(CLI::App& app);
 void add_limit_command(CLI::App& app);
 void add_node_command(CLI::App& app);

@@ -6,16 +6,19 @@
 #include "config/address.h"
 
 namespace tidemark::cli {
-namespace {
 
 std::string uri_of(const config::Node& node, const std::string& volume) {
   if (node.nbd_address) {
-    return fmt::format("nbd://{}/{}", config::format_address(*node.nbd_address), volume);
+    config::Address address = *node.nbd_address;
+    if (config::is_wildcard(address)) address.host = node.address.host;
+    return fmt::format("nbd://{}/{}", config::format_address(address), volume);
   }
   constexpr auto kPathCharacters = boost::urls::unreserved_chars + '/';
   return fmt::format("nbd+unix:///{}?socket={}", volume,
                      boost::urls::encode(node.nbd_socket, kPathCharacters));
 }
+
+namespace {
 
 Status print_exports(const Target& target) {
   const auto opened = Session::open(target);

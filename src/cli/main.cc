@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
+#include "cli/drill_command.h"
 
 int main(int argc, char** argv) try {
   using namespace tidemark::cli;
@@ -10,6 +11,9 @@ int main(int argc, char** argv) try {
                "tidemark");
   app.set_version_flag("--version", "tidemark " TIDEMARK_VERSION);
   app.require_subcommand(1);
+  add_init_command(app);
+  add_doctor_command(app);
+  add_certs_command(app);
   add_node_command(app);
   add_status_command(app);
   add_exports_command(app);
@@ -18,6 +22,7 @@ int main(int argc, char** argv) try {
   add_rejoin_command(app);
   add_switchover_command(app);
   add_limit_command(app);
+  add_rehearsal_commands(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 } catch (const std::exception& error) {

@@ -1,5 +1,6 @@
 #include "admin/promotion.h"
 #include "cli/command.h"
+#include "cli/drill_command.h"
 #include "config/quantity.h"
 
 namespace tidemark::cli {
@@ -8,6 +9,7 @@ namespace {
 struct PromoteOptions {
   bool yes = false;
   bool without_etcd = false;
+  std::optional<std::string> at;
 };
 
 void say_what_is_lost(const admin::SiteStatus& status) {
@@ -31,14 +33,19 @@ Status promote(const Target& target, const PromoteOptions& options) {
   const auto opened = Session::open(target);
   TRY(opened);
   Session& session = **opened;
+  const auto back_to = options.at ? reserve_point(session, *options.at) : wire::CutName{};
+  TRY(back_to);
   auto confirm = [&](const admin::SiteStatus& status) {
-    say_what_is_lost(status);
+    if (!options.at) say_what_is_lost(status);
     return options.yes;
   };
   std::optional<admin::Promotion> promotion;
   const auto epoch = session.await<Result<wire::Epoch>>([&](auto done) {
     promotion.emplace(session.env(), session.config(),
-                      admin::PromotionOptions{target.site, target.identity, options.without_etcd},
+                      admin::PromotionOptions{.site = target.site,
+                                              .by = target.identity,
+                                              .without_etcd = options.without_etcd,
+                                              .back_to = *back_to},
                       admin::Promotion::Events{confirm, done});
   });
   TRY(epoch);
@@ -55,6 +62,7 @@ void add_promote_command(CLI::App& app) {
       add_site_command(app, "promote", "Make the standby the source, at its committed cut",
                        [options](const Target& target) { return promote(target, *options); });
   command.add_flag("--yes", options->yes, "Do it. Without this, only say what would be lost");
+  command.add_option("--at", options->at, R"(Go back to "2027-01-05T09:30:00Z" or "10min ago")");
   command.add_flag("--without-etcd", options->without_etcd,
                    "The site's etcd is gone for good: decide among the nodes");
 }

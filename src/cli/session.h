@@ -2,12 +2,11 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "admin/site_status.h"
 #include "config/config.h"
-#include "os/runtime.h"
+#include "os/await.h"
 
 namespace tidemark::cli {
 
@@ -40,13 +39,7 @@ class Session {
   // Calls `start` with a callback, and runs the loop until that is given a T.
   template <typename T, typename Start>
   T await(Start start) {
-    std::optional<T> outcome;
-    start([&](T value) {
-      outcome = std::move(value);
-      runtime_->stop();
-    });
-    while (!outcome) runtime_->run();
-    return std::move(*outcome);
+    return os::await<T>(*runtime_, std::move(start));
   }
 
  private:

@@ -50,6 +50,15 @@ struct Shard {
 
 // Whether a source shard sends its newest records to two other nodes of its site before answering.
 enum class Mirrors { kAuto, kOn, kOff };
+// Going back in time at the target. Sizes are for each copy of a shard.
+struct History {
+  Nanos window{};  // Zero: keep none.
+  Nanos interval = 1min;
+  std::uint64_t size = 64 * kGiB;
+  // For each drill or verify.
+  std::uint64_t view_size = 64 * kGiB;
+  std::uint64_t view_memory = 256 * kMiB;
+};
 
 struct Config {
   std::string group;
@@ -68,6 +77,7 @@ struct Config {
   // Each is per shard.
   std::uint64_t journal_size = 256 * kMiB;
   std::uint64_t save_size = 4 * kGiB;  // Most old content kept for cycles held by reference.
+  History history;
 
   std::map<std::string, Site> sites;  // Exactly two.
   std::map<std::string, Node> nodes;

@@ -74,6 +74,15 @@ void read_storage(const Field& table, Config& config) {
   if (const Field field = table["save_size"]) config.save_size = field.size("0 B", "1 PiB");
 }
 
+void read_history(const Field& table, History& history) {
+  table.allow_only({"window", "interval", "size", "view_size", "view_memory"});
+  if (const Field field = table["window"]) history.window = field.duration("0 s", "8760 h");
+  if (const Field field = table["interval"]) history.interval = field.duration("250 ms", "24 h");
+  if (const Field field = table["size"]) history.size = field.size("1 MiB", "1 PiB");
+  if (const Field field = table["view_size"]) history.view_size = field.size("1 MiB", "1 PiB");
+  if (const Field field = table["view_memory"]) history.view_memory = field.size("1 MiB", "1 TiB");
+}
+
 }  // namespace
 
 Result<Config> parse_config(std::string_view text, const std::string& path) {
@@ -84,13 +93,14 @@ Result<Config> parse_config(std::string_view text, const std::string& path) {
   if (error) return fail("{}: cannot find its folder: {}", path, error.message());
 
   const Field root(source, *table);
-  root.allow_only(
-      {"group", "first_source", "tls_dir", "replication", "storage", "sites", "nodes", "shards"});
+  root.allow_only({"group", "first_source", "tls_dir", "replication", "storage", "history", "sites",
+                   "nodes", "shards"});
   Config config{.group = root["group"].name()};
   const Field tls_dir = root["tls_dir"];
   config.tls_dir = tls_dir ? tls_dir.path() : source.resolve("tls");
   read_replication(root["replication"], config);
   read_storage(root["storage"], config);
+  read_history(root["history"], config.history);
   Claims claims;
   read_sites(root["sites"], claims, config);
   config.first_source = root["first_source"].one_of(names_in(config.sites), "a site");

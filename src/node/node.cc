@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "admin/survey.h"
+#include "history/protocol.h"
 #include "wire/record.h"
 
 namespace tidemark::node {
@@ -118,10 +119,11 @@ std::vector<std::string> Node::names() const {
 }
 
 Result<std::shared_ptr<nbd::Export>> Node::open(const std::string& name) {
-  const auto shard = shard_of_volume_.find(name);
+  const auto shard = shard_of_volume_.find(history::volume_of_export(name));
   if (shard == shard_of_volume_.end()) {
     return std::unexpected(Error{fmt::format("node {} has no such volume", self_.name), ENOENT});
   }
+  if (name != shard->first) return shard->second->open_drill(name);
   return shard->second->open(volume_id(name));
 }
 

@@ -95,6 +95,7 @@ void Shard::change_role() {
 
 void Shard::leave_role(const Error& reason) {
   door_.hang_up();
+  if (disk_.is_open()) disk_.history().leave(reason);
   if (primary_) primary_->close(reason);
   primary_.reset();
   salvage_.reset();
@@ -175,6 +176,10 @@ Result<std::shared_ptr<nbd::Export>> Shard::open(VolumeId volume) {
     return std::unexpected(why_not_serving());
   }
   return primary_->frontend()->open(volume);
+}
+
+Result<std::shared_ptr<nbd::Export>> Shard::open_drill(const std::string& name) {
+  return disk_.is_open() ? disk_.history().open(name) : std::unexpected(why_not_serving());
 }
 
 std::optional<site::proto::Offer> Shard::offer() const {

@@ -57,6 +57,7 @@ class Shard {
   // Its volumes belong among this node's exports, though they may be refused for now.
   bool is_exported_here() const;
   Result<std::shared_ptr<nbd::Export>> open(VolumeId volume);
+  Result<std::shared_ptr<nbd::Export>> open_drill(const std::string& name);
   std::optional<site::proto::Offer> offer() const;
   // None if this copy has no part in the epoch.
   std::optional<admin::proto::ShardStatus> status(const wire::SiteRecord& known) const;

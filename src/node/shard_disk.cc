@@ -10,6 +10,8 @@ constexpr std::uint32_t kStateFormat = 1;
 ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::Node& node,
                      const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure)
     : env_(env),
+      config_(config),
+      shard_(shard.name),
       options_{.folder = node.data_dir + "/shards/" + shard.name,
                .owner = fmt::format("{}/{}/{}", config.group, node.site, shard.name),
                .journal_size = config.journal_size},
@@ -25,6 +27,7 @@ ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::N
 bool ShardDisk::exists() const { return env_.disk.list(folder_).has_value(); }
 
 Status ShardDisk::open() {
+  history_.reset();
   store_.reset();
   lifetime_.renew();
   has_had_role_ = false;
@@ -37,6 +40,7 @@ Status ShardDisk::open() {
   }
   state_.set_format(kStateFormat);
   store_ = std::move(*store);
+  history_ = std::make_unique<history::Keeper>(env_, *store_, config_, shard_, folder_);
   store_->set_events({[this] { on_progress_(); },
                       [this](const Error& error) {
                         env_.loop.post(lifetime_.guard([this, error] { on_failure_(error); }));

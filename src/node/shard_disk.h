@@ -1,10 +1,11 @@
-// A shard's folder on one node: its store, and the state that the shard keeps in it.
+// A shard's folder on one node: its store, the state that the shard keeps in it, and its history.
 #pragma once
 
 #include <memory>
 #include <string>
 
 #include "config/config.h"
+#include "history/keeper.h"
 #include "node/state.pb.h"
 #include "store/store.h"
 
@@ -25,6 +26,7 @@ class ShardDisk {
   Status open_for_new_role();
 
   store::Store& store() const { return *store_; }
+  history::Keeper& history() const { return *history_; }
   proto::ShardState& state() { return state_; }
   const proto::ShardState& state() const { return state_; }
   void save_state(Callback<> done);
@@ -35,11 +37,14 @@ class ShardDisk {
 
  private:
   env::Env env_;
+  const config::Config& config_;
+  std::string shard_;
   store::Options options_;
   const std::string& folder_ = options_.folder;
   Callback<> on_progress_;
   Callback<Error> on_failure_;
   std::unique_ptr<store::Store> store_;
+  std::unique_ptr<history::Keeper> history_;  // While there is a store.
   bool has_had_role_ = false;
   proto::ShardState state_;
   Lifetime lifetime_;

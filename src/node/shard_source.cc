@@ -53,11 +53,14 @@ void Shard::promote() {
     if (disk_.state().served_epoch() != epoch()) return settle_soon();
     if (const Status started = start_primary(true); !started) stop(started.error());
   };
-  auto begin_epoch = [this, end, serve, parent = held->source_position()] {
+  auto begin_epoch = [this, end, serve, parent = held->source_position()](Status begun) {
     proto::ShardState& state = disk_.state();
     const std::uint64_t epoch = state.record().epoch().number();
-    Status begun = disk_.remove_backlogs();
-    if (begun) begun = ship::begin_chain(env_, disk_.backlog_folder(epoch), end, epoch - 1, parent);
+    if (begun) begun = disk_.remove_backlogs();
+    // Going back in time changes the volumes outside the journal, so a rejoin must then compare.
+    if (begun && !state.record().epoch().has_back_to()) {
+      begun = ship::begin_chain(env_, disk_.backlog_folder(epoch), end, epoch - 1, parent);
+    }
     if (!begun) return stop(begun.error());
     state.set_served_epoch(epoch);
     state.set_epoch_begin(std::to_underlying(end));
@@ -65,13 +68,17 @@ void Shard::promote() {
     state.clear_diverged_epoch();
     disk_.save_state(lifetime_.guard(serve));
   };
-  disk_.save_state(lifetime_.guard([this, end, begin_epoch] {
+  auto roll_back = [this, begin_epoch] {
+    disk_.history().roll_back(disk_.state().record().epoch().back_to(), begin_epoch);
+  };
+  disk_.save_state(lifetime_.guard([this, end, roll_back] {
     disk_.store().set_apply_limit(end);
-    disk_.store().truncate(end, lifetime_.guard(begin_epoch));
+    disk_.store().truncate(end, lifetime_.guard(roll_back));
   }));
 }
 
 Status Shard::start_primary(bool is_known_current) {
+  disk_.history().forget_history();
   auto later = [this](auto act) {
     return [this, act](auto news) {
       env_.loop.post(lifetime_.guard([act, news = std::move(news)] { act(news); }));
@@ -88,6 +95,7 @@ Status Shard::start_primary(bool is_known_current) {
        later(on_lost)});
   TRY(primary);
   primary_ = std::move(*primary);
+  primary_->watch_cuts([this](const cut::CompleteCut& cut) { disk_.history().on_complete(cut); });
   return {};
 }
 

@@ -46,7 +46,9 @@ Status Shard::start_replica() {
       remains_.reset();
       std::ignore = disk_.remove_backlogs();  // At worst it stays until the next promotion.
     }
-    disk_.save_state(std::move(done));
+    disk_.save_state([this, commitment, done = std::move(done)]() mutable {
+      disk_.history().on_stored(commitment, std::move(done));
+    });
   };
   events.on_offer = [this] { events_.on_offer(); };
   events.on_settled = [this] {
@@ -70,7 +72,7 @@ Status Shard::start_replica() {
       partners.empty() ? "" : partners.front(), std::move(stored), std::move(events));
   TRY(replica);
   replica_ = std::move(*replica);
-  return {};
+  return disk_.history().follow(replica_->inbox());
 }
 
 Status Shard::fence() {

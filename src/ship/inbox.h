@@ -50,6 +50,8 @@ class Inbox {
   // This copy at `cut`, if that is its committed cut or a durable later one.
   std::optional<proto::HeldCut> find(const wire::CutName& cut) const;
   bool is_in_step() const;
+  // Durable cuts after the one that the applier may reach, oldest first.
+  const std::deque<proto::HeldCut>& cuts() const { return cuts_; }
   // Durable cuts that may still be committed, oldest first.
   std::vector<wire::CutName> live_cuts(std::size_t most) const;
 

@@ -38,7 +38,8 @@ Result<Plan> make_plan(backlog::Chain& chain, const Facts& facts) {
     return Plan{memo.first_batch(), memo};
   }
 
-  const bool went_back = target.batches() < summary.delivered.batches;
+  const bool went_back = target.batches() < summary.delivered.batches ||
+                         Lsn{target.exact().lsn()} < summary.delivered.exact;
   const bool knows_what_is_owed =
       target.round() == 0 || (target.round() == memo.round() && !went_back);
   const std::uint64_t generation = next_generation(target.batches(), summary.delivered.batches);

@@ -1,0 +1,139 @@
+#include "cli/drill_command.h"
+
+#include "admin/survey.h"
+#include "config/quantity.h"
+#include "history/moment.h"
+#include "history/protocol.h"
+#include "history/site_drill.h"
+#include "wire/record.h"
+
+namespace tidemark::cli {
+namespace {
+
+using history::DrillStatus;
+using history::SiteDrill;
+
+struct DrillOptions {
+  std::optional<std::string> at;
+  bool yes = false;
+};
+
+std::string describe(const history::proto::Point& point) {
+  return fmt::format("cut {}, of {}", point.cut().number(),
+                     history::format_moment(point.unix_ms() * 1ms));
+}
+
+DrillStatus inspect(Session& session, SiteDrill& drill) {
+  const auto status = session.await<DrillStatus>([&](auto done) { drill.inspect(done); });
+  for (const std::string& problem : status.problems) fmt::print(stderr, "{}\n", problem);
+  return status;
+}
+
+Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
+  std::optional<Nanos> moment;
+  if (options.at) {
+    const auto parsed = history::parse_moment(*options.at, session.env().clock.wall());
+    TRY(parsed);
+    moment = *parsed;
+    fmt::print(stderr, "Reading the history back to {}...\n", history::format_moment(*moment));
+  }
+  const auto status =
+      session.await<Result<DrillStatus>>([&](auto done) { drill.start(moment, done); });
+  TRY(status);
+  for (const auto& [shard, node] : status->node_of) {
+    for (const config::Volume& volume : session.config().shards.at(shard).volumes) {
+      const auto name = history::drill_export_name(status->point->cut().number(), volume.name);
+      fmt::print("{} {}\n", volume.name, uri_of(session.config().nodes.at(node), name));
+    }
+  }
+  fmt::print(stderr, "A drill is running at {}. What is written to it will be thrown away.\n",
+             describe(*status->point));
+  return {};
+}
+
+Status stop(Session& session, SiteDrill& drill, const DrillOptions& options) {
+  const DrillStatus status = inspect(session, drill);
+  if (status.written_bytes != 0) {
+    fmt::print("Stopping the drill discards the {} that were written to it.\n",
+               config::format_size(status.written_bytes));
+    if (!options.yes) return fail("nothing was changed: add --yes to stop the drill");
+  }
+  TRY(session.await<Status>([&](auto done) { drill.stop(options.yes, done); }));
+  if (status.silent_copies != 0) {
+    return fail("{} copies did not answer, and may still run a drill: run this again later",
+                status.silent_copies);
+  }
+  fmt::print("{}\n", status.point ? "The drill has stopped." : "No drill is running.");
+  return {};
+}
+
+Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/) {
+  const DrillStatus status = inspect(session, drill);
+  if (status.point) {
+    fmt::print("A drill is running at {}, on {} of {} shards: {} written, {} of disk used.\n",
+               describe(*status.point), status.node_of.size(), session.config().shards.size(),
+               config::format_size(status.written_bytes), config::format_size(status.used_bytes));
+  } else {
+    fmt::print("No drill is running{}.\n", status.silent_copies == 0 ? "" : " where nodes answer");
+  }
+  fmt::print("The history takes {}, and every shard can go back to {} points.\n",
+             config::format_size(status.history_bytes), status.points.size());
+  for (const auto& point : status.points) {
+    fmt::print("{} cut {}\n", history::format_moment(point.unix_ms() * 1ms), point.cut().number());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<wire::CutName> reserve_point(Session& session, const std::string& at) {
+  const config::Config& config = session.config();
+  const auto moment = history::parse_moment(at, session.env().clock.wall());
+  TRY(moment);
+  admin::Survey survey(session.env(), config.nodes_of(session.site()),
+                       wire::first_record(config.first_source));
+  const auto record =
+      session.await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }).highest;
+  if (wire::role_of(record, session.site()) == wire::Role::kSource) {
+    if (!record.epoch().has_back_to()) {
+      return fail("site {} is already the source, and only a standby can go back", session.site());
+    }
+    fmt::print("Site {} was already promoted, at cut {}.\n", session.site(),
+               record.epoch().back_to().number());
+    return wire::CutName{};
+  }
+  fmt::print(stderr, "Checking the history back to {}...\n", history::format_moment(*moment));
+  SiteDrill drill(session.env(), config, session.site());
+  const auto point = session.await<Result<history::proto::Point>>(
+      [&](auto done) { drill.reserve(*moment, done); });
+  TRY(point);
+  fmt::print(
+      "Site {} goes back to {}.\nPromoting it there discards its history, and every write since: "
+      "those of the last {}.\nSite {} will be fenced, and refuse writes.\n",
+      session.site(), describe(*point),
+      config::format_duration(session.env().clock.wall() - point->unix_ms() * 1ms),
+      record.epoch().source_site());
+  std::fflush(stdout);
+  return point->cut();
+}
+
+void add_rehearsal_commands(CLI::App& app) {
+  auto options = std::make_shared<DrillOptions>();
+  CLI::App& group = *app.add_subcommand("drill", "Rehearse on throw-away exports at the standby");
+  group.require_subcommand(1);
+  auto add = [&](const std::string& name, const std::string& description, auto act) -> CLI::App& {
+    return add_site_command(group, name, description, [=](const Target& target) -> Status {
+      const auto session = Session::open(target);
+      TRY(session);
+      SiteDrill drill((*session)->env(), (*session)->config(), target.site);
+      return act(**session, drill, *options);
+    });
+  };
+  add("start", "Export the committed cut, writable, and list each volume with its NBD URI", start)
+      .add_option("--at", options->at, R"(Go back to "2027-01-05T09:30:00Z" or "10min ago")");
+  add("stop", "End the drill", stop)
+      .add_flag("--yes", options->yes, "Discard what was written to it");
+  add("status", "Show the drill, and the times that the site can go back to", show);
+}
+
+}  // namespace tidemark::cli

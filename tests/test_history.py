@@ -1,0 +1,69 @@
+"""Going back in time, to before a mistake that was faithfully replicated."""
+
+from drills import check_drill, connect, next_point, points, start_drill, write_and_replicate
+from harness import wait_until
+
+GOOD, BAD = b"g" * 300_000, b"b" * 4096
+HISTORY = ["history.window=10min", "history.interval=500ms"]
+
+
+def ruin(lab):
+    lab.connect("east", "db000.data").trim(128 << 20, 0)
+    write_and_replicate(lab, BAD, 200 << 20)
+
+
+def test_a_drill_goes_back_to_before_a_deletion_after_a_restart(lab):
+    lab.up(set=HISTORY)
+    write_and_replicate(lab, GOOD)
+    before = next_point(lab)
+    ruin(lab)
+    next_point(lab)
+    lab.kill("west")
+    lab.start("west")
+    lab.command("wait")
+    write_and_replicate(lab, BAD)
+    drill = connect(start_drill(lab, at=before)["db000.data"])
+    write_and_replicate(lab, BAD, 8192)
+    assert drill.pread(len(GOOD), 0) == GOOD
+    assert drill.pread(4096, 200 << 20) == bytes(4096)
+
+
+def test_a_promotion_goes_back_only_with_yes_and_stays_there(lab):
+    lab.up(set=HISTORY)
+    write_and_replicate(lab, GOOD)
+    before = next_point(lab)
+    ruin(lab)
+    refused = lab.tidemark("promote", site="west", at=before, check=False)
+    assert refused.returncode == 1 and "discards" in refused.stdout
+    assert lab.status("west")["role"] == "target"
+    lab.promote(at=before)
+    lab.promote(at=before)
+    lab.kill("west")
+    lab.start("west")
+    wait_until(lambda: lab.promote(check=False).returncode == 0, "the exports", 60)
+    volume = lab.connect("west", "db000.data")
+    assert volume.pread(len(GOOD), 0) == GOOD
+    assert volume.pread(4096, 200 << 20) == bytes(4096)
+
+
+def test_points_taken_under_load_are_consistent(lab):
+    lab.up(hosts=4, split=True, set=HISTORY)
+    load = lab.start_load(rate=2000, duration="8s", zeroing=0.05)
+    during = [next_point(lab), next_point(lab)]
+    assert load.wait() == 0
+    for point in during:
+        start_drill(lab, at=point)
+        check_drill(lab)
+    lab.promote(at=during[0])
+    lab.check()
+
+
+def test_old_points_expire_and_cannot_be_named(lab):
+    lab.up(set=["history.window=3s", "history.interval=500ms"])
+    first = next_point(lab)
+    wait_until(lambda: points(lab)[0] > first, "the first point to expire", 60)
+    for at, reason in [(first, "begins later"), ("noon", "not a time"),
+                       ("2999-01-01T00:00:00Z", "in the future")]:
+        refused = lab.promote(at=at, check=False)
+        assert refused.returncode == 1 and reason in refused.stderr
+    assert lab.status("west")["role"] == "target"
