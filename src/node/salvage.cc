@@ -37,7 +37,7 @@ Salvage::Salvage(env::Env env, store::Store& store, Remains& remains, ship::Term
       store_(store),
       remains_(remains),
       terms_(std::move(terms)),
-      frontend_(std::make_shared<Frontend>(store, nullptr)),
+      frontend_(std::make_shared<Frontend>(store, nullptr, nullptr)),
       callers_(env.network, salvage_service_of(terms_.shard),
                {[](const env::Peer& peer) { return peer.is_operator; },
                 [this](wire::CallerId caller, const auto&, const Bytes&) { send_next(caller); },
