@@ -18,9 +18,9 @@ Neighbours::Neighbours(env::Env env, store::Store& store, Options options,
     : env_(env), options_(std::move(options)), on_change_(std::move(on_change)), source_(store) {}
 
 std::string Neighbours::obstacle() const {
-  if (options_.mode == Mode::kOff) return "replication.mirrors is \"off\"";
+  if (options_.mode == config::Mirrors::kOff) return "replication.mirrors is \"off\"";
   if (options_.candidates.empty()) return "the site has no other node";
-  if (options_.mode == Mode::kAuto && options_.candidates.size() < kNeighbours) {
+  if (options_.mode == config::Mirrors::kAuto && options_.candidates.size() < kNeighbours) {
     return "the site has only one other node (set replication.mirrors to \"on\" to use it)";
   }
   return "";
@@ -69,7 +69,7 @@ void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
     }
     return !link->is_open();
   });
-  const Nanos longest = options_.mode == Mode::kOn ? Nanos::max() : kLongestRoundTrip;
+  const Nanos longest = options_.mode == config::Mirrors::kOn ? Nanos::max() : kLongestRoundTrip;
   for (const std::string& node : wanted) {
     const auto link = link_to(node);
     if (!link) {

@@ -4,18 +4,17 @@
 
 #include <map>
 
+#include "config/config.h"
 #include "mirror/link.h"
 
 namespace tidemark::mirror {
-
-enum class Mode { kAuto, kOn, kOff };
 
 class Neighbours {
  public:
   struct Options {
     std::string shard;
     std::vector<std::string> candidates;  // The best first.
-    Mode mode{};
+    config::Mirrors mode{};
   };
 
   // `on_change` is every link's.

@@ -15,7 +15,7 @@ namespace tidemark::node {
 class Frontend : public std::enable_shared_from_this<Frontend> {
  public:
   // Without a gate and a guard, only the store is waited for.
-  Frontend(store::Store& store, cut::Gate* gate, const mirror::Guard* guard)
+  Frontend(store::Store& store, cut::Gate* gate, const mirror::Guard* guard = nullptr)
       : store_(&store), gate_(gate), guard_(guard) {}
 
   // The export may outlive those three, if close() was called before they went.

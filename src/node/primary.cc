@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "wire/record.h"
+
 namespace tidemark::node {
 namespace {
 
@@ -56,7 +58,7 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
 
 std::unique_ptr<Primary> Primary::start_unreplicated(env::Env env, store::Store& store) {
   auto primary = std::make_unique<Primary>(env, store, Events{});
-  primary->frontend_ = std::make_shared<Frontend>(store, nullptr, nullptr);
+  primary->frontend_ = std::make_shared<Frontend>(store, nullptr);
   primary->on_store_progress();
   return primary;
 }
@@ -79,9 +81,11 @@ mirror::Guard::Options Primary::guard_options() const {
   std::vector<std::string> others = config.nodes_of(node.site);
   std::ranges::rotate(others, std::ranges::find(others, node.name));
   others.erase(others.begin());
-  const std::uint64_t shards_here = std::ranges::count(
-      config.shards, node.name, [&](const auto& entry) { return entry.second.home.at(node.site); });
-  return {.neighbours = {terms_.shard, std::move(others), mirror::Mode::kAuto},
+  const std::uint64_t shards_here =
+      std::ranges::count(config.shards, node.name, [&](const auto& entry) {
+        return wire::owner_of(terms_.epoch, entry.first, entry.second.home.at(node.site));
+      });
+  return {.neighbours = {terms_.shard, std::move(others), config.mirrors},
           .epoch = terms_.epoch.number(),
           .tail_bytes = kTailBytesPerNode / std::max<std::uint64_t>(shards_here, 1),
           .read_interval = etcd_interval(config)};

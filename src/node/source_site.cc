@@ -77,7 +77,10 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
                                    .epoch = epoch_.number(),
                                    .site_nodes = config.nodes_of(node.site),
                                    .shards = shard_names(config),
-                                   .period = config.cut_period})),
+                                   .period = config.cut_period,
+                                   .hold_limit = config.cut_hold_limit,
+                                   .method = config.barrier_cuts ? cut::Method::kBarrier
+                                                                 : cut::Method::kBoundedTime})),
       pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
       station_(env, *cuts_, node.name, node.data_dir + "/tails",
                group_of(config, node.site, epoch_)) {}

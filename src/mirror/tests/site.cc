@@ -1,0 +1,109 @@
+#include "mirror/tests/site.h"
+
+#include <fmt/format.h>
+
+namespace tidemark::mirror {
+namespace {
+
+config::Config config_with(config::Mirrors mode) {
+  config::Config config = simulation::config_of({.east_nodes = kHosts, .shards = kHosts});
+  config.mirrors = mode;
+  return config;
+}
+
+}  // namespace
+
+Site::Site(std::uint64_t seed, config::Mirrors mode) : Cluster(seed, config_with(mode)) {}
+
+Status Site::start_mirrored(simulation::Load load) {
+  TRY(start(load));
+  return await_mirrored();
+}
+
+Status Site::await_mirrored() {
+  return await("every shard to be mirrored", [this] {
+    for (int index = 0; index < kHosts; ++index) {
+      const Custody custody = key(index);
+      if (custody.state() != Custody::MIRRORED || !exposure(index).empty() ||
+          custody.tails(0).node() != host(index + 1) ||
+          custody.tails(1).node() != host(index + 2)) {
+        return false;
+      }
+    }
+    return true;
+  });
+}
+
+Status Site::await_state(int index, Custody::State state) {
+  return await(fmt::format("{} to be {}", shard(index), Custody::State_Name(state)),
+               [&] { return key(index).state() == state; });
+}
+
+Status Site::await_commits() {
+  return await("commits", [this, before = oracle().cuts_checked()] {
+    return oracle().cuts_checked() >= before + 20;
+  });
+}
+
+Status Site::expect_stall(int index, std::string_view reason) {
+  run_for(5s);
+  const std::uint64_t committed = oracle().committed_cut();
+  run_for(3s);
+  TRY(oracle().verdict());
+  if (oracle().committed_cut() != committed) return fail("cuts are still committed");
+  const std::vector<std::string>& problems = fresh_status("east").problems;
+  for (const std::string& problem : problems) {
+    if (problem.contains(shard(index)) && problem.contains(reason) && problem.contains("restore")) {
+      return {};
+    }
+  }
+  return fail("the status does not explain the stall: {}", fmt::join(problems, "; "));
+}
+
+Status Site::recover() {
+  network().heal_all();
+  world().etcd("east").faults() = {};
+  for (int index = 0; index < kHosts; ++index) {
+    if (machine(host(index)).is_paused()) machine(host(index)).resume();
+  }
+  hosts().start_the_dead();
+  TRY(await_mirrored());
+  return catch_up();
+}
+
+Custody Site::key(int index) {
+  return parse_key(shard(index), world().etcd("east").get(key_of(shard(index))))->custody;
+}
+
+int Site::leader() { return world().etcd("east").get("leader").value.back() - '0'; }
+
+std::string Site::exposure(int index) {
+  const node::Node* node = hosts().node(host(index));
+  if (node == nullptr) return "it is down";
+  const admin::proto::NodeStatus status = node->status({});
+  for (const auto& one : status.shards()) {
+    if (!one.is_stand_in() && one.phase() == admin::proto::ShardStatus::SERVING) {
+      return one.exposure();
+    }
+  }
+  return "it does not serve";
+}
+
+void Site::cut_off(int index) {
+  network().isolate(host(index));
+  world().etcd("east").faults().unreachable_from.insert(host(index));
+}
+
+void Site::measure(std::optional<int> spared) {
+  peak_lag_ = std::max(peak_lag_, console("west").status().lag.value_or(Nanos::max()));
+  for (int index = 0; index < kHosts; ++index) {
+    if (spared && index == *spared % kHosts) continue;
+    client(index).write({0, 0, 512}, false, [this, sent = world().now()] {
+      longest_write_ = std::max(longest_write_, world().now() - sent);
+      ++timed_writes_;
+    });
+  }
+  world().after(20ms, [this, spared] { measure(spared); });
+}
+
+}  // namespace tidemark::mirror
