@@ -204,12 +204,21 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
                     .committed_cut = answers.highest.committed().number(),
                     .problems = problems_of(answers)};
   Copies copies;
+  std::deque<Shard> doubted;
   for (const auto& [node, answer] : answers.nodes) {
     if (status.leader.empty() || answer.leader() == node) status.leader = answer.leader();
     // A node that is still in an older epoch says nothing about this one.
     if (answer.record().epoch().number() != status.epoch.number()) continue;
     for (const Shard& shard : answer.shards()) {
-      if (config.shards.contains(shard.name())) copies[shard.name()].push_back({node, &shard});
+      if (!config.shards.contains(shard.name())) continue;
+      const Shard* judged = &shard;
+      // Out of touch with its leader, a copy may have answered for a cut that is long passed.
+      if (shard.phase() == Shard::RECEIVING && shard.committed_cut() < status.committed_cut &&
+          !answer.problem().empty()) {
+        judged = &doubted.emplace_back(shard);
+        doubted.back().set_is_in_step(false);
+      }
+      copies[shard.name()].push_back({node, judged});
     }
   }
   Shards shards;

@@ -4,6 +4,9 @@
 
 namespace tidemark::site {
 namespace {
+constexpr Nanos kSilencePerNode = 6ms;  // Bounds the keep-alives that the leader handles.
+}
+namespace {
 // A promotion that was interrupted must not stop commits for long.
 constexpr Nanos kFreezeLength = 10s;
 }  // namespace
@@ -19,7 +22,8 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
         if (std::exchange(is_frozen_, false)) leader_.redial(0ns);
       })),
       leader_(
-          env, kService, {.silence_limit = 1s},
+          env, kService,
+          {.silence_limit = std::max<Nanos>(1s, kSilencePerNode * std::ssize(members_.nodes))},
           {[this] { report(); }, [this](const env::Message& message) { on_announcement(message); },
            [this](const Error&) { election_.suspect_leader(); }}),
       election_(env, node_, members_.nodes.size(),
