@@ -81,6 +81,8 @@ void Journal::request_sync() {
 }
 
 void Journal::flush() {
+  // Nothing behind a damaged record can be recovered, so nothing more may be called written.
+  if (const Status intact = ring_.check_intact(); !intact) host_.halt(intact.error());
   if (!buffer_.empty()) write_out();
   sync_if_due();
 }
@@ -154,6 +156,7 @@ std::unique_ptr<JournalReader> Journal::reader(Lsn from, Lsn to) {
   const auto first = boundary_at(from);
   const auto last = boundary_at(to);
   CHECK(first && last && from <= to && to <= written_);
+  if (!ring_.check_intact()) host_.wake();
   return std::make_unique<PinnedReader>(ring_, pin(from), *first, *last);
 }
 

@@ -181,7 +181,10 @@ void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
         const Journal::Pin held = std::move(pin);
         return read_blocking(extent, fetches, ring, below);
       },
-      std::move(done));
+      [this, done = std::move(done)](Result<Bytes> bytes) mutable {
+        if (!bytes) host_.wake();  // It may have found damage.
+        done(std::move(bytes));
+      });
 }
 
 void Overlay::data_runs(const Extent& extent, std::size_t max_runs,

@@ -37,7 +37,13 @@ Result<Boundary> Ring::scan(Boundary from, Lsn limit, Visitor visit) const {
   return from;
 }
 
+Status Ring::check_intact() const {
+  const Lsn damage = *damage_;
+  return damage == kIntact ? Status{} : damaged_at(damage);
+}
+
 std::unexpected<Error> Ring::damaged_at(Lsn lsn) const {
+  *damage_ = lsn;
   return fail(
       "journal {} is damaged at position {} (file offset {}); this copy of the shard must be "
       "rebuilt from another",

@@ -2,6 +2,7 @@
 // Any thread may use it.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "env/disk.h"
@@ -30,8 +31,12 @@ class Ring {
   // decode_records() over [from, limit), a chunk at a time.
   Result<Boundary> scan(Boundary from, Lsn limit, Visitor visit) const;
   std::unexpected<Error> damaged_at(Lsn lsn) const;
+  // Fails once damaged_at() has been called, on this or on any copy of it.
+  Status check_intact() const;
 
  private:
+  static constexpr Lsn kIntact{~std::uint64_t{0}};
+
   std::uint64_t offset_of(Lsn lsn) const { return std::to_underlying(lsn) % size_; }
   std::uint64_t before_wrap(Lsn at, std::uint64_t length) const {
     return std::min(length, size_ - offset_of(at));
@@ -40,6 +45,7 @@ class Ring {
   std::shared_ptr<env::File> file_;
   std::string path_;
   std::uint64_t size_;
+  std::shared_ptr<std::atomic<Lsn>> damage_ = std::make_shared<std::atomic<Lsn>>(kIntact);
 };
 
 }  // namespace tidemark::store

@@ -93,6 +93,16 @@ TEST_F(Recovery, DamageWhileRunningIsNeverServedShippedOrApplied) {
   EXPECT_EQ(read_file("/shard/volumes/log", 0, 8), Bytes(8, '\0'));
 }
 
+TEST_F(Recovery, NothingIsWrittenBehindDamageThatAReaderFound) {
+  write(kLog, 0, "12345678");
+  const Lsn end = sync();
+  disk.flip_bit(kJournal, kInPayload);
+  EXPECT_FALSE(store->read_journal({}, end)->for_each([](auto&&...) {}));
+  store->append_write(kLog, 8, "lost");
+  ASSERT_TRUE(world.run_until([&] { return failure.has_value(); }));
+  EXPECT_EQ(store->written(), end);
+}
+
 TEST_F(Recovery, FailedSyncIsNeverRetriedIntoSuccess) {
   write(kLog, 0, "doubtful");
   disk.faults().sync_error_chance = 1;
