@@ -140,6 +140,11 @@ class LoggedChain final : public Chain {
     }
     auto chunk =
         read_chunk(image, save_file_, cycle, resumes ? place_of(partial) : Place{}, max_bytes);
+    if (!chunk && chunk.error().code == EBADMSG) {
+      record({.kind = kWithdraw});  // The open cycle needs no old content.
+      tidy();
+      return std::nullopt;
+    }
     TRY(chunk);
     chunk->cycle = ledger_.info(*index);
     if (!rule_holds("save-until-delivered")) cycle.saves.erase_before(place_of(chunk->next));

@@ -47,8 +47,9 @@ Result<Piece> read_old_front(store::Image& image, const SaveFile& file, const Sa
   }
   if (!saved->segment) return Piece{saved->extent, true};
   extent.length = std::min(saved->extent.length, max_bytes);
-  data.resize(extent.length);
-  TRY(file.file().read(saved->file_offset, data));
+  auto old = saved->read(file, extent.length);
+  TRY(old);
+  data = std::move(*old);
   return Piece{extent, false};
 }
 

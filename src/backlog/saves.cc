@@ -1,11 +1,15 @@
 #include "backlog/saves.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <cerrno>
 
 namespace tidemark::backlog {
 namespace {
 
-constexpr std::uint64_t kRunMemoryBytes = 128;
+constexpr std::uint64_t kRunMemoryBytes = 144;
+constexpr std::uint64_t kMaxRunBytes = 128 * kKiB;  // Reading any of a run reads all of it.
 
 Saves::Run cut(Saves::Run run, std::uint64_t from, std::uint64_t to) {
   from = std::max(from, run.extent.offset);
@@ -44,6 +48,15 @@ void SaveFile::shrink_if_unused() {
   free_ = {};
 }
 
+Result<Bytes> Saves::Run::read(const SaveFile& file, std::uint64_t length) const {
+  Bytes bytes(written.length, '\0');
+  TRY(file.file().read(written.offset, bytes));
+  if (XXH3_64bits(bytes.data(), bytes.size()) != checksum) {
+    return std::unexpected(Error{"old content that was saved for the standby is damaged", EBADMSG});
+  }
+  return bytes.substr(file_offset - written.offset, length);
+}
+
 void Saves::put_zeroes(const Extent& extent) { by_end_[end_of(extent)] = {extent, nullptr, 0}; }
 
 Status Saves::put(SaveFile& file, Place place, ByteView data) {
@@ -54,8 +67,13 @@ Status Saves::put(SaveFile& file, Place place, ByteView data) {
       tail_ = std::move(*segment);
       tail_used_ = 0;
     }
-    const auto part = data.substr(0, file.segment_bytes() - tail_used_);
-    const Run run{{place.volume, place.offset, part.size()}, tail_, *tail_ + tail_used_};
+    const auto part = data.substr(0, std::min(file.segment_bytes() - tail_used_, kMaxRunBytes));
+    const env::Range written{*tail_ + tail_used_, part.size()};
+    const Run run{{place.volume, place.offset, part.size()},
+                  tail_,
+                  written.offset,
+                  written,
+                  XXH3_64bits(part.data(), part.size())};
     TRY(file.file().write(run.file_offset, part));
     place = end_of(run.extent);
     by_end_[place] = run;

@@ -40,6 +40,11 @@ class Saves {
     Extent extent;
     SaveFile::Segment segment;  // None for zeroes.
     std::uint64_t file_offset = 0;
+    env::Range written;  // The part of the file that it was saved in, before it was cut.
+    std::uint64_t checksum = 0;
+
+    // Its first `length` bytes. Damage gives code EBADMSG.
+    Result<Bytes> read(const SaveFile& file, std::uint64_t length) const;
   };
 
   // Neither may overlap what is already saved.

@@ -51,6 +51,17 @@ TEST_F(ChainTest, OldContentIsKeptUntilDeliveredNotUntilSent) {
   EXPECT_EQ(chain->summary().saved_bytes, 0);
 }
 
+TEST_F(ChainTest, DamagedOldContentIsNeverSent) {
+  write(at(0, 4096), 'a');
+  close();
+  write(at(0, 4096), 'b');
+  ASSERT_TRUE(disk.flip_random_bit("saves"));
+  EXPECT_FALSE(send(kKiB * 8));
+  const Bytes image = close();
+  send_cycle();
+  EXPECT_TRUE(target_is(image));
+}
+
 TEST_F(ChainTest, ShippingDoesNotStartAgainAfterAMerge) {
   write(at(0, 150 * kKiB), 'a');
   close();
