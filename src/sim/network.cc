@@ -20,6 +20,12 @@ std::unique_ptr<env::Channel> Network::Endpoint::connect(const std::string& node
   };
   const Connection connection{make_socket(process, remote), make_socket(remote, process)};
   network.connections_.push_back(connection);
+  if (network.tap_) {
+    connection.client->tap(
+        std::bind_front(std::ref(network.tap_), Route{process.machine, node, service, false}));
+    connection.server->tap(
+        std::bind_front(std::ref(network.tap_), Route{node, process.machine, service, true}));
+  }
 
   Socket::join(*connection.client, *connection.server,
                [callee, service, server = connection.server.get()] {

@@ -40,6 +40,15 @@ class Network {
     return wire(from_site, to_site).bytes_sent();
   }
 
+  struct Route {
+    std::string from;
+    std::string to;
+    std::string service;
+    bool is_reply = false;
+  };
+  // Sees each message that is sent on a later channel.
+  void tap(Callback<const Route&, const env::Message&> on_send) { tap_ = std::move(on_send); }
+
   // For Machine.
   env::Network& attach(const Process& process);
   void detach(const Process& process, bool silently);
@@ -72,6 +81,7 @@ class Network {
   void refresh(const Connection& connection);
 
   Scheduler& scheduler_;
+  Callback<const Route&, const env::Message&> tap_;
   LinkConditions inside_sites_{.delay = {50us, 250us}};
   LinkConditions between_sites_{.delay = {10ms, 11ms}};
   std::map<std::pair<std::string, std::string>, Wire> wires_;

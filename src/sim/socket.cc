@@ -52,6 +52,7 @@ void Socket::send(env::Message message) {
   const std::uint64_t bytes = message.head.size() + message.body.size();
   if (bytes > env::kMaxMessageBytes) return reset();
   scheduler_.trace(bytes);
+  if (tap_) tap_(message);
   unsent_.push_back({std::move(message), bytes + kFramingBytes});
   unsent_bytes_ += bytes + kFramingBytes;
   wire_.offer(shared_from_this());

@@ -21,6 +21,7 @@ class Socket final : public Wire::Sender, public std::enable_shared_from_this<So
 
   // `accept` runs in the server's process after the handshake, and before any message.
   static void join(Socket& client, Socket& server, Callback<> accept);
+  void tap(Callback<const env::Message&> on_send) { tap_ = std::move(on_send); }
   // The owner's handle, which closes the socket when it is destroyed.
   std::unique_ptr<env::Channel> channel();
 
@@ -65,6 +66,7 @@ class Socket final : public Wire::Sender, public std::enable_shared_from_this<So
   env::Peer peer_identity_;
   std::shared_ptr<env::ChannelEvents> events_;  // Shared with a running one, which may close us.
   Callback<> accept_;                           // Of the client, until the handshake is done.
+  Callback<const env::Message&> tap_;
   bool is_open_ = true;
   bool is_blocked_ = false;
 

@@ -5,7 +5,7 @@
 namespace tidemark::simulation {
 namespace {
 
-constexpr sim::Delay kPollInterval{1ms, 20ms};
+constexpr sim::Delay kPollInterval{1ms, 40ms};
 constexpr Nanos kLongestWait = 1s;
 constexpr Nanos kRecoveryTime = 4s;  // After a fault in the site, such as a lost neighbour.
 // A write that is too large for a quarter of the journal may be torn, at a multiple of the piece.
@@ -36,12 +36,31 @@ void Client::poll() {
   sim::World& world = hosts_.world();
   world.after(world.random().draw(kPollInterval), [this] { poll(); });
   if (!is_connected() || (is_broken_ && is_idle())) return connect();
+  check_nobody_else_serves();
   if (is_idle()) return;
   const Nanos since =
       std::max(outstanding_.begin()->second, hosts_.troubled_at(site_) + kRecoveryTime);
   if (world.now() - since > kLongestWait) {
     oracle_.report(fmt::format("a request to {} on {} has stalled since {:.6f} s", shard_.name,
                                node_, to_seconds(outstanding_.begin()->second)));
+  }
+}
+
+std::optional<wire::Epoch> Client::epoch_served_by(const std::string& name) const {
+  node::Node* node = hosts_.node(name);
+  if (node == nullptr) return std::nullopt;
+  const auto volume = node->open(shard_.volumes.front().name);
+  if (!volume || (*volume)->read_only()) return std::nullopt;
+  return node->status({}).record().epoch();
+}
+
+void Client::check_nobody_else_serves() {
+  for (const std::string& name : site_nodes_) {
+    const auto its = name == node_ ? std::nullopt : epoch_served_by(name);
+    if (its && its->number() > epoch_) is_broken_ = true;
+    if (its && its->number() == epoch_) {
+      oracle_.report(fmt::format("{} and {} both serve {}", node_, name, shard_.name));
+    }
   }
 }
 
@@ -52,23 +71,24 @@ void Client::connect() {
   node_.clear();
   history_ = nullptr;
   is_broken_ = false;
+  if (stays_away_) return;
   wire::Epoch epoch;
   for (const std::string& name : site_nodes_) {
-    node::Node* node = hosts_.node(name);
-    if (node == nullptr || !node->open(shard_.volumes.front().name)) continue;
-    const wire::Epoch its = node->status({}).record().epoch();
-    if (its.number() == epoch.number()) {
-      return oracle_.report(fmt::format("{} and {} both serve {}", node_, name, shard_.name));
-    }
-    if (its.number() > epoch.number()) std::tie(node_, epoch) = std::pair(name, its);
+    const auto its = epoch_served_by(name);
+    if (its && its->number() > epoch.number()) std::tie(node_, epoch) = std::pair(name, *its);
   }
   if (node_.empty()) return;
   node_starts_ = hosts_.starts(node_);
   epoch_ = epoch.number();
+  open_exports();
+  read_all(0, {}, epoch);
+}
+
+void Client::open_exports() {
+  exports_.clear();
   for (const config::Volume& volume : shard_.volumes) {
     exports_.push_back(hosts_.node(node_)->open(volume.name).value());
   }
-  read_all(0, {}, epoch);
 }
 
 template <typename T, typename Then>

@@ -33,10 +33,15 @@ class Client {
   void zero(Place place, bool fua, Callback<> done = {});
   void flush(Callback<> done = {});
   void read(Place place, Callback<> done = {});
+  // Sends later requests on new connections, whatever is outstanding on the old ones.
+  void open_exports();
+  void stay_away() { is_broken_ = stays_away_ = true; }
   void reconnect() { is_broken_ = true; }  // And so reads and checks the whole shard.
 
  private:
   void poll();
+  std::optional<wire::Epoch> epoch_served_by(const std::string& name) const;
+  void check_nobody_else_serves();
   void connect();
   void read_all(std::size_t volume, Image so_far, wire::Epoch epoch);
   bool is_connected() const;
@@ -58,6 +63,7 @@ class Client {
   std::vector<std::shared_ptr<nbd::Export>> exports_;
   History* history_ = nullptr;  // Once the shard has been read.
   bool is_broken_ = false;
+  bool stays_away_ = false;
   std::map<std::uint64_t, Nanos> outstanding_;  // When each was sent.
   std::uint64_t requests_ = 0;
   std::uint64_t answers_ = 0;

@@ -109,11 +109,27 @@ Status Cluster::catch_up(Nanos limit) {
   return awaited;
 }
 
+Status Cluster::await_command(const std::string& site) {
+  TRY(await("a command's end", [&] { return !console(site).is_busy(); }, 120s));
+  return console(site).outcome();
+}
+
 Status Cluster::promote(const std::string& site, bool without_etcd) {
-  Console& at_site = console(site);
-  at_site.begin_promotion(without_etcd);
-  TRY(await("the promotion's end", [&] { return !at_site.is_promoting(); }, 120s));
-  TRY(at_site.promoted());
+  console(site).begin_promotion(without_etcd);
+  TRY(await_command(site));
+  return read_back(site);
+}
+
+Status Cluster::rejoin(const std::string& site) {
+  console(site).begin_rejoin();
+  return await_command(site);
+}
+
+Status Cluster::switch_over(const std::string& site) {
+  oracle_.expect_handover(true);
+  console(site).begin_switchover();
+  TRY(await_command(site));
+  oracle_.expect_handover(false);
   return read_back(site);
 }
 

@@ -1,5 +1,7 @@
 #include "simulation/console.h"
 
+#include "admin/orders.h"
+
 namespace tidemark::simulation {
 namespace {
 constexpr sim::Delay kStatusInterval{10ms, 400ms};
@@ -29,9 +31,46 @@ void Console::ask() {
   });
 }
 
+void Console::interrupt() {
+  promotion_.reset();
+  rejoin_.reset();
+  switchover_.reset();
+}
+
+void Console::begin(std::string_view command) {
+  env().log.info("runs {}", command);
+  interrupt();
+  outcome_ = fail("{} was interrupted", command);
+}
+
+void Console::finish(Status outcome) {
+  env().log.info("{}", outcome ? "done" : outcome.error().message);
+  outcome_ = std::move(outcome);
+  interrupt();
+}
+
+void Console::begin_rejoin() {
+  begin("rejoin");
+  const config::Config& config = hosts_.config();
+  rejoin_ =
+      std::make_unique<admin::Survey>(env(), config.nodes_of(machine_.site()), answers_.highest);
+  admin::order_rejoin(*rejoin_, config, machine_.site(), oracle_.epoch().number(),
+                      [this](const Result<admin::SiteStatus>& status) {
+                        finish(status ? Status{} : std::unexpected(status.error()));
+                      });
+}
+
+void Console::begin_switchover(bool cancels) {
+  begin(cancels ? "switchover --cancel" : "switchover");
+  switchover_ = std::make_unique<admin::Switchover>(
+      env(), hosts_.config(), machine_.site(), "the simulator",
+      admin::Switchover::Events{[this](const std::string& step) { env().log.info("{}", step); },
+                                [this](Status outcome) { finish(std::move(outcome)); }});
+  cancels ? switchover_->cancel() : switchover_->run();
+}
+
 void Console::begin_promotion(bool without_etcd) {
-  env().log.info("promotes{}", without_etcd ? " without etcd" : "");
-  promoted_ = fail("the promotion was interrupted");
+  begin(without_etcd ? "promote --without-etcd" : "promote");
   confirmed_cut_ = 0;
   auto confirm = [this](const admin::SiteStatus& shown) {
     if (!shown.is_promotable) oracle_.report("a promotion went ahead without every shard");
@@ -39,13 +78,11 @@ void Console::begin_promotion(bool without_etcd) {
     return true;
   };
   auto done = [this](Result<wire::Epoch> outcome) {
-    env().log.info("promotion: {}", outcome ? "done" : outcome.error().message);
     if (outcome && outcome->parent_cut().number() < confirmed_cut_) {
       oracle_.report(fmt::format("the operator was shown cut {}, and got cut {}", confirmed_cut_,
                                  outcome->parent_cut().number()));
     }
-    promoted_ = std::move(outcome);
-    promotion_.reset();
+    finish(outcome ? Status{} : std::unexpected(outcome.error()));
   };
   promotion_ = std::make_unique<admin::Promotion>(
       env(), hosts_.config(),

@@ -1,9 +1,10 @@
-// An operator at one site. Keeps asking for the status, which the oracle checks, and promotes.
+// An operator at one site. Keeps asking for the status, which the oracle checks, and gives
+// commands.
 #pragma once
 
 #include <optional>
 
-#include "admin/promotion.h"
+#include "admin/switchover.h"
 #include "simulation/oracle.h"
 
 namespace tidemark::simulation {
@@ -19,13 +20,18 @@ class Console {
   Nanos asked_at() const { return asked_at_; }
   env::Env env() { return machine_.env(); }  // For running other commands.
 
-  void begin_promotion(bool without_etcd = false);  // Interrupts one that is running.
-  void interrupt_promotion() { promotion_.reset(); }
-  bool is_promoting() const { return promotion_ != nullptr; }
-  const Result<wire::Epoch>& promoted() const { return promoted_; }  // The last one's outcome.
+  // Each of these commands interrupts the one before.
+  void begin_promotion(bool without_etcd = false);
+  void begin_rejoin();
+  void begin_switchover(bool cancels = false);  // To this site.
+  void interrupt();
+  bool is_busy() const { return promotion_ || rejoin_ || switchover_; }
+  const Status& outcome() const { return outcome_; }  // Of the last command.
 
  private:
   void ask();
+  void begin(std::string_view command);
+  void finish(Status outcome);
 
   Hosts& hosts_;
   Oracle& oracle_;
@@ -36,7 +42,9 @@ class Console {
   Nanos asked_at_{};
   std::unique_ptr<admin::Promotion> promotion_;
   std::uint64_t confirmed_cut_ = 0;
-  Result<wire::Epoch> promoted_ = fail("no promotion has ended");
+  std::unique_ptr<admin::Survey> rejoin_;
+  std::unique_ptr<admin::Switchover> switchover_;
+  Status outcome_;
 };
 
 }  // namespace tidemark::simulation

@@ -1,15 +1,38 @@
 #include "simulation/hosts.h"
 
+#include <cstdlib>
+
+#include "ship/protocol.h"
+#include "wire/pack.h"
+
 namespace tidemark::simulation {
 namespace {
+
 constexpr Nanos kWatchInterval = 10ms;
+
+template <typename Proto>
+std::string text_of(const env::Message& message) {
+  return wire::unpack<Proto>(message.head).value_or(Proto{}).ShortDebugString();
 }
+
+}  // namespace
 
 Hosts::Hosts(sim::World& world, config::Config config) : world_(world), config_(std::move(config)) {
   for (const auto& [name, node] : config_.nodes) {
     sim::Machine& machine = world.add_machine(name, node.site);
     machine.on_death([&host = hosts_[name]] { host.node.reset(); });
     machine.kill();
+  }
+  if (const char* shard = std::getenv("TIDEMARK_SIM_SHIPPING")) {
+    world.network().tap([this, service = ship::service_of(shard)](const sim::Network::Route& route,
+                                                                  const env::Message& message) {
+      if (route.service != service) return;
+      machine(route.from)
+          .env()
+          .log.trace("to {}: {}", route.to,
+                     route.is_reply ? text_of<ship::proto::ToSource>(message)
+                                    : text_of<ship::proto::ToTarget>(message));
+    });
   }
   watch();
 }
@@ -23,13 +46,13 @@ node::Node* Hosts::node(const std::string& name) const {
   return host.is_running() && !host.is_paused() ? hosts_.at(name).node.get() : nullptr;
 }
 
-void Hosts::start(const std::string& name) {
+void Hosts::start(const std::string& name, const config::Config& config) {
   machine(name).restart();
   Host& host = hosts_.at(name);
   ++host.starts;
   host.is_stopping = false;
   host.may_fail = has_disk_fault(name);
-  host.node = std::make_unique<node::Node>(machine(name).env(), config_, name);
+  host.node = std::make_unique<node::Node>(machine(name).env(), config, name);
 }
 
 void Hosts::start_the_dead() {
@@ -60,7 +83,12 @@ void Hosts::restore(const std::string& name, const sim::Disk::Snapshot& snapshot
 }
 
 void Hosts::flip_bit(const std::string& name, std::string_view path_part) {
-  if (machine(name).disk().flip_random_bit(path_part)) hosts_.at(name).is_damaged = true;
+  if (machine(name).disk().flip_random_bit(path_part)) note_damage(name);
+}
+
+void Hosts::note_damage(const std::string& name) {
+  ++hosts_.at(name).flips;
+  hosts_.at(name).is_damaged = true;
 }
 
 bool Hosts::has_disk_fault(const std::string& name) const {
@@ -73,7 +101,9 @@ bool Hosts::may_fail(const std::string& name) const {
 }
 
 std::uint64_t Hosts::loss_mark(const std::string& name) const {
-  return machine(name).clock().boot_id() + machine(name).disk().counters().failed_syncs;
+  // A flipped bit in records that were never synced looks like a torn tail.
+  return hosts_.at(name).flips + machine(name).clock().boot_id() +
+         machine(name).disk().counters().failed_syncs;
 }
 
 bool Hosts::is_troubled(const std::string& site) const {

@@ -23,7 +23,9 @@ class Hosts {
   node::Node* node(const std::string& name) const;
   std::uint64_t starts(const std::string& name) const { return hosts_.at(name).starts; }
 
-  void start(const std::string& name);  // Kills it first if it runs.
+  // Kills it first if it runs. `config` must outlive the node.
+  void start(const std::string& name, const config::Config& config);
+  void start(const std::string& name) { start(name, config_); }
   void start_the_dead();
   void stop(const std::string& name);  // Like SIGTERM.
   bool is_stopping(const std::string& name) const { return hosts_.at(name).is_stopping; }
@@ -32,6 +34,7 @@ class Hosts {
   void wipe(const std::string& name);
   void restore(const std::string& name, const sim::Disk::Snapshot& snapshot);
   void flip_bit(const std::string& name, std::string_view path_part);
+  void note_damage(const std::string& name);
   bool is_damaged(const std::string& name) const { return hosts_.at(name).is_damaged; }
   // When its disk was last wiped or restored.
   Nanos swapped_at(const std::string& name) const { return hosts_.at(name).swapped_at; }
@@ -50,6 +53,7 @@ class Hosts {
   struct Host {
     std::unique_ptr<node::Node> node;
     std::uint64_t starts = 0;
+    std::uint64_t flips = 0;
     bool is_damaged = false;
     Nanos swapped_at = Nanos::min();
     bool may_fail = false;

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "simulation/cluster.h"
+#include "simulation/handover.h"
 #include "simulation/strike.h"
 
 namespace tidemark::simulation {
@@ -37,8 +37,7 @@ class Mayhem {
   bool has_served = false;  // Every shard has, so an empty disk at the source is a lost one.
   Nanos next_clock_fault{};
   std::string swapped_source;  // The node whose right disk is out.
-  std::string promoting;       // The site, from the first attempt until it is done.
-  bool without_etcd = false;
+  Handover handover{cluster};
 
  private:
   std::map<std::uint64_t, Callback<>> reverts_;

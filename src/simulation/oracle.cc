@@ -39,13 +39,15 @@ Oracle::EpochLog& Oracle::log_of(const wire::Epoch& epoch) {
 Oracle::Served& Oracle::served(EpochLog& log, const std::string& shard, const Image& first_seen) {
   if (const auto known = log.shards.find(shard); known != log.shards.end()) return known->second;
   EpochLog& parent = epochs_.at(log.epoch.number() - 1);
-  const auto cut = parent.cuts.find(log.epoch.parent_cut().number());
-  if (cut == parent.cuts.end()) {
-    report(fmt::format("epoch {} begins at a cut that was never committed", log.epoch.number()));
-  } else {
+  // A promotion may take a complete cut that etcd never committed.
+  const wire::CutName& name = log.epoch.parent_cut();
+  if (const auto cut = parent.cuts.find(name.number());
+      cut != parent.cuts.end() && wire::cut_of(cut->second.name) == wire::cut_of(name)) {
     add_content(parent, cut->second, shard, first_seen);
-    if (const auto right = right_until(parent, cut->second); !right) report(right.error().message);
   }
+  log.first.name = name;
+  add_content(parent, log.first, shard, first_seen);
+  if (const auto right = right_until(parent, log.first); !right) report(right.error().message);
   return log.shards.emplace(shard, Served{History(first_seen)}).first->second;
 }
 
@@ -152,6 +154,7 @@ void Oracle::check_status(const admin::SiteStatus& status, Nanos asked_at) {
   if (status.role == wire::Role::kDeposed && status.is_promotable) {
     report("a deposed site is called promotable");
   }
+  check_switchovers();
   if (!status.lag && !status.is_promotable) return;
   EpochLog& log = log_of(status.epoch);
   const auto cut = log.cuts.find(status.committed_cut);
@@ -208,8 +211,15 @@ Status Oracle::check_sites_are_equal() {
 }
 
 bool Oracle::began_with_loss(const wire::Epoch& epoch) {
-  EpochLog& parent = epochs_.at(epoch.number() - 1);
-  return right_until(parent, parent.cuts.at(epoch.parent_cut().number())) != kNever;
+  return right_until(epochs_.at(epoch.number() - 1), epochs_.at(epoch.number()).first) != kNever;
+}
+
+void Oracle::check_switchovers() {
+  for (const auto& [number, log] : epochs_) {
+    if (log.epoch.is_planned() && began_with_loss(log.epoch)) {
+      report(fmt::format("the switchover to epoch {} lost a write", number));
+    }
+  }
 }
 
 }  // namespace tidemark::simulation

@@ -55,8 +55,10 @@ class Oracle {
     wire::Epoch epoch;
     std::map<std::string, Served> shards;
     std::map<std::uint64_t, CommittedCut> cuts;  // By number.
+    CommittedCut first;  // Of the epoch before, as it was served in this one.
   };
 
+  void check_switchovers();
   void on_record(const std::string& site, const Bytes& value);
   EpochLog& log_of(const wire::Epoch& epoch);
   Served& served(EpochLog& log, const std::string& shard, const Image& first_seen);

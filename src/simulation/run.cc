@@ -5,7 +5,7 @@
 namespace tidemark::simulation {
 namespace {
 
-constexpr int kPromotionTries = 8;
+constexpr int kMostHandoverSteps = 12;
 
 // Each run has its own few kinds, so that rare combinations get a run to themselves.
 std::vector<const Strike*> draw_strikes(sim::Random& random, std::string_view outside) {
@@ -67,44 +67,32 @@ class Run {
   }
 
   Status recover() {
-    if (mayhem_.promoting.empty()) {
-      TRY(cluster_.catch_up());
-      if (mayhem_.has_lost_source()) return {};
-      mayhem_.promoting = cluster_.target();
-      cluster_.traffic().start(draw_load(random_));
-      cluster_.run_for(random_.between(0ms, 200ms));
-    }
-    TRY(finish_promotion());
-    const std::string deposed = cluster_.target();
-    TRY(cluster_.await("the old source to be fenced", [&] {
-      return cluster_.console(deposed).status().state == admin::State::kFenced &&
-             std::ranges::none_of(cluster_.config().shards, [&](const auto& shard) {
-               return cluster_.traffic().client(deposed, shard.first).is_ready();
-             });
-    }));
-    return cluster_.read_back(cluster_.source());
+    TRY(finish_handover());
+    TRY(cluster_.catch_up());
+    cluster_.traffic().start(draw_load(random_));
+    cluster_.run_for(random_.between(0ms, 200ms));
+    if (random_.chance(0.7)) return cluster_.promote(cluster_.target());
+    mayhem_.handover.begin(
+        random_.one_of({Handover::Kind::kPromotion, Handover::Kind::kSwitchover}));
+    TRY(finish_handover());
+    return cluster_.catch_up();
   }
 
-  Status finish_promotion() {
-    const std::string site = mayhem_.promoting;
-    cluster_.oracle().expect_handover(true);
-    Status promoted;
-    for (int tries = 0; tries < kPromotionTries && !mayhem_.has_lost_source(); ++tries) {
-      promoted = cluster_.promote(site, mayhem_.without_etcd);
-      if (promoted) break;
-      TRY(cluster_.oracle().verdict());
-      if (mayhem_.without_etcd && tries == 1) replace_etcd(site);
-      cluster_.run_for(2s);
+  Status finish_handover() {
+    Handover& handover = mayhem_.handover;
+    for (int steps = 0; !handover.is_done(); ++steps) {
+      if (mayhem_.has_lost_source()) return fail("the source is lost");
+      const Console& console = handover.step();
+      TRY(cluster_.await("a command's end", [&] { return !console.is_busy(); }, 120s));
+      if (steps == kMostHandoverSteps) {
+        TRY(console.outcome());
+        return cluster_.await("the handover's end", [&] { return handover.is_done(); });
+      }
+      std::ignore =
+          cluster_.await("", [&] { return handover.is_done(); }, console.outcome() ? 500ms : 2s);
+      if (!console.outcome() && steps == kMostHandoverSteps / 2) handover.replace_lost_etcd();
     }
-    replace_etcd(site);
-    return promoted;
-  }
-
-  void replace_etcd(const std::string& site) {
-    if (!std::exchange(mayhem_.without_etcd, false)) return;
-    mayhem_.say("a new etcd");
-    cluster_.world().etcd(site).wipe();
-    cluster_.world().etcd(site).faults() = {};
+    return {};
   }
 
   // Both sites may be damaged, so nothing is owed here but a right answer.

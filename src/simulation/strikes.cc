@@ -175,12 +175,12 @@ void swap_target_disk(Mayhem& m) {
   const std::string node = m.any_node(site);
   const auto old = m.random.chance(0.7) ? m.cluster.machine(node).disk().snapshot() : nullptr;
   m.later(m.any_duration(), [&m, site, node, old] {
-    if (site == m.cluster.target() && m.promoting.empty()) swap_disk(m, node, old);
+    if (site == m.cluster.target() && m.handover.is_done()) swap_disk(m, node, old);
   });
 }
 
 void lend_source_disk(Mayhem& m, const std::string& node, const sim::Disk::Snapshot& wrong) {
-  if (!m.has_served || !m.swapped_source.empty()) return;
+  if (!m.has_served || !m.handover.is_done() || !m.swapped_source.empty()) return;
   m.swapped_source = node;
   m.cluster.machine(node).kill();
   m.undo(m.random.between(500ms, 4s),
@@ -196,7 +196,7 @@ void lend_source_disk(Mayhem& m, const std::string& node, const sim::Disk::Snaps
 void swap_source_disk(Mayhem& m) {
   const std::string site = m.cluster.source();
   const std::string node = m.any_node(site);
-  if (!m.promoting.empty()) return;
+  if (!m.handover.is_done()) return;
   if (m.random.chance(0.4)) return lend_source_disk(m, node, nullptr);
   const auto old = m.cluster.machine(node).disk().snapshot();
   for (const auto& [name, shard] : m.cluster.config().shards) {
@@ -213,7 +213,7 @@ void swap_source_disk(Mayhem& m) {
 
 void upset_etcd(Mayhem& m) {
   const std::string site = m.any_site();
-  if (m.without_etcd && site == m.promoting) return;
+  if (m.handover.has_lost_etcd(site)) return;
   sim::EtcdFaults& faults = m.cluster.world().etcd(site).faults();
   const std::uint64_t kind = m.random.below(4);
   m.say(fmt::format("{}: {}", site, std::array{"down", "slow", "flaky", "cut off"}.at(kind)));
@@ -222,15 +222,15 @@ void upset_etcd(Mayhem& m) {
   if (kind == 2) faults.error_chance = 0.3;
   if (kind == 3) faults.unreachable_from.insert(m.any_node(site));
   m.undo(m.any_duration(), [&m, &faults, site] {
-    if (!m.without_etcd || site != m.promoting) faults = {};
+    if (!m.handover.has_lost_etcd(site)) faults = {};
   });
 }
 
 void roll_back_etcd(Mayhem& m, const std::string& site) {
   sim::Etcd& etcd = m.cluster.world().etcd(site);
-  m.later(m.any_duration(), [&m, &etcd, source = m.cluster.source(),
+  m.later(m.any_duration(), [&m, &etcd, epoch = m.cluster.oracle().epoch().number(),
                              old = m.random.chance(0.8) ? etcd.snapshot() : sim::Etcd::Snapshot{}] {
-    if (source != m.cluster.source()) return;
+    if (epoch != m.cluster.oracle().epoch().number()) return;
     m.say("etcd goes back");
     etcd.roll_back(old);
   });
@@ -248,27 +248,36 @@ void burst(Mayhem& m) {
 
 void change_load(Mayhem& m) { m.cluster.traffic().start(draw_load(m.random)); }
 
-void promote(Mayhem& m) {
-  if (m.promoting.empty()) {
-    const std::string site = m.cluster.target();
-    if (!m.cluster.console(site).status().is_promotable || !m.swapped_source.empty()) return;
-    m.promoting = site;
-    m.cluster.oracle().expect_handover(true);
-    // With its etcd gone, a site that has lost a copy could never get it back.
-    m.without_etcd = m.random.chance(0.25) &&
-                     std::ranges::none_of(m.cluster.config().nodes_of(site), [&](const auto& node) {
-                       return m.cluster.hosts().is_harmed(node);
-                     });
-    if (m.without_etcd) m.cluster.world().etcd(site).faults().down = true;
-  }
-  Console& console = m.cluster.console(m.promoting);
-  console.begin_promotion(m.without_etcd);
-  if (m.random.chance(0.5)) {
-    m.later(m.random.between(0ms, 12ms), [&console] { console.interrupt_promotion(); });
-  }
-  if (m.random.chance(0.5))
-    m.later(m.random.between(0ms, 12ms), [&m] { crash_in_disk_operation(m); });
+void step_handover(Mayhem& m) {
+  Console& console = m.handover.step();
+  const sim::Delay soon{0ms, m.random.one_of<Nanos>({15ms, 400ms})};
+  if (m.random.chance(0.4)) m.later(m.random.draw(soon), [&console] { console.interrupt(); });
+  if (m.random.chance(0.3)) m.later(m.random.draw(soon), [&m] { crash_in_disk_operation(m); });
+  if (m.random.chance(0.1)) m.later(m.random.draw(soon), [&m] { m.handover.cancel(); });
+  m.later(m.random.between(50ms, 1s), [&m, &console] {
+    if (!m.handover.is_done() && !console.is_busy()) step_handover(m);
+  });
 }
+
+void hand_over(Mayhem& m, Handover::Kind kind) {
+  if (!m.handover.is_done() || !m.swapped_source.empty() ||
+      !m.cluster.console(m.cluster.target()).status().is_promotable) {
+    return;
+  }
+  m.handover.begin(kind);
+  step_handover(m);
+}
+
+void promote(Mayhem& m) {
+  // With its etcd gone, a site that has lost a copy could never get it back.
+  const bool is_whole =
+      std::ranges::none_of(m.cluster.config().nodes_of(m.cluster.target()),
+                           [&](const auto& node) { return m.cluster.hosts().is_harmed(node); });
+  hand_over(m, is_whole && m.random.chance(0.25) ? Handover::Kind::kPromotionWithoutEtcd
+                                                 : Handover::Kind::kPromotion);
+}
+
+void switch_over(Mayhem& m) { hand_over(m, Handover::Kind::kSwitchover); }
 
 // --- Outside the assumptions
 
@@ -326,7 +335,8 @@ constexpr auto kStrikes = std::to_array<Strike>({
     {"roll-back-target-etcd", 2, roll_back_target_etcd},
     {"burst", 4, burst},
     {"change-load", 1, change_load},
-    {"promote", 1, promote},
+    {"promote", 2, promote},
+    {"switch-over", 2, switch_over},
     {"drift-wildly", 8, drift_wildly, true},
     {"upset-clock-often", 8, upset_clock_often, true},
     {"roll-back-source-etcd", 8, roll_back_source_etcd, true},

@@ -1,0 +1,33 @@
+// The commands that an operator runs, and runs again, until the sites have swapped roles.
+#pragma once
+
+#include "simulation/cluster.h"
+
+namespace tidemark::simulation {
+
+class Handover {
+ public:
+  enum class Kind { kPromotion, kPromotionWithoutEtcd, kSwitchover };
+
+  explicit Handover(Cluster& cluster) : cluster_(cluster) {}
+
+  void begin(Kind kind);  // To the present target. Runs no command yet.
+  Console& step();        // Begins the command that is due, at that console.
+  void cancel();          // A switchover, which a later step() then runs again.
+  // The source serves, and the other site is its target. True before the first begin().
+  bool is_done();
+
+  bool has_lost_etcd(const std::string& site) const {
+    return kind_ == Kind::kPromotionWithoutEtcd && site == site_;
+  }
+  void replace_lost_etcd();
+
+ private:
+  Cluster& cluster_;
+  Kind kind_ = Kind::kPromotion;
+  std::string site_;
+  std::uint64_t settled_epoch_ = 1;
+  bool is_begun_ = false;
+};
+
+}  // namespace tidemark::simulation
