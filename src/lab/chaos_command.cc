@@ -23,6 +23,7 @@ struct Request {
 struct Tally {
   std::mutex mutex;
   unsigned failovers = 0;
+  unsigned failbacks = 0;
   unsigned without_image = 0;
   std::vector<std::uint64_t> failed;
 };
@@ -44,6 +45,7 @@ void play_seed(std::uint64_t seed, Nanos patience, Tally& tally) {
     tally.failed.push_back(seed);
     return say("seed {} FAILED: {}", seed, passed.error().message);
   }
+  if (outcome.failed_back) ++tally.failbacks;
   ++(outcome.failed_over ? tally.failovers : tally.without_image);
   say("seed {} passed in {:.1f} s: {} writes, caught up in {:.1f} s, {}", seed,
       to_seconds(workload::boot_time() - start), outcome.acknowledged, to_seconds(outcome.recovery),
@@ -70,8 +72,8 @@ Status chaos(const Request& request) {
     });
   }
   jobs.clear();
-  say("Failovers passed: {}. Rightly refused: {}. Failed: {}.", tally.failovers,
-      tally.without_image, tally.failed.size());
+  say("Failovers passed: {}. Failbacks: {}. Rightly refused: {}. Failed: {}.", tally.failovers,
+      tally.failbacks, tally.without_image, tally.failed.size());
   if (!tally.failed.empty()) return fail("these seeds failed: {}", fmt::join(tally.failed, " "));
   if (is_interrupted()) return fail("interrupted");
   return {};

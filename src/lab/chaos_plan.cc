@@ -1,5 +1,7 @@
 #include "lab/chaos_plan.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <random>
 
@@ -87,6 +89,15 @@ Act draw_act(Dice& dice, const Options& lab, Nanos time, int faults,
   return act;
 }
 
+// The loss of a source's disk is a disaster already, so it is left out.
+Act draw_recoverable_act(Dice& dice, const Options& lab, Site source, Nanos time, int most_faults) {
+  const bool spares_the_source = dice.one_in(3);
+  return draw_act(
+      dice, lab, time, dice.between(most_faults / 2, most_faults), [&](const Fault& fault) {
+        return !fault.is_in(source) || (!spares_the_source && !fault.loses_a_nodes_data());
+      });
+}
+
 std::string describe_act(std::string_view title, const Act& act) {
   std::string text = fmt::format("\n  {}, {:.2f} s, with a burst at {:.2f} s for {:.2f} s:", title,
                                  to_seconds(act.time), to_seconds(act.phases[0].duration),
@@ -97,33 +108,34 @@ std::string describe_act(std::string_view title, const Act& act) {
 
 }  // namespace
 
-bool Act::spares_the_source() const {
-  return std::ranges::none_of(faults, [](const Fault& fault) { return fault.is_in(Site::kEast); });
+bool Act::spares(Site site) const {
+  return std::ranges::none_of(faults, [&](const Fault& fault) { return fault.is_in(site); });
 }
 
 Plan plan_round(std::uint64_t seed) {
   Dice dice(seed);
   Plan plan{.seed = seed, .lab = draw_lab(dice), .load = draw_load(dice)};
   plan.load.seed = seed + 1;  // Zero would ask for a fresh one.
-  const bool spares_the_source = dice.one_in(3);
-  // The loss of a source's disk is a disaster already.
-  plan.recoverable = draw_act(dice, plan.lab, 4s, dice.between(4, 9), [&](const Fault& fault) {
-    return !fault.is_in(Site::kEast) || (!spares_the_source && !fault.loses_a_nodes_data());
-  });
+  plan.recoverable = draw_recoverable_act(dice, plan.lab, Site::kEast, 4s, 9);
   const Nanos time = dice.between(1s, 3500ms);
   plan.last = draw_act(dice, plan.lab, time, dice.between(1, 5), [](const Fault&) { return true; });
   if (dice.one_in(2)) plan.between_deaths = dice.between(10ms, 200ms);
+  if (dice.one_in(2)) plan.return_trip = draw_recoverable_act(dice, plan.lab, Site::kWest, 2s, 4);
+  if (dice.one_in(5)) plan.lab.settings.emplace_back("replication.target_copies=1");
   return plan;
 }
 
 std::string Plan::describe() const {
   return fmt::format(
              "seed {}: {} hosts, {} standby nodes, {} databases{}, {} volumes, {} journals, "
-             "{} saved, {} ms apart",
+             "{} saved, {} ms apart; {}",
              seed, lab.hosts, lab.standby_nodes, lab.databases.value_or(0),
              lab.split ? " (split)" : "", lab.volume_size, lab.journal_size,
-             lab.save_size.value_or("all"), lab.link.passage.round_trip / 1ms) +
-         describe_act("Faults that heal", recoverable) + describe_act("Before the east dies", last);
+             lab.save_size.value_or("all"), lab.link.passage.round_trip / 1ms,
+             fmt::join(lab.settings, " ")) +
+         describe_act("Faults that heal", recoverable) +
+         describe_act("Before the east dies", last) +
+         (return_trip ? describe_act("While it rejoins", *return_trip) : "");
 }
 
 }  // namespace tidemark::lab

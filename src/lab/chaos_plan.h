@@ -12,17 +12,17 @@ struct Act {
   std::vector<workload::Phase> phases;  // The last goes on until the load is told to stop.
   std::vector<Fault> faults;
 
-  // No fault strikes the east, so no write may fail or stall.
-  bool spares_the_source() const;
+  bool spares(Site site) const;
 };
 
 struct Plan {
   std::uint64_t seed = 0;
   Options lab;
-  workload::LoadOptions load;  // Its shape only.
-  Act recoverable;             // Its faults heal, and the group must catch up.
-  Act last;                    // The east dies at its end, amid its faults.
-  Nanos between_deaths{};      // Of the east's nodes. Zero: all at once.
+  workload::LoadOptions load;      // Its shape only.
+  Act recoverable;                 // Its faults heal, and the group must catch up.
+  Act last;                        // The east dies at its end, amid its faults.
+  Nanos between_deaths{};          // Of the east's nodes. Zero: all at once.
+  std::optional<Act> return_trip;  // While the east rejoins. A switchover follows.
 
   std::string describe() const;
 };

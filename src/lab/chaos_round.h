@@ -8,7 +8,8 @@ namespace tidemark::lab {
 struct Outcome {
   // False if the west lost a disk too shortly before the disaster, and said that it had no image.
   bool failed_over = false;
-  Nanos recovery{};  // From the healing of the last fault until the west had caught up.
+  bool failed_back = false;
+  Nanos recovery{};  // From the healing of the last fault until the target had caught up.
   std::uint64_t acknowledged = 0;
   std::uint64_t lag_samples = 0;
   double lost_seconds = 0;

@@ -1,0 +1,119 @@
+#include "lab/examiner.h"
+
+#include <fmt/chrono.h>
+
+#include <fstream>
+#include <future>
+
+#include "lab/disks.h"
+#include "workload/lag_watch.h"
+#include "workload/report.h"
+
+namespace tidemark::lab {
+namespace {
+constexpr Nanos kLongestWrite = 1s;  // Faults last up to 3 s, so a write that waits for one shows.
+}
+
+Nanos recovery_point(const nlohmann::json& status) {
+  const auto sample = workload::parse_lag_sample("", status.dump());
+  if (!sample || sample->lag_ns < 0) return {};
+  return Nanos(sample->answered_at_boot_ns - sample->lag_ns);
+}
+
+Status check_unharmed(const workload::LoadReport& load) {
+  const auto failures = load.errors + load.unanswered + load.unsent + load.disconnects;
+  if (failures == 0 && load.service.max < kLongestWrite) return {};
+  return fail("writes failed or stalled, though no fault struck their site:\n{}", to_text(load));
+}
+
+void Examiner::note(const std::string& line) const {
+  const auto now = std::chrono::system_clock::now();
+  std::ofstream(lab_.layout().log_of("chaos"), std::ios::app) << fmt::format(
+      "{:%T}.{:03} {}\n", fmt::gmtime(now), now.time_since_epoch() / 1ms % 1000, line);
+}
+
+Result<std::string> Examiner::order(const std::vector<std::string>& verb, Site site) const {
+  Command command = lab_.site_command("tidemark", verb.front(), site);
+  command.argv.insert(command.argv.begin() + 2, verb.begin() + 1, verb.end());
+  auto said = run(command, {}, patience_ + 30s);
+  note(said ? *said : said.error().message);
+  return said;
+}
+
+Result<workload::LoadReport> Examiner::under_load(Site site,
+                                                  const std::vector<workload::Phase>& phases,
+                                                  const std::function<Status()>& meanwhile) {
+  const auto exports = exports_of(site);
+  TRY(exports);
+  std::atomic<bool> started;
+  std::atomic<bool> over;
+  workload::LoadOptions options = load_;
+  options.exports = *exports;
+  options.record = record();
+  if (exists(record())) options.after = record();
+  options.phases = phases;
+  options.config_path = lab_.layout().config_file();
+  options.watch_lag = {name_of(Site::kEast), name_of(Site::kWest)};
+  options.stop = &over;
+  options.on_started = [&] { started = true; };
+  options.relocate = [&] { return exports_of(site); };
+  auto load = std::async(std::launch::async, workload::run_load, options);
+  while (!started && load.wait_for(1ms) != std::future_status::ready) {
+  }
+  const Status done = started ? without_exceptions(meanwhile) : Status();
+  over = true;
+  auto report = load.get();
+  TRY(done);
+  TRY(report);
+  note(to_text(*report));
+  acknowledged_ += report->acknowledged;
+  if (report->wrong_reads > 0) return fail("a read missed a write:\n{}", to_text(*report));
+  return report;
+}
+
+Result<workload::Exports> Examiner::exports_of(Site site) const {
+  return workload::site_exports(lab_.layout().config_file(), name_of(site));
+}
+
+Result<workload::CheckReport> Examiner::check(const Result<workload::Exports>& exports,
+                                              bool expect_all) const {
+  TRY(exports);
+  auto report = workload::run_check({*exports, record(), expect_all, 2});
+  TRY(report);
+  note(to_text(*report));
+  if (report->passed()) return report;
+  return fail("{} and the rest {}", exports->front().uri, to_text(*report));
+}
+
+Status Examiner::wait_for(Site site, std::string_view what,
+                          const std::function<bool(const nlohmann::json&)>& holds) const {
+  Result<nlohmann::json> status;
+  const auto held = poll_until(patience_, 100ms, [&]() -> Result<bool> {
+    TRY(status = lab_.status(site));
+    return holds(*status);
+  });
+  TRY(held);
+  if (*held) return {};
+  return fail("after {} s the {} is not {}: {}", patience_ / 1s, name_of(site), what,
+              status->dump());
+}
+
+Status Examiner::wait_until_serving(Site source) const {
+  return wait_for(source, "serving", [](const auto& status) { return status.at("serving"); });
+}
+
+Status Examiner::wait_until_caught_up(Site target) const {
+  const Nanos now = workload::boot_time();
+  TRY(wait_for(target, "caught up", [&](const auto& status) {
+    return status.at("promotable") && recovery_point(status) > now;
+  }));
+  return wait_until_serving(other(target));
+}
+
+void Examiner::keep_evidence() const {
+  for (const Site site : kSites) std::ignore = order({"status", "--json", "--details"}, site);
+  std::ignore = lab_.kill(lab_.layout().active());
+  std::ignore = copy_disk(lab_.layout().data_folder(), lab_.layout().dir / "disks");
+}
+
+}  // namespace tidemark::lab

@@ -1,0 +1,52 @@
+// Loads a lab, waits for it and checks its images, all against one record of every write.
+// Each step is noted in logs/chaos.log. An error names the promise that was broken.
+#pragma once
+
+#include "lab/lab.h"
+#include "workload/check.h"
+#include "workload/load.h"
+
+namespace tidemark::lab {
+
+// The time before which a status promises every acknowledged write.
+Nanos recovery_point(const nlohmann::json& status);
+// For a load during which no fault struck its site.
+Status check_unharmed(const workload::LoadReport& load);
+
+class Examiner {
+ public:
+  // `load` gives the shape of every load. `patience` bounds every wait.
+  Examiner(const Lab& lab, workload::LoadOptions load, Nanos patience)
+      : lab_(lab), load_(std::move(load)), patience_(patience) {}
+
+  void note(const std::string& line) const;  // Thread-safe.
+  // Runs `tidemark VERB` on a site, and gives what it printed.
+  Result<std::string> order(const std::vector<std::string>& verb, Site site) const;
+
+  // The load runs from before `meanwhile` until after it.
+  Result<workload::LoadReport> under_load(Site site, const std::vector<workload::Phase>& phases,
+                                          const std::function<Status()>& meanwhile);
+  std::uint64_t acknowledged() const { return acknowledged_; }
+
+  Result<workload::Exports> exports_of(Site site) const;
+  Result<workload::CheckReport> check(const Result<workload::Exports>& exports,
+                                      bool expect_all) const;
+
+  Status wait_for(Site site, std::string_view what,
+                  const std::function<bool(const nlohmann::json&)>& holds) const;
+  Status wait_until_serving(Site source) const;
+  Status wait_until_caught_up(Site target) const;
+
+  // Notes both sites' status, ends every member and copies the disks, which go with the lab.
+  void keep_evidence() const;
+
+ private:
+  Path record() const { return lab_.layout().dir / "record"; }
+
+  const Lab& lab_;
+  workload::LoadOptions load_;
+  Nanos patience_;
+  std::uint64_t acknowledged_ = 0;
+};
+
+}  // namespace tidemark::lab
