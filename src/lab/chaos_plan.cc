@@ -122,6 +122,9 @@ Plan plan_round(std::uint64_t seed) {
   if (dice.one_in(2)) plan.between_deaths = dice.between(10ms, 200ms);
   if (dice.one_in(2)) plan.return_trip = draw_recoverable_act(dice, plan.lab, Site::kWest, 2s, 4);
   if (dice.one_in(5)) plan.lab.settings.emplace_back("replication.target_copies=1");
+  plan.lab.settings.push_back("replication.mirrors=" +
+                              dice.pick<std::string>({"on", "on", "auto", "off"}));
+  if (dice.one_in(6)) plan.lab.settings.emplace_back("replication.cut_method=barrier");
   return plan;
 }
 

@@ -37,7 +37,7 @@ class Round {
 
   Status survive(const Act& act, Site source) {
     const auto load = examiner_.under_load(source, act.phases, [&]() -> Status {
-      TRY(storm_.rage(act.faults, act.time));
+      TRY(storm_.rage(act.faults, act.time, source));
       TRY(storm_.heal(any_fault));
       TRY(lab_.check_running(storm_.unharmed()));
       const Nanos healed = boot_time();
@@ -53,7 +53,7 @@ class Round {
 
   Status suffer_disaster() {
     TRY(examiner_.under_load(kEast, plan_.last.phases, [&]() -> Status {
-      TRY(storm_.rage(plan_.last.faults, plan_.last.time));
+      TRY(storm_.rage(plan_.last.faults, plan_.last.time, kEast));
       TRY(lab_.check_running(storm_.unharmed()));
       examiner_.note("the east dies");
       for (const Member& node : lab_.layout().nodes_of(kEast)) {

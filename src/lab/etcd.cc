@@ -17,36 +17,41 @@ Path wiped_mark(const Layout& layout, const Member& member) {
   return layout.data_folder() / (member.name + ".wiped");
 }
 
-// Runs `etcdctl member ...` against the rest of the member's cluster.
-Result<std::string> change_members(const Layout& layout, const Member& member,
-                                   const std::vector<std::string>& words) {
-  std::vector<std::string> others;
-  for (const Member& peer : layout.etcd_of(member.site)) {
-    if (peer.name != member.name) others.push_back(client_url(peer));
-  }
-  Command command{{"etcdctl", fmt::format("--endpoints={}", fmt::join(others, ",")), "--cacert",
+Result<std::string> etcdctl(const Layout& layout, const Members& asked,
+                            const std::vector<std::string>& words) {
+  std::vector<std::string> urls;
+  std::ranges::transform(asked, std::back_inserter(urls), client_url);
+  Command command{{"etcdctl", fmt::format("--endpoints={}", fmt::join(urls, ",")), "--cacert",
                    layout.tls_file("ca", "crt"), "--cert", layout.tls_file("operator", "crt"),
                    "--key", layout.tls_file("operator", "key"), "--command-timeout=3s",
-                   "--write-out=json", "member"}};
+                   "--write-out=json"}};
   command.argv.insert(command.argv.end(), words.begin(), words.end());
   return run(command);
 }
 
 // Safe to repeat after a failure at any step.
 Status replace_identity(const Layout& layout, const Member& member) {
-  const auto list = change_members(layout, member, {"list"});
+  Members others = layout.etcd_of(member.site);
+  std::erase_if(others, [&](const Member& peer) { return peer.name == member.name; });
+  const auto list = etcdctl(layout, others, {"member", "list"});
   TRY(list);
   const auto cluster = nlohmann::json::parse(*list);
   for (const auto& known : cluster.at("members")) {
     if (known.at("peerURLs").at(0) != peer_url(member)) continue;
     const auto id = fmt::format("{:x}", known.at("ID").get<std::uint64_t>());
-    TRY(change_members(layout, member, {"remove", id}));
+    TRY(etcdctl(layout, others, {"member", "remove", id}));
   }
-  TRY(change_members(layout, member, {"add", member.name, "--peer-urls", peer_url(member)}));
+  TRY(etcdctl(layout, others, {"member", "add", member.name, "--peer-urls", peer_url(member)}));
   return {};
 }
 
 }  // namespace
+
+Result<std::int64_t> count_writes(const Layout& layout, Site site, const std::string& key) {
+  const auto text = etcdctl(layout, layout.etcd_of(site), {"get", key});
+  TRY(text);
+  return nlohmann::json::parse(*text).value("/kvs/0/version"_json_pointer, std::int64_t{0});
+}
 
 Status note_wiped(const Layout& layout, const Member& member) {
   const Members cluster = layout.etcd_of(member.site);

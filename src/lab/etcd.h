@@ -15,4 +15,7 @@ bool needs_new_identity(const Layout& layout, const Member& member);
 // the cluster, for which the other two must be running.
 Result<std::vector<std::string>> prepare_etcd(const Layout& layout, const Member& member);
 
+// How often `key` was written.
+Result<std::int64_t> count_writes(const Layout& layout, Site site, const std::string& key);
+
 }  // namespace tidemark::lab

@@ -61,18 +61,10 @@ Status narrow(const Blow& blow) {
   });
 }
 
-// The node comes back at once, and runs on while the fault is open.
-template <Status (*Harm)(const Blow&)>
-Status and_restart(const Blow& blow) {
-  TRY(Harm(blow));
+Status fill_and_restart(const Blow& blow) {
+  TRY(fill<true>(blow));
   TRY(blow.lab.kill(blow.members));
   return blow.lab.start(blow.members);
-}
-
-Status roll_back(const Blow& blow) {
-  TRY(blow.lab.snapshot(blow.members));
-  std::this_thread::sleep_for(blow.lasts);
-  return blow.lab.roll_back(blow.members);
 }
 
 }  // namespace
@@ -94,9 +86,9 @@ const std::vector<FaultKind>& fault_kinds() {
       {"pause", 4, {kNode, kLeader, kEtcdMember, kSite}, order<&Lab::pause>, order<&Lab::resume>},
       {"isolate", 4, {kNode, kLeader, kEtcdMember}, isolate<true>, isolate<false>},
       {"fill the disk of", 3, {kNode}, fill<true>, fill<false>},
-      {"fill the disk of and restart", 1, {kNode}, and_restart<fill<true>>, fill<false>},
+      {"fill the disk of and restart", 1, {kNode}, fill_and_restart, fill<false>},
       {"wipe", 3, {kNode, kLeader, kEtcdMember}, order<&Lab::wipe>, kStart, true},
-      {"roll back", 3, {kNode, kLeader}, and_restart<roll_back>, kStart, true},
+      {"roll back", 4, {kNode, kLoneNode, kLeader}, restart_on_old_disk, kStart, true},
   };
   return kKinds;
 }

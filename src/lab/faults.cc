@@ -7,8 +7,10 @@ namespace tidemark::lab {
 namespace {
 
 // What no other fault may touch meanwhile.
-std::vector<std::string> claims_of(const Fault& fault, const Members& members) {
+std::vector<std::string> claims_of(const Fault& fault, const Blow& blow) {
   if (fault.is_on_link()) return {fault.victim == Victim::kLinkCut ? "cut" : "shape"};
+  const Members members =
+      fault.victim == Victim::kLoneNode ? *blow.lab.select({name_of(fault.site)}) : blow.members;
   std::vector<std::string> claims;
   for (const Member& member : members) {
     claims.push_back(member.is_node() ? member.name : name_of(member.site) + "-etcd");
@@ -23,6 +25,7 @@ std::string whom(const Fault& fault) {
     case Victim::kLinkShape:
       return "the link";
     case Victim::kNode:
+    case Victim::kLoneNode:
       return fmt::format("{}-{}", site, fault.index);
     case Victim::kLeader:
       return fmt::format("the {}'s leader", site);
@@ -55,8 +58,9 @@ Members Storm::members_of(const Fault& fault) const {
 
 Status Storm::play(const Fault& fault, Clock::time_point start, Clock::time_point end) {
   std::this_thread::sleep_until(start + fault.at);
-  const Open open{fault, {lab_, members_of(fault), fault.lasts}};
-  const auto claims = claims_of(fault, open.blow.members);
+  const Open open{fault,
+                  {lab_, members_of(fault), fault.lasts, fault.victim, fault.site == source_}};
+  const auto claims = claims_of(fault, open.blow);
   std::unique_lock lock(mutex_);
   const auto is_busy = [&](const std::string& claim) { return busy_.contains(claim); };
   if (!freed_.wait_until(lock, end, [&] { return std::ranges::none_of(claims, is_busy); })) {
@@ -83,12 +87,13 @@ Status Storm::close(const Open& open) {
   TRY(open.fault.kind->heal(open.blow));
   diary_(fmt::format("healed: {} {}", open.fault.kind->name, whom(open.fault)));
   const std::lock_guard lock(mutex_);
-  for (const auto& claim : claims_of(open.fault, open.blow.members)) busy_.erase(claim);
+  for (const auto& claim : claims_of(open.fault, open.blow)) busy_.erase(claim);
   freed_.notify_all();
   return {};
 }
 
-Status Storm::rage(const std::vector<Fault>& faults, Nanos time) {
+Status Storm::rage(const std::vector<Fault>& faults, Nanos time, Site source) {
+  source_ = source;
   const auto start = Clock::now();
   std::vector<std::future<Status>> plays;
   plays.reserve(faults.size());

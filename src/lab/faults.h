@@ -9,13 +9,15 @@
 
 namespace tidemark::lab {
 
-// Whom a fault strikes, within its site.
-enum class Victim { kLinkCut, kLinkShape, kNode, kLeader, kEtcdMember, kEtcd, kSite };
+// Whom a fault strikes, within its site. While a lone node is struck, no other member there is.
+enum class Victim { kLinkCut, kLinkShape, kNode, kLoneNode, kLeader, kEtcdMember, kEtcd, kSite };
 
 struct Blow {
   const Lab& lab;
   Members members;
   Nanos lasts;
+  Victim victim;
+  bool is_source;
 };
 
 struct FaultKind {
@@ -27,6 +29,7 @@ struct FaultKind {
   bool loses_data = false;  // When it strikes a node.
 };
 const std::vector<FaultKind>& fault_kinds();
+Status restart_on_old_disk(const Blow& blow);
 
 struct Fault {
   const FaultKind* kind;
@@ -50,7 +53,7 @@ class Storm {
 
   // Returns after `time`, and leaves open those faults that last beyond it. A member that a fault
   // finds dead has crashed by itself, which is an error.
-  Status rage(const std::vector<Fault>& faults, Nanos time);
+  Status rage(const std::vector<Fault>& faults, Nanos time, Site source);
   Status heal(const std::function<bool(const Fault&)>& wanted);
   bool has_open(const std::function<bool(const Fault&)>& wanted) const;
   Members unharmed() const;
@@ -67,6 +70,7 @@ class Storm {
 
   const Lab& lab_;
   Diary diary_;
+  Site source_ = Site::kEast;
   std::mutex mutex_;
   std::condition_variable freed_;
   std::set<std::string> busy_;

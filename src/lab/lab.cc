@@ -142,8 +142,10 @@ Command Lab::site_command(std::string_view program, std::string verb, Site site,
   return command;
 }
 
-Result<nlohmann::json> Lab::status(Site site) const {
-  const auto text = run(site_command("tidemark", "status", site, {"--json"}));
+Result<nlohmann::json> Lab::status(Site site, bool details) const {
+  Command command = site_command("tidemark", "status", site, {"--json"});
+  if (details) command.argv.emplace_back("--details");
+  const auto text = run(command);
   TRY(text);
   auto status = nlohmann::json::parse(*text, nullptr, false);
   if (!status.is_object()) return fail("`tidemark status --json` printed no object: {}", *text);

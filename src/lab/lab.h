@@ -49,7 +49,7 @@ class Lab {
   // `PROGRAM VERB --config FILE --site SITE EXTRA...`, for `tidemark` or `tidemark-lab`.
   Command site_command(std::string_view program, std::string verb, Site site,
                        const std::vector<std::string>& extra = {}) const;
-  Result<nlohmann::json> status(Site site) const;
+  Result<nlohmann::json> status(Site site, bool details = false) const;
 
  private:
   explicit Lab(Layout layout) : layout_(std::move(layout)) {}
