@@ -6,13 +6,13 @@ A node vouches only if a later exchange confirms the bound that it used. The nar
 the best recent exchange, gives the shortest holds. But a later exchange must then be as good as the
 best, in both directions, on all 60 nodes, or the cut fails.
 
-## Options
+## First options (commit fdda9af)
 
 Simulated: 60 nodes, about 150,000 requests a second, 4 s, one seed, one-way delays drawn evenly
 from the range. Each cell is complete cuts / marked cuts (a cut marked just before the 4 s may
 complete inside them). None of this was measured on real hosts.
 
-| One-way delay | Best exchange | Ranked | Ranked, padded | Ranked, fresh (chosen) |
+| One-way delay | Best exchange | Ranked | Ranked, padded | Ranked, fresh |
 |---|---|---|---|---|
 | 50–250 µs | 153/160 | 160/159 | 160/159 | 160/159 |
 | 50–1000 µs | 25/160 | 108/108 | 106/107 | 106/110 |
@@ -25,7 +25,6 @@ complete inside them). None of this was measured on real hosts.
 
 - **Best exchange:** the best of 16 in each direction, plus 20 µs. At 50–250 µs its bound is 195 µs
   wide, but retries put the p99 from mark to outcome at 28 ms. It collapses with more jitter.
-  To try it, set `rank` to zero in `ClockBound::window`.
 - **Ranked:** the exchange three quarters of the way down from the best, or a better one as the
   width nears the hold limit. The bound is 435 µs wide, and the same p99 is 6 ms. It lost to the
   best exchange at 700–900 µs, where it chose a bound too wide to hold for.
@@ -38,11 +37,62 @@ complete inside them). None of this was measured on real hosts.
 Using several exchanges widens the clock assumption, from one fault between two exchanges to one
 fault in 1.5 s.
 
+## Slow networks and busy machines
+
+"Ranked, fresh" left two gaps. Around a mean round trip of 2 ms it completed almost no cuts. On a
+busy machine, waits for a processor went into every exchange.
+
+- **Kernel timestamps.** Both ends date a message by its packet, and the leader reports how long
+  the probe lay there. The safe conversion from wall-clock time needs no detection of steps: of the
+  two gaps between the clocks, before and after, take the one that makes the arrival later.
+- **The core and the room.** Safety needs only the best earlier exchange in each direction. The
+  rest of a window is room for the check, so a hold that runs short of time now gives up that room
+  and not the cut. Before, a window that was too wide fell back to no room at all.
+- **Quicker retries.** Checks follow each other at once, up to 48.
+- **The period follows real holds.** It used to follow the widest bound of any node, which ignores
+  both the other nodes and the replies that hide behind a sync.
+
+The lab: 60 hosts, 800 volumes on tmpfs, 12 standby nodes, 50,000 mail-like writes a second for
+12 s, on 32 cores shared with other jobs (load average 26 and 33). One run each; both images passed.
+
+| | Before | After |
+|---|---|---|
+| Width of a bound, median over nodes | 810 µs | 229 µs |
+| Complete / marked cuts | 227 / 232 | 491 / 491 |
+| Replies held; of those, over 1 ms; over 2 ms | 6,823; 945; 67 | 1,536; 20; 6 |
+| Longest hold, with the scheduler's part | 10.2 ms | 5.0 ms |
+| Lag p50; p99 | 103; 241 ms | 78; 285 ms |
+
+A run this short takes its p99 from its first moments, when the idle period of 250 ms still shows.
+[barrier-cut.md](barrier-cut.md) has longer runs.
+
+Simulated as above, but for 3 s after a warm-up, and with no kernel timestamps. "Oldest" is the
+greatest age of the newest complete cut; the link adds to it. No hold passed 2 ms.
+
+| One-way delay | Complete / marked | Oldest |
+|---|---|---|
+| 50–250 µs | 120/120 | 28 ms |
+| 50–1000 µs | 120/120 | 56 ms |
+| 50–2000 µs | 108/110 | 102 ms |
+| 50–4000 µs | 44/45 | 218 ms |
+| 500–1500 µs | 62/62 | 105 ms |
+| 700–900 µs | 63/64 | 64 ms |
+| 700–1500 µs | 50/49 | 144 ms |
+| 800–1200 µs | 48/50 | 162 ms |
+| 900–1100 µs | 0/58 | |
+
+Keeping 32 exchanges of any age up to 1 s was a mistake: their drift allowance made the bound
+790 µs wide at 50–250 µs. Dropping those over 300 ms old brought it to 529 µs.
+
 ## What still fails
 
-With a round trip of 2 ms, no window fits in the hold limit, and a busy site completes only the
-patient cut every 15 s. Kernel packet timestamps could narrow the bound; the network interface does
-not carry them.
+No bound is narrower than the shortest round trip to the leader, so from about 1.75 ms no window
+fits in 2 ms. `replication.cut_hold_limit` lets an operator trade the pause for the lag. Exchanges
+between every pair of nodes would need only a one-way delay, at 3,540 channels for 60 nodes. That
+was not built. Between 1 and 1.75 ms, the longer period puts lag well above 100 ms.
+
+A hold's timer is set within the limit, but a process without a core cannot answer, so on an
+overloaded machine some holds pass 2 ms.
 
 ## Smaller choices
 

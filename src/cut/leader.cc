@@ -122,6 +122,7 @@ void Leader::on_verdict(const Session& session, const wire::Verdict& verdict) {
   schedule_.note_replies(verdict.requests(), verdict.slow_replies());
   const Nanos time{verdict.time()};
   if (verdict.vouches()) return tally_.vouch(time, session.shards);
+  if (verdict.announced_late() && tally_.is_open(time)) schedule_.note_announced_late();
   if (options_.method == Method::kBarrier && !tally_.is_open(time)) return;
   // A node that gives up on a barrier was kept waiting by those that have not marked it.
   for (const auto shard : holding_.is_open(time) ? holding_.missing(time) : session.shards) {
@@ -187,7 +188,8 @@ void Leader::advance() {
     schedule_.update_idleness(now);
   }
   // An announcement that is nearly due rides with the outcomes, which saves a message.
-  const Nanos early = news.outcomes().empty() ? 0ns : schedule_.lead();
+  const Nanos early =
+      news.outcomes().empty() ? 0ns : std::min(schedule_.lead(), schedule_.period());
   if (ready_ && now + early >= schedule_.announce_by()) announce(now, *news.mutable_announcement());
   if (news.has_announcement() || !news.outcomes().empty()) broadcast(news);
 

@@ -153,6 +153,7 @@ void Member::send_verdict(Nanos time, bool vouches) {
   message.mutable_verdict()->set_time(time.count());
   message.mutable_verdict()->set_vouches(vouches);
   message.mutable_verdict()->set_highest_number(timeline_.highest_number());
+  message.mutable_verdict()->set_announced_late(timeline_.take_announced_late());
   message.mutable_verdict()->set_requests(timeline_.take_requests());
   message.mutable_verdict()->set_slow_replies(timeline_.take_slow_replies());
   message.set_wrote(timeline_.take_wrote());

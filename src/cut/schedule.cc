@@ -11,6 +11,8 @@ constexpr Nanos kLongestPeriod = 250ms;
 constexpr Nanos kIdleAfter = 1s;
 constexpr Nanos kPeriodPerNode = 200us;  // Bounds the leader's rate of messages.
 constexpr Nanos kLeastNotice = 15ms;
+constexpr Nanos kLongestExtraLead = 200ms;
+constexpr int kCutsToShedLead = 400;
 constexpr Nanos kWidestUsableBound = 20ms;
 constexpr Nanos kPatientAfter = 15s;
 constexpr Nanos kPatientRetry = 1s;
@@ -39,6 +41,10 @@ void Schedule::note_replies(std::uint32_t all, std::uint32_t slow) {
   recent_.slow_replies += slow;
 }
 
+void Schedule::note_announced_late() {
+  extra_lead_ = std::min({extra_lead_ + kLeastNotice, kLongestExtraLead, 32 * shortest_period_});
+}
+
 void Schedule::note_widest_bound(Nanos width) {
   widest_bound_ = std::clamp(width, 0ns, kWidestUsableBound);
 }
@@ -58,7 +64,7 @@ Nanos Schedule::notice() const {
 // A large site takes long to tell. An idle one must be free to cut soon after its first write.
 Nanos Schedule::lead() const {
   if (uses_barriers_ || idle_) return notice();
-  return std::max(notice(), kPeriodPerNode * static_cast<std::int64_t>(nodes_) / 2);
+  return extra_lead_ + std::max(notice(), kPeriodPerNode * static_cast<std::int64_t>(nodes_) / 2);
 }
 
 Schedule::Next Schedule::take_next(Nanos now) {
@@ -72,6 +78,7 @@ Schedule::Next Schedule::take_next(Nanos now) {
              recent_.seconds * kFade + to_seconds(std::min(time - last_time_, kLongestPeriod)),
              recent_.replies * kFade, recent_.slow_replies * kFade};
   last_time_ = time;
+  extra_lead_ -= extra_lead_ / kCutsToShedLead;
   const bool patient =
       now - last_complete_ >= kPatientAfter && now - last_patient_ >= kPatientRetry;
   if (patient) last_patient_ = now;

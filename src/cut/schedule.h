@@ -19,6 +19,7 @@ class Schedule {
   void note_write(Nanos now);
   void note_complete(Nanos now) { last_complete_ = now; }
   void note_replies(std::uint32_t all, std::uint32_t slow);
+  void note_announced_late();
   void note_widest_bound(Nanos width);
   // Call only when is_idle() is about to reach every member, since they must end the idleness.
   void update_idleness(Nanos now);
@@ -45,6 +46,7 @@ class Schedule {
   bool uses_barriers_;
   Recent recent_;
   Nanos period_for_holds_{};
+  Nanos extra_lead_{};  // For members that wait for a processor. It adds nothing to the lag.
   std::size_t nodes_;
   Nanos widest_bound_{};
   Nanos last_time_;

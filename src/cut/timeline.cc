@@ -183,7 +183,8 @@ void Timeline::release_barrier(CutId id) {
 }
 
 bool Timeline::open(CutId id, bool patient, std::optional<Window> window) {
-  if (!window || cuts_.size() >= kMostOpenCuts || last_request_ >= window->opens) {
+  announced_late_ = window && last_request_ >= window->opens;
+  if (!window || cuts_.size() >= kMostOpenCuts || announced_late_) {
     events_.on_verdict(id.time, false);
     return false;
   }

@@ -48,6 +48,8 @@ class Timeline {
   void abandon();
   void watch_requests() { watching_requests_ = true; }
   bool take_wrote();
+  // True if a cut was declined for want of notice, since the last call.
+  bool take_announced_late() { return std::exchange(announced_late_, false); }
   std::uint32_t take_requests() { return std::exchange(requests_, 0); }
   std::uint32_t take_slow_replies() { return holds_.take_slow_replies(); }
   bool needs_check() const;
@@ -85,6 +87,7 @@ class Timeline {
   Nanos next_opening_ = Nanos::max();
   Nanos last_request_{};
   std::uint32_t requests_ = 0;
+  bool announced_late_ = false;
   bool watching_requests_ = false;
   std::uint64_t highest_number_ = 0;
   std::uint64_t marked_ = 0;

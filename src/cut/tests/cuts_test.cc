@@ -120,6 +120,24 @@ TEST(Cuts, APausedNodeIsNamedAndCostsTheOthersNothing) {
   site.expect_right();
 }
 
+TEST(Cuts, NodesThatWaitForAProcessorAreToldEarlier) {
+  Site site(8);
+  site.start_load({});
+  const auto starve = [&](int times) {
+    for (; times > 0; --times) {
+      sim::Machine& machine = site.nodes[1 + site.world.random().below(7)].machine;
+      machine.pause();
+      site.world.run_for(50ms);
+      machine.resume();
+    }
+  };
+  starve(40);
+  const auto before = site.history.whole_cuts();
+  starve(40);
+  EXPECT_GE(site.history.whole_cuts() - before, 70);
+  site.expect_right();
+}
+
 TEST(Cuts, ACutIsDecidedThoughTheLeaderFallsSilent) {
   Site site(3);
   site.start_load({});
