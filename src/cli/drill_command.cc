@@ -42,12 +42,12 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
   TRY(status);
   for (const auto& [shard, node] : status->node_of) {
     for (const config::Volume& volume : session.config().shards.at(shard).volumes) {
-      const auto name = history::drill_export_name(status->point->cut().number(), volume.name);
+      const auto name = history::drill_export_name(status->point.cut().number(), volume.name);
       fmt::print("{} {}\n", volume.name, uri_of(session.config().nodes.at(node), name));
     }
   }
   fmt::print(stderr, "A drill is running at {}. What is written to it will be thrown away.\n",
-             describe(*status->point));
+             describe(status->point));
   return {};
 }
 
@@ -63,15 +63,15 @@ Status stop(Session& session, SiteDrill& drill, const DrillOptions& options) {
     return fail("{} copies did not answer, and may still run a drill: run this again later",
                 status.silent_copies);
   }
-  fmt::print("{}\n", status.point ? "The drill has stopped." : "No drill is running.");
+  fmt::print("{}\n", status.node_of.empty() ? "No drill is running." : "The drill has stopped.");
   return {};
 }
 
 Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/) {
   const DrillStatus status = inspect(session, drill);
-  if (status.point) {
+  if (!status.node_of.empty()) {
     fmt::print("A drill is running at {}, on {} of {} shards: {} written, {} of disk used.\n",
-               describe(*status.point), status.node_of.size(), session.config().shards.size(),
+               describe(status.point), status.node_of.size(), session.config().shards.size(),
                config::format_size(status.written_bytes), config::format_size(status.used_bytes));
   } else {
     fmt::print("No drill is running{}.\n", status.silent_copies == 0 ? "" : " where nodes answer");
@@ -134,6 +134,7 @@ void add_rehearsal_commands(CLI::App& app) {
   add("stop", "End the drill", stop)
       .add_flag("--yes", options->yes, "Discard what was written to it");
   add("status", "Show the drill, and the times that the site can go back to", show);
+  add_verify_command(app);
 }
 
 }  // namespace tidemark::cli

@@ -72,10 +72,13 @@ Status check_all(const Answers& answers) {
   return fail("{}{}", first->error().message, more == 0 ? "" : fmt::format(" (and {} more)", more));
 }
 
-SiteLines::SiteLines(env::Env env, const config::Config& config, const std::string& site) {
-  for (const auto& [name, shard] : config.shards) {
-    for (const std::string& node : config.copies_of(shard, site)) {
-      all_.push_back(owned_.emplace_back(std::make_unique<Line>(env, name, node)).get());
+SiteLines::SiteLines(env::Env env, const config::Config& config,
+                     const std::vector<std::string>& sites) {
+  for (const std::string& site : sites) {
+    for (const auto& [name, shard] : config.shards) {
+      for (const std::string& node : config.copies_of(shard, site)) {
+        all_.push_back(owned_.emplace_back(std::make_unique<Line>(env, name, node)).get());
+      }
     }
   }
 }

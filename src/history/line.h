@@ -49,11 +49,11 @@ void ask_all(const Lines& lines, const proto::Request& request, Nanos patience,
 // Fails with the first error, and says how many more there are.
 Status check_all(const Answers& answers);
 
-// A line to every copy of every shard in one site.
+// A line to every copy of every shard in some sites.
 class SiteLines {
  public:
-  SiteLines(env::Env env, const config::Config& config, const std::string& site);
-  const Lines& all() const { return all_; }  // By shard, and then home first.
+  SiteLines(env::Env env, const config::Config& config, const std::vector<std::string>& sites);
+  const Lines& all() const { return all_; }  // By site and shard, and then home first.
   // Asks each for its state, which also connects.
   void describe(Callback<Answers> done) const;
 

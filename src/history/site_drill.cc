@@ -27,7 +27,7 @@ bool holds(const proto::State& state, const proto::Point& point) {
 }  // namespace
 
 SiteDrill::SiteDrill(env::Env env, const config::Config& config, std::string site)
-    : config_(config), site_(std::move(site)), lines_(env, config, site_) {}
+    : config_(config), site_(std::move(site)), lines_(env, config, {site_}) {}
 
 const proto::State* SiteDrill::state_of(std::size_t line) const {
   return states_[line] ? &states_[line]->reply.state() : nullptr;
@@ -70,8 +70,8 @@ DrillStatus SiteDrill::summarize() const {
     if (!state->has_drill()) continue;
     ++drills;
     const proto::Drill& drill = state->drill();
-    if (!status.point) status.point = drill.point();
-    if (is_same(drill.point().cut(), status.point->cut()))
+    if (status.node_of.empty()) status.point = drill.point();
+    if (is_same(drill.point().cut(), status.point.cut()))
       status.node_of[line.shard()] = line.node();
     status.written_bytes += drill.written_bytes();
     status.used_bytes += drill.used_bytes();
@@ -140,11 +140,10 @@ void SiteDrill::begin(const DrillStatus& status) {
     if (!point) return finish(std::unexpected(point.error()));
     past = *point;
   }
-  if (status.is_whole && (!past || is_same(past->cut(), status.point->cut())))
-    return finish(status);
+  if (status.is_whole && (!past || is_same(past->cut(), status.point.cut()))) return finish(status);
   if (status.written_bytes != 0) {
     return finish(fail("{} drill is running at cut {}, and was written to: stop it first",
-                       status.is_whole ? "another" : "part of a", status.point->cut().number()));
+                       status.is_whole ? "another" : "part of a", status.point.cut().number()));
   }
   const auto lines = choose_copies(past ? &*past : nullptr);
   if (!lines) return finish(std::unexpected(lines.error()));

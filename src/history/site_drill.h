@@ -11,7 +11,7 @@
 namespace tidemark::history {
 
 struct DrillStatus {
-  std::optional<proto::Point> point;           // Of the drill, if any shard has one.
+  proto::Point point;                          // Of the drill, unless node_of is empty.
   std::map<std::string, std::string> node_of;  // By shard: where it runs at that point.
   bool is_whole = false;                       // Every shard has it, and no copy has another.
   std::uint64_t written_bytes = 0;

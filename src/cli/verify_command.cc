@@ -1,0 +1,142 @@
+#include <fmt/ranges.h>
+
+#include <CLI/Error.hpp>
+
+#include "cli/drill_command.h"
+#include "config/quantity.h"
+#include "history/verification.h"
+
+namespace tidemark::cli {
+namespace {
+
+using history::Doubt;
+
+constexpr Nanos kProgressInterval = 2s;
+constexpr std::uint64_t kLeastRate = 100'000;
+constexpr std::uint64_t kMostLines = 1000;
+constexpr int kSitesDiffer = 2;
+
+struct VerifyOptions {
+  std::string rate = "50MB/s";
+  std::vector<std::string> volumes;
+  bool repair = false;
+  bool trust_source = false;
+  bool yes = false;
+};
+
+std::string verdict_on(const history::Finding& finding) {
+  const std::string copies = fmt::format("{}", fmt::join(finding.copies, " and "));
+  switch (finding.doubt) {
+    case Doubt::kStandby:
+      return fmt::format("the standby is in doubt: {}", copies);
+    case Doubt::kSource:
+      return fmt::format("the source is in doubt: {} agree against {}", copies, finding.source);
+    case Doubt::kSourceUnreadable:
+      return fmt::format("the source is in doubt: {} cannot read it", finding.source);
+    case Doubt::kEither:
+      break;
+  }
+  return fmt::format("either side may be wrong: no third copy decides between {} and {}",
+                     finding.source, copies);
+}
+
+struct Tally {
+  std::uint64_t ranges = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t repaired_bytes = 0;
+  bool doubts_source = false;
+
+  void add(const history::Finding& finding) {
+    bytes += finding.length;
+    if (finding.is_repaired) repaired_bytes += finding.length;
+    doubts_source |= finding.doubt == Doubt::kSource && !finding.is_repaired;
+    if (++ranges == kMostLines + 1) fmt::print("Further ranges are only counted.\n");
+    if (ranges > kMostLines) return;
+    fmt::print("{} differs at {}+{}: {}{}\n", finding.volume, finding.offset, finding.length,
+               verdict_on(finding), finding.is_repaired ? "; repaired" : "");
+    std::fflush(stdout);
+  }
+};
+
+Result<history::CheckOptions> check_options(const config::Config& config,
+                                            const VerifyOptions& options) {
+  const auto rate = config::parse_rate(options.rate);
+  TRY(rate);
+  if (*rate < kLeastRate) return fail("--rate must be at least 100 kB/s");
+  std::set<std::string> unknown(options.volumes.begin(), options.volumes.end());
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) unknown.erase(volume.name);
+  }
+  if (!unknown.empty()) return fail("the config has no volume {}", config::quote(*unknown.begin()));
+  return history::CheckOptions{*rate, options.repair && options.yes, options.trust_source};
+}
+
+void say_what_is_left(const Tally& tally, const VerifyOptions& options) {
+  fmt::print("{} differ, in {} ranges; {} were repaired.\n", config::format_size(tally.bytes),
+             tally.ranges, config::format_size(tally.repaired_bytes));
+  if (tally.doubts_source && !options.trust_source) {
+    fmt::print(
+        "Where the source is in doubt, a drill gives the standby's version. A repair leaves such "
+        "ranges alone unless --trust-source is added.\n");
+  }
+  if (options.repair && !options.yes) {
+    fmt::print(
+        "A repair discards the standby's version of these ranges, for the source's. Nothing was "
+        "changed: add --yes to repair.\n");
+  }
+}
+
+Status verify(const Target& target, const VerifyOptions& options) {
+  const auto opened = Session::open(target);
+  TRY(opened);
+  Session& session = **opened;
+  const auto check = check_options(session.config(), options);
+  TRY(check);
+
+  Tally tally;
+  std::optional<history::Verification> verification;
+  std::unique_ptr<env::Timer> ticker = session.env().loop.timer([&] {
+    const history::Progress progress = verification->progress();
+    fmt::print(stderr, "{:.1f}% compared, {} read\n", 100 * progress.share,
+               config::format_size(progress.read_bytes));
+    ticker->set(kProgressInterval);
+  });
+  ticker->set(kProgressInterval);
+  const auto outcome = session.await<history::Outcome>([&](auto done) {
+    verification.emplace(session.env(), session.config(),
+                         std::set(options.volumes.begin(), options.volumes.end()), *check,
+                         history::Verification::Events{
+                             [&](const history::Finding& finding) { tally.add(finding); }, done});
+  });
+
+  if (!outcome.cuts.empty()) {
+    fmt::print("Compared {} of data at cut {}.\n",
+               config::format_size(verification->progress().read_bytes),
+               fmt::join(outcome.cuts, ", then "));
+  }
+  for (const std::string& problem : outcome.problems) fmt::print("Not compared: {}\n", problem);
+  if (tally.ranges != 0) say_what_is_left(tally, options);
+  if (tally.repaired_bytes < tally.bytes) throw CLI::RuntimeError(kSitesDiffer);
+  if (!outcome.problems.empty()) return fail("not everything was compared");
+  if (tally.ranges == 0) fmt::print("The sites are equal.\n");
+  return {};
+}
+
+}  // namespace
+
+void add_verify_command(CLI::App& app) {
+  auto options = std::make_shared<VerifyOptions>();
+  CLI::App& command = add_site_command(
+      app, "verify", "Compare the sites at one cut by checksums, while writes go on",
+      [options](const Target& target) { return verify(target, *options); });
+  command.add_option("--rate", options->rate, "How fast each shard is read")->capture_default_str();
+  command.add_option("--volume", options->volumes, "Compare only this one; may be repeated");
+  auto* repair =
+      command.add_flag("--repair", options->repair, "Send the standby the ranges that differ");
+  command.add_flag("--trust-source", options->trust_source, "Even where the source is in doubt")
+      ->needs(repair);
+  command.add_flag("--yes", options->yes, "Do the repair. Without this, only say what it discards")
+      ->needs(repair);
+}
+
+}  // namespace tidemark::cli

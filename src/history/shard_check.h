@@ -1,0 +1,63 @@
+// Walks through one shard's volumes, comparing views that are pinned at one cut. Where large blocks
+// differ it compares small ones, and may repair those. After a failure it can go on at a new cut.
+#pragma once
+
+#include <deque>
+
+#include "history/line.h"
+#include "history/verdict.h"
+
+namespace tidemark::history {
+
+struct CheckOptions {
+  std::uint64_t rate = 50'000'000;  // Bytes a second that each copy of a shard reads.
+  bool repair = false;              // Where the source is not in doubt,
+  bool trust_source = false;        // or there too.
+};
+
+struct Finding {
+  std::string volume;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+  Doubt doubt = Doubt::kEither;
+  std::string source;               // Its node.
+  std::vector<std::string> copies;  // The nodes that differ from it.
+  bool is_repaired = false;
+};
+
+class ShardCheck {
+ public:
+  ShardCheck(env::Env env, std::vector<config::Volume> volumes, CheckOptions options,
+             Callback<const Finding&> on_finding);
+
+  // `lines` begin with the source's. It hangs them up before `done`.
+  void run(Lines lines, Callback<Status> done);
+  bool is_done() const { return volume_ == volumes_.size(); }
+  std::uint64_t passed_bytes() const;  // Of the volumes, holes included.
+  std::uint64_t read_bytes() const { return read_bytes_; }
+
+ private:
+  void scan();
+  void on_digests(const Answers& answers, const proto::Scan& scan);
+  void settle_next();
+  void repair(const Difference& difference);
+  void report(bool is_repaired);
+  void finish(Status outcome);
+
+  env::Env env_;
+  std::vector<config::Volume> volumes_;  // By id, since a view forgets what it has passed.
+  CheckOptions options_;
+  Callback<const Finding&> on_finding_;
+  Lines lines_;
+  Callback<Status> done_;
+  std::size_t volume_ = 0;
+  std::uint64_t offset_ = 0;      // All before it is compared and reported.
+  std::uint64_t scanned_to_ = 0;  // Where offset_ goes once unsettled_ is empty.
+  std::uint64_t fine_until_ = 0;  // Up to here, small blocks are compared.
+  std::deque<Difference> unsettled_;
+  std::uint64_t read_bytes_ = 0;
+  Nanos next_scan_at_{};
+  std::unique_ptr<env::Timer> timer_;
+};
+
+}  // namespace tidemark::history

@@ -1,0 +1,65 @@
+#include "history/verdict.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+
+namespace tidemark::history {
+namespace {
+
+struct Opinion {
+  bool is_readable = true;
+  std::optional<std::uint64_t> hash;  // None for zeroes.
+  bool agrees_with(const Opinion& other) const {
+    return is_readable && other.is_readable && hash == other.hash;
+  }
+};
+
+Doubt doubt_of(const std::vector<Opinion>& all, const std::vector<std::size_t>& differing) {
+  if (!all[0].is_readable) return Doubt::kSourceUnreadable;
+  auto is_unreadable = [&](std::size_t copy) { return !all[copy].is_readable; };
+  if (differing.size() < all.size() - 1 || std::ranges::all_of(differing, is_unreadable)) {
+    return Doubt::kStandby;
+  }
+  auto is_like_first = [&](std::size_t copy) { return all[copy].agrees_with(all[1]); };
+  const bool outvoted = differing.size() > 1 && std::ranges::all_of(differing, is_like_first);
+  return outvoted ? Doubt::kSource : Doubt::kEither;
+}
+
+}  // namespace
+
+std::vector<Difference> judge(const std::vector<const proto::Digests*>& digests,
+                              const Extent& range, std::uint64_t block_bytes) {
+  std::map<std::uint64_t, std::vector<Opinion>> blocks;
+  for (std::size_t party = 0; party < digests.size(); ++party) {
+    auto opinion_on = [&](std::uint64_t offset) -> Opinion& {
+      return blocks.try_emplace(offset, digests.size()).first->second[party];
+    };
+    const proto::Digests& own = *digests[party];
+    for (int i = 0; i < std::min(own.offsets_size(), own.hashes_size()); ++i) {
+      opinion_on(own.offsets(i)).hash = own.hashes(i);
+    }
+    for (const std::uint64_t offset : own.unreadable()) opinion_on(offset).is_readable = false;
+  }
+
+  std::vector<Difference> differences;
+  for (const auto& [offset, opinions] : blocks) {
+    if (offset < range.offset || offset >= range.end()) continue;
+    Difference found{{range.volume, offset, std::min(block_bytes, range.end() - offset)}};
+    for (std::size_t copy = 1; copy < opinions.size(); ++copy) {
+      if (!opinions[copy].agrees_with(opinions[0])) found.copies.push_back(copy);
+    }
+    if (found.copies.empty()) continue;
+    found.doubt = doubt_of(opinions, found.copies);
+    Difference* last = differences.empty() ? nullptr : &differences.back();
+    if (last != nullptr && last->extent.end() == offset && last->doubt == found.doubt &&
+        last->copies == found.copies) {
+      last->extent.length += found.extent.length;
+    } else {
+      differences.push_back(std::move(found));
+    }
+  }
+  return differences;
+}
+
+}  // namespace tidemark::history

@@ -1,0 +1,28 @@
+// Comparing the checksums that a shard's source and its copies made of one range. No I/O.
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "history/history.pb.h"
+
+namespace tidemark::history {
+
+enum class Doubt {
+  kStandby,  // Another copy agrees with the source, or this one cannot be read.
+  kSource,   // The standby's copies agree with each other.
+  kSourceUnreadable,
+  kEither,
+};
+
+struct Difference {
+  Extent extent;
+  Doubt doubt = Doubt::kEither;
+  std::vector<std::size_t> copies;  // That differ from the source, as indexes into the digests.
+};
+
+// `digests` begin with the source's, and all cover `range`. Like neighbours are joined.
+std::vector<Difference> judge(const std::vector<const proto::Digests*>& digests,
+                              const Extent& range, std::uint64_t block_bytes);
+
+}  // namespace tidemark::history

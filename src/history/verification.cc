@@ -1,0 +1,147 @@
+#include "history/verification.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/rules.h"
+#include "wire/pack.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr Nanos kNotice = 500ms;  // Doubles after each fruitless round.
+constexpr Nanos kPatience = 10s;
+constexpr Nanos kPause = 1s;
+constexpr int kMaxFruitlessRounds = 3;
+
+}  // namespace
+
+Verification::Verification(env::Env env, const config::Config& config,
+                           const std::set<std::string>& volumes, CheckOptions options,
+                           Events events)
+    : config_(config),
+      events_(std::move(events)),
+      lines_(env, config, {config.first_source, config.other_site(config.first_source)}),
+      pause_(env.loop.timer([this] { begin_round(); })) {
+  for (const auto& [name, shard] : config.shards) {
+    std::vector<config::Volume> chosen;
+    for (const config::Volume& volume : shard.volumes) {
+      if (!volumes.empty() && !volumes.contains(volume.name)) continue;
+      chosen.push_back(volume);
+      total_bytes_ += static_cast<double>(volume.size);
+    }
+    if (chosen.empty()) continue;
+    jobs_[name].check =
+        std::make_unique<ShardCheck>(env, std::move(chosen), options,
+                                     [this](const Finding& found) { events_.on_finding(found); });
+  }
+  begin_round();
+}
+
+Progress Verification::progress() const {
+  Progress progress;
+  for (const Job& job : std::views::values(jobs_)) {
+    progress.share += static_cast<double>(job.check->passed_bytes()) / total_bytes_;
+    progress.read_bytes += job.check->read_bytes();
+  }
+  return progress;
+}
+
+void Verification::begin_round() {
+  lines_.describe([this](const Answers& states) {
+    choose_lines(states);
+    Lines sources;
+    for (const Job& job : std::views::values(jobs_)) {
+      if (!job.lines.empty()) sources.push_back(job.lines.front());
+    }
+    if (sources.empty()) return end_round();
+    // Waiting for a silent node may have made the first answers old.
+    ask_all(sources, {}, kPatience, [this](const Answers& fresh) { choose_cut(fresh); });
+  });
+}
+
+void Verification::choose_lines(const Answers& states) {
+  std::map<std::string, std::vector<std::size_t>> by_shard;
+  for (std::size_t i = 0; i < states.size(); ++i) by_shard[lines_.all()[i]->shard()].push_back(i);
+  for (auto& [shard, job] : jobs_) {
+    job.lines.clear();
+    if (job.check->is_done()) continue;
+    const auto source = std::ranges::find_if(by_shard[shard], [&](std::size_t i) {
+      return states[i] && !states[i]->reply.state().is_target() &&
+             states[i]->reply.state().newest().number() != 0;
+    });
+    job.problem = shard + ": no node that answers is its source";
+    if (source == by_shard[shard].end()) continue;
+    job.lines.push_back(lines_.all()[*source]);
+    job.absent.clear();
+    for (const std::size_t i : by_shard[shard]) {
+      Line& line = *lines_.all()[i];
+      if (config_.nodes.at(line.node()).site == config_.nodes.at(job.lines[0]->node()).site)
+        continue;
+      if (states[i] && states[i]->reply.state().is_in_step()) {
+        job.lines.push_back(&line);
+      } else {
+        job.absent.push_back(
+            states[i] ? fmt::format("{} on {}: it is not a standby in step", shard, line.node())
+                      : states[i].error().message);
+      }
+    }
+    if (job.lines.size() > 1) continue;
+    job.problem = job.absent.front();
+    job.lines.clear();
+  }
+}
+
+void Verification::choose_cut(const Answers& sources) {
+  proto::Request request;
+  wire::CutName& cut = *request.mutable_pin()->mutable_not_before();
+  for (const auto& answer : sources) {
+    if (answer && answer->reply.state().newest().number() > cut.number()) {
+      cut = answer->reply.state().newest();
+    }
+  }
+  cut.set_number(cut.number() + 1);
+  cut.set_time_ns(cut.time_ns() +
+                  (kNotice * (1U << static_cast<unsigned>(fruitless_rounds_))).count());
+  for (Job& job : std::views::values(jobs_)) {
+    if (job.lines.empty()) continue;
+    ++running_;
+    ask_all(job.lines, request, kPatience,
+            [this, &job](const Answers& pinned) { start(job, pinned); });
+  }
+}
+
+void Verification::start(Job& job, const Answers& pinned) {
+  if (const Status all = check_all(pinned); !all) {
+    return end_job(job, fail("{} (the standby must be current)", all.error().message));
+  }
+  const wire::CutName& cut = pinned.front()->reply.pinned().cut();
+  for (const auto& answer : pinned) {
+    if (wire::cut_of(answer->reply.pinned().cut()) != wire::cut_of(cut) &&
+        rule_holds("verify-at-one-cut")) {
+      return end_job(job, fail("{}: the standby is behind, and skipped cut {}",
+                               job.lines.front()->shard(), cut.number()));
+    }
+  }
+  outcome_.cuts.insert(cut.number());
+  outcome_.problems.insert(outcome_.problems.end(), job.absent.begin(), job.absent.end());
+  job.check->run(job.lines, [this, &job](const Status& outcome) { end_job(job, outcome); });
+}
+
+void Verification::end_job(Job& job, const Status& outcome) {
+  for (Line* line : job.lines) line->hang_up();
+  job.problem = outcome ? "" : outcome.error().message;
+  if (--running_ == 0) end_round();
+}
+
+void Verification::end_round() {
+  const double share = progress().share;
+  fruitless_rounds_ = share > std::exchange(share_before_, share) ? 0 : fruitless_rounds_ + 1;
+  auto unfinished = std::views::values(jobs_) |
+                    std::views::filter([](const Job& job) { return !job.check->is_done(); });
+  if (!unfinished.empty() && fruitless_rounds_ < kMaxFruitlessRounds) return pause_->set(kPause);
+  for (const Job& job : unfinished) outcome_.problems.push_back(job.problem);
+  std::exchange(events_.done, {})(std::move(outcome_));
+}
+
+}  // namespace tidemark::history

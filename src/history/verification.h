@@ -1,0 +1,61 @@
+// Compares the sites while writes go on. Every node freezes a view at the same cut, a moment ahead,
+// so that none has passed it. A shard that misses the cut or loses its view goes on from where it
+// was, at a later one. Destroying this object interrupts it, and ends the views.
+#pragma once
+
+#include <set>
+
+#include "history/shard_check.h"
+
+namespace tidemark::history {
+
+struct Outcome {
+  std::set<std::uint64_t> cuts;       // At which it compared.
+  std::vector<std::string> problems;  // Why something was not compared. Empty if all was.
+};
+
+struct Progress {
+  double share = 0;  // Of the volumes' sizes.
+  std::uint64_t read_bytes = 0;
+};
+
+class Verification {
+ public:
+  struct Events {
+    Callback<const Finding&> on_finding;
+    Callback<Outcome> done;
+  };
+
+  // `volumes` are in the config. Empty: all of them.
+  Verification(env::Env env, const config::Config& config, const std::set<std::string>& volumes,
+               CheckOptions options, Events events);
+  Progress progress() const;
+
+ private:
+  struct Job {
+    std::unique_ptr<ShardCheck> check;
+    Lines lines;                      // Of this round: the source's first.
+    std::vector<std::string> absent;  // Why copies took no part.
+    std::string problem;
+  };
+
+  void begin_round();
+  void choose_lines(const Answers& states);
+  void choose_cut(const Answers& sources);
+  void start(Job& job, const Answers& pinned);
+  void end_job(Job& job, const Status& outcome);
+  void end_round();
+
+  const config::Config& config_;
+  Events events_;
+  SiteLines lines_;
+  std::map<std::string, Job> jobs_;
+  double total_bytes_ = 0;
+  Outcome outcome_;
+  std::size_t running_ = 0;
+  int fruitless_rounds_ = 0;
+  double share_before_ = 0;
+  std::unique_ptr<env::Timer> pause_;
+};
+
+}  // namespace tidemark::history

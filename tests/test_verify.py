@@ -1,0 +1,76 @@
+"""Comparing the sites by checksums while writes go on, and repairing the standby."""
+
+import signal
+
+from drills import wait_for_load, write_and_replicate
+from harness import BIN, wait_until
+
+SPOT = (100 << 20) + 777
+DIFFERENCE = f"db000.data differs at {SPOT - SPOT % 512}+512: "
+
+
+def flip(lab, node):
+    with open(lab.volume_file(node, "mbx000", "db000.data"), "r+b") as volume:
+        volume.seek(SPOT)
+        byte = volume.read(1)[0]
+        volume.seek(SPOT)
+        volume.write(bytes([byte ^ 4]))
+
+
+def verify(lab, **options):
+    return lab.tidemark("verify", site="west", check=False, **options)
+
+
+def test_a_busy_group_raises_no_false_alarm(lab):
+    lab.up(hosts=4, volume_size="16MiB")
+    load = lab.start_load(rate=2000, duration="60s", zeroing=0.05)
+    wait_for_load(lab)
+    for _ in range(3):
+        done = verify(lab, rate="10MB/s")
+        assert done.returncode == 0 and "The sites are equal" in done.stdout, done
+    load.send_signal(signal.SIGINT)
+    assert load.wait() == 0
+    lab.wait_until_replicated()
+    lab.promote()
+    lab.check(expect_all=True)
+
+
+def test_one_flipped_bit_at_the_standby_is_found_and_repaired_only_with_yes(lab):
+    lab.up()
+    flip(lab, "west-0")
+    refused = verify(lab, repair=True)
+    assert refused.returncode == 2 and "add --yes" in refused.stdout
+    assert DIFFERENCE + "the standby is in doubt: west-0\n" in refused.stdout
+    repaired = verify(lab, repair=True, yes=True)
+    assert repaired.returncode == 0 and "512 B were repaired" in repaired.stdout
+    assert verify(lab).returncode == 0
+
+
+def test_a_source_in_doubt_is_not_copied_unless_it_is_trusted(lab):
+    lab.up()
+    flip(lab, "east-0")
+    found = verify(lab, repair=True, yes=True)
+    assert found.returncode == 2 and DIFFERENCE + "the source is in doubt" in found.stdout
+    assert verify(lab, repair=True, yes=True, trust_source=True).returncode == 0
+    assert verify(lab).returncode == 0
+
+
+def test_one_copy_cannot_tell_which_side_is_wrong(lab):
+    lab.up(standby_nodes=1)
+    flip(lab, "east-0")
+    assert DIFFERENCE + "either side may be wrong" in verify(lab).stdout
+    assert verify(lab, volume="db000.log").returncode == 0
+
+
+def test_an_interrupted_verify_runs_again_and_silence_is_not_equality(lab):
+    lab.up()
+    write_and_replicate(lab, b"x" * (16 << 20))
+    slow = lab.spawn("verify", BIN / "tidemark", "verify", "--config", lab.config, "--site", "west",
+                     "--rate", "100kB/s")
+    wait_until(lambda: "% compared, 4" in lab.log("verify"), "progress", 60)
+    slow.kill()
+    assert verify(lab).returncode == 0
+    lab.kill("east-0")
+    partial = verify(lab)
+    assert partial.returncode == 1 and "Not compared: mbx000" in partial.stdout
+    assert "equal" not in partial.stdout
