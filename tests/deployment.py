@@ -29,7 +29,7 @@ class Deployment:
 
     def init(self, *arguments: object, check: bool = True, **options: object) -> Finished:
         options = {"dir": self.dir, "group": "mail", "source_hosts": self.hosts["east"],
-                   "standby_hosts": self.hosts["west"], "databases": "db000..db001,db002",
+                   "standby_hosts": self.hosts["west"], "databases": "db000,db001,db002",
                    "log_size": "64MiB", "data_size": "64MiB", "journal_size": "16MiB",
                    "save_size": "64MiB", "data_dir": self.scratch / "data", **options}
         return run(BIN / "tidemark", "init", *arguments, check=check, **options)

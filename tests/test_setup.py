@@ -63,6 +63,7 @@ def test_init_never_overwrites(group):
 @pytest.mark.parametrize("arguments, options, complaint", [
     ([], {"log_size": "1G"}, "log_size"),
     ([], {"databases": "db1,db1"}, "already defined"),
+    ([], {"databases": "db1..db9"}, "db{000..399}"),
     ([], {"standby": "east"}, "different names"),
     ([], {"source_hosts": "../elsewhere"}, "../elsewhere"),
     ([], {"source_hosts": "a,b", "standby_hosts": "b"}, "port"),

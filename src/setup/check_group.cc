@@ -34,15 +34,19 @@ void check_nodes(const config::Config& config, const Visit& visit, Report& repor
   }
 }
 
+// A shard's second copy is fed inside its site, so one connected copy is enough.
 void check_link(const Visit& visit, Report& report) {
-  std::vector<std::string> cut_off;
+  std::map<std::string, bool> is_connected;
   std::string cause;
   for (const auto& [name, node] : visit.answers.nodes) {
     for (const auto& shard : node.shards()) {
-      if (shard.is_connected()) continue;
-      cut_off.push_back(shard.name());
+      is_connected[shard.name()] |= shard.is_connected();
       if (cause.empty() && !shard.problem().empty()) cause = " (" + shard.problem() + ")";
     }
+  }
+  std::vector<std::string> cut_off;
+  for (const auto& [shard, connected] : is_connected) {
+    if (!connected) cut_off.push_back(shard);
   }
   const std::string topic = visit.site + " link";
   if (cut_off.empty()) return report.add(kOk, topic, "each shard that answered is connected");

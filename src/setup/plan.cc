@@ -36,6 +36,11 @@ Status check_plan(const Plan& plan) {
   if (plan.databases.empty() && plan.adoptions.empty()) {
     return fail("there is nothing to replicate: give --databases or --adopt");
   }
+  for (const std::string& database : plan.databases) {
+    if (!database.contains("..")) continue;  // The config would take it, all on one host.
+    return fail("--databases {}: let the shell spell a range out, as in db{{000..399}}",
+                config::quote(database));
+  }
   if (!plan.data_dir.starts_with('/')) {
     return fail("--data-dir names a folder on every host, so it must be absolute");
   }
