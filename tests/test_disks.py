@@ -256,3 +256,17 @@ def test_site_promoted_without_etcd_takes_an_empty_cluster(lab):
     lab.start("west")
     lab.wait_for_status("west", serving=True, epoch=2)
     lab.check("west", expect_all=True)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_second_copy_is_promoted_in_place_of_one_that_lost_its_disk(lab, disk):
+    lab.up(**SMALL)
+    write_mail(lab)
+    lab.snapshot("west-0")
+    write_mail(lab, "2s")
+    lab.wait_until_replicated()
+    lab.link("down")
+    lose_disk(lab, "west-0", disk)
+    lab.start("west-0")
+    assert lab.status("west")["promotable"]
+    fail_over_with_everything(lab)

@@ -125,6 +125,7 @@ Plan plan_round(std::uint64_t seed) {
   plan.lab.settings.push_back("replication.mirrors=" +
                               dice.pick<std::string>({"on", "on", "auto", "off"}));
   if (dice.one_in(6)) plan.lab.settings.emplace_back("replication.cut_method=barrier");
+  plan.has_drill = dice.one_in(3);
   return plan;
 }
 
@@ -136,7 +137,7 @@ std::string Plan::describe() const {
              lab.split ? " (split)" : "", lab.volume_size, lab.journal_size,
              lab.save_size.value_or("all"), lab.link.passage.round_trip / 1ms,
              fmt::join(lab.settings, " ")) +
-         describe_act("Faults that heal", recoverable) +
+         describe_act("Faults that heal", recoverable) + (has_drill ? "\n  A drill" : "") +
          describe_act("Before the east dies", last) +
          (return_trip ? describe_act("While it rejoins", *return_trip) : "");
 }

@@ -18,8 +18,9 @@ struct Act {
 struct Plan {
   std::uint64_t seed = 0;
   Options lab;
-  workload::LoadOptions load;      // Its shape only.
-  Act recoverable;                 // Its faults heal, and the group must catch up.
+  workload::LoadOptions load;  // Its shape only.
+  Act recoverable;             // Its faults heal, and the group must catch up.
+  bool has_drill = false;
   Act last;                        // The east dies at its end, amid its faults.
   Nanos between_deaths{};          // Of the east's nodes. Zero: all at once.
   std::optional<Act> return_trip;  // While the east rejoins. A switchover follows.

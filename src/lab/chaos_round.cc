@@ -24,6 +24,7 @@ class Round {
   Result<Outcome> play() {
     examiner_.note(plan_.describe());
     TRY(survive(plan_.recoverable, kEast));
+    if (plan_.has_drill) TRY(start_drill());
     TRY(suffer_disaster());
     TRY(fail_over());
     if (outcome_.failed_over) TRY(serve_from(kWest));
@@ -47,8 +48,19 @@ class Round {
     });
     TRY(load);
     if (act.spares(source)) TRY(check_unharmed(*load));
-    TRY(examiner_.check(examiner_.exports_of(source), true));
+    TRY(examiner_.check(source, true));
     return {};
+  }
+
+  // It is left running, and must not hinder the promotion.
+  Status start_drill() {
+    Result<std::string> exports;
+    TRY(examiner_.under_load(kEast, {plan_.last.phases.back()}, [&]() -> Status {
+      std::this_thread::sleep_for(200ms);
+      TRY(exports = examiner_.order({"drill", "start"}, kWest));
+      return examiner_.wait_until_caught_up(kWest);
+    }));
+    return examiner_.check_drill(*exports);
   }
 
   Status suffer_disaster() {
@@ -95,7 +107,7 @@ class Round {
     if (const auto promoted = promote(); !promoted) {
       return fail("the status said {}\nbut {}", status->dump(), promoted.error().message);
     }
-    const auto report = examiner_.check(examiner_.exports_of(kWest), false);
+    const auto report = examiner_.check(kWest, false);
     TRY(report);
     const workload::Loss& loss = report->loss;
     if (loss.writes > 0 && Nanos(loss.oldest_acknowledged_boot_ns) < recovery_point(*status)) {
@@ -115,7 +127,7 @@ class Round {
     });
     TRY(load);
     TRY(check_unharmed(*load));
-    TRY(examiner_.check(examiner_.exports_of(site), true));
+    TRY(examiner_.check(site, true));
     return lab_.check_running(members_of(site));
   }
 
@@ -130,7 +142,7 @@ class Round {
     TRY(examiner_.order({"rejoin", "--yes", "--no-wait"}, kEast));
     TRY(survive(act, kWest));
     TRY(examiner_.order({"switchover"}, kEast));
-    TRY(examiner_.check(examiner_.exports_of(kEast), true));
+    TRY(examiner_.check(kEast, true));
     TRY(serve_from(kEast));
     TRY(examiner_.wait_until_caught_up(kWest));
     outcome_.failed_back = true;

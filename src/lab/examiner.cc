@@ -75,10 +75,22 @@ Result<workload::Exports> Examiner::exports_of(Site site) const {
   return workload::site_exports(lab_.layout().config_file(), name_of(site));
 }
 
-Result<workload::CheckReport> Examiner::check(const Result<workload::Exports>& exports,
-                                              bool expect_all) const {
+Result<workload::CheckReport> Examiner::check(Site site, bool expect_all) const {
+  return judge(exports_of(site), {.expect_all = expect_all});
+}
+
+Status Examiner::check_drill(const std::string& exports) const {
+  TRY(judge(workload::parse_exports(exports), {.audit_lag = false}));
+  return {};
+}
+
+Result<workload::CheckReport> Examiner::judge(const Result<workload::Exports>& exports,
+                                              workload::CheckOptions options) const {
   TRY(exports);
-  auto report = workload::run_check({*exports, record(), expect_all, 2});
+  options.exports = *exports;
+  options.record = record();
+  options.threads = 2;
+  auto report = workload::run_check(options);
   TRY(report);
   note(to_text(*report));
   if (report->passed()) return report;

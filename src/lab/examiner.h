@@ -28,9 +28,8 @@ class Examiner {
                                           const std::function<Status()>& meanwhile);
   std::uint64_t acknowledged() const { return acknowledged_; }
 
-  Result<workload::Exports> exports_of(Site site) const;
-  Result<workload::CheckReport> check(const Result<workload::Exports>& exports,
-                                      bool expect_all) const;
+  Result<workload::CheckReport> check(Site site, bool expect_all) const;
+  Status check_drill(const std::string& exports) const;  // As `drill start` printed them.
 
   Status wait_for(Site site, std::string_view what,
                   const std::function<bool(const nlohmann::json&)>& holds) const;
@@ -41,6 +40,9 @@ class Examiner {
   void keep_evidence() const;
 
  private:
+  Result<workload::Exports> exports_of(Site site) const;
+  Result<workload::CheckReport> judge(const Result<workload::Exports>& exports,
+                                      workload::CheckOptions options) const;
   Path record() const { return lab_.layout().dir / "record"; }
 
   const Lab& lab_;

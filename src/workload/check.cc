@@ -109,7 +109,7 @@ Result<CheckReport> run_check(const CheckOptions& options) {
     reject(report, Verdict::kOrderBroken, *violation);
   }
   measure_loss(*record, prefix, report);
-  audit_lag(*record, prefix, report);
+  if (options.audit_lag) audit_lag(*record, prefix, report);
   if (options.expect_all && report.loss.writes > 0) {
     reject(report, Verdict::kWritesMissing,
            fmt::format("{} acknowledged writes are missing, from {} on", report.loss.writes,

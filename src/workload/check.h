@@ -18,6 +18,7 @@ struct CheckOptions {
   unsigned threads = 0;     // 0: one a core, up to 16.
   // Files from save_findings. Together with `exports` they must cover every volume.
   std::vector<std::string> findings;
+  bool audit_lag = true;  // False for an image that was frozen while the load went on.
 };
 
 // Acknowledged writes that the image does not hold.
