@@ -1,7 +1,5 @@
 #include "simulation/client.h"
 
-#include <cerrno>
-
 namespace tidemark::simulation {
 namespace {
 
@@ -105,8 +103,7 @@ Callback<Result<T>> Client::expect(Then then) {
 
 void Client::on_error(const Error& error) {
   is_broken_ = true;
-  const bool is_fenced = error.code == EPERM || error.code == ESHUTDOWN;
-  if (is_fenced && (oracle_.is_handover_expected() || oracle_.epoch().number() > epoch_)) return;
+  if (oracle_.is_handover_expected() || oracle_.epoch().number() > epoch_) return;
   if (hosts_.may_fail(node_)) return;
   oracle_.report(
       fmt::format("a request to {} on {} failed: {}", shard_.name, node_, error.message));

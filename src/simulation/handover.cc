@@ -6,16 +6,17 @@ void Handover::begin(Kind kind) {
   kind_ = kind;
   site_ = cluster_.target();
   is_begun_ = true;
+  is_promoting_ = false;
   cluster_.oracle().expect_handover(true);
   if (has_lost_etcd(site_)) cluster_.world().etcd(site_).faults().down = true;
 }
 
 Console& Handover::step() {
   Console& console = cluster_.console(site_);
-  const admin::SiteStatus& status = console.status();
   if (kind_ == Kind::kSwitchover) {
     console.begin_switchover();
-  } else if (status.epoch.number() <= settled_epoch_ || !status.is_serving) {
+  } else if (!is_promoting_ || !console.outcome()) {
+    is_promoting_ = true;
     console.begin_promotion(has_lost_etcd(site_));
   } else {
     replace_lost_etcd();

@@ -28,6 +28,7 @@ class Handover {
   std::string site_;
   std::uint64_t settled_epoch_ = 1;
   bool is_begun_ = false;
+  bool is_promoting_ = false;  // The console's outcome is that of this promotion.
 };
 
 }  // namespace tidemark::simulation

@@ -56,7 +56,7 @@ Status History::read(std::uint64_t offset, ByteView data, Prefix least, Stamp no
 Status History::reopen(const Image& image, Stamp now) {
   const Fingerprint content = fingerprint_of(image);
   const auto [first, last] = prefixes_.equal_range(content);
-  if (first == last) return fail("it serves a content that it never had");
+  if (first == last) return fail("it serves a content that it never had: {}", compare(image));
   const Prefix kept = std::prev(last)->second;
   if (kept < promised()) {
     return fail("it lost a change that was {} at {:.6f} s", kept < durable_ ? "durable" : "shown",
@@ -82,6 +82,34 @@ std::vector<Window> History::windows_of(Fingerprint content) const {
                        prefix < promised() ? changes_[prefix].shown : kNever});
   }
   return windows;
+}
+
+std::string History::compare(const Image& image) const {
+  Image content = image_;
+  auto differing = [&](std::uint64_t begin, std::uint64_t length) {
+    return std::ranges::count_if(std::views::iota(begin, begin + length),
+                                 [&](std::uint64_t at) { return content[at] != image[at]; });
+  };
+  auto count = differing(0, content.size());
+  auto best = std::tuple(count, head(), content);
+  for (Prefix prefix = head(); prefix > 0; --prefix) {
+    const Change& change = changes_[prefix - 1];
+    count -= differing(change.offset, change.overwritten.size());
+    change.overwritten.copy(&content[change.offset], change.overwritten.size());
+    count += differing(change.offset, change.overwritten.size());
+    if (count < std::get<0>(best)) best = {count, prefix - 1, content};
+  }
+  const auto& [bytes, prefix, nearest] = best;
+  const std::uint64_t first = std::ranges::mismatch(nearest, image).in1 - nearest.begin();
+  std::string text = fmt::format("{} bytes from {} on differ from change {} of {}; that byte was written by",
+                                 bytes, first, prefix, head());
+  for (Prefix index = 0; index < head(); ++index) {
+    const Change& change = changes_[index];
+    if (first - change.offset >= change.overwritten.size()) continue;
+    text += fmt::format(" {} ({}+{} at {:.3f} s{})", index + 1, change.offset, change.overwritten.size(),
+                        to_seconds(change.sent.time), change.overwritten[first - change.offset] == image[first] ? ", over this" : "");
+  }
+  return text;
 }
 
 }  // namespace tidemark::simulation

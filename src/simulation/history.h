@@ -50,6 +50,8 @@ class History {
 
   // One for each prefix with that content.
   std::vector<Window> windows_of(Fingerprint content) const;
+  // For people: how an image differs from the content that is most like it.
+  std::string compare(const Image& image) const;
 
  private:
   struct Change {

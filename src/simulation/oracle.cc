@@ -40,13 +40,14 @@ Oracle::Served& Oracle::served(EpochLog& log, const std::string& shard, const Im
   if (const auto known = log.shards.find(shard); known != log.shards.end()) return known->second;
   EpochLog& parent = epochs_.at(log.epoch.number() - 1);
   // A promotion may take a complete cut that etcd never committed.
+  const Fingerprint content = fingerprint_of(first_seen);
   const wire::CutName& name = log.epoch.parent_cut();
   if (const auto cut = parent.cuts.find(name.number());
       cut != parent.cuts.end() && wire::cut_of(cut->second.name) == wire::cut_of(name)) {
-    add_content(parent, cut->second, shard, first_seen);
+    add_content(parent, cut->second, shard, content);
   }
   log.first.name = name;
-  add_content(parent, log.first, shard, first_seen);
+  add_content(parent, log.first, shard, content);
   if (const auto right = right_until(parent, log.first); !right) report(right.error().message);
   return log.shards.emplace(shard, Served{History(first_seen)}).first->second;
 }
@@ -104,8 +105,12 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Cu
       if (hosts_.is_damaged(node)) continue;
       const auto image = read_copy(node, shard, name);
       if (!image) continue;
-      served(log, shard_name, *image);
-      add_content(log, cut, shard_name, *image);
+      const History& history = served(log, shard_name, *image).history;
+      const Fingerprint content = fingerprint_of(*image);
+      if (history.windows_of(content).empty()) {
+        report(fmt::format("cut {} of {} is wrong on {}: {}", name.number(), shard_name, node, history.compare(*image)));
+      }
+      add_content(log, cut, shard_name, content);
     }
     if (!cut.contents.contains(shard_name) && !is_excused) {
       report(fmt::format("cut {} is committed, but no disk holds it of {}", name.number(),
@@ -116,8 +121,7 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Cu
 }
 
 void Oracle::add_content(EpochLog& log, CommittedCut& cut, const std::string& shard,
-                         const Image& image) {
-  const Fingerprint content = fingerprint_of(image);
+                         Fingerprint content) {
   if (cut.contents.try_emplace(shard, content).first->second != content) {
     report(fmt::format("{} has two different images at cut {} of epoch {}", shard,
                        cut.name.number(), log.epoch.number()));
@@ -182,7 +186,7 @@ void Oracle::check_promotable(EpochLog& log, const admin::SiteStatus& status, Na
       for (auto cut = log.cuts.find(status.committed_cut); cut != log.cuts.end(); ++cut) {
         const auto image = read_copy(node, shard, cut->second.name);
         if (!image) continue;
-        add_content(log, cut->second, name, *image);
+        add_content(log, cut->second, name, fingerprint_of(*image));
         return true;
       }
       return false;

@@ -66,7 +66,7 @@ class Oracle {
   std::optional<Image> read_copy(const std::string& node, const config::Shard& shard,
                                  const wire::CutName& cut) const;
   void check_commit(EpochLog& log, const std::string& site, const wire::CutName& name);
-  void add_content(EpochLog& log, CommittedCut& cut, const std::string& shard, const Image& image);
+  void add_content(EpochLog& log, CommittedCut& cut, const std::string& shard, Fingerprint content);
   // The last moment at which a crash of all hosts at once could have left the cut's contents.
   Result<Stamp> right_until(EpochLog& log, const CommittedCut& cut);
   void check_promotable(EpochLog& log, const admin::SiteStatus& status, Nanos asked_at);

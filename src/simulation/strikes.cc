@@ -228,8 +228,12 @@ void upset_etcd(Mayhem& m) {
 
 void roll_back_etcd(Mayhem& m, const std::string& site) {
   sim::Etcd& etcd = m.cluster.world().etcd(site);
-  m.later(m.any_duration(), [&m, &etcd, epoch = m.cluster.oracle().epoch().number(),
-                             old = m.random.chance(0.8) ? etcd.snapshot() : sim::Etcd::Snapshot{}] {
+  const std::uint64_t epoch = m.cluster.oracle().epoch().number();
+  // With an empty disk too, the first source could not tell this from its first start.
+  const bool may_forget_epoch = site != m.cluster.config().first_source || epoch == 1;
+  if (!may_forget_epoch && !m.handover.is_done()) return;
+  const auto old = may_forget_epoch && m.random.chance(0.2) ? sim::Etcd::Snapshot{} : etcd.snapshot();
+  m.later(m.any_duration(), [&m, &etcd, epoch, old] {
     if (epoch != m.cluster.oracle().epoch().number()) return;
     m.say("etcd goes back");
     etcd.roll_back(old);
