@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <filesystem>
 #include <set>
 
 #include "store/extent_map.h"
@@ -38,7 +37,9 @@ Result<std::shared_ptr<env::File>> open_known(env::Disk& disk, const VolumeSpec&
 
 Result<std::shared_ptr<env::File>> open_new(env::Disk& disk, const VolumeSpec& spec,
                                             const std::string& path) {
-  auto file = open_latched(disk, path, env::OpenMode::kCreate);
+  // A mistyped path or an absent device must not become an empty volume, and be replicated.
+  auto file =
+      open_latched(disk, path, spec.path.empty() ? env::OpenMode::kCreate : env::OpenMode::kExisting);
   TRY(file);
   const auto size = (*file)->size();
   TRY(size);
@@ -74,9 +75,8 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Disk& disk, const Options& o
     const std::string path =
         spec.path.empty() ? options.folder + "/volumes/" + spec.name : spec.path;
     const auto before = known.find(spec.name);
-    if (before == known.end()) {
-      std::string folder = std::filesystem::path(path).parent_path();
-      if (folder.empty()) folder = ".";
+    if (before == known.end() && spec.path.empty()) {
+      const std::string folder = options.folder + "/volumes";
       if (changed_folders.insert(folder).second) TRY(disk.make_folders(folder));
     }
     const auto file = before == known.end() ? open_new(disk, spec, path)

@@ -223,8 +223,9 @@ TEST_F(Recovery, VolumeMayLeaveOnlyWhenNothingWaitsForIt) {
 }
 
 TEST_F(Recovery, NewVolumeKeepsWhatItsFileHolds) {
-  ASSERT_TRUE(disk.open("/disk.img", env::OpenMode::kCreate).value()->write(5, "mail"));
   options.volumes.push_back({"adopted", 4, "/disk.img"});
+  EXPECT_THAT(open_error(), HasSubstr("/disk.img: No such file"));
+  ASSERT_TRUE(disk.open("/disk.img", env::OpenMode::kCreate).value()->write(5, "mail"));
   EXPECT_THAT(open_error(), HasSubstr("already has 9 bytes"));
   options.volumes.back().size = kMiB;
   restart();
