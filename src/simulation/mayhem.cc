@@ -57,7 +57,7 @@ void Mayhem::mend() {
     if (node == nullptr || hosts.is_stopping(name)) continue;
     const admin::proto::NodeStatus status = node->status({});
     for (const admin::proto::ShardStatus& shard : status.shards()) {
-      if (shard.phase() != admin::proto::ShardStatus::STOPPED) continue;
+      if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_stand_in()) continue;
       if (!hosts.may_fail(name)) {
         return cluster.oracle().report(fmt::format("{} stopped {} for no fault of its disk: {}",
                                                    name, shard.name(), shard.problem()));

@@ -134,7 +134,7 @@ void upset_disk(Mayhem& m, const std::function<void(sim::Disk&)>& upset) {
   m.say(node);
   sim::Disk& disk = m.cluster.machine(node).disk();
   upset(disk);
-  m.undo(m.any_duration(), [&disk] { disk.faults() = {}; });
+  m.undo(20ms + m.any_duration(), [&disk] { disk.faults() = {}; });
   if (m.random.chance(0.5))
     m.later(m.any_duration(), [&m, node] { m.cluster.hosts().start(node); });
 }
@@ -166,7 +166,9 @@ void flip_bit(Mayhem& m) {
 // Null stands for an empty disk.
 void swap_disk(Mayhem& m, const std::string& node, const sim::Disk::Snapshot& disk) {
   m.say(node + (disk ? " gets an old disk" : " gets an empty disk"));
+  const bool was_damaged = m.cluster.hosts().is_damaged(node);
   disk ? m.cluster.hosts().restore(node, disk) : m.cluster.hosts().wipe(node);
+  if (was_damaged) m.cluster.hosts().note_damage(node);  // That disk may come back.
   m.start_later(node);
 }
 
