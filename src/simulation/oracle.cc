@@ -41,7 +41,8 @@ Oracle::Served& Oracle::served(EpochLog& log, const std::string& shard, const Im
   EpochLog& parent = epochs_.at(log.epoch.number() - 1);
   // A promotion may take a complete cut that etcd never committed.
   const Fingerprint content = fingerprint_of(first_seen);
-  const wire::CutName& name = log.epoch.parent_cut();
+  const wire::CutName& name =
+      log.epoch.has_back_to() ? log.epoch.back_to() : log.epoch.parent_cut();
   if (const auto cut = parent.cuts.find(name.number());
       cut != parent.cuts.end() && wire::cut_of(cut->second.name) == wire::cut_of(name)) {
     add_content(parent, cut->second, shard, content);
@@ -50,6 +51,14 @@ Oracle::Served& Oracle::served(EpochLog& log, const std::string& shard, const Im
   add_content(parent, log.first, shard, content);
   if (const auto right = right_until(parent, log.first); !right) report(right.error().message);
   return log.shards.emplace(shard, Served{History(first_seen)}).first->second;
+}
+
+void Oracle::check_view(const wire::CutName& name, const std::string& shard, const Image& image) {
+  EpochLog& log = epochs_.rbegin()->second;
+  auto& cuts = log.cuts.contains(name.number()) ? log.cuts : log.leapt;
+  CommittedCut& cut = cuts.try_emplace(name.number(), CommittedCut{name}).first->second;
+  add_content(log, cut, shard, fingerprint_of(image));
+  if (const auto right = right_until(log, cut); !right) report(right.error().message);
 }
 
 History& Oracle::history_of(Served& served) {

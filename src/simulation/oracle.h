@@ -26,6 +26,8 @@ class Oracle {
   // A client found `node` serving this image of the shard. Gives the history to go on with.
   History& reopen(const wire::Epoch& epoch, const std::string& shard, const std::string& node,
                   const Image& image);
+  // A drill shows this image of the shard as that cut, which the commit may have leapt over.
+  void check_view(const wire::CutName& name, const std::string& shard, const Image& image);
   void check_status(const admin::SiteStatus& status, Nanos asked_at);
   // While an operator hands the source's role over, the source may refuse requests.
   void expect_handover(bool is_expected) { is_handover_expected_ = is_expected; }
@@ -56,6 +58,7 @@ class Oracle {
     std::map<std::string, Served> shards;
     std::map<std::uint64_t, CommittedCut> cuts;  // By number.
     CommittedCut first;  // Of the epoch before, as it was served in this one.
+    std::map<std::uint64_t, CommittedCut> leapt;
   };
 
   void check_switchovers();
