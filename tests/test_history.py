@@ -4,7 +4,7 @@ from drills import check_drill, connect, next_point, points, start_drill, write_
 from harness import wait_until
 
 GOOD, BAD = b"g" * 300_000, b"b" * 4096
-HISTORY = ["history.window=10min", "history.interval=500ms"]
+HISTORY = ["history.window=4min", "history.interval=500ms"]
 
 
 def ruin(lab):

@@ -235,7 +235,9 @@ void SiteDrill::reserve(Nanos unix_time, Callback<Result<proto::Point>> done) {
     order_where([](const proto::State& state) { return state.is_in_step(); }, order,
                 kHistoryPatience,
                 [point, done = std::move(done)](const Status& sound) mutable {
-                  done(sound ? point : std::unexpected(sound.error()));
+                  if (sound) return done(point);
+                  done(fail("{}. If the shard's other copy is sound, stop this node and try again",
+                            sound.error().message));
                 });
   });
 }
