@@ -44,7 +44,10 @@ Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, 
 Keeper::~Keeper() { leave({"the node is stopping", ESHUTDOWN}); }
 
 Status Keeper::follow(const ship::Inbox& inbox) {
-  const std::uint64_t epoch = inbox.commitment().record.epoch().number();
+  const auto& [record, image] = inbox.commitment();
+  // A restart in mid-promotion finds the new epoch's record, with the old one's image and history.
+  const bool is_being_promoted = image && record.committed().number() == 0;
+  const std::uint64_t epoch = record.epoch().number() - (is_being_promoted ? 1 : 0);
   if (!window_ || window_->epoch() != epoch) {
     window_.reset();
     auto window =
@@ -53,7 +56,7 @@ Status Keeper::follow(const ship::Inbox& inbox) {
     window_ = std::move(*window);
   }
   inbox_ = &inbox;
-  image_ = inbox.commitment().image;
+  image_ = image;
   watch_timer_->set(kWatchInterval);
   return {};
 }
