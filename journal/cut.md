@@ -64,7 +64,7 @@ The lab: 60 hosts, 800 volumes on tmpfs, 12 standby nodes, 50,000 mail-like writ
 | Lag p50; p99 | 103; 241 ms | 78; 285 ms |
 
 A run this short takes its p99 from its first moments, when the idle period of 250 ms still shows.
-[barrier-cut.md](barrier-cut.md) has longer runs.
+[barrier-cut.md](barrier-cut.md) has more runs.
 
 Simulated as above, but for 3 s after a warm-up, and with no kernel timestamps. "Oldest" is the
 greatest age of the newest complete cut; the link adds to it. No hold passed 2 ms.

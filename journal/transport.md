@@ -62,7 +62,7 @@ fresh buffers were the cost. Sending went from 562 to 653 MB/s a core for small 
 
 Comparing "last heard" with the clock makes a process that was paused blame every peer on waking.
 Silence is instead counted in timer ticks, of which a pause yields one, and unread bytes in the
-socket count as heard. It is counted for each stripe, since one dead stripe stalls the whole order.
+socket count as heard. It is also counted for each stripe, since a dead one stalls the whole order.
 
 ## What went wrong
 
@@ -71,3 +71,7 @@ socket count as heard. It is counted for each stripe, since one dead stripe stal
   loop, and stall the receiver.
 - Any TLS error was blamed on the peer's certificate if OpenSSL held a bad verification result, even
   when the error was the peer's own alert. The test with no client certificate found it.
+- Closing a channel when any one stripe was silent for the limit made a saturated link close it every
+  3 s, probably because TCP had backed that stripe off. One stripe now gets five times as long.
+- Counting silence during the handshake made callers of a busy leader give up work that it had
+  queued. See [scale.md](scale.md).
