@@ -13,6 +13,7 @@ export CORES ?= $(shell nproc)
 # A lab is a dozen processes, so end-to-end tests get four cores each.
 LABS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
 FUZZ_SECONDS ?= 20
+UNIT_SECONDS ?= 600
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env=ASAN_OPTIONS,UBSAN_OPTIONS,TSAN_OPTIONS)
 COMPILE = cmake --build $(BUILD) --parallel $(CORES)
 
@@ -43,7 +44,8 @@ test: test-unit test-system
 
 test-unit: everything
 	@tools/install-packages lab test
-	ctest --test-dir $(BUILD) --parallel $(CORES) --timeout 600 --output-on-failure --no-tests=error
+	ctest --test-dir $(BUILD) --parallel $(CORES) --timeout $(UNIT_SECONDS) --output-on-failure \
+	  --no-tests=error
 
 test-system: everything
 	@tools/install-packages lab package test
@@ -60,7 +62,8 @@ sanitize-address: SANITIZERS = address,undefined
 sanitize-thread: SANITIZERS = thread
 sanitize-address sanitize-thread:
 	tools/fail-on-sanitizer-reports build-$@/reports \
-	  $(MAKE) --keep-going test BUILD=build-$@ CMAKE_ARGS=-DTIDEMARK_SANITIZE=$(SANITIZERS)
+	  $(MAKE) --keep-going test BUILD=build-$@ CMAKE_ARGS=-DTIDEMARK_SANITIZE=$(SANITIZERS) \
+	  UNIT_SECONDS=3600
 
 fuzz:
 	@tools/install-packages fuzz
