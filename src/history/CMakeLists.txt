@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_config tm_ship absl::time TESTS_USE tm_sim)
+tidemark_subsystem(USES tm_config tm_ship absl::time TESTS_USE tm_simulation)

@@ -1,0 +1,119 @@
+#include "history/tests/rig.h"
+
+#include "history/protocol.h"
+
+namespace tidemark::history {
+
+config::Config with_history(Nanos window) {
+  config::Config config = simulation::config_of({});
+  config.history.window = window;
+  config.history.interval = 500ms;
+  return config;
+}
+
+config::Config staging_config() {
+  config::Config config = simulation::config_of({.shards = 2, .data_bytes = 3 * kMiB});
+  config.history = with_history().history;
+  config.bandwidth_cap = 1'000'000;
+  return config;
+}
+
+Status Rig::begin_staging() {
+  run_for(2s);
+  traffic().burst(traffic().client("east", "s0"), 6 * kMiB);
+  return await("staging",
+               [this] { return hosts().node("west-0")->status({}).shards(0).staged_bytes() != 0; });
+}
+
+DrillStatus Rig::inspect() {
+  SiteDrill drill(env(), config(), "west");
+  return wait_for<DrillStatus>([&](auto done) { drill.inspect(done); });
+}
+
+Result<DrillStatus> Rig::start_drill(const proto::Point* past) {
+  SiteDrill drill(env(), config(), "west");
+  std::optional<Nanos> moment;
+  if (past != nullptr) moment = past->unix_ms() * 1ms;
+  return wait_for<Result<DrillStatus>>([&](auto done) { drill.start(moment, done); });
+}
+
+Status Rig::stop_drill() {
+  SiteDrill drill(env(), config(), "west");
+  wait_for<DrillStatus>([&](auto done) { drill.inspect(done); });
+  return wait_for<Status>([&](auto done) { drill.stop(true, done); });
+}
+
+Result<std::shared_ptr<nbd::Export>> Rig::open(const DrillStatus& drill, const std::string& shard,
+                                               const std::string& volume) {
+  node::Node* node = hosts().node(drill.node_of.at(shard));
+  if (node == nullptr) return fail("the node is down");
+  return node->open(drill_export_name(drill.point.cut().number(), volume));
+}
+
+Result<Images> Rig::read(const DrillStatus& drill) {
+  Images images;
+  for (const auto& [name, shard] : config().shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      const auto opened = open(drill, name, volume.name);
+      TRY(opened);
+      const auto content = wait_for<Result<Bytes>>(
+          [&](auto done) { (*opened)->read(0, static_cast<std::uint32_t>(volume.size), done); });
+      TRY(content);
+      images[name] += *content;
+    }
+  }
+  return images;
+}
+
+Status Rig::check(const DrillStatus& drill) {
+  const auto images = read(drill);
+  TRY(images);
+  for (const auto& [shard, image] : *images) oracle().check_view(drill.point.cut(), shard, image);
+  return oracle().verdict();
+}
+
+Result<std::size_t> Rig::check_every_point() {
+  const std::vector<proto::Point> points = inspect().points;
+  for (const proto::Point& point : points) {
+    const auto drill = start_drill(&point);
+    TRY(drill);
+    TRY(check(*drill));
+  }
+  return points.size();
+}
+
+Result<proto::Point> Rig::reserve(const proto::Point& point) {
+  SiteDrill drill(env(), config(), "west");
+  return wait_for<Result<proto::Point>>(
+      [&](auto done) { drill.reserve(point.unix_ms() * 1ms, done); });
+}
+
+Result<wire::Epoch> Rig::promote_at(const wire::CutName& cut) {
+  std::optional<admin::Promotion> promotion;
+  return wait_for<Result<wire::Epoch>>([&](auto done) {
+    promotion.emplace(env(), config(), admin::PromotionOptions{.site = "west", .back_to = cut},
+                      admin::Promotion::Events{[](const auto&) { return true; }, done});
+  });
+}
+
+Outcome Rig::verify(CheckOptions options, std::vector<Finding>& findings) {
+  findings.clear();
+  std::optional<Verification> verification;
+  return wait_for<Outcome>([&](auto done) {
+    verification.emplace(
+        env(), config(), std::set<std::string>{}, options,
+        Verification::Events{[&](const Finding& found) { findings.push_back(found); }, done});
+  });
+}
+
+void Rig::crash(const std::string& node) {
+  sim::Random& random = world().random();
+  machine(node).disk().crash_after(random.below(200),
+                                   random.chance(0.7) ? sim::Crash::kPowerCut : sim::Crash::kKill);
+  world().run_until([&] { return !machine(node).is_running(); }, 5s);
+  machine(node).disk().disarm();
+  run_up_to(1500ms);
+  hosts().start(node);
+}
+
+}  // namespace tidemark::history

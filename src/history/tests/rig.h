@@ -1,0 +1,56 @@
+// A simulated group under load, with an operator who runs drills. The oracle judges what they show.
+#pragma once
+
+#include "base/check.h"
+#include "history/site_drill.h"
+#include "history/verification.h"
+#include "simulation/cluster.h"
+#include "simulation/expect.h"
+
+namespace tidemark::history {
+
+using Images = std::map<std::string, simulation::Image>;  // By shard.
+
+config::Config with_history(Nanos window = 4min);
+config::Config staging_config();  // With history, and volumes larger than the journal.
+
+class Rig : public simulation::Cluster {
+ public:
+  using Cluster::Cluster;
+
+  // Calls `begin` with a callback, and runs the world until that is given a T.
+  template <typename T, typename Begin>
+  T wait_for(Begin begin) {
+    bool is_done = false;
+    T outcome;
+    begin([&](T value) {
+      outcome = std::move(value);
+      is_done = true;
+    });
+    CHECK(world().run_until([&] { return is_done; }, 10min));
+    return outcome;
+  }
+  void run_up_to(Nanos most) { run_for(world().random().between(0ns, most)); }
+
+  env::Env env() { return console("west").env(); }
+  DrillStatus inspect();
+  Result<DrillStatus> start_drill(const proto::Point* past = nullptr);
+  Status stop_drill();
+  Result<std::shared_ptr<nbd::Export>> open(const DrillStatus& drill, const std::string& shard,
+                                            const std::string& volume);
+  Result<Images> read(const DrillStatus& drill);
+  // Reads it, and has the oracle check that it is exactly its cut.
+  Status check(const DrillStatus& drill);
+  // Starts a drill at each point, and checks it. Gives how many there were.
+  Result<std::size_t> check_every_point();
+  Result<proto::Point> reserve(const proto::Point& point);
+  Result<wire::Epoch> promote_at(const wire::CutName& cut);
+
+  Outcome verify(CheckOptions options, std::vector<Finding>& findings);
+  // Brings about a cycle too large for the journal, and waits until west-0 stages some of it.
+  Status begin_staging();
+  // Soon, at a random one of its disk's next changes; it then starts again.
+  void crash(const std::string& node);
+};
+
+}  // namespace tidemark::history

@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include "history/tests/rig.h"
+
+namespace tidemark::history {
+namespace {
+
+using testing::IsEmpty;
+
+constexpr std::uint64_t kSlow = 200'000;  // So that much is overwritten during the scan.
+
+class VerifySeeds : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeded, VerifySeeds, testing::Range<std::uint64_t>(1, 7));
+
+TEST_P(VerifySeeds, RaisesNoFalseAlarmUnderLoadAndCrashes) {
+  Rig rig(GetParam());
+  ASSERT_OK(rig.start());
+  rig.run_for(1s);
+  std::vector<Finding> findings;
+  const Outcome calm = rig.verify({.rate = kSlow}, findings);
+  EXPECT_THAT(findings, IsEmpty());
+  EXPECT_THAT(calm.problems, IsEmpty());
+  EXPECT_EQ(calm.cuts.size(), 1);
+
+  const std::string victim = GetParam() % 2 == 0 ? "west-0" : "east-0";
+  rig.world().after(rig.world().random().between(0s, 1500ms), [&] { rig.hosts().start(victim); });
+  const Outcome stormy = rig.verify({.rate = kSlow}, findings);
+  EXPECT_THAT(findings, IsEmpty());
+  EXPECT_FALSE(stormy.cuts.empty());
+  ASSERT_OK(rig.catch_up());
+}
+
+TEST(Verify, KeepsToItsRate) {
+  Rig rig(1, simulation::Shape{.is_prefilled = true});
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.catch_up());
+  std::vector<Finding> findings;
+  const Nanos began = rig.world().now();
+  EXPECT_THAT(rig.verify({.rate = 16 * kKiB}, findings).problems, IsEmpty());
+  EXPECT_GT(rig.world().now() - began, 10s);
+}
+
+TEST(Verify, SaysSoWhenTheSourceIsGone) {
+  Rig rig;
+  ASSERT_OK(rig.start());
+  for (const std::string& node : rig.config().nodes_of("east")) rig.machine(node).power_cut();
+  std::vector<Finding> findings;
+  const Outcome outcome = rig.verify({}, findings);
+  EXPECT_EQ(outcome.problems.size(), rig.config().shards.size());
+  EXPECT_THAT(outcome.cuts, IsEmpty());
+}
+
+// The oracle rightly objects to the planted faults, so a second verify judges the repair.
+TEST_P(VerifySeeds, RepairsWithoutUndoingNewerWrites) {
+  Rig rig(GetParam(), simulation::Shape{.is_prefilled = true});
+  ASSERT_OK(rig.start());
+  rig.run_for(2s);
+  const config::Config& config = rig.config();
+  const std::string path =
+      simulation::folder_of(config.nodes.at("west-0"), config.shards.at("s0")) + "/volumes/s0.data";
+  const auto file = rig.machine("west-0").disk().open(path, env::OpenMode::kExisting).value();
+  ASSERT_OK(file->write(0, simulation::fresh_bytes(rig.world().random(), file->size().value())));
+
+  std::vector<Finding> findings;
+  EXPECT_THAT(rig.verify({.rate = kSlow, .repair = true}, findings).problems, IsEmpty());
+  ASSERT_FALSE(findings.empty());
+  for (const Finding& finding : findings) {
+    EXPECT_EQ(finding.volume, "s0.data");
+    EXPECT_THAT(finding.copies, testing::ElementsAre("west-0"));
+    EXPECT_TRUE(finding.is_repaired);
+  }
+  EXPECT_THAT(rig.verify({}, findings).problems, IsEmpty());
+  EXPECT_THAT(findings, IsEmpty());
+}
+
+// What each party read in one block: a hash, 0 for zeroes, or -1 for an error.
+std::optional<Doubt> doubt_among(const std::vector<int>& opinions) {
+  std::vector<proto::Digests> digests(opinions.size());
+  std::vector<const proto::Digests*> all;
+  for (std::size_t i = 0; i < opinions.size(); ++i) {
+    if (opinions[i] < 0) digests[i].add_unreadable(512);
+    if (opinions[i] > 0) digests[i].add_offsets(512);
+    if (opinions[i] > 0) digests[i].add_hashes(opinions[i]);
+    all.push_back(&digests[i]);
+  }
+  const auto differences = judge(all, {VolumeId{1}, 0, 1024}, 512);
+  return differences.empty() ? std::nullopt : std::optional(differences.front().doubt);
+}
+
+TEST(Verdict, GoesAsFarAsTheEvidence) {
+  EXPECT_EQ(doubt_among({1, 1, 1}), std::nullopt);
+  EXPECT_EQ(doubt_among({1, 2, 1}), Doubt::kStandby);
+  EXPECT_EQ(doubt_among({1, -1}), Doubt::kStandby);
+  EXPECT_EQ(doubt_among({1, 0, 0}), Doubt::kSource);
+  EXPECT_EQ(doubt_among({-1, -1}), Doubt::kSourceUnreadable);
+  EXPECT_EQ(doubt_among({0, 2}), Doubt::kEither);
+  EXPECT_EQ(doubt_among({1, 2, 3}), Doubt::kEither);
+  EXPECT_EQ(doubt_among({1, 2, -1}), Doubt::kEither);
+}
+
+}  // namespace
+}  // namespace tidemark::history

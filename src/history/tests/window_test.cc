@@ -1,0 +1,151 @@
+#include <gmock/gmock.h>
+
+#include "history/moment.h"
+#include "history/tests/rig.h"
+
+namespace tidemark::history {
+namespace {
+
+class WindowSeeds : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeded, WindowSeeds, testing::Range<std::uint64_t>(1, 9));
+
+std::vector<std::string> layer_files(Rig& rig, const std::string& node) {
+  std::vector<std::string> files = rig.machine(node).disk().files();
+  std::erase_if(files, [](const std::string& path) { return !path.contains("s0/history/0"); });
+  return files;
+}
+
+TEST_P(WindowSeeds, EveryPointOutlastsCrashes) {
+  Rig rig(GetParam(), with_history());
+  ASSERT_OK(rig.start());
+  rig.run_for(2s);
+  const std::uint64_t first = rig.inspect().points.at(0).cut().number();
+  for (int round = 0; round < 4; ++round) {
+    rig.crash(rig.world().random().chance(0.5) ? "west-0" : "west-1");
+    rig.run_up_to(4s);
+  }
+  ASSERT_OK(rig.catch_up());
+  rig.traffic().start();
+  EXPECT_EQ(rig.inspect().points.at(0).cut().number(), first);
+  ASSERT_OK(rig.check_every_point());
+}
+
+TEST_P(WindowSeeds, OutlastsAPowerCutWhileDataIsStaged) {
+  Rig rig(GetParam(), staging_config());
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.begin_staging());
+  const std::uint64_t first = rig.inspect().points.at(0).cut().number();
+  rig.crash("west-0");
+  rig.run_up_to(3s);
+  rig.crash("west-0");
+  ASSERT_OK(rig.catch_up(60s));
+  EXPECT_EQ(rig.inspect().points.at(0).cut().number(), first);
+  ASSERT_OK(rig.check_every_point());
+}
+
+TEST_P(WindowSeeds, APromotionInThePastOutlastsCrashes) {
+  Rig rig(GetParam(), with_history());
+  ASSERT_OK(rig.start());
+  rig.run_for(4s);
+  const proto::Point wanted = rig.inspect().points.at(2);
+  const auto seen = rig.start_drill(&wanted);
+  ASSERT_OK(seen);
+  ASSERT_OK(rig.check(*seen));
+  ASSERT_OK(rig.reserve(wanted));
+  rig.traffic().stop();
+
+  rig.machine("west-0").disk().crash_after(rig.world().random().below(600), sim::Crash::kPowerCut);
+  std::ignore = rig.promote_at(wanted.cut());
+  rig.machine("west-0").disk().disarm();
+  rig.machine("west-1").power_cut();
+  rig.hosts().start_the_dead();
+  rig.run_for(3s);
+  const auto epoch = rig.promote_at(wanted.cut());
+  ASSERT_OK(epoch);
+  EXPECT_EQ(epoch->back_to().number(), wanted.cut().number());
+  ASSERT_OK(rig.read_back("west"));
+}
+
+TEST_P(WindowSeeds, DamageIsRefusedAndNeverShown) {
+  Rig rig(GetParam(), with_history());
+  ASSERT_OK(rig.start());
+  rig.run_for(3s);
+  const auto points = rig.inspect().points;
+  const bool restarts = GetParam() % 2 == 0;
+  if (restarts) rig.machine("west-0").kill();
+  for (int i = 0; i < 3; ++i) ASSERT_TRUE(rig.machine("west-0").disk().flip_random_bit("history/"));
+  if (restarts) rig.hosts().start("west-0");
+  ASSERT_OK(rig.catch_up());
+  for (const proto::Point& point : points) {
+    if (const auto drill = rig.start_drill(&point)) std::ignore = rig.check(*drill);
+  }
+  ASSERT_OK(rig.oracle().verdict());
+}
+
+TEST(Window, APromotionIsRefusedIfItsHistoryIsDamaged) {
+  Rig rig(1, with_history());
+  ASSERT_OK(rig.start());
+  rig.run_for(3s);
+  const proto::Point oldest = rig.inspect().points.at(0);
+  const std::string path = layer_files(rig, "west-0").at(3);
+  sim::Disk& disk = rig.machine("west-0").disk();
+  disk.flip_bit(path, disk.peek(path)->size() - 1);
+  const auto point = rig.reserve(oldest);
+  ASSERT_FALSE(point);
+  EXPECT_THAT(point.error().message, testing::HasSubstr("damaged"));
+}
+
+TEST(Window, KeepsItsLengthAndNoMore) {
+  Rig rig(1, with_history(3s));
+  ASSERT_OK(rig.start());
+  rig.run_for(10s);
+  const auto points = rig.inspect().points;
+  ASSERT_FALSE(points.empty());
+  EXPECT_NEAR(static_cast<double>(points.back().unix_ms() - points.front().unix_ms()), 3000, 1000);
+  EXPECT_LE(layer_files(rig, "west-0").size(), 9);
+}
+
+TEST(Window, KeepsWithinItsSize) {
+  config::Config config = with_history();
+  config.history.size = 1 * kMiB;
+  Rig rig(1, config);
+  ASSERT_OK(rig.start());
+  rig.run_for(20s);
+  ASSERT_OK(rig.catch_up());
+  const DrillStatus status = rig.inspect();
+  EXPECT_FALSE(status.points.empty());
+  EXPECT_LE(status.history_bytes, 2 * config.shards.size() * config.history.size);
+  EXPECT_LT(status.points.size(), 30);
+}
+
+TEST(Window, GivesWayOnAFullDiskAndBeginsAgain) {
+  Rig rig(1, with_history());
+  ASSERT_OK(rig.start());
+  rig.run_for(3s);
+  const std::uint64_t last = rig.inspect().points.back().cut().number();
+  sim::Disk& disk = rig.machine("west-0").disk();
+  disk.faults().capacity = disk.bytes_used();
+  rig.run_for(5s);
+  EXPECT_THAT(layer_files(rig, "west-0"), testing::IsEmpty());
+  ASSERT_OK(rig.catch_up());
+  disk.faults() = {};
+  rig.traffic().start();
+  rig.run_for(12s);
+  EXPECT_THAT(layer_files(rig, "west-0"), testing::Not(testing::IsEmpty()));
+  EXPECT_GT(rig.inspect().points.back().cut().number(), last);
+  ASSERT_OK(rig.check_every_point());
+}
+
+TEST(Moment, TakesATimeWithItsZoneOrAnAge) {
+  const Nanos noon = 1'799'150'400s;
+  EXPECT_EQ(format_moment(noon + 5ms), "2027-01-05T12:00:00.005Z");
+  EXPECT_EQ(parse_moment("2027-01-05T12:30:00+01:00", noon).value(), noon - 30min);
+  EXPECT_EQ(parse_moment("10min ago", noon).value(), noon - 10min);
+  for (const char* bad : {"", "2027-01-05T11:00:00", "2027-01-05T12:00:01Z", "-1s ago", "soon ago",
+                          "infinite-future"}) {
+    EXPECT_FALSE(parse_moment(bad, noon)) << bad;
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::history
