@@ -85,7 +85,7 @@ Act draw_act(Dice& dice, const Options& lab, Nanos time, int faults,
     }
     if (fault.at < time && allowed(fault)) act.faults.push_back(fault);
   }
-  std::ranges::stable_sort(act.faults, {}, &Fault::at);
+  std::ranges::sort(act.faults, {}, &Fault::at);
   return act;
 }
 
@@ -126,6 +126,7 @@ Plan plan_round(std::uint64_t seed) {
                               dice.pick<std::string>({"on", "on", "auto", "off"}));
   if (dice.one_in(6)) plan.lab.settings.emplace_back("replication.cut_method=barrier");
   plan.has_drill = dice.one_in(3);
+  plan.verifies = dice.one_in(2);
   return plan;
 }
 
@@ -137,7 +138,8 @@ std::string Plan::describe() const {
              lab.split ? " (split)" : "", lab.volume_size, lab.journal_size,
              lab.save_size.value_or("all"), lab.link.passage.round_trip / 1ms,
              fmt::join(lab.settings, " ")) +
-         describe_act("Faults that heal", recoverable) + (has_drill ? "\n  A drill" : "") +
+         describe_act("Faults that heal", recoverable) +
+         (verifies ? "\n  A comparison of the sites" : "") + (has_drill ? "\n  A drill" : "") +
          describe_act("Before the east dies", last) +
          (return_trip ? describe_act("While it rejoins", *return_trip) : "");
 }

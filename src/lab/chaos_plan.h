@@ -20,6 +20,7 @@ struct Plan {
   Options lab;
   workload::LoadOptions load;  // Its shape only.
   Act recoverable;             // Its faults heal, and the group must catch up.
+  bool verifies = false;
   bool has_drill = false;
   Act last;                        // The east dies at its end, amid its faults.
   Nanos between_deaths{};          // Of the east's nodes. Zero: all at once.

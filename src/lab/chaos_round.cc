@@ -44,6 +44,7 @@ class Round {
       const Nanos healed = boot_time();
       TRY(examiner_.wait_until_caught_up(other(source)));
       outcome_.recovery = std::max(outcome_.recovery, boot_time() - healed);
+      if (plan_.verifies) TRY(examiner_.order({"verify", "--rate", "1GB/s"}, other(source)));
       return {};
     });
     TRY(load);

@@ -19,7 +19,7 @@ std::vector<std::string> claims_of(const Fault& fault, const Blow& blow) {
 }
 
 std::string whom(const Fault& fault) {
-  const std::string site = name_of(fault.site);
+  std::string site = name_of(fault.site);
   switch (fault.victim) {
     case Victim::kLinkCut:
     case Victim::kLinkShape:

@@ -14,7 +14,7 @@ using Path = std::filesystem::path;
 
 // For a step that must be followed by cleaning up.
 template <typename Step>
-Status without_exceptions(Step step) try {
+Status without_exceptions(const Step& step) try {
   return step();
 } catch (const std::exception& error) {
   return fail("{}", error.what());
