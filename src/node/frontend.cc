@@ -29,12 +29,15 @@ std::vector<nbd::Run> runs_of(const Extent& asked, const std::vector<Extent>& da
 
 template <typename T>
 Callback<Result<T>> Frontend::when_showable(const Extent& extent, Callback<Result<T>> done) {
-  return [self = shared_from_this(), extent, done = std::move(done)](Result<T> found) mutable {
-    if (!found) return done(std::move(found));
-    self->await_showable(
-        extent, [found = std::move(found), done = std::move(done)](const Status& shown) mutable {
-          done(shown ? std::move(found) : std::unexpected(shown.error()));
-        });
+  // A store that is destroyed drops its callbacks, so close() must be able to answer instead.
+  auto shared = std::make_shared<Callback<Result<T>>>(std::move(done));
+  reading_[++last_read_] = [shared](const Error& error) { (*shared)(std::unexpected(error)); };
+  return [self = shared_from_this(), id = last_read_, extent, shared](Result<T> found) {
+    if (self->reading_.erase(id) == 0) return;
+    if (!found) return (*shared)(std::move(found));
+    self->await_showable(extent, [found = std::move(found), shared](const Status& shown) mutable {
+      (*shared)(shown ? std::move(found) : std::unexpected(shown.error()));
+    });
   };
 }
 
@@ -174,10 +177,12 @@ void Frontend::answer(Pending pending) {
 }
 
 void Frontend::close(const Error& reason) {
+  if (store_ == nullptr) return;
   store_ = nullptr;
   gate_ = nullptr;
   guard_ = nullptr;
   closed_because_ = reason;
+  for (auto& [id, refuse] : std::exchange(reading_, {})) refuse(reason);
   for (Blocked& blocked : std::exchange(blocked_, {})) blocked.change.done(std::unexpected(reason));
   for (auto* queue : {&until_written_, &until_durable_}) {
     for (Pending& pending : std::exchange(*queue, {})) pending.done(std::unexpected(reason));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "cut/gate.h"
@@ -60,6 +61,8 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   cut::Gate* gate_;
   const mirror::Guard* guard_;
   Error closed_because_;
+  std::map<std::uint64_t, Callback<const Error&>> reading_;  // In the store.
+  std::uint64_t last_read_ = 0;
   std::deque<Blocked> blocked_;  // Waiting for room in the journal. The NBD server bounds them.
   std::deque<Pending> until_written_;
   std::deque<Pending> until_durable_;
