@@ -170,8 +170,7 @@ void Guard::step_sealing() {
   if (is_sealed || is_displaced_ || now - *sealing_since_ >= kLongestSealing) {
     return env_.loop.post(std::exchange(on_sealed_, {}));
   }
-  const std::optional<Lsn> delivered = events_.delivered();
-  const bool is_draining = delivered && *delivered < store_.head();
+  const bool is_draining = events_.delivered().value_or(Lsn{}) < store_.head();
   if (is_busy_ || now < next_call_ || store_.durable() < store_.head() ||
       (is_draining && now - *sealing_since_ < kLongestDrain)) {
     return;

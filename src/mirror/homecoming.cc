@@ -5,6 +5,7 @@
 namespace tidemark::mirror {
 namespace {
 constexpr Nanos kRetryDelay = 200ms;
+constexpr Nanos kSyncWait = 5ms;
 constexpr Nanos kPatience = 1s;
 }  // namespace
 
@@ -113,6 +114,11 @@ void Homecoming::put_back() {
 
 // Also replaces ALONE: a swap of the last run's may still be on its way.
 void Homecoming::claim() {
+  // If the store stayed open, a power cut could still take records that a stand-in has shipped.
+  if (store_.durable() < store_.head()) {
+    store_.request_sync();
+    return timer_->set(kSyncWait);
+  }
   Custody next = alone_after(key_.custody, terms_.epoch.number());
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
   auto on_swapped = [this](Result<std::optional<env::Revision>> swapped) {

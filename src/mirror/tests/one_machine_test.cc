@@ -50,9 +50,7 @@ TEST_P(OneMachine, CostsSecondsOfLagAndNoWaitElsewhere) {
     EXPECT_OK(site.promote("west"));
     return;
   }
-  site.network().heal_all();
-  site.world().etcd("east").faults() = {};
-  if (site.machine(host(victim)).is_paused()) site.machine(host(victim)).resume();
+  site.end_faults();
   site.hosts().start_the_dead();
   ASSERT_OK(site.await_mirrored());
   ASSERT_OK(site.await_commits());

@@ -1,5 +1,6 @@
 // Several source faults at once may stall the recovery point, but never give a wrong image.
 #include <cstdlib>
+#include <sstream>
 
 #include "mirror/tests/site.h"
 #include "simulation/expect.h"
@@ -39,11 +40,13 @@ class Faults {
   sim::Random& random_;
 };
 
-// TIDEMARK_MIRROR_SEEDS=N runs more.
+// TIDEMARK_MIRROR_SEEDS="FIRST LAST" runs others.
 TEST(MirrorFaults, TheGroupRecoversWhenTheMachinesReturn) {
   const char* asked = std::getenv("TIDEMARK_MIRROR_SEEDS");
-  const std::uint64_t seeds = asked != nullptr ? std::strtoull(asked, nullptr, 10) : 8;
-  for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+  ASSERT_TRUE(std::istringstream(asked != nullptr ? asked : "1 8") >> first >> last);
+  for (std::uint64_t seed = first; seed <= last; ++seed) {
     Site site(seed);
     ASSERT_OK(site.start_mirrored()) << "seed " << seed;
     Faults faults(site);
@@ -51,7 +54,7 @@ TEST(MirrorFaults, TheGroupRecoversWhenTheMachinesReturn) {
       faults.strike();
       site.run_for(Nanos{site.world().random().below(fault % 2 == 0 ? 50'000'000 : 2'500'000'000)});
     }
-    site.network().heal_all();
+    site.end_faults();
     site.run_for(6s);  // A node that was told to stop has done so by now.
     EXPECT_OK(site.recover()) << "seed " << seed;
   }

@@ -24,10 +24,17 @@ Status is_fenced_while_alive(Site& site, int victim) {
   return site.await_commits();
 }
 
-Status finds_its_seal_through_a_slow_etcd(Site& site, int victim) {
+Status reads_its_seal_and_loses_etcd(Site& site, int victim) {
   TRY(is_fenced_while_alive(site, victim));
-  site.world().etcd("east").faults() = {.latency = {10ms, 300ms}};
-  site.run_for(5s);
+  // Each opening is too short for a swap to follow a read.
+  sim::EtcdFaults& etcd = site.world().etcd("east").faults();
+  etcd.latency = {10ms, 10ms};
+  for (int opening = 0; opening < 100; ++opening) {
+    etcd.unreachable_from.clear();
+    site.run_for(25ms);
+    etcd.unreachable_from.insert(host(victim));
+    site.run_for(25ms);
+  }
   return site.oracle().verdict();
 }
 
@@ -108,7 +115,7 @@ struct Scenario {
 constexpr std::array kScenarios{
     Scenario{"UnsealsUnheard", "same-seal-around-the-cut", unseals_unheard},
     Scenario{"IsFencedWhileAlive", "alone-before-answering", is_fenced_while_alive},
-    Scenario{"FindsItsSeal", "unseal-before-answering", finds_its_seal_through_a_slow_etcd},
+    Scenario{"FindsItsSeal", "unseal-before-answering", reads_its_seal_and_loses_etcd},
     Scenario{"TheOnlyFullTailIsLost", "no-tail-is-lost", the_only_full_tail_is_lost},
     Scenario{"AnswersAloneThenMirrors", "mirror-from-the-target",
              answers_alone_then_mirrors_and_dies},

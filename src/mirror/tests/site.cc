@@ -60,12 +60,16 @@ Status Site::expect_stall(int index, std::string_view reason) {
   return fail("the status does not explain the stall: {}", fmt::join(problems, "; "));
 }
 
-Status Site::recover() {
+void Site::end_faults() {
   network().heal_all();
   world().etcd("east").faults() = {};
   for (int index = 0; index < kHosts; ++index) {
     if (machine(host(index)).is_paused()) machine(host(index)).resume();
   }
+}
+
+Status Site::recover() {
+  end_faults();
   hosts().start_the_dead();
   TRY(await_mirrored());
   return catch_up();

@@ -23,6 +23,7 @@ class Site : public simulation::Cluster {
   Status await_commits();
   // The committed cut stands still, and the status says `reason` of the shard.
   Status expect_stall(int index, std::string_view reason);
+  void end_faults();  // The dead stay dead.
   // Ends every fault, and checks that the sites become equal and mirrored again.
   Status recover();
 
