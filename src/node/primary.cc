@@ -118,12 +118,22 @@ void Primary::set_present(bool is_present) {
     return site_->station().set_present(terms_.shard, false);
   }
   site_->station().set_present(terms_.shard, true);
+  start_sender();
+  gate_.join(site_->cuts().join(terms_.shard, gate_events()));
+}
+
+void Primary::set_terms(ship::Terms terms) {
+  terms_ = std::move(terms);
+  if (sender_) start_sender();
+}
+
+void Primary::start_sender() {
+  sender_.reset();
   sender_ = std::make_unique<ship::Sender>(
       env_, *outbox_, site_->pacing(), terms_,
       ship::Sender::Events{[this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
                            [this] { events_.on_lost("the standby"); }});
   sender_->aim_at(target_nodes_);
-  gate_.join(site_->cuts().join(terms_.shard, gate_events()));
 }
 
 void Primary::on_store_progress() {

@@ -41,6 +41,8 @@ class Primary {
   void on_store_progress();
   // Tells of each complete cut, before the applier can pass it.
   void watch_cuts(Callback<const cut::CompleteCut&> on_cut) { on_cut_ = std::move(on_cut); }
+  // Greets the target anew, with these.
+  void set_terms(ship::Terms terms);
   // Stops serving, and seals the shard so that another node can stand in for it.
   void shut_down(Callback<> done);
   void close(const Error& reason);
@@ -51,6 +53,7 @@ class Primary {
   mirror::Guard::Options guard_options() const;
   void serve();
   void set_present(bool is_present);
+  void start_sender();
   void on_answerable();
   cut::GateEvents gate_events();
 

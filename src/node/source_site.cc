@@ -1,7 +1,5 @@
 #include "node/source_site.h"
 
-#include <xxhash.h>
-
 #include <ranges>
 
 namespace tidemark::node {
@@ -55,14 +53,11 @@ void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardSt
   status.set_wire_bytes(shipping.wire_bytes);
 }
 
-ship::Terms terms_of(const config::Config& config, const config::Shard& shard,
+ship::Terms terms_of(const config::Config& /*config*/, const config::Shard& shard,
                      const wire::Epoch& epoch) {
   ship::Terms terms{.shard = shard.name, .epoch = epoch};
   for (const config::Volume& volume : shard.volumes) {
     terms.volumes[volume_id(volume.name)] = volume.size;
-  }
-  for (const auto& [name, member] : config.shards) {
-    terms.members = XXH64(name.data(), name.size(), terms.members);
   }
   return terms;
 }
