@@ -115,6 +115,24 @@ TEST(Drill, AnInterruptedStartLeavesNothingInTheWay) {
   ASSERT_OK(rig.catch_up());
 }
 
+// The holds run out while the command is paused, and the shards move on, each at its own pace.
+TEST(Drill, ACommandThatStallsStillGetsOneCut) {
+  Rig rig;
+  sim::Machine& laptop = rig.world().add_operator("laptop", "west");
+  ASSERT_OK(rig.start());
+  for (Nanos delay = 100us; delay < 3ms; delay += delay / 4) {
+    rig.world().after(delay, [&] { laptop.pause(); });
+    rig.world().after(delay + 2s, [&] { laptop.resume(); });
+    SiteDrill site(laptop.env(), rig.config(), "west");
+    const auto drill =
+        rig.wait_for<Result<DrillStatus>>([&](auto done) { site.start(std::nullopt, done); });
+    ASSERT_OK(drill);
+    ASSERT_OK(rig.check(*drill));
+    ASSERT_OK(rig.stop_drill());
+    ASSERT_OK(rig.await("the command to go on", [&] { return !laptop.is_paused(); }));
+  }
+}
+
 TEST(Drill, ANodesCertificateGivesNoOrders) {
   Rig rig;
   ASSERT_OK(rig.start());

@@ -30,6 +30,16 @@ TEST_P(VerifySeeds, RaisesNoFalseAlarmUnderLoadAndCrashes) {
   ASSERT_OK(rig.catch_up());
 }
 
+TEST_P(VerifySeeds, RaisesNoFalseAlarmInABacklog) {
+  Rig rig(GetParam(), staging_config());
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.begin_staging());
+  std::vector<Finding> findings;
+  const Outcome outcome = rig.verify({}, findings);
+  EXPECT_THAT(findings, IsEmpty());
+  EXPECT_FALSE(outcome.cuts.empty() && outcome.problems.empty());
+}
+
 TEST(Verify, KeepsToItsRate) {
   Rig rig(1, simulation::Shape{.is_prefilled = true});
   ASSERT_OK(rig.start());

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "history/moment.h"
+#include "history/recorder.h"
 #include "history/tests/rig.h"
 
 namespace tidemark::history {
@@ -64,6 +65,22 @@ TEST_P(WindowSeeds, APromotionInThePastOutlastsCrashes) {
   ASSERT_OK(epoch);
   EXPECT_EQ(epoch->back_to().number(), wanted.cut().number());
   ASSERT_OK(rig.read_back("west"));
+}
+
+TEST(Window, TheDeposedSiteRejoinsAPastAndEachSiteStartsANewHistory) {
+  Rig rig(1, with_history());
+  ASSERT_OK(rig.start());
+  rig.run_for(4s);
+  const auto old_points = rig.inspect().points;
+  ASSERT_OK(rig.promote_at(old_points.at(1).cut()));
+  ASSERT_OK(rig.read_back("west"));
+  ASSERT_OK(rig.rejoin("east"));
+  ASSERT_OK(rig.catch_up());
+  ASSERT_OK(rig.switch_over("east"));
+  rig.traffic().start();
+  rig.run_for(4s);
+  EXPECT_GT(rig.inspect().points.at(0).unix_ms(), old_points.back().unix_ms());
+  ASSERT_OK(rig.check_every_point());
 }
 
 TEST_P(WindowSeeds, DamageIsRefusedAndNeverShown) {
@@ -134,6 +151,29 @@ TEST(Window, GivesWayOnAFullDiskAndBeginsAgain) {
   EXPECT_THAT(layer_files(rig, "west-0"), testing::Not(testing::IsEmpty()));
   EXPECT_GT(rig.inspect().points.back().cut().number(), last);
   ASSERT_OK(rig.check_every_point());
+}
+
+class FullImage final : public store::Image {
+ public:
+  Status read(VolumeId /*volume*/, std::uint64_t /*offset*/, std::span<char> out) override {
+    std::ranges::fill(out, 'x');
+    return {};
+  }
+  Result<std::optional<Extent>> next_data(const Extent& extent) override { return extent; }
+};
+
+TEST(Recorder, LetsTheApplierGoOnOnlyOnceAHistoryWithAGapIsVoid) {
+  sim::Disk disk;
+  Recorder recorder(disk, "/history", 1 * kMiB, std::nullopt);
+  ASSERT_OK(recorder.begin_layer({}));
+  ASSERT_NE(disk.peek("/history/whole"), nullptr);
+  FullImage image;
+  const store::Record trim{.kind = store::RecordKind::kZero, .extent = {VolumeId{1}, 0, 2 * kMiB}};
+  EXPECT_OK(recorder.before_apply(image, {&trim, 1}));
+  EXPECT_FALSE(recorder.health());
+  disk.faults().keep_chance = 0;
+  disk.power_cut();
+  EXPECT_EQ(disk.peek("/history/whole"), nullptr);
 }
 
 TEST(Moment, TakesATimeWithItsZoneOrAnAge) {
