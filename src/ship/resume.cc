@@ -1,6 +1,7 @@
 #include "ship/resume.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/rules.h"
 #include "ship/digest.h"
@@ -38,7 +39,9 @@ Result<Plan> make_plan(backlog::Chain& chain, const Facts& facts) {
     return Plan{memo.first_batch(), memo};
   }
 
-  const bool went_back = target.batches() < summary.delivered.batches ||
+  // Each copy counts the batches that it got, so one's count says nothing of what the other took.
+  const bool is_other_copy = memo.peer_store() != facts.target_store;
+  const bool went_back = is_other_copy || target.batches() < summary.delivered.batches ||
                          Lsn{target.exact().lsn()} < summary.delivered.exact;
   const bool knows_what_is_owed =
       target.round() == 0 || (target.round() == memo.round() && !went_back);
@@ -49,6 +52,9 @@ Result<Plan> make_plan(backlog::Chain& chain, const Facts& facts) {
       return Plan{target.batches()};
     }
     TRY(chain.rewind({generation, Lsn{target.exact().lsn()}}));
+    memo.set_peer_store(facts.target_store);
+    TRY(chain.mark({}, memo.SerializeAsString()));
+    TRY(chain.sync());
     return Plan{generation};
   }
 
@@ -98,7 +104,9 @@ Status begin_chain(env::Env env, const std::string& folder, Lsn base, std::uint6
   *memo.mutable_parent() = parent;
   memo.set_parent_epoch(parent_epoch);
   memo.set_parent_base(std::to_underlying(base));
-  return (*chain)->reset(base, memo.SerializeAsString());
+  // A full disk must not stop a promotion. Without the memo, a failback compares by checksums.
+  const Status begun = (*chain)->reset(base, memo.SerializeAsString());
+  return begun || begun.error().code == ENOSPC ? Status{} : begun;
 }
 
 Resume::Resume(env::Env env, Outbox& outbox, const VolumeSizes& volumes, std::uint64_t epoch,
