@@ -102,6 +102,10 @@ void Shard::leave_role(const Error& reason) {
   if (std::exchange(replica_, nullptr)) events_.on_offer();
   remains_.reset();
   rejoin_note_.reset();
+  // Also when a new epoch ends the primary that a shut-down was waiting for.
+  if (!on_stopped_ || std::exchange(is_draining_, true)) return;
+  disk_.store().request_sync();
+  env_.loop.post(lifetime_.guard([this] { on_store_progress(); }));
 }
 
 void Shard::stop(const Error& reason) {
@@ -130,12 +134,7 @@ void Shard::shut_down(Callback<> done) {
   retry_timer_->cancel();
   if (has_nothing_to_do) return done();
   on_stopped_ = std::move(done);
-  auto drain = lifetime_.guard([this] {
-    leave_role({stopped_because_, ESHUTDOWN});
-    is_draining_ = true;
-    disk_.store().request_sync();
-    on_store_progress();
-  });
+  auto drain = lifetime_.guard([this] { leave_role({stopped_because_, ESHUTDOWN}); });
   primary_ ? primary_->shut_down(drain) : drain();
 }
 

@@ -91,6 +91,8 @@ void Relay::begin_if_ahead() {
     changes = changes_.since(Lsn{theirs.exact().lsn()});
   }
   behind_ = is_usable ? theirs : proto::Progress{};
+  // Its content is about to change, which voids a comparison that the source has made with it.
+  if (!is_usable) behind_.set_round(env_.loop.random() | 1U);
   behind_.set_format(kVersion);
   behind_.clear_partial();
   stage_ = Stage::kCatchingUp;

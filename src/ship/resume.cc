@@ -24,37 +24,57 @@ struct Facts {
   std::uint64_t fresh_round = 0;
 };
 
-// Above every batch sent so far, so that no copy from before can pass as being up to date.
-std::uint64_t next_generation(std::uint64_t a, std::uint64_t b) {
-  return ((std::max(a, b) >> 32U) + 1) << 32U;
+// Above every batch sent so far. Each channel has its own, so one number is never two contents.
+std::uint64_t next_generation(std::initializer_list<std::uint64_t> known) {
+  return ((std::max(known) >> 32U) + 1) << 32U;
+}
+
+Status save_memo(backlog::Chain& chain, const proto::Comparison& memo) {
+  TRY(chain.mark({}, memo.SerializeAsString()));
+  return chain.sync();
+}
+
+// What was found to be equal stays so only while neither end moves. A restart can raise the base
+// past records that were sent since, and a partner can change the copy without a batch of ours.
+bool comparison_stands(const proto::Comparison& memo, const backlog::Summary& summary,
+                       const Facts& facts) {
+  return memo.round() != 0 && memo.peer_store() == facts.target_store &&
+         memo.peer_progress() == facts.target.SerializeAsString() &&
+         memo.first_batch() == summary.delivered.batches &&
+         (Lsn{memo.base()} == summary.base || !rule_holds("comparison-needs-its-base")) &&
+         (!memo.has_parent() || (facts.may_list_changes && facts.target.diverged_epoch() != 0));
 }
 
 Result<Plan> make_plan(backlog::Chain& chain, const Facts& facts) {
   const backlog::Summary summary = chain.summary();
   const proto::Progress& target = facts.target;
   auto memo = wire::unpack<proto::Comparison>(summary.memo).value_or(proto::Comparison{});
-  if (memo.round() != 0 && memo.peer_store() == facts.target_store &&
-      memo.peer_batches() == target.batches() && memo.first_batch() == summary.delivered.batches &&
-      (!memo.has_parent() || (facts.may_list_changes && target.diverged_epoch() != 0))) {
-    return Plan{memo.first_batch(), memo};
+  // Only the last channel is known to have gone on from what the chain takes as delivered.
+  const bool has_forked = target.batches() != summary.delivered.batches &&
+                          target.batches() < memo.session() && rule_holds("one-line-of-batches");
+  const std::uint64_t generation =
+      next_generation({target.batches(), summary.delivered.batches, memo.session()});
+  memo.set_session(generation);
+  if (comparison_stands(memo, summary, facts)) {
+    TRY(save_memo(chain, memo));
+    return Plan{generation, memo};
   }
 
   // Each copy counts the batches that it got, so one's count says nothing of what the other took.
   const bool is_other_copy = memo.peer_store() != facts.target_store;
-  const bool went_back = is_other_copy || target.batches() < summary.delivered.batches ||
+  const bool went_back = has_forked || is_other_copy ||
+                         target.batches() < summary.delivered.batches ||
                          Lsn{target.exact().lsn()} < summary.delivered.exact;
   const bool knows_what_is_owed =
       target.round() == 0 || (target.round() == memo.round() && !went_back);
-  const std::uint64_t generation = next_generation(target.batches(), summary.delivered.batches);
   if (facts.is_this_epoch && knows_what_is_owed && Lsn{target.exact().lsn()} >= summary.base) {
     if (!went_back || !rule_holds("resend-what-the-target-lost")) {
       chain.deliver(delivery_of(target));
-      return Plan{target.batches()};
+    } else {
+      TRY(chain.rewind({generation, Lsn{target.exact().lsn()}}));
     }
-    TRY(chain.rewind({generation, Lsn{target.exact().lsn()}}));
     memo.set_peer_store(facts.target_store);
-    TRY(chain.mark({}, memo.SerializeAsString()));
-    TRY(chain.sync());
+    TRY(save_memo(chain, memo));
     return Plan{generation};
   }
 
@@ -65,7 +85,9 @@ Result<Plan> make_plan(backlog::Chain& chain, const Facts& facts) {
   if (!can_list) memo.Clear();
   memo.set_round(facts.fresh_round);
   memo.set_peer_store(facts.target_store);
-  memo.set_peer_batches(target.batches());
+  memo.set_peer_progress(target.SerializeAsString());
+  memo.set_base(std::to_underlying(can_list ? summary.base : facts.applied));
+  memo.set_session(generation);
   memo.set_first_batch(generation);
   memo.clear_next();
   memo.clear_is_done();
@@ -152,7 +174,7 @@ void Resume::compare(proto::Comparison comparison) {
   }
   proto::Progress start;
   start.set_epoch(epoch_);
-  start.set_batches(comparison_->first_batch());
+  start.set_batches(comparison_->session());
   start.set_round(comparison_->round());
   *start.mutable_exact() = to_wire(outbox_.store().position(outbox_.summary().base));
   if (target_.epoch() == epoch_) start.set_next_cut(target_.next_cut());
