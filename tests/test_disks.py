@@ -9,7 +9,7 @@ import subprocess
 import time
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Iterator
+from typing import Any, Iterator
 
 import nbd
 import pytest
@@ -20,7 +20,7 @@ DOCS = Path(__file__).parents[1] / "docs"
 SMALL = {"volume_size": "32MiB", "journal_size": "2MiB", "split": True}
 
 
-def write_mail(lab: Lab, duration: str = "1s", **options: object) -> None:
+def write_mail(lab: Lab, duration: str = "1s", **options: Any) -> None:
     """A load in which no write may fail, on top of any earlier one."""
     after = lab.record if lab.record.exists() else None
     done = lab.load(rate=1500, duration=duration, after=after, json=True, **options)
@@ -102,6 +102,35 @@ def test_source_that_lost_its_disk_serves_nothing_and_spares_the_standby(lab, di
     lab.link("up")
     time.sleep(2)  # Time in which it could do harm.
     fail_over_with_everything(lab)
+
+
+def test_mirrored_node_never_serves_without_a_write_that_only_neighbours_saw(lab):
+    lab.up(hosts=3, set="replication.mirrors=on", **SMALL)
+    write_mail(lab)
+    lab.wait_until_replicated()
+
+    def is_mirrored() -> bool:
+        status = json.loads(lab.tidemark("status", site="east", json=True, details=True).stdout)
+        return status["nodes"]["east-0"]["shards"][0]["exposure"] == ""
+    wait_until(is_mirrored, "east-0 to be mirrored")
+    volume = lab.connect("east", "db000.log")
+    lab.link("down")
+    lab.kill("east-etcd")
+    lab.snapshot("east-0")
+    volume.pwrite(b"mail" * 128, 16 << 20, nbd.CMD_FLAG_FUA)
+    lab.roll_back("east-0")
+    lab.start("east")
+
+    # It gets the write back, unless it had already told them that the write was on its disk.
+    def outcome() -> str:
+        status = lab.status("east")
+        refuses = any("old or empty" in problem for problem in status["problems"])
+        return "refuses" if refuses else "serves" if status["serving"] else ""
+    if wait_until(outcome, "east-0 to serve or to refuse") == "serves":
+        assert lab.connect("east", "db000.log").pread(512, 16 << 20) == b"mail" * 128
+    else:
+        with pytest.raises(nbd.Error):
+            lab.connect("east", "db000.log")
 
 
 def test_source_that_lost_its_disk_and_its_etcd_spares_the_standby(lab):

@@ -1,0 +1,67 @@
+# Chaos on real processes
+
+## The problem
+
+The simulator runs the protocol, but not TCP, etcd, the file system, process start-up or the command
+line. The promises have to hold through those too.
+
+## Choices
+
+- **Short rounds in small labs.** Journals of 1 MiB and a 5 MB/s link overflow within a second, so a
+  10 to 30 s round reaches states that take minutes at full size. Each round ends in a failover.
+- **Two acts.** If every fault healed before the disaster, the image would always be recent and the
+  lag audit would prove little. If none did, recovery would go untested. So one act heals and must
+  catch up, and the disaster strikes amid the next.
+- **The status's word is tested with the faults still open.** Healing first would have hidden two of
+  the bugs below.
+- **A tmpfs for each node,** filled by one large file. A shared disk cannot be filled for one node.
+- **Faults aim at each other.** A third of them begin within 200 ms of another's start or end, where
+  the rare states are. The first 112 rounds had independent times.
+
+## What it found
+
+Seeds are those of the day. Each new kind of fault changed what they mean.
+
+| Seed | Symptom | Cause | Cure |
+|---|---|---|---|
+| 14, and 4 more in 100 | The status said promotable, and `promote` failed | A new backlog had to write its log, on a full disk | The first checkpoint waits for the log instead |
+| 2021, and 4 more in 56 | The same, again | The memo for a failback was written at that same step | It may be left out; a failback then compares by checksums |
+| 102 | A lag of 68 ms was reported when the promoted image was 90 ms old | The node was killed before it stored a commit that etcd had. etcd was then gone, and `--without-etcd` took the stored cut | Promote the newest cut that every shard holds |
+| 85 | Catching up took 13.5 s; 49 MB were shipped for 24 MB written | The target closed the channel every 3 s on a saturated link. We took it that TCP had backed off one stripe, without a packet trace | Silence means all stripes. Three runs then took 3.2 to 4.6 s |
+| 2007 | The promoted image lacked 97 kB, ending in mid-sector | The source shipped to one copy, then the other, then the first. The second took the front of a cycle by reference. The first, waking from a pause, took old batches from its socket, so its count was the higher and it passed as having everything | A change of copy is always a rewind |
+| 1113 | Write order was broken in the promoted image | See below | None is possible while a shard is alone |
+
+Seed 2007 was diagnosed from the disks and the code, and not reproduced on demand.
+
+A wrong guess: seed 75's 13.5 s to catch up looked like a stall. It was one 20 MB cycle crossing a
+5 MB/s link under load.
+
+## Seed 1113: a disk that is half a second old
+
+A source node came back with a copy of its disk from 0.5 s before, while the link was congested.
+Neither etcd, which hears once a second, nor the standby had seen the lost writes. The node served
+and vouched again, and a cut with other hosts' dependent writes was committed. There were no mirrors
+yet.
+
+No node held anything that tells this from a crash at the moment of the copy. Only a second machine
+in the path of each write can, and that is what a mirror is. So the fault asked for the impossible,
+and was replaced (`src/lab/old_disk.cc`):
+
+| The shard is | The old disk is |
+|---|---|
+| Mirrored, and its site is spared other faults meanwhile | Of any age, from 10 ms |
+| Otherwise | Kept until etcd has been written twice, since the first write may carry an earlier position. If that takes over 5 s, the node is only restarted |
+
+A target's disk may still be of any age. `docs/disks.md` states the limit.
+
+## Campaigns
+
+On a 32-core machine with a load average of 30 to 150 from other work, 3 or 4 labs at a time, on
+tmpfs. The product changed between the rows.
+
+| Seeds | The product had | Failovers passed | Failbacks | Rightly refused | Failed |
+|---|---|---|---|---|---|
+| 1 to 112 | One copy, no mirrors | 100 | | 6 | 6 |
+| 1000 to 1149 | The first cures | 138 | | 11 | 1 |
+| 2000 to 2071 | Two copies, rejoin, switchover | 63 | 33 | 3 | 6 |
+| From 3000 and from 4000 | Mirrors, drills, every cure | 65 | 27 | 3 | 0 |
