@@ -101,13 +101,16 @@ std::string History::compare(const Image& image) const {
   }
   const auto& [bytes, prefix, nearest] = best;
   const std::uint64_t first = std::ranges::mismatch(nearest, image).in1 - nearest.begin();
-  std::string text = fmt::format("{} bytes from {} on differ from change {} of {}; that byte was written by",
-                                 bytes, first, prefix, head());
+  std::string text =
+      fmt::format("{} bytes from {} on differ from change {} of {}; that byte was written by",
+                  bytes, first, prefix, head());
   for (Prefix index = 0; index < head(); ++index) {
     const Change& change = changes_[index];
     if (first - change.offset >= change.overwritten.size()) continue;
-    text += fmt::format(" {} ({}+{} at {:.3f} s{})", index + 1, change.offset, change.overwritten.size(),
-                        to_seconds(change.sent.time), change.overwritten[first - change.offset] == image[first] ? ", over this" : "");
+    text +=
+        fmt::format(" {} ({}+{} at {:.3f} s{})", index + 1, change.offset,
+                    change.overwritten.size(), to_seconds(change.sent.time),
+                    change.overwritten[first - change.offset] == image[first] ? ", over this" : "");
   }
   return text;
 }

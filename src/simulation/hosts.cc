@@ -65,6 +65,7 @@ void Hosts::stop(const std::string& name) {
   node::Node* running = node(name);
   Host& host = hosts_.at(name);
   if (running == nullptr || host.is_stopping) return;
+  machine(name).env().log.info("is told to stop");
   host.is_stopping = true;
   running->shut_down([this, name] { machine(name).kill(); });
 }

@@ -79,10 +79,7 @@ History& Oracle::reopen(const wire::Epoch& epoch, const std::string& shard, cons
   return known.history;
 }
 
-std::uint64_t Oracle::committed_cut() const {
-  const auto& cuts = epochs_.rbegin()->second.cuts;
-  return cuts.empty() ? 0 : cuts.rbegin()->first;
-}
+std::uint64_t Oracle::committed_cut() const { return epochs_.rbegin()->second.latest; }
 
 void Oracle::on_record(const std::string& site, const Bytes& value) {
   const auto record = wire::parse_record(value);
@@ -90,10 +87,10 @@ void Oracle::on_record(const std::string& site, const Bytes& value) {
   EpochLog& log = log_of(record->epoch());
   const wire::CutName& cut = record->committed();
   if (wire::role_of(*record, site) != wire::Role::kTarget || cut.number() == 0) return;
-  // After a rollback etcd may commit what the nodes have passed, and they ignore it.
-  if (log.cuts.empty() || cut.number() > log.cuts.rbegin()->first)
-    return check_commit(log, site, cut);
-  log.cuts.try_emplace(cut.number(), CommittedCut{cut});
+  log.latest = cut.number();
+  const auto known = log.cuts.find(cut.number());
+  if (known != log.cuts.end() && wire::cut_of(known->second.name) == wire::cut_of(cut)) return;
+  check_commit(log, site, cut);
 }
 
 std::optional<Image> Oracle::read_copy(const std::string& node, const config::Shard& shard,
@@ -104,11 +101,13 @@ std::optional<Image> Oracle::read_copy(const std::string& node, const config::Sh
 
 void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::CutName& name) {
   ++cuts_checked_;
+  // After a rollback etcd may commit what the nodes have passed, and they ignore it.
+  const bool is_passed = !log.cuts.empty() && name.number() <= log.cuts.rbegin()->first;
   CommittedCut& cut = log.cuts[name.number()] = {name};
   // A commit that loses the race with a promotion without etcd is of no consequence.
   if (log.epoch.number() < epoch().number()) return;
   for (const auto& [shard_name, shard] : hosts_.config().shards) {
-    bool is_excused = false;
+    bool is_excused = is_passed;
     for (const std::string& node : hosts_.config().copies_of(shard, site)) {
       is_excused |= hosts_.is_harmed(node);
       if (hosts_.is_damaged(node)) continue;
@@ -117,7 +116,8 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Cu
       const History& history = served(log, shard_name, *image).history;
       const Fingerprint content = fingerprint_of(*image);
       if (history.windows_of(content).empty()) {
-        report(fmt::format("cut {} of {} is wrong on {}: {}", name.number(), shard_name, node, history.compare(*image)));
+        report(fmt::format("cut {} of {} is wrong on {}: {}", name.number(), shard_name, node,
+                           history.compare(*image)));
       }
       add_content(log, cut, shard_name, content);
     }
@@ -180,7 +180,12 @@ void Oracle::check_status(const admin::SiteStatus& status, Nanos asked_at) {
   const Nanos answered_at = hosts_.world().now();
   const auto right = right_until(log, cut->second);
   if (!right) return report(right.error().message);
-  if (right->time < answered_at - *status.lag) {
+  // A target that has lost its etcd and every disk numbers its cuts afresh.
+  const bool is_renumbered = log.latest < status.committed_cut;
+  const Stamp until =
+      is_renumbered ? std::max(*right, right_until(log, log.cuts.at(log.latest)).value_or(*right))
+                    : *right;
+  if (until.time < answered_at - *status.lag) {
     report(fmt::format("{} reports a lag of {:.6f} s, but cut {} lacks a write shown {:.6f} s ago",
                        status.site, to_seconds(*status.lag), status.committed_cut,
                        to_seconds(answered_at - right->time)));
@@ -213,7 +218,7 @@ Status Oracle::check_sites_are_equal() {
   const config::Config& config = hosts_.config();
   for (const auto& [name, shard] : config.shards) {
     for (const auto& node : config.copies_of(shard, config.other_site(epoch().source_site()))) {
-      const auto image = read_copy(node, shard, log.cuts.rbegin()->second.name);
+      const auto image = read_copy(node, shard, log.cuts.at(log.latest).name);
       if (!image) return fail("{} does not hold the committed cut of {}", node, name);
       if (fingerprint_of(*image) != served(log, name, *image).history.fingerprint()) {
         return fail("the copy of {} on {} differs from the source", name, node);

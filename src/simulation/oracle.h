@@ -57,6 +57,7 @@ class Oracle {
     wire::Epoch epoch;
     std::map<std::string, Served> shards;
     std::map<std::uint64_t, CommittedCut> cuts;  // By number.
+    std::uint64_t latest = 0;                    // What etcd committed last.
     CommittedCut first;  // Of the epoch before, as it was served in this one.
     std::map<std::uint64_t, CommittedCut> leapt;
   };

@@ -9,7 +9,7 @@ constexpr int kMostHandoverSteps = 12;
 
 // Each run has its own few kinds, so that rare combinations get a run to themselves.
 std::vector<const Strike*> draw_strikes(sim::Random& random, std::string_view outside) {
-  const double share = random.one_of({0.15, 0.3, 0.6});
+  const double share = random.one_of({0.1, 0.2, 0.3, 0.6});
   std::vector<const Strike*> strikes;
   while (strikes.empty()) {
     for (const Strike& strike : all_strikes()) {
@@ -57,7 +57,7 @@ class Run {
  private:
   void wreak(const std::vector<const Strike*>& strikes) {
     const Nanos end = cluster_.world().now() + random_.between(2s, 8s);
-    const Nanos gap = random_.one_of<Nanos>({300ms, 700ms, 1500ms});
+    const Nanos gap = random_.one_of<Nanos>({150ms, 300ms, 700ms, 1500ms});
     while (cluster_.world().now() < end && cluster_.oracle().verdict()) {
       // Faults come in clusters, to meet the recovery from the one before.
       cluster_.run_for(random_.between(0ns, random_.chance(0.3) ? 50ms : gap));

@@ -13,12 +13,19 @@ Shape draw_shape(sim::Random& random) {
           .journal_bytes = random.one_of({1024, 1024, 1024, 1536}) * kKiB,
           .save_bytes = random.one_of({16, 64, 256, 4096}) * kKiB,
           .cut_period = random.one_of({25ms, 25ms, 50ms, 100ms}),
+          .target_copies = random.one_of({1, 2, 2, 2}),
+          .mirrors =
+              random.one_of({config::Mirrors::kAuto, config::Mirrors::kOn, config::Mirrors::kOff}),
+          .barrier_cuts = random.chance(0.15),
           .is_prefilled = random.chance(0.3)};
 }
 
 config::Config config_of(const Shape& shape) {
   config::Config config{.group = "simulated", .first_source = "east"};
   config.cut_period = shape.cut_period;
+  config.target_copies = shape.target_copies;
+  config.mirrors = shape.mirrors;
+  config.barrier_cuts = shape.barrier_cuts;
   config.journal_size = shape.journal_bytes;
   config.save_size = shape.save_bytes;
   const std::map<std::string, int> sizes{{"east", shape.east_nodes}, {"west", shape.west_nodes}};

@@ -16,6 +16,9 @@ struct Shape {
   std::uint64_t journal_bytes = 1 * kMiB;
   std::uint64_t save_bytes = 256 * kKiB;
   Nanos cut_period = 25ms;
+  int target_copies = 2;
+  config::Mirrors mirrors = config::Mirrors::kAuto;
+  bool barrier_cuts = false;
   // The volume files exist before the first start, with other data in each site.
   bool is_prefilled = false;
 };

@@ -234,7 +234,8 @@ void roll_back_etcd(Mayhem& m, const std::string& site) {
   // With an empty disk too, the first source could not tell this from its first start.
   const bool may_forget_epoch = site != m.cluster.config().first_source || epoch == 1;
   if (!may_forget_epoch && !m.handover.is_done()) return;
-  const auto old = may_forget_epoch && m.random.chance(0.2) ? sim::Etcd::Snapshot{} : etcd.snapshot();
+  const auto old =
+      may_forget_epoch && m.random.chance(0.2) ? sim::Etcd::Snapshot{} : etcd.snapshot();
   m.later(m.any_duration(), [&m, &etcd, epoch, old] {
     if (epoch != m.cluster.oracle().epoch().number()) return;
     m.say("etcd goes back");

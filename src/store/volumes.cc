@@ -38,8 +38,8 @@ Result<std::shared_ptr<env::File>> open_known(env::Disk& disk, const VolumeSpec&
 Result<std::shared_ptr<env::File>> open_new(env::Disk& disk, const VolumeSpec& spec,
                                             const std::string& path) {
   // A mistyped path or an absent device must not become an empty volume, and be replicated.
-  auto file =
-      open_latched(disk, path, spec.path.empty() ? env::OpenMode::kCreate : env::OpenMode::kExisting);
+  auto file = open_latched(disk, path,
+                           spec.path.empty() ? env::OpenMode::kCreate : env::OpenMode::kExisting);
   TRY(file);
   const auto size = (*file)->size();
   TRY(size);

@@ -1,0 +1,122 @@
+// Power cuts, and disks that are old, empty, damaged or full.
+#include "simulation/tests/scenario.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using Phase = admin::proto::ShardStatus;
+
+class Disks : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.start(kLight));
+    ASSERT_OK(cluster.read_back("east"));
+  }
+  Client& client() { return cluster.traffic().client("east", "s0"); }
+  sim::Disk& disk(const std::string& node) { return cluster.machine(node).disk(); }
+  void fill(const std::string& node) { disk(node).faults().capacity = disk(node).bytes_used(); }
+
+  Cluster cluster{1, with_data_bytes(kOnePair, 4 * kMiB)};
+};
+
+TEST_F(Disks, AnOldOrEmptySourceDiskNeverServesAndLeavesTheStandbyAlone) {
+  const auto old = disk("east-0").snapshot();
+  cluster.run_for(3s);
+  for (const auto& wrong : {old, sim::Disk().snapshot()}) {
+    cluster.hosts().restore("east-0", wrong);
+    cluster.hosts().start("east-0");
+    cluster.run_for(3s);
+    EXPECT_EQ(first_shard_of(cluster, "east-0").phase(), Phase::STOPPED);
+  }
+  EXPECT_OK(cluster.promote("west"));
+}
+
+TEST_F(Disks, ASourceThatReusesShippedPositionsIsFoundOutByTheStandby) {
+  const auto old = disk("east-0").snapshot();
+  const auto old_etcd = cluster.world().etcd("east").snapshot();
+  cluster.run_for(1s);
+  cluster.network().partition("east", "west");
+  client().stay_away();
+  cluster.hosts().restore("east-0", old);
+  cluster.run_for(1s);
+  const std::uint64_t committed = cluster.oracle().committed_cut();
+  cluster.world().etcd("east").roll_back(old_etcd);
+  cluster.hosts().start("east-0");
+  cluster.run_for(1s);
+  const auto volume = cluster.hosts().node("east-0")->open("s0.data");
+  ASSERT_OK(volume);
+  (*volume)->write(0, Bytes(200 * kKiB, 'x'), true, [](const Status&) {});
+  cluster.network().heal_all();
+  cluster.run_for(5s);
+  EXPECT_EQ(first_shard_of(cluster, "east-0").phase(), Phase::STOPPED);
+  EXPECT_EQ(cluster.oracle().committed_cut(), committed);
+  EXPECT_OK(cluster.promote("west"));
+}
+
+TEST_F(Disks, AnOldOrEmptyTargetDiskIsRebuilt) {
+  const auto old = disk("west-0").snapshot();
+  for (const auto& wrong : {old, sim::Disk().snapshot()}) {
+    cluster.traffic().start();
+    cluster.run_for(2s);
+    cluster.hosts().restore("west-0", wrong);
+    cluster.hosts().start("west-0");
+    ASSERT_OK(cluster.catch_up());
+  }
+  EXPECT_OK(cluster.promote("west"));
+}
+
+TEST_F(Disks, AFlushOnOneConnectionSavesWritesAnsweredOnOthers) {
+  cluster.traffic().stop();
+  disk("east-0").faults().keep_chance = 0;
+  client().write({0, 0, 512}, false);
+  client().write({1, 0, 512}, false);
+  ASSERT_OK(await_answers(cluster));
+  client().open_exports();
+  client().flush([&] { cluster.machine("east-0").power_cut(); });
+  ASSERT_TRUE(cluster.world().run_until([&] { return !cluster.machine("east-0").is_running(); }));
+  cluster.hosts().start("east-0");
+  EXPECT_OK(cluster.catch_up());
+}
+
+TEST_F(Disks, ASourceStopsAnsweringOnceItFindsItsJournalDamaged) {
+  cluster.network().partition("east", "west");
+  cluster.run_for(3s);
+  cluster.traffic().stop();
+  client().write({1, 0, 64 * kKiB}, true);
+  ASSERT_OK(await_answers(cluster));
+  const std::uint64_t head = first_shard_of(cluster, "east-0").journaled_bytes();
+  disk("east-0").flip_bit("/data/shards/s0/journal", head - 1000);
+  cluster.hosts().note_damage("east-0");
+  cluster.network().heal_all();
+  cluster.run_for(5s);
+  EXPECT_EQ(first_shard_of(cluster, "east-0").phase(), Phase::STOPPED);
+  EXPECT_OK(cluster.promote("west"));
+}
+
+TEST_F(Disks, AFullSourceStallsWritesAndAResentOneLosesToNewerData) {
+  cluster.traffic().stop();
+  fill("east-0");
+  cluster.traffic().burst(client(), 2 * kMiB);
+  client().write({0, 0, 4096}, false);
+  cluster.run_for(3s);
+  ASSERT_FALSE(client().is_idle());
+  EXPECT_TRUE(cluster.fresh_status("west").is_promotable);
+  client().open_exports();
+  client().write({0, 0, 4096}, false);
+  client().write({0, 0, 4096}, true);
+  disk("east-0").faults() = {};
+  EXPECT_OK(cluster.catch_up());
+}
+
+TEST_F(Disks, AFullTargetKeepsItsImageAndGoesOnOnceSpaceIsFreed) {
+  fill("west-0");
+  cluster.traffic().start({.bulk_bytes_per_second = 1 * kMiB});
+  cluster.run_for(4s);
+  EXPECT_GT(first_shard_of(cluster, "west-0").space_wanted_bytes(), 0);
+  EXPECT_TRUE(cluster.fresh_status("west").is_promotable);
+  disk("west-0").faults() = {};
+  EXPECT_OK(cluster.catch_up());
+}
+
+}  // namespace
+}  // namespace tidemark::simulation

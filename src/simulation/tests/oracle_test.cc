@@ -1,0 +1,55 @@
+// The oracle must be able to fail.
+#include "simulation/tests/scenario.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+Stamp at(int second) { return {std::chrono::seconds(second)}; }
+
+TEST(History, AReadMayShowAWriteInFlightButNotWhatAnAnsweredOneReplaced) {
+  History history("....");
+  history.show(history.send(0, "aa", false, at(1)), at(2));
+  history.send(1, "bb", false, at(3));
+  EXPECT_OK(history.read(0, "aa..", 1, at(4)));
+  EXPECT_FALSE(history.read(0, "....", 1, at(4)));
+  EXPECT_OK(history.read(0, "abb.", 1, at(5)));
+  EXPECT_EQ(history.windows_of(fingerprint_of("aa..")).at(0).until, at(5));
+}
+
+TEST(History, OnlyAPowerCutMayLoseAnAnsweredWriteAndOnlyAnUnflushedPlainOne) {
+  History history("..");
+  history.show(history.send(0, "a", true, at(1)), at(2));
+  history.show(history.send(1, "b", false, at(3)), at(4));
+  EXPECT_FALSE(history.reopen("a.", at(5)));
+  history.doubt_unflushed();
+  EXPECT_FALSE(history.reopen("..", at(5)));
+  EXPECT_FALSE(history.reopen(".b", at(5)));
+  EXPECT_OK(history.reopen("a.", at(5)));
+  EXPECT_TRUE(history.windows_of(fingerprint_of("ab")).empty());
+}
+
+TEST(Oracle, NoticesOneWrongBitAtTheTarget) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.machine("west-0").disk().flip_bit("/data/shards/s0/volumes/s0.data", 99);
+  cluster.run_for(1s);
+  EXPECT_FALSE(cluster.oracle().verdict());
+}
+
+TEST(Oracle, NoticesALagThatIsTooSmall) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east", "west");
+  cluster.run_for(2s);
+  admin::SiteStatus status = cluster.fresh_status("west");
+  ASSERT_OK(cluster.oracle().verdict());
+  *status.lag -= 500ms;
+  cluster.oracle().check_status(status, cluster.world().now());
+  ASSERT_FALSE(cluster.oracle().verdict());
+  EXPECT_THAT(cluster.oracle().verdict().error().message, HasSubstr("reports a lag"));
+}
+
+}  // namespace
+}  // namespace tidemark::simulation

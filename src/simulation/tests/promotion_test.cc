@@ -1,0 +1,163 @@
+// Commits, promotions and the fence.
+#include "simulation/tests/scenario.h"
+#include "site/coordinator.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+std::uint64_t promoted_cut(Cluster& cluster) {
+  return cluster.oracle().epoch().parent_cut().number();
+}
+
+TEST(Promotion, TakesTheNodesCommitWhenEtcdHasFallenBack) {
+  Cluster cluster;
+  ASSERT_OK(cluster.start());
+  sim::Etcd& etcd = cluster.world().etcd("west");
+  const auto old = etcd.snapshot();
+  cluster.run_for(1s);
+  cut_power(cluster, "east");
+  cluster.run_for(1s);
+  const std::uint64_t applied = cluster.oracle().committed_cut();
+  etcd.faults().unreachable_from = {"west-0", "west-1"};
+  etcd.roll_back(old);
+  ASSERT_OK(cluster.promote("west"));
+  EXPECT_EQ(promoted_cut(cluster), applied);
+}
+
+TEST(Promotion, FindsAnImageAfterEtcdFallsBackAndThePowerFailsAtAnyStep) {
+  for (int step = 0; step < 40; ++step) {
+    Cluster cluster(step, kOnePair);
+    ASSERT_OK(cluster.start({.chain_gap = 10ms, .longest_chain = 2}));
+    const auto old = cluster.world().etcd("west").snapshot();
+    cluster.machine("west-0").timing().urgent_job = {1ms, 10ms};
+    cluster.machine("west-0").timing().background_job = {10us, 10ms};
+    cluster.run_for(300ms + step * 7ms);
+    cut_power(cluster, "east");
+    cut_power(cluster, "west");
+    cluster.world().etcd("west").roll_back(old);
+    cluster.run_for(100ms);
+    cluster.hosts().start("west-0");
+    ASSERT_OK(cluster.promote("west")) << "step " << step;
+  }
+}
+
+TEST(Promotion, AReportedCutStaysWholeThoughItsCommitComesLate) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start());
+  sim::EtcdFaults& etcd = cluster.world().etcd("west").faults();
+  etcd.latency = {900ms, 900ms};
+  for (int burst = 0; burst < 20; ++burst) {
+    cluster.traffic().burst(cluster.traffic().client("east", "s0"), 400 * kKiB);
+    cluster.run_for(200ms);
+  }
+  cut_power(cluster, "east");
+  etcd = {};
+  ASSERT_OK(cluster.promote("west"));
+}
+
+TEST(Promotion, KilledAtEachStepWithOneShardsCycleMissingEndsOnOneCut) {
+  for (int step = 0; step < 40; ++step) {
+    Cluster cluster(step);
+    ASSERT_OK(cluster.start(kLight));
+    cluster.network().partition("east-2", "west");
+    cluster.run_for(200ms);
+    const std::uint64_t committed = cluster.oracle().committed_cut();
+    cut_power(cluster, "east");
+    cluster.console("west").begin_promotion();
+    cluster.run_for(step * 300us);
+    cluster.console("west").interrupt();
+    if (step % 2 == 1) cut_power(cluster, "west");
+    cluster.run_for(10ms);
+    for (const auto& node : cluster.config().nodes_of("west")) cluster.hosts().start(node);
+    ASSERT_OK(cluster.promote("west")) << "step " << step;
+    EXPECT_EQ(cluster.oracle().epoch().number(), 2);
+    EXPECT_EQ(promoted_cut(cluster), committed);
+  }
+}
+
+TEST(Promotion, IsRefusedWhileAShardHasNoCopy) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cut_power(cluster, "east");
+  cluster.hosts().wipe("west-0");
+  cluster.hosts().start("west-0");
+  cluster.run_for(1s);
+  EXPECT_FALSE(cluster.promote("west"));
+  EXPECT_EQ(cluster.oracle().epoch().number(), 1);
+  EXPECT_OK(cluster.oracle().verdict());
+}
+
+TEST(Promotion, AnOldDiskAtThePromotedSiteNeverServes) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(500ms);
+  const auto old = cluster.machine("west-0").disk().snapshot();
+  cluster.run_for(1s);
+  ASSERT_OK(cluster.promote("west"));
+  cluster.hosts().restore("west-0", old);
+  cluster.hosts().start("west-0");
+  cluster.run_for(3s);
+  EXPECT_FALSE(cluster.hosts().node("west-0")->open("s0.log"));
+  EXPECT_OK(cluster.oracle().verdict());
+}
+
+TEST(Status, ANodeBackWithAnOldDiskIsNotCountedBeforeItHearsOfTheCommit) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  for (int round = 0; round < 20; ++round) {
+    cluster.fresh_status("west");
+    cluster.network().partition("west-operator", "west");
+    const auto old = cluster.machine("west-1").disk().snapshot();
+    cluster.run_for(200ms);
+    cluster.network().partition("west-1", "east");
+    cluster.network().partition("west-1", "west-0");
+    cluster.hosts().restore("west-1", old);
+    cluster.hosts().start("west-1");
+    cluster.network().heal("west-operator", "west");
+    cluster.run_for(1s);
+    cluster.network().heal_all();
+    ASSERT_OK(cluster.catch_up());
+    cluster.traffic().start(kLight);
+  }
+}
+
+class Fence : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.start(kLight));
+    cluster.network().partition("east", "west");
+    ASSERT_OK(cluster.promote("west"));
+    cluster.run_for(1s);
+    ASSERT_TRUE(cluster.traffic().client("east", "s0").is_ready());
+    cluster.network().heal_all();
+    ASSERT_OK(cluster.await("the fence", [&] {
+      return cluster.console("east").status().state == admin::State::kFenced;
+    }));
+  }
+
+  Cluster cluster{1, kOnePair};
+};
+
+TEST_F(Fence, TheDeposedSiteCannotBePromotedOverTheLiveOne) {
+  const Status promoted = cluster.promote("east");
+  ASSERT_FALSE(promoted);
+  EXPECT_THAT(promoted.error().message, HasSubstr("deposed"));
+  EXPECT_OK(cluster.read_back("west"));
+}
+
+TEST_F(Fence, HoldsAfterAPowerCutWithNobodyLeftToAsk) {
+  const auto unfenced = wire::first_record("east").SerializeAsString();
+  cluster.run_for(500ms);
+  cut_power(cluster, "east");
+  cluster.network().partition("east", "west");
+  cluster.run_for(100ms);
+  cluster.world().etcd("east").put(site::kRecordKey, unfenced);
+  cluster.hosts().start("east-0");
+  cluster.run_for(3s);
+  EXPECT_FALSE(cluster.traffic().client("east", "s0").is_ready());
+}
+
+}  // namespace
+}  // namespace tidemark::simulation
