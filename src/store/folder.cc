@@ -72,9 +72,9 @@ Result<Ring> open_ring(env::Disk& disk, const std::string& path, std::uint64_t e
   return Ring(*file, path, expected_size);
 }
 
-// A volume may leave the options only when nothing is waiting to be written to it.
-Status check_nothing_is_orphaned(const pb::Superblock& superblock, const Options& options,
-                                 const RecoveredJournal& journal, const Staging* staging) {
+// A volume that has left the options stays while anything is waiting to be written to it.
+Options with_unfinished_volumes(const pb::Superblock& superblock, Options options,
+                                const RecoveredJournal& journal, const Staging* staging) {
   for (const pb::Volume& volume : superblock.volumes()) {
     if (std::ranges::count(options.volumes, volume.name(), &VolumeSpec::name) != 0) continue;
     const VolumeId id = volume_id(volume.name());
@@ -86,12 +86,9 @@ Status check_nothing_is_orphaned(const pb::Superblock& superblock, const Options
       const auto first = extents.lower_bound({id, 0});
       is_needed |= first != extents.end() && first->first.first == id;
     }
-    if (is_needed) {
-      return fail("volume {} still has unapplied writes in {}; keep it configured until it is idle",
-                  volume.name(), options.folder);
-    }
+    if (is_needed) options.volumes.push_back({volume.name(), volume.size(), volume.path()});
   }
-  return {};
+  return options;
 }
 
 }  // namespace
@@ -117,8 +114,9 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   TRY(journal);
   auto staging = Staging::recover(env.disk, options.folder, *superblock);
   TRY(staging);
-  TRY(check_nothing_is_orphaned(*superblock, options, *journal, staging->get()));
-  auto volumes = Volumes::open(env.disk, options, *superblock);
+  auto volumes = Volumes::open(
+      env.disk, with_unfinished_volumes(*superblock, options, *journal, staging->get()),
+      *superblock);
   TRY(volumes);
 
   TRY(begin_incarnation(*superblock, journal->head.lsn, env.loop.random()));

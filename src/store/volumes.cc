@@ -88,6 +88,7 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Disk& disk, const Options& o
     pb::Volume& listed = *superblock.add_volumes();
     listed.set_name(spec.name);
     listed.set_size(spec.size);
+    listed.set_path(spec.path);
   }
   for (const std::string& folder : changed_folders) TRY(disk.sync_folder(folder));
   return volumes;

@@ -208,16 +208,13 @@ TEST_F(Recovery, VolumesMayBeAddedAndGrownButNotShrunk) {
   EXPECT_THAT(open_error(), HasSubstr("cannot shrink"));
 }
 
-TEST_F(Recovery, VolumeMayLeaveOnlyWhenNothingWaitsForIt) {
+TEST_F(Recovery, VolumeLeavesOnlyWhenNothingWaitsForIt) {
   write(kData, 0, "waiting");
   sync();
-  const Options both = options;
   options.volumes.pop_back();
-  EXPECT_THAT(open_error(), HasSubstr("volume data still has unapplied writes"));
-  options = both;
   restart();
+  EXPECT_EQ(read({kData, 0, 7}), "waiting");
   drain();
-  options.volumes.pop_back();
   restart();
   EXPECT_FALSE(store->volume_size(kData));
 }
