@@ -1,5 +1,6 @@
 """PostgreSQL under pgbench, with its WAL and its data on different hosts, survives a disaster."""
 
+import os
 from pathlib import Path
 
 from engines import Machine, PostgreSQL
@@ -56,3 +57,23 @@ def test_promoted_site_recovers_and_a_volume_by_volume_copy_does_not(lab):
 
     with Machine(lab) as machine:
         assert postgresql_on(machine, early_wal, late_data).recover() == ["page LSN", "pg_amcheck"]
+
+
+def test_switchovers_lose_no_transaction(lab):
+    lab.up(split=True, databases=1)
+    committed = 0
+    sites = ["east", "west"] * int(os.environ.get("ROUND_TRIPS", "1")) + ["east"]
+    for site, next_site in zip(sites, sites[1:] + [None]):
+        exports = lab.exports(site)
+        with Machine(lab) as machine:
+            database = postgresql_on(machine, exports[WAL], exports[DATA], fresh=committed == 0)
+            if committed == 0:
+                database.create()
+            else:
+                assert database.recover() == []
+                assert database.number(TRANSACTIONS) == committed
+            database.run("pgbench", "--no-vacuum", "--client=2", "--transactions=50")
+            committed += 100
+            # With the engine still running, so that only what it had flushed can count.
+            if next_site:
+                lab.tidemark("switchover", site=next_site)

@@ -1,0 +1,55 @@
+# Shipping, the backlog's place, and commit
+
+## The problem
+
+The first design had the source apply every durable record at once, keep old cycles in the journal,
+and switch *new* cycles to references when the journal filled. The target would drop its tail to
+take a merged resend, and its leader would pace the senders and date the cuts. Working the cases
+through on paper, before any code, turned up simpler shapes for each. None of the rejected ones was
+built, so there are no figures for them.
+
+## Who holds the backlog
+
+| Option | Why not, or why |
+|---|---|
+| Apply at once; new cycles by reference | Old cycles pin the tail of a ring while new writes need its head, so the journal would have to be segmented. It is also a mode, and modes flap. |
+| Apply at once; merge the journal into a reference when it fills | That withdraws every cut between the sender and now. Under skew each shard fills at a different time, and each withdrawal stalls the whole group for about the current lag. |
+| **Apply lazily; the oldest records become references** | The volumes stand exactly at the applier's position, so any cycle is by reference from its opening. The chain covers what is before the applier, and the journal what is after. There is no mode. |
+
+The cost is an overlay as large as half the journal.
+
+## The target never takes anything back
+
+A resend of a superset, with newer content, leaves the target right wherever it had got to. So it
+keeps what it has, and a late report can never name dropped data. Two things are still needed:
+
+- A batch is atomic. Half of one could hold data newer than a cut that the resend then names.
+- Staging folds by extent, which destroys the cuts inside it. So the record has a `floor`, which
+  voids reports, and a copy folds only past cuts that its *stored* record has voided.
+
+A copy proves for itself that it holds the committed cut, by its identity, so the record needs no
+list of copies that are in step.
+
+## Smaller choices
+
+- **Cuts are journaled only at the target.** A source that restarts loses its pending cuts, which
+  joins some cycles and nothing more. It saves a record and a sync on every idle shard.
+- **The sender waits at an undecided cut**, a few milliseconds. What follows belongs to the next
+  cycle anyway, and the stream stays in order: records, then their cut.
+- **The source's leader paces**, since its round trip is local and it knows what waits.
+- **Every shard dates cuts** from the stamps on its own acks, so any target node can bound the lag,
+  also with no leader.
+- **Histories are compared by incarnation and position**, as Raft compares terms. The running hash
+  is checked too while the record is in the journal, but a position inside a cycle by reference has
+  no hash left to check.
+- **A first copy is a comparison** with an image that is all holes.
+
+## What was wrong
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Chaos, seed 102 | A cut was committed and shown as lag; its node died before storing the record; `promote --without-etcd` then took the cut before. | A promotion takes the newest cut that every shard holds, committed or not. |
+| Chaos, seed 2007 | A wrong image. The source went from one copy to the other and back; both had counted batches on from the same number, so the one that lacked part of a cycle looked current. | Any change of target store is a rewind. |
+| The simulator | Status called a site promotable while a restarted copy judged itself by an older record. | A copy that is out of touch and behind the reported cut does not count. |
+| An outside test | A node's certificate under another file name could promote, since only the nodes checked the role, after the swap in etcd. | The command checks the role first. |
+| Chaos | A full disk stopped a shard for good, and failed a promotion. | It retries. |
