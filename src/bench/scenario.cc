@@ -93,7 +93,7 @@ Figures method_of(const std::string& summary, const Setup& setup) {
 double machine_scale() { return std::min(1.0, cores() / kFullCores); }
 
 CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::string& summary,
-                       Setup defaults, std::function<Result<Figures>(const Setup&)> run) {
+                       Setup defaults, const std::function<Result<Figures>(const Setup&)>& run) {
   const auto setup = std::make_shared<Setup>(std::move(defaults));
   const auto as_json = std::make_shared<bool>();
   scale_down(setup->lab);

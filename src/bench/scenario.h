@@ -19,6 +19,6 @@ double machine_scale();
 // `defaults` are for 32 cores. Adds the options that change them, and prints the method and what
 // `run` found. `summary` is both the command's help and the method's first line.
 CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::string& summary,
-                       Setup defaults, std::function<Result<Figures>(const Setup&)> run);
+                       Setup defaults, const std::function<Result<Figures>(const Setup&)>& run);
 
 }  // namespace tidemark::bench

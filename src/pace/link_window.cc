@@ -19,7 +19,6 @@ constexpr int kSamplesBeforeNewBase = 12;
 // The most that the window may be, in round trips' worth of the measured rate.
 constexpr double kMostWhenClear = 6;
 constexpr double kMostWhenQueued = 2;
-constexpr double kMostUnderCap = 3;
 
 }  // namespace
 
@@ -55,15 +54,6 @@ void LinkWindow::end_sample(double bytes_per_second, Nanos round_trip) {
     base_round_trip_ = round_trip;
     queued_samples_ = 0;
   }
-}
-
-std::uint64_t LinkWindow::bytes(std::uint64_t cap) const {
-  double bytes = window_bytes_;
-  if (cap > 0 && !rates_.empty()) {  // Or it would never bind, and nobody would go first.
-    const double pipe = static_cast<double>(cap) * to_seconds(base_round_trip_ + kControlDelay);
-    bytes = std::clamp(kMostUnderCap * pipe, kLeastWindowBytes, bytes);
-  }
-  return static_cast<std::uint64_t>(bytes);
 }
 
 }  // namespace tidemark::pace

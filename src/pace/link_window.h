@@ -17,8 +17,7 @@ class LinkWindow {
  public:
   // `round_trip` is the shortest that any of these bytes took.
   void add_delivered(std::uint64_t bytes, Nanos round_trip, Nanos now);
-  // `cap` is in bytes a second; zero for none.
-  std::uint64_t bytes(std::uint64_t cap) const;
+  std::uint64_t bytes() const { return static_cast<std::uint64_t>(window_bytes_); }
 
  private:
   void end_sample(double bytes_per_second, Nanos round_trip);

@@ -68,7 +68,7 @@ void Pacer::grant() {
   std::vector<Demand> demands;
   demands.reserve(members_.size());
   for (const auto& [shard, member] : members_) demands.push_back(member.demand);
-  const auto shares = share_out(demands, link_.bytes(cap_), cap_);
+  const auto shares = share_out(demands, link_.bytes(), cap_);
 
   auto share = shares.begin();
   for (auto& [shard, member] : members_) {

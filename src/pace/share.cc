@@ -69,7 +69,6 @@ std::vector<Share> share_out(const std::vector<Demand>& demands, std::uint64_t l
   std::vector<Claim> claims = claims_of(demands);
   const double taken = fill(claims, static_cast<double>(link_window_bytes));
   const bool has_room = taken + 1 < static_cast<double>(link_window_bytes);
-  const double weights = taken + kIdleWeightBytes * static_cast<double>(claims.size());
   std::vector<Share> shares;
   shares.reserve(claims.size());
   for (const Claim& claim : claims) {
@@ -82,9 +81,16 @@ std::vector<Share> share_out(const std::vector<Demand>& demands, std::uint64_t l
     } else if (share.window_bytes < kLeastWindowBytes) {
       share.window_bytes = 0;
     }
-    if (cap == 0) continue;
-    const double part = (claim.taken + kIdleWeightBytes) / weights;
-    share.bytes_per_second = 1 + static_cast<std::uint64_t>(static_cast<double>(cap) * part);
+  }
+  if (cap == 0) return shares;
+
+  // Under a cap the link has room, so the rates divide what is in flight: then the oldest go first.
+  double budget = kFirstStepBytes;
+  for (const Demand& demand : demands) budget += static_cast<double>(demand.in_flight_bytes);
+  const double all = fill(claims, budget) + kIdleWeightBytes * static_cast<double>(claims.size());
+  for (std::size_t i = 0; i < claims.size(); ++i) {
+    const double part = (claims[i].taken + kIdleWeightBytes) / all;
+    shares[i].bytes_per_second = 1 + static_cast<std::uint64_t>(static_cast<double>(cap) * part);
   }
   return shares;
 }

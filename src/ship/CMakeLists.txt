@@ -1,1 +1,2 @@
-tidemark_subsystem(USES tm_backlog tm_cut tm_pace tm_store tm_wire PkgConfig::zstd)
+tidemark_subsystem(USES tm_backlog tm_cut tm_pace tm_store tm_wire PkgConfig::zstd
+                   TESTS_USE tm_sim)

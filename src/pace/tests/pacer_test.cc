@@ -1,0 +1,136 @@
+// The leader and its clients, with shards that send into one first-in, first-out link.
+#include "pace/pacer.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "pace/client.h"
+#include "sim/world.h"
+
+namespace tidemark::pace {
+namespace {
+
+struct Link {
+  double bytes_per_second = 30e6;
+  Nanos round_trip = 35ms;
+  Nanos free_at{};
+  Nanos longest_wait{};
+  double delivered_bytes = 0;
+};
+
+// Has a backlog of a million cycles of `cycle_bytes` each.
+class Shard {
+ public:
+  Shard(sim::World& world, Link& link, const std::string& name, std::uint64_t cycle_bytes)
+      : world_(world),
+        link_(link),
+        cycle_bytes_(cycle_bytes),
+        client_(world.add_machine(name, "east").env(), 3, 0),
+        allowance_(client_, name, {[this] { return demand(); }, [this] { pump(); }}) {
+    client_.set_leader("leader");
+  }
+  std::uint64_t next_cut() const { return sent_bytes_ / cycle_bytes_; }
+
+ private:
+  Demand demand() const {
+    return {next_cut(), cycle_bytes_ * 1'000'000 - sent_bytes_, in_flight_bytes_};
+  }
+
+  void pump() {
+    while (allowance_.may_send(in_flight_bytes_)) {
+      const std::uint64_t bytes = std::min(allowance_.step_bytes(), 256 * kKiB);
+      sent_bytes_ += bytes;
+      in_flight_bytes_ += bytes;
+      allowance_.on_sent(bytes);
+      const Nanos now = world_.now();
+      link_.longest_wait = std::max(link_.longest_wait, link_.free_at - now);
+      link_.free_at =
+          std::max(link_.free_at, now) +
+          Nanos(std::llround(1e9 * static_cast<double>(bytes) / link_.bytes_per_second));
+      const Nanos took = link_.free_at + link_.round_trip - now;
+      world_.after(took, [=, this] {
+        in_flight_bytes_ -= bytes;
+        link_.delivered_bytes += static_cast<double>(bytes);
+        allowance_.on_delivered(bytes, took);
+        pump();
+      });
+    }
+  }
+
+  sim::World& world_;
+  Link& link_;
+  std::uint64_t cycle_bytes_;
+  std::uint64_t sent_bytes_ = 0;
+  std::uint64_t in_flight_bytes_ = 0;
+  Client client_;
+  Allowance allowance_;
+};
+
+class Pacing : public testing::Test {
+ protected:
+  double rate_over(Nanos time) {
+    link.delivered_bytes = 0;
+    link.longest_wait = 0ns;
+    world.run_for(time);
+    return link.delivered_bytes / to_seconds(time);
+  }
+  void limit(std::uint64_t cap) {
+    set_cap(leader.env().etcd, cap, [](const Status& done) { EXPECT_TRUE(done); });
+    world.run_for(3s);
+  }
+
+  sim::World world;
+  Link link;
+  sim::Machine& leader = world.add_machine("leader", "east");
+  std::optional<Pacer> pacer{std::in_place, leader.env(),
+                             std::set<std::string>{"hot", "warm", "cold"},
+                             std::set<std::string>{"hot", "warm", "cold"}, 0};
+  Shard hot{world, link, "hot", 800 * kKiB};
+  Shard warm{world, link, "warm", 100 * kKiB};
+  Shard cold{world, link, "cold", 10 * kKiB};
+};
+
+TEST_F(Pacing, LinkIsBusyItsQueueShortAndShardsLevel) {
+  world.run_for(2s);
+  EXPECT_GT(rate_over(20s), 0.98 * link.bytes_per_second);
+  EXPECT_LT(link.longest_wait, 2 * link.round_trip);
+  EXPECT_NEAR(hot.next_cut(), warm.next_cut(), 20);
+  EXPECT_NEAR(hot.next_cut(), cold.next_cut(), 40);
+}
+
+TEST_F(Pacing, FollowsALinkThatChanges) {
+  for (const double rate : {300e6, 5e6, 100e6}) {
+    link.bytes_per_second = rate;
+    world.run_for(12s);
+    EXPECT_GT(rate_over(5s), 0.97 * rate);
+    EXPECT_LT(link.longest_wait, 4 * link.round_trip) << rate;
+  }
+}
+
+TEST_F(Pacing, DelayOfOthersMakingDoesNotStarveIt) {
+  world.run_for(3s);
+  link.round_trip = 150ms;
+  world.run_for(8s);
+  EXPECT_GT(rate_over(5s), 0.95 * link.bytes_per_second);
+}
+
+TEST_F(Pacing, CapIsHeldToAndChangesLive) {
+  for (const double cap : {10e6, 1e6, 20e6}) {
+    limit(std::llround(cap));
+    EXPECT_NEAR(rate_over(10s), cap, 0.03 * cap);
+  }
+  EXPECT_NEAR(hot.next_cut(), cold.next_cut(), 40);
+  limit(0);
+  EXPECT_GT(rate_over(5s), 0.97 * link.bytes_per_second);
+}
+
+TEST_F(Pacing, CapOutlivesTheLeader) {
+  limit(6'000'000);
+  pacer.reset();
+  world.run_for(1s);
+  EXPECT_NEAR(rate_over(10s), 6e6, 0.2e6);
+}
+
+}  // namespace
+}  // namespace tidemark::pace

@@ -1,0 +1,100 @@
+#include "ship/codec.h"
+
+#include <gtest/gtest.h>
+
+#include "ship/effort.h"
+#include "store/tests/rig.h"
+
+namespace tidemark::ship {
+namespace {
+
+using store::pattern;
+
+// Like base64: no repeats, and six bits a byte.
+Bytes encoded(std::uint64_t seed, std::uint64_t length) {
+  Bytes bytes = pattern(seed, length);
+  for (char& byte : bytes) byte = static_cast<char>('0' + (byte & 63));
+  return bytes;
+}
+
+class Codec : public testing::Test {
+ protected:
+  // Returns the size on the wire.
+  std::size_t carry(const Bytes& data, int level = 1) {
+    Bytes body = data;
+    const bool is_compressed = compressor.compress(body, level);
+    const auto arrived = is_compressed ? decompressor.decompress(body, data.size()) : body;
+    EXPECT_TRUE(arrived == data) << (arrived ? "other bytes" : arrived.error().message);
+    return body.size();
+  }
+
+  Compressor compressor;
+  Decompressor decompressor;
+};
+
+TEST_F(Codec, AnyMixArrivesAtAnyChangeOfLevel) {
+  sim::Random random(1);
+  for (int batch = 0; batch < 600; ++batch) {
+    Bytes data;
+    for (auto pieces = random.below(6); pieces > 0; --pieces) {
+      const auto length = random.chance(0.5) ? random.below(50'000) : 512 * random.below(9);
+      data += random.one_of({pattern, encoded})(random.below(200), length);
+    }
+    carry(data, random.one_of({-20, 1, 1, 1, 5}));
+  }
+}
+
+TEST_F(Codec, NoiseDoesNotSpoilTheTextBesideIt) {
+  std::size_t sent = 0;
+  for (std::uint64_t i = 0; i < 400; i += 2) sent += carry(encoded(i, 4096) + pattern(i + 1, 4096));
+  EXPECT_LT(sent, 200 * 4096 * 1.78);  // 1.75 is the least possible; mixed, they take 1.9.
+}
+
+TEST_F(Codec, NoiseCostsNextToNothing) {
+  std::size_t sent = 0;
+  for (std::uint64_t i = 0; i < 200; ++i) sent += carry(pattern(i, 16 * kKiB));
+  EXPECT_LT(sent, 200 * 16 * kKiB + 200);
+}
+
+TEST_F(Codec, PageRefersBackToItsLogRecord) {
+  carry(encoded(1, 8 * kKiB));
+  carry(encoded(2, 32 * kKiB));
+  EXPECT_LT(carry(encoded(1, 8 * kKiB)), kKiB);
+}
+
+TEST_F(Codec, NoiseThatRepeatsIsCompressed) {
+  for (std::uint64_t i = 0; i < 20; ++i) {
+    EXPECT_LT(carry(pattern(i, 4 * kKiB) + pattern(i, 4 * kKiB)), 5 * kKiB);
+  }
+}
+
+TEST_F(Codec, BodyOfAnotherSizeIsRefused) {
+  Bytes body = encoded(1, 3000);
+  ASSERT_TRUE(compressor.compress(body, 1));
+  EXPECT_TRUE(Decompressor().decompress(body, 3000));
+  for (const std::uint64_t size : {0, 2999, 3001, 100'000}) {
+    EXPECT_FALSE(Decompressor().decompress(body, size)) << size;
+  }
+  for (std::size_t length = 0; length < body.size(); length += 7) {
+    EXPECT_FALSE(Decompressor().decompress(body.substr(0, length), 3000)) << length;
+  }
+}
+
+TEST(Effort, FollowsTheBottleneck) {
+  Nanos now{};
+  Effort effort(now);
+  const auto settle = [&](Nanos busy_each_second, bool is_behind) {
+    for (int i = 0; i < 10; ++i) effort.add_work(busy_each_second, is_behind, now += 1s);
+    return effort.zstd_level();
+  };
+  EXPECT_EQ(settle(10ms, false), 1);
+  EXPECT_EQ(settle(900ms, false), 1);
+  EXPECT_EQ(settle(10ms, true), 5);
+  EXPECT_EQ(settle(500ms, true), 5);
+  EXPECT_EQ(settle(500ms, false), 1);
+  EXPECT_EQ(settle(900ms, true), -20);
+  EXPECT_EQ(settle(10ms, false), 1);
+}
+
+}  // namespace
+}  // namespace tidemark::ship
