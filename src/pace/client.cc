@@ -99,6 +99,7 @@ void Client::share_evenly() {
 }
 
 void Client::report_within(Nanos delay) {
+  delay *= slowdown(shards_in_group_);
   const Nanos due = env_.clock.steady() + delay;
   if (report_timer_->is_set() && report_due_ <= due) return;
   report_due_ = due;

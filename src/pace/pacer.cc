@@ -59,7 +59,7 @@ void Pacer::on_demands(wire::CallerId caller, const proto::Demands& demands) {
     const std::chrono::microseconds round_trip(demand.round_trip_us());
     link_.add_delivered(demand.delivered_bytes(), round_trip, env_.clock.steady());
   }
-  if (!grant_timer_->is_set()) grant_timer_->set(kGrantInterval);
+  if (!grant_timer_->is_set()) grant_timer_->set(kGrantInterval * slowdown(shards_.size()));
 }
 
 void Pacer::grant() {

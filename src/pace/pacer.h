@@ -15,6 +15,11 @@ namespace tidemark::pace {
 
 inline constexpr const char* kService = "pace";
 
+// A large group reports and is answered less often, so that one core can lead it.
+constexpr std::int64_t slowdown(std::size_t shards) {
+  return 1 + static_cast<std::int64_t>(shards) / 100;
+}
+
 // Changes the cap of a running site. None: go back to the config's. Zero: no limit.
 void set_cap(env::Etcd& etcd, std::optional<std::uint64_t> cap, Callback<Status> done);
 
