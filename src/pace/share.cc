@@ -44,8 +44,9 @@ double fill(std::vector<Claim>& claims, double bytes) {
   std::vector<Claim*> order;
   order.reserve(claims.size());
   for (Claim& claim : claims) order.push_back(&claim);
-  std::ranges::stable_sort(order, {},
-                           [](const Claim* claim) { return claim->wanted / claim->weight; });
+  std::ranges::sort(order, {}, [](const Claim* claim) {
+    return std::pair(claim->wanted / claim->weight, claim);
+  });
   // Summed from the end, since subtracting a large weight would lose the small ones.
   std::vector<double> weight_from(order.size() + 1);
   for (std::size_t i = order.size(); i-- > 0;)

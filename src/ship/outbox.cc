@@ -26,8 +26,7 @@ Result<std::unique_ptr<Outbox>> Outbox::open(env::Env env, store::Store& store, 
 
 Outbox::Outbox(env::Env env, store::Store& store, cut::Gate& gate,
                std::shared_ptr<backlog::Chain> chain, Lsn limit)
-    : env_(env),
-      store_(store),
+    : store_(store),
       gate_(gate),
       chain_(std::move(chain)),
       summary_(chain_->summary()),

@@ -71,7 +71,6 @@ class Outbox {
   void apply_by_reference(Lsn to, std::optional<Lsn> sent);
   void close_at(Lsn lsn, std::uint64_t cut_number);
 
-  env::Env env_;
   store::Store& store_;
   cut::Gate& gate_;
   std::shared_ptr<backlog::Chain> chain_;

@@ -37,7 +37,7 @@ TEST_F(Codec, AnyMixArrivesAtAnyChangeOfLevel) {
   for (int batch = 0; batch < 600; ++batch) {
     Bytes data;
     for (auto pieces = random.below(6); pieces > 0; --pieces) {
-      const auto length = random.chance(0.5) ? random.below(50'000) : 512 * random.below(9);
+      const auto length = random.chance(0.5) ? random.below(50'000) : random.below(9) * 512;
       data += random.one_of({pattern, encoded})(random.below(200), length);
     }
     carry(data, random.one_of({-20, 1, 1, 1, 5}));
@@ -53,7 +53,7 @@ TEST_F(Codec, NoiseDoesNotSpoilTheTextBesideIt) {
 TEST_F(Codec, NoiseCostsNextToNothing) {
   std::size_t sent = 0;
   for (std::uint64_t i = 0; i < 200; ++i) sent += carry(pattern(i, 16 * kKiB));
-  EXPECT_LT(sent, 200 * 16 * kKiB + 200);
+  EXPECT_LT(sent, kKiB * 16 * 200 + 200);
 }
 
 TEST_F(Codec, PageRefersBackToItsLogRecord) {

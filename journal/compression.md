@@ -1,0 +1,47 @@
+# Compression
+
+## The problem
+
+Mail at 4/3 of the link fits only if it shrinks to under 0.75. Some volumes are encrypted, often on
+the same shard as plain ones, and the CPU belongs to the mail engine.
+
+## Levels and windows
+
+One zstd stream, flushed every 32 KiB; size after and MB/s of one core's CPU time. One run, on a
+busy 32-core AMD EPYC guest. `mail` is the load's content (mostly base64); `text` is 16 MiB of Perl
+and Python sources and manuals.
+
+| Level | mail | text | Memory |
+|---|---|---|---|
+| -20 | 0.971, 864 | 0.571, 325 | 2.8 MiB |
+| -5 | 0.922, 620 | 0.390, 238 | 2.8 MiB |
+| 1 | 0.692, 232 | 0.265, 185 | 2.8 MiB |
+| 3 | 0.661, 97 | 0.240, 106 | 3.5 MiB |
+| 5 | 0.656, 52 | 0.223, 59 | 5.7 MiB |
+| 7 | 0.654, 30 | 0.210, 35 | 8.7 MiB |
+| 9 | 0.653, 22 | 0.207, 26 | 14.7 MiB |
+
+Level 1 is the usual one. A channel that is behind steps up to 5 while its worker is under a quarter
+busy, and down to -20 while it is over 80% busy. Negative levels skip entropy coding, which is all
+that base64 gains from. Forcing it on (level -20: 0.737 at 431 MB/s) needs zstd's unstable API.
+
+Mail in which everything comes twice, at a distance, at level 1 and level 3:
+
+| Distance | 128 KiB window | 2 MiB (chosen) | 8 MiB |
+|---|---|---|---|
+| 16 KiB | 0.349, 0.342 | 0.347, 0.332 | 0.347, 0.332 |
+| 512 KiB | 0.692, 0.670 | 0.410, 0.330 | 0.410, 0.330 |
+| 3 MiB | 0.691, 0.670 | 0.690, 0.659 | 0.690, 0.331 |
+
+At level 1 a window over 2 MiB finds nothing more, and costs 6 MiB at each end of every channel.
+
+## Encrypted beside plain
+
+Alternating 4 KiB of mail and of random bytes gave 0.913, where 0.846 is possible: the random bytes
+flatten the statistics of the block. Statistics for each volume would need a block for each volume
+in every batch, and would miss an attachment inside a file system. So each 512 bytes is sorted by
+how many values 64 of its bytes take, and the noisy cells go round zstd. In the unit test, half
+base64 and half noise takes under 0.89, of a possible 0.875.
+
+Noise can still repeat, as when a page copies a compressed attachment from its log record. So it is
+tried in a block of its own, at intervals that double up to 4 MiB while that does not pay.
