@@ -3,10 +3,21 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cstdlib>
 
 #include "base/check.h"
+#include "base/rules.h"
 
 namespace tidemark::sim {
+
+#ifdef TIDEMARK_RULE_SWITCHES
+// Here, because every program that simulates anything has a disk.
+[[maybe_unused]] static const bool is_rule_removed = [] {
+  const char* rule = std::getenv("TIDEMARK_REMOVE_RULE");
+  if (rule != nullptr) removed_rule = rule;
+  return rule != nullptr;
+}();
+#endif
 
 class Disk::File final : public env::File {
  public:
@@ -232,6 +243,10 @@ Disk::Snapshot Disk::snapshot() const { return std::make_shared<FileTree>(tree_.
 void Disk::crash_after(std::uint64_t operations, Crash crash) {
   crash_ = crash;
   crash_at_ = counters_.operations + operations;
+}
+
+void Disk::write_back() {
+  tree_.for_each_file([](const std::string&, SparseFile& file) { file.sync(); });
 }
 
 void Disk::flip_bit(const std::string& path, std::uint64_t offset, unsigned bit) {

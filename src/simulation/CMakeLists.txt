@@ -1,4 +1,4 @@
 if(TIDEMARK_TESTS)
-  tidemark_subsystem(USES tm_admin tm_node tm_sim CLI11::CLI11)
+  tidemark_subsystem(USES tm_admin tm_history tm_node tm_sim CLI11::CLI11)
   tidemark_program(tidemark-sim)
 endif()

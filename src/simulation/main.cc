@@ -2,7 +2,6 @@
 
 #include <CLI/CLI.hpp>
 
-#include "base/rules.h"
 #include "base/units.h"
 #include "simulation/strike.h"
 #include "simulation/sweep.h"
@@ -35,9 +34,6 @@ int main(int argc, char** argv) try {
       ->capture_default_str();
   app.add_option("--outside", options.outside, "Also break this assumption")
       ->check(CLI::IsMember(outside));
-#ifdef TIDEMARK_RULE_SWITCHES
-  app.add_option("--without-rule", removed_rule, "Turn this safety rule off");
-#endif
   CLI11_PARSE(app, argc, argv);
   // Giving memory back to the kernel between seeds would cost more than the seeds do.
   mallopt(M_MMAP_THRESHOLD, 16 * kMiB);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "simulation/auditor.h"
 #include "simulation/handover.h"
 #include "simulation/strike.h"
 
@@ -38,6 +39,7 @@ class Mayhem {
   Nanos next_clock_fault{};
   std::string swapped_source;  // The node whose right disk is out.
   Handover handover{cluster};
+  Auditor auditor{cluster};
 
  private:
   std::map<std::uint64_t, Callback<>> reverts_;

@@ -235,7 +235,9 @@ bool Oracle::began_with_loss(const wire::Epoch& epoch) {
 void Oracle::check_switchovers() {
   for (const auto& [number, log] : epochs_) {
     if (log.epoch.is_planned() && began_with_loss(log.epoch)) {
-      report(fmt::format("the switchover to epoch {} lost a write", number));
+      const auto until = right_until(epochs_.at(number - 1), log.first);
+      report(fmt::format("the switchover to epoch {} lost a write that was shown at {:.6f} s", number,
+                         to_seconds(until.value_or(Stamp{}).time)));
     }
   }
 }

@@ -68,6 +68,8 @@ class Run {
 
   Status recover() {
     TRY(finish_handover());
+    // An interrupted rejoin may have shown in the status before it was durable.
+    if (cluster_.oracle().epoch().number() > 1) std::ignore = cluster_.rejoin(cluster_.target());
     TRY(cluster_.catch_up());
     cluster_.traffic().start(draw_load(random_));
     cluster_.run_for(random_.between(0ms, 200ms));

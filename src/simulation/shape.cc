@@ -17,6 +17,7 @@ Shape draw_shape(sim::Random& random) {
           .mirrors =
               random.one_of({config::Mirrors::kAuto, config::Mirrors::kOn, config::Mirrors::kOff}),
           .barrier_cuts = random.chance(0.15),
+          .history_window = random.one_of({0s, 0s, 3s}),
           .is_prefilled = random.chance(0.3)};
 }
 
@@ -26,6 +27,8 @@ config::Config config_of(const Shape& shape) {
   config.target_copies = shape.target_copies;
   config.mirrors = shape.mirrors;
   config.barrier_cuts = shape.barrier_cuts;
+  config.history.window = shape.history_window;
+  config.history.interval = 500ms;
   config.journal_size = shape.journal_bytes;
   config.save_size = shape.save_bytes;
   const std::map<std::string, int> sizes{{"east", shape.east_nodes}, {"west", shape.west_nodes}};

@@ -19,6 +19,7 @@ struct Shape {
   int target_copies = 2;
   config::Mirrors mirrors = config::Mirrors::kAuto;
   bool barrier_cuts = false;
+  Nanos history_window{};
   // The volume files exist before the first start, with other data in each site.
   bool is_prefilled = false;
 };

@@ -286,6 +286,14 @@ void promote(Mayhem& m) {
 
 void switch_over(Mayhem& m) { hand_over(m, Handover::Kind::kSwitchover); }
 
+void drill(Mayhem& m) {
+  m.auditor.begin_drill(m.random.chance(0.5) ? m.random.between(0s, 2s) : 0s);
+  for (int reads = 0; reads < 3; ++reads)
+    m.later(m.any_duration(), [&m] { m.auditor.read_drill(); });
+}
+
+void verify(Mayhem& m) { m.auditor.begin_verify(); }
+
 // --- Outside the assumptions
 
 void drift_wildly(Mayhem& m) {
@@ -344,6 +352,8 @@ constexpr auto kStrikes = std::to_array<Strike>({
     {"change-load", 1, change_load},
     {"promote", 2, promote},
     {"switch-over", 2, switch_over},
+    {"drill", 2, drill},
+    {"verify", 2, verify},
     {"drift-wildly", 8, drift_wildly, true},
     {"upset-clock-often", 8, upset_clock_often, true},
     {"roll-back-source-etcd", 8, roll_back_source_etcd, true},

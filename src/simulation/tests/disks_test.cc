@@ -65,6 +65,19 @@ TEST_F(Disks, AnOldOrEmptyTargetDiskIsRebuilt) {
   EXPECT_OK(cluster.promote("west"));
 }
 
+TEST(Disk, AComparisonIsNotReusedOnceARestartHasRaisedTheBase) {
+  Cluster cluster(1, kOnePair);
+  cluster.hosts().start("west-0");
+  cluster.run_for(1s);
+  const auto before_the_first_copy = cluster.machine("west-0").disk().snapshot();
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(5s);
+  cluster.hosts().restore("west-0", before_the_first_copy);
+  cluster.hosts().start("east-0");
+  cluster.hosts().start("west-0");
+  EXPECT_OK(cluster.catch_up());
+}
+
 TEST_F(Disks, AFlushOnOneConnectionSavesWritesAnsweredOnOthers) {
   cluster.traffic().stop();
   disk("east-0").faults().keep_chance = 0;

@@ -123,6 +123,89 @@ TEST(Status, ANodeBackWithAnOldDiskIsNotCountedBeforeItHearsOfTheCommit) {
   }
 }
 
+TEST(Promotion, AnswersReadsThatAreUnderWayAtTheDeposedSite) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.machine("east-0").timing().urgent_job = {0ms, 100ms};
+  cluster.console("west").begin_promotion();
+  Client& client = cluster.traffic().client("east", "s0");
+  while (client.is_ready() && cluster.world().now() < 10s) {
+    client.read({1, 0, 400 * kKiB});
+    cluster.run_for(10ms);
+  }
+  EXPECT_OK(await_answers(cluster));
+}
+
+TEST(Promotion, LetsADeposedNodeThatWasToldToStopEnd) {
+  Cluster cluster;
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  cluster.world().etcd("east").faults().down = true;
+  cluster.hosts().stop("east-1");
+  ASSERT_OK(cluster.promote("west"));
+  EXPECT_OK(cluster.await("its end", [&] { return !cluster.machine("east-1").is_running(); }));
+}
+
+TEST(Promotion, TakesTheCopyThatIsInStepOrNone) {
+  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 2, .shards = 1});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(1s);
+  cluster.machine("west-1").kill();
+  cluster.run_for(4s);
+  const std::uint64_t committed = cluster.oracle().committed_cut();
+  cut_power(cluster, "east");
+  cluster.machine("west-0").kill();
+  cluster.hosts().start("west-1");
+  EXPECT_FALSE(cluster.promote("west"));
+  ASSERT_EQ(cluster.oracle().epoch().number(), 1);
+  cluster.hosts().start("west-0");
+  ASSERT_OK(cluster.promote("west"));
+  EXPECT_GE(promoted_cut(cluster), committed);
+}
+
+TEST(Promotion, AHomeNodeThatMissedItDoesNotServeBesideTheOwner) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cut_power(cluster, "east");
+  cluster.run_for(1s);
+  cluster.machine("west-0").kill();
+  ASSERT_OK(cluster.promote("west"));
+  cluster.hosts().start("west-0");
+  cluster.run_for(3s);
+  EXPECT_FALSE(cluster.hosts().node("west-0")->open("s0.log"));
+  EXPECT_OK(cluster.read_back("west"));
+}
+
+TEST(Rejoin, TakesBackWhatWasShippedButNeverCommitted) {
+  Cluster cluster(1, {.east_nodes = 2, .west_nodes = 2, .shards = 2, .data_bytes = 4 * kMiB});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east-1", "west");
+  cluster.run_for(500ms);
+  cluster.traffic().burst(cluster.traffic().client("east", "s0"), 2 * kMiB);
+  cluster.run_for(3s);
+  ASSERT_OK(cluster.promote("west"));
+  cluster.network().heal_all();
+  cluster.run_for(2s);
+  ASSERT_OK(cluster.rejoin("east"));
+  EXPECT_OK(cluster.catch_up());
+}
+
+TEST(Switchover, InterruptedAtEachStepLosesNothing) {
+  for (int step = 0; step < 30; ++step) {
+    Cluster cluster(step, kTwoShards);
+    ASSERT_OK(cluster.start());
+    cluster.oracle().expect_handover(true);
+    cluster.console("west").begin_switchover();
+    cluster.run_for(step * 12ms);
+    cluster.console("west").interrupt();
+    ASSERT_OK(cluster.switch_over("west")) << "step " << step;
+    EXPECT_FALSE(cluster.oracle().began_with_loss(cluster.oracle().epoch()));
+    ASSERT_OK(cluster.catch_up());
+  }
+}
+
 class Fence : public testing::Test {
  protected:
   void SetUp() override {

@@ -1,0 +1,32 @@
+// Runs drills and verifies amid the faults. Either may fail, but a drill must show exactly its cut,
+// and a verify must find nothing.
+#pragma once
+
+#include "history/site_drill.h"
+#include "history/verification.h"
+#include "simulation/cluster.h"
+
+namespace tidemark::simulation {
+
+class Auditor {
+ public:
+  explicit Auditor(Cluster& cluster) : cluster_(cluster) {}
+
+  // Each interrupts the last of its kind. With an `age`, the drill is of a point in the history.
+  void begin_drill(Nanos age);
+  void begin_verify();
+  void read_drill();  // If one has started.
+
+ private:
+  void read(const config::Shard& shard, const std::string& node, const wire::CutName& cut,
+            std::size_t volume, Image so_far);
+
+  Cluster& cluster_;
+  std::unique_ptr<history::SiteDrill> drill_;
+  history::DrillStatus started_;
+  std::uint64_t drill_epoch_ = 0;
+  std::unique_ptr<history::Verification> verification_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::simulation
