@@ -65,3 +65,6 @@ tmpfs. The product changed between the rows.
 | 1000 to 1149 | The first cures | 138 | | 11 | 1 |
 | 2000 to 2071 | Two copies, rejoin, switchover | 63 | 33 | 3 | 6 |
 | From 3000 and from 4000 | Mirrors, drills, every cure | 65 | 27 | 3 | 0 |
+| From 5000 and from 6000 | Verify as well | 85 | 34 | 10 | 0 |
+
+That is 451 failovers, of which 150 came after the last cure.
