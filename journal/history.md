@@ -60,3 +60,23 @@ times on a starved machine and say nothing of write latency.
 | `promote --at "40s ago"`, after the load | 3.0 s |
 
 The checker passed the last drill, the drill in the past and the promoted image.
+
+## What it costs the lag
+
+4 hosts, two copies, the shared disk, 16 MiB volumes that wrap, 5,000 writes a second for 10 s, at a load
+average of about 55. The history has a point every 2 s. The drill takes a mail load of its own, at the
+same rate. Three rounds, taken alternately; the checker passed each promoted image.
+
+| | Lag p50, ms | Lag p99, ms |
+|---|---|---|
+| Neither | 75, 73, 69 | 138, 109, 166 |
+| History | 74, 70, 68 | 114, 147, 231 |
+| History and a busy drill | 73, 70, 67 | 245, 118, 93 |
+
+The median does not move. The p99 varies too much on this machine to show a small cost.
+
+## What the seeds showed
+
+Each of the seven safety rules in `src/history` makes some test fail when it is removed. Three did not
+at first, and got tests. Of 30 further seeds for each scenario one failed: the drill came out one cut
+older than etcd's record, of which no node had heard yet. It now asks etcd too, for up to 300 ms.

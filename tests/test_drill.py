@@ -76,3 +76,10 @@ def test_the_source_has_no_drill(lab):
     lab.up()
     refused = lab.tidemark("drill", "start", site="east", check=False)
     assert refused.returncode == 1 and "is not a standby" in refused.stderr
+
+
+def test_a_drill_needs_no_etcd(lab):
+    lab.up()
+    write_and_replicate(lab, OLD)
+    lab.pause("west-etcd")
+    assert connect(start_drill(lab)["db000.data"]).pread(4096, 0) == OLD

@@ -6,13 +6,16 @@
 
 #include "base/rules.h"
 #include "history/moment.h"
+#include "site/coordinator.h"
 #include "wire/pack.h"
+#include "wire/record.h"
 
 namespace tidemark::history {
 namespace {
 
 constexpr Nanos kPatience = 5s;
 constexpr Nanos kHistoryPatience = 1h;  // A silent copy closes the channel long before.
+constexpr Nanos kEtcdPatience = 300ms;
 constexpr int kMaxAttempts = 4;
 
 bool is_same(const wire::CutName& a, const wire::CutName& b) {
@@ -27,7 +30,7 @@ bool holds(const proto::State& state, const proto::Point& point) {
 }  // namespace
 
 SiteDrill::SiteDrill(env::Env env, const config::Config& config, std::string site)
-    : config_(config), site_(std::move(site)), lines_(env, config, {site_}) {}
+    : env_(env), config_(config), site_(std::move(site)), lines_(env, config, {site_}) {}
 
 const proto::State* SiteDrill::state_of(std::size_t line) const {
   return states_[line] ? &states_[line]->reply.state() : nullptr;
@@ -130,7 +133,17 @@ void SiteDrill::start(std::optional<Nanos> unix_time, Callback<Result<DrillStatu
   unix_time_ = unix_time;
   attempts_ = 0;
   on_started_ = std::move(done);
-  inspect([this](const DrillStatus& status) { begin(status); });
+  // etcd may know of a commit that no node has heard of yet. A drill can do without it.
+  etcd_timer_ = env_.loop.timer([this] {
+    etcd_read_.renew();
+    inspect([this](const DrillStatus& status) { begin(status); });
+  });
+  etcd_timer_->set(kEtcdPatience);
+  env_.etcd.get(site::kRecordKey, etcd_read_.guard([this](const Result<env::Entry>& entry) {
+    const auto record = wire::parse_record(entry ? entry->value : Bytes{});
+    if (record) committed_in_etcd_ = record->committed();
+    etcd_timer_->set(0ns);
+  }));
 }
 
 void SiteDrill::begin(const DrillStatus& status) {
@@ -163,6 +176,7 @@ void SiteDrill::agree_on_cut(const Lines& lines) {
   ask_all(lines, hold, kPatience, [this, lines](const Answers& answers) {
     if (const Status held = check_all(answers); !held) return retry(held.error());
     proto::Pin order;
+    *order.mutable_not_before() = std::exchange(committed_in_etcd_, {});
     for (const auto& answer : answers) {
       const wire::CutName& committed = answer->reply.state().newest();
       if (committed.number() > order.not_before().number()) *order.mutable_not_before() = committed;

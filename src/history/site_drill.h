@@ -50,13 +50,17 @@ class SiteDrill {
   void retry(const Error& error);
   void finish(Result<DrillStatus> outcome);
 
+  env::Env env_;
   const config::Config& config_;
   std::string site_;
   SiteLines lines_;
   Answers states_;
   std::optional<Nanos> unix_time_;
   int attempts_ = 0;
+  wire::CutName committed_in_etcd_;
+  std::unique_ptr<env::Timer> etcd_timer_;
   Callback<Result<DrillStatus>> on_started_;
+  Lifetime etcd_read_;
 };
 
 }  // namespace tidemark::history

@@ -11,6 +11,9 @@ using testing::HasSubstr;
 class DrillSeeds : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeded, DrillSeeds, testing::Range<std::uint64_t>(1, 5));
 
+// In this one a drill starts just after etcd has committed a cut, before any node has heard of it.
+INSTANTIATE_TEST_SUITE_P(Found, DrillSeeds, testing::Values(112));
+
 TEST_P(DrillSeeds, ShowsOneCutWhileReplicationGoesOn) {
   Rig rig(GetParam());
   ASSERT_OK(rig.start());
@@ -120,7 +123,7 @@ TEST(Drill, ACommandThatStallsStillGetsOneCut) {
   Rig rig;
   sim::Machine& laptop = rig.world().add_operator("laptop", "west");
   ASSERT_OK(rig.start());
-  for (Nanos delay = 100us; delay < 3ms; delay += delay / 4) {
+  for (Nanos delay = 100us; delay < 20ms; delay += delay / 4) {
     rig.world().after(delay, [&] { laptop.pause(); });
     rig.world().after(delay + 2s, [&] { laptop.resume(); });
     SiteDrill site(laptop.env(), rig.config(), "west");
