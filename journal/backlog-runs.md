@@ -26,3 +26,8 @@ docs/backlog.md has the figures. This is how they came about, and what they do n
 The added latency on a disk misses 1 ms. Suspects, none tested: the standby on the same disk; the
 chain's log sync, at the first read of each cycle and at each checkpoint; holds for cuts. The next
 step is the same run with the standby on another disk.
+
+With two copies at the standby, the test of a flapping link with no save space fails in about one
+run in five, having sent 71 to 84 MB where 39 is usual. In the failing run whose logs we read, the
+source came back to the other copy after each flap. That rewinds the chain to the copy's last whole
+cycle, so the progress inside one large merged cycle is lost. The image stays right.
