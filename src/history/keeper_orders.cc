@@ -199,6 +199,10 @@ proto::State Keeper::state() const {
     *state.mutable_newest() = inbox_->commitment().record.committed();
     state.set_history_bytes(window_->bytes());
   }
+  if (image_) {
+    *state.mutable_image_cut() = image_->cut().name();
+    *state.mutable_image_source() = image_->source_position();
+  }
   if (drill_) {
     *state.mutable_drill()->mutable_point() = drill_->snapshot().point();
     state.mutable_drill()->set_written_bytes(drill_->written_bytes());
