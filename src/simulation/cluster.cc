@@ -74,6 +74,9 @@ std::string Cluster::describe() {
         fmt::format("\n  {}: {} in epoch {}, {}, cut {}; {}", site, wire::to_string(status.role),
                     status.epoch.number(), admin::to_string(status.state), status.committed_cut,
                     fmt::join(status.problems, "; "));
+    for (const auto& [node, answer] : console.answers().nodes) {
+      for (const auto& shard : answer.shards()) machine(node).env().log.debug("{}", shard.ShortDebugString());
+    }
   }
   return text;
 }

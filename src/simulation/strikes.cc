@@ -159,6 +159,8 @@ void fill_disk(Mayhem& m) {
 void flip_bit(Mayhem& m) {
   const std::string node = m.any_node();
   const auto* part = m.random.one_of({"/journal", "/superblock", "/staging/", "/backlog/"});
+  // After a power cut, damage to the very last sync passes for a torn tail.
+  if (!m.cluster.machine(node).is_running()) return;
   m.say(node + part);
   m.cluster.hosts().flip_bit(node, part);
 }

@@ -119,6 +119,7 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
       *superblock);
   TRY(volumes);
 
+  superblock->set_durable(std::to_underlying(journal->head.lsn));
   TRY(begin_incarnation(*superblock, journal->head.lsn, env.loop.random()));
   TRY(slots.write(superblock->SerializeAsString()));
   return OpenedFolder{std::move(slots),    std::move(*superblock), std::move(*ring),
