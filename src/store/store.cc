@@ -42,6 +42,8 @@ class JournaledStore final : public Store, private Host {
   bool has_in_history(const Position& claimed) const override {
     if (claimed.lsn > head()) return false;
     if (!rule_holds("history-matches")) return true;
+    const Lsn grafted_at{superblock_.contents().grafted_at()};
+    if (grafted_at != Lsn{} && claimed.lsn <= grafted_at) return true;
     const Position own = position(claimed.lsn);
     if (own.incarnation == 0 || own.incarnation != claimed.incarnation) return false;
     if (own.hash == 0) return claimed.lsn < tail();
