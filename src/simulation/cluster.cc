@@ -75,7 +75,8 @@ std::string Cluster::describe() {
                     status.epoch.number(), admin::to_string(status.state), status.committed_cut,
                     fmt::join(status.problems, "; "));
     for (const auto& [node, answer] : console.answers().nodes) {
-      for (const auto& shard : answer.shards()) machine(node).env().log.debug("{}", shard.ShortDebugString());
+      for (const auto& shard : answer.shards())
+        machine(node).env().log.debug("{}", shard.ShortDebugString());
     }
   }
   return text;

@@ -53,7 +53,8 @@ void Console::begin_rejoin() {
   begin("rejoin");
   const config::Config& config = hosts_.config();
   rejoin_ =
-      std::make_unique<admin::Survey>(env(), config.nodes_of(machine_.site()), wire::record_entering(oracle_.epoch(), machine_.site()));
+      std::make_unique<admin::Survey>(env(), config.nodes_of(machine_.site()),
+                                      wire::record_entering(oracle_.epoch(), machine_.site()));
   admin::order_rejoin(*rejoin_, config, machine_.site(), oracle_.epoch().number(),
                       [this](const Result<admin::SiteStatus>& status) {
                         finish(status ? Status{} : std::unexpected(status.error()));

@@ -236,8 +236,8 @@ void Oracle::check_switchovers() {
   for (const auto& [number, log] : epochs_) {
     if (log.epoch.is_planned() && began_with_loss(log.epoch)) {
       const auto until = right_until(epochs_.at(number - 1), log.first);
-      report(fmt::format("the switchover to epoch {} lost a write that was shown at {:.6f} s", number,
-                         to_seconds(until.value_or(Stamp{}).time)));
+      report(fmt::format("the switchover to epoch {} lost a write that was shown at {:.6f} s",
+                         number, to_seconds(until.value_or(Stamp{}).time)));
     }
   }
 }
