@@ -49,6 +49,9 @@ class Link {
   const proto::TailName& name() const { return name_; }
   bool is_open() const { return channel_ != nullptr; }
   bool is_live() const { return is_open() && end_ >= live_from_; }
+  std::uint64_t unsent_bytes() const {
+    return is_open() && sent_ ? source_.store().written() - *sent_ : 0;
+  }
   bool is_too_slow() const;
   Lsn end() const { return end_; }  // The neighbour's tail reached this. It stays after a close.
   const std::string& problem() const { return problem_; }

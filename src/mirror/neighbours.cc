@@ -8,6 +8,10 @@ namespace {
 constexpr std::size_t kNeighbours = 2;
 // Of the 1 ms that replication may add to a write.
 constexpr Nanos kLongestRoundTrip = 700us;
+// One answer is enough, and messages cost more than their bytes. If the first neighbour hangs, a
+// write waits this much longer, and the other then goes first.
+constexpr Nanos kBatchDelay = 2ms;
+constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
 constexpr Nanos kShunAfterFailure = 1s;
 constexpr Nanos kShunIfSlow = 10s;
 
@@ -15,7 +19,13 @@ constexpr Nanos kShunIfSlow = 10s;
 
 Neighbours::Neighbours(env::Env env, store::Store& store, Options options,
                        std::function<void()> on_change)
-    : env_(env), options_(std::move(options)), on_change_(std::move(on_change)), source_(store) {}
+    : env_(env),
+      options_(std::move(options)),
+      on_change_(std::move(on_change)),
+      source_(store),
+      batch_timer_(env.loop.timer([this] {
+        for (const auto& link : links_) link->pump();
+      })) {}
 
 std::string Neighbours::obstacle() const {
   if (options_.mode == config::Mirrors::kOff) return "replication.mirrors is \"off\"";
@@ -92,7 +102,14 @@ void Neighbours::tick() {
 
 void Neighbours::pump(Lsn trim) {
   source_.set_trim(trim);
-  for (const auto& link : links_) link->pump();
+  if (links_.empty()) return;
+  const auto first = std::ranges::max_element(
+      links_, {}, [](const auto& link) { return std::pair(link->is_live(), link->end()); });
+  (*first)->pump();
+  for (const auto& link : links_) {
+    if (link->unsent_bytes() >= kBatchBytes) link->pump();
+    if (link->unsent_bytes() > 0 && !batch_timer_->is_set()) batch_timer_->set(kBatchDelay);
+  }
 }
 
 Links Neighbours::best() const {

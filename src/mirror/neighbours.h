@@ -27,7 +27,8 @@ class Neighbours {
   void tend(std::optional<Lsn> begin, const Links& needed);
   void close_all(const Error& reason);
   void tick();
-  // Sends what the journal has gained. The neighbours may drop what precedes `trim`.
+  // Sends what the journal has gained: at once to the neighbour that is furthest ahead, and in
+  // batches to the other. They may drop what precedes `trim`.
   void pump(Lsn trim);
 
   // The live links to mirror on. Empty if there are too few.
@@ -48,6 +49,7 @@ class Neighbours {
   Links links_;  // At most one to each node.
   std::map<std::string, Nanos> shunned_until_;
   std::string last_failure_;
+  std::unique_ptr<env::Timer> batch_timer_;
 };
 
 }  // namespace tidemark::mirror
