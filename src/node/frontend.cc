@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t kMaxDataRuns = 1024;
 
+std::unexpected<Error> withdrawn() { return fail("a restore has replaced the volume's content"); }
+
 bool overlap(const Extent& a, const Extent& b) {
   return a.volume == b.volume && a.offset < b.end() && b.offset < a.end();
 }
@@ -44,22 +46,28 @@ Callback<Result<T>> Frontend::when_showable(const Extent& extent, Callback<Resul
 class Frontend::Volume : public nbd::Export {
  public:
   Volume(std::shared_ptr<Frontend> frontend, VolumeId id, std::uint64_t size)
-      : frontend_(std::move(frontend)), id_(id), size_(size) {}
+      : frontend_(std::move(frontend)),
+        id_(id),
+        size_(size),
+        withdrawals_(frontend_->withdrawals_[id]) {}
 
   std::uint64_t size() const override { return size_; }
   bool read_only() const override { return false; }
 
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
+    if (is_withdrawn()) return done(withdrawn());
     if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
     const Extent extent{id_, offset, length};
     frontend_->store_->read(extent, frontend_->when_showable<Bytes>(extent, std::move(done)));
   }
 
   void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
+    if (is_withdrawn()) return done(withdrawn());
     frontend_->change({{id_, offset, data.size()}, data, fua, std::move(done)});
   }
 
   void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
+    if (is_withdrawn()) return done(withdrawn());
     frontend_->change({{id_, offset, length}, {}, fua, std::move(done)});
   }
 
@@ -79,13 +87,30 @@ class Frontend::Volume : public nbd::Export {
   }
 
  private:
+  bool is_withdrawn() const { return withdrawals_ != opened_after_; }
+
   std::shared_ptr<Frontend> frontend_;
   VolumeId id_;
   std::uint64_t size_;
+  const std::uint64_t& withdrawals_;
+  std::uint64_t opened_after_ = withdrawals_;
 };
 
 std::shared_ptr<nbd::Export> Frontend::open(VolumeId volume) {
   return std::make_shared<Volume>(shared_from_this(), volume, *store_->volume_size(volume));
+}
+
+void Frontend::withdraw(VolumeId volume) {
+  ++withdrawals_[volume];
+  std::vector<Callback<Status>> refused;
+  for (Blocked& blocked : std::exchange(blocked_, {})) {
+    if (blocked.change.extent.volume == volume) {
+      refused.push_back(std::move(blocked.change.done));
+    } else {
+      blocked_.push_back(std::move(blocked));
+    }
+  }
+  for (Callback<Status>& done : refused) done(withdrawn());
 }
 
 void Frontend::change(Change change) {

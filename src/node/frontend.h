@@ -21,6 +21,8 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
 
   // The export may outlive those three, if close() was called before they went.
   std::shared_ptr<nbd::Export> open(VolumeId volume);
+  // The exports of `volume` that are open now read and change nothing more.
+  void withdraw(VolumeId volume);
   // Call when the store's marks or the guard's have moved.
   void on_store_progress();
   // Fails every request that is not answered yet, and all later ones.
@@ -61,6 +63,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   cut::Gate* gate_;
   const mirror::Guard* guard_;
   Error closed_because_;
+  std::map<VolumeId, std::uint64_t> withdrawals_;            // How many there have been.
   std::map<std::uint64_t, Callback<const Error&>> reading_;  // In the store.
   std::uint64_t last_read_ = 0;
   std::deque<Blocked> blocked_;  // Waiting for room in the journal. The NBD server bounds them.
