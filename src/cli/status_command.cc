@@ -7,41 +7,113 @@
 namespace tidemark::cli {
 namespace {
 
-constexpr Nanos kWatchPatience = 1s;
+constexpr Nanos kTimeBetweenSamples = 1s;
+constexpr Nanos kOtherSiteInterval = 2s;
 
 struct StatusOptions {
   bool json = false;
   bool details = false;
   bool watch = false;
+  bool check = false;
+  bool local = false;
   std::string interval = "1s";
+  std::string max_lag = fmt::format("{}s", admin::kPromisedLag / 1s);
 };
 
-Status show_status(const Target& target, const StatusOptions& options) {
+void print_now(const std::string& text) {
+  fmt::print("{}", text);
+  std::fflush(stdout);
+}
+
+class StatusRun {
+ public:
+  StatusRun(Session& session, const StatusOptions& options, Nanos max_lag)
+      : session_(session),
+        options_(options),
+        max_lag_(max_lag),
+        asks_there_(!options.local && session.config().replicate),
+        observer_(session.env(), session.config(), session.site()) {}
+
+  admin::Health once() {
+    const bool is_text = !options_.json && !options_.check;
+    ask_here();
+    if (is_text) print_now(answer_as_text(outlook()));
+    if (asks_there_) ask_there();
+    if (!options_.local && !options_.check && outlook().is_behind()) {
+      session_.sleep(kTimeBetweenSamples);
+      if (asks_there_) ask_there();
+    }
+    // Last, so that the lag is fresh when it is printed.
+    if (!options_.local) ask_here();
+
+    const admin::Outlook now = outlook();
+    const admin::Verdict verdict = judge(now, max_lag_);
+    print_now(options_.json ? status_as_json(now, verdict, options_.details)
+              : is_text     ? prospects_as_text(now)
+                            : verdict_as_text(now, verdict));
+    return verdict.health;
+  }
+
+  // Until the output is closed. The other site's answers come in between, and are never awaited.
+  void watch(Nanos interval) {
+    const env::Env env = session_.env();
+    for (Nanos ask_there_at{}; std::ferror(stdout) == 0;) {
+      ask_here();
+      admin::Outlook now = outlook();
+      if (asks_there_ && !now.there && now.exposures.empty()) now.survives_one_loss.reset();
+      print_now(options_.json ? status_as_json(now, judge(now, max_lag_), options_.details)
+                              : (isatty(1) != 0 ? "\033[H\033[2J" : "\n") + answer_as_text(now) +
+                                    prospects_as_text(now));
+      if (asks_there_ && !observer_.is_asking_there() && env.clock.boot() >= ask_there_at) {
+        ask_there_at = env.clock.boot() + kOtherSiteInterval;
+        observer_.ask_there([] {});
+      }
+      // At uneven times, so that the samples do not keep step with the cuts.
+      session_.sleep(interval * 3 / 4 + Nanos(env.loop.random() % (interval.count() / 2)));
+    }
+  }
+
+ private:
+  void ask_here() {
+    session_.await<bool>([&](auto done) { observer_.ask_here([done] { done(true); }); });
+  }
+  void ask_there() {
+    session_.await<bool>([&](auto done) { observer_.ask_there([done] { done(true); }); });
+  }
+  admin::Outlook outlook() const {
+    return assess(session_.config(), session_.site(), observer_.observation());
+  }
+
+  Session& session_;
+  const StatusOptions& options_;
+  Nanos max_lag_;
+  bool asks_there_;
+  admin::Observer observer_;
+};
+
+Result<admin::Health> show_status(const Target& target, const StatusOptions& options) {
   const auto interval = config::parse_duration(options.interval);
   TRY(interval);
   if (*interval < 1ms) return fail("--interval must be at least 1ms");
-  const auto opened = Session::open(target);
-  TRY(opened);
-  Session& session = **opened;
-  const config::Config& config = session.config();
-  const env::Env env = session.env();
-  admin::Survey survey(env, config.nodes_of(target.site), wire::first_record(config.first_source));
+  const auto max_lag = config::parse_duration(options.max_lag);
+  TRY(max_lag);
+  if (*max_lag <= 0ns) return fail("--max-lag must be more than zero");
+  const auto session = Session::open(target);
+  TRY(session);
+  StatusRun run(**session, options, *max_lag);
+  if (!options.watch) return run.once();
+  run.watch(*interval);
+  return admin::Health::kUnknown;
+}
 
-  auto answers = session.await<admin::Answers>([&](auto done) { survey.ask_afresh(done); });
-  while (true) {
-    const admin::SiteStatus status = admin::summarize(config, target.site, answers);
-    if (options.watch && !options.json) fmt::print("{}", isatty(1) != 0 ? "\033[H\033[2J" : "\n");
-    fmt::print("{}", options.json ? status_as_json(status, answers, options.details)
-                                  : status_as_text(status, answers));
-    if (std::fflush(stdout) != 0 || !options.watch) return {};
-
-    std::unique_ptr<env::Timer> pause;
-    answers = session.await<admin::Answers>([&](auto done) {
-      pause = env.loop.timer([&survey, done] { survey.ask({}, kWatchPatience, done); });
-      // At uneven times, so that the samples do not keep step with the cuts.
-      pause->set(*interval * 3 / 4 + Nanos(env.loop.random() % (interval->count() / 2)));
-    });
+Status run_status(const Target& target, const StatusOptions& options) {
+  const auto health = show_status(target, options);
+  if (!options.check) {
+    TRY(health);
+    return {};
   }
+  if (!health) fmt::print(options.json ? stderr : stdout, "UNKNOWN: {}\n", health.error().message);
+  throw CLI::RuntimeError(std::to_underlying(health.value_or(admin::Health::kUnknown)));
 }
 
 }  // namespace
@@ -50,13 +122,20 @@ void add_status_command(CLI::App& app) {
   auto options = std::make_shared<StatusOptions>();
   CLI::App& command =
       add_site_command(app, "status", "Say whether a failover is possible, and what it would lose",
-                       [options](const Target& target) { return show_status(target, *options); });
+                       [options](const Target& target) { return run_status(target, *options); });
   auto* json = command.add_flag("--json", options->json, "One JSON object on a line");
   command.add_flag("--details", options->details, "Add each node's own answer")->needs(json);
+  command.add_flag("--local", options->local, "Ask only this site, and only once");
   auto* watch = command.add_flag("--watch", options->watch, "Repeat until interrupted");
   command.add_option("--interval", options->interval, "About how often")
       ->capture_default_str()
       ->needs(watch);
+  command
+      .add_flag("--check", options->check,
+                "For a monitor: exit with 0 (ok), 1 (warning), 2 (critical) or 3 (unknown)")
+      ->excludes(watch);
+  command.add_option("--max-lag", options->max_lag, "A greater lag is critical")
+      ->capture_default_str();
 }
 
 }  // namespace tidemark::cli

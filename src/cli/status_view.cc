@@ -2,6 +2,8 @@
 
 #include <google/protobuf/util/json_util.h>
 
+#include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "config/quantity.h"
@@ -11,29 +13,56 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-std::string headline(const admin::SiteStatus& status, const admin::Answers& answers) {
-  if (answers.nodes.empty()) return fmt::format("No node of site {} answers.", status.site);
-  if (status.role == wire::Role::kDeposed) {
-    return fmt::format("Site {} is fenced and takes no writes: {} was promoted.", status.site,
-                       status.epoch.source_site());
+constexpr std::size_t kScreenColumns = 80;
+constexpr std::size_t kProblemRows = 6;
+constexpr std::size_t kExposureRows = 3;
+
+template <typename T>
+std::string row(std::string_view label, const T& value) {
+  return fmt::format("  {:<15}{}\n", label, value);
+}
+
+// As many whole lines as fit in `room` rows of the screen, but at least one.
+std::string list(std::string_view label, const std::vector<std::string>& lines, std::size_t room) {
+  std::string text;
+  std::size_t used = 0;
+  for (std::size_t shown = 0; shown < lines.size(); ++shown) {
+    const std::string next = row(label, lines[shown]);
+    used += (next.size() + kScreenColumns - 2) / kScreenColumns;
+    if (used > room && shown > 0) {
+      return text + row(label, fmt::format("and {} more: see --json", lines.size() - shown));
+    }
+    text += next;
   }
-  if (status.state == admin::State::kUnreplicated) return "Replication is off.";
-  const std::string loss = status.lag ? fmt::format("at most the last {} of writes",
-                                                    config::format_duration(*status.lag))
-                                      : "an unknown amount";
-  if (status.is_promotable) {
-    return fmt::format("Site {} can be promoted now, and would lose {}.", status.site, loss);
+  return text;
+}
+
+std::string describe_link(const admin::Outlook& outlook) {
+  const std::uint64_t cap = *outlook.bandwidth_cap;
+  std::string text = cap == 0 ? "no cap" : "capped at " + config::format_size(cap) + "/s";
+  if (const admin::Progress& progress = outlook.progress; progress.wire_rate) {
+    text += fmt::format("; carries {}/s, or {}/s uncompressed",
+                        config::format_size(std::llround(*progress.wire_rate)),
+                        config::format_size(std::llround(*progress.shipped_rate)));
   }
-  const std::string lacking = admin::name_a_few(status.shards_without_image);
-  if (status.role == wire::Role::kTarget) {
-    return fmt::format("Site {} CANNOT be promoted now: it has no good copy of {}.", status.site,
-                       lacking);
+  return text;
+}
+
+std::string describe_other_site(const admin::SiteStatus& there) {
+  if (there.state == admin::State::kUnreachable) return there.site + " does not answer";
+  if (there.role != wire::Role::kTarget) {
+    return fmt::format("{} is {}, in epoch {}", there.site,
+                       there.role == wire::Role::kSource ? "the source" : "fenced",
+                       there.epoch.number());
   }
-  if (!lacking.empty()) {
-    return fmt::format("Site {} is the source, and is NOT known to be protected: {}.", status.site,
-                       lacking);
-  }
-  return fmt::format("Site {} is the source. A failover now would lose {}.", status.site, loss);
+  return there.site + (there.is_promotable ? " can be promoted" : " CANNOT be promoted");
+}
+
+std::string_view describe_survival(const admin::Outlook& outlook) {
+  if (!outlook.survives_one_loss) return "unknown: nothing in this site speaks against it";
+  if (!*outlook.survives_one_loss) return "the group might NOT survive the loss of one";
+  return outlook.there ? "the group would survive the loss of any one"
+                       : "the group would survive the loss of any one in this site";
 }
 
 Json json_of(const admin::proto::NodeStatus& answer) {
@@ -45,45 +74,91 @@ Json json_of(const admin::proto::NodeStatus& answer) {
   return Json::parse(text, nullptr, false);
 }
 
-}  // namespace
+template <typename T>
+Json or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+Json or_null(const std::optional<Nanos>& time) { return time ? Json(to_seconds(*time)) : Json(); }
+Json or_null(const std::string& name) { return name.empty() ? Json() : Json(name); }
 
-std::string status_as_text(const admin::SiteStatus& status, const admin::Answers& answers) {
-  std::string text = headline(status, answers) + "\n\n";
-  auto row = [&](std::string_view label, const auto& value) {
-    text += fmt::format("  {:<15}{}\n", label, value);
-  };
-  row("state", to_string(status.state));
-  if (!answers.nodes.empty()) {
-    row("role", fmt::format("{}, in epoch {}", to_string(status.role), status.epoch.number()));
-    row("committed cut", status.committed_cut);
-    row("lag", status.lag ? config::format_duration(*status.lag) : "unknown");
-    row("backlog", config::format_size(status.backlog_bytes));
-    if (!status.slowest_shard.empty()) row("held back by", status.slowest_shard);
-    row("nodes", fmt::format("{} of {} answer{}", answers.nodes.size(),
-                             answers.nodes.size() + answers.silent.size(),
-                             status.leader.empty() ? "" : "; " + status.leader + " leads"));
-  }
-  for (const std::string& problem : status.problems) row("problem", problem);
-  return text;
+Json standing_of(const admin::SiteStatus& status) {
+  const bool is_known = status.state != admin::State::kUnreachable;
+  return {{"site", status.site},
+          {"role", is_known ? Json(to_string(status.role)) : Json("unknown")},
+          {"epoch", is_known ? Json(status.epoch.number()) : Json()},
+          {"state", to_string(status.state)},
+          {"promotable", status.is_promotable},
+          {"serving", status.is_serving}};
 }
 
-std::string status_as_json(const admin::SiteStatus& status, const admin::Answers& answers,
+}  // namespace
+
+std::string answer_as_text(const admin::Outlook& outlook) {
+  const admin::SiteStatus& status = outlook.here;
+  const admin::Answers& answers = *outlook.seen.here.answers;
+  std::string text = headline(outlook) + "\n\n" + row("state", to_string(status.state));
+  if (!answers.nodes.empty()) {
+    text +=
+        row("role", fmt::format("{}, in epoch {}", to_string(status.role), status.epoch.number()));
+    text += row("committed cut", status.committed_cut);
+    text += row("lag", status.lag ? config::format_duration(*status.lag) : "unknown");
+    const auto& backlog = outlook.backlog_bytes;
+    text += row("backlog", backlog ? config::format_size(*backlog) : "unknown");
+    if (!status.slowest_shard.empty()) text += row("held back by", status.slowest_shard);
+    text += row("nodes", fmt::format("{} of {} answer{}", answers.nodes.size(),
+                                     answers.nodes.size() + answers.silent.size(),
+                                     status.leader.empty() ? "" : "; " + status.leader + " leads"));
+  }
+  return text + list("problem", status.problems, kProblemRows);
+}
+
+std::string prospects_as_text(const admin::Outlook& outlook) {
+  std::string text;
+  if (const std::string progress = describe_progress(outlook); !progress.empty()) {
+    text += row("progress", progress);
+  }
+  if (outlook.bandwidth_cap) text += row("link", describe_link(outlook));
+  if (outlook.there) text += row("other site", describe_other_site(*outlook.there));
+  if (outlook.here.state == admin::State::kUnreachable) return text;
+  return text + row("machines", describe_survival(outlook)) +
+         list("exposed", outlook.exposures, kExposureRows);
+}
+
+std::string verdict_as_text(const admin::Outlook& outlook, const admin::Verdict& verdict) {
+  std::string text = fmt::format("{}: {}", to_string(verdict.health), headline(outlook));
+  if (!verdict.reason.empty()) text += " (" + verdict.reason + ")";
+  // A bar starts the performance data, where U stands for unknown.
+  std::ranges::replace_if(text, [](char c) { return c == '|' || c == '\n'; }, ' ');
+  const std::optional<Nanos>& lag = outlook.here.lag;
+  return fmt::format("{} | lag={}\n", text, lag ? fmt::format("{:.6f}s", to_seconds(*lag)) : "U");
+}
+
+std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict,
                            bool details) {
-  const bool is_known = !answers.nodes.empty();
-  Json json{{"site", status.site},
-            {"role", is_known ? Json(to_string(status.role)) : Json("unknown")},
-            {"epoch", is_known ? Json(status.epoch.number()) : Json()},
-            {"state", to_string(status.state)},
-            {"promotable", status.is_promotable},
-            {"serving", status.is_serving},
-            {"committed_cut", status.committed_cut},
-            {"lag_seconds", status.lag ? Json(to_seconds(*status.lag)) : Json()},
-            {"backlog_bytes", status.backlog_bytes},
-            {"slowest_shard", status.slowest_shard.empty() ? Json() : Json(status.slowest_shard)},
-            {"leader", status.leader.empty() ? Json() : Json(status.leader)},
-            {"problems", status.problems},
-            {"asked_at_boot_ns", answers.asked_at.count()},
-            {"answered_at_boot_ns", answers.answered_at.count()}};
+  const admin::SiteStatus& status = outlook.here;
+  const admin::Answers& answers = *outlook.seen.here.answers;
+  const admin::Progress& progress = outlook.progress;
+  Json json = standing_of(status);
+  json.update({{"committed_cut", status.committed_cut},
+               {"lag_seconds", or_null(status.lag)},
+               {"backlog_bytes", status.backlog_bytes},
+               {"slowest_shard", or_null(status.slowest_shard)},
+               {"leader", or_null(status.leader)},
+               {"problems", status.problems},
+               {"catch_up_seconds", or_null(progress.time_left)},
+               {"drain_bytes_per_second", or_null(progress.drain_rate)},
+               {"shipped_bytes_per_second", or_null(progress.shipped_rate)},
+               {"wire_bytes_per_second", or_null(progress.wire_rate)},
+               {"compared", or_null(progress.compared)},
+               {"comparing_seconds_left", or_null(progress.comparing_left)},
+               {"bandwidth_cap_bytes_per_second", or_null(outlook.bandwidth_cap)},
+               {"survives_one_loss", or_null(outlook.survives_one_loss)},
+               {"exposures", outlook.exposures},
+               {"other_site", outlook.there ? standing_of(*outlook.there) : Json()},
+               {"health", to_string(verdict.health)},
+               {"health_reason", or_null(verdict.reason)},
+               {"asked_at_boot_ns", answers.asked_at.count()},
+               {"answered_at_boot_ns", answers.answered_at.count()}});
   if (details) {
     for (const auto& [node, answer] : answers.nodes) json["nodes"][node] = json_of(answer);
   }

@@ -3,13 +3,20 @@
 
 #include <string>
 
-#include "admin/site_status.h"
+#include "admin/outlook.h"
 
 namespace tidemark::cli {
 
-std::string status_as_text(const admin::SiteStatus& status, const admin::Answers& answers);
+// The text comes in two parts, which together fit one screen. The first needs only one round of
+// this site's answers, so it need not wait for the other site or for a second sample.
+std::string answer_as_text(const admin::Outlook& outlook);
+std::string prospects_as_text(const admin::Outlook& outlook);
+
+// One line, in the form that monitoring plugins print.
+std::string verdict_as_text(const admin::Outlook& outlook, const admin::Verdict& verdict);
+
 // One line. With `details`, also every node's own answer.
-std::string status_as_json(const admin::SiteStatus& status, const admin::Answers& answers,
+std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict,
                            bool details);
 
 }  // namespace tidemark::cli

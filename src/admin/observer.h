@@ -1,0 +1,51 @@
+// Surveys one site, and the other apart from it, so that a slow link never enters this site's lag.
+// Loop thread only.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "admin/progress.h"
+#include "admin/survey.h"
+
+namespace tidemark::admin {
+
+// Cheap to copy, and safe to read on any thread.
+struct Observation {
+  struct Side {
+    std::shared_ptr<const Answers> answers;  // Null if the site has not been asked.
+    Progress progress;
+  };
+  Side here;
+  Side there;
+};
+
+class Observer {
+ public:
+  Observer(env::Env env, const config::Config& config, const std::string& site);
+
+  // One call of each at a time. The first also connects.
+  void ask_here(Callback<> done);
+  void ask_there(Callback<> done);  // Gives up on a node after half a second.
+  bool is_asking_here() const { return here_.is_asking; }
+  bool is_asking_there() const { return there_.is_asking; }
+
+  Observation observation() const { return {here_.seen, there_.seen}; }
+
+ private:
+  struct Side {
+    Side(env::Env env, const config::Config& config, const std::string& site);
+    Callback<Answers> note_then(Callback<> done);
+
+    Survey survey;
+    ProgressMeter meter;
+    Nanos time_to_connect;
+    Observation::Side seen;
+    bool is_asking = false;
+  };
+
+  Side here_;
+  Side there_;
+};
+
+}  // namespace tidemark::admin

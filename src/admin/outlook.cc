@@ -1,0 +1,173 @@
+#include "admin/outlook.h"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cmath>
+#include <ranges>
+
+#include "config/quantity.h"
+
+namespace tidemark::admin {
+namespace {
+
+constexpr std::size_t kEtcdMembersToLoseOne = 3;
+
+bool answers(const SiteStatus& status) { return status.state != State::kUnreachable; }
+
+void add_exposures(const config::Config& config, const SiteStatus& status, const Answers& answers,
+                   std::vector<std::string>& lines) {
+  lines.insert(lines.end(), status.exposures.begin(), status.exposures.end());
+  if (const auto away = std::views::keys(answers.silent); !away.empty()) {
+    lines.push_back(name_a_few({away.begin(), away.end()}) + ": away already");
+  }
+  if (config.sites.at(status.site).etcd.size() < kEtcdMembersToLoseOne) {
+    lines.push_back(fmt::format("etcd of {}: has fewer than three members", status.site));
+  }
+}
+
+void assess_survival(const config::Config& config, Outlook& outlook) {
+  const SiteStatus& here = outlook.here;
+  if (!answers(here)) return;
+  add_exposures(config, here, *outlook.seen.here.answers, outlook.exposures);
+  const bool is_there_silent = outlook.there && !answers(*outlook.there);
+  if (outlook.there && !is_there_silent) {
+    add_exposures(config, *outlook.there, *outlook.seen.there.answers, outlook.exposures);
+  }
+  if (here.state != State::kStreaming && here.state != State::kCatchingUp) {
+    outlook.exposures.emplace_back("the recovery point is not moving as it is");
+  }
+  if (!outlook.exposures.empty() || !is_there_silent) {
+    outlook.survives_one_loss = outlook.exposures.empty();
+  }
+}
+
+// The other site, if it has been promoted and this one has not heard.
+const SiteStatus* usurper(const Outlook& outlook) {
+  const bool is_superseded = outlook.there && outlook.here.role == wire::Role::kSource &&
+                             outlook.there->epoch.number() > outlook.here.epoch.number();
+  return is_superseded ? &*outlook.there : nullptr;
+}
+
+const SiteStatus* unpromotable_standby(const Outlook& outlook) {
+  const bool is_so = outlook.there && answers(*outlook.there) &&
+                     outlook.here.role == wire::Role::kSource && !outlook.there->is_promotable;
+  return is_so ? &*outlook.there : nullptr;
+}
+
+std::string rate(double bytes_per_second) {
+  return config::format_size(std::llround(std::abs(bytes_per_second))) + "/s";
+}
+
+}  // namespace
+
+Outlook assess(const config::Config& config, const std::string& site, Observation seen) {
+  Outlook outlook{.seen = std::move(seen)};
+  outlook.here = summarize(config, site, *outlook.seen.here.answers);
+  if (outlook.seen.there.answers) {
+    outlook.there = summarize(config, config.other_site(site), *outlook.seen.there.answers);
+  }
+  const bool is_source_there = outlook.here.role != wire::Role::kSource && outlook.there &&
+                               answers(*outlook.there) &&
+                               outlook.there->role == wire::Role::kSource;
+  const Observation::Side& best = is_source_there ? outlook.seen.there : outlook.seen.here;
+  outlook.progress = best.progress;
+  if (!outlook.is_behind()) outlook.progress.time_left.reset();
+  if (is_source_there || outlook.here.role == wire::Role::kSource) {
+    for (const auto& [node, answer] : best.answers->nodes) {
+      outlook.bandwidth_cap = std::max(outlook.bandwidth_cap.value_or(0), answer.bandwidth_cap());
+    }
+  }
+  if (is_source_there) {
+    outlook.backlog_bytes = outlook.there->backlog_bytes;
+  } else if (answers(outlook.here) && (outlook.here.role == wire::Role::kSource ||
+                                       outlook.here.state != State::kDisconnected)) {
+    outlook.backlog_bytes = outlook.here.backlog_bytes;
+  }
+  assess_survival(config, outlook);
+  return outlook;
+}
+
+std::string headline(const Outlook& outlook) {
+  const SiteStatus& status = outlook.here;
+  if (!answers(status)) return fmt::format("No node of site {} answers.", status.site);
+  if (status.role == wire::Role::kDeposed) {
+    return fmt::format("Site {} is fenced and takes no writes: {} was promoted.", status.site,
+                       status.epoch.source_site());
+  }
+  if (status.state == State::kUnreplicated) return "Replication is off.";
+  if (const SiteStatus* other = usurper(outlook)) {
+    return fmt::format("Site {} still acts as the source, but {} was PROMOTED in epoch {}.",
+                       status.site, other->site, other->epoch.number());
+  }
+  const std::string loss = status.lag ? fmt::format("at most the last {} of writes",
+                                                    config::format_duration(*status.lag))
+                                      : "an unknown amount";
+  if (status.is_promotable) {
+    return fmt::format("Site {} can be promoted now, and would lose {}.", status.site, loss);
+  }
+  const std::string lacking = name_a_few(status.shards_without_image);
+  if (status.role == wire::Role::kTarget) {
+    return fmt::format("Site {} CANNOT be promoted now: it has no good copy of {}.", status.site,
+                       lacking);
+  }
+  if (!lacking.empty()) {
+    return fmt::format("Site {} is the source, and is NOT known to be protected: {}.", status.site,
+                       lacking);
+  }
+  if (const SiteStatus* other = unpromotable_standby(outlook)) {
+    return fmt::format("Site {} is the source, and {} CANNOT be promoted now.", status.site,
+                       other->site);
+  }
+  return fmt::format("Site {} is the source. A failover now would lose {}.", status.site, loss);
+}
+
+std::string describe_progress(const Outlook& outlook) {
+  const Progress& progress = outlook.progress;
+  if (progress.compared) {
+    return fmt::format(
+        "comparing checksums, {:.0f}% done{}", std::floor(*progress.compared * 100),
+        progress.comparing_left
+            ? ", about " + config::format_duration(*progress.comparing_left) + " left"
+            : "");
+  }
+  if (!outlook.is_behind()) return "";
+  if (!progress.drain_rate) return "not measured yet";
+  if (progress.time_left) {
+    return fmt::format("about {} left: the backlog shrinks by {}",
+                       config::format_duration(*progress.time_left), rate(*progress.drain_rate));
+  }
+  if (*progress.drain_rate >= 0) return "not catching up";
+  return "not catching up: the backlog grows by " + rate(*progress.drain_rate);
+}
+
+std::string_view to_string(Health health) {
+  static constexpr std::array kNames{"OK", "WARNING", "CRITICAL", "UNKNOWN"};
+  return kNames.at(static_cast<std::size_t>(health));
+}
+
+Verdict judge(const Outlook& outlook, Nanos max_lag) {
+  using enum Health;
+  const SiteStatus& status = outlook.here;
+  if (!answers(status)) return {kUnknown, "the site does not answer"};
+  if (status.state == State::kFenced || status.state == State::kUnreplicated ||
+      usurper(outlook) != nullptr) {
+    return {kCritical, "the group is not replicating"};
+  }
+  if (!status.shards_without_image.empty() || unpromotable_standby(outlook) != nullptr) {
+    return {kCritical, "the standby has no image to promote"};
+  }
+  if (!status.lag) return {kUnknown, "the lag is unknown"};
+  if (*status.lag > max_lag) {
+    return {kCritical, "the lag is over " + config::format_duration(max_lag)};
+  }
+  if (!status.problems.empty()) return {kWarning, status.problems.front()};
+  if (status.state != State::kStreaming) {
+    return {kWarning, fmt::format("the state is {}", to_string(status.state))};
+  }
+  if (!outlook.exposures.empty()) return {kWarning, outlook.exposures.front()};
+  if (!outlook.survives_one_loss) return {kWarning, "the other site does not answer"};
+  return {};
+}
+
+}  // namespace tidemark::admin

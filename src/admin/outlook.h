@@ -1,0 +1,52 @@
+// What an operator wants to know of the group, as seen from one site. No I/O; any thread.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/observer.h"
+#include "admin/site_status.h"
+
+namespace tidemark::admin {
+
+struct Outlook {
+  Observation seen;
+  SiteStatus here;
+  std::optional<SiteStatus> there;  // If the other site was asked.
+
+  // From the source if it answers. Times are given only while the site is catching up or copying.
+  Progress progress;
+  std::optional<std::uint64_t> backlog_bytes;  // Unknown at a target that the source cannot reach.
+  std::optional<std::uint64_t> bandwidth_cap;  // Known only from the source. Zero: none.
+
+  // Whether the recovery point would go on after the loss of any one machine. Unknown if nothing
+  // speaks against it but a site that was asked does not answer.
+  std::optional<bool> survives_one_loss;
+  std::vector<std::string> exposures;  // Why not.
+
+  bool is_behind() const {
+    return here.state == State::kCatchingUp || here.state == State::kCopying;
+  }
+};
+
+// `seen.here` must have answers.
+Outlook assess(const config::Config& config, const std::string& site, Observation seen);
+
+// One sentence: can I fail over now, and what would I lose?
+std::string headline(const Outlook& outlook);
+// "about 2 min left: ...", "not catching up: ...", or empty if there is nothing to catch up with.
+std::string describe_progress(const Outlook& outlook);
+
+// The values are the exit codes of the Monitoring Plugins' interface.
+enum class Health { kOk = 0, kWarning = 1, kCritical = 2, kUnknown = 3 };
+std::string_view to_string(Health health);
+
+struct Verdict {
+  Health health = Health::kOk;
+  std::string reason;  // Empty if all is well.
+};
+inline constexpr Nanos kPromisedLag = 30s;
+Verdict judge(const Outlook& outlook, Nanos max_lag);
+
+}  // namespace tidemark::admin

@@ -1,0 +1,114 @@
+"""What `tidemark status` tells an operator, a script and a monitor."""
+
+import json
+import os
+
+from harness import BIN, run, wait_until
+
+MIB = 1 << 20
+
+
+def check(lab, site, **options):
+    done = lab.tidemark("status", "--check", site=site, check=False, **options)
+    return done.returncode, done.stdout
+
+
+def wait_for_check(lab, site, code, **options):
+    def matching():
+        got, said = check(lab, site, **options)
+        assert got == code, said
+        return said
+    return wait_until(matching, f"--check at {site} to give {code}")
+
+
+def wait_for_full_status(lab, site, test):
+    def matching():
+        status = json.loads(lab.tidemark("status", site=site, json=True).stdout)
+        assert test(status), status
+        return status
+    return wait_until(matching, f"the status of {site}")
+
+
+def write_noise(lab, mebibytes):
+    handle = lab.connect("east", "db000.data")
+    for index in range(mebibytes):
+        handle.pwrite(os.urandom(MIB), index * MIB)
+    handle.shutdown()
+
+
+def test_exit_code_follows_the_health_only_with_check(lab):
+    lab.up(hosts=3, set=["replication.mirrors=on"])
+    for site in "east", "west":
+        said = wait_for_check(lab, site, 0)
+        assert said.startswith("OK: ") and " | lag=" in said and said.count("\n") == 1
+    assert check(lab, "west", max_lag="1ms")[0] == 2
+    assert check(lab, "west", max_lag="soon")[0] == 3
+    assert run(BIN / "tidemark", "status", "--check", config=lab.dir / "none", site="west",
+               check=False).returncode == 3
+
+    lab.kill("west-1")
+    assert "west-1" in wait_for_check(lab, "west", 1)
+    lab.kill("west")
+    code, said = check(lab, "west")
+    assert code == 3 and said.endswith("lag=U\n")
+    assert "No node of site west answers" in lab.tidemark("status", site="west").stdout
+
+
+def test_source_names_the_standby_machine_that_must_not_fail(lab):
+    lab.up(hosts=3, set=["replication.mirrors=on"])
+    wait_for_full_status(lab, "east", lambda status: status["survives_one_loss"] is True)
+
+    lab.kill("west-1")
+    exposed = wait_for_full_status(lab, "east", lambda status: any(
+        line.startswith("west-0: ") for line in status["exposures"]))
+    assert exposed["survives_one_loss"] is False
+    assert "might NOT survive" in lab.tidemark("status", site="east").stdout
+
+    lab.start("west-1")
+    wait_for_full_status(lab, "east", lambda status: status["survives_one_loss"] is True)
+
+
+def test_site_that_the_command_cannot_reach_leaves_survival_unknown(lab):
+    lab.up(hosts=3, set=["replication.mirrors=on"])
+    blind = lab.scratch / "blind.toml"
+    text = lab.config.read_text()
+    for name in "west-0", "west-1":
+        member = lab.members()[name]
+        text = text.replace(f"{member['address']}:{member['port']}", f"{member['address']}:1")
+    blind.write_text(text)
+
+    def unknown():
+        status = json.loads(run(BIN / "tidemark", "status", config=blind, site="east",
+                                json=True).stdout)
+        assert status["other_site"]["state"] == "unreachable"
+        assert status["survives_one_loss"] is None, status
+        return status
+    assert wait_until(unknown, "the east to be well")["lag_seconds"] is not None
+
+
+def test_time_left_is_given_only_while_the_backlog_shrinks(lab):
+    lab.up(bandwidth_cap="1MB/s")
+    write_noise(lab, 200)
+    for site in "east", "west":
+        status = wait_for_full_status(lab, site, lambda status: status["catch_up_seconds"])
+        assert status["state"] == "catching-up" and status["slowest_shard"] == "mbx000"
+        assert status["bandwidth_cap_bytes_per_second"] == 1_000_000
+        assert status["drain_bytes_per_second"] > 0 and status["wire_bytes_per_second"] > 0
+    assert "capped at 1" in lab.tidemark("status", site="east").stdout
+
+    lab.tidemark("limit", "100kB/s", site="east")
+    lab.start_load(rate=1000, duration="120s")
+    status = wait_for_full_status(
+        lab, "east", lambda status: (status["drain_bytes_per_second"] or 0) < 0)
+    assert status["catch_up_seconds"] is None
+    wait_until(lambda: "not catching up" in lab.tidemark("status", site="east").stdout, "the text")
+
+
+def test_sixty_hosts_in_trouble_fit_one_screen(lab):
+    lab.up(hosts=60, no_start=True)
+    lab.start("east-etcd", "east-0", "east-1")
+    lab.wait_for_status("east", role="source")
+    lines = lab.tidemark("status", site="east").stdout.splitlines()
+    assert lines[0].startswith("Site east is the source")
+    assert any("2 of 60 answer" in line for line in lines)
+    assert sum(max(1, -(-len(line) // 80)) for line in lines) <= 24, "\n".join(lines)
