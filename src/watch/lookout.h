@@ -1,0 +1,52 @@
+// Gathers views on the loop, and hands copies to the HTTP thread.
+//
+// A site's two lookouts (see lookouts_of) survey the group every 2 s. Any other node does so only
+// while its page is open, so that the cost grows with the number of nodes and not with its square.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "watch/view.h"
+#include "watch/watch.h"
+
+namespace tidemark::watch {
+
+class Lookout {
+ public:
+  Lookout(env::Env env, const config::Config& config, const config::Node& node, Describe describe);
+
+  // These two are for any thread but the loop's, which must be done before this is destroyed.
+  // A look waits up to half a second for a new view, and otherwise gives the last one, aged.
+  enum class Viewer { kScraper, kPage };
+  View look(Viewer viewer);
+  Timeline timeline() const;
+
+ private:
+  void refresh();
+  bool should_survey();
+  void on_answers();
+
+  env::Env env_;
+  const config::Config& config_;
+  const config::Node& node_;
+  Describe describe_;
+  const bool is_permanent_;
+
+  mutable std::mutex mutex_;  // For this group. Held only to copy.
+  std::condition_variable renewed_;
+  std::shared_ptr<const View> view_;
+  Timeline timeline_;
+  Nanos page_open_until_{};
+  Nanos wanted_at_{};  // When a look last asked the loop for a new view.
+  bool is_wanted_ = false;
+
+  std::optional<admin::Observer> observer_;
+  Nanos ask_there_at_{};
+  bool is_refreshing_ = false;
+  std::unique_ptr<env::Timer> tick_;
+  std::unique_ptr<env::Worker> worker_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::watch

@@ -1,0 +1,98 @@
+#include "watch/page_data.h"
+
+#include <nlohmann/json.hpp>
+
+namespace tidemark::watch {
+namespace {
+
+using Json = nlohmann::json;
+using Shard = admin::proto::ShardStatus;
+
+template <typename T>
+Json or_null(const std::optional<T>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Json seconds(const std::optional<Nanos>& time) { return time ? Json(to_seconds(*time)) : Json(); }
+
+Json host_of(const std::string& name, const admin::SiteStatus& site,
+             const admin::Answers& answers) {
+  const auto found = answers.nodes.find(name);
+  if (found == answers.nodes.end()) {
+    return {{"name", name}, {"condition", "silent"}, {"notes", {answers.silent.at(name)}}};
+  }
+  std::vector<std::string> notes;
+  bool has_problem = !found->second.problem().empty();
+  if (has_problem) notes.push_back(found->second.problem());
+  bool is_slowest = false;
+  std::uint64_t backlog_bytes = 0;
+  for (const Shard& shard : found->second.shards()) {
+    has_problem |= !shard.problem().empty() || shard.space_wanted_bytes() > 0;
+    is_slowest |= shard.name() == site.slowest_shard && shard.is_connected();
+    backlog_bytes += shard.backlog_bytes();
+    for (const std::string& note :
+         {shard.problem(), shard.exposure(),
+          std::string(shard.space_wanted_bytes() > 0 ? "the disk is full" : "")}) {
+      if (!note.empty()) notes.push_back(shard.name() + ": " + note);
+    }
+  }
+  return {{"name", name},
+          {"condition", has_problem  ? "problem"
+                        : is_slowest ? "slowest"
+                                     : "well"},
+          {"notes", notes},
+          {"leads", site.leader == name},
+          {"shards", found->second.shards_size()},
+          {"backlog", site.role == wire::Role::kSource ? Json(backlog_bytes) : Json()}};
+}
+
+Json site_of(const config::Config& config, const admin::SiteStatus& site,
+             const admin::Answers& answers) {
+  Json hosts = Json::array();
+  for (const std::string& name : config.nodes_of(site.site)) {
+    hosts.push_back(host_of(name, site, answers));
+  }
+  return {{"name", site.site},
+          {"role", answers.nodes.empty() ? "does not answer" : to_string(site.role)},
+          {"hosts", std::move(hosts)}};
+}
+
+Json outlook_of(const config::Config& config, const admin::Outlook& outlook) {
+  Json sites = Json::array({site_of(config, outlook.here, *outlook.seen.here.answers)});
+  if (outlook.there) sites.push_back(site_of(config, *outlook.there, *outlook.seen.there.answers));
+  return {{"headline", headline(outlook)},
+          {"health", to_string(judge(outlook, admin::kPromisedLag).health)},
+          {"state", to_string(outlook.here.state)},
+          {"epoch", outlook.here.epoch.number()},
+          {"cut", outlook.here.committed_cut},
+          {"lag", seconds(outlook.here.lag)},
+          {"slowest", outlook.here.slowest_shard},
+          {"backlog", or_null(outlook.backlog_bytes)},
+          {"progress", describe_progress(outlook)},
+          {"wire", or_null(outlook.progress.wire_rate)},
+          {"shipped", or_null(outlook.progress.shipped_rate)},
+          {"cap", or_null(outlook.bandwidth_cap)},
+          {"survives", or_null(outlook.survives_one_loss)},
+          {"exposures", outlook.exposures},
+          {"problems", outlook.here.problems},
+          {"sites", std::move(sites)}};
+}
+
+}  // namespace
+
+std::string page_data_of(const config::Config& config, const config::Node& node, const View& view,
+                         const Timeline& timeline) {
+  Json points = Json::array();
+  for (const Timeline::Point& point : timeline.points()) {
+    points.push_back({(view.now - point.at) / 1ms, seconds(point.lag), or_null(point.backlog_bytes),
+                      or_null(point.wire_rate)});
+  }
+  const Json data{{"group", config.group},
+                  {"node", node.name},
+                  {"lookouts", lookouts_of(config, node.site)},
+                  {"outlook", view.outlook ? outlook_of(config, *view.outlook) : Json()},
+                  {"points", std::move(points)}};
+  return data.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace tidemark::watch

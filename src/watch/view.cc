@@ -1,0 +1,45 @@
+#include "watch/view.h"
+
+#include <algorithm>
+
+namespace tidemark::watch {
+namespace {
+
+constexpr Nanos kShelfLife = 10s;
+constexpr Nanos kLeastStep = 1500ms;
+constexpr Nanos kMemory = 1h;
+constexpr std::size_t kLookouts = 2;
+
+}  // namespace
+
+View View::aged_to(Nanos time) const {
+  View aged = *this;
+  aged.now = time;
+  if (!outlook) return aged;
+  if (time - outlook->seen.here.answers->answered_at > kShelfLife) {
+    aged.outlook.reset();
+  } else if (outlook->here.lag) {
+    *aged.outlook->here.lag += time - now;
+  }
+  return aged;
+}
+
+void Timeline::add(const admin::Outlook& outlook) {
+  const Point point{outlook.seen.here.answers->answered_at, outlook.here.lag, outlook.backlog_bytes,
+                    outlook.progress.wire_rate};
+  if (points_.empty() || point.at - points_.back().at >= kLeastStep) {
+    points_.push_back(point);
+  } else if (std::optional<Nanos>& lag = points_.back().lag; lag) {
+    lag = point.lag ? std::max(lag, point.lag) : std::nullopt;  // A step shows its worst.
+  }
+  while (point.at - points_.front().at > kMemory) points_.pop_front();
+}
+
+std::vector<std::string> lookouts_of(const config::Config& config, const std::string& site) {
+  std::vector<std::string> nodes = config.nodes_of(site);
+  std::erase_if(nodes, [&](const auto& node) { return !config.nodes.at(node).http_address; });
+  nodes.resize(std::min(nodes.size(), kLookouts));
+  return nodes;
+}
+
+}  // namespace tidemark::watch

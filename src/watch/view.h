@@ -1,0 +1,44 @@
+// What a node knows at the moment of a request, and what it remembers. Plain data.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/outlook.h"
+
+namespace tidemark::watch {
+
+struct View {
+  Nanos now{};  // All times are on the boot clock.
+  admin::proto::NodeStatus own;
+  Nanos own_at{};
+  std::optional<admin::Outlook> outlook;
+
+  // Moves `now` on. The lag grows by as much, since no cut may have been committed meanwhile, and
+  // an outlook that is over 10 s old is dropped.
+  View aged_to(Nanos time) const;
+};
+
+// The last hour, in steps of about 2 s.
+class Timeline {
+ public:
+  struct Point {
+    Nanos at{};
+    std::optional<Nanos> lag;
+    std::optional<std::uint64_t> backlog_bytes;
+    std::optional<double> wire_rate;
+  };
+
+  void add(const admin::Outlook& outlook);
+  const std::deque<Point>& points() const { return points_; }
+
+ private:
+  std::deque<Point> points_;
+};
+
+// The nodes that survey the group all the time: the site's first two that have an http_address.
+std::vector<std::string> lookouts_of(const config::Config& config, const std::string& site);
+
+}  // namespace tidemark::watch
