@@ -1,0 +1,143 @@
+"""Holds a record against the promises.
+
+An image is right if there is a moment such that it has every write that was answered, or seen by a
+read, before that moment, and none that was sent after it. Each state of a lane allows a span of
+such moments, so the spans of the lanes must meet.
+"""
+
+import bisect
+import math
+import zlib
+from collections import defaultdict
+from dataclasses import dataclass, field
+from typing import Iterator, NamedTuple
+
+from .record import History, Image, Lane, Read, Report
+
+
+@dataclass
+class Copy:
+    """An image that was read from a site."""
+    name: str
+    image: Image
+    chosen_at: float  # Earlier reports of lag bind it.
+    is_whole: bool = False  # It must have every answered write.
+
+
+@dataclass
+class Harm:
+    """A time in which some promises are not owed."""
+    begin: float
+    end: float = math.inf
+    volumes: set[str] = field(default_factory=set)  # Their requests may fail.
+    costs_the_image: bool = False  # The standby need not be promotable.
+
+    def overlaps(self, begin: float, end: float) -> bool:
+        return self.begin <= end and begin <= self.end
+
+
+class Span(NamedTuple):
+    """What it means for a lane to be in the state after so many writes."""
+    writes: int
+    newest_sent: float
+    next_known: float  # When the first write that it lacks was answered or seen.
+    next_answered: float
+
+
+def states(base: bytes, history: History) -> Iterator[bytearray]:
+    state = bytearray(base)
+    yield state
+    for write in history.writes:
+        state[write.offset:write.offset + write.length] = write.content()
+        yield state
+
+
+class Verdict:
+    def __init__(self, base: Image, histories: dict[Lane, History], reports: list[Report],
+                 copies: list[Copy], harms: list[Harm]) -> None:
+        self.breaches: list[str] = []
+        self.lost_seconds: dict[str, float] = {}  # By copy.
+        self._histories = {lane: histories.get(lane, History()) for lane in base}
+        known = {lane: self._check_reads(lane, base[lane]) for lane in base}
+        for copy in copies:
+            spans = {lane: self._spans(lane, base[lane], copy.image[lane], known[lane])
+                     for lane in base}
+            if (point := self._check_order(copy, spans)) is not None:
+                self._check_recovery_point(copy, point, reports)
+        self._check_failures(harms)
+        self._check_promotable(reports, harms)
+
+    def _check_reads(self, lane: Lane, base: bytes) -> list[float]:
+        """Also gives the time at which each write was first known to a client."""
+        history = self._histories[lane]
+        sent = [write.sent for write in history.writes]
+        answered = [write.answered for write in history.writes]
+        known = list(answered)
+        due = defaultdict(list)
+        for read in history.reads:
+            due[bisect.bisect(answered, read.sent)].append(read)
+        unexplained: list[Read] = []
+        for count, state in enumerate(states(base, history)):
+            waiting, unexplained = unexplained + due[count], []
+            for read in waiting:
+                if zlib.crc32(state[read.offset:read.offset + read.length]) == read.crc:
+                    if count:
+                        known[count - 1] = min(known[count - 1], read.answered)
+                elif count < bisect.bisect(sent, read.answered):
+                    unexplained.append(read)
+                else:
+                    self.breaches.append(f"reads: {lane} gave stale or wrong bytes: {read}")
+        return known
+
+    def _spans(self, lane: Lane, base: bytes, found: bytes, known: list[float]) -> list[Span]:
+        writes = self._histories[lane].writes
+        sent = [-math.inf] + [write.sent for write in writes]
+        answered = [write.answered for write in writes] + [math.inf]
+        return [Span(count, sent[count], (known + [math.inf])[count], answered[count])
+                for count, state in enumerate(states(base, self._histories[lane]))
+                if state == found]
+
+    def _check_order(self, copy: Copy, spans: dict[Lane, list[Span]]) -> float | None:
+        """Gives the time of the first answer whose write the copy lacks, at best."""
+        if foreign := [lane for lane in spans if not spans[lane]]:
+            self.breaches.append(f"P1: {copy.name} has bytes that no prefix gives, in {foreign}")
+            return None
+        for moment in sorted({span.newest_sent for row in spans.values() for span in row})[::-1]:
+            fits = [[span.next_answered for span in row
+                     if span.newest_sent <= moment <= span.next_known] for row in spans.values()]
+            if all(fits):
+                return min(max(row) for row in fits)
+        ahead = max(spans, key=lambda lane: spans[lane][0].newest_sent)
+        behind = min(spans, key=lambda lane: spans[lane][-1].next_known)
+        self.breaches.append(f"P1: {copy.name} is out of order: {ahead} is at {spans[ahead][0]}, "
+                             f"but {behind} is at {spans[behind][-1]}")
+        return None
+
+    def _check_recovery_point(self, copy: Copy, point: float, reports: list[Report]) -> None:
+        last = max((write.answered for history in self._histories.values()
+                    for write in history.writes if write.answered < math.inf), default=point)
+        self.lost_seconds[copy.name] = last - point if point < math.inf else 0
+        if copy.is_whole and point < math.inf:
+            self.breaches.append(f"no loss: {copy.name} lacks a write answered at {point}")
+        if false := [report for report in reports if report.at <= copy.chosen_at
+                     and report.lag is not None and report.at - report.lag > point]:
+            self.breaches.append(f"P3: {copy.name} lacks a write answered at {point}, which "
+                                 f"{len(false)} reports called safe, such as {false[0]}")
+
+    def _check_failures(self, harms: list[Harm]) -> None:
+        for lane, history in self._histories.items():
+            if unfair := [failure for failure in history.failures if not any(
+                    lane.volume in harm.volumes and harm.overlaps(failure.connected, failure.at)
+                    for harm in harms)]:
+                self.breaches.append(f"P4: {len(unfair)} requests to {lane} failed though its "
+                                     f"host was spared, such as {unfair[0]}")
+
+    def _check_promotable(self, reports: list[Report], harms: list[Harm]) -> None:
+        # A node that is too busy to answer in time leaves the status in doubt, not the image.
+        if denials := [report for report in reports
+                       if report.role == "target" and not report.promotable
+                       and not any("no answer in time" in line for line in report.problems)
+                       and not any(harm.costs_the_image and harm.overlaps(report.at, report.at)
+                                   for harm in harms)]:
+            self.breaches.append(f"P5: the standby was not promotable in {len(denials)} reports, "
+                                 f"such as {denials[0]}")

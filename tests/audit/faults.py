@@ -1,0 +1,158 @@
+"""What is done to a lab while the load runs. Each episode leaves the group whole again."""
+
+import json
+import random
+import time
+from typing import Callable
+
+from harness import Lab, run, wait_until
+
+from .client import connect
+from .record import now
+from .stint import Stint
+
+RECOVERY_POINT_SECONDS = 30
+REPAIRS = {"kill": "start", "stop": "start", "pause": "resume", "isolate": "reconnect",
+           "wipe": "start"}
+POSTS = ["leader", "follower", "etcd leader", "etcd follower"]
+
+
+class Saboteur:
+    def __init__(self, lab: Lab, stint: Stint, dice: random.Random) -> None:
+        self.lab, self.stint, self.dice, self.group = lab, stint, dice, stint.group
+        self.source, self.standby = stint.source, stint.standby
+
+    def do(self, verb: str, *names: str) -> None:
+        self.stint.note(" ".join([verb, *names]))
+        self.lab.command(verb, *names)
+
+    def linger(self, longest: float) -> None:
+        time.sleep(self.dice.uniform(0, longest))
+
+    def holder(self, site: str, post: str) -> str:
+        if post.startswith("etcd"):
+            members = [f"{site}-etcd-{number}" for number in range(3)]
+            leader = wait_until(lambda: self._etcd_leader(site, members), "etcd to have a leader")
+        else:
+            members = self.group.nodes(site)
+            leader = wait_until(lambda: self.group.status(site)["leader"], "a leader")
+        follower = self.dice.choice([name for name in members if name != leader])
+        return leader if post.endswith("leader") else follower
+
+    def settle(self) -> None:
+        self.group.await_status(self.source, serving=True)
+        self.group.await_recovery_point(self.standby)
+        self.group.await_redundancy(self.source, copies=1)
+        self.group.await_redundancy(self.standby, copies=2)
+        for harm in self.stint.harms:
+            harm.end = min(harm.end, now())
+
+    def strike_one(self) -> None:
+        """The recovery point must move while the machine is away."""
+        site = self.dice.choice([self.source, self.source, self.standby])
+        post = self.dice.choice(POSTS + POSTS[:2])
+        verb = self.dice.choice(list(REPAIRS))
+        victim = self.holder(site, post)
+        if verb == "wipe" and victim in self.stint.volumes_of:
+            verb = "kill"  # A lost source disk is among the disasters.
+        self.stint.harm([victim])
+        self.do(verb, victim)
+        self.group.await_recovery_point(self.standby, RECOVERY_POINT_SECONDS)
+        self.linger(1)
+        self.do(REPAIRS[verb], victim)
+        if verb == "wipe" and victim in self.stint.volumes_of:
+            self._restore(victim)
+
+    def blink_one(self) -> None:
+        """It returns while the others may be in the middle of taking over."""
+        site = self.dice.choice([self.source, self.source, self.standby])
+        victim = self.holder(site, self.dice.choice(POSTS[:2]))
+        verb = self.dice.choice(["kill", "pause", "isolate"])
+        self.stint.harm([victim])
+        for _ in range(3):
+            self.do(verb, victim)
+            self.linger(1.5)
+            self.do(REPAIRS[verb], victim)
+            self.linger(0.5)
+
+    def strike_two(self) -> None:
+        sites = [self.dice.choice([self.source, self.source, self.standby]) for _ in range(2)]
+        blows = {self.holder(site, self.dice.choice(POSTS + POSTS[:2])):
+                 self.dice.choice(["kill", "stop", "pause", "isolate"]) for site in sites}
+        self.stint.harm(list(blows), costs_the_image=sites == [self.standby] * 2)
+        for victim, verb in blows.items():
+            self.do(verb, victim)
+            self.linger(self.dice.choice([0, 1]))
+        self.linger(3)
+        # A node that starts may need the other, so `start` comes last.
+        for victim, verb in sorted(blows.items(), key=lambda blow: REPAIRS[blow[1]]):
+            self.do(REPAIRS[verb], victim)
+
+    def lose_link(self) -> None:
+        self.do("link", "down")
+        self.linger(4)
+        self.do("link", "up")
+
+    def lose_standby(self) -> None:
+        self.stint.harm([], costs_the_image=True)
+        self.do("kill", self.standby)
+        self.linger(2)
+        self.do("start", self.standby)
+
+    def burst(self) -> None:
+        """Several times what the journals hold, against a link that is slow or down."""
+        outage = self.dice.random() < 0.5
+        if outage:
+            self.do("link", "down")
+        self.stint.note("burst")
+        self.stint.burst_flag.touch()
+        time.sleep(1.5)
+        self.stint.burst_flag.unlink()
+        self.do("link", "up")
+
+    def burst_and_restart(self) -> None:
+        self.burst()
+        victim = self.holder(self.dice.choice([self.source, self.standby]), "follower")
+        self.stint.harm([victim])
+        self.do("kill", victim)
+        self.linger(1)
+        self.do("start", victim)
+
+    def drill(self) -> None:
+        """Scribbles on the drill, which no later image may show."""
+        if self.dice.random() < 0.5:
+            self.burst()
+        self.stint.note("drill")
+        asked = now()
+        exports = self.group.exports(self.standby, "drill", "start")
+        self.linger(1)
+        self.stint.keep_copy(f"the drill of {asked:.3f}", exports, chosen_at=asked)
+        for uri in exports.values():
+            connect(uri).pwrite(b"drill" * 20_000, 50_000)
+        self.group.order(self.standby, "drill", "stop", yes=True)
+
+    def episodes(self, count: int) -> None:
+        weights: dict[Callable[[], None], int] = {
+            self.strike_one: 6, self.blink_one: 2, self.strike_two: 4, self.lose_link: 1,
+            self.lose_standby: 1, self.burst: 1, self.burst_and_restart: 2, self.drill: 2}
+        self.settle()
+        for episode in self.dice.choices(list(weights), list(weights.values()), k=count):
+            episode()
+            self.settle()
+
+    def _restore(self, node: str) -> None:
+        """Without --yes, since a takeover has saved every write."""
+        wait_until(lambda: any("old or empty" in line for line in
+                               self.group.status(self.source)["problems"]), f"{node} to refuse")
+        self.stint.note("restore")
+        self.group.order(self.source, "restore")
+
+    def _etcd_leader(self, site: str, members: list[str]) -> str:
+        tls = self.lab.dir / "tls"
+        urls = [f"https://{address}" for address in self.group.settings["sites"][site]["etcd"]]
+        answers = json.loads(run("etcdctl", "endpoint", "status", endpoints=",".join(urls),
+                                 cacert=tls / "ca.crt", cert=tls / "operator.crt",
+                                 key=tls / "operator.key", write_out="json").stdout)
+        return next((members[urls.index(answer["Endpoint"])] for answer in answers
+                     if answer["Status"].get("leader") == answer["Status"]["header"]["member_id"]),
+                    "")

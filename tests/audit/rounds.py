@@ -1,0 +1,130 @@
+"""A round: faults, a disaster, the old source's return, more faults, and the way back."""
+
+import random
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import nbd
+
+from harness import Lab, wait_until
+
+from .client import connect
+from .faults import Saboteur
+from .group import Group
+from .record import now
+from .stint import Stint
+
+DISASTERS = ["at once", "rolling", "in a resync", "after a lost disk", "with a standby node",
+             "cut off", "false alarm"]
+
+
+def bring_up(lab: Lab, **options: object) -> Group:
+    """Mirrors are forced on, since a busy test machine can look like a slow network."""
+    lab.up(split=True, volume_size="16MiB", set="replication.mirrors=on", **options)
+    return Group(lab.config)
+
+
+def fail_over(stint: Stint) -> None:
+    stint.note("promote")
+    stint.harm(list(stint.volumes_of), costs_the_image=True)
+    stint.group.order(stint.standby, "promote", yes=True)
+    stint.keep_copy("the promoted image", stint.group.exports(stint.standby))
+
+
+def strike_disaster(saboteur: Saboteur, kind: str) -> None:
+    source, stint = saboteur.source, saboteur.stint
+    stint.note(f"disaster: {kind}")
+    nodes = saboteur.group.nodes(source)
+    saboteur.dice.shuffle(nodes)
+    if kind == "in a resync":
+        saboteur.burst()
+        saboteur.linger(2)
+    if kind == "after a lost disk":
+        stint.harm(nodes[:1])
+        saboteur.do("wipe", nodes[0])
+        saboteur.linger(3)
+    if kind in ("rolling", "cut off"):
+        saboteur.do("link", "down")
+        saboteur.linger(3)
+    if kind == "with a standby node":
+        saboteur.do("kill", saboteur.holder(saboteur.standby, "leader"))
+        saboteur.linger(2)
+    if kind in ("cut off", "false alarm"):
+        return  # The source lives, and its clients write on through the promotion.
+    stint.harm(nodes)
+    for node in nodes if kind == "rolling" else []:
+        saboteur.do("kill", node)
+        saboteur.linger(0.2)
+    saboteur.do("kill", source)
+
+
+def return_old_source(saboteur: Saboteur, exports: dict[str, str]) -> None:
+    """It is written to for as long as it will let us. The new source's readers must not notice."""
+    group, old = saboteur.group, saboteur.standby
+
+    def takes_a_write(uri: str) -> bool:
+        with suppress(nbd.Error):
+            connect(uri).pwrite(b"stray" * 20_000, 100_000, nbd.CMD_FLAG_FUA)
+            return True
+        return False
+    saboteur.do("start", "all")
+    for _ in range(20):
+        time.sleep(0.25)
+        if taken := sum(map(takes_a_write, exports.values())):
+            break
+    saboteur.stint.note(f"the old source took {taken} stray writes")
+    saboteur.do("link", "up")
+    group.await_status(old, state="fenced")
+    assert not any(map(takes_a_write, exports.values())), "P6: a fenced site took a write"
+    assert group.order(old, "promote", yes=True, check=False).returncode != 0, (
+        "P6: a fenced site was promoted")
+
+
+def play_round(lab: Lab, seed: int, episodes: int) -> None:
+    dice = random.Random(seed)
+    group = bring_up(lab, hosts=dice.randint(3, 5), standby_nodes=dice.randint(3, 4),
+                     journal_size=dice.choice(["1MiB", "2MiB", "16MiB"]), bandwidth="10MB/s")
+    disaster, last_disaster = dice.choice(DISASTERS), dice.choice(DISASTERS)
+    old_exports = group.exports("east")
+    with Stint(group, "east", lab.record / "1", dice) as stint:
+        saboteur = Saboteur(lab, stint, dice)
+        saboteur.episodes(episodes)
+        strike_disaster(saboteur, disaster)
+        fail_over(stint)
+    stint.judge()
+
+    with Stint(group, "west", lab.record / "2", dice) as stint:
+        saboteur = Saboteur(lab, stint, dice)
+        stint.harm([], costs_the_image=True)
+        return_old_source(saboteur, old_exports)
+        stint.note("rejoin")
+        group.order("east", "rejoin", yes=True)
+        saboteur.episodes(episodes // 2)
+        stint.note("switchover")
+        stint.harm(group.nodes("west"), costs_the_image=True)
+        group.order("east", "switchover")
+        stint.keep_copy("the image after the switchover", group.exports("east"), is_whole=True)
+    stint.judge()
+
+    with Stint(group, "east", lab.record / "3", dice) as stint:
+        saboteur = Saboteur(lab, stint, dice)
+        stint.harm([], costs_the_image=True)
+        saboteur.episodes(episodes // 4)
+        strike_disaster(saboteur, last_disaster)
+        fail_over(stint)
+    stint.judge()
+
+
+def play_elsewhere(group: Group, source: str, folder: Path, seed: int, seconds: float) -> None:
+    """Somebody else does the faults, so any request may fail and the image may come and go."""
+    with Stint(group, source, folder, random.Random(seed)) as stint:
+        stint.harm(list(stint.volumes_of), costs_the_image=True)
+        print(f"The load runs from {now():.3f}. {stint.standby} is promoted in {seconds} s.",
+              flush=True)
+        time.sleep(seconds)
+        wait_until(lambda: group.status(stint.standby)["promotable"], "an image to promote")
+        fail_over(stint)
+    lost = stint.judge().lost_seconds
+    lags = [report.lag for report in stint.reports if report.lag is not None]
+    print(f"Highest lag: {max(lags):.3f} s. Seconds of writes lost: {lost}")

@@ -1,0 +1,81 @@
+"""The outside check of docs/guarantees.md: one round of it, and proof that it can fail."""
+
+import math
+import random
+import sys
+import time
+import zlib
+from pathlib import Path
+
+import pytest
+
+from audit.checker import Copy, Harm, Verdict
+from audit.record import Failure, History, Lane, Read, Report, Write
+from audit.rounds import bring_up, fail_over
+from audit.stint import Stint
+from harness import run
+
+LOG, DATA = Lane("log", 0), Lane("data", 0)
+EMPTY = bytes(4)
+RECORD, PAGE = Write(0, 4, 1, sent=1, answered=2), Write(0, 4, 2, sent=3, answered=4)
+
+
+def breaches(log=EMPTY, data=EMPTY, record=RECORD, reads=(), failures=(), reports=(), harms=(),
+             is_whole=False):
+    """The names of the promises that an image of one log record and one page breaks."""
+    histories = {LOG: History([record], list(reads), list(failures)), DATA: History([PAGE])}
+    copy = Copy("image", {LOG: log, DATA: data}, math.inf, is_whole)
+    verdict = Verdict({LOG: EMPTY, DATA: EMPTY}, histories, list(reports), [copy], list(harms))
+    return [line.split(":")[0] for line in verdict.breaches]
+
+
+def test_only_prefixes_pass():
+    assert breaches() == breaches(RECORD.content()) == []
+    assert breaches(RECORD.content(), PAGE.content(), is_whole=True) == []
+    assert breaches(data=PAGE.content()) == ["P1"]
+    assert breaches(RECORD.content()[:2] + bytes(2)) == ["P1"]
+    assert breaches(RECORD.content(), is_whole=True) == ["no loss"]
+
+
+def test_an_unanswered_write_is_owed_once_a_read_has_seen_it():
+    unanswered = Write(0, 4, 1, sent=1)
+    seen = Read(0, 4, zlib.crc32(RECORD.content()), sent=1.5, answered=2)
+    assert breaches(data=PAGE.content(), record=unanswered) == []
+    assert breaches(data=PAGE.content(), record=unanswered, reads=[seen]) == ["P1"]
+
+
+def test_reads_from_the_past_or_the_future_are_caught():
+    old, new = zlib.crc32(EMPTY), zlib.crc32(RECORD.content())
+    assert breaches(reads=[Read(0, 4, old, 1.5, 2.5), Read(0, 4, new, 0.5, 1.5)]) == []
+    assert breaches(reads=[Read(0, 4, old, 2.5, 2.6)]) == ["reads"]
+    assert breaches(reads=[Read(0, 4, new, 0.5, 0.6)]) == ["reads"]
+
+
+def test_false_reports_and_failed_requests_are_caught():
+    assert breaches(reports=[Report(5, "target", 3.1, True, [])]) == []
+    assert breaches(reports=[Report(5, "target", 2.9, True, [])]) == ["P3"]
+    assert breaches(reports=[Report(5, "target", None, False, [])]) == ["P5"]
+    failures = [Failure(connected=0, at=1.5, error="EIO")]
+    assert breaches(failures=failures, harms=[Harm(1, 2, {"log"})]) == []
+    assert breaches(failures=failures, harms=[Harm(1, 2, {"data"}), Harm(2, 3, {"log"})]) == ["P4"]
+
+
+def test_a_real_image_with_one_stale_volume_is_caught(lab):
+    group = bring_up(lab)
+    with Stint(group, "east", lab.record, random.Random(1)) as stint:
+        stint.keep_copy("before", group.exports("west", "drill", "start"), chosen_at=0)
+        for _ in range(2):
+            time.sleep(1)
+            group.await_recovery_point("west")
+        fail_over(stint)
+    stint.judge()
+    early, promoted = stint.copies
+    promoted.image |= {lane: old for lane, old in early.image.items()
+                       if lane.volume == "db000.log"}
+    with pytest.raises(AssertionError, match="P1: the promoted image is out of order"):
+        stint.judge()
+
+
+def test_a_round_keeps_every_promise(monkeypatch):
+    monkeypatch.chdir(Path(__file__).parent)
+    assert "1 of 1 passed" in run(sys.executable, "-B", "-m", "audit", seed=2, episodes=3).stdout
