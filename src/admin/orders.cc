@@ -5,16 +5,22 @@ namespace {
 constexpr Nanos kOrderPatience = 30s;
 }
 
+void collect_answers(Survey& survey, proto::Request order, Callback<Result<Answers>> done) {
+  survey.ask(std::move(order), kOrderPatience, [done = std::move(done)](Answers answers) mutable {
+    for (const auto& [node, answer] : answers.nodes) {
+      if (!answer.refusal().empty()) return done(fail("{} refuses: {}", node, answer.refusal()));
+    }
+    done(std::move(answers));
+  });
+}
+
 void give_order(Survey& survey, const config::Config& config, const std::string& site,
                 proto::Request order, Callback<Result<SiteStatus>> done) {
-  survey.ask(std::move(order), kOrderPatience,
-             [&config, site, done = std::move(done)](const Answers& answers) mutable {
-               for (const auto& [node, answer] : answers.nodes) {
-                 if (answer.refusal().empty()) continue;
-                 return done(fail("{} refuses: {}", node, answer.refusal()));
-               }
-               done(summarize(config, site, answers));
-             });
+  collect_answers(survey, std::move(order),
+                  [&config, site, done = std::move(done)](const Result<Answers>& answers) mutable {
+                    if (!answers) return done(std::unexpected(answers.error()));
+                    done(summarize(config, site, *answers));
+                  });
 }
 
 void order_rejoin(Survey& survey, const config::Config& config, const std::string& site,

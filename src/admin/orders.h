@@ -5,7 +5,9 @@
 
 namespace tidemark::admin {
 
-// Gives an order to every node that answers, and judges the site by their replies.
+// Gives an order to every node that answers. Fails if one refuses.
+void collect_answers(Survey& survey, proto::Request order, Callback<Result<Answers>> done);
+// The same, and judges the site by their replies.
 void give_order(Survey& survey, const config::Config& config, const std::string& site,
                 proto::Request order, Callback<Result<SiteStatus>> done);
 

@@ -77,7 +77,9 @@ Status Promotion::check(const SiteStatus& status) const {
                 status.site, status.committed_cut, name_a_few(status.shards_without_image),
                 causes_of(status));
   }
-  if (status.committed_cut < options_.planned_from_cut) {
+  const bool lacks_volumes = !status.coverage.unprotected_volumes.empty();
+  if (status.committed_cut < options_.planned_from_cut ||
+      (options_.planned_from_cut != 0 && lacks_volumes)) {
     return fail("site {} does not hold the source's last writes", status.site);
   }
   return {};
@@ -141,6 +143,9 @@ wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record, const SiteSta
   epoch.set_promoted_by(options_.by);
   epoch.set_promoted_at_unix_s(env_.clock.wall() / 1s);
   epoch.set_is_planned(options_.planned_from_cut != 0);
+  *epoch.mutable_members() = record.members().shards();
+  const std::vector<std::string>& lacking = status.coverage.unprotected_volumes;
+  epoch.mutable_withheld()->Assign(lacking.begin(), lacking.end());
   for (const auto& [shard, node] : status.node_of_shard) {
     if (node != config_.shards.at(shard).home.at(options_.site))
       (*epoch.mutable_owners())[shard] = node;

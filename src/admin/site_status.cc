@@ -9,6 +9,7 @@
 #include <set>
 
 #include "config/quantity.h"
+#include "wire/members.h"
 #include "wire/pack.h"
 
 namespace tidemark::admin {
@@ -51,6 +52,7 @@ std::vector<std::string> problems_of(const Answers& answers) {
       problems.add(node, "has held writes for over 2 ms, as its clock bound was too wide");
     }
     for (const Shard& shard : status.shards()) {
+      if (shard.is_stand_in() && !wire::is_member(answers.highest, shard.name())) continue;
       problems.add(shard.name(), shard.problem());
       if (shard.phase() == Shard::QUIESCED) {
         problems.add(shard.name(), "takes no writes: finish the switchover, or --cancel it");
@@ -119,7 +121,39 @@ void locate_shards(const config::Config& config, const Copies& copies, SiteStatu
   status.exposures = exposures.lines();
 }
 
-std::optional<wire::CutName> newest_complete_cut(const config::Config& config, const Copies& copies,
+bool keeps_cuts_going(const Copy& copy) {
+  return copy.shard->phase() != Shard::STOPPED && copy.shard->phase() != Shard::STARTING;
+}
+
+void set_outsiders_aside(const config::Config& config, const wire::SiteRecord& record,
+                         Copies& copies, SiteStatus& status) {
+  if (status.role == wire::Role::kDeposed) return;
+  std::vector<const Shard*> all;
+  for (const auto& [name, shard] : config.shards) {
+    const auto found = copies.find(name);
+    if (status.role == wire::Role::kSource &&
+        (found == copies.end() || std::ranges::none_of(found->second, keeps_cuts_going))) {
+      status.absent_shards.push_back(name);
+    }
+    if (found == copies.end()) continue;
+    for (const Copy& copy : found->second) all.push_back(copy.shard);
+  }
+  status.coverage = coverage_of(config, record, all);
+  for (std::string& line : status.coverage.problems(status.role == wire::Role::kSource)) {
+    status.problems.push_back(std::move(line));
+  }
+  for (const std::string& name : status.coverage.outside_shards) {
+    const auto outsider = copies.extract(name);
+    if (!outsider || status.role != wire::Role::kTarget) continue;
+    auto rank = [&](const Copy& copy) {
+      return std::pair(copy.shard->image_cut(),
+                       copy.node == config.shards.at(name).home.at(status.site));
+    };
+    status.node_of_shard[name] = std::ranges::max(outsider.mapped(), {}, rank).node;
+  }
+}
+
+std::optional<wire::CutName> newest_complete_cut(std::size_t members, const Copies& copies,
                                                  const wire::SiteRecord& record) {
   std::map<std::pair<std::uint64_t, CutId>, std::set<std::string_view>> holders;
   for (const auto& [name, all] : copies) {
@@ -131,12 +165,12 @@ std::optional<wire::CutName> newest_complete_cut(const config::Config& config, c
   }
   for (const auto& [cut, shards] : holders | std::views::reverse) {
     if (cut.first < wire::lowest_live_number(record)) break;
-    if (shards.size() == config.shards.size()) return wire::name_of({cut.second, cut.first});
+    if (shards.size() == members) return wire::name_of({cut.second, cut.first});
   }
   return std::nullopt;
 }
 
-void note_quiescence(const config::Config& config, const Shards& shards, SiteStatus& status) {
+void note_quiescence(std::size_t members, const Shards& shards, SiteStatus& status) {
   std::size_t drained = 0;
   std::uint64_t from_cut = 0;
   for (const auto& [name, shard] : shards) {
@@ -148,11 +182,12 @@ void note_quiescence(const config::Config& config, const Shards& shards, SiteSta
     }
     from_cut = std::max(from_cut, shard->next_cut());
   }
-  status.is_quiesced = status.quiesced_shards == config.shards.size();
-  if (drained == config.shards.size()) status.drained_from_cut = from_cut;
+  status.is_quiesced = status.quiesced_shards == members;
+  if (drained == members) status.drained_from_cut = from_cut;
 }
 
-State state_of(const SiteStatus& status, const Shards& shards, const config::Config& config) {
+State state_of(const SiteStatus& status, const Shards& shards, std::size_t members,
+               const config::Config& config) {
   auto count = [&](auto test) {
     return static_cast<std::size_t>(
         std::ranges::count_if(shards, [&](const auto& entry) { return test(*entry.second); }));
@@ -167,7 +202,7 @@ State state_of(const SiteStatus& status, const Shards& shards, const config::Con
     return State::kStalled;
   }
   if (connected == 0) return State::kDisconnected;
-  if (connected < config.shards.size()) return State::kStalled;
+  if (connected < members) return State::kStalled;
   if (!status.shards_without_image.empty()) return State::kCopying;
   if (status.lag && *status.lag < kStreamingLag) return State::kStreaming;
   const bool is_blocked =
@@ -221,17 +256,21 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
       copies[shard.name()].push_back({node, judged});
     }
   }
+  set_outsiders_aside(config, answers.highest, copies, status);
+  const std::vector<std::string>& outside = status.coverage.outside_shards;
+  const std::size_t members = config.shards.size() - outside.size();
   Shards shards;
   std::deque<Shard> merged;
   for (const auto& [name, all] : copies) shards[name] = &merged.emplace_back(merge(all));
   locate_shards(config, copies, status);
-  note_quiescence(config, shards, status);
-  status.complete_cut = newest_complete_cut(config, copies, answers.highest);
+  note_quiescence(members, shards, status);
+  status.complete_cut = newest_complete_cut(members, copies, answers.highest);
 
   const bool is_target = status.role == wire::Role::kTarget;
   status.is_serving = status.role == wire::Role::kSource;
   std::uint64_t slowest_cut = UINT64_MAX;
   for (const auto& [name, configured] : config.shards) {
+    if (std::ranges::binary_search(outside, name)) continue;
     const Shard* shard = shards.contains(name) ? shards.at(name) : nullptr;
     if (shard == nullptr || shard->phase() != Shard::SERVING) status.is_serving = false;
     if (shard == nullptr ? is_target : !shard->is_in_step()) {
@@ -248,7 +287,7 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
 
   status.is_promotable = is_target && status.shards_without_image.empty();
   if (status.shards_without_image.empty()) status.lag = lag_of(shards, answers);
-  if (!answers.nodes.empty()) status.state = state_of(status, shards, config);
+  if (!answers.nodes.empty()) status.state = state_of(status, shards, members, config);
   const bool is_behind = status.state == State::kCatchingUp || status.state == State::kCopying ||
                          status.state == State::kStalled;
   if (!is_behind) status.slowest_shard.clear();

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/coverage.h"
 #include "admin/survey.h"
 #include "config/config.h"
 #include "wire/record.h"
@@ -38,6 +39,10 @@ struct SiteStatus {
   std::string leader;
   std::vector<std::string> shards_without_image;  // Or whose node does not answer.
   std::vector<std::string> problems;
+  // The fields above speak of the shards that the cuts cover, and this of the rest.
+  Coverage coverage;
+  // At a source: those that neither take writes nor have a stand-in that keeps the cuts going.
+  std::vector<std::string> absent_shards;
   // Machines whose loss would now stall the recovery point or leave no image, each with the reason.
   std::vector<std::string> exposures;
   std::map<std::string, std::string> node_of_shard;  // At a target: of a copy that is in step.

@@ -61,6 +61,10 @@ void Switchover::await_small_backlog() {
     if (source.role != wire::Role::kSource || (!source.is_serving && source.quiesced_shards == 0)) {
       return finish(fail("not every shard of site {} is running{}", old_site_, causes_of(source)));
     }
+    for (const SiteStatus* site : {&source, &target}) {
+      if (site->coverage.unprotected_volumes.empty()) continue;
+      return finish(fail("site {} does not have every volume yet{}", site_, causes_of(*site)));
+    }
     if (target.is_promotable && target.state == State::kStreaming) return quiesce();
     if (target.state != State::kDisconnected) give_up_at_ = env_.clock.steady() + kDrainLimit;
     if (env_.clock.steady() > give_up_at_) {

@@ -37,7 +37,12 @@ Status print_exports(const Target& target) {
     }
     const config::Node& node = session.config().nodes.at(owner);
     for (const config::Volume& volume : shard.volumes) {
-      fmt::print("{} {}\n", volume.name, uri_of(node, volume.name));
+      std::string exported = volume.name;
+      if (status.role == wire::Role::kSource &&
+          std::ranges::binary_search(status.coverage.withheld_volumes, volume.name)) {
+        exported += admin::kStaleSuffix;
+      }
+      fmt::print("{} {}\n", exported, uri_of(node, exported));
     }
   }
   return {};

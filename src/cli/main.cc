@@ -21,6 +21,7 @@ int main(int argc, char** argv) try {
   add_salvage_command(app);
   add_rejoin_command(app);
   add_switchover_command(app);
+  add_group_commands(app);
   add_limit_command(app);
   add_rehearsal_commands(app);
   CLI11_PARSE(app, argc, argv);

@@ -5,8 +5,9 @@
 #include "cli/command.h"
 #include "config/load.h"
 #include "nbd/server.h"
-#include "node/node.h"
+#include "node/host.h"
 #include "os/folder_lock.h"
+#include "watch/watch.h"
 
 namespace tidemark::cli {
 namespace {
@@ -16,13 +17,22 @@ struct NodeOptions {
   std::string name;
 };
 
+Result<node::Host::File> read_file(const std::string& path) {
+  auto text = config::read_config_text(path);
+  TRY(text);
+  auto config = config::parse_config(*text, path);
+  TRY(config);
+  return node::Host::File{std::move(*config), std::move(*text)};
+}
+
 Status run_node(const NodeOptions& options) {
   // Batches and large requests come and go many times a second; mapping each anew costs more.
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
   mallopt(M_TRIM_THRESHOLD, 16 * kMiB);
 
-  auto config = config::load_config(options.config_path);
-  TRY(config);
+  auto file = read_file(options.config_path);
+  TRY(file);
+  config::Config* config = &file->config;
   if (!config->nodes.contains(options.name)) {
     return fail("{} has no node \"{}\"", options.config_path, options.name);
   }
@@ -34,11 +44,23 @@ Status run_node(const NodeOptions& options) {
   Session& session = **opened;
   os::Runtime& runtime = session.runtime();
 
-  node::Node node(session.env(), session.config(), self.name);
+  node::Host node(session.env(), session.changing_config(), std::move(file->text), self.name,
+                  [&] { return read_file(options.config_path); });
   nbd::Endpoints endpoints{.unix_path = self.nbd_socket};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
   const auto server = nbd::Server::listen(runtime.context(), node, endpoints, session.env().log);
   TRY(server);
+  auto start_watch = [&] {
+    return watch::Watch::start(session.env(), session.config(), self.name,
+                               [&](const auto& known) { return node.node().status(known); });
+  };
+  auto watch = start_watch();
+  TRY(watch);
+  node.around_change([&] { watch = nullptr; },
+                     [&] {
+                       watch = start_watch();
+                       if (!watch) session.env().log.error("{}", watch.error().message);
+                     });
 
   bool is_stopping = false;
   for (const int signal : {SIGTERM, SIGINT}) {
@@ -49,6 +71,7 @@ Status run_node(const NodeOptions& options) {
       node.shut_down([&] { runtime.stop(); });
     });
   }
+  runtime.on_signal(SIGHUP, [&] { node.reload(); });
   runtime.run();
   return {};
 }

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "admin/promotion.h"
 #include "cli/command.h"
 #include "cli/drill_command.h"
@@ -14,7 +16,8 @@ struct PromoteOptions {
 
 void say_what_is_lost(const admin::SiteStatus& status) {
   const std::string& source = status.epoch.source_site();
-  fmt::print("Site {} holds cut {} of every volume.\n", status.site, status.committed_cut);
+  fmt::print("Site {} holds cut {} of every {}volume.\n", status.site, status.committed_cut,
+             status.coverage.unprotected_volumes.empty() ? "" : "protected ");
   if (status.lag) {
     fmt::print("Promoting it loses at most the writes that {} acknowledged in the last {}.\n",
                source, config::format_duration(*status.lag));
@@ -25,6 +28,11 @@ void say_what_is_lost(const admin::SiteStatus& status) {
   }
   if (status.state == admin::State::kStreaming || status.state == admin::State::kCatchingUp) {
     fmt::print("Site {} is still connected. It will be fenced, and refuse writes.\n", source);
+  }
+  const std::vector<std::string>& lacking = status.coverage.unprotected_volumes;
+  if (!lacking.empty()) {
+    fmt::print("These volumes are not part of that cut, and will be withheld: {}.\n",
+               fmt::join(lacking, ", "));
   }
   std::fflush(stdout);
 }

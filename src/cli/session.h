@@ -28,6 +28,7 @@ class Session {
   Session(config::Config config, std::string site, const std::string& identity);
 
   const config::Config& config() const { return config_; }
+  config::Config& changing_config() { return config_; }  // For a node that reloads.
   const std::string& site() const { return site_; }
   os::Runtime& runtime() const { return *runtime_; }
   env::Env env();

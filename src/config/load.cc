@@ -110,7 +110,7 @@ Result<Config> parse_config(std::string_view text, const std::string& path) {
   return config;
 }
 
-Result<Config> load_config(const std::string& path) {
+Result<std::string> read_config_text(const std::string& path) {
   const auto close = [](std::FILE* file) { std::fclose(file); };
   const std::unique_ptr<std::FILE, decltype(close)> file(std::fopen(path.c_str(), "re"));
   std::string text;
@@ -122,7 +122,13 @@ Result<Config> load_config(const std::string& path) {
     return fail("{}: cannot read the config file: {}", path,
                 std::generic_category().message(errno));
   }
-  return parse_config(text, path);
+  return text;
+}
+
+Result<Config> load_config(const std::string& path) {
+  const auto text = read_config_text(path);
+  TRY(text);
+  return parse_config(*text, path);
 }
 
 }  // namespace tidemark::config

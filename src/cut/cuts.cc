@@ -1,8 +1,5 @@
 #include "cut/cuts.h"
 
-#include <algorithm>
-
-#include "base/check.h"
 #include "cut/leader.h"
 #include "cut/member.h"
 #include "cut/shard_gate.h"
@@ -30,10 +27,14 @@ class BoundedTimeCuts final : public Cuts {
   }
 
   std::unique_ptr<Gate> join(const std::string& shard, GateEvents events) override {
-    const auto found = std::ranges::find(options_.shards, shard);
-    CHECK(found != options_.shards.end());
-    return std::make_unique<ShardGate>(member_.timeline(), found - options_.shards.begin(),
+    return std::make_unique<ShardGate>(member_.timeline(), member_.index_of(shard),
                                        std::move(events));
+  }
+
+  void wait_for(std::vector<std::string> shards) override {
+    if (shards == options_.shards) return;
+    options_.shards = std::move(shards);
+    if (leader_) leader_->on_shards_changed();
   }
 
   Stats stats() const override {
@@ -53,7 +54,6 @@ class BoundedTimeCuts final : public Cuts {
 }  // namespace
 
 std::unique_ptr<Cuts> Cuts::start(env::Env env, Options options) {
-  std::ranges::sort(options.shards);  // Messages name a shard by its index.
   return std::make_unique<BoundedTimeCuts>(env, std::move(options));
 }
 

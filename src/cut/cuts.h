@@ -24,7 +24,7 @@ struct Options {
   std::string node;
   std::uint64_t epoch = 0;              // Nodes of other epochs are refused.
   std::vector<std::string> site_nodes;  // Peers with other names are refused.
-  std::vector<std::string> shards;      // Every member: a cut is complete when all vouch.
+  std::vector<std::string> shards;      // A cut waits for these, and for any other that has joined.
   Nanos period = 25ms;
   Nanos hold_limit = 2ms;                // At most 20 ms.
   Method method = Method::kBoundedTime;  // The leader's applies.
@@ -54,8 +54,10 @@ class Cuts {
   // the leader, it starts a new term.
   virtual void set_leader(const std::string& node) = 0;
   // This node answers for `shard` from now on. Destroy the gate before this object.
-  // The shard is one of Options::shards, and has no other gate here.
+  // The shard has no other gate here.
   virtual std::unique_ptr<Gate> join(const std::string& shard, GateEvents events) = 0;
+  // Replaces Options::shards.
+  virtual void wait_for(std::vector<std::string> shards) = 0;
   virtual Stats stats() const = 0;
 };
 

@@ -7,6 +7,7 @@
 namespace tidemark::cut {
 namespace {
 
+constexpr std::size_t kMostShards = 1U << 17U;
 constexpr Nanos kNameBlockersAfter = 1s;
 constexpr std::uint64_t kMostQueuedBytes = 64 * kKiB;  // Past it, the member is dropped.
 
@@ -18,9 +19,6 @@ Status check_hello(const wire::Hello& hello, const Options& options) {
   if (hello.epoch() != options.epoch) {
     return fail("it is in epoch {}, and the leader is in epoch {}", hello.epoch(), options.epoch);
   }
-  if (rule_holds("same-members") && hello.shards_hash() != hash_shards(options.shards)) {
-    return fail("its list of shards differs from the leader's; give all nodes the same config");
-  }
   return {};
 }
 
@@ -31,10 +29,22 @@ Leader::Leader(env::Env env, const Options& options)
       options_(options),
       term_(Term{rule_holds("random-term") ? env.loop.random() : 1}),
       schedule_(options, env.clock.steady()),
-      tally_(options.shards.size()),
-      holding_(options.shards.size()),
-      last_declined_(options.shards.size(), Nanos::min()),
-      timer_(env.loop.timer([this] { advance(); })) {}
+      timer_(env.loop.timer([this] { advance(); })) {
+  on_shards_changed();
+}
+
+std::uint32_t Leader::index_of(const std::string& shard) {
+  const std::uint32_t index = index_in(names_, shard);
+  last_declined_.resize(names_.size(), Nanos::min());
+  return index;
+}
+
+void Leader::on_shards_changed() {
+  awaited_.clear();
+  for (const std::string& shard : options_.shards) awaited_.push_back(index_of(shard));
+  roster_changed_ = true;
+  advance();
+}
 
 void Leader::accept(std::unique_ptr<env::Channel> channel) {
   const std::string node = channel->peer().name;
@@ -110,10 +120,10 @@ void Leader::on_hello(const std::string& node, const wire::Hello& hello) {
 }
 
 Status Leader::on_claim(Session& session, const wire::Claim& claim) {
-  const auto is_unknown = [&](std::uint32_t shard) { return shard >= options_.shards.size(); };
-  if (std::ranges::any_of(claim.shards(), is_unknown)) return fail("it claims an unknown shard");
-  roster_changed_ |= !std::ranges::equal(session.shards, claim.shards());
-  session.shards.assign(claim.shards().begin(), claim.shards().end());
+  if (names_.size() + claim.shards_size() > kMostShards) return fail("it claims too many shards");
+  std::vector<std::uint32_t> shards;
+  for (const std::string& shard : claim.shards()) shards.push_back(index_of(shard));
+  roster_changed_ |= std::exchange(session.shards, shards) != shards;
   return {};
 }
 
@@ -142,8 +152,10 @@ void Leader::on_holding(const Session& session, Nanos time) {
 }
 
 std::vector<std::uint32_t> Leader::unready_shards() const {
-  std::vector<int> claimants(options_.shards.size());
-  std::vector<bool> silent(options_.shards.size());
+  std::vector<int> claimants(names_.size());
+  std::vector<bool> silent(names_.size());
+  std::vector<bool> is_awaited(names_.size());
+  for (const std::uint32_t shard : awaited_) is_awaited[shard] = true;
   for (const auto& [node, session] : sessions_) {
     for (const std::uint32_t shard : session.shards) {
       ++claimants[shard];
@@ -153,9 +165,19 @@ std::vector<std::uint32_t> Leader::unready_shards() const {
   std::vector<std::uint32_t> unready;
   for (std::uint32_t shard = 0; shard < claimants.size(); ++shard) {
     const bool contested = rule_holds("one-claimant") && claimants[shard] > 1;
-    if (claimants[shard] == 0 || contested || silent[shard]) unready.push_back(shard);
+    if ((claimants[shard] == 0 && is_awaited[shard]) || contested || silent[shard])
+      unready.push_back(shard);
   }
   return unready;
+}
+
+void Leader::take_roster() {
+  tally_.fail_all();
+  is_excused_.assign(names_.size(), true);
+  for (const auto& [node, session] : sessions_) {
+    for (const std::uint32_t shard : session.shards) is_excused_[shard] = false;
+  }
+  ready_ = std::ranges::count(is_excused_, false) > 0 && unready_shards().empty();
 }
 
 void Leader::time_out_cuts(Nanos now) {
@@ -173,10 +195,7 @@ void Leader::time_out_cuts(Nanos now) {
 void Leader::advance() {
   const Nanos now = env_.clock.steady();
   time_out_cuts(now);
-  if (std::exchange(roster_changed_, false)) {
-    tally_.fail_all();
-    ready_ = !options_.shards.empty() && unready_shards().empty();
-  }
+  if (std::exchange(roster_changed_, false)) take_roster();
 
   wire::ToMember news;
   for (const Outcome& outcome : tally_.take_outcomes()) {
@@ -204,11 +223,11 @@ void Leader::advance() {
 
 void Leader::announce(Nanos now, wire::Announcement& announcement) {
   const auto [time, patient] = schedule_.take_next(now);
-  tally_.open(time);
+  tally_.open(time, is_excused_);
   announcement.set_time(time.count());
   announcement.set_patient(patient);
   announcement.set_barrier(options_.method == Method::kBarrier);
-  if (announcement.barrier()) holding_.open(time);
+  if (announcement.barrier()) holding_.open(time, is_excused_);
   if (patient &&
       std::exchange(warned_since_, schedule_.last_complete()) != schedule_.last_complete()) {
     env_.log.warn("no cut has completed for 15 s: one may hold replies up to 20 ms");
@@ -232,9 +251,9 @@ void Leader::fill(Stats& stats) const {
   const Nanos recently = env_.clock.steady() - kNameBlockersAfter;
   if (schedule_.last_complete() > recently) return;
   const auto unready = unready_shards();
-  for (std::uint32_t shard = 0; shard < options_.shards.size(); ++shard) {
+  for (std::uint32_t shard = 0; shard < names_.size(); ++shard) {
     if (last_declined_[shard] > recently || std::ranges::binary_search(unready, shard)) {
-      stats.blocking_shards.push_back(options_.shards[shard]);
+      stats.blocking_shards.push_back(names_[shard]);
     }
   }
 }

@@ -18,10 +18,11 @@ namespace tidemark::cut {
 
 class Leader {
  public:
-  // `options` outlives this, and its shards are sorted.
+  // `options` outlives this.
   Leader(env::Env env, const Options& options);
 
   void accept(std::unique_ptr<env::Channel> channel);
+  void on_shards_changed();
   void fill(Stats& stats) const;
 
  private:
@@ -41,8 +42,10 @@ class Leader {
   void drop(const std::string& node);
   void log_refusal(const std::string& node, const std::string& reason);
 
-  // The shards with no claimant, a silent one, or more than one.
+  // The shards that are waited for and have no claimant, or have a silent one or more than one.
   std::vector<std::uint32_t> unready_shards() const;
+  void take_roster();
+  std::uint32_t index_of(const std::string& shard);
   void time_out_cuts(Nanos now);
   // Sends what was decided, announces the next cut if it is due, and sets the timer.
   void advance();
@@ -53,6 +56,9 @@ class Leader {
   const Options& options_;
   Term term_;
   Schedule schedule_;
+  std::vector<std::string> names_;  // Of every shard seen in this term.
+  std::vector<std::uint32_t> awaited_;
+  std::vector<bool> is_excused_;  // By shard: nobody claims it.
   Tally tally_;
   Tally holding_;  // Who has marked each barrier.
   std::map<std::string, Session> sessions_;

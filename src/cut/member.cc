@@ -54,7 +54,6 @@ void Member::greet() {
   wire::ToLeader message;
   message.mutable_hello()->set_version(kVersion);
   message.mutable_hello()->set_epoch(options_.epoch);
-  message.mutable_hello()->set_shards_hash(hash_shards(options_.shards));
   send(message);
 }
 
@@ -143,8 +142,8 @@ void Member::probe() {
 void Member::claim() {
   if (first_exchanges_ < kExchangesBeforeClaim) return;
   wire::ToLeader message;
-  const auto shards = timeline_.shards();
-  message.mutable_claim()->mutable_shards()->Add(shards.begin(), shards.end());
+  wire::Claim& claim = *message.mutable_claim();
+  for (const std::uint32_t shard : timeline_.shards()) claim.add_shards(names_[shard]);
   send(message);
 }
 

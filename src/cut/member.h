@@ -16,11 +16,13 @@ namespace tidemark::cut {
 
 class Member {
  public:
-  // `options` outlives this, and its shards are sorted.
+  // `options` outlives this.
   Member(env::Env env, const Options& options);
 
   void follow(const std::string& leader);
   Timeline& timeline() { return timeline_; }
+  // What the timeline calls the shard.
+  std::uint32_t index_of(const std::string& shard) { return index_in(names_, shard); }
   void fill(Stats& stats) const;
 
  private:
@@ -45,6 +47,7 @@ class Member {
 
   env::Env env_;
   const Options& options_;
+  std::vector<std::string> names_;
   ClockBound bound_;
   Timeline timeline_;
   env::Dialer dialer_;

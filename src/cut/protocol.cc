@@ -1,7 +1,5 @@
 #include "cut/protocol.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 namespace tidemark::cut {
@@ -16,10 +14,10 @@ bool is_sane_number(std::uint64_t number) { return number < std::uint64_t{1} << 
 
 }  // namespace
 
-std::uint64_t hash_shards(const std::vector<std::string>& sorted_shards) {
-  std::uint64_t hash = 0;
-  for (const auto& shard : sorted_shards) hash = XXH64(shard.data(), shard.size(), hash);
-  return hash;
+std::uint32_t index_in(std::vector<std::string>& names, const std::string& name) {
+  const std::uint32_t index = std::ranges::find(names, name) - names.begin();
+  if (index == names.size()) names.push_back(name);
+  return index;
 }
 
 Result<wire::ToLeader> parse_to_leader(const Bytes& bytes) {

@@ -11,7 +11,7 @@
 namespace tidemark::cut {
 
 inline constexpr const char* kService = "cut";
-inline constexpr std::uint32_t kVersion = 1;
+inline constexpr std::uint32_t kVersion = 2;
 
 // Nodes spread their probes over this long, so that they do not queue at the leader.
 constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }
@@ -19,7 +19,8 @@ constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std:
 // How long the leader waits for verdicts. It takes longer to hear a large site.
 constexpr Nanos vouch_timeout(std::size_t nodes) { return 200ms + 20 * probe_spread(nodes); }
 
-std::uint64_t hash_shards(const std::vector<std::string>& sorted_shards);
+// Where `name` is in `names`, to whose end it is added if it is new.
+std::uint32_t index_in(std::vector<std::string>& names, const std::string& name);
 
 // What these return is safe to compute with: no time or number is near an overflow.
 Result<wire::ToLeader> parse_to_leader(const Bytes& bytes);

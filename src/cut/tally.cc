@@ -7,7 +7,10 @@
 
 namespace tidemark::cut {
 
-void Tally::open(Nanos time) { open_.emplace(time, Count{std::vector<bool>(shards_), shards_}); }
+void Tally::open(Nanos time, const std::vector<bool>& is_excused) {
+  open_.emplace(time,
+                Count{is_excused, static_cast<std::size_t>(std::ranges::count(is_excused, false))});
+}
 
 void Tally::vouch(Nanos time, std::span<const std::uint32_t> shards) {
   const auto cut = open_.find(time);
@@ -46,7 +49,7 @@ std::optional<Nanos> Tally::oldest_open() const {
 std::vector<std::uint32_t> Tally::missing(Nanos open_time) const {
   const Count& count = open_.at(open_time);
   std::vector<std::uint32_t> shards;
-  for (std::uint32_t shard = 0; shard < shards_; ++shard) {
+  for (std::uint32_t shard = 0; shard < count.vouched.size(); ++shard) {
     if (!count.vouched[shard]) shards.push_back(shard);
   }
   return shards;

@@ -21,9 +21,8 @@ struct Outcome {
 
 class Tally {
  public:
-  explicit Tally(std::size_t shards) : shards_(shards) {}
-
-  void open(Nanos time);
+  // `is_excused` has an entry for each shard, and is false for at least one.
+  void open(Nanos time, const std::vector<bool>& is_excused);
   // Ignored unless the cut is open. Completing a cut fails the older ones.
   void vouch(Nanos time, std::span<const std::uint32_t> shards);
   void fail(Nanos time);
@@ -44,7 +43,6 @@ class Tally {
 
   void fail_before(Nanos time);
 
-  std::size_t shards_;
   std::map<Nanos, Count> open_;
   std::vector<Outcome> outcomes_;
   std::uint64_t last_number_ = 0;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "wire/record.h"
+
 namespace tidemark::node {
 
 Door::Door(env::Env env, const config::Config& config, const config::Node& node,
@@ -36,13 +38,22 @@ void Door::hang_up() {
 }
 
 void Door::on_request(wire::CallerId caller, ship::proto::ToTarget message, Bytes body) {
-  if (caller == sender_) return replica_->on_message(std::move(message), std::move(body));
+  if (caller == sender_) {
+    // A partner that is behind has an older layout, and sends nothing after its hello.
+    if (const auto layout = std::exchange(partner_layout_, std::nullopt)) {
+      if (!events_.take_layout(*layout)) return hang_up();
+    }
+    return replica_->on_message(std::move(message), std::move(body));
+  }
   if (!message.has_hello()) return;  // The rest of a stream that was refused.
   const auto replica = admit(caller, message.hello());
   if (!replica) return refuse(caller, replica.error());
   hang_up();
   last_refusal_.clear();
   sender_ = caller;
+  partner_layout_.reset();
+  if (is_partner(caller) && message.hello().has_layout())
+    partner_layout_ = message.hello().layout();
   replica_ = *replica;
   auto on_error = [this, caller](const Error& error) {
     refuse(caller, error);
@@ -72,7 +83,8 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   if (is_partner(caller) && sender_ && !is_partner(*sender_)) {
     return std::unexpected(Error{"this copy takes the stream from the source itself", EBUSY});
   }
-  TRY(ship::check_hello(hello, (*replica)->terms()));
+  TRY(wire::check_format("the source's shipping protocol", hello.version(), ship::kVersion));
+  if (hello.has_layout() && !is_partner(caller)) TRY(events_.take_layout(hello.layout()));
   return replica;
 }
 

@@ -17,6 +17,8 @@ class Door {
     std::move_only_function<const wire::Epoch&()> epoch;
     std::move_only_function<Result<Replica*>()> replica;  // Or why there is none.
     Callback<wire::Epoch> on_higher_epoch;
+    // Fails unless the replica stays, and has this layout.
+    std::move_only_function<Status(const ship::proto::Layout&)> take_layout;
   };
 
   Door(env::Env env, const config::Config& config, const config::Node& node,
@@ -36,7 +38,8 @@ class Door {
   const config::Shard& shard_;
   Events events_;
   std::optional<wire::CallerId> sender_;
-  Replica* replica_ = nullptr;  // While there is a sender.
+  Replica* replica_ = nullptr;                         // While there is a sender.
+  std::optional<ship::proto::Layout> partner_layout_;  // Until its first message.
   std::string last_refusal_;
   wire::Callers<ship::proto::ToTarget> callers_;
 };

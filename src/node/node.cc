@@ -4,16 +4,19 @@
 #include <cerrno>
 #include <ranges>
 
+#include "admin/coverage.h"
 #include "admin/survey.h"
 #include "history/protocol.h"
+#include "wire/members.h"
 #include "wire/record.h"
 
 namespace tidemark::node {
 
-Node::Node(env::Env env, const config::Config& config, const std::string& name)
+Node::Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader)
     : env_(env),
       config_(config),
       self_(config.nodes.at(name)),
+      reloader_(std::move(reloader)),
       stored_record_(wire::first_record(config.first_source)),
       admin_(env.network, admin::kService,
              {[](const env::Peer&) { return true; },
@@ -38,16 +41,15 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name)
     shards_[shard_name] = std::move(shard);
   }
   if (config.replicate) {
-    auto offers = [this] {
-      std::vector<site::proto::Offer> all;
+    auto fill_report = [this](site::proto::Report& report) {
       for (const auto& [shard_name, shard] : shards_) {
-        if (auto offer = shard->offer()) all.push_back(std::move(*offer));
+        if (auto offer = shard->offer()) *report.add_offers() = std::move(*offer);
+        if (shard->is_serving()) report.add_serving(shard_name);
       }
-      return all;
     };
     membership_ = std::make_unique<site::Membership>(
         env, name, members(), stored_record_,
-        site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, offers});
+        site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, fill_report});
   }
   on_record();
 }
@@ -85,8 +87,16 @@ void Node::on_record() {
     shard->follow(record(), membership_ && membership_->is_informed());
   }
   // A node without shards may still have to lead.
-  if (role == wire::Role::kSource && membership_) source();
+  if (role == wire::Role::kSource && membership_) wait_for_members();
   answer_settled_orders();
+}
+
+void Node::wait_for_members() {
+  std::vector<std::string> members;
+  for (const auto& [name, shard] : config_.shards) {
+    if (wire::is_member(record(), name)) members.push_back(name);
+  }
+  source().cuts().wait_for(std::move(members));
 }
 
 SourceSite& Node::source() {
@@ -113,23 +123,28 @@ void Node::shut_down(Callback<> done) {
 std::vector<std::string> Node::names() const {
   std::vector<std::string> names;
   for (const auto& [name, shard] : shard_of_volume_) {
-    if (shard->is_exported_here()) names.push_back(name);
+    if (!shard->is_exported_here()) continue;
+    names.push_back(shard->is_withheld(name) ? name + std::string(admin::kStaleSuffix) : name);
   }
   return names;
 }
 
 Result<std::shared_ptr<nbd::Export>> Node::open(const std::string& name) {
-  const auto shard = shard_of_volume_.find(history::volume_of_export(name));
+  const bool is_stale = name.ends_with(admin::kStaleSuffix);
+  const auto shard =
+      shard_of_volume_.find(is_stale ? name.substr(0, name.size() - admin::kStaleSuffix.size())
+                                     : history::volume_of_export(name));
   if (shard == shard_of_volume_.end()) {
     return std::unexpected(Error{fmt::format("node {} has no such volume", self_.name), ENOENT});
   }
-  if (name != shard->first) return shard->second->open_drill(name);
-  return shard->second->open(volume_id(name));
+  if (name != shard->first && !is_stale) return shard->second->open_drill(name);
+  return shard->second->open(shard->first, is_stale);
 }
 
 admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   admin::proto::NodeStatus status;
   *status.mutable_record() = record();
+  status.set_is_reloading(is_stopping_);
   for (const auto& [name, shard] : shards_) {
     if (auto part = shard->status(known)) *status.add_shards() = std::move(*part);
   }
@@ -143,9 +158,13 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
 
 void Node::on_request(wire::CallerId caller, const admin::proto::Request& request) {
   std::string refusal;
+  Result<admin::proto::Changes> changes;
   if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) {
     if (!admin_.peer(caller).is_operator) {
       refusal = "only an operator's certificate may give orders";
+    } else if (request.has_reload()) {
+      changes = reloader_ ? reloader_(request.reload()) : fail("it has no config file");
+      if (!changes) refusal = changes.error().message;
     } else if (!membership_) {
       refusal = "replication is off in its config";
     } else if (request.has_freeze()) {
@@ -159,11 +178,22 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
   admin::proto::NodeStatus answer = status(request.known());
   answer.set_id(request.id());
   answer.set_refusal(refusal);
+  if (request.has_reload() && changes) *answer.mutable_changes() = *changes;
   admin_.send(caller, wire::pack(answer));
 }
 
 void Node::obey(const admin::proto::Request& order, const std::string& from) {
   if (order.has_enter()) return learn_epoch(order.enter());
+  if (order.has_detach()) {
+    for (const std::uint64_t id : order.detach().ids()) membership_->dismiss(wire::ShardId{id});
+    return;
+  }
+  if (order.has_attach()) {
+    env_.log.info("{} orders withheld volumes to be served", from);
+    const auto& names = order.attach().names();
+    for (auto& [name, shard] : shards_) shard->attach({names.begin(), names.end()});
+    return;
+  }
   if (order.has_quiesce()) {
     env_.log.info("{} orders writes to {}", from, order.quiesce() ? "stop" : "go on");
     for (auto& [name, shard] : shards_) shard->quiesce(order.quiesce());

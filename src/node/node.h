@@ -16,16 +16,23 @@ namespace tidemark::node {
 
 class Node : public nbd::Catalog {
  public:
+  // Says what a reload changes, and begins it unless it is a dry run.
+  using Reloader =
+      std::move_only_function<Result<admin::proto::Changes>(const admin::proto::Reload&)>;
+
   // Opens the stores, which blocks. `config` must outlive it. Destroying it is like a kill.
-  Node(env::Env env, const config::Config& config, const std::string& name);
+  Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader = {});
   ~Node() override;
 
   // Stops serving, and calls back once all that was acknowledged is durable.
   void shut_down(Callback<> done);
+  void note_stopping() { is_stopping_ = true; }  // For the status.
 
   std::vector<std::string> names() const override;
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
   admin::proto::NodeStatus status(const wire::SiteRecord& known) const;
+  const wire::SiteRecord& record() const;
+  const site::Membership* membership() const { return membership_.get(); }
 
  private:
   struct WaitingOrder {
@@ -34,10 +41,10 @@ class Node : public nbd::Catalog {
   };
 
   site::Members members() const;
-  const wire::SiteRecord& record() const;
   void learn_epoch(const wire::Epoch& epoch);
   void on_record();
   void on_leader();
+  void wait_for_members();
   SourceSite& source();
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
   void obey(const admin::proto::Request& order, const std::string& from);
@@ -46,6 +53,8 @@ class Node : public nbd::Catalog {
   env::Env env_;
   const config::Config& config_;
   const config::Node& self_;
+  Reloader reloader_;
+  bool is_stopping_ = false;
   wire::SiteRecord stored_record_;
   std::unique_ptr<site::Membership> membership_;  // Null without replication.
   std::uint64_t epoch_ = 0;

@@ -107,13 +107,15 @@ std::optional<site::proto::Offer> Replica::offer() const {
     *offer.add_cuts() = std::move(cut);
   }
   offer.set_next_cut(next_cut);
+  offer.set_last_cut(inbox_->last_cut());
   return offer;
 }
 
-void Replica::describe(const wire::SiteRecord& known, admin::proto::ShardStatus& status) const {
+std::optional<ship::proto::HeldCut> Replica::describe(const wire::SiteRecord& known,
+                                                      admin::proto::ShardStatus& status) const {
   wire::SiteRecord record = inbox_->commitment().record;
   if (known.epoch().number() == record.epoch().number()) wire::raise(record, known);
-  const auto held = inbox_->find(record.committed());
+  auto held = inbox_->find(record.committed());
   status.set_phase(admin::proto::ShardStatus::RECEIVING);
   status.set_is_connected(receiver_ && !is_from_partner_);
   status.set_is_in_step(held.has_value());
@@ -129,6 +131,10 @@ void Replica::describe(const wire::SiteRecord& known, admin::proto::ShardStatus&
   status.set_backlog_bytes(source_backlog_bytes_);
   status.set_is_by_reference(inbox_->durable().has_newest() || inbox_->durable().round() != 0);
   status.set_is_target_full(receiver_ && receiver_->is_full());
+  if (const auto& image = inbox_->commitment().image) {
+    status.set_image_cut(image->cut().name().number());
+  }
+  return held;
 }
 
 }  // namespace tidemark::node

@@ -36,7 +36,9 @@ class Replica {
 
   std::optional<site::proto::Offer> offer() const;
   // Judged by `known` if that is later than the copy's own record.
-  void describe(const wire::SiteRecord& known, admin::proto::ShardStatus& status) const;
+  // Gives the cut that it was judged by, if it holds that.
+  std::optional<ship::proto::HeldCut> describe(const wire::SiteRecord& known,
+                                               admin::proto::ShardStatus& status) const;
 
  private:
   void lead(bool leads);

@@ -2,35 +2,10 @@
 
 #include <cerrno>
 
+#include "node/exports.h"
 #include "ship/batch.h"
 
 namespace tidemark::node {
-namespace {
-
-class ReadOnlyExport : public nbd::Export {
- public:
-  explicit ReadOnlyExport(std::shared_ptr<nbd::Export> volume) : volume_(std::move(volume)) {}
-
-  std::uint64_t size() const override { return volume_->size(); }
-  bool read_only() const override { return true; }
-  void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
-    volume_->read(offset, length, std::move(done));
-  }
-  void write(std::uint64_t, ByteView, bool, Callback<Status> done) override { done(refusal()); }
-  void zero(std::uint64_t, std::uint64_t, bool, Callback<Status> done) override { done(refusal()); }
-  void flush(Callback<Status> done) override { done({}); }
-  void block_status(std::uint64_t offset, std::uint64_t length,
-                    Callback<Result<std::vector<nbd::Run>>> done) override {
-    volume_->block_status(offset, length, std::move(done));
-  }
-
- private:
-  static Status refusal() { return std::unexpected(Error{"the site is fenced", EPERM}); }
-
-  std::shared_ptr<nbd::Export> volume_;
-};
-
-}  // namespace
 
 Salvage::Salvage(env::Env env, store::Store& store, Remains& remains, ship::Terms terms)
     : env_(env),
@@ -46,7 +21,7 @@ Salvage::Salvage(env::Env env, store::Store& store, Remains& remains, ship::Term
 Salvage::~Salvage() { frontend_->close({"the site is rejoining, or its node is stopping", EIO}); }
 
 std::shared_ptr<nbd::Export> Salvage::open(VolumeId volume) {
-  return std::make_shared<ReadOnlyExport>(frontend_->open(volume));
+  return read_only(frontend_->open(volume), "the site is fenced");
 }
 
 void Salvage::send_next(wire::CallerId caller) {

@@ -24,7 +24,8 @@ Shard::Shard(env::Env env, const config::Config& config, const config::Node& nod
                if (replica_ && role() == wire::Role::kTarget) return replica_.get();
                return std::unexpected(why_not_serving());
              },
-             [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); }}) {
+             [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
+             [this](const ship::proto::Layout& layout) { return take_layout(layout); }}) {
   // A second copy takes no disk space until its site is a target.
   if (shard.home.at(node.site) == node.name || disk_.exists()) open_disk();
 }
@@ -95,9 +96,13 @@ void Shard::change_role() {
 
 void Shard::leave_role(const Error& reason) {
   door_.hang_up();
+  role_lifetime_.renew();
+  copiers_.clear();
+  growing_.clear();
+  unannounced_ = 0;
   if (disk_.is_open()) disk_.history().leave(reason);
   if (primary_) primary_->close(reason);
-  primary_.reset();
+  if (std::exchange(primary_, nullptr)) events_.on_offer();
   salvage_.reset();
   if (std::exchange(replica_, nullptr)) events_.on_offer();
   remains_.reset();
@@ -134,6 +139,8 @@ void Shard::shut_down(Callback<> done) {
   retry_timer_->cancel();
   if (has_nothing_to_do) return done();
   on_stopped_ = std::move(done);
+  role_lifetime_.renew();
+  copiers_.clear();
   auto drain = lifetime_.guard([this] { leave_role({stopped_because_, ESHUTDOWN}); });
   primary_ ? primary_->shut_down(drain) : drain();
 }
@@ -143,7 +150,7 @@ bool Shard::is_settled() const {
   if (is_changing_role_) return false;
   if (role() == wire::Role::kTarget) return replica_ != nullptr;
   if (role() == wire::Role::kDeposed) return !remains_ || remains_->is_ready();
-  return !is_owner() || (primary_ && primary_->frontend() != nullptr);
+  return !is_owner() || (is_serving() && growing_.empty() && unannounced_ == 0);
 }
 
 Error Shard::why_not_serving() const {
@@ -169,14 +176,6 @@ bool Shard::is_exported_here() const {
   return salvage_ || shard_.home.at(node_.site) == node_.name;
 }
 
-Result<std::shared_ptr<nbd::Export>> Shard::open(VolumeId volume) {
-  if (salvage_) return salvage_->open(volume);
-  if (!primary_ || primary_->frontend() == nullptr || is_quiesced()) {
-    return std::unexpected(why_not_serving());
-  }
-  return primary_->frontend()->open(volume);
-}
-
 Result<std::shared_ptr<nbd::Export>> Shard::open_drill(const std::string& name) {
   return disk_.is_open() ? disk_.history().open(name) : std::unexpected(why_not_serving());
 }
@@ -200,11 +199,14 @@ std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
     status.set_is_in_step(role() == wire::Role::kSource);
   } else if (primary_) {
     primary_->describe(status);
+    describe_volumes(Lsn{UINT64_MAX}, status);
     const bool is_durable = is_quiesced() && !is_changing_role_;
     if (is_durable && status.phase() == ShardStatus::SERVING)
       status.set_phase(ShardStatus::QUIESCED);
   } else if (replica_ && replica_->terms().epoch.number() == epoch()) {
-    replica_->describe(known, status);
+    if (const auto held = replica_->describe(known, status)) {
+      describe_volumes(Lsn{held->source_position().lsn()}, status);
+    }
   }
   if (!disk_.is_open()) return status;
   const store::Store& store = disk_.store();

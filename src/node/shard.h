@@ -5,6 +5,7 @@
 //   source      | is not the epoch's owner of the shard  | idle, with its data left alone
 //   source      | served in this epoch                   | a Primary, once etcd says it is current
 //   source      | is new, in epoch 1                     | the same
+//   source      | is of a shard that the epoch's cut lacks | a Primary on its last image, withheld
 //   source      | holds the cut where the epoch begins   | truncated there, then a Primary
 //   source      | anything else                          | stopped: it never serves stale data
 //   deposed     |                                        | fenced: read-only, with its writes kept
@@ -12,18 +13,22 @@
 //   target      | anything else                          | a Replica
 //
 // A change of role is durable before the shard acts in it. shard_source.cc and shard_target.cc
-// hold the steps into each side's roles.
+// hold the steps into each side's roles, and shard_volumes.cc the changes to its volumes.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "config/config.h"
+#include "node/copier.h"
 #include "node/door.h"
 #include "node/primary.h"
 #include "node/replica.h"
 #include "node/salvage.h"
 #include "node/shard_disk.h"
+#include "ship/layout.h"
 #include "wire/record.h"
 
 namespace tidemark::node {
@@ -56,7 +61,12 @@ class Shard {
 
   // Its volumes belong among this node's exports, though they may be refused for now.
   bool is_exported_here() const;
-  Result<std::shared_ptr<nbd::Export>> open(VolumeId volume);
+  bool is_serving() const { return primary_ && primary_->frontend() != nullptr; }
+  bool is_withheld(const std::string& name) const;
+  // A withheld volume opens only with `takes_stale`, and then read-only.
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& name, bool takes_stale);
+  // Serves those of the volumes that it withholds, as they are.
+  void attach(const std::vector<std::string>& names);
   Result<std::shared_ptr<nbd::Export>> open_drill(const std::string& name);
   std::optional<site::proto::Offer> offer() const;
   // None if this copy has no part in the epoch.
@@ -90,6 +100,17 @@ class Shard {
   Status open_remains();
   void rejoin();
 
+  ship::proto::Layout layout() const;
+  ship::Terms terms() const;
+  // True if it changed the state.
+  bool follow_configured_volumes();
+  void take_volumes_at(Lsn source_lsn);
+  Status take_layout(const ship::proto::Layout& theirs);
+  void on_serving();
+  void note_copied(const std::string& name, std::uint64_t offset);
+  void announce_layout();
+  void describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) const;
+
   env::Env env_;
   const config::Config& config_;
   const config::Node& node_;
@@ -105,11 +126,15 @@ class Shard {
   Callback<> on_stopped_;
   bool is_draining_ = false;
   std::unique_ptr<Primary> primary_;
+  std::map<std::string, std::unique_ptr<Copier>> copiers_;
+  std::set<std::string> growing_;
+  int unannounced_ = 0;  // Changes of the layout that are being stored.
   std::unique_ptr<Remains> remains_;
   std::unique_ptr<Salvage> salvage_;
   std::optional<Lsn> rejoin_note_;
   std::unique_ptr<Replica> replica_;
   Door door_;
+  Lifetime role_lifetime_;
   Lifetime lifetime_;
 };
 

@@ -12,7 +12,7 @@ ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::N
     : env_(env),
       config_(config),
       shard_(shard.name),
-      options_{.folder = node.data_dir + "/shards/" + shard.name,
+      options_{.folder = folder_of(node, shard.name),
                .owner = fmt::format("{}/{}/{}", config.group, node.site, shard.name),
                .journal_size = config.journal_size},
       on_progress_(std::move(on_progress)),

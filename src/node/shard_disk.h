@@ -17,6 +17,9 @@ class ShardDisk {
   ShardDisk(env::Env env, const config::Config& config, const config::Node& node,
             const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure);
 
+  static std::string folder_of(const config::Node& node, const std::string& shard) {
+    return node.data_dir + "/shards/" + shard;
+  }
   bool exists() const;
   bool is_open() const { return store_ != nullptr; }
   // Makes the store if there is none. An open one is closed first, as if by a kill, which frees

@@ -4,6 +4,7 @@
 #include "base/rules.h"
 #include "node/shard.h"
 #include "ship/resume.h"
+#include "wire/members.h"
 
 namespace tidemark::node {
 
@@ -11,21 +12,28 @@ Status Shard::become_source() {
   if (primary_) return {};
   if (!is_owner() && rule_holds("one-owner-for-each-shard")) {
     leave_role({});
+    if (disk_.is_open()) disk_.history().forget_history();
     return {};
   }
   if (!disk_.is_open()) TRY(disk_.open());
   proto::ShardState& state = disk_.state();
   if (state.served_epoch() == epoch()) {
     TRY(disk_.open_for_new_role());
+    if (follow_configured_volumes()) {
+      change_role();
+      return {};
+    }
     return config_.replicate ? start_primary(false) : start_unreplicated();
   }
-  if (epoch() == 1) {
+  const bool has_no_image = !state.has_record() || state.served_epoch() != 0;
+  if (epoch() == 1 || (has_no_image && !wire::began_with(record_.epoch(), shard_.name))) {
     *state.mutable_record() = record_;
-    state.set_served_epoch(1);
+    state.set_served_epoch(epoch());
+    take_volumes_at(Lsn{UINT64_MAX});
     change_role();
     return {};
   }
-  if (!state.has_record() || state.served_epoch() != 0) {
+  if (has_no_image) {
     give_up_as_lost("the promotion");
     return {};
   }
@@ -37,9 +45,14 @@ Status Shard::become_source() {
 
 // Until the last step is durable, a restart finds the cut again and repeats the others.
 void Shard::promote() {
+  const bool is_covered = wire::began_with(record_.epoch(), shard_.name);
   auto held = replica_->inbox().find(record_.epoch().parent_cut());
-  if (!held && !rule_holds("serve-only-the-promoted-cut")) {
+  if (!held && (!is_covered || !rule_holds("serve-only-the-promoted-cut"))) {
     held = replica_->inbox().commitment().image;
+  }
+  if (!held && !is_covered) {  // What it has of a first copy.
+    held.emplace().set_lsn(std::to_underlying(disk_.store().head()));
+    held->mutable_source_position()->set_lsn(UINT64_MAX);
   }
   leave_role({});
   if (!held) return give_up_as_lost("the promotion");
@@ -47,28 +60,31 @@ void Shard::promote() {
   *disk_.state().mutable_record() = record_;
   *disk_.state().mutable_image() = *held;
   const Lsn end{held->lsn()};
-  auto serve = [this] {
+  auto serve = [this, is_covered] {
     is_changing_role_ = false;
     if (!stopped_because_.empty()) return;
     if (disk_.state().served_epoch() != epoch()) return settle_soon();
-    if (const Status started = start_primary(true); !started) stop(started.error());
+    if (const Status started = start_primary(is_covered); !started) stop(started.error());
   };
-  auto begin_epoch = [this, end, serve, parent = held->source_position()](Status begun) {
+  auto begin_epoch = [this, end, serve, is_covered,
+                      parent = held->source_position()](Status begun) {
     proto::ShardState& state = disk_.state();
     const std::uint64_t epoch = state.record().epoch().number();
     if (begun) begun = disk_.remove_backlogs();
     // Going back in time changes the volumes outside the journal, so a rejoin must then compare.
-    if (begun && !state.record().epoch().has_back_to()) {
+    if (begun && is_covered && !state.record().epoch().has_back_to()) {
       begun = ship::begin_chain(env_, disk_.backlog_folder(epoch), end, epoch - 1, parent);
     }
     if (!begun) return stop(begun.error());
+    take_volumes_at(Lsn{parent.lsn()});
     state.set_served_epoch(epoch);
     state.set_epoch_begin(std::to_underlying(end));
     state.clear_image();
     state.clear_diverged_epoch();
     disk_.save_state(lifetime_.guard(serve));
   };
-  auto roll_back = [this, begin_epoch] {
+  auto roll_back = [this, begin_epoch, is_covered] {
+    if (!is_covered) return begin_epoch({});
     disk_.history().roll_back(disk_.state().record().epoch().back_to(), begin_epoch);
   };
   disk_.save_state(lifetime_.guard([this, end, roll_back] {
@@ -90,11 +106,15 @@ Status Shard::start_primary(bool is_known_current) {
   auto primary = Primary::start(
       env_, disk_.store(), events_.source(),
       {shard_, disk_.backlog_folder(epoch()), Lsn{disk_.state().epoch_begin()}, is_known_current},
-      {[this] { events_.on_phase(); },
+      {[this] {
+         if (primary_) on_serving();
+       },
        later([this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); }),
        later(on_lost)});
   TRY(primary);
   primary_ = std::move(*primary);
+  primary_->set_terms(terms());
+  if (is_serving()) on_serving();
   primary_->watch_cuts([this](const cut::CompleteCut& cut) { disk_.history().on_complete(cut); });
   return {};
 }
@@ -103,6 +123,7 @@ Status Shard::start_unreplicated() {
   // What changes from now on is not tracked, so the next replicated run must compare.
   TRY(disk_.remove_backlogs());
   primary_ = Primary::start_unreplicated(env_, disk_.store());
+  on_serving();
   return {};
 }
 

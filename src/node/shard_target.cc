@@ -67,9 +67,9 @@ Status Shard::start_replica() {
 
   auto partners = config_.copies_of(shard_, node_.site);
   std::erase(partners, node_.name);
-  auto replica = Replica::start(
-      env_, disk_.store(), terms_of(config_, shard_, state.record().epoch()),
-      partners.empty() ? "" : partners.front(), std::move(stored), std::move(events));
+  auto replica =
+      Replica::start(env_, disk_.store(), terms(), partners.empty() ? "" : partners.front(),
+                     std::move(stored), std::move(events));
   TRY(replica);
   replica_ = std::move(*replica);
   return disk_.history().follow(replica_->inbox());
@@ -88,8 +88,7 @@ Status Shard::fence() {
   if (disk_.state().served_epoch() == 0) return {};
   if (!remains_) return open_remains();
   if (remains_->is_ready() && !salvage_) {
-    salvage_ = std::make_unique<Salvage>(env_, disk_.store(), *remains_,
-                                         terms_of(config_, shard_, record_.epoch()));
+    salvage_ = std::make_unique<Salvage>(env_, disk_.store(), *remains_, terms());
     events_.on_phase();
   }
   return {};

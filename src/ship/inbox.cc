@@ -100,6 +100,7 @@ void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
   durable_.clear_cut();
   durable_end_ = end;
   const std::uint64_t number = progress.cut().name().number();
+  if (progress.has_cut()) last_cut_ = number;
   const bool is_live = progress.has_cut() && progress.epoch() == stored_.record.epoch().number() &&
                        number >= wire::lowest_live_number(stored_.record);
   if (!is_live || (!cuts_.empty() && number <= number_of(cuts_.back()))) return;

@@ -50,6 +50,7 @@ class Inbox {
   // This copy at `cut`, if that is its committed cut or a durable later one.
   std::optional<proto::HeldCut> find(const wire::CutName& cut) const;
   bool is_in_step() const;
+  std::uint64_t last_cut() const { return last_cut_; }  // Durable, though perhaps no longer live.
   // Durable cuts after the one that the applier may reach, oldest first.
   const std::deque<proto::HeldCut>& cuts() const { return cuts_; }
   // Durable cuts that may still be committed, oldest first.
@@ -79,6 +80,7 @@ class Inbox {
   proto::Progress durable_;
   proto::Progress newest_;
   Lsn durable_end_{};
+  std::uint64_t last_cut_ = 0;
   std::deque<proto::HeldCut> cuts_;  // Durable, and live as far as `stored_` says.
   std::unique_ptr<env::Timer> store_timer_;
   Lifetime lifetime_;

@@ -39,9 +39,7 @@ Result<std::vector<Extent>> extents_of(const proto::Changes& changes, const Volu
   for (int i = 0; i < count; ++i) {
     const auto volume = volumes.find(VolumeId{changes.volumes(i)});
     const std::uint64_t offset = changes.offsets(i);
-    if (volume == volumes.end() || offset >= volume->second) {
-      return fail("a list of changes names a place outside the shard's volumes");
-    }
+    if (volume == volumes.end() || offset >= volume->second) continue;
     // A coarsened set may reach past the end.
     extents.push_back(
         {volume->first, offset, std::min(changes.lengths(i), volume->second - offset)});

@@ -25,7 +25,7 @@ struct Terms {
   std::string shard;
   wire::Epoch epoch;
   VolumeSizes volumes;
-  std::uint64_t members = 0;
+  std::optional<proto::Layout> layout;
 };
 
 inline std::string service_of(const std::string& shard) { return "ship/" + shard; }
@@ -44,7 +44,10 @@ inline bool is_exact(const proto::Progress& progress) {
 inline Lsn reach_of(const proto::Progress& progress) {
   return Lsn{std::max(progress.exact().lsn(), progress.newest().lsn())};
 }
-// Refuses extents outside `volumes`.
+// A restore that gives writes up goes on in a later era. No journal leads there from the last.
+inline constexpr unsigned kEraShift = 48;
+inline std::uint64_t era_of(Lsn lsn) { return std::to_underlying(lsn) >> kEraShift; }
+// Leaves out what lies outside `volumes`.
 Result<std::vector<Extent>> extents_of(const proto::Changes& changes, const VolumeSizes& volumes);
 
 proto::Moment moment_of(const env::Clock& clock, Nanos boot_time);

@@ -1,5 +1,8 @@
 #include "ship/receiver.h"
 
+#include <algorithm>
+
+#include "wire/members.h"
 #include "wire/pack.h"
 #include "wire/record.h"
 
@@ -14,19 +17,33 @@ constexpr std::size_t kMaxProgressBytes = 400;
 
 }  // namespace
 
-Status check_hello(const proto::Hello& hello, const Terms& terms) {
-  TRY(wire::check_format("the source's shipping protocol", hello.version(), kVersion));
-  VolumeSizes theirs;
-  for (const proto::Volume& volume : hello.volumes()) theirs[VolumeId{volume.id()}] = volume.size();
-  if (theirs != terms.volumes || hello.members() != terms.members) {
-    return fail("the sites' configs name different shards or volumes: give both the same file");
-  }
-  return {};
-}
-
 Receiver::Receiver(env::Env env, Inbox& inbox, env::Worker& worker, const Terms& terms,
                    Events events)
-    : env_(env), inbox_(inbox), worker_(worker), terms_(terms), events_(std::move(events)) {}
+    : env_(env), inbox_(inbox), worker_(worker), terms_(terms), events_(std::move(events)) {
+  // A coarse extent may reach past a volume's size, as far as its file goes.
+  for (const auto& [id, size] : terms.volumes)
+    bounds_[id] = inbox.store().volume_size(id).value_or(0);
+  if (!terms.layout) return;
+  for (const std::uint32_t id : terms.layout->removed()) bounds_.emplace(VolumeId{id}, UINT64_MAX);
+}
+
+void Receiver::drop_removed_volumes(Batch& batch) const {
+  auto is_removed = [this](const backlog::Piece& piece) {
+    return !terms_.volumes.contains(piece.extent.volume);
+  };
+  if (bounds_.size() == terms_.volumes.size()) return;
+  if (std::ranges::none_of(batch.pieces.list, is_removed)) return;
+  Bytes kept;
+  ByteView rest = batch.data;
+  for (const backlog::Piece& piece : batch.pieces.list) {
+    if (piece.is_zero) continue;
+    if (!is_removed(piece)) kept += rest.substr(0, piece.extent.length);
+    rest.remove_prefix(piece.extent.length);
+  }
+  std::erase_if(batch.pieces.list, is_removed);
+  batch.pieces.data_bytes = kept.size();
+  batch.data = std::move(kept);
+}
 
 void Receiver::on_message(proto::ToTarget message, Bytes body) {
   if (acknowledged_ && message.has_batch()) {
@@ -58,7 +75,7 @@ void Receiver::answer(const proto::DigestRequest& request) {
 }
 
 Status Receiver::take(proto::Batch head, Bytes body) {
-  auto pieces = pieces_of(head, terms_.volumes);
+  auto pieces = pieces_of(head, bounds_);
   TRY(pieces);
   const proto::Progress& after = head.after();
   const bool is_of_epoch =
@@ -79,7 +96,8 @@ Status Receiver::take(proto::Batch head, Bytes body) {
 void Receiver::on_inbox_change() {
   do {
     while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces)) {
-      const Batch& batch = unpacked_.front();
+      Batch& batch = unpacked_.front();
+      drop_removed_volumes(batch);
       inbox_.append(batch.pieces, batch.data, batch.head.after());
       ++appended_;
       events_.on_batch(batch.pieces, batch.data, batch.head);
@@ -143,6 +161,7 @@ void Receiver::acknowledge() {
   ack.set_batches_taken(taken);
   if (inbox_.is_in_step()) *ack.mutable_committed() = *commitment.image;
   ack.set_lowest_live_cut(lowest_live);
+  ack.set_is_outsider(!wire::is_member(commitment.record, terms_.shard));
   ack.set_is_full(is_full());
   *ack.mutable_sent_at() = moment_of(env_.clock, env_.clock.boot());
   ack.set_store_id(inbox_.store().id());

@@ -10,9 +10,6 @@
 
 namespace tidemark::ship {
 
-// Why a target cannot take this source's stream, the epoch apart.
-Status check_hello(const proto::Hello& hello, const Terms& terms);
-
 class Receiver {
  public:
   struct Events {
@@ -42,6 +39,7 @@ class Receiver {
 
   Status take(proto::Batch head, Bytes body);
   void answer(const proto::DigestRequest& request);
+  void drop_removed_volumes(Batch& batch) const;
   void unpack_more();
   void acknowledge();
 
@@ -50,6 +48,7 @@ class Receiver {
   env::Worker& worker_;
   const Terms& terms_;
   Events events_;
+  VolumeSizes bounds_;  // Of what a batch may write.
   std::shared_ptr<Decompressor> decompressor_ = std::make_shared<Decompressor>();
   std::deque<Batch> arrived_;
   std::uint64_t arrived_bytes_ = 0;

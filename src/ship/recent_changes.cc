@@ -18,6 +18,7 @@ void RecentChanges::restart(const proto::Progress& held) {
 void RecentChanges::add(const Pieces& pieces, const proto::Progress& after) {
   // A comparison sends what differs here, which is not all that changed.
   if (!known_from_ || !is_exact(after)) return restart(after);
+  if (era_of(reach_of(after)) != era_of(*known_from_)) return restart(after);
   if (pieces.list.empty()) return;
   Batch& batch = batches_.emplace_back(reach_of(after));
   for (const backlog::Piece& piece : pieces.list) batch.extents.push_back(piece.extent);

@@ -45,7 +45,21 @@ bool comparison_stands(const proto::Comparison& memo, const backlog::Summary& su
          (!memo.has_parent() || (facts.may_list_changes && facts.target.diverged_epoch() != 0));
 }
 
-Result<Plan> make_plan(backlog::Chain& chain, const Facts& facts) {
+// What changed in a volume that has left the store cannot be read any more.
+bool names_only_present_volumes(const backlog::Chain& chain, store::Image& image) {
+  for (std::uint64_t next = 0; next <= UINT32_MAX;) {
+    const auto first = chain.changed({.volume = static_cast<VolumeId>(next)}, 1);
+    if (first.empty()) break;
+    if (!image.next_data({first.front().volume, 0, 0})) return false;
+    next = std::uint64_t{std::to_underlying(first.front().volume)} + 1;
+  }
+  return true;
+}
+
+Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& facts) {
+  if (!names_only_present_volumes(chain, image)) {
+    TRY(chain.reset(facts.applied, {}));
+  }
   const backlog::Summary summary = chain.summary();
   const proto::Progress& target = facts.target;
   auto memo = wire::unpack<proto::Comparison>(summary.memo).value_or(proto::Comparison{});
@@ -150,14 +164,14 @@ void Resume::plan(bool may_list_changes) {
                     .may_list_changes = may_list_changes,
                     .applied = outbox_.flush_limit(),
                     .fresh_round = fresh_round_};
-  outbox_.with_chain(
-      [facts](backlog::Chain& chain, store::Image&) { return make_plan(chain, facts); },
-      lifetime_.guard([this](Result<Plan> plan) {
-        if (!plan) return finish(std::unexpected(plan.error()));
-        if (plan->comparison) return compare(*plan->comparison);
-        target_.set_batches(plan->batches);
-        finish(target_);
-      }));
+  outbox_.with_chain([facts](backlog::Chain& chain,
+                             store::Image& image) { return make_plan(chain, image, facts); },
+                     lifetime_.guard([this](Result<Plan> plan) {
+                       if (!plan) return finish(std::unexpected(plan.error()));
+                       if (plan->comparison) return compare(*plan->comparison);
+                       target_.set_batches(plan->batches);
+                       finish(target_);
+                     }));
 }
 
 void Resume::compare(proto::Comparison comparison) {

@@ -24,6 +24,7 @@ TargetLine::TargetLine(env::Env env, Terms terms, Events events)
               {[this] { greet(); }, [this](const env::Message& message) { on_message(message); },
                [this](const Error& error) {
                  events_.on_close(error);
+                 ++closes_;
                  note_unusable();
                  if (nodes_.size() > 1) try_next_copy(kOtherCopyDelay);
                }}) {}
@@ -69,12 +70,7 @@ void TargetLine::greet() {
   proto::Hello& hello = *message.mutable_hello();
   hello.set_version(kVersion);
   *hello.mutable_epoch() = terms_.epoch;
-  hello.set_members(terms_.members);
-  for (const auto& [id, size] : terms_.volumes) {
-    proto::Volume& volume = *hello.add_volumes();
-    volume.set_id(std::to_underlying(id));
-    volume.set_size(size);
-  }
+  if (terms_.layout) *hello.mutable_layout() = *terms_.layout;
   dialer_.send(wire::pack(message));
   events_.on_dial();
 }
@@ -83,8 +79,14 @@ void TargetLine::on_message(const env::Message& message) {
   auto parsed = wire::unpack<proto::ToSource>(message.head);
   if (!parsed) return hang_up({"the standby sent something that cannot be parsed"});
   if (parsed->has_ack() && !has_chosen_) {
+    // If both were out of reach, it was the link. A change of copy resends a cycle by reference.
+    const bool was_link = std::exchange(closes_, 0) >= nodes_.size();
+    if (was_link && nodes_.size() > 1 && nodes_.back() == last_chosen_) {
+      return try_next_copy(kLookAroundDelay);
+    }
     if (!is_best_copy(parsed->ack())) return try_next_copy(kLookAroundDelay);
     has_chosen_ = true;
+    last_chosen_ = node();
     ranks_.clear();
     brief_refusals_ = 0;
   }

@@ -40,6 +40,8 @@ class TargetLine {
   bool has_chosen_ = false;
   std::map<std::string, int> ranks_;  // Of the copies seen since the last choice.
   int brief_refusals_ = 0;
+  std::string last_chosen_;
+  std::size_t closes_ = 0;  // Since a copy last answered.
   env::Dialer dialer_;
 };
 

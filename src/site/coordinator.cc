@@ -1,7 +1,8 @@
 #include "site/coordinator.h"
 
+#include <algorithm>
+
 #include "base/rules.h"
-#include "site/tally.h"
 #include "wire/record.h"
 
 namespace tidemark::site {
@@ -10,6 +11,7 @@ namespace {
 constexpr Nanos kReadInterval = 500ms;  // Notices a promotion that was interrupted.
 constexpr Nanos kRetryDelay = 50ms;
 constexpr Nanos kIsolationLimit = 3s;
+constexpr Nanos kDismissalLength = 5s;
 
 }  // namespace
 
@@ -51,22 +53,51 @@ void Coordinator::decide_soon() {
   }));
 }
 
+bool Coordinator::hears_from(const std::string& node) const {
+  return std::ranges::any_of(
+      reports_, [&](const auto& entry) { return callers_.peer(entry.first).name == node; });
+}
+
+void Coordinator::dismiss(wire::ShardId shard) {
+  dismissed_until_[shard] = env_.clock.steady() + kDismissalLength;
+  decide_soon();
+}
+
+wire::SiteRecord Coordinator::wanted_record() {
+  wire::SiteRecord next = record_;
+  const wire::Role role = wire::role_of(record_, members_.site);
+  if (role == wire::Role::kDeposed) return next;
+  if (next.members().version() == 0) {
+    for (const std::string& shard : members_.shards) {
+      if (wire::is_member(record_, shard)) add_member(next, wire::shard_id(shard));
+    }
+  }
+  std::erase_if(dismissed_until_,
+                [now = env_.clock.steady()](const auto& entry) { return entry.second <= now; });
+  for (const auto& [shard, until] : dismissed_until_) remove_member(next, shard);
+
+  auto counts = [this](const std::string& shard) {
+    return members_.shards.contains(shard) && !dismissed_until_.contains(wire::shard_id(shard));
+  };
+  Offers offers;
+  for (const auto& [caller, report] : reports_) {
+    if (report.record().epoch().number() != record_.epoch().number()) continue;
+    for (const std::string& shard : report.serving()) {
+      if (role == wire::Role::kSource && counts(shard)) add_member(next, wire::shard_id(shard));
+    }
+    for (const proto::Offer& offer : report.offers()) {
+      if (!counts(offer.shard())) continue;
+      // Of two copies that both think they lead, the one that the source feeds is further on.
+      const proto::Offer*& best = offers[wire::shard_id(offer.shard())];
+      if (best == nullptr || offer.next_cut() > best->next_cut()) best = &offer;
+    }
+  }
+  return role == wire::Role::kTarget ? next_record(std::move(next), offers) : next;
+}
+
 void Coordinator::decide() {
   if (is_busy_ || !stored_) return;
-  wire::SiteRecord next = record_;
-  if (wire::role_of(record_, members_.site) == wire::Role::kTarget) {
-    std::map<std::string, const proto::Offer*> offers;
-    for (const auto& [caller, report] : reports_) {
-      if (report.record().epoch().number() != record_.epoch().number()) continue;
-      for (const proto::Offer& offer : report.offers()) {
-        if (!members_.shards.contains(offer.shard())) continue;
-        // Of two copies that both think they lead, the one that the source feeds is further on.
-        const proto::Offer*& best = offers[offer.shard()];
-        if (best == nullptr || offer.next_cut() > best->next_cut()) best = &offer;
-      }
-    }
-    next = next_record(record_, members_.shards.size(), offers);
-  }
+  const wire::SiteRecord next = wanted_record();
   if (wire::same(next, stored_->record)) return;
 
   is_busy_ = true;

@@ -8,7 +8,7 @@
 #include <set>
 #include <string>
 
-#include "site/site.pb.h"
+#include "site/tally.h"
 #include "wire/callers.h"
 
 namespace tidemark::site {
@@ -19,7 +19,7 @@ inline constexpr const char* kRecordKey = "record";
 struct Members {
   std::string site;
   std::set<std::string> nodes;
-  std::set<std::string> shards;
+  std::set<std::string> shards;  // That the config names. No other becomes a member.
 };
 
 class Coordinator {
@@ -27,6 +27,10 @@ class Coordinator {
   // `on_isolated`: most nodes have not reached this one for a while. It may not destroy this.
   Coordinator(env::Env env, Members members, wire::SiteRecord record, Callback<> on_isolated);
 
+  // Takes a shard out of the members, and keeps it out for a few seconds.
+  void dismiss(wire::ShardId shard);
+
+  bool hears_from(const std::string& node) const;
   // Why etcd could not be used, the last time. Empty if it could.
   const std::string& etcd_problem() const { return etcd_problem_; }
 
@@ -40,6 +44,7 @@ class Coordinator {
   void learn(const wire::SiteRecord& record);
   void decide_soon();
   void decide();
+  wire::SiteRecord wanted_record();
   void read();
   void on_etcd_failure(const Error& error);
   void check_reach();
@@ -50,6 +55,7 @@ class Coordinator {
   wire::SiteRecord record_;
   std::optional<Stored> stored_;  // As far as is known.
   std::map<wire::CallerId, proto::Report> reports_;
+  std::map<wire::ShardId, Nanos> dismissed_until_;
   bool has_read_ = false;  // Until then, this node's record may be stale, and is not announced.
   bool is_busy_ = false;
   bool is_decision_posted_ = false;

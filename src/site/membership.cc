@@ -63,6 +63,15 @@ void Membership::learn(const wire::SiteRecord& record) {
   offers_changed();
 }
 
+bool Membership::knows_to_be_running(const std::string& node) const {
+  return (leader() == node && leader_.has_answered()) ||
+         (coordinator_ && coordinator_->hears_from(node));
+}
+
+void Membership::dismiss(wire::ShardId shard) {
+  if (coordinator_) coordinator_->dismiss(shard);
+}
+
 void Membership::freeze_commits() {
   is_frozen_ = true;
   thaw_timer_->set(kFreezeLength);
@@ -80,9 +89,7 @@ void Membership::offers_changed() {
 void Membership::report() {
   proto::Report report;
   *report.mutable_record() = record_;
-  if (!is_frozen_) {
-    for (proto::Offer& offer : events_.offers()) *report.add_offers() = std::move(offer);
-  }
+  if (!is_frozen_) events_.fill_report(report);
   leader_.send(wire::pack(report));
 }
 

@@ -16,7 +16,7 @@ class Membership {
   struct Events {
     Callback<> on_record;  // record() rose, or is_informed() became true.
     Callback<> on_leader;
-    std::move_only_function<std::vector<proto::Offer>()> offers;
+    Callback<proto::Report&> fill_report;  // With the offers, and the shards that serve.
   };
 
   // `record` is the highest that the node's own disk holds.
@@ -28,10 +28,14 @@ class Membership {
   bool is_informed() const { return is_informed_; }
   const std::string& leader() const { return leader_.node(); }
   std::string problem() const;
+  // It leads, or reports to this node.
+  bool knows_to_be_running(const std::string& node) const;
 
   // A record from elsewhere than the leader: from an operator, or from the other site.
   void learn(const wire::SiteRecord& record);
   void offers_changed();
+  // Takes a shard out of the site's cuts, if this node leads.
+  void dismiss(wire::ShardId shard);
   // For a few seconds, or until a new epoch, the node offers no cut and takes no commit.
   void freeze_commits();
 

@@ -9,33 +9,59 @@
 namespace tidemark::site {
 namespace {
 
-using Offers = std::map<std::string, const proto::Offer*>;
+constexpr std::uint64_t kJoinPatienceCuts = 16;
 
 auto first_from(const proto::Offer& offer, std::uint64_t number) {
   return std::ranges::lower_bound(offer.cuts(), number, {}, &wire::CutName::number);
 }
 
-bool is_offered_by_all(const wire::CutName& cut, const Offers& offers) {
-  return std::ranges::all_of(offers, [&](const auto& entry) {
-    const auto held = first_from(*entry.second, cut.number());
-    if (held == entry.second->cuts().end() || held->number() != cut.number()) return false;
-    return wire::cut_of(*held) == wire::cut_of(cut) || !rule_holds("commit-by-identity");
-  });
+bool holds(const proto::Offer& offer, const wire::CutName& cut) {
+  const auto held = first_from(offer, cut.number());
+  if (held == offer.cuts().end() || held->number() != cut.number()) return false;
+  return wire::cut_of(*held) == wire::cut_of(cut) || !rule_holds("commit-by-identity");
+}
+
+const wire::CutName* newest_common_cut(const Offers& offers, std::uint64_t lowest) {
+  const auto& candidates = offers.begin()->second->cuts();
+  for (auto cut = candidates.rbegin(); cut != candidates.rend() && cut->number() >= lowest; ++cut) {
+    auto offers_it = [&](const auto& entry) { return holds(*entry.second, *cut); };
+    if (std::ranges::all_of(offers, offers_it)) return &*cut;
+  }
+  return nullptr;
+}
+
+// Null while it is better to wait.
+const wire::CutName* cut_with_newcomers(const wire::CutName& newest, Offers offers,
+                                        const Offers& others, std::uint64_t lowest) {
+  for (const auto& [shard, offer] : others) {
+    const bool is_close = offer->last_cut() > 0 && offer->next_cut() <= newest.number() &&
+                          newest.number() <= offer->last_cut() + kJoinPatienceCuts;
+    if (is_close) offers[shard] = offer;
+  }
+  return newest_common_cut(offers, lowest);
 }
 
 }  // namespace
 
-wire::SiteRecord next_record(wire::SiteRecord record, std::size_t members, const Offers& offers) {
+wire::SiteRecord next_record(wire::SiteRecord record, const Offers& all) {
   const std::uint64_t lowest = rule_holds("floor-voids-reports") ? wire::lowest_live_number(record)
                                                                  : record.committed().number() + 1;
-  if (offers.size() == members && members > 0) {
-    const auto& candidates = offers.begin()->second->cuts();
-    for (auto cut = candidates.rbegin(); cut != candidates.rend() && cut->number() >= lowest;
-         ++cut) {
-      if (!is_offered_by_all(*cut, offers)) continue;
-      *record.mutable_committed() = *cut;
-      return record;
+  const std::size_t members = record.members().shards_size();
+  Offers offers;
+  Offers others;
+  for (const auto& [shard, offer] : all) {
+    (wire::is_member(record, offer->shard()) ? offers : others)[shard] = offer;
+  }
+  const wire::CutName* cut =
+      offers.size() == members && members > 0 ? newest_common_cut(offers, lowest) : nullptr;
+  if (cut != nullptr) {
+    if (!others.empty()) cut = cut_with_newcomers(*cut, offers, others, lowest);
+    if (cut == nullptr) return record;
+    *record.mutable_committed() = *cut;
+    for (const auto& [shard, offer] : others) {
+      if (holds(*offer, *cut) || !rule_holds("join-with-a-held-cut")) add_member(record, shard);
     }
+    return record;
   }
 
   std::uint64_t floor = lowest;
@@ -47,7 +73,7 @@ wire::SiteRecord next_record(wire::SiteRecord record, std::size_t members, const
     if (holds_one && held->number() == lowest) ++holding_lowest;
   }
   // All hold that number and it was not committed, so two leaders gave it to different cuts.
-  if (holding_lowest == members) floor = lowest + 1;
+  if (holding_lowest == members && members > 0) floor = lowest + 1;
   if (floor > wire::lowest_live_number(record) && rule_holds("raise-the-floor")) {
     record.set_floor(floor);
   }

@@ -2,15 +2,19 @@
 #pragma once
 
 #include <map>
-#include <string>
 
 #include "site/site.pb.h"
+#include "wire/members.h"
 
 namespace tidemark::site {
 
-// `record`, advanced to the newest cut that all `members` shards offer. If there is none yet, its
-// floor rises past the cuts that some shard can no longer offer, so the others may fold them.
-wire::SiteRecord next_record(wire::SiteRecord record, std::size_t members,
-                             const std::map<std::string, const proto::Offer*>& offers);
+using Offers = std::map<wire::ShardId, const proto::Offer*>;
+
+// `record`, advanced to the newest cut that all its members offer. If there is none yet, its floor
+// rises past the cuts that some member can no longer offer, so the others may fold them.
+//
+// Other shards that offer that cut become members. One that has nearly caught up is waited for,
+// but only for a few cuts: else it might always be a moment late.
+wire::SiteRecord next_record(wire::SiteRecord record, const Offers& offers);
 
 }  // namespace tidemark::site

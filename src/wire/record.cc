@@ -14,6 +14,17 @@ auto stage(const SiteRecord& record) {
   return std::pair(record.epoch().number(), !record.deposed());
 }
 
+// A cut and its members go together. Two leaders may give one version to different members.
+std::strong_ordering compare_commits(const SiteRecord& a, const SiteRecord& b) {
+  const auto order = std::pair(a.committed().number(), a.members().version()) <=>
+                     std::pair(b.committed().number(), b.members().version());
+  if (std::is_neq(order)) return order;
+  const auto& ours = a.members().shards();
+  const auto& theirs = b.members().shards();
+  return std::lexicographical_compare_three_way(ours.begin(), ours.end(), theirs.begin(),
+                                                theirs.end());
+}
+
 }  // namespace
 
 Role role_of(const SiteRecord& record, const std::string& site) {
@@ -52,16 +63,18 @@ bool raise(SiteRecord& record, const SiteRecord& other) {
     record = other;
     return true;
   }
-  const bool later_cut = other.committed().number() > record.committed().number();
+  const bool later_cut = std::is_gt(compare_commits(other, record));
   const bool higher_floor = other.floor() > record.floor();
-  if (later_cut) *record.mutable_committed() = other.committed();
+  if (later_cut) {
+    *record.mutable_committed() = other.committed();
+    *record.mutable_members() = other.members();
+  }
   if (higher_floor) record.set_floor(other.floor());
   return later_cut || higher_floor;
 }
 
 bool same(const SiteRecord& a, const SiteRecord& b) {
-  return stage(a) == stage(b) && a.committed().number() == b.committed().number() &&
-         a.floor() == b.floor();
+  return stage(a) == stage(b) && std::is_eq(compare_commits(a, b)) && a.floor() == b.floor();
 }
 
 std::uint64_t lowest_live_number(const SiteRecord& record) {

@@ -82,13 +82,16 @@ TEST(CutRules, ARestartedLeaderStartsAnotherTerm) {
   EXPECT_NE(site.history.reports.back().cut.id.term, first);
 }
 
-// same-members
-TEST(CutRules, NoCutCompletesBesideAShardThatTheLeaderDoesNotCount) {
+TEST(CutRules, AShardThatIsNotWaitedForTakesPartWhileItIsThere) {
   Site site(3);
-  site.nodes[2].options.shards.emplace_back("s3");
-  site.restart(site.nodes[2]);
-  site.set_leader("n0");
-  EXPECT_EQ(site.whole_cuts_during(1s), 0);
+  site.start_load({});
+  for (Site::Node& node : site.nodes) node.cuts->wait_for({"s0", "s1"});
+  EXPECT_GE(site.whole_cuts_during(1s), 10);
+  site.nodes[2].machine.kill();
+  const std::size_t before = site.history.numbers("s0").size();
+  site.world.run_for(2s);
+  EXPECT_GE(site.history.numbers("s0").size(), before + 10);
+  site.expect_right();
 }
 
 // number-above-seen

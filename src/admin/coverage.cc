@@ -1,0 +1,95 @@
+#include "admin/coverage.h"
+
+#include <algorithm>
+
+#include "admin/site_status.h"
+#include "base/rules.h"
+#include "wire/members.h"
+
+namespace tidemark::admin {
+
+std::set<std::string> volumes_of(const config::Config& config,
+                                 const std::vector<std::string>& shards) {
+  std::set<std::string> volumes;
+  for (const std::string& shard : shards) {
+    for (const config::Volume& volume : config.shards.at(shard).volumes)
+      volumes.insert(volume.name);
+  }
+  return volumes;
+}
+
+std::vector<std::string> databases_with(const config::Config& config,
+                                        const std::set<std::string>& volumes) {
+  std::set<std::string> databases;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (volumes.contains(volume.name)) databases.insert(volume.database);
+    }
+  }
+  return {databases.begin(), databases.end()};
+}
+
+std::vector<std::string> whole_databases(const config::Config& config,
+                                         const std::set<std::string>& volumes) {
+  if (volumes.empty() || !rule_holds("never-part-a-database"))
+    return {volumes.begin(), volumes.end()};
+  const std::vector<std::string> databases = databases_with(config, volumes);
+  std::vector<std::string> whole;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (std::ranges::binary_search(databases, volume.database)) whole.push_back(volume.name);
+    }
+  }
+  std::ranges::sort(whole);
+  return whole;
+}
+
+Coverage coverage_of(const config::Config& config, const wire::SiteRecord& record,
+                     const std::vector<const proto::ShardStatus*>& shards) {
+  std::set<std::string> outside;
+  std::set<std::string> unprotected;
+  std::set<std::string> withheld;
+  std::set<std::string> pending;
+  for (const proto::ShardStatus* shard : shards) {
+    if (shard->is_outsider()) outside.insert(shard->name());
+    unprotected.insert(shard->incomplete_volumes().begin(), shard->incomplete_volumes().end());
+    withheld.insert(shard->withheld_volumes().begin(), shard->withheld_volumes().end());
+    pending.insert(shard->pending_volumes().begin(), shard->pending_volumes().end());
+  }
+  std::set<std::uint64_t> unknown(record.members().shards().begin(),
+                                  record.members().shards().end());
+  for (const auto& [name, shard] : config.shards) {
+    unknown.erase(std::to_underlying(wire::shard_id(name)));
+    if (!wire::is_member(record, name)) outside.insert(name);
+  }
+  Coverage coverage{.outside_shards = {outside.begin(), outside.end()},
+                    .unknown_members = {unknown.begin(), unknown.end()},
+                    .withheld_volumes = {withheld.begin(), withheld.end()},
+                    .pending_volumes = {pending.begin(), pending.end()}};
+  unprotected.merge(volumes_of(config, coverage.outside_shards));
+  coverage.unprotected_volumes = whole_databases(config, unprotected);
+  return coverage;
+}
+
+std::vector<std::string> Coverage::problems(bool is_source) const {
+  std::vector<std::string> lines;
+  auto say = [&](const std::vector<std::string>& who, std::string_view what) {
+    if (!who.empty()) lines.push_back(fmt::format("{}: {}", name_a_few(who), what));
+  };
+  say(outside_shards,
+      "is detached or new, and joins the cuts once its node runs and has caught up");
+  say(unprotected_volumes,
+      "is not protected: the standby's image lacks all or part of its database");
+  say(withheld_volumes, "is withheld, as a promoted cut lacked it: see `tidemark attach`");
+  say(pending_volumes, is_source ? "is not served as configured: run `tidemark reload`"
+                                 : "is not protected as configured: the image is older than that");
+  if (!unknown_members.empty()) {
+    lines.push_back(
+        fmt::format("the cuts cover {} shards that this config lacks: use the nodes' "
+                    "file, or remove them with `tidemark reload --yes`",
+                    unknown_members.size()));
+  }
+  return lines;
+}
+
+}  // namespace tidemark::admin

@@ -1,0 +1,39 @@
+// Which volumes a site's cuts do not cover. A database is covered whole or not at all.
+#pragma once
+
+#include <set>
+#include <string>
+#include <vector>
+
+#include "admin/admin.pb.h"
+#include "config/config.h"
+
+namespace tidemark::admin {
+
+// Ends the name of the read-only export of a withheld volume.
+inline constexpr std::string_view kStaleSuffix = "@stale";
+
+struct Coverage {
+  std::vector<std::string> outside_shards;     // Detached, or new and not yet joined.
+  std::vector<std::uint64_t> unknown_members;  // Cuts wait for these, which the config lacks.
+  // A promotion would withhold these. They are whole databases.
+  std::vector<std::string> unprotected_volumes;
+  std::vector<std::string> withheld_volumes;  // Since an earlier promotion.
+  std::vector<std::string> pending_volumes;   // Not yet as large as the config says, or not there.
+
+  std::vector<std::string> problems(bool is_source) const;
+};
+
+// `shards` is all that the site's nodes said of theirs.
+Coverage coverage_of(const config::Config& config, const wire::SiteRecord& record,
+                     const std::vector<const proto::ShardStatus*>& shards);
+
+std::set<std::string> volumes_of(const config::Config& config,
+                                 const std::vector<std::string>& shards);
+// The databases that have any of these volumes, and all the volumes of those.
+std::vector<std::string> databases_with(const config::Config& config,
+                                        const std::set<std::string>& volumes);
+std::vector<std::string> whole_databases(const config::Config& config,
+                                         const std::set<std::string>& volumes);
+
+}  // namespace tidemark::admin

@@ -1,0 +1,42 @@
+// Where an operator's longer errands run: they ask both sites and wait, as plain blocking code.
+#pragma once
+
+#include <functional>
+
+#include "admin/site_status.h"
+
+namespace tidemark::admin {
+
+class Desk {
+ public:
+  // Calls its argument with a callback, and runs the loop until that has been called.
+  using Await = std::function<void(const std::function<void(std::function<void()>)>&)>;
+
+  Desk(env::Env env, const config::Config& config, Await await,
+       std::function<void(const std::string&)> say);
+
+  const config::Config& config() const { return config_; }
+  Nanos now() const { return env_.clock.steady(); }
+  void say(const std::string& line) const { say_(line); }
+  void sleep(Nanos time);
+
+  Answers ask(const std::string& site);
+  SiteStatus look(const std::string& site) { return summarize(config_, site, ask(site)); }
+  // By the highest epoch that either site knows.
+  std::string find_source();
+  // Each fails if a node refuses.
+  Result<Answers> order(const std::string& site, const proto::Request& request);
+  Result<Answers> order_node(const std::string& node, const proto::Request& request);
+
+ private:
+  Survey& survey_of(const std::string& site);
+  Result<Answers> order(Survey& survey, const proto::Request& request);
+
+  env::Env env_;
+  const config::Config& config_;
+  Await await_;
+  std::function<void(const std::string&)> say_;
+  std::map<std::string, Survey> surveys_;
+};
+
+}  // namespace tidemark::admin

@@ -1,0 +1,144 @@
+#include "admin/detachment.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "admin/orders.h"
+#include "config/quantity.h"
+#include "wire/members.h"
+
+namespace tidemark::admin {
+namespace {
+
+constexpr Nanos kPatience = 10s;
+constexpr Nanos kPollInterval = 50ms;
+
+bool has(const std::vector<std::string>& names, const std::string& name) {
+  return std::ranges::count(names, name) > 0;
+}
+
+void say_what_leaves(Desk& desk, const std::vector<std::string>& shards) {
+  const config::Config& config = desk.config();
+  const std::set<std::string> volumes = volumes_of(config, shards);
+  desk.say(fmt::format("Detaching {} takes these databases out of the group: {}.",
+                       fmt::join(shards, ", "), fmt::join(databases_with(config, volumes), ", ")));
+  std::set<std::string> partners;
+  for (const std::string& volume : whole_databases(config, volumes)) {
+    if (!volumes.contains(volume)) partners.insert(volume);
+  }
+  desk.say(
+      "A promotion will withhold them until the shards are back and have caught up. The "
+      "standby keeps its last image of the shards.");
+  if (partners.empty()) return;
+  desk.say(
+      fmt::format("Those databases also have volumes on other shards, which move on, so the "
+                  "standby will have no matching image of: {}.",
+                  fmt::join(databases_with(config, partners), ", ")));
+}
+
+}  // namespace
+
+Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint64_t>& shard_ids) {
+  proto::Request order;
+  order.mutable_detach()->mutable_ids()->Assign(shard_ids.begin(), shard_ids.end());
+  for (const Nanos deadline = desk.now() + kPatience;; desk.sleep(kPollInterval)) {
+    const auto answers = desk.order(site, order);
+    TRY(answers);
+    const wire::Members& members = answers->highest.members();
+    const bool is_done =
+        members.version() != 0 &&
+        std::ranges::find_first_of(members.shards(), shard_ids) == members.shards().end();
+    if (is_done && !answers->nodes.empty()) return {};
+    if (answers->nodes.empty() || desk.now() > deadline) {
+      return fail("site {} has not recorded the change. Mend what follows and run this again:{}",
+                  site, causes_of(summarize(desk.config(), site, *answers)));
+    }
+  }
+}
+
+Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
+  const config::Config& config = desk.config();
+  const SiteStatus source = desk.look(desk.find_source());
+  const SiteStatus target = desk.look(config.other_site(source.site));
+  // After a disaster it lets a standby that has lost a shard be promoted without it.
+  const bool has_source = source.state != State::kUnreachable;
+  if (!has_source && (shards.empty() || target.state == State::kUnreachable)) {
+    return fail("no node of site {}, the source, answers{}", source.site, causes_of(source));
+  }
+  const std::vector<std::string>& away =
+      has_source ? source.absent_shards : target.shards_without_image;
+  auto is_out = [&](const std::string& shard) {
+    return has(target.coverage.outside_shards, shard) &&
+           (!has_source || has(source.coverage.outside_shards, shard));
+  };
+  if (shards.empty()) std::ranges::remove_copy_if(away, std::back_inserter(shards), is_out);
+  std::vector<std::uint64_t> ids;
+  for (const std::string& shard : shards) {
+    if (!config.shards.contains(shard))
+      return fail("the config has no shard {}", config::quote(shard));
+    if (!has(away, shard) && !is_out(shard)) {
+      return fail(
+          "shard {} is not away, so it would join again at once. To remove it, see `tidemark "
+          "reload`",
+          shard);
+    }
+    ids.push_back(std::to_underlying(wire::shard_id(shard)));
+  }
+  if (shards.empty()) {
+    desk.say("No shard that is away holds the recovery point back.");
+    return {};
+  }
+  if (std::ranges::all_of(config.shards, [&](const auto& entry) {
+        return has(shards, entry.first) || has(target.coverage.outside_shards, entry.first);
+      })) {
+    return fail("no shard would be left in the group");
+  }
+  say_what_leaves(desk, shards);
+  if (!is_confirmed) return fail("nothing was changed: add --yes to detach");
+  if (has_source) TRY(dismiss(desk, source.site, ids));
+  if (target.role == wire::Role::kTarget) TRY(dismiss(desk, target.site, ids));
+  desk.say(fmt::format("The group goes on without {}.", fmt::join(shards, ", ")));
+  return {};
+}
+
+Status attach(Desk& desk, const std::string& site, const std::vector<std::string>& databases,
+              bool is_confirmed) {
+  const config::Config& config = desk.config();
+  const SiteStatus status = desk.look(site);
+  if (status.state == State::kUnreachable)
+    return fail("no node of site {} answers{}", site, causes_of(status));
+  if (status.role != wire::Role::kSource) return fail("site {} is not the source", site);
+  std::set<std::string> volumes;
+  for (const std::string& volume : status.coverage.withheld_volumes) {
+    const std::vector<std::string> its = databases_with(config, {volume});
+    if (!its.empty() && (databases.empty() || has(databases, its.front()))) volumes.insert(volume);
+  }
+  const std::vector<std::string> found = databases_with(config, volumes);
+  for (const std::string& database : databases) {
+    if (!has(found, database)) return fail("no database {} is withheld", config::quote(database));
+  }
+  if (found.empty()) {
+    desk.say("No database is withheld.");
+    return {};
+  }
+  desk.say(
+      fmt::format("These databases will take writes as they are: {}.", fmt::join(found, ", ")));
+  desk.say("Their volumes may be old or incomplete, and may not match each other.");
+  if (!is_confirmed) return fail("nothing was changed: add --yes to attach");
+  proto::Request order;
+  order.mutable_attach()->mutable_names()->Assign(volumes.begin(), volumes.end());
+  const auto answers = desk.order(site, order);
+  TRY(answers);
+  const SiteStatus after = summarize(config, site, *answers);
+  if (!answers->silent.empty() ||
+      std::ranges::find_first_of(after.coverage.withheld_volumes, volumes) !=
+          after.coverage.withheld_volumes.end()) {
+    return fail("some may still be withheld. Mend what follows and run this again:{}",
+                causes_of(after));
+  }
+  desk.say("They take writes.");
+  return {};
+}
+
+}  // namespace tidemark::admin

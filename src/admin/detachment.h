@@ -1,0 +1,19 @@
+// Takes shards that are away out of the cuts, and serves what a promotion then had to withhold.
+// Each can be interrupted and run again. Without `is_confirmed` they only say what they would do.
+#pragma once
+
+#include "admin/desk.h"
+
+namespace tidemark::admin {
+
+// No `shards`: all that hold the recovery point back.
+Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed);
+
+// No `databases`: all that `site`, a source, withholds.
+Status attach(Desk& desk, const std::string& site, const std::vector<std::string>& databases,
+              bool is_confirmed);
+
+// Returns once the site's record has none of these shards as a member.
+Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint64_t>& shard_ids);
+
+}  // namespace tidemark::admin

@@ -1,0 +1,172 @@
+#include "admin/reload.h"
+
+#include <algorithm>
+
+#include "admin/detachment.h"
+#include "admin/orders.h"
+#include "config/change.h"
+#include "wire/members.h"
+
+namespace tidemark::admin {
+namespace {
+
+constexpr Nanos kPatience = 60s;
+constexpr Nanos kPollInterval = 20ms;
+
+bool is_led(const Answers& answers) {
+  return std::ranges::all_of(answers.nodes,
+                             [](const auto& entry) { return entry.second.problem().empty(); });
+}
+
+class Reload {
+ public:
+  Reload(Desk& desk, bool may_remove)
+      : desk_(desk),
+        config_(desk.config()),
+        source_(desk.find_source()),
+        target_(config_.other_site(source_)) {
+    order_.mutable_reload()->set_config_digest(config::shape_digest(config_));
+    order_.mutable_reload()->set_may_remove(may_remove);
+  }
+
+  Status run(bool is_dry_run) {
+    for (const std::string& site : {source_, target_}) TRY(inspect(site));
+    for (const std::string& line : additions_) desk_.say("Will " + line + ".");
+    for (const std::string& line : removals_) desk_.say("Will " + line + ".");
+    if (!removals_.empty())
+      desk_.say("What is removed is no longer served or protected. No file is deleted.");
+    if (is_dry_run) return {};
+    if (!removals_.empty() && !order_.reload().may_remove()) {
+      return fail("nothing was changed: add --yes to remove");
+    }
+    if (removes_volumes_) TRY(await_commit());
+    // The standby takes only volumes that its config has.
+    for (const std::string& site :
+         removes_volumes_ ? std::array{source_, target_} : std::array{target_, source_}) {
+      for (const std::string& node : behind_[site]) {
+        TRY(dismiss_removed_shards());
+        TRY(reload_node(site, node));
+      }
+    }
+    TRY(dismiss_removed_shards());
+    if (!silent_.empty()) {
+      desk_.say(fmt::format("{} did not answer, and will read the file when started.",
+                            name_a_few(silent_)));
+    }
+    desk_.say("Every running node has the new config.");
+    return {};
+  }
+
+ private:
+  Status inspect(const std::string& site) {
+    TRY(await(site, "have a leader and its etcd", is_led));
+    proto::Request rehearsal = order_;
+    rehearsal.mutable_reload()->set_is_dry_run(true);
+    const auto answers = desk_.order(site, rehearsal);
+    if (!answers) return fail("nothing was changed: {}", answers.error().message);
+    if (answers->nodes.empty()) {
+      desk_.say(fmt::format("No node of site {} answers. Run this again when they do.", site));
+    }
+    for (const auto& [node, reason] : answers->silent) silent_.push_back(node);
+    for (const auto& [node, answer] : answers->nodes) {
+      if (!answer.changes().is_needed()) continue;
+      behind_[site].push_back(node);
+      additions_.insert(answer.changes().additions().begin(), answer.changes().additions().end());
+      removals_.insert(answer.changes().removals().begin(), answer.changes().removals().end());
+      removes_volumes_ |= answer.changes().removes_volumes();
+    }
+    if (!summarize(config_, site, *answers).coverage.unknown_members.empty()) {
+      removals_.insert("take the shards that this config lacks out of the cuts");
+      dismissing_.insert(site);
+    }
+    return site == target_ ? check_copies(desk_.ask(site)) : Status{};
+  }
+
+  // Adding or removing a standby node moves second copies, which then start empty.
+  Status check_copies(const Answers& answers) const {
+    std::map<std::string, bool> keeps_good_copy;
+    for (const auto& [node, answer] : answers.nodes) {
+      for (const proto::ShardStatus& shard : answer.shards()) {
+        if (!shard.is_in_step() || !config_.shards.contains(shard.name())) continue;
+        const auto holders = config_.copies_of(config_.shards.at(shard.name()), target_);
+        keeps_good_copy[shard.name()] |= std::ranges::count(holders, node) > 0;
+      }
+    }
+    for (const auto& [shard, keeps] : keeps_good_copy) {
+      if (keeps) continue;
+      return fail(
+          "nothing was changed: the new config leaves shard {} on no standby node that has "
+          "its image. Keep one of its copies where it is",
+          shard);
+    }
+    return {};
+  }
+
+  // An older cut may need what is about to be removed.
+  Status await_commit() {
+    const Nanos closed_at = desk_.now();
+    return await(source_, "commit the last writes to what is removed", [&](const Answers& answers) {
+      const auto lag = summarize(config_, source_, answers).lag;
+      return !config_.replicate ||
+             (lag && *lag < desk_.now() - closed_at - (answers.answered_at - answers.asked_at));
+    });
+  }
+
+  Status dismiss_removed_shards() {
+    for (const std::string& site : dismissing_) {
+      const std::vector<std::uint64_t> ids = desk_.look(site).coverage.unknown_members;
+      if (!ids.empty()) TRY(dismiss(desk_, site, ids));
+    }
+    return {};
+  }
+
+  Status reload_node(const std::string& site, const std::string& node) {
+    const SiteStatus before = desk_.look(site);
+    const auto accepted = desk_.order_node(node, order_);
+    TRY(accepted);
+    desk_.say(fmt::format("Reloading {}.", node));
+    return await(site, "recover from the reload of " + node, [&](const Answers& answers) {
+      const auto answer = answers.nodes.find(node);
+      if (answer == answers.nodes.end() || answer->second.is_reloading()) return false;
+      const SiteStatus status = summarize(config_, site, answers);
+      auto is_starting = [](const proto::ShardStatus& shard) {
+        return shard.phase() == proto::ShardStatus::STARTING;
+      };
+      return std::ranges::none_of(answer->second.shards(), is_starting) &&
+             std::ranges::all_of(
+                 answers.nodes, [](const auto& entry) { return entry.second.problem().empty(); }) &&
+             status.is_promotable >= before.is_promotable && status.is_serving >= before.is_serving;
+    });
+  }
+
+  Status await(const std::string& site, const std::string& what,
+               const std::function<bool(const Answers&)>& is_done) {
+    for (const Nanos deadline = desk_.now() + kPatience;; desk_.sleep(kPollInterval)) {
+      const Answers answers = desk_.ask(site);
+      if (is_done(answers)) return {};
+      if (desk_.now() < deadline) continue;
+      return fail("site {} does not {}. Mend what follows and run this again:{}", site, what,
+                  causes_of(summarize(config_, site, answers)));
+    }
+  }
+
+  Desk& desk_;
+  const config::Config& config_;
+  std::string source_;
+  std::string target_;
+  proto::Request order_;
+  std::map<std::string, std::vector<std::string>> behind_;  // The nodes to reload, by site.
+  std::vector<std::string> silent_;
+  std::set<std::string> additions_;
+  std::set<std::string> removals_;
+  std::set<std::string> dismissing_;  // Sites.
+  bool removes_volumes_ = false;
+};
+
+}  // namespace
+
+Status reload(Desk& desk, bool may_remove, bool is_dry_run) {
+  return Reload(desk, may_remove).run(is_dry_run);
+}
+
+}  // namespace tidemark::admin

@@ -1,0 +1,53 @@
+// Runs a node, and replaces it by a new one when the config changes. That is a clean stop and a
+// start, as in a rolling restart, except that clients stay connected and their requests wait.
+// Loop thread only.
+#pragma once
+
+#include "node/node.h"
+#include "node/switchboard.h"
+
+namespace tidemark::node {
+
+class Host : public nbd::Catalog {
+ public:
+  struct File {
+    config::Config config;
+    std::string text;  // A reload has nothing to do while this stays the same.
+  };
+
+  // It overwrites `config`, which came from `text` and must outlive it. Blocks.
+  Host(env::Env env, config::Config& config, std::string text, std::string name,
+       std::function<Result<File>()> read_file);
+
+  Node& node() const { return *node_; }
+  // As for an operator's order that allows no removal. The outcome goes to the log.
+  void reload();
+  // For what else holds on to the config: the first runs before it changes, the second after.
+  void around_change(Callback<> before, Callback<> after);
+  void shut_down(Callback<> done);
+
+  std::vector<std::string> names() const override { return node_->names(); }
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
+
+ private:
+  void start_node();
+  Result<admin::proto::Changes> reload(const admin::proto::Reload& order);
+  Status check_homes(const config::Config& next, admin::proto::Changes& changes) const;
+  Status make_room(const config::Config& next, bool is_dry_run) const;
+  void replace_node(File file);
+
+  env::Env env_;
+  config::Config& config_;
+  std::string text_;
+  std::string name_;
+  std::function<Result<File>()> read_file_;
+  std::unique_ptr<Node> node_;
+  Switchboard switchboard_;
+  Callback<> before_change_ = [] {};
+  Callback<> after_change_ = [] {};
+  bool is_ending_ = false;
+  Callback<> on_stopped_;  // If it was told to stop during a reload.
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::node

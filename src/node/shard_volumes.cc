@@ -1,0 +1,238 @@
+// How a shard's volumes are added, grown, removed and withheld; see ship/layout.h.
+#include <algorithm>
+#include <cerrno>
+
+#include "base/rules.h"
+#include "node/exports.h"
+#include "node/shard.h"
+#include "wire/members.h"
+
+namespace tidemark::node {
+namespace {
+
+using ship::proto::Layout;
+using ship::proto::Volume;
+
+constexpr std::uint64_t kCopyBacklogBytes = 8 * kMiB;
+
+Layout first_layout(const config::Shard& shard) {
+  Layout layout;
+  for (const config::Volume& configured : shard.volumes) {
+    Volume& volume = *layout.add_volumes();
+    volume.set_name(configured.name);
+    volume.add_sizes()->set_bytes(configured.size);
+    volume.set_whole_from(0);
+  }
+  return layout;
+}
+
+const config::Volume* configured_as(const config::Shard& shard, const std::string& name) {
+  const auto found = std::ranges::find(shard.volumes, name, &config::Volume::name);
+  return found == shard.volumes.end() ? nullptr : &*found;
+}
+
+// Moves the volumes that `shard` does not name to the removed ones, and no others stay there.
+Layout without_removed(const Layout& layout, const config::Shard& shard) {
+  Layout kept;
+  std::set<std::uint32_t> removed(layout.removed().begin(), layout.removed().end());
+  for (const Volume& volume : layout.volumes()) {
+    if (configured_as(shard, volume.name()) != nullptr) {
+      *kept.add_volumes() = volume;
+    } else {
+      removed.insert(std::to_underlying(volume_id(volume.name())));
+    }
+  }
+  for (const config::Volume& volume : shard.volumes) {
+    removed.erase(std::to_underlying(volume_id(volume.name)));
+  }
+  kept.mutable_removed()->Assign(removed.begin(), removed.end());
+  return kept;
+}
+
+Volume& entry_of(Layout& layout, const std::string& name) {
+  for (Volume& volume : *layout.mutable_volumes()) {
+    if (volume.name() == name) return volume;
+  }
+  layout.add_volumes()->set_name(name);
+  return *layout.mutable_volumes()->rbegin();
+}
+
+}  // namespace
+
+Layout Shard::layout() const {
+  return disk_.state().has_layout() ? disk_.state().layout() : first_layout(shard_);
+}
+
+ship::Terms Shard::terms() const {
+  return ship::terms_of(shard_.name, disk_.state().record().epoch(), layout());
+}
+
+// Every run begins with a note in the journal, so its cuts lie past the present head.
+bool Shard::follow_configured_volumes() {
+  proto::ShardState& state = disk_.state();
+  Layout next = without_removed(layout(), shard_);
+  for (const config::Volume& configured : shard_.volumes) {
+    Volume& volume = entry_of(next, configured.name);
+    const std::uint64_t size = ship::size_of(volume);
+    if (size >= configured.size) continue;
+    if (size == 0) {
+      state.mutable_copied()->erase(configured.name);
+      state.mutable_unzeroed()->erase(configured.name);
+    } else {
+      state.mutable_unzeroed()->insert({configured.name, size});
+    }
+    Volume::Size& step = *volume.add_sizes();
+    step.set_from(std::to_underlying(disk_.store().head()) + 1);
+    step.set_bytes(configured.size);
+  }
+  if (state.has_layout() && ship::same(next, state.layout())) return false;
+  *state.mutable_layout() = std::move(next);
+  return true;
+}
+
+void Shard::take_volumes_at(Lsn source_lsn) {
+  proto::ShardState& state = disk_.state();
+  const wire::Epoch& epoch = state.record().epoch();
+  Layout next = without_removed(ship::layout_at(layout(), source_lsn), shard_);
+  const bool is_stale = !wire::began_with(epoch, shard_.name) && state.has_layout();
+  for (Volume& volume : *next.mutable_volumes()) {
+    const bool is_named = std::ranges::count(epoch.withheld(), volume.name()) > 0;
+    if ((is_stale || is_named || !volume.has_whole_from()) &&
+        rule_holds("withhold-stale-volumes")) {
+      volume.set_is_withheld(true);
+    }
+  }
+  *state.mutable_layout() = std::move(next);
+  state.clear_copied();
+  state.clear_unzeroed();
+}
+
+Status Shard::take_layout(const Layout& theirs) {
+  for (const Volume& volume : theirs.volumes()) {
+    const config::Volume* configured = configured_as(shard_, volume.name());
+    if (configured != nullptr && configured->size >= ship::size_of(volume)) continue;
+    return fail(
+        "the sites' configs differ, as that of {} lacks volume {} at its present size: "
+        "give both the same file, and run `tidemark reload`",
+        node_.name, volume.name());
+  }
+  const bool is_as_assumed = ship::same(theirs, layout());
+  *disk_.state().mutable_layout() = theirs;
+  if (is_as_assumed) return {};  // If it was not stored yet, it is with the first image.
+  leave_role({});
+  change_role();
+  return std::unexpected(Error{"the standby is storing the list of volumes", EAGAIN});
+}
+
+// This runs in the turn in which the shard joins the cuts, so no cut comes before the zeroes.
+void Shard::on_serving() {
+  proto::ShardState& state = disk_.state();
+  for (const Volume& volume : state.layout().volumes()) {
+    const std::string& name = volume.name();
+    const auto all = cut_to(primary_->frontend()->open(volume_id(name)), ship::size_of(volume));
+    if (const auto old = state.unzeroed().find(name); old != state.unzeroed().end()) {
+      // The file of either site may hold anything there.
+      all->zero(old->second, all->size() - old->second, true,
+                role_lifetime_.guard([this, name](const Status& zeroed) {
+                  if (!zeroed) return;
+                  disk_.state().mutable_unzeroed()->erase(name);
+                  disk_.save_state(role_lifetime_.guard([this, name] {
+                    growing_.erase(name);
+                    events_.on_phase();
+                  }));
+                }));
+      growing_.insert(name);
+    }
+    if (volume.has_whole_from()) continue;
+    auto may_go_on = [this] {
+      admin::proto::ShardStatus status;
+      primary_->describe(status);
+      return status.backlog_bytes() < std::min(kCopyBacklogBytes, disk_.store().capacity() / 4);
+    };
+    auto on_copied = [this, name](std::uint64_t offset) { note_copied(name, offset); };
+    copiers_[name] = std::make_unique<Copier>(env_, all, (*state.mutable_copied())[name],
+                                              Copier::Events{may_go_on, on_copied});
+  }
+  events_.on_offer();
+  events_.on_phase();
+}
+
+void Shard::note_copied(const std::string& name, std::uint64_t offset) {
+  Volume& volume = entry_of(*disk_.state().mutable_layout(), name);
+  (*disk_.state().mutable_copied())[name] = offset;
+  if (offset < ship::size_of(volume)) return disk_.save_state([] {});
+  env_.log.info("{}: all of volume {} is in the journal", shard_.name, name);
+  volume.set_whole_from(std::to_underlying(disk_.store().durable()));
+  disk_.state().mutable_copied()->erase(name);
+  announce_layout();
+}
+
+void Shard::attach(const std::vector<std::string>& names) {
+  if (!primary_) return;
+  bool has_changed = false;
+  for (Volume& volume : *disk_.state().mutable_layout()->mutable_volumes()) {
+    if (!volume.is_withheld() || std::ranges::count(names, volume.name()) == 0) continue;
+    volume.set_is_withheld(false);
+    has_changed = true;
+  }
+  if (has_changed) announce_layout();
+}
+
+void Shard::announce_layout() {
+  ++unannounced_;
+  disk_.save_state(role_lifetime_.guard([this] {
+    if (--unannounced_ > 0) return;
+    std::erase_if(copiers_, [this](const auto& entry) {
+      return ship::find_volume(disk_.state().layout(), entry.first)->has_whole_from();
+    });
+    primary_->set_terms(terms());
+    events_.on_phase();
+  }));
+}
+
+bool Shard::is_withheld(const std::string& name) const {
+  const Volume* volume = ship::find_volume(disk_.state().layout(), name);
+  return role() == wire::Role::kSource && volume != nullptr && volume->is_withheld();
+}
+
+Result<std::shared_ptr<nbd::Export>> Shard::open(const std::string& name, bool takes_stale) {
+  const Volume* volume = ship::find_volume(disk_.state().layout(), name);
+  if (salvage_ && !takes_stale) {
+    const auto all = salvage_->open(volume_id(name));
+    return volume != nullptr ? cut_to(all, ship::size_of(*volume)) : all;
+  }
+  if (!primary_ || primary_->frontend() == nullptr || is_quiesced()) {
+    return std::unexpected(why_not_serving());
+  }
+  auto refuse = [&](std::string_view why, int code) {
+    return std::unexpected(Error{fmt::format("volume {} {}", name, why), code});
+  };
+  if (volume == nullptr) {
+    return refuse("is newer than the promoted cut: `tidemark reload` adds it again", EPERM);
+  }
+  if (growing_.contains(name)) return refuse("is growing", EAGAIN);
+  if (takes_stale && !volume->is_withheld()) return refuse("is not stale", ENOENT);
+  if (volume->is_withheld() && !takes_stale) {
+    return refuse("was not part of the promoted cut: see `tidemark attach`", EPERM);
+  }
+  const auto copier = copiers_.find(name);
+  auto all = copier != copiers_.end()
+                 ? copier->second->watched()
+                 : cut_to(primary_->frontend()->open(volume_id(name)), ship::size_of(*volume));
+  return takes_stale ? read_only(std::move(all), "the volume is stale") : all;
+}
+
+void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) const {
+  const Layout then = ship::layout_at(layout(), source_lsn);
+  for (const config::Volume& configured : shard_.volumes) {
+    const Volume* volume = ship::find_volume(then, configured.name);
+    if (volume == nullptr || ship::size_of(*volume) < configured.size) {
+      status.add_pending_volumes(configured.name);
+    }
+    if (volume == nullptr) continue;
+    if (!volume->has_whole_from()) status.add_incomplete_volumes(configured.name);
+    if (volume->is_withheld()) status.add_withheld_volumes(configured.name);
+  }
+}
+
+}  // namespace tidemark::node

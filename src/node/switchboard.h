@@ -1,0 +1,42 @@
+// Keeps clients' exports open while the catalog behind them is replaced. Loop thread only.
+//
+// Invariant: between hold() and the new catalog's serving, requests wait and keep their order.
+#pragma once
+
+#include <memory>
+
+#include "env/env.h"
+#include "nbd/backend.h"
+
+namespace tidemark::node {
+
+class Switchboard {
+ public:
+  using Reopen = std::function<Result<std::shared_ptr<nbd::Export>>()>;
+
+  explicit Switchboard(env::Loop& loop);
+
+  // Not between hold() and release().
+  std::shared_ptr<nbd::Export> plug(std::string name, std::shared_ptr<nbd::Export> inner,
+                                    Reopen reopen);
+  bool is_in_use(const std::string& name) const;
+
+  // Passes no more requests on, and calls back from the loop once the others are answered.
+  void hold(Callback<> on_quiet);
+  // Opens each export anew, trying again while that gives EAGAIN.
+  void release();
+  bool is_holding() const { return is_held_; }
+
+ private:
+  class Line;
+
+  void poll();
+  std::vector<std::shared_ptr<Line>> lines();
+
+  std::vector<std::weak_ptr<Line>> lines_;
+  bool is_held_ = false;
+  Callback<> on_quiet_;
+  std::unique_ptr<env::Timer> timer_;
+};
+
+}  // namespace tidemark::node

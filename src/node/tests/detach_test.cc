@@ -1,0 +1,110 @@
+#include <gmock/gmock.h>
+
+#include "admin/detachment.h"
+#include "node/tests/group.h"
+#include "simulation/expect.h"
+
+namespace tidemark::node {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Key;
+
+class Detach : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void lose_a_host(bool is_split) {
+    group.emplace(GetParam(), simulation::Shape{.east_nodes = 4, .shards = 4}, is_split);
+    group->file.mirrors = config::Mirrors::kOff;
+    ASSERT_OK(group->start_all());
+    group->world.machine("east-1").kill();
+    lost_at = group->writes();
+    group->world.run_for(5s);
+    ASSERT_GT(group->look("west").lag, 4s);
+  }
+  Status detach(bool is_confirmed, std::vector<std::string> shards = {}) {
+    admin::Desk desk = group->desk();
+    return admin::detach(desk, std::move(shards), is_confirmed);
+  }
+
+  std::optional<Group> group;
+  std::size_t lost_at = 0;
+};
+
+TEST_P(Detach, NeedsConsentAndAShardThatIsAway) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_host(false));
+  EXPECT_THAT(detach(false).error().message, HasSubstr("add --yes"));
+  EXPECT_THAT(group->said, HasSubstr("out of the group: s1."));
+  EXPECT_THAT(detach(true, {"s2"}).error().message, HasSubstr("is not away"));
+  EXPECT_THAT(detach(true, {"s9"}).error().message, HasSubstr("has no shard"));
+  EXPECT_GT(group->look("west").lag, 4s);
+}
+
+// withhold-stale-volumes, never-part-a-database, join-with-a-held-cut
+TEST_P(Detach, TheOthersGoOnAndAPromotionWithholdsWholeDatabases) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_host(true));
+  ASSERT_OK(detach(true));
+  EXPECT_THAT(group->said, HasSubstr("no matching image of: s1, s2."));
+  ASSERT_OK(group->await_commit());
+  EXPECT_THAT(group->look("west").coverage.unprotected_volumes,
+              ElementsAre("s0.data", "s1.data", "s1.log", "s2.log"));
+  ASSERT_OK(group->fail_over());
+  const auto served = group->check_image("west");
+  ASSERT_OK(served);
+  EXPECT_THAT(*served, ElementsAre(Key("s0.log"), Key("s2.data"), Key("s3.data"), Key("s3.log")));
+  EXPECT_GT(group->writes_in_image, lost_at + 500);
+  EXPECT_TRUE(group->open("west", "s1.log@stale").value()->read_only());
+
+  group->start("west-1");
+  ASSERT_OK(group->await("west", [](const auto& status) { return status.is_serving; }));
+  EXPECT_FALSE(group->open("west", "s1.log"));
+  admin::Desk desk = group->desk();
+  ASSERT_OK(admin::attach(desk, "west", {"s1"}, true));
+  EXPECT_OK(group->open("west", "s1.log"));
+  EXPECT_OK(group->open("west", "s0.data"));
+  EXPECT_FALSE(group->open("west", "s1.data"));
+}
+
+TEST_P(Detach, AHostThatReturnsJoinsAgain) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_host(true));
+  ASSERT_OK(detach(true));
+  group->world.run_for(group->world.random().between(0s, 8s));
+  group->start("east-1");
+  ASSERT_OK(group->await_protection());
+  ASSERT_OK(group->fail_over());
+  const auto served = group->check_image("west");
+  ASSERT_OK(served);
+  EXPECT_EQ(served->size(), 8);
+  EXPECT_GT(group->writes_in_image, lost_at + 500);
+}
+
+TEST_P(Detach, ADisasterWhileAHostJoinsGivesARightImage) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_host(false));
+  ASSERT_OK(detach(true));
+  group->world.run_for(6s);
+  group->start("east-1");
+  group->world.run_for(group->world.random().between(0ms, 900ms));
+  ASSERT_OK(group->fail_over());
+  const auto served = group->check_image("west");
+  ASSERT_OK(served);
+  EXPECT_GE(served->size(), 6);
+}
+
+TEST_P(Detach, AStandbyThatLostAShardCanBePromotedWithoutIt) {
+  group.emplace(GetParam());
+  group->file.target_copies = 1;
+  ASSERT_OK(group->start_all());
+  group->world.machine("west-1").kill();
+  group->world.run_for(3s);
+  ASSERT_FALSE(group->fail_over());
+  ASSERT_OK(detach(true, {"s1"}));
+  ASSERT_OK(group->fail_over());
+  const auto served = group->check_image("west");
+  ASSERT_OK(served);
+  EXPECT_EQ(served->size(), 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Detach, testing::Range<std::uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace tidemark::node

@@ -1,0 +1,214 @@
+#include "admin/reload.h"
+
+#include <gmock/gmock.h>
+
+#include "node/tests/group.h"
+#include "simulation/expect.h"
+
+namespace tidemark::node {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using Sizes = std::map<std::string, std::uint64_t>;
+
+constexpr std::uint64_t kOldSize = simulation::Shape{}.data_bytes;
+
+class Reload : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void SetUp() override { ASSERT_OK(group.start_all()); }
+
+  std::vector<config::Volume>& volumes(const std::string& shard) {
+    return group.file.shards.at(shard).volumes;
+  }
+  Status reload(bool may_remove = false) {
+    group.edited();
+    admin::Desk desk = group.desk();
+    return admin::reload(desk, may_remove);
+  }
+  void add_node(const std::string& name) {
+    group.file.nodes[name] = {.name = name, .site = name.substr(0, 4), .data_dir = "/data"};
+  }
+  void add_full_volume() {
+    const config::Volume added{"new.data", 8 * kMiB, "new"};
+    for (const char* node : {"east-1", "west-1"}) group.prefill(node, "s1", added);
+    volumes("s1").push_back(added);
+  }
+  Sizes promoted_image() {
+    EXPECT_OK(group.fail_over());
+    const auto served = group.check_image("west");
+    EXPECT_OK(served);
+    return served.value_or(Sizes{});
+  }
+  Sizes image_after_all_writes() {
+    group.world.run_for(1s);
+    group.stop_writes();
+    EXPECT_OK(group.await_protection());
+    EXPECT_OK(group.check_image("east"));
+    const std::size_t at_source = group.writes_in_image;
+    Sizes sizes = promoted_image();
+    EXPECT_EQ(group.writes_in_image, at_source);
+    return sizes;
+  }
+  void hang_up(const char* site) {
+    for (const std::string& node : group.file.nodes_of(site)) {
+      group.host(node).reload();
+      group.world.run_for(1500ms);
+    }
+  }
+
+  Group group{GetParam()};
+};
+
+TEST_P(Reload, AVolumeGrowsAndNoWriteFails) {
+  volumes("s1")[1].size = 4 * kOldSize;
+  ASSERT_OK(reload());
+  EXPECT_EQ(image_after_all_writes()["s1.data"], 4 * kOldSize);
+  EXPECT_EQ(group.failed_writes, 0);
+  EXPECT_LT(group.longest_write, 1s);
+}
+
+// size-belongs-to-the-cut
+TEST_P(Reload, ACutFromBeforeAGrowthHasTheOldSize) {
+  volumes("s1")[1].size = 4 * kOldSize;
+  group.edited();
+  hang_up("west");
+  group.world.network().partition("east-2", "west");
+  hang_up("east");
+  EXPECT_EQ(group.open("east", "s1.data").value()->size(), 4 * kOldSize);
+  EXPECT_THAT(group.look("west").coverage.pending_volumes, Contains("s1.data"));
+  EXPECT_EQ(promoted_image()["s1.data"], kOldSize);
+  ASSERT_OK(reload());
+  EXPECT_EQ(group.check_image("west").value()["s1.data"], 4 * kOldSize);
+}
+
+TEST_P(Reload, AVolumeGrowsWithTheLinkDown) {
+  group.world.network().partition("east", "west");
+  volumes("s1")[1].size = 4 * kOldSize;
+  group.edited();
+  hang_up("east");
+  group.world.network().heal_all();
+  group.world.run_for(3s);
+  EXPECT_TRUE(group.look("west").is_promotable);
+  ASSERT_OK(reload());
+  EXPECT_EQ(image_after_all_writes()["s1.data"], 4 * kOldSize);
+}
+
+// copy-around-new-writes
+TEST_P(Reload, ANewVolumeWithDataIsCopiedWhileCommitsGoOn) {
+  add_full_volume();
+  group.world.network().between_sites().bytes_per_second = 1'000'000;
+  ASSERT_OK(reload());
+  const admin::SiteStatus during = group.look("west");
+  EXPECT_TRUE(during.is_promotable);
+  ASSERT_OK(group.await_commit());
+  EXPECT_EQ(image_after_all_writes()["new.data"], 8 * kMiB);
+  EXPECT_EQ(group.failed_writes, 0);
+}
+
+TEST_P(Reload, AVolumeThatIsNotCopiedYetIsWithheld) {
+  add_full_volume();
+  group.world.network().between_sites().bytes_per_second = 300'000;
+  ASSERT_OK(reload());
+  ASSERT_OK(group.await_commit());
+  EXPECT_THAT(group.look("west").coverage.unprotected_volumes, Contains("new.data"));
+  EXPECT_EQ(promoted_image().size(), 6);
+}
+
+TEST_P(Reload, PowerCutsDuringAChangeLeaveARightImage) {
+  add_full_volume();
+  volumes("s1")[1].size = 4 * kOldSize;
+  group.edited();
+  sim::Random& random = group.world.random();
+  for (const char* node : {"west-0", "west-1", "east-1", "west-1", "east-1"}) {
+    group.host(node).reload();
+    group.world.run_for(random.between(0ms, random.one_of({10ms, 100ms, 400ms})));
+    group.world.machine(node).power_cut();
+    group.start(node);
+    group.world.run_for(random.between(0ms, 300ms));
+  }
+  if (GetParam() % 2 == 0) {
+    EXPECT_EQ(image_after_all_writes().size(), 7);
+  } else {
+    group.world.run_for(random.between(0s, 3s));
+    EXPECT_GE(promoted_image().size(), 6);
+  }
+}
+
+TEST_P(Reload, RemovingAVolumeNeedsConsentAndKeepsItsFile) {
+  volumes("s1").pop_back();
+  EXPECT_THAT(reload(true).error().message, HasSubstr("still has volume s1.data open"));
+  group.leave_alone("s1.data");
+  EXPECT_THAT(reload().error().message, HasSubstr("add --yes"));
+  hang_up("east");
+  EXPECT_OK(group.open("east", "s1.data"));
+  ASSERT_OK(reload(true));
+  EXPECT_EQ(image_after_all_writes().size(), 5);
+  EXPECT_NE(group.world.machine("east-1").disk().peek("/data/shards/s1/volumes/s1.data"), nullptr);
+  EXPECT_EQ(group.failed_writes, 0);
+}
+
+TEST_P(Reload, ABadFileChangesNothing) {
+  const config::Config good = group.file;
+  auto refusal = [&] {
+    const Status outcome = reload(true);
+    group.file = good;
+    return outcome ? "" : outcome.error().message;
+  };
+  volumes("s1")[1].size /= 2;
+  EXPECT_THAT(refusal(), HasSubstr("cannot shrink"));
+  group.file.shards.at("s1").home["east"] = "east-0";
+  EXPECT_THAT(refusal(), HasSubstr("has its data on east-1"));
+  group.file.nodes.at("west-1").data_dir = "/other";
+  EXPECT_THAT(refusal(), HasSubstr("only when a node starts"));
+  group.prefill("west-1", "s1", {"big", 2 * kMiB});
+  volumes("s1").push_back({"big", kMiB, "big"});
+  EXPECT_THAT(refusal(), HasSubstr("more than its volume"));
+  EXPECT_THAT(group.said, testing::Not(HasSubstr("Reloading")));
+  EXPECT_EQ(image_after_all_writes().size(), 6);
+}
+
+TEST_P(Reload, AHostIsAddedToEachSite) {
+  add_node("east-3");
+  add_node("west-2");
+  group.file.shards["s3"] = {
+      "s3", {{"east", "east-3"}, {"west", "west-2"}}, {{"s3.log", kMiB, "s3"}}};
+  ASSERT_OK(reload(true));
+  ASSERT_OK(group.await_commit());
+  EXPECT_THAT(group.look("west").coverage.outside_shards, testing::ElementsAre("s3"));
+  group.start("west-2");
+  group.start("east-3");
+  EXPECT_EQ(image_after_all_writes().size(), 7);
+  EXPECT_EQ(group.failed_writes, 0);
+}
+
+TEST_P(Reload, AHostIsAddedAfterAPromotion) {
+  promoted_image();
+  add_node("west-2");
+  group.file.shards["s3"] = {
+      "s3", {{"east", "east-0"}, {"west", "west-2"}}, {{"s3.log", kMiB, "s3"}}};
+  ASSERT_OK(reload());
+  group.start("west-2");
+  group.world.run_for(3s);
+  EXPECT_OK(group.open("west", "s3.log"));
+}
+
+TEST_P(Reload, AHostIsRemovedFromEachSite) {
+  for (const char* volume : {"s2.log", "s2.data"}) group.leave_alone(volume);
+  group.file.shards.erase("s2");
+  group.file.nodes.erase("east-2");
+  group.file.nodes.erase("west-1");
+  group.file.shards.at("s1").home["west"] = "west-0";
+  EXPECT_THAT(reload(true).error().message, HasSubstr("still runs"));
+  group.stop("east-2");
+  group.stop("west-1");
+  group.world.run_for(3s);
+  ASSERT_OK(reload(true));
+  EXPECT_EQ(image_after_all_writes().size(), 4);
+  EXPECT_EQ(group.failed_writes, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Reload, testing::Range<std::uint64_t>(1, 5));
+
+}  // namespace
+}  // namespace tidemark::node

@@ -1,0 +1,45 @@
+#include "ship/layout.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+
+namespace tidemark::ship {
+
+const proto::Volume* find_volume(const proto::Layout& layout, const std::string& name) {
+  const auto found = std::ranges::find(layout.volumes(), name, &proto::Volume::name);
+  return found == layout.volumes().end() ? nullptr : &*found;
+}
+
+bool same(const proto::Layout& a, const proto::Layout& b) {
+  return a.SerializeAsString() == b.SerializeAsString();
+}
+
+Terms terms_of(std::string shard, wire::Epoch epoch, proto::Layout layout) {
+  Terms terms{.shard = std::move(shard), .epoch = std::move(epoch)};
+  for (const proto::Volume& volume : layout.volumes()) {
+    terms.volumes[volume_id(volume.name())] = size_of(volume);
+  }
+  terms.layout = std::move(layout);
+  return terms;
+}
+
+proto::Layout layout_at(const proto::Layout& layout, Lsn lsn) {
+  proto::Layout then;
+  *then.mutable_removed() = layout.removed();
+  for (const proto::Volume& volume : layout.volumes()) {
+    std::uint64_t bytes = 0;
+    for (const proto::Volume::Size& size : volume.sizes()) {
+      if (Lsn{size.from()} <= lsn || !rule_holds("size-belongs-to-the-cut")) bytes = size.bytes();
+    }
+    if (bytes == 0) continue;
+    proto::Volume& kept = *then.add_volumes();
+    kept.set_name(volume.name());
+    kept.add_sizes()->set_bytes(bytes);
+    if (volume.has_whole_from() && Lsn{volume.whole_from()} <= lsn) kept.set_whole_from(0);
+    kept.set_is_withheld(volume.is_withheld());
+  }
+  return then;
+}
+
+}  // namespace tidemark::ship

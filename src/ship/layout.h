@@ -1,0 +1,22 @@
+// A shard's volumes over time, so that a volume's size and content belong to the same cut.
+//
+// The source stores a change before any client can see it, and its hello carries it to the target,
+// which stores it before it takes the stream.
+#pragma once
+
+#include "ship/protocol.h"
+
+namespace tidemark::ship {
+
+inline std::uint64_t size_of(const proto::Volume& volume) {
+  return volume.sizes().empty() ? 0 : volume.sizes().rbegin()->bytes();
+}
+// Null if there is none.
+const proto::Volume* find_volume(const proto::Layout& layout, const std::string& name);
+bool same(const proto::Layout& a, const proto::Layout& b);
+Terms terms_of(std::string shard, wire::Epoch epoch, proto::Layout layout);
+
+// The volumes as they were at `lsn`, as if they had always been so.
+proto::Layout layout_at(const proto::Layout& layout, Lsn lsn);
+
+}  // namespace tidemark::ship

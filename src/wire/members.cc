@@ -1,0 +1,38 @@
+#include "wire/members.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace tidemark::wire {
+
+ShardId shard_id(std::string_view name) { return ShardId{XXH64(name.data(), name.size(), 0)}; }
+
+bool is_member(const SiteRecord& record, std::string_view shard) {
+  if (record.members().version() == 0) return began_with(record.epoch(), shard);
+  return std::ranges::binary_search(record.members().shards(), std::to_underlying(shard_id(shard)));
+}
+
+bool began_with(const Epoch& epoch, std::string_view shard) {
+  return epoch.members().empty() ||
+         std::ranges::binary_search(epoch.members(), std::to_underlying(shard_id(shard)));
+}
+
+void add_member(SiteRecord& record, ShardId shard) {
+  Members& members = *record.mutable_members();
+  if (std::ranges::binary_search(members.shards(), std::to_underlying(shard))) return;
+  members.add_shards(std::to_underlying(shard));
+  std::sort(members.mutable_shards()->begin(), members.mutable_shards()->end());
+  members.set_version(members.version() + 1);
+}
+
+void remove_member(SiteRecord& record, ShardId shard) {
+  Members& members = *record.mutable_members();
+  const auto found = std::ranges::find(members.shards(), std::to_underlying(shard));
+  if (found == members.shards().end()) return;
+  members.mutable_shards()->erase(found);
+  members.set_version(members.version() + 1);
+}
+
+}  // namespace tidemark::wire

@@ -1,0 +1,24 @@
+// Which shards a site's cuts cover; see docs/changing-the-group.md.
+//
+// A cut is in write order across any shards that hold it, since each vouched for it by itself. So
+// a shard joins with a committed cut that it holds, and leaves only by an operator's order.
+#pragma once
+
+#include <string_view>
+
+#include "wire/common.pb.h"
+
+namespace tidemark::wire {
+
+enum class ShardId : std::uint64_t {};
+ShardId shard_id(std::string_view name);
+
+bool is_member(const SiteRecord& record, std::string_view shard);
+// Whether the cut at which `epoch` began covers `shard`.
+bool began_with(const Epoch& epoch, std::string_view shard);
+
+// Each raises the version if it changes anything.
+void add_member(SiteRecord& record, ShardId shard);
+void remove_member(SiteRecord& record, ShardId shard);
+
+}  // namespace tidemark::wire
