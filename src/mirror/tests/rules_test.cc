@@ -68,7 +68,7 @@ Status reads_what_no_neighbour_has(Site& site, int victim) {
   site.run_for(1ms);
   site.client(victim).read({0, 0, 4096});
   site.run_for(5ms);
-  site.machine(host(victim)).power_cut();
+  site.machine(host(victim)).kill();  // A power cut would excuse the loss of a plain write.
   site.traffic().start(kLightLoad);
   return site.await_commits();
 }
