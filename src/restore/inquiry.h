@@ -1,0 +1,32 @@
+// Asks both sites, and the source's etcd, for the facts that a restore is planned from.
+#pragma once
+
+#include <deque>
+
+#include "admin/survey.h"
+#include "history/line.h"
+#include "restore/plan.h"
+#include "restore/source_line.h"
+
+namespace tidemark::restore {
+
+class Inquiry {
+ public:
+  // `site` is the source, and `env` has its etcd. `done` may destroy the inquiry.
+  Inquiry(env::Env env, const config::Config& config, const std::string& site,
+          Callback<Result<Facts>> done);
+
+ private:
+  void note(const SourceLine& line, const Result<proto::Reply>& reply);
+  void note_volumes(const std::string& shard, const std::string& node, CopyFacts& copy);
+  Status note(Result<std::map<std::string, env::Entry>> keys);
+
+  Facts facts_;
+  std::deque<SourceLine> sources_;
+  history::SiteLines copies_;
+  admin::Survey standby_;
+  admin::Answers standby_answers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::restore

@@ -1,0 +1,124 @@
+#include "restore/plan.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+#include "ship/protocol.h"
+
+namespace tidemark::restore {
+namespace {
+
+using mirror::Custody;
+
+// A copy that is not in step will do only if no other can be better.
+Result<ShardPlan> plan_pull(const std::string& shard, const ShardFacts& facts) {
+  ShardPlan plan{.shard = shard, .node = facts.node, .epoch = facts.standing.epoch()};
+  plan.key = facts.key;
+  const history::proto::State* best = nullptr;
+  Status have_all_answered;
+  auto rank = [](const auto& state) {
+    return std::pair(state.is_in_step(), state.image_cut().number());
+  };
+  for (const auto& [node, copy] : facts.copies) {
+    const auto& state = copy.state;
+    if (!state) have_all_answered = std::unexpected(state.error());
+    if (!state || !state->has_image_cut() || (best != nullptr && rank(*state) <= rank(*best))) {
+      continue;
+    }
+    best = &*state;
+    plan.copy = node;
+    plan.unsound = copy.unsound;
+  }
+  if (best == nullptr || !best->is_in_step()) TRY(have_all_answered);
+  if (best == nullptr) return fail("the other site holds no standby's image of {}", shard);
+  plan.is_in_step = best->is_in_step();
+  *plan.point.mutable_cut() = plan.is_in_step ? best->newest() : best->image_cut();
+  plan.cut_position = best->image_source();
+  return plan;
+}
+
+void judge_loss(ShardPlan& plan) {
+  const Custody& custody = plan.key.custody;
+  const wire::Position& held = plan.cut_position;
+  if (custody.epoch() != plan.epoch || custody.is_void() || custody.state() == Custody::ALONE) {
+    plan.loses_because = "no takeover saved its last writes";
+  } else if (custody.state() != Custody::SEALED) {
+    plan.loses_because = "its neighbours have not handed over its last writes";
+    plan.may_get_better = true;
+  } else if (held.incarnation() != custody.durable().incarnation() || held.lsn() != custody.end()) {
+    plan.loses_because = "it was sealed, but no committed cut holds its last writes so far";
+    plan.may_get_better = true;
+  }
+  if (plan.loses_because.empty()) {
+    plan.goes_on_at = Lsn{custody.end()};
+    return;
+  }
+  // A whole era lies between, so no copy holds a position of the lost disk that is as high.
+  const Lsn known{std::max({held.lsn(), custody.durable().lsn(), custody.end()})};
+  plan.goes_on_at = Lsn{(ship::era_of(known) + 2) << ship::kEraShift};
+}
+
+using Pulls = std::map<std::string, Result<ShardPlan>>;  // By shard.
+
+// Whether the standby holds all of the database at one cut.
+Result<bool> has_matching_images(const config::Config& config, const Pulls& pulls,
+                                 const std::string& database) {
+  std::set<std::uint64_t> cuts;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (volume.database != database) continue;
+      const Result<ShardPlan>& pull = pulls.at(name);
+      TRY(pull);
+      if (pull->unsound.contains(volume.name)) return false;
+      cuts.insert(pull->is_in_step ? 0 : pull->point.cut().number());
+    }
+  }
+  return cuts.size() == 1;
+}
+
+Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost, Plan& plan) {
+  lost.is_lost = true;
+  lost.volumes = config.shards.at(lost.shard).volumes;
+  lost.withheld = lost.unsound;
+  judge_loss(lost);
+  for (const config::Volume& volume : lost.volumes) {
+    if (lost.loses_because.empty()) break;
+    const auto matches = has_matching_images(config, pulls, volume.database);
+    TRY(matches);
+    *matches ? plan.databases.insert(volume.database) : lost.withheld.insert(volume.name);
+  }
+  plan.shards.push_back(std::move(lost));
+  return {};
+}
+
+}  // namespace
+
+bool Plan::loses_writes() const {
+  return std::ranges::any_of(shards, [](const auto& one) { return !one.loses_because.empty(); });
+}
+
+Result<Plan> make_plan(const config::Config& config, const Facts& facts) {
+  Pulls pulls;
+  for (const auto& [name, shard] : facts) pulls[name] = plan_pull(name, shard);
+  Plan plan;
+  for (const auto& [name, shard] : facts) {
+    if (shard.standing.phase() != Standing::LOST) continue;
+    TRY(pulls.at(name));
+    TRY(add_lost(config, pulls, *pulls.at(name), plan));
+  }
+  if (!rule_holds("restore-whole-databases")) return plan;
+
+  for (const auto& [name, shard] : facts) {
+    std::vector<config::Volume> volumes = config.shards.at(name).volumes;
+    std::erase_if(volumes, [&](const auto& one) { return !plan.databases.contains(one.database); });
+    if (volumes.empty() || shard.standing.phase() == Standing::LOST) continue;
+    if (shard.standing.phase() != Standing::SERVING) {
+      return fail("{} must go back with the rest of database {}, but its shard does not serve: {}",
+                  volumes.front().name, volumes.front().database, shard.standing.problem());
+    }
+    plan.shards.emplace_back(*pulls.at(name)).volumes = std::move(volumes);
+  }
+  return plan;
+}
+
+}  // namespace tidemark::restore

@@ -1,0 +1,57 @@
+// What a restore will do, given what both sites and the source's etcd say. No I/O.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "config/config.h"
+#include "history/history.pb.h"
+#include "mirror/custody.h"
+#include "restore/protocol.h"
+
+namespace tidemark::restore {
+
+struct CopyFacts {
+  Result<history::proto::State> state;
+  std::set<std::string> unsound;  // Volumes that its image lacks, wholly or in part, or withholds.
+};
+
+struct ShardFacts {
+  std::string node;  // That is its source. Empty if none says so.
+  Standing standing;
+  std::map<std::string, CopyFacts> copies;  // By the standby's node.
+  mirror::KeyState key;
+};
+using Facts = std::map<std::string, ShardFacts>;  // By shard.
+
+struct ShardPlan {
+  std::string shard;
+  std::string node;
+  std::uint64_t epoch = 0;
+  std::string copy;  // The node to pull from.
+  history::proto::Point point;
+  bool is_in_step = false;  // Or else the shard is detached, and its image is of an older cut.
+  std::set<std::string> unsound;
+  std::vector<config::Volume> volumes;
+  bool is_lost = false;  // Or else it serves, and holds part of a database that goes back.
+
+  // Of a lost shard.
+  std::string loses_because;  // Empty if the cut holds every write that it answered.
+  bool may_get_better = false;
+  mirror::KeyState key;
+  wire::Position cut_position;
+  Lsn goes_on_at{};
+  std::set<std::string> withheld;  // Volumes that are restored, but cannot be vouched for.
+};
+
+struct Plan {
+  std::vector<ShardPlan> shards;    // Empty if no disk is lost.
+  std::set<std::string> databases;  // That go back, each to one cut.
+
+  bool loses_writes() const;
+};
+
+Result<Plan> make_plan(const config::Config& config, const Facts& facts);
+
+}  // namespace tidemark::restore

@@ -1,0 +1,236 @@
+#include "restore/restoration.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+#include "restore/join.h"
+#include "wire/pack.h"
+
+namespace tidemark::restore {
+namespace {
+
+constexpr Nanos kPollInterval = 200ms;
+constexpr Nanos kTakeoverPatience = 5s;  // Without progress.
+constexpr Nanos kPinPatience = 20s;
+constexpr Nanos kServingPatience = 30s;
+constexpr int kMostPins = 5;
+
+Status check_all_serve(const Facts& facts) {
+  for (const auto& [name, shard] : facts) {
+    if (shard.standing.phase() == Standing::SERVING) continue;
+    return fail("no running node has lost its disk, but {} does not serve: {}", name,
+                shard.standing.problem());
+  }
+  return {};
+}
+
+proto::Request begin_order(const ShardPlan& plan) {
+  proto::Request request;
+  proto::Begin& begin = *request.mutable_begin();
+  begin.set_epoch(plan.epoch);
+  begin.set_is_lost(plan.is_lost);
+  for (const config::Volume& volume : plan.volumes) begin.add_volumes(volume.name);
+  return request;
+}
+
+wire::Position position_of(std::uint64_t incarnation, Lsn lsn) {
+  wire::Position position;
+  position.set_incarnation(incarnation);
+  position.set_lsn(std::to_underlying(lsn));
+  return position;
+}
+
+constexpr auto kBegin = [](auto& part, auto done) {
+  part.source.ask(begin_order(part.plan), {}, done);
+};
+
+constexpr auto kFinish = [](auto& part, auto done) {
+  proto::Request request;
+  *request.mutable_finish()->mutable_position() =
+      position_of(part.incarnation, part.plan.goes_on_at);
+  request.mutable_finish()->mutable_withheld()->Add(part.plan.withheld.begin(),
+                                                    part.plan.withheld.end());
+  part.source.ask(request, {}, done);
+};
+
+}  // namespace
+
+Restoration::Part::Part(env::Env env, ShardPlan& planned, Meter& meter)
+    : plan(planned),
+      source(env, plan.shard, plan.node),
+      pull(env, source, plan.copy, plan.volumes, meter),
+      incarnation(plan.loses_because.empty() ? plan.cut_position.incarnation()
+                                             : env.loop.random() | 1U),
+      planned_cut(plan.point.cut().number()) {}
+
+Restoration::Restoration(env::Env env, const config::Config& config, std::string site,
+                         std::uint64_t rate, Events events)
+    : env_(env),
+      config_(config),
+      site_(std::move(site)),
+      events_(std::move(events)),
+      meter_{.rate = rate},
+      patient_until_(env.clock.steady() + kTakeoverPatience),
+      timer_(env.loop.timer([this] { (this->*timed_step_)(); })) {
+  timer_->set(0ns);
+}
+
+void Restoration::inquire() {
+  inquiry_ = std::make_unique<Inquiry>(env_, config_, site_, [this](const Result<Facts>& facts) {
+    const Status planned = facts ? on_facts(*facts) : std::unexpected(facts.error());
+    if (!planned) finish(planned);
+  });
+}
+
+Status Restoration::on_facts(const Facts& facts) {
+  auto plan = make_plan(config_, facts);
+  // A node that has only just started is about to serve, or to find that its disk is lost.
+  const bool is_any_starting = std::ranges::any_of(facts, [](const auto& entry) {
+    return entry.second.standing.phase() == Standing::NOT_SERVING;
+  });
+  const bool may_change = (plan && is_worth_waiting(*plan)) || is_any_starting;
+  if (may_change && env_.clock.steady() < patient_until_) {
+    timer_->set(kPollInterval);
+    return {};
+  }
+  TRY(plan);
+  if (plan->shards.empty()) {
+    finish(check_all_serve(facts));
+    return {};
+  }
+  plan_ = std::move(*plan);
+  for (ShardPlan& shard : plan_.shards) parts_.emplace_back(env_, shard, meter_);
+  pin();
+  return {};
+}
+
+bool Restoration::is_worth_waiting(const Plan& plan) {
+  std::uint64_t delivered = 0;
+  for (const ShardPlan& shard : plan.shards) delivered += shard.cut_position.lsn();
+  if (std::ranges::none_of(plan.shards, &ShardPlan::may_get_better)) return false;
+  if (std::exchange(delivered_, delivered) != delivered) {
+    patient_until_ = env_.clock.steady() + kTakeoverPatience;
+  }
+  return true;
+}
+
+template <typename Act>
+void Restoration::for_each(Which which, Act act, Step next) {
+  std::vector<Part*> chosen;
+  for (Part& part : parts_) {
+    if (which == Which::kAll || part.plan.is_lost == (which == Which::kLost)) {
+      chosen.push_back(&part);
+    }
+  }
+  if (chosen.empty()) return (this->*next)();
+  const auto one_done = join(chosen.size(), lifetime_.guard([this, next](const Status& outcome) {
+    outcome ? (this->*next)() : finish(outcome);
+  }));
+  for (Part* part : chosen) act(*part, one_done);
+}
+
+// A shard that loses nothing has the same content at the cut that was judged and at every later
+// one.
+bool Restoration::needs_common_cut(const ShardPlan& shard) const {
+  return shard.is_in_step && !plan_.databases.empty();
+}
+
+void Restoration::pin() {
+  inquiry_.reset();
+  for (const ShardPlan& shard : plan_.shards) {
+    if (shard.is_in_step && shard.point.cut().number() > cut_.number()) cut_ = shard.point.cut();
+  }
+  auto pin_part = [this](Part& part, auto done) {
+    history::proto::Request request;
+    history::proto::Pin& pin = *request.mutable_pin();
+    if (needs_common_cut(part.plan)) *pin.mutable_not_before() = cut_;
+    auto on_pinned = [&part, done](const history::Answers& answers) {
+      if (const Status pinned = history::check_all(answers); !pinned) return done(pinned);
+      auto number_of = [](const auto& answer) { return answer->reply.pinned().cut().number(); };
+      const auto [oldest, newest] = std::ranges::minmax_element(answers, {}, number_of);
+      part.plan.point = (*newest)->reply.pinned();
+      part.oldest_view = number_of(*oldest);
+      done(Status{});
+    };
+    history::ask_all(part.pull.lines(), request, kPinPatience, on_pinned);
+  };
+  for_each(Which::kAll, pin_part, &Restoration::check_pins);
+}
+
+void Restoration::check_pins() {
+  for (const Part& part : parts_) {
+    const std::uint64_t newest = part.plan.point.cut().number();
+    const bool is_common = needs_common_cut(part.plan);
+    const bool is_sealed = part.plan.is_lost && part.plan.loses_because.empty();
+    const std::uint64_t wanted = is_common ? cut_.number() : part.planned_cut;
+    if ((is_sealed && !is_common) || (part.oldest_view == wanted && newest == wanted)) continue;
+    return ++pins_ < kMostPins ? pin()
+                               : finish(fail("the standby's committed cut is still moving"));
+  }
+  const Status confirmed = events_.confirm(plan_);
+  confirmed ? begin_lost() : finish(confirmed);
+}
+
+void Restoration::begin_lost() { for_each(Which::kLost, kBegin, &Restoration::fence); }
+
+// This also ends a seal, so nobody completes cuts in the shard's stead.
+void Restoration::fence() {
+  auto swap = [this](const Part& part, auto done) {
+    const ShardPlan& plan = part.plan;
+    if (plan.loses_because.empty() || !rule_holds("fence-the-lost-disk")) return done(Status{});
+    mirror::Custody next = mirror::alone_after(plan.key.custody, plan.epoch);
+    *next.mutable_durable() = position_of(part.incarnation, plan.goes_on_at);
+    auto on_swapped = [done, shard = plan.shard](Result<std::optional<env::Revision>> swapped) {
+      if (swapped && !*swapped) swapped = fail("{} has changed hands meanwhile", shard);
+      done(swapped);
+    };
+    env_.etcd.compare_and_swap(mirror::key_of(plan.shard), plan.key.entry.revision,
+                               next.SerializeAsString(), on_swapped);
+  };
+  for_each(Which::kLost, swap, &Restoration::begin_partners);
+}
+
+void Restoration::begin_partners() { for_each(Which::kPartners, kBegin, &Restoration::pull); }
+
+void Restoration::pull() {
+  for_each(
+      Which::kAll, [](Part& part, auto done) { part.pull.run(done); },
+      &Restoration::finish_partners);
+}
+
+void Restoration::finish_partners() { for_each(Which::kPartners, kFinish, &Restoration::revive); }
+
+void Restoration::revive() {
+  timed_step_ = &Restoration::await_serving;
+  patient_until_ = Nanos::max();
+  for_each(Which::kLost, kFinish, &Restoration::await_serving);
+}
+
+void Restoration::await_serving() {
+  patient_until_ = std::min(patient_until_, env_.clock.steady() + kServingPatience);
+  auto check = [this](Part& part, auto done) {
+    part.source.ask({}, {}, [this, &part, done](const Result<proto::Reply>& reply) {
+      if (!reply || reply->standing().phase() == Standing::SERVING) return done(reply);
+      if (reply->standing().phase() == Standing::NOT_SERVING &&
+          env_.clock.steady() < patient_until_) {
+        return timer_->set(kPollInterval);
+      }
+      done(Status(fail("{} has its data, but does not serve: {}", part.plan.shard,
+                       reply->standing().problem())));
+    });
+  };
+  for_each(Which::kLost, check, &Restoration::succeed);
+}
+
+// In a turn of its own, since the lines are destroyed with this object.
+void Restoration::finish(Status outcome) {
+  lifetime_.renew();
+  timer_->cancel();
+  env_.loop.post(lifetime_.guard([this, outcome = std::move(outcome)] {
+    timer_->cancel();
+    parts_.clear();
+    std::exchange(events_.done, {})(outcome);
+  }));
+}
+
+}  // namespace tidemark::restore

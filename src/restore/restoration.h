@@ -1,0 +1,83 @@
+// One run of `tidemark restore`: rebuilds every shard of the source whose disk is lost.
+//
+//   step     | what                                          | after an interruption
+//   ---------|-----------------------------------------------|----------------------------------
+//   plan     | judges each loss, and pins the standby's cut  | nothing has changed
+//   fence    | gives up lost writes, in the shard's etcd key | no earlier disk passes as current
+//   pull     | moves what differs                            | the shards are still lost
+//   partners | are made durable, and handed back             | the same
+//   revive   | the lost shards serve                         | those that are left are still lost
+//
+// No cut completes while a shard that lost writes is still lost, so none holds half a restore.
+// Running it again is always safe. Destroying it interrupts it.
+#pragma once
+
+#include "restore/inquiry.h"
+#include "restore/pull.h"
+
+namespace tidemark::restore {
+
+class Restoration {
+ public:
+  struct Events {
+    // Before anything changes, if there is something to do. An error ends the run.
+    std::move_only_function<Status(const Plan&)> confirm;
+    Callback<Status> done;  // May destroy this object.
+  };
+
+  // `site` is the source, and `env` has its etcd. `rate` is Meter's.
+  Restoration(env::Env env, const config::Config& config, std::string site, std::uint64_t rate,
+              Events events);
+
+  const Progress& progress() const { return meter_.progress; }
+
+ private:
+  struct Part {
+    Part(env::Env env, ShardPlan& planned, Meter& meter);
+    ShardPlan& plan;
+    SourceLine source;
+    Pull pull;
+    std::uint64_t incarnation;  // That is said to have written up to where it goes on.
+    std::uint64_t planned_cut;
+    std::uint64_t oldest_view = 0;  // The plan has the newest.
+  };
+  using Step = void (Restoration::*)();
+  enum class Which { kLost, kPartners, kAll };
+
+  void inquire();
+  Status on_facts(const Facts& facts);
+  bool is_worth_waiting(const Plan& plan);
+  void pin();
+  void check_pins();
+  bool needs_common_cut(const ShardPlan& shard) const;
+  void begin_lost();
+  void fence();
+  void begin_partners();
+  void pull();
+  void finish_partners();
+  void revive();
+  void await_serving();
+  void succeed() { finish({}); }
+  void finish(Status outcome);
+  // Calls act(part, done) for those parts, and takes the next step once all have succeeded.
+  template <typename Act>
+  void for_each(Which which, Act act, Step next);
+
+  env::Env env_;
+  const config::Config& config_;
+  std::string site_;
+  Events events_;
+  Meter meter_;
+  std::unique_ptr<Inquiry> inquiry_;
+  Plan plan_;
+  std::deque<Part> parts_;
+  wire::CutName cut_;  // The committed one.
+  int pins_ = 0;
+  std::uint64_t delivered_ = 0;
+  Nanos patient_until_{};
+  Step timed_step_ = &Restoration::inquire;
+  std::unique_ptr<env::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::restore

@@ -1,0 +1,136 @@
+#include "restore/service.h"
+
+#include <algorithm>
+
+#include "history/protocol.h"
+#include "restore/comparison.h"
+#include "wire/record.h"
+
+namespace tidemark::restore {
+
+Service::Service(env::Env env, const config::Shard& shard, Events events)
+    : env_(env),
+      shard_(shard),
+      events_(std::move(events)),
+      callers_(env.network, service_of(shard.name),
+               {[](const env::Peer&) { return true; },
+                [this](wire::CallerId caller, const proto::Request& request, const Bytes& body) {
+                  const Asker asker{caller, request.id()};
+                  if (const Status taken = obey(asker, request, body); !taken) reply(asker, taken);
+                },
+                [this](wire::CallerId caller) {
+                  if (caller == command_) end_session();
+                }}) {}
+
+void Service::leave() {
+  if (command_) callers_.drop(*command_);
+  end_session();
+  held_.clear();
+}
+
+void Service::end_session() {
+  session_.renew();
+  command_.reset();
+  exports_.clear();
+  open_changes_ = 0;
+}
+
+// Replies, now or later, unless it fails.
+Status Service::obey(Asker asker, const proto::Request& request, const Bytes& body) {
+  TRY(wire::check_format("the restore's protocol", request.version(), kVersion));
+  if (request.order_case() == proto::Request::ORDER_NOT_SET) {
+    reply(asker, {});
+    return {};
+  }
+  if (!callers_.peer(asker.caller).is_operator) {
+    return fail("only an operator's certificate may restore");
+  }
+  if (request.has_begin()) return begin(asker, request.begin());
+  if (asker.caller != command_ || exports_.empty()) return fail("no restore has begun here");
+  return request.has_finish() ? finish(asker, request.finish()) : change(asker, request, body);
+}
+
+Status Service::begin(Asker asker, const proto::Begin& order) {
+  if (command_) return fail("another restore is running");
+  const Standing standing = events_.standing();
+  if (standing.epoch() != order.epoch() ||
+      standing.phase() != (order.is_lost() ? Standing::LOST : Standing::SERVING)) {
+    return fail("it has changed since the command looked at it");
+  }
+  std::set<VolumeId> volumes;
+  for (const config::Volume& volume : shard_.volumes) {
+    if (std::ranges::count(order.volumes(), volume.name) > 0)
+      volumes.insert(volume_id(volume.name));
+  }
+  if (volumes.empty() || std::ssize(volumes) != order.volumes_size() ||
+      (order.is_lost() && volumes.size() != shard_.volumes.size())) {
+    return fail("it has other volumes: give the command and the nodes the same config");
+  }
+  env_.log.warn("{}: {} restores {} of its volumes from the standby", shard_.name,
+                callers_.peer(asker.caller).name, volumes.size());
+  command_ = asker.caller;
+  is_lost_ = order.is_lost();
+  auto take = session_.guard([this, asker, volumes](const Status& prepared) {
+    if (!prepared) return reply(asker, prepared);
+    held_.insert(volumes.begin(), volumes.end());
+    for (const VolumeId volume : volumes) exports_[volume] = events_.take(volume);
+    reply(asker, {});
+  });
+  is_lost_ ? events_.prepare(take) : take(Status{});
+  return {};
+}
+
+Status Service::change(Asker asker, const proto::Request& request, const Bytes& body) {
+  const Extent extent =
+      history::extent_of(request.has_write() ? request.write() : request.compare().scan().range());
+  const auto found = exports_.find(extent.volume);
+  if (found == exports_.end() || extent.offset >= found->second->size() ||
+      extent.length > found->second->size() - extent.offset ||
+      (request.has_write() &&
+       (body.size() != extent.length || body.size() > history::kTurnBytes))) {
+    return fail("it has no such range: give the command and the nodes the same config");
+  }
+  if (open_changes_ == kLanes) return fail("too many orders are open");
+  ++open_changes_;
+  const std::shared_ptr<nbd::Export> volume = found->second;
+  if (request.has_write()) {
+    volume->write(extent.offset, body, false, session_.guard([this, asker](const Status& written) {
+      --open_changes_;
+      reply(asker, written);
+    }));
+    return {};
+  }
+  auto on_compared = [this, asker](const Result<std::vector<Extent>>& differing) {
+    --open_changes_;
+    if (!differing) return reply(asker, std::unexpected(differing.error()));
+    proto::Reply message;
+    for (const Extent& part : *differing) *message.add_differing() = history::range_of(part);
+    reply(asker, {}, std::move(message));
+  };
+  compare(volume, request.compare(), session_.guard(on_compared));
+  return {};
+}
+
+Status Service::finish(Asker asker, const proto::Finish& order) {
+  if (open_changes_ != 0) return fail("some changes are still under way");
+  auto on_finished = [this, asker](const Status& finished) {
+    if (finished) held_.clear();
+    end_session();
+    reply(asker, finished);
+  };
+  auto on_flushed = [this, on_finished, order](const Status& flushed) {
+    if (!flushed || !is_lost_) return on_finished(flushed);
+    events_.revive(order, session_.guard(on_finished));
+  };
+  std::exchange(exports_, {}).begin()->second->flush(session_.guard(on_flushed));
+  return {};
+}
+
+void Service::reply(Asker asker, const Status& outcome, proto::Reply message) {
+  message.set_id(asker.request);
+  if (!outcome) message.set_refusal(outcome.error().message);
+  *message.mutable_standing() = events_.standing();
+  callers_.send(asker.caller, wire::pack(message));
+}
+
+}  // namespace tidemark::restore

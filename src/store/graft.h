@@ -1,0 +1,12 @@
+// Lets a rebuilt store go on where a lost one ended, so that positions never fall.
+#pragma once
+
+#include "store/store.h"
+
+namespace tidemark::store {
+
+// The store in `folder` must be closed and at rest. Atomically and durably, it gets `state`, and a
+// history that ends at `end`: from then on every position up to there counts as its own. Blocks.
+Status graft(env::Env env, const std::string& folder, const Position& end, const Bytes& state);
+
+}  // namespace tidemark::store
