@@ -58,11 +58,15 @@ class Reload {
   }
 
  private:
+  proto::Request rehearsal() const {
+    proto::Request order = order_;
+    order.mutable_reload()->set_is_dry_run(true);
+    return order;
+  }
+
   Status inspect(const std::string& site) {
     TRY(await(site, "have a leader and its etcd", is_led));
-    proto::Request rehearsal = order_;
-    rehearsal.mutable_reload()->set_is_dry_run(true);
-    const auto answers = desk_.order(site, rehearsal);
+    const auto answers = desk_.order(site, rehearsal());
     if (!answers) return fail("nothing was changed: {}", answers.error().message);
     if (answers->nodes.empty()) {
       desk_.say(fmt::format("No node of site {} answers. Run this again when they do.", site));
@@ -125,18 +129,22 @@ class Reload {
     const auto accepted = desk_.order_node(node, order_);
     TRY(accepted);
     desk_.say(fmt::format("Reloading {}.", node));
-    return await(site, "recover from the reload of " + node, [&](const Answers& answers) {
+    TRY(await(site, "recover from the reload of " + node, [&](const Answers& answers) {
       const auto answer = answers.nodes.find(node);
       if (answer == answers.nodes.end() || answer->second.is_reloading()) return false;
       const SiteStatus status = summarize(config_, site, answers);
       auto is_starting = [](const proto::ShardStatus& shard) {
         return shard.phase() == proto::ShardStatus::STARTING;
       };
-      return std::ranges::none_of(answer->second.shards(), is_starting) &&
-             std::ranges::all_of(
-                 answers.nodes, [](const auto& entry) { return entry.second.problem().empty(); }) &&
+      return std::ranges::none_of(answer->second.shards(), is_starting) && is_led(answers) &&
              status.is_promotable >= before.is_promotable && status.is_serving >= before.is_serving;
-    });
+    }));
+    const auto after = desk_.order_node(node, rehearsal());
+    TRY(after);
+    if (after->nodes.empty() || after->nodes.at(node).changes().is_needed()) {
+      return fail("{} has not taken the file: see its log, and run this again", node);
+    }
+    return {};
   }
 
   Status await(const std::string& site, const std::string& what,

@@ -61,7 +61,7 @@ void Host::reload() {
 }
 
 Result<admin::proto::Changes> Host::reload(const admin::proto::Reload& order) {
-  if (is_ending_ || switchboard_.is_holding()) return fail("it is stopping or reloading");
+  if (is_ending_ || node_->is_reloading()) return fail("it is stopping or reloading");
   auto file = read_file_();
   TRY(file);
   const config::Config& next = file->config;
@@ -85,14 +85,24 @@ Result<admin::proto::Changes> Host::reload(const admin::proto::Reload& order) {
                            return shard.pending_volumes_size() > 0;
                          })));
   if (!changes.is_needed()) return changes;
-  // A shard serves again only once etcd has confirmed its disk.
-  if (is_source && !status.problem().empty()) return fail("{}", status.problem());
   TRY(make_room(next, order.is_dry_run()));
   if (order.is_dry_run()) return changes;
   if (changes.removals_size() > 0 && !order.may_remove()) {
     return fail("it would {}, which needs `tidemark reload --yes`", changes.removals(0));
   }
-  replace_node(std::move(*file));
+  node_->set_reloading(true);
+  if (!is_source || !config_.replicate) {
+    replace_node(std::move(*file));
+    return changes;
+  }
+  // A shard serves again only once etcd has confirmed its disk.
+  auto on_answer = [this, file = std::move(*file)](const Result<env::Entry>& entry) mutable {
+    if (is_ending_) return;
+    if (entry) return replace_node(std::move(file));
+    node_->set_reloading(false);
+    env_.log.error("the config is not reloaded, as etcd fails: {}", entry.error().message);
+  };
+  env_.etcd.get(site::kRecordKey, lifetime_.guard(std::move(on_answer)));
   return changes;
 }
 
@@ -145,7 +155,6 @@ Status Host::make_room(const config::Config& next, bool is_dry_run) const {
 
 void Host::replace_node(File file) {
   env_.log.info("reloading the config");
-  node_->note_stopping();
   auto start = lifetime_.guard([this, file = std::move(file)]() mutable {
     if (is_ending_) return std::exchange(on_stopped_, {})();
     before_change_();

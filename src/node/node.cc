@@ -144,7 +144,7 @@ Result<std::shared_ptr<nbd::Export>> Node::open(const std::string& name) {
 admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   admin::proto::NodeStatus status;
   *status.mutable_record() = record();
-  status.set_is_reloading(is_stopping_);
+  status.set_is_reloading(is_reloading_);
   for (const auto& [name, shard] : shards_) {
     if (auto part = shard->status(known)) *status.add_shards() = std::move(*part);
   }

@@ -26,7 +26,9 @@ class Node : public nbd::Catalog {
 
   // Stops serving, and calls back once all that was acknowledged is durable.
   void shut_down(Callback<> done);
-  void note_stopping() { is_stopping_ = true; }  // For the status.
+  // It is about to be replaced.
+  void set_reloading(bool is_reloading) { is_reloading_ = is_reloading; }
+  bool is_reloading() const { return is_reloading_; }
 
   std::vector<std::string> names() const override;
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
@@ -54,7 +56,7 @@ class Node : public nbd::Catalog {
   const config::Config& config_;
   const config::Node& self_;
   Reloader reloader_;
-  bool is_stopping_ = false;
+  bool is_reloading_ = false;
   wire::SiteRecord stored_record_;
   std::unique_ptr<site::Membership> membership_;  // Null without replication.
   std::uint64_t epoch_ = 0;

@@ -42,6 +42,7 @@ void Coordinator::on_report(wire::CallerId caller, proto::Report report) {
 }
 
 void Coordinator::learn(const wire::SiteRecord& record) {
+  if (record.epoch().number() > record_.epoch().number()) dismissed_until_.clear();
   if (wire::raise(record_, record) && has_read_) callers_.broadcast(wire::pack(record_));
 }
 

@@ -65,6 +65,21 @@ TEST_P(Detach, TheOthersGoOnAndAPromotionWithholdsWholeDatabases) {
   EXPECT_FALSE(group->open("west", "s1.data"));
 }
 
+TEST_P(Detach, WhatIsWithheldStaysSoThroughAFailback) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_host(true));
+  ASSERT_OK(detach(true));
+  ASSERT_OK(group->await_commit());
+  EXPECT_THAT(group->switch_over("west").error().message, HasSubstr("not have every volume"));
+  ASSERT_OK(group->fail_over());
+  ASSERT_OK(group->rejoin_east());
+  ASSERT_OK(group->await_protection("east"));
+  ASSERT_OK(group->switch_over("east"));
+  const auto served = group->check_image("east");
+  ASSERT_OK(served);
+  EXPECT_EQ(served->size(), 4);
+  EXPECT_OK(group->open("east", "s1.log@stale"));
+}
+
 TEST_P(Detach, AHostThatReturnsJoinsAgain) {
   ASSERT_NO_FATAL_FAILURE(lose_a_host(true));
   ASSERT_OK(detach(true));

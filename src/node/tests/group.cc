@@ -5,6 +5,7 @@
 
 #include "admin/orders.h"
 #include "admin/promotion.h"
+#include "admin/switchover.h"
 #include "base/check.h"
 #include "base/rules.h"
 #include "simulation/image.h"
@@ -135,6 +136,26 @@ Status Group::fail_over() {
   TRY(*outcome);
   world.run_for(500ms);
   return {};
+}
+
+Status Group::rejoin_east() {
+  world.network().heal_all();
+  for (const std::string& node : file.nodes_of("east")) start(node);
+  TRY(await("east", [](const auto& status) { return status.role == wire::Role::kDeposed; }));
+  admin::proto::Request order;
+  order.set_rejoin(look("east").epoch.number());
+  TRY(desk().order("east", order));
+  return await_commit("east");
+}
+
+Status Group::switch_over(const std::string& site) {
+  std::optional<Status> outcome;
+  admin::Switchover switchover(
+      console_.env(), file, site, "a test",
+      {[](const std::string&) {}, [&](Status status) { outcome = std::move(status); }});
+  switchover.run();
+  if (!world.run_until([&] { return outcome.has_value(); })) return fail("the switchover hangs");
+  return *outcome;
 }
 
 Result<std::shared_ptr<nbd::Export>> Group::open(const std::string& site, const std::string& name) {

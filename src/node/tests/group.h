@@ -42,6 +42,8 @@ class Group {
   Status await_protection(const std::string& site = "west");
   // Kills east, and promotes west.
   Status fail_over();
+  Status rejoin_east();
+  Status switch_over(const std::string& site);
 
   Result<std::shared_ptr<nbd::Export>> open(const std::string& site, const std::string& name);
   // Checks that the volumes which `site` serves are a prefix of the chain. Gives their sizes.

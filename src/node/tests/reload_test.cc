@@ -168,6 +168,51 @@ TEST_P(Reload, ABadFileChangesNothing) {
   EXPECT_EQ(image_after_all_writes().size(), 6);
 }
 
+TEST_P(Reload, ANodeKeepsServingIfEtcdIsAway) {
+  group.world.etcd("east").faults().down = true;
+  group.edited();
+  hang_up("east");
+  group.world.run_for(3s);
+  const std::size_t before = group.writes();
+  group.world.run_for(1s);
+  EXPECT_GT(group.writes(), before + 100);
+}
+
+TEST_P(Reload, ChangedVolumesSurviveASwitchoverAndBack) {
+  add_full_volume();
+  volumes("s1")[1].size = 4 * kOldSize;
+  ASSERT_OK(reload());
+  group.world.run_for(1s);
+  group.stop_writes();
+  ASSERT_OK(group.await_protection());
+  for (const char* site : {"west", "east"}) {
+    ASSERT_OK(group.switch_over(site));
+    const auto served = group.check_image(site);
+    ASSERT_OK(served);
+    EXPECT_EQ(served->at("s1.data"), 4 * kOldSize);
+    EXPECT_EQ(served->size(), 7);
+    EXPECT_EQ(group.writes_in_image, group.writes());
+  }
+}
+
+TEST_P(Reload, AGrowthThatAPromotionLostReadsAsZeroesWhenItIsRepeated) {
+  volumes("s1")[1].size = 4 * kOldSize;
+  group.edited();
+  hang_up("west");
+  group.world.network().partition("east", "west");
+  hang_up("east");
+  ASSERT_EQ(promoted_image()["s1.data"], kOldSize);
+  const std::size_t promoted_writes = group.writes_in_image;
+  ASSERT_OK(group.rejoin_east());
+  ASSERT_OK(reload());
+  ASSERT_OK(group.await_protection("east"));
+  ASSERT_OK(group.switch_over("east"));
+  const auto served = group.check_image("east");
+  ASSERT_OK(served);
+  EXPECT_EQ(served->at("s1.data"), 4 * kOldSize);
+  EXPECT_EQ(group.writes_in_image, promoted_writes);
+}
+
 TEST_P(Reload, AHostIsAddedToEachSite) {
   add_node("east-3");
   add_node("west-2");
