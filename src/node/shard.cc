@@ -50,7 +50,7 @@ bool Shard::is_owner() const {
 
 void Shard::leave_epoch(const wire::SiteRecord& record) {
   record_ = record;
-  if (primary_) leave_role(why_not_serving());
+  if (primary_ || rebuild_) leave_role(why_not_serving());
 }
 
 void Shard::follow(const wire::SiteRecord& record, bool is_informed) {
@@ -95,6 +95,8 @@ void Shard::change_role() {
 }
 
 void Shard::leave_role(const Error& reason) {
+  restore_.leave();
+  rebuild_.reset();
   door_.hang_up();
   role_lifetime_.renew();
   copiers_.clear();
@@ -126,6 +128,7 @@ void Shard::stop(const Error& reason) {
 
 void Shard::on_store_progress() {
   if (primary_) primary_->on_store_progress();
+  if (rebuild_) rebuild_->on_store_progress();
   if (replica_) replica_->inbox().on_store_progress();
   if (remains_ && !replica_ && role() == wire::Role::kTarget) settle_soon();
   if (is_draining_ && on_stopped_ && disk_.store().durable() == disk_.store().head()) {

@@ -25,9 +25,11 @@
 #include "node/copier.h"
 #include "node/door.h"
 #include "node/primary.h"
+#include "node/rebuild.h"
 #include "node/replica.h"
 #include "node/salvage.h"
 #include "node/shard_disk.h"
+#include "restore/service.h"
 #include "ship/layout.h"
 #include "wire/record.h"
 
@@ -94,6 +96,10 @@ class Shard {
   Status start_unreplicated();
   void give_up_as_lost(const std::string& evidence);
 
+  restore::Service::Events restore_events();
+  restore::Standing standing() const;
+  Status revive(const restore::proto::Finish& order);
+
   Status become_target();
   Status start_replica();
   Status fence();
@@ -133,6 +139,8 @@ class Shard {
   std::unique_ptr<Salvage> salvage_;
   std::optional<Lsn> rejoin_note_;
   std::unique_ptr<Replica> replica_;
+  std::unique_ptr<Rebuild> rebuild_;
+  restore::Service restore_{env_, shard_, restore_events()};
   Door door_;
   Lifetime role_lifetime_;
   Lifetime lifetime_;

@@ -26,10 +26,14 @@ ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::N
 
 bool ShardDisk::exists() const { return env_.disk.list(folder_).has_value(); }
 
-Status ShardDisk::open() {
+void ShardDisk::close() {
   history_.reset();
   store_.reset();
   lifetime_.renew();
+}
+
+Status ShardDisk::open() {
+  close();
   has_had_role_ = false;
   auto store = store::Store::open(env_, options_);
   TRY(store);

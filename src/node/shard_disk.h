@@ -27,6 +27,7 @@ class ShardDisk {
   Status open();
   // The same, unless the store is as open() left it. The caller then starts a role on it.
   Status open_for_new_role();
+  void close();
 
   store::Store& store() const { return *store_; }
   history::Keeper& history() const { return *history_; }

@@ -142,7 +142,8 @@ void Shard::give_up_as_lost(const std::string& evidence) {
   proto::ShardState& state = disk_.state();
   state.set_lost(fmt::format(
       "its disk is old or empty: {} knows of writes that it lacks. It will not serve, and the "
-      "standby's image is left alone. Put the right disk back, or promote the standby",
+      "standby's image is left alone. Put the right disk back, run `tidemark restore`, or promote "
+      "the standby",
       evidence));
   *state.mutable_record() = record_;
   state.clear_image();

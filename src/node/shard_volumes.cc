@@ -210,6 +210,7 @@ Result<std::shared_ptr<nbd::Export>> Shard::open(const std::string& name, bool t
   if (volume == nullptr) {
     return refuse("is newer than the promoted cut: `tidemark reload` adds it again", EPERM);
   }
+  if (restore_.holds(volume_id(name))) return refuse("is being restored", EAGAIN);
   if (growing_.contains(name)) return refuse("is growing", EAGAIN);
   if (takes_stale && !volume->is_withheld()) return refuse("is not stale", ENOENT);
   if (volume->is_withheld() && !takes_stale) {

@@ -1,0 +1,108 @@
+#include <fmt/ranges.h>
+
+#include "cli/command.h"
+#include "config/quantity.h"
+#include "restore/restoration.h"
+
+namespace tidemark::cli {
+namespace {
+
+constexpr Nanos kProgressInterval = 2s;
+constexpr std::uint64_t kLeastRate = 100'000;
+
+struct RestoreOptions {
+  std::string rate = "200MB/s";
+  bool yes = false;
+};
+
+void describe(const restore::ShardPlan& shard, Nanos now) {
+  const std::string cut =
+      fmt::format("cut {}, of about {} ago", shard.point.cut().number(),
+                  config::format_duration(std::max(now - shard.point.unix_ms() * 1ms, 0ns)));
+  if (!shard.is_lost) {
+    for (const config::Volume& volume : shard.volumes) {
+      fmt::print("Volume {} on {} goes back with its database, and its clients are cut off.\n",
+                 volume.name, shard.node);
+    }
+  } else if (shard.loses_because.empty()) {
+    fmt::print("Shard {} on {} is rebuilt from {}. None of its writes is lost.\n", shard.shard,
+               shard.node, shard.copy);
+  } else {
+    fmt::print("Shard {} on {} is rebuilt from {}. It goes back to {}, since {}.\n", shard.shard,
+               shard.node, shard.copy, cut, shard.loses_because);
+  }
+  if (shard.withheld.empty()) return;
+  fmt::print(
+      "The standby has no whole image of the database of these volumes, so they are withheld "
+      "until `tidemark attach`: {}.\n",
+      fmt::join(shard.withheld, ", "));
+}
+
+void describe(const restore::Plan& plan, Nanos now) {
+  for (const restore::ShardPlan& shard : plan.shards) describe(shard, now);
+  if (!plan.databases.empty()) {
+    fmt::print(
+        "These databases go back: {}.\nWhat was written to them since the cut is then gone for "
+        "good. Stop their engines first.\n",
+        fmt::join(plan.databases, ", "));
+  }
+  std::fflush(stdout);
+}
+
+Status run_restore(const Target& target, const RestoreOptions& options) {
+  const auto rate = config::parse_rate(options.rate);
+  TRY(rate);
+  if (*rate < kLeastRate) return fail("--rate must be at least 100 kB/s");
+  const auto opened = Session::open(target);
+  TRY(opened);
+  Session& session = **opened;
+
+  bool has_begun = false;
+  std::optional<restore::Restoration> restoration;
+  std::unique_ptr<env::Timer> ticker = session.env().loop.timer([&] {
+    const restore::Progress& progress = restoration->progress();
+    fmt::print(stderr, "{:.1f}% compared, {} moved\n",
+               100 * static_cast<double>(progress.passed_bytes) /
+                   static_cast<double>(progress.total_bytes),
+               config::format_size(progress.moved_bytes));
+    ticker->set(kProgressInterval);
+  });
+  auto confirm = [&](const restore::Plan& plan) -> Status {
+    describe(plan, session.env().clock.wall());
+    if (plan.loses_writes() && !options.yes) {
+      return fail("nothing was changed: add --yes to restore");
+    }
+    has_begun = true;
+    ticker->set(kProgressInterval);
+    return {};
+  };
+  const auto outcome = session.await<Status>([&](auto done) {
+    restoration.emplace(session.env(), session.config(), target.site, *rate,
+                        restore::Restoration::Events{confirm, done});
+  });
+
+  if (!has_begun) {
+    if (outcome) fmt::print("Every shard serves: there is nothing to restore.\n");
+    return outcome;
+  }
+  if (!outcome) {
+    return fail("{}. Run the command again: it keeps what it has moved", outcome.error().message);
+  }
+  fmt::print("Restored, with {} moved. The volumes take writes again.\n",
+             config::format_size(restoration->progress().moved_bytes));
+  return {};
+}
+
+}  // namespace
+
+void add_restore_command(CLI::App& app) {
+  auto options = std::make_shared<RestoreOptions>();
+  CLI::App& command =
+      add_site_command(app, "restore", "Rebuild the source's lost disks from the standby's copy",
+                       [options](const Target& target) { return run_restore(target, *options); });
+  command.add_option("--rate", options->rate, "How fast the standby is read")
+      ->capture_default_str();
+  command.add_flag("--yes", options->yes, "Go on even if databases must go back in time");
+}
+
+}  // namespace tidemark::cli

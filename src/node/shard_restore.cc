@@ -1,0 +1,73 @@
+// The steps by which a shard whose disk was lost comes to serve again; see restore/restoration.h.
+#include <algorithm>
+
+#include "node/shard.h"
+#include "store/graft.h"
+
+namespace tidemark::node {
+
+using restore::Standing;
+
+restore::Service::Events Shard::restore_events() {
+  return {.standing = [this] { return standing(); },
+          .prepare =
+              [this](Callback<Status> done) {
+                rebuild_.reset();
+                rebuild_ = std::make_unique<Rebuild>(env_, disk_, std::move(done));
+              },
+          .take =
+              [this](VolumeId volume) {
+                Frontend& frontend = rebuild_ ? rebuild_->frontend() : *primary_->frontend();
+                frontend.withdraw(volume);
+                return frontend.open(volume);
+              },
+          .revive =
+              [this](const restore::proto::Finish& order, Callback<Status> done) {
+                rebuild_->settle(
+                    [this, order, done = std::move(done)]() mutable { done(revive(order)); });
+              }};
+}
+
+Standing Shard::standing() const {
+  Standing standing;
+  standing.set_epoch(epoch());
+  if (role() != wire::Role::kSource || !is_owner()) {
+    standing.set_phase(Standing::NOT_THE_SOURCE);
+  } else if (is_serving() && !is_quiesced()) {
+    standing.set_phase(Standing::SERVING);
+    return standing;
+  } else {
+    const bool is_lost =
+        disk_.is_open() && !stopped_because_.empty() && stopped_because_ == disk_.state().lost();
+    standing.set_phase(is_lost ? Standing::LOST : Standing::NOT_SERVING);
+  }
+  standing.set_problem(why_not_serving().message);
+  return standing;
+}
+
+Status Shard::revive(const restore::proto::Finish& order) {
+  const store::Position end = ship::from_wire(order.position());
+  rebuild_.reset();
+  if (standing().phase() != Standing::LOST) return std::unexpected(why_not_serving());
+  if (end.incarnation == 0 || end.lsn == Lsn{}) return fail("no position was named");
+  // What an old disk knew of its volumes is of no use, since they are as the standby has them.
+  disk_.state().clear_layout();
+  proto::ShardState state;
+  state.set_format(disk_.state().format());
+  *state.mutable_layout() = layout();
+  for (ship::proto::Volume& volume : *state.mutable_layout()->mutable_volumes()) {
+    volume.set_is_withheld(std::ranges::count(order.withheld(), volume.name()) > 0);
+  }
+  *state.mutable_record() = record_;
+  state.set_served_epoch(epoch());
+  state.set_epoch_begin(std::to_underlying(end.lsn));
+  disk_.close();
+  const Status grafted = store::graft(env_, disk_.folder(), end, state.SerializeAsString());
+  if (grafted) env_.log.info("{}: its disk is restored", shard_.name);
+  // It starts as after a restart, on whichever state the disk now has.
+  logged_stop_.clear();
+  retry_timer_->set(0ns);
+  return grafted;
+}
+
+}  // namespace tidemark::node
