@@ -72,17 +72,13 @@ void Console::begin_switchover(bool cancels) {
 
 void Console::begin_promotion(bool without_etcd) {
   begin(without_etcd ? "promote --without-etcd" : "promote");
-  confirmed_cut_ = 0;
   auto confirm = [this](const admin::SiteStatus& shown) {
     if (!shown.is_promotable) oracle_.report("a promotion went ahead without every shard");
-    confirmed_cut_ = shown.committed_cut;
+    if (shown.epoch.number() == oracle_.epoch().number())
+      oracle_.note_promised(shown.committed_cut);
     return true;
   };
-  auto done = [this](Result<wire::Epoch> outcome) {
-    if (outcome && outcome->parent_cut().number() < confirmed_cut_) {
-      oracle_.report(fmt::format("the operator was shown cut {}, and got cut {}", confirmed_cut_,
-                                 outcome->parent_cut().number()));
-    }
+  auto done = [this](const Result<wire::Epoch>& outcome) {
     finish(outcome ? Status{} : std::unexpected(outcome.error()));
   };
   promotion_ = std::make_unique<admin::Promotion>(

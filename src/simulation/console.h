@@ -41,7 +41,6 @@ class Console {
   admin::Answers answers_;
   Nanos asked_at_{};
   std::unique_ptr<admin::Promotion> promotion_;
-  std::uint64_t confirmed_cut_ = 0;
   std::unique_ptr<admin::Survey> rejoin_;
   std::unique_ptr<admin::Switchover> switchover_;
   Status outcome_;

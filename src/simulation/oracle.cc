@@ -50,6 +50,9 @@ Oracle::Served& Oracle::served(EpochLog& log, const std::string& shard, const Im
   log.first.name = name;
   add_content(parent, log.first, shard, content);
   if (const auto right = right_until(parent, log.first); !right) report(right.error().message);
+  if (const auto promised = parent.cuts.find(parent.promised); promised != parent.cuts.end()) {
+    check_is_no_older(parent, log.first, promised->second);
+  }
   return log.shards.emplace(shard, Served{History(first_seen)}).first->second;
 }
 
@@ -127,6 +130,20 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Cu
     }
   }
   if (const auto right = right_until(log, cut); !right) report(right.error().message);
+  if (!is_passed && log.cuts.size() > 1)
+    check_is_no_older(log, cut, std::next(log.cuts.rbegin())->second);
+}
+
+void Oracle::check_is_no_older(EpochLog& log, const CommittedCut& cut, const CommittedCut& before) {
+  if (before.contents.size() < hosts_.config().shards.size()) return;
+  const auto until = right_until(log, cut);
+  if (until && *until < right_until(log, before).value_or(Stamp{})) {
+    report(fmt::format("cut {} is older than cut {}", cut.name.number(), before.name.number()));
+  }
+}
+
+void Oracle::note_promised(std::uint64_t cut_number) {
+  epochs_.rbegin()->second.promised = cut_number;
 }
 
 void Oracle::add_content(EpochLog& log, CommittedCut& cut, const std::string& shard,

@@ -29,6 +29,7 @@ class Oracle {
   // A drill shows this image of the shard as that cut, which the commit may have leapt over.
   void check_view(const wire::CutName& name, const std::string& shard, const Image& image);
   void check_status(const admin::SiteStatus& status, Nanos asked_at);
+  void note_promised(std::uint64_t cut_number);  // An operator agreed to promote at that cut.
   // While an operator hands the source's role over, the source may refuse requests.
   void expect_handover(bool is_expected) { is_handover_expected_ = is_expected; }
   bool is_handover_expected() const { return is_handover_expected_; }
@@ -58,10 +59,12 @@ class Oracle {
     std::map<std::string, Served> shards;
     std::map<std::uint64_t, CommittedCut> cuts;  // By number.
     std::uint64_t latest = 0;                    // What etcd committed last.
+    std::uint64_t promised = 0;
     CommittedCut first;  // Of the epoch before, as it was served in this one.
     std::map<std::uint64_t, CommittedCut> leapt;
   };
 
+  void check_is_no_older(EpochLog& log, const CommittedCut& cut, const CommittedCut& before);
   void check_switchovers();
   void on_record(const std::string& site, const Bytes& value);
   EpochLog& log_of(const wire::Epoch& epoch);

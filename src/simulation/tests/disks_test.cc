@@ -78,6 +78,23 @@ TEST(Disk, AComparisonIsNotReusedOnceARestartHasRaisedTheBase) {
   EXPECT_OK(cluster.catch_up());
 }
 
+TEST_F(Disks, OlderCutsUnderHigherNumbersAreNeverCommitted) {
+  sim::EtcdFaults& etcd = cluster.world().etcd("west").faults();
+  etcd.down = true;
+  cluster.run_for(300ms);
+  const auto behind = disk("west-0").snapshot();
+  cluster.run_for(3s);
+  const auto with_uncommitted_cuts = disk("west-0").snapshot();
+  cluster.hosts().restore("west-0", behind);
+  etcd.down = false;
+  cluster.hosts().start("east-0");
+  cluster.hosts().start("west-0");
+  cluster.run_for(1s);
+  cluster.hosts().restore("west-0", with_uncommitted_cuts);
+  cluster.hosts().start("west-0");
+  EXPECT_OK(cluster.catch_up());
+}
+
 TEST_F(Disks, AFlushOnOneConnectionSavesWritesAnsweredOnOthers) {
   cluster.traffic().stop();
   disk("east-0").faults().keep_chance = 0;
