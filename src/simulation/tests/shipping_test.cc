@@ -187,8 +187,8 @@ TEST(Shipping, DiskUseAndFileCountStayBoundedWhileTheTargetIsDownFor100000Cycles
 }
 
 TEST(Shipping, SitesThatCannotAgreeGiveOneReasonAndABoundedLog) {
-  const config::Config other = config_of(with_data_bytes(kOnePair, 1 * kMiB));
-  Cluster cluster(1, kOnePair);
+  const config::Config other = config_of(kOnePair);
+  Cluster cluster(1, with_data_bytes(kOnePair, 1 * kMiB));
   const auto lines = std::make_shared<spdlog::sinks::ringbuffer_sink_st>(100);
   for (const auto& [name, node] : cluster.config().nodes) {
     spdlog::logger& log = cluster.machine(name).env().log;
