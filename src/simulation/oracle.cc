@@ -137,7 +137,9 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Cu
 void Oracle::check_is_no_older(EpochLog& log, const CommittedCut& cut, const CommittedCut& before) {
   if (before.contents.size() < hosts_.config().shards.size()) return;
   const auto until = right_until(log, cut);
-  if (until && *until < right_until(log, before).value_or(Stamp{})) {
+  // Zeroes can bring an old content back, so only its first time counts.
+  const auto earlier = windows_of(log, before);
+  if (until && earlier && *until < std::ranges::min(*earlier, {}, &Window::until).until) {
     report(fmt::format("cut {} is older than cut {}", cut.name.number(), before.name.number()));
   }
 }
@@ -154,7 +156,7 @@ void Oracle::add_content(EpochLog& log, CommittedCut& cut, const std::string& sh
   }
 }
 
-Result<Stamp> Oracle::right_until(EpochLog& log, const CommittedCut& cut) {
+Result<std::vector<Window>> Oracle::windows_of(EpochLog& log, const CommittedCut& cut) {
   std::vector<Window> common{{Stamp{}, kNever}};
   for (const auto& [shard, content] : cut.contents) {
     if (!log.shards.contains(shard)) continue;
@@ -177,7 +179,13 @@ Result<Stamp> Oracle::right_until(EpochLog& log, const CommittedCut& cut) {
     }
     common = std::move(narrowed);
   }
-  return std::ranges::max(common, {}, &Window::until).until;
+  return common;
+}
+
+Result<Stamp> Oracle::right_until(EpochLog& log, const CommittedCut& cut) {
+  const auto windows = windows_of(log, cut);
+  TRY(windows);
+  return std::ranges::max(*windows, {}, &Window::until).until;
 }
 
 void Oracle::check_status(const admin::SiteStatus& status, Nanos asked_at) {

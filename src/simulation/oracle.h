@@ -74,6 +74,7 @@ class Oracle {
                                  const wire::CutName& cut) const;
   void check_commit(EpochLog& log, const std::string& site, const wire::CutName& name);
   void add_content(EpochLog& log, CommittedCut& cut, const std::string& shard, Fingerprint content);
+  Result<std::vector<Window>> windows_of(EpochLog& log, const CommittedCut& cut);
   // The last moment at which a crash of all hosts at once could have left the cut's contents.
   Result<Stamp> right_until(EpochLog& log, const CommittedCut& cut);
   void check_promotable(EpochLog& log, const admin::SiteStatus& status, Nanos asked_at);

@@ -148,7 +148,7 @@ class Model : public Rig {
   // An error is a right answer only from a store that has met a failed sync, and then stops.
   bool stops_after(const auto& outcome) {
     if (!outcome && is_working()) {
-      EXPECT_NE(disk.faults().sync_error_chance, 0) << outcome.error().message;
+      EXPECT_GT(disk.counters().failed_syncs, failed_syncs_at_open_) << outcome.error().message;
       wait_until([] { return false; });
     }
     return !is_working();
@@ -252,6 +252,7 @@ class Model : public Rig {
     }
     disk.faults() = {};
     if (random_.chance(0.3)) crash_during_open();
+    failed_syncs_at_open_ = disk.counters().failed_syncs;
     const Status opened = open();
     ASSERT_TRUE(opened) << opened.error().message;
     stops_while_staged += store->staged_bytes() != 0 ? 1 : 0;
@@ -284,6 +285,7 @@ class Model : public Rig {
   Content newest_;
   Lsn durable_{};
   Lsn apply_limit_{};
+  std::uint64_t failed_syncs_at_open_ = 0;
   std::vector<Lsn> spill_limits_;
   std::optional<Lsn> truncating_to_;
   std::vector<Bytes> states_{""};  // Those that a restart may find.
