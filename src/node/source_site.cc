@@ -42,6 +42,7 @@ void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardSt
   if (!shipping.problem.empty()) status.set_problem("is not shipping: " + shipping.problem);
   status.set_is_connected(shipping.is_connected);
   status.set_is_in_step(!shipping.target_lacks_image);
+  status.set_is_outsider(shipping.is_outsider);
   status.set_committed_cut(shipping.committed_cut);
   if (shipping.lag) status.set_lag_ns(shipping.lag->count());
   status.set_next_cut(shipping.oldest_waiting_cut);

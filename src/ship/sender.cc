@@ -136,6 +136,7 @@ std::optional<Lsn> Sender::delivered() const {
 }
 
 void SenderStatus::note(const proto::Ack& ack, const env::Clock& clock) {
+  is_outsider = ack.is_outsider();
   target_lacks_image = !ack.has_committed();
   if (target_lacks_image) return;
   committed_cut = ack.committed().cut().name().number();

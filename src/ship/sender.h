@@ -17,6 +17,7 @@ struct SenderStatus {
   bool is_target_full = false;
   bool is_by_reference = false;
   bool target_lacks_image = false;  // As it last said.
+  bool is_outsider = false;         // Commits do not wait for this shard.
   std::optional<double> compared;
   std::string problem;
   std::uint64_t committed_cut = 0;
