@@ -1,0 +1,41 @@
+# Restoring a lost source disk
+
+## The problem
+
+A rebuilt store has a new journal. Its positions mean nothing against the lost one's, yet much
+compares positions within an epoch: the sender's check for a lost disk, the resume plan, the relay
+between the standby's copies, its list of recent changes, the homecoming, the witness, and the
+layout of volumes.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A count of restores in every `Progress`, with positions compared only at equal counts | The first plan. Not built: each of those seven places needs a new case, the layout's positions too, and one that is missed gives a wrong image. |
+| A new epoch for each restore | Not built: it deposes the other site and cuts off the clients of every host. |
+| The rebuilt store takes over the lost history | Chosen. Positions never fall, so the comparisons stay as they are. |
+
+With nothing lost, the store goes on exactly at the seal. To the rest of the program the node has
+simply come back: it unseals by itself, and nothing is compared. With writes lost, it goes on a whole
+"era" (2^48 bytes) later. The standby then holds less than the chain's base, which already meant
+"compare by checksums".
+
+Two places did change. The store counts every position up to the graft as its own, since the copies
+may hold positions of incarnations that nobody can list any more. And the list of recent changes
+starts again when the era changes: a small comparison fits one batch, which looks exact, so a partner
+that had got further than the leading copy would have kept writes that were given up.
+
+## Other decisions
+
+- **The fence comes first.** The plan was to replace the shard's etcd key at the end. But if the
+  lost disk turns up after a partner volume has gone back, it passes as current, and the next cut
+  pairs its new log with old data. So the key gets the new position before any volume changes. That
+  also ends a seal, whose stand-in would complete cuts in mid-restore.
+- **No durable hold on partner volumes.** No cut completes while the lost shard is away, and a
+  second run compares them again, so a hold in memory is enough for the image. The cost: a partner
+  that restarts between two runs serves a half-restored volume.
+- **The command drives the copy.** The standby's views, checksums and reads exist for `verify`, and
+  take an operator's certificate. A pull between nodes would have needed a second way in. The cost
+  is that the data passes through the operator's machine.
+- **Six views for each shard.** A view answers one request at a time, and 4 MiB take two round trips
+  of the link.

@@ -1,0 +1,193 @@
+// A takeover saved the lost disk's last writes, so the oracle's promises hold throughout.
+#include <gmock/gmock.h>
+
+#include "history/protocol.h"
+#include "restore/tests/rig.h"
+
+namespace tidemark::restore {
+namespace {
+
+using config::Mirrors;
+using testing::HasSubstr;
+
+Status start_mirrored(Rig& rig) {
+  TRY(rig.cluster().start());
+  rig.cluster().run_for(2s);
+  return rig.await("mirrors", [&] { return rig.cluster().fresh_status("east").exposures.empty(); });
+}
+
+void expect_nothing_is_lost(Rig& rig) {
+  ASSERT_OK(rig.cluster().read_back("east"));
+  rig.cluster().run_for(1s);
+  ASSERT_OK(rig.cluster().catch_up());
+  ASSERT_OK(rig.cluster().promote("west"));
+  EXPECT_FALSE(rig.cluster().oracle().began_with_loss(rig.cluster().oracle().epoch()));
+}
+
+TEST(Lossless, AnEmptyDiskIsRebuiltWhileCutsGoOn) {
+  Rig rig(1, Mirrors::kOn, 9 * kMiB);
+  ASSERT_OK(start_mirrored(rig));
+  rig.lose_disk("east-1");
+  rig.cluster().run_for(3s);
+  EXPECT_FALSE(rig.open("s1.log"));
+  rig.begin(false);
+  Nanos longest_lag{};
+  ASSERT_OK(rig.await("the restore", [&] {
+    const admin::SiteStatus& standby = rig.cluster().console("west").status();
+    EXPECT_TRUE(standby.is_promotable);
+    longest_lag = std::max(longest_lag, standby.lag.value_or(1h));
+    return !rig.is_busy();
+  }));
+  ASSERT_OK(rig.await_outcome());
+  EXPECT_LT(longest_lag, 1s);
+  EXPECT_EQ(rig.plan().shards.size(), 1);
+  expect_nothing_is_lost(rig);
+}
+
+TEST(Lossless, AnOldDiskGetsOnlyWhatDiffers) {
+  Rig rig(2, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  ASSERT_OK(rig.cluster().catch_up());
+  const auto old = rig.cluster().machine("east-1").disk().snapshot();
+  rig.cluster().traffic().client("east", "s1").write({1, 70'000, 100}, true);
+  rig.cluster().run_for(3s);
+  rig.lose_disk("east-1", &old);
+  ASSERT_OK(rig.restore(false));
+  EXPECT_EQ(rig.moved_bytes(), 64 * kKiB);
+  expect_nothing_is_lost(rig);
+}
+
+TEST(Lossless, TheDiskThatWasReplacedDoesNotServeAgain) {
+  Rig rig(3, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  rig.cluster().machine("east-1").kill();
+  const auto replaced = rig.cluster().machine("east-1").disk().snapshot();
+  rig.lose_disk("east-1");
+  ASSERT_OK(rig.restore(false));
+  rig.cluster().run_for(2s);
+  ASSERT_OK(
+      rig.await("mirrors", [&] { return rig.cluster().fresh_status("east").exposures.empty(); }));
+  rig.lose_disk("east-1", &replaced);
+  rig.cluster().run_for(3s);
+  EXPECT_FALSE(rig.open("s1.log"));
+  ASSERT_OK(rig.restore(false));
+  expect_nothing_is_lost(rig);
+}
+
+TEST(Lossless, OnlyAnOperatorMayRestore) {
+  Rig rig(4, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  rig.lose_disk("east-1");
+  rig.run_for(2s);
+  SourceLine line(rig.cluster().machine("east-0").env(), "s1", "east-1");
+  const Status begun = rig.order(line, begin_of_s1());
+  ASSERT_FALSE(begun);
+  EXPECT_THAT(begun.error().message, HasSubstr("only an operator's certificate"));
+}
+
+TEST(Lossless, BadOrdersAreRefusedAndTheDiskStaysLost) {
+  Rig rig(8, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  rig.lose_disk("east-1");
+  rig.run_for(2s);
+  {
+    SourceLine line(rig.cluster().console("east").env(), "s1", "east-1");
+    auto write = [&](const char* volume, std::uint64_t offset, std::uint64_t length) {
+      proto::Request request;
+      *request.mutable_write() = history::range_of({volume_id(volume), offset, length});
+      return rig.order(line, request, "junk");
+    };
+    EXPECT_FALSE(write("s1.log", 0, 4));
+    ASSERT_OK(rig.order(line, begin_of_s1()));
+    EXPECT_OK(write("s1.log", 0, 4));
+    EXPECT_FALSE(write("s1.log", 0, 5));
+    EXPECT_FALSE(write("s1.log", 64 * kKiB - 2, 4));
+    EXPECT_FALSE(write("s2.log", 0, 4));
+    proto::Request request;
+    *request.mutable_compare()->mutable_scan()->mutable_range() =
+        history::range_of({volume_id("s1.log"), 0, 4});
+    EXPECT_FALSE(rig.order(line, request));
+    request.mutable_finish();
+    EXPECT_FALSE(rig.order(line, request));
+  }
+  rig.run_for(1s);
+  EXPECT_FALSE(rig.open("s1.log"));
+  ASSERT_OK(rig.restore(false));
+  expect_nothing_is_lost(rig);
+}
+
+TEST(Lossless, AHealthyGroupIsLeftAloneAndADeadNodeIsNamed) {
+  Rig rig(5, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  ASSERT_OK(rig.restore(true));
+  EXPECT_TRUE(rig.plan().shards.empty());
+  rig.hosts().wipe("east-1");
+  const Status outcome = rig.restore(true);
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("s1 on east-1"));
+}
+
+TEST(Lossless, TheStandbyCanBePromotedInMidRestoreAndTheSiteRejoins) {
+  Rig rig(6, Mirrors::kOn, 9 * kMiB);
+  ASSERT_OK(start_mirrored(rig));
+  rig.lose_disk("east-1");
+  rig.cluster().run_for(3s);
+  rig.begin(false);
+  ASSERT_OK(rig.await("the plan", [&] { return !rig.plan().shards.empty(); }));
+  rig.run_for(100ms);
+  ASSERT_OK(rig.cluster().promote("west"));
+  EXPECT_FALSE(rig.await_outcome());
+  rig.cluster().run_for(3s);
+  ASSERT_OK(rig.cluster().rejoin("east"));
+  EXPECT_OK(rig.cluster().catch_up());
+}
+
+TEST(Lossless, WorksInALaterEpoch) {
+  Rig rig(7, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  for (const char* site : {"west", "east"}) {
+    ASSERT_OK(rig.cluster().switch_over(site));
+    ASSERT_OK(rig.cluster().catch_up());
+  }
+  ASSERT_OK(start_mirrored(rig));
+  rig.lose_disk("east-1");
+  ASSERT_OK(rig.restore(false));
+  expect_nothing_is_lost(rig);
+}
+
+// The pull takes about a fifth of a second, and the store then comes to rest within two.
+class LosslessFaults : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LosslessFaults, testing::Range(0, 36));
+
+TEST_P(LosslessFaults, ASecondRunFinishesTheJob) {
+  Rig rig(100 + GetParam(), Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  rig.lose_disk("east-1");
+  rig.cluster().run_for(2s);
+  rig.begin(false);
+  ASSERT_OK(rig.await("the plan", [&] { return !rig.plan().shards.empty(); }));
+  const int step = GetParam() / 4;
+  rig.run_for(step < 5 ? step * 30ms : 2s + (step - 5) * 25ms);
+  switch (GetParam() % 4) {
+    case 0:
+      rig.interrupt();
+      break;
+    case 1:
+      rig.cluster().machine("east-1").kill();
+      break;
+    case 2:
+      rig.cluster().machine("east-1").power_cut();
+      break;
+    default:
+      rig.cluster().machine(rig.plan().shards.front().copy).power_cut();
+  }
+  rig.run_for(1s);
+  rig.hosts().start_the_dead();
+  ASSERT_OK(rig.await("the first run's end", [&] { return !rig.is_busy(); }));
+  rig.run_for(1s);
+  ASSERT_OK(rig.restore(false));
+  expect_nothing_is_lost(rig);
+}
+
+}  // namespace
+}  // namespace tidemark::restore

@@ -1,0 +1,216 @@
+// Answered writes died with the disk, so some databases go back to the committed cut.
+#include <gmock/gmock.h>
+
+#include "admin/detachment.h"
+#include "restore/tests/rig.h"
+
+namespace tidemark::restore {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+const std::set<std::string> kGoingBack{"s1.log", "s1.data", "s2.data"};
+
+class Lossy : public testing::TestWithParam<int> {
+ protected:
+  // The other hosts go on writing after the loss, so they are well past the cut.
+  void SetUp() override {
+    ASSERT_OK(rig.cluster().start());
+    rig.run_for(1s);
+    old = rig.cluster().machine("east-1").disk().snapshot();
+    rig.run_for(2s);
+  }
+  void lose(const sim::Disk::Snapshot* disk = nullptr) {
+    rig.lose_disk("east-1", disk);
+    rig.run_for(2s);
+    rig.stop_clients();
+    const auto committed = rig.committed();
+    ASSERT_OK(committed);
+    at_cut = *committed;
+  }
+  // Every committed cut on the way must hold those volumes as they were.
+  Status run_checked(const std::function<bool()>& is_done) {
+    Status verdict;
+    TRY(rig.await("a step", [&] {
+      const auto committed = rig.committed();
+      for (const std::string& volume : kGoingBack) {
+        if (committed && committed->at(volume) == at_cut.at(volume)) continue;
+        verdict = committed ? fail("a cut has other content in {}", volume)
+                            : std::unexpected(committed.error());
+      }
+      return !verdict || is_done();
+    }));
+    return verdict;
+  }
+  Status run_checked_for(Nanos time) {
+    sim::World& world = rig.cluster().world();
+    return run_checked([&, end = world.now() + time] { return world.now() >= end; });
+  }
+  void expect_a_restore_to_the_cut() {
+    rig.begin(true);
+    ASSERT_OK(run_checked([&] { return !rig.is_busy(); }));
+    ASSERT_OK(rig.await_outcome());
+    ASSERT_OK(run_checked_for(1s));
+    rig.hosts().start_the_dead();
+    ASSERT_OK(rig.await_equal_sites());
+    const Contents served = rig.served().value();
+    for (const auto& [volume, content] : served) {
+      if (volume.ends_with(".log") && !kGoingBack.contains(volume)) continue;
+      EXPECT_EQ(content == at_cut.at(volume), kGoingBack.contains(volume)) << volume;
+    }
+  }
+
+  Rig rig{testing::UnitTest::GetInstance()->current_test_info()->value_param() != nullptr
+              ? 200U + GetParam()
+              : 1U,
+          config::Mirrors::kOff};
+  sim::Disk::Snapshot old;
+  Contents at_cut;
+};
+
+TEST_F(Lossy, ALogDoesNotGoBackWithoutItsData) {
+  lose();
+  expect_a_restore_to_the_cut();
+  EXPECT_THAT(rig.plan().databases, ElementsAre("s1", "split"));
+}
+
+TEST_F(Lossy, AnOldDiskServesAsAStart) {
+  lose(&old);
+  expect_a_restore_to_the_cut();
+}
+
+TEST_F(Lossy, NothingChangesWithoutConsentAndTheRightDiskStillServes) {
+  rig.cluster().machine("east-1").kill();
+  const auto right = rig.cluster().machine("east-1").disk().snapshot();
+  rig.lose_disk("east-1");
+  EXPECT_FALSE(rig.restore(false));
+  EXPECT_THAT(rig.plan().databases, ElementsAre("s1", "split"));
+  rig.lose_disk("east-1", &right);
+  EXPECT_OK(rig.cluster().catch_up());
+}
+
+TEST_F(Lossy, TheLostDiskCannotComeBackOnceAPartnerMayHaveGoneBack) {
+  rig.cluster().machine("east-1").kill();
+  const auto found = rig.cluster().machine("east-1").disk().snapshot();
+  lose();
+  rig.begin(true);
+  ASSERT_OK(rig.await("the partner to be held", [&] { return !rig.open("s2.data"); }));
+  rig.interrupt();
+  rig.lose_disk("east-1", &found);
+  ASSERT_OK(run_checked_for(3s));
+  EXPECT_FALSE(rig.open("s1.log"));
+  EXPECT_FALSE(rig.open("s2.data"));
+  EXPECT_OK(rig.open("s2.log"));
+  expect_a_restore_to_the_cut();
+}
+
+TEST_F(Lossy, APartnersOldClientsAreCutOff) {
+  lose();
+  const auto stale = rig.open("s2.data").value();
+  expect_a_restore_to_the_cut();
+  Status written;
+  stale->write(0, "a page from before", true,
+               [&](Status outcome) { written = std::move(outcome); });
+  ASSERT_FALSE(written);
+  EXPECT_THAT(written.error().message, HasSubstr("restore"));
+}
+
+TEST_F(Lossy, IsRefusedWhileAPartnerIsDown) {
+  lose();
+  rig.cluster().machine("east-2").kill();
+  const Status outcome = rig.restore(true);
+  ASSERT_FALSE(outcome);
+  EXPECT_THAT(outcome.error().message, HasSubstr("s2.data must go back"));
+}
+
+TEST_F(Lossy, ASecondCommandIsRefusedWhileOneRuns) {
+  lose();
+  SourceLine first(rig.cluster().console("east").env(), "s1", "east-1");
+  ASSERT_OK(rig.order(first, begin_of_s1()));
+  const Status second = rig.restore(true);
+  ASSERT_FALSE(second);
+  EXPECT_THAT(second.error().message, HasSubstr("another restore is running"));
+}
+
+TEST_F(Lossy, TwoLostDisksGoBackToOneCut) {
+  rig.hosts().wipe("east-2");
+  lose();
+  rig.hosts().start("east-2");
+  ASSERT_OK(rig.restore(true));
+  ASSERT_OK(rig.await_equal_sites());
+  for (const auto& [volume, content] : Contents(rig.served().value())) {
+    if (volume.starts_with("s1") || volume.starts_with("s2")) {
+      EXPECT_TRUE(content == at_cut.at(volume)) << volume;
+    }
+  }
+}
+
+TEST_F(Lossy, ACopyThatGotFurtherAndWasAwayLosesTheWritesThatWereGivenUp) {
+  rig.cluster().traffic().stop();
+  rig.run_for(1s);
+  rig.cluster().machine("west-0").pause();
+  rig.cluster().traffic().client("east", "s1").write({1, 0, 4096}, true);
+  rig.run_for(300ms);
+  rig.hosts().wipe("east-1");
+  rig.cluster().machine("west-1").kill();
+  rig.hosts().start("west-0");
+  rig.run_for(3s);
+  rig.hosts().start("east-1");
+  rig.stop_clients();
+  ASSERT_OK(rig.restore(true));
+  rig.run_for(3s);
+  rig.hosts().start("west-1");
+  EXPECT_OK(rig.await_equal_sites());
+}
+
+TEST_F(Lossy, AfterADetachASplitDatabaseIsWithheldAndTheRestGoesBack) {
+  lose();
+  auto await = [&](const auto& begin) {
+    bool is_done = false;
+    begin([&] { is_done = true; });
+    ASSERT_OK(rig.await("an answer", [&] { return is_done; }));
+  };
+  admin::Desk desk(rig.cluster().console("east").env(), rig.cluster().config(), await,
+                   [](const std::string&) {});
+  ASSERT_OK(admin::detach(desk, {"s1"}, true));
+  rig.run_for(2s);
+  EXPECT_FALSE(rig.restore(false));
+  ASSERT_OK(rig.restore(true));
+  EXPECT_THAT(rig.plan().databases, ElementsAre("s1"));
+  EXPECT_FALSE(rig.open("s1.log"));
+  ASSERT_OK(admin::attach(desk, "east", {"split"}, true));
+  ASSERT_OK(rig.await_equal_sites());
+  const Contents served = rig.served().value();
+  EXPECT_TRUE(served.at("s1.data") == at_cut.at("s1.data"));
+  EXPECT_FALSE(served.at("s2.data") == at_cut.at("s2.data"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Lossy, testing::Range(0, 54));
+
+TEST_P(Lossy, ASecondRunFinishesTheJob) {
+  lose(GetParam() % 4 == 0 ? &old : nullptr);
+  rig.begin(true);
+  ASSERT_OK(rig.await("the plan", [&] { return !rig.plan().shards.empty(); }));
+  const int step = GetParam() / 6;
+  ASSERT_OK(run_checked_for(step < 5 ? step * 30ms : 2s + (step - 5) * 30ms));
+  const std::array victims{"east-1", "east-1", "east-2", "west-0", "west-1"};
+  if (const std::size_t fault = GetParam() % 6; fault == victims.size()) {
+    rig.interrupt();
+  } else if (sim::Machine& victim = rig.cluster().machine(victims.at(fault)); fault == 0) {
+    victim.kill();
+  } else {
+    victim.power_cut();
+  }
+  ASSERT_OK(run_checked_for(1s));
+  // A standby's node stays away, and finds a restored source when it returns.
+  for (const char* node : {"east-1", "east-2"}) {
+    if (rig.hosts().node(node) == nullptr) rig.hosts().start(node);
+  }
+  ASSERT_OK(run_checked([&] { return !rig.is_busy(); }));
+  ASSERT_OK(run_checked_for(1s));
+  expect_a_restore_to_the_cut();
+}
+
+}  // namespace
+}  // namespace tidemark::restore

@@ -1,0 +1,52 @@
+// A simulated group that loses source disks, and an operator who restores them.
+#pragma once
+
+#include "restore/restoration.h"
+#include "simulation/cluster.h"
+#include "simulation/expect.h"
+
+namespace tidemark::restore {
+
+using Contents = std::map<std::string, Bytes>;  // By volume.
+
+proto::Request begin_of_s1();  // As a lost shard.
+
+// Shard sN is on east-N. Database "split" is s1.log and s2.data; s0 and s3 are whole databases.
+class Rig {
+ public:
+  explicit Rig(std::uint64_t seed, config::Mirrors mirrors, std::uint64_t data_bytes = 448 * kKiB);
+
+  simulation::Cluster& cluster() { return cluster_; }
+  simulation::Hosts& hosts() { return cluster_.hosts(); }
+  // Unlike the cluster's, these go on after the oracle has seen answered writes being given up.
+  void run_for(Nanos time);
+  Status await(std::string_view what, const std::function<bool()>& is_done);
+
+  // Kills the node, and starts it again on an empty disk or on `old`.
+  void lose_disk(const std::string& node, const sim::Disk::Snapshot* old = nullptr);
+  void begin(bool yes, const std::string& machine = "east-operator");
+  void interrupt() { restoration_.reset(); }
+  bool is_busy() const { return restoration_ != nullptr; }
+  Status await_outcome();
+  Status restore(bool yes);
+  Status order(SourceLine& line, const proto::Request& request, const Bytes& body = {});
+  const Plan& plan() const { return plan_; }  // That the last run showed.
+  std::uint64_t moved_bytes() const { return moved_bytes_; }
+
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& volume);
+  Result<Contents> served();  // By the source.
+  // At the committed cut, from disk. Fails if copies differ, or none holds a shard.
+  Result<Contents> committed();
+  void stop_clients();
+  // Waits until every copy holds what the source serves.
+  Status await_equal_sites();
+
+ private:
+  simulation::Cluster cluster_;
+  std::unique_ptr<Restoration> restoration_;
+  Plan plan_;
+  std::uint64_t moved_bytes_ = 0;
+  Status outcome_;
+};
+
+}  // namespace tidemark::restore

@@ -1,0 +1,130 @@
+"""Rebuilding a source machine's lost disk from the standby."""
+
+import json
+import os
+import signal
+
+import nbd
+import pytest
+
+from drills import write_and_replicate
+from harness import BIN, wait_until
+from test_takeover import (assert_a_failover_loses_nothing, end_load, start_under_load,
+                           stood_in_for, wait_until_mirrored)
+
+MIB = 1 << 20
+
+
+def restore(lab, **options):
+    return lab.tidemark("restore", site="east", **options)
+
+
+def replace_disk(lab, node):
+    lab.wipe(node)
+    lab.start(node)
+
+
+def read(lab, site, volume, length=4096):
+    return lab.connect(site, volume).pread(length, 0)
+
+
+def moved_megabytes(finished):
+    amount, unit = finished.stdout.split("Restored, with ")[1].split()[:2]
+    return float(amount) * {"B": 1e-6, "kB": 1e-3, "MB": 1}[unit]
+
+
+def test_after_a_takeover_nothing_is_lost_and_the_load_goes_on(lab):
+    load = start_under_load(lab)
+    replace_disk(lab, "east-1")
+    wait_until(lambda: stood_in_for(lab), "a stand-in")
+    assert "None of its writes is lost" in restore(lab).stdout
+    wait_until_mirrored(lab)
+    assert "nothing to restore" in restore(lab).stdout
+    end_load(lab, load)
+    lab.check("east", expect_all=True)
+    assert_a_failover_loses_nothing(lab)
+
+
+def test_without_a_takeover_whole_databases_go_back_and_only_with_yes(lab):
+    lab.up(hosts=3, databases=3, split=True, set="replication.mirrors=off")
+    volumes = sorted(lab.exports("east"))
+    for volume in volumes:
+        write_and_replicate(lab, b"o" * 4096, volume=volume)
+    lab.link("down")
+    clients = {volume: lab.connect("east", volume) for volume in volumes}
+    for client in clients.values():
+        client.pwrite(b"n" * 4096, 0, nbd.CMD_FLAG_FUA)
+    exports = lab.exports("east")
+    lost = [volume for volume in volumes if "east-1" in exports[volume]]
+    databases = sorted({volume.split(".")[0] for volume in lost})
+    partner = next(volume for volume in volumes
+                   if volume.split(".")[0] in databases and volume not in lost)
+    replace_disk(lab, "east-1")
+    lab.link("up")
+
+    def shown():
+        refused = restore(lab, check=False)
+        assert refused.returncode == 1 and "add --yes" in refused.stderr, refused.stderr
+        return refused.stdout
+    assert f"These databases go back: {', '.join(databases)}." in wait_until(shown, "the plan")
+    assert clients[partner].pread(4096, 0) == b"n" * 4096
+
+    restore(lab, yes=True)
+    with pytest.raises(nbd.Error):
+        clients[partner].pwrite(b"stale", 0)
+    wanted = {volume: (b"o" if volume.split(".")[0] in databases else b"n") * 4096
+              for volume in volumes}
+    assert {volume: read(lab, "east", volume) for volume in volumes} == wanted
+    lab.wait_until_replicated()
+    lab.tidemark("verify", site="west")
+    lab.promote()
+    assert {volume: read(lab, "west", volume) for volume in volumes} == wanted
+
+
+def test_under_load_every_database_goes_back_to_one_consistent_cut(lab):
+    """With two hosts each database has a volume on the lost one, so the checker's rule applies."""
+    lab.up(hosts=2, split=True, set="replication.mirrors=off")
+    load = lab.start_load(rate=2000, duration="10min", json=True)
+    lab.wait_until_replicated()
+    wait_until(lambda: lab.volume_file("west-0", "mbx000", "db000.log").stat().st_blocks, "load")
+    lab.wipe("east-1")
+    lab.wait_for_status("west", state="stalled")
+    load.send_signal(signal.SIGINT)
+    load.wait()
+    lab.start("east-1")
+    restore(lab, yes=True)
+    assert json.loads(lab.check("east", json=True).stdout)["verdict"] == "passed"
+    lab.load(rate=2000, duration="2s", after=lab.record)
+    assert_a_failover_loses_nothing(lab)
+
+
+def test_an_interrupted_restore_serves_nothing_and_keeps_what_it_moved(lab):
+    lab.up()
+    data = os.urandom(32 * MIB)
+    for offset in range(0, 128 * MIB, len(data)):
+        write_and_replicate(lab, data, offset)
+    uri = lab.exports("east")["db000.data"]
+    lab.stop("east-0")
+    replace_disk(lab, "east-0")
+    first = lab.spawn("restore", BIN / "tidemark", "restore", "--config", lab.config,
+                      "--site", "east", "--rate", "5MB/s")
+    wait_until(lambda: "MB moved" in lab.log("restore"), "some progress")
+    first.kill()
+    first.wait()
+    lab.kill("east-0")
+    lab.start("east-0")
+    lab.wait_until_replicated()
+    with pytest.raises(nbd.Error):
+        nbd.NBD().connect_uri(uri)
+
+    assert 0 < moved_megabytes(restore(lab)) < 132
+    volume = lab.connect("east", "db000.data")
+    assert all(volume.pread(len(data), at) == data for at in range(0, 128 * MIB, len(data)))
+
+
+def test_a_nodes_certificate_cannot_restore(lab):
+    lab.up()
+    lab.stop("east-0")
+    replace_disk(lab, "east-0")
+    refused = restore(lab, yes=True, identity="east-1", check=False)
+    assert refused.returncode == 1 and "operator's certificate" in refused.stderr
