@@ -66,9 +66,24 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
                     .unknown_members = {unknown.begin(), unknown.end()},
                     .withheld_volumes = {withheld.begin(), withheld.end()},
                     .pending_volumes = {pending.begin(), pending.end()}};
+  for (const proto::ShardStatus* shard : shards) {
+    for (const auto& [volume, cut] : shard->whole_since_cut()) {
+      if (cut == UINT64_MAX) continue;  // The lists above speak of it.
+      coverage.whole_since_cut[volume] = std::max(coverage.whole_since_cut[volume], cut);
+    }
+  }
   unprotected.merge(volumes_of(config, coverage.outside_shards));
   coverage.unprotected_volumes = whole_databases(config, unprotected);
   return coverage;
+}
+
+std::vector<std::string> Coverage::lacking_at(const config::Config& config,
+                                              std::uint64_t cut) const {
+  std::set<std::string> lacking(unprotected_volumes.begin(), unprotected_volumes.end());
+  for (const auto& [volume, since] : whole_since_cut) {
+    if (cut != 0 && cut < since) lacking.insert(volume);
+  }
+  return whole_databases(config, lacking);
 }
 
 std::vector<std::string> Coverage::problems(bool is_source) const {

@@ -1,6 +1,7 @@
 // Which volumes a site's cuts do not cover. A database is covered whole or not at all.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -21,6 +22,10 @@ struct Coverage {
   std::vector<std::string> withheld_volumes;  // Since an earlier promotion.
   std::vector<std::string> pending_volumes;   // Not yet as large as the config says, or not there.
 
+  std::map<std::string, std::uint64_t> whole_since_cut;  // Of volumes added in this epoch.
+
+  // What a promotion that goes back to this cut withholds. Zero: it does not go back.
+  std::vector<std::string> lacking_at(const config::Config& config, std::uint64_t cut) const;
   std::vector<std::string> problems(bool is_source) const;
 };
 

@@ -144,7 +144,7 @@ wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record, const SiteSta
   epoch.set_promoted_at_unix_s(env_.clock.wall() / 1s);
   epoch.set_is_planned(options_.planned_from_cut != 0);
   *epoch.mutable_members() = record.members().shards();
-  const std::vector<std::string>& lacking = status.coverage.unprotected_volumes;
+  const auto lacking = status.coverage.lacking_at(config_, options_.back_to.number());
   epoch.mutable_withheld()->Assign(lacking.begin(), lacking.end());
   for (const auto& [shard, node] : status.node_of_shard) {
     if (node != config_.shards.at(shard).home.at(options_.site))

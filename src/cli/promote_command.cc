@@ -29,12 +29,6 @@ void say_what_is_lost(const admin::SiteStatus& status) {
   if (status.state == admin::State::kStreaming || status.state == admin::State::kCatchingUp) {
     fmt::print("Site {} is still connected. It will be fenced, and refuse writes.\n", source);
   }
-  const std::vector<std::string>& lacking = status.coverage.unprotected_volumes;
-  if (!lacking.empty()) {
-    fmt::print("These volumes are not part of that cut, and will be withheld: {}.\n",
-               fmt::join(lacking, ", "));
-  }
-  std::fflush(stdout);
 }
 
 Status promote(const Target& target, const PromoteOptions& options) {
@@ -45,6 +39,12 @@ Status promote(const Target& target, const PromoteOptions& options) {
   TRY(back_to);
   auto confirm = [&](const admin::SiteStatus& status) {
     if (!options.at) say_what_is_lost(status);
+    const auto lacking = status.coverage.lacking_at(session.config(), back_to->number());
+    if (!lacking.empty()) {
+      fmt::print("These volumes are not part of that cut, and will be withheld: {}.\n",
+                 fmt::join(lacking, ", "));
+    }
+    std::fflush(stdout);
     return options.yes;
   };
   std::optional<admin::Promotion> promotion;

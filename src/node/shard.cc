@@ -179,10 +179,6 @@ bool Shard::is_exported_here() const {
   return salvage_ || shard_.home.at(node_.site) == node_.name;
 }
 
-Result<std::shared_ptr<nbd::Export>> Shard::open_drill(const std::string& name) {
-  return disk_.is_open() ? disk_.history().open(name) : std::unexpected(why_not_serving());
-}
-
 std::optional<site::proto::Offer> Shard::offer() const {
   if (!replica_ || replica_->terms().epoch.number() != epoch()) return std::nullopt;
   return replica_->offer();

@@ -112,6 +112,7 @@ class Shard {
   bool follow_configured_volumes();
   void take_volumes_at(Lsn source_lsn);
   Status take_layout(const ship::proto::Layout& theirs);
+  void note_whole_volumes(const ship::proto::HeldCut& image);
   void on_serving();
   void note_copied(const std::string& name, std::uint64_t offset);
   void announce_layout();

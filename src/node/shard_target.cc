@@ -40,7 +40,10 @@ Status Shard::start_replica() {
   Replica::Events events;
   events.store = [this](const ship::Commitment& commitment, Callback<> done) {
     *disk_.state().mutable_record() = commitment.record;
-    if (commitment.image) *disk_.state().mutable_image() = *commitment.image;
+    if (commitment.image) {
+      *disk_.state().mutable_image() = *commitment.image;
+      note_whole_volumes(*commitment.image);
+    }
     if (commitment.image && disk_.state().diverged_epoch() != 0) {
       disk_.state().clear_diverged_epoch();
       remains_.reset();

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
+#include "history/protocol.h"
 #include "node/exports.h"
 #include "node/shard.h"
 #include "wire/members.h"
@@ -105,6 +106,7 @@ void Shard::take_volumes_at(Lsn source_lsn) {
   *state.mutable_layout() = std::move(next);
   state.clear_copied();
   state.clear_unzeroed();
+  state.clear_whole_since_cut();
 }
 
 Status Shard::take_layout(const Layout& theirs) {
@@ -122,6 +124,33 @@ Status Shard::take_layout(const Layout& theirs) {
   leave_role({});
   change_role();
   return std::unexpected(Error{"the standby is storing the list of volumes", EAGAIN});
+}
+
+void Shard::note_whole_volumes(const ship::proto::HeldCut& image) {
+  auto& since = *disk_.state().mutable_whole_since_cut();
+  for (const Volume& volume : disk_.state().layout().volumes()) {
+    if (volume.has_whole_from() && volume.whole_from() == 0) {
+      since.erase(volume.name());
+    } else if (!volume.has_whole_from() || volume.whole_from() > image.source_position().lsn()) {
+      since[volume.name()] = UINT64_MAX;
+    } else {
+      std::uint64_t& cut = since.insert({volume.name(), UINT64_MAX}).first->second;
+      cut = std::min(cut, image.cut().name().number());
+    }
+  }
+}
+
+Result<std::shared_ptr<nbd::Export>> Shard::open_drill(const std::string& name) {
+  if (!disk_.is_open()) return std::unexpected(why_not_serving());
+  auto opened = disk_.history().open(name);
+  TRY(opened);
+  const proto::ShardState& state = disk_.state();
+  const Layout then = ship::layout_at(layout(), Lsn{state.image().source_position().lsn()});
+  const Volume* volume = ship::find_volume(then, history::volume_of_export(name));
+  if (volume == nullptr || volume->is_withheld() || !volume->has_whole_from()) {
+    return std::unexpected(Error{"the standby's image lacks this volume", EPERM});
+  }
+  return cut_to(std::move(*opened), ship::size_of(*volume));
 }
 
 // This runs in the turn in which the shard joins the cuts, so no cut comes before the zeroes.
@@ -225,6 +254,7 @@ Result<std::shared_ptr<nbd::Export>> Shard::open(const std::string& name, bool t
 
 void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) const {
   const Layout then = ship::layout_at(layout(), source_lsn);
+  *status.mutable_whole_since_cut() = disk_.state().whole_since_cut();
   for (const config::Volume& configured : shard_.volumes) {
     const Volume* volume = ship::find_volume(then, configured.name);
     if (volume == nullptr || ship::size_of(*volume) < configured.size) {
