@@ -106,8 +106,9 @@ std::optional<site::proto::Offer> Replica::offer() const {
     }
     *offer.add_cuts() = std::move(cut);
   }
-  offer.set_next_cut(next_cut);
   offer.set_last_cut(inbox_->last_cut());
+  // Stale cuts keep the journal full until the floor has passed them.
+  offer.set_next_cut(std::max(next_cut, inbox_->stale_below()));
   return offer;
 }
 
@@ -125,8 +126,12 @@ std::optional<ship::proto::HeldCut> Replica::describe(const wire::SiteRecord& kn
       status.set_lag_ns(age->count());
     }
   }
-  for (wire::CutName& cut : inbox_->live_cuts(kOfferedCuts))
-    *status.add_live_cuts() = std::move(cut);
+  // Until it has heard of the committed cut's term, it does not know which of its cuts are stale.
+  if (held || record.committed().term() == inbox_->commitment().record.committed().term()) {
+    for (wire::CutName& cut : inbox_->live_cuts(kOfferedCuts)) {
+      *status.add_live_cuts() = std::move(cut);
+    }
+  }
   status.set_next_cut(inbox_->durable().next_cut());
   status.set_backlog_bytes(source_backlog_bytes_);
   status.set_is_by_reference(inbox_->durable().has_newest() || inbox_->durable().round() != 0);

@@ -47,6 +47,7 @@ Status Inbox::recover() {
     take_as_durable(note.end, *progress);
   }
   newest_ = durable_;
+  doubt_cuts_of_other_terms();
   // The applier may have stopped, and the journal been released, inside a whole batch.
   durable_end_ = std::max(durable_end_, store_.tail());
   auto opened = lifetime_.guard([this] {
@@ -101,6 +102,10 @@ void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
   durable_end_ = end;
   const std::uint64_t number = progress.cut().name().number();
   if (progress.has_cut()) last_cut_ = number;
+  const std::uint64_t streams_next = progress.has_cut() ? number : progress.next_cut();
+  if (!cuts_.empty() && streams_next <= number_of(cuts_.back())) {
+    stale_below_ = number_of(cuts_.back()) + 1;
+  }
   const bool is_live = progress.has_cut() && progress.epoch() == stored_.record.epoch().number() &&
                        number >= wire::lowest_live_number(stored_.record);
   if (!is_live || (!cuts_.empty() && number <= number_of(cuts_.back()))) return;
@@ -113,11 +118,23 @@ void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
 void Inbox::on_record(const wire::SiteRecord& record) {
   // Looked up first: a cut that an earlier record voided must never become the image.
   const auto held = find(record.committed());
+  const bool is_new_commit = record.committed().number() > known_.record.committed().number();
   if (!wire::raise(known_.record, record)) return;
   if (held) known_.image = held;
+  if (is_new_commit) doubt_cuts_of_other_terms();
   store_soon();
   events_.on_cuts();
   events_.on_change();
+}
+
+// Without the committed cut, this copy cannot tell whether another term came before or after it.
+void Inbox::doubt_cuts_of_other_terms() {
+  const wire::CutName& committed = known_.record.committed();
+  if (committed.number() == 0 || is_in_step() || !rule_holds("commits-never-go-back")) return;
+  for (const proto::HeldCut& held : cuts_) {
+    if (held.cut().name().term() == committed.term()) continue;
+    stale_below_ = std::max(stale_below_, number_of(held) + 1);
+  }
 }
 
 std::optional<proto::HeldCut> Inbox::find(const wire::CutName& cut) const {
@@ -134,8 +151,8 @@ bool Inbox::is_in_step() const {
 
 std::vector<wire::CutName> Inbox::live_cuts(std::size_t most) const {
   std::vector<wire::CutName> names;
-  auto cut =
-      std::ranges::lower_bound(cuts_, wire::lowest_live_number(known_.record), {}, number_of);
+  const std::uint64_t lowest = std::max(wire::lowest_live_number(known_.record), stale_below_);
+  auto cut = std::ranges::lower_bound(cuts_, lowest, {}, number_of);
   for (; cut != cuts_.end() && names.size() < most; ++cut) names.push_back(cut->cut().name());
   return names;
 }

@@ -55,6 +55,9 @@ class Inbox {
   const std::deque<proto::HeldCut>& cuts() const { return cuts_; }
   // Durable cuts that may still be committed, oldest first.
   std::vector<wire::CutName> live_cuts(std::size_t most) const;
+  // A source that restarts numbers its cuts on from the copy that it meets, so another copy, or an
+  // old disk, may hold older cuts under higher numbers. Those below this are kept, but not listed.
+  std::uint64_t stale_below() const { return stale_below_; }
 
  private:
   struct Unsynced {
@@ -64,6 +67,7 @@ class Inbox {
 
   Status recover();
   void take_as_durable(Lsn end, const proto::Progress& progress);
+  void doubt_cuts_of_other_terms();
   void store_soon();
   void store_now();
   void act_on(const Commitment& stored);
@@ -81,6 +85,7 @@ class Inbox {
   proto::Progress newest_;
   Lsn durable_end_{};
   std::uint64_t last_cut_ = 0;
+  std::uint64_t stale_below_ = 0;
   std::deque<proto::HeldCut> cuts_;  // Durable, and live as far as `stored_` says.
   std::unique_ptr<env::Timer> store_timer_;
   Lifetime lifetime_;

@@ -86,6 +86,8 @@ wire::SiteRecord Coordinator::wanted_record() {
     for (const std::string& shard : report.serving()) {
       if (role == wire::Role::kSource && counts(shard)) add_member(next, wire::shard_id(shard));
     }
+    // It has yet to learn which of its cuts are older than the committed one.
+    if (report.record().committed().term() != record_.committed().term()) continue;
     for (const proto::Offer& offer : report.offers()) {
       if (!counts(offer.shard())) continue;
       // Of two copies that both think they lead, the one that the source feeds is further on.
