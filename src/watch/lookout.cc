@@ -34,7 +34,7 @@ View Lookout::look(Viewer viewer) {
     is_wanted_ = true;
     wanted_at_ = now;
     env_.loop.post(lifetime_.guard([this] { refresh(); }));
-    renewed_.wait_for(lock, kPatience, [this] { return !is_wanted_; });
+    renewed_.wait_for(lock, kPatience, [this] { return !is_wanted_ || is_closed_; });
   }
   const std::shared_ptr<const View> last = view_;
   lock.unlock();
@@ -47,6 +47,12 @@ View Lookout::look(Viewer viewer) {
 Timeline Lookout::timeline() const {
   const std::scoped_lock lock(mutex_);
   return timeline_;
+}
+
+void Lookout::close() {
+  const std::scoped_lock lock(mutex_);
+  is_closed_ = true;
+  renewed_.notify_all();
 }
 
 bool Lookout::should_survey() {

@@ -21,6 +21,8 @@ class Lookout {
   enum class Viewer { kScraper, kPage };
   View look(Viewer viewer);
   Timeline timeline() const;
+  // No look waits from now on, so the loop may wait for their thread.
+  void close();
 
  private:
   void refresh();
@@ -40,6 +42,7 @@ class Lookout {
   Nanos page_open_until_{};
   Nanos wanted_at_{};  // When a look last asked the loop for a new view.
   bool is_wanted_ = false;
+  bool is_closed_ = false;
 
   std::optional<admin::Observer> observer_;
   Nanos ask_there_at_{};

@@ -24,11 +24,13 @@ Json host_of(const std::string& name, const admin::SiteStatus& site,
   std::vector<std::string> notes;
   bool has_problem = !found->second.problem().empty();
   if (has_problem) notes.push_back(found->second.problem());
-  bool is_slowest = false;
+  const bool is_source = site.role == wire::Role::kSource;
+  std::string_view condition = "well";
   std::uint64_t backlog_bytes = 0;
   for (const Shard& shard : found->second.shards()) {
     has_problem |= !shard.problem().empty() || shard.space_wanted_bytes() > 0;
-    is_slowest |= shard.name() == site.slowest_shard && shard.is_connected();
+    if (is_source && shard.name() == site.slowest_shard) condition = "slowest";
+    if (!shard.exposure().empty()) condition = "exposed";
     backlog_bytes += shard.backlog_bytes();
     for (const std::string& note :
          {shard.problem(), shard.exposure(),
@@ -37,13 +39,11 @@ Json host_of(const std::string& name, const admin::SiteStatus& site,
     }
   }
   return {{"name", name},
-          {"condition", has_problem  ? "problem"
-                        : is_slowest ? "slowest"
-                                     : "well"},
+          {"condition", has_problem ? "problem" : condition},
           {"notes", notes},
           {"leads", site.leader == name},
           {"shards", found->second.shards_size()},
-          {"backlog", site.role == wire::Role::kSource ? Json(backlog_bytes) : Json()}};
+          {"backlog", is_source ? Json(backlog_bytes) : Json()}};
 }
 
 Json site_of(const config::Config& config, const admin::SiteStatus& site,

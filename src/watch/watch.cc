@@ -22,6 +22,7 @@ class Service final : public Watch {
  public:
   Service(env::Env env, const config::Config& config, const config::Node& node, Describe describe)
       : config_(config), node_(node), lookout_(env, config, node, std::move(describe)) {}
+  ~Service() override { lookout_.close(); }
 
   Status listen() {
     auto server = HttpServer::listen(*node_.http_address,

@@ -79,13 +79,14 @@ function drawHost(host, mostBacklog) {
   const hasBacklog = typeof host.backlog === 'number';
   const summary = {silent: 'does not answer', problem: 'has a problem'}[host.condition] ??
       (hasBacklog ? size(host.backlog) : `${host.shards} shard${host.shards === 1 ? '' : 's'}`) +
-      (host.condition === 'slowest' ? ', slowest' : '');
+      (host.condition === 'well' ? '' : `, ${host.condition}`);
   return element('div', {class: `host ${host.condition}`, title: host.notes.join('\n')},
       element('b', {}, host.name), host.leads ? ' leads' : '', element('p', {}, summary),
       hasBacklog ? element('meter', {max: mostBacklog, value: host.backlog}) : '');
 }
 
 function drawSite(site) {
+  site.hosts.sort((a, b) => a.name.localeCompare(b.name, 'en', {numeric: true}));
   const mostBacklog = Math.max(1e6, ...site.hosts.map((host) => host.backlog ?? 0));
   return element('section', {}, element('h2', {}, `Site ${site.name}: ${site.role}`),
       element('div', {class: 'hosts'}, ...site.hosts.map((host) => drawHost(host, mostBacklog))));

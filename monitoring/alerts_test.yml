@@ -1,0 +1,117 @@
+# Each case lists every alert that fires, so a false alarm fails it too.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: all is well
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1x20}
+      - {series: 'up{job="tidemark"}', values: 1x20}
+      - {series: 'tidemark_site_promotable{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_source{site="west"}', values: 0x20}
+      - {series: 'tidemark_site_source{site="east"}', values: 1x20}
+      - {series: 'tidemark_site_state{site="west",state="fenced"}', values: 0x20}
+      - {series: 'tidemark_site_state{site="west",state="streaming"}', values: 1x20}
+      - {series: 'tidemark_node_long_holds_total{site="west"}', values: 3x20}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+  - name: every exporter dies
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tidemark"}', values: 1 1 0x60}
+      - {series: 'tidemark_node_info{site="west"}', values: 1 1 stale}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1 0.1 stale}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 1h
+        exp_samples:
+          - {labels: '{alertname="TidemarkExporterDown"}', value: 1}
+          - {labels: '{alertname="TidemarkNotMonitored"}', value: 1}
+          - {labels: '{alertname="TidemarkLagUnknown"}', value: 1}
+  - name: one site's lag is unknown
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1x20}
+      - {series: 'tidemark_node_info{site="east"}', values: 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="TidemarkLagUnknown"}', value: 1}
+  - name: one lookout is behind the times, and then both see a high lag
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_lag_seconds{site="west",node="a"}', values: 40 40}
+      - {series: 'tidemark_site_lag_seconds{site="west",node="b"}', values: 0.1 31}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 30s
+        exp_samples: []
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="TidemarkLagHigh"}', value: 1}
+  - name: a node is away for a restart, and then for good
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1x20}
+      - {series: 'tidemark_site_member_up{site="west",member="a"}', values: 0 1 0x18}
+      - {series: 'tidemark_site_survives_one_loss{site="west"}', values: 0 1 0x18}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TidemarkNodeSilent"}', value: 1}
+      - expr: *firing
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="TidemarkNodeSilent"}', value: 1}
+          - {labels: '{alertname="TidemarkExposed"}', value: 1}
+  - name: the old source returns, and is then fenced
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1x20}
+      - {series: 'tidemark_site_source{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_source{site="east"}', values: 1 1 0x18}
+      - {series: 'tidemark_site_state{site="east",state="fenced"}', values: 0 0 1x18}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="TidemarkTwoSources"}', value: 1}
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="TidemarkNotReplicating"}', value: 1}
+  - name: nodes are in trouble
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1x20}
+      - {series: 'tidemark_site_promotable{site="west"}', values: 0x20}
+      - {series: 'tidemark_node_sample_age_seconds{site="west"}', values: 0+60x20}
+      - {series: 'tidemark_shard_stopped{site="west"}', values: 1x20}
+      - {series: 'tidemark_shard_space_wanted_bytes{site="west"}', values: 4096x20}
+      - {series: 'tidemark_node_long_holds_total{site="west"}', values: 0+1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="TidemarkNotPromotable"}', value: 1}
+          - {labels: '{alertname="TidemarkNodeStuck"}', value: 1}
+          - {labels: '{alertname="TidemarkShardStopped"}', value: 1}
+          - {labels: '{alertname="TidemarkDiskFull"}', value: 1}
+          - {labels: '{alertname="TidemarkLongHolds"}', value: 1}

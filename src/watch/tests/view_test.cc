@@ -1,0 +1,121 @@
+#include "watch/view.h"
+
+#include <gmock/gmock.h>
+
+#include "watch/metrics.h"
+#include "wire/record.h"
+
+namespace tidemark::watch {
+namespace {
+
+using Shard = admin::proto::ShardStatus;
+using testing::HasSubstr;
+using testing::Not;
+
+config::Config two_shards() {
+  config::Config config{.group = "mail", .first_source = "east"};
+  for (const char* site : {"east", "west"}) config.sites[site] = {site, {{}, {}, {}}};
+  for (const char* name : {"a", "b"}) {
+    config.nodes[name] = {.name = name, .site = "east"};
+    config.shards[name] = {name, {{"east", name}}, {{.name = name, .size = 1000}}};
+  }
+  return config;
+}
+
+class Watching : public testing::Test {
+ protected:
+  // The node of that name answers with the shard of that name.
+  Shard& answer(const std::string& name, std::uint64_t backlog, std::uint64_t shipped) {
+    admin::proto::NodeStatus& node = answers_.nodes[name];
+    *node.mutable_record() = answers_.highest = wire::first_record("east");
+    Shard& shard = *node.add_shards();
+    shard.set_name(name);
+    shard.set_phase(Shard::SERVING);
+    shard.set_is_connected(true);
+    shard.set_is_in_step(true);
+    shard.set_backlog_bytes(backlog);
+    shard.set_shipped_bytes(shipped);
+    shard.set_wire_bytes(shipped);
+    return shard;
+  }
+
+  View view_at(Nanos time) {
+    answers_.asked_at = answers_.answered_at = time;
+    const auto answers = std::make_shared<const admin::Answers>(std::exchange(answers_, {}));
+    return {.now = time,
+            .outlook = admin::assess(config_, "east", {{answers, meter_.add(*answers)}})};
+  }
+
+  admin::Progress progress_at(Nanos time) { return view_at(time).outlook->seen.here.progress; }
+  std::string metrics(const View& view) { return metrics_of(config_, config_.nodes.at("a"), view); }
+
+  config::Config config_ = two_shards();
+  admin::ProgressMeter meter_{config_};
+  admin::Answers answers_;
+};
+
+TEST_F(Watching, TimeLeftGoesByTheNetDrainAndNotByWhatIsShipped) {
+  answer("a", 1000, 0);
+  EXPECT_FALSE(progress_at(0s).drain_rate);
+  answer("a", 900, 500);
+  const admin::Progress progress = progress_at(1s);
+  EXPECT_EQ(progress.time_left, 9s);
+  EXPECT_EQ(progress.shipped_rate, 500);
+  answer("a", 1200, 1000);
+  EXPECT_FALSE(progress_at(2s).time_left);
+}
+
+TEST_F(Watching, BacklogOfANodeThatFellSilentOrRestartedIsNotProgress) {
+  answer("a", 1000, 1);
+  answer("b", 1000, 50);
+  progress_at(0s);
+  answer("a", 1000, 2);
+  EXPECT_FALSE(progress_at(1s).time_left);
+  answer("a", 1000, 3);
+  answer("b", 0, 1);
+  EXPECT_FALSE(progress_at(2s).time_left);
+}
+
+TEST_F(Watching, ComparisonIsTimedAcrossShardsThatFinish) {
+  answer("a", 0, 1).set_compared(0.9);
+  answer("b", 0, 1).set_compared(0.1);
+  EXPECT_DOUBLE_EQ(*progress_at(0s).compared, 0.5);
+  answer("a", 0, 2);
+  answer("b", 0, 2).set_compared(0.25);
+  const admin::Progress progress = progress_at(1s);
+  EXPECT_NEAR(to_seconds(*progress.comparing_left), 3, 1e-6);
+  EXPECT_FALSE(progress.time_left);
+}
+
+TEST_F(Watching, OldViewGivesAGreaterLagAndThenNone) {
+  answer("a", 0, 1).set_lag_ns(Nanos(100ms).count());
+  const View view = view_at(50s);
+  EXPECT_EQ(view.aged_to(53s).outlook->here.lag, 3100ms);
+  EXPECT_THAT(metrics(view.aged_to(53s)), HasSubstr("tidemark_site_lag_seconds{"));
+  EXPECT_THAT(metrics(view.aged_to(61s)), Not(HasSubstr("tidemark_site_lag_seconds")));
+}
+
+TEST_F(Watching, UnknownLagIsNeitherZeroNorHealthy) {
+  answer("a", 0, 1);
+  const View view = view_at(0s);
+  EXPECT_THAT(metrics(view), Not(HasSubstr("tidemark_site_lag_seconds")));
+  EXPECT_EQ(judge(*view.outlook, 30s).health, admin::Health::kUnknown);
+}
+
+TEST_F(Watching, NameCannotBreakOutOfItsLabel) {
+  config_.group = "x\"} 1\nforged\\";
+  EXPECT_THAT(metrics({}), HasSubstr(R"({group="x\"} 1\nforged\\",site="east")"));
+}
+
+TEST_F(Watching, TimelineKeepsTheWorstOfEachStepAndOneHour) {
+  Timeline timeline;
+  for (Nanos time{}; time < 2h; time += 1s) {
+    answer("a", 0, 1).set_lag_ns(time % 2s == 0s ? 1 : 7);
+    timeline.add(*view_at(time).outlook);
+  }
+  EXPECT_EQ(timeline.points().size(), 1800);
+  EXPECT_EQ(timeline.points().back().lag, 7ns);
+}
+
+}  // namespace
+}  // namespace tidemark::watch
