@@ -15,6 +15,7 @@ from audit.rounds import bring_up, fail_over
 from audit.stint import Stint
 from harness import run
 
+AUDIT = [sys.executable, "-B", "-m", "audit"]
 LOG, DATA = Lane("log", 0), Lane("data", 0)
 EMPTY = bytes(4)
 RECORD, PAGE = Write(0, 4, 1, sent=1, answered=2), Write(0, 4, 2, sent=3, answered=4)
@@ -76,6 +77,17 @@ def test_a_real_image_with_one_stale_volume_is_caught(lab):
         stint.judge()
 
 
+def test_a_running_group_is_audited_over_tcp(lab, monkeypatch):
+    nodes = ["east-0", "east-1", "west-0", "west-1"]
+    lab.up(split=True, set=[f"nodes.{node}.nbd_address=0.0.0.0:{10809 + number}"
+                            for number, node in enumerate(nodes)])
+    monkeypatch.chdir(Path(__file__).parent)
+    monkeypatch.setenv("TMPDIR", str(lab.scratch))
+    assert run(*AUDIT, config=lab.config, seconds=3, check=False).returncode != 0
+    done = run(*AUDIT, config=lab.config, seconds=3, overwrite_volumes=True)
+    assert "images are right" in done.stdout
+
+
 def test_a_round_keeps_every_promise(monkeypatch):
     monkeypatch.chdir(Path(__file__).parent)
-    assert "1 of 1 passed" in run(sys.executable, "-B", "-m", "audit", seed=2, episodes=3).stdout
+    assert "1 of 1 passed" in run(*AUDIT, seed=2, episodes=3).stdout

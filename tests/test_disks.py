@@ -104,7 +104,8 @@ def test_source_that_lost_its_disk_serves_nothing_and_spares_the_standby(lab, di
     fail_over_with_everything(lab)
 
 
-def test_mirrored_node_never_serves_without_a_write_that_only_neighbours_saw(lab):
+@pytest.mark.parametrize("seconds_later", [0, 2])
+def test_mirrored_node_never_serves_without_a_write_that_only_neighbours_saw(lab, seconds_later):
     lab.up(hosts=3, set="replication.mirrors=on", **SMALL)
     write_mail(lab)
     lab.wait_until_replicated()
@@ -118,6 +119,7 @@ def test_mirrored_node_never_serves_without_a_write_that_only_neighbours_saw(lab
     lab.kill("east-etcd")
     lab.snapshot("east-0")
     volume.pwrite(b"mail" * 128, 16 << 20, nbd.CMD_FLAG_FUA)
+    time.sleep(seconds_later)
     lab.roll_back("east-0")
     lab.start("east")
 
@@ -131,6 +133,13 @@ def test_mirrored_node_never_serves_without_a_write_that_only_neighbours_saw(lab
     else:
         with pytest.raises(nbd.Error):
             lab.connect("east", "db000.log")
+
+    # Either way, the write was confirmed and the neighbours have it.
+    lab.link("up")
+    lab.wait_until_replicated()
+    lab.kill("east")
+    lab.promote()
+    assert lab.connect("west", "db000.log").pread(512, 16 << 20) == b"mail" * 128
 
 
 def test_source_that_lost_its_disk_and_its_etcd_spares_the_standby(lab):

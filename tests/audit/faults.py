@@ -50,7 +50,7 @@ class Saboteur:
     def strike_one(self) -> None:
         """The recovery point must move while the machine is away."""
         site = self.dice.choice([self.source, self.source, self.standby])
-        post = self.dice.choice(POSTS + POSTS[:2])
+        post = self.dice.choice(POSTS + 2 * POSTS[:2])
         verb = self.dice.choice(list(REPAIRS))
         victim = self.holder(site, post)
         if verb == "wipe" and victim in self.stint.volumes_of:
@@ -77,7 +77,7 @@ class Saboteur:
 
     def strike_two(self) -> None:
         sites = [self.dice.choice([self.source, self.source, self.standby]) for _ in range(2)]
-        blows = {self.holder(site, self.dice.choice(POSTS + POSTS[:2])):
+        blows = {self.holder(site, self.dice.choice(POSTS + 2 * POSTS[:2])):
                  self.dice.choice(["kill", "stop", "pause", "isolate"]) for site in sites}
         self.stint.harm(list(blows), costs_the_image=sites == [self.standby] * 2)
         for victim, verb in blows.items():

@@ -15,8 +15,8 @@ from .group import Group
 from .record import now
 from .stint import Stint
 
-DISASTERS = ["at once", "rolling", "in a resync", "after a lost disk", "with a standby node",
-             "cut off", "false alarm"]
+DISASTERS = ["at once", "rolling", "in a resync", "after a lost disk", "after an old disk",
+             "with a standby node", "cut off", "false alarm"]
 
 
 def bring_up(lab: Lab, **options: object) -> Group:
@@ -44,6 +44,13 @@ def strike_disaster(saboteur: Saboteur, kind: str) -> None:
         stint.harm(nodes[:1])
         saboteur.do("wipe", nodes[0])
         saboteur.linger(3)
+    if kind == "after an old disk":
+        stint.harm(nodes[:1])
+        saboteur.do("snapshot", nodes[0])
+        saboteur.linger(0.5)
+        saboteur.do("roll-back", nodes[0])
+        saboteur.do("start", nodes[0])
+        saboteur.linger(3)
     if kind in ("rolling", "cut off"):
         saboteur.do("link", "down")
         saboteur.linger(3)
@@ -68,6 +75,7 @@ def return_old_source(saboteur: Saboteur, exports: dict[str, str]) -> None:
             connect(uri).pwrite(b"stray" * 20_000, 100_000, nbd.CMD_FLAG_FUA)
             return True
         return False
+    saboteur.do("link", "down")
     saboteur.do("start", "all")
     for _ in range(20):
         time.sleep(0.25)
