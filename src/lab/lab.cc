@@ -143,7 +143,7 @@ Command Lab::site_command(std::string_view program, std::string verb, Site site,
 }
 
 Result<nlohmann::json> Lab::status(Site site, bool details) const {
-  Command command = site_command("tidemark", "status", site, {"--json"});
+  Command command = site_command("tidemark", "status", site, {"--json", "--local"});
   if (details) command.argv.emplace_back("--details");
   const auto text = run(command);
   TRY(text);

@@ -31,9 +31,10 @@ std::vector<LagSample> watch_lag(const std::string& config_path, const std::stri
     samples.push_back(parse_lag_sample(site, line).value_or(LagSample{site, now, now}));
   };
   for (;;) {
-    std::ignore = run_tidemark({"status", "--config", config_path, "--site", site, "--json",
-                                "--watch", "--interval", fmt::format("{}us", interval / 1us)},
-                               on_line, [&] { return ended.load(); });
+    std::ignore =
+        run_tidemark({"status", "--config", config_path, "--site", site, "--json", "--local",
+                      "--watch", "--interval", fmt::format("{}us", interval / 1us)},
+                     on_line, [&] { return ended.load(); });
     if (ended) return samples;
     on_line("");
     std::this_thread::sleep_for(100ms);

@@ -61,7 +61,7 @@ class Verdict:
         known = {lane: self._check_reads(lane, base[lane]) for lane in base}
         for copy in copies:
             spans = {lane: self._spans(lane, base[lane], copy.image[lane], known[lane])
-                     for lane in base}
+                     for lane in copy.image}
             if (point := self._check_order(copy, spans)) is not None:
                 self._check_recovery_point(copy, point, reports)
         self._check_failures(harms)

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import time
 from typing import Callable
 
@@ -41,6 +42,8 @@ class Saboteur:
 
     def settle(self) -> None:
         self.group.await_status(self.source, serving=True)
+        wait_until(lambda: "not protected" not in str(self.group.status(self.standby)["problems"]),
+                   "every volume to be protected")
         self.group.await_recovery_point(self.standby)
         self.group.await_redundancy(self.source, copies=1)
         self.group.await_redundancy(self.standby, copies=2)
@@ -53,8 +56,6 @@ class Saboteur:
         post = self.dice.choice(POSTS + 2 * POSTS[:2])
         verb = self.dice.choice(list(REPAIRS))
         victim = self.holder(site, post)
-        if verb == "wipe" and victim in self.stint.volumes_of:
-            verb = "kill"  # A lost source disk is among the disasters.
         self.stint.harm([victim])
         self.do(verb, victim)
         self.group.await_recovery_point(self.standby, RECOVERY_POINT_SECONDS)
@@ -131,10 +132,44 @@ class Saboteur:
             connect(uri).pwrite(b"drill" * 20_000, 50_000)
         self.group.order(self.standby, "drill", "stop", yes=True)
 
+    def detach(self) -> set[str]:
+        """Loses a node and its likely neighbour. Gives the volumes that then had to be detached."""
+        nodes = sorted(self.group.nodes(self.source))
+        first = self.dice.randrange(len(nodes))
+        victims = [nodes[first - 1], nodes[first]]
+        self.stint.harm(victims)
+        self.do("pause", *victims)
+        self.do("kill", *victims)
+        time.sleep(4)  # For any takeover that is possible.
+        said = self.group.order(self.source, "detach", yes=True).stdout.splitlines()[-1]
+        self.stint.note(f"detach: {said}")
+        self.group.await_recovery_point(self.standby, RECOVERY_POINT_SECONDS)
+        return {volume["name"] for name, shard in self.group.settings["shards"].items()
+                for volume in shard["volumes"] if name in said}
+
+    def detach_and_return(self) -> None:
+        self.detach()
+        self.do("start", self.source)
+
+    def change_volumes(self) -> None:
+        """Grows a volume that is being written, and adds and removes another."""
+        shard = self.dice.choice(list(self.group.settings["shards"]))
+        grown = re.sub(r"(?m)(^\s*size = .)(\d+)", lambda size: f"{size[1]}{int(size[2]) + 1}",
+                       self.lab.config.read_text(), count=1)
+        name = f"spare{self.dice.getrandbits(32)}"
+        for more in (f'[[shards.{shard}.volumes]]\nname = "{name}"\nsize = "8MiB"\n', ""):
+            self.stint.note("reload")
+            self.lab.config.write_text(grown + more)
+            self.group.order(self.source, "reload", yes=True)
+            self.linger(1)
+
     def episodes(self, count: int) -> None:
         weights: dict[Callable[[], None], int] = {
             self.strike_one: 6, self.blink_one: 2, self.strike_two: 4, self.lose_link: 1,
-            self.lose_standby: 1, self.burst: 1, self.burst_and_restart: 2, self.drill: 2}
+            self.lose_standby: 1, self.burst: 1, self.burst_and_restart: 2, self.drill: 2,
+            self.change_volumes: 1}
+        if len(self.stint.volumes_of) > 4:
+            weights[self.detach_and_return] = 2
         self.settle()
         for episode in self.dice.choices(list(weights), list(weights.values()), k=count):
             episode()

@@ -30,11 +30,12 @@ class Group:
         return run(BIN / "tidemark", *verb, check=check, config=self.config, site=site, **options)
 
     def status(self, site: str) -> dict[str, Any]:
-        return json.loads(self.order(site, "status", json=True, details=True).stdout)
+        done = self.order(site, "status", json=True, details=True, local=True)
+        return json.loads(done.stdout)
 
     def watch(self, site: str, path: Path) -> subprocess.Popen[bytes]:
         line = words(BIN / "tidemark", "status", config=self.config, site=site, json=True,
-                     watch=True, interval="100ms")
+                     local=True, watch=True, interval="100ms")
         with open(path, "wb") as output:
             return subprocess.Popen(line, stdout=output)
 

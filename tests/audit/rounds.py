@@ -51,6 +51,9 @@ def strike_disaster(saboteur: Saboteur, kind: str) -> None:
         saboteur.do("roll-back", nodes[0])
         saboteur.do("start", nodes[0])
         saboteur.linger(3)
+    if kind == "after a detach":
+        stint.detached = saboteur.detach()
+        saboteur.linger(1)
     if kind in ("rolling", "cut off"):
         saboteur.do("link", "down")
         saboteur.linger(3)
@@ -91,9 +94,11 @@ def return_old_source(saboteur: Saboteur, exports: dict[str, str]) -> None:
 
 def play_round(lab: Lab, seed: int, episodes: int) -> None:
     dice = random.Random(seed)
-    group = bring_up(lab, hosts=dice.randint(3, 5), standby_nodes=dice.randint(3, 4),
+    hosts = dice.choice([3, 4, 5, 5])
+    group = bring_up(lab, hosts=hosts, standby_nodes=dice.randint(3, 4),
                      journal_size=dice.choice(["1MiB", "2MiB", "16MiB"]), bandwidth="10MB/s")
-    disaster, last_disaster = dice.choice(DISASTERS), dice.choice(DISASTERS)
+    disaster = dice.choice(DISASTERS)
+    last_disaster = dice.choice(DISASTERS + ["after a detach"] * 3 * (hosts > 4))
     old_exports = group.exports("east")
     with Stint(group, "east", lab.record / "1", dice) as stint:
         saboteur = Saboteur(lab, stint, dice)

@@ -16,6 +16,7 @@ CASES = [("none", "east", "follower")] + [
 HEADING = ("| Fault | Machine | Peak lag, s | Lag at the end, s | Longest write elsewhere, ms "
            "| The same before, ms | Lost at failover, s |\n" + "|---" * 7 + "|")
 CALM_SECONDS = 2
+PEAK_LAG_SECONDS = 5
 
 
 def measure(lab: Lab, case: tuple[str, str, str], seed: int, seconds: float) -> None:
@@ -47,3 +48,4 @@ def measure(lab: Lab, case: tuple[str, str, str], seed: int, seconds: float) -> 
           f"| {longest_write(harm.begin - 0.1, end):.0f} "
           f"| {longest_write(harm.begin - CALM_SECONDS, harm.begin):.0f} | {lost:.2f} |",
           flush=True)
+    assert max(lag for _, lag in lags) < PEAK_LAG_SECONDS, "the lag peaked too high"

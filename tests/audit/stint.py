@@ -28,6 +28,7 @@ class Stint(ExitStack):
         self.burst_flag = folder / "burst"
         self.harms: list[Harm] = []
         self.copies: list[Copy] = []
+        self.detached: set[str] = set()  # Volumes whose databases a copy must withhold.
         self._dice = dice
         self._epoch = group.status(source)["epoch"]
         self._exports = group.exports(source)
@@ -63,7 +64,11 @@ class Stint(ExitStack):
 
     def keep_copy(self, name: str, exports: dict[str, str], chosen_at: float = math.inf,
                   is_whole: bool = False) -> None:
-        image = read_image(exports, self._lanes)
+        withheld = self._exports.keys() - exports.keys()
+        databases = {volume.split(".")[0] for volume in self.detached}
+        assert withheld == {volume for volume in self._exports
+                            if volume.split(".")[0] in databases}, f"{name} lacks {withheld}"
+        image = read_image(exports, [lane for lane in self._lanes if lane.volume in exports])
         self.copies.append(Copy(name, image, chosen_at, is_whole))
         (self.folder / f"{len(self.copies)}.image").write_bytes(b"".join(image.values()))
 

@@ -61,7 +61,7 @@ class Lab:
         return self.dir / "data" / node / "shards" / shard / "volumes" / volume
 
     def status(self, site: str) -> Status:
-        return json.loads(self.tidemark("status", site=site, json=True).stdout)
+        return json.loads(self.tidemark("status", site=site, json=True, local=True).stdout)
 
     def wait_for_status(self, site: str, timeout: float = 60, **expected: object) -> Status:
         def matching() -> Status:
