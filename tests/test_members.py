@@ -124,7 +124,8 @@ def test_sighup_refuses_a_bad_file_and_takes_a_good_one(lab):
     client = lab.connect("east", "db000.log")
     original = lab.config.read_text()
     pid = lab.members()["east-0"]["pid"]
-    for text, logged in [("[nodes", "not valid TOML"), ("", "reloading the config")]:
+    for text, logged in [("[nodes", "not valid TOML"),
+                         ('[history]\nwindow = "1 min"', "reloading the config")]:
         lab.config.write_text(original + "\n" + text)
         os.kill(pid, signal.SIGHUP)
         wait_until(lambda: logged in lab.log("east-0"), f"the log to say {logged}")

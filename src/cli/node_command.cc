@@ -22,7 +22,7 @@ Result<node::Host::File> read_file(const std::string& path) {
   TRY(text);
   auto config = config::parse_config(*text, path);
   TRY(config);
-  return node::Host::File{std::move(*config), std::move(*text)};
+  return node::Host::File{std::move(*config), config::settings_of(*text)};
 }
 
 Status run_node(const NodeOptions& options) {
@@ -44,7 +44,7 @@ Status run_node(const NodeOptions& options) {
   Session& session = **opened;
   os::Runtime& runtime = session.runtime();
 
-  node::Host node(session.env(), session.changing_config(), std::move(file->text), self.name,
+  node::Host node(session.env(), session.changing_config(), std::move(file->settings), self.name,
                   [&] { return read_file(options.config_path); });
   nbd::Endpoints endpoints{.unix_path = self.nbd_socket};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};

@@ -51,7 +51,7 @@ Result<std::uint64_t> salvage_shard(Session& session, const std::string& node,
     TRY(output);
     outputs.emplace(volume_id(volume.name), std::move(*output));
   }
-  const ship::VolumeSizes sizes = node::terms_of(session.config(), shard, {}).volumes;
+  const ship::VolumeSizes sizes = node::terms_of(shard, {}).volumes;
   std::function<void(Result<env::Message>)> deliver;
   const auto channel =
       env.network.connect(node, node::salvage_service_of(shard.name), {.silence_limit = 10s},

@@ -115,6 +115,13 @@ Result<Change> find_change(const Config& before, const Config& after, const std:
   return change;
 }
 
+bool has_same_volumes(const Shard& a, const Shard& b) {
+  auto parts = [](const Volume& volume) {
+    return std::tie(volume.name, volume.size, volume.database, volume.paths);
+  };
+  return std::ranges::equal(a.volumes, b.volumes, {}, parts, parts);
+}
+
 std::uint64_t shape_digest(const Config& config) {
   std::string text = std::to_string(config.target_copies);
   for (const auto& [name, node] : config.nodes) text += fmt::format("\n{} {}", name, node.site);

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <memory>
+#include <sstream>
 #include <system_error>
 
 #include "config/sections.h"
@@ -108,6 +109,14 @@ Result<Config> parse_config(std::string_view text, const std::string& path) {
   read_shards(root["shards"], claims, config);
   if (source.mistake) return std::unexpected(*source.mistake);
   return config;
+}
+
+std::string settings_of(std::string_view text) {
+  toml::table table = parse_toml(text, "").value_or(toml::table{});
+  table.erase("shards");
+  std::ostringstream settings;
+  settings << table;
+  return settings.str();
 }
 
 Result<std::string> read_config_text(const std::string& path) {

@@ -17,6 +17,10 @@ class Station {
   // only after the shard has left them.
   void set_present(const std::string& shard, bool is_present);
   void note_key(const std::string& shard, const Custody& custody);
+  // For later takeovers of `shard`.
+  void set_volumes(const std::string& shard, ship::VolumeSizes volumes) {
+    group_.shards.at(shard).terms.volumes = std::move(volumes);
+  }
   // Empty, except at the leader.
   std::vector<AbsentShard> absent_shards() const;
 

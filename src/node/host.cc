@@ -27,11 +27,11 @@ Status make_room_in(env::Disk& disk, const std::string& path, std::uint64_t size
 
 }  // namespace
 
-Host::Host(env::Env env, config::Config& config, std::string text, std::string name,
+Host::Host(env::Env env, config::Config& config, std::string settings, std::string name,
            std::function<Result<File>()> read_file)
     : env_(env),
       config_(config),
-      text_(std::move(text)),
+      settings_(std::move(settings)),
       name_(std::move(name)),
       read_file_(std::move(read_file)),
       switchboard_(env.loop) {
@@ -78,17 +78,23 @@ Result<admin::proto::Changes> Host::reload(const admin::proto::Reload& order) {
   for (const std::string& volume : change->removed_volumes) {
     if (switchboard_.is_in_use(volume)) return fail("a client still has volume {} open", volume);
   }
-  const admin::proto::NodeStatus status = node_->status({});
-  const bool is_source = status.record().epoch().source_site() == config_.nodes.at(name_).site;
-  changes.set_is_needed(file->text != text_ ||
-                        (is_source && std::ranges::any_of(status.shards(), [](const auto& shard) {
-                           return shard.pending_volumes_size() > 0;
-                         })));
+  const bool is_source = node_->record().epoch().source_site() == config_.nodes.at(name_).site;
+  const bool restarts = needs_new_node(*file);
+  changes.set_is_needed(restarts || config::shape_digest(next) != config::shape_digest(config_));
   if (!changes.is_needed()) return changes;
   TRY(make_room(next, order.is_dry_run()));
   if (order.is_dry_run()) return changes;
   if (changes.removals_size() > 0 && !order.may_remove()) {
     return fail("it would {}, which needs `tidemark reload --yes`", changes.removals(0));
+  }
+  if (!restarts) {
+    for (auto& [name, shard] : config_.shards) {
+      if (!holds(config_, name, config_.nodes.at(name_)))
+        shard.volumes = next.shards.at(name).volumes;
+    }
+    node_->on_other_volumes_changed();
+    env_.log.info("took the new config, which changes only other nodes' volumes");
+    return changes;
   }
   node_->set_reloading(true);
   if (!is_source || !config_.replicate) {
@@ -104,6 +110,24 @@ Result<admin::proto::Changes> Host::reload(const admin::proto::Reload& order) {
   };
   env_.etcd.get(site::kRecordKey, lifetime_.guard(std::move(on_answer)));
   return changes;
+}
+
+bool Host::needs_new_node(const File& file) const {
+  const config::Node& self = config_.nodes.at(name_);
+  auto is_same_here = [&](const auto& before, const auto& after) {
+    return before.first == after.first && before.second.home == after.second.home &&
+           (!holds(config_, before.first, self) ||
+            config::has_same_volumes(before.second, after.second));
+  };
+  if (file.settings != settings_ ||
+      !std::ranges::equal(config_.shards, file.config.shards, is_same_here)) {
+    return true;
+  }
+  // A promotion may have left volumes as they were at its cut.
+  const admin::proto::NodeStatus status = node_->status({});
+  return status.record().epoch().source_site() == self.site &&
+         std::ranges::any_of(status.shards(),
+                             [](const auto& shard) { return shard.pending_volumes_size() > 0; });
 }
 
 Status Host::check_homes(const config::Config& next, admin::proto::Changes& changes) const {
@@ -160,7 +184,7 @@ void Host::replace_node(File file) {
     before_change_();
     node_.reset();
     config_ = std::move(file.config);
-    text_ = std::move(file.text);
+    settings_ = std::move(file.settings);
     start_node();
     switchboard_.release();
     after_change_();

@@ -1,6 +1,6 @@
 // Runs a node, and replaces it by a new one when the config changes. That is a clean stop and a
 // start, as in a rolling restart, except that clients stay connected and their requests wait.
-// Loop thread only.
+// A change to other nodes' volumes alone needs no such stop. Loop thread only.
 #pragma once
 
 #include "node/node.h"
@@ -12,11 +12,11 @@ class Host : public nbd::Catalog {
  public:
   struct File {
     config::Config config;
-    std::string text;  // A reload has nothing to do while this stays the same.
+    std::string settings;  // Stands for all but the shards, and is only compared.
   };
 
-  // It overwrites `config`, which came from `text` and must outlive it. Blocks.
-  Host(env::Env env, config::Config& config, std::string text, std::string name,
+  // It overwrites `config`, which must outlive it. Blocks.
+  Host(env::Env env, config::Config& config, std::string settings, std::string name,
        std::function<Result<File>()> read_file);
 
   Node& node() const { return *node_; }
@@ -34,11 +34,12 @@ class Host : public nbd::Catalog {
   Result<admin::proto::Changes> reload(const admin::proto::Reload& order);
   Status check_homes(const config::Config& next, admin::proto::Changes& changes) const;
   Status make_room(const config::Config& next, bool is_dry_run) const;
+  bool needs_new_node(const File& file) const;
   void replace_node(File file);
 
   env::Env env_;
   config::Config& config_;
-  std::string text_;
+  std::string settings_;
   std::string name_;
   std::function<Result<File>()> read_file_;
   std::unique_ptr<Node> node_;

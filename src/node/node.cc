@@ -111,6 +111,13 @@ void Node::on_leader() {
   if (source_) source_->set_leader(membership_->leader());
 }
 
+void Node::on_other_volumes_changed() {
+  if (!source_) return;
+  for (const auto& [name, shard] : config_.shards) {
+    source_->station().set_volumes(name, terms_of(shard, {}).volumes);
+  }
+}
+
 void Node::shut_down(Callback<> done) {
   auto left = std::make_shared<std::size_t>(shards_.size() + 1);
   auto one_done = [left, done = std::make_shared<Callback<>>(std::move(done))] {

@@ -26,6 +26,8 @@ class Node : public nbd::Catalog {
 
   // Stops serving, and calls back once all that was acknowledged is durable.
   void shut_down(Callback<> done);
+  // The config now gives other volumes to shards that this node does not hold.
+  void on_other_volumes_changed();
   // It is about to be replaced.
   void set_reloading(bool is_reloading) { is_reloading_ = is_reloading; }
   bool is_reloading() const { return is_reloading_; }

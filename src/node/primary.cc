@@ -34,7 +34,7 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
   Primary* self = primary.get();
   const config::Config& config = site.config();
   self->site_ = &site;
-  self->terms_ = terms_of(config, options.shard, site.epoch());
+  self->terms_ = terms_of(options.shard, site.epoch());
   self->target_nodes_ = config.copies_of(options.shard, config.other_site(site.node().site));
   auto outbox = ship::Outbox::open(env, store, self->gate_,
                                    {.folder = options.backlog_folder,

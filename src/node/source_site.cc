@@ -15,8 +15,7 @@ mirror::Group group_of(const config::Config& config, const std::string& site,
   const auto nodes = config.nodes_of(site);
   mirror::Group group{epoch.number(), {nodes.begin(), nodes.end()}};
   for (const auto& [name, shard] : config.shards) {
-    group.shards[name] = {terms_of(config, shard, epoch),
-                          config.copies_of(shard, config.other_site(site))};
+    group.shards[name] = {terms_of(shard, epoch), config.copies_of(shard, config.other_site(site))};
   }
   return group;
 }
@@ -54,8 +53,7 @@ void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardSt
   status.set_wire_bytes(shipping.wire_bytes);
 }
 
-ship::Terms terms_of(const config::Config& /*config*/, const config::Shard& shard,
-                     const wire::Epoch& epoch) {
+ship::Terms terms_of(const config::Shard& shard, const wire::Epoch& epoch) {
   ship::Terms terms{.shard = shard.name, .epoch = epoch};
   for (const config::Volume& volume : shard.volumes) {
     terms.volumes[volume_id(volume.name)] = volume.size;

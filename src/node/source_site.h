@@ -15,8 +15,7 @@
 
 namespace tidemark::node {
 
-ship::Terms terms_of(const config::Config& config, const config::Shard& shard,
-                     const wire::Epoch& epoch);
+ship::Terms terms_of(const config::Shard& shard, const wire::Epoch& epoch);
 void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardStatus& status);
 
 class SourceSite {

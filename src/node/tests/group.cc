@@ -1,5 +1,7 @@
 #include "node/tests/group.h"
 
+#include <fmt/format.h>
+
 #include <cstdlib>
 #include <ranges>
 
@@ -14,6 +16,11 @@ namespace tidemark::node {
 namespace {
 
 constexpr std::uint64_t kSlotBytes = 16;
+
+std::string settings_of(const config::Config& config) {
+  return fmt::format("{} {}", fmt::join(std::views::keys(config.nodes), " "),
+                     config.cut_period.count());
+}
 
 Bytes content_of(std::size_t write) { return fmt::format("write{:011}", write); }
 
@@ -51,8 +58,8 @@ void Group::start(const std::string& node) {
   Machine& machine = machines_[node];
   machine.config = file;
   machine.host =
-      std::make_unique<Host>(world.machine(node).env(), machine.config, std::to_string(edition_),
-                             node, [this] { return Host::File{file, std::to_string(edition_)}; });
+      std::make_unique<Host>(world.machine(node).env(), machine.config, settings_of(file), node,
+                             [this] { return Host::File{file, settings_of(file)}; });
 }
 
 void Group::stop(const std::string& node) {

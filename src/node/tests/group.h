@@ -19,9 +19,8 @@ class Group {
   ~Group();
 
   sim::World world;
-  config::Config file;  // As every machine has it. Call edited() after a change.
-  void edited() { ++edition_; }
-  std::string said;  // By the commands.
+  config::Config file;  // As every machine has it.
+  std::string said;     // By the commands.
 
   void start(const std::string& node);
   void stop(const std::string& node);
@@ -82,7 +81,6 @@ class Group {
   std::map<std::string, Volume> volumes_;
   std::vector<Write> chain_;
   std::string awaited_node_;
-  int edition_ = 0;
   Lifetime writing_;
 };
 

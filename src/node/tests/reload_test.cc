@@ -22,7 +22,6 @@ class Reload : public testing::TestWithParam<std::uint64_t> {
     return group.file.shards.at(shard).volumes;
   }
   Status reload(bool may_remove = false) {
-    group.edited();
     admin::Desk desk = group.desk();
     return admin::reload(desk, may_remove);
   }
@@ -68,10 +67,23 @@ TEST_P(Reload, AVolumeGrowsAndNoWriteFails) {
   EXPECT_LT(group.longest_write, 1s);
 }
 
+TEST_P(Reload, OtherHostsDoNotStopAndCanStandInForAGrownShard) {
+  group.file.shards.at("s0").volumes[1].size = 4 * kOldSize;
+  bool has_stopped = false;
+  group.host("east-2").around_change([&] { has_stopped = true; }, [] {});
+  ASSERT_OK(reload());
+  EXPECT_FALSE(has_stopped);
+  group.world.run_for(5s);
+  group.world.machine("east-0").kill();
+  const std::size_t acknowledged = group.writes() - 1;
+  ASSERT_OK(group.await_commit());
+  EXPECT_EQ(promoted_image()["s0.data"], 4 * kOldSize);
+  EXPECT_GE(group.writes_in_image, acknowledged);
+}
+
 // size-belongs-to-the-cut
 TEST_P(Reload, ACutFromBeforeAGrowthHasTheOldSize) {
   volumes("s1")[1].size = 4 * kOldSize;
-  group.edited();
   hang_up("west");
   group.world.network().partition("east-2", "west");
   hang_up("east");
@@ -85,7 +97,6 @@ TEST_P(Reload, ACutFromBeforeAGrowthHasTheOldSize) {
 TEST_P(Reload, AVolumeGrowsWithTheLinkDown) {
   group.world.network().partition("east", "west");
   volumes("s1")[1].size = 4 * kOldSize;
-  group.edited();
   hang_up("east");
   group.world.network().heal_all();
   group.world.run_for(3s);
@@ -118,7 +129,6 @@ TEST_P(Reload, AVolumeThatIsNotCopiedYetIsWithheld) {
 TEST_P(Reload, PowerCutsDuringAChangeLeaveARightImage) {
   add_full_volume();
   volumes("s1")[1].size = 4 * kOldSize;
-  group.edited();
   sim::Random& random = group.world.random();
   for (const char* node : {"west-0", "west-1", "east-1", "west-1", "east-1"}) {
     group.host(node).reload();
@@ -170,7 +180,7 @@ TEST_P(Reload, ABadFileChangesNothing) {
 
 TEST_P(Reload, ANodeKeepsServingIfEtcdIsAway) {
   group.world.etcd("east").faults().down = true;
-  group.edited();
+  group.file.cut_period *= 2;
   hang_up("east");
   group.world.run_for(3s);
   const std::size_t before = group.writes();
@@ -197,7 +207,6 @@ TEST_P(Reload, ChangedVolumesSurviveASwitchoverAndBack) {
 
 TEST_P(Reload, AGrowthThatAPromotionLostReadsAsZeroesWhenItIsRepeated) {
   volumes("s1")[1].size = 4 * kOldSize;
-  group.edited();
   hang_up("west");
   group.world.network().partition("east", "west");
   hang_up("east");
