@@ -48,7 +48,7 @@ std::vector<std::string> problems_of(const Answers& answers) {
     for (const std::string& shard : status.cuts().blocking_shards()) {
       problems.add(shard, "does not vouch for cuts, so none completes");
     }
-    if (status.cuts().long_holds() > 0) {
+    if (status.cuts().has_held_long_lately()) {
       problems.add(node, "has held writes for over 2 ms, as its clock bound was too wide");
     }
     for (const Shard& shard : status.shards()) {
@@ -268,7 +268,7 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
 
   const bool is_target = status.role == wire::Role::kTarget;
   status.is_serving = status.role == wire::Role::kSource;
-  std::uint64_t slowest_cut = UINT64_MAX;
+  std::pair<std::uint64_t, std::uint64_t> slowest{UINT64_MAX, 0};
   for (const auto& [name, configured] : config.shards) {
     if (std::ranges::binary_search(outside, name)) continue;
     const Shard* shard = shards.contains(name) ? shards.at(name) : nullptr;
@@ -278,8 +278,9 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
     }
     const std::uint64_t next_cut =
         shard != nullptr && shard->is_connected() ? shard->next_cut() : 0;
-    if (next_cut < slowest_cut)
-      std::tie(slowest_cut, status.slowest_shard) = std::pair(next_cut, name);
+    // Pacing keeps the shards level, so the backlog usually decides.
+    const std::pair rank(next_cut, UINT64_MAX - (shard == nullptr ? 0 : shard->backlog_bytes()));
+    if (rank < slowest) std::tie(slowest, status.slowest_shard) = std::pair(rank, name);
     if (shard == nullptr) continue;
     status.backlog_bytes += shard->backlog_bytes();
     status.committed_cut = std::max(status.committed_cut, shard->committed_cut());

@@ -39,6 +39,7 @@ struct Stats {
   std::vector<std::uint64_t> holds;
   Nanos longest_hold{};
   std::uint64_t long_holds = 0;  // Allowed past the limit, because no cut had completed for 15 s.
+  bool has_held_long_lately = false;  // In the last ten minutes.
   // At the leader: the shards that did not vouch, once no cut has completed for 1 s.
   std::vector<std::string> blocking_shards;
   Nanos period{};

@@ -33,7 +33,10 @@ Nanos Holds::longest_allowed(bool patient) const {
 }
 
 void Holds::add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callback<> reply) {
-  if (until - now > limit_) ++long_holds_;
+  if (until - now > limit_) {
+    ++long_holds_;
+    last_long_hold_ = now;
+  }
   held_.push_back({&owner, ticket, now, until, std::move(reply)});
   if (!timer_->is_set() || until < timer_target_) set_timer(until, now);
 }
@@ -80,6 +83,7 @@ void Holds::fill(Stats& stats) const {
   stats.holds = histogram_;
   stats.longest_hold = longest_;
   stats.long_holds = long_holds_;
+  stats.has_held_long_lately = last_long_hold_ > env_.clock.steady() - 10min;
 }
 
 }  // namespace tidemark::cut

@@ -52,6 +52,7 @@ class Holds {
   Nanos longest_{};
   std::uint32_t slow_replies_ = 0;
   std::uint64_t long_holds_ = 0;
+  Nanos last_long_hold_ = Nanos::min();
 };
 
 }  // namespace tidemark::cut

@@ -104,6 +104,7 @@ void SourceSite::describe(admin::proto::NodeStatus& status) const {
   cuts.mutable_holds()->Assign(stats.holds.begin(), stats.holds.end());
   cuts.set_longest_hold_ns(stats.longest_hold.count());
   cuts.set_long_holds(stats.long_holds);
+  cuts.set_has_held_long_lately(stats.has_held_long_lately);
   for (const std::string& shard : stats.blocking_shards) cuts.add_blocking_shards(shard);
 }
 

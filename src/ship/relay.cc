@@ -14,6 +14,13 @@ constexpr std::size_t kCatchUpWindowBatches = 256;
 constexpr std::uint64_t kMaxPendingBytes = 56 * kMiB;
 constexpr std::size_t kMaxPendingBatches = 1536;
 
+bool is_further_in_cycle(const proto::Progress& ours, const proto::Progress& theirs) {
+  const proto::Cursor& a = ours.partial();
+  const proto::Cursor& b = theirs.partial();
+  return a.cycle() != 0 && a.cycle() == b.cycle() && ours.exact().lsn() == theirs.exact().lsn() &&
+         std::pair(a.volume(), a.offset()) >= std::pair(b.volume(), b.offset());
+}
+
 }  // namespace
 
 Relay::Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Terms& terms,
@@ -23,6 +30,7 @@ Relay::Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Terms& te
       changes_(changes),
       terms_(terms),
       on_confirmed_(std::move(on_confirmed)),
+      before_queue_(inbox.newest()),
       patience_(env.loop.timer([this] { on_silence(); })),
       line_(env, terms,
             {[this] { partner_clock_ = {}; },
@@ -36,11 +44,12 @@ const proto::Progress* Relay::confirmed() const {
 }
 
 void Relay::forward(const Pieces& pieces, ByteView data, const proto::Progress& after) {
-  if (stage_ == Stage::kGreeting) return;
   if (stage_ == Stage::kWaiting) return begin_if_ahead();
   if (pending_bytes_ > kMaxPendingBytes ||
       queue_.size() + unconfirmed_.size() > kMaxPendingBatches) {
-    return line_.hang_up({"it does not keep up"});
+    if (stage_ != Stage::kGreeting) return line_.hang_up({"it does not keep up"});
+    before_queue_.reset();
+    return;
   }
   if (stage_ == Stage::kCatchingUp && pieces.list.empty()) return;
   Outgoing& outgoing = queue_.emplace_back(true, Content{pieces.list, Bytes(data)});
@@ -60,20 +69,34 @@ void Relay::on_message(proto::ToSource message) {
 void Relay::on_ack(const proto::Ack& ack) {
   partner_ = ack;
   partner_clock_.observe(ack.sent_at(), env_.clock.boot());
-  if (stage_ == Stage::kGreeting) {
-    stage_ = Stage::kWaiting;
-    return begin_if_ahead();
-  }
+  if (stage_ == Stage::kGreeting) return on_first_ack();
   for (; confirmed_count_ < ack.batches_taken() && !unconfirmed_.empty(); ++confirmed_count_) {
     pending_bytes_ -= unconfirmed_.front();
     unconfirmed_.pop_front();
     patience_->cancel();
   }
-  if (stage_ == Stage::kAttaching && confirmed_count_ >= attach_count_) stage_ = Stage::kAttached;
+  if (stage_ == Stage::kAttaching && confirmed_count_ >= attach_count_) {
+    stage_ = Stage::kAttached;
+    outage_.end(fmt::format("{}: the copy on {} is in step again", terms_.shard, line_.node()));
+  }
   pump();
   if (stage_ != Stage::kAttached) return;
   if (is_exact(ack.durable())) changes_.forget_up_to(Lsn{ack.durable().exact().lsn()});
   on_confirmed_();
+}
+
+// When the source has only changed copies, the partner lacks just what came during the greeting.
+void Relay::on_first_ack() {
+  if (before_queue_ && before_queue_->epoch() == terms_.epoch.number() &&
+      google::protobuf::util::MessageDifferencer::Equals(*before_queue_, partner_.durable())) {
+    stage_ = Stage::kAttaching;
+    attach_count_ = queue_.size();
+    return pump();
+  }
+  queue_.clear();
+  pending_bytes_ = 0;
+  stage_ = Stage::kWaiting;
+  begin_if_ahead();
 }
 
 void Relay::begin_if_ahead() {
@@ -87,7 +110,9 @@ void Relay::begin_if_ahead() {
     changes.emplace();
   } else if (is_usable) {
     // What it holds beyond this copy is still to come here, and could not be taken back.
-    if (!is_exact(ours) || Lsn{ours.exact().lsn()} < reach_of(theirs)) return;
+    const bool is_ahead =
+        Lsn{ours.exact().lsn()} >= reach_of(theirs) || is_further_in_cycle(ours, theirs);
+    if (!is_exact(ours) || !is_ahead) return;
     changes = changes_.since(Lsn{theirs.exact().lsn()});
   }
   behind_ = is_usable ? theirs : proto::Progress{};
@@ -110,6 +135,7 @@ void Relay::begin_if_ahead() {
 }
 
 void Relay::pump() {
+  if (stage_ == Stage::kGreeting) return;
   while (!queue_.empty() && queue_.front().is_ready) {
     send(std::move(queue_.front()));
     queue_.pop_front();
@@ -166,13 +192,14 @@ void Relay::on_silence() {
 void Relay::end_session(const Error& error) {
   const bool was_attached = std::exchange(stage_, Stage::kGreeting) == Stage::kAttached;
   catch_up_.reset();
+  before_queue_ = inbox_.newest();
   queue_.clear();
   unconfirmed_.clear();
   pending_bytes_ = confirmed_count_ = 0;
   patience_->cancel();
   if (!was_attached) return;
-  env_.log.warn("{}: going on without the copy on {}: {}", terms_.shard, line_.node(),
-                error.message);
+  outage_.begin(fmt::format("{}: going on without the copy on {}: {}", terms_.shard, line_.node(),
+                            error.message));
   on_confirmed_();
 }
 

@@ -12,6 +12,7 @@
 
 #include "ship/catch_up.h"
 #include "ship/inbox.h"
+#include "ship/outage_log.h"
 #include "ship/peer_clock.h"
 #include "ship/recent_changes.h"
 #include "ship/target_line.h"
@@ -40,6 +41,7 @@ class Relay {
 
   void on_message(proto::ToSource message);
   void on_ack(const proto::Ack& ack);
+  void on_first_ack();
   void begin_if_ahead();
   void pump();
   void send(Outgoing outgoing);
@@ -52,7 +54,9 @@ class Relay {
   const Terms& terms_;
   Callback<> on_confirmed_;
   Stage stage_ = Stage::kGreeting;
-  proto::Ack partner_;      // Its last.
+  proto::Ack partner_;  // Its last.
+  // While greeting: what this copy held before the queued batches. None if they were too many.
+  std::optional<proto::Progress> before_queue_;
   proto::Progress behind_;  // What it is left holding if catching up is interrupted.
   PeerClock partner_clock_;
   std::unique_ptr<CatchUp> catch_up_;
@@ -62,6 +66,7 @@ class Relay {
   std::uint64_t confirmed_count_ = 0;
   std::uint64_t attach_count_ = 0;  // The partner is attached once it has confirmed this many.
   std::unique_ptr<env::Timer> patience_;
+  OutageLog outage_{env_};
   TargetLine line_;
 };
 

@@ -74,10 +74,7 @@ Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& 
     return Plan{generation, memo};
   }
 
-  // Each copy counts the batches that it got, so one's count says nothing of what the other took.
-  const bool is_other_copy = memo.peer_store() != facts.target_store;
-  const bool went_back = has_forked || is_other_copy ||
-                         target.batches() < summary.delivered.batches ||
+  const bool went_back = has_forked || target.batches() < summary.delivered.batches ||
                          Lsn{target.exact().lsn()} < summary.delivered.exact;
   const bool knows_what_is_owed =
       target.round() == 0 || (target.round() == memo.round() && !went_back);
