@@ -1,6 +1,7 @@
 #include "store/overlay.h"
 
 #include <algorithm>
+#include <cerrno>
 
 namespace tidemark::store {
 namespace {
@@ -182,7 +183,8 @@ void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
         return read_blocking(extent, fetches, ring, below);
       },
       [this, done = std::move(done)](Result<Bytes> bytes) mutable {
-        if (!bytes) host_.wake();  // It may have found damage.
+        if (!bytes && bytes.error().code == EBADMSG) host_.halt(bytes.error());
+        if (!bytes) host_.wake();  // The journal may have latched damage.
         done(std::move(bytes));
       });
 }

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "store/latched_file.h"
 #include "store/ring.h"
@@ -125,8 +126,11 @@ Result<Bytes> Staging::verified_data(const StagedExtent& staged) const {
   Bytes data(staged.length, '\0');
   TRY(data_->read(staged.position, data));
   if (describe(data, staged.position).checksum != staged.checksum) {
-    return fail("staged data in {} is damaged at offset {}; this copy of the shard must be rebuilt",
-                folder_, staged.position);
+    return std::unexpected(Error{
+        fmt::format(
+            "staged data in {} is damaged at offset {}; this copy of the shard must be rebuilt",
+            folder_, staged.position),
+        EBADMSG});
   }
   return data;
 }

@@ -105,6 +105,12 @@ TEST_F(Spilling, DamagedDataIsNeverServedOrApplied) {
   EXPECT_EQ(read_file("/shard/volumes/data", 0, 8), old_.substr(0, 8));
 }
 
+TEST_F(Spilling, DamageThatAReadFindsStopsTheStore) {
+  disk.flip_bit("/shard/staging/" + disk.list("/shard/staging")->front() + "/data", 7);
+  EXPECT_FALSE(read({kData, 0, 1}));
+  EXPECT_TRUE(world.run_until([&] { return failure.has_value(); }));
+}
+
 TEST_F(Spilling, DamagedIndexIsRefused) {
   ASSERT_TRUE(disk.flip_random_bit("index"));
   EXPECT_THAT(open_error(), HasSubstr("staging index"));
