@@ -71,7 +71,7 @@ void Sender::begin_resume(const proto::Ack& ack) {
 }
 
 void Sender::begin_shipping(proto::Progress start) {
-  if (!problem_.empty()) env_.log.info("{}: shipping to {} again", terms_.shard, target_.node());
+  outage_.end(fmt::format("{}: shipping to {} again", terms_.shard, target_.node()));
   problem_.clear();
   resume_.reset();
   delivered_ = start;
@@ -103,10 +103,8 @@ void Sender::on_ack(const proto::Ack& ack) {
 }
 
 void Sender::end_session(const Error& error) {
-  // Said once for each outage, however often the reason changes while it lasts.
-  if (problem_.empty()) {
-    env_.log.warn("{}: not shipping to {}: {}", terms_.shard, target_.node(), error.message);
-  }
+  outage_.begin(
+      fmt::format("{}: not shipping to {}: {}", terms_.shard, target_.node(), error.message));
   problem_ = error.message;
   resume_.reset();
   transmitter_.reset();

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "pace/client.h"
+#include "ship/outage_log.h"
 #include "ship/outbox.h"
 #include "ship/resume.h"
 #include "ship/target_line.h"
@@ -71,6 +72,7 @@ class Sender {
   std::optional<proto::Progress> delivered_;  // Once it is known to be of this history.
   std::uint64_t first_batch_ = 0;             // Of this channel.
   std::string problem_;
+  OutageLog outage_{env_};
   std::uint64_t shipped_bytes_ = 0;
   std::uint64_t wire_bytes_ = 0;
   TargetLine target_;
