@@ -39,3 +39,15 @@ that had got further than the leading copy would have kept writes that were give
   is that the data passes through the operator's machine.
 - **Six views for each shard.** A view answers one request at a time, and 4 MiB take two round trips
   of the link.
+
+## What the tests notice
+
+| Removed | The scenario that fails |
+|---|---|
+| Partner volumes go back too | `Lossy.ALogDoesNotGoBackWithoutItsData` |
+| The fence | `Lossy.TheLostDiskCannotComeBackOnceAPartnerMayHaveGoneBack` |
+| The era in the list of recent changes | `Lossy.ACopyThatGotFurtherAndWasAwayLosesTheWritesThatWereGivenUp` |
+
+A wrong guess: a lab test expected the command to fail while the link was down. The lab's link lies
+only between the nodes, so the restore went through. For the same reason the lab's speed (1.01 GB in
+7.5, 7.5 and 7.7 s, at the default rate) says nothing about the link's round trip.

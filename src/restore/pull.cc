@@ -73,7 +73,8 @@ void Pull::scan(Lane& lane) {
   *scan.mutable_range() = history::range_of(lane.left);
   scan.set_block_bytes(history::kCoarseBlockBytes);
   scan.set_seed(env_.loop.random());
-  auto on_scanned = [this, &lane, scan, began = env_.clock.steady()](history::Answer answer) {
+  auto on_scanned = [this, &lane, scan,
+                     began = env_.clock.steady()](const history::Answer& answer) {
     const std::uint64_t read =
         std::min(answer.reply.digests().read_bytes(), 2 * history::kTurnBytes);
     meter_.next_scan_at =
@@ -97,7 +98,8 @@ void Pull::compare(Lane& lane, const history::proto::Scan& scan,
   proto::Request request;
   *request.mutable_compare()->mutable_scan() = scan;
   *request.mutable_compare()->mutable_digests() = found;
-  auto on_compared = [this, &lane, passed = found.end() - lane.left.offset](proto::Reply reply) {
+  auto on_compared = [this, &lane,
+                      passed = found.end() - lane.left.offset](const proto::Reply& reply) {
     lane.differing.assign(reply.differing().begin(), reply.differing().end());
     lane.left.offset += passed;
     lane.left.length -= passed;

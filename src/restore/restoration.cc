@@ -40,11 +40,11 @@ wire::Position position_of(std::uint64_t incarnation, Lsn lsn) {
   return position;
 }
 
-constexpr auto kBegin = [](auto& part, auto done) {
+constexpr auto kBegin = [](auto& part, const auto& done) {
   part.source.ask(begin_order(part.plan), {}, done);
 };
 
-constexpr auto kFinish = [](auto& part, auto done) {
+constexpr auto kFinish = [](auto& part, const auto& done) {
   proto::Request request;
   *request.mutable_finish()->mutable_position() =
       position_of(part.incarnation, part.plan.goes_on_at);
@@ -140,7 +140,7 @@ void Restoration::pin() {
   for (const ShardPlan& shard : plan_.shards) {
     if (shard.is_in_step && shard.point.cut().number() > cut_.number()) cut_ = shard.point.cut();
   }
-  auto pin_part = [this](Part& part, auto done) {
+  auto pin_part = [this](Part& part, const auto& done) {
     history::proto::Request request;
     history::proto::Pin& pin = *request.mutable_pin();
     if (needs_common_cut(part.plan)) *pin.mutable_not_before() = cut_;
@@ -175,7 +175,7 @@ void Restoration::begin_lost() { for_each(Which::kLost, kBegin, &Restoration::fe
 
 // This also ends a seal, so nobody completes cuts in the shard's stead.
 void Restoration::fence() {
-  auto swap = [this](const Part& part, auto done) {
+  auto swap = [this](const Part& part, const auto& done) {
     const ShardPlan& plan = part.plan;
     if (plan.loses_because.empty() || !rule_holds("fence-the-lost-disk")) return done(Status{});
     mirror::Custody next = mirror::alone_after(plan.key.custody, plan.epoch);
@@ -194,7 +194,7 @@ void Restoration::begin_partners() { for_each(Which::kPartners, kBegin, &Restora
 
 void Restoration::pull() {
   for_each(
-      Which::kAll, [](Part& part, auto done) { part.pull.run(done); },
+      Which::kAll, [](Part& part, const auto& done) { part.pull.run(done); },
       &Restoration::finish_partners);
 }
 
@@ -208,7 +208,7 @@ void Restoration::revive() {
 
 void Restoration::await_serving() {
   patient_until_ = std::min(patient_until_, env_.clock.steady() + kServingPatience);
-  auto check = [this](Part& part, auto done) {
+  auto check = [this](Part& part, const auto& done) {
     part.source.ask({}, {}, [this, &part, done](const Result<proto::Reply>& reply) {
       if (!reply || reply->standing().phase() == Standing::SERVING) return done(reply);
       if (reply->standing().phase() == Standing::NOT_SERVING &&

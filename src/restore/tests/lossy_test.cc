@@ -146,6 +146,20 @@ TEST_F(Lossy, TwoLostDisksGoBackToOneCut) {
   }
 }
 
+TEST_F(Lossy, ASealedShardThatIsLostTooLosesNothing) {
+  rig.hosts().stop("east-2");
+  rig.run_for(3s);
+  rig.lose_disk("east-2");
+  lose();
+  ASSERT_OK(rig.restore(true));
+  EXPECT_THAT(rig.plan().databases, ElementsAre("s1", "split"));
+  ASSERT_OK(rig.await_equal_sites());
+  const Contents served = rig.served().value();
+  for (const char* volume : {"s1.log", "s1.data", "s2.log", "s2.data"}) {
+    EXPECT_TRUE(served.at(volume) == at_cut.at(volume)) << volume;
+  }
+}
+
 TEST_F(Lossy, ACopyThatGotFurtherAndWasAwayLosesTheWritesThatWereGivenUp) {
   rig.cluster().traffic().stop();
   rig.run_for(1s);
