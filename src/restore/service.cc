@@ -72,7 +72,8 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
   is_lost_ = order.is_lost();
   auto take = session_.guard([this, asker, volumes](const Status& prepared) {
     if (!prepared) return reply(asker, prepared);
-    held_.insert(volumes.begin(), volumes.end());
+    // A lost shard serves nobody anyway, and may revive after its command has gone.
+    if (!is_lost_) held_.insert(volumes.begin(), volumes.end());
     for (const VolumeId volume : volumes) exports_[volume] = events_.take(volume);
     reply(asker, {});
   });

@@ -44,16 +44,33 @@ TEST(Lossless, AnEmptyDiskIsRebuiltWhileCutsGoOn) {
   expect_nothing_is_lost(rig);
 }
 
-TEST(Lossless, AnOldDiskGetsOnlyWhatDiffers) {
-  Rig rig(2, Mirrors::kOn);
-  ASSERT_OK(start_mirrored(rig));
-  ASSERT_OK(rig.cluster().catch_up());
+Status go_back_by_one_write(Rig& rig) {
+  TRY(start_mirrored(rig));
+  TRY(rig.cluster().catch_up());
   const auto old = rig.cluster().machine("east-1").disk().snapshot();
   rig.cluster().traffic().client("east", "s1").write({1, 70'000, 100}, true);
   rig.cluster().run_for(3s);
   rig.lose_disk("east-1", &old);
+  return {};
+}
+
+TEST(Lossless, AnOldDiskGetsOnlyWhatDiffers) {
+  Rig rig(2, Mirrors::kOn);
+  ASSERT_OK(go_back_by_one_write(rig));
   ASSERT_OK(rig.restore(false));
   EXPECT_EQ(rig.moved_bytes(), 64 * kKiB);
+  expect_nothing_is_lost(rig);
+}
+
+// So small a change is checkpointed only after two seconds.
+TEST(Lossless, AShardServesThoughTheCommandEndsWhileItsStoreSettles) {
+  Rig rig(2, Mirrors::kOn);
+  ASSERT_OK(go_back_by_one_write(rig));
+  rig.begin(false);
+  ASSERT_OK(rig.await("the plan", [&] { return !rig.plan().shards.empty(); }));
+  rig.run_for(1s);
+  ASSERT_TRUE(rig.is_busy());
+  rig.interrupt();
   expect_nothing_is_lost(rig);
 }
 
@@ -155,9 +172,8 @@ TEST(Lossless, WorksInALaterEpoch) {
   expect_nothing_is_lost(rig);
 }
 
-// The pull takes about a fifth of a second, and the store then comes to rest within two.
 class LosslessFaults : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Seeds, LosslessFaults, testing::Range(0, 36));
+INSTANTIATE_TEST_SUITE_P(Seeds, LosslessFaults, testing::Range(0, 60));
 
 TEST_P(LosslessFaults, ASecondRunFinishesTheJob) {
   Rig rig(100 + GetParam(), Mirrors::kOn);
@@ -167,7 +183,7 @@ TEST_P(LosslessFaults, ASecondRunFinishesTheJob) {
   rig.begin(false);
   ASSERT_OK(rig.await("the plan", [&] { return !rig.plan().shards.empty(); }));
   const int step = GetParam() / 4;
-  rig.run_for(step < 5 ? step * 30ms : 2s + (step - 5) * 25ms);
+  rig.run_for(fault_time(step));
   switch (GetParam() % 4) {
     case 0:
       rig.interrupt();

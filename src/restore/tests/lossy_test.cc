@@ -200,14 +200,14 @@ TEST_F(Lossy, AfterADetachASplitDatabaseIsWithheldAndTheRestGoesBack) {
   EXPECT_FALSE(served.at("s2.data") == at_cut.at("s2.data"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Lossy, testing::Range(0, 54));
+INSTANTIATE_TEST_SUITE_P(Seeds, Lossy, testing::Range(0, 90));
 
 TEST_P(Lossy, ASecondRunFinishesTheJob) {
   lose(GetParam() % 4 == 0 ? &old : nullptr);
   rig.begin(true);
   ASSERT_OK(rig.await("the plan", [&] { return !rig.plan().shards.empty(); }));
   const int step = GetParam() / 6;
-  ASSERT_OK(run_checked_for(step < 5 ? step * 30ms : 2s + (step - 5) * 30ms));
+  ASSERT_OK(run_checked_for(fault_time(step)));
   const std::array victims{"east-1", "east-1", "east-2", "west-0", "west-1"};
   if (const std::size_t fault = GetParam() % 6; fault == victims.size()) {
     rig.interrupt();

@@ -9,6 +9,13 @@ namespace tidemark::restore {
 
 using Contents = std::map<std::string, Bytes>;  // By volume.
 
+// After the plan, for steps up to 14: in the pull, around the new start, and while the store
+// settles.
+inline Nanos fault_time(int step) {
+  if (step < 5) return step * 30ms;
+  return step < 9 ? 2s + (step - 5) * 25ms : 140ms + (step - 9) * (step - 9) * 30ms;
+}
+
 proto::Request begin_of_s1();  // As a lost shard.
 
 // Shard sN is on east-N. Database "split" is s1.log and s2.data; s0 and s3 are whole databases.
