@@ -53,5 +53,5 @@ only between the nodes, so the restore went through. For the same reason the lab
 7.5, 7.5 and 7.7 s, at the default rate) says nothing about the link's round trip.
 
 A bug that the sweep of faults missed: a lost shard held its volumes like a partner, so if the command
-ended while the store settled, the shard came back and refused every client. With the sweep's small
-journals that wait is too short to hit. It was found by reading, and has a scenario of its own.
+ended while the store settled, the shard came back and refused every client. With the simulator's
+fast disks that wait is too short to hit. It was found by reading, and has a scenario of its own.

@@ -62,15 +62,17 @@ TEST(Lossless, AnOldDiskGetsOnlyWhatDiffers) {
   expect_nothing_is_lost(rig);
 }
 
-// So small a change is checkpointed only after two seconds.
 TEST(Lossless, AShardServesThoughTheCommandEndsWhileItsStoreSettles) {
   Rig rig(2, Mirrors::kOn);
   ASSERT_OK(go_back_by_one_write(rig));
   rig.begin(false);
   ASSERT_OK(rig.await("the plan", [&] { return !rig.plan().shards.empty(); }));
-  rig.run_for(1s);
+  ASSERT_TRUE(rig.cluster().world().run_until([&] { return rig.progress().moved_bytes > 0; }));
+  rig.cluster().machine("east-1").timing().background_job = {200ms, 200ms};
+  rig.run_for(250ms);
   ASSERT_TRUE(rig.is_busy());
   rig.interrupt();
+  rig.cluster().machine("east-1").timing() = {};
   expect_nothing_is_lost(rig);
 }
 
@@ -201,6 +203,22 @@ TEST_P(LosslessFaults, ASecondRunFinishesTheJob) {
   rig.hosts().start_the_dead();
   ASSERT_OK(rig.await("the first run's end", [&] { return !rig.is_busy(); }));
   rig.run_for(1s);
+  ASSERT_OK(rig.restore(false));
+  expect_nothing_is_lost(rig);
+}
+
+// From the last block on: the flush, the checkpoint, the graft and the new start.
+TEST_P(LosslessFaults, APowerCutAtAnyLateDiskOperationLosesNothing) {
+  Rig rig(2, Mirrors::kOn);
+  ASSERT_OK(go_back_by_one_write(rig));
+  rig.begin(false);
+  ASSERT_TRUE(rig.cluster().world().run_until([&] { return rig.progress().moved_bytes > 0; }));
+  sim::Machine& machine = rig.cluster().machine("east-1");
+  machine.disk().crash_after(GetParam(), sim::Crash::kPowerCut);
+  rig.cluster().traffic().start();  // Gives the disk more to do once the shard serves.
+  ASSERT_OK(rig.await("the power cut", [&] { return !machine.is_running(); }));
+  rig.hosts().start("east-1");
+  ASSERT_OK(rig.await("the first run's end", [&] { return !rig.is_busy(); }));
   ASSERT_OK(rig.restore(false));
   expect_nothing_is_lost(rig);
 }

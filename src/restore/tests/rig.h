@@ -34,6 +34,7 @@ class Rig {
   void begin(bool yes, const std::string& machine = "east-operator");
   void interrupt() { restoration_.reset(); }
   bool is_busy() const { return restoration_ != nullptr; }
+  const Progress& progress() const { return restoration_->progress(); }  // While it is busy.
   Status await_outcome();
   Status restore(bool yes);
   Status order(SourceLine& line, const proto::Request& request, const Bytes& body = {});
