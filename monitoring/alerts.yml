@@ -35,6 +35,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} cannot be promoted."
+      - alert: TidemarkUnprotectedVolumes
+        expr: min by (group, site) (tidemark_site_unprotected_volumes) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "A failover would leave out {{ $value }} volumes. Run tidemark status."
       - alert: TidemarkTwoSources
         expr: sum by (group) (max by (group, site) (tidemark_site_source)) > 1
         for: 30s

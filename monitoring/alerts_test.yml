@@ -103,6 +103,7 @@ tests:
       - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1x20}
       - {series: 'tidemark_site_promotable{site="west"}', values: 0x20}
       - {series: 'tidemark_node_sample_age_seconds{site="west"}', values: 0+60x20}
+      - {series: 'tidemark_site_unprotected_volumes{site="west"}', values: 2x20}
       - {series: 'tidemark_shard_stopped{site="west"}', values: 1x20}
       - {series: 'tidemark_shard_space_wanted_bytes{site="west"}', values: 4096x20}
       - {series: 'tidemark_node_long_holds_total{site="west"}', values: 0+1x20}
@@ -115,3 +116,4 @@ tests:
           - {labels: '{alertname="TidemarkShardStopped"}', value: 1}
           - {labels: '{alertname="TidemarkDiskFull"}', value: 1}
           - {labels: '{alertname="TidemarkLongHolds"}', value: 1}
+          - {labels: '{alertname="TidemarkUnprotectedVolumes"}', value: 1}

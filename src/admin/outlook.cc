@@ -100,9 +100,12 @@ std::string headline(const Outlook& outlook) {
     return fmt::format("Site {} still acts as the source, but {} was PROMOTED in epoch {}.",
                        status.site, other->site, other->epoch.number());
   }
-  const std::string loss = status.lag ? fmt::format("at most the last {} of writes",
-                                                    config::format_duration(*status.lag))
-                                      : "an unknown amount";
+  std::string loss = status.lag ? fmt::format("at most the last {} of writes",
+                                              config::format_duration(*status.lag))
+                                : "an unknown amount";
+  if (const auto& volumes = status.coverage.unprotected_volumes; !volumes.empty()) {
+    loss += ", and ALL of " + name_a_few(volumes);
+  }
   if (status.is_promotable) {
     return fmt::format("Site {} can be promoted now, and would lose {}.", status.site, loss);
   }
@@ -156,6 +159,9 @@ Verdict judge(const Outlook& outlook, Nanos max_lag) {
   }
   if (!status.shards_without_image.empty() || unpromotable_standby(outlook) != nullptr) {
     return {kCritical, "the standby has no image to promote"};
+  }
+  if (!status.coverage.unprotected_volumes.empty()) {
+    return {kCritical, "some volumes are not protected"};
   }
   if (!status.lag) return {kUnknown, "the lag is unknown"};
   if (*status.lag > max_lag) {

@@ -145,6 +145,7 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
                {"slowest_shard", or_null(status.slowest_shard)},
                {"leader", or_null(status.leader)},
                {"problems", status.problems},
+               {"unprotected_volumes", status.coverage.unprotected_volumes},
                {"catch_up_seconds", or_null(progress.time_left)},
                {"drain_bytes_per_second", or_null(progress.drain_rate)},
                {"shipped_bytes_per_second", or_null(progress.shipped_rate)},

@@ -108,6 +108,8 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
   }
   sheet.add("site_lag_seconds", "Upper bound on what a failover would lose. Absent if unknown.",
             site.lag);
+  sheet.add("site_unprotected_volumes", "Volumes that a promotion would withhold.",
+            site.coverage.unprotected_volumes.size());
   sheet.add("site_committed_cut", "Number of the newest committed cut.", site.committed_cut);
   sheet.add("site_backlog_bytes", "Data that the standby lacks.", outlook.backlog_bytes);
   sheet.add("site_catch_up_seconds", "Time left. Absent unless a backlog is shrinking.",

@@ -102,6 +102,15 @@ TEST_F(Watching, UnknownLagIsNeitherZeroNorHealthy) {
   EXPECT_EQ(judge(*view.outlook, 30s).health, admin::Health::kUnknown);
 }
 
+TEST_F(Watching, SmallLagDoesNotHideAnUnprotectedVolume) {
+  answer("a", 0, 1).set_lag_ns(1);
+  answer("b", 0, 1).set_lag_ns(1);
+  admin::Outlook outlook = *view_at(0s).outlook;
+  outlook.here.coverage.unprotected_volumes = {"db7.log"};
+  EXPECT_THAT(headline(outlook), HasSubstr("of writes, and ALL of db7.log"));
+  EXPECT_EQ(judge(outlook, 30s).health, admin::Health::kCritical);
+}
+
 TEST_F(Watching, NameCannotBreakOutOfItsLabel) {
   config_.group = "x\"} 1\nforged\\";
   EXPECT_THAT(metrics({}), HasSubstr(R"({group="x\"} 1\nforged\\",site="east")"));
