@@ -23,10 +23,7 @@ def start_load(lab: Lab):
 def end_load(lab: Lab, load) -> dict:
     load.send_signal(signal.SIGINT)
     assert load.wait() == 0, lab.log("load")
-    report = json.loads(lab.log("load").splitlines()[-1])
-    print(f"lag {report['lag']['west']}")
-    print("longest writes", {host: one["max_seconds"] for host, one in report["by_host"].items()})
-    return report
+    return json.loads(lab.log("load").splitlines()[-1])
 
 
 def wait_until_protected(lab: Lab) -> None:

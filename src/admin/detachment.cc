@@ -79,8 +79,8 @@ Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
       return fail("the config has no shard {}", config::quote(shard));
     if (!has(away, shard) && !is_out(shard)) {
       return fail(
-          "shard {} is not away, so it would join again at once. To remove it, see `tidemark "
-          "reload`",
+          "shard {} is not away, or has a stand-in, so it holds nothing back. To remove it, see "
+          "`tidemark reload`",
           shard);
     }
     ids.push_back(std::to_underlying(wire::shard_id(shard)));

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Nanos kPatience = 60s;
 constexpr Nanos kPollInterval = 20ms;
+// After a node has restarted: its peers and any watchers call it again before the next one goes.
+constexpr Nanos kRest = 500ms;
 
 bool is_led(const Answers& answers) {
   return std::ranges::all_of(answers.nodes,
@@ -139,6 +141,8 @@ class Reload {
       return std::ranges::none_of(answer->second.shards(), is_starting) && is_led(answers) &&
              status.is_promotable >= before.is_promotable && status.is_serving >= before.is_serving;
     }));
+    if (accepted->nodes.contains(node) && accepted->nodes.at(node).is_reloading())
+      desk_.sleep(kRest);
     const auto after = desk_.order_node(node, rehearsal());
     TRY(after);
     if (after->nodes.empty() || after->nodes.at(node).changes().is_needed()) {

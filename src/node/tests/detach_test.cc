@@ -40,7 +40,7 @@ TEST_P(Detach, NeedsConsentAndAShardThatIsAway) {
   EXPECT_GT(group->look("west").lag, 4s);
 }
 
-// withhold-stale-volumes, never-part-a-database, join-with-a-held-cut
+// withhold-stale-volumes, never-part-a-database
 TEST_P(Detach, TheOthersGoOnAndAPromotionWithholdsWholeDatabases) {
   ASSERT_NO_FATAL_FAILURE(lose_a_host(true));
   ASSERT_OK(detach(true));

@@ -2,15 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <cstdlib>
 #include <ranges>
 
 #include "admin/orders.h"
 #include "admin/promotion.h"
 #include "admin/switchover.h"
 #include "base/check.h"
-#include "base/rules.h"
-#include "simulation/image.h"
 
 namespace tidemark::node {
 namespace {
@@ -30,9 +27,6 @@ Group::Group(std::uint64_t seed, const simulation::Shape& shape, bool is_split)
     : world(seed),
       file(simulation::config_of(shape)),
       console_(world.add_operator("console", "west")) {
-#ifdef TIDEMARK_RULE_SWITCHES
-  if (const char* rule = std::getenv("TIDEMARK_REMOVE_RULE")) removed_rule = rule;
-#endif
   for (int index = 0; is_split && index < shape.shards; ++index) {
     file.shards.at(fmt::format("s{}", index)).volumes[1].database =
         fmt::format("s{}", (index + 1) % shape.shards);
@@ -81,8 +75,9 @@ void Group::prefill(const std::string& node, const std::string& shard,
                     const config::Volume& volume) {
   sim::Disk& disk = world.machine(node).disk();
   const std::string folder = ShardDisk::folder_of(file.nodes.at(node), shard) + "/volumes";
-  Bytes content =
-      simulation::fresh_bytes(world.random(), volume.size / (node.starts_with("east") ? 2 : 1));
+  // It does not compress, so a slow link takes a known time over it.
+  Bytes content(volume.size / (node.starts_with("east") ? 2 : 1), '\0');
+  for (char& byte : content) byte = static_cast<char>(world.random().next());
   CHECK(disk.make_folders(folder));
   const auto made = disk.open(folder + "/" + volume.name, env::OpenMode::kCreate);
   CHECK(made && (*made)->write(0, content) && (*made)->sync() && disk.sync_folder(folder));

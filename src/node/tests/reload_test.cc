@@ -105,14 +105,12 @@ TEST_P(Reload, AVolumeGrowsWithTheLinkDown) {
   EXPECT_EQ(image_after_all_writes()["s1.data"], 4 * kOldSize);
 }
 
-// copy-around-new-writes
 TEST_P(Reload, ANewVolumeWithDataIsCopiedWhileCommitsGoOn) {
   add_full_volume();
   group.world.network().between_sites().bytes_per_second = 1'000'000;
   ASSERT_OK(reload());
-  const admin::SiteStatus during = group.look("west");
-  EXPECT_TRUE(during.is_promotable);
   ASSERT_OK(group.await_commit());
+  EXPECT_THAT(group.look("west").coverage.unprotected_volumes, Contains("new.data"));
   EXPECT_EQ(image_after_all_writes()["new.data"], 8 * kMiB);
   EXPECT_EQ(group.failed_writes, 0);
 }

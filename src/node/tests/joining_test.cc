@@ -1,0 +1,78 @@
+#include <gtest/gtest.h>
+
+#include "site/tally.h"
+#include "wire/record.h"
+
+namespace tidemark::site {
+namespace {
+
+class Joining : public testing::Test {
+ protected:
+  Joining() {
+    add_member(record, wire::shard_id("old"));
+    record.mutable_committed()->set_number(100);
+  }
+
+  // It holds the cuts from `first` to `last`, of one term.
+  void offer(const std::string& shard, std::uint64_t first, std::uint64_t last,
+             std::uint64_t term = 1) {
+    proto::Offer& made = offers[shard] = {};
+    made.set_shard(shard);
+    for (std::uint64_t number = first; number <= last; ++number) {
+      wire::CutName& cut = *made.add_cuts();
+      cut.set_number(number);
+      cut.set_term(term);
+    }
+    made.set_last_cut(last);
+    made.set_next_cut(last + 1);
+  }
+  std::uint64_t commit() {
+    Offers all;
+    for (const auto& [shard, made] : offers) all[wire::shard_id(shard)] = &made;
+    record = next_record(record, all);
+    return record.committed().number();
+  }
+
+  wire::SiteRecord record = wire::first_record("east");
+  std::map<std::string, proto::Offer> offers;
+};
+
+// join-with-a-held-cut
+TEST_F(Joining, NeedsTheCommittedCutItself) {
+  offer("old", 101, 102);
+  offer("new", 101, 102, 2);
+  EXPECT_EQ(commit(), 102);
+  EXPECT_FALSE(wire::is_member(record, "new"));
+  offer("old", 103, 104);
+  offer("new", 103, 103);
+  EXPECT_EQ(commit(), 103);
+  EXPECT_TRUE(wire::is_member(record, "new"));
+}
+
+TEST_F(Joining, AShardThatIsCloseIsWaitedForBriefly) {
+  offer("new", 101, 100);
+  offer("old", 101, 105);
+  EXPECT_EQ(commit(), 100);
+  offer("old", 101, 120);
+  EXPECT_EQ(commit(), 120);
+  EXPECT_FALSE(wire::is_member(record, "new"));
+}
+
+TEST_F(Joining, AShardThatIsAheadVoidsNoCut) {
+  offer("old", 101, 100);
+  offer("new", 500, 501);
+  EXPECT_EQ(commit(), 100);
+  EXPECT_EQ(wire::lowest_live_number(record), 101);
+}
+
+TEST_F(Joining, MembersGoWithTheirCutWhenRecordsFork) {
+  wire::SiteRecord later = record;
+  later.mutable_committed()->set_number(120);
+  add_member(record, wire::shard_id("new"));
+  EXPECT_FALSE(wire::raise(later, record));
+  EXPECT_TRUE(wire::raise(record, later));
+  EXPECT_FALSE(wire::is_member(record, "new"));
+}
+
+}  // namespace
+}  // namespace tidemark::site
