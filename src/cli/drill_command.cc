@@ -87,11 +87,9 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
 }  // namespace
 
 Result<wire::CutName> reserve_point(Session& session, const std::string& at) {
-  const config::Config& config = session.config();
   const auto moment = history::parse_moment(at, session.env().clock.wall());
   TRY(moment);
-  admin::Survey survey(session.env(), config.nodes_of(session.site()),
-                       wire::first_record(config.first_source));
+  admin::Survey survey = session.survey();
   const auto record =
       session.await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }).highest;
   if (wire::role_of(record, session.site()) == wire::Role::kSource) {
@@ -103,7 +101,7 @@ Result<wire::CutName> reserve_point(Session& session, const std::string& at) {
     return wire::CutName{};
   }
   fmt::print(stderr, "Checking the history back to {}...\n", history::format_moment(*moment));
-  SiteDrill drill(session.env(), config, session.site());
+  SiteDrill drill(session.env(), session.config(), session.site());
   const auto point = session.await<Result<history::proto::Point>>(
       [&](auto done) { drill.reserve(*moment, done); });
   TRY(point);

@@ -1,23 +1,22 @@
 #include "history/drill.h"
 
 #include "history/protocol.h"
+#include "nbd/runs.h"
 
 namespace tidemark::history {
 namespace {
 
-constexpr std::size_t kMaxRuns = 512;
+constexpr std::size_t kMaxDataRuns = 256;
 
-Result<std::vector<nbd::Run>> runs_of(View& view, store::Image& image, Extent extent) {
-  std::vector<nbd::Run> runs;
-  while (extent.length != 0 && runs.size() < kMaxRuns) {
-    const auto found = view.next_data(image, extent);
+Result<std::vector<nbd::Run>> runs_of(View& view, store::Image& image, const Extent& asked) {
+  std::vector<Extent> data;
+  for (std::uint64_t at = asked.offset; data.size() < kMaxDataRuns; at = data.back().end()) {
+    const auto found = view.next_data(image, {asked.volume, at, asked.end() - at});
     TRY(found);
-    const Extent data = found->value_or(Extent{extent.volume, extent.end(), 0});
-    if (data.offset > extent.offset) runs.push_back({data.offset - extent.offset, true});
-    if (data.length != 0) runs.push_back({data.length, false});
-    extent = {extent.volume, data.end(), extent.end() - data.end()};
+    if (!*found) break;
+    data.push_back(**found);
   }
-  return runs;
+  return nbd::runs_of(asked, data, kMaxDataRuns);
 }
 
 }  // namespace

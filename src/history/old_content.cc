@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/zeroes.h"
+
 namespace tidemark::history {
 
 backlog::ExtentSet changed_by(std::span<const store::Record> records) {

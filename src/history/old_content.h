@@ -13,8 +13,6 @@ inline constexpr std::uint64_t kMaxPieceBytes = 64 * kKiB;  // Zeroes may be lon
 // Empty `data` stands for zeroes.
 using PieceVisitor = absl::FunctionRef<Status(const Extent&, ByteView data)>;
 
-inline bool is_zeroes(ByteView data) { return data.find_first_not_of('\0') == ByteView::npos; }
-
 backlog::ExtentSet changed_by(std::span<const store::Record> records);
 
 // Tiles `extent` with its content, in order.

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include "base/zeroes.h"
 #include "history/protocol.h"
 
 namespace tidemark::history {
