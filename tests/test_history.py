@@ -46,6 +46,19 @@ def test_a_promotion_goes_back_only_with_yes_and_stays_there(lab):
     assert volume.pread(4096, 200 << 20) == bytes(4096)
 
 
+def test_salvage_and_rejoin_warn_of_the_writes_that_a_rollback_left_behind(lab):
+    lab.up(set=HISTORY)
+    write_and_replicate(lab, GOOD)
+    before = next_point(lab)
+    write_and_replicate(lab, BAD)
+    lab.promote(at=before)
+    lab.wait_for_status("east", state="fenced", problems=[])
+    salvaged = lab.tidemark("salvage", site="east", out=f"{lab.scratch}/salvage")
+    refused = lab.tidemark("rejoin", site="east", check=False)
+    assert all("does NOT export those" in said.stdout for said in (salvaged, refused))
+    assert lab.connect("east", "db000.data").pread(len(BAD), 0) == BAD
+
+
 def test_points_taken_under_load_are_consistent(lab):
     lab.up(hosts=4, split=True, set=HISTORY)
     load = lab.start_load(rate=2000, duration="8s", zeroing=0.05)

@@ -1,5 +1,5 @@
 #include "admin/orders.h"
-#include "cli/command.h"
+#include "cli/salvage_command.h"
 #include "config/quantity.h"
 
 namespace tidemark::cli {
@@ -9,6 +9,14 @@ struct RejoinOptions {
   bool yes = false;
   bool no_wait = false;
 };
+
+void say_what_is_lost(const std::string& site, const wire::Epoch& epoch) {
+  fmt::print(
+      "Rejoining overwrites site {0} with the data of {1}. What {0} acknowledged after cut {2} is "
+      "then gone for good: `tidemark salvage` exports it first.\n",
+      site, epoch.source_site(), epoch.parent_cut().number());
+  warn_of_rollback(site, epoch);
+}
 
 Status rejoin(const Target& target, const RejoinOptions& options) {
   const auto opened = Session::open(target);
@@ -26,10 +34,7 @@ Status rejoin(const Target& target, const RejoinOptions& options) {
         target.site, status.epoch.number());
   }
   if (status.role == wire::Role::kDeposed) {
-    fmt::print(
-        "Rejoining overwrites site {0} with the data of {1}. What {0} acknowledged after cut "
-        "{2} is then gone for good: `tidemark salvage` exports it first.\n",
-        target.site, status.epoch.source_site(), status.epoch.parent_cut().number());
+    say_what_is_lost(target.site, status.epoch);
     if (!options.yes) return fail("nothing was changed: add --yes to rejoin");
   }
   TRY(session.await<Result<admin::SiteStatus>>([&](auto done) {

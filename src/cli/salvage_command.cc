@@ -1,5 +1,6 @@
+#include "cli/salvage_command.h"
+
 #include "admin/orders.h"
-#include "cli/command.h"
 #include "config/quantity.h"
 #include "node/salvage.h"
 #include "node/source_site.h"
@@ -122,10 +123,20 @@ Status salvage(const Target& target, const std::string& out) {
                 admin::name_a_few(missing), causes_of(status));
   }
   fmt::print("The writes that never committed are in {}.\n", root);
+  warn_of_rollback(target.site, status.epoch);
   return {};
 }
 
 }  // namespace
+
+void warn_of_rollback(const std::string& site, const wire::Epoch& epoch) {
+  if (!epoch.has_back_to()) return;
+  fmt::print(
+      "Site {1} went back to cut {2} when it was promoted, so only {0} has the writes from there "
+      "to cut {3}. `tidemark salvage` does NOT export those, and a rejoin discards them: copy what "
+      "you need from the read-only exports of {0} first.\n",
+      site, epoch.source_site(), epoch.back_to().number(), epoch.parent_cut().number());
+}
 
 void add_salvage_command(CLI::App& app) {
   auto out = std::make_shared<std::string>("salvage");
