@@ -1,0 +1,38 @@
+"""The folders of src/ use each other only as the table in docs/architecture.md allows."""
+
+import re
+from pathlib import Path
+
+ROOT = Path(__file__).parent.parent
+FOLDERS = {path.parent.name: path.parent for path in ROOT.glob("src/*/CMakeLists.txt")}
+PAGE = (ROOT / "docs" / "architecture.md").read_text()
+TABLE = PAGE.split("## Which folder may use which")[1].split("\n## ")[0]
+LAYER = {folder: int(layer) for layer, folder in re.findall(r"^\| (\d+) \| `(\w+)`", TABLE, re.M)}
+
+
+def linked_by(folder: str) -> set[str]:
+    text = (FOLDERS[folder] / "CMakeLists.txt").read_text()
+    uses = text.split("tidemark_subsystem(")[1].split(")")[0].split("TESTS_USE")[0]
+    direct = set(re.findall(r"\btm_(\w+)", uses))
+    return direct.union(*map(linked_by, direct))
+
+
+def included_by(folder: str) -> set[str]:
+    library = [path for pattern in ("*.h", "*.cc", "*.proto")
+               for path in FOLDERS[folder].glob(pattern) if path.name != "main.cc"]
+    text = "".join(path.read_text() for path in library)
+    return set(re.findall(r'^(?:#include|import) "(\w+)/', text, re.M)) - {folder}
+
+
+def test_the_table_has_every_folder():
+    assert set(LAYER) == set(FOLDERS)
+
+
+def test_a_folder_links_only_lower_layers():
+    assert [(folder, used) for folder in FOLDERS for used in linked_by(folder)
+            if LAYER[used] >= LAYER[folder]] == []
+
+
+def test_a_folder_includes_only_what_it_links():
+    assert [(folder, used) for folder in FOLDERS
+            for used in included_by(folder) - linked_by(folder)] == []
