@@ -19,7 +19,8 @@ namespace {
 
 using enum ChangeKind;
 
-constexpr std::size_t kExtentsPerStep = 1024;  // Memory is checked between steps.
+constexpr std::size_t kExtentsPerStep = 1024;           // Memory is checked between steps.
+constexpr std::uint64_t kMemoryPerExtentAtOnce = 1024;  // By default, merges of some 50 ms.
 
 // Removes what `set` covers from `extents`, which are in one volume, and returns it.
 std::vector<Extent> take_covered(std::vector<Extent>& extents, const ExtentSet& set) {
@@ -63,8 +64,11 @@ class LoggedChain final : public Chain {
   LoggedChain(env::Disk& disk, Options options, std::shared_ptr<env::File> saves)
       : options_(std::move(options)),
         save_file_(std::move(saves), options_.save_bytes),
-        log_(disk, options_.folder,
-             [this](const ChangeSink& sink) { return ledger_.snapshot(sink); }) {}
+        ledger_(empty_ledger()),
+        log_(disk, options_.folder, [this](const ChangeSink& sink) {
+          ledger_.finish_merge();
+          return ledger_.snapshot(sink);
+        }) {}
 
   Status recover(Lsn applied) {
     const auto loaded = log_.load([&](const Change& change) -> Status {
@@ -83,6 +87,7 @@ class LoggedChain final : public Chain {
       record({.kind = kTrack, .lsn = applied});
     }
     if (!ledger_.closed().empty()) record({.kind = kWithdraw});
+    ledger_.finish_merge();
     keep_bounds();
     return {};
   }
@@ -178,7 +183,7 @@ class LoggedChain final : public Chain {
   }
 
   Status reset(Lsn applied, Bytes memo) override {
-    ledger_ = {};
+    ledger_ = empty_ledger();
     log_.discard();
     record({.kind = kPositions, .lsn = applied, .number = std::to_underlying(applied)});
     record({.kind = kMemo, .memo = std::move(memo)});
@@ -217,6 +222,8 @@ class LoggedChain final : public Chain {
   }
 
  private:
+  Ledger empty_ledger() const { return Ledger(options_.memory_bytes / kMemoryPerExtentAtOnce); }
+
   static std::size_t count_up_to(std::span<const store::Record> records, Lsn lsn) {
     return std::ranges::upper_bound(records, lsn, {}, &store::Record::end) - records.begin();
   }
@@ -241,7 +248,10 @@ class LoggedChain final : public Chain {
       change.extents.push_back(record.extent);
     }
     std::ranges::sort(change.extents);
-    if (!ledger_.closed().empty() && !save(image, change.extents)) record({.kind = kWithdraw});
+    // Searching all the sets of an unfinished merge would cost more than the cuts are worth.
+    if (!ledger_.closed().empty() && (ledger_.is_merging() || !save(image, change.extents))) {
+      record({.kind = kWithdraw});
+    }
     record(change);
     keep_bounds();
   }
@@ -299,6 +309,7 @@ class LoggedChain final : public Chain {
 
   // The rest of the allowance is for buffers, one step's growth and the allocator's slack.
   std::uint64_t high_memory_bytes() const { return options_.memory_bytes / 16 * 13; }
+  std::uint64_t middle_memory_bytes() const { return options_.memory_bytes / 16 * 12; }
   std::uint64_t low_memory_bytes() const { return options_.memory_bytes / 16 * 11; }
 
   void write_snapshot() {
@@ -306,8 +317,17 @@ class LoggedChain final : public Chain {
     std::ignore = log_.sync();  // If it fails, the next checkpoint tries again.
   }
 
+  // A merge frees the filters and saves at once, packs the sets as it goes, and needs no snapshot.
+  // Only if it leaves too little room does the ledger shrink, which holds the applier.
   void keep_bounds() {
-    if (ledger_.memory_bytes() > high_memory_bytes()) {
+    if (ledger_.memory_bytes() > high_memory_bytes() && !ledger_.closed().empty() &&
+        !ledger_.can_shrink_delivered(low_memory_bytes()) &&
+        rule_holds("coarsen-only-open-cycle")) {
+      record({.kind = kWithdraw});
+      merges_for_room_ = true;
+    }
+    const bool has_merged = !ledger_.is_merging() && std::exchange(merges_for_room_, false);
+    if (ledger_.memory_bytes() > (has_merged ? middle_memory_bytes() : high_memory_bytes())) {
       ledger_.shrink(low_memory_bytes());
       write_snapshot();
     }
@@ -316,6 +336,7 @@ class LoggedChain final : public Chain {
 
   void tidy() {
     save_file_.shrink_if_unused();
+    if (ledger_.is_merging()) return;  // A snapshot would have to finish the merge at once.
     log_.compact_if_large(ledger_.memory_bytes() + ledger_.memo().size());
   }
 
@@ -329,6 +350,7 @@ class LoggedChain final : public Chain {
   Ledger ledger_;
   ChangeLog log_;
   bool positions_unlogged_ = false;
+  bool merges_for_room_ = false;
   std::uint64_t ids_made_ = 0;
 };
 

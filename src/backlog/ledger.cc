@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kMaxDeliveredSets = 32;
 constexpr std::size_t kExtentsPerChange = 8192;
+constexpr std::size_t kMergedPerWrite = 32;
 
 std::uint64_t memory_of(const std::deque<Cycle>& cycles) {
   std::uint64_t bytes = 0;
@@ -88,6 +89,7 @@ bool Ledger::apply(const Change& change) {
       return true;
     case kRewind:
       withdraw();
+      finish_merge();
       merge_into(open_, withdrawn_);
       merge_into(open_, delivered_);
       delivery_ = change.delivery;
@@ -121,6 +123,8 @@ void Ledger::track(const Change& change) {
   Cycle& cycle = applied_ <= reached() ? delivered : open_;
   for (const Extent& extent : change.extents) cycle.extents.add(extent);
   retire(delivered, delivered.extents.take_all());
+  if (!closed_.empty()) finish_merge();
+  merger_.step(open_.extents, kMergedPerWrite * change.extents.size());
 }
 
 void Ledger::close(const Change& change) {
@@ -158,6 +162,7 @@ void Ledger::fold(std::size_t index, CycleId id) {
 }
 
 void Ledger::start(std::size_t index) {
+  finish_merge();
   if (!withdrawn_.empty()) {
     closed_.front().filter = {};
     merge_into(closed_.front(), withdrawn_);
@@ -199,12 +204,16 @@ void Ledger::settle() {
   }
   std::erase_if(withdrawn_, has_arrived);
   while (!closed_.empty() && !withdrawn_is_marked() && has_arrived(closed_.front())) {
+    finish_merge();
     retire(closed_.front(), closed_.front().extents.take_all());
     closed_.pop_front();
   }
   if (!closed_.empty() && closed_.front().end < reached()) withdraw();  // Its marks were skipped.
   open_.end = applied_;
-  if (has_arrived(open_)) retire(open_, open_.extents.take_all());
+  if (has_arrived(open_)) {
+    finish_merge();
+    retire(open_, open_.extents.take_all());
+  }
   // A commit at the very end of a marked set may be older than the marks.
   std::erase_if(delivered_,
                 [&](const Cycle& set) { return set.marked ? set.end < base_ : set.end <= base_; });
@@ -226,14 +235,29 @@ void Ledger::retire(Cycle& cycle, ExtentSet extents) {
 void Ledger::withdraw() {
   if (closed_.empty()) return;
   ++merges_;
-  std::deque<Cycle> unread;
+  std::vector<ExtentSet> sets;
+  sets.push_back(open_.extents.take_all());
   for (Cycle& cycle : closed_) {
     cycle.saves = {};
     cycle.filter = {};
-    (cycle.stage == Stage::kUnread ? unread : withdrawn_).push_back(std::move(cycle));
+    if (cycle.stage == Stage::kUnread) {
+      open_.marked |= cycle.marked;
+      sets.push_back(cycle.extents.take_all());
+    } else {
+      withdrawn_.push_back(std::move(cycle));
+    }
   }
   closed_.clear();
-  merge_into(open_, unread);
+  merger_.add(std::move(sets));
+  if (merger_.sum(&ExtentSet::count) <= at_once_) finish_merge();
+  merger_.step(open_.extents, at_once_);  // So that it ends even if cycles hold few writes.
+}
+
+void Ledger::finish_merge() {
+  if (!is_merging()) return;
+  Cycle& first = closed_.empty() ? open_ : closed_.front();
+  first.filter = {};
+  merger_.finish(first.extents);
 }
 
 void Ledger::merge_into(Cycle& cycle, std::deque<Cycle>& others) {
@@ -247,8 +271,12 @@ void Ledger::merge_into(Cycle& cycle, std::deque<Cycle>& others) {
   cycle.extents = unite(std::move(sets));
 }
 
+bool Ledger::can_shrink_delivered(std::uint64_t limit) const {
+  return memory_of(delivered_) > limit / 4;
+}
+
 void Ledger::shrink_delivered(std::uint64_t limit) {
-  if (memory_of(delivered_) <= limit / 4) return;
+  if (!can_shrink_delivered(limit)) return;
   Cycle all;
   all.end = delivered_.back().end;
   merge_into(all, delivered_);
@@ -265,6 +293,7 @@ void Ledger::shrink(std::uint64_t limit) {
   } else {
     for (Cycle& cycle : closed_) cycle.extents.coarsen(cycle.extents.memory_bytes() / 2);
   }
+  finish_merge();
   if (memory_bytes() <= limit) return;
   merge_into(open_, withdrawn_);
   open_.extents.coarsen(limit - std::min(limit / 4, memory_of(delivered_)));
@@ -297,13 +326,14 @@ Status Ledger::snapshot(const ChangeSink& sink) const {
 }
 
 bool Ledger::idle() const {
-  return open_.extents.empty() && closed_.empty() && withdrawn_.empty() && delivered_.empty();
+  return open_.extents.empty() && closed_.empty() && withdrawn_.empty() && delivered_.empty() &&
+         !is_merging();
 }
 
 bool Ledger::withdrawn_is_marked() const { return std::ranges::any_of(withdrawn_, &Cycle::marked); }
 
 std::uint64_t Ledger::withdrawn_bytes() const {
-  std::uint64_t bytes = 0;
+  std::uint64_t bytes = merger_.sum(&ExtentSet::bytes);
   for (const Cycle& cycle : withdrawn_) bytes += cycle.extents.bytes();
   return bytes;
 }
@@ -323,7 +353,8 @@ CycleInfo Ledger::info(std::size_t closed_index) const {
 }
 
 std::vector<const ExtentSet*> Ledger::sets() const {
-  std::vector<const ExtentSet*> sets{&open_.extents};
+  std::vector<const ExtentSet*> sets = merger_.sets();
+  sets.push_back(&open_.extents);
   for (const auto* cycles : {&delivered_, &withdrawn_, &closed_}) {
     for (const Cycle& cycle : *cycles) sets.push_back(&cycle.extents);
   }
@@ -331,7 +362,8 @@ std::vector<const ExtentSet*> Ledger::sets() const {
 }
 
 std::uint64_t Ledger::memory_bytes() const {
-  return memory_of(delivered_) + memory_of(withdrawn_) + memory_of(closed_) + open_.memory_bytes();
+  return memory_of(delivered_) + memory_of(withdrawn_) + memory_of(closed_) + open_.memory_bytes() +
+         merger_.sum(&ExtentSet::memory_bytes);
 }
 
 Summary Ledger::summary() const {

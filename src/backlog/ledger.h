@@ -4,26 +4,36 @@
 // A merge *withdraws* the closed cycles. Those that a reader had begun stay apart, unreadable, so
 // that a late cursor can still subtract from them. They count as part of the first closed cycle, or
 // of the open one if there is none, and join it for good when a reader next starts.
+// The others count the same way, and if they are large they are united in step with later writes.
 #pragma once
 
 #include <deque>
 
 #include "backlog/change.h"
 #include "backlog/cycle.h"
+#include "backlog/merger.h"
 
 namespace tidemark::backlog {
 
 class Ledger {
  public:
+  // A merge of more than `at_once` extents is spread over the writes that follow it.
+  explicit Ledger(std::uint64_t at_once) : at_once_(at_once) {}
+
   // False if the change makes no sense here, which only a damaged log can cause.
   [[nodiscard]] bool apply(const Change& change);
-  // Gives changes that rebuild this state in a new ledger.
+  // Gives changes that rebuild this state in a new ledger. No merge may be under way.
   Status snapshot(const ChangeSink& sink) const;
   Change positions() const;
   // Merges and coarsens down to `limit` bytes of memory. How far it goes depends on filters, saves
   // and the layout of leaves, so it cannot be replayed: a snapshot must follow it.
   void shrink(std::uint64_t limit);
   void shrink_delivered(std::uint64_t limit);  // Only its first step, which withdraws nothing.
+  bool can_shrink_delivered(std::uint64_t limit) const;
+
+  // Meanwhile the first cycle's `extents` are incomplete, and its bytes may be counted twice.
+  bool is_merging() const { return !merger_.empty(); }
+  void finish_merge();
 
   Lsn base() const { return base_; }
   Lsn applied() const { return applied_; }
@@ -59,6 +69,7 @@ class Ledger {
   std::uint64_t withdrawn_bytes() const;
   bool withdrawn_is_marked() const;
 
+  std::uint64_t at_once_;
   Lsn base_{};
   Lsn applied_{};  // Every record up to here is committed, or in a set.
   Delivery delivery_;
@@ -67,6 +78,7 @@ class Ledger {
   std::deque<Cycle> withdrawn_;
   std::deque<Cycle> closed_;
   Cycle open_;
+  Merger merger_;
   std::uint64_t merges_ = 0;
 };
 

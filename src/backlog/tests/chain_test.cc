@@ -35,6 +35,52 @@ TEST_F(ChainTest, CoarseningNeverShipsALaterCyclesData) {
   EXPECT_TRUE(target_is(image));
 }
 
+// Six cycles that each hold the same 500 bytes and 500 of their own have just begun to merge.
+struct LargeMergeTest : Rig {
+  static constexpr std::uint64_t kDistinctBytes = 3500;
+
+  void SetUp() override {
+    options.memory_bytes = kMiB;
+    reopen();
+    for (std::uint64_t cycle = 1; cycle <= 6; ++cycle) {
+      for (std::uint64_t i = 0; i < 500; ++i) write(at(16 * i + 2 * cycle, 1), 'a');
+      for (std::uint64_t i = 0; i < 500; ++i) write(at(16 * i, 1), '\0');
+      close();
+    }
+    ASSERT_TRUE(chain->mark(std::array{at(0, 1)}, ""));
+    ASSERT_EQ(chain->summary().merges, 1);
+    ASSERT_GT(chain->summary().open_bytes, kDistinctBytes);
+  }
+  void expect_all_is_sent() {
+    const Bytes image = close();
+    EXPECT_EQ(send_cycle(), kDistinctBytes - 500);
+    EXPECT_TRUE(target_is(image));
+  }
+};
+
+TEST_F(LargeMergeTest, EndsInStepWithLaterWrites) {
+  for (int i = 0; i < 200; ++i) write(at(2, 1), 'b');
+  EXPECT_EQ(chain->summary().open_bytes, kDistinctBytes);
+  expect_all_is_sent();
+}
+
+TEST_F(LargeMergeTest, EndsWhenAReaderStarts) {
+  EXPECT_EQ(chain->changed({}, SIZE_MAX).size(), kDistinctBytes);
+  expect_all_is_sent();
+}
+
+TEST_F(LargeMergeTest, WithdrawsACycleThatAWriteWouldSpoil) {
+  close();
+  write(at(16 * 499 + 2, 1), 'b');
+  EXPECT_FALSE(send(kKiB));
+  expect_all_is_sent();
+}
+
+TEST_F(LargeMergeTest, SurvivesAPowerCut) {
+  cut_power_after_checkpoint();
+  expect_all_is_sent();
+}
+
 TEST_F(ChainTest, OldContentIsKeptUntilDeliveredNotUntilSent) {
   write(at(0, 4096), 'a');
   write(at(8192, 4096), 'a');

@@ -1,0 +1,50 @@
+#include "backlog/merger.h"
+
+#include <algorithm>
+
+namespace tidemark::backlog {
+
+void Merger::add(std::vector<ExtentSet> sets) {
+  for (ExtentSet& set : sets) {
+    if (!set.empty()) parts_.push_back(set.take_all());
+  }
+  if (parts_.size() < 2 || !united_.empty()) return;
+  // Inserting into a set that has nearly everything costs less than copying it.
+  const auto largest = std::ranges::max_element(parts_, {}, &ExtentSet::count);
+  if (largest->count() < sum(&ExtentSet::count) / 8 * 7) return;
+  united_ = largest->take_all();
+  parts_.erase(largest);
+}
+
+void Merger::step(ExtentSet& target, std::size_t extents) {
+  if (empty() || extents == 0) return;
+  std::vector<const ExtentSet*> sources{&target};
+  for (const ExtentSet& part : parts_) sources.push_back(&part);
+  const auto slice = list_union(sources, {}, extents);
+  for (const Extent& extent : slice) united_.add(extent);
+  const Place end = end_of(slice.back());
+  target.take_before(end);
+  for (ExtentSet& part : parts_) part.take_before(end);
+  std::erase_if(parts_, [](const ExtentSet& part) { return part.empty(); });
+  if (empty()) finish(target);
+}
+
+void Merger::finish(ExtentSet& target) {
+  parts_.push_back(united_.take_all());
+  parts_.push_back(target.take_all());
+  target = unite(std::exchange(parts_, {}));
+}
+
+std::vector<const ExtentSet*> Merger::sets() const {
+  std::vector<const ExtentSet*> sets{&united_};
+  for (const ExtentSet& part : parts_) sets.push_back(&part);
+  return sets;
+}
+
+std::uint64_t Merger::sum(std::uint64_t (ExtentSet::*measure)() const) const {
+  std::uint64_t total = (united_.*measure)();
+  for (const ExtentSet& part : parts_) total += (part.*measure)();
+  return total;
+}
+
+}  // namespace tidemark::backlog

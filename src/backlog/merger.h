@@ -1,0 +1,28 @@
+// Sets on their way into one, a slice at a time. Uniting tens of millions of extents at once would
+// hold the applier for seconds, and writes would then wait for room in the journal.
+#pragma once
+
+#include <vector>
+
+#include "backlog/extent_set.h"
+
+namespace tidemark::backlog {
+
+class Merger {
+ public:
+  void add(std::vector<ExtentSet> sets);
+  // Unites about `extents` more. It borrows from `target`, which gets everything at the last step.
+  void step(ExtentSet& target, std::size_t extents);
+  void finish(ExtentSet& target);
+
+  bool empty() const { return parts_.empty(); }
+  std::vector<const ExtentSet*> sets() const;
+  // What several sets hold counts once for each.
+  std::uint64_t sum(std::uint64_t (ExtentSet::*measure)() const) const;
+
+ private:
+  std::vector<ExtentSet> parts_;
+  ExtentSet united_;  // Empty if there are no parts.
+};
+
+}  // namespace tidemark::backlog
