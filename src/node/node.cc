@@ -120,8 +120,9 @@ void Node::on_other_volumes_changed() {
 
 void Node::shut_down(Callback<> done) {
   auto left = std::make_shared<std::size_t>(shards_.size() + 1);
-  auto one_done = [left, done = std::make_shared<Callback<>>(std::move(done))] {
-    if (--*left == 0) (*done)();
+  auto one_done = [this, left, done = std::make_shared<Callback<>>(std::move(done))] {
+    if (--*left > 0) return;
+    membership_ ? membership_->leave(std::move(*done)) : (*done)();
   };
   for (auto& [name, shard] : shards_) shard->shut_down(one_done);
   env_.loop.post(lifetime_.guard(one_done));

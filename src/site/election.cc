@@ -43,6 +43,14 @@ void Election::resign() {
   learn("");
 }
 
+void Election::leave(Callback<> done) {
+  lifetime_.renew();
+  timer_->cancel();
+  if (leader_ != node_) return done();
+  env_.etcd.compare_and_swap(kKey, revision_, "",
+                             lifetime_.guard([done = std::move(done)](auto) mutable { done(); }));
+}
+
 void Election::step() { leader_ == node_ ? write() : read(); }
 
 void Election::read() {

@@ -18,6 +18,8 @@ class Election {
   void suspect_leader();
   // Lets another node lead, if one can.
   void resign();
+  // Before the process ends: frees the key, so that no other node has to wait out its silence.
+  void leave(Callback<> done);
 
  private:
   void look_soon();

@@ -34,6 +34,7 @@ class Membership {
   // A record from elsewhere than the leader: from an operator, or from the other site.
   void learn(const wire::SiteRecord& record);
   void offers_changed();
+  void leave(Callback<> done) { election_.leave(std::move(done)); }
   // Takes a shard out of the site's cuts, if this node leads.
   void dismiss(wire::ShardId shard);
   // For a few seconds, or until a new epoch, the node offers no cut and takes no commit.
