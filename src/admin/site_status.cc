@@ -247,9 +247,7 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
     for (const Shard& shard : answer.shards()) {
       if (!config.shards.contains(shard.name())) continue;
       const Shard* judged = &shard;
-      // Out of touch with its leader, a copy may have answered for a cut that is long passed.
-      if (shard.phase() == Shard::RECEIVING && shard.committed_cut() < status.committed_cut &&
-          !answer.problem().empty()) {
+      if (is_in_doubt(answer, shard, answers)) {
         judged = &doubted.emplace_back(shard);
         doubted.back().set_is_in_step(false);
       }

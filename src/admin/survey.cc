@@ -1,5 +1,7 @@
 #include "admin/survey.h"
 
+#include <algorithm>
+
 #include "wire/pack.h"
 #include "wire/record.h"
 
@@ -11,6 +13,13 @@ constexpr Nanos kPatience = 1s;
 constexpr Nanos kPatiencePerHandshake = 10ms;
 
 }  // namespace
+
+bool is_in_doubt(const proto::NodeStatus& node, const proto::ShardStatus& copy,
+                 const Answers& answers) {
+  return !node.problem().empty() && copy.phase() == proto::ShardStatus::RECEIVING &&
+         copy.is_in_step() &&
+         copy.committed_cut() < std::min(answers.highest.committed().number(), answers.cut_to_hold);
+}
 
 Survey::Survey(env::Env env, const std::vector<std::string>& nodes, wire::SiteRecord first_record)
     : env_(env), highest_(std::move(first_record)), timer_(env.loop.timer([this] { finish(); })) {
@@ -30,6 +39,8 @@ void Survey::ask_afresh(Callback<Answers> done) {
 void Survey::ask(proto::Request request, Nanos patience, Callback<Answers> done) {
   const bool is_order = request.order_case() != proto::Request::ORDER_NOT_SET;
   done_ = std::move(done);
+  may_ask_again_ = !is_order;
+  patience_ = patience;
   answers_ = {.asked_at = env_.clock.boot()};
   request.set_id(++round_);
   *request.mutable_known() = highest_;
@@ -76,6 +87,14 @@ void Survey::stop_awaiting(Line& line) {
   if (std::exchange(line.is_awaited, false) && --awaited_ == 0) timer_->set(0ns);
 }
 
+bool Survey::has_doubts() const {
+  return std::ranges::any_of(answers_.nodes, [this](const auto& entry) {
+    return std::ranges::any_of(entry.second.shards(), [&](const proto::ShardStatus& copy) {
+      return is_in_doubt(entry.second, copy, answers_);
+    });
+  });
+}
+
 void Survey::finish() {
   for (auto& [node, line] : lines_) {
     if (std::exchange(line.is_awaited, false)) line.is_responsive = false;
@@ -84,6 +103,12 @@ void Survey::finish() {
   }
   awaited_ = 0;
   answers_.highest = highest_;
+  if (may_ask_again_ && has_doubts()) {
+    ask({}, patience_, std::exchange(done_, {}));
+    may_ask_again_ = false;
+    answers_.cut_to_hold = highest_.committed().number();
+    return;
+  }
   answers_.answered_at = env_.clock.boot();
   std::exchange(done_, {})(std::exchange(answers_, {}));
 }

@@ -18,7 +18,14 @@ struct Answers {
   wire::SiteRecord highest;                   // Of all that this survey has seen.
   Nanos asked_at{};                           // On this machine's boot clock.
   Nanos answered_at{};
+  // Commits go on during a round, so after a second one a copy need only hold what that asked
+  // about.
+  std::uint64_t cut_to_hold = UINT64_MAX;
 };
+
+// Out of touch with its leader, a copy may have answered for a cut that is long passed.
+bool is_in_doubt(const proto::NodeStatus& node, const proto::ShardStatus& copy,
+                 const Answers& answers);
 
 class Survey {
  public:
@@ -46,12 +53,15 @@ class Survey {
   void on_answer(const std::string& node, const env::Message& message);
   void stop_awaiting(Line& line);
   void finish();
+  bool has_doubts() const;
 
   env::Env env_;
   std::map<std::string, Line> lines_;
   wire::SiteRecord highest_;
   std::uint64_t round_ = 0;
   std::size_t awaited_ = 0;
+  bool may_ask_again_ = false;
+  Nanos patience_{};
   Answers answers_;
   Callback<Answers> done_;
   std::unique_ptr<env::Timer> timer_;
