@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t kMaxEncoding = 4;  // Each pins its part of the journal.
 constexpr std::size_t kMaxBatchesInFlight = 1024;
 constexpr std::uint64_t kMaxBytesInFlight = 32 * kMiB;
+constexpr std::uint64_t kOutsiderLeadCuts = 1024;
 constexpr Nanos kTrickleDelay = 50ms;  // Usually a cut comes first.
 
 Result<env::Message> read_and_compress(Draft& draft, Compressor& compressor, int level) {
@@ -107,6 +108,7 @@ void Transmitter::on_ack(const proto::Ack& ack) {
   feed_.on_delivered(ack.durable().batches());
   if (ack.is_full() && !is_target_full_) allowance_.on_demand_gone();
   is_target_full_ = ack.is_full();
+  is_outsider_ = ack.is_outsider();
   while (!in_flight_.empty() && in_flight_.front().batches <= ack.durable().batches()) {
     const InFlight& done = in_flight_.front();
     in_flight_bytes_ -= done.bytes;
@@ -119,7 +121,9 @@ void Transmitter::on_ack(const proto::Ack& ack) {
 pace::Demand Transmitter::demand() const {
   // What a full target has not acknowledged waits in its memory, not on the link.
   if (is_target_full_) return {};
-  return {feed_.next_cut_number(), feed_.waiting_bytes(), in_flight_bytes_};
+  // No commit waits for a shard that is still to join, so it takes what the others leave.
+  const std::uint64_t lead = is_outsider_ ? kOutsiderLeadCuts : 0;
+  return {feed_.next_cut_number() + lead, feed_.waiting_bytes(), in_flight_bytes_};
 }
 
 }  // namespace tidemark::ship

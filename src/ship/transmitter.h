@@ -55,6 +55,7 @@ class Transmitter {
   std::deque<InFlight> in_flight_;
   std::uint64_t in_flight_bytes_ = 0;  // With those being encoded.
   bool is_target_full_ = false;
+  bool is_outsider_ = false;
   bool is_trickle_due_ = false;
   std::unique_ptr<env::Timer> trickle_timer_;
   Lifetime lifetime_;
