@@ -26,7 +26,7 @@ std::string time_text(double seconds) {
 // Takes the unit off `key`.
 std::string value_text(std::string& key, const Figures& value) {
   const double number = value.is_number() ? value.get<double>() : 0;
-  std::string text = value.is_number_float() ? fmt::format("{:.6g}", number) : value.dump();
+  std::string text = value.is_number_float() ? fmt::format("{:.3f}", number) : value.dump();
   if (strip_unit(key, "_bytes_per_second")) text = size_text(number) + "/s";
   if (strip_unit(key, "_bytes")) text = size_text(number);
   if (strip_unit(key, "_seconds")) text = time_text(number);
@@ -35,16 +35,30 @@ std::string value_text(std::string& key, const Figures& value) {
   return value.is_string() ? value.get<std::string>() : text;
 }
 
+// A figure's name and value in words. A group's value is its figures, one after the other.
+std::pair<std::string, std::string> words_of(std::string key, const Figures& value) {
+  std::string shown = value.is_object() ? "" : value_text(key, value);
+  std::ranges::replace(key, '_', ' ');
+  if (!value.is_object()) return {key, shown};
+  for (const auto& [name, part] : value.items()) {
+    const auto [part_name, part_shown] = words_of(name, part);
+    shown += fmt::format("{}{} {}", shown.empty() ? "" : ", ", part_name, part_shown);
+  }
+  return {key, shown};
+}
+
 void append_lines(std::string& text, const Figures& figures, int indent) {
-  constexpr int kColumn = 36;
+  constexpr int kColumn = 24;
+  constexpr std::size_t kLongestGroup = 96;
   for (const auto& [name, value] : figures.items()) {
     if (value.is_array()) continue;  // Series are for plots, so only the JSON has them.
-    std::string key = name;
-    const std::string shown = value.is_object() ? "" : value_text(key, value);
-    std::ranges::replace(key, '_', ' ');
-    text +=
-        fmt::format("{:{}}{:{}}{}\n", "", indent, key, shown.empty() ? 1 : kColumn - indent, shown);
-    if (value.is_object()) append_lines(text, value, indent + 2);
+    const auto [key, shown] = words_of(name, value);
+    const bool is_one_line =
+        !value.is_object() ||
+        (shown.size() <= kLongestGroup && std::ranges::none_of(value, &Figures::is_structured));
+    text += std::string(indent, ' ');
+    text += is_one_line ? fmt::format("{:{}} {}\n", key, kColumn - indent, shown) : key + "\n";
+    if (!is_one_line) append_lines(text, value, indent + 2);
   }
 }
 

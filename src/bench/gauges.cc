@@ -26,15 +26,9 @@ double proc_number(pid_t pid, std::string_view file, std::string_view label, int
   return value;
 }
 
-Usage usage_of(pid_t pid) {
-  const double ticks = proc_number(pid, "stat", ")", 11) + proc_number(pid, "stat", ")", 12);
-  return {ticks / static_cast<double>(sysconf(_SC_CLK_TCK)),
-          proc_number(pid, "status", "VmHWM:") * kKiB};
-}
-
-std::string role_of(const lab::Member& member) {
+std::string role_of(const lab::Member& member, lab::Site source) {
   if (!member.is_node()) return "etcd";
-  return member.site == lab::Site::kEast ? "source_nodes" : "target_nodes";
+  return member.site == source ? "source_nodes" : "target_nodes";
 }
 
 void add_node(Reading& reading, const nlohmann::json& node) {
@@ -42,6 +36,8 @@ void add_node(Reading& reading, const nlohmann::json& node) {
     reading.shards[shard.at("name")] = {number(shard.at("shipped_bytes")),
                                         number(shard.at("wire_bytes"))};
     reading.saved_bytes += number(shard.at("saved_bytes"));
+    reading.staged_bytes += number(shard.at("staged_bytes"));
+    if (!shard.value("exposure", "").empty()) ++reading.exposed_shards;
   }
   if (!node.contains("cuts")) return;
   const auto& cuts = node.at("cuts");
@@ -77,10 +73,16 @@ double link_bytes(const lab::Lab& lab) {
   return witness ? proc_number(witness->pid(), "net/dev", " wan:") : 0;
 }
 
-Result<Reading> take_reading(const lab::Lab& lab) {
+Usage usage_of(pid_t pid) {
+  const double ticks = proc_number(pid, "stat", ")", 11) + proc_number(pid, "stat", ")", 12);
+  return {ticks / static_cast<double>(sysconf(_SC_CLK_TCK)),
+          proc_number(pid, "status", "VmHWM:") * kKiB};
+}
+
+Result<Reading> take_reading(const lab::Lab& lab, lab::Site site) {
   const Nanos asked_at = workload::boot_time();
   const auto text =
-      lab::run(lab.site_command("tidemark", "status", lab::Site::kEast, {"--json", "--details"}));
+      lab::run(lab.site_command("tidemark", "status", site, {"--json", "--details", "--local"}));
   TRY(text);
   Reading reading{.asked_at = asked_at, .at = workload::boot_time(), .link_bytes = link_bytes(lab)};
   const auto status = nlohmann::json::parse(*text);
@@ -90,7 +92,7 @@ Result<Reading> take_reading(const lab::Lab& lab) {
   for (const auto& node : status.value("nodes", nlohmann::json())) add_node(reading, node);
   for (const lab::Member& member : lab.layout().active()) {
     if (const auto process = lab.process_of(member)) {
-      reading.usage[role_of(member)][member.name] = usage_of(process->pid());
+      reading.usage[role_of(member, site)][member.name] = usage_of(process->pid());
     }
   }
   return reading;

@@ -29,7 +29,9 @@ struct Reading {
   std::optional<double> lag_seconds;
   double backlog_bytes = 0;
   double saved_bytes = 0;
-  double link_bytes = 0;  // All that has reached the west, packet headers too.
+  double staged_bytes = 0;
+  int exposed_shards = 0;  // Those that a source does not mirror.
+  double link_bytes = 0;   // All that has reached the west, packet headers too.
   double cuts_marked = 0;
   double cuts_completed = 0;
   std::vector<double> holds;  // How many were up to 1 us << index.
@@ -40,8 +42,8 @@ struct Reading {
   double sum(double ShardReading::* counter) const;
 };
 
-// Asks the east.
-Result<Reading> take_reading(const lab::Lab& lab);
+Usage usage_of(pid_t pid);
+Result<Reading> take_reading(const lab::Lab& lab, lab::Site site);
 double link_bytes(const lab::Lab& lab);
 
 // No node may have restarted between the two.

@@ -25,7 +25,7 @@ Result<Figures> measure(Rig& rig, const Setup& setup) {
     TRY(load);
     figures[stage.name] = figures_of(*load);
   }
-  const auto image = setup.lab.replicate ? rig.fail_over(false) : rig.check_east();
+  const auto image = rig.check_last_copy();
   TRY(image);
   figures["image"] = *image;
   return figures;

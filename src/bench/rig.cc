@@ -16,6 +16,24 @@ constexpr Nanos kLongestLoad = 24h;
 
 }  // namespace
 
+Status check_answers(const workload::LoadReport& load) {
+  if (load.errors + load.wrong_reads == 0) return {};
+  return fail("{} requests failed and {} reads were wrong: {}", load.errors, load.wrong_reads,
+              load.first_error);
+}
+
+Result<Figures> check_image(const workload::Exports& exports, const std::string& record,
+                            bool expect_all) {
+  const auto report =
+      workload::run_check({.exports = exports, .record = record, .expect_all = expect_all});
+  TRY(report);
+  if (!report->passed()) return fail("the image is WRONG: {}", report->violation);
+  return Figures{{"verdict", "passed"},
+                 {"verified_bytes", report->bytes_verified},
+                 {"lost_seconds", report->loss.seconds},
+                 {"lags_audited", report->lag_samples}};
+}
+
 Result<Figures> Rig::with(const Setup& setup, const std::function<Result<Figures>(Rig&)>& measure) {
   Figures figures;
   TRY(lab::in_scratch_folder("bench", [&](const lab::Path& dir) -> Status {
@@ -36,19 +54,21 @@ Rig::Rig(const Setup& setup, lab::Lab lab)
 
 Status Rig::set_link_up(bool is_up) const { return lab::set_link_cut(lab_.layout().slot, !is_up); }
 
+Result<workload::Exports> Rig::exports() const {
+  return workload::site_exports(lab_.layout().config_file(), name_of(source_));
+}
+
 Status Rig::start_load(double bytes_per_second) {
   workload::LoadOptions options = setup_.load;
   options.config_path = lab_.layout().config_file();
-  options.relocate = [config = options.config_path] {
-    return workload::site_exports(config, name_of(Site::kEast));
-  };
-  const auto exports = options.relocate();
-  TRY(exports);
-  options.exports = *exports;
+  options.relocate = [this] { return exports(); };
+  const auto volumes = exports();
+  TRY(volumes);
+  options.exports = *volumes;
   options.record = record();
   if (std::filesystem::exists(record())) options.after = record();
   options.phases = {{bytes_per_second / workload::mean_write_bytes(options.mix), kLongestLoad}};
-  if (setup_.lab.replicate) options.watch_lag = {name_of(Site::kWest)};
+  if (is_replicating()) options.watch_lag = {name_of(Site::kWest)};
   stop_ = false;
   options.stop = &stop_;
   const auto started = std::make_shared<std::atomic<bool>>();
@@ -65,16 +85,13 @@ Result<workload::LoadReport> Rig::end_load() {
   stop_ = true;
   auto report = load_.get();
   TRY(report);
-  if (report->errors + report->wrong_reads > 0) {
-    return fail("{} requests failed and {} reads were wrong: {}", report->errors,
-                report->wrong_reads, report->first_error);
-  }
+  TRY(check_answers(*report));
   return report;
 }
 
 Result<Reading> Rig::read() {
   if (lab::is_interrupted()) return fail("interrupted");
-  auto reading = take_reading(lab_);
+  auto reading = take_reading(lab_, source_);
   TRY(reading);
   timeline_.push_back(
       {{"at_seconds", to_seconds(reading->at - began_at_)},
@@ -112,34 +129,41 @@ Result<Reading> Rig::wait_until(Nanos limit, const std::function<bool(const Read
   }
 }
 
-Result<Figures> Rig::fail_over(bool expect_all) {
+Result<Reading> Rig::wait_for_standby(Nanos limit) const {
+  const Nanos began = workload::boot_time();
+  while (workload::boot_time() < began + limit) {
+    if (lab::is_interrupted()) return fail("interrupted");
+    auto west = take_reading(lab_, Site::kWest);
+    if (!west || west->lag_seconds.value_or(INFINITY) < to_seconds(west->asked_at - began)) {
+      return west;
+    }
+  }
+  return fail("after {} the west has not caught up", config::format_duration(limit));
+}
+
+Result<Nanos> Rig::promote() {
   TRY(lab_.kill(*lab_.select({name_of(Site::kEast)})));
-  const auto before = lab_.status(Site::kWest);
-  TRY(before);
   const Nanos asked_at = workload::boot_time();
   TRY(lab::run(lab_.site_command("tidemark", "promote", Site::kWest, {"--yes"})));
-  const Nanos took = workload::boot_time() - asked_at;
-  auto figures = check(Site::kWest, expect_all);
+  source_ = Site::kWest;
+  return workload::boot_time() - asked_at;
+}
+
+Result<Figures> Rig::check(bool expect_all) const {
+  const auto volumes = exports();
+  TRY(volumes);
+  return check_image(*volumes, record(), expect_all);
+}
+
+Result<Figures> Rig::fail_over(bool expect_all) {
+  const auto took = promote();
+  TRY(took);
+  auto figures = check(expect_all);
   TRY(figures);
-  (*figures)["promotion_seconds"] = to_seconds(took);
-  (*figures)["committed_cut"] = before->at("committed_cut").get<std::uint64_t>();
+  (*figures)["promotion_seconds"] = to_seconds(*took);
   return figures;
 }
 
-Result<Figures> Rig::check_east() const { return check(Site::kEast, true); }
-
-Result<Figures> Rig::check(Site site, bool expect_all) const {
-  const auto exports = workload::site_exports(lab_.layout().config_file(), name_of(site));
-  TRY(exports);
-  const auto report =
-      workload::run_check({.exports = *exports, .record = record(), .expect_all = expect_all});
-  TRY(report);
-  if (!report->passed())
-    return fail("the {}'s image is WRONG: {}", name_of(site), report->violation);
-  return Figures{{"verdict", "passed"},
-                 {"verified_bytes", report->bytes_verified},
-                 {"lost_seconds", report->loss.seconds},
-                 {"lags_audited", report->lag_samples}};
-}
+Result<Figures> Rig::check_last_copy() { return is_replicating() ? fail_over(false) : check(true); }
 
 }  // namespace tidemark::bench

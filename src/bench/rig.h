@@ -19,6 +19,11 @@ struct Setup {
   double link_bytes_per_second() const { return static_cast<double>(lab.link.bytes_per_second); }
 };
 
+// Fails if a write was refused or a read was wrong.
+Status check_answers(const workload::LoadReport& load);
+Result<Figures> check_image(const workload::Exports& exports, const std::string& record,
+                            bool expect_all);
+
 class Rig {
  public:
   // Brings a lab up under TMPDIR, runs `measure` and takes it down, also on a signal.
@@ -28,9 +33,14 @@ class Rig {
   const lab::Lab& lab() const { return lab_; }
   Status set_link_up(bool is_up) const;
 
+  // The east, and after promote() the west: where loads, readings and checks go.
+  lab::Site source() const { return source_; }
+  bool is_replicating() const { return setup_.lab.replicate && source_ == lab::Site::kEast; }
+  Result<workload::Exports> exports() const;
+  std::string record() const { return lab_.layout().dir / "record"; }
+
   // Writes until end_load(). A later load goes on where the last one ended.
   Status start_load(double bytes_per_second);
-  // Fails if a write was refused or a read was wrong.
   Result<workload::LoadReport> end_load();
 
   // Each reading also joins the figures' "timeline".
@@ -38,11 +48,14 @@ class Rig {
   // These take about a reading a second, and give the last. Reaching `limit` is a failure.
   Result<Reading> wait_for(Nanos time);
   Result<Reading> wait_until(Nanos limit, const std::function<bool(const Reading&)>& done);
+  // Until the west has committed all that was written before the call. Gives its own reading.
+  Result<Reading> wait_for_standby(Nanos limit) const;
 
-  // Both end with the checker, and fail if it does. The load must have ended.
-  // Kills the east and promotes the west. With `expect_all` nothing may be lost.
-  Result<Figures> fail_over(bool expect_all);
-  Result<Figures> check_east() const;
+  // For these the load must have ended. They fail if the checker does.
+  Result<Nanos> promote();  // Kills the east first. Gives how long `tidemark promote` took.
+  Result<Figures> check(bool expect_all) const;  // With `expect_all` nothing may be lost.
+  Result<Figures> fail_over(bool expect_all);    // Both of the above.
+  Result<Figures> check_last_copy();             // The west's, or the east's if it is the only one.
 
   Rig(const Rig&) = delete;
   Rig& operator=(const Rig&) = delete;
@@ -50,11 +63,10 @@ class Rig {
 
  private:
   Rig(const Setup& setup, lab::Lab lab);
-  Result<Figures> check(lab::Site site, bool expect_all) const;
-  std::string record() const { return lab_.layout().dir / "record"; }
 
   const Setup& setup_;
   lab::Lab lab_;
+  lab::Site source_ = lab::Site::kEast;
   Nanos began_at_;
   Figures timeline_ = Figures::array();
   std::atomic<bool> stop_;

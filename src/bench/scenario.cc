@@ -53,8 +53,8 @@ void scale_down(lab::Options& options) {
   const auto scaled = [&](int count, int least) {
     return std::max(least, static_cast<int>(count * scale));
   };
-  options.hosts = scaled(options.hosts, kLeastHosts);
-  options.standby_nodes = scaled(options.standby_nodes, 2);
+  options.hosts = scaled(options.hosts, std::min(options.hosts, kLeastHosts));
+  options.standby_nodes = scaled(options.standby_nodes, std::min(options.standby_nodes, 2));
   options.link.bytes_per_second =
       std::llround(static_cast<double>(options.link.bytes_per_second) * scale);
 }
@@ -91,6 +91,12 @@ Figures method_of(const std::string& summary, const Setup& setup) {
 }  // namespace
 
 double machine_scale() { return std::min(1.0, cores() / kFullCores); }
+
+Setup full_size(Nanos duration) {
+  return {.lab = {.hosts = 60, .standby_nodes = 12, .split = true},
+          .duration = duration,
+          .databases_per_host = 400.0 / 60};
+}
 
 CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::string& summary,
                        Setup defaults, const std::function<Result<Figures>(const Setup&)>& run) {

@@ -12,6 +12,13 @@ void add_steady(CLI::App& bench);
 void add_burst(CLI::App& bench);
 void add_resync(CLI::App& bench);
 void add_latency(CLI::App& bench);
+void add_idle(CLI::App& bench);
+void add_promotion(CLI::App& bench);
+void add_peers(CLI::App& bench);
+void add_transfer(CLI::App& bench);
+
+// The customer's 60 hosts and 800 volumes.
+Setup full_size(Nanos duration);
 
 // What the defaults' hosts and rates are multiplied by: 1 on a machine with 32 cores or more.
 double machine_scale();

@@ -1,11 +1,15 @@
-// steady: a constant load on a healthy link. The defaults are the customer's peak.
+// steady and promoted: a constant load, before a disaster and after one. The defaults are the
+// customer's peak.
 #include "bench/scenario.h"
 #include "config/quantity.h"
+#include "workload/histogram.h"
+#include "workload/manifest.h"
 
 namespace tidemark::bench {
 namespace {
 
 constexpr double kPeakWritesPerSecond = 150'000;
+constexpr Nanos kWarmUp = 2s;
 
 // A bare number is writes a second; one with a unit is bytes a second.
 Result<double> bytes_per_second(const std::string& rate, workload::Mix mix) {
@@ -14,6 +18,19 @@ Result<double> bytes_per_second(const std::string& rate, workload::Mix mix) {
   const auto bytes = config::parse_rate(rate);
   TRY(bytes);
   return static_cast<double>(*bytes);
+}
+
+// Leaves out the moments in which cuts speed up and TCP opens its windows.
+Result<Figures> lag_after_warm_up(const std::string& record) {
+  const auto manifests = workload::read_manifests(record);
+  TRY(manifests);
+  const auto& samples = manifests->back().lag_samples;
+  workload::Histogram lags;
+  for (const workload::LagSample& sample : samples) {
+    const Nanos since(sample.asked_at_boot_ns - samples.front().asked_at_boot_ns);
+    if (since >= kWarmUp && sample.lag_ns >= 0) lags.record(Nanos(sample.lag_ns));
+  }
+  return figures_of(lags.summary());
 }
 
 Result<Figures> measure(Rig& rig, const Setup& setup, double rate) {
@@ -25,37 +42,47 @@ Result<Figures> measure(Rig& rig, const Setup& setup, double rate) {
   auto load = rig.end_load();
   TRY(load);
   Figures figures{{"writes", figures_of(*load)}};
-  if (setup.lab.replicate) {
+  if (rig.is_replicating()) {
     const workload::LagReport& lag = load->lag[name_of(lab::Site::kWest)];
     figures["lag"] = figures_of(lag.lag);
     figures["lag"]["unknown_samples"] = lag.unknown;
+    const auto settled = lag_after_warm_up(rig.record());
+    TRY(settled);
+    figures["lag_after_2_s"] = *settled;
+    figures["shards_not_mirrored"] = last->exposed_shards;
     figures["final_backlog_bytes"] = last->backlog_bytes;
     figures["link"] = link_between(*first, *last, setup.link_bytes_per_second());
     figures["cuts"] = cuts_between(*first, *last);
   }
   figures["usage"] = usage_between(*first, *last);
-  const auto image = setup.lab.replicate ? rig.fail_over(false) : rig.check_east();
+  const auto image = rig.check_last_copy();
   TRY(image);
   figures["image"] = *image;
   return figures;
 }
 
+void add_peak(CLI::App& bench, const std::string& name, const std::string& summary,
+              bool promotes_first) {
+  const auto rate =
+      std::make_shared<std::string>(fmt::format("{:.0f}", kPeakWritesPerSecond * machine_scale()));
+  const auto run = [=](const Setup& setup) -> Result<Figures> {
+    const auto bytes = bytes_per_second(*rate, setup.load.mix);
+    TRY(bytes);
+    return Rig::with(setup, [&](Rig& rig) -> Result<Figures> {
+      if (promotes_first) TRY(rig.promote());
+      return measure(rig, setup, *bytes);
+    });
+  };
+  add_scenario(bench, name, summary, full_size(30s), run)
+      .add_option("--rate", *rate, "Writes a second, or bytes a second such as 250MB/s")
+      ->capture_default_str();
+}
+
 }  // namespace
 
 void add_steady(CLI::App& bench) {
-  const auto rate =
-      std::make_shared<std::string>(fmt::format("{:.0f}", kPeakWritesPerSecond * machine_scale()));
-  const auto run = [rate](const Setup& setup) -> Result<Figures> {
-    const auto bytes = bytes_per_second(*rate, setup.load.mix);
-    TRY(bytes);
-    return Rig::with(setup, [&](Rig& rig) { return measure(rig, setup, *bytes); });
-  };
-  const Setup defaults{.lab = {.hosts = 60, .standby_nodes = 6, .split = true},
-                       .duration = 30s,
-                       .databases_per_host = 400.0 / 60};
-  add_scenario(bench, "steady", "A constant load on a healthy link, then a failover", defaults, run)
-      .add_option("--rate", *rate, "Writes a second, or bytes a second such as 250MB/s")
-      ->capture_default_str();
+  add_peak(bench, "steady", "A constant load on a healthy link, then a failover", false);
+  add_peak(bench, "promoted", "A constant load on the promoted site, with no standby", true);
 }
 
 }  // namespace tidemark::bench

@@ -13,7 +13,7 @@ TEST(Figures, TextGoesByEachKeysUnit) {
   const std::string text = to_text({{"lag", {{"p99_seconds", 0.0625}, {"max_seconds", nullptr}}},
                                     {"link_bytes_per_second", 30e6},
                                     {"busy_share", 0.5}});
-  EXPECT_THAT(text, ContainsRegex("^lag\n  p99 +62.500 ms\n  max +unknown\n"));
+  EXPECT_THAT(text, ContainsRegex("^lag +p99 62.500 ms, max unknown\n"));
   EXPECT_THAT(text, ContainsRegex("\nlink +30 MB/s\nbusy +50.00%\n$"));
 }
 
