@@ -1,9 +1,13 @@
 #include "os/turns.h"
 
+#include <algorithm>
+
 namespace tidemark::os {
 namespace {
-constexpr Nanos kStretch = 50us;  // No turn starts later than this into a stretch.
-}
+// No turn starts later than this into a stretch.
+constexpr Nanos kShortestStretch = 50us;
+constexpr Nanos kLongestStretch = 1ms;
+}  // namespace
 
 void Turns::take(Callback<> turn) {
   waiting_.push_back(std::move(turn));
@@ -13,11 +17,13 @@ void Turns::take(Callback<> turn) {
 void Turns::schedule() {
   if (is_scheduled_ || waiting_.empty()) return;
   is_scheduled_ = true;
+  scheduled_at_ = clock_.steady();
   loop_.post(lifetime_.guard([this] { run_stretch(); }));
 }
 
 void Turns::run_stretch() {
-  const Nanos end = clock_.steady() + kStretch;
+  const Nanos now = clock_.steady();
+  const Nanos end = now + std::clamp((now - scheduled_at_) / 2, kShortestStretch, kLongestStretch);
   do {
     Callback<> turn = std::move(waiting_.front());
     waiting_.pop_front();

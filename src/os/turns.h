@@ -1,5 +1,6 @@
 // Shares the loop between the network's heavy work and everything else. Turns run in order, and
 // the loop looks for other events after each short stretch of them, however many are waiting.
+// A stretch is half as long as what ran since the last, so that a busy loop does not starve them.
 #pragma once
 
 #include <deque>
@@ -23,6 +24,7 @@ class Turns {
   env::Loop& loop_;
   std::deque<Callback<>> waiting_;
   bool is_scheduled_ = false;
+  Nanos scheduled_at_{};
   Lifetime lifetime_;
 };
 
