@@ -10,7 +10,7 @@ constexpr std::size_t kNeighbours = 2;
 constexpr Nanos kLongestRoundTrip = 700us;
 // One answer is enough, and messages cost more than their bytes. If the first neighbour hangs, a
 // write waits this much longer, and the other then goes first.
-constexpr Nanos kBatchDelay = 2ms;
+constexpr Nanos kBatchDelay = 10ms;
 constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
 constexpr Nanos kShunAfterFailure = 1s;
 constexpr Nanos kShunIfSlow = 10s;
