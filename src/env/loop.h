@@ -39,6 +39,9 @@ class Worker {
   virtual ~Worker() = default;
   // `work` runs on another thread, and then `done` (if not empty) on the loop, in job order.
   virtual void run(Callback<> work, Callback<> done) = 0;
+  // Lets run() do the work itself while recent jobs took less time than waking a thread does. One
+  // that then takes long holds up the loop, so this is only for work that the loop depends on.
+  virtual void allow_shortcut() {}
 
   // The same, passing what `work` returns to `done`.
   template <typename Work, typename Done>

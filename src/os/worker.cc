@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <deque>
@@ -17,6 +18,13 @@ namespace {
 constexpr std::size_t kLongestThreadName = 15;
 // A third of the loop's share when both want one core. Replication must not starve outright.
 constexpr int kBackgroundNice = 5;
+
+// No device answers this quickly, so a sync that does has not waited for one.
+constexpr Nanos kBriefJob = 8us;
+// Each brief job earns a point. A job that is preempted now and then does not end the shortcut.
+constexpr int kMostPoints = 64;
+constexpr int kPointsForShortcut = 48;
+constexpr int kPointsLostByLongJob = 12;
 
 class ThreadWorker final : public env::Worker {
  public:
@@ -35,6 +43,12 @@ class ThreadWorker final : public env::Worker {
   void run(Callback<> work, Callback<> done) override {
     const bool reports = done != nullptr;
     if (reports) dones_.push_back(std::move(done));
+    if (has_shortcut_ && unfinished_ == 0 && points_ >= kPointsForShortcut) {
+      perform(std::move(work));
+      if (reports) report_finished();
+      return;
+    }
+    ++unfinished_;
     {
       const std::scoped_lock lock(mutex_);
       jobs_.push_back({std::move(work), reports});
@@ -42,6 +56,8 @@ class ThreadWorker final : public env::Worker {
     wake_.notify_one();
     if (!thread_.joinable()) thread_ = std::thread([this] { serve(); });
   }
+
+  void allow_shortcut() override { has_shortcut_ = true; }
 
  private:
   struct Job {
@@ -58,9 +74,17 @@ class ThreadWorker final : public env::Worker {
       std::ignore = nice(kBackgroundNice);
     }
     while (auto job = next_job()) {
-      std::exchange(job->work, nullptr)();
+      perform(std::move(job->work));
+      --unfinished_;
       if (job->reports) report_finished();
     }
+  }
+
+  void perform(Callback<> work) {
+    const auto began = std::chrono::steady_clock::now();
+    std::exchange(work, nullptr)();
+    const bool was_brief = std::chrono::steady_clock::now() - began < kBriefJob;
+    points_ = std::clamp(points_ + (was_brief ? 1 : -kPointsLostByLongJob), 0, kMostPoints);
   }
 
   // Waits for a job. None once the worker is being destroyed.
@@ -92,6 +116,9 @@ class ThreadWorker final : public env::Worker {
   std::thread thread_;
   std::deque<Callback<>> dones_;  // Loop thread only.
   std::atomic<std::size_t> finished_ = 0;
+  bool has_shortcut_ = false;                // Loop thread only.
+  std::atomic<std::size_t> unfinished_ = 0;  // Of the jobs given to the thread.
+  int points_ = 0;                           // The loop's while no job is unfinished.
 
   std::mutex mutex_;  // Guards the next two.
   std::deque<Job> jobs_;

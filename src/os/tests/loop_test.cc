@@ -126,6 +126,27 @@ TEST_F(Worker, ADoneMayDestroyIt) {
   EXPECT_EQ(dones, 1);
 }
 
+TEST_F(Worker, TakesTheShortcutOnlyWhileJobsAreBrief) {
+  const auto worker = reactor_->worker("test", Priority::kUrgent);
+  worker->allow_shortcut();
+  const auto runs_on_loop = [&](Nanos length) {
+    std::optional<std::thread::id> thread;
+    const auto work = [length] {
+      std::this_thread::sleep_for(length);
+      return std::this_thread::get_id();
+    };
+    worker->compute(work, [&](std::thread::id found) { thread = found; });
+    EXPECT_FALSE(thread);
+    EXPECT_TRUE(run_until([&] { return thread.has_value(); }));
+    return thread == std::this_thread::get_id();
+  };
+  EXPECT_FALSE(runs_on_loop(0ns));
+  for (int job = 0; !runs_on_loop(0ns); ++job) ASSERT_LT(job, 100'000);
+  runs_on_loop(1ms);
+  runs_on_loop(1ms);
+  for (int job = 0; job < 70; ++job) EXPECT_FALSE(runs_on_loop(100us));
+}
+
 TEST_F(Worker, OnlyABackgroundOneIsABatchThread) {
   const int own_policy = sched_getscheduler(0);
   for (const Priority priority : {Priority::kBackground, Priority::kUrgent}) {
