@@ -22,7 +22,7 @@ class LinkWindow {
  private:
   void end_sample(double bytes_per_second, Nanos round_trip);
 
-  double window_bytes_ = 16 * kMiB;  // 300 MB/s for 55 ms. The first queue cuts it to size.
+  double window_bytes_ = 4 * kMiB;
   Nanos base_round_trip_ = Nanos::max();
   int queued_samples_ = 0;  // Each counts the latest run of them.
   int clear_samples_ = 0;
