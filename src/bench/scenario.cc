@@ -106,6 +106,7 @@ CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::stri
   CLI::App& command = *lab::add_command(bench, name, summary, [=]() -> Status {
     setup->lab.databases =
         setup->lab.databases.value_or(std::lround(setup->lab.hosts * setup->databases_per_host));
+    if (setup->lab.hosts == 1) setup->lab.split = false;
     Figures report{{"scenario", name}, {"method", method_of(summary, *setup)}};
     const auto figures = run(*setup);
     TRY(figures);
