@@ -10,7 +10,7 @@ constexpr std::size_t kNeighbours = 2;
 constexpr Nanos kLongestRoundTrip = 700us;
 // One answer is enough, and messages cost more than their bytes. If the first neighbour hangs, a
 // write waits this much longer, and the other then goes first.
-constexpr Nanos kBatchDelay = 10ms;
+constexpr Nanos kBatchDelay = 8ms;
 constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
 constexpr Nanos kShunAfterFailure = 1s;
 constexpr Nanos kShunIfSlow = 10s;
@@ -33,7 +33,15 @@ std::string Neighbours::obstacle() const {
   if (options_.mode == config::Mirrors::kAuto && options_.candidates.size() < kNeighbours) {
     return "the site has only one other node (set replication.mirrors to \"on\" to use it)";
   }
+  if (is_too_costly()) {
+    return "waiting for neighbours made writes over 1 ms slower (set replication.mirrors to \"on\" "
+           "to accept that)";
+  }
   return "";
+}
+
+bool Neighbours::is_too_costly() const {
+  return options_.mode == config::Mirrors::kAuto && toll_.is_too_high(env_.clock.steady());
 }
 
 bool Neighbours::is_shunned(const std::string& node) const {
@@ -83,8 +91,10 @@ void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
   for (const std::string& node : wanted) {
     const auto link = link_to(node);
     if (!link) {
-      links_.push_back(
-          std::make_shared<Link>(env_, source_, options_.shard, node, longest, on_change_));
+      links_.push_back(std::make_shared<Link>(env_, source_, options_.shard, node, longest, [this] {
+        feed();
+        on_change_();
+      }));
     } else if (link->awaits_begin() && *begin >= source_.store().tail()) {
       link->begin_at(*begin);
       link->pump();
@@ -102,10 +112,28 @@ void Neighbours::tick() {
 
 void Neighbours::pump(Lsn trim) {
   source_.set_trim(trim);
+  feed();
+}
+
+// One exchange at a time, so that messages grow instead of multiplying when the nodes are busy.
+void Neighbours::feed() {
   if (links_.empty()) return;
-  const auto first = std::ranges::max_element(
+  Link& first = **std::ranges::max_element(
       links_, {}, [](const auto& link) { return std::pair(link->is_live(), link->end()); });
-  (*first)->pump();
+  const store::Store& store = source_.store();
+  if (exchange_ && first.end() >= exchange_->until) {
+    const Nanos now = env_.clock.steady();
+    toll_.add(now - std::exchange(exchange_, std::nullopt)->began, now);
+  }
+  const bool is_asked =
+      exchange_ && first.is_live() && first.unsent_bytes() <= store.written() - exchange_->until;
+  if (!is_asked) {
+    // A neighbour's end moves only with whole writes.
+    if (first.is_live() && first.unsent_bytes() > 0 && store.written() == store.head()) {
+      exchange_ = {store.written(), env_.clock.steady()};
+    }
+    first.pump();
+  }
   for (const auto& link : links_) {
     if (link->unsent_bytes() >= kBatchBytes) link->pump();
     if (link->unsent_bytes() > 0 && !batch_timer_->is_set()) batch_timer_->set(kBatchDelay);
@@ -113,6 +141,7 @@ void Neighbours::pump(Lsn trim) {
 }
 
 Links Neighbours::best() const {
+  if (is_too_costly()) return {};
   Links best;
   for (const std::string& node : options_.candidates) {
     const auto link = link_to(node);

@@ -6,6 +6,7 @@
 
 #include "config/config.h"
 #include "mirror/link.h"
+#include "mirror/toll.h"
 
 namespace tidemark::mirror {
 
@@ -20,14 +21,14 @@ class Neighbours {
   // `on_change` is every link's.
   Neighbours(env::Env env, store::Store& store, Options options, std::function<void()> on_change);
 
-  // Why the config or the size of the site rules mirrors out. Empty if they do not.
+  // Why the config, the size of the site or their cost rules mirrors out. Empty if they do not.
   std::string obstacle() const;
   // Opens and closes links. New tails begin at `begin`; with none, no link is wanted. Links in
   // `needed` are never closed.
   void tend(std::optional<Lsn> begin, const Links& needed);
   void close_all(const Error& reason);
   void tick();
-  // Sends what the journal has gained: at once to the neighbour that is furthest ahead, and in
+  // Sends what the journal has gained: promptly to the neighbour that is furthest ahead, and in
   // batches to the other. They may drop what precedes `trim`.
   void pump(Lsn trim);
 
@@ -37,6 +38,14 @@ class Neighbours {
   const std::string& last_failure() const { return last_failure_; }
 
  private:
+  // Records that the first neighbour has yet to answer for.
+  struct Exchange {
+    Lsn until{};
+    Nanos began{};
+  };
+
+  void feed();
+  bool is_too_costly() const;
   void note_failures();
   std::vector<std::string> wanted_nodes() const;
   std::shared_ptr<Link> link_to(const std::string& node) const;
@@ -49,6 +58,8 @@ class Neighbours {
   Links links_;  // At most one to each node.
   std::map<std::string, Nanos> shunned_until_;
   std::string last_failure_;
+  std::optional<Exchange> exchange_;
+  Toll toll_;
   std::unique_ptr<env::Timer> batch_timer_;
 };
 
