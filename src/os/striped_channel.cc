@@ -170,8 +170,9 @@ void StripedChannel::tick() {
     Connection& connection = *stripe.connection;
     if (!connection.has_spoken() && connection.is_idle())
       connection.send({.kind = FrameKind::kKeepAlive});
-    const bool is_excused =
-        connection.is_paused() || (waits_its_turn_ && connection.awaits_greeting());
+    // A hung peer's kernel still accepts connections, so a later one's wait is no sign of life.
+    const bool is_queued = waits_its_turn_ && stripes_.size() == 1 && connection.awaits_greeting();
+    const bool is_excused = connection.is_paused() || is_queued;
     stripe.silent_ticks = connection.has_heard() || is_excused ? 0 : stripe.silent_ticks + 1;
   }
   const auto [liveliest, quietest] =
