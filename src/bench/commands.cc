@@ -12,6 +12,7 @@ void add_commands(CLI::App& app) {
   add_burst(bench);
   add_resync(bench);
   add_latency(bench);
+  add_outage(bench);
   add_idle(bench);
   add_promotion(bench);
   add_peers(bench);

@@ -12,6 +12,7 @@ void add_steady(CLI::App& bench);
 void add_burst(CLI::App& bench);
 void add_resync(CLI::App& bench);
 void add_latency(CLI::App& bench);
+void add_outage(CLI::App& bench);
 void add_idle(CLI::App& bench);
 void add_promotion(CLI::App& bench);
 void add_peers(CLI::App& bench);
