@@ -52,7 +52,7 @@ class Worker {
   }
 };
 
-// Background workers yield the CPU to the loop and to urgent ones, which writes wait for.
+// Background workers never preempt the loop or urgent ones, which writes wait for.
 enum class Priority { kUrgent, kBackground };
 
 class Loop {

@@ -1,7 +1,6 @@
 #include "os/worker.h"
 
 #include <pthread.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
@@ -10,14 +9,11 @@
 #include <mutex>
 #include <optional>
 #include <thread>
-#include <tuple>
 
 namespace tidemark::os {
 namespace {
 
 constexpr std::size_t kLongestThreadName = 15;
-// A third of the loop's share when both want one core. Replication must not starve outright.
-constexpr int kBackgroundNice = 5;
 
 // No device answers this quickly, so a sync that does has not waited for one.
 constexpr Nanos kBriefJob = 8us;
@@ -68,10 +64,10 @@ class ThreadWorker final : public env::Worker {
   void serve() {
     pthread_setname_np(pthread_self(), name_.c_str());
     if (priority_ == env::Priority::kBackground) {
-      // A batch thread that wakes does not preempt the running one. Linux keeps nice by thread.
+      // A batch thread that wakes does not preempt the running one. It keeps its full share of
+      // the core, or else the lag would grow whenever the machine is busy.
       const sched_param none{};
       pthread_setschedparam(pthread_self(), SCHED_BATCH, &none);
-      std::ignore = nice(kBackgroundNice);
     }
     while (auto job = next_job()) {
       perform(std::move(job->work));
