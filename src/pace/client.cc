@@ -45,6 +45,11 @@ std::uint64_t Allowance::step_bytes() const {
   return std::max(step, kLeastStepBytes);
 }
 
+std::uint64_t Allowance::room_bytes(std::uint64_t in_flight_bytes) const {
+  if (share_.bytes_per_second > 0) return 0;
+  return share_.window_bytes - std::min(share_.window_bytes, in_flight_bytes);
+}
+
 void Allowance::on_sent(std::uint64_t bytes) {
   if (share_.bytes_per_second > 0) credit_bytes_ -= static_cast<double>(bytes);
 }

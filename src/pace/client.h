@@ -28,6 +28,8 @@ class Allowance {
   bool may_send(std::uint64_t in_flight_bytes);
   // A batch size that does not overshoot the share by much.
   std::uint64_t step_bytes() const;
+  // What may be sent in one go. Nothing under a cap, where only steps keep to the rate.
+  std::uint64_t room_bytes(std::uint64_t in_flight_bytes) const;
   void on_sent(std::uint64_t bytes);
   void on_delivered(std::uint64_t bytes, Nanos round_trip);
   void on_demand_gone();

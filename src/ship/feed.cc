@@ -10,9 +10,12 @@ namespace {
 
 constexpr std::uint64_t kWorthwhileBytes = 128 * kKiB;
 constexpr std::uint64_t kBehindCuts = 8;
+// A read waits for the applier, which moves in steps of up to 4 MiB. To catch up with a busy shard
+// it must take more than that.
+constexpr std::uint64_t kMostChunksInRead = 64;
 
 struct ChainRead {
-  std::optional<Result<backlog::Chunk>> chunk;  // None if it must wait.
+  Result<std::vector<backlog::Chunk>> chunks;  // None if it must wait.
   std::uint64_t merges = 0;
 };
 
@@ -28,6 +31,20 @@ Result<backlog::Chunk> read_chain(backlog::Chain& chain, store::Image& image,
   TRY(chunk);
   if (*chunk) return std::move(**chunk);
   return backlog::Chunk{.cycle = {.end = applied}, .next = sent.partial, .ends_cycle = true};
+}
+
+// At least one chunk, and at most `most_chunks` of the same cycle.
+Result<std::vector<backlog::Chunk>> read_chunks(backlog::Chain& chain, store::Image& image,
+                                                backlog::Delivery sent, Lsn applied,
+                                                std::uint64_t max_bytes, std::size_t most_chunks) {
+  std::vector<backlog::Chunk> chunks;
+  do {
+    auto chunk = read_chain(chain, image, sent, applied, max_bytes);
+    TRY(chunk);
+    sent.partial = chunk->next;
+    chunks.push_back(std::move(*chunk));
+  } while (!chunks.back().ends_cycle && chunks.size() < most_chunks);
+  return chunks;
 }
 
 }  // namespace
@@ -70,7 +87,8 @@ Feed::Supply Feed::supply() const {
                                                                  : Supply::kTrickle;
 }
 
-void Feed::next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> done) {
+void Feed::next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> done,
+                std::uint64_t room_bytes) {
   waits_after_merge_ = false;
   max_bytes = std::min(max_bytes, kMaxBatchBytes);
   if (supply() == Supply::kCutOnly) {
@@ -84,19 +102,20 @@ void Feed::next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> 
   outbox_.leave_fuzzy_range();
   outbox_.with_chain(
       [sent = delivery_of(sent_), applied = outbox_.flush_limit(), max_bytes,
+       most_chunks = std::min(room_bytes / max_bytes, kMostChunksInRead),
        is_in_flight = has_unacknowledged(),
        known = merges_at_last_read_](backlog::Chain& chain, store::Image& image) {
         const std::uint64_t merges = chain.summary().merges;
         if (is_in_flight && merges != known) return ChainRead{{}, known};
-        return ChainRead{read_chain(chain, image, sent, applied, max_bytes), merges};
+        return ChainRead{read_chunks(chain, image, sent, applied, max_bytes, most_chunks), merges};
       },
       lifetime_.guard([this, done = std::move(done)](ChainRead read) mutable {
         is_reading_ = false;
         merges_at_last_read_ = read.merges;
-        waits_after_merge_ = !read.chunk;
-        if (!read.chunk) return done(std::nullopt);
-        if (!*read.chunk) return done(std::unexpected(read.chunk->error()));
-        done(from_chunk(std::move(**read.chunk)));
+        if (!read.chunks) return done(std::unexpected(read.chunks.error()));
+        waits_after_merge_ = read.chunks->empty();
+        if (waits_after_merge_) return done(std::nullopt);
+        for (backlog::Chunk& chunk : *read.chunks) done(from_chunk(std::move(chunk)));
       }));
 }
 

@@ -35,7 +35,10 @@ class Feed {
   };
   Supply supply() const;
   // Needs a supply. `done` may run before this returns. It gets none if the supply has gone.
-  void next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> done);
+  // It runs for several drafts in a row if the chain has them and they fit in `room_bytes`, so only
+  // an error may make it destroy the feed.
+  void next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> done,
+            std::uint64_t room_bytes = 0);
   // The target has that many batches, and the outbox has been told.
   void on_delivered(std::uint64_t batches) {
     delivered_batches_ = std::max(delivered_batches_, batches);

@@ -41,11 +41,14 @@ void Transmitter::pump() {
   while (may_start_batch()) {
     is_trickle_due_ = false;
     trickle_timer_->cancel();
-    feed_.next(allowance_.step_bytes(), [this](Result<std::optional<Draft>> draft) {
+    auto on_draft = [this](Result<std::optional<Draft>> draft) {
       if (!draft) return events_.on_error(draft.error());
       if (*draft) return encode(std::move(**draft));
       pump();
-    });
+    };
+    const std::uint64_t room =
+        std::min(allowance_.room_bytes(in_flight_bytes_), kMaxBytesInFlight - in_flight_bytes_);
+    feed_.next(allowance_.step_bytes(), on_draft, room);
   }
 }
 
