@@ -17,9 +17,7 @@ void Desk::sleep(Nanos time) {
 }
 
 Survey& Desk::survey_of(const std::string& site) {
-  return surveys_
-      .try_emplace(site, env_, config_.nodes_of(site), wire::first_record(config_.first_source))
-      .first->second;
+  return surveys_.try_emplace(site, env_, config_, site).first->second;
 }
 
 Answers Desk::ask(const std::string& site) {

@@ -12,7 +12,7 @@ constexpr Nanos kTimeToConnectToEach = 5ms;
 }  // namespace
 
 Observer::Side::Side(env::Env env, const config::Config& config, const std::string& site)
-    : survey(env, config.nodes_of(site), wire::first_record(config.first_source)),
+    : survey(env, config, site),
       meter(config),
       time_to_connect(kTimeToConnectToEach * std::ssize(config.nodes_of(site))) {}
 

@@ -27,7 +27,6 @@ class Observer {
   // One call of each at a time. The first also connects.
   void ask_here(Callback<> done);
   void ask_there(Callback<> done);  // Gives up on a node after half a second.
-  bool is_asking_here() const { return here_.is_asking; }
   bool is_asking_there() const { return there_.is_asking; }
 
   Observation observation() const { return {here_.seen, there_.seen}; }

@@ -19,7 +19,7 @@ Promotion::Promotion(env::Env env, const config::Config& config, PromotionOption
       config_(config),
       options_(std::move(options)),
       events_(std::move(events)),
-      survey_(env, config.nodes_of(options_.site), wire::first_record(config.first_source)) {
+      survey_(env, config, options_.site) {
   if (options_.without_etcd) {
     inspect();
     return;

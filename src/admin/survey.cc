@@ -26,6 +26,9 @@ Survey::Survey(env::Env env, const std::vector<std::string>& nodes, wire::SiteRe
   for (const std::string& node : nodes) lines_[node];
 }
 
+Survey::Survey(env::Env env, const config::Config& config, const std::string& site)
+    : Survey(env, config.nodes_of(site), wire::first_record(config.first_source)) {}
+
 void Survey::learn(const wire::SiteRecord& record) { wire::raise(highest_, record); }
 
 void Survey::ask_afresh(Callback<Answers> done) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "admin/admin.pb.h"
+#include "config/config.h"
 #include "env/env.h"
 
 namespace tidemark::admin {
@@ -30,6 +31,7 @@ bool is_in_doubt(const proto::NodeStatus& node, const proto::ShardStatus& copy,
 class Survey {
  public:
   Survey(env::Env env, const std::vector<std::string>& nodes, wire::SiteRecord first_record);
+  Survey(env::Env env, const config::Config& config, const std::string& site);
 
   // Waits up to `patience` for each node, but not for one that failed to answer the last time.
   // `done` may destroy the survey.

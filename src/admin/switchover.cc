@@ -23,8 +23,8 @@ Switchover::Switchover(env::Env env, const config::Config& config, std::string s
       old_site_(config.other_site(site_)),
       by_(std::move(by)),
       events_(std::move(events)),
-      target_(env, config.nodes_of(site_), wire::first_record(config.first_source)),
-      source_(env, config.nodes_of(old_site_), wire::first_record(config.first_source)) {}
+      target_(env, config, site_),
+      source_(env, config, old_site_) {}
 
 void Switchover::look(Callback<const SiteStatus&, const SiteStatus&> then) {
   source_.ask_afresh([this, then = std::move(then)](const Answers& old_answers) mutable {

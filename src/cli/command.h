@@ -22,6 +22,7 @@ std::string uri_of(const config::Node& node, const std::string& volume);
 
 void add_certs_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
+void add_drill_commands(CLI::App& app);
 void add_group_commands(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_exports_command(CLI::App& app);
@@ -33,5 +34,6 @@ void add_restore_command(CLI::App& app);
 void add_salvage_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_switchover_command(CLI::App& app);
+void add_verify_command(CLI::App& app);
 
 }  // namespace tidemark::cli

@@ -115,7 +115,7 @@ Result<wire::CutName> reserve_point(Session& session, const std::string& at) {
   return point->cut();
 }
 
-void add_rehearsal_commands(CLI::App& app) {
+void add_drill_commands(CLI::App& app) {
   auto options = std::make_shared<DrillOptions>();
   CLI::App& group = *app.add_subcommand("drill", "Rehearse on throw-away exports at the standby");
   group.require_subcommand(1);
@@ -132,7 +132,6 @@ void add_rehearsal_commands(CLI::App& app) {
   add("stop", "End the drill", stop)
       .add_flag("--yes", options->yes, "Discard what was written to it");
   add("status", "Show the drill, and the times that the site can go back to", show);
-  add_verify_command(app);
 }
 
 }  // namespace tidemark::cli

@@ -1,13 +1,10 @@
-// The commands that work on frozen views of the volumes.
+// The part of "drill" that "promote --at" shares.
 #pragma once
 
 #include "cli/command.h"
 #include "wire/common.pb.h"
 
 namespace tidemark::cli {
-
-void add_rehearsal_commands(CLI::App& app);  // "drill" and "verify".
-void add_verify_command(CLI::App& app);
 
 // For a promotion at a past time: finds its cut, has the nodes keep it, and says what is lost. No
 // cut if the site is already the source at such a cut, and the promotion only has to be finished.

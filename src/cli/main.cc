@@ -3,7 +3,6 @@
 #include <CLI/CLI.hpp>
 
 #include "cli/command.h"
-#include "cli/drill_command.h"
 
 int main(int argc, char** argv) try {
   using namespace tidemark::cli;
@@ -24,7 +23,8 @@ int main(int argc, char** argv) try {
   add_switchover_command(app);
   add_group_commands(app);
   add_limit_command(app);
-  add_rehearsal_commands(app);
+  add_drill_commands(app);
+  add_verify_command(app);
   CLI11_PARSE(app, argc, argv);
   return 0;
 } catch (const std::exception& error) {

@@ -55,9 +55,7 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
   return session;
 }
 
-admin::Survey Session::survey() {
-  return {env(), config_.nodes_of(site_), wire::first_record(config_.first_source)};
-}
+admin::Survey Session::survey() { return {env(), config_, site_}; }
 
 admin::SiteStatus Session::look(admin::Survey& survey) {
   return summarize(config_, site_,

@@ -2,7 +2,7 @@
 
 #include <CLI/Error.hpp>
 
-#include "cli/drill_command.h"
+#include "cli/command.h"
 #include "config/quantity.h"
 #include "history/verification.h"
 

@@ -14,7 +14,7 @@ constexpr int kTimedRounds = 5;
 
 Visit visit(os::Runtime& runtime, env::Env env, const config::Config& config,
             const std::string& site) {
-  admin::Survey survey(env, config.nodes_of(site), wire::first_record(config.first_source));
+  admin::Survey survey(env, config, site);
   Visit visit{site};
   for (int round = 0; round < kTimedRounds; ++round) {
     visit.answers = os::await<admin::Answers>(runtime, [&](auto done) {
