@@ -18,12 +18,16 @@ same bytes, power cuts, or the 1 ms and 2 ms of P4: Python clients on a busy mac
 
 ## What it found
 
-ROUNDS
+24 rounds ran on one busy machine, from seeds 1 to 25, as the product and the audit changed. No image,
+read or reported lag was wrong, and no request to a spared host failed, in about a million writes,
+240,000 reads, 16,000 reports and 90 images. Five rounds failed, for the reasons below. Only two
+restores came up. `--config` has run over TCP against a lab, and not yet on separate machines.
 
 | Finding | Cause | Outcome |
 |---|---|---|
-| A paused standby node cost 8.1 and 8.5 s of lag in two runs of four, against 2.3 s | The blocked channel opens more stripes. The paused node's kernel accepts them, and a stripe that awaits its greeting counted as a sign of life | STRIPE |
-| During a reload, one status said "not promotable" (seeds 14 and 15) | It named two nodes that restart in turn. We infer that it had not yet redialled the first. The images were right | Reported. P5's check of the status is now waived during a reload, and only there |
+| A paused standby node cost 8.1 and 8.5 s of lag in two runs of four, against 2.3 s | The blocked channel opens more stripes. The paused node's kernel accepts them, and a stripe that awaits its greeting counted as a sign of life | Mended. Three runs then gave 2.3 to 3.3 s |
+| During a reload, one status said "not promotable" (seeds 14 and 15) | It named two nodes that restart in turn. We infer that it had not yet redialled the first. The images were right | A reload now rests between nodes. Both seeds then passed, with the same check |
+| As a new standby leader made its first commit, one status said "not promotable" (seed 20) | It doubted a copy for lacking a cut that the copy had not been asked about | The survey asks again. The seed then passed, but the race is narrow, so that shows little |
 | `detach` refused a named shard (seeds 12 and 13) | Our mistake: the leader had taken it over. A shard's neighbours are not always the next two by name | The audit lets `detach` choose |
 
 A wrong guess: the first rounds "wrote to the old source", but it took none of those writes, since the
@@ -34,8 +38,30 @@ link was up and it was fenced at once. It now returns with the link down, and ta
 `python3 -m audit --single --seconds 6 --seed 1`, once each. Five hosts and three standby nodes,
 mirrors on, about 2,000 writes a second in a closed loop, on tmpfs. The 32-core machine was busy
 (load average 30 to 40). The machine stays away for 6 s, not a minute, before the east is killed.
+One run of a minute, with the east's leader paused, peaked at 2.44 s and lost 0.03 s. The table
+predates the cure for the paused standby node.
 
-TABLE
+| Fault | Machine | Peak lag, s | Lag at the end, s | Longest write elsewhere, ms | The same before, ms | Lost at failover, s |
+|---|---|---|---|---|---|---|
+| none | east follower | 0.08 | 0.05 | 8 | 6 | 0.01 |
+| kill | east leader | 1.96 | 0.06 | 21 | 10 | 0.02 |
+| pause | east leader | 2.66 | 0.07 | 15 | 7 | 0.03 |
+| wipe | east leader | 2.02 | 0.06 | 29 | 6 | 0.03 |
+| kill | east follower | 0.24 | 0.06 | 25 | 7 | 0.02 |
+| pause | east follower | 2.33 | 0.06 | 16 | 10 | 0.01 |
+| wipe | east follower | 0.19 | 0.07 | 8 | 4 | 0.02 |
+| kill | east etcd leader | 0.09 | 0.07 | 25 | 7 | 0.01 |
+| pause | east etcd leader | 0.11 | 0.06 | 42 | 32 | 0.01 |
+| wipe | east etcd leader | 0.08 | 0.06 | 24 | 12 | 0.00 |
+| kill | west leader | 1.54 | 0.07 | 9 | 6 | 0.00 |
+| pause | west leader | 8.45 | 0.07 | 22 | 12 | 0.01 |
+| wipe | west leader | 1.72 | 0.07 | 16 | 12 | 0.01 |
+| kill | west follower | 0.31 | 0.05 | 14 | 11 | 0.01 |
+| pause | west follower | 2.13 | 0.05 | 13 | 8 | 0.02 |
+| wipe | west follower | 0.33 | 0.06 | 21 | 10 | 0.01 |
+| kill | west etcd leader | 0.83 | 0.05 | 9 | 6 | 0.01 |
+| pause | west etcd leader | 1.25 | 0.07 | 20 | 12 | 0.02 |
+| wipe | west etcd leader | 0.68 | 0.07 | 27 | 12 | 0.01 |
 
 Lag returns to normal, and a failover loses no more than with no fault. The goal of 10 ms for a write
 on another host is not shown: most runs exceed it, but so do many of the 2 s before the fault. It

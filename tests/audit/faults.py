@@ -157,7 +157,6 @@ class Saboteur:
         grown = re.sub(r"(?m)(^\s*size = .)(\d+)", lambda size: f"{size[1]}{int(size[2]) + 1}",
                        self.lab.config.read_text(), count=1)
         name = f"spare{self.dice.getrandbits(32)}"
-        self.stint.harm([], costs_the_image=True)  # A status can miss two nodes that go in turn.
         for more in (f'[[shards.{shard}.volumes]]\nname = "{name}"\nsize = "8MiB"\n', ""):
             self.stint.note("reload")
             self.lab.config.write_text(grown + more)
