@@ -1,6 +1,6 @@
 # Baseline
 
-Commit `fdda9af` is the first on which the whole job was measured at the customer's size. Later
+Commit `fdda9af` is the first on which the whole job was measured at full size. Later
 versions are measured against it.
 
 ```sh
@@ -32,7 +32,7 @@ idle 42% of the time.
 The east was killed just after the load ended, so the image held every write. Disasters in the
 middle of a load are in [real-software.md](real-software.md).
 
-The lag meets the first bar, 0.5 s, and misses the goal of 100 ms. The committed cut was number 1,230,
+The lag is under 0.5 s, and misses the goal of 100 ms. The committed cut was number 1,230,
 where a cut every 25 ms would have made about 2,400: half of the cuts were skipped or did not complete.
 The write latency includes waits for a core, and no unreplicated run was made beside it, so it does not
 say what replication adds.

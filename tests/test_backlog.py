@@ -131,6 +131,7 @@ def test_cap_is_held_to_and_can_be_lifted_while_running(lab):
     ("burst", {"duration": "2s"}, "highest_lag_seconds"),
     ("resync", {"journals": 2, "content": "mail", "kill_at": 0.3}, "resync"),
     ("latency", {"duration": "1s"}, "added_at_p99"),
+    ("outage", {"writes": 20000, "volume_size": "1GiB"}, "drain"),
 ])
 def test_benchmark_checks_its_image_and_cleans_up(tmp_path, monkeypatch, scenario, options, figure):
     monkeypatch.setenv("TMPDIR", str(tmp_path))

@@ -13,6 +13,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::ignore = parse_exports(text);
   std::ignore = parse_manifest(text);
   parse_lag_sample("west", text);
-  if (size >= kSector) identify_sector(1, text.data());
+  if (size >= kSector) identify_sector(1, reinterpret_cast<const char*>(data));
   return 0;
 }
