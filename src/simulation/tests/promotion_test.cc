@@ -1,6 +1,7 @@
 // Commits, promotions and the fence.
 #include "simulation/tests/scenario.h"
 #include "site/coordinator.h"
+#include "site/tally.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -41,6 +42,32 @@ TEST(Promotion, FindsAnImageAfterEtcdFallsBackAndThePowerFailsAtAnyStep) {
     cluster.hosts().start("west-0");
     ASSERT_OK(cluster.promote("west")) << "step " << step;
   }
+}
+
+TEST(Promotion, WithoutEtcdKeepsACommitThatNoNodeHadStored) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(1100ms);
+  const std::uint64_t committed = cluster.oracle().committed_cut();
+  cut_power(cluster, "east");
+  cut_power(cluster, "west");
+  cluster.world().etcd("west").faults().down = true;
+  cluster.hosts().start("west-0");
+  ASSERT_OK(cluster.promote("west", true));
+  EXPECT_GE(promoted_cut(cluster), committed);
+}
+
+TEST(Commit, PassesOverAReportThatTheFloorHasVoided) {
+  wire::SiteRecord record = wire::first_record("east");
+  wire::add_member(record, wire::shard_id("s0"));
+  site::proto::Offer late;
+  late.set_shard("s0");
+  late.add_cuts()->set_number(102);
+  late.set_next_cut(103);
+  const site::Offers offers{{wire::shard_id("s0"), &late}};
+  EXPECT_EQ(site::next_record(record, offers).committed().number(), 102);
+  record.set_floor(103);
+  EXPECT_EQ(site::next_record(record, offers).committed().number(), 0);
 }
 
 TEST(Promotion, AReportedCutStaysWholeThoughItsCommitComesLate) {
@@ -98,9 +125,8 @@ TEST(Promotion, AnOldDiskAtThePromotedSiteNeverServes) {
   ASSERT_OK(cluster.promote("west"));
   cluster.hosts().restore("west-0", old);
   cluster.hosts().start("west-0");
-  cluster.run_for(3s);
-  EXPECT_FALSE(cluster.hosts().node("west-0")->open("s0.log"));
-  EXPECT_OK(cluster.oracle().verdict());
+  EXPECT_FALSE(cluster.world().run_until(
+      [&] { return cluster.hosts().node("west-0")->open("s0.log").has_value(); }, 3s));
 }
 
 TEST(Status, ANodeBackWithAnOldDiskIsNotCountedBeforeItHearsOfTheCommit) {

@@ -66,6 +66,25 @@ TEST(Shipping, ZeroesReplaceTheTargetsDataInAFirstCopyLiveAndAfterAnOverflow) {
   EXPECT_OK(cluster.promote("west"));
 }
 
+TEST(Shipping, AWriteNeverArrivesWithoutOneThatAReadShowedBeforeIt) {
+  Cluster cluster(1, kTwoShards);
+  cluster.network().inside_sites().delay = {20us, 700us};
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  std::uint64_t steps = 0;
+  std::function<void()> step = [&] {
+    Client& client = cluster.traffic().client("east", ++steps % 2 == 0 ? "s0" : "s1");
+    const Place place{1, steps * 16 % (64 * kKiB), 16};
+    client.write(place, false);
+    client.read(place, [&] { cluster.world().after(20us, step); });
+  };
+  const std::uint64_t checked = cluster.oracle().cuts_checked();
+  step();
+  cluster.run_for(1500ms);
+  EXPECT_OK(cluster.oracle().verdict());
+  EXPECT_GT(cluster.oracle().cuts_checked(), checked + 20);
+}
+
 TEST(Shipping, LagCountsTheTimeThatACutSpentInAQueue) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
