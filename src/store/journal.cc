@@ -58,7 +58,9 @@ Journal::Journal(env::Loop& loop, Host& host, Ring ring, RecoveredJournal found,
       pins_(std::make_shared<Pins>()),
       pin_poll_(loop.timer([this] { host_.wake(); })),
       lazy_sync_(loop.timer([this] { request_sync(); })),
-      syncer_(loop.worker("journal-sync", env::Priority::kUrgent)) {}
+      syncer_(loop.worker("journal-sync", env::Priority::kUrgent)) {
+  syncer_->allow_shortcut();
+}
 
 bool Journal::has_room(std::uint64_t payload_bytes, std::uint64_t records) const {
   const std::uint64_t needed = payload_bytes + records * (sizeof(Header) + kRecordAlignment - 1);
