@@ -51,7 +51,6 @@ struct CycleInfo {
 struct Summary {
   Lsn base{};
   std::vector<CycleInfo> closed;  // Undelivered, oldest first.
-  Lsn open_begin{};               // The open cycle holds what was applied after this.
   std::uint64_t open_bytes = 0;
   Delivery delivered;  // The newest that the chain has acted on.
   Bytes memo;

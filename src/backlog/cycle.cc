@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/zeroes.h"
 #include "store/store.h"
 
 namespace tidemark::backlog {
@@ -10,10 +11,6 @@ namespace {
 constexpr std::uint64_t kSeekHolesOverBytes = 64 * kKiB;  // Shorter extents are cheaper to read.
 constexpr std::uint64_t kZeroBlockBytes = 4 * kKiB;
 constexpr std::uint64_t kScannedPerSentByte = 4;  // Bounds the work of a chunk full of zeroes.
-
-bool all_zero(ByteView data) {
-  return data.front() == 0 && data.substr(1) == data.substr(0, data.size() - 1);
-}
 
 void drop_front(Extent& extent, std::uint64_t bytes) {
   extent.offset += bytes;
@@ -72,7 +69,7 @@ void add_front(Chunk& chunk, const Piece& front, ByteView data) {
   Extent extent = front.extent;
   while (!data.empty() && chunk.pieces.size() < kMaxChunkPieces) {
     const auto block = data.substr(0, kZeroBlockBytes - extent.offset % kZeroBlockBytes);
-    const bool is_zero = all_zero(block);
+    const bool is_zero = is_zeroes(block);
     add_piece(chunk, {{extent.volume, extent.offset, block.size()}, is_zero});
     if (!is_zero) chunk.data += block;
     drop_front(extent, block.size());

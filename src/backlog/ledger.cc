@@ -371,7 +371,6 @@ Summary Ledger::summary() const {
   summary.base = base_;
   summary.closed.reserve(closed_.size());
   for (std::size_t i = 0; i < closed_.size(); ++i) summary.closed.push_back(info(i));
-  summary.open_begin = closed_.empty() ? std::min(reached(), applied_) : closed_.back().end;
   summary.open_bytes = open_.extents.bytes() + (closed_.empty() ? withdrawn_bytes() : 0);
   summary.delivered = delivery_;
   summary.memo = memo_;
