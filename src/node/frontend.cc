@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "nbd/runs.h"
 
 namespace tidemark::node {
 namespace {
@@ -13,18 +14,6 @@ std::unexpected<Error> withdrawn() { return fail("a restore has replaced the vol
 
 bool overlap(const Extent& a, const Extent& b) {
   return a.volume == b.volume && a.offset < b.end() && b.offset < a.end();
-}
-
-std::vector<nbd::Run> runs_of(const Extent& asked, const std::vector<Extent>& data) {
-  std::vector<nbd::Run> runs;
-  std::uint64_t at = asked.offset;
-  for (const Extent& run : data) {
-    if (run.offset > at) runs.push_back({run.offset - at, true});
-    runs.push_back({run.length, false});
-    at = run.end();
-  }
-  if (at < asked.end() && data.size() < kMaxDataRuns) runs.push_back({asked.end() - at, true});
-  return runs;
 }
 
 }  // namespace
@@ -79,7 +68,7 @@ class Frontend::Volume : public nbd::Export {
     const Extent extent{id_, offset, length};
     auto convert = [extent, done = std::move(done)](Result<std::vector<Extent>> data) mutable {
       if (!data) return done(std::unexpected(data.error()));
-      done(runs_of(extent, *data));
+      done(nbd::runs_of(extent, *data, kMaxDataRuns));
     };
     frontend_->store_->data_runs(
         extent, kMaxDataRuns,
