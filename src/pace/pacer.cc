@@ -91,7 +91,13 @@ void Pacer::read_cap() {
     has_asked_for_cap_ = true;
     if (entry) {
       const auto value = wire::unpack<proto::Cap>(entry->value);
-      const bool is_set = value && value->format() == kCapFormat && value->is_set();
+      const bool is_known = value && value->format() == kCapFormat;
+      if (!is_known && entry->revision != unknown_cap_ && !entry->value.empty()) {
+        unknown_cap_ = entry->revision;
+        env_.log.error("the key {} in etcd is not of format {}: using the configured cap", kCapKey,
+                       kCapFormat);
+      }
+      const bool is_set = is_known && value->is_set();
       cap_ = is_set ? value->bytes_per_second() : configured_cap_;
     }
     grant();

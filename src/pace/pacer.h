@@ -45,6 +45,7 @@ class Pacer {
   std::uint64_t configured_cap_;
   std::uint64_t cap_;
   bool has_asked_for_cap_ = false;
+  env::Revision unknown_cap_{};  // The last one that was logged.
   std::map<std::string, Member> members_;
   LinkWindow link_;
   std::unique_ptr<env::Timer> grant_timer_;
