@@ -62,7 +62,8 @@ Result<Figures> with_peer(const Setup& setup, decltype(nbdkit_command) command,
       if (lab::poll_until(kStartLimit, 10ms, [&] { return exists(dir / "ready"); }) != true) {
         return fail("a peer did not start: {}", lab::last_lines(dir / "log", 5));
       }
-      const auto found = measure({*volumes, server->pid(), dir, [&] { return volumes; }});
+      const auto found =
+          measure({*volumes, server->pid(), dir, [] { return Status{}; }, [&] { return volumes; }});
       TRY(found);
       figures = *found;
       return {};
@@ -80,13 +81,16 @@ Result<Figures> with_tidemark(const Setup& setup, const Measure& measure) {
     TRY(volumes);
     const auto node = rig.lab().process_of(layout.nodes_of(lab::Site::kEast).front());
     if (!node) return fail("the node has ended");
-    return measure({*volumes, node->pid(), layout.dir, [&]() -> Result<workload::Exports> {
-                      if (rig.is_replicating()) {
-                        TRY(rig.wait_for_standby(kDrainLimit));
-                        TRY(rig.promote());
-                      }
-                      return rig.exports();
-                    }});
+    const auto settle = [&]() -> Status {
+      if (rig.is_replicating()) TRY(rig.wait_for_standby(kDrainLimit));
+      return {};
+    };
+    const auto final_exports = [&]() -> Result<workload::Exports> {
+      TRY(settle());
+      if (rig.is_replicating()) TRY(rig.promote());
+      return rig.exports();
+    };
+    return measure({*volumes, node->pid(), layout.dir, settle, final_exports});
   });
 }
 

@@ -9,8 +9,9 @@ namespace tidemark::bench {
 struct Contender {
   workload::Exports exports;
   pid_t pid;
-  lab::Path folder;  // For scratch files.
-  // Call it last. Where the data is replicated, waits for it to cross and promotes the standby.
+  lab::Path folder;                // For scratch files.
+  std::function<Status()> settle;  // Waits until any standby has all that was written.
+  // Call it last. Where the data is replicated, settles and promotes the standby.
   std::function<Result<workload::Exports>()> final_exports;
 };
 

@@ -42,6 +42,7 @@ Result<Figures> measure(const Contender& server, const Setup& setup,
     const double cpu_before = usage_of(server.pid).cpu_seconds;
     const auto load = write_to(server, setup, Durability::kFua, rate);
     TRY(load);
+    TRY(server.settle());  // Shipping is part of the cost.
     const double cpu = usage_of(server.pid).cpu_seconds - cpu_before;
     figures[fmt::format("fua_at_{:.0f}", rate)] = {
         {"writes_per_second", std::llround(load->writes_per_second)},

@@ -1,0 +1,95 @@
+# The cost of a write
+
+## The problem
+
+At 150,000 writes a second on 60 hosts, one 32-core machine is saturated. The source nodes took
+10.3 cores without replication, 13.4 without mirrors, and 19.4 with the defaults, which reached
+132,000 writes a second and a lag of 7 s. It is still saturated: the goal of 100 ms is missed.
+
+All figures are from virtual AMD EPYC machines, with mail-like data that shrinks to 0.70. Each is
+one run. "Stolen" is CPU time for which the machine waited for its host; runs with much of it say
+little about latency. The checker passed every run.
+
+## Where the time goes
+
+One of four mirrored hosts at about 2,500 writes a second, on a busy machine, woke its loop 1.5
+times and its sync thread 0.5 times for each write. Half of its CPU time was in the kernel:
+
+| Share | Where |
+|---|---|
+| 14% | TCP sends, with the lab's firewall and the receiver's softirq |
+| 14% | Switching threads |
+| 11% | OpenSSL |
+| 9% | zstd |
+| 1.5%, 0.4% | `epoll_ctl`, `timerfd_settime` |
+
+So the guess that timers and extra epoll rounds matter was wrong, and Asio stays. Messages and
+wake-ups do. In a profile of the whole saturated machine, zstd had 20%, copying into tmpfs 10%, and
+the load generator 12%.
+
+## What was tried
+
+| Change | Result |
+|---|---|
+| Sync on the loop while syncs take under 8 µs | Kept. It saves two wake-ups, but only on memory-backed storage, so tmpfs figures flatter a real disk by that much. |
+| Feed the second neighbour every 10 ms, not 2 | A write then waits 10.5 ms when the first hangs, which the fault tests refuse. Kept at 8 ms. |
+| One exchange with the first neighbour at a time | Kept. See the table below. |
+| `"auto"` goes alone when a tenth of the waits pass 1 ms for 3 s | Kept. On the saturated machine every shard goes alone. |
+| Background workers at nice 0, not 5 | Kept: median lag at the peak fell from 3.7 to 1.4 s. What it costs a write at light load was not measured. |
+| A first window of 16 MiB, not 4 | Dropped. In the pacer's tests a cold shard got 121 cuts ahead of a hot one. |
+| Nodes in the load's scheduling group, not one each (autogroup) | Not kept. Lag 0.25 s against 3.9, but the load stayed at 113,000 a second, with 65 s stolen. |
+
+`bench steady --duration 10s` on tmpfs:
+
+| Build and options | Writes a second | Source cores | Lag p50, p99 | Stolen |
+|---|---|---|---|---|
+| Before, 50,000 | 50,000 | 14.7 | | |
+| First two changes and nice 0, 50,000 | 49,996 | 14.1 | 78, 220 ms (94 ms after the first 2 s) | 1 s |
+| All, 50,000, mirrors on | 49,971 | 12.7 | 107, 166 ms | 61 s |
+| First two changes and nice 0, mirrors off | 149,607 | 12.0 | 237, 923 ms | 4 s |
+| The same, defaults | 140,815 | 20.7 | 1.4, 3.2 s | 5 s |
+| All, defaults | 102,140 | 16.2 | 2.6, 3.9 s | 31 s |
+
+The 14.7 to 12.7 is not proven: a machine that waits for its host batches more.
+
+## One busy host never caught up
+
+At 60,000 durable writes a second on one host the lag grew by almost a second each second, with the
+link nearly empty. The first guess was that the network got only 50 µs of each long round of the
+loop. Giving it a third of the loop changed nothing (2.1 s against 2.0 s after 3 s), but was kept.
+
+The cause: the shard's journal is half full after 0.2 s, before TCP has opened its windows, so it
+goes over to cycles by reference. Each read of those fetched one batch of 256 KiB, and first waited
+for the applier's step of up to 4 MiB. It shipped 11 MB/s of 140. A read now fetches as much as the
+window allows. The same load on a disk then peaks at 2.3 s, catches up, and has a median of 70 ms
+after the first 2 s. The slow first second, 7 MB/s, remains.
+
+## Latency on a disk
+
+`bench latency --duration 3s`, added at p99, in ms:
+
+| The standby's files | Burst | Outage | Resync |
+|---|---|---|---|
+| On the source's disk | 3.3 | -0.1 | 5.3 |
+| On tmpfs | (the run without replication stalled) | 1.6 | 1.9 |
+
+Sharing the disk is not the whole cause, and the rest was not found. In `bench peers`, plain writes,
+which wait for no sync, had a p99 of 1.04 ms with replication and 0.24 ms without. So the next place
+to look is what holds up the loop: a worker woken on its core, or a slice of TLS.
+
+## Peers
+
+`bench peers --duration 1s --rates 60000`, on a disk:
+
+| | p99 of FUA, flushed, plain (ms) | Durable writes a second | Per core |
+|---|---|---|---|
+| nbdkit | 0.88, 3.5, 0.27 | 7,656 | 7,644 |
+| qemu-storage-daemon | 3.6, 3.7, 0.63 | 33,722 | 13,516 |
+| Without replication | 1.4, 2.4, 0.24 | 59,912 | 44,124 |
+| With replication | 3.1, 4.3, 1.04 | 59,825 | 38,712 |
+
+The last figure is too good, since much of so short a load had not shipped when it ended. Over 10 s
+it was 30,400, and the scenario now counts the CPU until all has shipped.
+
+qemu runs without iothreads: with them, Debian's 7.2.22 aborts in
+`nbd_blockdev_client_closed` when a client disconnects.
