@@ -71,10 +71,11 @@ std::string Prefix::explain(WriteId id) const {
   if ((marks_[record_.ordinal(id)] & kMissing) != 0) return "the image holds only part of " + write;
   const WriteId cause = record_[id].depends_on;
   if (cause != WriteId::kNone && !holds(cause)) {
+    const bool is_missing = (marks_[record_.ordinal(cause)] & kMissing) != 0;
+    const WriteId oldest = gap(record_.stream(cause).manifest).write;
     return fmt::format(
-        "the image holds {}, which depends on {}, which is missing or follows a "
-        "missing write",
-        write, record_.describe(cause));
+        "the image holds {}, which depends on {}, which {}", write, record_.describe(cause),
+        is_missing ? "is missing" : "follows the missing " + record_.describe(oldest));
   }
   return fmt::format("the image holds {} but not the earlier {}", write,
                      record_.describe(gap(record_.stream(id).manifest).write));
