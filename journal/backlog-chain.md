@@ -37,10 +37,48 @@ These runs predate the snapshot after coarsening (below). With it, and less load
 Unaligned writes had to be coarsened at 50 million, and fell below 100,000 a second. Ten times the
 writes took 17 to 18 times as long, which misses the goal of ten. Half of the profile is
 searches of sets whose filter said yes wrongly, and those grow slower as the sets leave the cache.
-Merging all cycles holds the applier for seconds, and a restart replays every insert and fold.
+Merging all cycles held the applier for seconds, and a restart replays every insert and fold.
 
 The first filter had 8 granules a word and was probed write by write: 186,000 and 121,000 writes/s
 for 5 million. Six granules a word, probed a cycle at a time, gave the figures above.
+
+## On a real node
+
+`TMPDIR=/dev/shm tidemark-lab bench outage --writes N`: one host, fourteen volumes of 16,383 GiB, an
+8 MiB journal, the link down. Writes are 4 KiB over NBD, uniform, and never to the same block, so
+`saves` stayed empty. 99 in 100 write zeroes, since 50 million real pages do not fit the machine.
+They go in batches of 500 as fast as the node answers, and the longest write is the longest batch.
+One run each, on tmpfs, on the same machine at a load average of 39 to 56. Every run's data, and a
+sample of its zeroes, read back right; "drained" runs were read at the standby after a failover.
+
+| Merge | Writes | Time | Longest write | Peak resident | Change log | Drained in |
+|---|---|---|---|---|---|---|
+| At once (35a571d) | 5 million | 48 s | 0.08 s | 83 MB | 27 MB | 15 s |
+| At once | 50 million | 653 s | 12.8 s | 303 MB | 170 MB | Not tried |
+| In slices (6e57bd7) | 5 million | 50 s | 0.04 s | 83 MB | 27 MB | 19 s |
+| In slices | 50 million | 623 s | 0.15 s | 297 MB | 270 MB | Not tried |
+
+The node always had 18 files, and its journal stayed at 8 MiB. The 623 s run had an
+earlier form of the change, which could still compact the log during a merge.
+
+The stall was real: at the memory bound the cycles were united and a snapshot written, the journal
+filled, and writes waited. Now the merge is logged as a withdrawal, which frees the filters at once.
+The sets are then united in order, 32 extents for each later write and a larger slice for each cycle
+(`merger.h`). Without the snapshot the log is larger.
+
+- Saving for a cycle during the merge would mean searching 128 sets without filters. Instead a write
+  withdraws it again, so no cut is kept until the merge ends or a reader starts.
+- Slices for writes alone would have let a quiet shard merge for hours, and gain a set each cycle.
+- A test showed that the drop in memory could set off a compaction, which finished the merge at once.
+
+Still missed:
+
+- Ten times the writes take 12.5 times as long, not ten. The small run is bound by the NBD loop.
+  In the large one the applier fills a core too, and two thirds of that is probing filters and
+  searching sets.
+- Coarsening still holds the applier. Aligned pages did not need it at 50 million. With slices,
+  `backlog_bench FOLDER 50000000 bytes` on tmpfs took 587 s and 287 MiB, and still stalled for 11.5 s.
+- A reader that starts during a merge finishes it at once. That wait has not been measured.
 
 ## What the model test found
 

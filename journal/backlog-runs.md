@@ -20,6 +20,9 @@ docs/backlog.md has the figures. This is how they came about, and what they do n
   older than one reported before is checked by the audit of every lag sample in its own run.
 - With 512 MiB journals the backlog fits, but it goes by reference anyway once 64 cuts behind. Kept
   in the journal (the `fold-late` variant, 30 s) the lag was 0.263 to 0.265.
+- With two copies at the standby (35a571d), `resync --kill-at 0.5 --journals 10` ran
+  once, at half the usual outage and a load average of 21 to 55: 1.01 GB drained in 484 s, the link
+  was 97.4% busy, and the kills repeated at most 15.5 MB, or 1.5%. The checker passed.
 
 ## Open
 
