@@ -57,6 +57,7 @@ sample of its zeroes, read back right; "drained" runs were read at the standby a
 | At once | 50 million | 653 s | 12.8 s | 303 MB | 170 MB | Not tried |
 | In slices (6e57bd7) | 5 million | 50 s | 0.04 s | 83 MB | 27 MB | 19 s |
 | In slices | 50 million | 623 s | 0.15 s | 297 MB | 270 MB | Not tried |
+| In slices | 50 million | 628 s | 0.23 s | 303 MB | 270 MB | 134 s |
 
 The node always had 18 files, and its journal stayed at 8 MiB. The 623 s run had an
 earlier form of the change, which could still compact the log during a merge.
@@ -73,11 +74,13 @@ The sets are then united in order, 32 extents for each later write and a larger 
 
 Still missed:
 
-- Ten times the writes take 12.5 times as long, not ten. The small run is bound by the NBD loop.
+- Ten times the writes take 12.6 times as long, not ten. The small run is bound by the NBD loop.
   In the large one the applier fills a core too, and two thirds of that is probing filters and
   searching sets.
 - Coarsening still holds the applier. Aligned pages did not need it at 50 million. With slices,
   `backlog_bench FOLDER 50000000 bytes` on tmpfs took 587 s and 287 MiB, and still stalled for 11.5 s.
+- The larger of the standby's nodes peaked at 2.2 GB while it took in the 50 million, against 59 MB
+  for 5 million. The cause has not been traced.
 - A reader that starts during a merge finishes it at once. That wait has not been measured.
 
 ## What the model test found
