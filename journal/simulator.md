@@ -1,0 +1,132 @@
+# Checking every cut in a simulated group
+
+## The problem
+
+The store, the chain and the cut protocol each had a model test, and the lab checked one image a
+run. Nothing checked the joins between them, and a wrong cut that a later one overwrites is
+invisible to a check at the end.
+
+## How the oracle gets an image
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Fork the disks and promote a real node at each commit | Guessed at 1 ms a copy, so over 0.5 s a seed | Not built. Real promotions end each run instead. |
+| Follow the shipping stream | Cheap | Not built. It says nothing of what is on the disk, or durable. |
+| Shadow each journal as it is written | Cheap | Not built. It needs state across old disks, truncations and changes of role. |
+| Read superblock, staging, journal and volumes off the simulated disk | 170 lines, no state | Chosen. A seed takes 0.14 s in all, with about 95 cuts and 1,200 answers. |
+
+A shard takes writes in the order sent, so its content is always that of some prefix of them. The
+history maps a fingerprint of each prefix to the span of true time in which that prefix is a right
+cut. A cut is right if the spans of all shards meet. The end of the common span gives the true lag.
+
+## Faults found
+
+Rates are rough, from sweeps of a few thousand seeds on a changing tree.
+
+| Fault | Effect | Rate | Fix |
+|---|---|---|---|
+| A finished comparison was reused after a source restart had raised the chain's base | Wrong image: the records before the base were never sent | 1 in 1,000 | A comparison stands only while the base and the copy's progress do |
+| Batch numbers were reused by the next channel, so another copy's equal count passed for the same content | Wrong image | 1 in 1,000 | Each channel has its own durable generation; a fork rewinds |
+| A restarted source numbers cuts on from the copy that it meets, so another copy can hold older cuts under higher numbers | Commits stopped for ever; an old cut could be committed or promoted | 1 in 5,000 | Such cuts are kept but not listed, and the floor passes them |
+| A restarted copy with an old disk was judged by the survey's older record | Status said promotable | 1 in 2,000 | A copy that is out of touch and behind does not count |
+| Journal damage that the sender or a read found did not stop the store | Writes were acknowledged that could never be applied or shipped | 1 in 170 | Whatever finds damage stops the store |
+| The same for staged data | A second copy never caught up, and said nothing | Once | The same |
+| A read on the store's worker was dropped when the shard was fenced | The client hung | 1 in 700 | Closing the frontend fails it |
+| A new epoch destroyed the primary that a shut-down was waiting for | SIGTERM never ended | Once | Leaving the role starts the drain |
+| Saved old content had no checksum (found by reading) | A flipped bit would be shipped | | Checksummed; on damage the cycles merge |
+
+One seed showed a switchover that lost a write. Its trace fits the reused numbers above, but the
+build that ran it was gone before that could be confirmed. It has not come back.
+
+## Wrong guesses
+
+- The first fix for the reused numbers offered the stale cuts, to unblock the floor. That ended the
+  stall, and would have committed an older image over a newer one. The oracle did not object, since
+  an old cut is still a right one. It now checks that commits and promotions never go back in time.
+- Three wrong images all followed an old target disk, which looked like the cause. In the one that
+  was traced, the disk only had to be empty; the source's restart did the harm.
+- Failing seeds cannot be kept as tests: any change to the product moves every later event, and the
+  seed then passes for no reason. Scenarios pin the faults instead. The forked batch numbers have
+  none of their own, and are left to the random runs.
+- The first 200 seeds all passed. The first wrong image was at seed 2,539.
+
+## Removing each rule
+
+`src/simulation/remove-each-rule 300 8`. "Seeds to notice" is the first failing seed.
+
+| Rule | Seeds to notice | A named test that notices |
+|---|---|---|
+| `alone-before-answering` | 243 | `MirrorFaults.TheGroupRecoversWhenTheMachinesReturn` |
+| `changes-reach-back-to-the-cut` | 3 | `Seeds/Reload.AGrowthThatAPromotionLostReadsAsZeroesWhenItIsRepeated/0` |
+| `check-by-later-exchange` | over 300 | `CutRules.AStallHiddenByASlowExchangeCostsTheCut` |
+| `coarsen-only-open-cycle` | over 300 | `ChainModel.EveryFinishedCycleIsExactlyTheImageAtItsEnd` |
+| `commit-by-identity` | 22 | `Disks.OlderCutsUnderHigherNumbersAreNeverCommitted` |
+| `commit-waits-for-both-copies` | over 300 | `Switchover.InterruptedAtEachStepLosesNothing` |
+| `commits-never-go-back` | over 300 | `Disks.OlderCutsUnderHigherNumbersAreNeverCommitted` |
+| `compare-histories` | over 300 | `Disks.ASourceThatReusesShippedPositionsIsFoundOutByTheStandby` |
+| `comparison-needs-its-base` | over 300 | `Disk.AComparisonIsNotReusedOnceARestartHasRaisedTheBase` |
+| `copy-around-new-writes` | over 300 | `Copier.SendsEveryByteAndUndoesNoWrite` |
+| `cuts-only-rise` | over 300 | `CutRules.AGateDropsACutNumberedBelowWhatTheTargetKnows` |
+| `drill-at-one-cut` | over 300 | none |
+| `drop-half-a-batch` | over 300 | none |
+| `early-reply-spoils` | over 300 | `Barriers.ANodeThatGivesUpCostsTheCut` |
+| `fence-durably` | over 300 | `Fence.HoldsAfterAPowerCutWithNobodyLeftToAsk` |
+| `fence-the-lost-disk` | over 300 | `Lossy.TheLostDiskCannotComeBackOnceAPartnerMayHaveGoneBack` |
+| `fetch-before-serving` | 224 | `Takeover.MachinesMayGoOneAfterAnotherAndTheStandInToo` |
+| `floor-voids-reports` | over 300 | `Commit.PassesOverAReportThatTheFloorHasVoided` |
+| `history-matches` | over 300 | `Model.StoreKeepsItsPromisesThroughRandomFaults` |
+| `hold-reads` | over 300 | `Shipping.AWriteNeverArrivesWithoutOneThatAReadShowedBeforeIt` |
+| `hold-replies` | 32 | `Barriers.SixtyBusyNodesOnAFastNetworkCompleteEachCut` |
+| `join-with-a-held-cut` | over 300 | `Joining.NeedsTheCommittedCutItself` |
+| `keep-reported-cuts` | 1 | `Promotion.FindsAnImageAfterEtcdFallsBackAndThePowerFailsAtAnyStep` |
+| `keep-until-committed` | 8 | `ChainModel.EveryFinishedCycleIsExactlyTheImageAtItsEnd` |
+| `marks-are-final` | over 300 | `Barriers.ClocksMayFailAllTheTime` |
+| `mend-only-the-unchanged` | over 300 | `Seeded/VerifySeeds.RepairsWithoutUndoingNewerWrites/0` |
+| `merge-keeps-progress` | over 300 | `ChainTest.ShippingDoesNotStartAgainAfterAMerge` |
+| `mirror-before-showing` | over 300 | `MirrorFaults.TheGroupRecoversWhenTheMachinesReturn` |
+| `mirror-from-the-target` | 283 | `MirrorRule.KeepsThePromises/AnswersAloneThenMirrors` |
+| `never-part-a-database` | over 300 | `Seeds/Detach.TheOthersGoOnAndAPromotionWithholdsWholeDatabases/0` |
+| `no-cut-under-newer-content` | over 300 | none |
+| `no-cycle-in-fuzzy-range` | 110 | none |
+| `no-tail-is-lost` | over 300 | `MirrorRule.KeepsThePromises/TheOnlyFullTailIsLost` |
+| `number-above-seen` | 135 | `Cuts.RaisedNumbersAreHonoured` |
+| `number-complete-cuts` | over 300 | `CutRules.NumbersCountCompleteCutsSoShardsThinAlike` |
+| `old-disk-does-not-serve` | 18 | `Takeover.ADiskLostWhileAloneHoldsTheCommittedCut` |
+| `one-claimant` | over 300 | `Cuts.AShardWithTwoClaimantsStopsCuts` |
+| `one-line-of-batches` | over 300 | none |
+| `one-owner-for-each-shard` | 2 | `Seeds/Detach.NeedsConsentAndAShardThatIsAway/0` |
+| `promote-only-with-every-shard` | 15 | `Promotion.IsRefusedWhileAShardHasNoCopy` |
+| `promote-the-newest-complete-cut` | over 300 | `Promotion.WithoutEtcdKeepsACommitThatNoNodeHadStored` |
+| `raise-the-floor` | 6 | `Shipping.AStalledShardDoesNotWedgeTheOthersBehindFullJournals` |
+| `random-term` | over 300 | `CutRules.ARestartedLeaderStartsAnotherTerm` |
+| `record-incarnation` | over 300 | `Model.StoreKeepsItsPromisesThroughRandomFaults` |
+| `resend-what-the-target-lost` | 8 | none |
+| `restore-whole-databases` | over 300 | `Lossy.ALogDoesNotGoBackWithoutItsData` |
+| `roll-back-at-rest` | over 300 | `Seeded/WindowSeeds.APromotionInThePastOutlastsCrashes/0` |
+| `same-seal-around-the-cut` | over 300 | `MirrorRule.KeepsThePromises/UnsealsUnheard` |
+| `save-fenced-tails` | over 300 | `MirrorRule.KeepsThePromises/ItsNeighboursRestart` |
+| `save-for-views` | 2 | `Drill.RunsOnSecondCopiesWhileANodeIsDown` |
+| `save-until-delivered` | 20 | `ChainModel.EveryFinishedCycleIsExactlyTheImageAtItsEnd` |
+| `serve-only-the-promoted-cut` | over 300 | `Promotion.AnOldDiskAtThePromotedSiteNeverServes` |
+| `size-belongs-to-the-cut` | over 300 | `Seeds/Reload.ACutFromBeforeAGrowthHasTheOldSize/0` |
+| `store-commit-before-apply` | over 300 | none |
+| `switchover-drains` | 109 | `Switchover.InterruptedAtEachStepLosesNothing` |
+| `sync-extents-before-checkpoint` | over 300 | `ChainModel.EveryFinishedCycleIsExactlyTheImageAtItsEnd` |
+| `sync-history-before-applying` | 77 | `Window.TheDeposedSiteRejoinsAPastAndEachSiteStartsANewHistory` |
+| `take-the-highest-record` | 2 | `Rejoin.TakesBackWhatWasShippedButNeverCommitted` |
+| `unmark-a-broken-history` | over 300 | `Recorder.LetsTheApplierGoOnOnlyOnceAHistoryWithAGapIsVoid` |
+| `unseal-before-answering` | over 300 | `MirrorRule.KeepsThePromises/FindsItsSeal` |
+| `verify-at-one-cut` | 104 | `Seeded/VerifySeeds.RaisesNoFalseAlarmInABacklog/0` |
+| `void-when-etcd-goes-back` | over 300 | `MirrorRule.KeepsThePromises/EtcdGoesBack` |
+| `withdraw-undecided-cuts` | over 300 | none |
+| `withhold-stale-volumes` | over 300 | `Seeds/Detach.TheOthersGoOnAndAPromotionWithholdsWholeDatabases/0` |
+
+The two columns come from separate runs, a few commits apart. Nothing notices 6 of the 64
+rules, so the script still fails. Each needs a scenario, or an argument that another rule covers it:
+
+- `drill-at-one-cut`
+- `drop-half-a-batch`
+- `no-cut-under-newer-content`
+- `one-line-of-batches`
+- `store-commit-before-apply`
+- `withdraw-undecided-cuts`
