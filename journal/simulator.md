@@ -38,6 +38,10 @@ Rates are rough, from sweeps of a few thousand seeds on a changing tree.
 One seed showed a switchover that lost a write. Its trace fits the reused numbers above, but the
 build that ran it was gone before that could be confirmed. It has not come back.
 
+Still open, at 1 in 6,000: a node that is told to stop no longer witnesses its disk in etcd while it
+waits to seal. If the link is down and it is killed in that wait, a copy of the disk from its last
+second of writes passes as current.
+
 ## Wrong guesses
 
 - The first fix for the reused numbers offered the stale cuts, to unblock the floor. That ended the
