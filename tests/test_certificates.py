@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import Lab, run
+from harness import Lab, run, wait_until
 
 # Written from docs/formats/channel.md and the .proto files, since `tidemark` checks first.
 PREAMBLE = b"TMCH" + struct.pack("<I", 1)
@@ -128,6 +128,7 @@ def test_data_sockets_and_keys_are_for_their_owner_only(lab):
     lab.wait_until_replicated()
     lab.stop("east", "west")
     lab.start("east-0")
+    wait_until((lab.dir / "data" / "east-0" / "nbd.sock").exists, "the NBD socket")
     lab.pause("east-0")
     paths = [*lab.dir.glob("tls/*.key"), *lab.dir.glob("data/??st-?"),
              *lab.dir.glob("data/??st-?/**/*")]

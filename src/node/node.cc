@@ -11,6 +11,12 @@
 #include "wire/record.h"
 
 namespace tidemark::node {
+namespace {
+
+constexpr Nanos kLongestWaitForEtcd = 700ms;  // Less than a command waits for an answer.
+constexpr std::size_t kMaxEarlyRequests = 1024;
+
+}  // namespace
 
 Node::Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader)
     : env_(env),
@@ -50,6 +56,11 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
     membership_ = std::make_unique<site::Membership>(
         env, name, members(), stored_record_,
         site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, fill_report});
+    if (wire::role_of(stored_record_, self_.site) == wire::Role::kTarget) {
+      early_timer_ = env.loop.timer([this] { take_early_requests(); });
+      early_timer_->set(kLongestWaitForEtcd);
+      membership_->consult_etcd([this] { take_early_requests(); });
+    }
   }
   on_record();
 }
@@ -164,7 +175,18 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   return status;
 }
 
+void Node::take_early_requests() {
+  early_timer_.reset();
+  for (const auto& [caller, request] : std::exchange(early_requests_, {})) {
+    if (admin_.has(caller)) on_request(caller, request);
+  }
+}
+
 void Node::on_request(wire::CallerId caller, const admin::proto::Request& request) {
+  if (early_timer_) {
+    if (early_requests_.size() < kMaxEarlyRequests) early_requests_.emplace_back(caller, request);
+    return;
+  }
   std::string refusal;
   Result<admin::proto::Changes> changes;
   if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) {

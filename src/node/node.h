@@ -51,6 +51,7 @@ class Node : public nbd::Catalog {
   void wait_for_members();
   SourceSite& source();
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
+  void take_early_requests();
   void obey(const admin::proto::Request& order, const std::string& from);
   void answer_settled_orders();
 
@@ -66,6 +67,9 @@ class Node : public nbd::Catalog {
   std::map<std::string, std::unique_ptr<Shard>> shards_;
   std::map<std::string, Shard*> shard_of_volume_;
   std::vector<WaitingOrder> waiting_orders_;
+  // Runs while a standby waits for etcd at its start: an old disk would pass as current until then.
+  std::unique_ptr<env::Timer> early_timer_;
+  std::vector<std::pair<wire::CallerId, admin::proto::Request>> early_requests_;
   wire::Callers<admin::proto::Request> admin_;
   Lifetime lifetime_;
 };

@@ -72,6 +72,16 @@ void Membership::dismiss(wire::ShardId shard) {
   if (coordinator_) coordinator_->dismiss(shard);
 }
 
+void Membership::consult_etcd(Callback<> done) {
+  auto on_entry = [this, done = std::move(done)](const Result<env::Entry>& entry) mutable {
+    if (entry && !entry->value.empty() && !is_frozen_) {
+      if (const auto record = wire::parse_record(entry->value)) learn(*record);
+    }
+    done();
+  };
+  env_.etcd.get(kRecordKey, lifetime_.guard(std::move(on_entry)));
+}
+
 void Membership::freeze_commits() {
   is_frozen_ = true;
   thaw_timer_->set(kFreezeLength);

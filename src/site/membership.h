@@ -33,6 +33,8 @@ class Membership {
 
   // A record from elsewhere than the leader: from an operator, or from the other site.
   void learn(const wire::SiteRecord& record);
+  // Learns etcd's record, if etcd answers, without waiting for a leader.
+  void consult_etcd(Callback<> done);
   void offers_changed();
   void leave(Callback<> done) { election_.leave(std::move(done)); }
   // Takes a shard out of the site's cuts, if this node leads.

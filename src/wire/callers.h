@@ -36,6 +36,7 @@ class Callers {
   void broadcast(const env::Message& message) {
     for (auto& [id, channel] : channels_) channel->send(message);
   }
+  bool has(CallerId id) const { return channels_.contains(id); }
   void drop(CallerId id) { channels_.erase(id); }
   const env::Peer& peer(CallerId id) const { return channels_.at(id)->peer(); }
   std::size_t size() const { return channels_.size(); }
