@@ -174,6 +174,7 @@ void note_quiescence(std::size_t members, const Shards& shards, SiteStatus& stat
   std::size_t drained = 0;
   std::uint64_t from_cut = 0;
   for (const auto& [name, shard] : shards) {
+    if (shard->wrote_until_fenced()) status.wrote_until_fenced = true;
     if (shard->phase() != Shard::QUIESCED) continue;
     ++status.quiesced_shards;
     if (shard->is_connected() && shard->backlog_bytes() == 0 && shard->next_cut() > 0 &&

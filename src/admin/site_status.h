@@ -52,6 +52,7 @@ struct SiteStatus {
   // For a switchover, at the source.
   std::size_t quiesced_shards = 0;
   bool is_quiesced = false;
+  bool wrote_until_fenced = false;
   // Once every shard is quiesced and has delivered all: any cut from this on holds every write.
   std::optional<std::uint64_t> drained_from_cut;
 };

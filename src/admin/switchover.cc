@@ -83,8 +83,9 @@ void Switchover::quiesce() {
   order.set_quiesce(true);
   give_order(source_, config_, old_site_, order, [this](const Result<SiteStatus>& source) {
     if (!source) return finish(std::unexpected(source.error()));
+    if (source->role != wire::Role::kSource) return run();
     if (!source->is_quiesced) {
-      return resume_writes(fail("not every shard of {} stopped{}", old_site_, causes_of(*source)));
+      return call_off(fail("not every shard of {} stopped{}", old_site_, causes_of(*source)));
     }
     give_up_at_ = env_.clock.steady() + kDrainLimit;
     await_last_cut();
@@ -94,12 +95,13 @@ void Switchover::quiesce() {
 void Switchover::await_last_cut() {
   source_.ask({}, kPatience, [this](const Answers& answers) {
     const SiteStatus source = summarize(config_, old_site_, answers);
+    if (source.role != wire::Role::kSource) return run();  // An earlier run's promotion landed.
     if (!last_cut_) last_cut_ = source.drained_from_cut;
     if ((last_cut_ && source.committed_cut >= *last_cut_) || !rule_holds("switchover-drains")) {
       return promote();
     }
     if (env_.clock.steady() < give_up_at_) return again(kDrainPoll, &Switchover::await_last_cut);
-    resume_writes(
+    call_off(
         fail("the last writes of {} were not committed in time{}", old_site_, causes_of(source)));
   });
 }
@@ -122,6 +124,12 @@ void Switchover::hand_over(const wire::Epoch& epoch) {
   *order.mutable_enter() = epoch;
   give_order(source_, config_, old_site_, order, [this, epoch](const Result<SiteStatus>& fenced) {
     if (!fenced) return finish(std::unexpected(fenced.error()));
+    if (fenced->wrote_until_fenced) {
+      return finish(
+          fail("site {0} took writes again before it was fenced, and {1} lacks them: "
+               "salvage and rejoin {0}",
+               old_site_, site_));
+    }
     order_rejoin(source_, config_, old_site_, epoch.number(),
                  [this](const Result<SiteStatus>& rejoined) {
                    if (!rejoined) return finish(std::unexpected(rejoined.error()));
@@ -141,19 +149,43 @@ void Switchover::await_standby() {
   });
 }
 
-// An interrupted promotion may be in etcd before any node has heard of it.
-void Switchover::cancel() {
-  env_.etcd.get(site::kRecordKey, lifetime_.guard([this](const Result<env::Entry>& entry) {
-    if (entry && !entry->value.empty()) {
-      if (const auto record = wire::parse_record(entry->value)) target_.learn(*record);
-    }
-    look([this](const SiteStatus& source, const SiteStatus& target) {
-      if (target.role == wire::Role::kSource && target.epoch.number() >= source.epoch.number()) {
-        return finish(fail("site {} is already the source: run the switchover to its end", site_));
-      }
-      resume_writes({});
-    });
+void Switchover::cancel(bool is_forced) {
+  is_forced_ = is_forced;
+  call_off({});
+}
+
+// An interrupted run's swap may still be on its way to etcd, so the key's revision must move first.
+void Switchover::call_off(Status outcome) {
+  env_.etcd.get(site::kRecordKey, lifetime_.guard([this, outcome](const Result<env::Entry>& entry) {
+    if (!entry) return resume_unless_promoted(outcome, entry);
+    auto read_again = [this, outcome](const Result<std::optional<env::Revision>>& swapped) {
+      if (!swapped) return resume_unless_promoted(outcome, std::unexpected(swapped.error()));
+      env_.etcd.get(site::kRecordKey, lifetime_.guard([this, outcome](const auto& moved) {
+        resume_unless_promoted(outcome, moved);
+      }));
+    };
+    env_.etcd.compare_and_swap(site::kRecordKey, entry->revision, entry->value,
+                               lifetime_.guard(read_again));
   }));
+}
+
+void Switchover::resume_unless_promoted(const Status& outcome, const Result<env::Entry>& record) {
+  if (!record && !is_forced_) {
+    return finish(
+        fail("the etcd of {0} does not answer ({2}), so {0} may have been promoted, and "
+             "{1} may take no writes. Run this again; or, if {0} is down, let {1} write "
+             "with --cancel --yes",
+             site_, old_site_, record.error().message));
+  }
+  if (record && !record->value.empty()) {
+    if (const auto parsed = wire::parse_record(record->value)) target_.learn(*parsed);
+  }
+  look([this, outcome](const SiteStatus& source, const SiteStatus& target) {
+    if (target.role == wire::Role::kSource && target.epoch.number() >= source.epoch.number()) {
+      return finish(fail("site {} is already the source: run the switchover to its end", site_));
+    }
+    resume_writes(outcome);
+  });
 }
 
 void Switchover::resume_writes(Status outcome) {

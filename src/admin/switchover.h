@@ -23,7 +23,8 @@ class Switchover {
 
   void run();
   // Lets the old source take writes again, if `site` was not yet promoted.
-  void cancel();
+  // Unless forced, only if that site's etcd can rule a promotion out.
+  void cancel(bool is_forced = false);
 
  private:
   void look(Callback<const SiteStatus&, const SiteStatus&> then);
@@ -33,6 +34,8 @@ class Switchover {
   void promote();
   void hand_over(const wire::Epoch& epoch);
   void await_standby();
+  void call_off(Status outcome);
+  void resume_unless_promoted(const Status& outcome, const Result<env::Entry>& record);
   void resume_writes(Status outcome);
   void again(Nanos delay, void (Switchover::*step)());
   void finish(Status outcome);
@@ -47,6 +50,7 @@ class Switchover {
   Survey source_;
   std::optional<std::uint64_t> last_cut_;  // Any cut from this on holds every write.
   Nanos give_up_at_{};
+  bool is_forced_ = false;
   std::unique_ptr<Promotion> promotion_;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;

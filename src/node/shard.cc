@@ -191,6 +191,7 @@ std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
   status.set_name(shard_.name);
   if (role() == wire::Role::kDeposed) {
     status.set_phase(remains_->is_ready() ? ShardStatus::FENCED : ShardStatus::STARTING);
+    status.set_wrote_until_fenced(disk_.state().quiesced_epoch() != disk_.state().served_epoch());
   } else if (!stopped_because_.empty()) {
     status.set_phase(ShardStatus::STOPPED);
     status.set_problem(stopped_because_);
