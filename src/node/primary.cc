@@ -104,7 +104,7 @@ cut::GateEvents Primary::gate_events() {
 }
 
 void Primary::serve() {
-  if (frontend_) return;
+  if (frontend_ || is_sealing_) return;
   frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get());
   set_present(guard_->is_present());
   events_.on_serving();
@@ -161,7 +161,8 @@ void Primary::shut_down(Callback<> done) {
     close(reason);
     return env_.loop.post(std::move(done));
   }
-  witness_.reset();
+  is_sealing_ = true;
+  // The witness goes on: a kill during the wait must find the last writes noted in etcd.
   if (frontend_) std::exchange(frontend_, nullptr)->close(reason);
   guard_->seal(std::move(done));
 }

@@ -70,6 +70,7 @@ class Primary {
   std::unique_ptr<mirror::Guard> guard_;
   std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts.
   std::unique_ptr<Witness> witness_;
+  bool is_sealing_ = false;
   std::shared_ptr<Frontend> frontend_;
   std::unique_ptr<env::Timer> sync_timer_;
 };

@@ -40,6 +40,8 @@ void Auditor::read(const config::Shard& shard, const std::string& node, const wi
 
 void Auditor::begin_verify() {
   auto on_finding = [this](const history::Finding& found) {
+    // A read that the simulator made fail is rightly reported, and is no difference.
+    if (found.doubt == history::Doubt::kSourceUnreadable) return;
     cluster_.oracle().report(
         fmt::format("verify finds {} different at {}", found.volume, found.offset));
   };
