@@ -78,3 +78,51 @@ needs a quiet machine. The simulator asserts it in `src/mirror/tests/one_machine
 | `stops_after`, in the store's model | A read may fail if the store then stops | Too loose: a sync that *could* fail was enough. It now needs one that did |
 | The mirrors' random test | Resumes paused nodes before its last wait | Right. A paused node cannot finish stopping; the faults and checks are the same |
 | The mirrors' read scenario | A kill in place of a power cut | Stricter: a power cut excused the loss that it looks for |
+
+## The second check: two wrong images
+
+21 rounds (seeds 1 to 7, 101 to 107 and 201 to 207) ran once each against the build of `e6dafb5`,
+three at a time, at a load average of about 30. **19 passed, and seeds 1 and 6 broke P1.** The parts
+that passed hold 835,000 writes, 198,000 reads, 12,500 reports and 71 images.
+
+The product was at fault. In both rounds a source node was killed just after a burst, and started
+again within a second. Both standby copies then kept an overwritten write (3,089 and 14,688 bytes
+of it), while the source's volume was right. In seed 1 that lasted 14 s and some 450 cuts, through a
+drill and the promotion. The node's change log gives the cause:
+
+1. The cycle from position 4,551,696 to 11,804,432 was partly delivered, and the chain had
+   subtracted that part.
+2. The node died. The stand-in shipped the mirrored records from 4,551,696 on, which put older
+   content over the cycle's, and cleared the target's cursor.
+3. The node returned when the stand-in had reached 5,403,096. Had it reached the cycle's end, the
+   content would have been right again.
+4. `make_plan` saw more batches and a higher position, so it did not rewind. The subtracted extents
+   were never sent again.
+
+Seed 6's log was compacted, but shows the same state: a half-delivered cycle, and a target with no
+cursor. The cure is to rewind whenever records were, or will be, shipped over a half-delivered cycle.
+By reading, a restart without mirrors can do that too, if its checkpoint lies before the cycle. This
+check did not run a build with that cure.
+
+### More fault tests that were changed
+
+These verdicts come from reading. None was tried against a planted fault.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The oracle's "never older" check | Compares with the first time that the earlier cut's content existed, not the last | Right. It differs only if the whole group's content recurs, where the old check accused a right cut. It misses a step back to between the two times; carrying the bound from cut to cut would catch that |
+| `flip-bit` | Only written-back files, on a running node | A little too loose. Damage to the last sync with a power cut cannot be told from a torn tail, and the store's format says so. But a node that was only killed or stopped is spared too |
+| `roll-back-target-etcd` | The first source's etcd is never emptied after epoch 1 | Too loose. Only an empty etcd together with an empty disk looks like a first start. An empty etcd alone is a recovery that the manual promises, and random runs no longer try it there |
+| The simulator's verify | Ignores "the source cannot read it" | Too loose. It should excuse that only on a node whose disk was made to fail. Now a source that wrongly calls every block unreadable would pass |
+| `AShardServesThoughTheCommandEndsWhileItsStoreSettles` | Slows the disk, in place of counting on a 2 s checkpoint | Right. It still demands that the command is busy when it ends, and that the shard serves with no second run |
+| `test_data_sockets_and_keys_are_for_their_owner_only` | Waits for the NBD socket before the pause | Right. It tests permissions, not time, and its assertions are the same |
+
+### The last three changes, read
+
+None shows a way to lose data, and none came with a test of its own.
+
+| Commit | Remark |
+|---|---|
+| `1abfb95`, calling off a switchover | If the standby's etcd fails during the drain, the source now stays stopped until `--cancel --yes`, even if no promotion was ever tried. The message then omits why the switchover failed. A record that cannot be parsed counts as "not promoted" |
+| `4420892`, consulting etcd at the start | After 700 ms without etcd the node answers anyway, so an old disk can still be called promotable until etcd or a leader speaks |
+| `e6dafb5`, the witness while sealing | It writes once a second, so a kill early in the wait still leaves the last writes unnoted. That is within the documented limit |
