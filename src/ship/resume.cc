@@ -74,7 +74,16 @@ Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& 
     return Plan{generation, memo};
   }
 
-  const bool went_back = has_forked || target.batches() < summary.delivered.batches ||
+  // Journal records, as from a stand-in, may have put older bytes over a half-delivered cycle.
+  const bool lost_its_cursor =
+      target.partial().cycle() == 0 &&
+      (target.has_newest() || summary.delivered.partial.cycle != backlog::CycleId{});
+  const bool replays_under_cycle =
+      target.has_newest() && Lsn{target.exact().lsn()} >= facts.applied;
+  const bool is_overwritten = target.round() == 0 && (lost_its_cursor || replays_under_cycle) &&
+                              rule_holds("resend-a-cycle-under-older-records");
+  const bool went_back = has_forked || is_overwritten ||
+                         target.batches() < summary.delivered.batches ||
                          Lsn{target.exact().lsn()} < summary.delivered.exact;
   const bool knows_what_is_owed =
       target.round() == 0 || (target.round() == memo.round() && !went_back);
