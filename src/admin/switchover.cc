@@ -164,7 +164,10 @@ void Switchover::call_off(Status outcome) {
         resume_unless_promoted(outcome, moved);
       }));
     };
-    env_.etcd.compare_and_swap(site::kRecordKey, entry->revision, entry->value,
+    env_.etcd.compare_and_swap(site::kRecordKey, entry->revision,
+                               entry->value.empty()
+                                   ? wire::first_record(config_.first_source).SerializeAsString()
+                                   : entry->value,
                                lifetime_.guard(read_again));
   }));
 }

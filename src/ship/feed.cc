@@ -77,6 +77,7 @@ const cut::CompleteCut* Feed::next_cut() const {
 
 Feed::Supply Feed::supply() const {
   if (is_reading_ || (waits_after_merge_ && has_unacknowledged())) return Supply::kNothing;
+  if (must_announce_round_) return Supply::kCutOnly;
   const cut::CompleteCut* cut = next_cut();
   if (cut != nullptr && cut->lsn == position() && sent_.round() == 0) return Supply::kCutOnly;
   if (reads_chain()) return Supply::kPlenty;
@@ -92,6 +93,7 @@ void Feed::next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> 
   waits_after_merge_ = false;
   max_bytes = std::min(max_bytes, kMaxBatchBytes);
   if (supply() == Supply::kCutOnly) {
+    must_announce_round_ = false;
     Draft draft;
     stamp(draft);
     return done(std::move(draft));

@@ -64,6 +64,8 @@ class Feed {
   proto::Progress sent_;
   std::uint64_t delivered_batches_;
   bool is_reading_ = false;
+  // An empty batch opens each round: a round of one batch would pass for ordinary changes.
+  bool must_announce_round_ = sent_.round() != 0;
   // The first read after a merge voids the cursors of what is in flight, and that would be sent
   // again. So it waits for the acknowledgements; else merges in every round trip stop all progress.
   std::uint64_t merges_at_last_read_;

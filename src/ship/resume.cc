@@ -38,6 +38,8 @@ Status save_memo(backlog::Chain& chain, const proto::Comparison& memo) {
 // past records that were sent since, and a partner can change the copy without a batch of ours.
 bool comparison_stands(const proto::Comparison& memo, const backlog::Summary& summary,
                        const Facts& facts) {
+  // After a restart the volumes may be older than the base, and what lies between is in no set.
+  if (facts.applied < summary.base) return false;
   return memo.round() != 0 && memo.peer_store() == facts.target_store &&
          memo.peer_progress() == facts.target.SerializeAsString() &&
          memo.first_batch() == summary.delivered.batches &&
