@@ -126,3 +126,8 @@ None shows a way to lose data, and none came with a test of its own.
 | `1abfb95`, calling off a switchover | If the standby's etcd fails during the drain, the source now stays stopped until `--cancel --yes`, even if no promotion was ever tried. The message then omits why the switchover failed. A record that cannot be parsed counts as "not promoted" |
 | `4420892`, consulting etcd at the start | After 700 ms without etcd the node answers anyway, so an old disk can still be called promotable until etcd or a leader speaks |
 | `e6dafb5`, the witness while sealing | It writes once a second, so a kill early in the wait still leaves the last writes unnoted. That is within the documented limit |
+
+## After the fix for seeds 1 and 6
+
+On `2eb27f6`, run by the fix's author: seeds 1 and 6 passed three times each, and so did seeds 2 to 8,
+101 to 107 and 201 to 207. Two more fixes came after that, in `3ee05cb`.

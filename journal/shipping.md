@@ -53,3 +53,9 @@ list of copies that are in step.
 | The simulator | Status called a site promotable while a restarted copy judged itself by an older record. | A copy that is out of touch and behind the reported cut does not count. |
 | An outside test | A node's certificate under another file name could promote, since only the nodes checked the role, after the swap in etcd. | The command checks the role first. |
 | Chaos | A full disk stopped a shard for good, and failed a promotion. | It retries. |
+| The simulator, seed 112 | `switchover --cancel` let the source write again, and the interrupted run's swap then landed. | Calling off moves the record's revision first, and a site that wrote until it was fenced is never rejoined unasked. |
+| The audit, seeds 1 and 6 | A wrong image. A stand-in shipped older records over a half-delivered cycle, and the returning node never sent those bytes again. | Such a target is rewound. |
+| The simulator, seed 90906 | A wrong image. A comparison went on after a power cut had left the volumes older than its base. | It starts again. |
+| The simulator, seed 41566 | A wrong second copy. A comparison that fitted one batch passed for ordinary changes, so the list for the partner was incomplete. | An empty batch opens each round. |
+
+The last four have no scenario of their own yet. Their seeds pass, but any change moves a seed's events.

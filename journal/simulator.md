@@ -38,9 +38,30 @@ Rates are rough, from sweeps of a few thousand seeds on a changing tree.
 One seed showed a switchover that lost a write. Its trace fits the reused numbers above, but the
 build that ran it was gone before that could be confirmed. It has not come back.
 
-Still open, at 1 in 6,000: a node that is told to stop no longer witnesses its disk in etcd while it
-waits to seal. If the link is down and it is killed in that wait, a copy of the disk from its last
-second of writes passes as current.
+A node that was told to stop no longer witnessed its disk in etcd while it waited to seal, so a copy
+of the disk from its last second passed as current. It now goes on witnessing.
+
+Three faults were narrowed after failures, and a second reader found each somewhat too loose (see
+[audit.md](audit.md)): bits flip only at rest on a running node; the first source's etcd does not forget
+a later epoch; and an unreadable source block in a verify is no difference.
+
+## The large sweeps
+
+Seeds 1 to 102,000, twice. A seed means the same only on the same build.
+
+| Failure | On `2eb27f6` | On `3ee05cb` |
+|---|---|---|
+| **A wrong committed image** | 2, both fixed (see [shipping.md](shipping.md)) | 0 |
+| An understated lag | 1 (88513), not traced | 0 |
+| `promote --without-etcd` run again begins an epoch twice | 2 (10506, 74605) | 2 (84091, 93752), by the look of their logs |
+| A source on an old or empty disk serves without some writes | 2 (3832, 83090); the first had lost its etcd too | 2 (57486, 100755), not traced |
+| A sound source disk is taken for an old one | 4 | 3 (2556, 68485, 100944) |
+| Verify reports a block after reads were made to fail | 0 | 3 (3975, 34367, 83422); probably an unreadable copy |
+| A switchover will not rejoin the old source by itself | 8 | 1 (1451) |
+| Calling off a switchover wrote an empty record | 11, fixed | 0 |
+
+The last column is open, and so is the untraced lag. A repeated promotion without etcd needs a majority
+of the nodes to remember the decision before any acts on it.
 
 ## Wrong guesses
 
