@@ -130,4 +130,4 @@ None shows a way to lose data, and none came with a test of its own.
 ## After the fix for seeds 1 and 6
 
 On `2eb27f6`, run by the fix's author: seeds 1 and 6 passed three times each, and so did seeds 2 to 8,
-101 to 107 and 201 to 207. Two more fixes came after that, in `3ee05cb`.
+101 to 107 and 201 to 207. On `3ee05cb`, two fixes later, seeds 1, 2, 6, 7, 101 and 102 passed.

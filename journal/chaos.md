@@ -68,3 +68,20 @@ tmpfs. The product changed between the rows.
 | From 5000 and from 6000 | Verify as well | 85 | 34 | 10 | 0 |
 
 That is 451 failovers, of which 150 came after the last cure.
+
+## On the finished features
+
+| Seeds | Build, and how it ran | Failovers passed | Failed |
+|---|---|---|---|
+| From 10000, stopped early | `e6dafb5`; 12 labs in one process, beside the audit | About 135 | 67 |
+| 10000 to 10299 | `2eb27f6`; 10 processes of one lab each | 274 | 2 |
+| 10300 to 10347 | `3ee05cb`; 4 processes | 45 | 2 |
+
+In the first row, 66 rounds had writes that took over a second, and the failed labs' files then filled
+the machine's memory. Four of those seeds passed when run apart, and no stall came back in the later
+rows. The guess is that twelve loads in one process share one scheduling group and starve; it was not
+confirmed. The other failure, seed 10146, was a real difference between the sites. It passed after the
+fix for the audit's seeds 1 and 6, which fits it.
+
+The four later failures (10080, 10130, 10319, 10328) are alike: verify ran while a second copy was not in
+step, and said that it had not compared everything. Whether that copy was only slow was not traced.
