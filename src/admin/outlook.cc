@@ -91,6 +91,10 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
 std::string headline(const Outlook& outlook) {
   const SiteStatus& status = outlook.here;
   if (!answers(status)) return fmt::format("No node of site {} answers.", status.site);
+  if (status.state == State::kFencing) {
+    return fmt::format("Site {} is NOT wholly fenced yet, though {} was promoted.", status.site,
+                       status.epoch.source_site());
+  }
   if (status.role == wire::Role::kDeposed) {
     return fmt::format("Site {} is fenced and takes no writes: {} was promoted.", status.site,
                        status.epoch.source_site());
@@ -153,7 +157,7 @@ Verdict judge(const Outlook& outlook, Nanos max_lag) {
   using enum Health;
   const SiteStatus& status = outlook.here;
   if (!answers(status)) return {kUnknown, "the site does not answer"};
-  if (status.state == State::kFenced || status.state == State::kUnreplicated ||
+  if (status.role == wire::Role::kDeposed || status.state == State::kUnreplicated ||
       usurper(outlook) != nullptr) {
     return {kCritical, "the group is not replicating"};
   }

@@ -40,11 +40,22 @@ class Problems {
   std::map<std::string, std::vector<std::string>> names_;
 };
 
-std::vector<std::string> problems_of(const Answers& answers) {
+// A node that is still in an older epoch says nothing about this one.
+bool is_in_old_epoch(const proto::NodeStatus& node, const Answers& answers) {
+  return node.record().epoch().number() != answers.highest.epoch().number();
+}
+
+std::vector<std::string> problems_of(const std::string& site, const Answers& answers) {
   Problems problems;
   for (const auto& [node, reason] : answers.silent) problems.add(node, reason);
   for (const auto& [node, status] : answers.nodes) {
     problems.add(node, status.problem());
+    if (is_in_old_epoch(status, answers)) {
+      const bool was_source = wire::role_of(status.record(), site) == wire::Role::kSource;
+      problems.add(node,
+                   fmt::format("has not heard of epoch {} yet{}", answers.highest.epoch().number(),
+                               was_source ? ", and may still take writes" : ""));
+    }
     for (const std::string& shard : status.cuts().blocking_shards()) {
       problems.add(shard, "does not vouch for cuts, so none completes");
     }
@@ -121,6 +132,21 @@ void locate_shards(const config::Config& config, const Copies& copies, SiteStatu
   status.exposures = exposures.lines();
 }
 
+void note_fencing(const config::Config& config, const Answers& answers, SiteStatus& status) {
+  std::vector<std::string> unready;
+  for (const auto& [name, shard] : config.shards) {
+    if (!status.node_of_shard.contains(name)) unready.push_back(name);
+  }
+  if (!unready.empty()) {
+    status.problems.push_back(name_a_few(unready) + ": no fenced node has its last writes ready");
+  }
+  if (answers.nodes.empty()) return;
+  auto has_not_heard = [&](const auto& entry) { return is_in_old_epoch(entry.second, answers); };
+  status.state =
+      std::ranges::any_of(answers.nodes, has_not_heard) ? State::kFencing : State::kFenced;
+  status.is_wholly_fenced = status.state == State::kFenced && unready.empty();
+}
+
 bool keeps_cuts_going(const Copy& copy) {
   return copy.shard->phase() != Shard::STOPPED && copy.shard->phase() != Shard::STARTING;
 }
@@ -193,7 +219,6 @@ State state_of(const SiteStatus& status, const Shards& shards, std::size_t membe
     return static_cast<std::size_t>(
         std::ranges::count_if(shards, [&](const auto& entry) { return test(*entry.second); }));
   };
-  if (status.role == wire::Role::kDeposed) return State::kFenced;
   if (!config.replicate) return State::kUnreplicated;
   const std::size_t connected = count([](const Shard& shard) { return shard.is_connected(); });
   if (count([](const Shard& shard) { return shard.phase() == Shard::STARTING; }) > 0) {
@@ -219,9 +244,9 @@ State state_of(const SiteStatus& status, const Shards& shards, std::size_t membe
 }  // namespace
 
 std::string_view to_string(State state) {
-  static constexpr std::array kNames{"streaming",    "catching-up",  "copying",
-                                     "stalled",      "disconnected", "starting",
-                                     "unreplicated", "fenced",       "unreachable"};
+  static constexpr std::array kNames{"streaming",    "catching-up", "copying",      "stalled",
+                                     "disconnected", "starting",    "unreplicated", "fencing",
+                                     "fenced",       "unreachable"};
   return kNames.at(static_cast<std::size_t>(state));
 }
 
@@ -238,13 +263,12 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
                     .role = wire::role_of(answers.highest, site),
                     .epoch = answers.highest.epoch(),
                     .committed_cut = answers.highest.committed().number(),
-                    .problems = problems_of(answers)};
+                    .problems = problems_of(site, answers)};
   Copies copies;
   std::deque<Shard> doubted;
   for (const auto& [node, answer] : answers.nodes) {
     if (status.leader.empty() || answer.leader() == node) status.leader = answer.leader();
-    // A node that is still in an older epoch says nothing about this one.
-    if (answer.record().epoch().number() != status.epoch.number()) continue;
+    if (is_in_old_epoch(answer, answers)) continue;
     for (const Shard& shard : answer.shards()) {
       if (!config.shards.contains(shard.name())) continue;
       const Shard* judged = &shard;
@@ -287,7 +311,11 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
 
   status.is_promotable = is_target && status.shards_without_image.empty();
   if (status.shards_without_image.empty()) status.lag = lag_of(shards, answers);
-  if (!answers.nodes.empty()) status.state = state_of(status, shards, members, config);
+  if (status.role == wire::Role::kDeposed) {
+    note_fencing(config, answers, status);
+  } else if (!answers.nodes.empty()) {
+    status.state = state_of(status, shards, members, config);
+  }
   const bool is_behind = status.state == State::kCatchingUp || status.state == State::kCopying ||
                          status.state == State::kStalled;
   if (!is_behind) status.slowest_shard.clear();

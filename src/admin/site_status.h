@@ -20,6 +20,7 @@ enum class State {
   kDisconnected,  // No shard reaches the other site.
   kStarting,
   kUnreplicated,
+  kFencing,  // Deposed, but a node has not heard so, and may still take writes.
   kFenced,
   kUnreachable,  // No node of this site answers.
 };
@@ -32,6 +33,8 @@ struct SiteStatus {
   State state = State::kUnreachable;
   bool is_promotable = false;  // Only a target can be.
   bool is_serving = false;     // Every shard takes writes.
+  // Deposed: every node that answers knows it, and each shard's last writes can be salvaged.
+  bool is_wholly_fenced = false;
   std::uint64_t committed_cut = 0;
   std::optional<Nanos> lag;  // An upper bound at Answers::answered_at.
   std::uint64_t backlog_bytes = 0;

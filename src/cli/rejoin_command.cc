@@ -23,7 +23,7 @@ Status rejoin(const Target& target, const RejoinOptions& options) {
   TRY(opened);
   Session& session = **opened;
   admin::Survey survey = session.survey();
-  admin::SiteStatus status = session.look(survey);
+  admin::SiteStatus status = session.look_once_fenced(survey);
   if (status.state == admin::State::kUnreachable) {
     return fail("no node of site {} answers{}", target.site, causes_of(status));
   }

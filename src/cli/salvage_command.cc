@@ -91,7 +91,7 @@ Status salvage(const Target& target, const std::string& out) {
   TRY(opened);
   Session& session = **opened;
   admin::Survey survey = session.survey();
-  const admin::SiteStatus status = session.look(survey);
+  const admin::SiteStatus status = session.look_once_fenced(survey);
   if (status.role != wire::Role::kDeposed) {
     return fail("only a deposed site has writes to salvage, and {} is not known to be one{}",
                 target.site, causes_of(status));

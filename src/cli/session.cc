@@ -62,6 +62,18 @@ admin::SiteStatus Session::look(admin::Survey& survey) {
                    await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }));
 }
 
+admin::SiteStatus Session::look_once_fenced(admin::Survey& survey) {
+  const Nanos give_up_at = env().clock.steady() + 5s;
+  while (true) {
+    admin::SiteStatus status = look(survey);
+    const bool is_settled = status.role == wire::Role::kDeposed
+                                ? status.is_wholly_fenced
+                                : status.state != admin::State::kStarting;
+    if (is_settled || env().clock.steady() >= give_up_at) return status;
+    sleep(50ms);
+  }
+}
+
 void Session::sleep(Nanos time) {
   std::unique_ptr<env::Timer> timer;
   await<bool>([&](auto done) {

@@ -35,6 +35,8 @@ class Session {
 
   admin::Survey survey();  // Of the site.
   admin::SiteStatus look(admin::Survey& survey);
+  // The same, but gives a site that is starting, or is being fenced, a few seconds to finish.
+  admin::SiteStatus look_once_fenced(admin::Survey& survey);
   void sleep(Nanos time);
 
   // Calls `start` with a callback, and runs the loop until that is given a T.

@@ -232,6 +232,24 @@ TEST(Switchover, InterruptedAtEachStepLosesNothing) {
   }
 }
 
+TEST(Status, ADeposedSiteHasAProblemUntilEveryNodeIsFenced) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east-1", "west");
+  cluster.network().partition("east-1", "east-0");
+  ASSERT_OK(cluster.promote("west"));
+  const admin::SiteStatus& east = cluster.console("east").status();
+  ASSERT_OK(cluster.await("a fence", [&] { return east.role == wire::Role::kDeposed; }));
+  EXPECT_EQ(east.state, admin::State::kFencing);
+  EXPECT_THAT(east.problems,
+              testing::Contains("east-1: has not heard of epoch 2 yet, and may still take writes"));
+  EXPECT_THAT(east.problems, testing::Contains(HasSubstr("s1: no fenced node")));
+  EXPECT_FALSE(east.is_wholly_fenced);
+  cluster.network().heal_all();
+  ASSERT_OK(cluster.await("no problem", [&] { return east.problems.empty(); }));
+  EXPECT_TRUE(east.is_wholly_fenced);
+}
+
 class Fence : public testing::Test {
  protected:
   void SetUp() override {
