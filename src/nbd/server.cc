@@ -58,11 +58,21 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     });
   }
 
-  bool hung_up() override {
+  Peer peer() override {
     pollfd state{.fd = socket_.native_handle(), .events = POLLRDHUP};
     while (::poll(&state, 1, 0) < 0 && errno == EINTR) {
     }
-    return state.revents != 0;
+    if (state.revents == 0) return Peer::kSending;
+    return state.revents == POLLRDHUP && !is_tcp_ ? Peer::kListening : Peer::kGone;
+  }
+
+  Bytes peek() override {
+    error_code ignored;
+    Bytes unread(socket_.available(ignored), '\0');
+    const ssize_t count =
+        ::recv(socket_.native_handle(), unread.data(), unread.size(), MSG_DONTWAIT | MSG_PEEK);
+    unread.resize(std::max<ssize_t>(count, 0));
+    return unread;
   }
 
   bool hides_hang_up() const override { return is_tcp_; }

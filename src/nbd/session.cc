@@ -18,6 +18,16 @@ std::size_t cost_of(const Request& request) {
   return kRequestOverheadBytes + request.payload_bytes();
 }
 
+bool leads_to_disconnect(ByteView input) {
+  while (input.size() >= kRequestHeaderBytes) {
+    const Result<Request> request = parse_request(input);
+    if (!request) return false;
+    if (request->command == Command::kDisconnect) return true;
+    input.remove_prefix(std::min(input.size(), kRequestHeaderBytes + request->payload_bytes()));
+  }
+  return false;
+}
+
 }  // namespace
 
 Session::Session(Link& link, Catalog& catalog, std::shared_ptr<Commons> commons)
@@ -169,11 +179,20 @@ Session::Step Session::step_fill(const Request& request) {
   return std::nullopt;
 }
 
+// A client may close its sending half right after a disconnect request, and await its replies. A
+// half-close alone proves nothing: a relay makes one when its own client has gone.
+bool Session::is_abandoned() {
+  const Link::Peer peer = link_->peer();
+  if (peer != Link::Peer::kListening) return peer == Link::Peer::kGone;
+  said_goodbye_ = said_goodbye_ || leads_to_disconnect(Bytes(inbox_.unread()) + link_->peek());
+  return !said_goodbye_;
+}
+
 // The socket is asked only if another connection has used the export since it was last asked.
 Status Session::take_place_in_order(const Request& request) {
   if (request.changes_data()) {
     const std::uint64_t others = traffic_->requests - own_requests_;
-    if (std::exchange(others_requests_, others) != others && link_->hung_up()) {
+    if (std::exchange(others_requests_, others) != others && is_abandoned()) {
       return fail("the client hung up and another connection went on: its last writes are dropped");
     }
     if (sessions_when_held_back_ && traffic_->newest_writer > *sessions_when_held_back_ &&

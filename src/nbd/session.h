@@ -26,8 +26,12 @@ class Link {
   virtual ~Link() = default;
   // Asks for a later turn: there is something to send, or to resume().
   virtual void wake() = 0;
-  // Whether the client has stopped sending, even if what it sent is still unread.
-  virtual bool hung_up() = 0;
+  // kListening: it has closed only its sending half. TCP cannot tell that from kGone.
+  enum class Peer { kSending, kListening, kGone };
+  // As of now, even if what the client sent is still unread.
+  virtual Peer peer() = 0;
+  // What is in the socket. It stays there.
+  virtual Bytes peek() = 0;
   // True for TCP, where a close can be stuck at the client behind data that we have not taken.
   virtual bool hides_hang_up() const = 0;
 };
@@ -97,6 +101,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Step step_fill(const Request& request);
 
   bool reserve(std::size_t cost);
+  bool is_abandoned();
   Status take_place_in_order(const Request& request);
   void pass_on(const Request& request, ByteView payload);
   std::uint32_t occupy_slot(const Request& request);
@@ -126,6 +131,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::uint64_t number_ = 0;
   std::uint64_t own_requests_ = 0;
   std::uint64_t others_requests_ = 0;  // As of when the client was last known to be connected.
+  bool said_goodbye_ = false;
   std::optional<std::uint64_t> sessions_when_held_back_;  // Until the socket is drained again.
 };
 

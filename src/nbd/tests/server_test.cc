@@ -28,6 +28,8 @@ using Client = std::shared_ptr<nbd_handle>;
 using RawSocket = asio::local::stream_protocol::socket;
 
 constexpr std::size_t kSize = 40 * kMiB;
+// A write behind these has to wait.
+constexpr int kTrimsThatFillAConnection = kConnectionBytes / kRequestOverheadBytes;
 
 // The server runs on a thread of its own, and libnbd blocks the test's.
 class NbdServer : public testing::Test {
@@ -190,22 +192,48 @@ TEST_F(NbdServer, DisconnectEndsOnlyThatExportsConnections) {
 }
 
 TEST_F(NbdServer, AResentAndOverwrittenWriteDoesNotComeBackAfterAStall) {
-  on_loop([&] { volume_.stalled = true; });
-  {
-    // The trims fill the connection's budget, so the write behind them has to wait.
-    constexpr int kTrims = kConnectionBytes / kRequestOverheadBytes;
+  // Only a client that says goodbye and still listens is waiting for its writes.
+  for (const auto& [goodbye, listens] : {std::pair(false, false), {true, false}, {false, true}}) {
+    await_connections(0);
+    on_loop([&] {
+      volume_.calls = 0;
+      volume_.stalled = true;
+    });
     RawSocket dropped = connect_raw(hello() + go("vol"));
-    asio::write(dropped, asio::buffer(repeated(request(Command::kTrim, 9, 1), kTrims + 1) +
-                                      write_request(0, "old")));
-    await([&] { return volume_.calls >= kTrims - 1; });
+    asio::write(dropped, asio::buffer(repeated(request(Command::kTrim, 9, 1),
+                                               kTrimsThatFillAConnection + 1) +
+                                      write_request(0, "old") +
+                                      (goodbye ? request(Command::kDisconnect, 0, 0) : "")));
+    await([&] { return volume_.calls >= kTrimsThatFillAConnection - 1; });
+    listens ? dropped.shutdown(RawSocket::shutdown_send) : dropped.close();
+    on_loop([&] { volume_.stalled = false; });
+    const Client client = connect();
+    ASSERT_TRUE(write(client, 0, "old"));
+    ASSERT_TRUE(write(client, 0, "new"));
+    on_loop([&] { volume_.end_stall(); });
+    await_connections(1);
+    EXPECT_EQ(read(client, 0, 3), "new");
   }
+}
+
+TEST_F(NbdServer, WritesBeforeADisconnectAreDoneThoughAnotherConnectionGoesOn) {
+  on_loop([&] { volume_.stalled = true; });
+  const Client leaving = connect();
+  for (int i = 0; i <= kTrimsThatFillAConnection; ++i) nbd_aio_trim(leaving.get(), 1, 9, {}, 0);
+  const std::int64_t last = nbd_aio_pwrite(leaving.get(), "last", 4, 0, {}, 0);
+  ASSERT_EQ(nbd_aio_disconnect(leaving.get(), 0), 0);
+  while (nbd_aio_get_direction(leaving.get()) != LIBNBD_AIO_DIRECTION_READ) {
+    ASSERT_EQ(nbd_poll(leaving.get(), -1), 1);
+  }
+  await([&] { return volume_.calls >= kTrimsThatFillAConnection - 1; });
   on_loop([&] { volume_.stalled = false; });
-  const Client client = connect();
-  ASSERT_TRUE(write(client, 0, "old"));
-  ASSERT_TRUE(write(client, 0, "new"));
+  const Client sibling = connect();
+  ASSERT_TRUE(write(sibling, 20, "other"));
   on_loop([&] { volume_.end_stall(); });
-  await_connections(1);
-  EXPECT_EQ(read(client, 0, 3), "new");
+  while (nbd_poll(leaving.get(), -1) == 1) {
+  }
+  EXPECT_EQ(nbd_aio_command_completed(leaving.get(), last), 1) << nbd_get_error();
+  EXPECT_EQ(read(sibling, 0, 4), "last");
 }
 
 TEST_F(NbdServer, AnswersMayOutliveTheServer) {

@@ -38,7 +38,8 @@ class FakeLink : public Link {
   ~FakeLink() override { session->close(); }
 
   void wake() override { woken = true; }
-  bool hung_up() override { return has_hung_up; }
+  Peer peer() override { return has_hung_up ? Peer::kGone : Peer::kSending; }
+  Bytes peek() override { return unread; }
   bool hides_hang_up() const override { return is_tcp; }
 
   // Gives the session turns until it is stuck, and returns what it sent.
