@@ -28,7 +28,8 @@ std::string verdict_on(const history::Finding& finding) {
   const std::string copies = fmt::format("{}", fmt::join(finding.copies, " and "));
   switch (finding.doubt) {
     case Doubt::kStandby:
-      return fmt::format("the standby is in doubt: {}", copies);
+      return fmt::format("the standby is in doubt: {}{}", copies,
+                         finding.unreadable == finding.copies ? " cannot read it" : "");
     case Doubt::kSource:
       return fmt::format("the source is in doubt: {} agree against {}", copies, finding.source);
     case Doubt::kSourceUnreadable:

@@ -115,6 +115,8 @@ void ShardCheck::report(bool is_repaired) {
                   .source = lines_.front()->node(),
                   .is_repaired = is_repaired};
   for (const std::size_t copy : found.copies) finding.copies.push_back(lines_[copy]->node());
+  for (const std::size_t party : found.unreadable)
+    finding.unreadable.push_back(lines_[party]->node());
   offset_ = found.extent.end();
   unsettled_.pop_front();
   on_finding_(finding);

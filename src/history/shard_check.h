@@ -20,8 +20,9 @@ struct Finding {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   Doubt doubt = Doubt::kEither;
-  std::string source;               // Its node.
-  std::vector<std::string> copies;  // The nodes that differ from it.
+  std::string source;                   // Its node.
+  std::vector<std::string> copies;      // The nodes that differ from it.
+  std::vector<std::string> unreadable;  // Of all these, the nodes whose disk failed the read.
   bool is_repaired = false;
 };
 

@@ -50,10 +50,13 @@ std::vector<Difference> judge(const std::vector<const proto::Digests*>& digests,
       if (!opinions[copy].agrees_with(opinions[0])) found.copies.push_back(copy);
     }
     if (found.copies.empty()) continue;
+    for (std::size_t party = 0; party < opinions.size(); ++party) {
+      if (!opinions[party].is_readable) found.unreadable.push_back(party);
+    }
     found.doubt = doubt_of(opinions, found.copies);
     Difference* last = differences.empty() ? nullptr : &differences.back();
     if (last != nullptr && last->extent.end() == offset && last->doubt == found.doubt &&
-        last->copies == found.copies) {
+        last->copies == found.copies && last->unreadable == found.unreadable) {
       last->extent.length += found.extent.length;
     } else {
       differences.push_back(std::move(found));

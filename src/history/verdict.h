@@ -18,7 +18,8 @@ enum class Doubt {
 struct Difference {
   Extent extent;
   Doubt doubt = Doubt::kEither;
-  std::vector<std::size_t> copies;  // That differ from the source, as indexes into the digests.
+  std::vector<std::size_t> copies;      // That differ from the source, as indexes into the digests.
+  std::vector<std::size_t> unreadable;  // Those that gave no checksum, the source included.
 };
 
 // `digests` begin with the source's, and all cover `range`. Like neighbours are joined.

@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 
+#include "history/protocol.h"
 #include "history/tests/rig.h"
+#include "wire/pack.h"
 
 namespace tidemark::history {
 namespace {
@@ -38,6 +40,27 @@ TEST_P(VerifySeeds, RaisesNoFalseAlarmInABacklog) {
   const Outcome outcome = rig.verify({}, findings);
   EXPECT_THAT(findings, IsEmpty());
   EXPECT_FALSE(outcome.cuts.empty() && outcome.problems.empty());
+}
+
+TEST(Verify, SaysWhichCopyItCouldNotRead) {
+  Rig rig(1, simulation::Shape{.east_nodes = 1, .shards = 1, .is_prefilled = true});
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.catch_up());
+  rig.run_for(5s);
+  // Only while it scans: a journal that cannot be read stops the store.
+  rig.network().tap([&](const sim::Network::Route& route, const env::Message& message) {
+    if (route.service != service_of("s0")) return;
+    double& chance = rig.machine("west-1").disk().faults().read_error_chance;
+    if (route.from == "west-1") chance = 0;
+    if (route.to == "west-1" && wire::unpack<proto::Request>(message.head)->has_scan()) chance = 1;
+  });
+  std::vector<Finding> findings;
+  rig.verify({}, findings);
+  ASSERT_FALSE(findings.empty());
+  for (const Finding& finding : findings) {
+    EXPECT_EQ(finding.doubt, Doubt::kStandby);
+    EXPECT_THAT(finding.unreadable, testing::ElementsAre("west-1"));
+  }
 }
 
 TEST(Verify, KeepsToItsRate) {
