@@ -30,7 +30,10 @@ class Disk::File final : public env::File {
 
   Status read(std::uint64_t offset, std::span<char> out) override {
     TRY(check_open());
-    if (disk_.random_.chance(disk_.faults_.read_error_chance)) return disk_error(EIO, path_);
+    if (disk_.random_.chance(disk_.faults_.read_error_chance)) {
+      ++disk_.counters_.failed_reads;
+      return disk_error(EIO, path_);
+    }
     content_.read(offset, out);
     disk_.counters_.bytes_read += out.size();
     return {};

@@ -41,6 +41,7 @@ struct DiskCounters {
   std::uint64_t operations = 0;  // Calls that may change something; crash_after() counts these.
   std::uint64_t syncs = 0;
   std::uint64_t failed_syncs = 0;  // Of files.
+  std::uint64_t failed_reads = 0;
   std::uint64_t bytes_read = 0;
   std::uint64_t bytes_written = 0;
 };

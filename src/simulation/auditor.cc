@@ -38,13 +38,30 @@ void Auditor::read(const config::Shard& shard, const std::string& node, const wi
       }));
 }
 
-void Auditor::begin_verify() {
-  auto on_finding = [this](const history::Finding& found) {
-    // A read that the simulator made fail is rightly reported, and is no difference.
-    if (found.doubt == history::Doubt::kSourceUnreadable) return;
+void Auditor::check(const history::Finding& found) {
+  for (const std::string& node : found.unreadable) {
+    const bool has_reason =
+        cluster_.hosts().is_damaged(node) ||
+        cluster_.machine(node).disk().counters().failed_reads > failed_reads_.at(node);
+    if (has_reason) continue;
+    cluster_.oracle().report(
+        fmt::format("verify says that {} cannot read {} at {}, on a sound disk", node, found.volume,
+                    found.offset));
+  }
+  auto gave_checksum = [&](const std::string& node) {
+    return std::ranges::count(found.unreadable, node) == 0;
+  };
+  if (gave_checksum(found.source) && std::ranges::any_of(found.copies, gave_checksum)) {
     cluster_.oracle().report(
         fmt::format("verify finds {} different at {}", found.volume, found.offset));
-  };
+  }
+}
+
+void Auditor::begin_verify() {
+  for (const auto& [name, node] : cluster_.config().nodes) {
+    failed_reads_[name] = cluster_.machine(name).disk().counters().failed_reads;
+  }
+  auto on_finding = [this](const history::Finding& found) { check(found); };
   verification_ = std::make_unique<history::Verification>(
       cluster_.console(cluster_.target()).env(), cluster_.config(), std::set<std::string>{},
       history::CheckOptions{},

@@ -1,5 +1,5 @@
 // Runs drills and verifies amid the faults. Either may fail, but a drill must show exactly its cut,
-// and a verify must find nothing.
+// and a verify must find nothing but reads that a disk really failed.
 #pragma once
 
 #include "history/site_drill.h"
@@ -20,12 +20,14 @@ class Auditor {
  private:
   void read(const config::Shard& shard, const std::string& node, const wire::CutName& cut,
             std::size_t volume, Image so_far);
+  void check(const history::Finding& found);
 
   Cluster& cluster_;
   std::unique_ptr<history::SiteDrill> drill_;
   history::DrillStatus started_;
   std::uint64_t drill_epoch_ = 0;
   std::unique_ptr<history::Verification> verification_;
+  std::map<std::string, std::uint64_t> failed_reads_;  // By node, when it began.
   Lifetime lifetime_;
 };
 

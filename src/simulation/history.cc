@@ -5,6 +5,16 @@
 
 namespace tidemark::simulation {
 
+std::optional<Window> first_since(const std::vector<Window>& windows, const Window& bound) {
+  std::optional<Window> first;
+  for (const Window& window : windows) {
+    if (window.from < bound.from || window.until < bound.until) continue;
+    first = Window{std::min(window.from, first.value_or(window).from),
+                   std::min(window.until, first.value_or(window).until)};
+  }
+  return first;
+}
+
 History::History(Image first)
     : image_(std::move(first)),
       fingerprint_(fingerprint_of(image_)),

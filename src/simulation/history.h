@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/result.h"
@@ -25,6 +26,10 @@ struct Window {
   Stamp from;   // Its last change was sent.
   Stamp until;  // A change that it lacks was first answered, or seen by a read.
 };
+
+// Zeroes can bring an old content back, so a cut may have several windows. This gives the first
+// that is no older than `bound`, if any is.
+std::optional<Window> first_since(const std::vector<Window>& windows, const Window& bound);
 
 class History {
  public:

@@ -134,12 +134,18 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Cu
     check_is_no_older(log, cut, std::next(log.cuts.rbegin())->second);
 }
 
-void Oracle::check_is_no_older(EpochLog& log, const CommittedCut& cut, const CommittedCut& before) {
-  if (before.contents.size() < hosts_.config().shards.size()) return;
-  const auto until = right_until(log, cut);
-  // Zeroes can bring an old content back, so only its first time counts.
+void Oracle::check_is_no_older(EpochLog& log, CommittedCut& cut, const CommittedCut& before) {
+  auto is_whole = [&](const CommittedCut& one) {
+    return one.contents.size() >= hosts_.config().shards.size();
+  };
+  const auto windows = windows_of(log, cut);
   const auto earlier = windows_of(log, before);
-  if (until && earlier && *until < std::ranges::min(*earlier, {}, &Window::until).until) {
+  if (!windows || !earlier) return;
+  Window bound{before.not_before, before.not_before};
+  if (is_whole(before)) bound = first_since(*earlier, bound).value_or(bound);
+  cut.not_before = bound.from;
+  if (!is_whole(cut)) bound.from = {};  // Its last write may be in a shard that is unknown.
+  if (!first_since(*windows, bound)) {
     report(fmt::format("cut {} is older than cut {}", cut.name.number(), before.name.number()));
   }
 }

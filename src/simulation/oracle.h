@@ -48,6 +48,7 @@ class Oracle {
   struct CommittedCut {
     wire::CutName name;
     Contents contents;
+    Stamp not_before;  // It, or a cut before it, has a write that was sent then.
   };
   struct Served {
     History history;
@@ -64,7 +65,7 @@ class Oracle {
     std::map<std::uint64_t, CommittedCut> leapt;
   };
 
-  void check_is_no_older(EpochLog& log, const CommittedCut& cut, const CommittedCut& before);
+  void check_is_no_older(EpochLog& log, CommittedCut& cut, const CommittedCut& before);
   void check_switchovers();
   void on_record(const std::string& site, const Bytes& value);
   EpochLog& log_of(const wire::Epoch& epoch);

@@ -1,6 +1,8 @@
 #include <array>
 
 #include "simulation/mayhem.h"
+#include "site/coordinator.h"
+#include "wire/record.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -160,7 +162,7 @@ void flip_bit(Mayhem& m) {
   const std::string node = m.any_node();
   const auto* part = m.random.one_of({"/journal", "/superblock", "/staging/", "/backlog/"});
   // After a power cut, damage to the very last sync passes for a torn tail.
-  if (!m.cluster.machine(node).is_running()) return;
+  if (m.cluster.machine(node).is_powered_off()) return;
   m.say(node + part);
   m.cluster.hosts().flip_bit(node, part);
 }
@@ -174,11 +176,28 @@ void swap_disk(Mayhem& m, const std::string& node, const sim::Disk::Snapshot& di
   m.start_later(node);
 }
 
+// A site that forgets the later epochs both in etcd and on a disk could not tell that from its
+// first start, if it was the first source.
+bool must_remember_epoch(Mayhem& m, const std::string& site) {
+  return site == m.cluster.config().first_source && m.cluster.oracle().epoch().number() > 1;
+}
+
+bool etcd_knows_epoch(Mayhem& m, const std::string& site) {
+  const auto record = wire::parse_record(m.cluster.world().etcd(site).get(site::kRecordKey).value);
+  return record && record->epoch().number() > 1;
+}
+
+bool has_harmed_disk(Mayhem& m, const std::string& site) {
+  return std::ranges::any_of(m.cluster.config().nodes_of(site),
+                             [&](const auto& node) { return m.cluster.hosts().is_harmed(node); });
+}
+
 void swap_target_disk(Mayhem& m) {
   const std::string site = m.cluster.target();
   const std::string node = m.any_node(site);
   const auto old = m.random.chance(0.7) ? m.cluster.machine(node).disk().snapshot() : nullptr;
   m.later(m.any_duration(), [&m, site, node, old] {
+    if (must_remember_epoch(m, site) && !etcd_knows_epoch(m, site)) return;
     if (site == m.cluster.target() && m.handover.is_done()) swap_disk(m, node, old);
   });
 }
@@ -233,13 +252,12 @@ void upset_etcd(Mayhem& m) {
 void roll_back_etcd(Mayhem& m, const std::string& site) {
   sim::Etcd& etcd = m.cluster.world().etcd(site);
   const std::uint64_t epoch = m.cluster.oracle().epoch().number();
-  // With an empty disk too, the first source could not tell this from its first start.
-  const bool may_forget_epoch = site != m.cluster.config().first_source || epoch == 1;
-  if (!may_forget_epoch && !m.handover.is_done()) return;
-  const auto old =
-      may_forget_epoch && m.random.chance(0.2) ? sim::Etcd::Snapshot{} : etcd.snapshot();
-  m.later(m.any_duration(), [&m, &etcd, epoch, old] {
+  if (must_remember_epoch(m, site) && !m.handover.is_done()) return;
+  const auto old = m.random.chance(0.2) ? sim::Etcd::Snapshot{} : etcd.snapshot();
+  m.later(m.any_duration(), [&m, &etcd, site, epoch, old] {
     if (epoch != m.cluster.oracle().epoch().number()) return;
+    const bool forgets_epoch = !old.entries.contains(site::kRecordKey);
+    if (forgets_epoch && must_remember_epoch(m, site) && has_harmed_disk(m, site)) return;
     m.say("etcd goes back");
     etcd.roll_back(old);
   });
@@ -279,9 +297,7 @@ void hand_over(Mayhem& m, Handover::Kind kind) {
 
 void promote(Mayhem& m) {
   // With its etcd gone, a site that has lost a copy could never get it back.
-  const bool is_whole =
-      std::ranges::none_of(m.cluster.config().nodes_of(m.cluster.target()),
-                           [&](const auto& node) { return m.cluster.hosts().is_harmed(node); });
+  const bool is_whole = !has_harmed_disk(m, m.cluster.target());
   hand_over(m, is_whole && m.random.chance(0.25) ? Handover::Kind::kPromotionWithoutEtcd
                                                  : Handover::Kind::kPromotion);
 }

@@ -30,6 +30,19 @@ TEST(History, OnlyAPowerCutMayLoseAnAnsweredWriteAndOnlyAnUnflushedPlainOne) {
   EXPECT_TRUE(history.windows_of(fingerprint_of("ab")).empty());
 }
 
+TEST(History, AContentThatRecursDoesNotExcuseAStepBackToBetweenItsTimes) {
+  History history(".");
+  history.show(history.send(0, "a", false, at(1)), at(2));
+  history.show(history.send(0, ".", false, at(3)), at(4));
+  auto after = [&](const Window& bound, const Image& image) {
+    return first_since(history.windows_of(fingerprint_of(image)), bound);
+  };
+  const Window written = after(after({}, ".").value(), "a").value();
+  const Window recurred = after(written, ".").value();
+  EXPECT_EQ(recurred.from, at(3));
+  EXPECT_FALSE(after(recurred, "a"));
+}
+
 TEST(Oracle, NoticesOneWrongBitAtTheTarget) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
