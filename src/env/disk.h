@@ -28,7 +28,7 @@ class File {
   virtual bool read_cached(std::uint64_t offset, std::span<char> out) = 0;
   // Writes all of `data`. A full disk gives code ENOSPC.
   virtual Status write(std::uint64_t offset, ByteView data) = 0;
-  // Makes the range read as zeroes, and frees its blocks. The size stays.
+  // Makes the range read as zeroes, and frees its blocks if it can. The size stays.
   virtual Status zero(Range range) = 0;
   // Reserves blocks for the range, growing the file, so that writes there cannot meet ENOSPC.
   virtual Status allocate(Range range) = 0;

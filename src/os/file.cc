@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "base/zeroes.h"
 #include "os/descriptor.h"
 
 namespace tidemark::os {
@@ -100,7 +101,9 @@ class RegularFile final : public OpenFile {
   using OpenFile::OpenFile;
 
   Status zero(Range range) override {
-    return change_blocks(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range, "punch a hole in");
+    auto punched =
+        change_blocks(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range, "punch a hole in");
+    return punched || punched.error().code != EOPNOTSUPP ? punched : write_zeroes(range);
   }
 
   Status allocate(Range range) override { return change_blocks(0, range, "reserve space for"); }
@@ -118,6 +121,24 @@ class RegularFile final : public OpenFile {
       // Another thread may have zeroed the run between the two calls.
       if (end > begin) return Range{std::uint64_t(begin), std::uint64_t(end - begin)};
     }
+  }
+
+ private:
+  // Writes only over data. A file system that cannot punch holes may not report them either.
+  Status write_zeroes(Range range) {
+    constexpr std::uint64_t kStepBytes = 256 * kKiB;
+    const std::uint64_t end = range.offset + range.length;
+    Bytes step;
+    for (std::uint64_t at = range.offset; at < end; at += step.size()) {
+      const auto run = next_data(at);
+      TRY(run);
+      if (!*run || (*run)->offset >= end) break;
+      at = (*run)->offset;
+      step.resize(std::min({(*run)->length, end - at, kStepBytes}));
+      TRY(read(at, step));
+      if (!is_zeroes(step)) TRY(write(at, Bytes(step.size(), '\0')));
+    }
+    return {};
   }
 };
 

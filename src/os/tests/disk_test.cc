@@ -1,6 +1,13 @@
 #include "os/disk.h"
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <thread>
 
 #include "os/folder_lock.h"
 #include "os/tests/fixture.h"
@@ -35,6 +42,33 @@ TEST_P(RealDisk, ReadsZeroesPastTheEndCachedOrNot) {
   file_->start_writeback();
   EXPECT_TRUE(file_->sync());
   EXPECT_EQ(disk_.open(at("file"), OpenMode::kCreate).value()->size(), 4);
+}
+
+// To this thread, every file system then looks like NFS 3, which has no fallocate.
+bool take_away_fallocate() {
+  auto rules = std::to_array<sock_filter>({
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EOPNOTSUPP),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  });
+  const sock_fprog program{rules.size(), rules.data()};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
+}
+
+TEST_P(RealDisk, ZeroesWhereHolesCannotBePunched) {
+  ASSERT_TRUE(file_->write(kTiB, Bytes(3 * kMiB, 'x')));
+  std::jthread([this] {
+    ASSERT_TRUE(take_away_fallocate());
+    EXPECT_TRUE(file_->zero({0, kTiB + 1}));
+    EXPECT_TRUE(file_->zero({kTiB + 2, kTiB}));
+  }).join();
+  Bytes expected(3 * kMiB, '\0');
+  expected[1] = 'x';
+  EXPECT_TRUE(read(kTiB, expected.size()) == expected);
+  EXPECT_EQ(file_->size(), kTiB + expected.size());
+  EXPECT_EQ(file_->next_data(0).value().value().offset, kTiB);
 }
 
 TEST_P(RealDisk, FindsAndFreesDataInAHugeSparseFile) {
