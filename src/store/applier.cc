@@ -220,13 +220,11 @@ void Applier::finish_step(const Status& status) {
   staged_bytes_ = step_->staged_bytes;
   is_staging_empty_ = step_->is_staging_empty;
   const int code = status ? 0 : status.error().code;
-  if (code == ENOSPC && space_wanted_ == 0) {
-    env_.log.warn("{}: waiting for disk space: {}", folder_, status.error().message);
-  }
   space_wanted_ = code == ENOSPC ? step_->space_needed : 0;
   if (status) {
     std::exchange(step_, nullptr)->on_success();
   } else if (code == ENOSPC || code == EAGAIN) {
+    host_.note_delay(status.error());
     retry_->set(kRetryPause);
   } else {
     host_.halt(status.error());

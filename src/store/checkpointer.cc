@@ -60,6 +60,7 @@ void Checkpointer::pump() {
 
 void Checkpointer::postpone(const Error& error) {
   if (error.code != ENOSPC && error.code != EAGAIN) return host_.halt(error);
+  host_.note_delay(error);
   if (error.code == ENOSPC) space_wanted_ = kSpaceForRetry;
   is_busy_ = false;
   is_overdue_ = true;

@@ -1,6 +1,7 @@
 #include "store/latched_file.h"
 
 #include <atomic>
+#include <mutex>
 
 namespace tidemark::store {
 namespace {
@@ -22,6 +23,7 @@ class LatchedFile final : public env::File {
     return run;
   }
   Status sync() override {
+    const std::scoped_lock lock(syncing_);
     TRY(health());
     failure_ = file_->sync();
     has_failed_ = !failure_;
@@ -39,17 +41,22 @@ class LatchedFile final : public env::File {
   Status health() const { return has_failed_ ? failure_ : Status{}; }
 
   std::shared_ptr<env::File> file_;
-  Status failure_;  // Only one thread syncs. The others look only once has_failed_ is set.
+  std::mutex syncing_;  // Of two syncs that overlap, the kernel tells only one of a lost write.
+  Status failure_;      // Readers look only once has_failed_ is set.
   std::atomic<bool> has_failed_ = false;
 };
 
 }  // namespace
 
+std::shared_ptr<env::File> latched(std::shared_ptr<env::File> file) {
+  return std::make_shared<LatchedFile>(std::move(file));
+}
+
 Result<std::shared_ptr<env::File>> open_latched(env::Disk& disk, const std::string& path,
                                                 env::OpenMode mode) {
   auto file = disk.open(path, mode);
   TRY(file);
-  return std::make_shared<LatchedFile>(std::move(*file));
+  return latched(std::move(*file));
 }
 
 }  // namespace tidemark::store

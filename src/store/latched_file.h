@@ -6,6 +6,7 @@
 
 namespace tidemark::store {
 
+std::shared_ptr<env::File> latched(std::shared_ptr<env::File> file);
 Result<std::shared_ptr<env::File>> open_latched(env::Disk& disk, const std::string& path,
                                                 env::OpenMode mode);
 

@@ -9,22 +9,26 @@
 namespace tidemark::store {
 namespace {
 
+constexpr Nanos kWarningInterval = 1min;
+
 // Joins the parts. They do their work in turn(), and the owner's callbacks, which may destroy the
 // store, run only where nothing follows them.
 class JournaledStore final : public Store, private Host {
  public:
   JournaledStore(env::Env env, const std::string& folder, OpenedFolder opened)
-      : loop_(env.loop),
+      : env_(env),
+        folder_(folder),
         notes_(std::move(opened.journal.notes)),
         volumes_(std::move(opened.volumes)),
-        superblock_(loop_, *this, std::move(opened.superblock_file), std::move(opened.superblock)),
-        journal_(loop_, *this, std::move(opened.ring), std::move(opened.journal),
+        superblock_(env_.loop, *this, std::move(opened.superblock_file),
+                    std::move(opened.superblock)),
+        journal_(env_.loop, *this, std::move(opened.ring), std::move(opened.journal),
                  newest_incarnation(superblock_.contents().lineage())),
-        overlay_(loop_, *this, journal_, volumes_),
+        overlay_(env_.loop, *this, journal_, volumes_),
         applier_(env, *this, journal_, folder, volumes_, std::move(opened.staging),
                  superblock_.contents()),
         checkpointer_(env, *this, journal_, applier_, superblock_),
-        truncator_({loop_, *this, superblock_, journal_, overlay_, applier_, checkpointer_}),
+        truncator_({env_.loop, *this, superblock_, journal_, overlay_, applier_, checkpointer_}),
         reported_(progress()) {
     wake();
   }
@@ -53,7 +57,6 @@ class JournaledStore final : public Store, private Host {
   const Bytes& state() const override { return superblock_.durable_state(); }
 
   void save_state(Bytes state, Callback<> done) override {
-    CHECK(state.size() <= kMaxStateBytes);
     superblock_.contents().set_state(std::move(state));
     superblock_.contents().set_durable(std::to_underlying(journal_.lasting()));
     superblock_.save(deferred(std::move(done)));
@@ -129,7 +132,7 @@ class JournaledStore final : public Store, private Host {
   }
 
   void truncate(Lsn lsn, Callback<> done) override {
-    truncator_.request(lsn, loop_.random(), deferred(std::move(done)));
+    truncator_.request(lsn, env_.loop.random(), deferred(std::move(done)));
     wake();
   }
 
@@ -173,18 +176,26 @@ class JournaledStore final : public Store, private Host {
   // Makes a callback that may destroy the store safe to call from inside a part.
   Callback<> deferred(Callback<> done) {
     return [this, done = std::move(done)]() mutable {
-      if (done) loop_.post(lifetime_.guard(std::move(done)));
+      if (done) env_.loop.post(lifetime_.guard(std::move(done)));
     };
   }
 
   void wake() override {
     if (std::exchange(is_turn_posted_, true)) return;
-    loop_.post(lifetime_.guard([this] { turn(); }));
+    env_.loop.post(lifetime_.guard([this] { turn(); }));
+  }
+
+  void note_delay(const Error& cause) override {
+    const Nanos now = env_.clock.steady();
+    if (now < next_warning_) return;
+    next_warning_ = now + kWarningInterval;
+    env_.log.warn("{}: waiting {}: {}", folder_,
+                  cause.code == ENOSPC ? "for disk space" : "to try again", cause.message);
   }
 
   void halt(Error error) override {
     if (std::exchange(is_halted_, true)) return;
-    loop_.post(lifetime_.guard([this, error = std::move(error)] {
+    env_.loop.post(lifetime_.guard([this, error = std::move(error)] {
       if (const auto events = events_; events->on_failure) events->on_failure(error);
     }));
   }
@@ -208,7 +219,9 @@ class JournaledStore final : public Store, private Host {
     }
   }
 
-  env::Loop& loop_;
+  env::Env env_;
+  std::string folder_;
+  Nanos next_warning_ = Nanos::min();
   std::shared_ptr<Events> events_ = std::make_shared<Events>();
   bool is_turn_posted_ = false;
   bool is_halted_ = false;

@@ -21,7 +21,6 @@
 namespace tidemark::store {
 
 inline constexpr std::uint64_t kMaxRecordPayload = 256 * kKiB;  // Callers split larger writes.
-inline constexpr std::uint64_t kMaxStateBytes = 60 * kKiB;
 
 struct VolumeSpec {
   std::string name;
@@ -73,6 +72,7 @@ class Store {
   virtual bool has_in_history(const Position& position) const = 0;
   virtual const Bytes& state() const = 0;  // The newest durable one. Empty in a new store.
   // Replaces the state atomically. `done` runs once it, or a later one, is durable.
+  // One that the superblock has no room for is a failure of the store.
   virtual void save_state(Bytes state, Callback<> done) = 0;
   // As found by open(), oldest first: the last note to leave the journal, and all still in it.
   virtual std::vector<Note> take_recovered_notes() = 0;

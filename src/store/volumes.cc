@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <filesystem>
 #include <set>
 
 #include "store/extent_map.h"
@@ -67,7 +68,7 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Disk& disk, const Options& o
   superblock.clear_volumes();
 
   auto volumes = std::make_shared<Volumes>();
-  std::set<std::string> changed_folders;
+  std::set<std::string> new_names_in;  // An adopted file may have been made a moment ago, too.
   for (const VolumeSpec& spec : options.volumes) {
     if (spec.path.empty() && spec.name.contains('/')) {
       return fail("volume name {} cannot be a file name", spec.name);
@@ -75,9 +76,9 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Disk& disk, const Options& o
     const std::string path =
         spec.path.empty() ? options.folder + "/volumes/" + spec.name : spec.path;
     const auto before = known.find(spec.name);
-    if (before == known.end() && spec.path.empty()) {
-      const std::string folder = options.folder + "/volumes";
-      if (changed_folders.insert(folder).second) TRY(disk.make_folders(folder));
+    if (before == known.end()) {
+      const std::string folder = std::filesystem::path(path).parent_path();
+      if (new_names_in.insert(folder).second && spec.path.empty()) TRY(disk.make_folders(folder));
     }
     const auto file = before == known.end() ? open_new(disk, spec, path)
                                             : open_known(disk, spec, path, before->second);
@@ -90,7 +91,11 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Disk& disk, const Options& o
     listed.set_size(spec.size);
     listed.set_path(spec.path);
   }
-  for (const std::string& folder : changed_folders) TRY(disk.sync_folder(folder));
+  for (const std::string& folder : new_names_in) {
+    // A folder that this user may only pass through cannot be synced, and is not its own.
+    const Status synced = disk.sync_folder(folder);
+    if (!synced && synced.error().code != EACCES) return std::unexpected(synced.error());
+  }
   return volumes;
 }
 
