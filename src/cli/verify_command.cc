@@ -100,6 +100,7 @@ Status verify(const Target& target, const VerifyOptions& options) {
     const history::Progress progress = verification->progress();
     fmt::print(stderr, "{:.1f}% compared, {} read\n", 100 * progress.share,
                config::format_size(progress.read_bytes));
+    if (!progress.awaited.empty()) fmt::print(stderr, "Waiting for {}\n", progress.awaited.front());
     ticker->set(kProgressInterval);
   });
   ticker->set(kProgressInterval);

@@ -4,6 +4,8 @@
 #include <map>
 #include <optional>
 
+#include "history/protocol.h"
+
 namespace tidemark::history {
 namespace {
 
@@ -56,7 +58,8 @@ std::vector<Difference> judge(const std::vector<const proto::Digests*>& digests,
     found.doubt = doubt_of(opinions, found.copies);
     Difference* last = differences.empty() ? nullptr : &differences.back();
     if (last != nullptr && last->extent.end() == offset && last->doubt == found.doubt &&
-        last->copies == found.copies && last->unreadable == found.unreadable) {
+        last->copies == found.copies && last->unreadable == found.unreadable &&
+        last->extent.length + block_bytes <= kTurnBytes) {
       last->extent.length += found.extent.length;
     } else {
       differences.push_back(std::move(found));

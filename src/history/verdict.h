@@ -22,7 +22,8 @@ struct Difference {
   std::vector<std::size_t> unreadable;  // Those that gave no checksum, the source included.
 };
 
-// `digests` begin with the source's, and all cover `range`. Like neighbours are joined.
+// `digests` begin with the source's, and all cover `range`. Like neighbours are joined, up to
+// what one request may read.
 std::vector<Difference> judge(const std::vector<const proto::Digests*>& digests,
                               const Extent& range, std::uint64_t block_bytes);
 

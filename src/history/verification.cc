@@ -12,6 +12,8 @@ namespace {
 constexpr Nanos kNotice = 500ms;  // Doubles after each fruitless round.
 constexpr Nanos kPatience = 10s;
 constexpr Nanos kPause = 1s;
+constexpr Nanos kTimeToStart = 2s;     // For a copy that does not answer.
+constexpr Nanos kTimeToCatchUp = 60s;  // For one that does.
 constexpr int kMaxFruitlessRounds = 3;
 
 }  // namespace
@@ -19,7 +21,9 @@ constexpr int kMaxFruitlessRounds = 3;
 Verification::Verification(env::Env env, const config::Config& config,
                            const std::set<std::string>& volumes, CheckOptions options,
                            Events events)
-    : config_(config),
+    : clock_(env.clock),
+      began_at_(env.clock.steady()),
+      config_(config),
       events_(std::move(events)),
       lines_(env, config, {config.first_source, config.other_site(config.first_source)}),
       pause_(env.loop.timer([this] { begin_round(); })) {
@@ -43,6 +47,7 @@ Progress Verification::progress() const {
   for (const Job& job : std::views::values(jobs_)) {
     progress.share += static_cast<double>(job.check->passed_bytes()) / total_bytes_;
     progress.read_bytes += job.check->read_bytes();
+    if (job.is_waiting) progress.awaited.push_back(job.absent.front());
   }
   return progress;
 }
@@ -65,6 +70,7 @@ void Verification::choose_lines(const Answers& states) {
   for (std::size_t i = 0; i < states.size(); ++i) by_shard[lines_.all()[i]->shard()].push_back(i);
   for (auto& [shard, job] : jobs_) {
     job.lines.clear();
+    job.is_waiting = false;
     if (job.check->is_done()) continue;
     const auto source = std::ranges::find_if(by_shard[shard], [&](std::size_t i) {
       return states[i] && !states[i]->reply.state().is_target() &&
@@ -74,6 +80,7 @@ void Verification::choose_lines(const Answers& states) {
     if (source == by_shard[shard].end()) continue;
     job.lines.push_back(lines_.all()[*source]);
     job.absent.clear();
+    Nanos patience{};
     for (const std::size_t i : by_shard[shard]) {
       Line& line = *lines_.all()[i];
       if (config_.nodes.at(line.node()).site == config_.nodes.at(job.lines[0]->node()).site)
@@ -84,9 +91,11 @@ void Verification::choose_lines(const Answers& states) {
         job.absent.push_back(
             states[i] ? fmt::format("{} on {}: it is not a standby in step", shard, line.node())
                       : states[i].error().message);
+        patience = std::max(patience, states[i] ? kTimeToCatchUp : kTimeToStart);
       }
     }
-    if (job.lines.size() > 1) continue;
+    job.is_waiting = job.lines.size() > 1 && clock_.steady() - began_at_ < patience;
+    if (job.lines.size() > 1 && !job.is_waiting) continue;
     job.problem = job.absent.front();
     job.lines.clear();
   }
@@ -135,7 +144,9 @@ void Verification::end_job(Job& job, const Status& outcome) {
 }
 
 void Verification::end_round() {
-  const double share = progress().share;
+  const Progress now = progress();
+  if (!now.awaited.empty()) return pause_->set(kPause);
+  const double share = now.share;
   fruitless_rounds_ = share > std::exchange(share_before_, share) ? 0 : fruitless_rounds_ + 1;
   auto unfinished = std::views::values(jobs_) |
                     std::views::filter([](const Job& job) { return !job.check->is_done(); });

@@ -1,6 +1,7 @@
 // Compares the sites while writes go on. Every node freezes a view at the same cut, a moment ahead,
 // so that none has passed it. A shard that misses the cut or loses its view goes on from where it
-// was, at a later one. Destroying this object interrupts it, and ends the views.
+// was, at a later one. One with a copy that is starting or catching up waits a while for it.
+// Destroying this object interrupts it, and ends the views.
 #pragma once
 
 #include <set>
@@ -17,6 +18,7 @@ struct Outcome {
 struct Progress {
   double share = 0;  // Of the volumes' sizes.
   std::uint64_t read_bytes = 0;
+  std::vector<std::string> awaited;  // The copies that shards are waiting for, and why.
 };
 
 class Verification {
@@ -37,6 +39,7 @@ class Verification {
     Lines lines;                      // Of this round: the source's first.
     std::vector<std::string> absent;  // Why copies took no part.
     std::string problem;
+    bool is_waiting = false;
   };
 
   void begin_round();
@@ -46,6 +49,8 @@ class Verification {
   void end_job(Job& job, const Status& outcome);
   void end_round();
 
+  env::Clock& clock_;
+  Nanos began_at_;
   const config::Config& config_;
   Events events_;
   SiteLines lines_;

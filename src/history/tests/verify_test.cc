@@ -63,6 +63,34 @@ TEST(Verify, SaysWhichCopyItCouldNotRead) {
   }
 }
 
+TEST_P(VerifySeeds, WaitsForACopyThatIsCatchingUp) {
+  Rig rig(GetParam(), simulation::Shape{.is_prefilled = true});
+  ASSERT_OK(rig.start());
+  rig.run_for(1s);
+  rig.machine("west-1").power_cut();
+  rig.run_for(5s);
+  rig.network().partition("west-0", "west-1");
+  rig.hosts().start("west-1");
+  rig.run_for(1s);
+  rig.world().after(GetParam() * 1s, [&] { rig.network().heal_all(); });
+  std::vector<Finding> findings;
+  EXPECT_THAT(rig.verify({}, findings).problems, IsEmpty());
+  EXPECT_THAT(findings, IsEmpty());
+}
+
+TEST(Verify, GoesOnWithoutACopyThatStaysAway) {
+  Rig rig;
+  ASSERT_OK(rig.start());
+  rig.run_for(1s);
+  rig.machine("west-1").power_cut();
+  rig.run_for(5s);
+  std::vector<Finding> findings;
+  const Outcome outcome = rig.verify({}, findings);
+  EXPECT_THAT(outcome.cuts, testing::Not(IsEmpty()));
+  EXPECT_THAT(outcome.problems,
+              testing::AllOf(testing::Not(IsEmpty()), testing::Each(testing::HasSubstr("west-1"))));
+}
+
 TEST(Verify, KeepsToItsRate) {
   Rig rig(1, simulation::Shape{.is_prefilled = true});
   ASSERT_OK(rig.start());
@@ -129,6 +157,19 @@ TEST(Verdict, GoesAsFarAsTheEvidence) {
   EXPECT_EQ(doubt_among({0, 2}), Doubt::kEither);
   EXPECT_EQ(doubt_among({1, 2, 3}), Doubt::kEither);
   EXPECT_EQ(doubt_among({1, 2, -1}), Doubt::kEither);
+}
+
+TEST(Verdict, JoinsNoMoreThanARepairCanRead) {
+  proto::Digests source, copy;
+  const std::uint64_t end = kTurnBytes + 512;
+  for (std::uint64_t offset = 0; offset < end; offset += 512) {
+    proto::Digests& holder = offset < kTurnBytes / 2 ? source : copy;
+    holder.add_offsets(offset);
+    holder.add_hashes(1);
+  }
+  const auto differences = judge({&source, &copy}, {VolumeId{1}, 0, end}, 512);
+  ASSERT_EQ(differences.size(), 2);
+  EXPECT_EQ(differences.front().extent.length, kTurnBytes);
 }
 
 }  // namespace
