@@ -46,17 +46,31 @@ def test_a_promotion_goes_back_only_with_yes_and_stays_there(lab):
     assert volume.pread(4096, 200 << 20) == bytes(4096)
 
 
-def test_salvage_and_rejoin_warn_of_the_writes_that_a_rollback_left_behind(lab):
+def test_salvage_exports_the_committed_writes_that_a_promotion_went_back_over(lab):
     lab.up(set=HISTORY)
     write_and_replicate(lab, GOOD)
     before = next_point(lab)
-    write_and_replicate(lab, BAD)
+    east = lab.connect("east", "db000.data")
+    late = b"late" * (3 << 19)  # More than one request may read.
+    east.pwrite(late, 100 << 20)
+    east.zero(512, 0)
+    lab.wait_until_replicated()
     lab.promote(at=before)
     lab.wait_for_status("east", state="fenced", problems=[])
-    salvaged = lab.tidemark("salvage", site="east", out=f"{lab.scratch}/salvage")
-    refused = lab.tidemark("rejoin", site="east", check=False)
-    assert all("does NOT export those" in said.stdout for said in (salvaged, refused))
-    assert lab.connect("east", "db000.data").pread(len(BAD), 0) == BAD
+
+    lab.kill("west-0")
+    assert lab.tidemark("salvage", site="east", out=lab.scratch, check=False).returncode == 1
+    lab.start("west-0")
+    lab.wait_for_status("west", serving=True)
+    lab.tidemark("salvage", site="east", out=lab.scratch)
+    folder = lab.scratch / "east-epoch-1" / "mbx000"
+    extents = [line.split() for line in (folder / "db000.data.extents").read_text().splitlines()]
+    assert extents[0] == ["0", "512", "zero"]
+    assert sum(int(length) for _, length, _ in extents[1:]) == len(late)
+    with open(folder / "db000.data.changes", "rb") as changes:
+        changes.seek(100 << 20)
+        assert changes.read(len(late)) == late
+    assert (folder / "db000.log.extents").read_text() == ""
 
 
 def test_points_taken_under_load_are_consistent(lab):

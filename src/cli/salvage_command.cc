@@ -1,13 +1,19 @@
 #include "cli/salvage_command.h"
 
+#include <ranges>
+
 #include "admin/orders.h"
+#include "base/zeroes.h"
 #include "config/quantity.h"
+#include "history/divergence.h"
 #include "node/salvage.h"
 #include "node/source_site.h"
 #include "ship/batch.h"
 
 namespace tidemark::cli {
 namespace {
+
+constexpr Nanos kProgressInterval = 2s;
 
 // One volume's changes: a sparse image that holds only them, and a list of where they are.
 class VolumeOutput {
@@ -43,22 +49,60 @@ class VolumeOutput {
   std::uint64_t listed_ = 0;
 };
 
-Result<std::uint64_t> salvage_shard(Session& session, const std::string& node,
-                                    const config::Shard& shard, const std::string& folder) {
-  const env::Env env = session.env();
-  std::map<VolumeId, VolumeOutput> outputs;
-  for (const config::Volume& volume : shard.volumes) {
-    auto output = VolumeOutput::create(env.disk, folder + "/" + volume.name, volume.size);
-    TRY(output);
-    outputs.emplace(volume_id(volume.name), std::move(*output));
+// A shard's folder gets its name only when it is whole, so a second run skips just those.
+class ShardOutput {
+ public:
+  static Result<ShardOutput> create(env::Disk& disk, const std::string& root,
+                                    const config::Shard& shard) {
+    ShardOutput output(disk, root, shard.name);
+    TRY(disk.remove(output.draft()));
+    TRY(disk.make_folders(output.draft()));
+    for (const config::Volume& volume : shard.volumes) {
+      auto files = VolumeOutput::create(disk, output.draft() + "/" + volume.name, volume.size);
+      TRY(files);
+      output.volumes_.emplace(volume_id(volume.name), std::move(*files));
+    }
+    return output;
   }
+
+  Status add(const backlog::Piece& piece, ByteView data) {
+    bytes_ += data.size();
+    return volumes_.at(piece.extent.volume).add(piece, data);
+  }
+
+  Status finish() {
+    for (auto& [id, volume] : std::exchange(volumes_, {})) TRY(volume.finish());
+    TRY(disk_.sync_folder(draft()));
+    TRY(disk_.rename(draft(), root_ + "/" + shard_));
+    TRY(disk_.sync_folder(root_));
+    fmt::print("{}: {}\n", shard_, config::format_size(bytes_));
+    std::fflush(stdout);
+    return {};
+  }
+
+ private:
+  ShardOutput(env::Disk& disk, std::string root, std::string shard)
+      : disk_(disk), root_(std::move(root)), shard_(std::move(shard)) {}
+  std::string draft() const { return fmt::format("{}/{}.partial", root_, shard_); }
+
+  env::Disk& disk_;
+  std::string root_;
+  std::string shard_;
+  std::map<VolumeId, VolumeOutput> volumes_;
+  std::uint64_t bytes_ = 0;
+};
+
+using Outputs = std::map<std::string, ShardOutput>;  // By shard.
+
+Status export_uncommitted(Session& session, const std::string& node, const config::Shard& shard,
+                          ShardOutput& output) {
+  const env::Env env = session.env();
   const ship::VolumeSizes sizes = node::terms_of(shard, {}).volumes;
   std::function<void(Result<env::Message>)> deliver;
   const auto channel =
       env.network.connect(node, node::salvage_service_of(shard.name), {.silence_limit = 10s},
                           {[&](env::Message message) { deliver(std::move(message)); },
                            [&](const Error& error) { deliver(std::unexpected(error)); }});
-  std::uint64_t bytes = 0;
   while (true) {
     const auto message = session.await<Result<env::Message>>([&](auto done) {
       deliver = done;
@@ -76,16 +120,52 @@ Result<std::uint64_t> salvage_shard(Session& session, const std::string& node,
     ByteView data = message->body;
     for (const backlog::Piece& piece : pieces->list) {
       const ByteView content = data.substr(0, piece.is_zero ? 0 : piece.extent.length);
-      TRY(outputs.at(piece.extent.volume).add(piece, content));
+      TRY(output.add(piece, content));
       data.remove_prefix(content.size());
     }
-    bytes += pieces->data_bytes;
   }
-  for (auto& [volume, output] : outputs) TRY(output.finish());
-  return bytes;
+  return output.finish();
 }
 
-// A shard's folder gets its name only when it is whole, so a second run skips just those.
+// No journal lists the writes that a promotion went back over.
+Status export_differences(Session& session, const admin::SiteStatus& deposed, Outputs& outputs) {
+  admin::Survey survey(session.env(), session.config(), deposed.epoch.source_site());
+  const admin::SiteStatus source =
+      summarize(session.config(), deposed.epoch.source_site(),
+                session.await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }));
+  // Until it serves, it may not have gone back yet.
+  if (!source.is_serving || source.epoch.number() != deposed.epoch.number()) {
+    return fail(
+        "site {} was promoted at a past time, so the writes to salvage are found by comparing "
+        "with it, and it does not serve{}",
+        source.site, causes_of(source));
+  }
+  std::vector<history::Divergence::Pair> pairs;
+  for (const std::string& shard : std::views::keys(outputs)) {
+    if (!source.node_of_shard.contains(shard)) {
+      return fail("site {} does not serve {}, so nothing can be compared with it", source.site,
+                  shard);
+    }
+    pairs.push_back({shard, deposed.node_of_shard.at(shard), source.node_of_shard.at(shard)});
+  }
+  auto save = [&](const std::string& shard, const history::Finding& found) {
+    const bool is_zero = is_zeroes(found.content);
+    return outputs.at(shard).add({{volume_id(found.volume), found.offset, found.length}, is_zero},
+                                 is_zero ? ByteView{} : ByteView{found.content});
+  };
+  auto finish = [&](const std::string& shard) { return outputs.at(shard).finish(); };
+  std::optional<history::Divergence> divergence;
+  std::unique_ptr<env::Timer> ticker = session.env().loop.timer([&] {
+    fmt::print(stderr, "{:.1f}% compared\n", 100 * divergence->share());
+    ticker->set(kProgressInterval);
+  });
+  ticker->set(kProgressInterval);
+  return session.await<Status>([&](auto done) {
+    divergence.emplace(session.env(), session.config(), pairs,
+                       history::Divergence::Events{save, finish, done});
+  });
+}
+
 Status salvage(const Target& target, const std::string& out) {
   const auto opened = Session::open(target);
   TRY(opened);
@@ -100,30 +180,27 @@ Status salvage(const Target& target, const std::string& out) {
   const std::string root =
       fmt::format("{}/{}-epoch-{}", out, target.site, status.epoch.number() - 1);
   std::vector<std::string> missing;
+  Outputs to_compare;
   for (const auto& [name, shard] : session.config().shards) {
-    const std::string folder = fmt::format("{}/{}", root, name);
-    if (disk.list(folder)) continue;
+    if (disk.list(fmt::format("{}/{}", root, name))) continue;
     if (!status.node_of_shard.contains(name)) {
       missing.push_back(name);
       continue;
     }
-    const std::string partial = folder + ".partial";
-    TRY(disk.remove(partial));
-    TRY(disk.make_folders(partial));
-    const auto bytes = salvage_shard(session, status.node_of_shard.at(name), shard, partial);
-    TRY(bytes);
-    TRY(disk.sync_folder(partial));
-    TRY(disk.rename(partial, folder));
-    TRY(disk.sync_folder(root));
-    fmt::print("{}: {}\n", name, config::format_size(*bytes));
-    std::fflush(stdout);
+    auto output = ShardOutput::create(disk, root, shard);
+    TRY(output);
+    if (status.epoch.has_back_to()) {
+      to_compare.emplace(name, std::move(*output));
+    } else {
+      TRY(export_uncommitted(session, status.node_of_shard.at(name), shard, *output));
+    }
   }
+  if (!to_compare.empty()) TRY(export_differences(session, status, to_compare));
   if (!missing.empty()) {
     return fail("no node is ready to give the writes of {}: start them, and run this again{}",
                 admin::name_a_few(missing), causes_of(status));
   }
-  fmt::print("The writes that never committed are in {}.\n", root);
-  warn_of_rollback(target.site, status.epoch);
+  fmt::print("The writes that {} lacks are in {}.\n", status.epoch.source_site(), root);
   return {};
 }
 
@@ -133,14 +210,14 @@ void warn_of_rollback(const std::string& site, const wire::Epoch& epoch) {
   if (!epoch.has_back_to()) return;
   fmt::print(
       "Site {1} went back to cut {2} when it was promoted, so only {0} has the writes from there "
-      "to cut {3}. `tidemark salvage` does NOT export those, and a rejoin discards them: copy what "
-      "you need from the read-only exports of {0} first.\n",
+      "to cut {3}. A rejoin discards those too, and `tidemark salvage` exports them.\n",
       site, epoch.source_site(), epoch.back_to().number(), epoch.parent_cut().number());
 }
 
 void add_salvage_command(CLI::App& app) {
   auto out = std::make_shared<std::string>("salvage");
-  add_site_command(app, "salvage", "Export the writes of a deposed site that never committed",
+  add_site_command(app, "salvage",
+                   "Export the writes of a deposed site that the promoted one lacks",
                    [out](const Target& target) { return salvage(target, *out); })
       .add_option("--out", *out, "The folder to write into")
       ->capture_default_str();

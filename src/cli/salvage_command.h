@@ -6,7 +6,7 @@
 
 namespace tidemark::cli {
 
-// If `epoch` began at a past time, says which writes of the deposed `site` a salvage leaves out.
+// If `epoch` began at a past time, says which committed writes only the deposed `site` has.
 void warn_of_rollback(const std::string& site, const wire::Epoch& epoch);
 
 }  // namespace tidemark::cli

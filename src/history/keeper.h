@@ -57,6 +57,7 @@ class Keeper {
   void hold();
   void release();
   Status pin(wire::CallerId id, const proto::Pin& pin);
+  Status pin_applied(wire::CallerId id);
   Status pin_past(wire::CallerId id, const wire::CutName& cut);
   void reserve(wire::CallerId id, const wire::CutName& cut);
   void offer(const proto::Point& point, Lsn lsn);

@@ -116,10 +116,20 @@ Status Keeper::pin(wire::CallerId id, const proto::Pin& pin) {
       store_.imaged() < store_.scheduled() && image_ && Lsn{image_->lsn()} >= store_.scheduled();
   if (awaits_limit) return fail("it is starting");
   if (pin.has_back_to()) return pin_past(id, pin.back_to());
+  if (pin.as_applied()) return pin_applied(id);
   if (inbox_ == nullptr && newest_complete_.number() == 0) return fail("it is not replicating");
   caller.awaited = pin.not_before();
   if (image_) offer(point_of(*image_), Lsn{image_->lsn()});
   release();
+  return {};
+}
+
+Status Keeper::pin_applied(wire::CallerId id) {
+  if (inbox_ != nullptr) return fail("it is a standby");
+  const auto snapshot = take_snapshot({}, store_.scheduled());
+  TRY(snapshot);
+  callers_.at(id).snapshot = *snapshot;
+  reply(id, {});
   return {};
 }
 

@@ -73,13 +73,19 @@ void ShardCheck::on_digests(const Answers& answers, const proto::Scan& scan) {
     unsettled_.assign(differences.begin(), differences.end());
   } else if (!differences.empty()) {
     scanned_to_ = differences.front().extent.offset;
-    fine_until_ = differences.front().extent.end();
+    fine_until_ = differences.back().extent.end();
   }
   settle_next();
 }
 
 void ShardCheck::settle_next() {
   for (; !unsettled_.empty(); report(false)) {
+    if (options_.fetch) {
+      return fetch(unsettled_.front(), [this](Bytes content) {
+        report(false, std::move(content));
+        settle_next();
+      });
+    }
     const Doubt doubt = unsettled_.front().doubt;
     const bool has_good_source =
         doubt == Doubt::kSource ? options_.trust_source : doubt != Doubt::kSourceUnreadable;
@@ -89,10 +95,23 @@ void ShardCheck::settle_next() {
   timer_->set(std::max(next_scan_at_ - env_.clock.steady(), 0ns));
 }
 
-void ShardCheck::repair(const Difference& difference) {
+void ShardCheck::fetch(const Difference& difference, Callback<Bytes> then) {
   proto::Request read;
+  *read.mutable_read() = range_of(difference.extent);
+  lines_.front()->ask(read, {}, kPatience,
+                      [this, length = difference.extent.length,
+                       then = std::move(then)](Result<Answer> answer) mutable {
+                        if (!answer) return finish(std::unexpected(answer.error()));
+                        if (answer->body.size() != length) {
+                          return finish(fail("a node sent the bytes of another range"));
+                        }
+                        then(std::move(answer->body));
+                      });
+}
+
+void ShardCheck::repair(const Difference& difference) {
   proto::Request mend;
-  *read.mutable_read() = *mend.mutable_mend() = range_of(difference.extent);
+  *mend.mutable_mend() = range_of(difference.extent);
   Lines copies;
   for (const std::size_t copy : difference.copies) copies.push_back(lines_[copy]);
   auto on_mended = [this](const Answers& answers) {
@@ -100,20 +119,20 @@ void ShardCheck::repair(const Difference& difference) {
     report(true);
     settle_next();
   };
-  lines_.front()->ask(read, {}, kPatience, [this, mend, copies, on_mended](Result<Answer> good) {
-    if (!good) return finish(std::unexpected(good.error()));
-    ask_all(copies, mend, kPatience, on_mended, good->body);
+  fetch(difference, [mend, copies, on_mended](const Bytes& good) {
+    ask_all(copies, mend, kPatience, on_mended, good);
   });
 }
 
-void ShardCheck::report(bool is_repaired) {
+void ShardCheck::report(bool is_repaired, Bytes content) {
   const Difference& found = unsettled_.front();
   Finding finding{.volume = volumes_[volume_].name,
                   .offset = found.extent.offset,
                   .length = found.extent.length,
                   .doubt = found.doubt,
                   .source = lines_.front()->node(),
-                  .is_repaired = is_repaired};
+                  .is_repaired = is_repaired,
+                  .content = std::move(content)};
   for (const std::size_t copy : found.copies) finding.copies.push_back(lines_[copy]->node());
   for (const std::size_t party : found.unreadable)
     finding.unreadable.push_back(lines_[party]->node());

@@ -13,6 +13,7 @@ struct CheckOptions {
   std::uint64_t rate = 50'000'000;  // Bytes a second that each copy of a shard reads.
   bool repair = false;              // Where the source is not in doubt,
   bool trust_source = false;        // or there too.
+  bool fetch = false;               // In place of a repair, each finding gets the source's bytes.
 };
 
 struct Finding {
@@ -24,6 +25,7 @@ struct Finding {
   std::vector<std::string> copies;      // The nodes that differ from it.
   std::vector<std::string> unreadable;  // Of all these, the nodes whose disk failed the read.
   bool is_repaired = false;
+  Bytes content;
 };
 
 class ShardCheck {
@@ -42,7 +44,8 @@ class ShardCheck {
   void on_digests(const Answers& answers, const proto::Scan& scan);
   void settle_next();
   void repair(const Difference& difference);
-  void report(bool is_repaired);
+  void fetch(const Difference& difference, Callback<Bytes> then);
+  void report(bool is_repaired, Bytes content = {});
   void finish(Status outcome);
 
   env::Env env_;
