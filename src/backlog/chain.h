@@ -32,6 +32,8 @@ struct Cursor {
   CycleId cycle{};  // Zero: not inside a cycle.
   VolumeId volume{};
   std::uint64_t offset = 0;
+
+  bool operator==(const Cursor&) const = default;
 };
 
 // How far the target has durably come.

@@ -63,9 +63,12 @@ Feed::Feed(Outbox& outbox, proto::Progress start)
     : outbox_(outbox),
       sent_(std::move(start)),
       delivered_batches_(sent_.batches()),
+      must_announce_round_(sent_.round() != 0 && rule_holds("announce-each-round")),
       merges_at_last_read_(outbox.summary().merges) {
   sent_.set_format(kVersion);
   sent_.clear_cut();
+  // After a restart the journal may begin before the end of a half-delivered cycle.
+  if (sent_.has_newest() && rule_holds("no-records-under-a-cycle")) outbox_.leave_fuzzy_range();
 }
 
 bool Feed::reads_chain() const { return sent_.round() != 0 || position() < outbox_.limit(); }
@@ -77,9 +80,9 @@ const cut::CompleteCut* Feed::next_cut() const {
 
 Feed::Supply Feed::supply() const {
   if (is_reading_ || (waits_after_merge_ && has_unacknowledged())) return Supply::kNothing;
-  if (must_announce_round_) return Supply::kCutOnly;
+  if (must_announce_round_) return Supply::kNoData;
   const cut::CompleteCut* cut = next_cut();
-  if (cut != nullptr && cut->lsn == position() && sent_.round() == 0) return Supply::kCutOnly;
+  if (cut != nullptr && cut->lsn == position() && sent_.round() == 0) return Supply::kNoData;
   if (reads_chain()) return Supply::kPlenty;
   const Lsn settled = outbox_.settled();
   if (settled <= position()) return Supply::kNothing;
@@ -92,7 +95,7 @@ void Feed::next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> 
                 std::uint64_t room_bytes) {
   waits_after_merge_ = false;
   max_bytes = std::min(max_bytes, kMaxBatchBytes);
-  if (supply() == Supply::kCutOnly) {
+  if (supply() == Supply::kNoData) {
     must_announce_round_ = false;
     Draft draft;
     stamp(draft);

@@ -1,7 +1,9 @@
 // Turns a shard's outbox into one channel's batches, oldest first: from the chain as far as the
 // applier has gone, and then from the journal. Destroying it cancels it.
 //
-// Invariant: a batch names a cut only if the target's content after it is exactly that cut.
+// Invariants:
+//  - A batch names a cut only if the target's content after it is exactly that cut.
+//  - No journal record follows half a cycle: it could put older bytes over what was delivered.
 #pragma once
 
 #include <algorithm>
@@ -29,7 +31,7 @@ class Feed {
 
   enum class Supply {
     kNothing,
-    kCutOnly,  // A batch with no data.
+    kNoData,   // A batch that only names a cut, or opens a round.
     kTrickle,  // Too little for a batch to be worthwhile yet.
     kPlenty,
   };
@@ -65,7 +67,7 @@ class Feed {
   std::uint64_t delivered_batches_;
   bool is_reading_ = false;
   // An empty batch opens each round: a round of one batch would pass for ordinary changes.
-  bool must_announce_round_ = sent_.round() != 0;
+  bool must_announce_round_;
   // The first read after a merge voids the cursors of what is in flight, and that would be sent
   // again. So it waits for the acknowledgements; else merges in every round trip stop all progress.
   std::uint64_t merges_at_last_read_;

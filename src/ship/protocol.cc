@@ -1,5 +1,7 @@
 #include "ship/protocol.h"
 
+#include "base/rules.h"
+
 namespace tidemark::ship {
 
 wire::Position to_wire(const store::Position& position) {
@@ -28,6 +30,16 @@ backlog::Cursor from_wire(const proto::Cursor& cursor) {
 
 backlog::Delivery delivery_of(const proto::Progress& progress) {
   return {progress.batches(), Lsn{progress.exact().lsn()}, from_wire(progress.partial())};
+}
+
+bool is_ahead_of(const proto::Progress& ours, const proto::Progress& theirs) {
+  if (!is_exact(ours) || !is_exact(theirs)) return false;
+  if (Lsn{ours.exact().lsn()} >= reach_of(theirs)) return true;
+  if (reach_of(ours) < reach_of(theirs) && rule_holds("never-overtake-newer-content")) return false;
+  const proto::Cursor& a = ours.partial();
+  const proto::Cursor& b = theirs.partial();
+  return a.cycle() != 0 && a.cycle() == b.cycle() && ours.exact().lsn() == theirs.exact().lsn() &&
+         std::pair(a.volume(), a.offset()) >= std::pair(b.volume(), b.offset());
 }
 
 Result<std::vector<Extent>> extents_of(const proto::Changes& changes, const VolumeSizes& volumes) {

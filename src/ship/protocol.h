@@ -44,6 +44,8 @@ inline bool is_exact(const proto::Progress& progress) {
 inline Lsn reach_of(const proto::Progress& progress) {
   return Lsn{std::max(progress.exact().lsn(), progress.newest().lsn())};
 }
+// One exact copy may bring another up to date only if so: newer content could not be taken back.
+bool is_ahead_of(const proto::Progress& ours, const proto::Progress& theirs);
 // A restore that gives writes up goes on in a later era. No journal leads there from the last.
 inline constexpr unsigned kEraShift = 48;
 inline std::uint64_t era_of(Lsn lsn) { return std::to_underlying(lsn) >> kEraShift; }

@@ -14,13 +14,6 @@ constexpr std::size_t kCatchUpWindowBatches = 256;
 constexpr std::uint64_t kMaxPendingBytes = 56 * kMiB;
 constexpr std::size_t kMaxPendingBatches = 1536;
 
-bool is_further_in_cycle(const proto::Progress& ours, const proto::Progress& theirs) {
-  const proto::Cursor& a = ours.partial();
-  const proto::Cursor& b = theirs.partial();
-  return a.cycle() != 0 && a.cycle() == b.cycle() && ours.exact().lsn() == theirs.exact().lsn() &&
-         std::pair(a.volume(), a.offset()) >= std::pair(b.volume(), b.offset());
-}
-
 }  // namespace
 
 Relay::Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Terms& terms,
@@ -109,10 +102,7 @@ void Relay::begin_if_ahead() {
   if (google::protobuf::util::MessageDifferencer::Equals(ours, theirs)) {
     changes.emplace();
   } else if (is_usable) {
-    // What it holds beyond this copy is still to come here, and could not be taken back.
-    const bool is_ahead =
-        Lsn{ours.exact().lsn()} >= reach_of(theirs) || is_further_in_cycle(ours, theirs);
-    if (!is_exact(ours) || !is_ahead) return;
+    if (!is_ahead_of(ours, theirs)) return;
     changes = changes_.since(Lsn{theirs.exact().lsn()});
   }
   behind_ = is_usable ? theirs : proto::Progress{};

@@ -21,10 +21,10 @@ struct Facts {
   bool is_this_epoch = false;
   bool may_list_changes = false;
   Lsn applied{};
-  std::uint64_t fresh_round = 0;
+  std::uint64_t channel = 0;
 };
 
-// Above every batch sent so far. Each channel has its own, so one number is never two contents.
+// Above every batch that is known to have been sent.
 std::uint64_t next_generation(std::initializer_list<std::uint64_t> known) {
   return ((std::max(known) >> 32U) + 1) << 32U;
 }
@@ -39,12 +39,25 @@ Status save_memo(backlog::Chain& chain, const proto::Comparison& memo) {
 bool comparison_stands(const proto::Comparison& memo, const backlog::Summary& summary,
                        const Facts& facts) {
   // After a restart the volumes may be older than the base, and what lies between is in no set.
-  if (facts.applied < summary.base) return false;
+  if (facts.applied < summary.base && rule_holds("compare-no-older-than-the-base")) return false;
   return memo.round() != 0 && memo.peer_store() == facts.target_store &&
          memo.peer_progress() == facts.target.SerializeAsString() &&
          memo.first_batch() == summary.delivered.batches &&
          (Lsn{memo.base()} == summary.base || !rule_holds("comparison-needs-its-base")) &&
          (!memo.has_parent() || (facts.may_list_changes && facts.target.diverged_epoch() != 0));
+}
+
+// The chain leaves out what it has delivered. That is right only for a target that stands just
+// there, or that the last channel, and nobody else, has moved on from there.
+bool holds_all_delivered(const proto::Progress& target, const backlog::Delivery& delivered,
+                         std::uint64_t last_channel) {
+  const backlog::Delivery held = delivery_of(target);
+  if (held.exact == delivered.exact && held.partial == delivered.partial) return true;
+  if (target.channel() != last_channel && rule_holds("one-line-of-batches")) return false;
+  // A channel never drops the cursor. A stand-in or a partner does, and may write older bytes.
+  const bool lost_cursor = held.partial == backlog::Cursor{} && held.partial != delivered.partial;
+  if (lost_cursor && rule_holds("resend-a-cycle-under-older-records")) return false;
+  return held.batches >= delivered.batches && held.exact >= delivered.exact;
 }
 
 // What changed in a volume that has left the store cannot be read any more.
@@ -65,28 +78,16 @@ Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& 
   const backlog::Summary summary = chain.summary();
   const proto::Progress& target = facts.target;
   auto memo = wire::unpack<proto::Comparison>(summary.memo).value_or(proto::Comparison{});
-  // Only the last channel is known to have gone on from what the chain takes as delivered.
-  const bool has_forked = target.batches() != summary.delivered.batches &&
-                          target.batches() < memo.session() && rule_holds("one-line-of-batches");
+  const bool went_back = !holds_all_delivered(target, summary.delivered, memo.channel());
   const std::uint64_t generation =
       next_generation({target.batches(), summary.delivered.batches, memo.session()});
   memo.set_session(generation);
+  memo.set_channel(facts.channel);
   if (comparison_stands(memo, summary, facts)) {
     TRY(save_memo(chain, memo));
     return Plan{generation, memo};
   }
 
-  // Journal records, as from a stand-in, may have put older bytes over a half-delivered cycle.
-  const bool lost_its_cursor =
-      target.partial().cycle() == 0 &&
-      (target.has_newest() || summary.delivered.partial.cycle != backlog::CycleId{});
-  const bool replays_under_cycle =
-      target.has_newest() && Lsn{target.exact().lsn()} >= facts.applied;
-  const bool is_overwritten = target.round() == 0 && (lost_its_cursor || replays_under_cycle) &&
-                              rule_holds("resend-a-cycle-under-older-records");
-  const bool went_back = has_forked || is_overwritten ||
-                         target.batches() < summary.delivered.batches ||
-                         Lsn{target.exact().lsn()} < summary.delivered.exact;
   const bool knows_what_is_owed =
       target.round() == 0 || (target.round() == memo.round() && !went_back);
   if (facts.is_this_epoch && knows_what_is_owed && Lsn{target.exact().lsn()} >= summary.base) {
@@ -105,11 +106,12 @@ Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& 
                         target.diverged_epoch() == memo.parent_epoch() &&
                         summary.base == Lsn{memo.parent_base()};
   if (!can_list) memo.Clear();
-  memo.set_round(facts.fresh_round);
+  memo.set_round(facts.channel);  // Named after the channel that began it.
   memo.set_peer_store(facts.target_store);
   memo.set_peer_progress(target.SerializeAsString());
   memo.set_base(std::to_underlying(can_list ? summary.base : facts.applied));
   memo.set_session(generation);
+  memo.set_channel(facts.channel);
   memo.set_first_batch(generation);
   memo.clear_next();
   memo.clear_is_done();
@@ -158,7 +160,7 @@ Resume::Resume(env::Env env, Outbox& outbox, const VolumeSizes& volumes, std::ui
     : outbox_(outbox),
       volumes_(volumes),
       target_store_(first_ack.store_id()),
-      fresh_round_(env.loop.random() | 1U),
+      channel_(env.loop.random() | 1U),
       target_(first_ack.durable()),
       epoch_(epoch),
       events_(std::move(events)) {
@@ -171,7 +173,7 @@ void Resume::plan(bool may_list_changes) {
                     .is_this_epoch = target_.epoch() == epoch_,
                     .may_list_changes = may_list_changes,
                     .applied = outbox_.flush_limit(),
-                    .fresh_round = fresh_round_};
+                    .channel = channel_};
   outbox_.with_chain([facts](backlog::Chain& chain,
                              store::Image& image) { return make_plan(chain, image, facts); },
                      lifetime_.guard([this](Result<Plan> plan) {
@@ -238,6 +240,7 @@ std::optional<double> Resume::compared() const {
 }
 
 void Resume::finish(Result<proto::Progress> progress) {
+  if (progress) progress->set_channel(channel_);
   std::exchange(events_.done, {})(std::move(progress));
 }
 

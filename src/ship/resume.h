@@ -2,8 +2,8 @@
 //
 //   The target holds                                  | So
 //   --------------------------------------------------|--------------------------------------
-//   all that it ever acknowledged                     | go on from there
-//   less, but nothing older than the chain's base     | send again all that changed since base
+//   all that the chain has delivered, for certain     | go on from there
+//   maybe less, but nothing older than its base       | send again all that changed since base
 //   what it served in the epoch before                | send what either site changed since
 //   nothing, another epoch, or something older        | compare by checksums, then send
 //
@@ -43,7 +43,7 @@ class Resume {
   Outbox& outbox_;
   const VolumeSizes& volumes_;
   std::uint64_t target_store_;
-  std::uint64_t fresh_round_;
+  std::uint64_t channel_;
   proto::Progress target_;
   std::uint64_t epoch_;
   std::optional<proto::Comparison> comparison_;

@@ -59,7 +59,7 @@ bool Transmitter::may_start_batch() {
   }
   const Feed::Supply supply = feed_.supply();
   if (supply == Feed::Supply::kNothing) return false;
-  if (supply == Feed::Supply::kCutOnly) return true;
+  if (supply == Feed::Supply::kNoData) return true;
   if (supply == Feed::Supply::kTrickle && !is_trickle_due_) {
     if (!trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);
     return false;

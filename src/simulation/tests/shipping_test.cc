@@ -1,7 +1,9 @@
 // Outages, slow links and backlogs.
 #include <spdlog/sinks/ringbuffer_sink.h>
 
+#include "ship/protocol.h"
 #include "simulation/tests/scenario.h"
+#include "wire/pack.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -119,6 +121,35 @@ TEST(Shipping, AStalledShardDoesNotWedgeTheOthersBehindFullJournals) {
   ASSERT_OK(cluster.await(
       "a recent cut, under load",
       [&] { return cluster.oracle().committed_cut() > stalled_at + 200; }, 10s));
+  EXPECT_OK(cluster.catch_up());
+}
+
+TEST(Shipping, ANodeMayReturnWhileItsStandInShipsRecordsOverHalfACycle) {
+  Cluster cluster(1, Shape{.west_nodes = 1,
+                           .shards = 1,
+                           .data_bytes = kMiB,
+                           .journal_bytes = 4 * kMiB,
+                           .mirrors = config::Mirrors::kOn});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  ship::proto::Progress held;
+  cluster.network().tap([&](const sim::Network::Route& route, const env::Message& message) {
+    if (route.service != ship::service_of("s0") || !route.is_reply) return;
+    const auto reply = wire::unpack<ship::proto::ToSource>(message.head).value();
+    if (reply.has_ack()) held = reply.ack().durable();
+  });
+  cluster.network().partition("east", "west");
+  cluster.network().reset("east", "west");
+  for (int pass = 0; pass < 3; ++pass) ASSERT_OK(write_through(cluster, 0, 512 * kKiB));
+  cluster.run_for(20s);
+  cluster.network().between_sites().bytes_per_second = 100 * kKiB;
+  cluster.network().heal_all();
+  ASSERT_OK(cluster.await("half a cycle", [&] { return held.has_newest(); }));
+  cluster.run_for(1s);
+  cluster.machine("east-0").kill();
+  ASSERT_OK(cluster.await("older records", [&] { return held.partial().cycle() == 0; }));
+  cluster.hosts().start("east-0");
+  ASSERT_TRUE(held.has_newest());
   EXPECT_OK(cluster.catch_up());
 }
 

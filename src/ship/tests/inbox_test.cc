@@ -1,0 +1,84 @@
+// What a copy lets reach its volumes.
+#include "ship/inbox.h"
+
+#include "store/tests/rig.h"
+#include "wire/record.h"
+
+namespace tidemark::ship {
+namespace {
+
+using store::kData;
+
+class InboxTest : public store::StoreTest {
+ protected:
+  void SetUp() override {
+    machine.on_death([this] {
+      inbox.reset();
+      store.reset();
+    });
+    start();
+  }
+
+  void start() {
+    restart();
+    auto save = [this](const Commitment& commitment, Callback<> done) {
+      if (is_saving_stuck) return;
+      stored = commitment;
+      machine.env().loop.post(std::move(done));
+    };
+    inbox = Inbox::open(machine.env(), *store, stored, {save, [] {}, [] {}}).value();
+    store->set_events({.on_progress = [this] { inbox->on_store_progress(); }});
+    ASSERT_TRUE(wait_until([&] { return inbox->is_settled(); }));
+  }
+
+  // A batch that writes `data` at the start of the volume, and is then the next cut.
+  void take_cut(ByteView data) {
+    Pieces pieces{.data_bytes = data.size()};
+    if (!data.empty()) pieces.list.push_back({{kData, 0, data.size()}});
+    last_cut.set_number(last_cut.number() + 1);
+    proto::Progress after;
+    after.set_format(kVersion);
+    after.set_epoch(stored.record.epoch().number());
+    *after.mutable_cut()->mutable_name() = last_cut;
+    inbox->append(pieces, data, after);
+    ASSERT_TRUE(wait_until([&] { return inbox->is_settled(); }));
+  }
+
+  // What the volume begins with, well after the last cut was committed.
+  Bytes commit() {
+    wire::SiteRecord record = stored.record;
+    *record.mutable_committed() = last_cut;
+    inbox->on_record(record);
+    world.run_until([] { return false; }, 5s);
+    return read_image({kData, 0, 3}).value();
+  }
+
+  Commitment stored{wire::first_record("east")};
+  bool is_saving_stuck = false;
+  wire::CutName last_cut;
+  std::unique_ptr<Inbox> inbox;
+};
+
+TEST_F(InboxTest, HalfABatchIsNoPartOfTheNextCut) {
+  take_cut("old");
+  write(kData, 0, "new");
+  sync();
+  start();
+  take_cut("");
+  EXPECT_EQ(commit(), "old");
+}
+
+TEST_F(InboxTest, TheVolumesStayAtTheCutThatARestartWouldClaim) {
+  take_cut("old");
+  ASSERT_EQ(commit(), "old");
+  take_cut("new");
+  is_saving_stuck = true;
+  EXPECT_EQ(commit(), "old");
+  is_saving_stuck = false;
+  start();
+  EXPECT_EQ(stored.image->cut().name().number(), 1);
+  EXPECT_EQ(commit(), "new");
+}
+
+}  // namespace
+}  // namespace tidemark::ship
