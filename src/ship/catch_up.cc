@@ -75,7 +75,10 @@ void CatchUp::note_differences(const proto::Digests& ours, const proto::Digests&
     owed_.add(digest_block_at(place.volume, volume->second, place.offset));
   }
   compare_from_ = end;
-  if (end >= Place{volumes_.rbegin()->first, volumes_.rbegin()->second}) compare_from_.reset();
+  // A promotion leaves a shard no volume if all are newer than its cut.
+  if (volumes_.empty() || end >= Place{volumes_.rbegin()->first, volumes_.rbegin()->second}) {
+    compare_from_.reset();
+  }
 }
 
 void CatchUp::read(Callback<Result<Content>> done) {

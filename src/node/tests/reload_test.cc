@@ -220,6 +220,23 @@ TEST_P(Reload, AGrowthThatAPromotionLostReadsAsZeroesWhenItIsRepeated) {
   EXPECT_EQ(group.writes_in_image, promoted_writes);
 }
 
+TEST_P(Reload, AShardThatAPromotionLeftWithNoVolumeStillShips) {
+  for (const char* volume : {"s1.log", "s1.data"}) group.leave_alone(volume);
+  group.world.network().partition("east", "west");
+  volumes("s1") = {{"new.data", kMiB, "new"}};
+  group.stop_writes();
+  for (const auto& [node, unused] : group.file.nodes) {
+    group.stop(node);
+    group.start(node);
+  }
+  group.world.run_for(3s);
+  ASSERT_OK(group.fail_over());
+  ASSERT_OK(group.rejoin_east());
+  group.world.run_for(5s);
+  ASSERT_OK(reload());
+  EXPECT_OK(group.await_commit("east"));
+}
+
 TEST_P(Reload, AHostIsAddedToEachSite) {
   add_node("east-3");
   add_node("west-2");
