@@ -47,6 +47,21 @@ Result<Object> load(const std::string& path, auto read_pem) {
   return object;
 }
 
+void free_chain(STACK_OF(X509) * chain) { sk_X509_pop_free(chain, X509_free); }
+using Chain = Owned<STACK_OF(X509), free_chain>;
+
+// Every certificate that can be read from the file.
+Chain load_chain(const std::string& path) {
+  const Stream stream(BIO_new_file(path.c_str(), "r"));
+  Chain chain(sk_X509_new_null());
+  while (const Certificate next{stream ? PEM_read_bio_X509(stream.get(), nullptr, nullptr, nullptr)
+                                       : nullptr}) {
+    X509_add_cert(chain.get(), next.get(), X509_ADD_FLAG_UP_REF);
+  }
+  ERR_clear_error();  // The end of the file counts as one.
+  return chain;
+}
+
 Result<Key> load_or_make_key(const std::string& path) {
   if (exists(path)) return load<Key>(path, PEM_read_bio_PrivateKey);
   Key key(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"));
@@ -94,38 +109,66 @@ Status add_hosts(X509& certificate, const std::vector<std::string>& hosts) {
 }
 
 struct Signer {
-  X509* certificate;
-  EVP_PKEY* key;
+  Certificate certificate;
+  Key key;
 };
 
-// Certifies the key at STEM.key, in STEM.crt. With no `authority`, it becomes one.
-Status certify(const std::string& stem, X509& draft, const Signer* authority) {
+Result<Signer> load_signer(const std::string& stem) {
+  auto certificate = load<Certificate>(stem + ".crt", PEM_read_bio_X509);
+  TRY(certificate);
+  auto key = load<Key>(stem + ".key", PEM_read_bio_PrivateKey);
+  TRY(key);
+  return Signer{std::move(*certificate), std::move(*key)};
+}
+
+std::string stem_of_signer(const std::string& dir, const std::string& issuer) {
+  return issuer.empty() ? dir + "/ca" : dir + "/issuers/" + issuer;
+}
+
+Status make_folder(const std::string& dir) {
+  std::error_code error;
+  std::filesystem::create_directories(dir, error);
+  if (error) return fail("cannot make {}: {}", dir, error.message());
+  return {};
+}
+
+enum class Rank { kAuthority, kIssuer, kHolder };
+
+// Certifies the key at STEM.key, in STEM.crt. Only the authority has no `signer`.
+Status certify(const std::string& stem, X509& draft, Rank rank, const Signer* signer) {
   const auto key = load_or_make_key(stem + ".key");
   TRY(key);
-  const Signer signer = authority != nullptr ? *authority : Signer{&draft, key->get()};
+  X509* const above = signer != nullptr ? signer->certificate.get() : &draft;
+  EVP_PKEY* const signing_key = signer != nullptr ? signer->key.get() : key->get();
   X509V3_CTX context{};
-  X509V3_set_ctx(&context, signer.certificate, &draft, nullptr, nullptr, 0);
+  X509V3_set_ctx(&context, above, &draft, nullptr, nullptr, 0);
   auto extend = [&](int nid, const char* value) {
     const Owned<X509_EXTENSION, X509_EXTENSION_free> extension(
         X509V3_EXT_conf_nid(nullptr, &context, nid, value));
     return extension && X509_add_ext(&draft, extension.get(), -1);
   };
   auto limit_uses = [&] {
-    if (authority == nullptr) {
-      return extend(NID_basic_constraints, "critical,CA:TRUE,pathlen:0") &&
+    if (rank != Rank::kHolder) {
+      return extend(NID_basic_constraints, rank == Rank::kAuthority
+                                               ? "critical,CA:TRUE,pathlen:1"
+                                               : "critical,CA:TRUE,pathlen:0") &&
              extend(NID_key_usage, "critical,keyCertSign,cRLSign");
     }
     return extend(NID_basic_constraints, "critical,CA:FALSE") &&
            extend(NID_key_usage, "critical,digitalSignature") &&
-           extend(NID_ext_key_usage, "serverAuth,clientAuth") &&
-           extend(NID_authority_key_identifier, "keyid");
+           extend(NID_ext_key_usage, "serverAuth,clientAuth");
   };
   if (X509_set_pubkey(&draft, key->get()) &&
-      X509_set_issuer_name(&draft, X509_get_subject_name(signer.certificate)) &&
+      X509_set_issuer_name(&draft, X509_get_subject_name(above)) &&
       extend(NID_subject_key_identifier, "hash") && limit_uses() &&
-      X509_check_private_key(signer.certificate, signer.key) &&
-      X509_sign(&draft, signer.key, EVP_sha256()) > 0) {
-    return save(stem + ".crt", 0644, [&](BIO* out) { return PEM_write_bio_X509(out, &draft); });
+      (signer == nullptr || extend(NID_authority_key_identifier, "keyid")) &&
+      X509_check_private_key(above, signing_key) &&
+      X509_sign(&draft, signing_key, EVP_sha256()) > 0) {
+    const bool has_issuer = X509_self_signed(above, 0) != 1;  // A peer has only ca.crt.
+    return save(stem + ".crt", 0644, [&](BIO* out) {
+      const int outcome = PEM_write_bio_X509(out, &draft);
+      return outcome == 1 && has_issuer ? PEM_write_bio_X509(out, above) : outcome;
+    });
   }
   return fail("cannot sign {}.crt: {}", stem, take_openssl_error());
 }
@@ -142,25 +185,34 @@ Status make_authority(const std::string& dir, const std::string& group) {
   if (exists(dir + "/ca.crt")) return {};
   const auto draft = draft_certificate(group, "authority", "Tidemark authority", kAuthorityLife);
   TRY(draft);
-  std::error_code error;
-  std::filesystem::create_directories(dir, error);
-  if (error) return fail("cannot make {}: {}", dir, error.message());
-  return certify(dir + "/ca", **draft, nullptr);
+  TRY(make_folder(dir));
+  return certify(dir + "/ca", **draft, Rank::kAuthority, nullptr);
 }
 
-Status issue(const std::string& dir, const Subject& subject, std::chrono::days life) {
+Result<std::string> make_issuer(const std::string& dir, const std::string& group,
+                                const std::string& issuer) {
+  const std::string stem = stem_of_signer(dir, issuer);
+  if (exists(stem + ".crt")) return stem + ".crt";
+  const auto authority = load_signer(dir + "/ca");
+  TRY(authority);
+  const auto draft = draft_certificate(group, "issuer", issuer, kAuthorityLife);
+  TRY(draft);
+  TRY(make_folder(dir + "/issuers"));
+  TRY(certify(stem, **draft, Rank::kIssuer, &*authority));
+  return stem + ".crt";
+}
+
+Status issue(const std::string& dir, const Subject& subject, std::chrono::days life,
+             const std::string& issuer) {
   if (subject.name == "ca" || subject.name.find_first_of("/\0", 0, 2) != std::string::npos) {
     return fail("cannot certify '{}': the name must be a file name, and not 'ca'", subject.name);
   }
-  const auto authority = load<Certificate>(dir + "/ca.crt", PEM_read_bio_X509);
-  TRY(authority);
-  const auto authority_key = load<Key>(dir + "/ca.key", PEM_read_bio_PrivateKey);
-  TRY(authority_key);
+  const auto signer = load_signer(stem_of_signer(dir, issuer));
+  TRY(signer);
   const auto draft = draft_certificate(subject.group, role_name(subject.role), subject.name, life);
   TRY(draft);
   TRY(add_hosts(**draft, subject.hosts));
-  const Signer signer{authority->get(), authority_key->get()};
-  return certify(dir + "/" + subject.name, **draft, &signer);
+  return certify(dir + "/" + subject.name, **draft, Rank::kHolder, &*signer);
 }
 
 Result<Standing> inspect(const std::string& dir, const std::string& name) {
@@ -169,10 +221,11 @@ Result<Standing> inspect(const std::string& dir, const std::string& name) {
   TRY(authority);
   const auto certificate = load<Certificate>(path, PEM_read_bio_X509);
   TRY(certificate);
+  const Chain chain = load_chain(path);
   const Owned<X509_STORE, X509_STORE_free> trusted(X509_STORE_new());
   const Owned<X509_STORE_CTX, X509_STORE_CTX_free> check(X509_STORE_CTX_new());
   if (!trusted || !check || !X509_STORE_add_cert(trusted.get(), authority->get()) ||
-      !X509_STORE_CTX_init(check.get(), trusted.get(), certificate->get(), nullptr)) {
+      !X509_STORE_CTX_init(check.get(), trusted.get(), certificate->get(), chain.get())) {
     return fail("cannot check {}: {}", path, take_openssl_error());
   }
   if (X509_verify_cert(check.get()) != 1) {

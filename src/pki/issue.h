@@ -15,10 +15,16 @@ inline constexpr std::chrono::days kCertificateLife{5 * 365};
 // Makes `dir`, and ca.crt and ca.key in it. Keeps an existing authority.
 Status make_authority(const std::string& dir, const std::string& group);
 
-// Writes NAME.crt and NAME.key, fit for a TLS client and a TLS server, signed by `dir`'s authority.
-// An existing key is kept, so a renewal replaces one file and no reader sees a mismatched pair.
+// Makes an authority under `dir`'s own, unless it exists, and gives the path of its certificate.
+// A server that trusts only that certificate admits only the holders that it signs.
+Result<std::string> make_issuer(const std::string& dir, const std::string& group,
+                                const std::string& issuer);
+
+// Writes NAME.crt and NAME.key, fit for a TLS client and a TLS server. `dir`'s authority signs, or
+// else `issuer`, whose certificate then follows in NAME.crt. An existing key is kept, so a renewal
+// replaces one file and no reader sees a mismatched pair.
 Status issue(const std::string& dir, const Subject& subject,
-             std::chrono::days life = kCertificateLife);
+             std::chrono::days life = kCertificateLife, const std::string& issuer = {});
 
 struct Standing {
   Subject subject;

@@ -3,8 +3,10 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <regex>
 #include <set>
 
+#include "config/address.h"
 #include "config/load.h"
 #include "os/descriptor.h"
 #include "os/disk.h"
@@ -17,18 +19,22 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kConfig = "cluster.toml";
+constexpr const char* kOperators = "_operators";  // An issuer. No site can have this name.
 
 struct Holder {
   pki::Subject subject;
+  std::string issuer;  // Its site, or kOperators.
   fs::path bundle;
   std::string etcd_settings;  // Only for a member of etcd.
 };
 
 Result<std::vector<Holder>> holders_of(const config::Config& config, const fs::path& dir) {
-  std::vector<Holder> holders{{{config.group, "operator", pki::Role::kOperator}, dir / "operator"}};
+  std::vector<Holder> holders{
+      {{config.group, "operator", pki::Role::kOperator}, kOperators, dir / "operator"}};
   for (const auto& [name, node] : config.nodes) {
     const std::string& host = node.address.host;
-    holders.push_back({{config.group, name, pki::Role::kNode, {host}}, dir / "hosts" / host});
+    holders.push_back(
+        {{config.group, name, pki::Role::kNode, {host}}, node.site, dir / "hosts" / host});
   }
   std::set<std::string> etcd_hosts;
   for (const auto& [site_name, site] : config.sites) {
@@ -38,6 +44,7 @@ Result<std::vector<Holder>> holders_of(const config::Config& config, const fs::p
       if (config.nodes.contains(name)) return fail("{} is the name of an etcd member", name);
       if (!etcd_hosts.insert(host).second) return fail("{} cannot run two etcd members", host);
       holders.push_back({{config.group, name, pki::Role::kEtcd, {host}},
+                         site_name,
                          dir / "hosts" / host,
                          etcd_settings(config, site, member)});
     }
@@ -59,24 +66,59 @@ Status replace_file(const fs::path& path, ByteView content) {
   return disk.sync_folder(path.parent_path());
 }
 
-Status copy_into(const fs::path& folder, const fs::path& original) {
-  const auto file = os::Disk().open(original, env::OpenMode::kExisting);
+Result<Bytes> read_file(const fs::path& path) {
+  const auto file = os::Disk().open(path, env::OpenMode::kExisting);
   TRY(file);
   const auto size = (*file)->size();
   TRY(size);
   Bytes content(*size, '\0');
   TRY((*file)->read(0, content));
-  return replace_file(folder / original.filename(), content);
+  return content;
 }
 
-Status add_to_bundle(const Holder& holder, const fs::path& dir) {
+Status copy_into(const fs::path& folder, const fs::path& original) {
+  const auto content = read_file(original);
+  TRY(content);
+  return replace_file(folder / original.filename(), *content);
+}
+
+// The issuers whose holders may use the site's etcd: the site's own, and the operators'.
+Result<Bytes> issuers_for(const std::string& site, const config::Config& config) {
+  Bytes certificates;
+  for (const std::string& issuer : {site, std::string(kOperators)}) {
+    const auto path = pki::make_issuer(config.tls_dir, config.group, issuer);
+    TRY(path);
+    const auto certificate = read_file(*path);
+    TRY(certificate);
+    certificates += *certificate;
+  }
+  return certificates;
+}
+
+Status add_to_bundle(const Holder& holder, const config::Config& config, const fs::path& dir) {
   const std::string& name = holder.subject.name;
   for (const std::string& file : {std::string("ca.crt"), name + ".key", name + ".crt"}) {
     TRY(copy_into(holder.bundle / "tls", dir / "tls" / file));
   }
   if (holder.etcd_settings.empty()) return copy_into(holder.bundle, dir / kConfig);
+  const auto admitted = issuers_for(holder.issuer, config);
+  TRY(admitted);
+  TRY(replace_file(holder.bundle / kEtcdIssuers, *admitted));
   const fs::path settings = holder.bundle / "etcd.env";
   return fs::exists(settings) ? Status{} : replace_file(settings, holder.etcd_settings);
+}
+
+// In the form of Prometheus's file-based service discovery.
+Status write_scrape_targets(const config::Config& config, const fs::path& dir) {
+  std::string targets;
+  for (const auto& [name, node] : config.nodes) {
+    if (!node.http_address) continue;
+    config::Address address = *node.http_address;
+    if (config::is_wildcard(address)) address.host = node.address.host;
+    targets += fmt::format("    - \"{}\"\n", config::format_address(address));
+  }
+  if (targets.empty()) return {};
+  return replace_file(dir / "tidemark-targets.yml", "- targets:\n" + targets);
 }
 
 Result<config::Config> fill_new_folder(const fs::path& dir, const std::string& config_text,
@@ -91,9 +133,10 @@ Result<config::Config> fill_new_folder(const fs::path& dir, const std::string& c
 Result<config::Config> make_group_folder(const std::string& dir, const std::string& config_text) {
   const auto config = config::parse_config(config_text, kConfig);
   if (!config) {
-    // Without the line number, since there is no file to look it up in.
-    const std::string& message = config.error().message;
-    return fail("the config would be wrong:{}", message.substr(message.find(' ')));
+    // Without line numbers, since there is no file to look them up in.
+    const std::regex line_numbers(R"(^\S+| \(line \d+\))");
+    return fail("the config would be wrong:{}",
+                std::regex_replace(config.error().message, line_numbers, ""));
   }
   if (mkdir(dir.c_str(), 0700) != 0) {
     if (errno == EEXIST) return fail("{} exists, and is left alone: name a new folder", dir);
@@ -118,9 +161,12 @@ Result<config::Config> renew_bundles(const std::string& dir, std::chrono::days l
   const auto holders = holders_of(*config, folder);
   TRY(holders);
   for (const Holder& holder : *holders) {
-    TRY(pki::issue(config->tls_dir, holder.subject, life));
-    TRY(add_to_bundle(holder, folder));
+    TRY(pki::make_issuer(config->tls_dir, config->group, holder.issuer));
+    TRY(pki::issue(config->tls_dir, holder.subject, life, holder.issuer));
+    TRY(pki::inspect(config->tls_dir, holder.subject.name));  // Never hand out a bad one.
+    TRY(add_to_bundle(holder, *config, folder));
   }
+  TRY(write_scrape_targets(*config, folder));
   return config;
 }
 

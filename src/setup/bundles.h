@@ -4,6 +4,7 @@
 //   tls/           the authority's key, and every certificate and key
 //   hosts/HOST/    that host's /etc/tidemark: the config, its own keys and perhaps etcd.env
 //   operator/      the config and the operator's key, without the authority's
+//   tidemark-targets.yml   every http_address, for Prometheus
 #pragma once
 
 #include <chrono>

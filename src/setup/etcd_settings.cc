@@ -66,12 +66,11 @@ std::string etcd_settings(const config::Config& config, const config::Site& site
   set("INITIAL_CLUSTER_STATE", "new");
   for (const std::string prefix : {"", "PEER_"}) {
     set(prefix + "CLIENT_CERT_AUTH", "true");
-    set(prefix + "TRUSTED_CA_FILE", "tls/ca.crt");
+    set(prefix + "TRUSTED_CA_FILE", kEtcdIssuers);
     set(prefix + "CERT_FILE", "tls/" + name + ".crt");
     set(prefix + "KEY_FILE", "tls/" + name + ".key");
   }
-  text +=
-      "# A peer needs the group's certificate, but may call from any of its host's addresses.\n";
+  text += "# A peer needs the site's certificate, but may call from any of its host's addresses.\n";
   set("EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
   text += "# No cut commits during an election.\n";
   set("HEARTBEAT_INTERVAL", "20");

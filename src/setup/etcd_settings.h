@@ -7,6 +7,9 @@
 
 namespace tidemark::setup {
 
+// In a member's bundle: the certificates of the issuers whose holders it admits.
+inline constexpr const char* kEtcdIssuers = "tls/etcd-admits.pem";
+
 // Also the name of its certificate.
 std::string etcd_member_name(const config::Site& site, std::size_t member);
 
