@@ -48,7 +48,7 @@ groups:
         annotations:
           summary: "Both sites of {{ $labels.group }} act as the source. Stop the older one."
       - alert: TidemarkNotReplicating
-        expr: max by (group, site) (tidemark_site_state{state=~"fenced|unreplicated"}) == 1
+        expr: max by (group, site) (tidemark_site_state{state=~"fencing|fenced|unreplicated"}) == 1
         for: 5m
         labels: {severity: critical}
         annotations:

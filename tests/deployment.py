@@ -48,16 +48,18 @@ class Deployment:
         settings = dict(line.split("=", 1) for line in lines)
         self._spawn(f"{node}.etcd", ["etcd"], self.etc(node), settings | changes)
 
-    def start_node(self, node: str) -> None:
+    def start_node(self, node: str, **settings: str) -> None:
         self._spawn(node, words(BIN / "tidemark", "node", config=self.etc(node) / "cluster.toml",
-                                name=node), Path("/"), {})
+                                name=node), Path("/"), settings)
 
-    def start(self) -> None:
+    def start(self, but: str = "") -> None:
+        """Starts every etcd member, and every node but the one named."""
         self.copy_bundles_out()
         for site, hosts in self.hosts.items():
             for index in range(len(hosts)):
                 self.start_etcd(f"{site}-{index}")
-                self.start_node(f"{site}-{index}")
+                if f"{site}-{index}" != but:
+                    self.start_node(f"{site}-{index}")
         wait_until(lambda: self.status("west")["promotable"], "a first image")
 
     def kill(self, prefix: str) -> None:

@@ -62,6 +62,19 @@ def test_install_starts_nothing_and_purge_keeps_the_data(package):
     assert said.splitlines() == ["tidemark 750", "tidemark 750", "mail", "mail"]
 
 
+def test_doctor_run_as_root_checks_what_the_service_user_may_do(package):
+    said = once_installed(package, """
+        truncate --size 1M /run/roots.img
+        tidemark init --dir /run/mail --group mail --source-hosts 127.0.0.1 \\
+          --standby-hosts 127.0.0.2 --adopt v 1MiB 127.0.0.1 /run/roots.img >&2
+        cp -r /run/mail/hosts/127.0.0.1/. /etc/tidemark
+        tidemark doctor --name east-0 2>&1 || chown -R tidemark: /etc/tidemark
+        tidemark doctor --name east-0 || true
+    """)
+    assert "run `chown -R tidemark: /etc/tidemark`" in said
+    assert "/run/roots.img: Permission denied" in said
+
+
 def test_manual_and_completion_know_the_commands(package):
     said = once_installed(package, """
         MANWIDTH=200 man --warnings -l /usr/share/man/man1/tidemark-certs-renew.1.gz 2>&1

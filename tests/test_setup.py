@@ -2,11 +2,13 @@
 
 import random
 import re
+import shutil
 import socket
 import ssl
 import subprocess
 import tomllib
 from contextlib import closing
+from pathlib import Path
 
 import nbd
 import pytest
@@ -52,6 +54,28 @@ def test_init_spreads_800_volumes_and_gives_each_host_only_its_own_keys(group):
     assert {path.stat().st_mode & 0o777 for path in group.dir.rglob("*.key")} == {0o600}
 
 
+def test_init_takes_ranges_and_lists_from_a_windows_file(group):
+    group.init(source_hosts="\ufeff127.0.1.9..127.0.1.10\r\nMBX3\r\n", standby_hosts="::1, [::2]",
+               databases=["db08..db10\r", "archive\r"], http=True)
+    config = tomllib.loads((group.dir / "cluster.toml").read_text())
+    hosts = ["127.0.1.9", "127.0.1.10", "mbx3", "[::1]", "[::2]"]
+    assert [node["address"] for node in config["nodes"].values()] == [f"{h}:7400" for h in hosts]
+    assert [shard["databases"] for shard in config["shards"].values()] == [
+        ["db08", "db09"], ["db10"], ["archive"]]
+    shutil.copytree(Path(__file__).parents[1] / "monitoring", group.dir, dirs_exist_ok=True)
+    checked = run("promtool", "check", "config", group.dir / "prometheus.yml")
+    assert "alerts.yml" in checked.stdout and "WARNING" not in checked.stdout + checked.stderr
+    assert re.findall('"(.*)"', (group.dir / "tidemark-targets.yml").read_text()) == [
+        f"{host}:7403" for host in hosts]
+
+
+def test_a_wrong_command_line_is_unknown_to_a_monitor():
+    assert run(BIN / "tidemark", "status", "--check", check=False).returncode == 3
+    mistyped = run(BIN / "tidemark", "stauts", check=False)
+    assert mistyped.returncode == 3
+    assert '"stauts" is not a command' in mistyped.stderr and "switchover" in mistyped.stderr
+
+
 def test_init_never_overwrites(group):
     group.init()
     before = files_in(group.dir)
@@ -63,10 +87,14 @@ def test_init_never_overwrites(group):
 @pytest.mark.parametrize("arguments, options, complaint", [
     ([], {"log_size": "1G"}, "log_size"),
     ([], {"databases": "db1,db1"}, "already defined"),
-    ([], {"databases": "db1..db9"}, "db{000..399}"),
+    ([], {"databases": "db9..db1"}, "rising range"),
+    ([], {"data_size": "2048"}, "add a unit"),
+    ([], {"source_hosts": "127.0.1.1-3"}, "is not a host"),
+    ([], {"source_hosts": "127.0.1.1:7400"}, "no port"),
+    ([], {"source_hosts": "a,A"}, "has a twice"),
     ([], {"standby": "east"}, "different names"),
     ([], {"source_hosts": "../elsewhere"}, "../elsewhere"),
-    ([], {"source_hosts": "a,b", "standby_hosts": "b"}, "port"),
+    ([], {"source_hosts": "a,b", "standby_hosts": "b"}, "b is in both sites"),
     ([], {"group": 'x"\ny = 1'}, "cannot be a name"),
     ([], {"data_dir": "data"}, "absolute"),
     (["--adopt", "v", "1MiB", "stranger", "/dev/v"], {}, "not among --source-hosts"),
@@ -97,6 +125,46 @@ def test_two_sites_made_by_init_fail_over(group):
 
     group.tidemark("promote", site="west", yes=True)
     run(*group.workload("check", "west", expect_all=True))
+
+
+def test_a_hosts_own_key_looks_but_gives_no_orders_and_opens_only_its_sites_etcd(group):
+    group.init()
+    group.start()
+
+    def on_host(*arguments):
+        return run("env", f"TIDEMARK_CONFIG={group.etc('east-1')}/cluster.toml", BIN / "tidemark",
+                   *arguments, site="west", check=False)
+    wait_until(lambda: "can be promoted" in on_host("status").stdout, "a status")
+    assert len(on_host("exports").stdout.splitlines()) == 6
+    assert "operator" in on_host("promote", "--yes").stderr
+
+    def may_write(holder, site):
+        tls = group.dir / "tls"
+        return run("etcdctl", "put", "/tidemark/probe", "x", cacert=tls / "ca.crt",
+                   cert=tls / f"{holder}.crt", key=tls / f"{holder}.key", check=False,
+                   endpoints=f"https://{group.hosts[site][0]}:7401").returncode == 0
+    for holder, site in [("operator", "east"), ("operator", "west"), ("west-1", "west")]:
+        wait_until(lambda: may_write(holder, site), f"{holder} to be admitted in {site}")
+    assert not may_write("east-1", "west")
+    assert not may_write("west-etcd-0", "east")
+
+
+def test_node_waits_for_a_late_device_and_then_tells_systemd(device, group):
+    late = Path("/dev") / group.scratch.name
+    group.init("--adopt", "old.log", "8MiB", group.hosts["east"][0], late)
+    group.copy_bundles_out()
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(str(group.scratch / "notify"))
+        group.start_node("east-0", NOTIFY_SOCKET=systemd.getsockname())
+        wait_until(lambda: "waiting" in (group.scratch / "east-0.log").read_text(), "a notice")
+        with pytest.raises(BlockingIOError):
+            systemd.recv(100, socket.MSG_DONTWAIT)
+        late.symlink_to(device)
+        try:
+            assert systemd.recv(100) == b"READY=1"
+            group.start(but="east-0")
+        finally:
+            late.unlink()
 
 
 @pytest.fixture
@@ -221,3 +289,23 @@ def test_doctor_notices_an_etcd_that_it_shares(group):
     run("etcdctl", "put", "/another/program", "x", endpoints=f"https://{host}:7401",
         cacert=tls / "ca.crt", cert=tls / "operator.crt", key=tls / "operator.key")
     assert has_finding(group.doctor("east-0"), "WARN", "east etcd", "--auto-compaction-mode")
+
+
+def test_doctor_notices_members_of_etcd_that_are_separate_clusters(group):
+    group.init()
+    group.copy_bundles_out()
+    for index, host in enumerate(group.hosts["east"]):
+        group.start_etcd(f"east-{index}",
+                         ETCD_INITIAL_CLUSTER=f"east-etcd-{index}=https://{host}:7402")
+    wait_until(lambda: has_finding(group.doctor("east-0"), "FAIL", "east etcd", "3 separate"),
+               "the finding")
+
+
+def test_doctor_blames_a_stopped_shard_and_not_the_link(group):
+    group.init("--adopt", "lost", "1MiB", group.hosts["east"][0], group.scratch / "no such file")
+    group.copy_bundles_out()
+    group.start_node("east-0")
+    report = wait_until(lambda: has_finding(seen := group.doctor("east-0"), "FAIL", "east shards",
+                                            "No such file.*restart tidemark@east-0") and seen,
+                        "the finding")
+    assert not has_finding(report, "FAIL", "east link")

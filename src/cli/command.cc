@@ -3,6 +3,8 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
+#include "setup/service.h"
+
 namespace tidemark::cli {
 
 CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description,
@@ -16,12 +18,19 @@ CLI::App& add_command(CLI::App& app, const std::string& name, const std::string&
   });
 }
 
+void add_config_option(CLI::App& command, std::string& path) {
+  path = setup::kServiceConfig;
+  command.add_option("--config", path, "The group's TOML file")
+      ->envname("TIDEMARK_CONFIG")
+      ->capture_default_str();
+}
+
 CLI::App& add_site_command(CLI::App& app, const std::string& name, const std::string& description,
                            std::function<Status(const Target&)> run) {
   auto target = std::make_shared<Target>();
   CLI::App& command =
       add_command(app, name, description, [target, run = std::move(run)] { return run(*target); });
-  command.add_option("--config", target->config_path, "The group's TOML file")->required();
+  add_config_option(command, target->config_path);
   command.add_option("--site", target->site, "The site to act on")->required();
   command.add_option("--identity", target->identity, "The certificate to use, from tls_dir")
       ->capture_default_str();

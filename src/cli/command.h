@@ -13,7 +13,9 @@ namespace tidemark::cli {
 CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description,
                       std::function<Status()> run);
 
-// The same, with --config, --site and --identity.
+void add_config_option(CLI::App& command, std::string& path);
+
+// A subcommand with --config, --site and --identity.
 CLI::App& add_site_command(CLI::App& app, const std::string& name, const std::string& description,
                            std::function<Status(const Target&)> run);
 

@@ -4,12 +4,14 @@
 #include "cli/command.h"
 #include "config/load.h"
 #include "setup/doctor.h"
+#include "setup/service.h"
 
 namespace tidemark::cli {
 namespace {
 
 Status consult(const Target& target) {
   static constexpr std::array kLabels{"ok", "WARN", "FAIL"};
+  if (target.identity != Target{}.identity) TRY(setup::become_service_user(target.config_path));
   auto config = config::load_config(target.config_path);
   TRY(config);
   const setup::Report report = setup::examine(std::move(*config), target.identity);
@@ -28,11 +30,11 @@ void add_doctor_command(CLI::App& app) {
   auto target = std::make_shared<Target>();
   CLI::App& command = add_command(app, "doctor", "Check the set-up, and say what to change",
                                   [target] { return consult(*target); });
-  command.add_option("--config", target->config_path, "The group's TOML file")->required();
+  add_config_option(command, target->config_path);
   command
       .add_option("--name", target->identity,
                   "The certificate to use. With a node's, this host's disks and buffers are "
-                  "checked too: run it as the node's user")
+                  "checked too")
       ->capture_default_str();
   command.footer("Exits with 1 if a check fails. Warnings alone give 0.");
 }

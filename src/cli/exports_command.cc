@@ -3,6 +3,7 @@
 #include <boost/url/src.hpp>
 
 #include "cli/command.h"
+#include "cli/reader.h"
 #include "config/address.h"
 
 namespace tidemark::cli {
@@ -21,7 +22,7 @@ std::string uri_of(const config::Node& node, const std::string& volume) {
 namespace {
 
 Status print_exports(const Target& target) {
-  const auto opened = Session::open(target);
+  const auto opened = open_to_read(target);
   TRY(opened);
   Session& session = **opened;
   admin::Survey survey = session.survey();

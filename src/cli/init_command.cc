@@ -34,12 +34,9 @@ Status init(InitOptions options) {
 void add_site_options(CLI::App& command, const std::string& role, setup::SitePlan& site) {
   command.add_option("--" + role, site.name, "The " + role + " site's name")->capture_default_str();
   command.add_option("--" + role + "-hosts", site.hosts, "Its hosts' names or addresses")
-      ->required()
-      ->delimiter(',');
-  command
-      .add_option("--" + role + "-etcd", site.etcd_hosts,
-                  "The hosts of its etcd. Default: its first three, or else its first")
-      ->delimiter(',');
+      ->required();
+  command.add_option("--" + role + "-etcd", site.etcd_hosts,
+                     "The hosts of its etcd. Default: its first three, or else its first");
 }
 
 }  // namespace
@@ -57,7 +54,6 @@ void add_init_command(CLI::App& app) {
   auto* databases =
       command.add_option("--databases", plan.databases,
                          "Each gets NAME.log and NAME.data. Dealt to the hosts in order");
-  databases->delimiter(',');
   for (auto* size : {command.add_option("--log-size", plan.log_size, "Such as 64GiB"),
                      command.add_option("--data-size", plan.data_size, "Such as 2TiB")}) {
     databases->needs(size->needs(databases));

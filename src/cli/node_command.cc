@@ -7,6 +7,7 @@
 #include "nbd/server.h"
 #include "node/host.h"
 #include "os/folder_lock.h"
+#include "setup/service.h"
 #include "watch/watch.h"
 
 namespace tidemark::cli {
@@ -30,6 +31,7 @@ Status run_node(const NodeOptions& options) {
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
   mallopt(M_TRIM_THRESHOLD, 16 * kMiB);
 
+  TRY(setup::become_service_user(options.config_path));
   auto file = read_file(options.config_path);
   TRY(file);
   config::Config* config = &file->config;
@@ -39,6 +41,7 @@ Status run_node(const NodeOptions& options) {
   const config::Node self = config->nodes.at(options.name);
   const auto lock = os::lock_folder(self.data_dir);
   TRY(lock);
+  setup::wait_for_devices(*config, self.name);
   const auto opened = Session::open(std::move(*config), self.site, self.name);
   TRY(opened);
   Session& session = **opened;
@@ -72,6 +75,7 @@ Status run_node(const NodeOptions& options) {
     });
   }
   runtime.on_signal(SIGHUP, [&] { node.reload(); });
+  setup::announce_ready();
   runtime.run();
   return {};
 }
@@ -82,7 +86,7 @@ void add_node_command(CLI::App& app) {
   auto options = std::make_shared<NodeOptions>();
   CLI::App& command = add_command(app, "node", "Run one node until SIGTERM or SIGINT",
                                   [options] { return run_node(*options); });
-  command.add_option("--config", options->config_path, "The group's TOML file")->required();
+  add_config_option(command, options->config_path);
   command.add_option("--name", options->name, "The node to be")->required();
 }
 

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "cli/command.h"
+#include "cli/reader.h"
 #include "cli/status_view.h"
 #include "config/quantity.h"
 
@@ -98,7 +99,7 @@ Result<admin::Health> show_status(const Target& target, const StatusOptions& opt
   const auto max_lag = config::parse_duration(options.max_lag);
   TRY(max_lag);
   if (*max_lag <= 0ns) return fail("--max-lag must be more than zero");
-  const auto session = Session::open(target);
+  const auto session = open_to_read(target);
   TRY(session);
   StatusRun run(**session, options, *max_lag);
   if (!options.watch) return run.once();

@@ -23,7 +23,8 @@ std::optional<std::string> canonical_host(const std::string& host) {
   if (host.starts_with('[') && host.ends_with(']')) {
     return canonical_ip(AF_INET6, host.substr(1, host.size() - 2));
   }
-  if (host.find_first_not_of("0123456789.") == std::string::npos) {
+  // With the dash, so that "192.0.2.1-60" does not pass as a name.
+  if (host.find_first_not_of("0123456789.-") == std::string::npos) {
     return canonical_ip(AF_INET, host);
   }
   constexpr std::size_t kLongestDnsName = 253;

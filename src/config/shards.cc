@@ -1,49 +1,26 @@
-#include <charconv>
+#include <regex>
 
 #include "base/ids.h"
 #include "config/load.h"
 #include "config/quantity.h"
+#include "config/range.h"
 #include "config/sections.h"
 
 namespace tidemark::config {
 namespace {
 
-struct Numbered {
-  std::string prefix;
-  std::size_t digits = 0;  // Zero if the name does not end in a usable number.
-  std::uint32_t number = 0;
-};
-
-Numbered split_number(const std::string& name) {
-  Numbered parts{.prefix = name.substr(0, name.find_last_not_of("0123456789") + 1)};
-  const char* begin = name.data() + parts.prefix.size();
-  if (std::from_chars(begin, name.data() + name.size(), parts.number).ec == std::errc{}) {
-    parts.digits = name.size() - parts.prefix.size();
-  }
-  return parts;
+std::vector<std::string> read_databases(const Field& field) {
+  auto names = expand_range(field.text());
+  if (!names) field.refuse("{}", names.error().message);
+  if (field.failed()) return {};
+  for (const std::string& name : *names) field.checked_name(name);
+  return std::move(*names);
 }
 
-// One name, or all of a range such as "db000..db006", with both its ends.
-std::vector<std::string> read_databases(const Field& field) {
-  const std::string text = field.text();
-  const std::size_t dots = text.find("..");
-  if (dots == std::string::npos) return {field.name()};
-
-  const std::string last_name = field.checked_name(text.substr(dots + 2));
-  const Numbered first = split_number(field.checked_name(text.substr(0, dots)));
-  const Numbered last = split_number(last_name);
-  const auto name = [&](std::uint64_t number) {
-    return fmt::format("{}{:0{}}", first.prefix, number, first.digits);
-  };
-  if (first.digits == 0 || first.number > last.number || name(last.number) != last_name) {
-    field.refuse("cannot read {}: write a rising range such as \"db000..db006\"", quote(text));
-  } else if (last.number - first.number >= kMaxVolumes) {
-    field.refuse("a group has at most {} volumes: shorten the range", kMaxVolumes);
-  }
-  std::vector<std::string> names;
-  if (field.failed()) return names;
-  for (std::uint64_t n = first.number; n <= last.number; ++n) names.push_back(name(n));
-  return names;
+// The kernel deals these out as it finds the disks, and nothing on a volume says which one it is.
+bool is_kernel_name(const std::string& path) {
+  static const std::regex kPattern(R"(/dev/((sd|vd|xvd|hd)[a-z]+\d*|nvme\d+n\d+(p\d+)?|dm-\d+))");
+  return path.size() < 64 && std::regex_match(path, kPattern);
 }
 
 std::uint64_t read_volume_size(const Field& field) { return field.size("512 B", "1 PiB"); }
@@ -89,6 +66,11 @@ class ShardReader {
         const auto node = config_.nodes.find(path.key());
         if (node == config_.nodes.end()) return paths.allow_only(names_in(config_.nodes));
         volume.paths[path.key()] = path.path();
+        if (is_kernel_name(volume.paths[path.key()])) {
+          path.refuse(
+              "{} may be another disk after a reboot: use its name under /dev/disk or /dev/mapper",
+              quote(volume.paths[path.key()]));
+        }
         claims_.path(node->second.address, volume.paths[path.key()], path);
       }
     }

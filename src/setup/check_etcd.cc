@@ -33,21 +33,18 @@ class Prober {
   etcd::Credentials credentials_;
 };
 
-// Zero if the reply has none.
-std::int64_t revision_of(const std::string& reply) {
+// Empty if the reply lacks it.
+std::string header_field(const std::string& reply, const std::string& name) {
   const auto parsed = nlohmann::json::parse(reply, nullptr, false);
-  const auto at = nlohmann::json::json_pointer("/header/revision");
-  std::int64_t revision = 0;
-  const bool is_read = parsed.contains(at) && parsed[at].is_string() &&
-                       absl::SimpleAtoi(parsed[at].get<std::string>(), &revision);
-  return is_read ? revision : 0;
+  const auto at = nlohmann::json::json_pointer("/header/" + name);
+  return parsed.contains(at) && parsed[at].is_string() ? parsed[at].get<std::string>() : "";
 }
 
 // etcd does not show its flags, so this looks at their effect: whether an old revision is readable.
 void check_history(const Prober& prober, const config::Address& member, const std::string& reply,
                    const std::string& topic, Report& report) {
-  const std::int64_t revision = revision_of(reply);
-  if (revision > kLongHistory) {
+  std::int64_t revision = 0;
+  if (absl::SimpleAtoi(header_field(reply, "revision"), &revision) && revision > kLongHistory) {
     etcd::Request old = etcd::get_request("/");
     auto body = nlohmann::json::parse(old.body);
     body["revision"] = revision - kLongHistory;
@@ -66,20 +63,33 @@ void check_history(const Prober& prober, const config::Address& member, const st
 }  // namespace
 
 void check_etcd(os::Runtime& runtime, const config::Config& config, const config::Site& site,
-                const std::string& identity, Report& report) {
+                const std::string& identity, std::set<std::string>& clusters_seen, Report& report) {
   const Prober prober(runtime, {config.tls_dir, identity});
   const std::string topic = site.name + " etcd";
   std::size_t answered = 0;
+  std::set<std::string> clusters;
   for (const config::Address& member : site.etcd) {
     const auto reply = prober.ask(member, etcd::other_keys_request("/tidemark/"));
     if (!reply) {
       report.add(kFailure, topic, "{}. Start tidemark-etcd on its hosts, and open port {}",
                  reply.error().message, member.port);
-    } else if (++answered == 1) {
-      check_history(prober, member, *reply, topic, report);
+      continue;
     }
+    clusters.insert(header_field(*reply, "cluster_id"));
+    if (++answered == 1) check_history(prober, member, *reply, topic, report);
   }
-  if (answered == site.etcd.size()) report.add(kOk, topic, "{0} of {0} members answer", answered);
+  const std::size_t found = clusters.size();
+  clusters_seen.merge(clusters);  // Leaves those that it had already.
+  if (found > 1) {
+    report.add(kFailure, topic,
+               "its members are {} separate clusters, so two nodes can lead: start them as one, "
+               "on empty folders",
+               found);
+  } else if (!clusters.empty()) {
+    report.add(kFailure, topic, "is the other site's cluster too: give each site its own");
+  } else if (answered == site.etcd.size()) {
+    report.add(kOk, topic, "{0} of {0} members answer", answered);
+  }
 }
 
 }  // namespace tidemark::setup

@@ -34,12 +34,28 @@ void check_nodes(const config::Config& config, const Visit& visit, Report& repor
   }
 }
 
+bool has_stopped(const admin::proto::ShardStatus& shard) {
+  return shard.phase() == admin::proto::ShardStatus::STOPPED && !shard.is_stand_in();
+}
+
+void check_stopped_shards(const Visit& visit, Report& report) {
+  for (const auto& [name, node] : visit.answers.nodes) {
+    for (const auto& shard : node.shards()) {
+      if (!has_stopped(shard)) continue;
+      report.add(kFailure, visit.site + " shards",
+                 "{} has stopped: {}. Once that is mended, restart tidemark@{}", shard.name(),
+                 shard.problem(), name);
+    }
+  }
+}
+
 // A shard's second copy is fed inside its site, so one connected copy is enough.
 void check_link(const Visit& visit, Report& report) {
   std::map<std::string, bool> is_connected;
   std::string cause;
   for (const auto& [name, node] : visit.answers.nodes) {
     for (const auto& shard : node.shards()) {
+      if (has_stopped(shard)) continue;  // The link is not the cause.
       is_connected[shard.name()] |= shard.is_connected();
       if (cause.empty() && !shard.problem().empty()) cause = " (" + shard.problem() + ")";
     }
@@ -49,6 +65,7 @@ void check_link(const Visit& visit, Report& report) {
     if (!connected) cut_off.push_back(shard);
   }
   const std::string topic = visit.site + " link";
+  if (is_connected.empty()) return;
   if (cut_off.empty()) return report.add(kOk, topic, "each shard that answered is connected");
   report.add(kFailure, topic,
              "not connected: {}{}. Each node must reach the ports of the other site's nodes",
@@ -115,6 +132,7 @@ void check_layout(const config::Config& config, Report& report) {
 void check_site(const config::Config& config, const Visit& visit, Report& report) {
   check_nodes(config, visit, report);
   if (visit.answers.nodes.empty() || !config.replicate) return;
+  check_stopped_shards(visit, report);
   check_link(visit, report);
   check_clocks(visit, report);
 }

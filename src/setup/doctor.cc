@@ -35,11 +35,12 @@ Status check_network(config::Config& config, const std::string& identity, Report
   TRY(created);
   os::Runtime& runtime = **created;
   spdlog::logger silent(identity);
+  std::set<std::string> clusters;
 
   for (const auto& [name, site] : config.sites) {
     const bool is_remote = is_node && config.nodes.at(identity).site != name;
-    // A node never uses the other site's etcd, so a firewall may well hide it.
-    if (!is_remote) check_etcd(runtime, config, site, identity, report);
+    // The other site's etcd does not admit a node.
+    if (!is_remote) check_etcd(runtime, config, site, identity, clusters, report);
     const auto etcd = etcd::connect(runtime.context(), config, name, identity);
     TRY(etcd);
     const env::Env env{runtime.clock(),   runtime.loop(), runtime.disk(),

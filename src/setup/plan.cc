@@ -1,12 +1,17 @@
 #include "setup/plan.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <set>
 #include <sstream>
 
 #include "config/address.h"
 #include "config/quantity.h"
+#include "config/range.h"
 
 namespace tidemark::setup {
 namespace {
@@ -28,19 +33,78 @@ void insert_if_given(toml::table& table, const char* key, const std::string& val
   if (!value.empty()) table.insert(key, value);
 }
 
+// Lists are often pasted or read from a file, so white space parts words too.
+Status spell_out(const std::string& option, std::vector<std::string>& list) {
+  std::vector<std::string> names;
+  for (const std::string& item : list) {
+    for (const auto word : absl::StrSplit(absl::StripPrefix(item, "\xEF\xBB\xBF"),
+                                          absl::ByAnyChar(", \t\r\n"), absl::SkipEmpty())) {
+      const auto range = config::expand_range(std::string(word));
+      if (!range) return fail("{}: {}", option, range.error().message);
+      names.insert(names.end(), range->begin(), range->end());
+    }
+  }
+  list = std::move(names);
+  return {};
+}
+
+// Gives the host as the config will have it.
+Result<std::string> read_host(const std::string& option, const std::string& host) {
+  const auto address =
+      config::parse_address(host.starts_with('[') ? host + ":1" : address_of(host, 1));
+  if (address) return address->host;
+  return fail(
+      "{}: {} is not a host: give a name or an address with no port, or a range such as "
+      "192.0.2.1..192.0.2.60",
+      option, config::quote(host));
+}
+
+Status spell_out_hosts(const std::string& option, std::vector<std::string>& hosts) {
+  TRY(spell_out(option, hosts));
+  std::set<std::string> seen;
+  for (std::string& host : hosts) {
+    const auto read = read_host(option, host);
+    TRY(read);
+    host = *read;
+    if (!seen.insert(host).second) return fail("{} has {} twice", option, host);
+  }
+  return {};
+}
+
+Status spell_out_lists(Plan& plan) {
+  TRY(spell_out_hosts("--source-hosts", plan.source.hosts));
+  TRY(spell_out_hosts("--source-etcd", plan.source.etcd_hosts));
+  TRY(spell_out_hosts("--standby-hosts", plan.standby.hosts));
+  TRY(spell_out_hosts("--standby-etcd", plan.standby.etcd_hosts));
+  for (Adoption& adoption : plan.adoptions) {
+    const auto host = read_host("--adopt", adoption.host);
+    TRY(host);
+    adoption.host = *host;
+  }
+  return spell_out("--databases", plan.databases);
+}
+
+// The config would read "2048" as bytes, which nobody means for a database.
+Status check_unit(const char* option, const std::string& size) {
+  std::uint64_t bytes = 0;
+  if (!absl::SimpleAtoi(size, &bytes) || bytes >= kMiB) return {};
+  return fail("{0} {1} would be {1} bytes: add a unit, as in {1}GiB", option, bytes);
+}
+
 Status check_plan(const Plan& plan) {
   if (plan.source.name == plan.standby.name) return fail("the two sites need different names");
   for (const SitePlan* site : {&plan.source, &plan.standby}) {
     if (site->hosts.empty()) return fail("site {} needs a host", config::quote(site->name));
   }
+  for (const std::string& host : plan.source.hosts) {
+    if (std::ranges::count(plan.standby.hosts, host) == 0) continue;
+    return fail("{} is in both sites. On one machine, use 127.0.0.1, 127.0.0.2 and so on", host);
+  }
   if (plan.databases.empty() && plan.adoptions.empty()) {
     return fail("there is nothing to replicate: give --databases or --adopt");
   }
-  for (const std::string& database : plan.databases) {
-    if (!database.contains("..")) continue;  // The config would take it, all on one host.
-    return fail("--databases {}: let the shell spell a range out, as in db{{000..399}}",
-                config::quote(database));
-  }
+  TRY(check_unit("--log-size", plan.log_size));
+  TRY(check_unit("--data-size", plan.data_size));
   if (!plan.data_dir.starts_with('/')) {
     return fail("--data-dir names a folder on every host, so it must be absolute");
   }
@@ -121,7 +185,8 @@ toml::table describe_shards(const Plan& plan) {
 
 }  // namespace
 
-Result<std::string> write_out(const Plan& plan) {
+Result<std::string> write_out(Plan plan) {
+  TRY(spell_out_lists(plan));
   TRY(check_plan(plan));
   toml::table sites, nodes, replication, storage;
   for (const SitePlan* site : {&plan.source, &plan.standby}) {

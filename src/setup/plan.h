@@ -40,7 +40,8 @@ struct Plan {
   std::string bandwidth_cap;
 };
 
-// The text of cluster.toml. It is not yet checked as a config.
-Result<std::string> write_out(const Plan& plan);
+// The text of cluster.toml. It is not yet checked as a config. An item of the plan's lists may
+// hold several words, and a word may be a range.
+Result<std::string> write_out(Plan plan);
 
 }  // namespace tidemark::setup

@@ -31,7 +31,7 @@ data_dir = "/srv/w"
 http_address = "0.0.0.0:9400"
 [shards.s]
 home = { east = "e", west = "w" }
-volumes = [{ name = "pg.wal", size = "1 GiB", paths = { e = "/dev/sdb" } }]
+volumes = [{ name = "pg.wal", size = "1 GiB", paths = { e = "/dev/vg/wal" } }]
 databases = ["db098..db100", "x"]
 log_size = "1 MiB"
 data_size = "2 MiB"
@@ -42,6 +42,15 @@ Result<Config> parse(const std::string& text) { return parse_config(text, "/etc/
 std::string mistake_with(const std::string& from, const std::string& to) {
   const auto config = parse(absl::StrReplaceAll(kText, {{from, to}}));
   return config ? "accepted" : config.error().message;
+}
+
+TEST(Config, ADeviceNeedsANameThatOutlastsAReboot) {
+  for (const char* name : {"/dev/sdb", "/dev/vdaa2", "/dev/nvme0n1p3", "/dev/dm-4"}) {
+    EXPECT_THAT(mistake_with("/dev/vg/wal", name), HasSubstr("another disk after a reboot"));
+  }
+  for (const char* name : {"/dev/disk/by-id/nvme-x", "/dev/mapper/sdb", "/dev/vdisks/wal"}) {
+    EXPECT_EQ(mistake_with("/dev/vg/wal", name), "accepted");
+  }
 }
 
 TEST(Config, TheExampleLoads) {
@@ -66,7 +75,7 @@ TEST(Config, EverySettingArrivesAlsoFromAWindowsEditor) {
   const std::vector<Volume>& volumes = config.shards.at("s").volumes;
   ASSERT_EQ(volumes.size(), 9);
   EXPECT_EQ(volumes[0].database, "pg");
-  EXPECT_EQ(volumes[0].paths.at("e"), "/dev/sdb");
+  EXPECT_EQ(volumes[0].paths.at("e"), "/dev/vg/wal");
   EXPECT_EQ(volumes[1].name, "db098.log");
   EXPECT_EQ(volumes[6].name, "db100.data");
   EXPECT_EQ(volumes[6].size, 2 * kMiB);
@@ -104,7 +113,8 @@ TEST(Config, AMistakeNamesItsLineAndTheWayOut) {
            {", west = \"w\"", "", 19, "add west ="},
            {"west = \"w\"", "west = \"e\"", 19, "not a node of site west"},
            {"{ e = ", "{ f = ", 20, "unknown key"},
-           {"} }]", "} }, { name = \"b\", size = 512, paths.e = \"/dev/sdb\" }]", 20, "also used"},
+           {"} }]", "} }, { name = \"b\", size = 512, paths.e = \"/dev/vg/wal\" }]", 20,
+            "also used"},
            {"\"x\"", "\"db099\"", 21, "already defined"},
            {"db100", "db097", 21, "rising range"},
            {"db100", "dc100", 21, "rising range"},
