@@ -142,16 +142,36 @@ def test_mirrored_node_never_serves_without_a_write_that_only_neighbours_saw(lab
     assert lab.connect("west", "db000.log").pread(512, 16 << 20) == b"mail" * 128
 
 
-def test_source_that_lost_its_disk_and_its_etcd_spares_the_standby(lab):
+@pytest.mark.parametrize("link", ["up", "down"])
+def test_source_that_lost_its_disk_and_its_etcd_spares_the_standby(lab, link):
     lab.up(**SMALL)
     write_mail(lab)
     lab.wait_until_replicated()
+    lab.link(link)
     lab.wipe("east")
     lab.start("east")
+    if link == "down":
+        wait_for_problem(lab, "east", "waits for the standby")
+        with pytest.raises(nbd.Error):
+            lab.connect("east", "db000.log")
+        lab.link("up")
     wait_for_problem(lab, "east", "old or empty")
     with pytest.raises(nbd.Error):
         lab.connect("east", "db000.log")
     fail_over_with_everything(lab)
+
+
+def test_source_that_only_its_operator_knows_serves_on_that_word(lab):
+    lab.up(hosts=1, volume_size="32MiB")
+    lab.connect("east", "db000.log").pwrite(b"mail" * 128, 0, nbd.CMD_FLAG_FUA)
+    lab.link("down")
+    lab.kill("east-0")
+    lab.wipe("east-etcd")
+    lab.start("east")
+    wait_for_problem(lab, "east", "shards/mbx000/trust-this-disk")
+    (lab.dir / "data" / "east-0" / "shards" / "mbx000" / "trust-this-disk").touch()
+    lab.wait_for_status("east", serving=True)
+    assert lab.connect("east", "db000.log").pread(512, 0) == b"mail" * 128
 
 
 def test_flipped_bit_in_a_source_journal_is_neither_served_nor_shipped(lab):

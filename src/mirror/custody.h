@@ -14,6 +14,7 @@ using proto::Custody;
 inline constexpr std::uint32_t kVersion = 1;
 inline constexpr const char* kKeyPrefix = "mirrors/";
 inline constexpr const char* kKeeperService = "mirror";
+inline constexpr const char* kNotebookService = "notes";
 inline constexpr const char* kWardenService = "warden";
 // The silence limit is how long a hung node takes to be noticed.
 inline constexpr env::ChannelOptions kChannel{.silence_limit = 1s};

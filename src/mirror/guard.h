@@ -31,6 +31,7 @@ class Guard {
   Lsn answerable() const { return answerable_; }
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
   bool is_present() const { return is_present_; }
+  bool is_mirrored() const { return !registered_.empty() && in_doubt_.empty(); }
   // Why a crash would now stall the recovery point. Empty if it would not.
   std::string exposure() const;
 

@@ -7,6 +7,7 @@ namespace {
 constexpr Nanos kRetryDelay = 200ms;
 constexpr Nanos kSyncWait = 5ms;
 constexpr Nanos kPatience = 1s;
+constexpr Nanos kPatienceWithLostTails = 10s;
 }  // namespace
 
 Homecoming::Homecoming(env::Env env, store::Store& store, ship::Terms terms, Events events)
@@ -76,10 +77,7 @@ void Homecoming::collect() {
   if (awaits_store_ || !fetched_.empty() || collector_->fetch(store_.head())) return;
 
   const bool has_heard_all = collector_->has_all_answers();
-  if (lacks_sealed_records()) {
-    if (has_heard_all) finish(events_.on_lost);
-    return;
-  }
+  if (lacks_sealed_records()) return await_tails();
   const Nanos patience = patient_until_ - env_.clock.steady();
   if (!has_heard_all && patience > 0ns) return timer_->set(patience);
   collector_.reset();
@@ -87,6 +85,19 @@ void Homecoming::collect() {
   if (!std::exchange(is_putting_back_, false)) return claim();
   env_.log.info("{}: got its last writes back from its neighbours", terms_.shard);
   store_.truncate(store_.head(), lifetime_.guard([this] { claim(); }));
+}
+
+// A neighbour that has lost its copy may only have started on the wrong disk.
+void Homecoming::await_tails() {
+  if (!collector_->has_all_answers()) return stranded_at_.reset();
+  if (collector_->has_all_tails()) return finish(events_.on_lost);
+  const Nanos now = env_.clock.steady();
+  stranded_at_ = stranded_at_.value_or(now + kPatienceWithLostTails);
+  if (now < *stranded_at_ && rule_holds("wait-for-a-lost-tail")) {
+    return timer_->set(*stranded_at_ - now);
+  }
+  Callback<> event = [this, why = collector_->problem()] { events_.on_stranded(why); };
+  finish(event);
 }
 
 void Homecoming::put_back() {
@@ -146,7 +157,8 @@ std::string Homecoming::problem() const {
   }
   if (!collector_ || !lacks_sealed_records() || collector_->problem().empty()) return "";
   return fmt::format(
-      "a power cut took writes that the standby may hold, and {}. Start that node again",
+      "a power cut took writes that the standby may hold, and {}. Start that node again, on its "
+      "own disk",
       collector_->problem());
 }
 

@@ -5,7 +5,7 @@
 //   ------------------------------------|-----------------------------------------------------
 //   ALONE, absent, or of an older epoch | needs nothing
 //   MIRRORED or TAKING_OVER             | gets what the neighbours hand over within a second
-//   SEALED                              | holds all up to the seal, however long that takes
+//   SEALED                              | holds all up to the seal, while a neighbour may have it
 //
 // A disk that lacks what it had once made durable is old or empty, and leaves the key alone.
 #pragma once
@@ -22,6 +22,8 @@ class Homecoming {
   struct Events {
     Callback<> on_home;
     Callback<> on_lost;
+    // The disk is sound, but lacks sealed records that no neighbour has either. Says which has not.
+    Callback<std::string> on_stranded;
   };
 
   Homecoming(env::Env env, store::Store& store, ship::Terms terms, Events events);
@@ -33,6 +35,7 @@ class Homecoming {
   void read();
   void on_key(KeyState key);
   void collect();
+  void await_tails();
   void put_back();
   void claim();
   void retry(const Error& error);
@@ -46,6 +49,7 @@ class Homecoming {
   KeyState key_;
   std::unique_ptr<Collector> collector_;
   Nanos patient_until_{};
+  std::optional<Nanos> stranded_at_;
   std::deque<Record> fetched_;
   bool is_putting_back_ = false;  // The store writes as the incarnation that the key names.
   bool awaits_store_ = false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "mirror/checked_file.h"
 #include "wire/record.h"
 
 namespace tidemark::mirror {
@@ -13,25 +14,10 @@ constexpr std::uint64_t kMaxMemoryBytes = 96 * kMiB;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
 constexpr Nanos kSweepInterval = 1s;
 
-Status write_file(env::Disk& disk, const std::string& folder, const std::string& path,
-                  ByteView content) {
-  TRY(disk.make_folders(folder));
-  const auto file = disk.open(path, env::OpenMode::kCreate);
-  TRY(file);
-  TRY((*file)->write(0, content));
-  TRY((*file)->sync());
-  return disk.sync_folder(folder);
-}
-
-Result<Tail> read_file(env::Disk& disk, const std::string& path) {
-  const auto file = disk.open(path, env::OpenMode::kExisting);
-  TRY(file);
-  const auto size = (*file)->size();
-  TRY(size);
-  Bytes content(std::min(*size, kMaxMemoryBytes), '\0');
-  TRY((*file)->read(0, content));
-  TRY((*file)->sync());  // A killed process may have left it unsynced.
-  return Tail::decode(content);
+Result<Tail> read_tail(env::Disk& disk, const std::string& path) {
+  const auto content = read_file(disk, path, kMaxMemoryBytes);
+  TRY(content);
+  return Tail::decode(*content);
 }
 
 }  // namespace
@@ -61,7 +47,7 @@ void Keeper::load() {
   if (!names || names->empty() || !env_.disk.sync_folder(folder_)) return;
   for (const std::string& name : *names) {
     const std::string path = folder_ + "/" + name;
-    auto tail = read_file(env_.disk, path);
+    auto tail = read_tail(env_.disk, path);
     if (!tail) {
       env_.log.warn("cannot use the fenced tail {}: {}", path, tail.error().message);
       continue;
@@ -87,6 +73,8 @@ void Keeper::on_request(wire::CallerId caller, proto::ToKeeper request, Bytes bo
 }
 
 Status Keeper::serve(wire::CallerId caller, proto::ToKeeper request, Bytes body) {
+  const bool is_writing = !request.has_fence() && !request.has_fetch_from();
+  if (is_writing && is_on_wrong_disk_) return fail("its disk is old or empty");
   const auto known = tail_of_.find(caller);
   if (known == tail_of_.end()) {
     TRY(wire::check_format("the caller's mirror protocol", request.version(), kVersion));
@@ -145,9 +133,8 @@ void Keeper::fence(wire::CallerId caller, std::uint64_t id) {
   kept.fencers.push_back(caller);
   if (std::exchange(kept.place, Kept::kSaving) == Kept::kSaving) return;
   worker_->compute(
-      [&disk = env_.disk, folder = folder_, path = path_of(id), tail = kept.tail] {
-        return rule_holds("save-fenced-tails") ? write_file(disk, folder, path, tail->encode())
-                                               : Status{};
+      [&disk = env_.disk, path = path_of(id), tail = kept.tail] {
+        return rule_holds("save-fenced-tails") ? write_file(disk, path, tail->encode()) : Status{};
       },
       [this, id](const Status& saved) { on_saved(id, saved); });
 }

@@ -26,6 +26,8 @@ class Keeper {
   Keeper(env::Env env, std::string folder, std::set<std::string> site_nodes, Events events);
 
   std::vector<std::uint64_t> orphans() const;
+  // It then takes no more records: a tail that it saved would go when the right disk comes back.
+  void set_on_wrong_disk(bool is_wrong) { is_on_wrong_disk_ = is_wrong; }
 
  private:
   struct Kept {
@@ -52,6 +54,7 @@ class Keeper {
   std::string folder_;
   std::set<std::string> site_nodes_;
   Events events_;
+  bool is_on_wrong_disk_ = false;
   std::map<std::uint64_t, Kept> tails_;
   std::map<wire::CallerId, std::uint64_t> tail_of_;
   std::unique_ptr<env::Timer> sweep_timer_;

@@ -1,15 +1,19 @@
 #include "mirror/station.h"
 
+#include "base/rules.h"
+
 namespace tidemark::mirror {
 
-Station::Station(env::Env env, cut::Cuts& cuts, std::string node, std::string folder, Group group)
+Station::Station(env::Env env, cut::Cuts& cuts, std::string node, const std::string& data_dir,
+                 Group group)
     : env_(env),
       cuts_(cuts),
       node_(std::move(node)),
       group_(std::move(group)),
-      keeper_(env, std::move(folder), group_.site_nodes,
+      keeper_(env, data_dir + "/tails", group_.site_nodes,
               {[this] { on_change(); },
                [this](const std::string& shard, const Custody& key) { note_key(shard, key); }}),
+      notebook_(env, data_dir + "/notes", group_.site_nodes),
       leader_(env, kWardenService, kChannel,
               {[this] { leader_.send(wire::pack(report_)); }, [](const env::Message&) {}}) {
   report_.set_version(kVersion);
@@ -27,6 +31,11 @@ void Station::set_leader(const std::string& leader) {
 
 void Station::set_present(const std::string& shard, bool is_present) {
   if (is_present ? present_.insert(shard).second : present_.erase(shard) > 0) on_change();
+}
+
+void Station::set_lost(const std::string& shard, bool is_lost) {
+  is_lost ? void(lost_.insert(shard)) : void(lost_.erase(shard));
+  keeper_.set_on_wrong_disk(!lost_.empty() && rule_holds("wrong-disk-keeps-no-tails"));
 }
 
 void Station::note_key(const std::string& shard, const Custody& custody) {

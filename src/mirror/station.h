@@ -1,21 +1,26 @@
-// One source node's part in surviving the loss of another: keeps its neighbours' tails, tells the
-// leader what it sees, and is the warden while it leads. Loop thread only, like all of mirror/.
+// One source node's part in surviving the loss of another: keeps its neighbours' tails and notes,
+// tells the leader what it sees, and is the warden while it leads. Loop thread only, like all of
+// mirror/.
 #pragma once
 
 #include "mirror/keeper.h"
+#include "mirror/notebook.h"
 #include "mirror/warden.h"
 
 namespace tidemark::mirror {
 
 class Station {
  public:
-  // Fenced tails are kept in `folder`. `cuts` outlives this.
-  Station(env::Env env, cut::Cuts& cuts, std::string node, std::string folder, Group group);
+  // Fenced tails and notes are kept in `data_dir`. `cuts` outlives this.
+  Station(env::Env env, cut::Cuts& cuts, std::string node, const std::string& data_dir,
+          Group group);
 
   void set_leader(const std::string& leader);
   // Whether this node answers for `shard`. Set it before the shard joins the cuts, and clear it
   // only after the shard has left them.
   void set_present(const std::string& shard, bool is_present);
+  // Whether `shard` has found this node's disk to be old or empty.
+  void set_lost(const std::string& shard, bool is_lost);
   void note_key(const std::string& shard, const Custody& custody);
   // For later takeovers of `shard`.
   void set_volumes(const std::string& shard, ship::VolumeSizes volumes) {
@@ -32,8 +37,10 @@ class Station {
   std::string node_;
   Group group_;
   std::set<std::string> present_;
+  std::set<std::string> lost_;
   proto::Report report_;
   Keeper keeper_;
+  Notebook notebook_;
   std::unique_ptr<Warden> warden_;
   env::Dialer leader_;
 };

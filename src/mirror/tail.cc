@@ -1,9 +1,8 @@
 #include "mirror/tail.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
+#include "mirror/checked_file.h"
 #include "mirror/custody.h"
 #include "mirror/run.h"
 #include "wire/record.h"
@@ -16,12 +15,6 @@ constexpr std::uint64_t kRecordOverheadBytes = 32;
 
 std::uint64_t memory_of(const proto::Run& run) {
   return kRunOverheadBytes + kRecordOverheadBytes * run.sizes_size() + run.data().size();
-}
-
-Bytes checksum_of(ByteView bytes) {
-  XXH64_canonical_t canonical;
-  XXH64_canonicalFromHash(&canonical, XXH3_64bits(bytes.data(), bytes.size()));
-  return {std::begin(canonical.digest), std::end(canonical.digest)};
 }
 
 }  // namespace
@@ -68,18 +61,12 @@ proto::Tail Tail::part(Lsn from, std::uint64_t max_bytes) const {
   return part;
 }
 
-Bytes Tail::encode() const {
-  Bytes file = part(Lsn{}, UINT64_MAX).SerializeAsString();
-  file += checksum_of(file);
-  return file;
-}
+Bytes Tail::encode() const { return with_checksum(part(Lsn{}, UINT64_MAX).SerializeAsString()); }
 
 Result<Tail> Tail::decode(ByteView file) {
-  const ByteView content =
-      file.substr(0, file.size() - std::min(file.size(), sizeof(XXH64_hash_t)));
+  const auto content = without_checksum(file);
   proto::Tail stored;
-  if (file.substr(content.size()) != checksum_of(content) ||
-      !stored.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
+  if (!content || !stored.ParseFromArray(content->data(), static_cast<int>(content->size()))) {
     return fail("it is damaged or incomplete");
   }
   TRY(wire::check_format("it", stored.format(), kVersion));

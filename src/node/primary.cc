@@ -12,9 +12,21 @@ namespace {
 constexpr Nanos kSyncDelay = 100ms;
 constexpr Nanos kEtcdIntervalPerShard = 15ms;           // Bounds etcd's load.
 constexpr std::uint64_t kTailBytesPerNode = 24 * kMiB;  // At each of its neighbours.
+constexpr Nanos kShortestWitnessInterval = 100ms;
+constexpr std::size_t kNotebooks = 2;
+constexpr Nanos kNoteGapAlone = 5ms;
+constexpr Nanos kNoteGapMirrored = 250ms;  // The tails say more, unless etcd forgets them.
 
-Nanos etcd_interval(const config::Config& config) {
-  return std::max<Nanos>(1s, kEtcdIntervalPerShard * std::ssize(config.shards));
+Nanos etcd_interval(const config::Config& config, Nanos shortest) {
+  return std::max<Nanos>(shortest, kEtcdIntervalPerShard * std::ssize(config.shards));
+}
+
+// The site's other nodes, from the next by name on.
+std::vector<std::string> peers_of(const SourceSite& site) {
+  std::vector<std::string> others = site.config().nodes_of(site.node().site);
+  std::ranges::rotate(others, std::ranges::find(others, site.node().name));
+  others.erase(others.begin());
+  return others;
 }
 
 }  // namespace
@@ -43,15 +55,7 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
                                    options.epoch_begin);
   TRY(outbox);
   self->outbox_ = std::move(*outbox);
-  if (options.is_known_current) {
-    self->on_home();
-    self->serve();
-  } else {
-    self->homecoming_ = std::make_unique<mirror::Homecoming>(
-        env, store, self->terms_,
-        mirror::Homecoming::Events{[self] { self->on_home(); },
-                                   [self] { self->events_.on_lost("etcd"); }});
-  }
+  self->seek_clearance(options);
   self->on_store_progress();
   return primary;
 }
@@ -63,6 +67,41 @@ std::unique_ptr<Primary> Primary::start_unreplicated(env::Env env, store::Store&
   return primary;
 }
 
+void Primary::seek_clearance(const Options& options) {
+  std::vector<std::string> peers = peers_of(*site_);
+  peers.resize(std::min(peers.size(), kNotebooks));
+  peer_notes_ = std::make_unique<mirror::NoteLines>(
+      env_, store_, terms_.shard, terms_.epoch.number(), peers,
+      mirror::NoteLines::Events{[this] { clearance_->decide(); },
+                                [this](const std::string& node) { clearance_->refuse(node); }});
+  auto on_cleared = [this, past = options.past] {
+    if (past != Clearance::Past::kJustPromoted) return come_home();
+    on_home();
+    serve();
+  };
+  clearance_ = std::make_unique<Clearance>(
+      env_, store_, *peer_notes_,
+      Clearance::Options{.shard = terms_.shard,
+                         .folder = options.folder,
+                         .record = wire::record_entering(terms_.epoch, site_->node().site),
+                         .peers = std::move(peers),
+                         .copies = target_nodes_,
+                         .past = options.past,
+                         .is_newcomer = options.is_newcomer},
+      Clearance::Events{on_cleared, [this](const std::string& who) { events_.on_lost(who); },
+                        [this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); }});
+}
+
+void Primary::come_home() {
+  homecoming_ = std::make_unique<mirror::Homecoming>(
+      env_, store_, terms_,
+      mirror::Homecoming::Events{[this] { on_home(); }, [this] { events_.on_lost("etcd"); },
+                                 [this](const std::string& why) { events_.on_stranded(why); }});
+}
+
+// What was never answerable may lie past a seal, and a restore goes on from the seal.
+Lsn Primary::reached() const { return std::min(store_.durable(), guard_->answerable()); }
+
 void Primary::on_home() {
   guard_ = std::make_unique<mirror::Guard>(
       env_, store_, guard_options(),
@@ -70,25 +109,27 @@ void Primary::on_home() {
           [this] { return sender_ ? sender_->delivered() : std::nullopt; },
           [this] { on_answerable(); }, [this] { set_present(frontend_ && guard_->is_present()); },
           [this](const mirror::Custody& key) { site_->station().note_key(terms_.shard, key); }});
-  witness_ = std::make_unique<Witness>(
-      env_, store_, terms_.shard, terms_.epoch.number(), etcd_interval(site_->config()),
-      Witness::Events{[this] { serve(); }, [this] { events_.on_lost("etcd"); }});
+  witness_ = std::make_unique<Witness>(env_, store_, terms_.shard, terms_.epoch.number(),
+                                       etcd_interval(site_->config(), kShortestWitnessInterval),
+                                       Witness::Events{[this] { return reached(); },
+                                                       [this] {
+                                                         serve();
+                                                         events_.on_noted();
+                                                       },
+                                                       [this] { events_.on_lost("etcd"); }});
 }
 
 mirror::Guard::Options Primary::guard_options() const {
   const config::Config& config = site_->config();
   const config::Node& node = site_->node();
-  std::vector<std::string> others = config.nodes_of(node.site);
-  std::ranges::rotate(others, std::ranges::find(others, node.name));
-  others.erase(others.begin());
   const std::uint64_t shards_here =
       std::ranges::count(config.shards, node.name, [&](const auto& entry) {
         return wire::owner_of(terms_.epoch, entry.first, entry.second.home.at(node.site));
       });
-  return {.neighbours = {terms_.shard, std::move(others), config.mirrors},
+  return {.neighbours = {terms_.shard, peers_of(*site_), config.mirrors},
           .epoch = terms_.epoch.number(),
           .tail_bytes = kTailBytesPerNode / std::max<std::uint64_t>(shards_here, 1),
-          .read_interval = etcd_interval(config)};
+          .read_interval = etcd_interval(config, 1s)};
 }
 
 cut::GateEvents Primary::gate_events() {
@@ -107,6 +148,7 @@ void Primary::serve() {
   if (frontend_ || is_sealing_) return;
   frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get());
   set_present(guard_->is_present());
+  on_answerable();
   events_.on_serving();
 }
 
@@ -147,6 +189,10 @@ void Primary::on_store_progress() {
 }
 
 void Primary::on_answerable() {
+  // Before the replies, so that a kill right after one finds the note on its way.
+  if (guard_ && (frontend_ || is_sealing_)) {
+    peer_notes_->tell(reached(), guard_->is_mirrored() ? kNoteGapMirrored : kNoteGapAlone);
+  }
   if (frontend_) frontend_->on_store_progress();
   if (sender_) {
     sender_->on_progress();
@@ -167,12 +213,18 @@ void Primary::shut_down(Callback<> done) {
   guard_->seal(std::move(done));
 }
 
+void Primary::note_the_end() {
+  if (witness_) witness_->note_the_end();
+}
+
 void Primary::close(const Error& reason) {
   if (frontend_) std::exchange(frontend_, nullptr)->close(reason);
   set_present(false);
   witness_.reset();
   guard_.reset();
   homecoming_.reset();
+  clearance_.reset();
+  peer_notes_.reset();
 }
 
 void Primary::describe(admin::proto::ShardStatus& status) const {
@@ -191,6 +243,8 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
                        witness_->problem());
   } else if (homecoming_) {
     status.set_problem(homecoming_->problem());
+  } else if (clearance_ && !guard_) {
+    status.set_problem(clearance_->problem());
   }
 }
 

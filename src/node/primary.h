@@ -1,5 +1,6 @@
 // A shard while its site is the source: serves its volumes, takes part in cuts, and ships.
-// It first comes home (mirror/homecoming.h), and then has its disk confirmed (witness.h).
+// It first has its disk cleared (clearance.h), comes home (mirror/homecoming.h), and is noted in
+// etcd (witness.h).
 #pragma once
 
 #include <memory>
@@ -7,6 +8,7 @@
 #include "admin/admin.pb.h"
 #include "mirror/homecoming.h"
 #include "mirror/switched_gate.h"
+#include "node/clearance.h"
 #include "node/frontend.h"
 #include "node/source_site.h"
 #include "node/witness.h"
@@ -18,16 +20,19 @@ class Primary {
  public:
   struct Options {
     const config::Shard& shard;
+    std::string folder;
     std::string backlog_folder;
     Lsn epoch_begin{};
-    // It has just shown that it holds the epoch's first cut, so it need not wait for etcd.
-    bool is_known_current = false;
+    Clearance::Past past = Clearance::Past::kAny;
+    std::function<bool()> is_newcomer;
   };
   // None may destroy the primary before it returns.
   struct Events {
     Callback<> on_serving;
     Callback<wire::Epoch> on_higher_epoch;
-    Callback<std::string> on_lost;  // This disk lacks acknowledged writes; says who knows.
+    Callback<std::string> on_lost;      // This disk lacks acknowledged writes; says who knows.
+    Callback<std::string> on_stranded;  // As in mirror::Homecoming.
+    Callback<> on_noted;                // etcd knows this run.
   };
 
   static Result<std::unique_ptr<Primary>> start(env::Env env, store::Store& store, SourceSite& site,
@@ -45,11 +50,16 @@ class Primary {
   void set_terms(ship::Terms terms);
   // Stops serving, and seals the shard so that another node can stand in for it.
   void shut_down(Callback<> done);
+  // Call before close(), unless the process is ending: etcd then learns of the last writes.
+  void note_the_end();
   void close(const Error& reason);
   void describe(admin::proto::ShardStatus& status) const;
 
  private:
+  void seek_clearance(const Options& options);
+  void come_home();
   void on_home();
+  Lsn reached() const;
   mirror::Guard::Options guard_options() const;
   void serve();
   void set_present(bool is_present);
@@ -66,6 +76,8 @@ class Primary {
   std::vector<std::string> target_nodes_;
   mirror::SwitchedGate gate_;
   std::unique_ptr<ship::Outbox> outbox_;
+  std::unique_ptr<mirror::NoteLines> peer_notes_;
+  std::unique_ptr<Clearance> clearance_;
   std::unique_ptr<mirror::Homecoming> homecoming_;
   std::unique_ptr<mirror::Guard> guard_;
   std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts.

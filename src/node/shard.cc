@@ -50,6 +50,7 @@ bool Shard::is_owner() const {
 
 void Shard::leave_epoch(const wire::SiteRecord& record) {
   record_ = record;
+  if (primary_) primary_->note_the_end();
   if (primary_ || rebuild_) leave_role(why_not_serving());
 }
 
@@ -71,6 +72,9 @@ void Shard::settle() {
       state.record().epoch().number() < epoch()) {
     stopped_because_.clear();
     disk_.state().clear_lost();
+  }
+  if (role() == wire::Role::kSource && config_.replicate && state.has_record()) {
+    events_.source().station().set_lost(shard_.name, !state.lost().empty() && !is_stranded_);
   }
   if (!stopped_because_.empty()) return;
   // A new disk takes no role on the config's word alone: the group may be in any epoch by now.
@@ -121,6 +125,7 @@ void Shard::stop(const Error& reason) {
   }
   if (reason.code == ENOSPC) retry_timer_->set(1s);
   stopped_because_ = reason.message;
+  if (primary_) primary_->note_the_end();
   leave_role({reason.message, EIO});
   events_.on_phase();
   if (on_stopped_) std::exchange(on_stopped_, {})();
@@ -177,6 +182,24 @@ Error Shard::why_not_serving() const {
 bool Shard::is_exported_here() const {
   if (role() == wire::Role::kSource) return is_owner();
   return salvage_ || shard_.home.at(node_.site) == node_.name;
+}
+
+proto::Testimony Shard::testify(std::uint64_t asked_epoch) const {
+  proto::Testimony testimony;
+  *testimony.mutable_epoch() = record_.epoch();
+  const bool receives = role() == wire::Role::kTarget && epoch() == asked_epoch;
+  const bool can_look = replica_ && replica_->terms().epoch.number() == asked_epoch;
+  testimony.set_is_complete(!receives || can_look);
+  if (!can_look) return testimony;
+  const ship::proto::Progress& held = replica_->inbox().durable();
+  auto add = [&](const wire::Position& position) {
+    mirror::proto::Note& note = *testimony.add_held();
+    note.set_epoch(held.epoch());
+    *note.mutable_position() = position;
+  };
+  add(held.exact());
+  if (held.has_newest()) add(held.newest());
+  return testimony;
 }
 
 std::optional<site::proto::Offer> Shard::offer() const {

@@ -3,7 +3,7 @@
 //   the site is | this copy                              | it becomes
 //   ------------|----------------------------------------|---------------------------------------
 //   source      | is not the epoch's owner of the shard  | idle, with its data left alone
-//   source      | served in this epoch                   | a Primary, once etcd says it is current
+//   source      | served in this epoch                   | a Primary, once its disk is cleared
 //   source      | is new, in epoch 1                     | the same
 //   source      | is of a shard that the epoch's cut lacks | a Primary on its last image, withheld
 //   source      | holds the cut where the epoch begins   | truncated there, then a Primary
@@ -92,9 +92,12 @@ class Shard {
 
   Status become_source();
   void promote();
-  Status start_primary(bool is_known_current);
+  Status start_primary(bool is_just_promoted);
   Status start_unreplicated();
   void give_up_as_lost(const std::string& evidence);
+  void give_up_as_stranded(const std::string& why);
+  void on_noted();
+  proto::Testimony testify(std::uint64_t asked_epoch) const;
 
   restore::Service::Events restore_events();
   restore::Standing standing() const;
@@ -128,6 +131,7 @@ class Shard {
   bool is_informed_ = false;
   bool is_changing_role_ = false;
   std::string stopped_because_;
+  bool is_stranded_ = false;  // Its `lost` is not saved, and does not blame the disk.
   std::string logged_stop_;
   std::unique_ptr<env::Timer> retry_timer_;  // After a full disk.
   Callback<> on_stopped_;
@@ -143,6 +147,7 @@ class Shard {
   std::unique_ptr<Rebuild> rebuild_;
   restore::Service restore_{env_, shard_, restore_events()};
   Door door_;
+  WitnessStand stand_{env_, shard_.name, [this](std::uint64_t asked) { return testify(asked); }};
   Lifetime role_lifetime_;
   Lifetime lifetime_;
 };

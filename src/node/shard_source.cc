@@ -78,6 +78,7 @@ void Shard::promote() {
     if (!begun) return stop(begun.error());
     take_volumes_at(Lsn{parent.lsn()});
     state.set_served_epoch(epoch);
+    state.set_unnoted_epoch(epoch);
     state.set_epoch_begin(std::to_underlying(end));
     state.clear_image();
     state.clear_diverged_epoch();
@@ -93,7 +94,7 @@ void Shard::promote() {
   }));
 }
 
-Status Shard::start_primary(bool is_known_current) {
+Status Shard::start_primary(bool is_just_promoted) {
   disk_.history().forget_history();
   auto later = [this](auto act) {
     return [this, act](auto news) {
@@ -103,20 +104,37 @@ Status Shard::start_primary(bool is_known_current) {
   auto on_lost = [this](const std::string& evidence) {
     if (primary_) give_up_as_lost(evidence);
   };
+  auto on_stranded = [this](const std::string& why) {
+    if (primary_) give_up_as_stranded(why);
+  };
+  using Past = Clearance::Past;
+  const bool is_unnoted = disk_.state().unnoted_epoch() == epoch();
   auto primary = Primary::start(
       env_, disk_.store(), events_.source(),
-      {shard_, disk_.backlog_folder(epoch()), Lsn{disk_.state().epoch_begin()}, is_known_current},
+      {.shard = shard_,
+       .folder = disk_.folder(),
+       .backlog_folder = disk_.backlog_folder(epoch()),
+       .epoch_begin = Lsn{disk_.state().epoch_begin()},
+       .past = is_just_promoted ? Past::kJustPromoted
+               : is_unnoted     ? Past::kNeverNoted
+                                : Past::kAny,
+       .is_newcomer = [this] { return is_informed_ && !wire::is_member(record_, shard_.name); }},
       {[this] {
          if (primary_) on_serving();
        },
        later([this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); }),
-       later(on_lost)});
+       later(on_lost), later(on_stranded), [this] { on_noted(); }});
   TRY(primary);
   primary_ = std::move(*primary);
   primary_->set_terms(terms());
-  if (is_serving()) on_serving();
   primary_->watch_cuts([this](const cut::CompleteCut& cut) { disk_.history().on_complete(cut); });
   return {};
+}
+
+void Shard::on_noted() {
+  if (disk_.state().unnoted_epoch() == 0) return;
+  disk_.state().clear_unnoted_epoch();
+  disk_.save_state([] {});
 }
 
 Status Shard::start_unreplicated() {
@@ -148,7 +166,18 @@ void Shard::give_up_as_lost(const std::string& evidence) {
   *state.mutable_record() = record_;
   state.clear_image();
   disk_.save_state([] {});
+  is_stranded_ = false;
   stop({state.lost()});
+  settle_soon();
+}
+
+void Shard::give_up_as_stranded(const std::string& why) {
+  disk_.state().set_lost(fmt::format(
+      "a power cut or a failed sync took writes that the standby may hold, and {}. Put that "
+      "neighbour's own disk back and restart this node, or run `tidemark restore`",
+      why));
+  is_stranded_ = true;
+  stop({disk_.state().lost()});
 }
 
 }  // namespace tidemark::node

@@ -76,8 +76,7 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
                                    .method = config.barrier_cuts ? cut::Method::kBarrier
                                                                  : cut::Method::kBoundedTime})),
       pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
-      station_(env, *cuts_, node.name, node.data_dir + "/tails",
-               group_of(config, node.site, epoch_)) {}
+      station_(env, *cuts_, node.name, node.data_dir, group_of(config, node.site, epoch_)) {}
 
 void SourceSite::set_leader(const std::string& leader) {
   pacer_.reset();

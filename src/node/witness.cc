@@ -1,6 +1,7 @@
 #include "node/witness.h"
 
 #include "base/rules.h"
+#include "mirror/note_lines.h"
 #include "ship/protocol.h"
 #include "site/site.pb.h"
 #include "wire/pack.h"
@@ -9,17 +10,66 @@
 namespace tidemark::node {
 namespace {
 
+using mirror::proto::Note;
+using Swapped = Result<std::optional<env::Revision>>;
+
 constexpr std::uint32_t kFormat = 1;
 constexpr Nanos kRetryDelay = 200ms;
 constexpr Nanos kJournalWait = 1ms;
+constexpr int kIntervalsBetweenReads = 10;  // While idle, to notice that etcd has lost the note.
+constexpr int kTriesAtTheEnd = 3;
+
+std::string key_of(const std::string& shard) { return "shards/" + shard; }
+
+void write_note(env::Env env, const std::string& shard, env::Revision expected, const Note& note,
+                Callback<Swapped> done) {
+  site::proto::Witness value;
+  value.set_format(kFormat);
+  value.set_epoch(note.epoch());
+  *value.mutable_position() = note.position();
+  env.etcd.compare_and_swap(key_of(shard), expected, value.SerializeAsString(), std::move(done));
+}
+
+// Leaves the note of any other run alone.
+void raise_note(env::Env env, const std::string& shard, const Note& note, int tries) {
+  if (tries == 0) return;
+  read_note(env, shard, [=](const Result<StoredNote>& stored) {
+    if (!stored) return raise_note(env, shard, note, tries - 1);
+    const wire::Position& last = stored->note.position();
+    if (last.incarnation() != note.position().incarnation() ||
+        last.lsn() >= note.position().lsn()) {
+      return;
+    }
+    write_note(env, shard, stored->revision, note, [=](const Swapped& swapped) {
+      if (!swapped || !*swapped) raise_note(env, shard, note, tries - 1);
+    });
+  });
+}
+
+Result<StoredNote> parse_note(const std::string& key, const Result<env::Entry>& entry) {
+  TRY(entry);
+  StoredNote stored{.revision = entry->revision};
+  if (entry->value.empty()) return stored;
+  const auto seen = wire::unpack<site::proto::Witness>(entry->value);
+  TRY(wire::check_format("etcd's " + key, seen ? seen->format() : 0, kFormat));
+  stored.note.set_epoch(seen->epoch());
+  *stored.note.mutable_position() = seen->position();
+  return stored;
+}
 
 }  // namespace
 
-Witness::Witness(env::Env env, store::Store& store, const std::string& shard, std::uint64_t epoch,
+void read_note(env::Env env, const std::string& shard, Callback<Result<StoredNote>> done) {
+  env.etcd.get(key_of(shard), [shard, done = std::move(done)](const auto& entry) mutable {
+    done(parse_note(key_of(shard), entry));
+  });
+}
+
+Witness::Witness(env::Env env, store::Store& store, std::string shard, std::uint64_t epoch,
                  Nanos interval, Events events)
     : env_(env),
       store_(store),
-      key_("shards/" + shard),
+      shard_(std::move(shard)),
       epoch_(epoch),
       interval_(interval),
       events_(std::move(events)),
@@ -34,50 +84,57 @@ void Witness::step() {
     run_begin_ = store_.append_note({});
     store_.request_sync();
   }
-  if (!run_begin_ || store_.durable() < *run_begin_) return timer_->set(kJournalWait);
-  if (witnessed_ == store_.durable()) return timer_->set(interval_);
-  write();
+  if (!run_begin_ || events_.reached() < *run_begin_) return timer_->set(kJournalWait);
+  if (witnessed_ != events_.reached()) return write();
+  const bool is_due = env_.clock.steady() >= next_read_ && rule_holds("note-again-when-idle");
+  is_due ? read() : timer_->set(interval_);
 }
 
 void Witness::read() {
-  env_.etcd.get(key_, lifetime_.guard([this](Result<env::Entry> entry) {
-    if (!entry) return retry(entry.error());
-    if (!entry->value.empty()) {
-      const auto seen = wire::unpack<site::proto::Witness>(entry->value);
-      const Status known = wire::check_format("etcd's " + key_, seen ? seen->format() : 0, kFormat);
-      if (!known) return retry(known.error());
-      const bool is_behind =
-          seen->epoch() > epoch_ ||
-          (seen->epoch() == epoch_ && !store_.has_in_history(ship::from_wire(seen->position())));
-      if (is_behind && rule_holds("old-disk-does-not-serve")) return events_.on_lost();
+  read_note(env_, shard_, lifetime_.guard([this](const Result<StoredNote>& stored) {
+    if (!stored) return retry(stored.error());
+    const mirror::Evidence evidence = mirror::weigh(stored->note, store_, epoch_);
+    if (evidence == mirror::Evidence::kLacks) return events_.on_lost();
+    witnessed_.reset();
+    if (is_confirmed_ && evidence == mirror::Evidence::kHolds) {
+      witnessed_ = Lsn{stored->note.position().lsn()};
     }
-    revision_ = entry->revision;
+    revision_ = stored->revision;
+    next_read_ = env_.clock.steady() + kIntervalsBetweenReads * interval_;
     step();
   }));
 }
 
+Note Witness::note_at(Lsn lsn) const {
+  Note note;
+  note.set_epoch(epoch_);
+  *note.mutable_position() = ship::to_wire(store_.position(lsn));
+  return note;
+}
+
 void Witness::write() {
-  const Lsn durable = store_.durable();
-  site::proto::Witness value;
-  value.set_format(kFormat);
-  value.set_epoch(epoch_);
-  *value.mutable_position() = ship::to_wire(store_.position(durable));
-  auto on_swapped = [this, durable](Result<std::optional<env::Revision>> swapped) {
+  const Lsn reached = events_.reached();
+  auto on_swapped = [this, reached](const Swapped& swapped) {
     if (!swapped) return retry(swapped.error());
     revision_ = *swapped;
     if (!revision_) return read();
     problem_.clear();
     timer_->set(interval_);
-    if (!std::exchange(witnessed_, durable)) events_.on_confirmed();
+    witnessed_ = reached;
+    if (!std::exchange(is_confirmed_, true)) events_.on_confirmed();
   };
-  env_.etcd.compare_and_swap(key_, *revision_, value.SerializeAsString(),
-                             lifetime_.guard(on_swapped));
+  write_note(env_, shard_, *revision_, note_at(reached), lifetime_.guard(on_swapped));
+}
+
+void Witness::note_the_end() {
+  if (!is_confirmed_ || witnessed_ == events_.reached() || !rule_holds("note-the-end")) return;
+  raise_note(env_, shard_, note_at(events_.reached()), kTriesAtTheEnd);
 }
 
 void Witness::retry(const Error& error) {
   problem_ = error.message;
   revision_.reset();
-  timer_->set(witnessed_ ? interval_ : kRetryDelay);
+  timer_->set(is_confirmed_ ? std::max(interval_, kRetryDelay) : kRetryDelay);
 }
 
 }  // namespace tidemark::node

@@ -1,26 +1,36 @@
-// Tells a source shard whether its disk is the one that last served, by keeping a recent position
-// of its journal in etcd. An old or empty disk does not have that position in its history.
+// Keeps a recent position of a source shard's journal in etcd. An old or empty disk does not have
+// that position in its history: see clearance.h.
 #pragma once
 
 #include <string>
 
 #include "env/env.h"
+#include "mirror/mirror.pb.h"
 #include "store/store.h"
 
 namespace tidemark::node {
 
+struct StoredNote {
+  mirror::proto::Note note;
+  env::Revision revision{};
+};
+void read_note(env::Env env, const std::string& shard, Callback<Result<StoredNote>> done);
+
 class Witness {
  public:
-  // Neither may destroy the witness before it returns.
+  // None may destroy the witness before it returns.
   struct Events {
-    Callback<> on_confirmed;  // Once: etcd now knows this run of the store.
+    std::function<Lsn()> reached;  // What to note. It is durable.
+    Callback<> on_confirmed;       // Once: etcd now knows this run of the store.
     Callback<> on_lost;
   };
 
   // `interval` bounds how long ago a copy of the disk from this same run can pass as current.
-  Witness(env::Env env, store::Store& store, const std::string& shard, std::uint64_t epoch,
-          Nanos interval, Events events);
+  Witness(env::Env env, store::Store& store, std::string shard, std::uint64_t epoch, Nanos interval,
+          Events events);
 
+  // Notes the present position now. That goes on after the witness is destroyed.
+  void note_the_end();
   const std::string& problem() const { return problem_; }
 
  private:
@@ -28,16 +38,19 @@ class Witness {
   void read();
   void write();
   void retry(const Error& error);
+  mirror::proto::Note note_at(Lsn lsn) const;
 
   env::Env env_;
   store::Store& store_;
-  std::string key_;
+  std::string shard_;
   std::uint64_t epoch_;
   Nanos interval_;
   Events events_;
   std::optional<env::Revision> revision_;
   std::optional<Lsn> run_begin_;  // The end of this run's first record.
-  std::optional<Lsn> witnessed_;
+  std::optional<Lsn> witnessed_;  // What etcd was last seen to hold.
+  bool is_confirmed_ = false;
+  Nanos next_read_{};
   std::string problem_;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;

@@ -1,0 +1,83 @@
+// A neighbour runs on a disk that is not its own.
+#include <gmock/gmock.h>
+
+#include "mirror/tests/site.h"
+#include "simulation/expect.h"
+
+namespace tidemark::mirror {
+namespace {
+
+class WrongDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(site.start_mirrored());
+    victim = site.leader() + 1;
+  }
+
+  // Its last writes are then only in its neighbours' tails, and at the standby.
+  Status cut_the_victims_power() {
+    site.machine(host(victim)).disk().faults().keep_chance = 0;
+    int answered = 0;
+    for (std::uint64_t block = 0; block < 16; ++block) {
+      site.client(victim).write({1, block * 8192, 8192}, false, [&] { ++answered; });
+    }
+    if (!site.world().run_until([&] { return answered == 16; })) return fail("no answers");
+    site.machine(host(victim)).power_cut();
+    site.machine(host(victim)).disk().faults() = {};
+    return site.await_state(victim, Custody::SEALED);
+  }
+
+  void empty_the_neighbours() {
+    for (const int index : {victim + 1, victim + 2}) {
+      site.machine(host(index)).kill();
+      own_disks[host(index)] = site.machine(host(index)).disk().snapshot();
+      site.hosts().wipe(host(index));
+      site.hosts().start(host(index));
+    }
+  }
+
+  void put_the_disks_back() {
+    for (const auto& [node, disk] : own_disks) {
+      site.hosts().restore(node, disk);
+      site.hosts().start(node);
+    }
+  }
+
+  Site site{1};
+  int victim = 0;
+  std::map<std::string, sim::Disk::Snapshot> own_disks;
+};
+
+TEST_F(WrongDisk, IsGivenNoTailThatItsOwnDiskWouldThenLack) {
+  empty_the_neighbours();
+  site.run_for(5s);
+  ASSERT_EQ(site.key(victim).state(), Custody::MIRRORED);
+  ASSERT_OK(cut_the_victims_power());
+  put_the_disks_back();
+  EXPECT_OK(site.recover());
+}
+
+TEST_F(WrongDisk, DoesNotCondemnAShardWhoseTailIsOnTheRightOne) {
+  ASSERT_OK(cut_the_victims_power());
+  empty_the_neighbours();
+  site.hosts().start(host(victim));
+  site.run_for(3s);
+  put_the_disks_back();
+  EXPECT_OK(site.recover());
+}
+
+TEST_F(WrongDisk, AShardThatGaveUpOnItsTailSaysSoAndTriesAgainAfterARestart) {
+  ASSERT_OK(cut_the_victims_power());
+  empty_the_neighbours();
+  site.hosts().start(host(victim));
+  site.run_for(15s);
+  const auto status = site.hosts().node(host(victim))->status({}).shards(0);
+  EXPECT_EQ(status.phase(), admin::proto::ShardStatus::STOPPED);
+  EXPECT_THAT(status.problem(), testing::HasSubstr("has lost its copy"));
+  put_the_disks_back();
+  site.hosts().start(host(victim));
+  EXPECT_OK(site.recover());
+}
+
+}  // namespace
+}  // namespace tidemark::mirror
