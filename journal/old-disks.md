@@ -55,7 +55,7 @@ Seeds 1 to 600 with `--outside`:
 | | Stopped, with no wrong answer | 2 | 1 |
 
 A run ends at its first failure, so the first row hides cuts that would have been wrong. Of the 23,
-13 lost a change that had been shown but not known durable, and 7 were in a site of one node; they
+13 lost a change that had been shown but not known durable, and 8 were in a site of one node; they
 were not traced one by one. The run that was read among those that stop is the fault's own doing: the
 copy lacked nothing, served and took writes, and the "right" disk that came back was then the old one.
 

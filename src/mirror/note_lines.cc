@@ -21,8 +21,7 @@ Evidence weigh(const proto::Note& note, const store::Store& store, std::uint64_t
 
 NoteLines::NoteLines(env::Env env, const store::Store& store, std::string shard,
                      std::uint64_t epoch, const std::vector<std::string>& nodes, Events events)
-    : env_(env),
-      store_(store),
+    : store_(store),
       shard_(std::move(shard)),
       epoch_(epoch),
       events_(std::move(events)),

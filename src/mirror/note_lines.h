@@ -44,7 +44,6 @@ class NoteLines {
   void on_answer(Line& line, const env::Message& message);
   void send(Line& line, std::optional<Lsn> reached);
 
-  env::Env env_;
   const store::Store& store_;
   std::string shard_;
   std::uint64_t epoch_;
