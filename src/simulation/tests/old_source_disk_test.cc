@@ -89,6 +89,8 @@ TEST(OldSourceDisk, AnotherNodeKnowsOfAPromotionThatEtcdHasForgotten) {
   const auto old_etcd = group.etcd().snapshot();
   ASSERT_OK(group.promote("west"));
   group.run_for(2s);
+  group.machine(victim).kill();
+  group.run_for(5s);  // The other now leads, so it will not report to the victim.
   group.cut_link();
   group.etcd().faults().unreachable_from.insert(first_leads ? "east-1" : "east-0");
   group.etcd().roll_back(old_etcd);
