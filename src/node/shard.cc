@@ -209,7 +209,9 @@ std::optional<site::proto::Offer> Shard::offer() const {
 
 std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
   if (role() == wire::Role::kSource && !is_owner()) return std::nullopt;
-  if (role() == wire::Role::kDeposed && !remains_) return std::nullopt;
+  // A copy that slept through the deposed epoch has only an earlier one's writes.
+  const bool has_last_writes = remains_ && disk_.state().served_epoch() + 1 == epoch();
+  if (role() == wire::Role::kDeposed && !has_last_writes) return std::nullopt;
   ShardStatus status;
   status.set_name(shard_.name);
   if (role() == wire::Role::kDeposed) {
