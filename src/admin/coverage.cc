@@ -50,7 +50,16 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
   std::set<std::string> unprotected;
   std::set<std::string> withheld;
   std::set<std::string> pending;
+  std::map<std::string, std::uint64_t> whole_since_cut;
   for (const proto::ShardStatus* shard : shards) {
+    // It speaks of an older image, which no promotion takes for current.
+    if (shard->phase() == proto::ShardStatus::RECEIVING && !shard->is_in_step() &&
+        !shard->is_stand_in())
+      continue;
+    for (const auto& [volume, cut] : shard->whole_since_cut()) {
+      if (cut == UINT64_MAX) continue;  // The lists speak of it.
+      whole_since_cut[volume] = std::max(whole_since_cut[volume], cut);
+    }
     if (shard->is_outsider()) outside.insert(shard->name());
     unprotected.insert(shard->incomplete_volumes().begin(), shard->incomplete_volumes().end());
     withheld.insert(shard->withheld_volumes().begin(), shard->withheld_volumes().end());
@@ -65,13 +74,8 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
   Coverage coverage{.outside_shards = {outside.begin(), outside.end()},
                     .unknown_members = {unknown.begin(), unknown.end()},
                     .withheld_volumes = {withheld.begin(), withheld.end()},
-                    .pending_volumes = {pending.begin(), pending.end()}};
-  for (const proto::ShardStatus* shard : shards) {
-    for (const auto& [volume, cut] : shard->whole_since_cut()) {
-      if (cut == UINT64_MAX) continue;  // The lists above speak of it.
-      coverage.whole_since_cut[volume] = std::max(coverage.whole_since_cut[volume], cut);
-    }
-  }
+                    .pending_volumes = {pending.begin(), pending.end()},
+                    .whole_since_cut = std::move(whole_since_cut)};
   unprotected.merge(volumes_of(config, coverage.outside_shards));
   coverage.unprotected_volumes = whole_databases(config, unprotected);
   return coverage;

@@ -13,6 +13,8 @@ namespace tidemark::admin {
 
 // Ends the name of the read-only export of a withheld volume.
 inline constexpr std::string_view kStaleSuffix = "@stale";
+// Begins the reason why a standby refuses a stream that has a volume which its config lacks.
+inline constexpr std::string_view kConfigsDiffer = "the sites' configs differ";
 
 struct Coverage {
   std::vector<std::string> outside_shards;     // Detached, or new and not yet joined.

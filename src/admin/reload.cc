@@ -15,9 +15,11 @@ constexpr Nanos kPollInterval = 20ms;
 // After a node has restarted: its peers and any watchers call it again before the next one goes.
 constexpr Nanos kRest = 500ms;
 
-bool is_led(const Answers& answers) {
-  return std::ranges::all_of(answers.nodes,
-                             [](const auto& entry) { return entry.second.problem().empty(); });
+// An interrupted run may have left a node in mid-reload.
+bool is_settled(const Answers& answers) {
+  return std::ranges::all_of(answers.nodes, [](const auto& entry) {
+    return entry.second.problem().empty() && !entry.second.is_reloading();
+  });
 }
 
 class Reload {
@@ -67,7 +69,7 @@ class Reload {
   }
 
   Status inspect(const std::string& site) {
-    TRY(await(site, "have a leader and its etcd", is_led));
+    TRY(await(site, "have a leader and its etcd, and end its reloads", is_settled));
     const auto answers = desk_.order(site, rehearsal());
     if (!answers) return fail("nothing was changed: {}", answers.error().message);
     if (answers->nodes.empty()) {
@@ -108,12 +110,14 @@ class Reload {
     return {};
   }
 
-  // An older cut may need what is about to be removed.
+  // An older cut may need what is about to be removed. A standby node that has restarted on the
+  // new file has removed it already, and commits nothing until the source does too.
   Status await_commit() {
     const Nanos closed_at = desk_.now();
     return await(source_, "commit the last writes to what is removed", [&](const Answers& answers) {
-      const auto lag = summarize(config_, source_, answers).lag;
-      return !config_.replicate ||
+      const SiteStatus status = summarize(config_, source_, answers);
+      const auto& lag = status.lag;
+      return !config_.replicate || causes_of(status).contains(kConfigsDiffer) ||
              (lag && *lag < desk_.now() - closed_at - (answers.answered_at - answers.asked_at));
     });
   }
@@ -138,7 +142,7 @@ class Reload {
       auto is_starting = [](const proto::ShardStatus& shard) {
         return shard.phase() == proto::ShardStatus::STARTING;
       };
-      return std::ranges::none_of(answer->second.shards(), is_starting) && is_led(answers) &&
+      return std::ranges::none_of(answer->second.shards(), is_starting) && is_settled(answers) &&
              status.is_promotable >= before.is_promotable && status.is_serving >= before.is_serving;
     }));
     if (accepted->nodes.contains(node) && accepted->nodes.at(node).is_reloading())

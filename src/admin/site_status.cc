@@ -309,7 +309,7 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
     status.committed_cut = std::max(status.committed_cut, shard->committed_cut());
   }
 
-  status.is_promotable = is_target && status.shards_without_image.empty();
+  status.is_promotable = is_target && members > 0 && status.shards_without_image.empty();
   if (status.shards_without_image.empty()) status.lag = lag_of(shards, answers);
   if (status.role == wire::Role::kDeposed) {
     note_fencing(config, answers, status);

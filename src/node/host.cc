@@ -9,6 +9,17 @@
 namespace tidemark::node {
 namespace {
 
+// Clients wait meanwhile, and a clean stop may wait seconds for the standby. A kill is as safe.
+constexpr Nanos kLongestStop = 250ms;
+
+// Empty for the export of a drill, or of a withheld volume.
+std::string shard_with(const config::Config& config, const std::string& volume) {
+  for (const auto& [name, shard] : config.shards) {
+    if (std::ranges::count(shard.volumes, volume, &config::Volume::name) > 0) return name;
+  }
+  return "";
+}
+
 bool holds(const config::Config& config, const std::string& shard, const config::Node& node) {
   return config.shards.contains(shard) &&
          std::ranges::count(config.copies_of(config.shards.at(shard), node.site), node.name) > 0;
@@ -34,7 +45,8 @@ Host::Host(env::Env env, config::Config& config, std::string settings, std::stri
       settings_(std::move(settings)),
       name_(std::move(name)),
       read_file_(std::move(read_file)),
-      switchboard_(env.loop) {
+      switchboard_(env.loop),
+      restart_timer_(env.loop.timer([this] { start_next_node(); })) {
   start_node();
 }
 
@@ -51,7 +63,7 @@ Result<std::shared_ptr<nbd::Export>> Host::open(const std::string& name) {
     if (node_->record().epoch().number() == epoch) return node_->open(name);
     return std::unexpected(Error{"a promotion has ended this connection's epoch", EPERM});
   };
-  return switchboard_.plug(name, std::move(*opened), reopen);
+  return switchboard_.plug(name, shard_with(config_, name), std::move(*opened), reopen);
 }
 
 void Host::reload() {
@@ -171,6 +183,8 @@ Status Host::make_room(const config::Config& next, bool is_dry_run) const {
       if (old != known.end() && old->size == volume.size) continue;
       const std::string path = volume.paths.contains(name_) ? volume.paths.at(name_)
                                                             : folder + "/volumes/" + volume.name;
+      // A mistyped path or an absent device must not become an empty volume.
+      if (volume.paths.contains(name_)) TRY(env_.disk.open(path, env::OpenMode::kExisting));
       TRY(make_room_in(env_.disk, path, volume.size, is_dry_run));
     }
   }
@@ -179,20 +193,23 @@ Status Host::make_room(const config::Config& next, bool is_dry_run) const {
 
 void Host::replace_node(File file) {
   env_.log.info("reloading the config");
-  auto start = lifetime_.guard([this, file = std::move(file)]() mutable {
-    if (is_ending_) return std::exchange(on_stopped_, {})();
-    before_change_();
-    node_.reset();
-    config_ = std::move(file.config);
-    settings_ = std::move(file.settings);
-    start_node();
-    switchboard_.release();
-    after_change_();
+  next_file_ = std::move(file);
+  switchboard_.hold([this] {
+    restart_timer_->set(kLongestStop);
+    node_->shut_down(stopping_.guard([this] { restart_timer_->set(0ns); }));
   });
-  switchboard_.hold([this, start = std::move(start)]() mutable {
-    node_->shut_down(
-        [this, start = std::move(start)]() mutable { env_.loop.post(std::move(start)); });
-  });
+}
+
+void Host::start_next_node() {
+  stopping_.renew();
+  if (is_ending_) return std::exchange(on_stopped_, {})();
+  before_change_();
+  node_.reset();
+  config_ = std::move(next_file_->config);
+  settings_ = std::move(next_file_->settings);
+  start_node();
+  switchboard_.release();
+  after_change_();
 }
 
 void Host::around_change(Callback<> before, Callback<> after) {

@@ -36,6 +36,7 @@ class Host : public nbd::Catalog {
   Status make_room(const config::Config& next, bool is_dry_run) const;
   bool needs_new_node(const File& file) const;
   void replace_node(File file);
+  void start_next_node();
 
   env::Env env_;
   config::Config& config_;
@@ -46,8 +47,11 @@ class Host : public nbd::Catalog {
   Switchboard switchboard_;
   Callback<> before_change_ = [] {};
   Callback<> after_change_ = [] {};
+  std::optional<File> next_file_;  // While the node is being replaced.
+  std::unique_ptr<env::Timer> restart_timer_;
   bool is_ending_ = false;
   Callback<> on_stopped_;  // If it was told to stop during a reload.
+  Lifetime stopping_;
   Lifetime lifetime_;
 };
 

@@ -139,7 +139,7 @@ std::optional<ship::proto::HeldCut> Replica::describe(const wire::SiteRecord& kn
   if (const auto& image = inbox_->commitment().image) {
     status.set_image_cut(image->cut().name().number());
   }
-  return held;
+  return held ? held : inbox_->commitment().image;
 }
 
 }  // namespace tidemark::node

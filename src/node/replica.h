@@ -36,7 +36,7 @@ class Replica {
 
   std::optional<site::proto::Offer> offer() const;
   // Judged by `known` if that is later than the copy's own record.
-  // Gives the cut that it was judged by, if it holds that.
+  // Gives the cut that it was judged by, if it holds that, or else its older image.
   std::optional<ship::proto::HeldCut> describe(const wire::SiteRecord& known,
                                                admin::proto::ShardStatus& status) const;
 

@@ -56,7 +56,15 @@ Status Shard::revive(const restore::proto::Finish& order) {
   state.set_format(disk_.state().format());
   *state.mutable_layout() = layout();
   for (ship::proto::Volume& volume : *state.mutable_layout()->mutable_volumes()) {
-    volume.set_is_withheld(std::ranges::count(order.withheld(), volume.name()) > 0);
+    // It grows again as it starts.
+    const auto size = order.sizes().find(volume.name());
+    if (size != order.sizes().end() && size->second < ship::size_of(volume)) {
+      volume.mutable_sizes(0)->set_bytes(size->second);
+    }
+    if (std::ranges::count(order.withheld(), volume.name()) == 0) continue;
+    volume.set_is_withheld(true);
+    // The standby's two copies may differ where a first copy had not come.
+    volume.clear_whole_from();
   }
   *state.mutable_record() = record_;
   state.set_served_epoch(epoch());

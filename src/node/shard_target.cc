@@ -22,6 +22,7 @@ Status Shard::become_target() {
   if (state.record().epoch().number() != epoch() || state.record().deposed()) {
     *state.mutable_record() = record_;
     state.clear_image();
+    *state.mutable_layout() = layout();  // A later config must not pass for what the stream held.
     change_role();
     return {};
   }

@@ -1,7 +1,9 @@
 // How a shard's volumes are added, grown, removed and withheld; see ship/layout.h.
 #include <algorithm>
 #include <cerrno>
+#include <cstdlib>
 
+#include "admin/coverage.h"
 #include "base/rules.h"
 #include "history/protocol.h"
 #include "node/exports.h"
@@ -56,6 +58,15 @@ Volume& entry_of(Layout& layout, const std::string& name) {
   }
   layout.add_volumes()->set_name(name);
   return *layout.mutable_volumes()->rbegin();
+}
+
+std::uint64_t cut_of_drill_export(const std::string& name) {
+  return std::strtoull(&name[name.find('-') + 1], nullptr, 10);
+}
+
+bool joined_after(const proto::ShardState& state, const std::string& volume, std::uint64_t cut) {
+  const auto since = state.whole_since_cut().find(volume);
+  return since != state.whole_since_cut().end() && cut < since->second;
 }
 
 }  // namespace
@@ -114,13 +125,13 @@ Status Shard::take_layout(const Layout& theirs) {
     const config::Volume* configured = configured_as(shard_, volume.name());
     if (configured != nullptr && configured->size >= ship::size_of(volume)) continue;
     return fail(
-        "the sites' configs differ, as that of {} lacks volume {} at its present size: "
+        "{}, as that of {} lacks volume {} at its present size: "
         "give both the same file, and run `tidemark reload`",
-        node_.name, volume.name());
+        admin::kConfigsDiffer, node_.name, volume.name());
   }
   const bool is_as_assumed = ship::same(theirs, layout());
   *disk_.state().mutable_layout() = theirs;
-  if (is_as_assumed) return {};  // If it was not stored yet, it is with the first image.
+  if (is_as_assumed) return {};
   leave_role({});
   change_role();
   return std::unexpected(Error{"the standby is storing the list of volumes", EAGAIN});
@@ -147,8 +158,9 @@ Result<std::shared_ptr<nbd::Export>> Shard::open_drill(const std::string& name) 
   const proto::ShardState& state = disk_.state();
   const Layout then = ship::layout_at(layout(), Lsn{state.image().source_position().lsn()});
   const Volume* volume = ship::find_volume(then, history::volume_of_export(name));
-  if (volume == nullptr || volume->is_withheld() || !volume->has_whole_from()) {
-    return std::unexpected(Error{"the standby's image lacks this volume", EPERM});
+  if (volume == nullptr || volume->is_withheld() || !volume->has_whole_from() ||
+      joined_after(state, volume->name(), cut_of_drill_export(name))) {
+    return std::unexpected(Error{"the drill's cut lacks this volume", EPERM});
   }
   return cut_to(std::move(*opened), ship::size_of(*volume));
 }
@@ -261,7 +273,11 @@ void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) 
       status.add_pending_volumes(configured.name);
     }
     if (volume == nullptr) continue;
-    if (!volume->has_whole_from()) status.add_incomplete_volumes(configured.name);
+    if (!volume->has_whole_from()) {
+      status.add_incomplete_volumes(configured.name);
+    } else if (!volume->is_withheld() && ship::size_of(*volume) < configured.size) {
+      (*status.mutable_pending_sizes())[configured.name] = ship::size_of(*volume);
+    }
     if (volume->is_withheld()) status.add_withheld_volumes(configured.name);
   }
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <deque>
 
 namespace tidemark::node {
 namespace {
@@ -11,8 +10,10 @@ constexpr Nanos kPollInterval = 1ms;
 
 class Switchboard::Line : public nbd::Export, public std::enable_shared_from_this<Line> {
  public:
-  Line(std::string name, std::shared_ptr<nbd::Export> inner, Reopen reopen)
+  Line(std::string name, std::shared_ptr<nbd::Export> inner, Reopen reopen,
+       std::shared_ptr<Queue> queue)
       : name_(std::move(name)),
+        queue_(std::move(queue)),
         reopen_(std::move(reopen)),
         size_(inner->size()),
         is_read_only_(inner->read_only()),
@@ -25,7 +26,7 @@ class Switchboard::Line : public nbd::Export, public std::enable_shared_from_thi
          [=](Export& to, auto answer) { to.read(offset, length, std::move(answer)); });
   }
   void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
-    if (inner_) return inner_->write(offset, data, fua, counted(std::move(done)));
+    if (is_open()) return inner_->write(offset, data, fua, counted(std::move(done)));
     pass(std::move(done), [offset, fua, copy = Bytes(data)](Export& to, auto answer) {
       to.write(offset, copy, fua, std::move(answer));
     });
@@ -51,17 +52,11 @@ class Switchboard::Line : public nbd::Export, public std::enable_shared_from_thi
     auto opened = reopen_();
     if (!opened && opened.error().code == EAGAIN) return;
     if (!opened) failure_ = opened.error();
-    // An answer may bring a new request, which must queue behind the others.
-    while (!waiting_.empty()) {
-      auto next = std::move(waiting_.front());
-      waiting_.pop_front();
-      next(opened ? opened->get() : nullptr);
-    }
     if (opened) inner_ = std::move(*opened);
-    self_.reset();
   }
 
  private:
+  bool is_open() const { return inner_ && queue_->empty(); }
   template <typename T>
   Callback<Result<T>> counted(Callback<Result<T>> done) {
     ++unanswered_;
@@ -72,28 +67,30 @@ class Switchboard::Line : public nbd::Export, public std::enable_shared_from_thi
   }
   template <typename T, typename Send>
   void pass(Callback<Result<T>> done, Send send) {
-    if (inner_) return send(*inner_, counted(std::move(done)));
+    if (is_open()) return send(*inner_, counted(std::move(done)));
     if (failure_) return done(std::unexpected(*failure_));
-    self_ = shared_from_this();
-    waiting_.emplace_back(
-        [this, done = std::move(done), send = std::move(send)](Export* to) mutable {
-          if (to == nullptr) return done(std::unexpected(*failure_));
-          send(*to, counted(std::move(done)));
-        });
+    queue_->emplace_back(shared_from_this(),
+                         [this, done = std::move(done), send = std::move(send)]() mutable {
+                           if (failure_) return done(std::unexpected(*failure_));
+                           send(*inner_, counted(std::move(done)));
+                         });
   }
 
   std::string name_;
+  std::shared_ptr<Queue> queue_;
   Reopen reopen_;
   std::uint64_t size_;
   bool is_read_only_;
   std::shared_ptr<nbd::Export> inner_;  // Null while it is held, and after a failure.
   std::optional<Error> failure_;
   std::size_t unanswered_ = 0;
-  std::deque<Callback<Export*>> waiting_;  // The NBD server bounds them.
-  std::shared_ptr<Line> self_;             // While any wait.
 };
 
 Switchboard::Switchboard(env::Loop& loop) : timer_(loop.timer([this] { poll(); })) {}
+
+Switchboard::~Switchboard() {
+  for (auto& [shard, queue] : queues_) queue->clear();
+}
 
 std::vector<std::shared_ptr<Switchboard::Line>> Switchboard::lines() {
   std::vector<std::shared_ptr<Line>> live;
@@ -103,10 +100,12 @@ std::vector<std::shared_ptr<Switchboard::Line>> Switchboard::lines() {
   return live;
 }
 
-std::shared_ptr<nbd::Export> Switchboard::plug(std::string name, std::shared_ptr<nbd::Export> inner,
-                                               Reopen reopen) {
+std::shared_ptr<nbd::Export> Switchboard::plug(std::string name, const std::string& shard,
+                                               std::shared_ptr<nbd::Export> inner, Reopen reopen) {
   std::erase_if(lines_, [](const auto& weak) { return weak.expired(); });
-  auto line = std::make_shared<Line>(std::move(name), std::move(inner), std::move(reopen));
+  std::shared_ptr<Queue>& queue = queues_[shard];
+  if (!queue) queue = std::make_shared<Queue>();
+  auto line = std::make_shared<Line>(std::move(name), std::move(inner), std::move(reopen), queue);
   lines_.push_back(line);
   return line;
 }
@@ -138,6 +137,14 @@ void Switchboard::poll() {
   }
   for (const auto& line : all) {
     if (line->is_waiting()) line->resume();
+  }
+  for (auto& [shard, queue] : queues_) {
+    // An answer may bring a new request, which queues behind the others.
+    while (!queue->empty() && !queue->front().first->is_waiting()) {
+      auto [line, send] = std::move(queue->front());
+      queue->pop_front();
+      send();
+    }
   }
   if (std::ranges::any_of(all, &Line::is_waiting)) timer_->set(kPollInterval);
 }

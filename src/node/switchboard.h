@@ -1,8 +1,11 @@
 // Keeps clients' exports open while the catalog behind them is replaced. Loop thread only.
 //
-// Invariant: between hold() and the new catalog's serving, requests wait and keep their order.
+// Invariant: between hold() and the new catalog's serving, requests wait. Those of one shard keep
+// their order, as they do in its journal.
 #pragma once
 
+#include <deque>
+#include <map>
 #include <memory>
 
 #include "env/env.h"
@@ -15,10 +18,11 @@ class Switchboard {
   using Reopen = std::function<Result<std::shared_ptr<nbd::Export>>()>;
 
   explicit Switchboard(env::Loop& loop);
+  ~Switchboard();
 
   // Not between hold() and release().
-  std::shared_ptr<nbd::Export> plug(std::string name, std::shared_ptr<nbd::Export> inner,
-                                    Reopen reopen);
+  std::shared_ptr<nbd::Export> plug(std::string name, const std::string& shard,
+                                    std::shared_ptr<nbd::Export> inner, Reopen reopen);
   bool is_in_use(const std::string& name) const;
 
   // Passes no more requests on, and calls back from the loop once the others are answered.
@@ -29,11 +33,14 @@ class Switchboard {
 
  private:
   class Line;
+  // Requests that wait, each with its line. The NBD server bounds them.
+  using Queue = std::deque<std::pair<std::shared_ptr<Line>, Callback<>>>;
 
   void poll();
   std::vector<std::shared_ptr<Line>> lines();
 
   std::vector<std::weak_ptr<Line>> lines_;
+  std::map<std::string, std::shared_ptr<Queue>> queues_;  // By shard.
   bool is_held_ = false;
   Callback<> on_quiet_;
   std::unique_ptr<env::Timer> timer_;

@@ -58,6 +58,8 @@ void Inquiry::note_volumes(const std::string& shard, const std::string& node, Co
          {&held.pending_volumes(), &held.incomplete_volumes(), &held.withheld_volumes()}) {
       copy.unsound.insert(names->begin(), names->end());
     }
+    copy.smaller.insert(held.pending_sizes().begin(), held.pending_sizes().end());
+    for (const auto& [volume, size] : copy.smaller) copy.unsound.erase(volume);
   }
 }
 

@@ -11,7 +11,8 @@ namespace {
 using mirror::Custody;
 
 // A copy that is not in step will do only if no other can be better.
-Result<ShardPlan> plan_pull(const std::string& shard, const ShardFacts& facts) {
+Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& facts) {
+  const std::string& shard = configured.name;
   ShardPlan plan{.shard = shard, .node = facts.node, .epoch = facts.standing.epoch()};
   plan.key = facts.key;
   const history::proto::State* best = nullptr;
@@ -28,6 +29,10 @@ Result<ShardPlan> plan_pull(const std::string& shard, const ShardFacts& facts) {
     best = &*state;
     plan.copy = node;
     plan.unsound = copy.unsound;
+    plan.volumes = configured.volumes;
+    for (config::Volume& volume : plan.volumes) {
+      if (copy.smaller.contains(volume.name)) volume.size = copy.smaller.at(volume.name);
+    }
   }
   if (best == nullptr || !best->is_in_step()) TRY(have_all_answered);
   if (best == nullptr) return fail("the other site holds no standby's image of {}", shard);
@@ -78,7 +83,6 @@ Result<bool> has_matching_images(const config::Config& config, const Pulls& pull
 
 Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost, Plan& plan) {
   lost.is_lost = true;
-  lost.volumes = config.shards.at(lost.shard).volumes;
   lost.withheld = lost.unsound;
   judge_loss(lost);
   for (const config::Volume& volume : lost.volumes) {
@@ -94,12 +98,13 @@ Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost
 }  // namespace
 
 bool Plan::loses_writes() const {
-  return std::ranges::any_of(shards, [](const auto& one) { return !one.loses_because.empty(); });
+  return std::ranges::any_of(
+      shards, [](const auto& one) { return !one.loses_because.empty() || !one.withheld.empty(); });
 }
 
 Result<Plan> make_plan(const config::Config& config, const Facts& facts) {
   Pulls pulls;
-  for (const auto& [name, shard] : facts) pulls[name] = plan_pull(name, shard);
+  for (const auto& [name, shard] : facts) pulls[name] = plan_pull(config.shards.at(name), shard);
   Plan plan;
   for (const auto& [name, shard] : facts) {
     if (shard.standing.phase() != Standing::LOST) continue;
@@ -109,7 +114,8 @@ Result<Plan> make_plan(const config::Config& config, const Facts& facts) {
   if (!rule_holds("restore-whole-databases")) return plan;
 
   for (const auto& [name, shard] : facts) {
-    std::vector<config::Volume> volumes = config.shards.at(name).volumes;
+    if (!pulls.at(name)) continue;  // Then it has no part of those databases.
+    std::vector<config::Volume> volumes = pulls.at(name)->volumes;
     std::erase_if(volumes, [&](const auto& one) { return !plan.databases.contains(one.database); });
     if (volumes.empty() || shard.standing.phase() == Standing::LOST) continue;
     if (shard.standing.phase() != Standing::SERVING) {

@@ -15,6 +15,7 @@ namespace tidemark::restore {
 struct CopyFacts {
   Result<history::proto::State> state;
   std::set<std::string> unsound;  // Volumes that its image lacks, wholly or in part, or withholds.
+  std::map<std::string, std::uint64_t> smaller;  // Sizes in its image that the config has outgrown.
 };
 
 struct ShardFacts {
@@ -33,7 +34,7 @@ struct ShardPlan {
   history::proto::Point point;
   bool is_in_step = false;  // Or else the shard is detached, and its image is of an older cut.
   std::set<std::string> unsound;
-  std::vector<config::Volume> volumes;
+  std::vector<config::Volume> volumes;  // With their sizes in that image.
   bool is_lost = false;  // Or else it serves, and holds part of a database that goes back.
 
   // Of a lost shard.
@@ -49,7 +50,7 @@ struct Plan {
   std::vector<ShardPlan> shards;    // Empty if no disk is lost.
   std::set<std::string> databases;  // That go back, each to one cut.
 
-  bool loses_writes() const;
+  bool loses_writes() const;  // Or gives up a volume that the standby lacks.
 };
 
 Result<Plan> make_plan(const config::Config& config, const Facts& facts);

@@ -4,6 +4,7 @@
 
 #include "history/protocol.h"
 #include "restore/comparison.h"
+#include "restore/join.h"
 #include "wire/record.h"
 
 namespace tidemark::restore {
@@ -123,7 +124,19 @@ Status Service::finish(Asker asker, const proto::Finish& order) {
     if (!flushed || !is_lost_) return on_finished(flushed);
     events_.revive(order, session_.guard(on_finished));
   };
-  std::exchange(exports_, {}).begin()->second->flush(session_.guard(on_flushed));
+  const auto volumes = std::exchange(exports_, {});
+  const auto one_done =
+      join(volumes.size(),
+           session_.guard([this, any = volumes.begin()->second, on_flushed](const Status& zeroed) {
+             zeroed ? any->flush(session_.guard(on_flushed)) : on_flushed(zeroed);
+           }));
+  std::map<VolumeId, std::uint64_t> sizes;
+  for (const auto& [name, size] : order.sizes()) sizes[volume_id(name)] = size;
+  for (const auto& [id, volume] : volumes) {
+    const std::uint64_t size = sizes.contains(id) ? sizes.at(id) : volume->size();
+    size < volume->size() ? volume->zero(size, volume->size() - size, false, one_done)
+                          : one_done(Status{});
+  }
   return {};
 }
 

@@ -138,6 +138,7 @@ void SenderStatus::note(const proto::Ack& ack, const env::Clock& clock) {
   target_lacks_image = !ack.has_committed();
   if (target_lacks_image) return;
   committed_cut = ack.committed().cut().name().number();
+  committed_lsn = ack.committed().source_position().lsn();
   lag = age_of(clock, ack.committed().cut().at_source());
 }
 

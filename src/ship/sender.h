@@ -22,6 +22,7 @@ struct SenderStatus {
   std::optional<double> compared;
   std::string problem;
   std::uint64_t committed_cut = 0;
+  std::uint64_t committed_lsn = 0;
   std::optional<Nanos> lag;
   std::uint64_t backlog_bytes = 0;
   std::uint64_t oldest_waiting_cut = 0;

@@ -46,6 +46,10 @@ const wire::CutName* cut_with_newcomers(const wire::CutName& newest, Offers offe
 wire::SiteRecord next_record(wire::SiteRecord record, const Offers& all) {
   const std::uint64_t lowest = rule_holds("floor-voids-reports") ? wire::lowest_live_number(record)
                                                                  : record.committed().number() + 1;
+  // Nothing commits without members, so none could join with a committed cut.
+  if (record.members().shards().empty()) {
+    for (const auto& [shard, offer] : all) add_member(record, shard);
+  }
   const std::size_t members = record.members().shards_size();
   Offers offers;
   Offers others;
