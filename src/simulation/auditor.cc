@@ -1,5 +1,7 @@
 #include "simulation/auditor.h"
 
+#include <array>
+
 #include "history/protocol.h"
 
 namespace tidemark::simulation {
@@ -9,6 +11,7 @@ void Auditor::begin_drill(Nanos age) {
   lifetime_.renew();
   started_ = {};
   drill_epoch_ = cluster_.oracle().epoch().number();
+  drill_parts_ = &cluster_.hosts().parts();
   drill_ = std::make_unique<history::SiteDrill>(env, cluster_.config(), cluster_.target());
   drill_->start(age > 0ns ? std::optional(env.clock.wall() - age) : std::nullopt,
                 [this](const Result<history::DrillStatus>& started) {
@@ -18,27 +21,31 @@ void Auditor::begin_drill(Nanos age) {
 }
 
 void Auditor::read_drill() {
-  for (const auto& [shard, node] : started_.node_of) {
-    read(cluster_.config().shards.at(shard), node, started_.point.cut(), 0, {});
+  if (started_.node_of.empty()) return;
+  for (const auto& [name, part] : *drill_parts_) {
+    read(part, started_.node_of.at(part.shard), started_.point.cut(), 0, {});
   }
 }
 
-void Auditor::read(const config::Shard& shard, const std::string& node, const wire::CutName& cut,
+void Auditor::read(const Part& part, const std::string& node, const wire::CutName& cut,
                    std::size_t volume, Image so_far) {
   node::Node* host = cluster_.hosts().node(node);
   if (host == nullptr || cluster_.oracle().epoch().number() != drill_epoch_) return;
-  if (volume == shard.volumes.size()) return cluster_.oracle().check_view(cut, shard.name, so_far);
-  const auto view =
-      host->open(history::drill_export_name(cut.number(), shard.volumes[volume].name));
+  if (volume == part.volumes.size()) return cluster_.oracle().check_view(cut, part.name, so_far);
+  const auto view = host->open(history::drill_export_name(cut.number(), part.volumes[volume].name));
   if (!view) return;
   (*view)->read(
-      0, static_cast<std::uint32_t>(shard.volumes[volume].size),
-      lifetime_.guard([=, this, &shard, so_far = std::move(so_far)](const Result<Bytes>& data) {
-        if (data) read(shard, node, cut, volume + 1, so_far + *data);
+      0, static_cast<std::uint32_t>((*view)->size()),
+      lifetime_.guard([=, this, &part, so_far = std::move(so_far)](const Result<Bytes>& data) {
+        if (data) read(part, node, cut, volume + 1, so_far + *data);
       }));
 }
 
 void Auditor::check(const history::Finding& found) {
+  const bool is_removed = std::ranges::none_of(cluster_.hosts().parts(), [&](const auto& entry) {
+    return entry.second.is_among(std::array{found.volume});
+  });
+  if (is_removed || joining_.contains(found.volume)) return;
   for (const std::string& node : found.unreadable) {
     const bool has_reason =
         cluster_.hosts().is_damaged(node) ||
@@ -60,6 +67,12 @@ void Auditor::check(const history::Finding& found) {
 void Auditor::begin_verify() {
   for (const auto& [name, node] : cluster_.config().nodes) {
     failed_reads_[name] = cluster_.machine(name).disk().counters().failed_reads;
+  }
+  joining_.clear();
+  for (const auto& [name, part] : cluster_.hosts().parts()) {
+    if (cluster_.hosts().was_added(part) && !cluster_.oracle().is_committed(name)) {
+      joining_.insert(part.volumes.front().name);
+    }
   }
   auto on_finding = [this](const history::Finding& found) { check(found); };
   verification_ = std::make_unique<history::Verification>(

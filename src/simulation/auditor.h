@@ -18,16 +18,18 @@ class Auditor {
   void read_drill();  // If one has started.
 
  private:
-  void read(const config::Shard& shard, const std::string& node, const wire::CutName& cut,
-            std::size_t volume, Image so_far);
+  void read(const Part& part, const std::string& node, const wire::CutName& cut, std::size_t volume,
+            Image so_far);
   void check(const history::Finding& found);
 
   Cluster& cluster_;
   std::unique_ptr<history::SiteDrill> drill_;
   history::DrillStatus started_;
+  const Parts* drill_parts_ = nullptr;
   std::uint64_t drill_epoch_ = 0;
   std::unique_ptr<history::Verification> verification_;
   std::map<std::string, std::uint64_t> failed_reads_;  // By node, when it began.
+  std::set<std::string> joining_;  // Volumes whose first copy was then incomplete.
   Lifetime lifetime_;
 };
 

@@ -12,12 +12,8 @@ constexpr std::uint64_t kTornPieceBytes = 2 * kKiB;
 
 }  // namespace
 
-Client::Client(Hosts& hosts, Oracle& oracle, std::string site, const config::Shard& shard)
-    : hosts_(hosts),
-      oracle_(oracle),
-      site_(std::move(site)),
-      site_nodes_(hosts.config().nodes_of(site_)),
-      shard_(shard) {
+Client::Client(Hosts& hosts, Oracle& oracle, std::string site, Part part)
+    : hosts_(hosts), oracle_(oracle), site_(std::move(site)), part_(std::move(part)) {
   poll();
 }
 
@@ -39,25 +35,27 @@ void Client::poll() {
   const Nanos since =
       std::max(outstanding_.begin()->second, hosts_.troubled_at(site_) + kRecoveryTime);
   if (world.now() - since > kLongestWait) {
-    oracle_.report(fmt::format("a request to {} on {} has stalled since {:.6f} s", shard_.name,
+    oracle_.report(fmt::format("a request to {} on {} has stalled since {:.6f} s", part_.name,
                                node_, to_seconds(outstanding_.begin()->second)));
   }
 }
 
 std::optional<wire::Epoch> Client::epoch_served_by(const std::string& name) const {
-  node::Node* node = hosts_.node(name);
-  if (node == nullptr) return std::nullopt;
-  const auto volume = node->open(shard_.volumes.front().name);
-  if (!volume || (*volume)->read_only()) return std::nullopt;
-  return node->status({}).record().epoch();
+  node::Host* host = hosts_.host(name);
+  if (host == nullptr) return std::nullopt;
+  for (const config::Volume& volume : part_.volumes) {
+    const auto opened = host->open(volume.name);
+    if (!opened || (*opened)->read_only()) return std::nullopt;
+  }
+  return host->node().record().epoch();
 }
 
 void Client::check_nobody_else_serves() {
-  for (const std::string& name : site_nodes_) {
+  for (const std::string& name : hosts_.config().nodes_of(site_)) {
     const auto its = name == node_ ? std::nullopt : epoch_served_by(name);
     if (its && its->number() > epoch_) is_broken_ = true;
     if (its && its->number() == epoch_) {
-      oracle_.report(fmt::format("{} and {} both serve {}", node_, name, shard_.name));
+      oracle_.report(fmt::format("{} and {} both serve {}", node_, name, part_.name));
     }
   }
 }
@@ -71,21 +69,30 @@ void Client::connect() {
   is_broken_ = false;
   if (stays_away_) return;
   wire::Epoch epoch;
-  for (const std::string& name : site_nodes_) {
+  for (const std::string& name : hosts_.config().nodes_of(site_)) {
     const auto its = epoch_served_by(name);
     if (its && its->number() > epoch.number()) std::tie(node_, epoch) = std::pair(name, *its);
   }
-  if (node_.empty()) return;
+  if (node_.empty()) return look_for_stale_export();
   node_starts_ = hosts_.starts(node_);
   epoch_ = epoch.number();
   open_exports();
+  part_.volumes.back().size = exports_.back()->size();
   read_all(0, {}, epoch);
+}
+
+void Client::look_for_stale_export() {
+  const std::string stale = part_.volumes.front().name + std::string(admin::kStaleSuffix);
+  for (const std::string& name : hosts_.config().nodes_of(site_)) {
+    node::Node* node = hosts_.node(name);
+    if (node != nullptr && node->open(stale)) oracle_.note_withheld(node->record().epoch(), part_);
+  }
 }
 
 void Client::open_exports() {
   exports_.clear();
-  for (const config::Volume& volume : shard_.volumes) {
-    exports_.push_back(hosts_.node(node_)->open(volume.name).value());
+  for (const config::Volume& volume : part_.volumes) {
+    exports_.push_back(hosts_.host(node_)->open(volume.name).value());
   }
 }
 
@@ -105,16 +112,15 @@ void Client::on_error(const Error& error) {
   is_broken_ = true;
   if (oracle_.is_handover_expected() || oracle_.epoch().number() > epoch_) return;
   if (hosts_.may_fail(node_)) return;
-  oracle_.report(
-      fmt::format("a request to {} on {} failed: {}", shard_.name, node_, error.message));
+  oracle_.report(fmt::format("a request to {} on {} failed: {}", part_.name, node_, error.message));
 }
 
 void Client::read_all(std::size_t volume, Image so_far, wire::Epoch epoch) {
   if (volume == exports_.size()) {
-    history_ = &oracle_.reopen(epoch, shard_.name, node_, so_far);
+    history_ = &oracle_.reopen(epoch, part_, node_, so_far);
     return;
   }
-  const auto length = static_cast<std::uint32_t>(shard_.volumes[volume].size);
+  const auto length = static_cast<std::uint32_t>(part_.volumes[volume].size);
   exports_[volume]->read(0, length,
                          expect<Bytes>([this, volume, so_far = std::move(so_far),
                                         epoch = std::move(epoch)](const Result<Bytes>& data) {
@@ -123,7 +129,7 @@ void Client::read_all(std::size_t volume, Image so_far, wire::Epoch epoch) {
 }
 
 std::uint64_t Client::in_image(Place place) const {
-  return place_of(shard_, volume_id(shard_.volumes[place.volume].name))->offset + place.offset;
+  return place_of(part_, volume_id(part_.volumes[place.volume].name))->offset + place.offset;
 }
 
 Callback<Status> Client::on_changed(History::Prefix prefix, Callback<> done) {
@@ -170,7 +176,7 @@ void Client::read(Place place, Callback<> done) {
                              ? history_->read(in_image(place), *data, least, oracle_.now())
                              : fail("a read gave {} bytes for {}", data->size(), place.length);
     if (!right)
-      oracle_.report(fmt::format("{} on {}: {}", shard_.name, node_, right.error().message));
+      oracle_.report(fmt::format("{} on {}: {}", part_.name, node_, right.error().message));
     if (done) done();
   };
   exports_[place.volume]->read(place.offset, static_cast<std::uint32_t>(place.length),

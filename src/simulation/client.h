@@ -1,4 +1,4 @@
-// One site's client of one shard. It connects to whichever node serves the shard, reads all of it
+// One site's client of one part. It connects to whichever node serves the part, reads all of it
 // to learn what survived, and then records each request and answer in the oracle's history.
 //
 // A `done` runs if the request succeeds, from inside the node. A request that fails or stalls with
@@ -14,17 +14,18 @@
 namespace tidemark::simulation {
 
 struct Place {
-  std::size_t volume = 0;  // An index into the shard's volumes.
+  std::size_t volume = 0;  // An index into the part's volumes.
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
 };
 
 class Client {
  public:
-  Client(Hosts& hosts, Oracle& oracle, std::string site, const config::Shard& shard);
+  Client(Hosts& hosts, Oracle& oracle, std::string site, Part part);
   Client(const Client&) = delete;
 
-  const config::Shard& shard() const { return shard_; }
+  // With the sizes that it found when it last connected.
+  const Part& part() const { return part_; }
   bool is_ready() const;  // Requests are ignored unless it is.
   bool is_idle() const { return outstanding_.empty(); }
   std::uint64_t answers() const { return answers_; }
@@ -36,13 +37,16 @@ class Client {
   // Sends later requests on new connections, whatever is outstanding on the old ones.
   void open_exports();
   void stay_away() { is_broken_ = stays_away_ = true; }
-  void reconnect() { is_broken_ = true; }  // And so reads and checks the whole shard.
+  bool is_away() const { return stays_away_ && node_.empty(); }
+  void come_back() { stays_away_ = false; }
+  void reconnect() { is_broken_ = true; }  // And so reads and checks the whole part.
 
  private:
   void poll();
   std::optional<wire::Epoch> epoch_served_by(const std::string& name) const;
   void check_nobody_else_serves();
   void connect();
+  void look_for_stale_export();
   void read_all(std::size_t volume, Image so_far, wire::Epoch epoch);
   bool is_connected() const;
   std::uint64_t in_image(Place place) const;
@@ -55,13 +59,12 @@ class Client {
   Hosts& hosts_;
   Oracle& oracle_;
   std::string site_;
-  std::vector<std::string> site_nodes_;
-  const config::Shard& shard_;
+  Part part_;
   std::string node_;
   std::uint64_t node_starts_ = 0;
   std::uint64_t epoch_ = 0;
   std::vector<std::shared_ptr<nbd::Export>> exports_;
-  History* history_ = nullptr;  // Once the shard has been read.
+  History* history_ = nullptr;  // Once the part has been read.
   bool is_broken_ = false;
   bool stays_away_ = false;
   std::map<std::uint64_t, Nanos> outstanding_;  // When each was sent.

@@ -9,17 +9,6 @@ namespace {
 
 constexpr Nanos kPollInterval = 2ms;
 
-void write_volumes(sim::Disk& disk, const std::string& folder, const config::Shard& shard,
-                   ByteView image) {
-  CHECK(disk.make_folders(folder));
-  for (const config::Volume& volume : shard.volumes) {
-    const auto file = disk.open(folder + "/" + volume.name, env::OpenMode::kCreate);
-    CHECK(file && (*file)->write(0, image.substr(0, volume.size)) && (*file)->sync());
-    image.remove_prefix(volume.size);
-  }
-  CHECK(disk.sync_folder(folder));
-}
-
 }  // namespace
 
 Cluster::Cluster(std::uint64_t seed, const Shape& shape) : Cluster(seed, config_of(shape)) {
@@ -30,18 +19,34 @@ Cluster::Cluster(std::uint64_t seed, config::Config config)
     : world_(seed), hosts_(world_, std::move(config)), oracle_(hosts_), traffic_(hosts_, oracle_) {
   for (const auto& [name, site] : hosts_.config().sites)
     consoles_.try_emplace(name, hosts_, oracle_, name);
-  for (const auto& [name, shard] : hosts_.config().shards) oracle_.begin(name, zeroed_image(shard));
+  for (const auto& [name, part] : hosts_.parts()) oracle_.begin(name, zeroed_image(part));
 }
 
 void Cluster::prefill() {
-  for (const auto& [name, shard] : config().shards) {
-    for (const auto& [site, home] : shard.home) {
-      Image image = fresh_bytes(world_.random(), zeroed_image(shard).size());
-      write_volumes(machine(home).disk(), folder_of(config().nodes.at(home), shard) + "/volumes",
-                    shard, image);
+  for (const auto& [name, part] : hosts_.parts()) {
+    for (const auto& [site, home] : config().shards.at(part.shard).home) {
+      Image image = fresh_bytes(world_.random(), zeroed_image(part).size());
+      prefill(home, part, image);
       if (site == config().first_source) oracle_.begin(name, std::move(image));
     }
   }
+}
+
+void Cluster::prefill(const std::string& node, const Part& part, ByteView image) {
+  sim::Disk& disk = machine(node).disk();
+  const std::string folder = folder_of(part.shard) + "/volumes";
+  CHECK(disk.make_folders(folder));
+  for (const config::Volume& volume : part.volumes) {
+    const auto file = disk.open(folder + "/" + volume.name, env::OpenMode::kCreate);
+    CHECK(file && (*file)->write(0, image.substr(0, volume.size)) && (*file)->sync());
+    image.remove_prefix(volume.size);
+  }
+  CHECK(disk.sync_folder(folder));
+}
+
+void Cluster::edit(config::Config file) {
+  hosts_.edit(std::move(file));
+  traffic_.add_clients();
 }
 
 Status Cluster::start(Load load) {
@@ -95,7 +100,8 @@ Status Cluster::catch_up(Nanos limit) {
   Status equal = fail("they do not both say streaming");
   auto is_streaming = [&, since = world_.now()](const std::string& site) {
     return console(site).asked_at() > since &&
-           console(site).status().state == admin::State::kStreaming;
+           console(site).status().state == admin::State::kStreaming &&
+           console(site).status().coverage.unprotected_volumes.empty();
   };
   std::uint64_t compared_cut = 0;
   const Status awaited = await(
@@ -138,10 +144,10 @@ Status Cluster::switch_over(const std::string& site) {
 }
 
 Status Cluster::read_back(const std::string& site) {
-  for (const auto& [name, shard] : config().shards) traffic_.client(site, name).reconnect();
-  return await("every shard to serve at " + site, [&] {
-    return std::ranges::all_of(config().shards, [&](const auto& shard) {
-      return traffic_.client(site, shard.first).is_ready();
+  for (const auto& [name, part] : hosts_.parts()) traffic_.client(site, name).reconnect();
+  return await("every volume to serve at " + site, [&] {
+    return std::ranges::all_of(hosts_.parts(), [&](const auto& part) {
+      return traffic_.client(site, part.first).is_ready();
     });
   });
 }

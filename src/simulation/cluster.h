@@ -34,6 +34,11 @@ class Cluster {
   std::string source() const { return oracle_.epoch().source_site(); }
   std::string target() const { return config().other_site(source()); }
 
+  // Puts this file on every machine, and gives its new volumes clients.
+  void edit(config::Config file);
+  // Makes a part's files on a node, before the node does.
+  void prefill(const std::string& node, const Part& part, ByteView image);
+
   // Starts every node and the load, and waits until the standby is promotable.
   Status start(Load load = {});
   void run_for(Nanos duration);
@@ -48,7 +53,7 @@ class Cluster {
   Status rejoin(const std::string& site);
   Status switch_over(const std::string& site);
   Status await_command(const std::string& site);  // Gives the outcome of its console's command.
-  // Waits until every shard serves at the site, and has been read and checked afresh.
+  // Waits until every part serves at the site, and has been read and checked afresh.
   Status read_back(const std::string& site);
 
  private:

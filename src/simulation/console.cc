@@ -11,15 +11,17 @@ constexpr Nanos kPatience = 300ms;
 Console::Console(Hosts& hosts, Oracle& oracle, const std::string& site)
     : hosts_(hosts),
       oracle_(oracle),
-      machine_(hosts.world().add_operator(site + "-operator", site)),
-      survey_(machine_.env(), hosts.config().nodes_of(site),
-              wire::first_record(hosts.config().first_source)) {
+      machine_(hosts.world().add_operator(site + "-operator", site)) {
   hosts.world().after(0ns, [this] { ask(); });
 }
 
 void Console::ask() {
   sim::World& world = hosts_.world();
-  survey_.ask({}, kPatience, [this, &world, asked_at = world.now()](admin::Answers answers) {
+  if (auto nodes = hosts_.config().nodes_of(machine_.site()); nodes != surveyed_) {
+    surveyed_ = std::move(nodes);
+    survey_.emplace(env(), surveyed_, wire::first_record(hosts_.config().first_source));
+  }
+  survey_->ask({}, kPatience, [this, &world, asked_at = world.now()](admin::Answers answers) {
     answers_ = std::move(answers);
     asked_at_ = asked_at;
     status_ = admin::summarize(hosts_.config(), machine_.site(), answers_);

@@ -36,7 +36,8 @@ class Console {
   Hosts& hosts_;
   Oracle& oracle_;
   sim::Machine& machine_;
-  admin::Survey survey_;
+  std::vector<std::string> surveyed_;  // The config may gain or lose nodes.
+  std::optional<admin::Survey> survey_;
   admin::SiteStatus status_;
   admin::Answers answers_;
   Nanos asked_at_{};

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "node/state.pb.h"
+#include "ship/layout.h"
 #include "store/lineage.h"
 #include "store/record_format.h"
 #include "store/staging_index.h"
@@ -31,25 +32,32 @@ std::optional<store::pb::Superblock> read_superblock(const sim::SparseFile* file
   return wire::unpack<store::pb::Superblock>(synced_bytes(*file, kSlotHeaderBytes, length));
 }
 
-bool note_names(const Bytes& note, const wire::CutName& cut) {
-  const auto progress = wire::unpack<ship::proto::Progress>(note);
-  return progress && wire::cut_of(progress->cut().name()) == wire::cut_of(cut);
+// Cuts the image of the config's sizes down to what the layout says.
+Image as_laid_out(Image image, const Part& part, const ship::proto::Layout& layout) {
+  std::uint64_t size = 0;
+  for (const config::Volume& configured : part.volumes) {
+    const ship::proto::Volume* volume = ship::find_volume(layout, configured.name);
+    if (volume == nullptr || !volume->has_whole_from()) return {};
+    size += ship::size_of(*volume);
+  }
+  image.resize(size);
+  return image;
 }
 
 class Reader {
  public:
-  Reader(const sim::Disk& disk, const std::string& folder, const config::Shard& shard,
+  Reader(const sim::Disk& disk, const std::string& folder, const Part& part,
          const store::pb::Superblock& superblock)
       : disk_(disk),
         folder_(folder),
-        shard_(shard),
+        part_(part),
         superblock_(superblock),
-        image_(zeroed_image(shard)) {}
+        image_(zeroed_image(part)) {}
 
   // `end` is where the cut lies in the journal, if the stored state says so.
   std::optional<Image> read(const wire::CutName& cut, std::optional<std::uint64_t> end) {
     const store::pb::Point& checkpoint = superblock_.checkpoint();
-    if (!read_volumes()) return std::nullopt;
+    read_volumes();
     if (superblock_.has_staging()) {
       const store::pb::Point& before = superblock_.staging().before();
       if (!superblock_.staging().is_draining() && is_at(before, cut, end)) return std::move(image_);
@@ -59,28 +67,38 @@ class Reader {
     return std::nullopt;
   }
 
+  Lsn source_lsn() const { return source_lsn_; }  // Of the cut, if a note named it.
+  bool has_every_file() const { return has_every_file_; }
+
  private:
-  static bool is_at(const store::pb::Point& point, const wire::CutName& cut,
-                    std::optional<std::uint64_t> end) {
+  bool note_names(const Bytes& note, const wire::CutName& cut) {
+    const auto progress = wire::unpack<ship::proto::Progress>(note);
+    if (progress) source_lsn_ = Lsn{progress->exact().lsn()};
+    return progress && wire::cut_of(progress->cut().name()) == wire::cut_of(cut);
+  }
+
+  bool is_at(const store::pb::Point& point, const wire::CutName& cut,
+             std::optional<std::uint64_t> end) {
     if (end) return point.lsn() == *end;
     return point.lsn() == point.note_end() && note_names(point.note(), cut);
   }
 
   // Empty if the extent is not within a volume.
   std::span<char> part(const Extent& extent) {
-    const auto place = place_of(shard_, extent.volume);
+    const auto place = place_of(part_, extent.volume);
     if (!place || extent.offset > place->length || extent.length > place->length - extent.offset) {
       return {};
     }
     return std::span(image_).subspan(place->offset + extent.offset, extent.length);
   }
 
-  bool read_volumes() {
-    return std::ranges::all_of(shard_.volumes, [&](const config::Volume& volume) {
+  void read_volumes() {
+    for (const config::Volume& volume : part_.volumes) {
       const sim::SparseFile* file = disk_.peek(folder_ + "/volumes/" + volume.name);
-      if (file != nullptr) file->read(0, part({volume_id(volume.name), 0, volume.size}));
-      return file != nullptr;
-    });
+      has_every_file_ &= file != nullptr;
+      if (file == nullptr) continue;
+      file->read(0, part({volume_id(volume.name), 0, std::min(volume.size, file->size())}));
+    }
   }
 
   bool lay_staging() {
@@ -149,25 +167,31 @@ class Reader {
 
   const sim::Disk& disk_;
   const std::string& folder_;
-  const config::Shard& shard_;
+  const Part& part_;
   const store::pb::Superblock& superblock_;
   Image image_;
+  Lsn source_lsn_{};
+  bool has_every_file_ = true;
 };
 
 }  // namespace
 
 std::optional<Image> read_held_cut(const sim::Disk& disk, const std::string& folder,
-                                   const config::Shard& shard, const wire::CutName& cut) {
+                                   const Part& part, const wire::CutName& cut) {
   const auto superblock = read_superblock(disk.peek(folder + "/superblock"));
   if (!superblock) return std::nullopt;
   const auto state = wire::unpack<node::proto::ShardState>(superblock->state());
   if (!state) return std::nullopt;
-  Reader reader(disk, folder, shard, *superblock);
-  if (wire::cut_of(state->image().cut().name()) == wire::cut_of(cut)) {
-    return reader.read(cut, state->image().lsn());
-  }
-  if (cut.number() < wire::lowest_live_number(state->record())) return std::nullopt;
-  return reader.read(cut, std::nullopt);
+  const ship::proto::HeldCut& stored = state->image();
+  const bool is_stored = wire::cut_of(stored.cut().name()) == wire::cut_of(cut);
+  if (!is_stored && cut.number() < wire::lowest_live_number(state->record())) return std::nullopt;
+  Reader reader(disk, folder, part, *superblock);
+  auto image = reader.read(cut, is_stored ? std::optional(stored.lsn()) : std::nullopt);
+  if (!image) return std::nullopt;
+  if (!reader.has_every_file()) return Image{};
+  if (!state->has_layout()) return image;
+  const Lsn at = is_stored ? Lsn{stored.source_position().lsn()} : reader.source_lsn();
+  return as_laid_out(std::move(*image), part, ship::layout_at(state->layout(), at));
 }
 
 }  // namespace tidemark::simulation

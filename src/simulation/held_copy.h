@@ -14,7 +14,8 @@
 namespace tidemark::simulation {
 
 // The image that promoting this copy at `cut` would give. None if it does not hold that cut.
+// Empty if it does, but does not claim to have the part whole at that cut.
 std::optional<Image> read_held_cut(const sim::Disk& disk, const std::string& folder,
-                                   const config::Shard& shard, const wire::CutName& cut);
+                                   const Part& part, const wire::CutName& cut);
 
 }  // namespace tidemark::simulation

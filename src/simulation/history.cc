@@ -29,6 +29,12 @@ History::Prefix History::send(std::uint64_t offset, ByteView data, bool fua, Sta
   return head();
 }
 
+History::Prefix History::send_whole(Image image, Stamp now) {
+  image_.resize(std::max(image_.size(), image.size()));
+  image.resize(image_.size());
+  return send(0, image, true, now);
+}
+
 void History::show(Prefix prefix, Stamp now) {
   for (; shown_ < prefix; ++shown_) changes_[shown_].shown = now;
   if (prefix > 0 && changes_[prefix - 1].fua) flush(prefix);
@@ -64,6 +70,7 @@ Status History::read(std::uint64_t offset, ByteView data, Prefix least, Stamp no
 }
 
 Status History::reopen(const Image& image, Stamp now) {
+  if (image.size() < image_.size()) return fail("it has shrunk from {} bytes", image_.size());
   const Fingerprint content = fingerprint_of(image);
   const auto [first, last] = prefixes_.equal_range(content);
   if (first == last) return fail("it serves a content that it never had: {}", compare(image));
@@ -94,8 +101,10 @@ std::vector<Window> History::windows_of(Fingerprint content) const {
   return windows;
 }
 
-std::string History::compare(const Image& image) const {
+std::string History::compare(Image image) const {
   Image content = image_;
+  content.resize(std::max(content.size(), image.size()));
+  image.resize(content.size());
   auto differing = [&](std::uint64_t begin, std::uint64_t length) {
     return std::ranges::count_if(std::views::iota(begin, begin + length),
                                  [&](std::uint64_t at) { return content[at] != image[at]; });

@@ -1,4 +1,4 @@
-// What clients sent to one shard in one epoch, and what they were told, in true time.
+// What clients sent to one part in one epoch, and what they were told, in true time.
 //
 // A shard takes changes in the order in which they were sent, so every content that it may ever
 // show is that after some prefix of them. A prefix is recognised by its fingerprint.
@@ -43,6 +43,7 @@ class History {
 
   // Gives the prefix that ends with it.
   Prefix send(std::uint64_t offset, ByteView data, bool fua, Stamp now);
+  Prefix send_whole(Image image, Stamp now);  // As a restore does.
   void show(Prefix prefix, Stamp now);
   void flush(Prefix prefix) { durable_ = std::max(durable_, prefix); }
   // Checks the answer to a read that was sent when shown() was `least`.
@@ -50,13 +51,14 @@ class History {
 
   // The power was cut, or a sync failed: until reopen(), unflushed plain writes may be gone.
   void doubt_unflushed() { is_in_doubt_ = true; }
-  // The shard serves again, with this content. Forgets what it lost, if it was allowed to.
+  // The shard serves again, with this content. Forgets what it lost, if it was allowed to. It may
+  // have grown.
   Status reopen(const Image& image, Stamp now);
 
   // One for each prefix with that content.
   std::vector<Window> windows_of(Fingerprint content) const;
   // For people: how an image differs from the content that is most like it.
-  std::string compare(const Image& image) const;
+  std::string compare(Image image) const;
 
  private:
   struct Change {

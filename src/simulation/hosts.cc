@@ -2,7 +2,9 @@
 
 #include <cstdlib>
 
+#include "config/change.h"
 #include "ship/protocol.h"
+#include "simulation/shape.h"
 #include "wire/pack.h"
 
 namespace tidemark::simulation {
@@ -17,12 +19,9 @@ std::string text_of(const env::Message& message) {
 
 }  // namespace
 
-Hosts::Hosts(sim::World& world, config::Config config) : world_(world), config_(std::move(config)) {
-  for (const auto& [name, node] : config_.nodes) {
-    sim::Machine& machine = world.add_machine(name, node.site);
-    machine.on_death([&host = hosts_[name]] { host.node.reset(); });
-    machine.kill();
-  }
+Hosts::Hosts(sim::World& world, config::Config config) : world_(world) {
+  edit(std::move(config));
+  for (auto& [name, host] : hosts_) host.is_installed = true;
   if (const char* shard = std::getenv("TIDEMARK_SIM_SHIPPING")) {
     world.network().tap([this, service = ship::service_of(shard)](const sim::Network::Route& route,
                                                                   const env::Message& message) {
@@ -41,18 +40,54 @@ Hosts::~Hosts() {
   for (const auto& [name, host] : hosts_) machine(name).kill();
 }
 
+void Hosts::edit(config::Config file) {
+  for (const auto& [name, node] : file.nodes) {
+    if (hosts_.contains(name)) continue;
+    sim::Machine& machine = world_.add_machine(name, node.site);
+    machine.on_death([&host = hosts_[name]] { host.process.reset(); });
+    machine.kill();
+  }
+  Parts parts = parts_of(file);
+  files_.push_back({std::move(file), std::move(parts)});
+}
+
+bool Hosts::is_behind_the_file(const std::string& name) const {
+  const config::Config& running = hosts_.at(name).config;
+  return machine(name).is_running() &&
+         (settings_of(running) != settings_of(config()) ||
+          config::shape_digest(running) != config::shape_digest(config()));
+}
+
+std::set<std::string> Hosts::holders_of(const std::string& shard, const std::string& site) const {
+  std::set<std::string> holders;
+  for (const auto& [config, parts] : files_) {
+    if (!config.shards.contains(shard)) continue;
+    for (auto& node : config.copies_of(config.shards.at(shard), site)) holders.insert(node);
+  }
+  return holders;
+}
+
+node::Host* Hosts::host(const std::string& name) const {
+  const sim::Machine& its = machine(name);
+  return its.is_running() && !its.is_paused() ? hosts_.at(name).process.get() : nullptr;
+}
+
 node::Node* Hosts::node(const std::string& name) const {
-  const sim::Machine& host = machine(name);
-  return host.is_running() && !host.is_paused() ? hosts_.at(name).node.get() : nullptr;
+  const node::Host* running = host(name);
+  return running == nullptr ? nullptr : &running->node();
 }
 
 void Hosts::start(const std::string& name, const config::Config& config) {
-  machine(name).restart();
   Host& host = hosts_.at(name);
+  if (!host.is_installed) return;
+  machine(name).restart();
   ++host.starts;
   host.is_stopping = false;
   host.may_fail = has_disk_fault(name);
-  host.node = std::make_unique<node::Node>(machine(name).env(), config, name);
+  host.config = config;
+  host.process = std::make_unique<node::Host>(
+      machine(name).env(), host.config, settings_of(config), name,
+      [this] { return node::Host::File{this->config(), settings_of(this->config())}; });
 }
 
 void Hosts::start_the_dead() {
@@ -62,7 +97,7 @@ void Hosts::start_the_dead() {
 }
 
 void Hosts::stop(const std::string& name) {
-  node::Node* running = node(name);
+  node::Host* running = this->host(name);
   Host& host = hosts_.at(name);
   if (running == nullptr || host.is_stopping) return;
   machine(name).env().log.info("is told to stop");
@@ -115,7 +150,7 @@ bool Hosts::is_troubled(const std::string& site) const {
       etcd.latency.most > sim::EtcdFaults{}.latency.most) {
     return true;
   }
-  const auto names = config_.nodes_of(site);
+  const auto names = config().nodes_of(site);
   return std::ranges::any_of(names, [&](const std::string& name) {
     auto is_cut_off = [&](const std::string& peer) {
       return world_.network().is_blocked({name, site}, {peer, site});
@@ -126,7 +161,7 @@ bool Hosts::is_troubled(const std::string& site) const {
 
 void Hosts::watch() {
   for (auto& [name, host] : hosts_) host.may_fail |= has_disk_fault(name);
-  for (const auto& [name, site] : config_.sites) {
+  for (const auto& [name, site] : config().sites) {
     if (is_troubled(name)) troubled_at_[name] = world_.now();
   }
   world_.after(kWatchInterval, [this] { watch(); });

@@ -2,12 +2,15 @@
 // Kill, pause or cut the power through machine(); a node stays dead until start().
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
-#include "node/node.h"
+#include "node/host.h"
 #include "sim/world.h"
+#include "simulation/part.h"
 
 namespace tidemark::simulation {
 
@@ -17,17 +20,30 @@ class Hosts {
   ~Hosts();
 
   sim::World& world() const { return world_; }
-  const config::Config& config() const { return config_; }
+  // The file as every machine now has it. References to either stay valid, and keep their content.
+  const config::Config& config() const { return files_.back().config; }
+  const Parts& parts() const { return files_.back().parts; }
+  bool was_added(const Part& part) const { return !files_.front().parts.contains(part.name); }
+  // The nodes of the site that any version of the file has given a copy of the shard.
+  std::set<std::string> holders_of(const std::string& shard, const std::string& site) const;
+  // A node takes it when it starts or reloads. One that it adds waits for install().
+  void edit(config::Config file);
+  bool is_behind_the_file(const std::string& name) const;  // It runs, on an older one.
   sim::Machine& machine(const std::string& name) const { return world_.machine(name); }
   // Null unless it is running, and not paused.
+  node::Host* host(const std::string& name) const;
   node::Node* node(const std::string& name) const;
   std::uint64_t starts(const std::string& name) const { return hosts_.at(name).starts; }
 
-  // Kills it first if it runs. `config` must outlive the node.
+  // Kills it first if it runs.
   void start(const std::string& name, const config::Config& config);
-  void start(const std::string& name) { start(name, config_); }
+  void start(const std::string& name) { start(name, config()); }
   void start_the_dead();
   void stop(const std::string& name);  // Like SIGTERM.
+  // Whether start() has any effect on it.
+  void install(const std::string& name, bool is_installed) {
+    hosts_.at(name).is_installed = is_installed;
+  }
   bool is_stopping(const std::string& name) const { return hosts_.at(name).is_stopping; }
 
   // These harm a disk, which excuses a copy that is missing from it. The first two kill the node.
@@ -50,8 +66,14 @@ class Hosts {
   Nanos troubled_at(const std::string& site) const { return troubled_at_.at(site); }
 
  private:
+  struct File {
+    config::Config config;
+    Parts parts;
+  };
   struct Host {
-    std::unique_ptr<node::Node> node;
+    config::Config config;
+    std::unique_ptr<node::Host> process;
+    bool is_installed = false;
     std::uint64_t starts = 0;
     std::uint64_t flips = 0;
     bool is_damaged = false;
@@ -65,7 +87,7 @@ class Hosts {
   void watch();
 
   sim::World& world_;
-  config::Config config_;
+  std::deque<File> files_;
   std::map<std::string, Host> hosts_;
   std::map<std::string, Nanos> troubled_at_;
 };

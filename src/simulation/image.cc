@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "base/zeroes.h"
+
 namespace tidemark::simulation {
 namespace {
 constexpr std::uint64_t kBlockBytes = 4 * kKiB;
@@ -16,20 +18,21 @@ Fingerprint fingerprint_of(const Image& image, env::Range range) {
   const std::uint64_t end = range.offset + range.length;
   for (std::uint64_t at = range.offset / kBlockBytes * kBlockBytes; at < end; at += kBlockBytes) {
     const ByteView block = ByteView(image).substr(at, kBlockBytes);
+    if (is_zeroes(block)) continue;
     sum += sim::Random(XXH3_64bits(block.data(), block.size()) + at).next();
   }
   return sum;
 }
 
-Image zeroed_image(const config::Shard& shard) {
+Image zeroed_image(const Part& part) {
   std::uint64_t size = 0;
-  for (const config::Volume& volume : shard.volumes) size += volume.size;
+  for (const config::Volume& volume : part.volumes) size += volume.size;
   return Image(size, '\0');
 }
 
-std::optional<env::Range> place_of(const config::Shard& shard, VolumeId volume) {
+std::optional<env::Range> place_of(const Part& part, VolumeId volume) {
   std::uint64_t offset = 0;
-  for (const config::Volume& candidate : shard.volumes) {
+  for (const config::Volume& candidate : part.volumes) {
     if (volume_id(candidate.name) == volume) return env::Range{offset, candidate.size};
     offset += candidate.size;
   }

@@ -41,8 +41,19 @@ void Mayhem::start_later(const std::string& node) {
   });
 }
 
+bool Mayhem::has_harmed_disk(const std::string& site) {
+  return std::ranges::any_of(cluster.config().nodes_of(site),
+                             [&](const auto& node) { return cluster.hosts().is_harmed(node); });
+}
+
+bool Mayhem::may_hand_over() {
+  return handover.is_done() && !is_rebuilding &&
+         cluster.console(cluster.target()).status().is_promotable;
+}
+
 void Mayhem::heal() {
   say("heal");
+  chores.calm_down();
   lifetime_.renew();
   for (auto& [id, revert] : std::exchange(reverts_, {})) revert();
   for (const auto& [name, node] : cluster.config().nodes) cluster.machine(name).disk().disarm();
@@ -54,7 +65,7 @@ void Mayhem::mend() {
   hosts.start_the_dead();
   for (const auto& [name, configured] : cluster.config().nodes) {
     const node::Node* node = hosts.node(name);
-    if (node == nullptr || hosts.is_stopping(name)) continue;
+    if (node == nullptr || hosts.is_stopping(name) || node->is_reloading()) continue;
     const admin::proto::NodeStatus status = node->status({});
     for (const admin::proto::ShardStatus& shard : status.shards()) {
       if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_stand_in()) continue;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "simulation/auditor.h"
+#include "simulation/chores.h"
 #include "simulation/handover.h"
 #include "simulation/strike.h"
 
@@ -31,13 +32,19 @@ class Mayhem {
   void undo(Nanos delay,
             Callback<> revert);  // Runs after the delay or at heal(), if that is sooner.
   void start_later(const std::string& node);
+  bool may_hand_over();
+  bool has_harmed_disk(const std::string& site);
+  void give_up_source() { has_lost_source_ = true; }
   void say(std::string_view what);
 
   Cluster& cluster;
   sim::Random& random;
   bool has_served = false;  // Every shard has, so an empty disk at the source is a lost one.
   Nanos next_clock_fault{};
-  std::string swapped_source;  // The node whose right disk is out.
+  // A source's disk is out, or the nodes change. No handover begins, nor another of these.
+  bool is_rebuilding = false;
+  bool is_editing = false;  // The config file has a change that is not yet reloaded.
+  int names_given = 0;
   Handover handover{cluster};
   Auditor auditor{cluster};
 
@@ -47,6 +54,9 @@ class Mayhem {
   std::set<std::string> restarted_;
   bool has_lost_source_ = false;
   Lifetime lifetime_;
+
+ public:
+  Chores chores{cluster};  // Last, since they use all the rest.
 };
 
 }  // namespace tidemark::simulation

@@ -5,6 +5,7 @@
 #include "simulation/held_copy.h"
 #include "simulation/shape.h"
 #include "site/coordinator.h"
+#include "wire/members.h"
 #include "wire/pack.h"
 
 namespace tidemark::simulation {
@@ -22,8 +23,8 @@ void Oracle::report(const std::string& violation) {
   if (verdict_) verdict_ = fail("at {:.6f} s: {}", to_seconds(hosts_.world().now()), violation);
 }
 
-void Oracle::begin(const std::string& shard, Image image) {
-  epochs_.at(1).shards.insert_or_assign(shard, Served{History(std::move(image))});
+void Oracle::begin(const std::string& part, Image image) {
+  epochs_.at(1).parts.insert_or_assign(part, Served{History(std::move(image))});
 }
 
 Oracle::EpochLog& Oracle::log_of(const wire::Epoch& epoch) {
@@ -36,31 +37,53 @@ Oracle::EpochLog& Oracle::log_of(const wire::Epoch& epoch) {
   return log;
 }
 
-Oracle::Served& Oracle::served(EpochLog& log, const std::string& shard, const Image& first_seen) {
-  if (const auto known = log.shards.find(shard); known != log.shards.end()) return known->second;
+Oracle::Served& Oracle::served(EpochLog& log, const Part& part, const Image& first_seen) {
+  if (const auto known = log.parts.find(part.name); known != log.parts.end()) return known->second;
+  Served& fresh =
+      log.parts.emplace(part.name, Served{.history = History(first_seen), .first_seen = now()})
+          .first->second;
+  if (part.is_among(log.epoch.withheld()) || !wire::began_with(log.epoch, part.shard)) {
+    fresh.withheld_content = fingerprint_of(first_seen);
+  } else if (log.epoch.number() > 1) {
+    check_beginning(log, part, fingerprint_of(first_seen));
+  }
+  return fresh;
+}
+
+bool Oracle::is_unknown(const EpochLog& log, const std::string& part) {
+  return log.parts.contains(part) && log.parts.at(part).unknown_since;
+}
+
+void Oracle::check_beginning(EpochLog& log, const Part& part, Fingerprint content) {
   EpochLog& parent = epochs_.at(log.epoch.number() - 1);
+  if (is_unknown(parent, part.name)) return;
+  // A volume that is newer than the cut is added again, with whatever its file holds.
+  if (hosts_.was_added(part) && parent.parts.contains(part.name) &&
+      parent.parts.at(part.name).history.windows_of(content).empty()) {
+    content = kAbsent;
+  }
   // A promotion may take a complete cut that etcd never committed.
-  const Fingerprint content = fingerprint_of(first_seen);
   const wire::CutName& name =
       log.epoch.has_back_to() ? log.epoch.back_to() : log.epoch.parent_cut();
   if (const auto cut = parent.cuts.find(name.number());
       cut != parent.cuts.end() && wire::cut_of(cut->second.name) == wire::cut_of(name)) {
-    add_content(parent, cut->second, shard, content);
+    add_content(parent, cut->second, part.name, content);
   }
   log.first.name = name;
-  add_content(parent, log.first, shard, content);
+  add_content(parent, log.first, part.name, content);
   if (const auto right = right_until(parent, log.first); !right) report(right.error().message);
-  if (const auto promised = parent.cuts.find(parent.promised); promised != parent.cuts.end()) {
+  if (const auto promised = parent.cuts.find(parent.promised);
+      promised != parent.cuts.end() && !log.epoch.has_back_to()) {
     check_is_no_older(parent, log.first, promised->second);
   }
-  return log.shards.emplace(shard, Served{History(first_seen)}).first->second;
 }
 
-void Oracle::check_view(const wire::CutName& name, const std::string& shard, const Image& image) {
+void Oracle::check_view(const wire::CutName& name, const std::string& part, const Image& image) {
   EpochLog& log = epochs_.rbegin()->second;
+  if (is_unknown(log, part)) return;
   auto& cuts = log.cuts.contains(name.number()) ? log.cuts : log.leapt;
   CommittedCut& cut = cuts.try_emplace(name.number(), CommittedCut{name}).first->second;
-  add_content(log, cut, shard, fingerprint_of(image));
+  add_content(log, cut, part, fingerprint_of(image));
   if (const auto right = right_until(log, cut); !right) report(right.error().message);
 }
 
@@ -71,18 +94,81 @@ History& Oracle::history_of(Served& served) {
   return served.history;
 }
 
-History& Oracle::reopen(const wire::Epoch& epoch, const std::string& shard, const std::string& node,
+History& Oracle::reopen(const wire::Epoch& epoch, const Part& part, const std::string& node,
                         const Image& image) {
-  Served& known = served(log_of(epoch), shard, image);
+  EpochLog& log = log_of(epoch);
+  Served& known = served(log, part, image);
+  if (known.withheld_content && !log.attached.contains(part.database())) {
+    check_beginning(log, part, *known.withheld_content);
+  }
+  if (const auto since = std::exchange(known.unknown_since, std::nullopt)) {
+    if (!log.attached.contains(part.database()))
+      report(part.name + " is not withheld after its restore");
+    known.history.send_whole(image, *since);
+  }
+  if (!hosts_.was_added(part)) log.partly_served.insert(part.database());
+  check_is_whole(log, part.database());
   if (const Status kept = history_of(known).reopen(image, now()); !kept) {
-    report(fmt::format("{} on {}: {}", shard, node, kept.error().message));
+    report(fmt::format("{} on {}: {}", part.name, node, kept.error().message));
   }
   known.node = node;
   known.loss_mark = hosts_.loss_mark(node);
   return known.history;
 }
 
+void Oracle::note_withheld(const wire::Epoch& epoch, const Part& part) {
+  EpochLog& log = log_of(epoch);
+  log.partly_withheld.insert(part.database());
+  check_is_whole(log, part.database());
+}
+
+void Oracle::check_is_whole(const EpochLog& log, const std::string& database) {
+  if (log.partly_served.contains(database) && log.partly_withheld.contains(database) &&
+      !parted_.contains(database)) {
+    report(fmt::format("database {} is partly served and partly withheld", database));
+  }
+}
+
+void Oracle::note_attached(const std::string& database) {
+  epochs_.rbegin()->second.attached.insert(database);
+  parted_.insert(database);
+}
+
+bool Oracle::expect_going_back(const Part& part, const std::string& node,
+                               const wire::CutName& cut) {
+  EpochLog& log = epochs_.rbegin()->second;
+  const auto image = read_copy(node, part, cut);
+  if (!image || image->empty()) return false;
+  History& history = served(log, part, *image).history;
+  if (history.windows_of(fingerprint_of(*image)).empty()) return false;
+  history.send_whole(*image, now());
+  return true;
+}
+
+void Oracle::note_gone_back(const std::string& part) {
+  History& history = epochs_.rbegin()->second.parts.at(part).history;
+  history.show(history.head(), now());
+}
+
+void Oracle::expect_any_content(const Part& part, bool is_expected) {
+  EpochLog& log = epochs_.rbegin()->second;
+  if (!is_expected) {
+    if (log.parts.contains(part.name)) log.parts.at(part.name).unknown_since.reset();
+    return;
+  }
+  Served& known =
+      log.parts.try_emplace(part.name, Served{.history = History({}), .first_seen = now()})
+          .first->second;
+  known.unknown_since = known.unknown_since.value_or(now());
+  parted_.insert(part.database());
+}
+
 std::uint64_t Oracle::committed_cut() const { return epochs_.rbegin()->second.latest; }
+
+bool Oracle::is_committed(const std::string& part) const {
+  const EpochLog& log = epochs_.rbegin()->second;
+  return log.latest != 0 && log.cuts.at(log.latest).contents.contains(part);
+}
 
 void Oracle::on_record(const std::string& site, const Bytes& value) {
   const auto record = wire::parse_record(value);
@@ -93,40 +179,49 @@ void Oracle::on_record(const std::string& site, const Bytes& value) {
   log.latest = cut.number();
   const auto known = log.cuts.find(cut.number());
   if (known != log.cuts.end() && wire::cut_of(known->second.name) == wire::cut_of(cut)) return;
-  check_commit(log, site, cut);
+  check_commit(log, site, *record);
 }
 
-std::optional<Image> Oracle::read_copy(const std::string& node, const config::Shard& shard,
+std::optional<Image> Oracle::read_copy(const std::string& node, const Part& part,
                                        const wire::CutName& cut) const {
-  return read_held_cut(hosts_.machine(node).disk(),
-                       folder_of(hosts_.config().nodes.at(node), shard), shard, cut);
+  return read_held_cut(hosts_.machine(node).disk(), folder_of(part.shard), part, cut);
 }
 
-void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::CutName& name) {
+void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::SiteRecord& record) {
+  const wire::CutName& name = record.committed();
   ++cuts_checked_;
   // After a rollback etcd may commit what the nodes have passed, and they ignore it.
   const bool is_passed = !log.cuts.empty() && name.number() <= log.cuts.rbegin()->first;
   CommittedCut& cut = log.cuts[name.number()] = {name};
   // A commit that loses the race with a promotion without etcd is of no consequence.
   if (log.epoch.number() < epoch().number()) return;
-  for (const auto& [shard_name, shard] : hosts_.config().shards) {
+  for (const auto& [part_name, part] : hosts_.parts()) {
+    if (is_unknown(log, part_name)) continue;
+    if (!wire::is_member(record, part.shard)) {
+      cut.lacks.insert(part_name);
+      cut.outside.insert(part_name);
+      continue;
+    }
     bool is_excused = is_passed;
-    for (const std::string& node : hosts_.config().copies_of(shard, site)) {
+    for (const std::string& node : hosts_.holders_of(part.shard, site)) {
       is_excused |= hosts_.is_harmed(node);
       if (hosts_.is_damaged(node)) continue;
-      const auto image = read_copy(node, shard, name);
-      if (!image) continue;
-      const History& history = served(log, shard_name, *image).history;
+      const auto image = read_copy(node, part, name);
+      if (image && image->empty()) cut.lacks.insert(part_name);
+      if (!image || image->empty()) continue;
+      const History& history = served(log, part, *image).history;
       const Fingerprint content = fingerprint_of(*image);
       if (history.windows_of(content).empty()) {
-        report(fmt::format("cut {} of {} is wrong on {}: {}", name.number(), shard_name, node,
+        report(fmt::format("cut {} of {} is wrong on {}: {}", name.number(), part_name, node,
                            history.compare(*image)));
       }
-      add_content(log, cut, shard_name, content);
+      add_content(log, cut, part_name, content);
     }
-    if (!cut.contents.contains(shard_name) && !is_excused) {
-      report(fmt::format("cut {} is committed, but no disk holds it of {}", name.number(),
-                         shard_name));
+    if (cut.contents.contains(part_name)) {
+      cut.lacks.erase(part_name);
+    } else if (!is_excused && !cut.lacks.contains(part_name)) {
+      report(
+          fmt::format("cut {} is committed, but no disk holds it of {}", name.number(), part_name));
     }
   }
   if (const auto right = right_until(log, cut); !right) report(right.error().message);
@@ -136,7 +231,7 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Cu
 
 void Oracle::check_is_no_older(EpochLog& log, CommittedCut& cut, const CommittedCut& before) {
   auto is_whole = [&](const CommittedCut& one) {
-    return one.contents.size() >= hosts_.config().shards.size();
+    return std::ranges::includes(std::views::keys(one.contents), std::views::keys(log.parts));
   };
   const auto windows = windows_of(log, cut);
   const auto earlier = windows_of(log, before);
@@ -154,22 +249,24 @@ void Oracle::note_promised(std::uint64_t cut_number) {
   epochs_.rbegin()->second.promised = cut_number;
 }
 
-void Oracle::add_content(EpochLog& log, CommittedCut& cut, const std::string& shard,
+void Oracle::add_content(EpochLog& log, CommittedCut& cut, const std::string& part,
                          Fingerprint content) {
-  if (cut.contents.try_emplace(shard, content).first->second != content) {
-    report(fmt::format("{} has two different images at cut {} of epoch {}", shard,
-                       cut.name.number(), log.epoch.number()));
+  if (cut.contents.try_emplace(part, content).first->second != content) {
+    report(fmt::format("{} has two different images at cut {} of epoch {}", part, cut.name.number(),
+                       log.epoch.number()));
   }
 }
 
 Result<std::vector<Window>> Oracle::windows_of(EpochLog& log, const CommittedCut& cut) {
   std::vector<Window> common{{Stamp{}, kNever}};
-  for (const auto& [shard, content] : cut.contents) {
-    if (!log.shards.contains(shard)) continue;
-    const auto windows = history_of(log.shards.at(shard)).windows_of(content);
+  for (const auto& [part, content] : cut.contents) {
+    if (!log.parts.contains(part)) continue;
+    Served& known = log.parts.at(part);
+    const auto windows = content == kAbsent ? std::vector<Window>{{Stamp{}, known.first_seen}}
+                                            : history_of(known).windows_of(content);
     if (windows.empty()) {
       return fail("cut {} gives {} a content that the source never had, or has lost",
-                  cut.name.number(), shard);
+                  cut.name.number(), part);
     }
     std::vector<Window> narrowed;
     for (const Window& one : common) {
@@ -207,6 +304,8 @@ void Oracle::check_status(const admin::SiteStatus& status, Nanos asked_at) {
                               status.committed_cut));
   }
   if (status.is_promotable) check_promotable(log, status, asked_at);
+  // A source knows of a shard's volumes only through the node that serves it.
+  if (status.is_promotable) check_coverage(log, status, cut->second);
   if (!status.lag) return;
   const Nanos answered_at = hosts_.world().now();
   const auto right = right_until(log, cut->second);
@@ -223,20 +322,39 @@ void Oracle::check_status(const admin::SiteStatus& status, Nanos asked_at) {
   }
 }
 
+void Oracle::check_coverage(EpochLog& log, const admin::SiteStatus& status, CommittedCut cut) {
+  for (const std::string& name : cut.lacks) {
+    // A source hears that a shard is no member only over that shard's own stream.
+    if (status.role == wire::Role::kSource && cut.outside.contains(name)) continue;
+    const auto part = hosts_.parts().find(name);
+    if (part == hosts_.parts().end() ||
+        part->second.is_among(status.coverage.unprotected_volumes) ||
+        part->second.is_among(status.coverage.pending_volumes) || !windows_of(log, cut)) {
+      continue;
+    }
+    cut.contents.try_emplace(name, kAbsent);
+    if (windows_of(log, cut)) continue;
+    report(fmt::format("{} passes {} off as protected by cut {}", status.site, name,
+                       cut.name.number()));
+  }
+}
+
 void Oracle::check_promotable(EpochLog& log, const admin::SiteStatus& status, Nanos asked_at) {
   if (log.epoch.number() < epoch().number()) return;
-  for (const auto& [name, shard] : hosts_.config().shards) {
+  for (const auto& [name, part] : hosts_.parts()) {
+    if (std::ranges::count(status.coverage.outside_shards, part.shard) > 0) continue;
     auto holds = [&](const std::string& node) {
       if (hosts_.is_damaged(node) || hosts_.swapped_at(node) >= asked_at) return true;
       for (auto cut = log.cuts.find(status.committed_cut); cut != log.cuts.end(); ++cut) {
-        const auto image = read_copy(node, shard, cut->second.name);
+        const auto image = read_copy(node, part, cut->second.name);
         if (!image) continue;
+        if (image->empty() || is_unknown(log, name)) return true;
         add_content(log, cut->second, name, fingerprint_of(*image));
         return true;
       }
       return false;
     };
-    if (std::ranges::none_of(hosts_.config().copies_of(shard, status.site), holds)) {
+    if (std::ranges::none_of(hosts_.holders_of(part.shard, status.site), holds)) {
       report(fmt::format("{} is called promotable at cut {}, which no disk holds of {}",
                          status.site, status.committed_cut, name));
     }
@@ -247,11 +365,14 @@ Status Oracle::check_sites_are_equal() {
   EpochLog& log = epochs_.rbegin()->second;
   if (log.cuts.empty()) return fail("no cut is committed");
   const config::Config& config = hosts_.config();
-  for (const auto& [name, shard] : config.shards) {
+  for (const auto& [name, part] : hosts_.parts()) {
+    const config::Shard& shard = config.shards.at(part.shard);
     for (const auto& node : config.copies_of(shard, config.other_site(epoch().source_site()))) {
-      const auto image = read_copy(node, shard, log.cuts.at(log.latest).name);
+      const auto image = read_copy(node, part, log.cuts.at(log.latest).name);
       if (!image) return fail("{} does not hold the committed cut of {}", node, name);
-      if (fingerprint_of(*image) != served(log, name, *image).history.fingerprint()) {
+      if (image->size() != zeroed_image(part).size())
+        return fail("{} lacks some of {}", node, name);
+      if (fingerprint_of(*image) != served(log, part, *image).history.fingerprint()) {
         return fail("the copy of {} on {} differs from the source", name, node);
       }
     }

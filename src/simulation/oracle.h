@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,12 +23,18 @@ class Oracle {
   void report(const std::string& violation);
   Stamp now() { return {hosts_.world().now(), ++stamps_}; }
 
-  void begin(const std::string& shard, Image image);  // Its content when the group first starts.
-  // A client found `node` serving this image of the shard. Gives the history to go on with.
-  History& reopen(const wire::Epoch& epoch, const std::string& shard, const std::string& node,
+  void begin(const std::string& part, Image image);  // Its content when the group first starts.
+  // A client found `node` serving this image of the part. Gives the history to go on with.
+  History& reopen(const wire::Epoch& epoch, const Part& part, const std::string& node,
                   const Image& image);
-  // A drill shows this image of the shard as that cut, which the commit may have leapt over.
-  void check_view(const wire::CutName& name, const std::string& shard, const Image& image);
+  void note_withheld(const wire::Epoch& epoch, const Part& part);  // A client found it so.
+  void note_attached(const std::string& database);  // An operator is about to order that.
+  // An operator agreed to restore the part to that cut. False if the node no longer holds it.
+  bool expect_going_back(const Part& part, const std::string& node, const wire::CutName& cut);
+  void note_gone_back(const std::string& part);
+  void expect_any_content(const Part& part, bool is_expected);  // A restore is to withhold it.
+  // A drill shows this image of the part as that cut, which the commit may have leapt over.
+  void check_view(const wire::CutName& name, const std::string& part, const Image& image);
   void check_status(const admin::SiteStatus& status, Nanos asked_at);
   void note_promised(std::uint64_t cut_number);  // An operator agreed to promote at that cut.
   // While an operator hands the source's role over, the source may refuse requests.
@@ -37,6 +44,7 @@ class Oracle {
   // The highest epoch that either site has recorded or served in, and its newest committed cut.
   const wire::Epoch& epoch() const { return epochs_.rbegin()->second.epoch; }
   std::uint64_t committed_cut() const;
+  bool is_committed(const std::string& part) const;  // That cut covers it.
   std::uint64_t cuts_checked() const { return cuts_checked_; }
   // Every copy at the target holds the committed cut, and that has all that was ever sent.
   Status check_sites_are_equal();
@@ -44,40 +52,54 @@ class Oracle {
   bool began_with_loss(const wire::Epoch& epoch);
 
  private:
-  using Contents = std::map<std::string, Fingerprint>;  // By shard. Some may be unknown.
+  using Contents = std::map<std::string, Fingerprint>;  // By part. Some may be unknown.
+  // The content of a part that does not exist yet, which is right until it is first seen.
+  static constexpr Fingerprint kAbsent = 1;
   struct CommittedCut {
     wire::CutName name;
     Contents contents;
-    Stamp not_before;  // It, or a cut before it, has a write that was sent then.
+    std::set<std::string> lacks;    // The parts that it does not claim to cover.
+    std::set<std::string> outside;  // Those of them whose shard is no member.
+    Stamp not_before;               // It, or a cut before it, has a write that was sent then.
   };
   struct Served {
     History history;
     std::string node;  // That served it last, with its Hosts::loss_mark() of that time.
     std::uint64_t loss_mark = 0;
+    Stamp first_seen;
+    std::optional<Fingerprint> withheld_content;  // The promotion did not claim it for its cut.
+    std::optional<Stamp> unknown_since;           // Until a client has read it.
   };
   struct EpochLog {
     wire::Epoch epoch;
-    std::map<std::string, Served> shards;
+    std::map<std::string, Served> parts;
     std::map<std::uint64_t, CommittedCut> cuts;  // By number.
     std::uint64_t latest = 0;                    // What etcd committed last.
     std::uint64_t promised = 0;
     CommittedCut first;  // Of the epoch before, as it was served in this one.
     std::map<std::uint64_t, CommittedCut> leapt;
+    std::set<std::string> attached;  // Databases, as in the next two.
+    std::set<std::string> partly_served;
+    std::set<std::string> partly_withheld;
   };
 
   void check_is_no_older(EpochLog& log, CommittedCut& cut, const CommittedCut& before);
   void check_switchovers();
   void on_record(const std::string& site, const Bytes& value);
   EpochLog& log_of(const wire::Epoch& epoch);
-  Served& served(EpochLog& log, const std::string& shard, const Image& first_seen);
+  Served& served(EpochLog& log, const Part& part, const Image& first_seen);
+  void check_beginning(EpochLog& log, const Part& part, Fingerprint content);
+  void check_is_whole(const EpochLog& log, const std::string& database);
+  static bool is_unknown(const EpochLog& log, const std::string& part);
   History& history_of(Served& served);
-  std::optional<Image> read_copy(const std::string& node, const config::Shard& shard,
+  std::optional<Image> read_copy(const std::string& node, const Part& part,
                                  const wire::CutName& cut) const;
-  void check_commit(EpochLog& log, const std::string& site, const wire::CutName& name);
-  void add_content(EpochLog& log, CommittedCut& cut, const std::string& shard, Fingerprint content);
+  void check_commit(EpochLog& log, const std::string& site, const wire::SiteRecord& record);
+  void add_content(EpochLog& log, CommittedCut& cut, const std::string& part, Fingerprint content);
   Result<std::vector<Window>> windows_of(EpochLog& log, const CommittedCut& cut);
   // The last moment at which a crash of all hosts at once could have left the cut's contents.
   Result<Stamp> right_until(EpochLog& log, const CommittedCut& cut);
+  void check_coverage(EpochLog& log, const admin::SiteStatus& status, CommittedCut cut);
   void check_promotable(EpochLog& log, const admin::SiteStatus& status, Nanos asked_at);
 
   Hosts& hosts_;
@@ -86,6 +108,7 @@ class Oracle {
   std::uint64_t stamps_ = 0;
   std::uint64_t cuts_checked_ = 0;
   std::map<std::uint64_t, EpochLog> epochs_;
+  std::set<std::string> parted_;  // Databases that an operator may have left half withheld.
 };
 
 }  // namespace tidemark::simulation

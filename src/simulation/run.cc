@@ -1,6 +1,6 @@
 #include "simulation/run.h"
 
-#include "simulation/mayhem.h"
+#include "simulation/commands.h"
 
 namespace tidemark::simulation {
 namespace {
@@ -17,6 +17,10 @@ std::vector<const Strike*> draw_strikes(sim::Random& random, std::string_view ou
           strike.breaks_assumptions ? strike.name == outside : random.chance(share);
       if (is_used) strikes.insert(strikes.end(), strike.weight, &strike);
     }
+  }
+  const double share_of_commands = random.one_of({0.0, 0.15, 0.3, 0.6});
+  for (const Strike& command : all_commands()) {
+    if (random.chance(share_of_commands)) strikes.insert(strikes.end(), command.weight, &command);
   }
   return strikes;
 }
@@ -68,8 +72,11 @@ class Run {
 
   Status recover() {
     TRY(finish_handover());
+    TRY(finish_chores());
     // An interrupted rejoin may have shown in the status before it was durable.
     if (cluster_.oracle().epoch().number() > 1) std::ignore = cluster_.rejoin(cluster_.target());
+    tidy_up(mayhem_);
+    TRY(finish_chores());
     TRY(cluster_.catch_up());
     cluster_.traffic().start(draw_load(random_));
     cluster_.run_for(random_.between(0ms, 200ms));
@@ -78,6 +85,16 @@ class Run {
         random_.one_of({Handover::Kind::kPromotion, Handover::Kind::kSwitchover}));
     TRY(finish_handover());
     return cluster_.catch_up();
+  }
+
+  Status finish_chores() {
+    const Status awaited = cluster_.await(
+        "the operator",
+        [&] { return mayhem_.has_lost_source() || mayhem_.chores.check_all_done(); }, 90s);
+    if (const Status done = mayhem_.chores.check_all_done(); !done) {
+      return fail("{}\n  {}", done.error().message, awaited ? "" : awaited.error().message);
+    }
+    return awaited;
   }
 
   Status finish_handover() {
@@ -116,9 +133,10 @@ RunOutcome run_seed(std::uint64_t seed, std::string_view outside) {
   const Shape shape = draw_shape(random);
   Cluster cluster(random.next(), shape);
   cluster.console("east").env().log.info(
-      "{} + {} nodes, {} shards of {} KiB, {} KiB for saves{}", shape.east_nodes, shape.west_nodes,
-      shape.shards, (shape.log_bytes + shape.data_bytes) / kKiB, shape.save_bytes / kKiB,
-      shape.is_prefilled ? ", prefilled" : "");
+      "{} + {} nodes, {} shards of {} KiB, {} KiB for saves{}{}", shape.east_nodes,
+      shape.west_nodes, shape.shards, (shape.log_bytes + shape.data_bytes) / kKiB,
+      shape.save_bytes / kKiB, shape.is_prefilled ? ", prefilled" : "",
+      shape.is_split ? ", split" : "");
   Run run(cluster);
   return {.verdict = run.play(outside),
           .trace_hash = cluster.world().trace_hash(),

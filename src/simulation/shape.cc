@@ -1,6 +1,10 @@
 #include "simulation/shape.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "node/shard_disk.h"
 
 namespace tidemark::simulation {
 
@@ -18,7 +22,8 @@ Shape draw_shape(sim::Random& random) {
               random.one_of({config::Mirrors::kAuto, config::Mirrors::kOn, config::Mirrors::kOff}),
           .barrier_cuts = random.chance(0.15),
           .history_window = random.one_of({0s, 0s, 3s}),
-          .is_prefilled = random.chance(0.3)};
+          .is_prefilled = random.chance(0.3),
+          .is_split = random.chance(0.3)};
 }
 
 config::Config config_of(const Shape& shape) {
@@ -35,16 +40,12 @@ config::Config config_of(const Shape& shape) {
   for (const auto& [site, nodes] : sizes) {
     config.sites[site].name = site;
     for (int index = 0; index < nodes; ++index) {
-      const std::string name = fmt::format("{}-{}", site, index);
-      config.nodes[name] = {.name = name, .site = site, .data_dir = "/data"};
+      add_node(config, site, fmt::format("{}-{}", site, index));
     }
   }
   for (int index = 0; index < shape.shards; ++index) {
-    const std::string name = fmt::format("s{}", index);
-    config::Shard& shard = config.shards[name];
-    shard.name = name;
-    shard.volumes = {{name + ".log", shape.log_bytes, name},
-                     {name + ".data", shape.data_bytes, name}};
+    config::Shard& shard = add_shard(config, shape, fmt::format("s{}", index));
+    if (shape.is_split) shard.volumes[1].database = fmt::format("s{}", (index + 1) % shape.shards);
     for (const auto& [site, nodes] : sizes) {
       shard.home[site] = fmt::format("{}-{}", site, index % nodes);
     }
@@ -52,8 +53,25 @@ config::Config config_of(const Shape& shape) {
   return config;
 }
 
-std::string folder_of(const config::Node& node, const config::Shard& shard) {
-  return node.data_dir + "/shards/" + shard.name;
+config::Shard& add_shard(config::Config& config, const Shape& shape, const std::string& name) {
+  return config.shards[name] = {.name = name,
+                                .volumes = {{name + ".log", shape.log_bytes, name},
+                                            {name + ".data", shape.data_bytes, name}}};
 }
+
+void add_node(config::Config& config, const std::string& site, const std::string& name) {
+  config.nodes[name] = {.name = name, .site = site, .data_dir = "/data"};
+}
+
+std::string settings_of(const config::Config& config) {
+  return fmt::format("{} {}", fmt::join(std::views::keys(config.nodes), " "),
+                     config.cut_period.count());
+}
+
+std::string folder_of(const config::Node& node, const config::Shard& shard) {
+  return node::ShardDisk::folder_of(node, shard.name);
+}
+
+std::string folder_of(const std::string& shard) { return "/data/shards/" + shard; }
 
 }  // namespace tidemark::simulation

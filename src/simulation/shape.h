@@ -22,10 +22,17 @@ struct Shape {
   Nanos history_window{};
   // The volume files exist before the first start, with other data in each site.
   bool is_prefilled = false;
+  bool is_split = false;  // Each database has its log on one shard and its data on the one before.
 };
 
 Shape draw_shape(sim::Random& random);
 config::Config config_of(const Shape& shape);
+// Gives it no home.
+config::Shard& add_shard(config::Config& config, const Shape& shape, const std::string& name);
+void add_node(config::Config& config, const std::string& site, const std::string& name);
+// Stands for the text of the file outside its shards, as in node::Host::File.
+std::string settings_of(const config::Config& config);
+std::string folder_of(const std::string& shard);  // On any node.
 std::string folder_of(const config::Node& node, const config::Shard& shard);
 
 }  // namespace tidemark::simulation

@@ -1,8 +1,11 @@
-// The kinds of fault and operation in random runs. To add one, write it in strikes.cc.
+// The kinds of fault and operation in random runs. To add one, write it in strikes.cc,
+// or in commands.cc if it changes the group.
 #pragma once
 
 #include <span>
 #include <string_view>
+
+#include "sim/disk.h"
 
 namespace tidemark::simulation {
 
@@ -16,5 +19,11 @@ struct Strike {
 };
 
 std::span<const Strike> all_strikes();
+
+// Comes up with an empty disk (null) or an old one for a node of the source, now, later or never.
+using DiskUse = void (*)(Mayhem&, const std::string& node, const sim::Disk::Snapshot& wrong);
+void find_wrong_source_disk(Mayhem& m, DiskUse use);
+// Runs the commands of the handover that has begun, interrupted at random, until heal().
+void step_handover(Mayhem& m);
 
 }  // namespace tidemark::simulation

@@ -187,11 +187,6 @@ bool etcd_knows_epoch(Mayhem& m, const std::string& site) {
   return record && record->epoch().number() > 1;
 }
 
-bool has_harmed_disk(Mayhem& m, const std::string& site) {
-  return std::ranges::any_of(m.cluster.config().nodes_of(site),
-                             [&](const auto& node) { return m.cluster.hosts().is_harmed(node); });
-}
-
 void swap_target_disk(Mayhem& m) {
   const std::string site = m.cluster.target();
   const std::string node = m.any_node(site);
@@ -203,34 +198,20 @@ void swap_target_disk(Mayhem& m) {
 }
 
 void lend_source_disk(Mayhem& m, const std::string& node, const sim::Disk::Snapshot& wrong) {
-  if (!m.has_served || !m.handover.is_done() || !m.swapped_source.empty()) return;
-  m.swapped_source = node;
+  if (!m.has_served || !m.handover.is_done() || m.is_rebuilding) return;
+  m.is_rebuilding = true;
   m.cluster.machine(node).kill();
   m.undo(m.random.between(500ms, 4s),
          [&m, node, right = m.cluster.machine(node).disk().snapshot()] {
            m.say(node + " gets its own disk back");
            m.cluster.hosts().restore(node, right);
            m.cluster.hosts().start(node);
-           m.swapped_source.clear();
+           m.is_rebuilding = false;
          });
   swap_disk(m, node, wrong);
 }
 
-void swap_source_disk(Mayhem& m) {
-  const std::string site = m.cluster.source();
-  const std::string node = m.any_node(site);
-  if (!m.handover.is_done()) return;
-  if (m.random.chance(0.4)) return lend_source_disk(m, node, nullptr);
-  const auto old = m.cluster.machine(node).disk().snapshot();
-  for (const auto& [name, shard] : m.cluster.config().shards) {
-    Client& client = m.cluster.traffic().client(site, name);
-    if (!client.is_ready()) return;
-    client.write({.length = 512}, true);
-  }
-  m.later(kOldDiskAge, [&m, site, node, old, taken_at = m.cluster.world().now()] {
-    if (m.cluster.hosts().troubled_at(site) < taken_at) lend_source_disk(m, node, old);
-  });
-}
+void swap_source_disk(Mayhem& m) { find_wrong_source_disk(m, lend_source_disk); }
 
 // --- etcd
 
@@ -257,7 +238,7 @@ void roll_back_etcd(Mayhem& m, const std::string& site) {
   m.later(m.any_duration(), [&m, &etcd, site, epoch, old] {
     if (epoch != m.cluster.oracle().epoch().number()) return;
     const bool forgets_epoch = !old.entries.contains(site::kRecordKey);
-    if (forgets_epoch && must_remember_epoch(m, site) && has_harmed_disk(m, site)) return;
+    if (forgets_epoch && must_remember_epoch(m, site) && m.has_harmed_disk(site)) return;
     m.say("etcd goes back");
     etcd.roll_back(old);
   });
@@ -275,29 +256,15 @@ void burst(Mayhem& m) {
 
 void change_load(Mayhem& m) { m.cluster.traffic().start(draw_load(m.random)); }
 
-void step_handover(Mayhem& m) {
-  Console& console = m.handover.step();
-  const sim::Delay soon{0ms, m.random.one_of<Nanos>({15ms, 400ms})};
-  if (m.random.chance(0.4)) m.later(m.random.draw(soon), [&console] { console.interrupt(); });
-  if (m.random.chance(0.3)) m.later(m.random.draw(soon), [&m] { crash_in_disk_operation(m); });
-  if (m.random.chance(0.1)) m.later(m.random.draw(soon), [&m] { m.handover.cancel(); });
-  m.later(m.random.between(50ms, 1s), [&m, &console] {
-    if (!m.handover.is_done() && !console.is_busy()) step_handover(m);
-  });
-}
-
 void hand_over(Mayhem& m, Handover::Kind kind) {
-  if (!m.handover.is_done() || !m.swapped_source.empty() ||
-      !m.cluster.console(m.cluster.target()).status().is_promotable) {
-    return;
-  }
+  if (!m.may_hand_over()) return;
   m.handover.begin(kind);
   step_handover(m);
 }
 
 void promote(Mayhem& m) {
   // With its etcd gone, a site that has lost a copy could never get it back.
-  const bool is_whole = !has_harmed_disk(m, m.cluster.target());
+  const bool is_whole = !m.has_harmed_disk(m.cluster.target());
   hand_over(m, is_whole && m.random.chance(0.25) ? Handover::Kind::kPromotionWithoutEtcd
                                                  : Handover::Kind::kPromotion);
 }
@@ -382,5 +349,32 @@ constexpr auto kStrikes = std::to_array<Strike>({
 }  // namespace
 
 std::span<const Strike> all_strikes() { return kStrikes; }
+
+void find_wrong_source_disk(Mayhem& m, DiskUse use) {
+  const std::string site = m.cluster.source();
+  const std::string node = m.any_node(site);
+  if (!m.handover.is_done()) return;
+  if (m.random.chance(0.4)) return use(m, node, nullptr);
+  const auto old = m.cluster.machine(node).disk().snapshot();
+  for (const auto& [name, part] : m.cluster.hosts().parts()) {
+    Client& client = m.cluster.traffic().client(site, name);
+    if (!client.is_ready()) return;
+    client.write({.length = 512}, true);
+  }
+  m.later(kOldDiskAge, [&m, use, site, node, old, taken_at = m.cluster.world().now()] {
+    if (m.cluster.hosts().troubled_at(site) < taken_at) use(m, node, old);
+  });
+}
+
+void step_handover(Mayhem& m) {
+  Console& console = m.handover.step();
+  const sim::Delay soon{0ms, m.random.one_of<Nanos>({15ms, 400ms})};
+  if (m.random.chance(0.4)) m.later(m.random.draw(soon), [&console] { console.interrupt(); });
+  if (m.random.chance(0.3)) m.later(m.random.draw(soon), [&m] { crash_in_disk_operation(m); });
+  if (m.random.chance(0.1)) m.later(m.random.draw(soon), [&m] { m.handover.cancel(); });
+  m.later(m.random.between(50ms, 1s), [&m, &console] {
+    if (!m.handover.is_done() && !console.is_busy()) step_handover(m);
+  });
+}
 
 }  // namespace tidemark::simulation

@@ -15,10 +15,16 @@ Load draw_load(sim::Random& random) {
           .unaligned_chance = random.one_of({0.0, 0.3, 1.0})};
 }
 
-Traffic::Traffic(Hosts& hosts, Oracle& oracle) : world_(hosts.world()), random_(world_.random()) {
-  for (const auto& [site, unused] : hosts.config().sites) {
-    for (const auto& [name, shard] : hosts.config().shards) {
-      clients_[{site, name}] = std::make_unique<Client>(hosts, oracle, site, shard);
+Traffic::Traffic(Hosts& hosts, Oracle& oracle)
+    : hosts_(hosts), oracle_(oracle), world_(hosts.world()), random_(world_.random()) {
+  add_clients();
+}
+
+void Traffic::add_clients() {
+  for (const auto& [site, unused] : hosts_.config().sites) {
+    for (const auto& [name, part] : hosts_.parts()) {
+      auto& client = clients_[{site, name}];
+      if (!client) client = std::make_unique<Client>(hosts_, oracle_, site, part);
     }
   }
 }
@@ -49,7 +55,7 @@ std::uint64_t Traffic::answers() const {
 }
 
 Place Traffic::draw_place(const Client& client, std::uint64_t most_bytes) {
-  const auto& volumes = client.shard().volumes;
+  const auto& volumes = client.part().volumes;
   // Large requests go to the last volume, which is the largest.
   Place place{most_bytes > kSmallBytes ? volumes.size() - 1 : random_.below(volumes.size())};
   const std::uint64_t unit = random_.chance(load_.unaligned_chance) ? 1 : kSectorBytes;

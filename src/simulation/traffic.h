@@ -1,4 +1,4 @@
-// Random requests to every shard that takes them, in either site.
+// Random requests to every part that takes them, in either site.
 #pragma once
 
 #include <deque>
@@ -8,7 +8,7 @@
 namespace tidemark::simulation {
 
 struct Load {
-  // A chain is small requests, each sent to any shard just after the last one was answered.
+  // A chain is small requests, each sent to any part just after the last one was answered.
   Nanos chain_gap = 100ms;  // On average, between the starts of two chains.
   int longest_chain = 30;
   // Large writes that wait for nothing. They fill journals.
@@ -23,13 +23,14 @@ class Traffic {
  public:
   Traffic(Hosts& hosts, Oracle& oracle);  // Clients connect, but send nothing until start().
 
+  void add_clients();          // For the parts that the config has gained.
   void start(Load load = {});  // Replaces the last load.
   void stop() { lifetime_.renew(); }
-  // Sends about that many bytes to one shard at once.
+  // Sends about that many bytes to one part at once.
   void burst(Client& client, std::uint64_t bytes);
 
-  Client& client(const std::string& site, const std::string& shard) {
-    return *clients_.at({site, shard});
+  Client& client(const std::string& site, const std::string& part) {
+    return *clients_.at({site, part});
   }
   Client* any_ready_client();  // Null if there is none.
   bool is_idle() const;
@@ -41,6 +42,8 @@ class Traffic {
   void send_bulk();
   Place draw_place(const Client& client, std::uint64_t most_bytes);
 
+  Hosts& hosts_;
+  Oracle& oracle_;
   sim::World& world_;
   sim::Random& random_;
   std::map<std::pair<std::string, std::string>, std::unique_ptr<Client>> clients_;

@@ -14,7 +14,8 @@ using testing::Key;
 class Detach : public testing::TestWithParam<std::uint64_t> {
  protected:
   void lose_a_host(bool is_split) {
-    group.emplace(GetParam(), simulation::Shape{.east_nodes = 4, .shards = 4}, is_split);
+    group.emplace(GetParam(),
+                  simulation::Shape{.east_nodes = 4, .shards = 4, .is_split = is_split});
     group->file.mirrors = config::Mirrors::kOff;
     ASSERT_OK(group->start_all());
     group->world.machine("east-1").kill();

@@ -12,26 +12,18 @@
 namespace tidemark::node {
 namespace {
 
-constexpr std::uint64_t kSlotBytes = 16;
+using simulation::settings_of;
 
-std::string settings_of(const config::Config& config) {
-  return fmt::format("{} {}", fmt::join(std::views::keys(config.nodes), " "),
-                     config.cut_period.count());
-}
+constexpr std::uint64_t kSlotBytes = 16;
 
 Bytes content_of(std::size_t write) { return fmt::format("write{:011}", write); }
 
 }  // namespace
 
-Group::Group(std::uint64_t seed, const simulation::Shape& shape, bool is_split)
+Group::Group(std::uint64_t seed, const simulation::Shape& shape)
     : world(seed),
       file(simulation::config_of(shape)),
-      console_(world.add_operator("console", "west")) {
-  for (int index = 0; is_split && index < shape.shards; ++index) {
-    file.shards.at(fmt::format("s{}", index)).volumes[1].database =
-        fmt::format("s{}", (index + 1) % shape.shards);
-  }
-}
+      console_(world.add_operator("console", "west")) {}
 
 Group::~Group() {
   writing_.renew();

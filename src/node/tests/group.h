@@ -14,8 +14,7 @@ namespace tidemark::node {
 
 class Group {
  public:
-  // With `is_split`, each database has its log on one shard and its data on the next.
-  explicit Group(std::uint64_t seed, const simulation::Shape& shape = {}, bool is_split = false);
+  explicit Group(std::uint64_t seed, const simulation::Shape& shape = {});
   ~Group();
 
   sim::World world;

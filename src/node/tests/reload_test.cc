@@ -26,7 +26,7 @@ class Reload : public testing::TestWithParam<std::uint64_t> {
     return admin::reload(desk, may_remove);
   }
   void add_node(const std::string& name) {
-    group.file.nodes[name] = {.name = name, .site = name.substr(0, 4), .data_dir = "/data"};
+    simulation::add_node(group.file, name.substr(0, 4), name);
   }
   void add_full_volume() {
     const config::Volume added{"new.data", 8 * kMiB, "new"};
@@ -174,6 +174,15 @@ TEST_P(Reload, ABadFileChangesNothing) {
   EXPECT_THAT(refusal(), HasSubstr("more than its volume"));
   EXPECT_THAT(group.said, testing::Not(HasSubstr("Reloading")));
   EXPECT_EQ(image_after_all_writes().size(), 6);
+}
+
+TEST_P(Reload, AMistypedPathDoesNotBecomeAnEmptyVolume) {
+  config::Volume volume{"mail", kMiB, "mail"};
+  volume.paths["east-1"] = "/dev/vg0/mial";
+  volumes("s1").push_back(volume);
+  const Status outcome = reload();
+  EXPECT_THAT(outcome ? "" : outcome.error().message, HasSubstr("/dev/vg0/mial"));
+  EXPECT_EQ(group.world.machine("east-1").disk().peek("/dev/vg0/mial"), nullptr);
 }
 
 TEST_P(Reload, ANodeKeepsServingIfEtcdIsAway) {

@@ -48,7 +48,7 @@ Status go_back_by_one_write(Rig& rig) {
   TRY(start_mirrored(rig));
   TRY(rig.cluster().catch_up());
   const auto old = rig.cluster().machine("east-1").disk().snapshot();
-  rig.cluster().traffic().client("east", "s1").write({1, 70'000, 100}, true);
+  rig.cluster().traffic().client("east", "s1.data").write({0, 70'000, 100}, true);
   rig.cluster().run_for(3s);
   rig.lose_disk("east-1", &old);
   return {};

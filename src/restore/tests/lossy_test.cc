@@ -164,7 +164,7 @@ TEST_F(Lossy, ACopyThatGotFurtherAndWasAwayLosesTheWritesThatWereGivenUp) {
   rig.cluster().traffic().stop();
   rig.run_for(1s);
   rig.cluster().machine("west-0").pause();
-  rig.cluster().traffic().client("east", "s1").write({1, 0, 4096}, true);
+  rig.cluster().traffic().client("east", "s1.data").write({0, 0, 4096}, true);
   rig.run_for(300ms);
   rig.hosts().wipe("east-1");
   rig.cluster().machine("west-1").kill();

@@ -108,17 +108,17 @@ Result<Contents> Rig::committed() {
   TRY(record);
   const config::Config& config = cluster_.config();
   Contents contents;
-  for (const auto& [name, shard] : config.shards) {
+  for (const auto& [name, part] : hosts().parts()) {
     std::set<simulation::Image> images;
-    for (const std::string& node : config.copies_of(shard, "west")) {
-      const auto image = simulation::read_held_cut(
-          cluster_.machine(node).disk(), simulation::folder_of(config.nodes.at(node), shard), shard,
-          record->committed());
+    for (const std::string& node : config.copies_of(config.shards.at(part.shard), "west")) {
+      const auto image =
+          simulation::read_held_cut(cluster_.machine(node).disk(),
+                                    simulation::folder_of(part.shard), part, record->committed());
       if (image) images.insert(*image);
     }
     if (images.size() != 1) return fail("{} has {} images at its cut", name, images.size());
-    for (const config::Volume& volume : shard.volumes) {
-      const auto place = simulation::place_of(shard, volume_id(volume.name));
+    for (const config::Volume& volume : part.volumes) {
+      const auto place = simulation::place_of(part, volume_id(volume.name));
       contents[volume.name] = images.begin()->substr(place->offset, place->length);
     }
   }
@@ -128,7 +128,7 @@ Result<Contents> Rig::committed() {
 void Rig::stop_clients() {
   cluster_.traffic().stop();
   run_for(200ms);
-  for (const auto& [name, shard] : cluster_.config().shards) {
+  for (const auto& [name, part] : hosts().parts()) {
     cluster_.traffic().client("east", name).stay_away();
   }
 }

@@ -1,0 +1,105 @@
+#include "simulation/commands.h"
+
+#include <array>
+
+#include "admin/detachment.h"
+#include "admin/promotion.h"
+
+namespace tidemark::simulation {
+namespace {
+
+constexpr int kDetachAttempts = 4;
+
+void detach(Mayhem& m) {
+  const std::string node = m.any_node(m.cluster.source());
+  m.say(node);
+  m.random.chance(0.5) ? m.cluster.machine(node).kill() : m.cluster.machine(node).power_cut();
+  m.later(m.random.between(500ms, 4s), [&m, node] { m.start_later(node); });
+  m.chores.begin([&m](Chore& chore) {
+    for (int attempt = 0; attempt < kDetachAttempts; ++attempt) {
+      chore.sleep(m.random.between(0ms, 500ms));
+      auto command = [](admin::Desk& desk) { return admin::detach(desk, {}, true); };
+      if (chore.attempt("detach", command)) return;
+    }
+  });
+}
+
+Status attach_all(Mayhem& m, admin::Desk& desk) {
+  const admin::SiteStatus status = desk.look(m.cluster.source());
+  if (!status.is_serving) return fail("the source does not serve");
+  const auto& withheld = status.coverage.withheld_volumes;
+  const auto databases = admin::databases_with(desk.config(), {withheld.begin(), withheld.end()});
+  if (databases.empty()) return {};
+  for (const std::string& database : databases) m.cluster.oracle().note_attached(database);
+  return admin::attach(desk, status.site, databases, true);
+}
+
+void attach(Mayhem& m) {
+  m.chores.begin([&m](Chore& chore) {
+    std::ignore = chore.attempt("attach", [&m](admin::Desk& desk) { return attach_all(m, desk); });
+  });
+}
+
+Status promote_at(Chore& chore, Console& console, const config::Config& config, Nanos moment) {
+  const std::string site = console.status().site;
+  history::SiteDrill drill(console.env(), config, site);
+  const auto point =
+      chore.await<Result<history::proto::Point>>([&](auto done) { drill.reserve(moment, done); });
+  TRY(point);
+  std::optional<admin::Promotion> promotion;
+  TRY(chore.await<Result<wire::Epoch>>([&](auto done) {
+    promotion.emplace(
+        console.env(), config,
+        admin::PromotionOptions{.site = site, .by = "the simulator", .back_to = point->cut()},
+        admin::Promotion::Events{[](const admin::SiteStatus&) { return true; }, done});
+  }));
+  return {};
+}
+
+// If it does not get as far as the new epoch, an ordinary promotion follows.
+void promote_at_past_time(Mayhem& m) {
+  if (m.cluster.config().history.window == 0ns || !m.may_hand_over()) return;
+  m.handover.begin(Handover::Kind::kPromotion);
+  Console& console = m.cluster.console(m.cluster.target());
+  const Nanos moment = console.env().clock.wall() - m.random.between(0s, 1500ms);
+  m.chores.begin([&m, &console, moment](Chore& chore) {
+    auto command = [&](admin::Desk& desk) {
+      return promote_at(chore, console, desk.config(), moment);
+    };
+    if (!chore.attempt("promote --at", command))
+      std::ignore = chore.attempt("promote --at", command);
+    if (!m.chores.is_calm()) step_handover(m);
+  });
+}
+
+constexpr auto kCommands = std::to_array<Strike>({
+    {"grow-volume", 3, grow_volume},
+    {"add-volume", 3, add_volume},
+    {"remove-volume", 2, remove_volume},
+    {"add-host", 2, add_host},
+    {"remove-host", 2, remove_host},
+    {"change-setting", 1, change_setting},
+    {"lose-source-disk", 3, lose_source_disk},
+    {"detach", 3, detach},
+    {"attach", 1, attach},
+    {"promote-at-past-time", 2, promote_at_past_time},
+});
+
+}  // namespace
+
+std::span<const Strike> all_commands() { return kCommands; }
+
+void tidy_up(Mayhem& m) {
+  m.chores.begin([&m](Chore& chore) {
+    chore.insist("status", [&](admin::Desk& desk) -> Status {
+      const admin::SiteStatus status = desk.look(m.cluster.source());
+      if (!status.is_serving) return fail("the source does not serve");
+      if (!status.coverage.pending_volumes.empty()) reload_until_done(m, chore);
+      TRY(attach_all(m, desk));
+      if (status.coverage.outside_shards.empty()) return {};
+      return fail("{} has not joined", status.coverage.outside_shards.front());
+    });
+  });
+}
+
+}  // namespace tidemark::simulation

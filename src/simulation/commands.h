@@ -1,0 +1,24 @@
+// The commands of random runs that change the group or rebuild a part of it. Each is a chore.
+#pragma once
+
+#include "simulation/mayhem.h"
+
+namespace tidemark::simulation {
+
+std::span<const Strike> all_commands();
+// Adds what a promotion lost of the config, and attaches what is withheld.
+void tidy_up(Mayhem& m);
+
+// --- edits.cc: each edits the config and reloads it, unless another edit is under way.
+void grow_volume(Mayhem& m);
+void add_volume(Mayhem& m);
+void remove_volume(Mayhem& m);
+void add_host(Mayhem& m);
+void remove_host(Mayhem& m);
+void change_setting(Mayhem& m);
+void reload_until_done(Mayhem& m, Chore& chore);
+
+// --- disk_loss.cc
+void lose_source_disk(Mayhem& m);
+
+}  // namespace tidemark::simulation
