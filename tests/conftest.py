@@ -1,10 +1,11 @@
 """Labs for tests: always taken down, and their logs shown when a test fails."""
 
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from typing import Callable, Iterator
 
 import pytest
 
+from deployment import Deployment
 from harness import Lab
 
 LABS = pytest.StashKey[list[Lab]]()
@@ -26,6 +27,13 @@ def make_lab(request: pytest.FixtureRequest) -> Iterator[Callable[..., Lab]]:
 def lab(make_lab: Callable[..., Lab]) -> Lab:
     """One lab. The test calls `lab.up(...)`."""
     return make_lab()
+
+
+@pytest.fixture
+def group() -> Iterator[Deployment]:
+    """A group for `tidemark init` to make."""
+    with closing(Deployment()) as deployment:
+        yield deployment
 
 
 @pytest.hookimpl(hookwrapper=True)

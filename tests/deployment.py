@@ -13,6 +13,8 @@ import tempfile
 import time
 from pathlib import Path
 
+import nbd
+
 from harness import BIN, run, wait_until
 from harness.programs import Finished, words
 
@@ -25,6 +27,7 @@ class Deployment:
         net = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
         self.hosts = {site: [f"{net}.{first + i}" for i in range(3)]
                       for site, first in [("east", 10), ("west", 20)]}
+        self.program = BIN / "tidemark"  # What a node runs at its next start.
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def init(self, *arguments: object, check: bool = True, **options: object) -> Finished:
@@ -49,7 +52,7 @@ class Deployment:
         self._spawn(f"{node}.etcd", ["etcd"], self.etc(node), settings | changes)
 
     def start_node(self, node: str, **settings: str) -> None:
-        self._spawn(node, words(BIN / "tidemark", "node", config=self.etc(node) / "cluster.toml",
+        self._spawn(node, words(self.program, "node", config=self.etc(node) / "cluster.toml",
                                 name=node), Path("/"), settings)
 
     def start(self, but: str = "") -> None:
@@ -67,6 +70,21 @@ class Deployment:
             if name.startswith(prefix):
                 process.kill()
                 process.wait()
+
+    def etcdctl(self, site: str, *arguments: object, value: bytes = b"") -> bytes:
+        tls = self.dir / "tls"
+        done = subprocess.run(
+            words("etcdctl", *arguments, endpoints=f"https://{self.hosts[site][0]}:7401",
+                  cacert=tls / "ca.crt", cert=tls / "operator.crt", key=tls / "operator.key"),
+            input=value, capture_output=True)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    def connect(self, site: str, volume: str) -> nbd.NBD:
+        exports = self.tidemark("exports", site=site).stdout.splitlines()
+        handle = nbd.NBD()
+        handle.connect_uri(dict(line.split(" ", 1) for line in exports)[volume])
+        return handle
 
     def tidemark(self, *arguments: object, check: bool = True, **options: object) -> Finished:
         return run(BIN / "tidemark", *arguments, check=check, config=self.config, **options)

@@ -7,22 +7,13 @@ import socket
 import ssl
 import subprocess
 import tomllib
-from contextlib import closing
 from pathlib import Path
 
-import nbd
 import pytest
 
-from deployment import Deployment
 from harness import BIN, run, wait_until
 
 MIB = 1 << 20
-
-
-@pytest.fixture
-def group():
-    with closing(Deployment()) as deployment:
-        yield deployment
 
 
 def files_in(folder):
@@ -187,14 +178,8 @@ def test_adopted_file_and_device_reach_the_standby_with_their_data(device, group
                databases=None, log_size=None, data_size=None)
     group.start()
     assert has_finding(group.doctor("east-0"), "ok", "adopted", device)
-
-    def connect(site, volume):
-        exports = group.tidemark("exports", site=site).stdout.splitlines()
-        handle = nbd.NBD()
-        handle.connect_uri(dict(line.split(" ", 1) for line in exports)[volume])
-        return handle
     for volume, content in expected.items():
-        handle = connect("east", volume)
+        handle = group.connect("east", volume)
         handle.pwrite(b"new", 1000)
         handle.zero(MIB, MIB + 512)
         content[1000:1003] = b"new"
@@ -208,7 +193,7 @@ def test_adopted_file_and_device_reach_the_standby_with_their_data(device, group
     group.kill("east")
     group.tidemark("promote", site="west", yes=True)
     for volume, content in expected.items():
-        assert connect("west", volume).pread(len(content), 0) == content
+        assert group.connect("west", volume).pread(len(content), 0) == content
 
 
 def test_certificates_are_renewed_under_load_with_no_restart(group):
