@@ -59,4 +59,7 @@ A run ends at its first failure, so the first row hides cuts that would have bee
 were not traced one by one. The run that was read among those that stop is the fault's own doing: the
 copy lacked nothing, served and took writes, and the "right" disk that came back was then the old one.
 
+With no outside fault, seeds 1 to 1,200 and 200,001 to 206,000 passed. Each new rule has a scenario
+that fails without it.
+
 What the notes cost in CPU, and etcd's shorter interval in small groups, has not been measured.
