@@ -62,4 +62,10 @@ copy lacked nothing, served and took writes, and the "right" disk that came back
 With no outside fault, seeds 1 to 1,200 and 200,001 to 206,000 passed. Each new rule has a scenario
 that fails without it.
 
+Seed 219317, on a later build, ended with a refused disk. The copy was taken while the node was
+stopping, so the write that should have made it old was never taken. It rightly served, and the disk
+that was then put back lacked that run. The fault must wait for that write's answer.
+
+One system test made a first start with the link down, and now gives the operator's word.
+
 What the notes cost in CPU, and etcd's shorter interval in small groups, has not been measured.
