@@ -196,6 +196,20 @@ def test_adopted_file_and_device_reach_the_standby_with_their_data(device, group
         assert group.connect("west", volume).pread(len(content), 0) == content
 
 
+def test_a_device_is_never_both_mounted_and_served(device, group):
+    def mount_and(*command):  # In a namespace, so that the mount ends with the command.
+        return run("unshare", "--mount", "sh", "-c", 'mount "$0" /mnt && exec "$@"', device,
+                   *command, check=False)
+    run("mkfs.ext4", "-q", device)
+    group.init("--adopt", "old.log", "8MiB", group.hosts["east"][0], device)
+    group.copy_bundles_out()
+    refused = mount_and("timeout", 60, BIN / "tidemark", "node", "--name=east-0",
+                        f"--config={group.etc('east-0')}/cluster.toml")
+    assert refused.returncode == 1 and f"{device} is mounted" in refused.stderr
+    group.start()
+    assert "busy" in mount_and("true").stderr
+
+
 def test_certificates_are_renewed_under_load_with_no_restart(group):
     group.init()
     run(BIN / "tidemark", "certs", "renew", dir=group.dir, days=2)

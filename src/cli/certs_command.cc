@@ -13,7 +13,8 @@ struct RenewOptions {
 Status renew(const RenewOptions& options) {
   TRY(setup::renew_bundles(options.dir, std::chrono::days(options.days)));
   fmt::print(
-      "Renewed every certificate for {1} days. Copy {0}/hosts/HOST/ and {0}/operator out again.\n"
+      "Renewed every certificate for {1} days. Copy the tls folder of {0}/operator and of each "
+      "{0}/hosts/HOST out again.\n"
       "Nothing needs a restart: new connections use the new files.\n",
       options.dir, options.days);
   return {};

@@ -7,6 +7,7 @@
 #include "nbd/server.h"
 #include "node/host.h"
 #include "os/folder_lock.h"
+#include "setup/devices.h"
 #include "setup/service.h"
 #include "watch/watch.h"
 
@@ -42,13 +43,19 @@ Status run_node(const NodeOptions& options) {
   const auto lock = os::lock_folder(self.data_dir);
   TRY(lock);
   setup::wait_for_devices(*config, self.name);
+  setup::DeviceClaims devices(self.name);
+  TRY(devices.claim(*config));
   const auto opened = Session::open(std::move(*config), self.site, self.name);
   TRY(opened);
   Session& session = **opened;
   os::Runtime& runtime = session.runtime();
 
   node::Host node(session.env(), session.changing_config(), std::move(file->settings), self.name,
-                  [&] { return read_file(options.config_path); });
+                  [&]() -> Result<node::Host::File> {
+                    auto edited = read_file(options.config_path);
+                    if (edited) TRY(devices.check(edited->config));
+                    return edited;
+                  });
   nbd::Endpoints endpoints{.unix_path = self.nbd_socket};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
   const auto server = nbd::Server::listen(runtime.context(), node, endpoints, session.env().log);
@@ -61,6 +68,8 @@ Status run_node(const NodeOptions& options) {
   TRY(watch);
   node.around_change([&] { watch = nullptr; },
                      [&] {
+                       const Status claimed = devices.claim(session.config());
+                       if (!claimed) session.env().log.error("{}", claimed.error().message);
                        watch = start_watch();
                        if (!watch) session.env().log.error("{}", watch.error().message);
                      });

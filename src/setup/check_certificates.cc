@@ -14,7 +14,7 @@ using enum Verdict;
 
 constexpr const char* kTopic = "certificates";
 constexpr std::chrono::days kNotice{30};
-constexpr const char* kRenew = "run `tidemark certs renew`, and copy the bundles out again";
+constexpr const char* kRenew = "run `tidemark certs renew`, and copy each bundle's tls out again";
 
 void check_key_mode(const fs::path& key, Report& report) {
   std::error_code error;

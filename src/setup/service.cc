@@ -7,7 +7,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/local/datagram_protocol.hpp>
 #include <filesystem>
-#include <thread>
 
 #include "os/descriptor.h"
 
@@ -15,20 +14,6 @@ namespace tidemark::setup {
 namespace {
 
 constexpr const char* kServiceUser = "tidemark";
-constexpr Nanos kDevicePatience = 60s;
-
-std::vector<std::string> devices_of(const config::Config& config, const std::string& node) {
-  std::vector<std::string> devices;
-  for (const auto& [name, shard] : config.shards) {
-    for (const config::Volume& volume : shard.volumes) {
-      const auto path = volume.paths.find(node);
-      if (path != volume.paths.end() && path->second.starts_with("/dev/")) {
-        devices.push_back(path->second);
-      }
-    }
-  }
-  return devices;
-}
 
 }  // namespace
 
@@ -45,18 +30,6 @@ Status become_service_user(const std::string& config_path) {
   if (access(kServiceConfig, R_OK) == 0) return {};
   return fail("the user {0} cannot read {1}: run `chown -R {0}: /etc/tidemark`", kServiceUser,
               kServiceConfig);
-}
-
-void wait_for_devices(const config::Config& config, const std::string& node) {
-  const auto deadline = std::chrono::steady_clock::now() + kDevicePatience;
-  for (const std::string& device : devices_of(config, node)) {
-    const auto is_ready = [&] { return access(device.c_str(), R_OK | W_OK) == 0; };
-    if (is_ready()) continue;
-    fmt::print(stderr, "tidemark: {}; waiting\n", os::cannot("use", device).error().message);
-    while (!is_ready() && std::chrono::steady_clock::now() < deadline) {
-      std::this_thread::sleep_for(100ms);
-    }
-  }
 }
 
 // The protocol is in sd_notify(3).

@@ -4,7 +4,6 @@
 #include <string>
 
 #include "base/result.h"
-#include "config/config.h"
 
 namespace tidemark::setup {
 
@@ -13,10 +12,6 @@ inline constexpr const char* kServiceConfig = "/etc/tidemark/cluster.toml";
 // If this is root with the service's config, becomes the service's user for good. Root may open
 // what the node may not, and would leave files that the node cannot use.
 Status become_service_user(const std::string& config_path);
-
-// At boot, a volume's device may appear, or get its owner, after the node starts. Gives up after a
-// while, so that the shard reports the cause.
-void wait_for_devices(const config::Config& config, const std::string& node);
 
 // Makes `systemctl start` return. Does nothing outside systemd.
 void announce_ready();
