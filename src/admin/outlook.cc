@@ -113,6 +113,10 @@ std::string headline(const Outlook& outlook) {
   if (status.is_promotable) {
     return fmt::format("Site {} can be promoted now, and would lose {}.", status.site, loss);
   }
+  if (status.has_image) {
+    return fmt::format("Site {} can be promoted only --without-etcd, and would lose {}.",
+                       status.site, loss);
+  }
   const std::string lacking = name_a_few(status.shards_without_image);
   if (status.role == wire::Role::kTarget) {
     return fmt::format("Site {} CANNOT be promoted now: it has no good copy of {}.", status.site,

@@ -1,8 +1,9 @@
 #include "admin/promotion.h"
 
+#include <cerrno>
+
 #include "admin/orders.h"
 #include "base/rules.h"
-#include "site/coordinator.h"
 
 namespace tidemark::admin {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 constexpr int kMaxEtcdFailures = 4;
 constexpr int kMaxChoices = 20;
 constexpr Nanos kPatience = 2s;
+constexpr Nanos kVotePatience = 4s;  // It takes two syncs. Both rounds fit in one freeze.
 
 }  // namespace
 
@@ -20,31 +22,25 @@ Promotion::Promotion(env::Env env, const config::Config& config, PromotionOption
       options_(std::move(options)),
       events_(std::move(events)),
       survey_(env, config, options_.site) {
-  if (options_.without_etcd) {
-    inspect();
-    return;
-  }
-  read_record([this](const wire::SiteRecord& record, env::Revision) {
-    survey_.learn(record);
-    inspect();
-  });
+  read_record(&Promotion::inspect);
 }
 
-void Promotion::read_record(Callback<const wire::SiteRecord&, env::Revision> then) {
-  auto on_entry = [this, then = std::move(then)](Result<env::Entry> entry) mutable {
-    if (!entry && ++etcd_failures_ < kMaxEtcdFailures) return read_record(std::move(then));
-    if (!entry) {
-      return finish(
-          fail("the etcd of site {} does not answer ({}). Bring two of its members back "
-               "and run this again; if it is gone for good, add --without-etcd",
-               options_.site, entry.error().message));
-    }
-    const auto record =
-        entry->value.empty() ? wire::SiteRecord{} : wire::parse_record(entry->value);
-    if (!record) return finish(std::unexpected(record.error()));
-    then(*record, entry->revision);
-  };
-  env_.etcd.get(site::kRecordKey, lifetime_.guard(std::move(on_entry)));
+void Promotion::read_record(void (Promotion::*then)()) {
+  if (options_.without_etcd) return (this->*then)();
+  site::read_record(
+      env_.etcd, lifetime_.guard([this, then](const Result<site::StoredRecord>& stored) {
+        if (stored) {
+          stored_ = *stored;
+          survey_.learn(stored_.record);
+          return (this->*then)();
+        }
+        if (stored.error().code == EBADMSG) return finish(std::unexpected(stored.error()));
+        if (++etcd_failures_ < kMaxEtcdFailures) return read_record(then);
+        finish(
+            fail("the etcd of site {} does not answer ({}). Bring two of its members back "
+                 "and run this again; if it is gone for good, add --without-etcd",
+                 options_.site, stored.error().message));
+      }));
 }
 
 void Promotion::inspect() {
@@ -72,7 +68,7 @@ Status Promotion::check(const SiteStatus& status) const {
   if (status.committed_cut == 0) {
     return fail("site {} has no image yet: its first copy is not complete", status.site);
   }
-  if (!status.is_promotable && rule_holds("promote-only-with-every-shard")) {
+  if (!status.has_image && rule_holds("promote-only-with-every-shard")) {
     return fail("site {} cannot be promoted: no node that answers holds cut {} of {}{}",
                 status.site, status.committed_cut, name_a_few(status.shards_without_image),
                 causes_of(status));
@@ -97,30 +93,70 @@ void Promotion::freeze() {
       *newest.mutable_committed() = *status->complete_cut;
       survey_.learn(newest);
     }
-    if (options_.without_etcd) return choose(std::nullopt);
-    read_record([this](const wire::SiteRecord& stored, env::Revision revision) {
-      survey_.learn(stored);
-      choose(revision);
-    });
+    read_record(&Promotion::choose);
   });
 }
 
-void Promotion::choose(std::optional<env::Revision> revision) {
+void Promotion::choose() {
   if (++choices_ > kMaxChoices) return finish(fail("commits do not pause: run this again"));
   const wire::SiteRecord known = survey_.highest();
-  survey_.ask({}, kPatience, [this, known, revision](const Answers& answers) {
+  survey_.ask({}, kPatience, [this, known](const Answers& answers) {
     const SiteStatus status = summarize(config_, options_.site, answers);
     if (status.role == wire::Role::kSource) return enter(status.epoch);
     if (!wire::same(answers.highest, known)) return freeze();
     if (const Status possible = check(status); !possible) {
       return finish(std::unexpected(possible.error()));
     }
-    const wire::Epoch epoch = epoch_after(known, status);
-    revision ? swap_record(epoch, *revision) : enter(epoch);
+    // The time orders runs that share no node, which only --without-node allows.
+    ballot_ = std::max<std::uint64_t>(ballot_ + 1, std::max(env_.clock.wall(), 0ns) / 1us);
+    propose(epoch_after(known, status));
   });
 }
 
-void Promotion::swap_record(const wire::Epoch& epoch, env::Revision revision) {
+void Promotion::propose(const wire::Epoch& fresh) {
+  proto::Proposal inquiry;
+  inquiry.set_ballot(ballot_);
+  hold_ballot(inquiry, [this, fresh](const Ballot& ballot, const Answers& answers) {
+    wire::SiteRecord record = stored_.record;
+    for (const auto& [node, answer] : answers.nodes) wire::raise(record, answer.record());
+    const auto earlier = ballot.binding_proposal(record);
+    if (!earlier) return finish(std::unexpected(earlier.error()));
+    proto::Proposal proposal = earlier->value_or(proto::Proposal{});
+    proposal.set_ballot(ballot_);
+    if (!proposal.has_epoch()) *proposal.mutable_epoch() = fresh;
+    // The source may have written again since an earlier switchover was cancelled.
+    proposal.mutable_epoch()->set_is_planned(fresh.is_planned());
+    if (options_.without_etcd) proposal.set_is_without_etcd(true);
+    hold_ballot(proposal, [this, epoch = proposal.epoch()](const Ballot&, const Answers&) {
+      options_.without_etcd ? enter(epoch) : swap_record(epoch);
+    });
+  });
+}
+
+void Promotion::hold_ballot(const proto::Proposal& proposal,
+                            Callback<const Ballot&, const Answers&> then) {
+  proto::Request order;
+  *order.mutable_propose() = proposal;
+  auto count = [this, known = survey_.highest(),
+                then = std::move(then)](const Answers& answers) mutable {
+    if (wire::role_of(answers.highest, options_.site) == wire::Role::kSource) {
+      return enter(answers.highest.epoch());
+    }
+    if (!wire::same(answers.highest, known)) return freeze();
+    const Ballot ballot(config_, options_.site, options_.without_nodes, answers);
+    if (const auto higher = ballot.outbid_by()) {
+      ballot_ = std::max(ballot_, *higher);
+      return freeze();
+    }
+    if (const Status quorum = ballot.check_quorum(options_.without_etcd); !quorum) {
+      return finish(std::unexpected(quorum.error()));
+    }
+    then(ballot, answers);
+  };
+  survey_.ask(order, kVotePatience, std::move(count));
+}
+
+void Promotion::swap_record(const wire::Epoch& epoch) {
   auto on_swapped = [this, epoch](Result<std::optional<env::Revision>> swapped) {
     if (swapped && *swapped) return enter(epoch);
     if (!swapped && ++etcd_failures_ > kMaxEtcdFailures) {
@@ -129,7 +165,7 @@ void Promotion::swap_record(const wire::Epoch& epoch, env::Revision revision) {
     }
     freeze();
   };
-  env_.etcd.compare_and_swap(site::kRecordKey, revision,
+  env_.etcd.compare_and_swap(site::kRecordKey, stored_.revision,
                              wire::record_entering(epoch, options_.site).SerializeAsString(),
                              lifetime_.guard(on_swapped));
 }
@@ -138,6 +174,7 @@ wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record, const SiteSta
   wire::Epoch epoch;
   epoch.set_number(record.epoch().number() + 1);
   epoch.set_source_site(options_.site);
+  epoch.set_ballot(ballot_);
   *epoch.mutable_parent_cut() = record.committed();
   if (options_.back_to.number() != 0) *epoch.mutable_back_to() = options_.back_to;
   epoch.set_promoted_by(options_.by);

@@ -1,13 +1,15 @@
 // Makes a target site the source of a new epoch, at its committed cut.
 //
-// The one step that decides is a compare-and-swap on the site record. All before it only reads,
-// or pauses commits, and all after it follows from the record, so a promotion can be interrupted
-// and run again; the nodes even finish it by themselves. Destroying this object interrupts it.
+// The one step that decides is a compare-and-swap on the site record, or without etcd the nodes'
+// vote. All before it only reads, pauses commits or votes, and all after it follows from the
+// record, so a promotion can be interrupted and run again; the nodes even finish it by themselves.
+// Destroying this object interrupts it.
 #pragma once
 
 #include <string>
 
-#include "admin/site_status.h"
+#include "admin/ballot.h"
+#include "site/stored_record.h"
 
 namespace tidemark::admin {
 
@@ -16,6 +18,8 @@ struct PromotionOptions {
   std::string by;  // For the logs.
   // The site's etcd is gone for good: take the nodes' highest record.
   bool without_etcd = false;
+  // Nodes that are gone for good, with whatever an earlier promotion let them write.
+  std::set<std::string> without_nodes;
   // For a switchover: any cut from this on holds all that the source acknowledged.
   std::uint64_t planned_from_cut = 0;
   wire::CutName back_to;  // If set: a point of the history, from history::SiteDrill::reserve().
@@ -32,12 +36,14 @@ class Promotion {
   Promotion(env::Env env, const config::Config& config, PromotionOptions options, Events events);
 
  private:
-  void read_record(Callback<const wire::SiteRecord&, env::Revision> then);
+  void read_record(void (Promotion::*then)());
   void inspect();
   Status check(const SiteStatus& status) const;
   void freeze();
-  void choose(std::optional<env::Revision> revision);
-  void swap_record(const wire::Epoch& epoch, env::Revision revision);
+  void choose();
+  void propose(const wire::Epoch& fresh);
+  void hold_ballot(const proto::Proposal& proposal, Callback<const Ballot&, const Answers&> then);
+  void swap_record(const wire::Epoch& epoch);
   wire::Epoch epoch_after(const wire::SiteRecord& record, const SiteStatus& status) const;
   void enter(const wire::Epoch& epoch);
   void finish(Result<wire::Epoch> outcome);
@@ -47,6 +53,8 @@ class Promotion {
   PromotionOptions options_;
   Events events_;
   Survey survey_;
+  site::StoredRecord stored_;  // As last read.
+  std::uint64_t ballot_ = 0;
   int etcd_failures_ = 0;
   int choices_ = 0;
   Lifetime lifetime_;

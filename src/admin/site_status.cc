@@ -147,6 +147,14 @@ void note_fencing(const config::Config& config, const Answers& answers, SiteStat
   status.is_wholly_fenced = status.state == State::kFenced && unready.empty();
 }
 
+void doubt_unconfirmed_disks(const Answers& answers, SiteStatus& status) {
+  auto has_only_its_disk = [](const auto& entry) { return entry.second.has_only_its_disk(); };
+  if (!std::ranges::all_of(answers.nodes, has_only_its_disk)) return;
+  status.is_promotable = false;
+  status.problems.emplace_back(
+      "no node has heard from etcd since it started, so the image may be an old one");
+}
+
 bool keeps_cuts_going(const Copy& copy) {
   return copy.shard->phase() != Shard::STOPPED && copy.shard->phase() != Shard::STARTING;
 }
@@ -309,7 +317,9 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
     status.committed_cut = std::max(status.committed_cut, shard->committed_cut());
   }
 
-  status.is_promotable = is_target && members > 0 && status.shards_without_image.empty();
+  status.has_image = is_target && members > 0 && status.shards_without_image.empty();
+  status.is_promotable = status.has_image;
+  if (status.has_image) doubt_unconfirmed_disks(answers, status);
   if (status.shards_without_image.empty()) status.lag = lag_of(shards, answers);
   if (status.role == wire::Role::kDeposed) {
     note_fencing(config, answers, status);

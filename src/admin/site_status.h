@@ -31,7 +31,8 @@ struct SiteStatus {
   wire::Role role = wire::Role::kTarget;
   wire::Epoch epoch;
   State state = State::kUnreachable;
-  bool is_promotable = false;  // Only a target can be.
+  bool has_image = false;      // A target with a copy of every shard at `committed_cut`.
+  bool is_promotable = false;  // And that cut is not only the word of disks that may be old.
   bool is_serving = false;     // Every shard takes writes.
   // Deposed: every node that answers knows it, and each shard's last writes can be salvaged.
   bool is_wholly_fenced = false;

@@ -3,7 +3,6 @@
 #include "admin/orders.h"
 #include "base/rules.h"
 #include "config/quantity.h"
-#include "site/coordinator.h"
 
 namespace tidemark::admin {
 namespace {
@@ -155,34 +154,34 @@ void Switchover::cancel(bool is_forced) {
 }
 
 // An interrupted run's swap may still be on its way to etcd, so the key's revision must move first.
-void Switchover::call_off(Status outcome) {
-  env_.etcd.get(site::kRecordKey, lifetime_.guard([this, outcome](const Result<env::Entry>& entry) {
-    if (!entry) return resume_unless_promoted(outcome, entry);
-    auto read_again = [this, outcome](const Result<std::optional<env::Revision>>& swapped) {
-      if (!swapped) return resume_unless_promoted(outcome, std::unexpected(swapped.error()));
-      env_.etcd.get(site::kRecordKey, lifetime_.guard([this, outcome](const auto& moved) {
-        resume_unless_promoted(outcome, moved);
-      }));
-    };
-    env_.etcd.compare_and_swap(site::kRecordKey, entry->revision,
-                               entry->value.empty()
-                                   ? wire::first_record(config_.first_source).SerializeAsString()
-                                   : entry->value,
+void Switchover::call_off(const Status& outcome) {
+  auto judge = [this, outcome](const Result<site::StoredRecord>& stored) {
+    resume_unless_promoted(outcome, stored);
+  };
+  auto read_again = [this, judge](const Result<std::optional<env::Revision>>& swapped) {
+    if (!swapped) return judge(std::unexpected(swapped.error()));
+    site::read_record(env_.etcd, lifetime_.guard(judge));
+  };
+  auto move_revision = [this, judge, read_again](const Result<site::StoredRecord>& stored) {
+    if (!stored || !rule_holds("cancel-outruns-the-swap")) return judge(stored);
+    const auto record =
+        stored->exists() ? stored->record : wire::first_record(config_.first_source);
+    env_.etcd.compare_and_swap(site::kRecordKey, stored->revision, record.SerializeAsString(),
                                lifetime_.guard(read_again));
-  }));
+  };
+  site::read_record(env_.etcd, lifetime_.guard(move_revision));
 }
 
-void Switchover::resume_unless_promoted(const Status& outcome, const Result<env::Entry>& record) {
-  if (!record && !is_forced_) {
-    return finish(
-        fail("the etcd of {0} does not answer ({2}), so {0} may have been promoted, and "
-             "{1} may take no writes. Run this again; or, if {0} is down, let {1} write "
-             "with --cancel --yes",
-             site_, old_site_, record.error().message));
+void Switchover::resume_unless_promoted(const Status& outcome,
+                                        const Result<site::StoredRecord>& stored) {
+  if (!stored && !is_forced_) {
+    return finish(fail(
+        "{3}the etcd of {0} gives no record ({2}), so {0} may have been promoted, and "
+        "{1} may take no writes. Run this again; or, if {0} is down, let {1} write "
+        "with --cancel --yes",
+        site_, old_site_, stored.error().message, outcome ? "" : outcome.error().message + "\n"));
   }
-  if (record && !record->value.empty()) {
-    if (const auto parsed = wire::parse_record(record->value)) target_.learn(*parsed);
-  }
+  if (stored) target_.learn(stored->record);
   look([this, outcome](const SiteStatus& source, const SiteStatus& target) {
     if (target.role == wire::Role::kSource && target.epoch.number() >= source.epoch.number()) {
       return finish(fail("site {} is already the source: run the switchover to its end", site_));

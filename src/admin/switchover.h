@@ -34,8 +34,8 @@ class Switchover {
   void promote();
   void hand_over(const wire::Epoch& epoch);
   void await_standby();
-  void call_off(Status outcome);
-  void resume_unless_promoted(const Status& outcome, const Result<env::Entry>& record);
+  void call_off(const Status& outcome);
+  void resume_unless_promoted(const Status& outcome, const Result<site::StoredRecord>& stored);
   void resume_writes(Status outcome);
   void again(Nanos delay, void (Switchover::*step)());
   void finish(Status outcome);

@@ -11,6 +11,7 @@ namespace {
 struct PromoteOptions {
   bool yes = false;
   bool without_etcd = false;
+  std::set<std::string> without_nodes;
   std::optional<std::string> at;
 };
 
@@ -26,6 +27,10 @@ void say_what_is_lost(const admin::SiteStatus& status) {
         "Promoting it loses all that {} acknowledged after that cut, whose age is unknown.\n",
         source);
   }
+  if (!status.is_promotable) {
+    fmt::print(
+        "No node has heard from etcd since it started, so a later cut may have been committed.\n");
+  }
   if (status.state == admin::State::kStreaming || status.state == admin::State::kCatchingUp) {
     fmt::print("Site {} is still connected. It will be fenced, and refuse writes.\n", source);
   }
@@ -35,6 +40,11 @@ Status promote(const Target& target, const PromoteOptions& options) {
   const auto opened = Session::open(target);
   TRY(opened);
   Session& session = **opened;
+  for (const std::string& node : options.without_nodes) {
+    if (std::ranges::count(session.config().nodes_of(target.site), node) == 0) {
+      return fail("site {} has no node \"{}\"", target.site, node);
+    }
+  }
   const auto back_to = options.at ? reserve_point(session, *options.at) : wire::CutName{};
   TRY(back_to);
   auto confirm = [&](const admin::SiteStatus& status) {
@@ -53,6 +63,7 @@ Status promote(const Target& target, const PromoteOptions& options) {
                       admin::PromotionOptions{.site = target.site,
                                               .by = target.identity,
                                               .without_etcd = options.without_etcd,
+                                              .without_nodes = options.without_nodes,
                                               .back_to = *back_to},
                       admin::Promotion::Events{confirm, done});
   });
@@ -73,6 +84,8 @@ void add_promote_command(CLI::App& app) {
   command.add_option("--at", options->at, R"(Go back to "2027-01-05T09:30:00Z" or "10min ago")");
   command.add_flag("--without-etcd", options->without_etcd,
                    "The site's etcd is gone for good: decide among the nodes");
+  command.add_option("--without-node", options->without_nodes,
+                     "This node is gone for good, with any writes that it took after a promotion");
 }
 
 }  // namespace tidemark::cli

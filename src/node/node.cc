@@ -47,6 +47,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
     shards_[shard_name] = std::move(shard);
   }
   if (config.replicate) {
+    voter_.emplace(env, self_.data_dir);
     auto fill_report = [this](site::proto::Report& report) {
       for (const auto& [shard_name, shard] : shards_) {
         if (auto offer = shard->offer()) *report.add_offers() = std::move(*offer);
@@ -84,7 +85,7 @@ void Node::learn_epoch(const wire::Epoch& epoch) {
 void Node::on_record() {
   const wire::Epoch& epoch = record().epoch();
   const wire::Role role = wire::role_of(record(), self_.site);
-  if (std::exchange(epoch_, epoch.number()) != epoch.number()) {
+  if (const std::pair id(epoch.number(), epoch.ballot()); std::exchange(epoch_, id) != id) {
     env_.log.info("epoch {}: site {} is {}{}", epoch.number(), self_.site, wire::to_string(role),
                   epoch.number() == 1
                       ? ""
@@ -170,6 +171,7 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   if (membership_) {
     status.set_leader(membership_->leader());
     status.set_problem(membership_->problem());
+    status.set_has_only_its_disk(membership_->has_only_its_disk());
   }
   if (source_) source_->describe(status);
   return status;
@@ -199,6 +201,8 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       refusal = "replication is off in its config";
     } else if (request.has_freeze()) {
       membership_->freeze_commits();
+    } else if (request.has_propose()) {
+      return vote(caller, request);
     } else {
       obey(request, admin_.peer(caller).name);
       waiting_orders_.push_back({caller, request.id()});
@@ -210,6 +214,15 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
   answer.set_refusal(refusal);
   if (request.has_reload() && changes) *answer.mutable_changes() = *changes;
   admin_.send(caller, wire::pack(answer));
+}
+
+void Node::vote(wire::CallerId caller, const admin::proto::Request& request) {
+  voter_->consider(request.propose(), [this, caller, request](admin::proto::Vote vote) {
+    admin::proto::NodeStatus answer = status(request.known());
+    answer.set_id(request.id());
+    *answer.mutable_vote() = std::move(vote);
+    admin_.send(caller, wire::pack(answer));
+  });
 }
 
 void Node::obey(const admin::proto::Request& order, const std::string& from) {

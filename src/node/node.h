@@ -10,6 +10,7 @@
 #include "config/config.h"
 #include "nbd/backend.h"
 #include "node/shard.h"
+#include "node/voter.h"
 #include "site/membership.h"
 
 namespace tidemark::node {
@@ -52,6 +53,7 @@ class Node : public nbd::Catalog {
   SourceSite& source();
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
   void take_early_requests();
+  void vote(wire::CallerId caller, const admin::proto::Request& request);
   void obey(const admin::proto::Request& order, const std::string& from);
   void answer_settled_orders();
 
@@ -61,9 +63,10 @@ class Node : public nbd::Catalog {
   Reloader reloader_;
   bool is_reloading_ = false;
   wire::SiteRecord stored_record_;
-  std::unique_ptr<site::Membership> membership_;  // Null without replication.
-  std::uint64_t epoch_ = 0;
-  std::optional<SourceSite> source_;  // Of that epoch.
+  std::unique_ptr<site::Membership> membership_;   // Null without replication.
+  std::optional<Voter> voter_;                     // With replication.
+  std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.
+  std::optional<SourceSite> source_;               // Of that epoch.
   std::map<std::string, std::unique_ptr<Shard>> shards_;
   std::map<std::string, Shard*> shard_of_volume_;
   std::vector<WaitingOrder> waiting_orders_;

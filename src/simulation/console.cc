@@ -72,10 +72,10 @@ void Console::begin_switchover(bool cancels) {
   cancels ? switchover_->cancel() : switchover_->run();
 }
 
-void Console::begin_promotion(bool without_etcd) {
+void Console::begin_promotion(bool without_etcd, const std::set<std::string>& without_nodes) {
   begin(without_etcd ? "promote --without-etcd" : "promote");
   auto confirm = [this](const admin::SiteStatus& shown) {
-    if (!shown.is_promotable) oracle_.report("a promotion went ahead without every shard");
+    if (!shown.has_image) oracle_.report("a promotion went ahead without every shard");
     if (shown.epoch.number() == oracle_.epoch().number())
       oracle_.note_promised(shown.committed_cut);
     return true;
@@ -85,7 +85,7 @@ void Console::begin_promotion(bool without_etcd) {
   };
   promotion_ = std::make_unique<admin::Promotion>(
       env(), hosts_.config(),
-      admin::PromotionOptions{machine_.site(), "the simulator", without_etcd},
+      admin::PromotionOptions{machine_.site(), "the simulator", without_etcd, without_nodes},
       admin::Promotion::Events{confirm, done});
 }
 

@@ -21,7 +21,7 @@ class Console {
   env::Env env() { return machine_.env(); }  // For running other commands.
 
   // Each of these commands interrupts the one before.
-  void begin_promotion(bool without_etcd = false);
+  void begin_promotion(bool without_etcd = false, const std::set<std::string>& without_nodes = {});
   void begin_rejoin();
   void begin_switchover(bool cancels = false);  // To this site.
   void interrupt();

@@ -120,16 +120,13 @@ void Coordinator::decide() {
 void Coordinator::read() {
   if (is_busy_) return;
   is_busy_ = true;
-  env_.etcd.get(kRecordKey, lifetime_.guard([this](Result<env::Entry> entry) {
+  read_record(env_.etcd, lifetime_.guard([this](const Result<StoredRecord>& stored) {
     is_busy_ = false;
-    if (!entry) return on_etcd_failure(entry.error());
-    const auto record =
-        entry->value.empty() ? wire::SiteRecord{} : wire::parse_record(entry->value);
-    if (!record) return on_etcd_failure(record.error());
+    if (!stored) return on_etcd_failure(stored.error());
     if (!std::exchange(etcd_problem_, {}).empty()) env_.log.info("etcd answers again");
-    stored_ = {*record, entry->revision};
+    stored_ = *stored;
     read_timer_->set(kReadInterval);
-    learn(*record);
+    learn(stored->record);
     if (!std::exchange(has_read_, true)) callers_.broadcast(wire::pack(record_));
     decide();
   }));

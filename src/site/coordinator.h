@@ -8,13 +8,13 @@
 #include <set>
 #include <string>
 
+#include "site/stored_record.h"
 #include "site/tally.h"
 #include "wire/callers.h"
 
 namespace tidemark::site {
 
 inline constexpr const char* kService = "site";
-inline constexpr const char* kRecordKey = "record";
 
 struct Members {
   std::string site;
@@ -35,11 +35,6 @@ class Coordinator {
   const std::string& etcd_problem() const { return etcd_problem_; }
 
  private:
-  struct Stored {
-    wire::SiteRecord record;
-    env::Revision revision{};
-  };
-
   void on_report(wire::CallerId caller, proto::Report report);
   void learn(const wire::SiteRecord& record);
   void decide_soon();
@@ -53,7 +48,7 @@ class Coordinator {
   Members members_;
   Callback<> on_isolated_;
   wire::SiteRecord record_;
-  std::optional<Stored> stored_;  // As far as is known.
+  std::optional<StoredRecord> stored_;  // As far as is known.
   std::map<wire::CallerId, proto::Report> reports_;
   std::map<wire::ShardId, Nanos> dismissed_until_;
   bool has_read_ = false;  // Until then, this node's record may be stale, and is not announced.

@@ -5,8 +5,6 @@
 namespace tidemark::site {
 namespace {
 constexpr Nanos kSilencePerNode = 6ms;  // Bounds the keep-alives that the leader handles.
-}
-namespace {
 // A promotion that was interrupted must not stop commits for long.
 constexpr Nanos kFreezeLength = 10s;
 }  // namespace
@@ -73,13 +71,14 @@ void Membership::dismiss(wire::ShardId shard) {
 }
 
 void Membership::consult_etcd(Callback<> done) {
-  auto on_entry = [this, done = std::move(done)](const Result<env::Entry>& entry) mutable {
-    if (entry && !entry->value.empty() && !is_frozen_) {
-      if (const auto record = wire::parse_record(entry->value)) learn(*record);
+  auto on_record = [this, done = std::move(done)](const Result<StoredRecord>& stored) mutable {
+    if (stored && stored->exists() && !is_frozen_) {
+      has_read_etcd_ = true;
+      learn(stored->record);
     }
     done();
   };
-  env_.etcd.get(kRecordKey, lifetime_.guard(std::move(on_entry)));
+  read_record(env_.etcd, lifetime_.guard(std::move(on_record)));
 }
 
 void Membership::freeze_commits() {

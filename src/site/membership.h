@@ -26,6 +26,7 @@ class Membership {
   const wire::SiteRecord& record() const { return record_; }
   // It has heard from a leader, so its record is not only its own disk's opinion.
   bool is_informed() const { return is_informed_; }
+  bool has_only_its_disk() const { return !is_informed_ && !has_read_etcd_; }
   const std::string& leader() const { return leader_.node(); }
   std::string problem() const;
   // It leads, or reports to this node.
@@ -53,6 +54,7 @@ class Membership {
   wire::SiteRecord record_;
   Events events_;
   bool is_informed_ = false;
+  bool has_read_etcd_ = false;
   bool is_frozen_ = false;
   bool is_report_posted_ = false;
   std::unique_ptr<Coordinator> coordinator_;

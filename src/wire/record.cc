@@ -11,7 +11,7 @@ constexpr std::uint32_t kRecordFormat = 1;
 
 // A rejoin clears `deposed` within an epoch, so a record without it is the later one.
 auto stage(const SiteRecord& record) {
-  return std::pair(record.epoch().number(), !record.deposed());
+  return std::tuple(record.epoch().number(), !record.deposed(), record.epoch().ballot());
 }
 
 // A cut and its members go together. Two leaders may give one version to different members.

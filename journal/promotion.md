@@ -1,0 +1,53 @@
+# Deciding a promotion once
+
+## The problem
+
+Seeds 84091 and 93752 on `3ee05cb` lost acknowledged writes. `promote --without-etcd` was decided by
+its order to the nodes. One node took the order, served, and went away; a second run asked the other
+node, which knew nothing, and gave it the same shard in the same epoch. The same could follow a
+promotion with etcd whose etcd then died, or one without etcd whose etcd then returned.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Tell the operator to start every node first | What the runbook said. A note is no fix for lost writes. |
+| A new epoch number for each attempt | The first attempt's writes are still lost, only more tidily. |
+| Paxos among a majority of nodes, only without etcd | Misses a run with etcd followed by one without. |
+| The same for every run, with etcd breaking a tie | Refuses a site that is promotable with under half of its nodes. |
+| **Paxos whose quorums are made of shards' copies** | Chosen. |
+
+Any promotion needs a copy of every shard, so that is the quorum with etcd: it asks for no node that
+was not needed before. A run without etcd must meet every such set, so it also needs all the copies
+of one shard. Three nodes can do without one. Two nodes cannot, under any rule: if either could
+decide alone, both could. There the operator must name the absent node with `--without-node`.
+
+Textbook Paxos repeats an accepted value for ever. Here that would promote, in a real disaster, the
+cut of a switchover that was cancelled months before. So a proposal lapses once commits pass its cut.
+One made without etcd lapses only if its owners also answer, since a commit does not contradict it.
+
+A vote counts only from a copy that holds the cut, which leaves out an empty disk and most old ones.
+Two gaps remain, each needing a second loss of memory: an old disk that holds the very cut but
+predates the vote, and an etcd that is emptied between two runs that share no node.
+
+If an operator overrules a decision with both options, and the old etcd then returns after all, its
+notes of the overruled owner's writes make the new owner stop as an old disk. That is safe but
+needless; the notes do not carry the ballot.
+
+## Other faults
+
+| Fault | Cause |
+|---|---|
+| `fenced` with no problem, while salvage found a shard missing | One node's word made the site fenced, and a node in the older epoch was skipped in silence. It is now `fencing`, and named. |
+| Seed 1451: a switchover would not rejoin the old source | A node had slept through epoch 2 and owned nothing in epoch 3. Deposed by epoch 4, it spoke for its writes of epoch 1. Salvage would have taken those, in place of the owner's. |
+| Seed 88513 on `2eb27f6`: an understated lag | The lag was right and the image was wrong. The source lost power during a comparison, and went on with it against older volumes, so every later cut lacked one write. With only the `resume.cc` part of `3ee05cb`, the seed's log is the same up to the first commit, which then has the write. `Disk.AComparisonIsNotReusedOnceARestartHasRaisedTheBase` pins it. |
+| An old disk was called promotable after 700 ms without etcd | A site is now promotable only if some node has heard from etcd or a leader since its start. `promote --without-etcd` still takes it, and says that a later cut may have existed. |
+
+## Wrong guesses
+
+- Seed 88513 was filed under clocks. An idle shard's stale content is a right cut of some earlier
+  moment, so the oracle saw only that it was older than claimed.
+- Seed 1451 looked like a cancelled switchover's writes. No cancel was involved.
+- A standby's reading of etcd at its start looked like a duplicate of `is_informed`. It is not: a
+  leader also knows the nodes' records, which a new disk must wait for, but takes up to 1.5 s to be
+  elected. A status just after a restart needs only etcd's word, and needs it at once. Both stay.
