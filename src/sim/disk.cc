@@ -30,7 +30,8 @@ class Disk::File final : public env::File {
 
   Status read(std::uint64_t offset, std::span<char> out) override {
     TRY(check_open());
-    if (disk_.random_.chance(disk_.faults_.read_error_chance)) {
+    if (disk_.random_.chance(disk_.faults_.read_error_chance) &&
+        path_.contains(disk_.faults_.read_errors_in)) {
       ++disk_.counters_.failed_reads;
       return disk_error(EIO, path_);
     }
