@@ -27,20 +27,33 @@ Promotion::Promotion(env::Env env, const config::Config& config, PromotionOption
 
 void Promotion::read_record(void (Promotion::*then)()) {
   if (options_.without_etcd) return (this->*then)();
-  site::read_record(
-      env_.etcd, lifetime_.guard([this, then](const Result<site::StoredRecord>& stored) {
-        if (stored) {
-          stored_ = *stored;
-          survey_.learn(stored_.record);
-          return (this->*then)();
-        }
-        if (stored.error().code == EBADMSG) return finish(std::unexpected(stored.error()));
-        if (++etcd_failures_ < kMaxEtcdFailures) return read_record(then);
-        finish(
-            fail("the etcd of site {} does not answer ({}). Bring two of its members back "
-                 "and run this again; if it is gone for good, add --without-etcd",
-                 options_.site, stored.error().message));
-      }));
+  site::read_record(env_.etcd,
+                    lifetime_.guard([this, then](const Result<site::StoredRecord>& stored) {
+                      if (stored) {
+                        stored_ = *stored;
+                        survey_.learn(stored_.record);
+                        return (this->*then)();
+                      }
+                      if (stored.error().code == EBADMSG)
+                        return finish(std::unexpected(stored.error()));
+                      if (++etcd_failures_ < kMaxEtcdFailures) return read_record(then);
+                      give_up_on_etcd(stored.error());
+                    }));
+}
+
+void Promotion::give_up_on_etcd(const Error& error) {
+  survey_.ask_afresh([this, error](const Answers& answers) {
+    if (answers.nodes.empty()) {
+      return finish(
+          fail("no node of site {} answers, nor does its etcd ({}). --site names the "
+               "site to promote, not the one that failed",
+               options_.site, error.message));
+    }
+    finish(
+        fail("the etcd of site {} does not answer ({}). Bring two of its members back "
+             "and run this again; if it is gone for good, add --without-etcd",
+             options_.site, error.message));
+  });
 }
 
 void Promotion::inspect() {

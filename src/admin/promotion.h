@@ -37,6 +37,7 @@ class Promotion {
 
  private:
   void read_record(void (Promotion::*then)());
+  void give_up_on_etcd(const Error& error);
   void inspect();
   Status check(const SiteStatus& status) const;
   void freeze();

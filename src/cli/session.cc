@@ -33,7 +33,10 @@ Result<std::unique_ptr<Session>> Session::open(const Target& target) {
   // etcd takes any of the group's certificates, and a promotion writes there before it gives
   // orders.
   const auto tls = os::make_tls_context(config->tls_dir, target.identity);
-  TRY(tls);
+  if (!tls) {
+    return fail("{}. Orders need the operator's folder: --config DIR/operator/cluster.toml",
+                tls.error().message);
+  }
   const auto subject = pki::read_subject(*SSL_CTX_get0_certificate(tls->get()));
   TRY(subject);
   if (subject->role != pki::Role::kOperator) {
