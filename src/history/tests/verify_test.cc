@@ -47,13 +47,9 @@ TEST(Verify, SaysWhichCopyItCouldNotRead) {
   ASSERT_OK(rig.start());
   ASSERT_OK(rig.catch_up());
   rig.run_for(5s);
-  // Only while it scans: a journal that cannot be read stops the store.
-  rig.network().tap([&](const sim::Network::Route& route, const env::Message& message) {
-    if (route.service != service_of("s0")) return;
-    double& chance = rig.machine("west-1").disk().faults().read_error_chance;
-    if (route.from == "west-1") chance = 0;
-    if (route.to == "west-1" && wire::unpack<proto::Request>(message.head)->has_scan()) chance = 1;
-  });
+  sim::DiskFaults& faults = rig.machine("west-1").disk().faults();
+  faults.read_error_chance = 1;
+  faults.read_errors_in = "/volumes/";  // A journal that cannot be read stops the store.
   std::vector<Finding> findings;
   rig.verify({}, findings);
   ASSERT_FALSE(findings.empty());
