@@ -1,5 +1,5 @@
 #include "admin/orders.h"
-#include "cli/salvage_command.h"
+#include "cli/command.h"
 #include "config/quantity.h"
 
 namespace tidemark::cli {
@@ -14,8 +14,8 @@ void say_what_is_lost(const std::string& site, const wire::Epoch& epoch) {
   fmt::print(
       "Rejoining overwrites site {0} with the data of {1}. What {0} acknowledged after cut {2} is "
       "then gone for good: `tidemark salvage` exports it first.\n",
-      site, epoch.source_site(), epoch.parent_cut().number());
-  warn_of_rollback(site, epoch);
+      site, epoch.source_site(),
+      (epoch.has_back_to() ? epoch.back_to() : epoch.parent_cut()).number());
 }
 
 Status rejoin(const Target& target, const RejoinOptions& options) {
