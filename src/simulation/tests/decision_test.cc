@@ -213,6 +213,20 @@ TEST(Switchover, ThatCannotBeCalledOffSaysWhyItFailed) {
   EXPECT_THAT(error, HasSubstr("--cancel --yes"));
 }
 
+TEST(Switchover, IgnoresTheOldWritesOfANodeThatSleptThroughAnEpoch) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.machine("east-0").kill();
+  ASSERT_OK(cluster.promote("west"));
+  cluster.run_for(1s);
+  ASSERT_OK(cluster.rejoin("east"));
+  ASSERT_OK(cluster.switch_over("east"));
+  cluster.hosts().start("east-0");
+  cluster.run_for(3s);
+  ASSERT_OK(cluster.switch_over("west"));
+  EXPECT_OK(cluster.catch_up());
+}
+
 TEST(Status, AnOldDiskIsNotCalledPromotableWhileEtcdIsDown) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
