@@ -51,3 +51,10 @@ needless; the notes do not carry the ballot.
 - A standby's reading of etcd at its start looked like a duplicate of `is_informed`. It is not: a
   leader also knows the nodes' records, which a new disk must wait for, but takes up to 1.5 s to be
   elected. A status just after a restart needs only etcd's word, and needs it at once. Both stay.
+
+## Sweeps
+
+10,000 fresh seeds ran with the votes, over four builds, and one failed (322524). A status that was
+asked before a promotion without etcd was judged after it, before the oracle had heard of the new
+epoch. The oracle then read the old cut from a disk that had gone on to the promoted one. That comes
+from the log and a backtrace; the oracle is not mended yet.

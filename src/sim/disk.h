@@ -26,7 +26,7 @@ enum class Crash { kKill, kPowerCut };
 // Chances are for each call, and 1 means always.
 struct DiskFaults {
   double read_error_chance = 0;
-  std::string read_errors_in;  // Only in files whose path has this in it.
+  std::string read_errors_in;     // Only in files whose path has this in it.
   double write_error_chance = 0;  // Part of the data may have been written.
   // The dirty data is lost, at once or at the next power cut, whatever later syncs report.
   double sync_error_chance = 0;
