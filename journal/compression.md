@@ -45,3 +45,17 @@ base64 and half noise takes under 0.89, of a possible 0.875.
 
 Noise can still repeat, as when a page copies a compressed attachment from its log record. So it is
 tried in a block of its own, at intervals that double up to 4 MiB while that does not pay.
+
+## Base64 beside text
+
+At 0.69 the customer's peak keeps the link 93% busy, and any hiccup drains slowly. The same sorting
+tells base64 from text, and each kind now gets zstd blocks of its own. Level 1, 32 KiB batches, one
+run on a busy machine; size after, and MB/s to compress and to unpack:
+
+| | mail | text | A program (`cmake`) |
+|---|---|---|---|
+| Noise apart | 0.692, 438, 1,102 | 0.287, 330, 1,134 | 0.472, 317, 964 |
+| Noise and base64 apart (chosen) | 0.662, 448, 1,012 | 0.289, 324, 1,080 | 0.480, 294, 867 |
+
+That is what level 3 gave before, at half its cost. Batches of 16 KiB give 0.667, and of 128 KiB
+0.657. Decoding the base64 would reach about 0.64, by our estimate, and was not built.

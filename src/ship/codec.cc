@@ -1,7 +1,8 @@
 #include "ship/codec.h"
 
 #include <algorithm>
-#include <bitset>
+#include <array>
+#include <utility>
 
 #include "base/check.h"
 
@@ -16,66 +17,70 @@ constexpr std::uint64_t kLongestSkipBytes = 4 * kMiB;
 
 constexpr std::size_t kCellBytes = 512;
 constexpr std::size_t kProbes = 64;
-// Among that many probes, random bytes show 57 values and base64 shows 41, give or take 2.5.
+// Among that many probes, random bytes show 57 values and base64 shows 41, give or take 2.5. Prose
+// and markup show 20 to 30.
 constexpr std::size_t kNoisyValues = 49;
+constexpr std::size_t kEncodedValues = 33;
 
-bool is_noisy(ByteView cell) {
-  std::bitset<256> seen;
+enum Kind : std::uint8_t { kPlain, kEncoded, kNoisy, kKinds };
+template <typename T>
+using ByKind = std::array<T, kKinds>;
+
+Kind kind_of(ByteView cell) {
+  std::array<bool, 256> seen{};
+  std::size_t values = 0;
   for (std::size_t i = 0; i < kProbes; ++i) {  // One byte of each word, but not always the same.
-    seen[static_cast<unsigned char>(cell[i * (kCellBytes / kProbes) + i % 7])] = true;
+    const auto probe = static_cast<unsigned char>(cell[i * (kCellBytes / kProbes) + i % 7]);
+    values += static_cast<std::size_t>(!std::exchange(seen[probe], true));
   }
-  return seen.count() >= kNoisyValues;
+  if (values >= kNoisyValues) return kNoisy;
+  return values >= kEncodedValues ? kEncoded : kPlain;
 }
 
-std::size_t bitmap_bytes(std::uint64_t data_bytes) { return (data_bytes / kCellBytes + 7) / 8; }
+std::size_t map_bytes(std::uint64_t data_bytes) { return (data_bytes / kCellBytes + 3) / 4; }
 
-bool is_set(ByteView bitmap, std::size_t cell) {
-  return (static_cast<unsigned char>(bitmap[cell / 8]) >> (cell % 8) & 1U) != 0;
+Kind kind_at(ByteView map, std::size_t cell) {
+  const unsigned bits = static_cast<unsigned char>(map[cell / 4]) >> (cell % 4 * 2) & 3U;
+  return std::min(static_cast<Kind>(bits), kNoisy);
 }
 
-std::uint64_t noisy_bytes_of(ByteView bitmap, std::uint64_t data_bytes) {
-  std::uint64_t bytes = 0;
-  for (std::size_t cell = 0; cell < data_bytes / kCellBytes; ++cell) {
-    if (is_set(bitmap, cell)) bytes += kCellBytes;
-  }
-  return bytes;
-}
-
-Bytes bitmap_of(ByteView data) {
-  Bytes bitmap(bitmap_bytes(data.size()), '\0');
+Bytes map_of(ByteView data) {
+  Bytes map(map_bytes(data.size()), '\0');
   for (std::size_t cell = 0; cell < data.size() / kCellBytes; ++cell) {
-    if (!is_noisy(data.substr(cell * kCellBytes))) continue;
-    bitmap[cell / 8] = static_cast<char>(bitmap[cell / 8] | 1 << cell % 8);
+    const Kind kind = kind_of(data.substr(cell * kCellBytes));
+    map[cell / 4] = static_cast<char>(map[cell / 4] | kind << (cell % 4 * 2));
   }
-  return bitmap;
+  return map;
 }
 
-// Moves the noisy cells out of `data`.
-Bytes take_noise(Bytes& data, ByteView bitmap) {
-  Bytes noisy;
-  noisy.reserve(noisy_bytes_of(bitmap, data.size()));
-  const std::size_t cells = data.size() / kCellBytes;
-  for (std::size_t cell = 0; cell <= cells; ++cell) {
-    const ByteView bytes = ByteView(data).substr(cell * kCellBytes, kCellBytes);
-    if (cell < cells && is_set(bitmap, cell)) {
-      noisy += bytes;
-    } else if (!noisy.empty()) {
-      std::ranges::copy(bytes, data.data() + cell * kCellBytes - noisy.size());
-    }
+ByKind<std::uint64_t> sizes_of(ByteView map, std::uint64_t data_bytes) {
+  ByKind<std::uint64_t> sizes{data_bytes % kCellBytes};
+  for (std::size_t cell = 0; cell < data_bytes / kCellBytes; ++cell) {
+    sizes[kind_at(map, cell)] += kCellBytes;
   }
-  data.resize(data.size() - noisy.size());
-  return noisy;
+  return sizes;
 }
 
-Bytes interleave(ByteView plain, ByteView noisy, ByteView bitmap) {
+Bytes interleave(ByKind<ByteView> cells, ByteView map, std::uint64_t data_bytes) {
   Bytes data;
-  data.reserve(plain.size() + noisy.size());
-  for (std::size_t cell = 0; !noisy.empty(); ++cell) {
-    ByteView& from = is_set(bitmap, cell) ? noisy : plain;
+  data.reserve(data_bytes);
+  for (std::size_t cell = 0; cell < data_bytes / kCellBytes; ++cell) {
+    ByteView& from = cells[kind_at(map, cell)];
     data += from.substr(0, kCellBytes);
     from.remove_prefix(kCellBytes);
   }
-  return data += plain;
+  return data += cells[kPlain];
+}
+
+// Calls `take` with each run of cells of `kind`.
+void for_each_run(ByteView data, ByteView map, Kind kind, auto take) {
+  const std::size_t cells = data.size() / kCellBytes;
+  for (std::size_t cell = 0; cell < cells; ++cell) {
+    const std::size_t first = cell;
+    while (cell < cells && kind_at(map, cell) == kind) ++cell;
+    if (cell > first) take(data.substr(first * kCellBytes, (cell - first) * kCellBytes));
+  }
+  if (kind == kPlain) take(data.substr(cells * kCellBytes));
 }
 
 }  // namespace
@@ -87,20 +92,27 @@ Compressor::Compressor() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
 
 bool Compressor::compress(Bytes& data, int zstd_level) {
   if (data.size() < kLeastWorthwhileBytes) return false;
-  const Bytes bitmap = bitmap_of(data);
-  const std::uint64_t noisy_bytes = noisy_bytes_of(bitmap, data.size());
+  const Bytes map = map_of(data);
+  const std::uint64_t noisy_bytes = sizes_of(map, data.size())[kNoisy];
   const bool is_trial = is_trial_due(noisy_bytes);
   if (!is_trial && data.size() - noisy_bytes <= data.size() / 32) return false;
 
-  Bytes body = static_cast<char>(is_trial) + bitmap;
+  Bytes body = static_cast<char>(is_trial) + map;
   body.reserve(body.size() + ZSTD_compressBound(data.size()) + 2 * kKiB);
-  const Bytes noisy = take_noise(data, bitmap);
   set_level(zstd_level, body);
-  append_to_stream(data, ZSTD_e_flush, body);
+  auto append_block = [&](Kind kind) {
+    const std::size_t begin = body.size();
+    for_each_run(data, map, kind,
+                 [&](ByteView run) { append_to_stream(run, ZSTD_e_continue, body); });
+    append_to_stream({}, ZSTD_e_flush, body);
+    return body.size() - begin;
+  };
+  append_block(kPlain);
+  append_block(kEncoded);
   if (is_trial) {
-    try_noise(noisy, body);
+    end_trial(noisy_bytes, append_block(kNoisy));
   } else {
-    body += noisy;
+    for_each_run(data, map, kNoisy, [&](ByteView run) { body += run; });
   }
   data = std::move(body);
   return true;
@@ -114,15 +126,20 @@ void Compressor::set_level(int level, Bytes& body) {
   ZSTD_CCtx_setParameter(context_.get(), ZSTD_c_compressionLevel, level);
 }
 
+// zstd keeps what does not fit, and gives it out on the next call.
 void Compressor::append_to_stream(ByteView data, ZSTD_EndDirective directive, Bytes& body) {
-  const std::size_t begin = body.size();
-  const std::size_t room = begin + ZSTD_compressBound(data.size()) + kKiB;
-  body.resize_and_overwrite(room, [&](char* to, auto) {
-    ZSTD_inBuffer in{data.data(), data.size(), 0};
-    ZSTD_outBuffer out{to, room, begin};
-    CHECK(ZSTD_compressStream2(context_.get(), &out, &in, directive) == 0);
-    return out.pos;
-  });
+  ZSTD_inBuffer in{data.data(), data.size(), 0};
+  for (bool is_done = false; !is_done;) {
+    const std::size_t begin = body.size();
+    const std::size_t room = std::max(body.capacity(), begin + kKiB);
+    body.resize_and_overwrite(room, [&](char* to, auto) {
+      ZSTD_outBuffer out{to, room, begin};
+      const std::size_t left = ZSTD_compressStream2(context_.get(), &out, &in, directive);
+      CHECK(ZSTD_isError(left) == 0);
+      is_done = in.pos == in.size && (left == 0 || directive == ZSTD_e_continue);
+      return out.pos;
+    });
+  }
 }
 
 bool Compressor::is_trial_due(std::uint64_t noisy_bytes) {
@@ -132,10 +149,8 @@ bool Compressor::is_trial_due(std::uint64_t noisy_bytes) {
 }
 
 // Noise that does not shrink is tried less and less often.
-void Compressor::try_noise(ByteView noisy, Bytes& body) {
-  const std::size_t begin = body.size();
-  append_to_stream(noisy, ZSTD_e_flush, body);
-  const bool paid = body.size() - begin < noisy.size() - noisy.size() / 32;
+void Compressor::end_trial(std::uint64_t noisy_bytes, std::uint64_t compressed_bytes) {
+  const bool paid = compressed_bytes < noisy_bytes - noisy_bytes / 32;
   next_skip_bytes_ =
       paid ? 0 : std::clamp(2 * next_skip_bytes_, kFirstSkipBytes, kLongestSkipBytes);
   skip_bytes_ = next_skip_bytes_;
@@ -147,21 +162,23 @@ Decompressor::Decompressor() : context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
 }
 
 Result<Bytes> Decompressor::decompress(ByteView body, std::uint64_t size) {
-  const std::size_t head_bytes = 1 + bitmap_bytes(size);
+  const std::size_t head_bytes = 1 + map_bytes(size);
   if (body.size() < head_bytes || (body[0] != 0 && body[0] != 1)) {
     return fail("a batch is damaged: its body does not begin with a map of its cells");
   }
-  const ByteView bitmap = body.substr(1, head_bytes - 1);
-  const std::uint64_t noisy_bytes = noisy_bytes_of(bitmap, size);
-  const std::uint64_t raw_bytes = body[0] == 0 ? noisy_bytes : 0;
+  const ByteView map = body.substr(1, head_bytes - 1);
+  const auto sizes = sizes_of(map, size);
+  const std::uint64_t raw_bytes = body[0] == 0 ? sizes[kNoisy] : 0;
   body.remove_prefix(head_bytes);
   if (body.size() < raw_bytes) return fail("a batch is not the size that it claims");
 
   auto streamed = read_stream(body.substr(0, body.size() - raw_bytes), size - raw_bytes);
-  if (!streamed || noisy_bytes == 0) return streamed;
-  const ByteView ends_in_noise = raw_bytes > 0 ? body : *streamed;
-  return interleave(ByteView(*streamed).substr(0, size - noisy_bytes),
-                    ends_in_noise.substr(ends_in_noise.size() - noisy_bytes), bitmap);
+  if (!streamed || sizes[kPlain] == size) return streamed;
+  const ByteView sorted = *streamed;
+  const ByteView ends_in_noise = raw_bytes > 0 ? body : sorted;
+  return interleave({sorted.substr(0, sizes[kPlain]), sorted.substr(sizes[kPlain], sizes[kEncoded]),
+                     ends_in_noise.substr(ends_in_noise.size() - sizes[kNoisy])},
+                    map, size);
 }
 
 Result<Bytes> Decompressor::read_stream(ByteView stream, std::uint64_t size) {

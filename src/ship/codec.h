@@ -1,13 +1,13 @@
 // One channel's zstd stream. Its window spans batches, so a page can refer back to its log record.
 // Use each object from one worker, for batches in the order that they travel.
 //
-// Random bytes among text spoil the entropy coding of both, so a batch's cells of 512 bytes are
-// sorted into plain and noisy ones. The noisy ones go round zstd, unless they have lately repeated.
-// A compressed body is:
+// Text, base64 and random bytes spoil each other's entropy coding, so a batch's cells of 512 bytes
+// are sorted into plain, encoded and noisy ones, and each kind gets blocks of its own. The noisy
+// ones go round zstd, unless they have lately repeated. A compressed body is:
 //
 //   1 byte    1 if the noisy cells are in the stream too, and else 0
-//   a bitmap  a bit for each whole cell, lowest first, set if it is noisy
-//   stream    the plain cells and any last part of a cell; then the noisy cells, if flagged
+//   a map     two bits for each whole cell, lowest first: 0 plain, 1 encoded, and else noisy
+//   stream    the plain cells and any last part of a cell; the encoded ones; the noisy, if flagged
 //   raw       the noisy cells, if not
 #pragma once
 
@@ -31,7 +31,7 @@ class Compressor {
   void set_level(int level, Bytes& body);
   void append_to_stream(ByteView data, ZSTD_EndDirective directive, Bytes& body);
   bool is_trial_due(std::uint64_t noisy_bytes);
-  void try_noise(ByteView noisy, Bytes& body);
+  void end_trial(std::uint64_t noisy_bytes, std::uint64_t compressed_bytes);
 
   std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context_;
   std::optional<int> level_;

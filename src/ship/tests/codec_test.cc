@@ -17,6 +17,13 @@ Bytes encoded(std::uint64_t seed, std::uint64_t length) {
   return bytes;
 }
 
+// No repeats, and four bits a byte.
+Bytes plain(std::uint64_t seed, std::uint64_t length) {
+  Bytes bytes = pattern(seed, length);
+  for (char& byte : bytes) byte = static_cast<char>('0' + (byte & 15));
+  return bytes;
+}
+
 class Codec : public testing::Test {
  protected:
   // Returns the size on the wire.
@@ -38,7 +45,7 @@ TEST_F(Codec, AnyMixArrivesAtAnyChangeOfLevel) {
     Bytes data;
     for (auto pieces = random.below(6); pieces > 0; --pieces) {
       const auto length = random.chance(0.5) ? random.below(50'000) : random.below(9) * 512;
-      data += random.one_of({pattern, encoded})(random.below(200), length);
+      data += random.one_of({pattern, encoded, plain})(random.below(200), length);
     }
     carry(data, random.one_of({-20, 1, 1, 1, 5}));
   }
@@ -48,6 +55,12 @@ TEST_F(Codec, NoiseDoesNotSpoilTheTextBesideIt) {
   std::size_t sent = 0;
   for (std::uint64_t i = 0; i < 400; i += 2) sent += carry(encoded(i, 4096) + pattern(i + 1, 4096));
   EXPECT_LT(sent, 200 * 4096 * 1.78);  // 1.75 is the least possible; mixed, they take 1.9.
+}
+
+TEST_F(Codec, Base64DoesNotSpoilTheTextBesideIt) {
+  std::size_t sent = 0;
+  for (std::uint64_t i = 0; i < 400; i += 2) sent += carry(encoded(i, 4096) + plain(i + 1, 4096));
+  EXPECT_LT(sent, 200 * 4096 * 1.31);  // 1.25 is the least possible; mixed, they take 1.4.
 }
 
 TEST_F(Codec, NoiseCostsNextToNothing) {
