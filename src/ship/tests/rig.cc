@@ -171,7 +171,8 @@ void Rig::acknowledge() {
 
 void Rig::commit() {
   acknowledge();
-  if (feed && acknowledged_.round() == 0) outbox->on_committed(copy_->cut_at);
+  if (!feed || acknowledged_.round() != 0) return;
+  if (copy_->cut_at <= Lsn{acknowledged_.exact().lsn()}) outbox->on_committed(copy_->cut_at);
 }
 
 void Rig::drain() {
