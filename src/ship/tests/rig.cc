@@ -12,7 +12,7 @@ namespace {
 using store::kData;
 
 constexpr std::uint64_t kEpoch = 1;
-constexpr int kMostBatches = 1000;
+constexpr std::size_t kMostBatches = 1000;  // Besides one for each cut.
 
 std::uint64_t hash_of(ByteView content) { return XXH3_64bits(content.data(), content.size()); }
 
@@ -176,11 +176,12 @@ void Rig::commit() {
 }
 
 void Rig::drain() {
-  for (int batch = 0; batch < kMostBatches && copy_->cut < cut_hashes_.size(); ++batch) {
+  const std::size_t last = cut_hashes_.size();
+  for (std::size_t left = kMostBatches + last - copy_->cut; left > 0 && copy_->cut < last; --left) {
     send_batch();
     acknowledge();
   }
-  EXPECT_EQ(copy_->cut, cut_hashes_.size());
+  EXPECT_EQ(copy_->cut, last);
 }
 
 void Rig::catch_up() {
