@@ -162,7 +162,7 @@ class LoggedChain final : public Chain {
 
   void deliver(const Delivery& delivery) override {
     record_unless_idle({.kind = kDeliver, .delivery = delivery});
-    if (ledger_.memory_bytes() > options_.memory_bytes / 8 * 7) {  // Splitting sets takes a little.
+    if (ledger_.memory_bytes() > top_memory_bytes()) {  // Splitting sets takes a little.
       ledger_.shrink_delivered(low_memory_bytes());
       write_snapshot();
     }
@@ -308,6 +308,7 @@ class LoggedChain final : public Chain {
   }
 
   // The rest of the allowance is for buffers, one step's growth and the allocator's slack.
+  std::uint64_t top_memory_bytes() const { return options_.memory_bytes / 16 * 14; }
   std::uint64_t high_memory_bytes() const { return options_.memory_bytes / 16 * 13; }
   std::uint64_t middle_memory_bytes() const { return options_.memory_bytes / 16 * 12; }
   std::uint64_t low_memory_bytes() const { return options_.memory_bytes / 16 * 11; }
@@ -318,7 +319,8 @@ class LoggedChain final : public Chain {
   }
 
   // A merge frees the filters and saves at once, packs the sets as it goes, and needs no snapshot.
-  // Only if it leaves too little room does the ledger shrink, which holds the applier.
+  // If it leaves too little room, another one coarsens the open cycle. Only if that cannot help, or
+  // not in time, does the ledger shrink, which holds the applier.
   void keep_bounds() {
     if (ledger_.memory_bytes() > high_memory_bytes() && !ledger_.closed().empty() &&
         !ledger_.can_shrink_delivered(low_memory_bytes()) &&
@@ -327,11 +329,27 @@ class LoggedChain final : public Chain {
       merges_for_room_ = true;
     }
     const bool has_merged = !ledger_.is_merging() && std::exchange(merges_for_room_, false);
-    if (ledger_.memory_bytes() > (has_merged ? middle_memory_bytes() : high_memory_bytes())) {
+    const std::uint64_t bound = ledger_.is_merging() ? top_memory_bytes()
+                                : has_merged         ? middle_memory_bytes()
+                                                     : high_memory_bytes();
+    if (ledger_.memory_bytes() > bound && !begin_coarsening()) {
       ledger_.shrink(low_memory_bytes());
       write_snapshot();
     }
     tidy();
+  }
+
+  bool begin_coarsening() {
+    const ExtentSet& open = ledger_.open().extents;
+    const std::uint64_t others = ledger_.memory_bytes() - open.memory_bytes();
+    if (ledger_.is_merging() || !ledger_.closed().empty() || others > low_memory_bytes() / 4 ||
+        ledger_.memory_bytes() > top_memory_bytes()) {
+      return false;
+    }
+    const Grain grain = open.grain_for(low_memory_bytes() - others);
+    record({.kind = kCoarsen, .number = grain.max_gap, .flags = grain.granule});
+    merges_for_room_ = true;
+    return true;
   }
 
   void tidy() {

@@ -28,6 +28,7 @@ enum class ChangeKind : std::uint8_t {
   kMakeDelivered = 14,  // The open cycle becomes one of these, with id, lsn, number and flags.
   kMakeWithdrawn = 15,
   kMakeClosed = 16,
+  kCoarsen = 17,  // flags (the granule), number (the widest gap to bridge). Not in a snapshot.
 };
 
 struct Change {

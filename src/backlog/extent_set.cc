@@ -15,6 +15,7 @@ constexpr std::size_t kMaxLeafBytes = 768;
 constexpr std::size_t kLeafGrowthBytes = 32;
 constexpr std::uint64_t kLeafOverheadBytes = 96;  // The tree node and two allocator headers.
 constexpr std::uint64_t kInsertCostInCopies = 24;
+constexpr std::size_t kSampledLeaves = 512;
 
 // Room for two extents.
 class ShortCode {
@@ -275,20 +276,39 @@ ExtentSet ExtentSet::take_before(Place place) {
   return taken;
 }
 
-void ExtentSet::coarsen(std::uint64_t limit) {
+Grain ExtentSet::coarsen(std::uint64_t limit) {
+  Grain grain;
   for (const std::uint64_t granule : {1, 512, 4096}) {  // The first pass only packs the leaves.
-    if (memory_bytes() > limit) widen(granule, 0);
+    if (memory_bytes() <= limit) break;
+    grain.granule = granule;
+    widen(grain);
   }
   while (memory_bytes() > limit) {
     const auto before = count_;
     const double excess = 1 - static_cast<double>(limit) / static_cast<double>(memory_bytes());
-    widen(1, gap_that_joins(
-                 static_cast<std::uint64_t>((excess + 0.01) * static_cast<double>(count_))));
-    if (count_ == before) return;
+    grain.max_gap =
+        gap_that_joins(static_cast<std::uint64_t>((excess + 0.01) * static_cast<double>(count_)));
+    widen({.max_gap = grain.max_gap});
+    if (count_ == before) break;
   }
+  return grain;
 }
 
-void ExtentSet::widen(std::uint64_t granule, std::uint64_t max_gap) {
+Grain ExtentSet::grain_for(std::uint64_t limit) const {
+  ExtentSet sample;
+  const std::size_t stride = leaves_.size() / kSampledLeaves + 1;
+  std::uint64_t sampled_bytes = 0;
+  std::size_t index = 0;
+  for (const Leaf& leaf : leaves_) {
+    if (index++ % stride != 0) continue;
+    for (Scan scan{leaf.code, {leaf.end.volume}}; scan.next();) sample.add(scan.extent);
+    sampled_bytes += leaf.code.capacity() + kLeafOverheadBytes;
+  }
+  return sample.coarsen(limit * sampled_bytes / std::max<std::uint64_t>(memory_bytes(), 1));
+}
+
+void ExtentSet::widen(Grain grain) {
+  const auto [granule, max_gap] = grain;
   Drain old(take_all());
   while (old.peek() != nullptr) {
     Extent run = old.pop();

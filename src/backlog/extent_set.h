@@ -22,6 +22,12 @@ inline constexpr Place kPastTheEnd{VolumeId{UINT32_MAX}, UINT64_MAX};
 inline Place begin_of(const Extent& extent) { return {extent.volume, extent.offset}; }
 inline Place end_of(const Extent& extent) { return {extent.volume, extent.end()}; }
 
+// How coarse a set is made.
+struct Grain {
+  std::uint64_t granule = 1;  // A power of two, to which extents are rounded out.
+  std::uint64_t max_gap = 0;  // Gaps up to this are then bridged.
+};
+
 class ExtentSet {
   // Edits keep the order of leaves, so they may change the key in place.
   struct Leaf {
@@ -56,7 +62,10 @@ class ExtentSet {
   ExtentSet take_all() { return std::exchange(*this, {}); }
   // Covers more until memory_bytes() is at most `limit`, or one extent a volume is left: rounds to
   // 512 bytes, then to 4 KiB, then bridges the smallest gaps. Never passes a volume's last byte.
-  void coarsen(std::uint64_t limit);
+  Grain coarsen(std::uint64_t limit);
+  // About the grain that coarsen() would reach, judged quickly by a sample.
+  Grain grain_for(std::uint64_t limit) const;
+  void widen(Grain grain);
 
   bool empty() const { return leaves_.empty(); }
   std::uint64_t count() const { return count_; }
@@ -73,7 +82,6 @@ class ExtentSet {
   void replace_code(const Leaf& leaf, std::size_t from, std::size_t to, ByteView code);
   void erase(Leaves::iterator leaf);
   std::vector<Extent> pop_leaf();
-  void widen(std::uint64_t granule, std::uint64_t max_gap);
   std::uint64_t gap_that_joins(std::uint64_t extents) const;
 
   Leaves leaves_;

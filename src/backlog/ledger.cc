@@ -1,7 +1,9 @@
 #include "backlog/ledger.h"
 
 #include <algorithm>
+#include <bit>
 
+#include "backlog/varint.h"
 #include "base/rules.h"
 
 namespace tidemark::backlog {
@@ -110,6 +112,8 @@ bool Ledger::apply(const Change& change) {
       return restore(withdrawn_, change);
     case kMakeClosed:
       return restore(closed_, change);
+    case kCoarsen:
+      return begin_coarsening({change.flags, change.number});
   }
   return false;
 }
@@ -269,6 +273,17 @@ void Ledger::merge_into(Cycle& cycle, std::deque<Cycle>& others) {
   }
   others.clear();
   cycle.extents = unite(std::move(sets));
+}
+
+bool Ledger::begin_coarsening(Grain grain) {
+  if (!closed_.empty() || !std::has_single_bit(grain.granule) || grain.granule > kMiB ||
+      grain.max_gap > kMaxOffset)
+    return false;
+  std::vector<ExtentSet> sets;
+  sets.push_back(open_.extents.take_all());
+  merger_.add(std::move(sets));
+  if (is_merging()) merger_.coarsen_to(grain);
+  return true;
 }
 
 bool Ledger::can_shrink_delivered(std::uint64_t limit) const {

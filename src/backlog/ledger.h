@@ -64,6 +64,7 @@ class Ledger {
   void settle();
   void retire(Cycle& cycle, ExtentSet extents);
   void withdraw();
+  bool begin_coarsening(Grain grain);
   void merge_into(Cycle& cycle, std::deque<Cycle>& others);
   bool restore(std::deque<Cycle>& cycles, const Change& change);
   std::uint64_t withdrawn_bytes() const;

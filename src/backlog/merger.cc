@@ -4,6 +4,17 @@
 
 namespace tidemark::backlog {
 
+namespace {
+
+std::vector<Extent> widened(const std::vector<Extent>& extents, Grain grain) {
+  ExtentSet set;
+  for (const Extent& extent : extents) set.add(extent);
+  set.widen(grain);
+  return list_union({&set}, {}, extents.size());
+}
+
+}  // namespace
+
 void Merger::add(std::vector<ExtentSet> sets) {
   for (ExtentSet& set : sets) {
     if (!set.empty()) parts_.push_back(set.take_all());
@@ -21,7 +32,7 @@ void Merger::step(ExtentSet& target, std::size_t extents) {
   std::vector<const ExtentSet*> sources{&target};
   for (const ExtentSet& part : parts_) sources.push_back(&part);
   const auto slice = list_union(sources, {}, extents);
-  for (const Extent& extent : slice) united_.add(extent);
+  for (const Extent& extent : grain_ ? widened(slice, *grain_) : slice) united_.add(extent);
   const Place end = end_of(slice.back());
   target.take_before(end);
   for (ExtentSet& part : parts_) part.take_before(end);
@@ -30,6 +41,7 @@ void Merger::step(ExtentSet& target, std::size_t extents) {
 }
 
 void Merger::finish(ExtentSet& target) {
+  grain_.reset();
   parts_.push_back(united_.take_all());
   parts_.push_back(target.take_all());
   target = unite(std::exchange(parts_, {}));

@@ -1,5 +1,6 @@
 // Sets on their way into one, a slice at a time. Uniting tens of millions of extents at once would
-// hold the applier for seconds, and writes would then wait for room in the journal.
+// hold the applier for seconds, and writes would then wait for room in the journal. So would
+// coarsening them, which is therefore a merge of one set.
 #pragma once
 
 #include <vector>
@@ -11,6 +12,8 @@ namespace tidemark::backlog {
 class Merger {
  public:
   void add(std::vector<ExtentSet> sets);
+  // Until the merge ends, each slice is widened so.
+  void coarsen_to(Grain grain) { grain_ = grain; }
   // Unites about `extents` more. It borrows from `target`, which gets everything at the last step.
   void step(ExtentSet& target, std::size_t extents);
   void finish(ExtentSet& target);
@@ -23,6 +26,7 @@ class Merger {
  private:
   std::vector<ExtentSet> parts_;
   ExtentSet united_;  // Empty if there are no parts.
+  std::optional<Grain> grain_;
 };
 
 }  // namespace tidemark::backlog

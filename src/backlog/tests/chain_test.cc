@@ -35,6 +35,27 @@ TEST_F(ChainTest, CoarseningNeverShipsALaterCyclesData) {
   EXPECT_TRUE(target_is(image));
 }
 
+TEST_F(ChainTest, CoarseningGoesInStepWithWritesAndSurvivesAPowerCut) {
+  options.memory_bytes = 64 * kKiB;
+  reopen();
+  sim::Random random(1);
+  std::uint64_t bytes = 0;
+  int widening_writes = 0;
+  while (widening_writes < 100) {
+    write({static_cast<VolumeId>(random.below(kVolumes)), random.below(kVolumeBytes / 4) * 4, 1},
+          'a');
+    const Summary summary = chain->summary();
+    ASSERT_LE(summary.memory_bytes, options.memory_bytes);
+    const std::uint64_t before = std::exchange(bytes, summary.open_bytes);
+    ASSERT_LT(bytes, before + kVolumeBytes / 20);
+    if (bytes > before + 1) ++widening_writes;
+  }
+  cut_power_after_checkpoint();
+  const Bytes image = close();
+  send_cycle();
+  EXPECT_TRUE(target_is(image));
+}
+
 // Six cycles that each hold the same 500 bytes and 500 of their own have just begun to merge.
 struct LargeMergeTest : Rig {
   static constexpr std::uint64_t kDistinctBytes = 3500;
