@@ -57,5 +57,26 @@ list of copies that are in step.
 | The audit, seeds 1 and 6 | A wrong image. A stand-in shipped older records over a half-delivered cycle, and the returning node never sent those bytes again. | Such a target is rewound. |
 | The simulator, seed 90906 | A wrong image. A comparison went on after a power cut had left the volumes older than its base. | It starts again. |
 | The simulator, seed 41566 | A wrong second copy. A comparison that fitted one batch passed for ordinary changes, so the list for the partner was incomplete. | An empty batch opens each round. |
+| Reading the plan again | A wrong image. A source whose chain was lost or reset numbered its batches as an earlier channel had. A copy that came from that channel then passed for holding half a cycle. | Each channel has a random name, which the copy keeps. |
+| Reading the relay again | A wrong image. A copy that was further in a cycle brought its partner up to date, and so erased the mark that the partner held newer content. It needs an old disk too. | It waits until it reaches as far. |
 
-The last four have no scenario of their own yet. Their seeds pass, but any change moves a seed's events.
+The last five are pinned in `src/ship/tests/resume_test.cc`, where each scenario gives a wrong cut
+without its rule.
+
+## One test for going on
+
+The plan had grown seven comparisons, each added after a wrong image. All ask one thing: does this
+copy still hold what the chain has subtracted?
+
+| Option | Verdict |
+|---|---|
+| Nobody ships journal records under a half-delivered cycle | Taken for the source, which now finishes the cycle after a restart, and so no longer sends it twice. Not for a stand-in: it has only records, so the lag would grow until the node returned. |
+| Judge by content alone: ask the ledger whether the copy's cursor covers all that it has subtracted | Not built. On paper, marked cycles that end at the base needed a second cursor in the log. |
+| Rewind on every new channel | Not built. A resync over a flapping link would never end. |
+| **The copy stands exactly where the chain thinks, or the last channel alone moved it on from there** | Chosen. The channel is known by its name, and another writer by the cursor that it drops. |
+
+A model in the same file runs the real outbox, plan and feed against up to three copies that are
+strings, at about 30 ms a seed. Its stand-in and relay are imitations. With every kind of trouble in
+every seed it noticed few removed rules; with a few kinds for each seed it notices more, but 1,000 seeds
+still miss `announce-each-round` and `no-records-under-a-cycle`. Two of its failures were its own: it
+committed a cut that the copy lacked, and it allowed 1,000 batches for over 1,000 waiting cuts.
