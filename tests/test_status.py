@@ -104,6 +104,13 @@ def test_time_left_is_given_only_while_the_backlog_shrinks(lab):
     wait_until(lambda: "not catching up" in lab.tidemark("status", site="east").stdout, "the text")
 
 
+def test_the_text_says_what_to_do_about_a_dead_host(lab):
+    lab.up(hosts=3, set=["replication.mirrors=off"])
+    lab.kill("east-1")
+    wait_for_full_status(lab, "east", lambda status: len(status["problems"]) >= 3)
+    wait_until(lambda: "tidemark detach" in lab.tidemark("status", site="east").stdout, "advice")
+
+
 def test_sixty_hosts_in_trouble_fit_one_screen(lab):
     lab.up(hosts=60, no_start=True)
     lab.start("east-etcd", "east-0", "east-1")

@@ -14,27 +14,36 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::size_t kScreenColumns = 80;
-constexpr std::size_t kProblemRows = 6;
-constexpr std::size_t kExposureRows = 3;
+constexpr std::size_t kListRows = 8;  // For problems, and then for exposures.
 
 template <typename T>
 std::string row(std::string_view label, const T& value) {
   return fmt::format("  {:<15}{}\n", label, value);
 }
 
-// As many whole lines as fit in `room` rows of the screen, but at least one.
-std::string list(std::string_view label, const std::vector<std::string>& lines, std::size_t room) {
+struct List {
   std::string text;
-  std::size_t used = 0;
+  std::size_t rows_left = 0;
+};
+
+// As many whole lines as fit in `room` rows of the screen. The first always shows if `room` is all.
+List list(std::string_view label, const std::vector<std::string>& lines, std::size_t room) {
+  List made{.rows_left = room};
   for (std::size_t shown = 0; shown < lines.size(); ++shown) {
     const std::string next = row(label, lines[shown]);
-    used += (next.size() + kScreenColumns - 2) / kScreenColumns;
-    if (used > room && shown > 0) {
-      return text + row(label, fmt::format("and {} more: see --json", lines.size() - shown));
+    const std::size_t rows = (next.size() + kScreenColumns - 2) / kScreenColumns;
+    if (rows > made.rows_left && made.rows_left < kListRows) {
+      const std::size_t hidden = lines.size() - shown;
+      return {made.text + row(label, fmt::format("{} more in --json", hidden))};
     }
-    text += next;
+    made.text += next;
+    made.rows_left -= std::min(rows, made.rows_left);
   }
-  return text;
+  return made;
+}
+
+List list_problems(const admin::Outlook& outlook) {
+  return list("problem", outlook.here.problems, kListRows);
 }
 
 std::string describe_link(const admin::Outlook& outlook) {
@@ -109,7 +118,7 @@ std::string answer_as_text(const admin::Outlook& outlook) {
                                      answers.nodes.size() + answers.silent.size(),
                                      status.leader.empty() ? "" : "; " + status.leader + " leads"));
   }
-  return text + list("problem", status.problems, kProblemRows);
+  return text + list_problems(outlook).text;
 }
 
 std::string prospects_as_text(const admin::Outlook& outlook) {
@@ -121,7 +130,7 @@ std::string prospects_as_text(const admin::Outlook& outlook) {
   if (outlook.there) text += row("other site", describe_other_site(*outlook.there));
   if (outlook.here.state == admin::State::kUnreachable) return text;
   return text + row("machines", describe_survival(outlook)) +
-         list("exposed", outlook.exposures, kExposureRows);
+         list("exposed", outlook.exposures, list_problems(outlook).rows_left).text;
 }
 
 std::string verdict_as_text(const admin::Outlook& outlook, const admin::Verdict& verdict) {

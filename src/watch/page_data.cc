@@ -28,7 +28,9 @@ Json host_of(const std::string& name, const admin::SiteStatus& site,
   std::string_view condition = "well";
   std::uint64_t backlog_bytes = 0;
   for (const Shard& shard : found->second.shards()) {
-    has_problem |= !shard.problem().empty() || shard.space_wanted_bytes() > 0;
+    // A stand-in's problem is that of the node which is away.
+    has_problem |=
+        (!shard.problem().empty() && !shard.is_stand_in()) || shard.space_wanted_bytes() > 0;
     if (is_source && shard.name() == site.slowest_shard) condition = "slowest";
     if (!shard.exposure().empty()) condition = "exposed";
     backlog_bytes += shard.backlog_bytes();
