@@ -1,7 +1,7 @@
 # Testing with other people's software
 
 The simulator and the checker share our assumptions. PostgreSQL, Dovecot, ext4, qemu, libnbd and fio
-do not. All runs here were on a 32-core machine with a load average of 20 to 100.
+do not. All runs here were on a 32-core machine with a load average of 20 to 300.
 
 ## Crashing an engine's machine
 
@@ -19,6 +19,7 @@ kernel drops the mounts and loop devices. No teardown order is left to get wrong
 | PostgreSQL | Recovers, passes the page-LSN check and pg_amcheck, and takes new writes. The same data with an earlier WAL fails both checks, **and PostgreSQL starts on it all the same**. |
 | Dovecot, 12 runs | 122 accepted, 87 to 89 of them before the recovery point, 88 to 90 served, all whole. |
 | Linux 6.1's nbd driver with ext4 (`tools/qemu-nbd-client`) | Of four ways to attach, only `qemu-nbd` rode through restarts. All 124 synced files of the four were on the promoted site, and e2fsck found nothing. |
+| netem under Linux 6.1 (`tools/qemu-netem`), 60 ms with 10 ms of jitter and 2% loss | One run of 209 s. netem carried 2.1 MB and dropped 9 packets, and the promoted site held all 1,069 writes. Emulation makes its timings meaningless. |
 
 ## What went wrong
 
@@ -35,7 +36,40 @@ kernel drops the mounts and loop devices. No teardown order is left to get wrong
 - **Wrong guess: `nbd-client -persist` rides through a restart.** With netlink or without, and with
   `-timeout 120`, `fsync` got `EIO`. `qemu-nbd --connect` with `reconnect-delay` rode through a stop and
   a kill, so the docs advise that.
-- **A whole lab inside qemu is too slow on a busy machine.** Under `tools/qemu-kernel` it came up with
-  netem on the link once, at a load average of about 30. At about 70 it was not ready in 5 minutes: `status`
-  gives a node about 1 s to answer, and got no answer. So the test of the kernel's client keeps the lab
-  outside and only the client inside.
+- **A whole lab inside qemu is slow on a busy machine.** At a load average of about 70 it was once not
+  ready in 5 minutes: `status` gives a node about 1 s to answer. So the test of the kernel's client
+  keeps the lab outside. `tools/qemu-netem` needs it inside, and so runs three nodes and waits longer.
+- **Writes sent before `NBD_CMD_DISC` could be dropped.** The specification says that they must be
+  handled. libnbd closes its sending half right after `DISC`; the node took that for a hang-up, and
+  failed the writes still in the socket if another connection had used the export. A half-close alone
+  cannot count as a goodbye, since a relay makes one when its client dies. So the node now looks in the
+  socket for the `DISC`. TCP cannot tell a half-close from a close, and still drops them.
+- **`verify` failed while the status said "streaming" with no problems.** One good copy satisfies the
+  status, and `verify` wanted both. After a restart of the standby it failed 5 of 5 times, and it was
+  the one failure on two cores (chaos seed 13). It now waits. `tests/test_readiness.py` runs commands the
+  moment the status allows. A trial that did the same for restore, limit, reload, switchover and a drill
+  under 80 MB/s found nothing in 4 runs each.
+- **A leak, found by LeakSanitizer in 8 reload tests.** An export with requests waiting for a reload
+  kept itself alive when its node was destroyed.
+
+## Sanitizers, fuzzers and two cores
+
+| Run | Commit | Result |
+|---|---|---|
+| Address and undefined behaviour | b69deb8 | 853 of 861 unit tests (the leak above), and all 183 system tests with no report |
+| Thread | b69deb8 | All 183 system tests, and the unit tests of every folder that starts threads. No report. The single-threaded simulations were too slow to finish. |
+| 12 fuzzers, 45 s each | 0d1c011 | 8.1 million inputs, no finding |
+| `taskset -c 30,31 make test CORES=2`, cores shared with other work | b69deb8 | All 861 unit tests in 191 s; 182 of 183 system tests in 26 minutes (`verify`, above) |
+
+No test failed only because a sanitizer slowed it. A small program with a deliberate race did fail
+`tools/fail-on-sanitizer-reports`, and the lab's nodes had its options in their environment.
+
+## Reading the specifications
+
+`src/nbd` was read against the NBD project's `doc/proto.md`. Besides `DISC`, it departs in one place, on
+purpose: a stopping node closes its connections rather than answer `ESHUTDOWN`, so that a client that
+reconnects sees no error.
+
+`src/etcd` was read against etcd 3.4's API guide, and agrees with it: ranges, the comparison with
+revision 0, linearizable reads, and the revision of a transaction. Nothing read `cluster_id`, so three
+members that had each formed a cluster of their own looked healthy. `doctor` now compares the ids.
