@@ -135,7 +135,10 @@ class Reload {
     const auto accepted = desk_.order_node(node, order_);
     TRY(accepted);
     desk_.say(fmt::format("Reloading {}.", node));
+    bool has_new_epoch = false;
     TRY(await(site, "recover from the reload of " + node, [&](const Answers& answers) {
+      has_new_epoch = answers.highest.epoch().number() > before.epoch.number();
+      if (has_new_epoch) return true;
       const auto answer = answers.nodes.find(node);
       if (answer == answers.nodes.end() || answer->second.is_reloading()) return false;
       const SiteStatus status = summarize(config_, site, answers);
@@ -145,6 +148,7 @@ class Reload {
       return std::ranges::none_of(answer->second.shards(), is_starting) && is_settled(answers) &&
              status.is_promotable >= before.is_promotable && status.is_serving >= before.is_serving;
     }));
+    if (has_new_epoch) return fail("a site has been promoted meanwhile: run this again");
     if (accepted->nodes.contains(node) && accepted->nodes.at(node).is_reloading())
       desk_.sleep(kRest);
     const auto after = desk_.order_node(node, rehearsal());

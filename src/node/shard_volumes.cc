@@ -266,6 +266,12 @@ Result<std::shared_ptr<nbd::Export>> Shard::open(const std::string& name, bool t
 
 void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) const {
   const Layout then = ship::layout_at(layout(), source_lsn);
+  auto is_committed = [&](const std::string& name) {
+    if (!primary_ || !config_.replicate) return true;
+    // Its copier stays until the standby is told that it is whole.
+    return !copiers_.contains(name) &&
+           ship::find_volume(disk_.state().layout(), name)->whole_from() <= status.committed_lsn();
+  };
   *status.mutable_whole_since_cut() = disk_.state().whole_since_cut();
   for (const config::Volume& configured : shard_.volumes) {
     const Volume* volume = ship::find_volume(then, configured.name);
@@ -273,7 +279,7 @@ void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) 
       status.add_pending_volumes(configured.name);
     }
     if (volume == nullptr) continue;
-    if (!volume->has_whole_from()) {
+    if (!volume->has_whole_from() || !is_committed(configured.name)) {
       status.add_incomplete_volumes(configured.name);
     } else if (!volume->is_withheld() && ship::size_of(*volume) < configured.size) {
       (*status.mutable_pending_sizes())[configured.name] = ship::size_of(*volume);

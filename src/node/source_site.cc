@@ -43,6 +43,7 @@ void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardSt
   status.set_is_in_step(!shipping.target_lacks_image);
   status.set_is_outsider(shipping.is_outsider);
   status.set_committed_cut(shipping.committed_cut);
+  status.set_committed_lsn(shipping.committed_lsn);
   if (shipping.lag) status.set_lag_ns(shipping.lag->count());
   status.set_next_cut(shipping.oldest_waiting_cut);
   status.set_backlog_bytes(shipping.backlog_bytes);
