@@ -11,6 +11,14 @@ constexpr Nanos kPollInterval = 2ms;
 
 }  // namespace
 
+admin::Desk::Await await_in(sim::World& world) {
+  return [&world](const auto& begin) {
+    bool is_done = false;
+    begin([&] { is_done = true; });
+    CHECK(world.run_until([&] { return is_done; }));
+  };
+}
+
 Cluster::Cluster(std::uint64_t seed, const Shape& shape) : Cluster(seed, config_of(shape)) {
   if (shape.is_prefilled) prefill();
 }
@@ -42,6 +50,12 @@ void Cluster::prefill(const std::string& node, const Part& part, ByteView image)
     image.remove_prefix(volume.size);
   }
   CHECK(disk.sync_folder(folder));
+}
+
+admin::Desk Cluster::desk() {
+  const env::Env env = console(source()).env();
+  return {env, config(), await_in(world_),
+          [env](const std::string& line) { env.log.info("{}", line); }};
 }
 
 void Cluster::edit(config::Config file) {

@@ -11,11 +11,14 @@
 // Every call that gives a Status also fails once the oracle has seen a promise broken.
 #pragma once
 
+#include "admin/desk.h"
 #include "simulation/console.h"
 #include "simulation/shape.h"
 #include "simulation/traffic.h"
 
 namespace tidemark::simulation {
+
+admin::Desk::Await await_in(sim::World& world);  // Runs the world meanwhile.
 
 class Cluster {
  public:
@@ -31,6 +34,7 @@ class Cluster {
   Oracle& oracle() { return oracle_; }
   Traffic& traffic() { return traffic_; }
   Console& console(const std::string& site) { return consoles_.at(site); }
+  admin::Desk desk();  // Its commands run the world while they wait.
   std::string source() const { return oracle_.epoch().source_site(); }
   std::string target() const { return config().other_site(source()); }
 

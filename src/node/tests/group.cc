@@ -8,6 +8,7 @@
 #include "admin/promotion.h"
 #include "admin/switchover.h"
 #include "base/check.h"
+#include "simulation/cluster.h"
 
 namespace tidemark::node {
 namespace {
@@ -83,12 +84,8 @@ void Group::leave_alone(const std::string& volume) {
 }
 
 admin::Desk Group::desk() {
-  auto await = [this](const auto& begin) {
-    bool is_done = false;
-    begin([&] { is_done = true; });
-    CHECK(world.run_until([&] { return is_done; }));
-  };
-  return {console_.env(), file, await, [this](const std::string& line) { said += line + "\n"; }};
+  return {console_.env(), file, simulation::await_in(world),
+          [this](const std::string& line) { said += line + "\n"; }};
 }
 
 Status Group::await(const std::string& site,

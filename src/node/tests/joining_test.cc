@@ -65,6 +65,13 @@ TEST_F(Joining, AShardThatIsAheadVoidsNoCut) {
   EXPECT_EQ(wire::lowest_live_number(record), 101);
 }
 
+TEST_F(Joining, ARecordThatHasLostEveryMemberTakesThoseThatOffer) {
+  remove_member(record, wire::shard_id("old"));
+  offer("new", 101, 102);
+  EXPECT_EQ(commit(), 102);
+  EXPECT_TRUE(wire::is_member(record, "new"));
+}
+
 TEST_F(Joining, MembersGoWithTheirCutWhenRecordsFork) {
   wire::SiteRecord later = record;
   later.mutable_committed()->set_number(120);

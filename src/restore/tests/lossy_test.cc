@@ -180,13 +180,7 @@ TEST_F(Lossy, ACopyThatGotFurtherAndWasAwayLosesTheWritesThatWereGivenUp) {
 
 TEST_F(Lossy, AfterADetachASplitDatabaseIsWithheldAndTheRestGoesBack) {
   lose();
-  auto await = [&](const auto& begin) {
-    bool is_done = false;
-    begin([&] { is_done = true; });
-    ASSERT_OK(rig.await("an answer", [&] { return is_done; }));
-  };
-  admin::Desk desk(rig.cluster().console("east").env(), rig.cluster().config(), await,
-                   [](const std::string&) {});
+  admin::Desk desk = rig.cluster().desk();
   ASSERT_OK(admin::detach(desk, {"s1"}, true));
   rig.run_for(2s);
   EXPECT_FALSE(rig.restore(false));

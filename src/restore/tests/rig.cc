@@ -117,6 +117,7 @@ Result<Contents> Rig::committed() {
       if (image) images.insert(*image);
     }
     if (images.size() != 1) return fail("{} has {} images at its cut", name, images.size());
+    if (images.begin()->empty()) continue;  // The cut lacks it.
     for (const config::Volume& volume : part.volumes) {
       const auto place = simulation::place_of(part, volume_id(volume.name));
       contents[volume.name] = images.begin()->substr(place->offset, place->length);

@@ -1,0 +1,88 @@
+// The disk is lost while the standby's image does not yet have the volumes as the config gives
+// them.
+#include <gmock/gmock.h>
+
+#include "admin/detachment.h"
+#include "restore/tests/rig.h"
+#include "wire/members.h"
+
+namespace tidemark::restore {
+namespace {
+
+using testing::ElementsAre;
+
+class ChangedVolumes : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.start());
+    rig.stop_clients();
+  }
+  void edit(const std::function<void(std::vector<config::Volume>&)>& change) {
+    config::Config file = cluster.config();
+    change(file.shards.at("s0").volumes);
+    cluster.edit(std::move(file));
+    for (const char* node : {"west-0", "west-1"}) {
+      rig.hosts().start(node);
+      rig.run_for(2s);
+    }
+  }
+  // Every copy's file has other data, and the first copy is under way.
+  void begin_first_copy() {
+    const simulation::Part added{"new", "s0", {{"new", 16 * kMiB, "new"}}};
+    for (const char* node : {"east-0", "west-0", "west-1"}) {
+      cluster.prefill(node, added, simulation::fresh_bytes(cluster.world().random(), 16 * kMiB));
+    }
+    edit([&](auto& volumes) { volumes.push_back(added.volumes.front()); });
+    cluster.traffic().client("east", "new").stay_away();
+    cluster.network().between_sites().bytes_per_second = 1'000'000;
+    rig.hosts().start("east-0");
+    rig.run_for(2s);
+    cluster.network().between_sites().bytes_per_second = 100'000'000;
+  }
+
+  Rig rig{1, config::Mirrors::kOff};
+  simulation::Cluster& cluster = rig.cluster();
+};
+
+TEST_F(ChangedVolumes, OneThatHasGrownSinceIsRestoredAndGrowsAgain) {
+  const Bytes before = rig.served().value().at("s0.data");
+  rig.hosts().stop("east-0");
+  edit([](auto& volumes) { volumes[1].size *= 2; });
+  rig.lose_disk("east-0");
+  ASSERT_OK(rig.restore(false));
+  ASSERT_OK(rig.await_equal_sites());
+  EXPECT_TRUE(rig.served().value().at("s0.data") == before + Bytes(before.size(), '\0'));
+}
+
+TEST_F(ChangedVolumes, OneThatIsHalfCopiedIsGivenUpOnlyWithConsentAndCopiedAgain) {
+  begin_first_copy();
+  rig.hosts().stop("east-0");
+  rig.run_for(4s);
+  rig.lose_disk("east-0");
+  EXPECT_FALSE(rig.restore(false));
+  EXPECT_EQ(rig.plan().shards.at(0).loses_because, "");
+  ASSERT_OK(rig.restore(true));
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::attach(desk, "east", {"new"}, true));
+  ASSERT_OK(rig.await("one image in both copies", [&] {
+    rig.run_for(1s);
+    const auto committed = rig.committed();
+    return committed && committed->contains("new");
+  }));
+}
+
+TEST_F(ChangedVolumes, OneThatIsHalfCopiedIsWithheldAfterADetachToo) {
+  begin_first_copy();
+  rig.hosts().wipe("east-0");
+  admin::Desk desk = cluster.desk();
+  for (const char* site : {"east", "west"}) {
+    ASSERT_OK(admin::dismiss(desk, site, {std::to_underlying(wire::shard_id("s0"))}));
+  }
+  rig.run_for(2s);
+  rig.lose_disk("east-0");
+  ASSERT_OK(rig.restore(true));
+  EXPECT_THAT(rig.plan().shards.at(0).withheld, ElementsAre("new"));
+}
+
+}  // namespace
+}  // namespace tidemark::restore

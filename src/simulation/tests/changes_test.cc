@@ -1,0 +1,162 @@
+// Reloads and detaches that meet other faults.
+#include "admin/detachment.h"
+#include "admin/reload.h"
+#include "history/protocol.h"
+#include "history/site_drill.h"
+#include "simulation/tests/scenario.h"
+#include "wire/members.h"
+
+namespace tidemark::simulation {
+namespace {
+
+using testing::Contains;
+
+void edit(Cluster& cluster, const std::function<void(config::Config&)>& change) {
+  config::Config file = cluster.config();
+  change(file);
+  cluster.edit(std::move(file));
+}
+
+void grow(config::Config& file) { file.shards.at("s0").volumes[1].size *= 2; }
+void add_volume(config::Config& file) {
+  file.shards.at("s0").volumes.push_back({"new", 128 * kKiB, "new"});
+}
+
+Status reload(Cluster& cluster) {
+  admin::Desk desk = cluster.desk();
+  return admin::reload(desk, true);
+}
+
+void hang_up(Cluster& cluster, const std::string& node) {
+  cluster.hosts().host(node)->reload();
+  cluster.run_for(1s);
+}
+
+TEST(Changes, ClientsDoNotWaitForAStandbyThatIsAway) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east", "west");
+  cluster.run_for(5s);
+  edit(cluster, grow);
+  hang_up(cluster, "east-0");
+  cluster.run_for(3s);
+  EXPECT_OK(cluster.oracle().verdict());
+  EXPECT_FALSE(cluster.hosts().is_behind_the_file("east-0"));
+}
+
+TEST(Changes, RequestsThatWaitedKeepTheirOrderAcrossVolumes) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  edit(cluster, grow);
+  node::Host& host = *cluster.hosts().host("east-0");
+  host.reload();
+  ASSERT_TRUE(cluster.world().run_until([&] { return !host.open("s0.log"); }));
+  std::string answered;
+  Client& client = cluster.traffic().client("east", "s0");
+  client.write({1, 0, 512}, false, [&] { answered += "data "; });
+  client.write({0, 0, 512}, false, [&] { answered += "log "; });
+  client.write({1, 512, 512}, false, [&] { answered += "data"; });
+  ASSERT_OK(await_answers(cluster));
+  EXPECT_EQ(answered, "data log data");
+}
+
+TEST(Changes, ARemovalEndsThoughTheStandbyHasRestartedOnTheNewFile) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  const config::Config first = cluster.config();
+  edit(cluster, add_volume);
+  ASSERT_OK(reload(cluster));
+  cluster.traffic().client("east", "new").stay_away();
+  cluster.run_for(1s);
+  cluster.edit(first);
+  cluster.hosts().start("west-0");
+  ASSERT_OK(reload(cluster));
+  EXPECT_OK(cluster.catch_up());
+}
+
+TEST(Changes, AReloadThatAPromotionOvertakesSaysSo) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  edit(cluster, grow);
+  cluster.oracle().expect_handover(true);
+  auto promote_once_reloading = [&](const std::string& line) {
+    if (!line.starts_with("Reloading")) return;
+    cluster.run_for(1s);
+    EXPECT_OK(cluster.promote("west"));
+  };
+  admin::Desk desk(cluster.console("east").env(), cluster.config(), await_in(cluster.world()),
+                   promote_once_reloading);
+  const Status outcome = admin::reload(desk, false);
+  EXPECT_THAT(outcome ? "" : outcome.error().message, testing::HasSubstr("promoted meanwhile"));
+}
+
+TEST(Changes, ACopyThatIsMovingAwayStillFeedsTheHome) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.machine("west-1").kill();
+  cluster.run_for(4s);
+  edit(cluster, [](config::Config& file) { add_node(file, "west", "west-2"); });
+  cluster.hosts().start("west-1");
+  cluster.run_for(4s);
+  EXPECT_OK(reload(cluster));
+}
+
+TEST(Changes, AStandbyThatRestartsOnALaterFileDoesNotClaimItsNewVolume) {
+  Cluster cluster(1, kOnePair);
+  cluster.hosts().start_the_dead();
+  ASSERT_TRUE(cluster.world().run_until([&] { return cluster.oracle().committed_cut() > 0; }));
+  cluster.machine("east-0").kill();
+  edit(cluster, add_volume);
+  cluster.hosts().start("west-0");
+  cluster.run_for(1s);
+  ASSERT_TRUE(cluster.fresh_status("west").is_promotable);
+  EXPECT_THAT(cluster.fresh_status("west").coverage.pending_volumes, Contains("new"));
+}
+
+TEST(Changes, TheSourceCallsANewVolumeProtectedOnlyOnceItIsCommitted) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  edit(cluster, add_volume);
+  hang_up(cluster, "west-0");
+  cluster.world().etcd("west").faults().down = true;
+  hang_up(cluster, "east-0");
+  EXPECT_THAT(cluster.fresh_status("east").coverage.unprotected_volumes, Contains("new"));
+  cluster.world().etcd("west").faults() = {};
+  EXPECT_OK(cluster.catch_up());
+}
+
+TEST(Changes, ADrillRefusesAVolumeThatJoinedAfterItsCut) {
+  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 1, .shards = 1, .history_window = 30s});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  const Nanos before = cluster.console("west").env().clock.wall();
+  edit(cluster, add_volume);
+  ASSERT_OK(reload(cluster));
+  ASSERT_OK(cluster.catch_up());
+  history::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
+  std::optional<Result<history::DrillStatus>> started;
+  drill.start(before, [&](auto status) { started = std::move(status); });
+  ASSERT_OK(cluster.await("the drill", [&] { return started.has_value(); }));
+  ASSERT_OK(*started);
+  auto open = [&](const std::string& volume) {
+    return cluster.hosts().node("west-0")->open(
+        history::drill_export_name((*started)->point.cut().number(), volume));
+  };
+  EXPECT_OK(open("s0.log"));
+  EXPECT_FALSE(open("new"));
+}
+
+TEST(Changes, ASiteWithoutMembersIsNotPromotableAndGetsThemBack) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.machine("east-0").kill();
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::dismiss(desk, "west", {std::to_underlying(wire::shard_id("s0"))}));
+  EXPECT_FALSE(cluster.fresh_status("west").is_promotable);
+  cluster.hosts().start("east-0");
+  EXPECT_OK(cluster.catch_up());
+}
+
+}  // namespace
+}  // namespace tidemark::simulation
