@@ -15,9 +15,8 @@ Status Chore::attempt(std::string_view name, const Command& command) {
   sim::Random& random = cluster_.world().random();
   const env::Env env = cluster_.console(random.pick(cluster_.config().sites).first).env();
   auto run = [&] {
-    admin::Desk desk(
-        env, cluster_.config(), [this](const auto& begin) { errand_.await(begin); },
-        [&](const std::string& line) { env.log.info("{}", line); });
+    admin::Desk desk(env, cluster_.config(), awaiter(),
+                     [&](const std::string& line) { env.log.info("{}", line); });
     return command(desk);
   };
   env.log.info("runs {}", name);

@@ -23,6 +23,9 @@ class Chore {
   void insist(std::string_view name, const Command& command);  // Until it succeeds.
   void sleep(Nanos time) { errand_.sleep(time); }
   void wait_until(const std::function<bool()>& is_so);
+  admin::Desk::Await awaiter() {
+    return [this](const auto& begin) { errand_.await(begin); };
+  }
   // Inside a command: gives what `begin` has the callback that it gets called with.
   template <typename T>
   T await(const auto& begin) {

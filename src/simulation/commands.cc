@@ -4,11 +4,12 @@
 
 #include "admin/detachment.h"
 #include "admin/promotion.h"
+#include "node/salvage_reader.h"
 
 namespace tidemark::simulation {
 namespace {
 
-constexpr int kDetachAttempts = 4;
+constexpr int kAttempts = 4;
 
 void detach(Mayhem& m) {
   const std::string node = m.any_node(m.cluster.source());
@@ -16,7 +17,7 @@ void detach(Mayhem& m) {
   m.random.chance(0.5) ? m.cluster.machine(node).kill() : m.cluster.machine(node).power_cut();
   m.later(m.random.between(500ms, 4s), [&m, node] { m.start_later(node); });
   m.chores.begin([&m](Chore& chore) {
-    for (int attempt = 0; attempt < kDetachAttempts; ++attempt) {
+    for (int attempt = 0; attempt < kAttempts; ++attempt) {
       chore.sleep(m.random.between(0ms, 500ms));
       auto command = [](admin::Desk& desk) { return admin::detach(desk, {}, true); };
       if (chore.attempt("detach", command)) return;
@@ -72,17 +73,56 @@ void promote_at_past_time(Mayhem& m) {
   });
 }
 
+Status salvage_all(Mayhem& m, Chore& chore, admin::Desk& desk) {
+  const admin::SiteStatus deposed = desk.look(m.cluster.target());
+  if (deposed.role != wire::Role::kDeposed) return fail("{} is not deposed", deposed.site);
+  for (const auto& [name, part] : parts_of(desk.config())) {
+    if (!deposed.node_of_shard.contains(part.shard)) return fail("{} is not ready", part.shard);
+    const std::string& node = deposed.node_of_shard.at(part.shard);
+    auto image = m.cluster.oracle().promoted_image(deposed.epoch, name);
+    if (!image) continue;
+    image->resize(zeroed_image(part).size());
+    auto lay = [&](const backlog::Piece& piece, ByteView data) {
+      if (const auto place = place_of(part, piece.extent.volume)) {
+        image->replace(place->offset + piece.extent.offset, piece.extent.length,
+                       piece.is_zero ? Bytes(piece.extent.length, '\0') : Bytes(data));
+      }
+      return Status{};
+    };
+    TRY(node::read_salvage(m.cluster.console(deposed.site).env(), chore.awaiter(), node,
+                           desk.config().shards.at(part.shard), lay));
+    if (!m.cluster.hosts().is_harmed(node))
+      m.cluster.oracle().check_salvage(deposed.epoch, name, *image);
+  }
+  return {};
+}
+
+void promote_and_salvage(Mayhem& m) {
+  if (!m.may_hand_over()) return;
+  m.handover.begin(Handover::Kind::kPromotion);
+  m.handover.step();
+  m.chores.begin([&m](Chore& chore) {
+    for (int attempt = 0; attempt < kAttempts; ++attempt) {
+      chore.sleep(m.random.between(100ms, 500ms));
+      auto command = [&](admin::Desk& desk) { return salvage_all(m, chore, desk); };
+      if (chore.attempt("salvage", command)) break;
+    }
+    if (!m.chores.is_calm()) step_handover(m);
+  });
+}
+
 constexpr auto kCommands = std::to_array<Strike>({
     {"grow-volume", 3, grow_volume},
     {"add-volume", 3, add_volume},
-    {"remove-volume", 2, remove_volume},
+    {"remove-volume", 4, remove_volume},
     {"add-host", 2, add_host},
     {"remove-host", 2, remove_host},
     {"change-setting", 1, change_setting},
-    {"lose-source-disk", 3, lose_source_disk},
-    {"detach", 3, detach},
+    {"lose-source-disk", 6, lose_source_disk},
+    {"detach", 1, detach},
     {"attach", 1, attach},
-    {"promote-at-past-time", 2, promote_at_past_time},
+    {"promote-at-past-time", 4, promote_at_past_time},
+    {"promote-and-salvage", 2, promote_and_salvage},
 });
 
 }  // namespace

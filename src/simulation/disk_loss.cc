@@ -14,6 +14,7 @@ class Restorer {
 
   void run() {
     chore_.insist("restore", [this](admin::Desk& desk) { return run_once(desk.config()); });
+    if (m_.has_lost_source()) return;
     for (const std::string& part : going_back_) oracle_.note_gone_back(part);
     for (const std::string& part : stopped_) {
       if (m_.cluster.hosts().parts().contains(part)) chore_.start_clients(part);
@@ -24,6 +25,7 @@ class Restorer {
   // Succeeds once there is nothing left to restore.
   Status run_once(const config::Config& config) {
     for (const std::string& part : stopped_) chore_.stop_clients(part);
+    if (m_.has_lost_source()) return {};
     bool had_work = false;
     auto confirm = [&](const restore::Plan& plan) {
       had_work = true;

@@ -63,6 +63,7 @@ void stop_for_good(Mayhem& m, Chore& chore, const std::string& node) {
   m.cluster.hosts().stop(node);
   chore.sleep(m.any_duration());
   m.cluster.machine(node).kill();
+  chore.sleep(20ms);  // Hosts::troubled_at() must see it while the config still has it.
 }
 
 void remove_source_host(Mayhem& m, Chore& chore, config::Config file) {
@@ -165,11 +166,15 @@ void add_host(Mayhem& m) {
     }
     m.say(
         fmt::format("adds {} on {}", shard.name, fmt::join(std::views::values(shard.home), ", ")));
+    const std::string name = shard.name;
     apply(m, chore, std::move(file));
     for (const std::string& node : added) {
       m.cluster.hosts().install(node, true);
       m.cluster.hosts().start(node);
     }
+    // Until it has served, an empty disk is as good as its own.
+    chore.wait_until(
+        [&] { return m.cluster.traffic().client(m.cluster.source(), name).is_ready(); });
   });
 }
 

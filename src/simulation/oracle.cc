@@ -39,9 +39,11 @@ Oracle::EpochLog& Oracle::log_of(const wire::Epoch& epoch) {
 
 Oracle::Served& Oracle::served(EpochLog& log, const Part& part, const Image& first_seen) {
   if (const auto known = log.parts.find(part.name); known != log.parts.end()) return known->second;
-  Served& fresh =
-      log.parts.emplace(part.name, Served{.history = History(first_seen), .first_seen = now()})
-          .first->second;
+  Served& fresh = log.parts
+                      .emplace(part.name, Served{.history = History(first_seen),
+                                                 .first_seen = now(),
+                                                 .first_image = first_seen})
+                      .first->second;
   if (part.is_among(log.epoch.withheld()) || !wire::began_with(log.epoch, part.shard)) {
     fresh.withheld_content = fingerprint_of(first_seen);
   } else if (log.epoch.number() > 1) {
@@ -85,6 +87,25 @@ void Oracle::check_view(const wire::CutName& name, const std::string& part, cons
   CommittedCut& cut = cuts.try_emplace(name.number(), CommittedCut{name}).first->second;
   add_content(log, cut, part, fingerprint_of(image));
   if (const auto right = right_until(log, cut); !right) report(right.error().message);
+}
+
+std::optional<Image> Oracle::promoted_image(const wire::Epoch& epoch,
+                                            const std::string& part) const {
+  const auto log = epochs_.find(epoch.number());
+  if (log == epochs_.end() || epoch.has_back_to()) return std::nullopt;
+  const auto content = log->second.first.contents.find(part);
+  if (content == log->second.first.contents.end() || content->second == kAbsent)
+    return std::nullopt;
+  return log->second.parts.at(part).first_image;
+}
+
+void Oracle::check_salvage(const wire::Epoch& epoch, const std::string& part, const Image& image) {
+  EpochLog& parent = epochs_.at(epoch.number() - 1);
+  if (!parent.parts.contains(part)) return;
+  History history = history_of(parent.parts.at(part));
+  if (const Status kept = history.reopen(image, now()); !kept) {
+    report(fmt::format("the salvage of {}: {}", part, kept.error().message));
+  }
 }
 
 History& Oracle::history_of(Served& served) {
@@ -185,6 +206,18 @@ void Oracle::on_record(const std::string& site, const Bytes& value) {
 std::optional<Image> Oracle::read_copy(const std::string& node, const Part& part,
                                        const wire::CutName& cut) const {
   return read_held_cut(hosts_.machine(node).disk(), folder_of(part.shard), part, cut);
+}
+
+std::optional<Image> Oracle::read_copy_since(EpochLog& log, const std::string& node,
+                                             const Part& part, std::uint64_t number) {
+  for (auto cut = log.cuts.find(number); cut != log.cuts.end(); ++cut) {
+    auto image = read_copy(node, part, cut->second.name);
+    if (!image) continue;
+    if (!image->empty() && !is_unknown(log, part.name))
+      add_content(log, cut->second, part.name, fingerprint_of(*image));
+    return image;
+  }
+  return std::nullopt;
 }
 
 void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::SiteRecord& record) {
@@ -305,7 +338,7 @@ void Oracle::check_status(const admin::SiteStatus& status, Nanos asked_at) {
   }
   if (status.is_promotable) check_promotable(log, status, asked_at);
   // A source knows of a shard's volumes only through the node that serves it.
-  if (status.is_promotable) check_coverage(log, status, cut->second);
+  if (status.is_promotable || status.is_serving) check_coverage(log, status, cut->second);
   if (!status.lag) return;
   const Nanos answered_at = hosts_.world().now();
   const auto right = right_until(log, cut->second);
@@ -332,6 +365,16 @@ void Oracle::check_coverage(EpochLog& log, const admin::SiteStatus& status, Comm
         part->second.is_among(status.coverage.pending_volumes) || !windows_of(log, cut)) {
       continue;
     }
+    // The standby may have learned since the commit that the cut has all of it.
+    auto may_have_it = [&](const std::string& node) {
+      if (hosts_.is_harmed(node)) return true;
+      const auto image = read_copy_since(log, node, part->second, status.committed_cut);
+      return image && !image->empty();
+    };
+    const std::string& standby = hosts_.config().other_site(log.epoch.source_site());
+    if (status.site != standby &&
+        std::ranges::any_of(hosts_.holders_of(part->second.shard, standby), may_have_it))
+      continue;
     cut.contents.try_emplace(name, kAbsent);
     if (windows_of(log, cut)) continue;
     report(fmt::format("{} passes {} off as protected by cut {}", status.site, name,
@@ -345,14 +388,7 @@ void Oracle::check_promotable(EpochLog& log, const admin::SiteStatus& status, Na
     if (std::ranges::count(status.coverage.outside_shards, part.shard) > 0) continue;
     auto holds = [&](const std::string& node) {
       if (hosts_.is_damaged(node) || hosts_.swapped_at(node) >= asked_at) return true;
-      for (auto cut = log.cuts.find(status.committed_cut); cut != log.cuts.end(); ++cut) {
-        const auto image = read_copy(node, part, cut->second.name);
-        if (!image) continue;
-        if (image->empty() || is_unknown(log, name)) return true;
-        add_content(log, cut->second, name, fingerprint_of(*image));
-        return true;
-      }
-      return false;
+      return read_copy_since(log, node, part, status.committed_cut).has_value();
     };
     if (std::ranges::none_of(hosts_.holders_of(part.shard, status.site), holds)) {
       report(fmt::format("{} is called promotable at cut {}, which no disk holds of {}",

@@ -35,6 +35,10 @@ class Oracle {
   void expect_any_content(const Part& part, bool is_expected);  // A restore is to withhold it.
   // A drill shows this image of the part as that cut, which the commit may have leapt over.
   void check_view(const wire::CutName& name, const std::string& part, const Image& image);
+  // None unless the part has been seen in that epoch, and the promotion took it from its cut.
+  std::optional<Image> promoted_image(const wire::Epoch& epoch, const std::string& part) const;
+  // That image, with the salvaged writes laid over it, must have all that the old source answered.
+  void check_salvage(const wire::Epoch& epoch, const std::string& part, const Image& image);
   void check_status(const admin::SiteStatus& status, Nanos asked_at);
   void note_promised(std::uint64_t cut_number);  // An operator agreed to promote at that cut.
   // While an operator hands the source's role over, the source may refuse requests.
@@ -67,6 +71,7 @@ class Oracle {
     std::string node;  // That served it last, with its Hosts::loss_mark() of that time.
     std::uint64_t loss_mark = 0;
     Stamp first_seen;
+    Image first_image;
     std::optional<Fingerprint> withheld_content;  // The promotion did not claim it for its cut.
     std::optional<Stamp> unknown_since;           // Until a client has read it.
   };
@@ -94,6 +99,9 @@ class Oracle {
   History& history_of(Served& served);
   std::optional<Image> read_copy(const std::string& node, const Part& part,
                                  const wire::CutName& cut) const;
+  // At the first committed cut from that number on which the copy holds.
+  std::optional<Image> read_copy_since(EpochLog& log, const std::string& node, const Part& part,
+                                       std::uint64_t number);
   void check_commit(EpochLog& log, const std::string& site, const wire::SiteRecord& record);
   void add_content(EpochLog& log, CommittedCut& cut, const std::string& part, Fingerprint content);
   Result<std::vector<Window>> windows_of(EpochLog& log, const CommittedCut& cut);

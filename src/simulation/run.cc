@@ -19,8 +19,10 @@ std::vector<const Strike*> draw_strikes(sim::Random& random, std::string_view ou
     }
   }
   const double share_of_commands = random.one_of({0.0, 0.15, 0.3, 0.6});
+  const std::size_t stress = random.one_of({1, 3});  // Many find that they must wait their turn.
   for (const Strike& command : all_commands()) {
-    if (random.chance(share_of_commands)) strikes.insert(strikes.end(), command.weight, &command);
+    if (random.chance(share_of_commands))
+      strikes.insert(strikes.end(), stress * command.weight, &command);
   }
   return strikes;
 }

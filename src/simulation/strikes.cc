@@ -356,13 +356,15 @@ void find_wrong_source_disk(Mayhem& m, DiskUse use) {
   if (!m.handover.is_done()) return;
   if (m.random.chance(0.4)) return use(m, node, nullptr);
   const auto old = m.cluster.machine(node).disk().snapshot();
+  // The copy is old only once a later write has been answered.
+  const auto unanswered = std::make_shared<std::size_t>(m.cluster.hosts().parts().size());
   for (const auto& [name, part] : m.cluster.hosts().parts()) {
     Client& client = m.cluster.traffic().client(site, name);
     if (!client.is_ready()) return;
-    client.write({.length = 512}, true);
+    client.write({.length = 512}, true, [unanswered] { --*unanswered; });
   }
-  m.later(kOldDiskAge, [&m, use, site, node, old, taken_at = m.cluster.world().now()] {
-    if (m.cluster.hosts().troubled_at(site) < taken_at) use(m, node, old);
+  m.later(kOldDiskAge, [=, &m, taken_at = m.cluster.world().now()] {
+    if (*unanswered == 0 && m.cluster.hosts().troubled_at(site) < taken_at) use(m, node, old);
   });
 }
 

@@ -1,0 +1,48 @@
+#include "node/salvage_reader.h"
+
+#include "node/salvage.h"
+#include "node/source_site.h"
+#include "ship/batch.h"
+
+namespace tidemark::node {
+
+Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::string& node,
+                    const config::Shard& shard,
+                    const std::function<Status(const backlog::Piece&, ByteView)>& take) {
+  const ship::VolumeSizes sizes = terms_of(shard, {}).volumes;
+  Result<env::Message> message;
+  std::function<void()> wake;
+  auto deliver = [&](Result<env::Message> next) {
+    if (!wake) return;
+    message = std::move(next);
+    std::exchange(wake, {})();
+  };
+  std::optional<Error> closed;
+  const auto channel = env.network.connect(
+      node, salvage_service_of(shard.name), {.silence_limit = 10s},
+      {deliver, [&](const Error& error) { deliver(std::unexpected(*(closed = error))); }});
+  while (!closed) {
+    await([&](std::function<void()> done) {
+      wake = std::move(done);
+      channel->send(wire::pack(ship::proto::SalvageRequest{}));
+    });
+    TRY(message);
+    const auto reply = wire::unpack<ship::proto::SalvageReply>(message->head);
+    if (!reply || !reply->error().empty()) {
+      return fail("{}: {}", node, reply ? reply->error() : "its reply cannot be parsed");
+    }
+    if (!reply->has_batch()) return {};
+    const auto pieces = ship::pieces_of(reply->batch(), sizes);
+    TRY(pieces);
+    if (pieces->data_bytes != message->body.size()) return fail("{}: a batch is malformed", node);
+    ByteView data = message->body;
+    for (const backlog::Piece& piece : pieces->list) {
+      const ByteView content = data.substr(0, piece.is_zero ? 0 : piece.extent.length);
+      TRY(take(piece, content));
+      data.remove_prefix(content.size());
+    }
+  }
+  return std::unexpected(*closed);
+}
+
+}  // namespace tidemark::node
