@@ -7,7 +7,7 @@ import time
 import nbd
 import pytest
 
-from harness import BIN, Lab
+from harness import BIN, Lab, run
 
 
 def wire_bytes(lab: Lab, site: str) -> int:
@@ -94,3 +94,12 @@ def test_switchover_needs_both_sites_and_changes_nothing_without_them(lab):
     assert refused.returncode != 0 and "east-1" in refused.stderr
     lab.connect("east", "db000.log").pwrite(b"still the source", 0)
     assert lab.status("west")["role"] == "target"
+
+
+def test_the_benchmark_of_operations_checks_every_step(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    report = json.loads(run(BIN / "tidemark-lab", "bench", "operations", json=True, hosts=2,
+                            databases=2, standby_nodes=2, rate=200, duration="1500ms").stdout)
+    assert report["image"]["verdict"] == "passed"
+    assert report["failback"]["salvaged_bytes"] >= report["failback"]["lost_bytes"] > 0
+    assert report["past"]["salvaged_bytes"] > 0

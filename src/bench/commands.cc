@@ -15,6 +15,7 @@ void add_commands(CLI::App& app) {
   add_outage(bench);
   add_idle(bench);
   add_promotion(bench);
+  add_operations(bench);
   add_peers(bench);
   add_transfer(bench);
 }

@@ -15,6 +15,7 @@ void add_latency(CLI::App& bench);
 void add_outage(CLI::App& bench);
 void add_idle(CLI::App& bench);
 void add_promotion(CLI::App& bench);
+void add_operations(CLI::App& bench);
 void add_peers(CLI::App& bench);
 void add_transfer(CLI::App& bench);
 

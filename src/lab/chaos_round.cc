@@ -61,7 +61,8 @@ class Round {
       TRY(exports = examiner_.order({"drill", "start"}, kWest));
       return examiner_.wait_until_caught_up(kWest);
     }));
-    return examiner_.check_drill(*exports);
+    TRY(examiner_.check_drill(*exports));
+    return {};
   }
 
   Status suffer_disaster() {
@@ -137,8 +138,7 @@ class Round {
     examiner_.note("the east returns");
     TRY(lab_.start(members_of(kEast)));
     TRY(storm_.heal(any_fault));
-    TRY(examiner_.wait_for(kEast, "fenced",
-                           [](const auto& status) { return status.at("state") == "fenced"; }));
+    TRY(examiner_.wait_until_fenced(kEast));
     if (examiner_.order({"promote", "--yes"}, kEast)) return fail("the deposed east was promoted");
     TRY(examiner_.order({"rejoin", "--yes", "--no-wait"}, kEast));
     TRY(survive(act, kWest));

@@ -26,18 +26,35 @@ Status check_unharmed(const workload::LoadReport& load) {
   return fail("writes failed or stalled, though no fault struck their site:\n{}", to_text(load));
 }
 
+Examiner::Examiner(const Lab& lab, workload::LoadOptions load, Nanos patience)
+    : lab_(lab), load_(std::move(load)), patience_(patience) {
+  load_.watch_lag = {name_of(Site::kEast), name_of(Site::kWest)};
+}
+
 void Examiner::note(const std::string& line) const {
   const auto now = std::chrono::system_clock::now();
   std::ofstream(lab_.layout().log_of("chaos"), std::ios::app) << fmt::format(
       "{:%T}.{:03} {}\n", fmt::gmtime(now), now.time_since_epoch() / 1ms % 1000, line);
 }
 
-Result<std::string> Examiner::order(const std::vector<std::string>& verb, Site site) const {
+Command Examiner::command_for(const std::vector<std::string>& verb, Site site) const {
   Command command = lab_.site_command("tidemark", verb.front(), site);
   command.argv.insert(command.argv.begin() + 2, verb.begin() + 1, verb.end());
-  auto said = run(command, {}, patience_ + 30s);
+  return command;
+}
+
+Result<std::string> Examiner::order(const std::vector<std::string>& verb, Site site) const {
+  note(fmt::format("tidemark {} --site {}", fmt::join(verb, " "), name_of(site)));
+  auto said = run(command_for(verb, site), {}, patience_ + 30s);
   note(said ? *said : said.error().message);
   return said;
+}
+
+bool Examiner::interrupt(const std::vector<std::string>& verb, Site site, Nanos time) const {
+  const Nanos deadline = workload::boot_time() + time;
+  const auto said = run(command_for(verb, site), {}, time);
+  note(said ? *said : said.error().message);
+  return !said && workload::boot_time() >= deadline;
 }
 
 Result<workload::LoadReport> Examiner::under_load(Site site,
@@ -53,7 +70,6 @@ Result<workload::LoadReport> Examiner::under_load(Site site,
   if (exists(record())) options.after = record();
   options.phases = phases;
   options.config_path = lab_.layout().config_file();
-  options.watch_lag = {name_of(Site::kEast), name_of(Site::kWest)};
   options.stop = &over;
   options.on_started = [&] { started = true; };
   options.relocate = [&] { return exports_of(site); };
@@ -79,9 +95,8 @@ Result<workload::CheckReport> Examiner::check(Site site, bool expect_all) const 
   return judge(exports_of(site), {.expect_all = expect_all});
 }
 
-Status Examiner::check_drill(const std::string& exports) const {
-  TRY(judge(workload::parse_exports(exports), {.audit_lag = false}));
-  return {};
+Result<workload::CheckReport> Examiner::check_drill(const std::string& exports) const {
+  return judge(workload::parse_exports(exports), {.audit_lag = false});
 }
 
 Result<workload::CheckReport> Examiner::judge(const Result<workload::Exports>& exports,
@@ -120,6 +135,17 @@ Status Examiner::wait_until_caught_up(Site target) const {
     return status.at("promotable") && recovery_point(status) > now;
   }));
   return wait_until_serving(other(target));
+}
+
+Status Examiner::wait_until_protected(Site target) const {
+  TRY(wait_for(target, "protecting every volume",
+               [](const auto& status) { return status.at("unprotected_volumes").empty(); }));
+  return wait_until_caught_up(target);
+}
+
+Status Examiner::wait_until_fenced(Site site) const {
+  return wait_for(site, "fenced",
+                  [](const auto& status) { return status.at("state") == "fenced"; });
 }
 
 void Examiner::keep_evidence() const {

@@ -16,31 +16,38 @@ Status check_unharmed(const workload::LoadReport& load);
 class Examiner {
  public:
   // `load` gives the shape of every load. `patience` bounds every wait.
-  Examiner(const Lab& lab, workload::LoadOptions load, Nanos patience)
-      : lab_(lab), load_(std::move(load)), patience_(patience) {}
+  Examiner(const Lab& lab, workload::LoadOptions load, Nanos patience);
 
   void note(const std::string& line) const;  // Thread-safe.
   // Runs `tidemark VERB` on a site, and gives what it printed.
   Result<std::string> order(const std::vector<std::string>& verb, Site site) const;
+  // Kills it after `time`. Gives whether it was still running.
+  bool interrupt(const std::vector<std::string>& verb, Site site, Nanos time) const;
 
+  // For loads whose writes will be given up on purpose, whatever lag was reported.
+  void stop_watching_lag() { load_.watch_lag.clear(); }
   // The load runs from before `meanwhile` until after it.
   Result<workload::LoadReport> under_load(Site site, const std::vector<workload::Phase>& phases,
                                           const std::function<Status()>& meanwhile);
   std::uint64_t acknowledged() const { return acknowledged_; }
 
   Result<workload::CheckReport> check(Site site, bool expect_all) const;
-  Status check_drill(const std::string& exports) const;  // As `drill start` printed them.
+  // `exports` are as `drill start` printed them.
+  Result<workload::CheckReport> check_drill(const std::string& exports) const;
+  Result<workload::Exports> exports_of(Site site) const;
 
   Status wait_for(Site site, std::string_view what,
                   const std::function<bool(const nlohmann::json&)>& holds) const;
   Status wait_until_serving(Site source) const;
   Status wait_until_caught_up(Site target) const;
+  Status wait_until_protected(Site target) const;  // Caught up, with every volume.
+  Status wait_until_fenced(Site site) const;
 
   // Notes both sites' status, ends every member and copies the disks, which go with the lab.
   void keep_evidence() const;
 
  private:
-  Result<workload::Exports> exports_of(Site site) const;
+  Command command_for(const std::vector<std::string>& verb, Site site) const;
   Result<workload::CheckReport> judge(const Result<workload::Exports>& exports,
                                       workload::CheckOptions options) const;
   Path record() const { return lab_.layout().dir / "record"; }

@@ -23,21 +23,34 @@ toml::table describe_sites(const Layout& layout) {
   return sites;
 }
 
-toml::table describe_nodes(const Layout& layout) {
+toml::table describe_node(const Layout& layout, const Member& node) {
   std::mt19937_64 random(std::random_device{}());
   std::uniform_int_distribution<std::int64_t> offset_us(0, 6h / 1us);
   std::uniform_int_distribution<int> drift_ppm(-50, 50);
+  return toml::table{{"site", name_of(node.site)},
+                     {"address", node.endpoint()},
+                     {"data_dir", layout.data_of(node).string()},
+                     {"nbd_socket", layout.nbd_socket_of(node).string()},
+                     {"clock_offset", fmt::format("{}us", offset_us(random))},
+                     {"clock_drift_ppm", 1.0 * drift_ppm(random)}};
+}
+
+toml::table describe_nodes(const Layout& layout) {
   toml::table nodes;
   for (const Member& node : layout.everyone()) {
-    if (!node.is_node()) continue;
-    nodes.insert(node.name, toml::table{{"site", name_of(node.site)},
-                                        {"address", node.endpoint()},
-                                        {"data_dir", layout.data_of(node).string()},
-                                        {"nbd_socket", layout.nbd_socket_of(node).string()},
-                                        {"clock_offset", fmt::format("{}us", offset_us(random))},
-                                        {"clock_drift_ppm", 1.0 * drift_ppm(random)}});
+    if (node.is_node()) nodes.insert(node.name, describe_node(layout, node));
   }
   return nodes;
+}
+
+toml::table describe_volume(const std::string& name, std::uint64_t size) {
+  return toml::table{{"name", name}, {"size", fmt::format("{}B", size)}};
+}
+
+toml::table describe_shard(const Member& east, const Member& west, toml::array volumes) {
+  toml::table home{{"east", east.name}, {"west", west.name}};
+  home.is_inline(true);
+  return toml::table{{"home", std::move(home)}, {"volumes", std::move(volumes)}};
 }
 
 // One shard for each host that has a volume.
@@ -56,10 +69,8 @@ toml::table describe_shards(const Layout& layout, const Options& options) {
   toml::table shards;
   for (std::size_t host = 0; host < volumes.size(); ++host) {
     if (volumes[host].empty()) continue;
-    toml::table home{{"east", east[host].name}, {"west", west[host % west.size()].name}};
-    home.is_inline(true);
     shards.insert(fmt::format("mbx{:03}", host),
-                  toml::table{{"home", std::move(home)}, {"volumes", std::move(volumes[host])}});
+                  describe_shard(east[host], west[host % west.size()], std::move(volumes[host])));
   }
   return shards;
 }
@@ -91,6 +102,30 @@ Result<toml::table> parse_setting(const std::string& setting) {
   return fail("--set {}: {}", setting, problem);
 }
 
+Status save(const Layout& layout, const toml::table& group) {
+  std::ostringstream text;
+  text << toml::toml_formatter(group, toml::format_flags::allow_unicode_strings) << '\n';
+  TRY(write_file(layout.config_file(), text.str()));
+  TRY(config::load_config(layout.config_file()));
+  return {};
+}
+
+Status edit(const Layout& layout, const std::function<void(toml::table&)>& change) {
+  toml::table group = toml::parse(read_file(layout.config_file()));
+  change(group);
+  return save(layout, group);
+}
+
+// Gives the shard's other volumes.
+toml::array& drop_volume(toml::table& group, const std::string& shard, const std::string& volume) {
+  auto& volumes = group["shards"][shard]["volumes"].ref<toml::array>();
+  const auto found = std::find_if(volumes.begin(), volumes.end(), [&](const toml::node& entry) {
+    return entry.at_path("name") == volume;
+  });
+  if (found != volumes.end()) volumes.erase(found);
+  return volumes;
+}
+
 }  // namespace
 
 Status write_config(const Layout& layout, const Options& options) {
@@ -111,21 +146,46 @@ Status write_config(const Layout& layout, const Options& options) {
     TRY(change);
     merge(group, *change);
   }
-  std::ostringstream text;
-  text << toml::toml_formatter(group, toml::format_flags::allow_unicode_strings) << '\n';
-  TRY(write_file(layout.config_file(), text.str()));
-  TRY(config::load_config(layout.config_file()));
-  return {};
+  return save(layout, group);
 }
 
 Status write_certificates(const Layout& layout) {
-  const std::string folder = layout.tls_folder();
-  TRY(pki::make_authority(folder, kGroup));
-  for (const Member& member : layout.everyone()) {
-    const auto role = member.is_node() ? pki::Role::kNode : pki::Role::kEtcd;
-    TRY(pki::issue(folder, {kGroup, member.name, role, {member.address}}));
-  }
-  return pki::issue(folder, {kGroup, "operator", pki::Role::kOperator});
+  TRY(pki::make_authority(layout.tls_folder(), kGroup));
+  for (const Member& member : layout.everyone()) TRY(write_certificate(layout, member));
+  return pki::issue(layout.tls_folder(), {kGroup, "operator", pki::Role::kOperator});
+}
+
+Status write_certificate(const Layout& layout, const Member& member) {
+  const auto role = member.is_node() ? pki::Role::kNode : pki::Role::kEtcd;
+  return pki::issue(layout.tls_folder(), {kGroup, member.name, role, {member.address}});
+}
+
+Status set_volume(const Layout& layout, const std::string& shard, const std::string& volume,
+                  std::uint64_t size) {
+  return edit(layout, [&](toml::table& group) {
+    drop_volume(group, shard, volume).push_back(describe_volume(volume, size));
+  });
+}
+
+Status remove_volume(const Layout& layout, const std::string& shard, const std::string& volume) {
+  return edit(layout, [&](toml::table& group) { drop_volume(group, shard, volume); });
+}
+
+Status add_host(const Layout& layout, const Member& host, const std::string& shard,
+                const std::string& volume, std::uint64_t size) {
+  return edit(layout, [&](toml::table& group) {
+    group["nodes"].ref<toml::table>().insert(host.name, describe_node(layout, host));
+    group["shards"].ref<toml::table>().insert(
+        shard, describe_shard(host, layout.nodes_of(Site::kWest).front(),
+                              toml::array{describe_volume(volume, size)}));
+  });
+}
+
+Status remove_host(const Layout& layout, const Member& host, const std::string& shard) {
+  return edit(layout, [&](toml::table& group) {
+    group["nodes"].ref<toml::table>().erase(host.name);
+    group["shards"].ref<toml::table>().erase(shard);
+  });
 }
 
 }  // namespace tidemark::lab

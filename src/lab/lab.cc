@@ -134,6 +134,15 @@ Status Lab::down(const Path& dir) {
   return {};
 }
 
+Result<Lab> Lab::with_another_host() const {
+  Layout larger = layout_;
+  ++larger.hosts;
+  const Member host = larger.nodes_of(Site::kEast).back();
+  TRY(write_certificate(larger, host));
+  TRY(add_to_network(larger.slot, host));
+  return Lab(std::move(larger));
+}
+
 Command Lab::site_command(std::string_view program, std::string verb, Site site,
                           const std::vector<std::string>& extra) const {
   Command command{{sibling_program(program), std::move(verb), "--config", layout_.config_file(),

@@ -25,6 +25,9 @@ class Lab {
   // Ends the lab's processes and removes its network, or as much of them as exists.
   static Status down(const Path& dir);
 
+  // A handle whose east has one more node, with a certificate. It is not in the config yet.
+  Result<Lab> with_another_host() const;
+
   const Layout& layout() const { return layout_; }  // What link.h and network.h work on.
   // Each name is that of a member, of a site, of a site's etcd ("east-etcd"), or "all".
   Result<Members> select(const std::vector<std::string>& names) const;

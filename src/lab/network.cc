@@ -40,6 +40,13 @@ Status configure_host(std::string_view script) {
   return {};
 }
 
+std::string identity_of(const Member& member) {
+  return fmt::format(
+      "add element lab member_address {{ {0} : {1} }}\n"
+      "add element lab itself {{ {1} . {1} }}\n",
+      member.group, member.address);
+}
+
 Status build_site(const Layout& layout, Site site) {
   const Slot& slot = layout.slot;
   TRY(configure_host(
@@ -57,11 +64,7 @@ Status build_site(const Layout& layout, Site site) {
                                  slot.gateway_address(site), slot.member_subnet(site))));
   std::string firewall(kFirewall);
   for (const Member& member : layout.everyone()) {
-    if (member.site != site) continue;
-    firewall += fmt::format(
-        "add element lab member_address {{ {0} : {1} }}\n"
-        "add element lab itself {{ {1} . {1} }}\n",
-        member.group, member.address);
+    if (member.site == site) firewall += identity_of(member);
   }
   TRY(configure_site(slot, site, {"nft", "-f", "-"}, firewall));
   return configure_site(slot, site, {"sysctl", "-p-"}, kKernelSettings);
@@ -86,6 +89,10 @@ Status configure_site(const Slot& slot, Site site, std::vector<std::string> tool
 Status build_network(const Layout& layout) {
   for (const Site site : kSites) TRY(build_site(layout, site));
   return {};
+}
+
+Status add_to_network(const Slot& slot, const Member& member) {
+  return configure_site(slot, member.site, {"nft", "-f", "-"}, identity_of(member));
 }
 
 Status remove_network(const Slot& slot) {

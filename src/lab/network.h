@@ -7,6 +7,7 @@
 namespace tidemark::lab {
 
 Status build_network(const Layout& layout);
+Status add_to_network(const Slot& slot, const Member& member);
 // Removes whatever part of it exists.
 Status remove_network(const Slot& slot);
 

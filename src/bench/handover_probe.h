@@ -1,0 +1,31 @@
+// Clients that follow their volumes from one site to the other, and time how long they cannot
+// write.
+#pragma once
+
+#include <thread>
+#include <vector>
+
+#include "base/units.h"
+#include "workload/exports.h"
+
+namespace tidemark::bench {
+
+// One client a host. Each zeroes its volume's last sector, which the load must not reach.
+class HandoverProbe {
+ public:
+  HandoverProbe(const workload::Exports& from, const workload::Exports& to);
+
+  // Waits until each has written to the new site. Gives the time from the first client's last
+  // write at the old site to the last client's first at the new.
+  Result<Nanos> finish();
+
+ private:
+  struct Client {
+    Nanos last_at_old{};
+    Nanos first_at_new{};
+    std::jthread thread;
+  };
+  std::vector<std::unique_ptr<Client>> clients_;
+};
+
+}  // namespace tidemark::bench
