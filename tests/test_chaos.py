@@ -6,7 +6,8 @@ from harness import BIN, run
 
 
 # The first promotes a site with a full disk, and fails back. The second has mirrors and two copies.
-@pytest.mark.parametrize("seed", [5, 13])
+# They restore and detach a host. The third reloads while the link is cut.
+@pytest.mark.parametrize("seed", [5, 13, 20004])
 def test_promises_hold_through_faults_and_a_failover(seed):
     story = run(BIN / "tidemark-lab", "chaos", seed=seed).stdout
     assert "Failovers passed: 1." in story, story

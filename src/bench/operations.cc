@@ -195,7 +195,7 @@ class Operations {
       TRY(lab::add_host(lab_.layout(), host, shard, volume, kNewVolumeSize));
       TRY(reload("add"));
       TRY(larger->start({host}));
-      TRY(examiner_.wait_until_serving(source_));
+      TRY(examiner_.wait_until_protected(standby()));
       TRY(fill(volume, kNewVolumeSize));
       TRY(larger->stop({host}));
       TRY(lab::remove_host(lab_.layout(), host, shard));

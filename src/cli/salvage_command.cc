@@ -1,9 +1,8 @@
-#include "cli/salvage_command.h"
-
 #include <ranges>
 
 #include "admin/orders.h"
 #include "base/zeroes.h"
+#include "cli/command.h"
 #include "config/quantity.h"
 #include "history/divergence.h"
 #include "node/salvage.h"
@@ -70,6 +69,8 @@ class ShardOutput {
     return volumes_.at(piece.extent.volume).add(piece, data);
   }
 
+  std::uint64_t bytes() const { return bytes_; }
+
   Status finish() {
     for (auto& [id, volume] : std::exchange(volumes_, {})) TRY(volume.finish());
     TRY(disk_.sync_folder(draft()));
@@ -103,7 +104,11 @@ Status export_uncommitted(Session& session, const std::string& node, const confi
       env.network.connect(node, node::salvage_service_of(shard.name), {.silence_limit = 10s},
                           {[&](env::Message message) { deliver(std::move(message)); },
                            [&](const Error& error) { deliver(std::unexpected(error)); }});
-  while (true) {
+  for (Nanos next_word = env.clock.steady() + kProgressInterval;;) {
+    if (env.clock.steady() > next_word) {
+      fmt::print(stderr, "{}: {} so far\n", shard.name, config::format_size(output.bytes()));
+      next_word = env.clock.steady() + kProgressInterval;
+    }
     const auto message = session.await<Result<env::Message>>([&](auto done) {
       deliver = done;
       channel->send(wire::pack(ship::proto::SalvageRequest{}));
@@ -205,14 +210,6 @@ Status salvage(const Target& target, const std::string& out) {
 }
 
 }  // namespace
-
-void warn_of_rollback(const std::string& site, const wire::Epoch& epoch) {
-  if (!epoch.has_back_to()) return;
-  fmt::print(
-      "Site {1} went back to cut {2} when it was promoted, so only {0} has the writes from there "
-      "to cut {3}. A rejoin discards those too, and `tidemark salvage` exports them.\n",
-      site, epoch.source_site(), epoch.back_to().number(), epoch.parent_cut().number());
-}
 
 void add_salvage_command(CLI::App& app) {
   auto out = std::make_shared<std::string>("salvage");

@@ -2,8 +2,9 @@
 #include <fmt/format.h>
 
 #include <atomic>
+#include <csignal>
+#include <future>
 #include <random>
-#include <thread>
 
 #include "lab/chaos_round.h"
 #include "lab/commands.h"
@@ -40,18 +41,60 @@ void play_seed(std::uint64_t seed, Nanos patience, Tally& tally) {
         outcome = *played;
         return {};
       });
-  const std::lock_guard lock(tally.mutex);
   if (!passed) {
     tally.failed.push_back(seed);
     return say("seed {} FAILED: {}", seed, passed.error().message);
   }
   if (outcome.failed_back) ++tally.failbacks;
   ++(outcome.failed_over ? tally.failovers : tally.without_image);
-  say("seed {} passed in {:.1f} s: {} writes, caught up in {:.1f} s, {}", seed,
+  say("seed {} passed in {:.1f} s: {} writes, caught up in {:.1f} s, {}{}", seed,
       to_seconds(workload::boot_time() - start), outcome.acknowledged, to_seconds(outcome.recovery),
+      outcome.lost_host.empty() ? "" : "a host " + outcome.lost_host + ", ",
       outcome.failed_over ? fmt::format("lost the last {:.2f} s, {} lag readings held",
                                         outcome.lost_seconds, outcome.lag_samples)
                           : "then the west lost a disk and refused to be promoted");
+}
+
+// The kernel shares the cores between sessions, and the lab gives each process one. Many loads in
+// one process would get one node's share between them.
+Status play_apart(std::uint64_t seed, Nanos patience, const Path& dir, Tally& tally) {
+  const Path log = dir / fmt::format("{}.log", seed);
+  const auto round =
+      Process::start({{sibling_program("tidemark-lab"), "chaos", fmt::format("--seed={}", seed),
+                       fmt::format("--patience={}ms", patience / 1ms)}},
+                     log, dir / fmt::format("{}.pid", seed));
+  TRY(round);
+  while (!round->wait_for_exit(100ms)) {
+    if (is_interrupted()) round->signal(SIGTERM);
+  }
+  round->reap();
+  const std::string story = read_file(log);
+  const std::size_t sum = story.rfind("Failovers passed: ");
+  const std::lock_guard lock(tally.mutex);
+  fmt::print("{}", story.substr(0, sum));
+  std::fflush(stdout);
+  if (!story.contains("Failed: 0.")) {  // A round that was only interrupted exits with 1 too.
+    tally.failed.push_back(seed);
+    return {};
+  }
+  if (story.contains("Failbacks: 1.")) ++tally.failbacks;
+  ++(story.contains("Failovers passed: 1.") ? tally.failovers : tally.without_image);
+  return {};
+}
+
+Status play_many(const Request& request, const Path& dir, Tally& tally) {
+  std::atomic<unsigned> next;
+  std::vector<std::future<Status>> jobs(request.jobs);
+  for (auto& job : jobs) {
+    job = std::async(std::launch::async, [&]() -> Status {
+      for (unsigned round = 0; !is_interrupted() && (round = next++) < request.rounds;) {
+        TRY(play_apart(request.seed + round, request.patience, dir, tally));
+      }
+      return {};
+    });
+  }
+  for (auto& job : jobs) TRY(job.get());
+  return {};
 }
 
 Status chaos(const Request& request) {
@@ -62,16 +105,12 @@ Status chaos(const Request& request) {
     return {};
   }
   Tally tally;
-  std::atomic<unsigned> next;
-  std::vector<std::jthread> jobs(request.jobs);
-  for (std::jthread& job : jobs) {
-    job = std::jthread([&] {
-      for (unsigned round = 0; !is_interrupted() && (round = next++) < request.rounds;) {
-        play_seed(request.seed + round, request.patience, tally);
-      }
-    });
+  if (request.rounds == 1) {
+    play_seed(request.seed, request.patience, tally);
+  } else {
+    TRY(in_scratch_folder("chaos",
+                          [&](const Path& dir) { return play_many(request, dir, tally); }));
   }
-  jobs.clear();
   say("Failovers passed: {}. Failbacks: {}. Rightly refused: {}. Failed: {}.", tally.failovers,
       tally.failbacks, tally.without_image, tally.failed.size());
   if (!tally.failed.empty()) return fail("these seeds failed: {}", fmt::join(tally.failed, " "));

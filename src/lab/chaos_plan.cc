@@ -98,11 +98,44 @@ Act draw_recoverable_act(Dice& dice, const Options& lab, Site source, Nanos time
       });
 }
 
+void draw_reloads(Dice& dice, Plan& plan) {
+  plan.reloaded_shard = fmt::format("mbx{:03}", dice.between(1, plan.lab.hosts) - 1);
+  for (int kind = 0, count = dice.between(1, 3); kind < count; ++kind) {
+    plan.reloads.push_back({static_cast<Reload::Kind>(kind), dice.between(0s, 1s),
+                            draw_recoverable_act(dice, plan.lab, Site::kEast, 2s, 4)});
+  }
+}
+
+HostLoss draw_host_loss(Dice& dice, const Options& lab) {
+  return {.index = dice.between(1, lab.hosts) - 1,
+          .is_clean = dice.one_in(3),
+          .loses_disk = lab.hosts == 1 || dice.one_in(2),
+          .at = dice.between(50ms, 500ms),
+          .interrupted_after = dice.between(10ms, 400ms)};
+}
+
+std::string describe_loss(const HostLoss& loss) {
+  return fmt::format("\n  east-{} is {}, and {}", loss.index, loss.is_clean ? "stopped" : "killed",
+                     loss.loses_disk ? "restored on an empty disk" : "detached");
+}
+
 std::string describe_act(std::string_view title, const Act& act) {
   std::string text = fmt::format("\n  {}, {:.2f} s, with a burst at {:.2f} s for {:.2f} s:", title,
                                  to_seconds(act.time), to_seconds(act.phases[0].duration),
                                  to_seconds(act.phases[1].duration));
   for (const Fault& fault : act.faults) text += "\n    " + fault.describe();
+  return text;
+}
+
+std::string describe_reloads(const Plan& plan) {
+  constexpr std::array kVerbs{"gains", "grows", "loses"};
+  std::string text;
+  for (const Reload& reload : plan.reloads) {
+    text +=
+        describe_act(fmt::format("{} {} a volume at {:.2f} s", plan.reloaded_shard,
+                                 kVerbs.at(std::to_underlying(reload.kind)), to_seconds(reload.at)),
+                     reload.act);
+  }
   return text;
 }
 
@@ -127,6 +160,8 @@ Plan plan_round(std::uint64_t seed) {
   if (dice.one_in(6)) plan.lab.settings.emplace_back("replication.cut_method=barrier");
   plan.has_drill = dice.one_in(3);
   plan.verifies = dice.one_in(2);
+  if (dice.one_in(2)) draw_reloads(dice, plan);
+  if (dice.one_in(2)) plan.host_loss = draw_host_loss(dice, plan.lab);
   return plan;
 }
 
@@ -139,7 +174,8 @@ std::string Plan::describe() const {
              lab.save_size.value_or("all"), lab.link.passage.round_trip / 1ms,
              fmt::join(lab.settings, " ")) +
          describe_act("Faults that heal", recoverable) +
-         (verifies ? "\n  A comparison of the sites" : "") + (has_drill ? "\n  A drill" : "") +
+         (verifies ? "\n  A comparison of the sites" : "") + describe_reloads(*this) +
+         (host_loss ? describe_loss(*host_loss) : "") + (has_drill ? "\n  A drill" : "") +
          describe_act("Before the east dies", last) +
          (return_trip ? describe_act("While it rejoins", *return_trip) : "");
 }

@@ -9,7 +9,8 @@ struct Outcome {
   // False if the west lost a disk too shortly before the disaster, and said that it had no image.
   bool failed_over = false;
   bool failed_back = false;
-  Nanos recovery{};  // From the healing of the last fault until the target had caught up.
+  std::string lost_host;  // What became of it, if there was one.
+  Nanos recovery{};       // From the healing of the last fault until the target had caught up.
   std::uint64_t acknowledged = 0;
   std::uint64_t lag_samples = 0;
   double lost_seconds = 0;

@@ -65,7 +65,11 @@ Result<workload::LoadReport> Examiner::under_load(Site site,
   std::atomic<bool> started;
   std::atomic<bool> over;
   workload::LoadOptions options = load_;
-  options.exports = *exports;
+  if (loaded_.empty()) {
+    for (const workload::Export& found : *exports) loaded_.insert(found.volume);
+  }
+  std::ranges::copy_if(*exports, std::back_inserter(options.exports),
+                       [&](const auto& found) { return loaded_.contains(found.volume); });
   options.record = record();
   if (exists(record())) options.after = record();
   options.phases = phases;
@@ -95,6 +99,13 @@ Result<workload::CheckReport> Examiner::check(Site site, bool expect_all) const 
   return judge(exports_of(site), {.expect_all = expect_all});
 }
 
+void Examiner::note_disaster() const { copy(record(), record_at_disaster()); }
+
+Status Examiner::check_deposed(Site site) const {
+  TRY(judge(exports_of(site), {.record = record_at_disaster(), .expect_all = true}));
+  return {};
+}
+
 Result<workload::CheckReport> Examiner::check_drill(const std::string& exports) const {
   return judge(workload::parse_exports(exports), {.audit_lag = false});
 }
@@ -103,7 +114,7 @@ Result<workload::CheckReport> Examiner::judge(const Result<workload::Exports>& e
                                               workload::CheckOptions options) const {
   TRY(exports);
   options.exports = *exports;
-  options.record = record();
+  if (options.record.empty()) options.record = record();
   options.threads = 2;
   auto report = workload::run_check(options);
   TRY(report);
@@ -113,10 +124,11 @@ Result<workload::CheckReport> Examiner::judge(const Result<workload::Exports>& e
 }
 
 Status Examiner::wait_for(Site site, std::string_view what,
-                          const std::function<bool(const nlohmann::json&)>& holds) const {
+                          const std::function<bool(const nlohmann::json&)>& holds,
+                          bool details) const {
   Result<nlohmann::json> status;
   const auto held = poll_until(patience_, 100ms, [&]() -> Result<bool> {
-    TRY(status = lab_.status(site));
+    TRY(status = lab_.status(site, details));
     return holds(*status);
   });
   TRY(held);
@@ -138,9 +150,24 @@ Status Examiner::wait_until_caught_up(Site target) const {
 }
 
 Status Examiner::wait_until_protected(Site target) const {
-  TRY(wait_for(target, "protecting every volume",
-               [](const auto& status) { return status.at("unprotected_volumes").empty(); }));
+  TRY(wait_for(target, "protecting every volume", [](const auto& status) {
+    // Only the problems name a volume that is newer than the committed cut.
+    return status.at("unprotected_volumes").empty() &&
+           !status.at("problems").dump().contains("is not protected");
+  }));
   return wait_until_caught_up(target);
+}
+
+Status Examiner::wait_for_every_copy(Site target) const {
+  return wait_for(
+      target, "in step on every copy",
+      [](const auto& status) {
+        return std::ranges::all_of(status.at("nodes"), [](const auto& node) {
+          return std::ranges::all_of(
+              node.at("shards"), [](const auto& copy) { return copy.at("is_in_step") == true; });
+        });
+      },
+      true);
 }
 
 Status Examiner::wait_until_fenced(Site site) const {

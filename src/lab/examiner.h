@@ -2,6 +2,8 @@
 // Each step is noted in logs/chaos.log. An error names the promise that was broken.
 #pragma once
 
+#include <set>
+
 #include "lab/lab.h"
 #include "workload/check.h"
 #include "workload/load.h"
@@ -26,21 +28,26 @@ class Examiner {
 
   // For loads whose writes will be given up on purpose, whatever lag was reported.
   void stop_watching_lag() { load_.watch_lag.clear(); }
-  // The load runs from before `meanwhile` until after it.
+  // The load runs from before `meanwhile` until after it, on the volumes that the first load found.
   Result<workload::LoadReport> under_load(Site site, const std::vector<workload::Phase>& phases,
                                           const std::function<Status()>& meanwhile);
   std::uint64_t acknowledged() const { return acknowledged_; }
 
   Result<workload::CheckReport> check(Site site, bool expect_all) const;
+  // A deposed site's last image must hold all that was acknowledged before note_disaster().
+  void note_disaster() const;
+  Status check_deposed(Site site) const;
   // `exports` are as `drill start` printed them.
   Result<workload::CheckReport> check_drill(const std::string& exports) const;
   Result<workload::Exports> exports_of(Site site) const;
 
   Status wait_for(Site site, std::string_view what,
-                  const std::function<bool(const nlohmann::json&)>& holds) const;
+                  const std::function<bool(const nlohmann::json&)>& holds,
+                  bool details = false) const;
   Status wait_until_serving(Site source) const;
   Status wait_until_caught_up(Site target) const;
   Status wait_until_protected(Site target) const;  // Caught up, with every volume.
+  Status wait_for_every_copy(Site target) const;
   Status wait_until_fenced(Site site) const;
 
   // Notes both sites' status, ends every member and copies the disks, which go with the lab.
@@ -51,10 +58,12 @@ class Examiner {
   Result<workload::CheckReport> judge(const Result<workload::Exports>& exports,
                                       workload::CheckOptions options) const;
   Path record() const { return lab_.layout().dir / "record"; }
+  Path record_at_disaster() const { return lab_.layout().dir / "record-at-disaster"; }
 
   const Lab& lab_;
   workload::LoadOptions load_;
   Nanos patience_;
+  std::set<std::string> loaded_;
   std::uint64_t acknowledged_ = 0;
 };
 
