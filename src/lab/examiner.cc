@@ -20,6 +20,10 @@ Nanos recovery_point(const nlohmann::json& status) {
   return Nanos(sample->answered_at_boot_ns - sample->lag_ns);
 }
 
+bool has_passed(const nlohmann::json& status, Nanos moment) {
+  return status.at("promotable") && recovery_point(status) > moment;
+}
+
 Status check_unharmed(const workload::LoadReport& load) {
   const auto failures = load.errors + load.unanswered + load.unsent + load.disconnects;
   if (failures == 0 && load.service.max < kLongestWrite) return {};
@@ -143,19 +147,19 @@ Status Examiner::wait_until_serving(Site source) const {
 
 Status Examiner::wait_until_caught_up(Site target) const {
   const Nanos now = workload::boot_time();
-  TRY(wait_for(target, "caught up", [&](const auto& status) {
-    return status.at("promotable") && recovery_point(status) > now;
-  }));
+  TRY(wait_for(target, "caught up", [&](const auto& status) { return has_passed(status, now); }));
   return wait_until_serving(other(target));
 }
 
+// A site that has no image names no volume, and only the problems name one that is newer than the
+// committed cut.
 Status Examiner::wait_until_protected(Site target) const {
-  TRY(wait_for(target, "protecting every volume", [](const auto& status) {
-    // Only the problems name a volume that is newer than the committed cut.
-    return status.at("unprotected_volumes").empty() &&
+  const Nanos now = workload::boot_time();
+  TRY(wait_for(target, "protecting every volume", [&](const auto& status) {
+    return has_passed(status, now) && status.at("unprotected_volumes").empty() &&
            !status.at("problems").dump().contains("is not protected");
   }));
-  return wait_until_caught_up(target);
+  return wait_until_serving(other(target));
 }
 
 Status Examiner::wait_for_every_copy(Site target) const {

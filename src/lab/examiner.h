@@ -12,6 +12,7 @@ namespace tidemark::lab {
 
 // The time before which a status promises every acknowledged write.
 Nanos recovery_point(const nlohmann::json& status);
+bool has_passed(const nlohmann::json& status, Nanos moment);  // And can be promoted.
 // For a load during which no fault struck its site.
 Status check_unharmed(const workload::LoadReport& load);
 

@@ -44,9 +44,8 @@ class Mishap {
       const auto said = examiner_.order({"detach", "--yes"}, kEast);
       TRY(said);
       const Nanos now = workload::boot_time();
-      TRY(examiner_.wait_for(kWest, "going on without " + host_[0].name, [&](const auto& status) {
-        return status.at("promotable") && recovery_point(status) > now;
-      }));
+      TRY(examiner_.wait_for(kWest, "going on without " + host_[0].name,
+                             [&](const auto& status) { return has_passed(status, now); }));
       const auto status = lab_.status(kWest);
       TRY(status);
       const bool is_detached = !status->at("unprotected_volumes").empty();
