@@ -52,8 +52,11 @@ class Worker {
   }
 };
 
-// Background workers never preempt the loop or urgent ones, which writes wait for.
-enum class Priority { kUrgent, kBackground };
+enum class Priority {
+  kUrgent,      // Requests wait for it.
+  kBackground,  // The standby waits for it. It never preempts the loop or an urgent worker.
+  kLeisurely,   // Only journal space waits for it. It also gets less of a busy core.
+};
 
 class Loop {
  public:

@@ -9,6 +9,7 @@
 #include "os/disk.h"
 #include "os/network.h"
 #include "os/reactor.h"
+#include "os/scheduling.h"
 
 namespace tidemark::os {
 namespace {
@@ -24,6 +25,7 @@ void prepare_process() {
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
+  schedule_as(env::Priority::kUrgent);
 }
 
 class SystemRuntime final : public Runtime {

@@ -10,6 +10,8 @@
 #include <optional>
 #include <thread>
 
+#include "os/scheduling.h"
+
 namespace tidemark::os {
 namespace {
 
@@ -63,12 +65,7 @@ class ThreadWorker final : public env::Worker {
 
   void serve() {
     pthread_setname_np(pthread_self(), name_.c_str());
-    if (priority_ == env::Priority::kBackground) {
-      // A batch thread that wakes does not preempt the running one. It keeps its full share of
-      // the core, or else the lag would grow whenever the machine is busy.
-      const sched_param none{};
-      pthread_setschedparam(pthread_self(), SCHED_BATCH, &none);
-    }
+    schedule_as(priority_);
     while (auto job = next_job()) {
       perform(std::move(job->work));
       --unfinished_;

@@ -43,7 +43,7 @@ Applier::Applier(env::Env env, Host& host, Journal& journal, std::string folder,
       staged_bytes_(staging_ ? staging_->index().data_bytes() : 0),
       is_staging_empty_(!staging_ || staging_->index().extents().empty()),
       retry_(env.loop.timer([this] { host_.wake(); })),
-      worker_(env.loop.worker("applier", env::Priority::kBackground)) {}
+      worker_(env.loop.worker("applier", env::Priority::kLeisurely)) {}
 
 void Applier::add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) {
   CHECK(from >= imaged());

@@ -29,7 +29,7 @@ Checkpointer::Checkpointer(env::Env env, Host& host, Journal& journal, Applier& 
         host_.wake();
       })),
       pause_(env.loop.timer([this] { host_.wake(); })),
-      worker_(env.loop.worker("checkpoint", env::Priority::kBackground)) {}
+      worker_(env.loop.worker("checkpoint", env::Priority::kLeisurely)) {}
 
 bool Checkpointer::is_due() {
   if (applier_.has_drained()) return true;

@@ -1,0 +1,45 @@
+#include "os/scheduling.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace tidemark::os {
+namespace {
+
+// From Linux 6.12, a thread that wakes preempts one that has asked for a longer slice. The length
+// does not change its share of the core. Older kernels ignore it.
+constexpr Nanos kUrgentSlice = 100us;
+constexpr Nanos kBackgroundSlice = 30ms;
+constexpr int kLeisurelyNiceness = 10;  // A tenth of a usual thread's share, so it never starves.
+
+// The argument of sched_setattr(2), which this glibc does not declare.
+struct Attributes {
+  std::uint32_t size = sizeof(Attributes);
+  std::uint32_t policy = 0;
+  std::uint64_t flags = 0;
+  std::int32_t niceness = 0;
+  std::uint32_t real_time_priority = 0;
+  std::int64_t slice_ns = 0;
+  std::uint64_t deadline_ns = 0;
+  std::uint64_t period_ns = 0;
+};
+
+}  // namespace
+
+void schedule_as(env::Priority priority) {
+  // An operator's own choice, such as a real-time policy, stands.
+  if (sched_getscheduler(0) != SCHED_OTHER) return;
+  Attributes wanted{.policy = SCHED_OTHER,
+                    .niceness = getpriority(PRIO_PROCESS, 0),
+                    .slice_ns = kUrgentSlice.count()};
+  if (priority != env::Priority::kUrgent) {
+    wanted.policy = SCHED_BATCH;  // When it wakes, it does not preempt the running thread.
+    wanted.slice_ns = kBackgroundSlice.count();
+  }
+  if (priority == env::Priority::kLeisurely) wanted.niceness += kLeisurelyNiceness;
+  syscall(SYS_sched_setattr, 0, &wanted, 0);
+}
+
+}  // namespace tidemark::os
