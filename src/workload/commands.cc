@@ -174,7 +174,7 @@ void add_load(CLI::App& app) {
   add_number("--reads", options.read_share, 1, "Share of those links that pass through a read");
   add_number("--zeroing", options.zeroing_share, 1, "Share of pages that are trimmed or zeroed");
   command.add_option("--seed", options.seed, "Default: a fresh one");
-  command.add_option("--threads", options.threads, "Default: one for each 20,000 writes/s");
+  command.add_option("--threads", options.threads, "Default: one for each 10,000 writes/s");
   command.add_option("--part", flags->part, "I/N: drive part I, from 0, of the whole rate");
   command.add_option("--after", options.after, "The record of earlier runs on these volumes");
   command.add_option("--watch-lag", options.watch_lag, "Sample this site's lag; repeatable");

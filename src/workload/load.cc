@@ -14,7 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 using Drivers = std::deque<Driver>;
 
-constexpr double kWritesPerThread = 20'000;
+constexpr double kWritesPerThread = 10'000;
 constexpr std::size_t kForeignPerThread = 4;
 
 Status validate(const LoadOptions& options) {

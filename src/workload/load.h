@@ -48,7 +48,7 @@ struct LoadOptions {
   double read_share = 0.05;  // Of those links: the ones that pass through a read.
   double zeroing_share = 0;  // Of page writes: those replaced by a trim or write-zeroes.
   std::uint64_t seed = 0;    // 0: a fresh one. All parts of a run need the same.
-  unsigned threads = 0;      // 0: one for each 20,000 writes a second.
+  unsigned threads = 0;      // 0: one for each 10,000 writes a second.
   Part part;
   Nanos drain_timeout = 5s;  // How long to wait for the last answers.
 
