@@ -206,6 +206,8 @@ void Leader::advance() {
     if (outcome.number != 0) schedule_.note_complete(now);
     schedule_.update_idleness(now);
   }
+  const bool has_failed = !news.outcomes().empty() && news.outcomes().rbegin()->number() == 0;
+  if (has_failed && !tally_.oldest_open()) schedule_.note_failed(now);
   // An announcement that is nearly due rides with the outcomes, which saves a message.
   const Nanos early =
       news.outcomes().empty() ? 0ns : std::min(schedule_.lead(), schedule_.period());

@@ -8,6 +8,8 @@ namespace {
 constexpr int kExchangesBeforeClaim = 4;
 constexpr Nanos kLongestProbeGap = 300ms;  // Above the idle period, whose checks then suffice.
 constexpr Nanos kShortestProbeGap = 10ms;
+constexpr std::size_t kMostProbesInFlight = 3;
+constexpr Nanos kShortestCheckGap = 500us;
 constexpr Nanos kWideBound = 1ms;
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
 constexpr Nanos kDelayAfterRefusal = 1s;
@@ -42,7 +44,8 @@ void Member::fill(Stats& stats) const {
 
 void Member::reset() {
   term_.reset();
-  probe_.reset();
+  probes_.clear();
+  is_checking_again_ = false;
   first_exchanges_ = 0;
   leader_is_idle_ = false;
   probe_timer_->cancel();
@@ -70,7 +73,7 @@ void Member::on_message(const env::Message& message) {
   const auto parsed = parse_to_member(message.head);
   if (!parsed) return give_up(parsed.error().message);
   if (!parsed->refusal().empty()) return give_up(parsed->refusal());
-  if (parsed->has_term() == term_.has_value() || (parsed->has_echo() && !probe_)) {
+  if (parsed->has_term() == term_.has_value() || (parsed->has_echo() && probes_.empty())) {
     return give_up("the leader sent a message out of turn");
   }
   if (!term_) {
@@ -80,7 +83,8 @@ void Member::on_message(const env::Message& message) {
   }
   const Term term = *term_;  // A gate's event may change the leader.
   if (parsed->has_echo()) {
-    const Probe probe = *std::exchange(probe_, std::nullopt);
+    const Probe probe = probes_.front();
+    probes_.pop_front();
     on_echo(
         {probe.sent, Nanos{parsed->echo().time()}, received, Nanos{parsed->echo().turnaround()}},
         probe.marked);
@@ -110,8 +114,9 @@ void Member::on_echo(const Exchange& exchange, Ticket marked) {
     ++first_exchanges_;
     claim();
   }
-  if (first_exchanges_ < kExchangesBeforeClaim || timeline_.needs_check()) {
-    probe();
+  is_checking_again_ = timeline_.needs_check();
+  if (first_exchanges_ < kExchangesBeforeClaim || is_checking_again_) {
+    if (probes_.empty() || !probe_timer_->is_set()) probe();
   } else {
     probe_timer_->set(probe_gap());
   }
@@ -126,7 +131,7 @@ Nanos Member::probe_gap() const {
 }
 
 void Member::probe_soon() {
-  if (probe_) return;  // Its echo decides whether another is needed.
+  if (!probes_.empty()) return;  // An echo decides whether another is needed.
   const Nanos spread = probe_spread(options_.site_nodes.size()) + 1ns;
   probe_timer_->set(Nanos{env_.loop.random() % spread.count()});
 }
@@ -135,8 +140,12 @@ void Member::probe() {
   probe_timer_->cancel();
   wire::ToLeader message;
   message.mutable_probe()->set_bound_width(bound_.width(env_.clock.steady()).value_or(0ns).count());
-  probe_ = {env_.clock.steady(), timeline_.newest_marked()};
+  probes_.push_back({env_.clock.steady(), timeline_.newest_marked()});
   send(message);
+  // A cut waits for the unluckiest node, which on a slow network may need dozens of exchanges.
+  if (is_checking_again_ && probes_.size() < kMostProbesInFlight) {
+    probe_timer_->set(std::max(kShortestCheckGap, probe_spread(options_.site_nodes.size()) / 3));
+  }
 }
 
 void Member::claim() {

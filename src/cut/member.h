@@ -2,6 +2,7 @@
 // announcements, verdicts and outcomes to and from the timeline. Loop thread only.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -57,7 +58,8 @@ class Member {
 
   // Of the present channel.
   std::optional<Term> term_;
-  std::optional<Probe> probe_;  // The one in flight.
+  std::deque<Probe> probes_;  // In flight.
+  bool is_checking_again_ = false;
   int first_exchanges_ = 0;
   bool leader_is_idle_ = false;
   bool leader_uses_barriers_ = false;

@@ -13,6 +13,8 @@ constexpr Nanos kPeriodPerNode = 200us;  // Bounds the leader's rate of messages
 constexpr Nanos kLeastNotice = 15ms;
 constexpr Nanos kLongestExtraLead = 200ms;
 constexpr int kCutsToShedLead = 400;
+constexpr int kMostPeriodsBorrowed = 6;
+constexpr int kCutsToRepay = 12;
 constexpr Nanos kWidestUsableBound = 20ms;
 constexpr Nanos kPatientAfter = 15s;
 constexpr Nanos kPatientRetry = 1s;
@@ -67,8 +69,22 @@ Nanos Schedule::lead() const {
   return extra_lead_ + std::max(notice(), kPeriodPerNode * static_cast<std::int64_t>(nodes_) / 2);
 }
 
+Nanos Schedule::next_time() const {
+  return replacement_time_.value_or(last_time_ + period() + borrowed_ / kCutsToRepay);
+}
+
+void Schedule::note_failed(Nanos now) {
+  const Nanos time = std::max(now, last_time_) + std::max(lead(), kLeastNotice);
+  const bool is_worth_it = time + kLeastNotice <= next_time();
+  if (is_worth_it && !idle_ && borrowed_ < kMostPeriodsBorrowed * period()) {
+    replacement_time_ = time;
+  }
+}
+
 Schedule::Next Schedule::take_next(Nanos now) {
-  const Nanos time = std::max(last_time_ + period(), now + notice());
+  const Nanos time = std::max(next_time(), now + notice());
+  replacement_time_.reset();
+  borrowed_ = std::max(borrowed_ + period() - (time - last_time_), 0ns);
   if (recent_.replies > 0 && recent_.cuts > 0) {
     const double mean_period = recent_.seconds / recent_.cuts;
     const double seconds = mean_period * recent_.slow_replies / recent_.replies / kSlowShare;

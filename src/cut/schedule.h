@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "cut/cuts.h"
 
@@ -18,6 +19,8 @@ class Schedule {
 
   void note_write(Nanos now);
   void note_complete(Nanos now) { last_complete_ = now; }
+  // The newest cut failed: the next one may come early, and those after it make up for that.
+  void note_failed(Nanos now);
   void note_replies(std::uint32_t all, std::uint32_t slow);
   void note_announced_late();
   void note_widest_bound(Nanos width);
@@ -30,7 +33,7 @@ class Schedule {
   // How long before its time a cut must be announced.
   Nanos notice() const;
   Nanos lead() const;  // How long before its time it usually is.
-  Nanos announce_by() const { return last_time_ + period() - lead(); }
+  Nanos announce_by() const { return next_time() - lead(); }
   Next take_next(Nanos now);
 
  private:
@@ -42,6 +45,8 @@ class Schedule {
     double slow_replies = 0;
   };
 
+  Nanos next_time() const;
+
   Nanos shortest_period_;
   bool uses_barriers_;
   Recent recent_;
@@ -50,6 +55,8 @@ class Schedule {
   std::size_t nodes_;
   Nanos widest_bound_{};
   Nanos last_time_;
+  std::optional<Nanos> replacement_time_;
+  Nanos borrowed_{};  // By replacements. Paying it back keeps the mean gap at one period.
   Nanos last_write_;
   Nanos last_complete_;
   Nanos last_patient_;

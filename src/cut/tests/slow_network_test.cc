@@ -1,0 +1,66 @@
+// How old the newest complete cut gets where the round trip to the leader is near the hold limit.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "cut/tests/site.h"
+
+namespace tidemark::cut {
+namespace {
+
+// Sampled every millisecond, and sorted.
+std::vector<Nanos> ages_during(Site& site, Nanos duration) {
+  std::vector<Nanos> ages;
+  for (; duration > 0ns; duration -= 1ms) {
+    site.world.run_for(1ms);
+    ages.push_back(site.world.now() - site.history.reports.back().not_before);
+  }
+  std::ranges::sort(ages);
+  return ages;
+}
+
+void expect_holds_outside_the_p99(const Site& site) {
+  EXPECT_LE(site.longest_hold, 2ms);
+  EXPECT_LT(site.replies_held_over_1ms, site.replies / 100);
+}
+
+TEST(SlowNetwork, SixtyNodesGiveTheirVerdictsPromptly) {
+  Site site(60);
+  site.world.network().inside_sites().delay = {800us, 1200us};
+  site.start_load({.mean_gap = 13us, .reads = 0, .disk = {30us, 300us}});
+  ASSERT_GT(site.whole_cuts_during(1s), 0);
+  site.replies = site.replies_held_over_1ms = 0;
+  const auto ages = ages_during(site, 3s);
+  EXPECT_LT(ages[ages.size() / 2], 50ms);
+  EXPECT_LT(ages[ages.size() * 99 / 100], 90ms);
+  expect_holds_outside_the_p99(site);
+  site.expect_right();
+}
+
+TEST(SlowNetwork, AFailedCutIsReplacedWithoutWaitingAPeriod) {
+  Site site(8);
+  site.world.network().inside_sites().delay = {820us, 860us};
+  site.start_load({});
+  site.world.run_for(2s);
+  ASSERT_GT(site.nodes[0].cuts->stats().period, 45ms);
+  site.run_until_marked(site.nodes[1]);
+  site.nodes[1].gate->withdraw_before(Lsn{UINT64_MAX});
+  EXPECT_EQ(site.whole_cuts_during(40ms), 1);
+  site.expect_right();
+}
+
+TEST(SlowNetwork, ReplacementsDoNotBringHoldsIntoTheP99) {
+  Site site(8);
+  site.world.network().inside_sites().delay = {820us, 860us};
+  site.start_load({});
+  site.nodes[1].on_marked = [&] {
+    site.world.after(3ms, [&] { site.nodes[1].gate->withdraw_before(Lsn{UINT64_MAX}); });
+  };
+  site.world.run_for(3s);
+  site.replies = site.replies_held_over_1ms = 0;
+  EXPECT_EQ(site.whole_cuts_during(4s), 0);
+  expect_holds_outside_the_p99(site);
+}
+
+}  // namespace
+}  // namespace tidemark::cut
