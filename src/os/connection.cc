@@ -4,6 +4,8 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include "base/check.h"
+
 namespace tidemark::os {
 namespace {
 
@@ -40,18 +42,30 @@ Connection::Connection(Transport& transport, Owner& owner, std::unique_ptr<Socke
 }
 
 void Connection::start_tls(TlsStream::Side side) {
-  tls_.emplace(transport_.identity.context(), socket_->descriptor(), side, transport_.clock);
+  tls_ = std::make_shared<TlsStream>(transport_.identity.context(), socket_->descriptor(), side,
+                                     transport_.clock);
   tune_for_bulk();
-  transport_.handshakes.take(lifetime_.guard([this] { shake_hands(); }));
+  shake_hands();
 }
 
 void Connection::shake_hands() {
-  const auto is_done = tls_->shake_hands();
+  is_in_handshake_step_ = true;
+  auto step = [&tls = *tls_, alive = std::weak_ptr(alive_)] {
+    return alive.expired() ? Result<bool>(false) : tls.shake_hands();
+  };
+  transport_.handshakes->compute(step, [this, alive = std::weak_ptr(alive_), socket = socket_,
+                                        tls = tls_](const auto& is_done) {
+    if (!alive.expired()) on_handshake_step(is_done);
+  });
+}
+
+void Connection::on_handshake_step(const Result<bool>& is_done) {
+  is_in_handshake_step_ = false;
   const auto is_flushed = tls_->flush();  // After a failure, this sends the alert.
   if (!is_done) return end(is_done.error());
   if (!*is_done) {
     if (!is_flushed) return end(is_flushed.error());
-    auto again = [this] { transport_.handshakes.take(lifetime_.guard([this] { shake_hands(); })); };
+    auto again = [this] { shake_hands(); };
     return *is_flushed ? socket_->when_readable(again) : socket_->when_writable(again);
   }
   if (const Status passed = check_peer(); !passed) {
@@ -93,6 +107,7 @@ void Connection::tune_for_bulk() {
 
 bool Connection::has_heard() {
   if (!tls_) return false;
+  if (is_in_handshake_step_) return true;  // The wait is ours, not the peer's.
   if (std::exchange(bytes_heard_, tls_->bytes_heard()) != tls_->bytes_heard()) return true;
   pollfd unread{.fd = socket_->descriptor(), .events = POLLIN};
   return poll(&unread, 1, 0) != 0;
@@ -163,6 +178,7 @@ void Connection::send(Frame frame) {
 }
 
 void Connection::refuse(const std::string& reason) {
+  CHECK(!is_in_handshake_step_);
   enqueue({.kind = FrameKind::kRefusal, .message = {reason.substr(0, kMaxControlBytes)}});
   std::ignore = push_slice();
 }

@@ -21,7 +21,7 @@ struct Transport {
   std::string group;
   TlsIdentity identity;
   Turns turns;
-  Turns handshakes;      // Apart, so that no open channel queues behind them.
+  std::unique_ptr<env::Worker> handshakes;  // One takes a millisecond, and callers come in crowds.
   Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
 };
 
@@ -71,6 +71,7 @@ class Connection {
   Connection(Transport& transport, Owner& owner);
   void start_tls(TlsStream::Side side);
   void shake_hands();
+  void on_handshake_step(const Result<bool>& is_done);
   Status check_peer();
   void tune_for_bulk();
 
@@ -88,8 +89,10 @@ class Connection {
   Owner* owner_;
   std::optional<std::string> dialled_;
   env::Peer peer_;
-  std::unique_ptr<Socket> socket_;
-  std::optional<TlsStream> tls_;
+  // A step of the handshake shares these two, and nothing else may use the stream meanwhile.
+  std::shared_ptr<Socket> socket_;
+  std::shared_ptr<TlsStream> tls_;
+  bool is_in_handshake_step_ = false;
   std::unique_ptr<env::Timer> greeting_timer_;
   bool is_bulk_ = false;
 

@@ -14,13 +14,15 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
  public:
   TlsNetwork(const config::Config& config, TlsIdentity identity, const env::Clock& clock,
              Reactor& reactor, NetworkLimits limits)
-      : config_(config), limits_(limits), transport_{clock,
-                                                     reactor,
-                                                     config.group,
-                                                     std::move(identity),
-                                                     {clock, reactor},
-                                                     {clock, reactor},
-                                                     limits.greeting} {}
+      : config_(config),
+        limits_(limits),
+        transport_{clock,
+                   reactor,
+                   config.group,
+                   std::move(identity),
+                   {clock, reactor},
+                   reactor.worker("handshakes", env::Priority::kBackground),
+                   limits.greeting} {}
 
   Status open_port(const config::Address& address) {
     auto listener = transport_.reactor.listen(address, [this](std::unique_ptr<Socket> socket) {
