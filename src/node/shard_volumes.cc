@@ -90,6 +90,9 @@ bool Shard::follow_configured_volumes() {
     if (size == 0) {
       state.mutable_copied()->erase(configured.name);
       state.mutable_unzeroed()->erase(configured.name);
+      // It had clients before the promotion, who must not take this file for their volume.
+      const auto& lacking = state.record().epoch().withheld();
+      volume.set_is_withheld(std::ranges::count(lacking, configured.name) > 0 && rule_holds("withhold-stale-volumes"));
     } else {
       state.mutable_unzeroed()->insert({configured.name, size});
     }
@@ -188,6 +191,9 @@ void Shard::on_serving() {
     auto may_go_on = [this] {
       admin::proto::ShardStatus status;
       primary_->describe(status);
+      // A comparison sends only what the leading copy lacks, and the other's file may differ.
+      const bool ships_all = status.next_cut() > 0 && !status.has_compared() && !status.is_by_reference();
+      if (config_.replicate && !ships_all && rule_holds("copy-after-comparing")) return false;
       return status.backlog_bytes() < std::min(kCopyBacklogBytes, disk_.store().capacity() / 4);
     };
     auto on_copied = [this, name](std::uint64_t offset) { note_copied(name, offset); };

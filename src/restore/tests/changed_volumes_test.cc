@@ -26,18 +26,28 @@ class ChangedVolumes : public testing::Test {
       rig.run_for(2s);
     }
   }
-  // Every copy's file has other data, and the first copy is under way.
-  void begin_first_copy() {
-    const simulation::Part added{"new", "s0", {{"new", 16 * kMiB, "new"}}};
+  // Every copy's file has other data.
+  void add_volume(std::uint64_t size) {
+    const simulation::Part added{"new", "s0", {{"new", size, "new"}}};
     for (const char* node : {"east-0", "west-0", "west-1"}) {
-      cluster.prefill(node, added, simulation::fresh_bytes(cluster.world().random(), 16 * kMiB));
+      cluster.prefill(node, added, simulation::fresh_bytes(cluster.world().random(), size));
     }
     edit([&](auto& volumes) { volumes.push_back(added.volumes.front()); });
     cluster.traffic().client("east", "new").stay_away();
+  }
+  void begin_first_copy() {
+    add_volume(16 * kMiB);
     cluster.network().between_sites().bytes_per_second = 1'000'000;
     rig.hosts().start("east-0");
     rig.run_for(2s);
     cluster.network().between_sites().bytes_per_second = 100'000'000;
+  }
+  Status await_one_image() {
+    return rig.await("one image in both copies", [&] {
+      rig.run_for(1s);
+      const auto committed = rig.committed();
+      return committed && committed->contains("new");
+    });
   }
 
   Rig rig{1, config::Mirrors::kOff};
@@ -62,13 +72,18 @@ TEST_F(ChangedVolumes, OneThatIsHalfCopiedIsGivenUpOnlyWithConsentAndCopiedAgain
   EXPECT_FALSE(rig.restore(false));
   EXPECT_EQ(rig.plan().shards.at(0).loses_because, "");
   ASSERT_OK(rig.restore(true));
-  admin::Desk desk = cluster.desk();
-  ASSERT_OK(admin::attach(desk, "east", {"new"}, true));
-  ASSERT_OK(rig.await("one image in both copies", [&] {
-    rig.run_for(1s);
-    const auto committed = rig.committed();
-    return committed && committed->contains("new");
-  }));
+  EXPECT_OK(await_one_image());
+}
+
+// copy-after-comparing
+TEST_F(ChangedVolumes, OneThatNeverCameReachesTheSecondCopyAfterAComparison) {
+  add_volume(64 * kKiB);
+  rig.lose_disk("east-0");
+  cluster.network().partition("east-0", "west");
+  ASSERT_OK(rig.restore(true));
+  rig.run_for(1s);
+  cluster.network().heal_all();
+  EXPECT_OK(await_one_image());
 }
 
 TEST_F(ChangedVolumes, OneThatIsHalfCopiedIsWithheldAfterADetachToo) {

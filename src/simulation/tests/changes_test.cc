@@ -147,6 +147,26 @@ TEST(Changes, ADrillRefusesAVolumeThatJoinedAfterItsCut) {
   EXPECT_FALSE(open("new"));
 }
 
+// withhold-stale-volumes
+TEST(Changes, AVolumeThatADetachedShardsImageLacksIsWithheldWhenItIsAddedAgain) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  edit(cluster, add_volume);
+  hang_up(cluster, "east-0");
+  cluster.machine("east-0").kill();
+  cluster.run_for(3s);
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::detach(desk, {"s0"}, true));
+  cluster.run_for(1s);
+  cluster.oracle().expect_handover(true);
+  cluster.console("west").begin_promotion();
+  ASSERT_OK(cluster.await_command("west"));
+  cluster.hosts().start("west-0");
+  cluster.run_for(2s);
+  EXPECT_OK(cluster.hosts().node("west-0")->open("new@stale"));
+  EXPECT_OK(cluster.oracle().verdict());
+}
+
 TEST(Changes, ASiteWithoutMembersIsNotPromotableAndGetsThemBack) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
