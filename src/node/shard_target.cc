@@ -121,6 +121,8 @@ void Shard::rejoin() {
     ship::proto::Progress progress;
     progress.set_format(ship::kVersion);
     progress.set_diverged_epoch(state.served_epoch());
+    // An older copy of this disk rejoins with other changes, and must not pass for this one.
+    if (rule_holds("each-rejoin-is-new")) progress.set_channel(env_.loop.random());
     if (!store.has_room(progress.ByteSizeLong(), 1)) return;
     rejoin_note_ = store.append_note(progress.SerializeAsString());
     store.request_sync();

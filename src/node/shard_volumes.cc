@@ -92,7 +92,8 @@ bool Shard::follow_configured_volumes() {
       state.mutable_unzeroed()->erase(configured.name);
       // It had clients before the promotion, who must not take this file for their volume.
       const auto& lacking = state.record().epoch().withheld();
-      volume.set_is_withheld(std::ranges::count(lacking, configured.name) > 0 && rule_holds("withhold-stale-volumes"));
+      volume.set_is_withheld(std::ranges::count(lacking, configured.name) > 0 &&
+                             rule_holds("withhold-stale-volumes"));
     } else {
       state.mutable_unzeroed()->insert({configured.name, size});
     }
@@ -192,7 +193,8 @@ void Shard::on_serving() {
       admin::proto::ShardStatus status;
       primary_->describe(status);
       // A comparison sends only what the leading copy lacks, and the other's file may differ.
-      const bool ships_all = status.next_cut() > 0 && !status.has_compared() && !status.is_by_reference();
+      const bool ships_all =
+          status.next_cut() > 0 && !status.has_compared() && !status.is_by_reference();
       if (config_.replicate && !ships_all && rule_holds("copy-after-comparing")) return false;
       return status.backlog_bytes() < std::min(kCopyBacklogBytes, disk_.store().capacity() / 4);
     };

@@ -43,11 +43,14 @@ class ChangedVolumes : public testing::Test {
     cluster.network().between_sites().bytes_per_second = 100'000'000;
   }
   Status await_one_image() {
-    return rig.await("one image in both copies", [&] {
+    TRY(rig.await("the first copy", [&] {
       rig.run_for(1s);
       const auto committed = rig.committed();
       return committed && committed->contains("new");
-    });
+    }));
+    rig.run_for(3s);  // A copy that was behind catches up.
+    TRY(rig.committed());
+    return {};
   }
 
   Rig rig{1, config::Mirrors::kOff};
@@ -82,7 +85,20 @@ TEST_F(ChangedVolumes, OneThatNeverCameReachesTheSecondCopyAfterAComparison) {
   cluster.network().partition("east-0", "west");
   ASSERT_OK(rig.restore(true));
   rig.run_for(1s);
+  // These push all earlier records out of the journal.
+  for (int writes = 0; writes < 16; ++writes) {
+    rig.open("s0.data").value()->write(0, Bytes(128 * kKiB, 'x'), true, [](const Status&) {});
+    rig.run_for(50ms);
+  }
+  ASSERT_EQ(rig.plan().shards.at(0).copy, "west-0");
+  // Else the second copy hangs up to store the list of volumes, and is then compared too.
   cluster.network().heal_all();
+  cluster.network().partition("east-0", "west-0");
+  ASSERT_TRUE(cluster.world().run_until([&] {
+    return rig.hosts().node("west-1")->status({}).shards(0).withheld_volumes_size() > 0;
+  }));
+  cluster.network().heal_all();
+  cluster.network().partition("east-0", "west-1");
   EXPECT_OK(await_one_image());
 }
 

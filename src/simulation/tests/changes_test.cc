@@ -167,6 +167,26 @@ TEST(Changes, AVolumeThatADetachedShardsImageLacksIsWithheldWhenItIsAddedAgain) 
   EXPECT_OK(cluster.oracle().verdict());
 }
 
+// each-rejoin-is-new
+TEST(Changes, AnOlderCopyOfARejoiningDiskIsComparedAfresh) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  const auto old = cluster.machine("east-0").disk().snapshot();
+  cluster.run_for(1s);
+  ASSERT_OK(cluster.catch_up());
+  cluster.oracle().expect_handover(true);
+  ASSERT_OK(cluster.promote("west"));
+  cluster.run_for(1s);
+  ASSERT_OK(cluster.rejoin("east"));
+  ASSERT_TRUE(cluster.world().run_until([&] {
+    const auto shard = first_shard_of(cluster, "west-0");
+    return shard.is_connected() && shard.is_by_reference() && !shard.has_compared();
+  }));
+  cluster.hosts().restore("east-0", old);
+  cluster.hosts().start("east-0");
+  EXPECT_OK(cluster.catch_up());
+}
+
 TEST(Changes, ASiteWithoutMembersIsNotPromotableAndGetsThemBack) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
