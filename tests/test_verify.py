@@ -1,5 +1,6 @@
 """Comparing the sites by checksums while writes go on, and repairing the standby."""
 
+import os
 import signal
 
 from drills import wait_for_load, write_and_replicate
@@ -74,3 +75,15 @@ def test_an_interrupted_verify_runs_again_and_silence_is_not_equality(lab):
     partial = verify(lab)
     assert partial.returncode == 1 and "Not compared: mbx000" in partial.stdout
     assert "equal" not in partial.stdout
+
+
+def test_a_volume_whose_first_copy_is_incomplete_raises_no_alarm(lab):
+    lab.up(bandwidth="2MB/s")
+    with open(lab.dir / "new.raw", "wb") as content:
+        content.write(os.urandom(64 << 20))
+    lab.config.write_text(lab.config.read_text() + '\n[[shards.mbx000.volumes]]\nname = "new"\n'
+                          'paths = { east-0 = "new.raw" }\nsize = "64 MiB"\n')
+    lab.tidemark("reload", site="east")
+    for done in verify(lab), verify(lab, volume="new"):
+        assert done.returncode == 1 and "differs" not in done.stdout, done
+        assert "Not compared: new: it is not protected yet" in done.stdout

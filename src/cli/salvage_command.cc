@@ -134,10 +134,7 @@ Status export_uncommitted(Session& session, const std::string& node, const confi
 
 // No journal lists the writes that a promotion went back over.
 Status export_differences(Session& session, const admin::SiteStatus& deposed, Outputs& outputs) {
-  admin::Survey survey(session.env(), session.config(), deposed.epoch.source_site());
-  const admin::SiteStatus source =
-      summarize(session.config(), deposed.epoch.source_site(),
-                session.await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }));
+  const admin::SiteStatus source = session.look_at(deposed.epoch.source_site());
   // Until it serves, it may not have gone back yet.
   if (!source.is_serving || source.epoch.number() != deposed.epoch.number()) {
     return fail(

@@ -65,6 +65,12 @@ admin::SiteStatus Session::look(admin::Survey& survey) {
                    await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }));
 }
 
+admin::SiteStatus Session::look_at(const std::string& site) {
+  admin::Survey survey(env(), config_, site);
+  return summarize(config_, site,
+                   await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }));
+}
+
 admin::SiteStatus Session::look_once_fenced(admin::Survey& survey) {
   const Nanos give_up_at = env().clock.steady() + 5s;
   while (true) {

@@ -37,6 +37,7 @@ class Session {
   admin::SiteStatus look(admin::Survey& survey);
   // The same, but gives a site that is starting, or is being fenced, a few seconds to finish.
   admin::SiteStatus look_once_fenced(admin::Survey& survey);
+  admin::SiteStatus look_at(const std::string& site);  // Once, at either site.
   void sleep(Nanos time);
 
   // Calls `start` with a callback, and runs the loop until that is given a T.
