@@ -41,22 +41,6 @@ void attach(Mayhem& m) {
   });
 }
 
-Status promote_at(Chore& chore, Console& console, const config::Config& config, Nanos moment) {
-  const std::string site = console.status().site;
-  history::SiteDrill drill(console.env(), config, site);
-  const auto point =
-      chore.await<Result<history::proto::Point>>([&](auto done) { drill.reserve(moment, done); });
-  TRY(point);
-  std::optional<admin::Promotion> promotion;
-  TRY(chore.await<Result<wire::Epoch>>([&](auto done) {
-    promotion.emplace(
-        console.env(), config,
-        admin::PromotionOptions{.site = site, .by = "the simulator", .back_to = point->cut()},
-        admin::Promotion::Events{[](const admin::SiteStatus&) { return true; }, done});
-  }));
-  return {};
-}
-
 // If it does not get as far as the new epoch, an ordinary promotion follows.
 void promote_at_past_time(Mayhem& m) {
   if (m.cluster.config().history.window == 0ns || !m.may_hand_over()) return;
@@ -128,6 +112,22 @@ constexpr auto kCommands = std::to_array<Strike>({
 }  // namespace
 
 std::span<const Strike> all_commands() { return kCommands; }
+
+Status promote_at(Chore& chore, Console& console, const config::Config& config, Nanos moment) {
+  const std::string site = console.status().site;
+  history::SiteDrill drill(console.env(), config, site);
+  const auto point =
+      chore.await<Result<history::proto::Point>>([&](auto done) { drill.reserve(moment, done); });
+  TRY(point);
+  std::optional<admin::Promotion> promotion;
+  TRY(chore.await<Result<wire::Epoch>>([&](auto done) {
+    promotion.emplace(
+        console.env(), config,
+        admin::PromotionOptions{.site = site, .by = "the simulator", .back_to = point->cut()},
+        admin::Promotion::Events{[](const admin::SiteStatus&) { return true; }, done});
+  }));
+  return {};
+}
 
 void tidy_up(Mayhem& m) {
   m.chores.begin([&m](Chore& chore) {

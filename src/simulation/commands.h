@@ -8,6 +8,8 @@ namespace tidemark::simulation {
 std::span<const Strike> all_commands();
 // Adds what a promotion lost of the config, and attaches what is withheld.
 void tidy_up(Mayhem& m);
+// As `tidemark promote --at`, with a time on the console's wall clock.
+Status promote_at(Chore& chore, Console& console, const config::Config& config, Nanos moment);
 
 // --- edits.cc: each edits the config and reloads it, unless another edit is under way.
 void grow_volume(Mayhem& m);
