@@ -60,6 +60,12 @@ kernel drops the mounts and loop devices. No teardown order is left to get wrong
 | Thread | b69deb8 | All 183 system tests, and the unit tests of every folder that starts threads. No report. The single-threaded simulations were too slow to finish. |
 | 12 fuzzers, 45 s each | 0d1c011 | 8.1 million inputs, no finding |
 | `taskset -c 30,31 make test CORES=2`, cores shared with other work | b69deb8 | All 861 unit tests in 191 s; 182 of 183 system tests in 26 minutes (`verify`, above) |
+| Address and undefined behaviour, after the fixes | e88d04b | All 916 unit tests, 198 of 200 system tests, and no report |
+| 111 of the system tests on two cores, after the fixes | e88d04b | 110, with both chaos seeds |
+
+Neither failure at e88d04b came from the sanitizers or the cores. A change for reloads had let any
+standby node ship any shard, which a test of certificates caught in both runs. And the test of the first
+copy did not yet give the operator's word, which a source disk had come to need with the link down.
 
 No test failed only because a sanitizer slowed it. A small program with a deliberate race did fail
 `tools/fail-on-sanitizer-reports`, and the lab's nodes had its options in their environment.
