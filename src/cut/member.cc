@@ -21,7 +21,7 @@ Member::Member(env::Env env, const Options& options)
       options_(options),
       timeline_(env, bound_, options,
                 {.on_gates_changed = [this] { claim(); },
-                 .on_check_due = [this] { probe_soon(); },
+                 .on_check_due = [this] { begin_checks(); },
                  .on_verdict = [this](Nanos time, bool vouches) { send_verdict(time, vouches); },
                  .on_request = [this] { wake_timer_->set(kWakeDelay); }}),
       dialer_(env, kService, {},
@@ -79,7 +79,7 @@ void Member::on_message(const env::Message& message) {
   if (!term_) {
     term_ = Term{parsed->term()};
     logged_reason_.clear();
-    return probe_soon();
+    return probe_timer_->set(draw_probe_delay(env_.loop, options_.site_nodes.size()));
   }
   const Term term = *term_;  // A gate's event may change the leader.
   if (parsed->has_echo()) {
@@ -130,10 +130,8 @@ Nanos Member::probe_gap() const {
                     kLongestProbeGap);
 }
 
-void Member::probe_soon() {
-  if (!probes_.empty()) return;  // An echo decides whether another is needed.
-  const Nanos spread = probe_spread(options_.site_nodes.size()) + 1ns;
-  probe_timer_->set(Nanos{env_.loop.random() % spread.count()});
+void Member::begin_checks() {
+  if (probes_.empty()) probe();  // Else an echo decides whether another is needed.
 }
 
 void Member::probe() {

@@ -40,7 +40,7 @@ class Member {
   void give_up(const std::string& reason);
   void probe();
   Nanos probe_gap() const;
-  void probe_soon();
+  void begin_checks();
   void claim();
   void send_verdict(Nanos time, bool vouches);
   void wake_leader_on_write();

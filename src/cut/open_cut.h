@@ -21,6 +21,7 @@ struct OpenCut {
 
   CutId id;
   Window window;
+  Nanos check_delay{};  // From the window's close, so that probes do not queue at the leader.
   bool patient = false;
   bool is_barrier = false;
   Ticket ticket{};  // Requests with this ticket or a higher one are outside.
@@ -38,6 +39,7 @@ struct OpenCut {
 
   // True while an outside reply must wait for the window to close.
   bool guards_replies() const { return !spoiled && !replies_confirmed && !first_outside_reply; }
+  Nanos check_time() const { return window.closes + check_delay; }  // Not for a barrier.
   void note_outside_reply(Nanos now);
   // Takes an exchange that began after the mark. True once the node may vouch.
   bool check(const Exchange& exchange);

@@ -14,6 +14,10 @@ bool is_sane_number(std::uint64_t number) { return number < std::uint64_t{1} << 
 
 }  // namespace
 
+Nanos draw_probe_delay(env::Loop& loop, std::size_t nodes) {
+  return Nanos{loop.random() % (probe_spread(nodes) + 1ns).count()};
+}
+
 std::uint32_t index_in(std::vector<std::string>& names, const std::string& name) {
   const std::uint32_t index = std::ranges::find(names, name) - names.begin();
   if (index == names.size()) names.push_back(name);

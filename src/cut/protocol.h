@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "cut/cut.pb.h"
+#include "env/loop.h"
 
 namespace tidemark::cut {
 
@@ -15,6 +16,7 @@ inline constexpr std::uint32_t kVersion = 2;
 
 // Nodes spread their probes over this long, so that they do not queue at the leader.
 constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }
+Nanos draw_probe_delay(env::Loop& loop, std::size_t nodes);
 
 // How long the leader waits for verdicts. It takes longer to hear a large site.
 constexpr Nanos vouch_timeout(std::size_t nodes) { return 200ms + 20 * probe_spread(nodes); }

@@ -21,7 +21,7 @@ Nanos next_step(const OpenCut& cut, Nanos decision_timeout) {
   if (cut.spoiled) return Nanos::min();
   if (cut.state == State::kAnnounced) return cut.window.opens;
   const Nanos timeout = cut.marked_at + decision_timeout;
-  return cut.state == State::kMarked && !cut.is_barrier ? std::min(cut.window.closes, timeout)
+  return cut.state == State::kMarked && !cut.is_barrier ? std::min(cut.check_time(), timeout)
                                                         : timeout;
 }
 
@@ -31,6 +31,7 @@ Timeline::Timeline(env::Env env, const ClockBound& bound, const Options& options
     : env_(env),
       bound_(bound),
       events_(std::move(events)),
+      nodes_(options.site_nodes.size()),
       decision_timeout_(vouch_timeout(options.site_nodes.size()) + kOutcomeGrace),
       holds_(env, options.hold_limit,
              [this](Ticket ticket) { note_reply(ticket, env_.clock.steady()); }),
@@ -189,7 +190,11 @@ bool Timeline::open(CutId id, bool patient, std::optional<Window> window) {
     return false;
   }
   newest_announced_ = Ticket{std::to_underlying(newest_announced_) + 1};
-  cuts_.push_back({.id = id, .window = *window, .patient = patient, .ticket = newest_announced_});
+  cuts_.push_back({.id = id,
+                   .window = *window,
+                   .check_delay = draw_probe_delay(env_.loop, nodes_),
+                   .patient = patient,
+                   .ticket = newest_announced_});
   next_opening_ = std::min(next_opening_, window->opens);
   set_timer();
   return true;
@@ -251,7 +256,7 @@ void Timeline::advance() {
     if (cut.spoiled) {
       if (cut.state != State::kVouched) events_.on_verdict(cut.id.time, false);
       forget(cut.ticket);
-    } else if (cut.state == State::kMarked && !cut.is_barrier && now >= cut.window.closes) {
+    } else if (cut.state == State::kMarked && !cut.is_barrier && now >= cut.check_time()) {
       cut.state = State::kChecking;
       check_due = true;
     }

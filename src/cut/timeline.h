@@ -76,6 +76,7 @@ class Timeline {
   env::Env env_;
   const ClockBound& bound_;
   Events events_;
+  std::size_t nodes_;
   Nanos decision_timeout_;  // From the mark.
   std::map<std::uint32_t, ShardGate*> gates_;
   std::deque<OpenCut> cuts_;  // By ticket. When it is full, announcements are declined.
