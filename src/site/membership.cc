@@ -7,6 +7,16 @@ namespace {
 constexpr Nanos kSilencePerNode = 6ms;  // Bounds the keep-alives that the leader handles.
 // A promotion that was interrupted must not stop commits for long.
 constexpr Nanos kFreezeLength = 10s;
+constexpr Nanos kLongestReportDelay = 25ms;
+
+std::optional<std::uint64_t> slowest_next_cut(const proto::Report& report) {
+  std::optional<std::uint64_t> least;
+  for (const proto::Offer& offer : report.offers()) {
+    if (!wire::is_member(report.record(), offer.shard())) continue;
+    least = std::min(least.value_or(UINT64_MAX), offer.next_cut());
+  }
+  return least;
+}
 }  // namespace
 
 Membership::Membership(env::Env env, std::string node, Members members, wire::SiteRecord record,
@@ -16,6 +26,7 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
       members_(std::move(members)),
       record_(std::move(record)),
       events_(std::move(events)),
+      report_timer_(env.loop.timer([this] { report(); })),
       thaw_timer_(env.loop.timer([this] {
         if (std::exchange(is_frozen_, false)) leader_.redial(0ns);
       })),
@@ -58,6 +69,7 @@ void Membership::learn(const wire::SiteRecord& record) {
   if (record.epoch().number() > record_.epoch().number()) is_frozen_ = false;
   if (!wire::raise(record_, record)) return;
   events_.on_record();
+  reported_next_cut_.reset();
   offers_changed();
 }
 
@@ -91,14 +103,30 @@ void Membership::offers_changed() {
   if (std::exchange(is_report_posted_, true)) return;
   env_.loop.post(lifetime_.guard([this] {
     is_report_posted_ = false;
-    report();
+    report_if_urgent();
   }));
 }
 
-void Membership::report() {
+proto::Report Membership::make_report() {
   proto::Report report;
   *report.mutable_record() = record_;
   if (!is_frozen_) events_.fill_report(report);
+  return report;
+}
+
+void Membership::report() { send(make_report()); }
+
+// No cut can commit before the slowest shard offers it, and each report costs the leader a pass
+// over every shard of the site.
+void Membership::report_if_urgent() {
+  const proto::Report report = make_report();
+  if (!reported_next_cut_ || slowest_next_cut(report) != reported_next_cut_) return send(report);
+  if (!report_timer_->is_set()) report_timer_->set(kLongestReportDelay);
+}
+
+void Membership::send(const proto::Report& report) {
+  report_timer_->cancel();
+  reported_next_cut_ = slowest_next_cut(report);
   leader_.send(wire::pack(report));
 }
 

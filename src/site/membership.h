@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -46,7 +47,10 @@ class Membership {
  private:
   void follow(const std::string& leader);
   void on_announcement(const env::Message& message);
+  proto::Report make_report();
   void report();
+  void report_if_urgent();
+  void send(const proto::Report& report);
 
   env::Env env_;
   std::string node_;
@@ -57,6 +61,8 @@ class Membership {
   bool has_read_etcd_ = false;
   bool is_frozen_ = false;
   bool is_report_posted_ = false;
+  std::optional<std::uint64_t> reported_next_cut_;  // Of the slowest member here.
+  std::unique_ptr<env::Timer> report_timer_;
   std::unique_ptr<Coordinator> coordinator_;
   std::unique_ptr<env::Timer> thaw_timer_;
   env::Dialer leader_;
