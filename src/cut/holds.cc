@@ -65,7 +65,8 @@ void Holds::release_if(Predicate is_due) {
 
 void Holds::on_timer() {
   const Nanos now = env_.clock.steady();
-  mean_lateness_ += (std::clamp(now - timer_target_, 0ns, limit_) - mean_lateness_) / 16;
+  // No margin would have covered a later timer, so counting more of it would only cost cuts.
+  mean_lateness_ += (std::clamp(now - timer_target_, 0ns, kMostLateness) - mean_lateness_) / 16;
   release_if([due = std::max(now, timer_target_)](const Held& held) { return held.until <= due; });
   if (held_.empty()) return;
   set_timer(std::ranges::min_element(held_, {}, &Held::until)->until, env_.clock.steady());

@@ -37,6 +37,28 @@ TEST(SlowNetwork, SixtyNodesGiveTheirVerdictsPromptly) {
   site.expect_right();
 }
 
+TEST(SlowNetwork, ATimerThatIsRarelyVeryLateDoesNotShortenEveryHold) {
+  Site site(60);
+  site.world.network().inside_sites().delay = {800us, 1000us};
+  site.start_load({.mean_gap = 13us, .reads = 0, .disk = {30us, 300us}});
+  const auto run_with_late_timers = [&](Nanos duration) {
+    for (; duration > 0ns; duration -= 2ms) {
+      const Site::Node* unlucky = &site.world.random().pick(site.nodes);
+      for (Site::Node& node : site.nodes) {
+        node.machine.timing().timer_lateness =
+            &node == unlucky ? sim::Delay{2ms, 3ms} : sim::Delay{0us, 150us};
+      }
+      site.world.run_for(2ms);
+    }
+  };
+  run_with_late_timers(1s);
+  const Stats before = site.nodes[1].cuts->stats();
+  run_with_late_timers(2s);
+  const Stats after = site.nodes[1].cuts->stats();
+  EXPECT_GE(after.completed - before.completed, (after.marked - before.marked) * 9 / 10);
+  site.expect_right();
+}
+
 TEST(SlowNetwork, AFailedCutIsReplacedWithoutWaitingAPeriod) {
   Site site(8);
   site.world.network().inside_sites().delay = {820us, 860us};
