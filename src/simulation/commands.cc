@@ -117,10 +117,10 @@ Status promote_at(Chore& chore, Console& console, const config::Config& config, 
   const std::string site = console.status().site;
   history::SiteDrill drill(console.env(), config, site);
   const auto point =
-      chore.await<Result<history::proto::Point>>([&](auto done) { drill.reserve(moment, done); });
+      chore.await<Result<history::proto::Point>>([&](const auto& done) { drill.reserve(moment, done); });
   TRY(point);
   std::optional<admin::Promotion> promotion;
-  TRY(chore.await<Result<wire::Epoch>>([&](auto done) {
+  TRY(chore.await<Result<wire::Epoch>>([&](const auto& done) {
     promotion.emplace(
         console.env(), config,
         admin::PromotionOptions{.site = site, .by = "the simulator", .back_to = point->cut()},

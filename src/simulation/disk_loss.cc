@@ -39,7 +39,7 @@ class Restorer {
     };
     std::optional<restore::Restoration> restoration;
     const std::string site = m_.cluster.source();
-    const auto outcome = chore_.await<Status>([&](auto done) {
+    const auto outcome = chore_.await<Status>([&](const auto& done) {
       restoration.emplace(m_.cluster.console(site).env(), config, site, kRate,
                           restore::Restoration::Events{confirm, done});
     });
