@@ -44,7 +44,7 @@ has a scenario in `Changes.*` or `ChangedVolumes.*` that failed without its fix.
 | With the standby away, a reload held clients for the 3 s that a clean stop drains. | After 250 ms the node is replaced as if killed. |
 | Waiting requests were resumed volume by volume. | One queue for each shard. |
 | A removal waited for a commit that a standby on the new file would never make. | It goes on. |
-| A home node on the new file refused the copy that was moving away, and the reload then refused to move that. | Any node of the site may feed a copy. |
+| A home node on the new file refused the copy that was moving away, and the reload then refused to move that. | The source reloads first, and feeds the home. (Letting any node of the site feed a copy was tried first, and broke a promise of the certificates.) |
 | A reload that a promotion overtook waited a minute for the site to be promotable. | It says so at once. |
 | A promotion at a past time stopped a shard for good if a volume had been removed since. | The rollback skips it. |
 

@@ -1,6 +1,7 @@
 #include "admin/reload.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "admin/detachment.h"
 #include "admin/orders.h"
@@ -45,8 +46,13 @@ class Reload {
     }
     if (removes_volumes_) TRY(await_commit());
     // The standby takes only volumes that its config has.
-    for (const std::string& site :
-         removes_volumes_ ? std::array{source_, target_} : std::array{target_, source_}) {
+    for (const std::string& site : removes_volumes_ || moves_stream_
+                                       ? std::array{source_, target_}
+                                       : std::array{target_, source_}) {
+      if (site == target_ && moves_stream_) {
+        TRY(await(site, "have a good copy that stays, of every shard",
+                  [this](const Answers& answers) { return left_without_copy(answers).empty(); }));
+      }
       for (const std::string& node : behind_[site]) {
         TRY(dismiss_removed_shards());
         TRY(reload_node(site, node));
@@ -91,17 +97,35 @@ class Reload {
   }
 
   // Adding or removing a standby node moves second copies, which then start empty.
-  Status check_copies(const Answers& answers) const {
+  std::set<std::string> left_without_copy(const Answers& answers) const {
     std::map<std::string, bool> keeps_good_copy;
     for (const auto& [node, answer] : answers.nodes) {
       for (const proto::ShardStatus& shard : answer.shards()) {
         if (!shard.is_in_step() || !config_.shards.contains(shard.name())) continue;
-        const auto holders = config_.copies_of(config_.shards.at(shard.name()), target_);
-        keeps_good_copy[shard.name()] |= std::ranges::count(holders, node) > 0;
+        keeps_good_copy[shard.name()] |= will_hold(node, shard.name());
       }
     }
+    std::set<std::string> shards;
     for (const auto& [shard, keeps] : keeps_good_copy) {
-      if (keeps) continue;
+      if (!keeps) shards.insert(shard);
+    }
+    return shards;
+  }
+
+  bool will_hold(const std::string& node, const std::string& shard) const {
+    return std::ranges::count(config_.copies_of(config_.shards.at(shard), target_), node) > 0;
+  }
+
+  Status check_copies(const Answers& answers) {
+    for (const std::string& shard : left_without_copy(answers)) {
+      // A node on the new file refuses the copy that is moving away, so only the source can feed
+      // it.
+      if (std::ranges::any_of(std::views::keys(answers.nodes), [&](const std::string& node) {
+            return will_hold(node, shard) && std::ranges::count(behind_[target_], node) == 0;
+          })) {
+        moves_stream_ = true;
+        continue;
+      }
       return fail(
           "nothing was changed: the new config leaves shard {} on no standby node that has "
           "its image. Keep one of its copies where it is",
@@ -181,6 +205,7 @@ class Reload {
   std::set<std::string> removals_;
   std::set<std::string> dismissing_;  // Sites.
   bool removes_volumes_ = false;
+  bool moves_stream_ = false;  // The source must turn to a copy that stays, before the other goes.
 };
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "node/door.h"
 
+#include <algorithm>
 #include <cerrno>
 
 #include "wire/record.h"
@@ -15,8 +16,9 @@ Door::Door(env::Env env, const config::Config& config, const config::Node& node,
       events_(std::move(events)),
       callers_(env.network, ship::service_of(shard.name),
                {[this](const env::Peer& peer) {
-                  // During a reload the leading copy may be one that this config has moved away.
-                  return !peer.is_operator && config_.nodes.contains(peer.name);
+                  if (peer.is_operator || !config_.nodes.contains(peer.name)) return false;
+                  return config_.nodes.at(peer.name).site != node_.site ||
+                         std::ranges::count(config_.copies_of(shard_, node_.site), peer.name) > 0;
                 },
                 [this](wire::CallerId caller, ship::proto::ToTarget message, Bytes body) {
                   on_request(caller, std::move(message), std::move(body));

@@ -124,7 +124,8 @@ History& Oracle::reopen(const wire::Epoch& epoch, const Part& part, const std::s
   }
   if (const auto since = std::exchange(known.unknown_since, std::nullopt)) {
     // A run that was interrupted in its last step may have restored it after all, by its own plan.
-    if (!log.attached.contains(part.database()) && fingerprint_of(image) != known.history.fingerprint()) {
+    if (!log.attached.contains(part.database()) &&
+        fingerprint_of(image) != known.history.fingerprint()) {
       report(part.name + " is not withheld after its restore");
     }
     known.history.send_whole(image, *since);

@@ -91,7 +91,7 @@ TEST(Changes, AReloadThatAPromotionOvertakesSaysSo) {
   EXPECT_THAT(outcome ? "" : outcome.error().message, testing::HasSubstr("promoted meanwhile"));
 }
 
-TEST(Changes, ACopyThatIsMovingAwayStillFeedsTheHome) {
+TEST(Changes, TheHomeCatchesUpBeforeTheOnlyGoodCopyMovesAway) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));
   cluster.machine("west-1").kill();
