@@ -77,6 +77,51 @@ Sharing the disk is not the whole cause, and the rest was not found. In `bench p
 which wait for no sync, had a p99 of 1.04 ms with replication and 0.24 ms without. So the next place
 to look is what holds up the loop: a worker woken on its core, or a slice of TLS.
 
+## Who gets the core
+
+At a quarter of the peak on 8 cores, the machine was half idle, yet a write's p99 was 10 ms with
+replication and 0.24 ms without. Every shard applies just after the same commit, so for some
+milliseconds all cores run appliers, and a loop that wakes waits for the rest of a time slice.
+
+`bench steady --duration 8s --volume-size 16MiB`, 15 hosts, 37,500 writes a second, tmpfs, Linux 7.3.
+One run each, on four machines. A write's p99, and the lag's after the first 2 s, in ms:
+
+| Lab's processes | Threads | Write, mirrors off | Mirrors on | Lag, off | On |
+|---|---|---|---|---|---|
+| A session each | As before | 11.5 | 12.7 | 96 | 457 |
+| | The loop asks for a slice of 0.1 ms | 5.0 | 12.2 | 80 | 93 |
+| | Workers ask for 30 ms | 5.7 | 7.0 | 245 | 87 |
+| | Both | 8.1 | 9.0 | 93 | 95 |
+| One session | As before | 7.2 | 15.6 | 84 | 107 |
+| | Both slices | 3.8 | 6.3 | 141 | 86 |
+| | Workers under `SCHED_IDLE` | 1.2 | 2.3 | 805 | 348 |
+| | Both slices, workers at nice 10 | 1.4 | 4.5 | 80 | 100 |
+
+`SCHED_IDLE` is best for writes and starves the shipping. We took the last row, but with nice 10 only
+for the applier and checkpoints, for which the standby does not wait. With a session each, the
+kernel's autogroups give every process an equal share and ignore nice between them. No real host
+runs sixty nodes, so the lab now keeps them in one group. Part of the gain below is thus the lab's.
+
+22 hosts and 56,000 writes a second on those 8 cores, old and new in turn:
+
+| | Old | New |
+|---|---|---|
+| Write p99, defaults | 33, 23 | 5.9, 6.8 |
+| Write p99, mirrors off | 20, 16 | 4.7, 3.3 |
+| Lag p99 after 2 s, defaults | 805, 159 | 108, 114 |
+| Source cores, mirrors off | 2.9, 2.9 | 3.3, 3.2 |
+
+A loop that runs sooner batches less, which costs a tenth more CPU. On 32 cores with an older kernel,
+at the full peak, the same change gained nothing: 141,000 to 147,000 writes a second, against 124,000
+to 150,000. Cores were idle while writes queued for seconds, which pointed at the load's eight
+threads. It now has twice as many.
+
+Wrong guesses:
+
+- That the allocator matters. mimalloc and tcmalloc changed the source's CPU by under 2%.
+- That the added latency on a disk came from the product. With one host on a quiet machine it is
+  about 0.1 ms at p99.
+
 ## Peers
 
 `bench peers --duration 1s --rates 60000`, on a disk:

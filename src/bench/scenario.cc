@@ -126,6 +126,8 @@ CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::stri
   command.add_option("--skew", setup->load.skew, "As for `load`")->check(CLI::Range(0.0, 4.0));
   command.add_option("--threads", setup->load.threads, "As for `load`");
   lab::add_lab_options(command, setup->lab);
+  command.get_option("--databases")
+      ->description(fmt::format("Default: {:.3g} for each host", setup->databases_per_host));
   return command;
 }
 
