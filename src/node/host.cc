@@ -52,7 +52,8 @@ Host::Host(env::Env env, config::Config& config, std::string settings, std::stri
 
 void Host::start_node() {
   node_ = std::make_unique<Node>(
-      env_, config_, name_, [this](const admin::proto::Reload& order) { return reload(order); });
+      env_, config_, name_, [this](const admin::proto::Reload& order) { return reload(order); },
+      std::bind_front(&Switchboard::cut_off, &switchboard_));
 }
 
 Result<std::shared_ptr<nbd::Export>> Host::open(const std::string& name) {

@@ -18,7 +18,8 @@ constexpr std::size_t kMaxEarlyRequests = 1024;
 
 }  // namespace
 
-Node::Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader)
+Node::Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader,
+           const OnShardStop& on_shard_stop)
     : env_(env),
       config_(config),
       self_(config.nodes.at(name)),
@@ -39,6 +40,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
               if (membership_) membership_->offers_changed();
             },
             [this] { env_.loop.post(lifetime_.guard([this] { answer_settled_orders(); })); },
+            std::bind_front(on_shard_stop, shard_name),
             [this]() -> SourceSite& { return source(); }});
     wire::raise(stored_record_, shard->stored_record());
     for (const config::Volume& volume : configured.volumes) {
@@ -195,7 +197,7 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     if (!admin_.peer(caller).is_operator) {
       refusal = "only an operator's certificate may give orders";
     } else if (request.has_reload()) {
-      changes = reloader_ ? reloader_(request.reload()) : fail("it has no config file");
+      changes = reloader_(request.reload());
       if (!changes) refusal = changes.error().message;
     } else if (!membership_) {
       refusal = "replication is off in its config";

@@ -20,9 +20,11 @@ class Node : public nbd::Catalog {
   // Says what a reload changes, and begins it unless it is a dry run.
   using Reloader =
       std::move_only_function<Result<admin::proto::Changes>(const admin::proto::Reload&)>;
+  using OnShardStop = std::function<void(const std::string& shard, const Error& reason)>;
 
   // Opens the stores, which blocks. `config` must outlive it. Destroying it is like a kill.
-  Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader = {});
+  Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader,
+       const OnShardStop& on_shard_stop);
   ~Node() override;
 
   // Stops serving, and calls back once all that was acknowledged is durable.

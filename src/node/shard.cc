@@ -126,6 +126,7 @@ void Shard::stop(const Error& reason) {
   if (reason.code == ENOSPC) retry_timer_->set(1s);
   stopped_because_ = reason.message;
   if (primary_) primary_->note_the_end();
+  events_.on_stop({reason.message, EIO});
   leave_role({reason.message, EIO});
   events_.on_phase();
   if (on_stopped_) std::exchange(on_stopped_, {})();

@@ -40,7 +40,8 @@ class Shard {
   struct Events {
     Callback<wire::Epoch> on_higher_epoch;
     Callback<> on_offer;
-    Callback<> on_phase;                            // It may have become settled, or stopped.
+    Callback<> on_phase;  // It may have become settled, or stopped.
+    Callback<const Error&> on_stop;
     std::move_only_function<SourceSite&()> source;  // Of the record's epoch.
   };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/rules.h"
+
 namespace tidemark::node {
 namespace {
 constexpr Nanos kPollInterval = 1ms;
@@ -48,6 +50,11 @@ class Switchboard::Line : public nbd::Export, public std::enable_shared_from_thi
   bool is_quiet() const { return unanswered_ == 0; }
   bool is_waiting() const { return !inner_ && !failure_; }
   void hold() { inner_.reset(); }
+  const Queue& queue() const { return *queue_; }
+  void cut_off(const Error& reason) {
+    inner_.reset();
+    failure_ = reason;
+  }
   void resume() {
     auto opened = reopen_();
     if (!opened && opened.error().code == EAGAIN) return;
@@ -127,6 +134,14 @@ void Switchboard::hold(Callback<> on_quiet) {
 void Switchboard::release() {
   is_held_ = false;
   poll();
+}
+
+void Switchboard::cut_off(const std::string& shard, const Error& reason) {
+  const auto queue = queues_.find(shard);
+  if (queue == queues_.end() || !rule_holds("a-stop-ends-its-connections")) return;
+  for (const auto& line : lines()) {
+    if (&line->queue() == queue->second.get()) line->cut_off(reason);
+  }
 }
 
 void Switchboard::poll() {

@@ -29,6 +29,9 @@ class Switchboard {
   void hold(Callback<> on_quiet);
   // Opens each export anew, trying again while that gives EAGAIN.
   void release();
+  // The shard's present clients get errors for good. It may have lost their unflushed writes, which
+  // a flush that succeeds after a reload would hide.
+  void cut_off(const std::string& shard, const Error& reason);
   bool is_holding() const { return is_held_; }
 
  private:

@@ -286,6 +286,30 @@ TEST_P(Reload, AHostIsRemovedFromEachSite) {
   EXPECT_EQ(group.failed_writes, 0);
 }
 
+// a-stop-ends-its-connections
+TEST_P(Reload, AFlushDoesNotSucceedOnAConnectionThatOutlivedAFailedSync) {
+  group.stop_writes();
+  auto flush = [this](nbd::Export& volume) {
+    std::optional<Status> answer;
+    volume.flush([&](Status status) { answer = std::move(status); });
+    group.world.run_for(1s);
+    return answer.value();
+  };
+  const auto client = group.open("east", "s1.data").value();
+  sim::DiskFaults& faults = group.world.machine("east-1").disk().faults();
+  faults.sync_error_chance = 1;
+  client->write(0, "never flushed", false, [](const Status&) {});
+  group.world.run_for(1s);
+  faults.sync_error_chance = 0;
+
+  volumes("s1")[1].size = 4 * kOldSize;
+  hang_up("west");
+  hang_up("east");
+  group.world.run_for(5s);
+  EXPECT_OK(flush(*group.open("east", "s1.data").value()));
+  EXPECT_FALSE(flush(*client));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Reload, testing::Range<std::uint64_t>(1, 5));
 
 }  // namespace
