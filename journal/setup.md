@@ -102,6 +102,6 @@ Each of its queries returns data from a real Prometheus.
 
 CI has one build, so its rolling upgrade goes from a stripped copy to the original. `TIDEMARK_OLD`
 names a real earlier build; the test passed once with one from before the issuers. The stored data of
-version 1 is 22 kB: journals, a change log, staging and both etcds' keys. A damaged staging index fails its
+version 1 is 19 kB: journals, a change log, staging and both etcds' keys. A damaged staging index fails its
 test. So does a damaged change log, but only through the size of the backlog, since checksums bring
 the same bytes across without it. It holds no history, which a node may drop.
