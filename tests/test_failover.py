@@ -3,7 +3,9 @@
 import json
 import os
 import random
+import re
 import signal
+import socket
 import time
 from contextlib import contextmanager
 
@@ -124,6 +126,14 @@ def test_promote_can_be_killed_at_any_moment_and_run_again(lab, without_etcd):
     assert attempt.returncode == 0 and kills > 0, lab.log("promote")
     assert lab.status("west")["epoch"] == 2
     assert_takes_writes(lab)
+
+
+def test_log_says_who_promoted_and_when(lab, monkeypatch):
+    lose_the_east(lab)
+    monkeypatch.setenv("SUDO_USER", "on\ncall")
+    lab.promote()
+    who = re.escape(f'operator ("on\\ncall" on "{socket.gethostname()}")')
+    assert re.search(who + r" promoted site west at cut \d+, at 2\d{3}-.*Z\n", lab.log("west-0"))
 
 
 def test_promotion_that_nodes_crash_out_of_is_finished_later(lab):

@@ -61,7 +61,7 @@ Status promote(const Target& target, const PromoteOptions& options) {
   const auto epoch = session.await<Result<wire::Epoch>>([&](auto done) {
     promotion.emplace(session.env(), session.config(),
                       admin::PromotionOptions{.site = target.site,
-                                              .by = target.identity,
+                                              .by = target.person(),
                                               .without_etcd = options.without_etcd,
                                               .without_nodes = options.without_nodes,
                                               .back_to = *back_to},

@@ -2,6 +2,8 @@
 
 #include <openssl/ssl.h>
 #include <spdlog/sinks/stdout_sinks.h>
+#include <sys/utsname.h>
+#include <unistd.h>
 
 #include "config/load.h"
 #include "etcd/client.h"
@@ -9,6 +11,15 @@
 #include "pki/subject.h"
 
 namespace tidemark::cli {
+
+std::string Target::person() const {
+  const char* before_sudo = secure_getenv("SUDO_USER");
+  const char* login = before_sudo != nullptr ? before_sudo : secure_getenv("LOGNAME");
+  utsname machine{};
+  uname(&machine);
+  const std::string user = login != nullptr ? login : fmt::format("uid {}", getuid());
+  return fmt::format("{} ({:?} on {:?})", identity, user, std::string_view(machine.nodename));
+}
 
 Result<config::Config> load_site_config(const Target& target) {
   auto config = config::load_config(target.config_path);

@@ -15,6 +15,9 @@ struct Target {
   std::string config_path;
   std::string site;
   std::string identity = "operator";
+
+  // For the nodes' logs: the certificate, which operators share, and the login and host, unproven.
+  std::string person() const;
 };
 
 // Loads the config, and checks that it has the site.

@@ -14,7 +14,7 @@ Status switch_over(const Target& target, bool cancel, bool yes) {
   };
   std::optional<admin::Switchover> switchover;
   TRY(session.await<Status>([&](auto done) {
-    switchover.emplace(session.env(), session.config(), target.site, target.identity,
+    switchover.emplace(session.env(), session.config(), target.site, target.person(),
                        admin::Switchover::Events{say, done});
     cancel ? switchover->cancel(yes) : switchover->run();
   }));

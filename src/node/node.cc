@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <fmt/chrono.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <ranges>
@@ -88,12 +90,14 @@ void Node::on_record() {
   const wire::Epoch& epoch = record().epoch();
   const wire::Role role = wire::role_of(record(), self_.site);
   if (const std::pair id(epoch.number(), epoch.ballot()); std::exchange(epoch_, id) != id) {
-    env_.log.info("epoch {}: site {} is {}{}", epoch.number(), self_.site, wire::to_string(role),
-                  epoch.number() == 1
-                      ? ""
-                      : fmt::format("; {} promoted site {} at cut {}, at Unix time {}",
-                                    epoch.promoted_by(), epoch.source_site(),
-                                    epoch.parent_cut().number(), epoch.promoted_at_unix_s()));
+    env_.log.info(
+        "epoch {}: site {} is {}{}", epoch.number(), self_.site, wire::to_string(role),
+        epoch.number() == 1
+            ? ""
+            : fmt::format(
+                  "; {} promoted site {} at cut {}, at {:%FT%TZ}", epoch.promoted_by(),
+                  epoch.source_site(), epoch.parent_cut().number(),
+                  fmt::gmtime(std::clamp<std::time_t>(epoch.promoted_at_unix_s(), 0, UINT32_MAX))));
     for (auto& [name, shard] : shards_) shard->leave_epoch(record());
     source_.reset();
   }
