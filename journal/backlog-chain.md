@@ -77,11 +77,26 @@ Still missed:
 - Ten times the writes take 12.6 times as long, not ten. The small run is bound by the NBD loop.
   In the large one the applier fills a core too, and two thirds of that is probing filters and
   searching sets.
-- Coarsening still holds the applier. Aligned pages did not need it at 50 million. With slices,
-  `backlog_bench FOLDER 50000000 bytes` on tmpfs took 587 s and 287 MiB, and still stalled for 11.5 s.
 - The larger of the standby's nodes peaked at 2.2 GB while it took in the 50 million, against 59 MB
   for 5 million. The cause has not been traced.
 - A reader that starts during a merge finishes it at once. That wait has not been measured.
+
+## Coarsening in slices
+
+With merges in slices, `backlog_bench FOLDER 50000000 bytes` still stalled for 11.5 s, to coarsen.
+Coarsening is now a merge of the one open set, which widens each slice. The grain comes from
+coarsening a sample of 512 leaves, and is logged, so a replay needs no snapshot. Logging each bridged
+gap as an extent would have needed no new kind of change, but added some 160 MB to the log (arithmetic).
+
+One run each, side by side on tmpfs, at a load average of 65 to 95, which nearly doubled all times:
+
+| Coarsening | Time | Longest batch | Peak resident | Peak log | Bytes to send for each write |
+|---|---|---|---|---|---|
+| At once | 992 s | 20.6 s | 285 MiB | 231 MiB | 6,358 |
+| In slices | 983 s | 1.7 s | 286 MiB | 350 MiB | 6,450 |
+
+The 1.7 s was not traced. Compacting the log still writes a whole snapshot at once, and delivered
+sets are still coarsened at once.
 
 ## What the model test found
 

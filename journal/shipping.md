@@ -79,4 +79,5 @@ A model in the same file runs the real outbox, plan and feed against up to three
 strings, at about 30 ms a seed. Its stand-in and relay are imitations. With every kind of trouble in
 every seed it noticed few removed rules; with a few kinds for each seed it notices more, but 1,000 seeds
 still miss `announce-each-round` and `no-records-under-a-cycle`. Two of its failures were its own: it
-committed a cut that the copy lacked, and it allowed 1,000 batches for over 1,000 waiting cuts.
+committed a cut that the copy lacked, and it allowed 1,000 batches for over 1,000 waiting cuts
+(inferred: that seed was not replayed). After that, 20,000 seeds passed.

@@ -41,9 +41,15 @@ build that ran it was gone before that could be confirmed. It has not come back.
 A node that was told to stop no longer witnessed its disk in etcd while it waited to seal, so a copy
 of the disk from its last second passed as current. It now goes on witnessing.
 
-Three faults were narrowed after failures, and a second reader found each somewhat too loose (see
-[audit.md](audit.md)): bits flip only at rest on a running node; the first source's etcd does not forget
-a later epoch; and an unreadable source block in a verify is no difference.
+Three faults were narrowed after failures, and a second reader found each too loose, and one check as
+well (see [audit.md](audit.md)). They were tightened, and 26,000 seeds then showed no new kind of failure.
+
+| What | Now |
+|---|---|
+| `flip-bit` | Spares only a machine that has lost power and not started again |
+| `roll-back-target-etcd` | Empties the first source's etcd in any epoch, but not together with a lost disk there |
+| Verify | May call a block unreadable only on a disk that is damaged, or failed a read during that verify |
+| "Never older" | Carries its bound from cut to cut, so a content that recurs excuses no step back |
 
 ## The large sweeps
 
@@ -56,7 +62,7 @@ Seeds 1 to 102,000, twice. A seed means the same only on the same build.
 | `promote --without-etcd` run again begins an epoch twice | 2 (10506, 74605) | 2 (84091, 93752), by the look of their logs |
 | A source on an old or empty disk serves without some writes | 2 (3832, 83090); the first had lost its etcd too | 2 (57486, 100755), not traced |
 | A sound source disk is taken for an old one | 4 | 3 (2556, 68485, 100944) |
-| Verify reports a block after reads were made to fail | 0 | 3 (3975, 34367, 83422); probably an unreadable copy |
+| Verify reports a block after reads were made to fail | 0 | 3 (3975, 34367, 83422), fixed: in each the standby's reads were failing, and a finding could not say so |
 | A switchover will not rejoin the old source by itself | 8 | 1 (1451) |
 | Calling off a switchover wrote an empty record | 11, fixed | 0 |
 
@@ -71,8 +77,7 @@ of the nodes to remember the decision before any acts on it.
 - Three wrong images all followed an old target disk, which looked like the cause. In the one that
   was traced, the disk only had to be empty; the source's restart did the harm.
 - Failing seeds cannot be kept as tests: any change to the product moves every later event, and the
-  seed then passes for no reason. Scenarios pin the faults instead. The forked batch numbers have
-  none of their own, and are left to the random runs.
+  seed then passes for no reason. Scenarios pin the faults instead.
 - The first 200 seeds all passed. The first wrong image was at seed 2,539.
 
 ## Removing each rule
@@ -82,6 +87,10 @@ of the nodes to remember the decision before any acts on it.
 | Rule | Seeds to notice | A named test that notices |
 |---|---|---|
 | `alone-before-answering` | 243 | `MirrorFaults.TheGroupRecoversWhenTheMachinesReturn` |
+| `announce-each-round` | over 300 | `ResumeTest.AComparisonThatFitsOneBatchDoesNotPassForAListOfChanges` |
+| `ask-before-a-promoted-disk-serves` | over 300 | `OldSourceDisk.ACopyFromJustBeforeAPromotionIsNotPromotedAgain` |
+| `ask-peers-for-the-epoch` | over 300 | `OldSourceDisk.AnotherNodeKnowsOfAPromotionThatEtcdHasForgotten` |
+| `cancel-outruns-the-swap` | over 300 | `InterruptedSwitchover.ItsSwapCannotLandAfterACancel` |
 | `changes-reach-back-to-the-cut` | 3 | `Seeds/Reload.AGrowthThatAPromotionLostReadsAsZeroesWhenItIsRepeated/0` |
 | `check-by-later-exchange` | over 300 | `CutRules.AStallHiddenByASlowExchangeCostsTheCut` |
 | `coarsen-only-open-cycle` | over 300 | `ChainModel.EveryFinishedCycleIsExactlyTheImageAtItsEnd` |
@@ -89,11 +98,12 @@ of the nodes to remember the decision before any acts on it.
 | `commit-waits-for-both-copies` | over 300 | `Switchover.InterruptedAtEachStepLosesNothing` |
 | `commits-never-go-back` | over 300 | `Disks.OlderCutsUnderHigherNumbersAreNeverCommitted` |
 | `compare-histories` | over 300 | `Disks.ASourceThatReusesShippedPositionsIsFoundOutByTheStandby` |
+| `compare-no-older-than-the-base` | over 300 | `ResumeTest.AComparisonStartsAgainIfAPowerCutLeftTheVolumesOlderThanItsBase` |
 | `comparison-needs-its-base` | over 300 | `Disk.AComparisonIsNotReusedOnceARestartHasRaisedTheBase` |
 | `copy-around-new-writes` | over 300 | `Copier.SendsEveryByteAndUndoesNoWrite` |
 | `cuts-only-rise` | over 300 | `CutRules.AGateDropsACutNumberedBelowWhatTheTargetKnows` |
-| `drill-at-one-cut` | over 300 | none |
-| `drop-half-a-batch` | over 300 | none |
+| `drill-at-one-cut` | over 300 | `Drill.AgreesOnACutAgainIfAShardMovedOnBeforeItsOrderCame` |
+| `drop-half-a-batch` | over 300 | `InboxTest.HalfABatchIsNoPartOfTheNextCut` |
 | `early-reply-spoils` | over 300 | `Barriers.ANodeThatGivesUpCostsTheCut` |
 | `fence-durably` | over 300 | `Fence.HoldsAfterAPowerCutWithNobodyLeftToAsk` |
 | `fence-the-lost-disk` | over 300 | `Lossy.TheLostDiskCannotComeBackOnceAPartnerMayHaveGoneBack` |
@@ -110,48 +120,54 @@ of the nodes to remember the decision before any acts on it.
 | `merge-keeps-progress` | over 300 | `ChainTest.ShippingDoesNotStartAgainAfterAMerge` |
 | `mirror-before-showing` | over 300 | `MirrorFaults.TheGroupRecoversWhenTheMachinesReturn` |
 | `mirror-from-the-target` | 283 | `MirrorRule.KeepsThePromises/AnswersAloneThenMirrors` |
+| `never-overtake-newer-content` | over 300 | `ResumeTest.ACopyThatIsFurtherInACycleDoesNotHideItsPartnersNewerContent` |
 | `never-part-a-database` | over 300 | `Seeds/Detach.TheOthersGoOnAndAPromotionWithholdsWholeDatabases/0` |
-| `no-cut-under-newer-content` | over 300 | none |
-| `no-cycle-in-fuzzy-range` | 110 | none |
+| `no-cut-under-newer-content` | over 300 | `FeedTest.NamesNoCutOlderThanWhatAPartnerHasGivenTheCopy` |
+| `no-cycle-in-fuzzy-range` | over 300 | `FeedTest.ClosesNoCycleAmongTheRecordsThatARestartReplays` |
+| `no-records-under-a-cycle` | over 300 | `ResumeTest.ARestartedSourceFinishesACycleBeforeItShipsRecords` |
 | `no-tail-is-lost` | over 300 | `MirrorRule.KeepsThePromises/TheOnlyFullTailIsLost` |
+| `note-again-when-idle` | 297 | `LostEtcd.AnIdleShardNotesItsPositionAgain` |
+| `note-the-end` | over 300 | `OldSourceDisk.AShardThatStopsLeavesItsLastPositionInEtcd` |
 | `number-above-seen` | 135 | `Cuts.RaisedNumbersAreHonoured` |
 | `number-complete-cuts` | over 300 | `CutRules.NumbersCountCompleteCutsSoShardsThinAlike` |
 | `old-disk-does-not-serve` | 18 | `Takeover.ADiskLostWhileAloneHoldsTheCommittedCut` |
 | `one-claimant` | over 300 | `Cuts.AShardWithTwoClaimantsStopsCuts` |
-| `one-line-of-batches` | over 300 | none |
+| `one-line-of-batches` | over 300 | `ResumeTest.ACopyWithAHigherCountFromAnotherChannelIsNotTakenToBeAhead` |
 | `one-owner-for-each-shard` | 2 | `Seeds/Detach.NeedsConsentAndAShardThatIsAway/0` |
 | `promote-only-with-every-shard` | 15 | `Promotion.IsRefusedWhileAShardHasNoCopy` |
 | `promote-the-newest-complete-cut` | over 300 | `Promotion.WithoutEtcdKeepsACommitThatNoNodeHadStored` |
+| `promotions-share-a-node` | over 300 | `Decision.WithoutEtcdDoesNotRestOnTheNodeThatMissedThePromotion` |
 | `raise-the-floor` | 6 | `Shipping.AStalledShardDoesNotWedgeTheOthersBehindFullJournals` |
 | `random-term` | over 300 | `CutRules.ARestartedLeaderStartsAnotherTerm` |
 | `record-incarnation` | over 300 | `Model.StoreKeepsItsPromisesThroughRandomFaults` |
-| `resend-what-the-target-lost` | 8 | none |
+| `repeat-an-accepted-promotion` | over 300 | `Etcd/RunAgain.OnTheOtherOfTwoNodesDoesNotDecideTwice/1` |
+| `resend-a-cycle-under-older-records` | over 300 | `ResumeTest.ACycleIsSentAgainOnceAStandInHasPutOlderRecordsOverIt` |
+| `resend-what-the-target-lost` | 3 | `ResumeTest.ACycleIsSentAgainOnceAStandInHasPutOlderRecordsOverIt` |
 | `restore-whole-databases` | over 300 | `Lossy.ALogDoesNotGoBackWithoutItsData` |
 | `roll-back-at-rest` | over 300 | `Seeded/WindowSeeds.APromotionInThePastOutlastsCrashes/0` |
 | `same-seal-around-the-cut` | over 300 | `MirrorRule.KeepsThePromises/UnsealsUnheard` |
 | `save-fenced-tails` | over 300 | `MirrorRule.KeepsThePromises/ItsNeighboursRestart` |
 | `save-for-views` | 2 | `Drill.RunsOnSecondCopiesWhileANodeIsDown` |
+| `save-the-notes` | over 300 | `LostEtcd.AfterAPowerCutTheSitesOwnNotesTellCurrentDisksFromOld` |
 | `save-until-delivered` | 20 | `ChainModel.EveryFinishedCycleIsExactlyTheImageAtItsEnd` |
 | `serve-only-the-promoted-cut` | over 300 | `Promotion.AnOldDiskAtThePromotedSiteNeverServes` |
+| `silence-is-no-evidence` | over 300 | `LostEtcd.AnOldOrEmptyDiskWaitsForTheStandbyAndIsRefused` |
 | `size-belongs-to-the-cut` | over 300 | `Seeds/Reload.ACutFromBeforeAGrowthHasTheOldSize/0` |
-| `store-commit-before-apply` | over 300 | none |
+| `store-commit-before-apply` | over 300 | `InboxTest.TheVolumesStayAtTheCutThatARestartWouldClaim` |
 | `switchover-drains` | 109 | `Switchover.InterruptedAtEachStepLosesNothing` |
 | `sync-extents-before-checkpoint` | over 300 | `ChainModel.EveryFinishedCycleIsExactlyTheImageAtItsEnd` |
 | `sync-history-before-applying` | 77 | `Window.TheDeposedSiteRejoinsAPastAndEachSiteStartsANewHistory` |
 | `take-the-highest-record` | 2 | `Rejoin.TakesBackWhatWasShippedButNeverCommitted` |
+| `tell-other-nodes` | over 300 | `OldSourceDisk.AnotherNodeKnowsOfAWriteThatEtcdAndTheStandbyMissed` |
 | `unmark-a-broken-history` | over 300 | `Recorder.LetsTheApplierGoOnOnlyOnceAHistoryWithAGapIsVoid` |
 | `unseal-before-answering` | over 300 | `MirrorRule.KeepsThePromises/FindsItsSeal` |
 | `verify-at-one-cut` | 104 | `Seeded/VerifySeeds.RaisesNoFalseAlarmInABacklog/0` |
 | `void-when-etcd-goes-back` | over 300 | `MirrorRule.KeepsThePromises/EtcdGoesBack` |
-| `withdraw-undecided-cuts` | over 300 | none |
+| `wait-for-a-lost-tail` | over 300 | `WrongDisk.DoesNotCondemnAShardWhoseTailIsOnTheRightOne` |
+| `withdraw-undecided-cuts` | over 300 | `FeedTest.DoesNotWaitAtAnUndecidedCutThatTheApplierHasPassed` |
 | `withhold-stale-volumes` | over 300 | `Seeds/Detach.TheOthersGoOnAndAPromotionWithholdsWholeDatabases/0` |
+| `wrong-disk-keeps-no-tails` | over 300 | `WrongDisk.IsGivenNoTailThatItsOwnDiskWouldThenLack` |
 
-The two columns come from separate runs, a few commits apart. Nothing notices 6 of the 64
-rules, so the script still fails. Each needs a scenario, or an argument that another rule covers it:
-
-- `drill-at-one-cut`
-- `drop-half-a-batch`
-- `no-cut-under-newer-content`
-- `one-line-of-batches`
-- `store-commit-before-apply`
-- `withdraw-undecided-cuts`
+The rows come from several runs, on different commits. The random runs seldom notice a rule within
+300 seeds, so the named tests carry the weight. `withdraw-undecided-cuts` guards only progress:
+without it the sender waits at a cut that the applier has passed.
