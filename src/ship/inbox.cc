@@ -118,10 +118,10 @@ void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
 void Inbox::on_record(const wire::SiteRecord& record) {
   // Looked up first: a cut that an earlier record voided must never become the image.
   const auto held = find(record.committed());
-  const bool is_new_commit = record.committed().number() > known_.record.committed().number();
+  const Cut before = wire::cut_of(known_.record.committed());
   if (!wire::raise(known_.record, record)) return;
   if (held) known_.image = held;
-  if (is_new_commit) doubt_cuts_of_other_terms();
+  if (wire::cut_of(known_.record.committed()) != before) doubt_cuts_of_other_terms();
   store_soon();
   events_.on_cuts();
   events_.on_change();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/rules.h"
 #include "wire/pack.h"
 
 namespace tidemark::wire {
@@ -15,9 +16,15 @@ auto stage(const SiteRecord& record) {
 }
 
 // A cut and its members go together. Two leaders may give one version to different members.
+// A site that lost etcd and every disk numbers cuts afresh, so an old disk may know another cut by
+// the same number. Either may win, but all must pick the same.
 std::strong_ordering compare_commits(const SiteRecord& a, const SiteRecord& b) {
-  const auto order = std::pair(a.committed().number(), a.members().version()) <=>
-                     std::pair(b.committed().number(), b.members().version());
+  auto rank = [](const SiteRecord& record) {
+    const CutName& cut = record.committed();
+    const std::uint64_t term = rule_holds("one-cut-for-each-number") ? cut.term() : 0;
+    return std::tuple(cut.number(), term, record.members().version());
+  };
+  const auto order = rank(a) <=> rank(b);
   if (std::is_neq(order)) return order;
   const auto& ours = a.members().shards();
   const auto& theirs = b.members().shards();

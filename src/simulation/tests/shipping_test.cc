@@ -153,6 +153,29 @@ TEST(Shipping, ANodeMayReturnWhileItsStandInShipsRecordsOverHalfACycle) {
   EXPECT_OK(cluster.catch_up());
 }
 
+// A standby that lost its etcd and every disk, while the source restarted, numbers its cuts afresh.
+TEST(Shipping, CommitsGoOnWhenAnOldDiskKnowsAnotherCutByTheCommittedNumber) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Cluster cluster(seed, Shape{.east_nodes = 1, .shards = 2, .target_copies = 1});
+    ASSERT_OK(cluster.start(kLight));
+    ASSERT_OK(cluster.catch_up());
+    cluster.machine("east-0").kill();
+    cluster.run_for(1s);
+    const std::uint64_t number = cluster.oracle().committed_cut();
+    const auto old = cluster.machine("west-1").disk().snapshot();
+    for (const auto& node : cluster.config().nodes_of("west")) cluster.hosts().wipe(node);
+    cluster.world().etcd("west").wipe();
+    cluster.hosts().start_the_dead();
+    ASSERT_OK(
+        cluster.await("low numbers", [&] { return cluster.oracle().committed_cut() < number; }));
+    ASSERT_OK(
+        cluster.await("that number", [&] { return cluster.oracle().committed_cut() == number; }));
+    cluster.hosts().restore("west-1", old);
+    cluster.hosts().start("west-1");
+    ASSERT_OK(cluster.catch_up()) << "seed " << seed;
+  }
+}
+
 class Backlog : public testing::Test {
  protected:
   static constexpr std::uint64_t kVolumeBytes = 8 * kMiB;
