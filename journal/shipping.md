@@ -63,6 +63,12 @@ list of copies that are in step.
 The last five are pinned in `src/ship/tests/resume_test.cc`, where each scenario gives a wrong cut
 without its rule.
 
+A standby that loses its etcd and every disk while the source restarts numbers its cuts afresh. In
+seed 220323 an old disk then returned with another cut under the committed number, and commits stopped
+for good. Its scenario also showed a mixed image called promotable. The term now breaks the tie. Seed
+246794 is open: a watcher that saw the old numbers says "copying" until the new ones pass them. A source
+that never reuses a number would cure both.
+
 ## One test for going on
 
 The plan had grown seven comparisons, each added after a wrong image. All ask one thing: does this

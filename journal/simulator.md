@@ -100,10 +100,12 @@ of the nodes to remember the decision before any acts on it.
 | `compare-histories` | over 300 | `Disks.ASourceThatReusesShippedPositionsIsFoundOutByTheStandby` |
 | `compare-no-older-than-the-base` | over 300 | `ResumeTest.AComparisonStartsAgainIfAPowerCutLeftTheVolumesOlderThanItsBase` |
 | `comparison-needs-its-base` | over 300 | `Disk.AComparisonIsNotReusedOnceARestartHasRaisedTheBase` |
+| `copy-after-comparing` | over 300 | `ChangedVolumes.OneThatNeverCameReachesTheSecondCopyAfterAComparison` |
 | `copy-around-new-writes` | over 300 | `Copier.SendsEveryByteAndUndoesNoWrite` |
 | `cuts-only-rise` | over 300 | `CutRules.AGateDropsACutNumberedBelowWhatTheTargetKnows` |
 | `drill-at-one-cut` | over 300 | `Drill.AgreesOnACutAgainIfAShardMovedOnBeforeItsOrderCame` |
 | `drop-half-a-batch` | over 300 | `InboxTest.HalfABatchIsNoPartOfTheNextCut` |
+| `each-rejoin-is-new` | 217 | `Changes.AnOlderCopyOfARejoiningDiskIsComparedAfresh` |
 | `early-reply-spoils` | over 300 | `Barriers.ANodeThatGivesUpCostsTheCut` |
 | `fence-durably` | over 300 | `Fence.HoldsAfterAPowerCutWithNobodyLeftToAsk` |
 | `fence-the-lost-disk` | over 300 | `Lossy.TheLostDiskCannotComeBackOnceAPartnerMayHaveGoneBack` |
@@ -132,6 +134,7 @@ of the nodes to remember the decision before any acts on it.
 | `number-complete-cuts` | over 300 | `CutRules.NumbersCountCompleteCutsSoShardsThinAlike` |
 | `old-disk-does-not-serve` | 18 | `Takeover.ADiskLostWhileAloneHoldsTheCommittedCut` |
 | `one-claimant` | over 300 | `Cuts.AShardWithTwoClaimantsStopsCuts` |
+| `one-cut-for-each-number` | over 300 | `Shipping.CommitsGoOnWhenAnOldDiskKnowsAnotherCutByTheCommittedNumber` |
 | `one-line-of-batches` | over 300 | `ResumeTest.ACopyWithAHigherCountFromAnotherChannelIsNotTakenToBeAhead` |
 | `one-owner-for-each-shard` | 2 | `Seeds/Detach.NeedsConsentAndAShardThatIsAway/0` |
 | `promote-only-with-every-shard` | 15 | `Promotion.IsRefusedWhileAShardHasNoCopy` |
