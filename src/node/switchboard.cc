@@ -49,7 +49,14 @@ class Switchboard::Line : public nbd::Export, public std::enable_shared_from_thi
   const std::string& name() const { return name_; }
   bool is_quiet() const { return unanswered_ == 0; }
   bool is_waiting() const { return !inner_ && !failure_; }
-  void hold() { inner_.reset(); }
+  // An export that has ended, as by a restore of its volume, must not come back with the reload.
+  void hold() {
+    const auto held = std::exchange(inner_, nullptr);
+    if (!held || !rule_holds("an-ended-export-stays-ended")) return;
+    held->read(0, 0, counted<Bytes>([this](const Result<Bytes>& probed) {
+                 if (!probed) cut_off(probed.error());
+               }));
+  }
   const Queue& queue() const { return *queue_; }
   void cut_off(const Error& reason) {
     inner_.reset();

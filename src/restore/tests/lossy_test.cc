@@ -116,6 +116,23 @@ TEST_F(Lossy, APartnersOldClientsAreCutOff) {
   EXPECT_THAT(written.error().message, HasSubstr("restore"));
 }
 
+// an-ended-export-stays-ended
+TEST_F(Lossy, AReloadDoesNotGiveAPartnersOldClientsTheirVolumeBack) {
+  lose();
+  const auto stale = rig.hosts().host("east-2")->open("s2.data").value();
+  expect_a_restore_to_the_cut();
+  config::Config file = rig.cluster().config();
+  file.cut_period *= 2;
+  rig.cluster().edit(std::move(file));
+  rig.hosts().host("east-2")->reload();
+  rig.run_for(2s);
+  std::optional<Status> written;
+  stale->write(0, "a page from before", true,
+               [&](Status outcome) { written = std::move(outcome); });
+  ASSERT_OK(rig.await("an answer", [&] { return written.has_value(); }));
+  EXPECT_FALSE(*written);
+}
+
 TEST_F(Lossy, IsRefusedWhileAPartnerIsDown) {
   lose();
   rig.cluster().machine("east-2").kill();
