@@ -33,12 +33,19 @@ const wire::CutName* newest_common_cut(const Offers& offers, std::uint64_t lowes
 // Null while it is better to wait.
 const wire::CutName* cut_with_newcomers(const wire::CutName& newest, Offers offers,
                                         const Offers& others, std::uint64_t lowest) {
+  // Offers list only the oldest cuts and stand still during a wait, so they cannot end one.
+  std::uint64_t received = UINT64_MAX;
+  for (const auto& [shard, offer] : offers) received = std::min(received, offer->last_cut());
+  bool is_worth_waiting = true;
   for (const auto& [shard, offer] : others) {
     const bool is_close = offer->last_cut() > 0 && offer->next_cut() <= newest.number() &&
                           newest.number() <= offer->last_cut() + kJoinPatienceCuts;
-    if (is_close) offers[shard] = offer;
+    if (!is_close) continue;
+    offers[shard] = offer;
+    is_worth_waiting &= received <= offer->next_cut() + kJoinPatienceCuts;
   }
-  return newest_common_cut(offers, lowest);
+  const wire::CutName* common = newest_common_cut(offers, lowest);
+  return common != nullptr || is_worth_waiting ? common : &newest;
 }
 
 }  // namespace

@@ -58,6 +58,13 @@ TEST_F(Joining, AShardThatIsCloseIsWaitedForBriefly) {
   EXPECT_FALSE(wire::is_member(record, "new"));
 }
 
+TEST_F(Joining, AShardThatOffersOnlyCutsThatNoMemberHasIsNotWaitedFor) {
+  offer("new", 101, 164, 2);
+  offer("old", 180, 243);
+  for (auto& [shard, made] : offers) made.set_last_cut(500);  // An offer lists only the oldest.
+  EXPECT_EQ(commit(), 243);
+}
+
 TEST_F(Joining, AShardThatIsAheadVoidsNoCut) {
   offer("old", 101, 100);
   offer("new", 500, 501);
