@@ -27,7 +27,7 @@ allow only one at a time.
 ## What it found
 
 The first 600 seeds gave 65 failures, about half of them mistakes in the new checks. Each fault below
-has a scenario in `Changes.*` or `ChangedVolumes.*` that failed without its fix.
+has a named scenario that failed without its fix.
 
 | Fault | Fix |
 |---|---|
@@ -42,6 +42,8 @@ has a scenario in `Changes.*` or `ChangedVolumes.*` that failed without its fix.
 | The source called a new volume protected once it was in the journal. | It waits for the commit. |
 | Two detaches at once left no member. That site was promotable, and nothing could join it. | Neither is so now. |
 | With the standby away, a reload held clients for the 3 s that a clean stop drains. | After 250 ms the node is replaced as if killed. |
+| A returning shard whose 64 offered cuts shared none with the members' held back every commit for good. | The wait ends by what the members have received. |
+| A reload reopened a connection that a restore had cut off. This was found by reading, after a seed showed the same for a failed sync. | Each export is probed as it is held. |
 | Waiting requests were resumed volume by volume. | One queue for each shard. |
 | A removal waited for a commit that a standby on the new file would never make. | It goes on. |
 | A home node on the new file refused the copy that was moving away, and the reload then refused to move that. | The source reloads first, and feeds the home. (Letting any node of the site feed a copy was tried first, and broke a promise of the certificates.) |
@@ -51,6 +53,19 @@ has a scenario in `Changes.*` or `ChangedVolumes.*` that failed without its fix.
 Wrong guesses: three scenarios passed at first without their fix. The second copy's took four tries,
 as the fault needs the first copy's records to have left the journal, and the second copy to have the
 list of volumes already.
+
+## Whether the checks can fail
+
+With one rule removed, the first seed of 1 to 700 that noticed:
+
+| Rule | Seed |
+|---|---|
+| `join-with-a-held-cut` | 14 |
+| `withhold-stale-volumes` | 23 |
+| `restore-whole-databases` | 98 |
+| `never-part-a-database` | 182 |
+| `size-belongs-to-the-cut` | 231 |
+| `copy-around-new-writes`, `fence-the-lost-disk` | None before 656, which failed for another reason. Named tests cover them. |
 
 ## Left open
 

@@ -60,8 +60,8 @@ void Oracle::check_beginning(EpochLog& log, const Part& part, Fingerprint conten
   EpochLog& parent = epochs_.at(log.epoch.number() - 1);
   if (is_unknown(parent, part.name)) return;
   // A volume that is newer than the cut is added again, with whatever its file holds.
-  if (hosts_.was_added(part) && parent.parts.contains(part.name) &&
-      parent.parts.at(part.name).history.windows_of(content).empty()) {
+  if (hosts_.was_added(part) && (!parent.parts.contains(part.name) ||
+                                 parent.parts.at(part.name).history.windows_of(content).empty())) {
     content = kAbsent;
   }
   // A promotion may take a complete cut that etcd never committed.
