@@ -81,7 +81,9 @@ struct Selection {
 Selection select_volumes(Session& session, const VerifyOptions& options) {
   std::set<std::string> unprotected;
   for (const auto& [site, settings] : session.config().sites) {
-    const admin::Coverage coverage = session.look_at(site).coverage;
+    const admin::SiteStatus status = session.look_at(site);
+    if (status.role != wire::Role::kTarget) continue;  // The source hears of a commit later.
+    const admin::Coverage& coverage = status.coverage;
     unprotected.insert(coverage.unprotected_volumes.begin(), coverage.unprotected_volumes.end());
     unprotected.insert(coverage.pending_volumes.begin(), coverage.pending_volumes.end());
   }
