@@ -216,10 +216,17 @@ void Keeper::roll_back(const wire::CutName& cut, Callback<Status> done) {
   auto restore = [this, done = std::move(done)](Result<LayerFiles> layers) mutable {
     if (!layers) return done(std::unexpected(layers.error()));
     auto outcome = std::make_shared<Status>();
+    std::set<VolumeId> present;
+    for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
+      present.insert(volume_id(volume.name));
+    }
     store_.run_at(
         store_.head(),
-        [outcome, &disk = env_.disk, layers = std::move(*layers)](store::Image& image) {
-          auto mend = [&](const Extent& extent, ByteView data) { return image.mend(extent, data); };
+        [outcome, present, &disk = env_.disk, layers = std::move(*layers)](store::Image& image) {
+          auto mend = [&](const Extent& extent, ByteView data) {
+            // The history still has the volumes that a reload has removed since.
+            return present.contains(extent.volume) ? image.mend(extent, data) : Status{};
+          };
           *outcome = replay_backwards(disk, layers, mend);
           if (*outcome) *outcome = image.sync();
         },

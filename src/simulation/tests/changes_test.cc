@@ -3,6 +3,7 @@
 #include "admin/reload.h"
 #include "history/protocol.h"
 #include "history/site_drill.h"
+#include "simulation/commands.h"
 #include "simulation/tests/scenario.h"
 #include "wire/members.h"
 
@@ -165,6 +166,32 @@ TEST(Changes, AVolumeThatADetachedShardsImageLacksIsWithheldWhenItIsAddedAgain) 
   cluster.run_for(2s);
   EXPECT_OK(cluster.hosts().node("west-0")->open("new@stale"));
   EXPECT_OK(cluster.oracle().verdict());
+}
+
+TEST(Changes, APromotionGoesBackPastTheRemovalOfAVolume) {
+  const config::Config without =
+      config_of({.east_nodes = 1, .west_nodes = 1, .shards = 1, .history_window = 30s});
+  config::Config with = without;
+  add_volume(with);
+  Cluster cluster(1, with);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  const Nanos before = cluster.console("west").env().clock.wall();
+  cluster.traffic().client("east", "new").write({0, 0, 512}, true);
+  cluster.traffic().client("east", "new").stay_away();
+  cluster.run_for(2s);
+  cluster.edit(without);
+  ASSERT_OK(reload(cluster));
+  cluster.oracle().expect_handover(true);
+  Chores chores(cluster);
+  chores.calm_down();
+  Status outcome = fail("it has not ended");
+  chores.begin([&](Chore& chore) {
+    outcome = promote_at(chore, cluster.console("west"), cluster.config(), before);
+  });
+  ASSERT_OK(cluster.await("the promotion", [&] { return chores.check_all_done().has_value(); }));
+  ASSERT_OK(outcome);
+  EXPECT_OK(cluster.read_back("west"));
 }
 
 // each-rejoin-is-new
