@@ -94,6 +94,20 @@ Status Promotion::check(const SiteStatus& status) const {
   return {};
 }
 
+// A copy that was away or behind when the point was reserved may be the one that is to serve.
+Status Promotion::check_histories(const SiteStatus& status, const Answers& answers) const {
+  if (options_.back_to.number() == 0 || !rule_holds("promote-only-pledged-copies")) return {};
+  for (const auto& [shard, node] : status.node_of_shard) {
+    for (const proto::ShardStatus& copy : answers.nodes.at(node).shards()) {
+      if (copy.name() != shard || copy.pledged_cut() == options_.back_to.number()) continue;
+      return fail(
+          "nothing was changed: {} on {} has not kept its history for cut {}: run this again",
+          shard, node, options_.back_to.number());
+    }
+  }
+  return {};
+}
+
 // The committed cut must stand still while the copies that hold it are chosen as owners.
 void Promotion::freeze() {
   proto::Request order;
@@ -119,6 +133,9 @@ void Promotion::choose() {
     if (!wire::same(answers.highest, known)) return freeze();
     if (const Status possible = check(status); !possible) {
       return finish(std::unexpected(possible.error()));
+    }
+    if (const Status kept = check_histories(status, answers); !kept) {
+      return finish(std::unexpected(kept.error()));
     }
     // The time orders runs that share no node, which only --without-node allows.
     ballot_ = std::max<std::uint64_t>(ballot_ + 1, std::max(env_.clock.wall(), 0ns) / 1us);

@@ -40,6 +40,7 @@ class Promotion {
   void give_up_on_etcd(const Error& error);
   void inspect();
   Status check(const SiteStatus& status) const;
+  Status check_histories(const SiteStatus& status, const Answers& answers) const;
   void freeze();
   void choose();
   void propose(const wire::Epoch& fresh);

@@ -86,7 +86,7 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
 
 }  // namespace
 
-Result<wire::CutName> reserve_point(Session& session, const std::string& at) {
+Result<wire::CutName> reserve_point(Session& session, const std::string& at, bool is_pledge) {
   const auto moment = history::parse_moment(at, session.env().clock.wall());
   TRY(moment);
   admin::Survey survey = session.survey();
@@ -103,7 +103,7 @@ Result<wire::CutName> reserve_point(Session& session, const std::string& at) {
   fmt::print(stderr, "Checking the history back to {}...\n", history::format_moment(*moment));
   SiteDrill drill(session.env(), session.config(), session.site());
   const auto point = session.await<Result<history::proto::Point>>(
-      [&](auto done) { drill.reserve(*moment, done); });
+      [&](auto done) { drill.reserve(*moment, is_pledge, done); });
   TRY(point);
   fmt::print(
       "Site {} goes back to {}.\nPromoting it there discards its history, and every write since: "

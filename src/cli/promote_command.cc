@@ -45,7 +45,8 @@ Status promote(const Target& target, const PromoteOptions& options) {
       return fail("site {} has no node \"{}\"", target.site, node);
     }
   }
-  const auto back_to = options.at ? reserve_point(session, *options.at) : wire::CutName{};
+  const auto back_to =
+      options.at ? reserve_point(session, *options.at, options.yes) : wire::CutName{};
   TRY(back_to);
   auto confirm = [&](const admin::SiteStatus& status) {
     if (!options.at) say_what_is_lost(status);

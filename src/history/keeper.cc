@@ -50,6 +50,7 @@ Status Keeper::follow(const ship::Inbox& inbox) {
   const std::uint64_t epoch = record.epoch().number() - (is_being_promoted ? 1 : 0);
   if (!window_ || window_->epoch() != epoch) {
     window_.reset();
+    pledged_cut_ = 0;
     auto window =
         Window::open(env_, store_, *cleaner_, config_.history, folder_ + "/history", epoch);
     TRY(window);
@@ -196,7 +197,7 @@ void Keeper::yield_to_replication() {
   const std::uint64_t free = env_.disk.free_bytes(folder_).value_or(0);
   if (store_.space_wanted() != 0 || free < kJournalsKeptFree * capacity) {
     const std::string reason = "the disk is nearly full, and replication comes first";
-    if (!end_views({reason, ENOSPC}) && has_history) window_->drop_oldest(reason);
+    if (!end_views({reason, ENOSPC}) && has_history) window_->give_up_oldest(reason);
     return;
   }
   // A source may apply whatever is durable; a target, what is committed.
@@ -207,7 +208,11 @@ void Keeper::yield_to_replication() {
   if (checks_behind_ < kMaxChecksBehind) return;
   checks_behind_ = 0;
   const std::string reason = "the disk is too slow for it, and replication comes first";
-  if (!end_views({reason, EIO}) && has_history) window_->drop_all(reason);
+  if (!end_views({reason, EIO}) && has_history) window_->give_up_all(reason);
+}
+
+std::uint64_t Keeper::pledged_cut() const {
+  return window_ && window_->is_pledged_for(kReserveTime / 2) ? pledged_cut_ : 0;
 }
 
 void Keeper::roll_back(const wire::CutName& cut, Callback<Status> done) {

@@ -1,7 +1,8 @@
 // One copy of a shard's views, drill and history, in either role, and the service that orders them.
 //
 // None of them may cost replication anything that it needs: when the disk is short or the applier
-// cannot keep up, views end first and then the history. Loop thread only.
+// cannot keep up, views end first and then the history, unless a promotion has been pledged that.
+// Loop thread only.
 #pragma once
 
 #include <map>
@@ -27,6 +28,9 @@ class Keeper {
   void on_stored(const ship::Commitment& stored, Callback<> apply);
   // A drill's export. Code ENOENT if there is none of that name.
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name);
+
+  // The point that its history was checked back to, and is kept for. Zero if there is none.
+  std::uint64_t pledged_cut() const;
 
   // --- In a promotion, once the journal ends at the apply limit. Returns the volumes to `cut`,
   // durably, or calls back at once if that is no cut. May be repeated after a crash.
@@ -59,7 +63,8 @@ class Keeper {
   Status pin(wire::CallerId id, const proto::Pin& pin);
   Status pin_applied(wire::CallerId id);
   Status pin_past(wire::CallerId id, const wire::CutName& cut);
-  void reserve(wire::CallerId id, const wire::CutName& cut);
+  void reserve(const wire::CutName& cut, Callback<Status> done);
+  void pledge(const wire::CutName& cut, Callback<Status> done);
   void offer(const proto::Point& point, Lsn lsn);
   Result<std::shared_ptr<Snapshot>> take_snapshot(const proto::Point& point, Lsn lsn);
   proto::Point point_of(const ship::proto::HeldCut& held) const;
@@ -79,6 +84,7 @@ class Keeper {
   std::optional<ship::proto::HeldCut> image_;  // The cut at the apply limit.
   wire::CutName newest_complete_;
   std::unique_ptr<Window> window_;
+  std::uint64_t pledged_cut_ = 0;
   std::shared_ptr<Drill> drill_;
   std::string drill_ended_because_;
   std::map<wire::CallerId, Caller> callers_;

@@ -8,11 +8,6 @@
 #include "wire/record.h"
 
 namespace tidemark::history {
-namespace {
-
-constexpr Nanos kReserveTime = 10min;
-
-}  // namespace
 
 void Keeper::on_request(wire::CallerId id, const proto::Request& request, Bytes body) {
   Caller& caller = callers_[id];
@@ -54,7 +49,8 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
   } else if (request.has_hold()) {
     hold();
   } else if (request.has_reserve()) {
-    reserve(id, request.reserve());
+    auto done = [this, id](const Status& kept) { reply(id, kept); };
+    request.is_pledge() ? pledge(request.reserve(), done) : reserve(request.reserve(), done);
     return {};
   } else {
     return use_view(id, request, std::move(body));
@@ -166,21 +162,37 @@ Status Keeper::pin_past(wire::CallerId id, const wire::CutName& cut) {
   return {};
 }
 
-void Keeper::reserve(wire::CallerId id, const wire::CutName& cut) {
+void Keeper::reserve(const wire::CutName& cut, Callback<Status> done) {
   window_->reserve(kReserveTime);
-  auto on_checked = [this, id](const Status& sound) {
+  auto on_checked = [this, done = std::move(done)](const Status& sound) mutable {
     window_->reserve(kReserveTime);
-    reply(id, sound);
+    done(sound);
   };
-  auto on_found = [this, on_checked](Result<LayerFiles> layers) {
+  auto on_found = [this, on_checked = std::move(on_checked)](Result<LayerFiles> layers) mutable {
     cleaner_->compute(
         [&disk = env_.disk, layers]() -> Status {
           TRY(layers);
           return replay_backwards(disk, *layers, [](const Extent&, ByteView) { return Status{}; });
         },
-        role_.guard(on_checked));
+        role_.guard(std::move(on_checked)));
   };
-  window_->find(cut, Lsn{}, role_.guard(on_found));
+  window_->find(cut, Lsn{}, role_.guard(std::move(on_found)));
+}
+
+// The check may take long, so the pledge comes after it, and then the point is looked up again.
+void Keeper::pledge(const wire::CutName& cut, Callback<Status> done) {
+  auto on_found = [this, cut, done = std::move(done)](const Result<LayerFiles>& layers) mutable {
+    if (!layers) return done(std::unexpected(layers.error()));
+    pledged_cut_ = cut.number();
+    done({});
+  };
+  auto on_pledged = [this, cut, on_found = std::move(on_found)](const Status& stored) mutable {
+    if (!stored) return on_found(std::unexpected(stored.error()));
+    window_->find(cut, Lsn{}, role_.guard(std::move(on_found)));
+  };
+  reserve(cut, [this, on_pledged = std::move(on_pledged)](const Status& sound) mutable {
+    sound ? window_->pledge(kReserveTime, role_.guard(std::move(on_pledged))) : on_pledged(sound);
+  });
 }
 
 void Keeper::reply(wire::CallerId id, const Status& outcome) {

@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 
+#include "base/rules.h"
 #include "history/protocol.h"
 #include "wire/record.h"
 
@@ -80,7 +81,9 @@ Result<Layer> Layer::open(env::Disk& disk, const std::string& path) {
   TRY(wire::check_format(path, layer.header_.format(), kVersion));
   for (const std::uint64_t slot : {0U, 1U}) {
     proto::LayerSeal seal;
-    if (read_frame(*layer.file_, slot_at(slot), seal) && order_of(seal) > order_of(layer.seal_)) {
+    const auto read = read_frame(*layer.file_, slot_at(slot), seal);
+    if (is_disk_error(read)) TRY(read);
+    if (read && order_of(seal) > order_of(layer.seal_)) {
       layer.seal_ = seal;
       layer.free_slot_ = 1 - slot;
     }
@@ -95,7 +98,10 @@ Result<Layer> Layer::open(env::Disk& disk, const std::string& path) {
 }
 
 Status Layer::recover_tail() {
-  while (read_entry(written_, [](const Extent&, ByteView) { return Status{}; })) {
+  while (true) {
+    const Status whole = read_entry(written_, [](const Extent&, ByteView) { return Status{}; });
+    if (is_disk_error(whole) && rule_holds("a-failed-read-is-no-tear")) return whole;
+    if (!whole) break;
     const auto entry = entry_at(written_);
     TRY(entry);
     written_ = entry->end;
@@ -140,6 +146,14 @@ Status Layer::seal(Lsn covered) {
   TRY(write_seal());
   TRY(file_->sync());
   free_slot_ = 1 - free_slot_;
+  return write_seal();
+}
+
+Status Layer::drop_unsynced() {
+  pending_.Clear();
+  pending_data_.clear();
+  written_ = length();
+  TRY(file_->resize(written_));
   return write_seal();
 }
 

@@ -13,6 +13,12 @@
 
 namespace tidemark::history {
 
+// As opposed to a fault in what the disk returned: it may be gone at the next try.
+template <typename T>
+bool is_disk_error(const Result<T>& result) {
+  return !result && result.error().code != 0;
+}
+
 class Layer {
  public:
   using EntryVisitor = absl::FunctionRef<Status(const std::vector<Patchwork::Part>&)>;
@@ -33,6 +39,7 @@ class Layer {
   Status add(const Extent& extent, ByteView data);  // As a PieceVisitor.
   Status sync();                                    // All that was added is durable.
   Status seal(Lsn covered);                         // The same, and so is the seal.
+  Status drop_unsynced();  // After one of those has failed, it can go on once this succeeds.
 
   // Visits the entries up to `end`, oldest first, and gives where each begins. Reads no content.
   Result<std::vector<std::uint64_t>> list(std::uint64_t end, EntryVisitor visit) const;

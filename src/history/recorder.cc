@@ -58,22 +58,34 @@ Status Recorder::give_up_on_error(const Status& status) {
   return {};
 }
 
+Status Recorder::on_layer(absl::FunctionRef<Status()> write) {
+  if (!layer_) return {};
+  if (!health()) return give_up_on_error(health());
+  Status written = is_torn_ ? layer_->drop_unsynced() : Status{};
+  if (written) written = write();
+  is_torn_ = false;
+  if (written || !is_pledged_) return give_up_on_error(written);
+  saved_ = {};
+  is_torn_ = !layer_->drop_unsynced();
+  return written;
+}
+
 Status Recorder::before_apply(store::Image& image, std::span<const store::Record> records) {
-  return layer_ ? give_up_on_error(save(image, records)) : Status{};
+  return on_layer([&] { return save(image, records); });
 }
 
 Status Recorder::before_checkpoint(Lsn lsn) {
-  if (!layer_) return {};
-  return give_up_on_error(health() ? layer_->seal(lsn) : health());
+  return on_layer([&] { return layer_->seal(lsn); });
 }
 
 Status Recorder::save(store::Image& image, std::span<const store::Record> records) {
-  TRY(health());
   std::uint64_t bytes = layer_->length();
   auto add = [&](const Extent& piece, ByteView data) -> Status {
     TRY(health());
     bytes += data.size();
-    if (bytes > max_layer_bytes_) return fail("one step of it is larger than history.size");
+    if (bytes > max_layer_bytes_ && !is_pledged_) {
+      return fail("one step of it is larger than history.size");
+    }
     return layer_->add(piece, data);
   };
   const backlog::ExtentSet changed = changed_by(records);
@@ -85,7 +97,8 @@ Status Recorder::save(store::Image& image, std::span<const store::Record> record
   return rule_holds("sync-history-before-applying") ? layer_->sync() : Status{};
 }
 
-Result<std::uint64_t> Recorder::begin_layer(proto::LayerHeader header) {
+Result<std::optional<std::uint64_t>> Recorder::begin_layer(proto::LayerHeader header) {
+  if (is_pledged_) return std::nullopt;
   const std::uint64_t previous_bytes = layer_bytes_;
   TRY(give_up_on_error(start_layer(std::move(header))));
   TRY(health());
@@ -99,6 +112,7 @@ Status Recorder::start_layer(proto::LayerHeader header) {
     TRY(disk_.remove(folder_));
     TRY(disk_.make_folders(folder_));
   } else {
+    if (std::exchange(is_torn_, false)) TRY(layer_->drop_unsynced());
     TRY(layer_->seal(Lsn{header.lsn()}));
     header.set_previous_cut(layer_->header().point().cut().number());
   }

@@ -240,12 +240,13 @@ void SiteDrill::stop(bool may_discard, Callback<Status> done) {
   order_where(has_trace, order, kPatience, std::move(done));
 }
 
-void SiteDrill::reserve(Nanos unix_time, Callback<Result<proto::Point>> done) {
-  inspect([this, unix_time, done = std::move(done)](const DrillStatus& status) mutable {
+void SiteDrill::reserve(Nanos unix_time, bool is_pledge, Callback<Result<proto::Point>> done) {
+  inspect([this, unix_time, is_pledge, done = std::move(done)](const DrillStatus& status) mutable {
     const auto point = point_at(status, unix_time);
     if (!point) return done(point);
     proto::Request order;
     *order.mutable_reserve() = point->cut();
+    order.set_is_pledge(is_pledge);
     order_where([](const proto::State& state) { return state.is_in_step(); }, order,
                 kHistoryPatience,
                 [point, done = std::move(done)](const Status& sound) mutable {

@@ -34,7 +34,8 @@ class SiteDrill {
   void stop(bool may_discard, Callback<Status> done);
   // Finds the last point no later than `unix_time`, has its layers checked and keeps them for some
   // minutes, for a promotion. Every copy that is in step must hold it: any may become the owner.
-  void reserve(Nanos unix_time, Callback<Result<proto::Point>> done);
+  // A promotion needs `is_pledge`; see Window::pledge().
+  void reserve(Nanos unix_time, bool is_pledge, Callback<Result<proto::Point>> done);
 
  private:
   const proto::State* state_of(std::size_t line) const;

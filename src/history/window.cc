@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <cerrno>
 #include <ranges>
 
+#include "base/rules.h"
 #include "wire/pack.h"
 
 namespace tidemark::history {
@@ -13,8 +15,7 @@ constexpr std::int64_t kMaxPoints = 500;  // A view of the past keeps a file ope
 constexpr Nanos kLongestCutPeriod = 250ms;
 constexpr std::uint64_t kMaxStride = 32;  // A source that is behind keeps such cuts longest.
 constexpr Nanos kPauseAfterDrop = 10s;
-// A promotion that a restart interrupted still finds its point.
-constexpr Nanos kReserveAfterStart = 60s;
+constexpr const char* kPledgeName = "pledged";
 
 }  // namespace
 
@@ -22,13 +23,22 @@ Result<std::unique_ptr<Window>> Window::open(env::Env env, store::Store& store,
                                              env::Worker& cleaner, const config::History& settings,
                                              std::string folder, std::uint64_t epoch) {
   auto window = std::make_unique<Window>(env, store, cleaner, settings, std::move(folder), epoch);
-  if (!env.disk.list(window->folder_)) return window;
+  const auto names = env.disk.list(window->folder_);
+  if (!names && names.error().code == ENOENT) return window;
+  if (!names || std::ranges::count(*names, kPledgeName) > 0) {
+    window->pledged_until_ = env.clock.steady() + kReserveTime;
+  }
   auto newest = window->load();
   if (newest) {
     window->last_chosen_ = newest->header().point().cut();
     window->record(std::move(*newest));
-    window->reserve(kReserveAfterStart);
     return window;
+  }
+  if (std::exchange(window->pledged_until_, std::nullopt) && is_disk_error(newest)) {
+    return std::unexpected(
+        Error{fmt::format("{}. A promotion may need that history; if none does, remove {}",
+                          newest.error().message, window->folder_),
+              newest.error().code});
   }
   TRY(remove_mark(env.disk, window->folder_));
   window->drop_all(newest.error().message);
@@ -58,6 +68,7 @@ Result<Layer> Window::load() {
   TRY(names);
   if (std::erase(*names, kMarkName) == 0) return fail("it is not whole");
   std::erase(*names, "new");
+  std::erase(*names, kPledgeName);
   if (names->empty()) return fail("it has no files");
   auto newest = Layer::open(env_.disk, folder_ + "/" + names->back());
   TRY(newest);
@@ -73,6 +84,7 @@ Result<Layer> Window::load() {
   std::string wanted = Layer::name_of(header.previous_cut());
   for (const std::string& name : *names | std::views::reverse | std::views::drop(1)) {
     const auto layer = Layer::open(env_.disk, folder_ + "/" + name);
+    if (pledged_until_ && is_disk_error(layer)) TRY(layer);
     if (layer && name == wanted) {
       steps_.push_front({layer->header().point(), layer->length()});
       wanted = Layer::name_of(layer->header().previous_cut());
@@ -87,6 +99,7 @@ void Window::record(std::optional<Layer> newest) {
   // Records before the newest point may be applied again, but their old content is saved.
   const Lsn from = std::max(store_.imaged(), Lsn{newest ? newest->header().lsn() : 0});
   recorder_ = std::make_shared<Recorder>(env_.disk, folder_, settings_.size, std::move(newest));
+  recorder_->set_pledged(pledged_until_.has_value());
   store_.add_observer(recorder_, from);
 }
 
@@ -108,6 +121,7 @@ std::uint64_t Window::bytes() const {
 
 void Window::on_cut(const proto::Point& point, Lsn lsn) {
   if (settings_.window == 0ns || is_dropping_ || env_.clock.steady() < paused_until_) return;
+  if (!end_pledge_if_due()) return;
   const wire::CutName& cut = point.cut();
   const auto cuts = static_cast<std::uint64_t>(settings_.interval / kLongestCutPeriod);
   const std::uint64_t stride = std::clamp<std::uint64_t>(std::bit_floor(cuts), 1, kMaxStride);
@@ -125,7 +139,7 @@ void Window::on_cut(const proto::Point& point, Lsn lsn) {
   header.set_epoch(epoch_);
   header.set_lsn(std::to_underlying(lsn));
   *header.mutable_point() = point;
-  auto closed = std::make_shared<Result<std::uint64_t>>();
+  auto closed = std::make_shared<Result<std::optional<std::uint64_t>>>();
   store_.run_at(
       lsn,
       [closed, header, recorder = recorder_](store::Image&) {
@@ -134,7 +148,8 @@ void Window::on_cut(const proto::Point& point, Lsn lsn) {
       lifetime_.guard([this, closed, point, recorder = std::weak_ptr(recorder_)] {
         if (!recorder_ || recorder.lock() != recorder_) return;
         if (!*closed) return drop_all(closed->error().message);
-        if (!steps_.empty()) steps_.back().bytes = **closed;
+        if (!**closed) return;
+        if (!steps_.empty()) steps_.back().bytes = ***closed;
         steps_.push_back({point});
       }));
 }
@@ -143,10 +158,47 @@ void Window::reserve(Nanos duration) {
   reserved_until_ = std::max(reserved_until_, env_.clock.steady() + duration);
 }
 
+void Window::pledge(Nanos duration, Callback<Status> done) {
+  if (!rule_holds("pledge-the-history")) return done({});
+  if (points().empty()) return done(fail("it keeps no history"));
+  pledged_until_ = env_.clock.steady() + duration;
+  recorder_->set_pledged(true);
+  cleaner_.compute(
+      [&disk = env_.disk, folder = folder_]() -> Status {
+        TRY(disk.open(folder + "/" + kPledgeName, env::OpenMode::kCreate));
+        return disk.sync_folder(folder);
+      },
+      lifetime_.guard(std::move(done)));
+}
+
+bool Window::is_pledged_for(Nanos duration) const {
+  return pledged_until_ > env_.clock.steady() + duration || !rule_holds("pledge-the-history");
+}
+
+bool Window::end_pledge_if_due() {
+  if (!pledged_until_) return true;
+  if (env_.clock.steady() < *pledged_until_) return false;
+  pledged_until_.reset();
+  recorder_->set_pledged(false);
+  // If this fails or is lost, the next start only keeps the history for as long again.
+  cleaner_.run(
+      [&disk = env_.disk, path = folder_ + "/" + kPledgeName] { std::ignore = disk.remove(path); },
+      {});
+  return true;
+}
+
+void Window::give_up_oldest(const std::string& reason) {
+  if (end_pledge_if_due()) drop_oldest(reason);
+}
+
+void Window::give_up_all(const std::string& reason) {
+  if (end_pledge_if_due()) drop_all(reason);
+}
+
 void Window::expire() {
   if (!recorder_) return;
   if (const Status health = recorder_->health(); !health) return drop_all(health.error().message);
-  if (env_.clock.steady() < reserved_until_) return;
+  if (pledged_until_ || env_.clock.steady() < reserved_until_) return;
   const std::int64_t oldest_ms = (env_.clock.wall() - settings_.window) / 1ms;
   while (steps_.size() > 1 && (steps_[1].point.unix_ms() <= oldest_ms || bytes() > settings_.size ||
                                std::ssize(steps_) > 2 * kMaxPoints)) {
@@ -165,6 +217,7 @@ void Window::drop_oldest(const std::string& reason) {
 // The recorder goes on until the mark is gone.
 void Window::drop_all(const std::string& reason) {
   if (std::exchange(is_dropping_, true)) return;
+  pledged_until_.reset();
   env_.log.warn("{}: the history is dropped: {}", folder_, reason);
   cleaner_.compute(
       [&disk = env_.disk, folder = folder_, recorder = recorder_]() -> Status {

@@ -13,6 +13,8 @@
 
 namespace tidemark::history {
 
+inline constexpr Nanos kReserveTime = 10min;
+
 class Window {
  public:
   // Loads what the folder holds of `epoch`, or drops it unless it is whole. Blocks. The store must
@@ -33,8 +35,13 @@ class Window {
   // Drops what is too old or too much, unless it is reserved. Call it often.
   void expire();
   void reserve(Nanos duration);
-  void drop_oldest(const std::string& reason);
-  void drop_all(const std::string& reason);
+  // Until `duration` has passed, also after a restart, nothing is dropped and no point is added:
+  // replication waits instead. It then lasts until a cut is applied or the history is in the way.
+  void pledge(Nanos duration, Callback<Status> done);
+  bool is_pledged_for(Nanos duration) const;
+  // These do nothing while it is pledged.
+  void give_up_oldest(const std::string& reason);
+  void give_up_all(const std::string& reason);
 
   // The layers from `cut` on, complete up to the applier's position when it reaches `lsn` or later.
   void find(const wire::CutName& cut, Lsn lsn, Callback<Result<LayerFiles>> done);
@@ -46,6 +53,9 @@ class Window {
   };
 
   Result<Layer> load();
+  bool end_pledge_if_due();  // False if one still stands.
+  void drop_oldest(const std::string& reason);
+  void drop_all(const std::string& reason);
   void record(std::optional<Layer> newest);
   std::string path_of(const Step& step) const;
 
@@ -60,6 +70,7 @@ class Window {
   std::shared_ptr<Recorder> recorder_;  // Null while nothing is recorded.
   bool is_dropping_ = false;
   Nanos reserved_until_ = Nanos::min();
+  std::optional<Nanos> pledged_until_;
   Nanos paused_until_ = Nanos::min();
   Lifetime lifetime_;
 };

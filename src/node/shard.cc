@@ -230,6 +230,7 @@ std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
     if (is_durable && status.phase() == ShardStatus::SERVING)
       status.set_phase(ShardStatus::QUIESCED);
   } else if (replica_ && replica_->terms().epoch.number() == epoch()) {
+    status.set_pledged_cut(disk_.history().pledged_cut());
     if (const auto held = replica_->describe(known, status)) {
       describe_volumes(Lsn{held->source_position().lsn()}, status);
     }

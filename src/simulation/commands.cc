@@ -117,7 +117,7 @@ Status promote_at(Chore& chore, Console& console, const config::Config& config, 
   const std::string site = console.status().site;
   history::SiteDrill drill(console.env(), config, site);
   const auto point = chore.await<Result<history::proto::Point>>(
-      [&](const auto& done) { drill.reserve(moment, done); });
+      [&](const auto& done) { drill.reserve(moment, true, done); });
   TRY(point);
   std::optional<admin::Promotion> promotion;
   TRY(chore.await<Result<wire::Epoch>>([&](const auto& done) {

@@ -85,7 +85,7 @@ Result<std::size_t> Rig::check_every_point() {
 Result<proto::Point> Rig::reserve(const proto::Point& point) {
   SiteDrill drill(env(), config(), "west");
   return wait_for<Result<proto::Point>>(
-      [&](auto done) { drill.reserve(point.unix_ms() * 1ms, done); });
+      [&](auto done) { drill.reserve(point.unix_ms() * 1ms, true, done); });
 }
 
 Result<wire::Epoch> Rig::promote_at(const wire::CutName& cut) {

@@ -61,6 +61,7 @@ TEST_P(WindowSeeds, APromotionInThePastOutlastsCrashes) {
   rig.machine("west-1").power_cut();
   rig.hosts().start_the_dead();
   rig.run_for(3s);
+  std::ignore = rig.reserve(wanted);  // As the command does, unless the site is promoted already.
   const auto epoch = rig.promote_at(wanted.cut());
   ASSERT_OK(epoch);
   EXPECT_EQ(epoch->back_to().number(), wanted.cut().number());
@@ -72,6 +73,7 @@ TEST(Window, TheDeposedSiteRejoinsAPastAndEachSiteStartsANewHistory) {
   ASSERT_OK(rig.start());
   rig.run_for(4s);
   const auto old_points = rig.inspect().points;
+  ASSERT_OK(rig.reserve(old_points.at(1)));
   ASSERT_OK(rig.promote_at(old_points.at(1).cut()));
   ASSERT_OK(rig.read_back("west"));
   ASSERT_OK(rig.rejoin("east"));

@@ -1,0 +1,98 @@
+// What happens to a history between `promote --at` and the rollback.
+#include <gmock/gmock.h>
+
+#include "history/layer.h"
+#include "history/tests/rig.h"
+
+namespace tidemark::history {
+namespace {
+
+class Pledge : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(rig.start());
+    rig.run_for(3s);
+    point = rig.inspect().points.at(1);
+  }
+  void expect_promotion() {
+    ASSERT_OK(rig.reserve(point));
+    ASSERT_OK(rig.promote_at(point.cut()));
+    EXPECT_OK(rig.read_back("west"));
+  }
+  void heal_and_restart() {
+    disk.faults() = {};
+    rig.hosts().start("west-0");
+    rig.run_for(3s);
+  }
+
+  Rig rig{1, with_history()};
+  sim::Disk& disk = rig.machine("west-0").disk();
+  proto::Point point;
+};
+
+// pledge-the-history
+TEST_F(Pledge, OutlastsAFullDisk) {
+  ASSERT_OK(rig.reserve(point));
+  disk.faults().capacity = disk.bytes_used();
+  rig.run_for(3s);
+  disk.faults() = {};
+  rig.run_for(3s);
+  expect_promotion();
+}
+
+TEST_F(Pledge, OutlastsFailedReadsWritesAndSyncsOverRestarts) {
+  ASSERT_OK(rig.reserve(point));
+  for (int round = 0; round < 40; ++round) {
+    disk.faults().read_error_chance = disk.faults().write_error_chance = 0.02;
+    disk.faults().sync_error_chance = 0.05;
+    rig.run_for(300ms);
+    if (round % 2 == 0) rig.machine("west-0").power_cut();
+    rig.hosts().start("west-0");
+  }
+  heal_and_restart();
+  expect_promotion();
+}
+
+TEST_F(Pledge, EndsIfNoPromotionFollows) {
+  ASSERT_OK(rig.reserve(point));
+  rig.traffic().stop();
+  rig.run_for(kReserveTime + 5s);
+  EXPECT_GT(rig.inspect().points.at(0).unix_ms(), point.unix_ms());
+  EXPECT_THAT(disk.files(), testing::Not(testing::Contains(testing::HasSubstr("pledged"))));
+}
+
+// promote-only-pledged-copies
+TEST_F(Pledge, ACopyThatMissedItDoesNotServe) {
+  rig.hosts().wipe("west-0");
+  rig.run_for(3s);
+  ASSERT_OK(rig.reserve(point));
+  heal_and_restart();
+  ASSERT_OK(rig.catch_up());
+  const auto refused = rig.promote_at(point.cut());
+  EXPECT_THAT(refused ? "" : refused.error().message, testing::HasSubstr("nothing was changed"));
+  EXPECT_OK(rig.promote("west"));
+}
+
+// a-failed-read-is-no-tear
+TEST(Layer, AnEntryThatCannotBeReadIsNotCutOff) {
+  sim::Disk disk;
+  ASSERT_OK(disk.make_folders("/history"));
+  auto layer = Layer::create(disk, "/history", {});
+  ASSERT_OK(layer);
+  ASSERT_OK(layer->add({VolumeId{1}, 0, 3}, "old"));
+  ASSERT_OK(layer->sync());
+  const std::uint64_t length = layer->length();
+  disk.faults().keep_chance = 0;
+  disk.power_cut();  // It takes the last seal.
+
+  layer = Layer::open(disk, "/history/" + Layer::name_of(0));
+  ASSERT_OK(layer);
+  disk.faults().read_error_chance = 1;
+  EXPECT_FALSE(layer->recover_tail());
+  disk.faults() = {};
+  ASSERT_OK(layer->recover_tail());
+  EXPECT_EQ(layer->length(), length);
+}
+
+}  // namespace
+}  // namespace tidemark::history
