@@ -69,9 +69,14 @@ With one rule removed, the first seed of 1 to 700 that noticed:
 
 ## Left open
 
-- A disk that fills or fails for a moment between `promote --at` and the rollback makes the node drop
-  its history. The shard then stops for good. This is most of the failing seeds.
-- Verify compares a volume up to the config's size, also where the source serves less, and reports
-  the tail.
+Seeds 1 to 10,000 then had 5 failures. One was a shard stranded by a neighbour's lost copy, and one
+a history dropped before its rollback, which has been mended since. The others are the first three here.
+
+- A restore takes a volume for sound unless the standby lists it as lacking. A standby that answers
+  on its old config and is then reloaded lists nothing, and the second copy ends up wrong.
+- A promotion at a past time gave an image of two moments, with a volume whose first copy ended
+  after that time. It is not traced.
+- A standby with a damaged copy seemed to call a new volume protected too early. This may be the
+  oracle, which does not read such a copy.
 - If the leading copy's file already equals the source's, the second's does not, and a damaged backlog
   forces a comparison during the first copy, the second copy still stays wrong. No seed has shown it.
