@@ -8,6 +8,7 @@ namespace tidemark::cut {
 namespace {
 
 constexpr std::size_t kMostShards = 1U << 17U;
+constexpr std::size_t kMembersPerSlice = 8;
 constexpr Nanos kNameBlockersAfter = 1s;
 constexpr std::uint64_t kMostQueuedBytes = 64 * kKiB;  // Past it, the member is dropped.
 
@@ -238,14 +239,36 @@ void Leader::announce(Nanos now, wire::Announcement& announcement) {
 
 void Leader::broadcast(wire::ToMember& news) {
   news.set_idle(schedule_.is_idle());
-  const Bytes bytes = news.SerializeAsString();
+  send_news(sessions_.size());
+  news_ = news.SerializeAsString();
+  news_resumes_at_.clear();
   Nanos widest{};
-  for (const auto& [node, session] : sessions_) {
+  for (auto& [node, session] : sessions_) {
     if (session.shards.empty()) continue;
-    session.channel->send({.head = bytes});
+    session.awaits_news = true;
     widest = std::max(widest, session.bound_width);
   }
   schedule_.note_widest_bound(widest);
+  send_news_in_slices();
+}
+
+bool Leader::send_news(std::size_t most_members) {
+  for (auto next = sessions_.lower_bound(news_resumes_at_); next != sessions_.end(); ++next) {
+    news_resumes_at_ = next->first;
+    if (most_members-- == 0) return true;
+    Session& session = next->second;
+    if (std::exchange(session.awaits_news, false)) session.channel->send({.head = news_});
+  }
+  return false;
+}
+
+// The leader's own writes must not wait for a system call to each node of the site.
+void Leader::send_news_in_slices() {
+  if (!send_news(kMembersPerSlice) || std::exchange(is_slice_posted_, true)) return;
+  env_.loop.post(lifetime_.guard([this] {
+    is_slice_posted_ = false;
+    send_news_in_slices();
+  }));
 }
 
 void Leader::fill(Stats& stats) const {

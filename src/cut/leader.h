@@ -32,6 +32,7 @@ class Leader {
     bool silent = false;  // It let a cut time out, and has not been heard since.
     std::vector<std::uint32_t> shards;
     Nanos bound_width{};
+    bool awaits_news = false;
   };
 
   Status on_message(const std::string& node, const env::Message& message);
@@ -51,6 +52,9 @@ class Leader {
   void advance();
   void announce(Nanos now, wire::Announcement& announcement);
   void broadcast(wire::ToMember& news);
+  // True if some members are still to be told.
+  bool send_news(std::size_t most_members);
+  void send_news_in_slices();
 
   env::Env env_;
   const Options& options_;
@@ -69,6 +73,10 @@ class Leader {
   std::unique_ptr<env::Timer> timer_;
   Nanos timer_target_{};
   std::optional<Nanos> warned_since_;  // The start of the last gap in cuts that was logged.
+  Bytes news_;                         // The last broadcast.
+  std::string news_resumes_at_;        // No node before this one awaits it.
+  bool is_slice_posted_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::cut
