@@ -26,6 +26,22 @@ At 50,000 writes a second the machine did not keep up with the load under either
 bounded time lost four cuts in ten. The guess was that nodes read the announcement after its time,
 so the leader now announces earlier when told that. The next run completed 789 of 841.
 
+## On a quiet machine
+
+`bench steady --duration 12s --volume-size 16MiB --rate 20000`: 15 hosts and 3 standby nodes on 8 cores
+with nothing else running, tmpfs, commit 48fce6c. Three runs each, in turn, and every image passed.
+Lag leaves out the first 2 s.
+
+| | Bounded time | Barrier |
+|---|---|---|
+| Cuts that completed, % | 100, 99.8, 100 | 93.1, 97.3, 94.1 |
+| Lag p50, ms | 62, 61, 61 | 62, 61, 62 |
+| Lag p99, ms | 77, 77, 77 | 96, 90, 93 |
+| Replies held | 278, 232, 240 | 5,393, 4,947, 4,897 |
+| Longest hold, ms | 1.4, 0.6, 1.3 | 5.3, 7.3, 4.9 |
+| Write p99, ms | 5.6, 4.4, 3.6 | 5.7, 4.5, 3.8 |
+| Source cores | 2.83, 2.78, 2.77 | 2.77, 2.76, 2.79 |
+
 ## In the simulator
 
 60 nodes, about 150,000 requests a second, 3 s, one seed. Complete / marked cuts:
@@ -43,7 +59,7 @@ it was decided in under 1 ms against 3.
 ## The choice
 
 Bounded time is the default. It depends on each node's best recent round trip, and a barrier on the
-worst present one of any node. Neither was compared on separate machines or on a quiet one.
+worst present one of any node. They were not compared on separate machines.
 
 ## What went wrong
 

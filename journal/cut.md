@@ -84,10 +84,47 @@ greatest age of the newest complete cut; the link adds to it. No hold passed 2 m
 Keeping 32 exchanges of any age up to 1 s was a mistake: their drift allowance made the bound
 790 µs wide at 50–250 µs. Dropping those over 300 ms old brought it to 529 µs.
 
+## Near the hold limit
+
+On 60 real machines a round trip of 1 to 2 ms let only 93% of cuts complete, and 74% in a long burst.
+The simulator gives such figures once timers are like a busy machine's: up to 150 µs late, and for
+8% of the time 1 to 3 ms late. It shows two causes. Neither was confirmed on those machines.
+
+- **One very late timer cost the next cuts.** The margin for a late timer is twice the mean lateness,
+  up to 500 µs. One timer 2 ms late added 250 µs to it, for about a second, though no margin would have
+  covered that timer. With 60 nodes some node was always short of room. A timer now counts as at most
+  500 µs late.
+- **A cut waits for the unluckiest node's checks**, a dozen or more round trips in a row. After a failed
+  check, three now overlap, and a node makes up to 128. Overlapping exchanges share their delays, so
+  only one of them joins the bound: with all, the bound grew and more cuts failed.
+
+60 nodes, about 150,000 writes a second, 10 s, one seed. "Stalls": that share of messages waits up to
+5 ms more, with all behind it. Age is that of the newest complete cut, at p50 and p99; the link adds to it.
+
+| One-way delay, stalls | Complete / marked, before | After | Age before, ms | After |
+|---|---|---|---|---|
+| 600–1100 µs, 10% | 236/237 | 220/220 | 56, 90 | 53, 89 |
+| 600–1400 µs | 213/213 | 195/195 | 56, 98 | 43, 76 |
+| 650–1500 µs, 1% | 184/196 | 178/178 | 74, 149 | 52, 91 |
+| 700–1200 µs, 10% | 179/202 | 184/185 | 77, 158 | 59, 95 |
+| The same, and four nodes a second pause for up to 100 ms | 161/201 | 180/183 | 81, 215 | 64, 145 |
+| 750–1200 µs, 10% | 56/193 | 176/177 | 160, 722 | 63, 110 |
+| 800–1200 µs | 1/193 | 164/171 | | 47, 90 |
+
+Under 0.9% of replies were held for over 1 ms in every run. On these networks the leader handles 15 to
+20% more bytes. With the link's 40 ms or so, lag at p99 is still above 100 ms in every row.
+
+| Also tried | Result |
+|---|---|
+| Replacing a failed cut at once, on borrowed time | The first guess, and kept. Alone it gave almost nothing (age p99 201 ms to 196): most failures are known only when the next cut is under way. |
+| Eight checks in flight; more room, or less, at either edge; 128 exchanges in the bound | Within the noise, or worse. Each 100 µs of room costs about 12 ms of period. |
+| More room at the close while no reply would wait over 1 ms | 2 ms younger, but over 1% of replies were slow. |
+| Narrowing a window by exchanges after the announcement | Little, once the margin was mended, and it gives up "the window is fixed". |
+
 ## What still fails
 
 No bound is narrower than the shortest round trip to the leader, so from about 1.75 ms no window
-fits in 2 ms. `replication.cut_hold_limit` lets an operator trade the pause for the lag. Exchanges
+fits in 2 ms, and from 1.45 ms if timers are often late. `replication.cut_hold_limit` lets an operator trade the pause for the lag. Exchanges
 between every pair of nodes would need only a one-way delay, at 3,540 channels for 60 nodes. That
 was not built. Between 1 and 1.75 ms, the longer period puts lag well above 100 ms.
 

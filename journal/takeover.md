@@ -54,9 +54,8 @@ on the idle machine, one run each. A failover afterwards lost nothing in any of 
 | Wiped, and started at once | 0.37 s, 0.24 s | 8 ms, 10 ms |
 
 The leader's loss costs an election, and a silent node costs the 2 s that the cut leader waits for
-it. The writes over 10 ms are a miss. They were on one host in each run, and only when the leader
-was lost for long enough to be replaced. That points at the new leader, but it has not been traced.
-The simulator, which does not charge for CPU, shows no write over 10 ms.
+it. The writes over 10 ms were on the new leader, whose loop spent up to 30 ms on end in TLS
+handshakes. Those now have a thread of their own: see [scale.md](scale.md#a-new-leader).
 
 ## What the tests found
 
