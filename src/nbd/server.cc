@@ -75,6 +75,11 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     return unread;
   }
 
+  bool is_drained() override {
+    error_code shows_on_next_read;
+    return socket_.available(shows_on_next_read) == 0;
+  }
+
   bool hides_hang_up() const override { return is_tcp_; }
   const Session& session() const { return *session_; }
 
@@ -132,10 +137,9 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
       return {};
     }
     // A short read has emptied the socket; another would only say EAGAIN.
-    const bool drained = count < std::ssize(space);
-    if (drained) readable_ = Ready::kNo;
+    if (count < std::ssize(space)) readable_ = Ready::kNo;
     silent_sweeps_ = 0;
-    return session_->received(std::max<ssize_t>(count, 0), drained);
+    return session_->received(std::max<ssize_t>(count, 0));
   }
 
   bool send() {

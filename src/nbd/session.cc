@@ -37,11 +37,9 @@ Session::Session(Link& link, Catalog& catalog, std::shared_ptr<Commons> commons)
       inbox_(commons_->scratch),
       handshake_(std::in_place, catalog, outbox_) {}
 
-Status Session::received(std::size_t count, bool drained) {
+Status Session::received(std::size_t count) {
   inbox_.add(count);
-  Status status = resume();
-  if (drained && wants_ == Wants::kInput) sessions_when_held_back_.reset();
-  return status;
+  return resume();
 }
 
 Status Session::resume() {
@@ -65,6 +63,8 @@ Status Session::resume() {
   wants_ = **step;
   if (wants_ == Wants::kRoom && traffic_ != nullptr && !sessions_when_held_back_) {
     sessions_when_held_back_ = traffic_->sessions;
+  } else if (wants_ == Wants::kInput && sessions_when_held_back_ && link_->is_drained()) {
+    sessions_when_held_back_.reset();
   }
   inbox_.park(front_need_);
   settle();

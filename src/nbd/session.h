@@ -32,6 +32,7 @@ class Link {
   virtual Peer peer() = 0;
   // What is in the socket. It stays there.
   virtual Bytes peek() = 0;
+  virtual bool is_drained() = 0;
   // True for TCP, where a close can be stuck at the client behind data that we have not taken.
   virtual bool hides_hang_up() const = 0;
 };
@@ -63,8 +64,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Wants wants() const { return wants_; }
   std::span<char> space() { return inbox_.space(front_need_); }
-  // An error ends the connection. `drained`: the socket had no more.
-  Status received(std::size_t count, bool drained);
+  // An error ends the connection.
+  Status received(std::size_t count);
   Status resume();
 
   bool has_output() const { return !outbox_.empty(); }

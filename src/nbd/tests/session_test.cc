@@ -175,7 +175,7 @@ TEST_F(NbdSession, ATurnIsShortAndRequestsInFlightAreBounded) {
   FakeLink& link = connect();
   const Bytes trims = repeated(request(kTrim, 0, 1), 4500);
   const std::span<char> space = link.session->space();
-  ASSERT_TRUE(link.session->received(trims.copy(space.data(), space.size()), true));
+  ASSERT_TRUE(link.session->received(trims.copy(space.data(), space.size())));
   EXPECT_EQ(volume_.calls, kTurnBytes / kRequestOverheadBytes);
   link.exchange();
   EXPECT_EQ(volume_.calls, kConnectionBytes / kRequestOverheadBytes);
@@ -221,6 +221,17 @@ TEST_F(NbdSession, OverTcpAHeldBackConnectionLosesToANewerWriter) {
   older.exchange();
   EXPECT_FALSE(older.status);
   EXPECT_TRUE(volume_.content.starts_with("new"));
+}
+
+TEST_F(NbdSession, AHoldThatEndedLongAgoCostsNoWrite) {
+  FakeLink& older = stalled_with_old_write();
+  older.is_tcp = true;
+  volume_.end_stall();
+  older.exchange();
+  connect().exchange(write_request(0, "new"));
+  older.exchange(write_request(0, "newest"));
+  EXPECT_TRUE(older.status);
+  EXPECT_TRUE(volume_.content.starts_with("newest"));
 }
 
 TEST_F(NbdSession, AHeldBackConnectionSurvivesSiblingsAndNewReaders) {

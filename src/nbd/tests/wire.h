@@ -40,6 +40,7 @@ class FakeLink : public Link {
   void wake() override { woken = true; }
   Peer peer() override { return has_hung_up ? Peer::kGone : Peer::kSending; }
   Bytes peek() override { return unread; }
+  bool is_drained() override { return unread.empty(); }
   bool hides_hang_up() const override { return is_tcp; }
 
   // Gives the session turns until it is stuck, and returns what it sent.
@@ -77,7 +78,7 @@ class FakeLink : public Link {
       const std::span<char> space = session->space();
       const std::size_t count = unread.copy(space.data(), std::min(space.size(), most_at_once));
       unread.erase(0, count);
-      status = session->received(count, unread.empty());
+      status = session->received(count);
       return true;
     }
     status = session->resume();
