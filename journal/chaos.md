@@ -84,4 +84,44 @@ confirmed. The other failure, seed 10146, was a real difference between the site
 fix for the audit's seeds 1 and 6, which fits it.
 
 The four later failures (10080, 10130, 10319, 10328) are alike: verify ran while a second copy was not in
-step, and said that it had not compared everything. Whether that copy was only slow was not traced.
+step, and said that it had not compared everything.
+
+## The second copy was only slow
+
+Seed 10080 failed again at the first try. The copy's node had started 0.3 s before verify, and was in
+step 0.8 s later. "Caught up" had rightly been true, since one good copy makes a site promotable. The
+status names a shard's only good copy under `exposures`, not `problems`; it was not sampled in that
+moment. Verify now waits for such a copy. Every round also requires that every copy comes in step, so
+a stuck one would show in rounds without verify too. None has.
+
+## One process for each round
+
+The lab gives each node a session, and this kernel shares the cores between sessions first. So all
+the loads of one process got one share, with whatever else their shell ran. Seeds 10000 to 10011,
+twelve at once, at a load average of 115 to 130, one run each: in one process, a round failed with a
+median write of 132 ms; apart, none failed. That fits the guess above.
+
+## Reload, detach, restore and salvage
+
+The new steps draw their dice last, so old seeds keep their faults.
+
+| Seeds | Build | Failovers passed | Failbacks | Rightly refused | Failed |
+|---|---|---|---|---|---|
+| 20000 to 20023 | Before the cures below | 17 | 7 | 0 | 7 |
+| 20000 to 20104 | With them | 98 | 44 | 6 | 1 |
+| 20060 to 20104 | The vote on promotions | 38 | 16 | 6 | 1 |
+| From 20094 | The round's wait mended | 49 | 27 | 6 | 0 |
+| From 21000 | `d9f170d`: verify leaves out what is not protected | 46 | 25 | 2 | 3 |
+| 22000 to 22029 | `0766663` | 29 | 14 | 1 | 0 |
+
+Three labs ran at a time, and rounds that were cut short by hand are not counted. In the last four
+rows a lost host had a stand-in 19 times, and was detached 21 times, restored under load 24 times and
+restored with `--yes` 21 times. No round found a wrong image.
+
+| Seeds | Symptom | Cause | Cure |
+|---|---|---|---|
+| 20003 and five more | Writes waited 1.2 to 3.1 s in a reload, with no fault in their site | The node's clean stop waited for a standby that it could not reach | A reload's stop gets 250 ms |
+| 20008 | A removal never went through | A standby node had restarted on the new file, and refused the stream whose commit the command awaited | The command does not wait then |
+| 20060 | A drill refused a new volume | The round's own fault: it waited for an empty `unprotected_volumes`, but only `problems` names a volume that is newer than the committed cut | It waits for both |
+| 20094 | A drill ended by itself, saying that the site was being promoted | The round's wait again: it took the empty lists of a site that had no image yet. So the drill began during a new volume's first copy, whose end reopens the standby's shard | One reading must show all of it. That the drill ends there is a limit, now in the docs |
+| 21025, 21044, 21046 | After a detach, verify skipped databases that the standby protected | It also asked the source, which hears later that a shard has joined. That is from the code: both sites agreed 0.7 s later | It asks only the standby. Each seed then passed twice |
