@@ -30,7 +30,9 @@ Allowance::~Allowance() { client_.allowances_.erase(shard_); }
 
 bool Allowance::may_send(std::uint64_t in_flight_bytes) {
   refill();
-  if (credit_bytes_ >= 0 && in_flight_bytes < share_.window_bytes) return true;
+  const bool has_room =
+      in_flight_bytes < share_.window_bytes || (share_.is_open && !events_.demand().is_behind);
+  if (credit_bytes_ >= 0 && has_room) return true;
   client_.report_within(kHeldBackReport);
   if (credit_bytes_ < 0) {
     const double seconds = -credit_bytes_ / static_cast<double>(share_.bytes_per_second);
@@ -120,6 +122,7 @@ void Client::report() {
     demand.set_next_cut(now.next_cut);
     demand.set_waiting_bytes(now.waiting_bytes);
     demand.set_in_flight_bytes(now.in_flight_bytes);
+    demand.set_is_behind(now.is_behind && now.waiting_bytes >= kQuietBytes);
     demand.set_delivered_bytes(std::exchange(allowance->unreported_bytes_, 0));
     demand.set_round_trip_us(std::exchange(allowance->least_round_trip_, 0ns) / 1us);
     // The leader acts on this until the next report, so a demand must not be left standing.
@@ -132,7 +135,8 @@ void Client::on_grant(const env::Message& message) {
   const auto grant = wire::unpack<proto::Grant>(message.head);
   if (!grant || !allowances_.contains(grant->shard())) return;
   cap_ = grant->group_cap();
-  allowances_[grant->shard()]->set_share({grant->window_bytes(), grant->bytes_per_second()});
+  allowances_[grant->shard()]->set_share(
+      {grant->window_bytes(), grant->bytes_per_second(), grant->is_open()});
 }
 
 }  // namespace tidemark::pace

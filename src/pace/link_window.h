@@ -18,6 +18,8 @@ class LinkWindow {
   // `round_trip` is the shortest that any of these bytes took.
   void add_delivered(std::uint64_t bytes, Nanos round_trip, Nanos now);
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(window_bytes_); }
+  // One late sample may be just a slow sync.
+  bool has_standing_queue() const { return queued_samples_ > 1; }
 
  private:
   void end_sample(double bytes_per_second, Nanos round_trip);

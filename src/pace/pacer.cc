@@ -55,7 +55,8 @@ void Pacer::on_demands(wire::CallerId caller, const proto::Demands& demands) {
     if (!shards_.contains(demand.shard())) continue;
     Member& member = members_[demand.shard()];
     if (member.caller != caller) member = {.caller = caller};
-    member.demand = {demand.next_cut(), demand.waiting_bytes(), demand.in_flight_bytes()};
+    member.demand = {demand.next_cut(), demand.waiting_bytes(), demand.in_flight_bytes(),
+                     demand.is_behind()};
     const std::chrono::microseconds round_trip(demand.round_trip_us());
     link_.add_delivered(demand.delivered_bytes(), round_trip, env_.clock.steady());
   }
@@ -68,7 +69,11 @@ void Pacer::grant() {
   std::vector<Demand> demands;
   demands.reserve(members_.size());
   for (const auto& [shard, member] : members_) demands.push_back(member.demand);
-  const auto shares = share_out(demands, link_.bytes(), cap_);
+  auto shares = share_out(demands, link_.bytes(), cap_);
+  // With no backlog there is nothing to put in order, and a window would only delay a rise in load.
+  const bool is_open =
+      !link_.has_standing_queue() && std::ranges::none_of(demands, &Demand::is_behind);
+  for (Share& share : shares) share.is_open = is_open;
 
   auto share = shares.begin();
   for (auto& [shard, member] : members_) {
@@ -78,6 +83,7 @@ void Pacer::grant() {
       grant.set_shard(shard);
       grant.set_window_bytes(share->window_bytes);
       grant.set_bytes_per_second(share->bytes_per_second);
+      grant.set_is_open(share->is_open);
       grant.set_group_cap(cap_);
       callers_.send(member.caller, wire::pack(grant));
     }

@@ -13,11 +13,13 @@ struct Demand {
   std::uint64_t next_cut = 0;
   std::uint64_t waiting_bytes = 0;
   std::uint64_t in_flight_bytes = 0;
+  bool is_behind = false;  // What waits is several cuts old.
 };
 
 struct Share {
   std::uint64_t window_bytes = 0;      // A shard starts a batch only with less than this in flight.
   std::uint64_t bytes_per_second = 0;  // Zero: no limit.
+  bool is_open = false;                // The window does not hold back a shard that is not behind.
   friend bool operator==(const Share&, const Share&) = default;
 };
 

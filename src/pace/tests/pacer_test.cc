@@ -34,7 +34,7 @@ class Shard {
 
  private:
   Demand demand() const {
-    return {next_cut(), cycle_bytes_ * 1'000'000 - sent_bytes_, in_flight_bytes_};
+    return {next_cut(), cycle_bytes_ * 1'000'000 - sent_bytes_, in_flight_bytes_, true};
   }
 
   void pump() {
@@ -130,6 +130,43 @@ TEST_F(Pacing, CapOutlivesTheLeader) {
   pacer.reset();
   world.run_for(1s);
   EXPECT_NEAR(rate_over(10s), 6e6, 0.2e6);
+}
+
+class Opening : public testing::Test {
+ protected:
+  Opening() { client.set_leader("leader"); }
+  // Whether "a" may pass any window, after a second in which acknowledgements took that long.
+  bool is_open_after(Nanos round_trip) {
+    for (int i = 0; i < 20; ++i) {
+      a.on_delivered(10 * kKiB, round_trip);
+      world.run_for(50ms);
+    }
+    return a.may_send(kGiB);
+  }
+
+  sim::World world;
+  Pacer pacer{world.add_machine("leader", "east").env(), {"host"}, {"a", "b"}, 0};
+  Client client{world.add_machine("host", "east").env(), 2, 0};
+  Demand of_a{.waiting_bytes = 64 * kKiB};
+  Demand of_b = of_a;
+  Allowance a{client, "a", {[this] { return of_a; }, [] {}}};
+  Allowance b{client, "b", {[this] { return of_b; }, [] {}}};
+};
+
+TEST_F(Opening, AnyBacklogBringsTheWindowsBack) {
+  EXPECT_TRUE(is_open_after(35ms));
+  of_b.is_behind = true;
+  EXPECT_FALSE(is_open_after(35ms));
+  of_b.is_behind = false;
+  EXPECT_TRUE(is_open_after(35ms));
+  of_a.is_behind = true;
+  EXPECT_FALSE(a.may_send(kGiB));
+}
+
+TEST_F(Opening, SoDoesAQueueOnTheLink) {
+  EXPECT_TRUE(is_open_after(35ms));
+  EXPECT_FALSE(is_open_after(90ms));
+  EXPECT_TRUE(is_open_after(35ms));
 }
 
 }  // namespace
