@@ -19,6 +19,8 @@ struct Message {
   Bytes body;  // Bulk data, if any.
   // On a received message, where known: a steady reading by which it had reached this machine.
   std::optional<Nanos> arrived;
+  // On one to send in bulk: much more waits behind it, so an even flow matters more than haste.
+  bool is_backlog = false;
 };
 inline constexpr std::uint64_t kMaxMessageBytes = 64 * kMiB;  // A larger one closes the channel.
 

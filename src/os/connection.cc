@@ -1,8 +1,7 @@
 #include "os/connection.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include "base/check.h"
 
@@ -12,7 +11,6 @@ namespace {
 constexpr std::size_t kSliceBytes = 64 * kKiB;  // The work of one turn.
 constexpr std::size_t kSmallBytes = 8 * kKiB;   // Cheaper to copy, or to send, than to put off.
 constexpr std::size_t kFrameCostBytes = kKiB;   // Counts tiny frames against a slice too.
-constexpr int kBulkUnsentBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -44,7 +42,7 @@ Connection::Connection(Transport& transport, Owner& owner, std::unique_ptr<Socke
 void Connection::start_tls(TlsStream::Side side) {
   tls_ = std::make_shared<TlsStream>(transport_.identity.context(), socket_->descriptor(), side,
                                      transport_.clock);
-  tune_for_bulk();
+  if (bulk_) tune_for_bulk(socket_->descriptor(), *bulk_);
   shake_hands();
 }
 
@@ -94,15 +92,9 @@ Status Connection::check_peer() {
   return {};
 }
 
-void Connection::set_bulk() {
-  is_bulk_ = true;
-  tune_for_bulk();
-}
-
-void Connection::tune_for_bulk() {
-  if (!is_bulk_ || !tls_) return;
-  setsockopt(socket_->descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kBulkUnsentBytes,
-             sizeof kBulkUnsentBytes);
+void Connection::set_bulk(Congestion congestion) {
+  bulk_ = congestion;
+  if (tls_) tune_for_bulk(socket_->descriptor(), congestion);
 }
 
 bool Connection::has_heard() {
@@ -118,7 +110,7 @@ void Connection::resume() {
 }
 
 void Connection::wait_to_read() {
-  socket_->when_readable([this] { is_bulk_ ? read_in_turn() : read_slice(); });
+  socket_->when_readable([this] { bulk_ ? read_in_turn() : read_slice(); });
 }
 
 void Connection::read_in_turn() {

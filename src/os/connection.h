@@ -9,6 +9,7 @@
 
 #include "os/frame.h"
 #include "os/reactor.h"
+#include "os/tcp_flow.h"
 #include "os/tls_stream.h"
 #include "os/turns.h"
 
@@ -45,7 +46,8 @@ class Connection {
 
   void hand_to(Owner& owner) { owner_ = &owner; }
   // Reads only in turns, and leaves little unsent in the kernel, where no other stripe can take it.
-  void set_bulk();
+  void set_bulk(Congestion congestion);
+  TcpFlow flow() const { return tls_ ? flow_of(socket_->descriptor()) : TcpFlow{}; }
   const env::Peer& peer() const { return peer_; }
 
   void enqueue(Frame frame);
@@ -73,7 +75,6 @@ class Connection {
   void shake_hands();
   void on_handshake_step(const Result<bool>& is_done);
   Status check_peer();
-  void tune_for_bulk();
 
   void wait_to_read();
   void read_in_turn();
@@ -94,7 +95,7 @@ class Connection {
   std::shared_ptr<TlsStream> tls_;
   bool is_in_handshake_step_ = false;
   std::unique_ptr<env::Timer> greeting_timer_;
-  bool is_bulk_ = false;
+  std::optional<Congestion> bulk_;
 
   FrameParser parser_;
   bool is_paused_ = false;

@@ -10,7 +10,11 @@ constexpr int kTicksPerSilenceLimit = 4;
 // On a congested link TCP may back one stripe off for seconds while the others flow. Closing the
 // channel for that would throw away all that is under way.
 constexpr int kTicksPerStuckStripe = 5 * kTicksPerSilenceLimit;
+constexpr int kTicksPerBacklog = 4;  // Each change of algorithm makes TCP learn the link again.
 constexpr Nanos kShortestTick = 1ms;
+// Above zero, since TCP opens its window only for a sender that fills it.
+constexpr Nanos kPromptWait = 5ms;
+constexpr std::size_t kPromptStripes = 6;         // The rest are for a link too lossy for those.
 constexpr std::uint64_t kBatchBytes = 64 * kKiB;  // Small messages that waited go out together.
 
 Nanos tick_for(Nanos limit) { return std::max(limit / kTicksPerSilenceLimit, kShortestTick); }
@@ -52,8 +56,18 @@ void StripedChannel::accept(std::unique_ptr<Connection> connection) {
 
 StripedChannel::Stripe& StripedChannel::add_stripe(std::unique_ptr<Connection> connection,
                                                    bool may_carry) {
-  if (hello_.bulk()) connection->set_bulk();
+  if (hello_.bulk()) connection->set_bulk(congestion_of(stripes_.size()));
   return stripes_.emplace_back(std::move(connection), may_carry);
+}
+
+Congestion StripedChannel::congestion_of(std::size_t stripe) const {
+  return stripe < kPromptStripes && backlog_ticks_ == 0 ? Congestion::kPrompt : Congestion::kEven;
+}
+
+void StripedChannel::set_backlog_ticks(int ticks) {
+  if ((std::exchange(backlog_ticks_, ticks) == 0) == (ticks == 0)) return;
+  for (std::size_t i = 0; i < stripes_.size(); ++i)
+    stripes_[i].connection->set_bulk(congestion_of(i));
 }
 
 std::vector<StripedChannel::Stripe>::iterator StripedChannel::stripe_of(
@@ -77,8 +91,8 @@ void StripedChannel::send(env::Message message) {
     return close_soon(
         {fmt::format("a message has {} bytes; the limit is {}", bytes, env::kMaxMessageBytes)});
   }
+  if (message.is_backlog && hello_.bulk()) set_backlog_ticks(kTicksPerBacklog);
   queue_bytes_ += bytes;
-  backlog_bytes_ += bytes;
   queue_.push_back(std::move(message));
   dispatch();
 }
@@ -89,37 +103,53 @@ std::uint64_t StripedChannel::queued_bytes() const {
   return bytes;
 }
 
-// Stripes are used in rotation, which keeps all their congestion windows open.
-void StripedChannel::dispatch() {
-  for (std::size_t left = stripes_.size(); left > 0 && !queue_.empty(); --left) {
-    last_used_ = (last_used_ + 1) % stripes_.size();
-    Stripe& stripe = stripes_[last_used_];
-    if (!stripe.may_carry || !stripe.connection->is_idle()) continue;
-    std::uint64_t bytes = 0;
-    for (std::uint64_t framing = 0; !queue_.empty() && bytes + framing < kBatchBytes;
-         framing += FrameHeader::kBytes) {
-      bytes += size_of(queue_.front());
-      stripe.connection->enqueue({FrameKind::kMessage, next_number_++, std::move(queue_.front())});
-      queue_.pop_front();
-    }
-    queue_bytes_ -= bytes;
-    stripe.connection->flush();
-    if (!stripe.connection->is_idle()) stripe.writing_bytes = bytes;
+// The first that is prompt, so that the later ones take only what the earlier cannot. A backlog
+// waits for any that is not blocked: spread thinly, it would leave in bursts and overflow the link.
+StripedChannel::Choice StripedChannel::choose_stripe(std::uint64_t bytes) {
+  Choice best;
+  for (Stripe& stripe : stripes_) {
+    if (!stripe.may_carry || stripe.connection->is_blocked()) continue;
+    if (!hello_.bulk() || backlog_ticks_ > 0) return {&stripe, 0ns};
+    const Nanos wait = stripe.connection->flow().wait_for(stripe.writing_bytes + bytes);
+    if (wait < best.wait) best = {&stripe, wait};
+    if (wait <= kPromptWait) break;
   }
-  if (queue_.empty()) {
-    backlog_bytes_ = 0;
-  } else {
-    widen_if_backed_up();
+  return best;
+}
+
+void StripedChannel::dispatch() {
+  while (!queue_.empty()) {
+    const auto [stripe, wait] = choose_stripe(size_of(queue_.front()));
+    const bool can_write = stripe != nullptr && stripe->connection->is_idle();
+    if (can_write) write_to(*stripe);
+    if (wait <= kPromptWait) late_bytes_ = 0;
+    widen_if_backed_up(stripe == nullptr ? queue_bytes_ : 0);
+    if (!can_write) return;
   }
 }
 
-void StripedChannel::widen_if_backed_up() {
-  auto is_blocked = [](const Stripe& stripe) { return stripe.connection->is_blocked(); };
-  if (!can_widen() || backlog_bytes_ < limits_.backlog_bytes) return;
-  if (!std::ranges::all_of(stripes_, is_blocked)) return;
-  backlog_bytes_ = 0;
+void StripedChannel::write_to(Stripe& stripe) {
+  std::uint64_t bytes = 0;
+  std::uint64_t framing = 0;
+  do {
+    bytes += size_of(queue_.front());
+    framing += FrameHeader::kBytes;
+    stripe.connection->enqueue({FrameKind::kMessage, next_number_++, std::move(queue_.front())});
+    queue_.pop_front();
+  } while (!queue_.empty() && bytes + framing + size_of(queue_.front()) <= kBatchBytes);
+  queue_bytes_ -= bytes;
+  late_bytes_ += bytes;
+  stripe.connection->flush();
+  if (!stripe.connection->is_idle()) stripe.writing_bytes = bytes;
+}
+
+void StripedChannel::widen_if_backed_up(std::uint64_t stuck_bytes) {
+  if (!can_widen() || late_bytes_ + stuck_bytes < limits_.backlog_bytes) return;
+  if (!std::ranges::all_of(stripes_, &Stripe::may_carry)) return;
+  late_bytes_ = 0;
   const std::size_t wanted = std::min(stripes_.size() * 2, limits_.most_stripes);
   if (dialled_) return dial_up_to(wanted);
+  if (std::exchange(asked_stripes_, wanted) == wanted) return;
   stripes_.front().connection->send({.kind = FrameKind::kWiden, .number = wanted});
 }
 
@@ -164,6 +194,7 @@ void StripedChannel::receive(std::uint64_t number, env::Message message) {
 
 void StripedChannel::tick() {
   ticker_->set(tick_for(silence_limit()));
+  set_backlog_ticks(std::max(backlog_ticks_ - 1, 0));
   auto is_paused = [](const Stripe& stripe) { return stripe.connection->is_paused(); };
   if (std::ranges::all_of(stripes_, is_paused)) return close({"the peer skipped a message"});
   for (Stripe& stripe : stripes_) {

@@ -1,6 +1,6 @@
 // env::Channel on one connection or, for bulk traffic that backs up, on several: its stripes.
-// Messages are numbered, and each goes whole to a stripe that has written its last one. The end of
-// any stripe that may have carried a message closes the channel, so no gap is ever skipped.
+// Messages are numbered, and each goes whole to a stripe that can send it soon. The end of any
+// stripe that may have carried a message closes the channel, so no gap is ever skipped.
 #pragma once
 
 #include <deque>
@@ -14,8 +14,8 @@ namespace tidemark::os {
 
 struct StripeLimits {
   std::size_t most_stripes = 8;
-  // The stripes double when all are blocked, and this much was sent without the queue emptying.
-  std::uint64_t backlog_bytes = kMiB;
+  // The stripes double when this much in a row has found none that could send it promptly.
+  std::uint64_t backlog_bytes = 128 * kKiB;
   std::uint64_t reorder_bytes = 32 * kMiB;  // Beyond it, stripes that are ahead are not read.
 };
 
@@ -45,6 +45,11 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
     int silent_ticks = 0;
   };
 
+  struct Choice {
+    Stripe* stripe = nullptr;  // Null if all are blocked.
+    Nanos wait = Nanos::max();
+  };
+
   bool admit(Connection& from, const FrameHeader& header) override;
   void on_frame(Connection& from, Frame frame) override;
   void on_written(Connection& to) override;
@@ -52,9 +57,13 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
 
   Stripe& add_stripe(std::unique_ptr<Connection> connection, bool may_carry);
   std::vector<Stripe>::iterator stripe_of(const Connection& connection);
+  Congestion congestion_of(std::size_t stripe) const;
+  void set_backlog_ticks(int ticks);
   void dial_up_to(std::size_t stripes);
+  Choice choose_stripe(std::uint64_t bytes);
   void dispatch();
-  void widen_if_backed_up();
+  void write_to(Stripe& stripe);
+  void widen_if_backed_up(std::uint64_t stuck_bytes);
   void receive(std::uint64_t number, env::Message message);
   void tick();
   Nanos silence_limit() const { return Nanos(hello_.silence_limit_ns()); }
@@ -70,10 +79,11 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
   std::shared_ptr<env::ChannelEvents> events_;  // Shared with a running event, which may end us.
 
   std::vector<Stripe> stripes_;
-  std::size_t last_used_ = 0;
+  std::size_t asked_stripes_ = 0;  // Of the dialler.
   std::deque<env::Message> queue_;
   std::uint64_t queue_bytes_ = 0;
-  std::uint64_t backlog_bytes_ = 0;
+  std::uint64_t late_bytes_ = 0;  // Sent since a message last found a prompt stripe.
+  int backlog_ticks_ = 0;         // Until the last message of a backlog is forgotten.
   std::uint64_t next_number_ = 0;
   ReorderBuffer arrivals_;
 

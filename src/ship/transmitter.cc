@@ -103,6 +103,7 @@ void Transmitter::send(env::Message message, std::uint64_t batches, std::uint64_
   in_flight_.push_back({batches, bytes, env_.clock.steady()});
   in_flight_bytes_ += bytes;
   allowance_.on_sent(bytes);
+  message.is_backlog = feed_.is_behind();
   events_.send(std::move(message), plain_bytes);
 }
 
@@ -126,7 +127,8 @@ pace::Demand Transmitter::demand() const {
   if (is_target_full_) return {};
   // No commit waits for a shard that is still to join, so it takes what the others leave.
   const std::uint64_t lead = is_outsider_ ? kOutsiderLeadCuts : 0;
-  return {feed_.next_cut_number() + lead, feed_.waiting_bytes(), in_flight_bytes_};
+  return {feed_.next_cut_number() + lead, feed_.waiting_bytes(), in_flight_bytes_,
+          feed_.is_behind()};
 }
 
 }  // namespace tidemark::ship
