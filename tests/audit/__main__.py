@@ -13,8 +13,15 @@ from typing import Callable
 from harness import Lab
 
 from . import single
+from .elsewhere import play_elsewhere
 from .group import Group
-from .rounds import play_elsewhere, play_round
+from .rounds import play_round
+from .strikes import StrikeLog
+
+
+def print_events(record: Path) -> None:
+    for events in sorted(record.glob("*/events")):
+        print(events.read_text(), end="", flush=True)
 
 
 def passes_in_a_lab(name: str, play: Callable[[Lab], None], is_verbose: bool) -> bool:
@@ -28,8 +35,8 @@ def passes_in_a_lab(name: str, play: Callable[[Lab], None], is_verbose: bool) ->
         print(f"{name} FAILED; see {lab.scratch}\n{traceback.format_exc()}")
     finally:
         lab.command("down")
-    for events in sorted(lab.record.glob("*/events")) if is_verbose or not is_right else []:
-        print(events.read_text(), end="", flush=True)
+    if is_verbose or not is_right:
+        print_events(lab.record)
     if is_right:
         shutil.rmtree(lab.scratch)
     return is_right
@@ -43,8 +50,10 @@ def main() -> int:
     mode = parser.add_mutually_exclusive_group()
     mode.add_argument("--single", nargs="?", const="", metavar="WORDS",
                       help="measure each single failure, or those named like 'kill east leader'")
-    mode.add_argument("--config", type=Path, help="load a running group, then promote its standby")
+    mode.add_argument("--config", type=Path, help="load a running group, fail over and back")
     parser.add_argument("--overwrite-volumes", action="store_true", help="needed with --config")
+    parser.add_argument("--strikes", type=Path, metavar="FILE",
+                        help="with --config: where you note each fault, as in audit/strikes.py")
     parser.add_argument("--seconds", type=float, default=60,
                         help="with --single or --config: the time until the failover")
     options = parser.parse_args()
@@ -57,8 +66,11 @@ def main() -> int:
                      if group.status(site)["role"] == "source")
         folder = Path(tempfile.mkdtemp(prefix="tidemark-audit-"))
         print(f"Seed {options.seed}. The record is in {folder}")
-        play_elsewhere(group, source, folder / "record", options.seed, options.seconds)
-        print((folder / "record" / "events").read_text(), end="")
+        try:
+            play_elsewhere(group, source, folder, StrikeLog(options.strikes), options.seed,
+                           options.seconds)
+        finally:
+            print_events(folder)
         return 0
 
     plays: dict[str, Callable[[Lab], None]]

@@ -9,10 +9,12 @@ import bisect
 import math
 import zlib
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Iterator, NamedTuple
 
-from .record import History, Image, Lane, Read, Report
+from .record import History, Image, Lane, Read, Report, Write
+
+RECOVERY_POINT_SECONDS = 30
 
 
 @dataclass
@@ -31,6 +33,8 @@ class Harm:
     end: float = math.inf
     volumes: set[str] = field(default_factory=set)  # Their requests may fail.
     costs_the_image: bool = False  # The standby need not be promotable.
+    stalls: bool = False  # The recovery point need not move.
+    forgets: bool = False  # The volumes may lose writes that were not flushed.
 
     def overlaps(self, begin: float, end: float) -> bool:
         return self.begin <= end and begin <= self.end
@@ -57,7 +61,9 @@ class Verdict:
                  copies: list[Copy], harms: list[Harm]) -> None:
         self.breaches: list[str] = []
         self.lost_seconds: dict[str, float] = {}  # By copy.
-        self._histories = {lane: histories.get(lane, History()) for lane in base}
+        self.forgotten = 0  # Writes that power cuts took, as they may.
+        self._histories = {lane: self._allow_for_power_cuts(
+            lane, base[lane], histories.get(lane, History()), harms) for lane in base}
         known = {lane: self._check_reads(lane, base[lane]) for lane in base}
         for copy in copies:
             spans = {lane: self._spans(lane, base[lane], copy.image[lane], known[lane])
@@ -66,6 +72,33 @@ class Verdict:
                 self._check_recovery_point(copy, point, reports)
         self._check_failures(harms)
         self._check_promotable(reports, harms)
+        self._check_lag(reports, harms)
+
+    def _allow_for_power_cuts(self, lane: Lane, base: bytes, history: History,
+                              harms: list[Harm]) -> History:
+        """Each loss that is allowed becomes a write, which takes the lane back."""
+        history = replace(history, writes=list(history.writes))
+        for read in history.returns:
+            answered = [write.answered for write in history.writes]
+            owed = bisect.bisect(answered, read.sent)
+            cuts = [harm.begin for harm in harms if harm.forgets and lane.volume in harm.volumes
+                    and harm.overlaps(answered[owed - 1], read.sent)]
+            if not cuts:
+                continue
+            flushed = bisect.bisect(answered, max(
+                (at for at in history.flushes if at < read.sent), default=-math.inf))
+            found = {count: bytes(state) for count, state in enumerate(states(base, history))
+                     if flushed <= count <= owed + 1 and zlib.crc32(state) == read.crc}
+            if not found or max(found) >= owed:
+                continue
+            self.forgotten += owed - max(found)
+            repeated = [write for write in history.writes[owed:owed + 1] if write.sent < read.sent]
+            lost_at = max(max(cuts), history.writes[owed + len(repeated) - 1].sent)
+            history.writes[owed:owed + len(repeated)] = [
+                *(replace(write, answered=read.sent) for write in repeated),
+                Write(0, len(base), 0, lost_at, read.sent, given=found[max(found)]),
+                *(replace(write, sent=read.answered) for write in repeated)]
+        return history
 
     def _check_reads(self, lane: Lane, base: bytes) -> list[float]:
         """Also gives the time at which each write was first known to a client."""
@@ -74,7 +107,7 @@ class Verdict:
         answered = [write.answered for write in history.writes]
         known = list(answered)
         due = defaultdict(list)
-        for read in history.reads:
+        for read in history.reads + history.returns:
             due[bisect.bisect(answered, read.sent)].append(read)
         unexplained: list[Read] = []
         for count, state in enumerate(states(base, history)):
@@ -141,3 +174,11 @@ class Verdict:
                                    for harm in harms)]:
             self.breaches.append(f"P5: the standby was not promotable in {len(denials)} reports, "
                                  f"such as {denials[0]}")
+
+    def _check_lag(self, reports: list[Report], harms: list[Harm]) -> None:
+        """P3 holds each report against the images, so a low lag is a recent recovery point."""
+        if late := [report for report in reports
+                    if report.lag is not None and report.lag > RECOVERY_POINT_SECONDS
+                    and not any(harm.stalls and harm.overlaps(report.at - RECOVERY_POINT_SECONDS,
+                                                              report.at) for harm in harms)]:
+            self.breaches.append(f"P2: {len(late)} reports were too far behind, such as {late[0]}")

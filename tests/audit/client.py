@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import socket
 import time
 import zlib
 from functools import partial
@@ -19,6 +20,12 @@ T = TypeVar("T")
 def connect(uri: str) -> nbd.NBD:
     handle = nbd.NBD()
     handle.connect_uri(uri)
+    if uri.startswith("nbd://"):
+        # A host that loses its power closes nothing, so only a probe ends the wait for an answer.
+        with socket.fromfd(handle.aio_get_fd(), socket.AF_INET, socket.SOCK_STREAM) as tcp:
+            tcp.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+                tcp.setsockopt(socket.IPPROTO_TCP, option, 1)
     return handle
 
 
@@ -29,6 +36,7 @@ class Client:
         self._dice = random.Random(seed)
         self._burst_flag = burst_flag
         self._connections: dict[str, tuple[nbd.NBD, float]] = {}
+        self._written: set[Lane] = set()
 
     def write_chain(self, lanes: list[Lane]) -> None:
         """Goes round the lanes. Each write is sent as soon as the one before it is answered."""
@@ -66,8 +74,11 @@ class Client:
         self._diary.add("write", lane, offset, length, fill, now())
         self._insist(lane, lambda handle: getattr(handle, verb)(what, lane.start + offset, flags))
         self._diary.add("answer", lane, now())
-        if dice.random() < 0.05:
+        self._written.add(lane)
+        if is_flushed := dice.random() < 0.05:
             self._insist(lane, nbd.NBD.flush)
+        if is_flushed or flags & nbd.CMD_FLAG_FUA:
+            self._diary.add("flush", lane, now())
 
     def _read(self, lane: Lane, offset: int, length: int) -> None:
         sent = now()
@@ -75,11 +86,20 @@ class Client:
         answered = now()
         self._diary.add("read", lane, offset, length, zlib.crc32(data), sent, answered)
 
+    def _connect(self, volume: str) -> nbd.NBD:
+        """Notes what has become of the earlier writes, before a new one can hide a loss."""
+        handle = connect(self._exports[volume])
+        for lane in (lane for lane in self._written if lane.volume == volume):
+            sent = now()
+            crc = zlib.crc32(handle.pread(LANE_BYTES, lane.start))
+            self._diary.add("return", lane, 0, LANE_BYTES, crc, sent, now())
+        return handle
+
     def _insist(self, lane: Lane, request: Callable[[nbd.NBD], T]) -> T:
         while True:
             handle, connected = self._connections.pop(lane.volume, (None, now()))
             try:
-                handle = handle or connect(self._exports[lane.volume])
+                handle = handle or self._connect(lane.volume)
                 answer = request(handle)
                 self._connections[lane.volume] = handle, connected
                 return answer

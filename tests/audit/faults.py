@@ -8,11 +8,11 @@ from typing import Callable
 
 from harness import Lab, run, wait_until
 
+from .checker import RECOVERY_POINT_SECONDS
 from .client import connect
 from .record import now
 from .stint import Stint
 
-RECOVERY_POINT_SECONDS = 30
 REPAIRS = {"kill": "start", "stop": "start", "pause": "resume", "isolate": "reconnect",
            "wipe": "start"}
 POSTS = ["leader", "follower", "etcd leader", "etcd follower"]

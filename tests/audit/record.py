@@ -35,8 +35,11 @@ class Write:
     fill: int  # Seeds the content. 0 gives zeroes.
     sent: float  # The first attempt.
     answered: float = math.inf
+    given: bytes = b""  # In place of `fill`.
 
     def content(self) -> bytes:
+        if self.given:
+            return self.given
         return random.Random(self.fill).randbytes(self.length) if self.fill else bytes(self.length)
 
 
@@ -61,6 +64,8 @@ class History:
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     failures: list[Failure] = field(default_factory=list)
+    flushes: list[float] = field(default_factory=list)  # When a flush or a FUA write was answered.
+    returns: list[Read] = field(default_factory=list)  # The whole lane, on each reconnection.
 
 
 @dataclass
@@ -99,6 +104,10 @@ def load_histories(folder: Path) -> dict[Lane, History]:
                     history.writes[-1].answered = values[0]
                 case "read":
                     history.reads.append(Read(*values))
+                case "return":
+                    history.returns.append(Read(*values))
+                case "flush":
+                    history.flushes.append(values[0])
                 case "failure":
                     history.failures.append(Failure(*values))
     return dict(histories)

@@ -3,16 +3,14 @@
 import random
 import time
 from contextlib import suppress
-from pathlib import Path
 
 import nbd
 
-from harness import Lab, wait_until
+from harness import Lab
 
 from .client import connect
 from .faults import Saboteur
 from .group import Group
-from .record import now
 from .stint import Stint
 
 DISASTERS = ["at once", "rolling", "in a resync", "after a lost disk", "after an old disk",
@@ -69,27 +67,41 @@ def strike_disaster(saboteur: Saboteur, kind: str) -> None:
     saboteur.do("kill", source)
 
 
-def return_old_source(saboteur: Saboteur, exports: dict[str, str]) -> None:
-    """It is written to for as long as it will let us. The new source's readers must not notice."""
-    group, old = saboteur.group, saboteur.standby
-
+def count_stray_writes(exports: dict[str, str]) -> int:
     def takes_a_write(uri: str) -> bool:
         with suppress(nbd.Error):
             connect(uri).pwrite(b"stray" * 20_000, 100_000, nbd.CMD_FLAG_FUA)
             return True
         return False
+    return sum(map(takes_a_write, exports.values()))
+
+
+def await_fence(group: Group, old: str, exports: dict[str, str]) -> None:
+    group.await_status(old, state="fenced")
+    assert not count_stray_writes(exports), "P6: a fenced site took a write"
+    assert group.order(old, "promote", yes=True, check=False).returncode != 0, (
+        "P6: a fenced site was promoted")
+
+
+def return_old_source(saboteur: Saboteur, exports: dict[str, str]) -> None:
+    """It is written to for as long as it will let us. The new source's readers must not notice."""
     saboteur.do("link", "down")
     saboteur.do("start", "all")
     for _ in range(20):
         time.sleep(0.25)
-        if taken := sum(map(takes_a_write, exports.values())):
+        if taken := count_stray_writes(exports):
             break
     saboteur.stint.note(f"the old source took {taken} stray writes")
     saboteur.do("link", "up")
-    group.await_status(old, state="fenced")
-    assert not any(map(takes_a_write, exports.values())), "P6: a fenced site took a write"
-    assert group.order(old, "promote", yes=True, check=False).returncode != 0, (
-        "P6: a fenced site was promoted")
+    await_fence(saboteur.group, saboteur.standby, exports)
+
+
+def switch_back(stint: Stint) -> None:
+    stint.note("switchover")
+    stint.harm(list(stint.volumes_of), costs_the_image=True)
+    stint.group.order(stint.standby, "switchover")
+    stint.keep_copy("the image after the switchover", stint.group.exports(stint.standby),
+                    is_whole=True)
 
 
 def play_round(lab: Lab, seed: int, episodes: int) -> None:
@@ -114,10 +126,7 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
         stint.note("rejoin")
         group.order("east", "rejoin", yes=True)
         saboteur.episodes(episodes // 2)
-        stint.note("switchover")
-        stint.harm(group.nodes("west"), costs_the_image=True)
-        group.order("east", "switchover")
-        stint.keep_copy("the image after the switchover", group.exports("east"), is_whole=True)
+        switch_back(stint)
     stint.judge()
 
     with Stint(group, "east", lab.record / "3", dice) as stint:
@@ -127,17 +136,3 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
         strike_disaster(saboteur, last_disaster)
         fail_over(stint)
     stint.judge()
-
-
-def play_elsewhere(group: Group, source: str, folder: Path, seed: int, seconds: float) -> None:
-    """Somebody else does the faults, so any request may fail and the image may come and go."""
-    with Stint(group, source, folder, random.Random(seed)) as stint:
-        stint.harm(list(stint.volumes_of), costs_the_image=True)
-        print(f"The load runs from {now():.3f}. {stint.standby} is promoted in {seconds} s.",
-              flush=True)
-        time.sleep(seconds)
-        wait_until(lambda: group.status(stint.standby)["promotable"], "an image to promote")
-        fail_over(stint)
-    lost = stint.judge().lost_seconds
-    lags = [report.lag for report in stint.reports if report.lag is not None]
-    print(f"Highest lag: {max(lags):.3f} s. Seconds of writes lost: {lost}")

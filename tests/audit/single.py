@@ -5,7 +5,8 @@ import time
 
 from harness import Lab
 
-from .faults import POSTS, RECOVERY_POINT_SECONDS, Saboteur
+from .checker import RECOVERY_POINT_SECONDS
+from .faults import POSTS, Saboteur
 from .record import now
 from .rounds import bring_up, fail_over, strike_disaster
 from .stint import Stint

@@ -30,7 +30,7 @@ class Stint(ExitStack):
         self.copies: list[Copy] = []
         self.detached: set[str] = set()  # Volumes whose databases a copy must withhold.
         self._dice = dice
-        self._epoch = group.status(source)["epoch"]
+        self.epoch = group.status(source)["epoch"]
         self._exports = group.exports(source)
         self.volumes_of: dict[str, set[str]] = defaultdict(set)
         for volume, uri in self._exports.items():
@@ -59,7 +59,8 @@ class Stint(ExitStack):
 
     def harm(self, nodes: list[str], costs_the_image: bool = False) -> Harm:
         volumes = {volume for node in nodes for volume in self.volumes_of.get(node, ())}
-        self.harms.append(Harm(now(), volumes=volumes, costs_the_image=costs_the_image))
+        self.harms.append(Harm(now(), volumes=volumes, costs_the_image=costs_the_image,
+                               stalls=costs_the_image))
         return self.harms[-1]
 
     def keep_copy(self, name: str, exports: dict[str, str], chosen_at: float = math.inf,
@@ -75,7 +76,7 @@ class Stint(ExitStack):
     def judge(self) -> Verdict:
         """Fails on any breach. Call it once the load has ended."""
         self.histories = load_histories(self.folder)
-        self.reports = load_reports(self.folder, self._epoch)
+        self.reports = load_reports(self.folder, self.epoch)
         verdict = Verdict(self._base, self.histories, self.reports, self.copies, self.harms)
         assert not verdict.breaches, "\n".join(verdict.breaches)
         writes = sum(write.answered < math.inf
@@ -87,9 +88,11 @@ class Stint(ExitStack):
         return verdict
 
     def _host(self, uri: str) -> str:
-        """The node's name if the URI has its socket, and otherwise its address."""
+        """The node's name if the config has the URI's socket or address, and otherwise that."""
         for name, node in self.group.settings["nodes"].items():
             if unquote(uri).endswith(f"socket={node.get('nbd_socket')}"):
+                return name
+            if urlsplit(uri).netloc == node.get("nbd_address"):
                 return name
         return urlsplit(uri).netloc or urlsplit(uri).query
 
