@@ -10,8 +10,9 @@ from pathlib import Path
 import pytest
 
 from audit.checker import Copy, Harm, Verdict
+from audit.promotions import fail_over
 from audit.record import Failure, History, Lane, Read, Report, Write
-from audit.rounds import bring_up, fail_over
+from audit.rounds import bring_up
 from audit.stint import Stint
 from harness import run
 
@@ -22,10 +23,10 @@ RECORD, PAGE = Write(0, 4, 1, sent=1, answered=2), Write(0, 4, 2, sent=3, answer
 
 
 def breaches(log=EMPTY, data=EMPTY, record=RECORD, reads=(), failures=(), reports=(), harms=(),
-             is_whole=False):
+             is_whole=False, none_after=math.inf):
     """The names of the promises that an image of one log record and one page breaks."""
     histories = {LOG: History([record], list(reads), list(failures)), DATA: History([PAGE])}
-    copy = Copy("image", {LOG: log, DATA: data}, math.inf, is_whole)
+    copy = Copy("image", {LOG: log, DATA: data}, math.inf, is_whole, none_after)
     verdict = Verdict({LOG: EMPTY, DATA: EMPTY}, histories, list(reports), [copy], list(harms))
     return [line.split(":")[0] for line in verdict.breaches]
 
@@ -36,6 +37,8 @@ def test_only_prefixes_pass():
     assert breaches(data=PAGE.content()) == ["P1"]
     assert breaches(RECORD.content()[:2] + bytes(2)) == ["P1"]
     assert breaches(RECORD.content(), is_whole=True) == ["no loss"]
+    assert breaches(RECORD.content(), none_after=2.5) == []
+    assert breaches(RECORD.content(), PAGE.content(), none_after=2.5) == ["P1"]
 
 
 def test_an_unanswered_write_is_owed_once_a_read_has_seen_it():
@@ -59,6 +62,22 @@ def test_false_reports_and_failed_requests_are_caught():
     failures = [Failure(connected=0, at=1.5, error="EIO")]
     assert breaches(failures=failures, harms=[Harm(1, 2, {"log"})]) == []
     assert breaches(failures=failures, harms=[Harm(1, 2, {"data"}), Harm(2, 3, {"log"})]) == ["P4"]
+
+
+def test_a_long_lag_needs_a_reason():
+    late = [Report(40, "target", 38.5, True, [])]
+    assert breaches(reports=late) == breaches(reports=late, harms=[Harm(1)]) == ["P2"]
+    assert breaches(reports=late, harms=[Harm(1, 35, stalls=True)]) == []
+
+
+def test_only_a_power_cut_may_lose_a_write_and_only_one_that_was_not_flushed():
+    def after_a_loss(flushes, **harm):
+        history = History([RECORD], flushes=flushes, returns=[Read(0, 4, zlib.crc32(EMPTY), 7, 8)])
+        copy = Copy("image", {LOG: EMPTY}, math.inf, is_whole=True)
+        verdict = Verdict({LOG: EMPTY}, {LOG: history}, [], [copy], [Harm(5, 6, {"log"}, **harm)])
+        return [line.split(":")[0] for line in verdict.breaches]
+    assert after_a_loss([], forgets=True) == []
+    assert after_a_loss([]) == after_a_loss([2.1], forgets=True) == ["reads", "no loss"]
 
 
 def test_a_real_image_with_one_stale_volume_is_caught(lab):

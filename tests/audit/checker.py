@@ -24,6 +24,7 @@ class Copy:
     image: Image
     chosen_at: float  # Earlier reports of lag bind it.
     is_whole: bool = False  # It must have every answered write.
+    none_after: float = math.inf  # It may have no write that was sent later.
 
 
 @dataclass
@@ -64,10 +65,10 @@ class Verdict:
         self.forgotten = 0  # Writes that power cuts took, as they may.
         self._histories = {lane: self._allow_for_power_cuts(
             lane, base[lane], histories.get(lane, History()), harms) for lane in base}
-        known = {lane: self._check_reads(lane, base[lane]) for lane in base}
-        for copy in copies:
-            spans = {lane: self._spans(lane, base[lane], copy.image[lane], known[lane])
-                     for lane in copy.image}
+        matches = {lane: self._spans(lane, base[lane], copies, self._check_reads(lane, base[lane]))
+                   for lane in base}
+        for number, copy in enumerate(copies):
+            spans = {lane: matches[lane][number] for lane in copy.image}
             if (point := self._check_order(copy, spans)) is not None:
                 self._check_recovery_point(copy, point, reports)
         self._check_failures(harms)
@@ -122,13 +123,20 @@ class Verdict:
                     self.breaches.append(f"reads: {lane} gave stale or wrong bytes: {read}")
         return known
 
-    def _spans(self, lane: Lane, base: bytes, found: bytes, known: list[float]) -> list[Span]:
+    def _spans(self, lane: Lane, base: bytes, copies: list[Copy],
+               known: list[float]) -> list[list[Span]]:
+        """For each copy, the states of the lane that it matches."""
         writes = self._histories[lane].writes
         sent = [-math.inf] + [write.sent for write in writes]
         answered = [write.answered for write in writes] + [math.inf]
-        return [Span(count, sent[count], (known + [math.inf])[count], answered[count])
-                for count, state in enumerate(states(base, self._histories[lane]))
-                if state == found]
+        known = known + [math.inf]
+        found = [copy.image.get(lane) for copy in copies]
+        spans: list[list[Span]] = [[] for _ in copies]
+        for count, state in enumerate(states(base, self._histories[lane])):
+            for row, content in zip(spans, found):
+                if state == content:
+                    row.append(Span(count, sent[count], known[count], answered[count]))
+        return spans
 
     def _check_order(self, copy: Copy, spans: dict[Lane, list[Span]]) -> float | None:
         """Gives the time of the first answer whose write the copy lacks, at best."""
@@ -138,7 +146,7 @@ class Verdict:
         for moment in sorted({span.newest_sent for row in spans.values() for span in row})[::-1]:
             fits = [[span.next_answered for span in row
                      if span.newest_sent <= moment <= span.next_known] for row in spans.values()]
-            if all(fits):
+            if all(fits) and moment <= copy.none_after:
                 return min(max(row) for row in fits)
         ahead = max(spans, key=lambda lane: spans[lane][0].newest_sent)
         behind = min(spans, key=lambda lane: spans[lane][-1].next_known)

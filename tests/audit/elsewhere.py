@@ -9,8 +9,9 @@ import nbd
 from harness import wait_until
 
 from .group import Group
+from .promotions import fail_over
 from .record import load_reports, now
-from .rounds import await_fence, count_stray_writes, fail_over, switch_back
+from .rounds import await_fence, count_stray_writes, switch_back
 from .stint import Stint
 from .strikes import StrikeLog, harms_of
 

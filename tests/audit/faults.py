@@ -100,6 +100,17 @@ class Saboteur:
         self.linger(2)
         self.do("start", self.standby)
 
+    def lose_etcd(self) -> None:
+        """A node restarts meanwhile, so the new etcd cannot vouch for its disk."""
+        site = self.dice.choice([self.source, self.source, self.standby])
+        victim = self.dice.choice(self.group.nodes(site))
+        self.stint.harm([victim], costs_the_image=site == self.standby)
+        self.do("wipe", f"{site}-etcd")
+        self.linger(1)
+        self.do("kill", victim)
+        self.do("start", site)
+        self.settle()
+
     def burst(self) -> None:
         """Several times what the journals hold, against a link that is slow or down."""
         outage = self.dice.random() < 0.5

@@ -6,28 +6,26 @@ from contextlib import suppress
 
 import nbd
 
+from drills import next_point
 from harness import Lab
 
 from .client import connect
 from .faults import Saboteur
 from .group import Group
+from .promotions import fail_over, fail_over_to_the_past, fail_over_without_etcd
+from .record import now
+from .salvage import check_salvage
 from .stint import Stint
 
 DISASTERS = ["at once", "rolling", "in a resync", "after a lost disk", "after an old disk",
              "with a standby node", "cut off", "false alarm"]
+HISTORY = ["history.window=4min", "history.interval=500ms"]
 
 
-def bring_up(lab: Lab, **options: object) -> Group:
+def bring_up(lab: Lab, *settings: str, **options: object) -> Group:
     """Mirrors are forced on, since a busy test machine can look like a slow network."""
-    lab.up(split=True, volume_size="16MiB", set="replication.mirrors=on", **options)
+    lab.up(split=True, volume_size="16MiB", set=["replication.mirrors=on", *settings], **options)
     return Group(lab.config)
-
-
-def fail_over(stint: Stint) -> None:
-    stint.note("promote")
-    stint.harm(list(stint.volumes_of), costs_the_image=True)
-    stint.group.order(stint.standby, "promote", yes=True)
-    stint.keep_copy("the promoted image", stint.group.exports(stint.standby))
 
 
 def strike_disaster(saboteur: Saboteur, kind: str) -> None:
@@ -67,6 +65,13 @@ def strike_disaster(saboteur: Saboteur, kind: str) -> None:
     saboteur.do("kill", source)
 
 
+def fail_over_somehow(saboteur: Saboteur) -> None:
+    if saboteur.dice.random() < 0.4:
+        fail_over_without_etcd(saboteur)
+    else:
+        fail_over(saboteur.stint)
+
+
 def count_stray_writes(exports: dict[str, str]) -> int:
     def takes_a_write(uri: str) -> bool:
         with suppress(nbd.Error):
@@ -83,7 +88,7 @@ def await_fence(group: Group, old: str, exports: dict[str, str]) -> None:
         "P6: a fenced site was promoted")
 
 
-def return_old_source(saboteur: Saboteur, exports: dict[str, str]) -> None:
+def return_old_source(saboteur: Saboteur, old: str, exports: dict[str, str]) -> None:
     """It is written to for as long as it will let us. The new source's readers must not notice."""
     saboteur.do("link", "down")
     saboteur.do("start", "all")
@@ -93,7 +98,7 @@ def return_old_source(saboteur: Saboteur, exports: dict[str, str]) -> None:
             break
     saboteur.stint.note(f"the old source took {taken} stray writes")
     saboteur.do("link", "up")
-    await_fence(saboteur.group, saboteur.standby, exports)
+    await_fence(saboteur.group, old, exports)
 
 
 def switch_back(stint: Stint) -> None:
@@ -107,22 +112,37 @@ def switch_back(stint: Stint) -> None:
 def play_round(lab: Lab, seed: int, episodes: int) -> None:
     dice = random.Random(seed)
     hosts = dice.choice([3, 4, 5, 5])
-    group = bring_up(lab, hosts=hosts, standby_nodes=dice.randint(3, 4),
+    extras = random.Random(f"extras {seed}")  # Apart, so that older seeds keep their faults.
+    goes_back = extras.random() < 0.25
+    group = bring_up(lab, *HISTORY * goes_back, hosts=hosts, standby_nodes=dice.randint(3, 4),
                      journal_size=dice.choice(["1MiB", "2MiB", "16MiB"]), bandwidth="10MB/s")
     disaster = dice.choice(DISASTERS)
     last_disaster = dice.choice(DISASTERS + ["after a detach"] * 3 * (hosts > 4))
     old_exports = group.exports("east")
-    with Stint(group, "east", lab.record / "1", dice) as stint:
-        saboteur = Saboteur(lab, stint, dice)
+    has_its_disks = not disaster.endswith("disk")
+    with Stint(group, "east", lab.record / "1", dice) as first:
+        saboteur = Saboteur(lab, first, dice)
         saboteur.episodes(episodes)
+        if extras.random() < 0.3:
+            Saboteur(lab, first, extras).lose_etcd()
+        past = (next_point(lab), now()) if goes_back else None
         strike_disaster(saboteur, disaster)
-        fail_over(stint)
-    stint.judge()
+        if past:
+            fail_over_to_the_past(first, *past)
+        else:
+            fail_over_somehow(Saboteur(lab, first, extras))
+    first.judge()
+    if goes_back and has_its_disks:
+        # This salvage compares the sites, so it is exact only while nothing is written.
+        return_old_source(saboteur, "east", old_exports)
+        check_salvage(first, old_exports)
 
     with Stint(group, "west", lab.record / "2", dice) as stint:
         saboteur = Saboteur(lab, stint, dice)
         stint.harm([], costs_the_image=True)
-        return_old_source(saboteur, old_exports)
+        return_old_source(saboteur, "east", old_exports)
+        if has_its_disks and not goes_back:
+            check_salvage(first, old_exports)
         stint.note("rejoin")
         group.order("east", "rejoin", yes=True)
         saboteur.episodes(episodes // 2)
@@ -134,5 +154,5 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
         stint.harm([], costs_the_image=True)
         saboteur.episodes(episodes // 4)
         strike_disaster(saboteur, last_disaster)
-        fail_over(stint)
+        fail_over_somehow(Saboteur(lab, stint, extras))
     stint.judge()

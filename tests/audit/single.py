@@ -7,8 +7,9 @@ from harness import Lab
 
 from .checker import RECOVERY_POINT_SECONDS
 from .faults import POSTS, Saboteur
+from .promotions import fail_over
 from .record import now
-from .rounds import bring_up, fail_over, strike_disaster
+from .rounds import bring_up, strike_disaster
 from .stint import Stint
 
 CASES = [("none", "east", "follower")] + [
