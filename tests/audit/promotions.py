@@ -53,7 +53,8 @@ def fail_over_without_etcd(saboteur: Saboteur) -> None:
     exports = group.exports(site)
     for volume in exports:
         servers = [node for node in group.nodes(site) if serves(stint, node, volume)]
-        assert len(servers) == 1, f"P6: {volume} is served by {servers}"
+        is_withheld = volume.endswith("@stale")
+        assert len(servers) == (0 if is_withheld else 1), f"P6: {servers} take writes to {volume}"
     stint.keep_copy("the promoted image", exports)
 
 
