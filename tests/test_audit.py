@@ -10,10 +10,12 @@ from pathlib import Path
 import pytest
 
 from audit.checker import Copy, Harm, Verdict
+from audit.group import Group
 from audit.promotions import fail_over
 from audit.record import Failure, History, Lane, Read, Report, Write
 from audit.rounds import bring_up
 from audit.stint import Stint
+from audit.strikes import StrikeLog, harms_of
 from harness import run
 
 AUDIT = [sys.executable, "-B", "-m", "audit"]
@@ -68,6 +70,8 @@ def test_a_long_lag_needs_a_reason():
     late = [Report(40, "target", 38.5, True, [])]
     assert breaches(reports=late) == breaches(reports=late, harms=[Harm(1)]) == ["P2"]
     assert breaches(reports=late, harms=[Harm(1, 35, stalls=True)]) == []
+    unknown = [Report(2, "source", 0.5, False, []), Report(40, "source", None, False, [])]
+    assert breaches(reports=unknown) == ["P2"]
 
 
 def test_only_a_power_cut_may_lose_a_write_and_only_one_that_was_not_flushed():
@@ -78,6 +82,27 @@ def test_only_a_power_cut_may_lose_a_write_and_only_one_that_was_not_flushed():
         return [line.split(":")[0] for line in verdict.breaches]
     assert after_a_loss([], forgets=True) == []
     assert after_a_loss([]) == after_a_loss([2.1], forgets=True) == ["reads", "no loss"]
+
+
+@pytest.mark.parametrize("mirrors, lines, excused", [
+    ("on", ["power-cut east-0"], set()),
+    ("on", ["down west-0"], set()),
+    ("auto", ["slow east-0"], set()),
+    ("auto", ["down east-0"], {"stalls"}),
+    ("auto", ["power-cut east-0"], {"stalls", "forgets"}),
+    ("on", ["down link"], {"stalls"}),
+    ("on", ["down west"], {"stalls", "costs_the_image"}),
+    ("on", ["down west-0", "down west-1"], {"stalls", "costs_the_image"}),
+    ("on", ["down west-0", "up west-0", "down west-1"], set())])
+def test_what_a_strike_excuses(tmp_path, mirrors, lines, excused):
+    config, log = tmp_path / "cluster.toml", tmp_path / "strikes"
+    config.write_text(f'replication.mirrors = "{mirrors}"\nsites.east = {{}}\nsites.west = {{}}\n'
+                      + "".join(f'nodes.{node}.site = "{node[:4]}"\n'
+                                for node in ("east-0", "west-0", "west-1")))
+    log.write_text("".join(f"{10 * number} {line}\n" for number, line in enumerate(lines)))
+    harms = harms_of(StrikeLog(log).read(), Group(config), "west", {"east-0": {"log"}})
+    assert {name for harm in harms for name, value in vars(harm).items()
+            if value is True} == excused
 
 
 def test_a_real_image_with_one_stale_volume_is_caught(lab):

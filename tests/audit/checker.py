@@ -185,8 +185,14 @@ class Verdict:
 
     def _check_lag(self, reports: list[Report], harms: list[Harm]) -> None:
         """P3 holds each report against the images, so a low lag is a recent recovery point."""
-        if late := [report for report in reports
-                    if report.lag is not None and report.lag > RECOVERY_POINT_SECONDS
-                    and not any(harm.stalls and harm.overlaps(report.at - RECOVERY_POINT_SECONDS,
-                                                              report.at) for harm in harms)]:
+        point = min((report.at - (report.lag or 0) for report in reports), default=0)
+        late = []
+        for report in sorted(reports, key=lambda report: report.at):
+            if report.lag is not None:
+                point = max(point, report.at - report.lag)
+            owed = report.at - RECOVERY_POINT_SECONDS
+            if point < owed and not any(harm.stalls and harm.overlaps(owed, report.at)
+                                        for harm in harms):
+                late.append(report)
+        if late:
             self.breaches.append(f"P2: {len(late)} reports were too far behind, such as {late[0]}")

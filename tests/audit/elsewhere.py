@@ -32,13 +32,14 @@ def try_a_drill(stint: Stint) -> None:
 
 def judge(stint: Stint, log: StrikeLog, since: float) -> None:
     strikes = [strike for strike in log.read() if strike.end > since]
-    stint.harms += harms_of(strikes, stint)
+    stint.harms += harms_of(strikes, stint.group, stint.standby, stint.volumes_of)
     reports = load_reports(stint.folder, stint.epoch)
     for strike in strikes:
         lags = [report.lag for report in reports if report.role == "target"
                 and report.lag is not None and strike.begin <= report.at <= strike.end + 2]
+        peak = f"{max(lags):.2f} s" if lags else "unknown"
         stint.note(f"{strike.verb} {strike.name} from {strike.begin:.3f} for "
-                   f"{strike.end - strike.begin:.1f} s: peak lag {max(lags, default=0):.2f} s")
+                   f"{strike.end - strike.begin:.1f} s: peak lag {peak}")
     verdict = stint.judge()
     stint.note(f"power cuts took {verdict.forgotten} writes that were not flushed, and the last "
                f"image lacks {verdict.lost_seconds[stint.copies[-1].name]:.3f} s")

@@ -17,8 +17,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from .checker import Harm
+from .group import Group
 from .record import now
-from .stint import Stint
 
 STARTING_SECONDS = 5  # After `up`, until it must serve.
 
@@ -53,11 +53,10 @@ class StrikeLog:
         return any(strike.verb == "disaster" for strike in self.read())
 
 
-def harms_of(strikes: list[Strike], stint: Stint) -> list[Harm]:
+def harms_of(strikes: list[Strike], group: Group, standby: str,
+             volumes_of: dict[str, set[str]]) -> list[Harm]:
     """One machine may cost only its own volumes, unless it is a source that may be alone."""
-    group = stint.group
     is_mirrored = group.settings.get("replication", {}).get("mirrors") == "on"
-    standby = set(group.nodes(stint.standby))
 
     def nodes_of(strike: Strike) -> set[str]:
         if strike.name == "link":
@@ -73,8 +72,8 @@ def harms_of(strikes: list[Strike], stint: Stint) -> list[Harm]:
         struck = {node for other in together for node in nodes_of(other)}
         if strike.verb != "slow":
             harm.volumes = {volume for node in nodes_of(strike)
-                            for volume in stint.volumes_of.get(node, ())}
-        harm.costs_the_image = len(struck & standby) > 1
+                            for volume in volumes_of.get(node, ())}
+        harm.costs_the_image = len(struck & set(group.nodes(standby))) > 1
         harm.stalls = (len(struck) > 1 or any(other.name == "link" for other in together)
                        or bool(harm.volumes) and not is_mirrored)
         harm.forgets = strike.verb == "power-cut" and harm.stalls
