@@ -14,14 +14,19 @@ recovery point, against which every reported lag is held.
 
 That covers every real-time dependency, not only the chains that the clients meant, and needs no
 marks in the data, so zeroes and one-byte writes count. It does not cover two writers racing on the
-same bytes, power cuts, or the 1 ms and 2 ms of P4: Python clients on a busy machine cannot time those.
+same bytes, or the 1 ms and 2 ms of P4: Python clients on a busy machine cannot time those.
+
+A writer that reconnects first reads its whole lane. After a power cut that may lose writes, the lane
+may be in any state since its last flush or FUA write, and the step back counts as one more write. At
+any other time it must be whole. A log of what was struck says which power cuts may: all but that of
+one machine with `mirrors = "on"`.
 
 ## What it found
 
 24 rounds ran on one busy machine, from seeds 1 to 25, as the product and the audit changed. No image,
 read or reported lag was wrong, and no request to a spared host failed, in about a million writes,
 240,000 reads, 16,000 reports and 90 images. Five rounds failed, for the reasons below. Only two
-restores came up. `--config` has run over TCP against a lab, and not yet on separate machines.
+restores came up. `--config` had then run only against a lab.
 
 | Finding | Cause | Outcome |
 |---|---|---|
@@ -131,3 +136,64 @@ None shows a way to lose data, and none came with a test of its own.
 
 On `2eb27f6`, run by the fix's author: seeds 1 and 6 passed three times each, and so did seeds 2 to 8,
 101 to 107 and 201 to 207. On `3ee05cb`, two fixes later, seeds 1, 2, 6, 7, 101 and 102 passed.
+
+## The third check: separate machines
+
+Five source machines and three standby machines of one core each, with etcd on the first three of
+each site, a 35 ms link, and the clients on a ninth machine, over TCP. Two groups shared them: one
+with `mirrors = "on"`, and one with the default. Each took about 1,300 writes a second, with a drill
+every 4 s. Power cuts dropped what was not synced. Every run ended with a promotion, the old source's
+return, a rejoin and a switchover under load.
+
+| Run | Faults |
+|---|---|
+| 1 | Single power cuts; paused and killed leaders; an isolated node; a wiped machine of each site, with its etcd member; a power cut of each whole site; a rolling disaster |
+| 2 | Slow disks that then lose power; a source away for 36 s; a one-way partition; two sources at once; both sites at once; a disaster with a standby node away; a power cut of the promoted site |
+| 3 | 42 random power cuts of machines and of whole sites in 150 s; a promotion while the source is only cut off |
+
+No image, read or reported lag was wrong, and no flushed write was lost. **Three of the six audits
+broke P4, with no fault struck.** A healthy TCP connection was closed if its last request had been
+held back, as every `WRITE_ZEROES` with `NO_HOLE` is, and a newer connection then wrote, however much
+later. The mark of a hold was cleared only after the next request had been judged. The rounds had
+missed it since they use Unix sockets, and `--config` had excused every failure. It is mended, and
+`NbdSession.AHoldThatEndedLongAgoCostsNoWrite` holds it.
+
+| Peak lag, s, in those runs | Mirrors on | Default |
+|---|---|---|
+| A source machine away for 5 s | 0.6 to 2.7 | 5.2 to 6.1 |
+| A source machine without power for 36 s | 0.7 | 36.7 |
+| A standby machine away for 3 to 5 s | 0.1 to 2.2 | 0.3 to 2.1 |
+| A standby machine with 100 disk operations a second, then without power | 4.3 | 4.8 |
+
+With the default, four of five shards were alone on these machines when we looked, since waiting for
+neighbours cost over 1 ms. So one failed machine did break the 30 s of P2 there, as the guarantees allow.
+
+Power cuts of several machines, or of one that was alone, took 4 to 58 answered writes in a run, none
+of them flushed. Writes on other hosts that came after them stayed, and were committed. The standby
+then equals the source, but is no prefix of all that was answered.
+
+The rounds on one machine now also check salvage, empty a site's etcd, promote at a past time, and
+promote without etcd through interruptions and dead nodes. One round failed through our mistake: seed
+9016 expected some node to take writes to a withheld volume. It now expects none to.
+
+### Fault tests that were changed since `b69deb8`
+
+These verdicts come from reading, but for the two that name seeds.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_first_copy_runs_under_writes_and_skips_holes_and_zeroes` | Makes `trust-this-disk` | Right. The product now refuses an unvouched first start with the link down, which `test_disks.py` demands. The writes, limits and image check are the same |
+| `Verify.SaysWhichCopyItCouldNotRead` | Fails the volumes' reads throughout, in place of all reads during a scan | Right. The assertions are the same. The old fault could stop the store, which is another case |
+| The shipping model's commit | Only up to what the copy acknowledged | Right. It is the guard in `ship/sender.cc`, so the old model made a call that the product cannot |
+| The shipping model's drain | One more batch for each waiting cut | Right. A cut needs a batch, so the old bound could not be met with over 1,000 waiting. The bound is still finite, and the last cut is still demanded |
+| `flip-bit`, the emptied etcd, unreadable blocks, "never older" | As the second check asked | All four are stricter. `swap-target-disk` now spares a former first source whose etcd has forgotten the epoch; that state could not arise before |
+| The simulator's old source disk | Only once a later FUA write was answered | Right. Until then the copy lacks nothing that was promised |
+| `test_source_that_lost_its_disk_and_its_etcd_spares_the_standby` | Also with the link down | Stricter. The old case runs unchanged |
+| `OldSourceDisk.AnotherNodeKnowsOfAPromotionThatEtcdHasForgotten` | The victim dies 5 s earlier | Stricter: the leader's news no longer reaches it by another way |
+| `AResentAndOverwrittenWriteDoesNotComeBackAfterAStall` | Three kinds of hang-up | Stricter. The first is the old case |
+| `test_history.py`, salvage after going back | Demands the writes, in place of a warning | Stricter |
+| Chaos: `--without-node` | Given for each silent node when etcd is gone | Right. It follows the runbook, no promotion was tried before, and the image is checked as before |
+| Chaos: every copy in step | Awaited after each recoverable act | Stricter, since a stuck copy now fails. The next act no longer begins with a copy still behind; its own faults can still bring that about |
+| The oracle, at a promotion | An added volume may be absent; a promotion that goes back may be older than promised | Right. Both cases are new, and a volume that was there from the start gets no excuse |
+| The simulator's verify | Ignores findings in a volume that is being added | Too loose. Verify now leaves such volumes out itself, so this would hide that fault's return. Seeds 1 to 1,500 raise no finding without it |
+| The oracle, at a commit | Any volume may be absent from a cut, if a status then says so | A little too loose. Only added and restored volumes can be. Allowing only added ones fails 3 of those 1,500 seeds; the two that we read had a restore |
