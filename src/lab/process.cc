@@ -52,7 +52,9 @@ Result<pid_t> spawn(const Command& command, Streams streams) {
     std::perror(what);
     ::_exit(127);
   };
-  ::setsid();
+  // Not a session of its own: the kernel's autogroups would give the load, an idle node and the
+  // busiest one the same share of the cores, and ignore their threads' priorities.
+  ::setpgid(0, 0);
   ::dup2(streams.input, STDIN_FILENO);
   ::dup2(streams.output, STDOUT_FILENO);
   ::dup2(streams.errors, STDERR_FILENO);
