@@ -5,9 +5,7 @@
 #include "cli/command.h"
 #include "config/quantity.h"
 #include "history/divergence.h"
-#include "node/salvage.h"
-#include "node/source_site.h"
-#include "ship/batch.h"
+#include "node/salvage_reader.h"
 
 namespace tidemark::cli {
 namespace {
@@ -98,37 +96,17 @@ using Outputs = std::map<std::string, ShardOutput>;  // By shard.
 Status export_uncommitted(Session& session, const std::string& node, const config::Shard& shard,
                           ShardOutput& output) {
   const env::Env env = session.env();
-  const ship::VolumeSizes sizes = node::terms_of(shard, {}).volumes;
-  std::function<void(Result<env::Message>)> deliver;
-  const auto channel =
-      env.network.connect(node, node::salvage_service_of(shard.name), {.silence_limit = 10s},
-                          {[&](env::Message message) { deliver(std::move(message)); },
-                           [&](const Error& error) { deliver(std::unexpected(error)); }});
-  for (Nanos next_word = env.clock.steady() + kProgressInterval;;) {
+  auto await = [&](const auto& begin) {
+    session.await<bool>([&](auto done) { begin([done] { done(true); }); });
+  };
+  Nanos next_word = env.clock.steady() + kProgressInterval;
+  TRY(node::read_salvage(env, await, node, shard, [&](const auto& piece, ByteView data) {
     if (env.clock.steady() > next_word) {
       fmt::print(stderr, "{}: {} so far\n", shard.name, config::format_size(output.bytes()));
       next_word = env.clock.steady() + kProgressInterval;
     }
-    const auto message = session.await<Result<env::Message>>([&](auto done) {
-      deliver = done;
-      channel->send(wire::pack(ship::proto::SalvageRequest{}));
-    });
-    TRY(message);
-    const auto reply = wire::unpack<ship::proto::SalvageReply>(message->head);
-    if (!reply || !reply->error().empty()) {
-      return fail("{}: {}", node, reply ? reply->error() : "its reply cannot be parsed");
-    }
-    if (!reply->has_batch()) break;
-    const auto pieces = ship::pieces_of(reply->batch(), sizes);
-    TRY(pieces);
-    if (pieces->data_bytes != message->body.size()) return fail("{}: a batch is malformed", node);
-    ByteView data = message->body;
-    for (const backlog::Piece& piece : pieces->list) {
-      const ByteView content = data.substr(0, piece.is_zero ? 0 : piece.extent.length);
-      TRY(output.add(piece, content));
-      data.remove_prefix(content.size());
-    }
-  }
+    return output.add(piece, data);
+  }));
   return output.finish();
 }
 
