@@ -136,7 +136,7 @@ Status Shard::take_layout(const Layout& theirs) {
   const bool is_as_assumed = ship::same(theirs, layout());
   *disk_.state().mutable_layout() = theirs;
   if (is_as_assumed) return {};
-  leave_role({});
+  leave_role({"the shard's volumes have changed"});
   change_role();
   return std::unexpected(Error{"the standby is storing the list of volumes", EAGAIN});
 }
