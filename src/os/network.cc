@@ -1,13 +1,28 @@
 #include "os/network.h"
 
+#include <fcntl.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <list>
 #include <map>
+
+#include "os/descriptor.h"
 
 namespace tidemark::os {
 namespace {
 
 using Acceptor = Callback<std::unique_ptr<env::Channel>>;
+
+// In a process with threads, each doubling of the descriptor table stops the caller for an RCU
+// grace period, some 20 ms. A new leader's callers would double it again and again.
+void grow_descriptor_table() {
+  constexpr int kDescriptors = 16384;
+  const Descriptor any(eventfd(0, EFD_CLOEXEC));
+  const Descriptor highest(
+      fcntl(any.get(), F_DUPFD_CLOEXEC, std::min(kDescriptors, getdtablesize()) - 1));
+}
 
 // Owns each accepted connection until its hello.
 class TlsNetwork final : public env::Network, private Connection::Owner {
@@ -25,6 +40,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
                    limits.greeting} {}
 
   Status open_port(const config::Address& address) {
+    grow_descriptor_table();
     auto listener = transport_.reactor.listen(address, [this](std::unique_ptr<Socket> socket) {
       if (ungreeted_.size() >= limits_.most_ungreeted) ungreeted_.pop_front();
       Owner& owner = *this;

@@ -1,4 +1,5 @@
 #include <ctime>
+#include <fstream>
 
 #include "os/tests/fixture.h"
 
@@ -33,6 +34,16 @@ TEST_F(Handshakes, ACrowdOfCallersIsGreetedOffTheLoopThoughHalfOfThemHangUp) {
   ASSERT_TRUE(run_until([&] { return accepted == staying.size(); }));
   // No processor does the signatures of a handshake in less.
   EXPECT_GT(spent_off_the_loop() - before, 100us * staying.size());
+}
+
+TEST_F(Handshakes, ANodeHasRoomForTheirDescriptorsBeforeCallersCome) {
+  start("a");
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "FDSize:") continue;
+  int room = 0;
+  status >> room;
+  EXPECT_GE(room, std::min(8192, getdtablesize()));
 }
 
 }  // namespace
