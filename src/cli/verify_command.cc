@@ -72,36 +72,6 @@ Result<history::CheckOptions> check_options(const config::Config& config,
   return history::CheckOptions{*rate, options.repair && options.yes, options.trust_source};
 }
 
-struct Selection {
-  std::set<std::string> ready;
-  std::vector<std::string> unprotected;
-};
-
-// A volume that the standby does not have whole differs without any fault.
-Selection select_volumes(Session& session, const VerifyOptions& options) {
-  std::set<std::string> unprotected;
-  for (const auto& [site, settings] : session.config().sites) {
-    const admin::SiteStatus status = session.look_at(site);
-    if (status.role != wire::Role::kTarget) continue;  // The source hears of a commit later.
-    const admin::Coverage& coverage = status.coverage;
-    unprotected.insert(coverage.unprotected_volumes.begin(), coverage.unprotected_volumes.end());
-    unprotected.insert(coverage.pending_volumes.begin(), coverage.pending_volumes.end());
-  }
-  Selection selection;
-  for (const auto& [name, shard] : session.config().shards) {
-    for (const config::Volume& volume : shard.volumes) {
-      if (!options.volumes.empty() && std::ranges::count(options.volumes, volume.name) == 0)
-        continue;
-      if (unprotected.contains(volume.name)) {
-        selection.unprotected.push_back(volume.name);
-      } else {
-        selection.ready.insert(volume.name);
-      }
-    }
-  }
-  return selection;
-}
-
 void say_what_is_left(const Tally& tally, const VerifyOptions& options) {
   fmt::print("{} differ, in {} ranges; {} were repaired.\n", config::format_size(tally.bytes),
              tally.ranges, config::format_size(tally.repaired_bytes));
@@ -124,12 +94,6 @@ Status verify(const Target& target, const VerifyOptions& options) {
   const auto check = check_options(session.config(), options);
   TRY(check);
 
-  const Selection volumes = select_volumes(session, options);
-  for (const std::string& volume : volumes.unprotected) {
-    fmt::print("Not compared: {}: it is not protected yet\n", volume);
-  }
-  if (volumes.ready.empty()) return fail("nothing was compared");
-
   Tally tally;
   std::optional<history::Verification> verification;
   std::unique_ptr<env::Timer> ticker = session.env().loop.timer([&] {
@@ -141,7 +105,7 @@ Status verify(const Target& target, const VerifyOptions& options) {
   });
   ticker->set(kProgressInterval);
   const auto outcome = session.await<history::Outcome>([&](auto done) {
-    verification.emplace(session.env(), session.config(), volumes.ready, *check,
+    verification.emplace(session.env(), session.config(), std::set(options.volumes.begin(), options.volumes.end()), *check,
                          history::Verification::Events{
                              [&](const history::Finding& finding) { tally.add(finding); }, done});
   });
@@ -154,9 +118,7 @@ Status verify(const Target& target, const VerifyOptions& options) {
   for (const std::string& problem : outcome.problems) fmt::print("Not compared: {}\n", problem);
   if (tally.ranges != 0) say_what_is_left(tally, options);
   if (tally.repaired_bytes < tally.bytes) throw CLI::RuntimeError(kSitesDiffer);
-  if (!outcome.problems.empty() || !volumes.unprotected.empty()) {
-    return fail("not everything was compared");
-  }
+  if (!outcome.problems.empty()) return fail("not everything was compared");
   if (tally.ranges == 0) fmt::print("The sites are equal.\n");
   return {};
 }

@@ -5,6 +5,7 @@
 
 #include "base/rules.h"
 #include "history/protocol.h"
+#include "ship/layout.h"
 
 namespace tidemark::history {
 namespace {
@@ -110,12 +111,18 @@ void Keeper::on_stored(const ship::Commitment& stored, Callback<> apply) {
   apply();
 }
 
-void Keeper::on_complete(const cut::CompleteCut& cut) {
+void Keeper::on_complete(const cut::CompleteCut& cut, const ship::proto::Layout& layout) {
   newest_complete_ = wire::name_of(cut.cut);
   if (callers_.empty()) return;
   proto::Point point;
   *point.mutable_cut() = newest_complete_;
-  offer(point, cut.lsn);
+  proto::Reply answer;
+  const ship::proto::Layout then = ship::layout_at(layout, cut.lsn);
+  for (const ship::proto::Volume& volume : then.volumes()) {
+    if (!volume.has_whole_from()) continue;
+    (*answer.mutable_pinned_sizes())[volume.name()] = ship::size_of(volume);
+  }
+  offer(point, cut.lsn, answer);
 }
 
 proto::Point Keeper::point_of(const ship::proto::HeldCut& held) const {
@@ -126,12 +133,12 @@ proto::Point Keeper::point_of(const ship::proto::HeldCut& held) const {
   return point;
 }
 
-void Keeper::offer(const proto::Point& point, Lsn lsn) {
+void Keeper::offer(const proto::Point& point, Lsn lsn, const proto::Reply& answer) {
   for (auto& [id, caller] : callers_) {
     if (!caller.awaited || !reaches(point.cut(), *caller.awaited)) continue;
     const auto snapshot = take_snapshot(point, lsn);
     caller.snapshot = snapshot.value_or(nullptr);
-    reply(id, snapshot ? Status{} : std::unexpected(snapshot.error()));
+    snapshot ? send(id, answer) : reply(id, std::unexpected(snapshot.error()));
   }
 }
 

@@ -38,7 +38,7 @@ class Keeper {
 
   // --- At a source.
   void forget_history();
-  void on_complete(const cut::CompleteCut& cut);
+  void on_complete(const cut::CompleteCut& cut, const ship::proto::Layout& layout);
 
   // Ends every view. The history stays, for roll_back().
   void leave(const Error& reason);
@@ -65,7 +65,7 @@ class Keeper {
   Status pin_past(wire::CallerId id, const wire::CutName& cut);
   void reserve(const wire::CutName& cut, Callback<Status> done);
   void pledge(const wire::CutName& cut, Callback<Status> done);
-  void offer(const proto::Point& point, Lsn lsn);
+  void offer(const proto::Point& point, Lsn lsn, const proto::Reply& answer = {});
   Result<std::shared_ptr<Snapshot>> take_snapshot(const proto::Point& point, Lsn lsn);
   proto::Point point_of(const ship::proto::HeldCut& held) const;
 

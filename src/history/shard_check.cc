@@ -26,6 +26,17 @@ std::uint64_t ShardCheck::passed_bytes() const {
   return bytes;
 }
 
+std::vector<std::string> ShardCheck::limit_to(
+    const google::protobuf::Map<std::string, std::uint64_t>& sizes) {
+  std::vector<std::string> lacking;
+  for (config::Volume& volume : std::span(volumes_).subspan(volume_)) {
+    const auto size = sizes.find(volume.name);
+    if (size == sizes.end() && volume.size != 0) lacking.push_back(volume.name);
+    volume.size = size == sizes.end() ? 0 : std::min(volume.size, size->second);
+  }
+  return lacking;
+}
+
 void ShardCheck::run(Lines lines, Callback<Status> done) {
   lines_ = std::move(lines);
   done_ = std::move(done);
@@ -34,7 +45,7 @@ void ShardCheck::run(Lines lines, Callback<Status> done) {
 }
 
 void ShardCheck::scan() {
-  if (!is_done() && offset_ == volumes_[volume_].size) {
+  while (!is_done() && offset_ >= volumes_[volume_].size) {
     ++volume_;
     offset_ = fine_until_ = 0;
   }

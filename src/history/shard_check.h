@@ -33,6 +33,8 @@ class ShardCheck {
   ShardCheck(env::Env env, std::vector<config::Volume> volumes, CheckOptions options,
              Callback<const Finding&> on_finding);
 
+  // Leaves out what is yet to be compared beyond these sizes. Gives the volumes that they lack.
+  std::vector<std::string> limit_to(const google::protobuf::Map<std::string, std::uint64_t>& sizes);
   // `lines` begin with the source's. It hangs them up before `done`.
   void run(Lines lines, Callback<Status> done);
   bool is_done() const { return volume_ == volumes_.size(); }

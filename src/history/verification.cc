@@ -134,6 +134,11 @@ void Verification::start(Job& job, const Answers& pinned) {
   }
   outcome_.cuts.insert(cut.number());
   outcome_.problems.insert(outcome_.problems.end(), job.absent.begin(), job.absent.end());
+  if (rule_holds("verify-only-what-the-cut-has")) {
+    for (const std::string& volume : job.check->limit_to(pinned.front()->reply.pinned_sizes())) {
+      outcome_.problems.push_back(volume + ": it is not protected yet");
+    }
+  }
   job.check->run(job.lines, [this, &job](const Status& outcome) { end_job(job, outcome); });
 }
 

@@ -45,7 +45,7 @@ void Auditor::check(const history::Finding& found) {
   const bool is_removed = std::ranges::none_of(cluster_.hosts().parts(), [&](const auto& entry) {
     return entry.second.is_among(std::array{found.volume});
   });
-  if (is_removed || joining_.contains(found.volume)) return;
+  if (is_removed) return;
   for (const std::string& node : found.unreadable) {
     const bool has_reason =
         cluster_.hosts().is_damaged(node) ||
@@ -67,12 +67,6 @@ void Auditor::check(const history::Finding& found) {
 void Auditor::begin_verify() {
   for (const auto& [name, node] : cluster_.config().nodes) {
     failed_reads_[name] = cluster_.machine(name).disk().counters().failed_reads;
-  }
-  joining_.clear();
-  for (const auto& [name, part] : cluster_.hosts().parts()) {
-    if (cluster_.hosts().was_added(part) && !cluster_.oracle().is_committed(name)) {
-      joining_.insert(part.volumes.front().name);
-    }
   }
   auto on_finding = [this](const history::Finding& found) { check(found); };
   verification_ = std::make_unique<history::Verification>(

@@ -29,7 +29,6 @@ class Auditor {
   std::uint64_t drill_epoch_ = 0;
   std::unique_ptr<history::Verification> verification_;
   std::map<std::string, std::uint64_t> failed_reads_;  // By node, when it began.
-  std::set<std::string> joining_;  // Volumes whose first copy was then incomplete.
   Lifetime lifetime_;
 };
 

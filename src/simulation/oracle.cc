@@ -189,11 +189,6 @@ void Oracle::expect_any_content(const Part& part, bool is_expected) {
 
 std::uint64_t Oracle::committed_cut() const { return epochs_.rbegin()->second.latest; }
 
-bool Oracle::is_committed(const std::string& part) const {
-  const EpochLog& log = epochs_.rbegin()->second;
-  return log.latest != 0 && log.cuts.at(log.latest).contents.contains(part);
-}
-
 void Oracle::on_record(const std::string& site, const Bytes& value) {
   const auto record = wire::parse_record(value);
   if (!record) return report(record.error().message);

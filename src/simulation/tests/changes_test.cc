@@ -3,6 +3,7 @@
 #include "admin/reload.h"
 #include "history/protocol.h"
 #include "history/site_drill.h"
+#include "history/verification.h"
 #include "simulation/commands.h"
 #include "simulation/tests/scenario.h"
 #include "wire/members.h"
@@ -192,6 +193,34 @@ TEST(Changes, APromotionGoesBackPastTheRemovalOfAVolume) {
   ASSERT_OK(cluster.await("the promotion", [&] { return chores.check_all_done().has_value(); }));
   ASSERT_OK(outcome);
   EXPECT_OK(cluster.read_back("west"));
+}
+
+// verify-only-what-the-cut-has
+TEST(Changes, VerifyLeavesOutWhatThePromotedCutDoesNotServe) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  edit(cluster, grow);
+  hang_up(cluster, "west-0");
+  cluster.network().partition("east", "west");
+  hang_up(cluster, "east-0");
+  Client& client = cluster.traffic().client("east", "s0");
+  client.reconnect();
+  cluster.run_for(1s);
+  client.write({1, client.part().volumes[1].size - 512, 512}, true);
+  cluster.traffic().burst(client, 2 * kMiB);  // That pushes it into the file.
+  cluster.run_for(1s);
+  cluster.oracle().expect_handover(true);
+  ASSERT_OK(cluster.promote("west"));
+  cluster.network().heal_all();
+  ASSERT_OK(cluster.rejoin("east"));
+  cluster.run_for(3s);
+  std::optional<history::Outcome> outcome;
+  const history::Verification verification(
+      cluster.console("west").env(), cluster.config(), {}, {},
+      {[](const history::Finding& found) { ADD_FAILURE() << "it differs at " << found.offset; },
+       [&](history::Outcome given) { outcome = std::move(given); }});
+  ASSERT_OK(cluster.await("the verify", [&] { return outcome.has_value(); }));
+  EXPECT_THAT(outcome->problems, testing::IsEmpty());
 }
 
 // each-rejoin-is-new
