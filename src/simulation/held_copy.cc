@@ -1,5 +1,7 @@
 #include "simulation/held_copy.h"
 
+#include <xxhash.h>
+
 #include <array>
 #include <cstring>
 
@@ -9,6 +11,7 @@
 #include "store/record_format.h"
 #include "store/staging_index.h"
 #include "store/store.h"
+#include "store/superblock.h"
 #include "wire/pack.h"
 #include "wire/record.h"
 
@@ -24,12 +27,20 @@ Bytes synced_bytes(const sim::SparseFile& file, std::uint64_t offset, std::uint6
   return bytes;
 }
 
+// A failed sync may have torn the first slot.
 std::optional<store::pb::Superblock> read_superblock(const sim::SparseFile* file) {
   if (file == nullptr) return std::nullopt;
-  std::uint32_t length = 0;
-  file->read_synced(kBodyLengthOffset, {reinterpret_cast<char*>(&length), sizeof length});
-  if (length == 0 || length > file->size()) return std::nullopt;
-  return wire::unpack<store::pb::Superblock>(synced_bytes(*file, kSlotHeaderBytes, length));
+  for (const std::uint64_t at : {std::uint64_t{0}, store::SuperblockFile::kSlotBytes}) {
+    std::uint64_t checksum = 0;
+    std::uint32_t length = 0;
+    file->read_synced(at, {reinterpret_cast<char*>(&checksum), sizeof checksum});
+    file->read_synced(at + kBodyLengthOffset, {reinterpret_cast<char*>(&length), sizeof length});
+    if (length == 0 || length > file->size()) continue;
+    const Bytes slot = synced_bytes(*file, at, kSlotHeaderBytes + length);
+    if (XXH3_64bits(&slot[sizeof checksum], slot.size() - sizeof checksum) != checksum) continue;
+    return wire::unpack<store::pb::Superblock>(slot.substr(kSlotHeaderBytes));
+  }
+  return std::nullopt;
 }
 
 // Cuts the image of the config's sizes down to what the layout says.

@@ -388,7 +388,8 @@ void Oracle::check_promotable(EpochLog& log, const admin::SiteStatus& status, Na
       if (hosts_.is_damaged(node) || hosts_.swapped_at(node) >= asked_at) return true;
       return read_copy_since(log, node, part, status.committed_cut).has_value();
     };
-    if (std::ranges::none_of(hosts_.holders_of(part.shard, status.site), holds)) {
+    // Every copy is read: one may have learned before the other that a new volume is whole.
+    if (std::ranges::count_if(hosts_.holders_of(part.shard, status.site), holds) == 0) {
       report(fmt::format("{} is called promotable at cut {}, which no disk holds of {}",
                          status.site, status.committed_cut, name));
     }
