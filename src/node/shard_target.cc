@@ -7,7 +7,14 @@ namespace tidemark::node {
 Status Shard::become_target() {
   if (!config_.replicate) return {};
   if (replica_ && replica_->terms().epoch.number() == epoch()) {
-    replica_->inbox().on_record(record_);
+    ship::Inbox& inbox = replica_->inbox();
+    const std::uint64_t term = inbox.commitment().record.committed().term();
+    inbox.on_record(record_);
+    // Its caller may be long dead, with cuts on their way that are older than the committed one.
+    if (inbox.commitment().record.committed().term() != term && !inbox.is_in_step() &&
+        rule_holds("hang-up-on-an-older-term")) {
+      door_.hang_up();
+    }
     return {};
   }
   if (!disk_.is_open()) TRY(disk_.open());

@@ -131,9 +131,12 @@ void Inbox::on_record(const wire::SiteRecord& record) {
 void Inbox::doubt_cuts_of_other_terms() {
   const wire::CutName& committed = known_.record.committed();
   if (committed.number() == 0 || is_in_step() || !rule_holds("commits-never-go-back")) return;
-  for (const proto::HeldCut& held : cuts_) {
-    if (held.cut().name().term() == committed.term()) continue;
-    stale_below_ = std::max(stale_below_, number_of(held) + 1);
+  auto doubt = [&](const wire::CutName& cut) {
+    if (cut.term() != committed.term()) stale_below_ = std::max(stale_below_, cut.number() + 1);
+  };
+  for (const proto::HeldCut& held : cuts_) doubt(held.cut().name());
+  for (const Unsynced& batch : unsynced_) {
+    if (batch.progress.has_cut()) doubt(batch.progress.cut().name());
   }
 }
 

@@ -95,6 +95,28 @@ TEST_F(Disks, OlderCutsUnderHigherNumbersAreNeverCommitted) {
   EXPECT_OK(cluster.catch_up());
 }
 
+// hang-up-on-an-older-term
+TEST(PausedCopy, DoesNotOfferWhatADeadSourceHadSentIt) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Cluster cluster(seed, {.east_nodes = 1, .west_nodes = 2, .shards = 1});
+    cluster.hosts().start("west-0");  // It leads the site, and the other copy the shard.
+    cluster.run_for(1s);
+    cluster.network().partition("east-0", "west-0");
+    ASSERT_OK(cluster.start(kLight));
+    cluster.network().heal_all();
+    cluster.machine("west-1").pause();
+    cluster.run_for(1500ms);
+    cluster.machine("east-0").power_cut();
+    const std::uint64_t last = cluster.oracle().committed_cut();
+    cluster.hosts().start("east-0");
+    ASSERT_OK(cluster.await("commits", [&] { return cluster.oracle().committed_cut() > last + 3; }));
+    cluster.machine("west-1").timing().background_job = {1ms, 3ms};
+    cluster.machine("west-1").resume();
+    cluster.run_for(1s);
+    EXPECT_OK(cluster.catch_up());
+  }
+}
+
 TEST_F(Disks, AFlushOnOneConnectionSavesWritesAnsweredOnOthers) {
   cluster.traffic().stop();
   disk("east-0").faults().keep_chance = 0;
