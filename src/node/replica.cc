@@ -32,6 +32,7 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
                                  {std::move(self->events_.store), on_change, on_cuts});
   TRY(inbox);
   self->inbox_ = std::move(*inbox);
+  self->round_ = self->inbox_->newest().round();
   self->leads_ = self->partner_.empty();
   if (!self->partner_.empty()) {
     const bool is_this_epoch = self->inbox_->newest().epoch() == self->terms_.epoch.number();
@@ -59,12 +60,15 @@ void Replica::connect(bool is_partner, Callback<env::Message> send, Callback<Err
 void Replica::lead(bool leads) {
   if (std::exchange(leads_, leads) == leads) return;
   relay_.reset();
-  if (leads) {
-    relay_ = std::make_unique<ship::Relay>(env_, *inbox_, *changes_, terms_, partner_, [this] {
-      env_.loop.post(lifetime_.guard([this] { on_confirmed(); }));
-    });
-  }
+  if (leads) start_relay();
   events_.on_offer();
+}
+
+void Replica::start_relay() {
+  relay_.reset();
+  relay_ = std::make_unique<ship::Relay>(env_, *inbox_, *changes_, terms_, partner_, [this] {
+    env_.loop.post(lifetime_.guard([this] { on_confirmed(); }));
+  });
 }
 
 void Replica::on_message(ship::proto::ToTarget message, Bytes body) {
@@ -81,7 +85,12 @@ void Replica::on_batch(const ship::Pieces& pieces, ByteView data, const ship::pr
     changes_->add(pieces, head.after());
   }
   changes_->forget_up_to(Lsn{head.relay_exact()});
-  if (relay_) relay_->forward(pieces, data, head.after());
+  const std::uint64_t round = head.after().round();
+  const bool was_compared = std::exchange(round_, round) != round && round != 0;
+  if (!relay_) return;
+  // That vouches only for this copy: where a first copy has not come, the partner's file differs.
+  if (was_compared && rule_holds("compare-the-partner-too")) return start_relay();
+  relay_->forward(pieces, data, head.after());
 }
 
 void Replica::on_confirmed() {

@@ -42,6 +42,7 @@ class Replica {
 
  private:
   void lead(bool leads);
+  void start_relay();
   void on_batch(const ship::Pieces& pieces, ByteView data, const ship::proto::Batch& head);
   void on_confirmed();
   const ship::proto::Progress* confirmed() const { return relay_ ? relay_->confirmed() : nullptr; }
@@ -55,6 +56,7 @@ class Replica {
   std::unique_ptr<env::Worker> worker_;
   std::unique_ptr<ship::Relay> relay_;
   std::unique_ptr<ship::Receiver> receiver_;
+  std::uint64_t round_ = 0;  // Of the last batch.
   bool is_from_partner_ = false;
   bool leads_ = false;
   std::optional<std::uint64_t> confirmed_cut_;

@@ -192,10 +192,6 @@ void Shard::on_serving() {
     auto may_go_on = [this] {
       admin::proto::ShardStatus status;
       primary_->describe(status);
-      // A comparison sends only what the leading copy lacks, and the other's file may differ.
-      const bool ships_all =
-          status.next_cut() > 0 && !status.has_compared() && !status.is_by_reference();
-      if (config_.replicate && !ships_all && rule_holds("copy-after-comparing")) return false;
       return status.backlog_bytes() < std::min(kCopyBacklogBytes, disk_.store().capacity() / 4);
     };
     auto on_copied = [this, name](std::uint64_t offset) { note_copied(name, offset); };
