@@ -30,17 +30,22 @@ std::vector<std::string> databases_with(const config::Config& config,
 }
 
 std::vector<std::string> whole_databases(const config::Config& config,
-                                         const std::set<std::string>& volumes) {
+                                         const std::set<std::string>& volumes,
+                                         const DatabaseOf& more) {
   if (volumes.empty() || !rule_holds("never-part-a-database"))
     return {volumes.begin(), volumes.end()};
-  const std::vector<std::string> databases = databases_with(config, volumes);
-  std::vector<std::string> whole;
+  DatabaseOf all = rule_holds("withhold-what-the-command-does-not-know") ? more : DatabaseOf{};
   for (const auto& [name, shard] : config.shards) {
-    for (const config::Volume& volume : shard.volumes) {
-      if (std::ranges::binary_search(databases, volume.database)) whole.push_back(volume.name);
-    }
+    for (const config::Volume& volume : shard.volumes) all[volume.name] = volume.database;
   }
-  std::ranges::sort(whole);
+  std::set<std::string> databases;
+  for (const auto& [volume, database] : all) {
+    if (volumes.contains(volume)) databases.insert(database);
+  }
+  std::vector<std::string> whole;
+  for (const auto& [volume, database] : all) {
+    if (databases.contains(database)) whole.push_back(volume);
+  }
   return whole;
 }
 
@@ -51,6 +56,7 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
   std::set<std::string> withheld;
   std::set<std::string> pending;
   std::map<std::string, std::uint64_t> whole_since_cut;
+  DatabaseOf database_of;
   for (const proto::ShardStatus* shard : shards) {
     // It speaks of an older image, which no promotion takes for current.
     if (shard->phase() == proto::ShardStatus::RECEIVING && !shard->is_in_step() &&
@@ -60,6 +66,7 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
       if (cut == UINT64_MAX) continue;  // The lists speak of it.
       whole_since_cut[volume] = std::max(whole_since_cut[volume], cut);
     }
+    database_of.insert(shard->database_of().begin(), shard->database_of().end());
     if (shard->is_outsider()) outside.insert(shard->name());
     unprotected.insert(shard->incomplete_volumes().begin(), shard->incomplete_volumes().end());
     withheld.insert(shard->withheld_volumes().begin(), shard->withheld_volumes().end());
@@ -75,9 +82,10 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
                     .unknown_members = {unknown.begin(), unknown.end()},
                     .withheld_volumes = {withheld.begin(), withheld.end()},
                     .pending_volumes = {pending.begin(), pending.end()},
-                    .whole_since_cut = std::move(whole_since_cut)};
+                    .whole_since_cut = std::move(whole_since_cut),
+.database_of = std::move(database_of)};
   unprotected.merge(volumes_of(config, coverage.outside_shards));
-  coverage.unprotected_volumes = whole_databases(config, unprotected);
+  coverage.unprotected_volumes = whole_databases(config, unprotected, coverage.database_of);
   return coverage;
 }
 
@@ -87,7 +95,7 @@ std::vector<std::string> Coverage::lacking_at(const config::Config& config,
   for (const auto& [volume, since] : whole_since_cut) {
     if (cut != 0 && cut < since) lacking.insert(volume);
   }
-  return whole_databases(config, lacking);
+  return whole_databases(config, lacking, database_of);
 }
 
 std::vector<std::string> Coverage::problems(bool is_source) const {

@@ -16,6 +16,8 @@ inline constexpr std::string_view kStaleSuffix = "@stale";
 // Begins the reason why a standby refuses a stream that has a volume which its config lacks.
 inline constexpr std::string_view kConfigsDiffer = "the sites' configs differ";
 
+using DatabaseOf = std::map<std::string, std::string>;  // By volume.
+
 struct Coverage {
   std::vector<std::string> outside_shards;     // Detached, or new and not yet joined.
   std::vector<std::uint64_t> unknown_members;  // Cuts wait for these, which the config lacks.
@@ -25,6 +27,7 @@ struct Coverage {
   std::vector<std::string> pending_volumes;   // Not yet as large as the config says, or not there.
 
   std::map<std::string, std::uint64_t> whole_since_cut;  // Of volumes added in this epoch.
+  DatabaseOf database_of;                                // As the nodes say, of such volumes.
 
   // What a promotion that goes back to this cut withholds. Zero: it does not go back.
   std::vector<std::string> lacking_at(const config::Config& config, std::uint64_t cut) const;
@@ -40,7 +43,9 @@ std::set<std::string> volumes_of(const config::Config& config,
 // The databases that have any of these volumes, and all the volumes of those.
 std::vector<std::string> databases_with(const config::Config& config,
                                         const std::set<std::string>& volumes);
+// `more` places the volumes that the config lacks.
 std::vector<std::string> whole_databases(const config::Config& config,
-                                         const std::set<std::string>& volumes);
+                                         const std::set<std::string>& volumes,
+                                         const DatabaseOf& more = {});
 
 }  // namespace tidemark::admin

@@ -111,8 +111,11 @@ void Shard::take_volumes_at(Lsn source_lsn) {
   const wire::Epoch& epoch = state.record().epoch();
   Layout next = without_removed(ship::layout_at(layout(), source_lsn), shard_);
   const bool is_stale = !wire::began_with(epoch, shard_.name) && state.has_layout();
+  // The command's config may have lacked some volumes of those databases.
+  const auto named =
+      admin::whole_databases(config_, {epoch.withheld().begin(), epoch.withheld().end()});
   for (Volume& volume : *next.mutable_volumes()) {
-    const bool is_named = std::ranges::count(epoch.withheld(), volume.name()) > 0;
+    const bool is_named = std::ranges::binary_search(named, volume.name());
     if ((is_stale || is_named || !volume.has_whole_from()) &&
         rule_holds("withhold-stale-volumes")) {
       volume.set_is_withheld(true);
@@ -285,8 +288,12 @@ void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) 
     if (volume == nullptr) continue;
     if (!volume->has_whole_from() || !is_committed(configured.name)) {
       status.add_incomplete_volumes(configured.name);
+      (*status.mutable_database_of())[configured.name] = configured.database;
     } else if (!volume->is_withheld() && ship::size_of(*volume) < configured.size) {
       (*status.mutable_pending_sizes())[configured.name] = ship::size_of(*volume);
+    }
+    if (status.whole_since_cut().contains(configured.name)) {
+      (*status.mutable_database_of())[configured.name] = configured.database;
     }
     if (volume->is_withheld()) status.add_withheld_volumes(configured.name);
   }

@@ -195,6 +195,27 @@ TEST(Changes, APromotionGoesBackPastTheRemovalOfAVolume) {
   EXPECT_OK(cluster.read_back("west"));
 }
 
+// withhold-what-the-command-does-not-know
+TEST(Changes, APromotionWithAnOlderFileStillWithholdsAWholeDatabase) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  const config::Config older = cluster.config();
+  const Part added{"new", "s0", {{"new", 4 * kMiB, "s1"}}};
+  cluster.prefill("east-0", added, fresh_bytes(cluster.world().random(), 4 * kMiB));
+  edit(cluster, [&](config::Config& file) { file.shards.at("s0").volumes.push_back(added.volumes[0]); });
+  cluster.network().between_sites().bytes_per_second = 500'000;
+  for (const char* node : {"west-0", "west-1", "east-0"}) hang_up(cluster, node);
+  ASSERT_OK(cluster.await("a cut with part of it", [&] {
+    return !cluster.console("west").status().coverage.unprotected_volumes.empty();
+  }));
+  cluster.oracle().expect_handover(true);
+  const admin::Promotion promotion(cluster.console("west").env(), older, {.site = "west"},
+                                   {[](const auto&) { return true; }, [](const auto&) {}});
+  cluster.run_for(2s);
+  EXPECT_OK(cluster.hosts().node("west-1")->open("s1.log@stale"));
+  EXPECT_OK(cluster.oracle().verdict());
+}
+
 // verify-only-what-the-cut-has
 TEST(Changes, VerifyLeavesOutWhatThePromotedCutDoesNotServe) {
   Cluster cluster(1, kOnePair);
