@@ -32,10 +32,10 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
                                  {std::move(self->events_.store), on_change, on_cuts});
   TRY(inbox);
   self->inbox_ = std::move(*inbox);
-  self->round_ = self->inbox_->newest().round();
   self->leads_ = self->partner_.empty();
   if (!self->partner_.empty()) {
     const bool is_this_epoch = self->inbox_->newest().epoch() == self->terms_.epoch.number();
+    self->was_exact_ = is_this_epoch && ship::is_exact(self->inbox_->newest());
     self->changes_.emplace(is_this_epoch ? self->inbox_->newest() : ship::proto::Progress{});
   }
   return replica;
@@ -85,8 +85,8 @@ void Replica::on_batch(const ship::Pieces& pieces, ByteView data, const ship::pr
     changes_->add(pieces, head.after());
   }
   changes_->forget_up_to(Lsn{head.relay_exact()});
-  const std::uint64_t round = head.after().round();
-  const bool was_compared = std::exchange(round_, round) != round && round != 0;
+  const bool is_exact = ship::is_exact(head.after());
+  const bool was_compared = std::exchange(was_exact_, is_exact) && !is_exact;
   if (!relay_) return;
   // That vouches only for this copy: where a first copy has not come, the partner's file differs.
   if (was_compared && rule_holds("compare-the-partner-too")) return start_relay();

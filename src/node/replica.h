@@ -56,7 +56,7 @@ class Replica {
   std::unique_ptr<env::Worker> worker_;
   std::unique_ptr<ship::Relay> relay_;
   std::unique_ptr<ship::Receiver> receiver_;
-  std::uint64_t round_ = 0;  // Of the last batch.
+  bool was_exact_ = false;  // After the last batch.
   bool is_from_partner_ = false;
   bool leads_ = false;
   std::optional<std::uint64_t> confirmed_cut_;
