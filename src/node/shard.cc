@@ -212,10 +212,11 @@ std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
   if (role() == wire::Role::kSource && !is_owner()) return std::nullopt;
   // A copy that slept through the deposed epoch has only an earlier one's writes.
   const bool has_last_writes = remains_ && disk_.state().served_epoch() + 1 == epoch();
-  if (role() == wire::Role::kDeposed && !has_last_writes) return std::nullopt;
+  const bool is_fenced = role() == wire::Role::kDeposed && stopped_because_.empty();
+  if (is_fenced && !has_last_writes) return std::nullopt;
   ShardStatus status;
   status.set_name(shard_.name);
-  if (role() == wire::Role::kDeposed) {
+  if (is_fenced) {
     status.set_phase(remains_->is_ready() ? ShardStatus::FENCED : ShardStatus::STARTING);
     status.set_wrote_until_fenced(disk_.state().quiesced_epoch() != disk_.state().served_epoch());
   } else if (!stopped_because_.empty()) {

@@ -95,15 +95,31 @@ TEST_F(Disks, OlderCutsUnderHigherNumbersAreNeverCommitted) {
   EXPECT_OK(cluster.catch_up());
 }
 
+TEST(DeposedSite, SaysThatAShardHasStopped) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.machine("east-0").kill();
+  cluster.oracle().expect_handover(true);
+  ASSERT_OK(cluster.promote("west"));
+  cluster.machine("east-0").disk().faults().read_error_chance = 1;
+  cluster.hosts().start("east-0");
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.fresh_status("east").role, wire::Role::kDeposed);
+  EXPECT_THAT(cluster.fresh_status("east").problems,
+              testing::Contains(testing::HasSubstr("Input/output error")));
+}
+
 // hang-up-on-an-older-term
 TEST(PausedCopy, DoesNotOfferWhatADeadSourceHadSentIt) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     Cluster cluster(seed, {.east_nodes = 1, .west_nodes = 2, .shards = 1});
     cluster.hosts().start("west-0");  // It leads the site, and the other copy the shard.
     cluster.run_for(1s);
-    cluster.network().partition("east-0", "west-0");
     ASSERT_OK(cluster.start(kLight));
+    cluster.network().partition("east-0", "west-0");
+    cluster.run_for(6s);
     cluster.network().heal_all();
+    cluster.run_for(1s);
     cluster.machine("west-1").pause();
     cluster.run_for(1500ms);
     cluster.machine("east-0").power_cut();
