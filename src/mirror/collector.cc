@@ -28,6 +28,15 @@ Collector::Collector(env::Env env, const Custody& custody, ship::VolumeSizes vol
   }
 }
 
+void Collector::give_up_all_but(const std::vector<std::string>& nodes) {
+  for (Neighbour& neighbour : neighbours_) {
+    if (std::ranges::count(nodes, neighbour.name.node()) > 0) continue;
+    neighbour.dialer.reset();
+    neighbour.is_lost = true;
+    neighbour.problem = "has left the config with its copy";
+  }
+}
+
 void Collector::on_message(Neighbour& neighbour, const env::Message& message) {
   const auto reply = wire::unpack<proto::FromKeeper>(message.head);
   auto tail = wire::unpack<proto::Tail>(message.body);

@@ -20,6 +20,9 @@ class Collector {
 
   Collector(env::Env env, const Custody& custody, ship::VolumeSizes volumes, Events events);
 
+  // The others count as having lost their copies. Call it before any can have answered.
+  void give_up_all_but(const std::vector<std::string>& nodes);
+
   bool has_all_answers() const;
   bool has_all_tails() const;
   // The furthest end, and the furthest mark of the shard's own disk, in the tails so far.

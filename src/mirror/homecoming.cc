@@ -10,10 +10,11 @@ constexpr Nanos kPatience = 1s;
 constexpr Nanos kPatienceWithLostTails = 10s;
 }  // namespace
 
-Homecoming::Homecoming(env::Env env, store::Store& store, ship::Terms terms, Events events)
+Homecoming::Homecoming(env::Env env, store::Store& store, ship::Terms terms, std::vector<std::string> peers, Events events)
     : env_(env),
       store_(store),
       terms_(std::move(terms)),
+      peers_(std::move(peers)),
       events_(std::move(events)),
       timer_(env.loop.timer([this] { collector_ ? collect() : read(); })) {
   timer_->set(0ns);
@@ -54,6 +55,7 @@ void Homecoming::on_key(KeyState key) {
                                           std::make_move_iterator(records.end()));
                           collect();
                         }});
+  if (rule_holds("a-removed-neighbour-is-lost")) collector_->give_up_all_but(peers_);
   collect();
 }
 

@@ -26,7 +26,9 @@ class Homecoming {
     Callback<std::string> on_stranded;
   };
 
-  Homecoming(env::Env env, store::Store& store, ship::Terms terms, Events events);
+  // `peers` are the site's other nodes. A neighbour that is none of them has left with its copy.
+  Homecoming(env::Env env, store::Store& store, ship::Terms terms, std::vector<std::string> peers,
+             Events events);
 
   void on_store_progress();
   std::string problem() const;
@@ -45,6 +47,7 @@ class Homecoming {
   env::Env env_;
   store::Store& store_;
   ship::Terms terms_;
+  std::vector<std::string> peers_;
   Events events_;
   KeyState key_;
   std::unique_ptr<Collector> collector_;

@@ -94,7 +94,7 @@ void Primary::seek_clearance(const Options& options) {
 
 void Primary::come_home() {
   homecoming_ = std::make_unique<mirror::Homecoming>(
-      env_, store_, terms_,
+      env_, store_, terms_, peers_of(*site_),
       mirror::Homecoming::Events{[this] { on_home(); }, [this] { events_.on_lost("etcd"); },
                                  [this](const std::string& why) { events_.on_stranded(why); }});
 }

@@ -22,5 +22,6 @@ void reload_until_done(Mayhem& m, Chore& chore);
 
 // --- disk_loss.cc
 void lose_source_disk(Mayhem& m);
+void restore_source(Mayhem& m, Chore& chore);  // Until every shard serves.
 
 }  // namespace tidemark::simulation

@@ -116,12 +116,19 @@ void lose_disk(Mayhem& m, const std::string& node, const sim::Disk::Snapshot& wr
     wrong ? hosts.restore(node, wrong) : hosts.wipe(node);
     chore.sleep(m.any_duration());
     hosts.start(node);
-    Restorer(m, chore).run();
+    restore_source(m, chore);
     m.is_rebuilding = false;
   });
 }
 
 }  // namespace
+
+void restore_source(Mayhem& m, Chore& chore) {
+  chore.wait_until([&] { return !m.is_restoring; });
+  m.is_restoring = true;
+  Restorer(m, chore).run();
+  m.is_restoring = false;
+}
 
 void lose_source_disk(Mayhem& m) { find_wrong_source_disk(m, lose_disk); }
 

@@ -1,5 +1,9 @@
 #include "simulation/mayhem.h"
 
+#include <sstream>
+
+#include "simulation/commands.h"
+
 namespace tidemark::simulation {
 
 void Mayhem::strike(const Strike& strike) {
@@ -60,6 +64,15 @@ void Mayhem::heal() {
   cluster.hosts().start_the_dead();
 }
 
+bool Mayhem::has_lost_neighbour(const std::string& problem) const {
+  std::string node;
+  constexpr std::string_view kLead = "and its neighbour ";
+  const std::size_t at = problem.find(kLead);
+  if (at == std::string::npos) return false;
+  std::istringstream(problem.substr(at + kLead.size())) >> node;
+  return !cluster.config().nodes.contains(node) || cluster.hosts().swapped_at(node) != Nanos::min();
+}
+
 void Mayhem::mend() {
   Hosts& hosts = cluster.hosts();
   hosts.start_the_dead();
@@ -69,6 +82,10 @@ void Mayhem::mend() {
     const admin::proto::NodeStatus status = node->status({});
     for (const admin::proto::ShardStatus& shard : status.shards()) {
       if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_stand_in()) continue;
+      if (has_lost_neighbour(shard.problem())) {
+        if (!is_restoring) chores.begin([this](Chore& chore) { restore_source(*this, chore); });
+        continue;
+      }
       if (!hosts.may_fail(name)) {
         return cluster.oracle().report(fmt::format("{} stopped {} for no fault of its disk: {}",
                                                    name, shard.name(), shard.problem()));

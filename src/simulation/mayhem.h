@@ -18,7 +18,8 @@ class Mayhem {
   void strike(const Strike& strike);
   // Undoes every fault now, and starts the dead.
   void heal();
-  // Restarts nodes whose shards have stopped, and replaces damaged disks at the target.
+  // Restarts nodes whose shards have stopped, and replaces damaged disks at the target, and restores
+  // a shard whose last writes went with a neighbour.
   void mend();
   // A damaged disk has stopped a shard of the source, so only a failover is left.
   bool has_lost_source() const { return has_lost_source_; }
@@ -43,12 +44,15 @@ class Mayhem {
   Nanos next_clock_fault{};
   // A source's disk is out, or the nodes change. No handover begins, nor another of these.
   bool is_rebuilding = false;
+  bool is_restoring = false;
   bool is_editing = false;  // The config file has a change that is not yet reloaded.
   int names_given = 0;
   Handover handover{cluster};
   Auditor auditor{cluster};
 
  private:
+  bool has_lost_neighbour(const std::string& problem) const;
+
   std::map<std::uint64_t, Callback<>> reverts_;
   std::uint64_t last_revert_ = 0;
   std::set<std::string> restarted_;

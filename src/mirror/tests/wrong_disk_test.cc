@@ -79,5 +79,22 @@ TEST_F(WrongDisk, AShardThatGaveUpOnItsTailSaysSoAndTriesAgainAfterARestart) {
   EXPECT_OK(site.recover());
 }
 
+// a-removed-neighbour-is-lost
+TEST_F(WrongDisk, AShardDoesNotWaitForNeighboursThatHaveLeftTheConfig) {
+  ASSERT_OK(cut_the_victims_power());
+  config::Config file = site.config();
+  for (const int index : {victim + 1, victim + 2}) {
+    site.machine(host(index)).kill();
+    file.nodes.erase(host(index));
+    std::erase_if(file.shards,
+                  [&](const auto& entry) { return entry.second.home.at("east") == host(index); });
+  }
+  site.hosts().start(host(victim), file);
+  site.run_for(15s);
+  const auto status = site.hosts().node(host(victim))->status({}).shards(0);
+  EXPECT_EQ(status.phase(), admin::proto::ShardStatus::STOPPED);
+  EXPECT_THAT(status.problem(), testing::HasSubstr("tidemark restore"));
+}
+
 }  // namespace
 }  // namespace tidemark::mirror
