@@ -83,7 +83,7 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
                     .withheld_volumes = {withheld.begin(), withheld.end()},
                     .pending_volumes = {pending.begin(), pending.end()},
                     .whole_since_cut = std::move(whole_since_cut),
-.database_of = std::move(database_of)};
+                    .database_of = std::move(database_of)};
   unprotected.merge(volumes_of(config, coverage.outside_shards));
   coverage.unprotected_volumes = whole_databases(config, unprotected, coverage.database_of);
   return coverage;

@@ -105,7 +105,8 @@ Status verify(const Target& target, const VerifyOptions& options) {
   });
   ticker->set(kProgressInterval);
   const auto outcome = session.await<history::Outcome>([&](auto done) {
-    verification.emplace(session.env(), session.config(), std::set(options.volumes.begin(), options.volumes.end()), *check,
+    verification.emplace(session.env(), session.config(),
+                         std::set(options.volumes.begin(), options.volumes.end()), *check,
                          history::Verification::Events{
                              [&](const history::Finding& finding) { tally.add(finding); }, done});
   });

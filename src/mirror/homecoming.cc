@@ -10,7 +10,8 @@ constexpr Nanos kPatience = 1s;
 constexpr Nanos kPatienceWithLostTails = 10s;
 }  // namespace
 
-Homecoming::Homecoming(env::Env env, store::Store& store, ship::Terms terms, std::vector<std::string> peers, Events events)
+Homecoming::Homecoming(env::Env env, store::Store& store, ship::Terms terms,
+                       std::vector<std::string> peers, Events events)
     : env_(env),
       store_(store),
       terms_(std::move(terms)),

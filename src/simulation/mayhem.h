@@ -18,8 +18,8 @@ class Mayhem {
   void strike(const Strike& strike);
   // Undoes every fault now, and starts the dead.
   void heal();
-  // Restarts nodes whose shards have stopped, and replaces damaged disks at the target, and restores
-  // a shard whose last writes went with a neighbour.
+  // Restarts nodes whose shards have stopped, and replaces damaged disks at the target, and
+  // restores a shard whose last writes went with a neighbour.
   void mend();
   // A damaged disk has stopped a shard of the source, so only a failover is left.
   bool has_lost_source() const { return has_lost_source_; }

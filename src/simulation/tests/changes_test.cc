@@ -202,7 +202,8 @@ TEST(Changes, APromotionWithAnOlderFileStillWithholdsAWholeDatabase) {
   const config::Config older = cluster.config();
   const Part added{"new", "s0", {{"new", 4 * kMiB, "s1"}}};
   cluster.prefill("east-0", added, fresh_bytes(cluster.world().random(), 4 * kMiB));
-  edit(cluster, [&](config::Config& file) { file.shards.at("s0").volumes.push_back(added.volumes[0]); });
+  edit(cluster,
+       [&](config::Config& file) { file.shards.at("s0").volumes.push_back(added.volumes[0]); });
   cluster.network().between_sites().bytes_per_second = 500'000;
   for (const char* node : {"west-0", "west-1", "east-0"}) hang_up(cluster, node);
   ASSERT_OK(cluster.await("a cut with part of it", [&] {

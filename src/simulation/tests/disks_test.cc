@@ -125,7 +125,8 @@ TEST(PausedCopy, DoesNotOfferWhatADeadSourceHadSentIt) {
     cluster.machine("east-0").power_cut();
     const std::uint64_t last = cluster.oracle().committed_cut();
     cluster.hosts().start("east-0");
-    ASSERT_OK(cluster.await("commits", [&] { return cluster.oracle().committed_cut() > last + 3; }));
+    ASSERT_OK(
+        cluster.await("commits", [&] { return cluster.oracle().committed_cut() > last + 3; }));
     cluster.machine("west-1").timing().background_job = {1ms, 3ms};
     cluster.machine("west-1").resume();
     cluster.run_for(1s);
