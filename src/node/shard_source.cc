@@ -27,6 +27,7 @@ Status Shard::become_source() {
   }
   const bool has_no_image = !state.has_record() || state.served_epoch() != 0;
   if (epoch() == 1 || (has_no_image && !wire::began_with(record_.epoch(), shard_.name))) {
+    leave_role({});  // It may still be fenced, if it missed its site's rejoin.
     *state.mutable_record() = record_;
     state.set_served_epoch(epoch());
     take_volumes_at(Lsn{UINT64_MAX});

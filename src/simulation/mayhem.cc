@@ -87,6 +87,8 @@ void Mayhem::mend() {
         continue;
       }
       if (!hosts.may_fail(name)) {
+        // A disk that missed a promotion is old, until its node hears of the epoch.
+        if (status.record().epoch().number() < cluster.oracle().epoch().number()) break;
         return cluster.oracle().report(fmt::format("{} stopped {} for no fault of its disk: {}",
                                                    name, shard.name(), shard.problem()));
       }

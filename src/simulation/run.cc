@@ -74,9 +74,9 @@ class Run {
 
   Status recover() {
     TRY(finish_handover());
-    TRY(finish_chores());
     // An interrupted rejoin may have shown in the status before it was durable.
     if (cluster_.oracle().epoch().number() > 1) std::ignore = cluster_.rejoin(cluster_.target());
+    TRY(finish_chores());
     tidy_up(mayhem_);
     TRY(finish_chores());
     TRY(cluster_.catch_up());

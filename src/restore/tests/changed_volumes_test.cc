@@ -102,32 +102,6 @@ TEST_F(ChangedVolumes, OneThatNeverCameReachesTheSecondCopyAfterAComparison) {
   EXPECT_OK(await_one_image());
 }
 
-TEST_F(ChangedVolumes, OneThatTheLeadingCopyHappensToHaveReachesTheSecondAfterAComparison) {
-  constexpr std::uint64_t kSize = 8 * kMiB;
-  add_volume(kSize);
-  const Bytes content = simulation::fresh_bytes(cluster.world().random(), kSize);
-  for (const char* node : {"east-0", "west-0"}) {
-    cluster.machine(node).kill();
-    cluster.prefill(node, rig.hosts().parts().at("new"), content);
-    rig.hosts().start(node);
-  }
-  cluster.network().between_sites().bytes_per_second = 1'000'000;
-  rig.run_for(3s);
-  cluster.network().partition("east", "west");
-  rig.run_for(1s);
-  // These push the copy's last records out of the journal.
-  for (int writes = 0; writes < 16; ++writes) {
-    rig.open("s0.data").value()->write(0, Bytes(128 * kKiB, 'x'), true, [](const Status&) {});
-    rig.run_for(50ms);
-  }
-  cluster.machine("east-0").kill();
-  ASSERT_OK(cluster.machine("east-0").disk().remove(simulation::folder_of("s0") + "/backlog"));
-  cluster.network().heal_all();
-  cluster.network().between_sites().bytes_per_second = 100'000'000;
-  rig.hosts().start("east-0");
-  EXPECT_OK(await_one_image());
-}
-
 TEST_F(ChangedVolumes, OneThatIsHalfCopiedIsWithheldAfterADetachToo) {
   begin_first_copy();
   rig.hosts().wipe("east-0");

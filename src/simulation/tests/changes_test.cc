@@ -265,6 +265,34 @@ TEST(Changes, AnOlderCopyOfARejoiningDiskIsComparedAfresh) {
   EXPECT_OK(cluster.catch_up());
 }
 
+TEST(Changes, ADetachedShardThatMissedTheRejoinIsNotLeftFenced) {
+  Cluster cluster(1, {.east_nodes = 2, .west_nodes = 2, .shards = 2, .target_copies = 1});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.oracle().expect_handover(true);
+  ASSERT_OK(cluster.promote("west"));
+  cluster.run_for(1s);
+  cluster.machine("east-1").pause();
+  cluster.machine("west-1").kill();
+  cluster.run_for(4s);
+  ASSERT_OK(cluster.rejoin("east"));
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::detach(desk, {"s1"}, true));
+  cluster.run_for(2s);
+  cluster.console("east").begin_promotion();
+  std::ignore = cluster.await_command("east");
+  cluster.machine("east-1").kill();
+  cluster.network().partition("east-1", "east-0");
+  cluster.world().etcd("east").faults().unreachable_from.insert("east-1");
+  cluster.network().partition("east-1", "east-operator");
+  cluster.hosts().start("east-1");
+  cluster.run_for(2s);
+  cluster.network().heal_all();
+  cluster.world().etcd("east").faults() = {};
+  cluster.run_for(5s);
+  EXPECT_FALSE(cluster.hosts().node("east-1")->open("s1.log"));
+  EXPECT_OK(cluster.hosts().node("east-1")->open("s1.log@stale"));
+}
+
 TEST(Changes, ASiteWithoutMembersIsNotPromotableAndGetsThemBack) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));

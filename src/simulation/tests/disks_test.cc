@@ -122,14 +122,17 @@ TEST(PausedCopy, DoesNotOfferWhatADeadSourceHadSentIt) {
     cluster.run_for(1s);
     cluster.machine("west-1").pause();
     cluster.run_for(1500ms);
+    cluster.network().partition("east", "west-1");
     cluster.machine("east-0").power_cut();
     const std::uint64_t last = cluster.oracle().committed_cut();
     cluster.hosts().start("east-0");
     ASSERT_OK(
         cluster.await("commits", [&] { return cluster.oracle().committed_cut() > last + 3; }));
-    cluster.machine("west-1").timing().background_job = {1ms, 3ms};
     cluster.machine("west-1").resume();
+    cluster.run_for(50ms);
+    cluster.network().unblock("east", "west-1");  // The other way would bring it a reset.
     cluster.run_for(1s);
+    cluster.network().heal_all();
     EXPECT_OK(cluster.catch_up());
   }
 }
