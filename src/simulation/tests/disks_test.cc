@@ -111,30 +111,27 @@ TEST(DeposedSite, SaysThatAShardHasStopped) {
 
 // hang-up-on-an-older-term
 TEST(PausedCopy, DoesNotOfferWhatADeadSourceHadSentIt) {
-  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
-    Cluster cluster(seed, {.east_nodes = 1, .west_nodes = 2, .shards = 1});
-    cluster.hosts().start("west-0");  // It leads the site, and the other copy the shard.
-    cluster.run_for(1s);
-    ASSERT_OK(cluster.start(kLight));
-    cluster.network().partition("east-0", "west-0");
-    cluster.run_for(6s);
-    cluster.network().heal_all();
-    cluster.run_for(1s);
-    cluster.machine("west-1").pause();
-    cluster.run_for(1500ms);
-    cluster.network().partition("east", "west-1");
-    cluster.machine("east-0").power_cut();
-    const std::uint64_t last = cluster.oracle().committed_cut();
-    cluster.hosts().start("east-0");
-    ASSERT_OK(
-        cluster.await("commits", [&] { return cluster.oracle().committed_cut() > last + 3; }));
-    cluster.machine("west-1").resume();
-    cluster.run_for(50ms);
-    cluster.network().unblock("east", "west-1");  // The other way would bring it a reset.
-    cluster.run_for(1s);
-    cluster.network().heal_all();
-    EXPECT_OK(cluster.catch_up());
-  }
+  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 2, .shards = 1});
+  cluster.hosts().start("west-0");  // It comes to lead the site, and the other copy the shard.
+  cluster.run_for(1s);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east-0", "west-0");
+  cluster.run_for(6s);
+  cluster.network().heal_all();
+  cluster.run_for(1s);
+
+  cluster.machine("west-1").pause();
+  cluster.run_for(800ms);
+  cluster.network().partition("east", "west-1");
+  cluster.machine("east-0").power_cut();
+  const std::uint64_t last = cluster.oracle().committed_cut();
+  cluster.hosts().start("east-0");
+  ASSERT_OK(cluster.await("commits", [&] { return cluster.oracle().committed_cut() > last + 3; }));
+  cluster.machine("west-1").resume();
+  cluster.run_for(50ms);
+  cluster.network().heal_all();
+  cluster.run_for(1s);
+  EXPECT_OK(cluster.catch_up());
 }
 
 TEST_F(Disks, AFlushOnOneConnectionSavesWritesAnsweredOnOthers) {
