@@ -5,7 +5,6 @@
 
 #include "base/rules.h"
 #include "history/protocol.h"
-#include "ship/layout.h"
 
 namespace tidemark::history {
 namespace {
@@ -26,12 +25,13 @@ bool reaches(const wire::CutName& cut, const wire::CutName& wanted) {
 }  // namespace
 
 Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, std::string shard,
-               std::string folder)
+               std::string folder, LayoutSource layout)
     : env_(env),
       store_(store),
       config_(config),
       shard_(std::move(shard)),
       folder_(std::move(folder)),
+      layout_(std::move(layout)),
       cleaner_(env.loop.worker("history", env::Priority::kBackground)),
       hold_timer_(env.loop.timer([this] { release(); })),
       watch_timer_(env.loop.timer([this] { watch(); })),
@@ -111,18 +111,13 @@ void Keeper::on_stored(const ship::Commitment& stored, Callback<> apply) {
   apply();
 }
 
-void Keeper::on_complete(const cut::CompleteCut& cut, const ship::proto::Layout& layout) {
+void Keeper::on_complete(const cut::CompleteCut& cut) {
   newest_complete_ = wire::name_of(cut.cut);
+  newest_complete_lsn_ = cut.lsn;
   if (callers_.empty()) return;
   proto::Point point;
   *point.mutable_cut() = newest_complete_;
-  proto::Reply answer;
-  const ship::proto::Layout then = ship::layout_at(layout, cut.lsn);
-  for (const ship::proto::Volume& volume : then.volumes()) {
-    if (!volume.has_whole_from()) continue;
-    (*answer.mutable_pinned_sizes())[volume.name()] = ship::size_of(volume);
-  }
-  offer(point, cut.lsn, answer);
+  offer(point, cut.lsn);
 }
 
 proto::Point Keeper::point_of(const ship::proto::HeldCut& held) const {
@@ -133,12 +128,12 @@ proto::Point Keeper::point_of(const ship::proto::HeldCut& held) const {
   return point;
 }
 
-void Keeper::offer(const proto::Point& point, Lsn lsn, const proto::Reply& answer) {
+void Keeper::offer(const proto::Point& point, Lsn lsn) {
   for (auto& [id, caller] : callers_) {
     if (!caller.awaited || !reaches(point.cut(), *caller.awaited)) continue;
     const auto snapshot = take_snapshot(point, lsn);
     caller.snapshot = snapshot.value_or(nullptr);
-    snapshot ? send(id, answer) : reply(id, std::unexpected(snapshot.error()));
+    reply(id, snapshot ? Status{} : std::unexpected(snapshot.error()));
   }
 }
 

@@ -18,8 +18,10 @@ namespace tidemark::history {
 
 class Keeper {
  public:
+  using LayoutSource = std::function<const ship::proto::Layout&()>;
+
   Keeper(env::Env env, store::Store& store, const config::Config& config, std::string shard,
-         std::string folder);
+         std::string folder, LayoutSource layout);
   ~Keeper();
 
   // --- At a target. Call follow() before the inbox sets a limit, and leave() before it goes.
@@ -38,7 +40,7 @@ class Keeper {
 
   // --- At a source.
   void forget_history();
-  void on_complete(const cut::CompleteCut& cut, const ship::proto::Layout& layout);
+  void on_complete(const cut::CompleteCut& cut);
 
   // Ends every view. The history stays, for roll_back().
   void leave(const Error& reason);
@@ -65,7 +67,7 @@ class Keeper {
   Status pin_past(wire::CallerId id, const wire::CutName& cut);
   void reserve(const wire::CutName& cut, Callback<Status> done);
   void pledge(const wire::CutName& cut, Callback<Status> done);
-  void offer(const proto::Point& point, Lsn lsn, const proto::Reply& answer = {});
+  void offer(const proto::Point& point, Lsn lsn);
   Result<std::shared_ptr<Snapshot>> take_snapshot(const proto::Point& point, Lsn lsn);
   proto::Point point_of(const ship::proto::HeldCut& held) const;
 
@@ -79,10 +81,12 @@ class Keeper {
   const config::Config& config_;
   std::string shard_;
   std::string folder_;
+  LayoutSource layout_;
   std::unique_ptr<env::Worker> cleaner_;
   const ship::Inbox* inbox_ = nullptr;
   std::optional<ship::proto::HeldCut> image_;  // The cut at the apply limit.
   wire::CutName newest_complete_;
+  Lsn newest_complete_lsn_{};
   std::unique_ptr<Window> window_;
   std::uint64_t pledged_cut_ = 0;
   std::shared_ptr<Drill> drill_;

@@ -5,6 +5,7 @@
 #include "history/keeper.h"
 #include "history/protocol.h"
 #include "history/scan.h"
+#include "ship/layout.h"
 #include "wire/record.h"
 
 namespace tidemark::history {
@@ -216,6 +217,13 @@ proto::State Keeper::state() const {
   proto::State state;
   state.set_is_target(inbox_ != nullptr);
   *state.mutable_newest() = newest_complete_;
+  if (newest_complete_.number() != 0) {
+    const ship::proto::Layout then = ship::layout_at(layout_(), newest_complete_lsn_);
+    for (const ship::proto::Volume& volume : then.volumes()) {
+      if (!volume.has_whole_from()) continue;
+      (*state.mutable_whole_sizes())[volume.name()] = ship::size_of(volume);
+    }
+  }
   if (inbox_ != nullptr) {
     state.set_is_in_step(inbox_->is_in_step());
     *state.mutable_newest() = inbox_->commitment().record.committed();

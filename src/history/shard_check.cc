@@ -34,7 +34,15 @@ std::vector<std::string> ShardCheck::limit_to(
     if (size == sizes.end() && volume.size != 0) lacking.push_back(volume.name);
     volume.size = size == sizes.end() ? 0 : std::min(volume.size, size->second);
   }
+  pass_finished_volumes();
   return lacking;
+}
+
+void ShardCheck::pass_finished_volumes() {
+  while (!is_done() && offset_ >= volumes_[volume_].size) {
+    ++volume_;
+    offset_ = fine_until_ = 0;
+  }
 }
 
 void ShardCheck::run(Lines lines, Callback<Status> done) {
@@ -45,12 +53,10 @@ void ShardCheck::run(Lines lines, Callback<Status> done) {
 }
 
 void ShardCheck::scan() {
-  while (!is_done() && offset_ >= volumes_[volume_].size) {
-    ++volume_;
-    offset_ = fine_until_ = 0;
-  }
+  pass_finished_volumes();
   if (is_done()) return finish({});
   const config::Volume& volume = volumes_[volume_];
+  fine_until_ = std::min(fine_until_, volume.size);
   const bool is_fine = offset_ < fine_until_;
   proto::Request request;
   proto::Scan& scan = *request.mutable_scan();

@@ -42,6 +42,7 @@ class ShardCheck {
   std::uint64_t read_bytes() const { return read_bytes_; }
 
  private:
+  void pass_finished_volumes();
   void scan();
   void on_digests(const Answers& answers, const proto::Scan& scan);
   void settle_next();

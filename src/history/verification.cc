@@ -78,6 +78,8 @@ void Verification::choose_lines(const Answers& states) {
     });
     job.problem = shard + ": no node that answers is its source";
     if (source == by_shard[shard].end()) continue;
+    limit_to_source(job, states[*source]->reply.state());
+    if (job.check->is_done()) continue;
     job.lines.push_back(lines_.all()[*source]);
     job.absent.clear();
     Nanos patience{};
@@ -98,6 +100,13 @@ void Verification::choose_lines(const Answers& states) {
     if (job.lines.size() > 1 && !job.is_waiting) continue;
     job.problem = job.absent.front();
     job.lines.clear();
+  }
+}
+
+void Verification::limit_to_source(Job& job, const proto::State& source) {
+  if (!rule_holds("verify-only-what-the-cut-has")) return;
+  for (const std::string& volume : job.check->limit_to(source.whole_sizes())) {
+    outcome_.problems.push_back(volume + ": it is not protected yet");
   }
 }
 
@@ -134,11 +143,7 @@ void Verification::start(Job& job, const Answers& pinned) {
   }
   outcome_.cuts.insert(cut.number());
   outcome_.problems.insert(outcome_.problems.end(), job.absent.begin(), job.absent.end());
-  if (rule_holds("verify-only-what-the-cut-has")) {
-    for (const std::string& volume : job.check->limit_to(pinned.front()->reply.pinned_sizes())) {
-      outcome_.problems.push_back(volume + ": it is not protected yet");
-    }
-  }
+  limit_to_source(job, pinned.front()->reply.state());
   job.check->run(job.lines, [this, &job](const Status& outcome) { end_job(job, outcome); });
 }
 

@@ -44,6 +44,7 @@ class Verification {
 
   void begin_round();
   void choose_lines(const Answers& states);
+  void limit_to_source(Job& job, const proto::State& source);
   void choose_cut(const Answers& sources);
   void start(Job& job, const Answers& pinned);
   void end_job(Job& job, const Status& outcome);

@@ -44,7 +44,8 @@ Status ShardDisk::open() {
   }
   state_.set_format(kStateFormat);
   store_ = std::move(*store);
-  history_ = std::make_unique<history::Keeper>(env_, *store_, config_, shard_, folder_);
+  history_ = std::make_unique<history::Keeper>(env_, *store_, config_, shard_, folder_,
+                                               [this]() -> const auto& { return state_.layout(); });
   store_->set_events({[this] { on_progress_(); },
                       [this](const Error& error) {
                         env_.loop.post(lifetime_.guard([this, error] { on_failure_(error); }));

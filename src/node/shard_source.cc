@@ -128,9 +128,7 @@ Status Shard::start_primary(bool is_just_promoted) {
   TRY(primary);
   primary_ = std::move(*primary);
   primary_->set_terms(terms());
-  primary_->watch_cuts([this](const cut::CompleteCut& cut) {
-    disk_.history().on_complete(cut, disk_.state().layout());
-  });
+  primary_->watch_cuts([this](const cut::CompleteCut& cut) { disk_.history().on_complete(cut); });
   return {};
 }
 
