@@ -25,9 +25,7 @@ Warden::Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::R
                   return !peer.is_operator && group_.site_nodes.contains(peer.name);
                 },
                 [this](wire::CallerId caller, proto::Report report, const Bytes&) {
-                  if (report.version() != kVersion) return;
-                  reports_[caller] = std::move(report);
-                  on_reports();
+                  if (report.version() == kVersion) on_report(caller, std::move(report));
                 },
                 [this](wire::CallerId caller) {
                   reports_.erase(caller);
@@ -35,6 +33,15 @@ Warden::Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::R
                 }}) {
   for (const auto& [shard, configured] : group.shards) cases_[shard];
   on_reports();
+}
+
+// Most reports bring only a new serial, which needs no pass over every shard.
+void Warden::on_report(wire::CallerId caller, proto::Report report) {
+  proto::Report& known = reports_[caller];
+  const bool is_same = std::ranges::equal(known.present(), report.present()) &&
+                       std::ranges::equal(known.orphans(), report.orphans());
+  known = std::move(report);
+  is_same ? look_soon() : on_reports();
 }
 
 void Warden::on_reports() {

@@ -43,6 +43,7 @@ class Warden {
     std::unique_ptr<StandIn> stand_in;
   };
 
+  void on_report(wire::CallerId caller, proto::Report report);
   void look_soon();
   void look();
   void on_keys(std::map<std::string, env::Entry> entries);
