@@ -42,7 +42,7 @@ The first three columns are from before mirrors, and had pacing's reports and gr
 
 An idle source node meets the goal of 1% of a core. **The goal of 250 ms at 600 hosts is missed.**
 
-## What limits it
+## What limited it then
 
 The source's leader is one thread, and its profile is flat: most is the kernel sending small
 messages and waking their readers. A cut costs it four messages a node, and keep-alives and pacing
@@ -52,3 +52,61 @@ longer silence limits, earlier announcements and more time for its verdicts.
 In these runs the leader also competed for a core with three times more work than the machine has,
 and about half the cuts failed. How much of that remains on a quiet machine is not known. The next
 steps would be one connection for the three services, and relays that gather verdicts.
+
+## A second look
+
+`bench steady --hosts N --databases 20N/3 --standby-nodes N/10 --journal-size 8MiB --volume-size 2MiB
+--rate 10000 --duration 15s`, on tmpfs and 32 cores, with the lab in one scheduling group. Other labs
+were running, but no compiler. One run each, and every image passed. CPU is in cores.
+
+| Hosts | 60 | 200 | 600 |
+|---|---|---|---|
+| Period, ms | 25 | 40 | 120 |
+| Busiest source node; all of them | 0.32; 5.8 | 0.50; 9.7 | 0.74; 11.8 |
+| Busiest standby node; all of them | 0.27; 1.4 | 0.27; 3.6 | 0.19; 4.4 |
+| Busiest etcd member; all six | 0.24; 0.93 | 0.25; 0.91 | 0.30; 1.05 |
+| Cuts that completed | 100% | 99.99% | 96% |
+| Lag p50, p99, ms | 59, 72 | 83, 122 | 344, 965 |
+
+**The goal of 250 ms at 600 hosts is still missed.** Four more runs at 600, beside other work, gave
+187 and 1,490 ms, 212 and 570 ms, 1.0 and 2.5 s (with `perf` and a second watcher), and 9 and 29 s
+(beside 32 compilers). At 125 µs a node and not 200, one run gave 394 and 1,410 ms, so the period stays.
+
+etcd's load is flat, since each node's intervals grow with the site. The source's leader is mostly in
+the kernel and in TLS. At 600 hosts hundreds of threads waited to run while a quarter of the machine
+was idle, and writes took 13 ms at the median: every node wakes for a cut in the same instant. Up to
+577 shards then gave up their mirrors. How much of that separate machines would show is not known.
+
+| Change | Effect |
+|---|---|
+| A standby node reports when its slowest shard moves | 17 reports a cut from each node became at most 2, simulated. At 150 hosts on 8 cores the busiest standby node went from 0.21, 0.21, 0.21 cores to 0.16, 0.16, 0.16. Lag p99 was 124, 122, 112 ms and is 110, 124, 157. |
+| The leader announces to eight nodes a loop turn | At 60 hosts, write p99 on its own host went from 4.4, 5.8, 3.3 ms to 3.2, 3.9, 3.3. Lag rose by 1 ms. |
+| One timer less for each cut on each node | Not measurable |
+| The warden skips its pass for a report that brings only a serial | That pass showed in the leader's profile at 600 hosts. Not measured again. |
+
+Sampling the lag every 10 ms costs the standby 0.3 cores for 150 shards, mostly in copying each
+shard's layout. Not built: three messages a cut in place of four, by letting the leader check the
+opening edge from the verdict's own arrival.
+
+## What position notes cost
+
+Idle, a source node of 60 takes 0.59, 0.55 and 0.48% of a core, the leader included: notes go only
+when a journal grows. Under load they show. With 6 unmirrored hosts at 15,000 writes a second, the source
+took 0.96, 0.89 and 0.95 cores, and 0.76, 0.84 and 0.72 in a build with next to no notes; etcd took
+0.39 against 0.26. That is 2.6% of a core for each busy unmirrored shard. They stay as they are: telling the two
+peers in turn would halve it, but doubles the window when one is away.
+
+## A new leader
+
+The longest write on any host when the leader is killed, at 2,000 writes a second on 8 quiet cores:
+
+| | 5 hosts, ms | 20 hosts, ms |
+|---|---|---|
+| Handshakes in turns on the loop | 7.3, 8.6, 5.7 | 24, 8.7, 32 |
+| On a thread of their own | 1.3, 1.2, 1.8 | 4.1 to 21 in eight runs, four over 10 |
+| And the descriptor table grown at the start | 1.9, 2.3, 3.4 | 3.3 to 9.4 in eight runs |
+
+In the second row the loop was not running during the long waits. The guess was the handshake thread's
+priority, but both other priorities did no better. The kernel waits for an RCU grace period whenever a
+process with threads outgrows its descriptor table; that was inferred from the cure, not traced.
+With 60 hosts on those 8 cores the longest write is still 23, 12 and 15 ms.
