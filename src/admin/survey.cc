@@ -64,7 +64,9 @@ void Survey::dial(const std::string& node, Line& line) {
   line.dialled_at = env_.clock.boot();
   auto on_close = [this, &line](const Error& error) {
     line.problem = error.message;
-    line.is_responsive = line.owes_answer = false;
+    // It may be back at once, as after a reload, so the next round still waits for one call.
+    line.is_responsive &= std::exchange(line.has_answered, false);
+    line.owes_answer = false;
     stop_awaiting(line);
     line.channel.reset();
   };
@@ -79,7 +81,7 @@ void Survey::on_answer(const std::string& node, const env::Message& message) {
   Line& line = lines_.at(node);
   learn(status->record());
   if (status->id() != round_ && line.is_awaited) return;
-  line.is_responsive = true;
+  line.is_responsive = line.has_answered = true;
   line.owes_answer = false;
   line.problem.clear();
   if (status->id() == round_ && done_) answers_.nodes[node] = std::move(*status);

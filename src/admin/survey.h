@@ -46,6 +46,7 @@ class Survey {
     std::unique_ptr<env::Channel> channel;
     Nanos dialled_at = Nanos::min();
     bool is_responsive = true;
+    bool has_answered = false;  // On this channel.
     bool owes_answer = false;
     bool is_awaited = false;
     std::string problem;
