@@ -82,7 +82,7 @@ was idle, and writes took 13 ms at the median: every node wakes for a cut in the
 | A standby node reports when its slowest shard moves | 17 reports a cut from each node became at most 2, simulated. At 150 hosts on 8 cores the busiest standby node went from 0.21, 0.21, 0.21 cores to 0.16, 0.16, 0.16. Lag p99 was 124, 122, 112 ms and is 110, 124, 157. |
 | The leader announces to eight nodes a loop turn | At 60 hosts, write p99 on its own host went from 4.4, 5.8, 3.3 ms to 3.2, 3.9, 3.3. Lag rose by 1 ms. |
 | One timer less for each cut on each node | Not measurable |
-| The warden skips its pass for a report that brings only a serial | That pass showed in the leader's profile at 600 hosts. Not measured again. |
+| The warden skips its pass for a report that brings only a serial | That pass showed in the leader's profile at 600 hosts. Two runs with it, beside compilers and tests, gave a p99 of 3.9 and 5.6 s with 40 and 59% of cuts complete, so its gain is unknown. |
 
 Sampling the lag every 10 ms costs the standby 0.3 cores for 150 shards, mostly in copying each
 shard's layout. Not built: three messages a cut in place of four, by letting the leader check the
