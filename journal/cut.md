@@ -114,6 +114,11 @@ The simulator gives such figures once timers are like a busy machine's: up to 15
 Under 0.9% of replies were held for over 1 ms in every run. On these networks the leader handles 15 to
 20% more bytes. With the link's 40 ms or so, lag at p99 is still above 100 ms in every row.
 
+On the real machines that build did worse: 45 to 80% of cuts completed, and the leader's host was
+swamped. The simulator does not charge the leader for a message. So checks now overlap only while a
+round trip is under 9/8 of the hold limit, and stop at 64. The table is from before that, and it has
+not been tried on those machines.
+
 | Also tried | Result |
 |---|---|
 | Replacing a failed cut at once, on borrowed time | The first guess, and kept. Alone it gave almost nothing (age p99 201 ms to 196): most failures are known only when the next cut is under way. |

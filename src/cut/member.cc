@@ -45,7 +45,7 @@ void Member::fill(Stats& stats) const {
 void Member::reset() {
   term_.reset();
   probes_.clear();
-  is_checking_again_ = false;
+  may_overlap_ = false;
   first_exchanges_ = 0;
   leader_is_idle_ = false;
   probe_timer_->cancel();
@@ -114,9 +114,12 @@ void Member::on_echo(const Exchange& exchange, Ticket marked) {
     ++first_exchanges_;
     claim();
   }
-  is_checking_again_ = timeline_.needs_check();
-  if (first_exchanges_ < kExchangesBeforeClaim || is_checking_again_) {
-    if (probes_.empty() || !probe_timer_->is_set()) probe();
+  // A round trip that no hold could span has met a queue, which more probes would only lengthen.
+  may_overlap_ =
+      timeline_.needs_check() && exchange.received - exchange.sent < options_.hold_limit * 9 / 8;
+  if (first_exchanges_ < kExchangesBeforeClaim || timeline_.needs_check()) {
+    if (!may_overlap_) probe_timer_->cancel();
+    if (probes_.empty() || (may_overlap_ && !probe_timer_->is_set())) probe();
   } else {
     probe_timer_->set(probe_gap());
   }
@@ -141,7 +144,7 @@ void Member::probe() {
   probes_.push_back({env_.clock.steady(), timeline_.newest_marked()});
   send(message);
   // A cut waits for the unluckiest node, which on a slow network may need dozens of exchanges.
-  if (is_checking_again_ && probes_.size() < kMostProbesInFlight) {
+  if (may_overlap_ && probes_.size() < kMostProbesInFlight) {
     probe_timer_->set(std::max(kShortestCheckGap, probe_spread(options_.site_nodes.size()) / 3));
   }
 }

@@ -59,7 +59,7 @@ class Member {
   // Of the present channel.
   std::optional<Term> term_;
   std::deque<Probe> probes_;  // In flight.
-  bool is_checking_again_ = false;
+  bool may_overlap_ = false;
   int first_exchanges_ = 0;
   bool leader_is_idle_ = false;
   bool leader_uses_barriers_ = false;

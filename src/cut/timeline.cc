@@ -13,7 +13,7 @@ namespace {
 using State = OpenCut::State;
 
 constexpr std::size_t kMostOpenCuts = 64;
-constexpr int kMostChecks = 128;
+constexpr int kMostChecks = 64;
 constexpr Nanos kOutcomeGrace = 100ms;  // Past the leader's own timeout.
 
 // When the timer has work for this cut.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "cut/protocol.h"
 #include "cut/tests/site.h"
 
 namespace tidemark::cut {
@@ -57,6 +58,26 @@ TEST(SlowNetwork, ATimerThatIsRarelyVeryLateDoesNotShortenEveryHold) {
   const Stats after = site.nodes[1].cuts->stats();
   EXPECT_GE(after.completed - before.completed, (after.marked - before.marked) * 9 / 10);
   site.expect_right();
+}
+
+TEST(SlowNetwork, ProbesThatMeetAQueueGoOneAtATime) {
+  Site site(8);
+  int in_flight = 0;
+  int most_in_flight = 0;
+  site.world.network().tap([&](const sim::Network::Route& route, const env::Message& message) {
+    if (route.from != "n1" && route.to != "n1") return;
+    if (route.is_reply) {
+      in_flight -= parse_to_member(message.head)->has_echo() ? 1 : 0;
+    } else if (parse_to_leader(message.head)->has_probe()) {
+      most_in_flight = std::max(most_in_flight, ++in_flight);
+    }
+  });
+  site.start_load({.mean_gap = 20us});
+  site.world.run_for(500ms);
+  site.world.network().inside_sites().delay = {3ms, 3ms};
+  site.world.run_for(200ms);
+  EXPECT_EQ(most_in_flight, 1);
+  site.world.network().tap([](const auto&, const auto&) {});
 }
 
 TEST(SlowNetwork, AFailedCutIsReplacedWithoutWaitingAPeriod) {
