@@ -149,16 +149,17 @@ return, a rejoin and a switchover under load.
 |---|---|
 | 1 | Single power cuts; paused and killed leaders; an isolated node; a wiped machine of each site, with its etcd member; a power cut of each whole site; a rolling disaster |
 | 2 | Slow disks that then lose power; a source away for 36 s; a one-way partition; two sources at once; both sites at once; a disaster with a standby node away; a power cut of the promoted site |
-| 3 | 42 random power cuts of machines and of whole sites in 150 s; a promotion while the source is only cut off |
+| 3 | 43 random power cuts of machines and of whole sites in 150 s; a promotion while the source is only cut off |
 
 No image, read or reported lag was wrong, and no flushed write was lost. **Three of the six audits
 broke P4, with no fault struck.** A healthy TCP connection was closed if its last request had been
 held back, as every `WRITE_ZEROES` with `NO_HOLE` is, and a newer connection then wrote, however much
 later. The mark of a hold was cleared only after the next request had been judged. The rounds had
 missed it since they use Unix sockets, and `--config` had excused every failure. It is mended, and
-`NbdSession.AHoldThatEndedLongAgoCostsNoWrite` holds it.
+`NbdSession.AHoldThatEndedLongAgoCostsNoWrite` holds it. On builds with that cure, each run was made once
+more, and all six audits passed: 1.37 million writes and 267 images.
 
-| Peak lag, s, in those runs | Mirrors on | Default |
+| Peak lag, s, in the first three runs | Mirrors on | Default |
 |---|---|---|
 | A source machine away for 5 s | 0.6 to 2.7 | 5.2 to 6.1 |
 | A source machine without power for 36 s | 0.7 | 36.7 |
@@ -168,13 +169,19 @@ missed it since they use Unix sockets, and `--config` had excused every failure.
 With the default, four of five shards were alone on these machines when we looked, since waiting for
 neighbours cost over 1 ms. So one failed machine did break the 30 s of P2 there, as the guarantees allow.
 
-Power cuts of several machines, or of one that was alone, took 4 to 58 answered writes in a run, none
+Power cuts of several machines, or of one that was alone, took up to 58 answered writes in a run, none
 of them flushed. Writes on other hosts that came after them stayed, and were committed. The standby
 then equals the source, but is no prefix of all that was answered.
 
 The rounds on one machine now also check salvage, empty a site's etcd, promote at a past time, and
-promote without etcd through interruptions and dead nodes. One round failed through our mistake: seed
-9016 expected some node to take writes to a withheld volume. It now expects none to.
+promote without etcd through interruptions and dead nodes. Seeds 9001 to 9068 ran once each, on the
+builds of the day, and 65 passed. No image, read or lag was wrong.
+
+| Seed | Failure | Cause |
+|---|---|---|
+| 9016 | The audit expected some node to take writes to a withheld volume | Our mistake. It now expects none to |
+| 9035 | During a reload, one `status --watch` said "not promotable" | A standby node restarted in 17 ms, and then held the only good copy of a shard. The survey redialled it, but did not wait for its answer. `6f567cd` addresses that |
+| 9042 | `promote --at` refused a listed point that was 70 ms old, and advised stopping a sound node | A point is listed once one copy has it. The other copy began that layer 4 ms after it was asked |
 
 ### Fault tests that were changed since `b69deb8`
 
@@ -195,5 +202,8 @@ These verdicts come from reading, but for the two that name seeds.
 | Chaos: `--without-node` | Given for each silent node when etcd is gone | Right. It follows the runbook, no promotion was tried before, and the image is checked as before |
 | Chaos: every copy in step | Awaited after each recoverable act | Stricter, since a stuck copy now fails. The next act no longer begins with a copy still behind; its own faults can still bring that about |
 | The oracle, at a promotion | An added volume may be absent; a promotion that goes back may be older than promised | Right. Both cases are new, and a volume that was there from the start gets no excuse |
-| The simulator's verify | Ignores findings in a volume that is being added | Too loose. Verify now leaves such volumes out itself, so this would hide that fault's return. Seeds 1 to 1,500 raise no finding without it |
+| The simulator's verify | Ignores findings in a volume that is being added | Too loose. Verify now leaves such volumes out itself, so this would hide that fault's return. Seeds 1 to 1,500 raise no finding without it. It has since been removed |
 | The oracle, at a commit | Any volume may be absent from a cut, if a status then says so | A little too loose. Only added and restored volumes can be. Allowing only added ones fails 3 of those 1,500 seeds; the two that we read had a restore |
+| The oracle reads the superblock's second slot, and every copy | | Right. It checks the slot's checksum, as the store does, and compares more copies than before |
+| The paused copy's scenario in `shipping_test.cc` | One arranged case | Right, given its author's run without the rule, which we did not repeat. The faults and the final check are of the same kind |
+| `Mayhem::mend` | Restores a shard whose neighbour lost its disk; waits while a node is in an old epoch | Acceptable. The stop is the one in `disks.md`, and the group must still catch up. But a neighbour whose disk was swapped at any earlier time excuses it |
