@@ -217,11 +217,13 @@ proto::State Keeper::state() const {
   proto::State state;
   state.set_is_target(inbox_ != nullptr);
   *state.mutable_newest() = newest_complete_;
-  if (newest_complete_.number() != 0) {
-    const ship::proto::Layout then = ship::layout_at(layout_(), newest_complete_lsn_);
+  if (image_ || newest_complete_.number() != 0) {
+    const ship::proto::Layout then = ship::layout_at(
+        layout_(), image_ ? Lsn{image_->source_position().lsn()} : newest_complete_lsn_);
     for (const ship::proto::Volume& volume : then.volumes()) {
       if (!volume.has_whole_from()) continue;
       (*state.mutable_whole_sizes())[volume.name()] = ship::size_of(volume);
+      if (volume.is_withheld()) state.add_withheld(volume.name());
     }
   }
   if (inbox_ != nullptr) {

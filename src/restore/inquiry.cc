@@ -1,15 +1,12 @@
 #include "restore/inquiry.h"
 
 #include "restore/join.h"
-#include "wire/record.h"
 
 namespace tidemark::restore {
 
 Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& site,
                  Callback<Result<Facts>> done)
-    : copies_(env, config, {config.other_site(site)}),
-      standby_(env, config.nodes_of(config.other_site(site)),
-               wire::first_record(config.first_source)) {
+    : copies_(env, config, {config.other_site(site)}) {
   for (const auto& [name, shard] : config.shards) {
     facts_.try_emplace(name);
     for (const std::string& node : config.copies_of(shard, site)) {
@@ -22,7 +19,7 @@ Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& 
   };
   // The keys come last: a seal that still stands then was not broken by a disk that came back.
   const auto one_done =
-      join(sources_.size() + 2, [this, env, on_keys = std::move(on_keys)](const Status&) mutable {
+      join(sources_.size() + 1, [this, env, on_keys = std::move(on_keys)](const Status&) mutable {
         env.etcd.get_prefix(mirror::kKeyPrefix, lifetime_.guard(std::move(on_keys)));
       });
   for (SourceLine& line : sources_) {
@@ -34,33 +31,12 @@ Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& 
   copies_.describe([this, one_done](const history::Answers& answers) {
     for (std::size_t i = 0; const history::Line* line : copies_.all()) {
       const auto& answer = answers[i++];
-      auto& state = facts_.at(line->shard()).copies[line->node()].state;
+      auto& state = facts_.at(line->shard()).copies[line->node()];
       state = answer ? Result<history::proto::State>(answer->reply.state())
                      : std::unexpected(answer.error());
     }
     one_done(Status{});
   });
-  standby_.ask_afresh([this, one_done](const admin::Answers& answers) {
-    standby_answers_ = answers;
-    one_done(Status{});
-  });
-}
-
-void Inquiry::note_volumes(const std::string& shard, const std::string& node, CopyFacts& copy) {
-  const auto status = standby_answers_.nodes.find(node);
-  if (status == standby_answers_.nodes.end()) {
-    if (copy.state) copy.state = fail("{} does not give its status", node);
-    return;
-  }
-  for (const admin::proto::ShardStatus& held : status->second.shards()) {
-    if (held.name() != shard) continue;
-    for (const auto* names :
-         {&held.pending_volumes(), &held.incomplete_volumes(), &held.withheld_volumes()}) {
-      copy.unsound.insert(names->begin(), names->end());
-    }
-    copy.smaller.insert(held.pending_sizes().begin(), held.pending_sizes().end());
-    for (const auto& [volume, size] : copy.smaller) copy.unsound.erase(volume);
-  }
 }
 
 void Inquiry::note(const SourceLine& line, const Result<proto::Reply>& reply) {
@@ -80,7 +56,6 @@ Status Inquiry::note(Result<std::map<std::string, env::Entry>> keys) {
     auto key = mirror::parse_key(name, (*keys)[mirror::key_of(name)]);
     TRY(key);
     shard.key = std::move(*key);
-    for (auto& [node, copy] : shard.copies) note_volumes(name, node, copy);
   }
   return {};
 }

@@ -3,7 +3,6 @@
 
 #include <deque>
 
-#include "admin/survey.h"
 #include "history/line.h"
 #include "restore/plan.h"
 #include "restore/source_line.h"
@@ -18,14 +17,11 @@ class Inquiry {
 
  private:
   void note(const SourceLine& line, const Result<proto::Reply>& reply);
-  void note_volumes(const std::string& shard, const std::string& node, CopyFacts& copy);
   Status note(Result<std::map<std::string, env::Entry>> keys);
 
   Facts facts_;
   std::deque<SourceLine> sources_;
   history::SiteLines copies_;
-  admin::Survey standby_;
-  admin::Answers standby_answers_;
   Lifetime lifetime_;
 };
 

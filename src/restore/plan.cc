@@ -20,22 +20,26 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
   auto rank = [](const auto& state) {
     return std::pair(state.is_in_step(), state.image_cut().number());
   };
-  for (const auto& [node, copy] : facts.copies) {
-    const auto& state = copy.state;
+  for (const auto& [node, state] : facts.copies) {
     if (!state) have_all_answered = std::unexpected(state.error());
     if (!state || !state->has_image_cut() || (best != nullptr && rank(*state) <= rank(*best))) {
       continue;
     }
     best = &*state;
     plan.copy = node;
-    plan.unsound = copy.unsound;
-    plan.volumes = configured.volumes;
-    for (config::Volume& volume : plan.volumes) {
-      if (copy.smaller.contains(volume.name)) volume.size = copy.smaller.at(volume.name);
-    }
   }
   if (best == nullptr || !best->is_in_step()) TRY(have_all_answered);
   if (best == nullptr) return fail("the other site holds no standby's image of {}", shard);
+  plan.volumes = configured.volumes;
+  for (config::Volume& volume : plan.volumes) {
+    const auto size = best->whole_sizes().find(volume.name);
+    if (size == best->whole_sizes().end() ||
+        std::ranges::count(best->withheld(), volume.name) > 0) {
+      plan.unsound.insert(volume.name);
+    } else {
+      volume.size = std::min(volume.size, size->second);
+    }
+  }
   plan.is_in_step = best->is_in_step();
   *plan.point.mutable_cut() = plan.is_in_step ? best->newest() : best->image_cut();
   plan.cut_position = best->image_source();

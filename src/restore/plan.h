@@ -12,16 +12,10 @@
 
 namespace tidemark::restore {
 
-struct CopyFacts {
-  Result<history::proto::State> state;
-  std::set<std::string> unsound;  // Volumes that its image lacks, wholly or in part, or withholds.
-  std::map<std::string, std::uint64_t> smaller;  // Sizes in its image that the config has outgrown.
-};
-
 struct ShardFacts {
   std::string node;  // That is its source. Empty if none says so.
   Standing standing;
-  std::map<std::string, CopyFacts> copies;  // By the standby's node.
+  std::map<std::string, Result<history::proto::State>> copies;  // By the standby's node.
   mirror::KeyState key;
 };
 using Facts = std::map<std::string, ShardFacts>;  // By shard.
@@ -33,7 +27,7 @@ struct ShardPlan {
   std::string copy;  // The node to pull from.
   history::proto::Point point;
   bool is_in_step = false;  // Or else the shard is detached, and its image is of an older cut.
-  std::set<std::string> unsound;
+  std::set<std::string> unsound;  // Volumes that its image lacks, wholly or in part, or withholds.
   std::vector<config::Volume> volumes;  // With their sizes in that image.
   bool is_lost = false;  // Or else it serves, and holds part of a database that goes back.
 

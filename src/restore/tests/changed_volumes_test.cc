@@ -78,6 +78,16 @@ TEST_F(ChangedVolumes, OneThatIsHalfCopiedIsGivenUpOnlyWithConsentAndCopiedAgain
   EXPECT_OK(await_one_image());
 }
 
+TEST_F(ChangedVolumes, OneThatTheStandbysConfigLacksIsNotTakenForSound) {
+  config::Config file = cluster.config();
+  file.shards.at("s0").volumes.push_back({"new", 64 * kKiB, "new"});
+  cluster.machine("east-0").kill();
+  cluster.edit(std::move(file));
+  rig.lose_disk("east-0");
+  EXPECT_FALSE(rig.restore(false));
+  EXPECT_THAT(rig.plan().shards.at(0).withheld, ElementsAre("new"));
+}
+
 // compare-the-partner-too
 TEST_F(ChangedVolumes, OneThatNeverCameReachesTheSecondCopyAfterAComparison) {
   add_volume(64 * kKiB);
