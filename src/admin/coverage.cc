@@ -63,7 +63,6 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
         !shard->is_stand_in())
       continue;
     for (const auto& [volume, cut] : shard->whole_since_cut()) {
-      if (cut == UINT64_MAX) continue;  // The lists speak of it.
       whole_since_cut[volume] = std::max(whole_since_cut[volume], cut);
     }
     database_of.insert(shard->database_of().begin(), shard->database_of().end());

@@ -272,27 +272,34 @@ Result<std::shared_ptr<nbd::Export>> Shard::open(const std::string& name, bool t
 }
 
 void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) const {
-  const Layout then = ship::layout_at(layout(), source_lsn);
+  const Layout all = layout();
+  const Layout then = ship::layout_at(all, source_lsn);
   auto is_committed = [&](const std::string& name) {
     if (!primary_ || !config_.replicate) return true;
     // Its copier stays until the standby is told that it is whole.
     return !copiers_.contains(name) &&
            ship::find_volume(disk_.state().layout(), name)->whole_from() <= status.committed_lsn();
   };
-  *status.mutable_whole_since_cut() = disk_.state().whole_since_cut();
   for (const config::Volume& configured : shard_.volumes) {
     const Volume* volume = ship::find_volume(then, configured.name);
     if (volume == nullptr || ship::size_of(*volume) < configured.size) {
       status.add_pending_volumes(configured.name);
     }
     if (volume == nullptr) continue;
+    const Volume& stored = *ship::find_volume(all, configured.name);
     if (!volume->has_whole_from() || !is_committed(configured.name)) {
       status.add_incomplete_volumes(configured.name);
-      (*status.mutable_database_of())[configured.name] = configured.database;
-    } else if (!volume->is_withheld() && ship::size_of(*volume) < configured.size) {
-      (*status.mutable_pending_sizes())[configured.name] = ship::size_of(*volume);
+    } else if (replica_ && stored.whole_from() != 0) {
+      // The stored image may be older than the cut that this speaks of.
+      const auto& known = disk_.state().whole_since_cut();
+      const auto since = known.find(configured.name);
+      const std::uint64_t cut = since == known.end() ? UINT64_MAX : since->second;
+      if (cut != UINT64_MAX || rule_holds("date-a-volume-before-it-is-stored")) {
+        (*status.mutable_whole_since_cut())[configured.name] =
+            std::min(cut, status.committed_cut());
+      }
     }
-    if (status.whole_since_cut().contains(configured.name)) {
+    if (!stored.has_whole_from() || stored.whole_from() != 0) {
       (*status.mutable_database_of())[configured.name] = configured.database;
     }
     if (volume->is_withheld()) status.add_withheld_volumes(configured.name);

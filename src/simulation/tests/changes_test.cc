@@ -195,6 +195,24 @@ TEST(Changes, APromotionGoesBackPastTheRemovalOfAVolume) {
   EXPECT_OK(cluster.read_back("west"));
 }
 
+// date-a-volume-before-it-is-stored
+TEST(Changes, AVolumeIsLackingInThePastFromItsFirstCommitOn) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  const std::uint64_t before = cluster.oracle().committed_cut();
+  edit(cluster, add_volume);
+  hang_up(cluster, "west-0");
+  cluster.hosts().host("east-0")->reload();
+  admin::proto::ShardStatus status;
+  ASSERT_TRUE(cluster.world().run_until([&] {
+    status = first_shard_of(cluster, "west-0");
+    return status.is_in_step() && status.pending_volumes().empty() &&
+           status.incomplete_volumes().empty();
+  }));
+  const admin::Coverage coverage = admin::coverage_of(cluster.config(), {}, {&status});
+  EXPECT_THAT(coverage.lacking_at(cluster.config(), before), Contains("new"));
+}
+
 // withhold-what-the-command-does-not-know
 TEST(Changes, APromotionWithAnOlderFileStillWithholdsAWholeDatabase) {
   Cluster cluster(1, kTwoShards);
