@@ -134,7 +134,12 @@ void tidy_up(Mayhem& m) {
     chore.insist("status", [&](admin::Desk& desk) -> Status {
       const admin::SiteStatus status = desk.look(m.cluster.source());
       if (!status.is_serving) return fail("the source does not serve");
-      if (!status.coverage.pending_volumes.empty()) reload_until_done(m, chore);
+      // A standby without a leader could not tell the last reload what its cuts cover.
+      const admin::SiteStatus standby = desk.look(m.cluster.target());
+      if (!status.coverage.pending_volumes.empty() || !standby.coverage.unknown_members.empty()) {
+        reload_until_done(m, chore);
+      }
+      if (standby.committed_cut == 0) return fail("the standby has no image");
       TRY(attach_all(m, desk));
       if (status.coverage.outside_shards.empty()) return {};
       return fail("{} has not joined", status.coverage.outside_shards.front());

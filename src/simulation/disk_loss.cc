@@ -30,12 +30,9 @@ class Restorer {
     auto confirm = [&](const restore::Plan& plan) {
       had_work = true;
       const Parts parts = parts_of(config);
-      for (const auto& [name, part] : parts) {
-        const auto shard = std::ranges::find(plan.shards, part.shard, &restore::ShardPlan::shard);
-        if (shard == plan.shards.end() || !shard->is_lost) continue;
-        if (withholding_.erase(name) > 0) oracle_.expect_any_content(part, false);
-      }
-      return plan.loses_writes() ? consent_to(plan, parts) : Status{};
+      if (plan.loses_writes()) return consent_to(plan, parts);
+      supersede_earlier_plan(plan, parts);
+      return Status{};
     };
     std::optional<restore::Restoration> restoration;
     const std::string site = m_.cluster.source();
@@ -46,6 +43,15 @@ class Restorer {
     if (!outcome && has_lost_both_copies(outcome.error())) m_.give_up_source();
     TRY(outcome);
     return had_work ? fail("another shard of that disk may be left") : Status{};
+  }
+
+  // Until a later plan is agreed to, the last order of an earlier one may still take effect.
+  void supersede_earlier_plan(const restore::Plan& plan, const Parts& parts) {
+    for (const auto& [name, part] : parts) {
+      const auto shard = std::ranges::find(plan.shards, part.shard, &restore::ShardPlan::shard);
+      if (shard == plan.shards.end() || !shard->is_lost) continue;
+      if (withholding_.erase(name) > 0) oracle_.expect_any_content(part, false);
+    }
   }
 
   bool has_lost_both_copies(const Error& error) const {
@@ -72,6 +78,7 @@ class Restorer {
     }
     if (!are_all_stopped) return fail("nothing was changed: add --yes");
 
+    supersede_earlier_plan(plan, parts);
     going_back_.clear();
     std::map<std::string, std::uint64_t> cut_of_database;
     for (const Part* part : named) {

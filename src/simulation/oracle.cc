@@ -184,6 +184,7 @@ void Oracle::expect_any_content(const Part& part, bool is_expected) {
       log.parts.try_emplace(part.name, Served{.history = History({}), .first_seen = now()})
           .first->second;
   known.unknown_since = known.unknown_since.value_or(now());
+  recopied_.insert(part.name);
   parted_.insert(part.database());
 }
 
@@ -238,7 +239,8 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Si
       is_excused |= hosts_.is_harmed(node);
       if (hosts_.is_damaged(node)) continue;
       const auto image = read_copy(node, part, name);
-      if (image && image->empty()) cut.lacks.insert(part_name);
+      const bool may_be_absent = hosts_.was_added(part) || recopied_.contains(part_name);
+      if (image && image->empty() && may_be_absent) cut.lacks.insert(part_name);
       if (!image || image->empty()) continue;
       const History& history = served(log, part, *image).history;
       const Fingerprint content = fingerprint_of(*image);

@@ -115,7 +115,8 @@ class Oracle {
   std::uint64_t stamps_ = 0;
   std::uint64_t cuts_checked_ = 0;
   std::map<std::uint64_t, EpochLog> epochs_;
-  std::set<std::string> parted_;  // Databases that an operator may have left half withheld.
+  std::set<std::string> recopied_;  // Parts that a restore was to withhold, and so copy again.
+  std::set<std::string> parted_;    // Databases that an operator may have left half withheld.
 };
 
 }  // namespace tidemark::simulation
