@@ -30,7 +30,9 @@ Result<std::unique_ptr<Remains>> Remains::open(env::Env env, store::Store& store
       store.head(), [chain = *chain, synced](store::Image&) { *synced = chain->sync(); },
       remains->lifetime_.guard(
           [self = remains.get(), synced, on_ready = std::move(on_ready)]() mutable {
-            self->store_.remove_observer(self->chain_);
+            // Else no checkpoint may pass the records, as only the chain's memory lists them.
+            if (*synced || !rule_holds("list-before-releasing"))
+              self->store_.remove_observer(self->chain_);
             self->is_ready_ = synced->has_value();
             on_ready(*synced);
           }));

@@ -1,4 +1,5 @@
 // Power cuts, and disks that are old, empty, damaged or full.
+#include "node/salvage_reader.h"
 #include "simulation/tests/scenario.h"
 
 namespace tidemark::simulation {
@@ -107,6 +108,37 @@ TEST(DeposedSite, SaysThatAShardHasStopped) {
   ASSERT_EQ(cluster.fresh_status("east").role, wire::Role::kDeposed);
   EXPECT_THAT(cluster.fresh_status("east").problems,
               testing::Contains(testing::HasSubstr("Input/output error")));
+}
+
+// list-before-releasing
+TEST(DeposedSite, KeepsItsLastWritesInTheJournalUntilItHasListedThem) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.traffic().client("east", "s0").write({1, 0, 400 * kKiB}, true);  // It has no holes then.
+  cluster.run_for(5s);
+  cluster.network().partition("east", "west");
+  for (std::uint64_t at = 0; at < 400 * kKiB; at += kKiB) {
+    cluster.traffic().client("east", "s0").write({1, at, 512}, true);
+  }
+  ASSERT_OK(await_answers(cluster));
+  cluster.oracle().expect_handover(true);
+  ASSERT_OK(cluster.promote("west"));
+  sim::Disk& disk = cluster.machine("east-0").disk();
+  disk.faults().capacity = disk.bytes_used();
+  cluster.network().heal_all();
+  cluster.run_for(4s);
+  cluster.machine("east-0").kill();
+  disk.faults() = {};
+  cluster.hosts().start("east-0");
+  cluster.run_for(1s);
+  std::uint64_t bytes = 0;
+  ASSERT_OK(node::read_salvage(cluster.console("east").env(), await_in(cluster.world()), "east-0",
+                               cluster.config().shards.at("s0"), [&](const auto& piece, ByteView) {
+                                 bytes += piece.extent.length;
+                                 return Status{};
+                               }));
+  EXPECT_GE(bytes, 400 * 512);
 }
 
 // hang-up-on-an-older-term
