@@ -229,6 +229,7 @@ proto::State Keeper::state() const {
   if (inbox_ != nullptr) {
     state.set_is_in_step(inbox_->is_in_step());
     *state.mutable_newest() = inbox_->commitment().record.committed();
+    state.set_received_lsn(std::to_underlying(ship::reach_of(inbox_->newest())));
     state.set_history_bytes(window_->bytes());
   }
   if (image_) {

@@ -22,6 +22,7 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
   };
   for (const auto& [node, state] : facts.copies) {
     if (!state) have_all_answered = std::unexpected(state.error());
+    if (state) plan.received = std::max(plan.received, Lsn{state->received_lsn()});
     if (!state || !state->has_image_cut() || (best != nullptr && rank(*state) <= rank(*best))) {
       continue;
     }
@@ -57,6 +58,8 @@ void judge_loss(ShardPlan& plan) {
   } else if (held.incarnation() != custody.durable().incarnation() || held.lsn() != custody.end()) {
     plan.loses_because = "it was sealed, but no committed cut holds its last writes so far";
     plan.may_get_better = true;
+  } else if (plan.received > Lsn{custody.end()} && rule_holds("go-on-past-what-was-shipped")) {
+    plan.loses_because = "the standby has unanswered writes of it, which must be taken back";
   }
   if (plan.loses_because.empty()) {
     plan.goes_on_at = Lsn{custody.end()};

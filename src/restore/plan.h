@@ -36,6 +36,7 @@ struct ShardPlan {
   bool may_get_better = false;
   mirror::KeyState key;
   wire::Position cut_position;
+  Lsn received{};  // The furthest that a copy has got, committed or not.
   Lsn goes_on_at{};
   std::set<std::string> withheld;  // Volumes that are restored, but cannot be vouched for.
 };

@@ -44,6 +44,26 @@ TEST(Lossless, AnEmptyDiskIsRebuiltWhileCutsGoOn) {
   expect_nothing_is_lost(rig);
 }
 
+// go-on-past-what-was-shipped
+TEST(Lossless, IsNotClaimedIfUnansweredWritesWereShippedPastTheSeal) {
+  Rig rig(1, Mirrors::kOn);
+  simulation::Cluster& cluster = rig.cluster();
+  ASSERT_OK(start_mirrored(rig));
+  ASSERT_OK(cluster.catch_up());
+  cluster.network().partition("east-0", "east");
+  cluster.world().etcd("east").faults().unreachable_from.insert("east-0");
+  cluster.traffic().burst(cluster.traffic().client("east", "s0"), 700 * kKiB);  // By reference.
+  rig.run_for(1500ms);
+  rig.hosts().wipe("east-0");
+  cluster.network().heal_all();
+  cluster.world().etcd("east").faults() = {};
+  rig.lose_disk("east-0");
+  rig.run_for(3s);
+  ASSERT_OK(rig.restore(true));
+  rig.run_for(3s);
+  EXPECT_OK(rig.open("s0.log"));
+}
+
 Status go_back_by_one_write(Rig& rig) {
   TRY(start_mirrored(rig));
   TRY(rig.cluster().catch_up());
