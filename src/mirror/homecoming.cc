@@ -49,7 +49,7 @@ void Homecoming::on_key(KeyState key) {
   if (!is_same_run) return is_sealed ? finish(events_.on_lost) : claim();
   patient_until_ = env_.clock.steady() + kPatience;
   collector_ = std::make_unique<Collector>(
-      env_, custody, terms_.volumes,
+      env_, custody, open_volumes(),
       Collector::Events{[this] { collect(); },
                         [this](std::vector<Record> records) {
                           fetched_.assign(std::make_move_iterator(records.begin()),
@@ -58,6 +58,16 @@ void Homecoming::on_key(KeyState key) {
                         }});
   if (rule_holds("a-removed-neighbour-is-lost")) collector_->give_up_all_but(peers_);
   collect();
+}
+
+// The records may be older than the removal of their volume.
+ship::VolumeSizes Homecoming::open_volumes() const {
+  ship::VolumeSizes volumes = terms_.volumes;
+  if (!terms_.layout || !rule_holds("put-back-a-removed-volumes-writes")) return volumes;
+  for (const std::uint32_t id : terms_.layout->removed()) {
+    if (const auto size = store_.volume_size(VolumeId{id})) volumes[VolumeId{id}] = *size;
+  }
+  return volumes;
 }
 
 bool Homecoming::lacks_sealed_records() const {
@@ -161,8 +171,11 @@ std::string Homecoming::problem() const {
   if (!collector_ || !lacks_sealed_records() || collector_->problem().empty()) return "";
   return fmt::format(
       "a power cut took writes that the standby may hold, and {}. Start that node again, on its "
-      "own disk",
-      collector_->problem());
+      "own disk{}",
+      collector_->problem(),
+      terms_.layout && !terms_.layout->removed().empty()
+          ? ". If a volume has left this shard's config since, put it back for one start"
+          : "");
 }
 
 }  // namespace tidemark::mirror

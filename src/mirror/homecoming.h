@@ -43,6 +43,7 @@ class Homecoming {
   void retry(const Error& error);
   void finish(Callback<>& event);
   bool lacks_sealed_records() const;
+  ship::VolumeSizes open_volumes() const;
 
   env::Env env_;
   store::Store& store_;

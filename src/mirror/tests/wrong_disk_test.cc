@@ -79,6 +79,19 @@ TEST_F(WrongDisk, AShardThatGaveUpOnItsTailSaysSoAndTriesAgainAfterARestart) {
   EXPECT_OK(site.recover());
 }
 
+// put-back-a-removed-volumes-writes
+TEST_F(WrongDisk, AShardGetsItsTailBackThoughAVolumeHasLeftItsConfig) {
+  site.client(victim).write({1, 0, 512}, true);
+  site.run_for(10ms);
+  ASSERT_OK(cut_the_victims_power());
+  config::Config file = site.config();
+  file.shards.at(shard(victim)).volumes.pop_back();
+  site.hosts().start(host(victim), file);
+  site.run_for(3s);
+  EXPECT_EQ(site.hosts().node(host(victim))->status({}).shards(0).phase(),
+            admin::proto::ShardStatus::SERVING);
+}
+
 // a-removed-neighbour-is-lost
 TEST_F(WrongDisk, AShardDoesNotWaitForNeighboursThatHaveLeftTheConfig) {
   ASSERT_OK(cut_the_victims_power());
