@@ -82,6 +82,8 @@ void Mayhem::mend() {
     const admin::proto::NodeStatus status = node->status({});
     for (const admin::proto::ShardStatus& shard : status.shards()) {
       if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_stand_in()) continue;
+      // A promotion chooses no copy of a shard that is being removed.
+      if (!cluster.config().shards.contains(shard.name())) continue;
       if (has_lost_neighbour(shard.problem())) {
         if (!is_restoring) chores.begin([this](Chore& chore) { restore_source(*this, chore); });
         continue;

@@ -166,12 +166,14 @@ bool Oracle::expect_going_back(const Part& part, const std::string& node,
   History& history = served(log, part, *image).history;
   if (history.windows_of(fingerprint_of(*image)).empty()) return false;
   history.send_whole(*image, now());
+  going_back_.insert(part.name);
   return true;
 }
 
 void Oracle::note_gone_back(const std::string& part) {
   History& history = epochs_.rbegin()->second.parts.at(part).history;
   history.show(history.head(), now());
+  going_back_.erase(part);
 }
 
 void Oracle::expect_any_content(const Part& part, bool is_expected) {
@@ -212,11 +214,19 @@ std::optional<Image> Oracle::read_copy_since(EpochLog& log, const std::string& n
   for (auto cut = log.cuts.find(number); cut != log.cuts.end(); ++cut) {
     auto image = read_copy(node, part, cut->second.name);
     if (!image) continue;
-    if (!image->empty() && !is_unknown(log, part.name))
+    if (!image->empty() && !is_unknown(log, part.name) && !cut->second.outside.contains(part.name))
       add_content(log, cut->second, part.name, fingerprint_of(*image));
     return image;
   }
   return std::nullopt;
+}
+
+// Once the lost shard is detached, cuts go on while the rest of its database is restored.
+bool Oracle::is_left_out(const wire::SiteRecord& record, const Part& part) const {
+  if (!going_back_.contains(part.name)) return !wire::is_member(record, part.shard);
+  return std::ranges::any_of(std::views::values(hosts_.parts()), [&](const Part& other) {
+    return other.database() == part.database() && !wire::is_member(record, other.shard);
+  });
 }
 
 void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::SiteRecord& record) {
@@ -229,7 +239,7 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Si
   if (log.epoch.number() < epoch().number()) return;
   for (const auto& [part_name, part] : hosts_.parts()) {
     if (is_unknown(log, part_name)) continue;
-    if (!wire::is_member(record, part.shard)) {
+    if (is_left_out(record, part)) {
       cut.lacks.insert(part_name);
       cut.outside.insert(part_name);
       continue;
@@ -355,6 +365,15 @@ void Oracle::check_status(const admin::SiteStatus& status, Nanos asked_at) {
   }
 }
 
+bool Oracle::is_overtaken(const EpochLog& log) const {
+  auto is_ahead = [&](const std::string& name) {
+    const node::Node* node = hosts_.node(name);
+    return node != nullptr && node->record().epoch().number() > log.epoch.number();
+  };
+  return log.epoch.number() < epoch().number() ||
+         std::ranges::any_of(std::views::keys(hosts_.config().nodes), is_ahead);
+}
+
 void Oracle::check_coverage(EpochLog& log, const admin::SiteStatus& status, CommittedCut cut) {
   for (const std::string& name : cut.lacks) {
     // A source hears that a shard is no member only over that shard's own stream.
@@ -367,7 +386,7 @@ void Oracle::check_coverage(EpochLog& log, const admin::SiteStatus& status, Comm
     }
     // The standby may have learned since the commit that the cut has all of it.
     auto may_have_it = [&](const std::string& node) {
-      if (hosts_.is_harmed(node)) return true;
+      if (hosts_.is_harmed(node) || is_overtaken(log)) return true;
       const auto image = read_copy_since(log, node, part->second, status.committed_cut);
       return image && !image->empty();
     };
@@ -383,7 +402,7 @@ void Oracle::check_coverage(EpochLog& log, const admin::SiteStatus& status, Comm
 }
 
 void Oracle::check_promotable(EpochLog& log, const admin::SiteStatus& status, Nanos asked_at) {
-  if (log.epoch.number() < epoch().number()) return;
+  if (is_overtaken(log)) return;
   for (const auto& [name, part] : hosts_.parts()) {
     if (std::ranges::count(status.coverage.outside_shards, part.shard) > 0) continue;
     auto holds = [&](const std::string& node) {

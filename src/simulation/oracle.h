@@ -62,7 +62,7 @@ class Oracle {
     wire::CutName name;
     Contents contents;
     std::set<std::string> lacks;    // The parts that it does not claim to cover.
-    std::set<std::string> outside;  // Those of them whose shard is no member.
+    std::set<std::string> outside;  // Those of them that a shard which is no member keeps out.
     Stamp not_before;               // It, or a cut before it, has a write that was sent then.
   };
   struct Served {
@@ -101,11 +101,14 @@ class Oracle {
   // At the first committed cut from that number on which the copy holds.
   std::optional<Image> read_copy_since(EpochLog& log, const std::string& node, const Part& part,
                                        std::uint64_t number);
+  bool is_left_out(const wire::SiteRecord& record, const Part& part) const;
   void check_commit(EpochLog& log, const std::string& site, const wire::SiteRecord& record);
   void add_content(EpochLog& log, CommittedCut& cut, const std::string& part, Fingerprint content);
   Result<std::vector<Window>> windows_of(EpochLog& log, const CommittedCut& cut);
   // The last moment at which a crash of all hosts at once could have left the cut's contents.
   Result<Stamp> right_until(EpochLog& log, const CommittedCut& cut);
+  // The standby has been promoted since, so its disks no longer hold that epoch's cuts.
+  bool is_overtaken(const EpochLog& log) const;
   void check_coverage(EpochLog& log, const admin::SiteStatus& status, CommittedCut cut);
   void check_promotable(EpochLog& log, const admin::SiteStatus& status, Nanos asked_at);
 
@@ -115,8 +118,9 @@ class Oracle {
   std::uint64_t stamps_ = 0;
   std::uint64_t cuts_checked_ = 0;
   std::map<std::uint64_t, EpochLog> epochs_;
-  std::set<std::string> recopied_;  // Parts that a restore was to withhold, and so copy again.
-  std::set<std::string> parted_;    // Databases that an operator may have left half withheld.
+  std::set<std::string> going_back_;  // Parts that a restore may be half way through.
+  std::set<std::string> recopied_;    // Parts that a restore was to withhold, and so copy again.
+  std::set<std::string> parted_;      // Databases that an operator may have left half withheld.
 };
 
 }  // namespace tidemark::simulation
