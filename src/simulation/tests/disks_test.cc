@@ -118,8 +118,8 @@ TEST(DeposedSite, KeepsItsLastWritesInTheJournalUntilItHasListedThem) {
   cluster.traffic().client("east", "s0").write({1, 0, 400 * kKiB}, true);  // It has no holes then.
   cluster.run_for(5s);
   cluster.network().partition("east", "west");
-  for (std::uint64_t at = 0; at < 400 * kKiB; at += kKiB) {
-    cluster.traffic().client("east", "s0").write({1, at, 512}, true);
+  for (std::uint64_t at = 0; at < 400 * kKiB; at += 64) {
+    cluster.traffic().client("east", "s0").write({1, at, 8}, true);
   }
   ASSERT_OK(await_answers(cluster));
   cluster.oracle().expect_handover(true);
@@ -138,7 +138,7 @@ TEST(DeposedSite, KeepsItsLastWritesInTheJournalUntilItHasListedThem) {
                                  bytes += piece.extent.length;
                                  return Status{};
                                }));
-  EXPECT_GE(bytes, 400 * 512);
+  EXPECT_GE(bytes, 400 * kKiB / 8);
 }
 
 // hang-up-on-an-older-term
