@@ -124,6 +124,7 @@ proto::Point Keeper::point_of(const ship::proto::HeldCut& held) const {
   const Nanos age = ship::age_of(env_.clock, held.cut().at_target()).value_or(0ns);
   proto::Point point;
   *point.mutable_cut() = held.cut().name();
+  point.set_source_lsn(held.source_position().lsn());
   point.set_unix_ms((env_.clock.wall() - std::max(age - kDatingSlack, 0ns)) / 1ms);
   return point;
 }
@@ -211,6 +212,16 @@ void Keeper::yield_to_replication() {
   checks_behind_ = 0;
   const std::string reason = "the disk is too slow for it, and replication comes first";
   if (!end_views({reason, EIO}) && has_history) window_->give_up_all(reason);
+}
+
+std::optional<Lsn> Keeper::source_lsn_of(const wire::CutName& cut) const {
+  if (!window_) return std::nullopt;
+  for (const proto::Point& point : window_->points()) {
+    if (wire::cut_of(point.cut()) == wire::cut_of(cut) && point.has_source_lsn()) {
+      return Lsn{point.source_lsn()};
+    }
+  }
+  return std::nullopt;
 }
 
 std::uint64_t Keeper::pledged_cut() const {

@@ -37,6 +37,7 @@ class Keeper {
   // --- In a promotion, once the journal ends at the apply limit. Returns the volumes to `cut`,
   // durably, or calls back at once if that is no cut. May be repeated after a crash.
   void roll_back(const wire::CutName& cut, Callback<Status> done);
+  std::optional<Lsn> source_lsn_of(const wire::CutName& cut) const;  // If that is a point.
 
   // --- At a source.
   void forget_history();

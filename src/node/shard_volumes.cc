@@ -121,9 +121,19 @@ void Shard::take_volumes_at(Lsn source_lsn) {
       volume.set_is_withheld(true);
     }
   }
+  state.clear_unzeroed();
+  // Where a volume has grown since, going back in time uncovers whatever its file held.
+  const auto point = disk_.history().source_lsn_of(epoch.back_to());
+  if (point && rule_holds("zero-a-later-growth-again")) {
+    const Layout then = ship::layout_at(layout(), *point);
+    for (const Volume& old : then.volumes()) {
+      const Volume* volume = ship::find_volume(next, old.name());
+      if (volume == nullptr || ship::size_of(*volume) <= ship::size_of(old)) continue;
+      state.mutable_unzeroed()->insert({old.name(), ship::size_of(old)});
+    }
+  }
   *state.mutable_layout() = std::move(next);
   state.clear_copied();
-  state.clear_unzeroed();
   state.clear_whole_since_cut();
 }
 

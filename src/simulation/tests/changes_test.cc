@@ -34,6 +34,18 @@ void hang_up(Cluster& cluster, const std::string& node) {
   cluster.run_for(1s);
 }
 
+Status promote_west_at(Cluster& cluster, Nanos moment) {
+  cluster.oracle().expect_handover(true);
+  Chores chores(cluster);
+  chores.calm_down();
+  Status outcome = fail("it has not ended");
+  chores.begin([&](Chore& chore) {
+    outcome = promote_at(chore, cluster.console("west"), cluster.config(), moment);
+  });
+  TRY(cluster.await("the promotion", [&] { return chores.check_all_done().has_value(); }));
+  return outcome;
+}
+
 TEST(Changes, ClientsDoNotWaitForAStandbyThatIsAway) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
@@ -183,15 +195,26 @@ TEST(Changes, APromotionGoesBackPastTheRemovalOfAVolume) {
   cluster.run_for(2s);
   cluster.edit(without);
   ASSERT_OK(reload(cluster));
-  cluster.oracle().expect_handover(true);
-  Chores chores(cluster);
-  chores.calm_down();
-  Status outcome = fail("it has not ended");
-  chores.begin([&](Chore& chore) {
-    outcome = promote_at(chore, cluster.console("west"), cluster.config(), before);
-  });
-  ASSERT_OK(cluster.await("the promotion", [&] { return chores.check_all_done().has_value(); }));
-  ASSERT_OK(outcome);
+  ASSERT_OK(promote_west_at(cluster, before));
+  EXPECT_OK(cluster.read_back("west"));
+}
+
+// zero-a-later-growth-again
+TEST(Changes, APromotionThatGoesBackPastAGrowthServesZeroesThere) {
+  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 1, .shards = 1, .history_window = 30s});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  const Nanos before = cluster.console("west").env().clock.wall();
+  const std::uint64_t size = cluster.config().shards.at("s0").volumes[1].size;
+  edit(cluster, grow);
+  hang_up(cluster, "west-0");
+  const auto file = cluster.machine("west-0").disk().open(folder_of("s0") + "/volumes/s0.data",
+                                                          env::OpenMode::kExisting);
+  ASSERT_OK(file);
+  ASSERT_OK((*file)->write(size, "left from another epoch"));
+  ASSERT_OK(reload(cluster));
+  ASSERT_OK(cluster.catch_up());
+  ASSERT_OK(promote_west_at(cluster, before));
   EXPECT_OK(cluster.read_back("west"));
 }
 
