@@ -14,6 +14,8 @@ namespace tidemark::history {
 namespace {
 
 constexpr Nanos kPatience = 5s;
+constexpr Nanos kWaitForPoint = 50ms;
+constexpr int kMostWaitsForPoint = 20;
 constexpr Nanos kHistoryPatience = 1h;  // A silent copy closes the channel long before.
 constexpr Nanos kEtcdPatience = 300ms;
 constexpr int kMaxAttempts = 4;
@@ -240,10 +242,26 @@ void SiteDrill::stop(bool may_discard, Callback<Status> done) {
   order_where(has_trace, order, kPatience, std::move(done));
 }
 
+bool SiteDrill::is_still_to_come(const proto::Point& point) const {
+  return std::ranges::any_of(states_, [&](const auto& answer) {
+    if (!answer || !answer->reply.state().is_in_step()) return false;
+    const auto& held = answer->reply.state().points();
+    return held.empty() || held.rbegin()->cut().number() < point.cut().number();
+  });
+}
+
 void SiteDrill::reserve(Nanos unix_time, bool is_pledge, Callback<Result<proto::Point>> done) {
   inspect([this, unix_time, is_pledge, done = std::move(done)](const DrillStatus& status) mutable {
     const auto point = point_at(status, unix_time);
     if (!point) return done(point);
+    // One copy is enough to list a point, and the other's applier may be a moment behind.
+    if (is_still_to_come(*point) && ++attempts_ <= kMostWaitsForPoint) {
+      wait_timer_ = env_.loop.timer(
+          [this, at = point->unix_ms() * 1ms, is_pledge, done = std::move(done)]() mutable {
+            reserve(at, is_pledge, std::move(done));
+          });
+      return wait_timer_->set(kWaitForPoint);
+    }
     proto::Request order;
     *order.mutable_reserve() = point->cut();
     order.set_is_pledge(is_pledge);

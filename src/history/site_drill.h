@@ -42,6 +42,7 @@ class SiteDrill {
   DrillStatus summarize() const;
   Result<Lines> choose_copies(const proto::Point* past) const;
   Result<proto::Point> point_at(const DrillStatus& status, Nanos unix_time) const;
+  bool is_still_to_come(const proto::Point& point) const;  // On some copy that is in step.
   void begin(const DrillStatus& status);
   void agree_on_cut(const Lines& lines);
   void pin(const Lines& lines, const proto::Pin& pin, const wire::CutName& cut);
@@ -60,6 +61,7 @@ class SiteDrill {
   int attempts_ = 0;
   wire::CutName committed_in_etcd_;
   std::unique_ptr<env::Timer> etcd_timer_;
+  std::unique_ptr<env::Timer> wait_timer_;
   Callback<Result<DrillStatus>> on_started_;
   Lifetime etcd_read_;
 };

@@ -68,6 +68,20 @@ TEST_P(WindowSeeds, APromotionInThePastOutlastsCrashes) {
   ASSERT_OK(rig.read_back("west"));
 }
 
+TEST(Window, TheNewestListedPointCanBeReservedThoughOneCopyIsSlow) {
+  Rig rig(1, with_history());
+  ASSERT_OK(rig.start());
+  rig.run_for(3s);
+  rig.machine("west-1").timing().urgent_job = {1ms, 3ms};
+  auto newest = [&] { return rig.inspect().points.back(); };
+  const std::uint64_t listed = newest().cut().number();
+  for (int waits = 0; newest().cut().number() == listed; ++waits) {
+    ASSERT_LT(waits, 5000);
+    rig.run_for(1ms);
+  }
+  EXPECT_OK(rig.reserve(newest()));
+}
+
 TEST(Window, TheDeposedSiteRejoinsAPastAndEachSiteStartsANewHistory) {
   Rig rig(1, with_history());
   ASSERT_OK(rig.start());
