@@ -39,8 +39,6 @@ void ClockBound::add(const Exchange& exchange) {
     return old.surely_before(exchange.leader) > exchange.received ||
            old.surely_after(exchange.leader - exchange.turnaround) < exchange.sent;
   });
-  // Two that overlap waited in the same queues, and would count one delay twice in the ranks.
-  if (!exchanges_.empty() && exchange.sent < exchanges_.back().received) return;
   exchanges_.push_back(exchange);
   while (exchanges_.size() > kMostExchanges || (exchanges_.size() > kFewestExchanges &&
                                                 exchange.sent - exchanges_.front().sent > kFresh)) {

@@ -8,8 +8,7 @@ namespace {
 constexpr int kExchangesBeforeClaim = 4;
 constexpr Nanos kLongestProbeGap = 300ms;  // Above the idle period, whose checks then suffice.
 constexpr Nanos kShortestProbeGap = 10ms;
-constexpr std::size_t kMostProbesInFlight = 3;
-constexpr Nanos kShortestCheckGap = 500us;
+constexpr int kProbeGapInSpreads = 24;  // More probes would queue at the leader, and widen bounds.
 constexpr Nanos kWideBound = 1ms;
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
 constexpr Nanos kDelayAfterRefusal = 1s;
@@ -44,8 +43,7 @@ void Member::fill(Stats& stats) const {
 
 void Member::reset() {
   term_.reset();
-  probes_.clear();
-  may_overlap_ = false;
+  probe_.reset();
   first_exchanges_ = 0;
   leader_is_idle_ = false;
   probe_timer_->cancel();
@@ -73,7 +71,7 @@ void Member::on_message(const env::Message& message) {
   const auto parsed = parse_to_member(message.head);
   if (!parsed) return give_up(parsed.error().message);
   if (!parsed->refusal().empty()) return give_up(parsed->refusal());
-  if (parsed->has_term() == term_.has_value() || (parsed->has_echo() && probes_.empty())) {
+  if (parsed->has_term() == term_.has_value() || (parsed->has_echo() && !probe_)) {
     return give_up("the leader sent a message out of turn");
   }
   if (!term_) {
@@ -83,8 +81,7 @@ void Member::on_message(const env::Message& message) {
   }
   const Term term = *term_;  // A gate's event may change the leader.
   if (parsed->has_echo()) {
-    const Probe probe = probes_.front();
-    probes_.pop_front();
+    const Probe probe = *std::exchange(probe_, std::nullopt);
     on_echo(
         {probe.sent, Nanos{parsed->echo().time()}, received, Nanos{parsed->echo().turnaround()}},
         probe.marked);
@@ -114,12 +111,8 @@ void Member::on_echo(const Exchange& exchange, Ticket marked) {
     ++first_exchanges_;
     claim();
   }
-  // A round trip that no hold could span has met a queue, which more probes would only lengthen.
-  may_overlap_ =
-      timeline_.needs_check() && exchange.received - exchange.sent < options_.hold_limit * 9 / 8;
   if (first_exchanges_ < kExchangesBeforeClaim || timeline_.needs_check()) {
-    if (!may_overlap_) probe_timer_->cancel();
-    if (probes_.empty() || (may_overlap_ && !probe_timer_->is_set())) probe();
+    probe();
   } else {
     probe_timer_->set(probe_gap());
   }
@@ -129,24 +122,20 @@ void Member::on_echo(const Exchange& exchange, Ticket marked) {
 Nanos Member::probe_gap() const {
   if (leader_is_idle_ || leader_uses_barriers_) return kLongestProbeGap;
   if (bound_.width(env_.clock.steady()) < kWideBound) return kLongestProbeGap;
-  return std::clamp(8 * probe_spread(options_.site_nodes.size()), kShortestProbeGap,
-                    kLongestProbeGap);
+  return std::clamp(kProbeGapInSpreads * probe_spread(options_.site_nodes.size()),
+                    kShortestProbeGap, kLongestProbeGap);
 }
 
 void Member::begin_checks() {
-  if (probes_.empty()) probe();  // Else an echo decides whether another is needed.
+  if (!probe_) probe();  // Else an echo decides whether another is needed.
 }
 
 void Member::probe() {
   probe_timer_->cancel();
   wire::ToLeader message;
   message.mutable_probe()->set_bound_width(bound_.width(env_.clock.steady()).value_or(0ns).count());
-  probes_.push_back({env_.clock.steady(), timeline_.newest_marked()});
+  probe_ = {env_.clock.steady(), timeline_.newest_marked()};
   send(message);
-  // A cut waits for the unluckiest node, which on a slow network may need dozens of exchanges.
-  if (may_overlap_ && probes_.size() < kMostProbesInFlight) {
-    probe_timer_->set(std::max(kShortestCheckGap, probe_spread(options_.site_nodes.size()) / 3));
-  }
 }
 
 void Member::claim() {

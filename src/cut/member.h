@@ -2,7 +2,6 @@
 // announcements, verdicts and outcomes to and from the timeline. Loop thread only.
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -58,8 +57,7 @@ class Member {
 
   // Of the present channel.
   std::optional<Term> term_;
-  std::deque<Probe> probes_;  // In flight.
-  bool may_overlap_ = false;
+  std::optional<Probe> probe_;  // The one in flight.
   int first_exchanges_ = 0;
   bool leader_is_idle_ = false;
   bool leader_uses_barriers_ = false;

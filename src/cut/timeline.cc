@@ -13,7 +13,7 @@ namespace {
 using State = OpenCut::State;
 
 constexpr std::size_t kMostOpenCuts = 64;
-constexpr int kMostChecks = 64;
+constexpr int kMostChecks = 16;         // The next cut is a better bet than more.
 constexpr Nanos kOutcomeGrace = 100ms;  // Past the leader's own timeout.
 
 // When the timer has work for this cut.

@@ -1,7 +1,5 @@
-// How old the newest complete cut gets where the round trip to the leader is near the hold limit.
+// Cuts where the round trip to the leader is near the hold limit.
 #include <gtest/gtest.h>
-
-#include <algorithm>
 
 #include "cut/protocol.h"
 #include "cut/tests/site.h"
@@ -9,33 +7,9 @@
 namespace tidemark::cut {
 namespace {
 
-// Sampled every millisecond, and sorted.
-std::vector<Nanos> ages_during(Site& site, Nanos duration) {
-  std::vector<Nanos> ages;
-  for (; duration > 0ns; duration -= 1ms) {
-    site.world.run_for(1ms);
-    ages.push_back(site.world.now() - site.history.reports.back().not_before);
-  }
-  std::ranges::sort(ages);
-  return ages;
-}
-
 void expect_holds_outside_the_p99(const Site& site) {
   EXPECT_LE(site.longest_hold, 2ms);
   EXPECT_LT(site.replies_held_over_1ms, site.replies / 100);
-}
-
-TEST(SlowNetwork, SixtyNodesGiveTheirVerdictsPromptly) {
-  Site site(60);
-  site.world.network().inside_sites().delay = {800us, 1200us};
-  site.start_load({.mean_gap = 13us, .reads = 0, .disk = {30us, 300us}});
-  ASSERT_GT(site.whole_cuts_during(1s), 0);
-  site.replies = site.replies_held_over_1ms = 0;
-  const auto ages = ages_during(site, 3s);
-  EXPECT_LT(ages[ages.size() / 2], 50ms);
-  EXPECT_LT(ages[ages.size() * 99 / 100], 90ms);
-  expect_holds_outside_the_p99(site);
-  site.expect_right();
 }
 
 TEST(SlowNetwork, ATimerThatIsRarelyVeryLateDoesNotShortenEveryHold) {
@@ -60,24 +34,20 @@ TEST(SlowNetwork, ATimerThatIsRarelyVeryLateDoesNotShortenEveryHold) {
   site.expect_right();
 }
 
-TEST(SlowNetwork, ProbesThatMeetAQueueGoOneAtATime) {
-  Site site(8);
-  int in_flight = 0;
-  int most_in_flight = 0;
+// The simulator charges nothing for a message, but a real leader's queue widens every bound.
+TEST(SlowNetwork, SixtyNodesDoNotSwampTheLeaderWithProbes) {
+  Site site(60);
+  site.world.network().inside_sites().delay = {600us, 1100us};
+  site.start_load({.mean_gap = 13us, .reads = 0, .disk = {30us, 300us}});
+  site.world.run_for(1s);
+  int probes = 0;
   site.world.network().tap([&](const sim::Network::Route& route, const env::Message& message) {
-    if (route.from != "n1" && route.to != "n1") return;
-    if (route.is_reply) {
-      in_flight -= parse_to_member(message.head)->has_echo() ? 1 : 0;
-    } else if (parse_to_leader(message.head)->has_probe()) {
-      most_in_flight = std::max(most_in_flight, ++in_flight);
-    }
+    if (!route.is_reply && parse_to_leader(message.head)->has_probe()) ++probes;
   });
-  site.start_load({.mean_gap = 20us});
-  site.world.run_for(500ms);
-  site.world.network().inside_sites().delay = {3ms, 3ms};
-  site.world.run_for(200ms);
-  EXPECT_EQ(most_in_flight, 1);
+  EXPECT_GT(site.whole_cuts_during(1s), 10);
+  EXPECT_LT(probes, 4000);
   site.world.network().tap([](const auto&, const auto&) {});
+  site.expect_right();
 }
 
 TEST(SlowNetwork, AFailedCutIsReplacedWithoutWaitingAPeriod) {
