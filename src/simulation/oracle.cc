@@ -214,7 +214,7 @@ std::optional<Image> Oracle::read_copy_since(EpochLog& log, const std::string& n
   for (auto cut = log.cuts.find(number); cut != log.cuts.end(); ++cut) {
     auto image = read_copy(node, part, cut->second.name);
     if (!image) continue;
-    if (!image->empty() && !is_unknown(log, part.name) && !cut->second.outside.contains(part.name))
+    if (!image->empty() && !is_unknown(log, part.name) && !cut->second.torn.contains(part.name))
       add_content(log, cut->second, part.name, fingerprint_of(*image));
     return image;
   }
@@ -242,6 +242,7 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Si
     if (is_left_out(record, part)) {
       cut.lacks.insert(part_name);
       cut.outside.insert(part_name);
+      if (going_back_.contains(part_name)) cut.torn.insert(part_name);
       continue;
     }
     bool is_excused = is_passed;

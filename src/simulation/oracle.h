@@ -63,6 +63,7 @@ class Oracle {
     Contents contents;
     std::set<std::string> lacks;    // The parts that it does not claim to cover.
     std::set<std::string> outside;  // Those of them that a shard which is no member keeps out.
+    std::set<std::string> torn;     // Those of these that a restore was half way through.
     Stamp not_before;               // It, or a cut before it, has a write that was sent then.
   };
   struct Served {
