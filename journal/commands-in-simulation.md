@@ -32,7 +32,7 @@ has a named scenario that failed without its fix.
 | Fault | Fix |
 |---|---|
 | **Wrong image.** An older copy of a rejoining disk says just what the real one said, so the source reused the finished comparison. | Each rejoin puts a random number in its note. |
-| **Wrong second copy.** A comparison swallowed a new volume's first copy, and sent only what the leading copy lacked. | The first copy waits until the shard ships records again. |
+| **Wrong second copy.** A comparison swallowed a new volume's first copy, and sent only what the leading copy lacked. | The second copy is compared too. |
 | **Wrong second copy.** A restore called a half-copied volume whole, though the two copies differ past the copied part. | It is copied again. |
 | **Wrong volume.** A standby stored its list of volumes only with its first commit. Restarted before that on an edited file, it claimed the new volume. | The list is stored with the role. |
 | **Wrong volume.** A detached shard's image lacked a volume, which the next restart added empty and served. | It is withheld. |
@@ -69,14 +69,22 @@ With one rule removed, the first seed of 1 to 700 that noticed:
 
 ## Left open
 
-Seeds 1 to 10,000 then had 5 failures. One was a shard stranded by a neighbour's lost copy, and one
-a history dropped before its rollback, which has been mended since. The others are the first three here.
+From [the last sweep](simulator.md#the-large-sweeps), on `4c92791`:
 
-- A restore takes a volume for sound unless the standby lists it as lacking. A standby that answers
-  on its old config and is then reloaded lists nothing, and the second copy ends up wrong.
-- A promotion at a past time gave an image of two moments, with a volume whose first copy ended
-  after that time. It is not traced.
-- A standby with a damaged copy seemed to call a new volume protected too early. This may be the
-  oracle, which does not read such a copy.
-- If the leading copy's file already equals the source's, the second's does not, and a damaged backlog
-  forces a comparison during the first copy, the second copy still stays wrong. No seed has shown it.
+| Seeds | Failure | State |
+|---|---|---|
+| 821117, 831432, 844857 | A detached shard is called protected | The oracle's mistake, mended since |
+| 815702, 819472 | A standby calls a shard or a new volume protected by a cut that lacks it | Not traced. Each standby had a damaged disk, which the oracle does not read. |
+| 818359, 838160 | A volume that was added during a restore is served, where a later plan was to withhold it | By the logs, an earlier run's last order finished the restore, and the volume was then added as new. Not confirmed. |
+| 841883 | A source lost a durable write | By the log, a bit flipped in the last sync before a power cut, while the shard had not opened since. That is a known limit, which the strike avoids only while the power is off. Not confirmed. |
+
+Known from the code, or from earlier sweeps:
+
+- A salvage from a disk whose backlog is damaged or missing leaves writes out, and does not say so.
+  The deposed site does not know where the promoted cut lies in its journal.
+- A history that is destroyed after its pledge still stops the shard for good.
+- A drill at a past time shows a volume at its present size.
+- A tail with a removed volume's writes cannot be put back if the journal has none left. The status
+  says to put the volume back for one start.
+- If the standby loses its etcd and its disks, cuts are numbered afresh. A status that has been
+  watching says "copying" until the numbers pass the old ones.

@@ -53,21 +53,44 @@ well (see [audit.md](audit.md)). They were tightened, and 26,000 seeds then show
 
 ## The large sweeps
 
-Seeds 1 to 102,000, twice. A seed means the same only on the same build.
+Each row has fresh seeds. A seed means the same only on the same build.
 
-| Failure | On `2eb27f6` | On `3ee05cb` |
+| Build | Seeds | Failed |
 |---|---|---|
-| **A wrong committed image** | 2, both fixed (see [shipping.md](shipping.md)) | 0 |
-| An understated lag | 1 (88513), not traced | 0 |
-| `promote --without-etcd` run again begins an epoch twice | 2 (10506, 74605) | 2 (84091, 93752), by the look of their logs |
-| A source on an old or empty disk serves without some writes | 2 (3832, 83090); the first had lost its etcd too | 2 (57486, 100755), not traced |
-| A sound source disk is taken for an old one | 4 | 3 (2556, 68485, 100944) |
-| Verify reports a block after reads were made to fail | 0 | 3 (3975, 34367, 83422), fixed: in each the standby's reads were failing, and a finding could not say so |
-| A switchover will not rejoin the old source by itself | 8 | 1 (1451) |
-| Calling off a switchover wrote an empty record | 11, fixed | 0 |
+| `2eb27f6`, before commands were in random runs | 102,000 | 30 |
+| `3ee05cb` | 102,000 | 11 |
+| `fb3aeb2`, with commands | 40,000 | About 20 |
+| `8a874a0` | 20,000 | 5 |
+| With pledged histories | 60,000 | 12 |
+| With the next ten commits | 80,000 | 9 |
+| With restores by the image's sizes | 60,000 | 4 |
+| `4c92791` | 56,000 | 8 |
 
-The last column is open, and so is the untraced lag. A repeated promotion without etcd needs a majority
-of the nodes to remember the decision before any acts on it.
+What the last sweep found is under [Left open](commands-in-simulation.md#left-open). The others found
+these faults of the product. Each now has a scenario.
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 415728 | **Commits went back.** A paused copy heard of a later term, and then took a dead source's older cuts, under higher numbers. | A copy that is out of step hangs up when the committed term changes. |
+| 416675 | **Wrong content.** A reload reopened a connection whose shard had stopped on a failed sync. | It stays ended. |
+| 9652 | **Wrong image.** `promote --at` did not withhold a volume that became whole since the last stored commit. | The status dates it by the cut that it speaks of. |
+| 743589 | **Wrong image.** Going back past a growth uncovered what the file had held. | It is zeroed again. |
+| 4388, 646403 | **Wrong volume.** A restore took a volume for sound because a standby on an older config did not list it. | The copy says what its image has, not what it lacks. |
+| 516608 | **Half a database** was served after a switchover whose config lacked a new volume. | The nodes name its database. |
+| 668360 | **A salvage left writes out**, as a full disk had kept their list from being stored. | The journal keeps them until it is. |
+| None | **Wrong second copy**, if a comparison during a first copy found the leading one equal. | The second copy is compared too. |
+| None | A failed read while a history was loaded cut off a sound entry. | Only a bad checksum is a tear. |
+| 528706 | A detached shard that missed a rejoin stayed read-only after its promotion. | It leaves the old role. |
+| 501242 | A full or failing disk dropped the history between `promote --at` and the rollback. | The promotion pledges it, durably, on each copy that is to serve. |
+| 668109 | A restore went on at the seal, though the standby had unanswered writes past it, and the shard stopped again. | It begins a new era. |
+| 426851, 661671 | A shard waited for ever for a neighbour that had left the config, or for a tail with a removed volume's writes. | The first can be restored, and the second is put back. |
+| 432640 | Commits waited for ever for a joining shard. | The wait ends once the members have moved on. |
+| 523937 | A deposed site's status hid a stopped shard. | It is shown. |
+| 520367 | Verify reported a file's tail beyond what the source serves. | It compares what the source's cut has whole. |
+
+Most other failures were the simulator's. The oracle read a torn superblock slot, only one of two
+copies, or disks that had been promoted since. Its operator did not restore a shard whose last writes
+went with a neighbour's disk, or run a rejoin or reload again that a fault had undone.
 
 ## Wrong guesses
 
@@ -78,6 +101,8 @@ of the nodes to remember the decision before any acts on it.
   was traced, the disk only had to be empty; the source's restart did the harm.
 - Failing seeds cannot be kept as tests: any change to the product moves every later event, and the
   seed then passes for no reason. Scenarios pin the faults instead.
+- Holding a first copy back during a comparison closed only one way to a wrong second copy. Comparing
+  the second copy closes all, and replaced it.
 - The first 200 seeds all passed. The first wrong image was at seed 2,539.
 
 ## Removing each rule
@@ -86,6 +111,8 @@ of the nodes to remember the decision before any acts on it.
 
 | Rule | Seeds to notice | A named test that notices |
 |---|---|---|
+| `a-failed-read-is-no-tear` | not run | `Layer.AnEntryThatCannotBeReadIsNotCutOff` |
+| `a-removed-neighbour-is-lost` | not run | `WrongDisk.AShardDoesNotWaitForNeighboursThatHaveLeftTheConfig` |
 | `alone-before-answering` | 243 | `MirrorFaults.TheGroupRecoversWhenTheMachinesReturn` |
 | `announce-each-round` | over 300 | `ResumeTest.AComparisonThatFitsOneBatchDoesNotPassForAListOfChanges` |
 | `ask-before-a-promoted-disk-serves` | over 300 | `OldSourceDisk.ACopyFromJustBeforeAPromotionIsNotPromotedAgain` |
@@ -99,10 +126,11 @@ of the nodes to remember the decision before any acts on it.
 | `commits-never-go-back` | over 300 | `Disks.OlderCutsUnderHigherNumbersAreNeverCommitted` |
 | `compare-histories` | over 300 | `Disks.ASourceThatReusesShippedPositionsIsFoundOutByTheStandby` |
 | `compare-no-older-than-the-base` | over 300 | `ResumeTest.AComparisonStartsAgainIfAPowerCutLeftTheVolumesOlderThanItsBase` |
+| `compare-the-partner-too` | not run | `ChangedVolumes.OneThatNeverCameReachesTheSecondCopyAfterAComparison` |
 | `comparison-needs-its-base` | over 300 | `Disk.AComparisonIsNotReusedOnceARestartHasRaisedTheBase` |
-| `copy-after-comparing` | over 300 | `ChangedVolumes.OneThatNeverCameReachesTheSecondCopyAfterAComparison` |
 | `copy-around-new-writes` | over 300 | `Copier.SendsEveryByteAndUndoesNoWrite` |
 | `cuts-only-rise` | over 300 | `CutRules.AGateDropsACutNumberedBelowWhatTheTargetKnows` |
+| `date-a-volume-before-it-is-stored` | not run | `Changes.AVolumeIsLackingInThePastFromItsFirstCommitOn` |
 | `drill-at-one-cut` | over 300 | `Drill.AgreesOnACutAgainIfAShardMovedOnBeforeItsOrderCame` |
 | `drop-half-a-batch` | over 300 | `InboxTest.HalfABatchIsNoPartOfTheNextCut` |
 | `each-rejoin-is-new` | 217 | `Changes.AnOlderCopyOfARejoiningDiskIsComparedAfresh` |
@@ -111,12 +139,15 @@ of the nodes to remember the decision before any acts on it.
 | `fence-the-lost-disk` | over 300 | `Lossy.TheLostDiskCannotComeBackOnceAPartnerMayHaveGoneBack` |
 | `fetch-before-serving` | 224 | `Takeover.MachinesMayGoOneAfterAnotherAndTheStandInToo` |
 | `floor-voids-reports` | over 300 | `Commit.PassesOverAReportThatTheFloorHasVoided` |
+| `go-on-past-what-was-shipped` | not run | `Lossless.IsNotClaimedIfUnansweredWritesWereShippedPastTheSeal` |
+| `hang-up-on-an-older-term` | not run | `PausedCopy.DoesNotOfferWhatADeadSourceHadSentIt` |
 | `history-matches` | over 300 | `Model.StoreKeepsItsPromisesThroughRandomFaults` |
 | `hold-reads` | over 300 | `Shipping.AWriteNeverArrivesWithoutOneThatAReadShowedBeforeIt` |
 | `hold-replies` | 32 | `Barriers.SixtyBusyNodesOnAFastNetworkCompleteEachCut` |
 | `join-with-a-held-cut` | over 300 | `Joining.NeedsTheCommittedCutItself` |
 | `keep-reported-cuts` | 1 | `Promotion.FindsAnImageAfterEtcdFallsBackAndThePowerFailsAtAnyStep` |
 | `keep-until-committed` | 8 | `ChainModel.EveryFinishedCycleIsExactlyTheImageAtItsEnd` |
+| `list-before-releasing` | not run | `DeposedSite.KeepsItsLastWritesInTheJournalUntilItHasListedThem` |
 | `marks-are-final` | over 300 | `Barriers.ClocksMayFailAllTheTime` |
 | `mend-only-the-unchanged` | over 300 | `Seeded/VerifySeeds.RepairsWithoutUndoingNewerWrites/0` |
 | `merge-keeps-progress` | over 300 | `ChainTest.ShippingDoesNotStartAgainAfterAMerge` |
@@ -137,9 +168,12 @@ of the nodes to remember the decision before any acts on it.
 | `one-cut-for-each-number` | over 300 | `Shipping.CommitsGoOnWhenAnOldDiskKnowsAnotherCutByTheCommittedNumber` |
 | `one-line-of-batches` | over 300 | `ResumeTest.ACopyWithAHigherCountFromAnotherChannelIsNotTakenToBeAhead` |
 | `one-owner-for-each-shard` | 2 | `Seeds/Detach.NeedsConsentAndAShardThatIsAway/0` |
+| `pledge-the-history` | not run | `Pledge.OutlastsAFullDisk` |
+| `promote-only-pledged-copies` | not run | `Pledge.ACopyThatMissedItDoesNotServe` |
 | `promote-only-with-every-shard` | 15 | `Promotion.IsRefusedWhileAShardHasNoCopy` |
 | `promote-the-newest-complete-cut` | over 300 | `Promotion.WithoutEtcdKeepsACommitThatNoNodeHadStored` |
 | `promotions-share-a-node` | over 300 | `Decision.WithoutEtcdDoesNotRestOnTheNodeThatMissedThePromotion` |
+| `put-back-a-removed-volumes-writes` | not run | `WrongDisk.AShardGetsItsTailBackThoughAVolumeHasLeftItsConfig` |
 | `raise-the-floor` | 6 | `Shipping.AStalledShardDoesNotWedgeTheOthersBehindFullJournals` |
 | `random-term` | over 300 | `CutRules.ARestartedLeaderStartsAnotherTerm` |
 | `record-incarnation` | over 300 | `Model.StoreKeepsItsPromisesThroughRandomFaults` |
@@ -165,11 +199,14 @@ of the nodes to remember the decision before any acts on it.
 | `unmark-a-broken-history` | over 300 | `Recorder.LetsTheApplierGoOnOnlyOnceAHistoryWithAGapIsVoid` |
 | `unseal-before-answering` | over 300 | `MirrorRule.KeepsThePromises/FindsItsSeal` |
 | `verify-at-one-cut` | 104 | `Seeded/VerifySeeds.RaisesNoFalseAlarmInABacklog/0` |
+| `verify-only-what-the-cut-has` | not run | `Changes.VerifyLeavesOutWhatThePromotedCutDoesNotServe` |
 | `void-when-etcd-goes-back` | over 300 | `MirrorRule.KeepsThePromises/EtcdGoesBack` |
 | `wait-for-a-lost-tail` | over 300 | `WrongDisk.DoesNotCondemnAShardWhoseTailIsOnTheRightOne` |
 | `withdraw-undecided-cuts` | over 300 | `FeedTest.DoesNotWaitAtAnUndecidedCutThatTheApplierHasPassed` |
 | `withhold-stale-volumes` | over 300 | `Seeds/Detach.TheOthersGoOnAndAPromotionWithholdsWholeDatabases/0` |
+| `withhold-what-the-command-does-not-know` | not run | `Changes.APromotionWithAnOlderFileStillWithholdsAWholeDatabase` |
 | `wrong-disk-keeps-no-tails` | over 300 | `WrongDisk.IsGivenNoTailThatItsOwnDiskWouldThenLack` |
+| `zero-a-later-growth-again` | not run | `Changes.APromotionThatGoesBackPastAGrowthServesZeroesThere` |
 
 The rows come from several runs, on different commits. The random runs seldom notice a rule within
 300 seeds, so the named tests carry the weight. `withdraw-undecided-cuts` guards only progress:
