@@ -94,7 +94,9 @@ class Restorer {
       }
       going_back_.insert(part->name);
     }
+    if (first_agreed_.empty()) first_agreed_ = parts;
     for (const Part* part : withheld) {
+      if (!first_agreed_.contains(part->name)) oracle_.note_added_during_restore(*part);
       oracle_.expect_any_content(*part, true);
       withholding_.insert(part->name);
     }
@@ -106,6 +108,7 @@ class Restorer {
   Oracle& oracle_;
   std::set<std::string> stopped_;  // Parts whose clients are away.
   std::set<std::string> withholding_;
+  Parts first_agreed_;                // As the file had them when a plan was first agreed to.
   std::set<std::string> going_back_;  // By the last plan that was agreed to.
 };
 

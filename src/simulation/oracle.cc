@@ -124,7 +124,8 @@ History& Oracle::reopen(const wire::Epoch& epoch, const Part& part, const std::s
   }
   if (const auto since = std::exchange(known.unknown_since, std::nullopt)) {
     // A run that was interrupted in its last step may have restored it after all, by its own plan.
-    if (!log.attached.contains(part.database()) &&
+    const bool may_be_new = may_be_new_.erase(part.name) > 0;
+    if (!may_be_new && !log.attached.contains(part.database()) &&
         fingerprint_of(image) != known.history.fingerprint()) {
       report(part.name + " is not withheld after its restore");
     }
@@ -188,6 +189,11 @@ void Oracle::expect_any_content(const Part& part, bool is_expected) {
   known.unknown_since = known.unknown_since.value_or(now());
   recopied_.insert(part.name);
   parted_.insert(part.database());
+}
+
+void Oracle::note_added_during_restore(const Part& part) {
+  auto has_seen = [&](const EpochLog& log) { return log.parts.contains(part.name); };
+  if (std::ranges::none_of(std::views::values(epochs_), has_seen)) may_be_new_.insert(part.name);
 }
 
 std::uint64_t Oracle::committed_cut() const { return epochs_.rbegin()->second.latest; }
@@ -395,6 +401,12 @@ void Oracle::check_coverage(EpochLog& log, const admin::SiteStatus& status, Comm
     if (status.site != standby &&
         std::ranges::any_of(hosts_.holders_of(part->second.shard, standby), may_have_it))
       continue;
+    // A damaged disk is not read for commits, but it may be the one that has learned this.
+    for (const std::string& node : hosts_.holders_of(part->second.shard, standby)) {
+      if (!hosts_.is_damaged(node)) continue;
+      const auto image = read_copy(node, part->second, cut.name);
+      if (image && !image->empty()) cut.contents.try_emplace(name, fingerprint_of(*image));
+    }
     cut.contents.try_emplace(name, kAbsent);
     if (windows_of(log, cut)) continue;
     report(fmt::format("{} passes {} off as protected by cut {}", status.site, name,

@@ -33,6 +33,8 @@ class Oracle {
   bool expect_going_back(const Part& part, const std::string& node, const wire::CutName& cut);
   void note_gone_back(const std::string& part);
   void expect_any_content(const Part& part, bool is_expected);  // A restore is to withhold it.
+  // An earlier order may yet end that restore. A part that nobody has seen is then simply new.
+  void note_added_during_restore(const Part& part);
   // A drill shows this image of the part as that cut, which the commit may have leapt over.
   void check_view(const wire::CutName& name, const std::string& part, const Image& image);
   // None unless the part has been seen in that epoch, and the promotion took it from its cut.
@@ -121,6 +123,7 @@ class Oracle {
   std::map<std::uint64_t, EpochLog> epochs_;
   std::set<std::string> going_back_;  // Parts that a restore may be half way through.
   std::set<std::string> recopied_;    // Parts that a restore was to withhold, and so copy again.
+  std::set<std::string> may_be_new_;  // Those of them that were added during the restore.
   std::set<std::string> parted_;      // Databases that an operator may have left half withheld.
 };
 
