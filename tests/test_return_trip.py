@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 import time
 
 import nbd
@@ -44,6 +45,29 @@ def test_salvage_exports_what_never_committed_and_the_last_image_can_be_read(lab
     changes = (folder / "db000.log.changes").read_bytes()
     assert changes[1 << 20:][:9] == b"lost mail" and changes[:4] == bytes(4)
     assert f"{1 << 20} 9 data" in (folder / "db000.log.extents").read_text()
+
+
+def test_salvage_compares_with_the_promoted_site_if_the_backlog_is_lost(lab):
+    lab.up(volume_size="16MiB", journal_size="1MiB")
+    client = lab.connect("east", "db000.log")
+    lab.wait_until_replicated()
+    lab.link("down")
+    client.pwrite(b"lost mail", 1 << 20, nbd.CMD_FLAG_FUA)
+    for _ in range(32):  # The journal wraps.
+        client.pwrite(b"x" * (128 << 10), 8 << 20, nbd.CMD_FLAG_FUA)
+    lab.kill("east-0")
+    shutil.rmtree(lab.volume_file("east-0", "mbx000", "db000.log").parents[1] / "backlog")
+    depose_east(lab)
+    lab.wait_for_status("east", state="fenced", problems=[])
+
+    lab.kill("west-0")
+    refused = lab.tidemark("salvage", site="east", out=lab.scratch, check=False)
+    assert refused.returncode == 1 and "mbx000" in refused.stderr
+    lab.start("west-0")
+    lab.wait_for_status("west", serving=True)
+    assert "mbx000: its backlog" in lab.tidemark("salvage", site="east", out=lab.scratch).stderr
+    changes = (lab.scratch / "east-epoch-1" / "mbx000" / "db000.log.changes").read_bytes()
+    assert changes[1 << 20:][:9] == b"lost mail"
 
 
 @pytest.mark.parametrize("journal_size", ["1MiB", "64MiB"])

@@ -171,7 +171,7 @@ class LoggedChain final : public Chain {
   }
 
   void commit(Lsn lsn) override {
-    if (lsn <= ledger_.base()) return;
+    if (lsn < ledger_.base() || (lsn == ledger_.base() && ledger_.is_base_committed())) return;
     record_unless_idle({.kind = kCommit, .lsn = lsn});
     tidy();
   }

@@ -52,7 +52,8 @@ struct CycleInfo {
 
 struct Summary {
   Lsn base{};
-  std::vector<CycleInfo> closed;  // Undelivered, oldest first.
+  bool is_base_committed = false;  // Else it began there, and the target may lack earlier changes.
+  std::vector<CycleInfo> closed;   // Undelivered, oldest first.
   std::uint64_t open_bytes = 0;
   Delivery delivered;  // The newest that the chain has acted on.
   Bytes memo;

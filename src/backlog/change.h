@@ -22,7 +22,7 @@ enum class ChangeKind : std::uint8_t {
   kWithdraw = 9,  //
   kRewind = 10,   // delivery
   // A snapshot is made of the rest.
-  kPositions = 11,      // lsn (applied), number (base), delivery
+  kPositions = 11,      // lsn (applied), number (base), flags (1 if that is committed), delivery
   kMemo = 12,           // memo
   kExtents = 13,        // extents and flags for the open cycle
   kMakeDelivered = 14,  // The open cycle becomes one of these, with id, lsn, number and flags.

@@ -83,6 +83,7 @@ bool Ledger::apply(const Change& change) {
       deliver(change.delivery);
       return true;
     case kCommit:
+      is_base_committed_ |= change.lsn >= base_;
       base_ = std::max(base_, change.lsn);
       settle();
       return true;
@@ -100,6 +101,7 @@ bool Ledger::apply(const Change& change) {
     case kPositions:
       applied_ = change.lsn;
       base_ = Lsn{change.number};
+      is_base_committed_ = change.flags != 0;
       delivery_ = change.delivery;
       return true;
     case kExtents:
@@ -328,6 +330,7 @@ Change Ledger::positions() const {
   return {.kind = ChangeKind::kPositions,
           .lsn = applied_,
           .number = std::to_underlying(base_),
+          .flags = is_base_committed_ ? 1U : 0U,
           .delivery = delivery_};
 }
 
@@ -384,6 +387,7 @@ std::uint64_t Ledger::memory_bytes() const {
 Summary Ledger::summary() const {
   Summary summary;
   summary.base = base_;
+  summary.is_base_committed = is_base_committed_;
   summary.closed.reserve(closed_.size());
   for (std::size_t i = 0; i < closed_.size(); ++i) summary.closed.push_back(info(i));
   summary.open_bytes = open_.extents.bytes() + (closed_.empty() ? withdrawn_bytes() : 0);

@@ -36,6 +36,7 @@ class Ledger {
   void finish_merge();
 
   Lsn base() const { return base_; }
+  bool is_base_committed() const { return is_base_committed_; }
   Lsn applied() const { return applied_; }
   Lsn reached() const { return std::max(base_, delivery_.exact); }  // The target has all up to it.
   const Bytes& memo() const { return memo_; }
@@ -72,6 +73,7 @@ class Ledger {
 
   std::uint64_t at_once_;
   Lsn base_{};
+  bool is_base_committed_ = false;
   Lsn applied_{};  // Every record up to here is committed, or in a set.
   Delivery delivery_;
   Bytes memo_;

@@ -110,15 +110,15 @@ Status export_uncommitted(Session& session, const std::string& node, const confi
   return output.finish();
 }
 
-// No journal lists the writes that a promotion went back over.
+// For writes that no backlog lists: it was lost, or a promotion went back over them.
 Status export_differences(Session& session, const admin::SiteStatus& deposed, Outputs& outputs) {
   const admin::SiteStatus source = session.look_at(deposed.epoch.source_site());
   // Until it serves, it may not have gone back yet.
   if (!source.is_serving || source.epoch.number() != deposed.epoch.number()) {
+    const auto shards = std::views::keys(outputs);
     return fail(
-        "site {} was promoted at a past time, so the writes to salvage are found by comparing "
-        "with it, and it does not serve{}",
-        source.site, causes_of(source));
+        "the writes of {} can only be found by comparing with site {}, which does not serve{}",
+        admin::name_a_few({shards.begin(), shards.end()}), source.site, causes_of(source));
   }
   std::vector<history::Divergence::Pair> pairs;
   for (const std::string& shard : std::views::keys(outputs)) {
@@ -169,11 +169,15 @@ Status salvage(const Target& target, const std::string& out) {
     }
     auto output = ShardOutput::create(disk, root, shard);
     TRY(output);
-    if (status.epoch.has_back_to()) {
-      to_compare.emplace(name, std::move(*output));
-    } else {
-      TRY(export_uncommitted(session, status.node_of_shard.at(name), shard, *output));
+    if (!status.epoch.has_back_to()) {
+      const Status listed =
+          export_uncommitted(session, status.node_of_shard.at(name), shard, *output);
+      if (listed) continue;
+      if (listed.error().code != node::kWritesUnlisted) return listed;
+      fmt::print(stderr, "{}, so all that differs from site {} is exported\n",
+                 listed.error().message, status.epoch.source_site());
     }
+    to_compare.emplace(name, std::move(*output));
   }
   if (!to_compare.empty()) TRY(export_differences(session, status, to_compare));
   if (!missing.empty()) {

@@ -8,8 +8,8 @@ namespace {
 constexpr std::size_t kPageExtents = 16384;
 }
 
-Remains::Remains(store::Store& store, std::shared_ptr<backlog::Chain> chain)
-    : store_(store), chain_(std::move(chain)) {}
+Remains::Remains(store::Store& store, std::shared_ptr<backlog::Chain> chain, Lsn epoch_begin)
+    : store_(store), chain_(std::move(chain)), epoch_begin_(epoch_begin) {}
 
 Result<std::unique_ptr<Remains>> Remains::open(env::Env env, store::Store& store,
                                                const std::string& chain_folder, Lsn epoch_begin,
@@ -20,7 +20,7 @@ Result<std::unique_ptr<Remains>> Remains::open(env::Env env, store::Store& store
       backlog::Chain::open(env.disk, {.folder = chain_folder, .random = env.loop.random()},
                            is_complete ? store.head() : from);
   TRY(chain);
-  auto remains = std::make_unique<Remains>(store, *chain);
+  auto remains = std::make_unique<Remains>(store, *chain, epoch_begin);
   remains->is_ready_ = is_complete;
   if (is_complete) return remains;
 
@@ -45,8 +45,13 @@ void Remains::changes(const ship::proto::ChangesRequest& request,
   const store::Position since = ship::from_wire(request.since());
   if (request.has_since() && !store_.has_in_history(since)) return done({});
   auto page = std::make_shared<ship::proto::Changes>();
-  auto list = [chain = chain_, request, since, page](store::Image&) {
-    if (request.has_since() && since.lsn < chain->summary().base &&
+  auto list = [chain = chain_, epoch_begin = epoch_begin_, request, since, page](store::Image&) {
+    const backlog::Summary summary = chain->summary();
+    if (!request.has_since() && !summary.is_base_committed && summary.base > epoch_begin &&
+        rule_holds("salvage-reaches-back-to-a-commit")) {
+      return;
+    }
+    if (request.has_since() && since.lsn < summary.base &&
         rule_holds("changes-reach-back-to-the-cut")) {
       return;
     }

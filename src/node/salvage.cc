@@ -39,6 +39,11 @@ void Salvage::send_next(wire::CallerId caller) {
   ship::proto::ChangesRequest request;
   *request.mutable_from() = *std::exchange(stream.next_page, std::nullopt);
   auto on_page = [this, caller, &stream](const ship::proto::Changes& changes) {
+    if (!changes.is_known()) {
+      ship::proto::SalvageReply reply;
+      reply.set_is_unlisted(true);
+      return callers_.send(caller, wire::pack(reply));
+    }
     const auto extents = ship::extents_of(changes, terms_.volumes);
     if (!extents) return send_error(caller, extents.error());
     backlog::ExtentSet set;

@@ -31,6 +31,12 @@ Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::st
     if (!reply || !reply->error().empty()) {
       return fail("{}: {}", node, reply ? reply->error() : "its reply cannot be parsed");
     }
+    if (reply->is_unlisted()) {
+      return std::unexpected(
+          Error{fmt::format("{}: its backlog on {} was lost or begun again since the last commit",
+                            shard.name, node),
+                kWritesUnlisted});
+    }
     if (!reply->has_batch()) return {};
     const auto pieces = ship::pieces_of(reply->batch(), sizes);
     TRY(pieces);

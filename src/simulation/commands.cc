@@ -75,7 +75,7 @@ Status salvage_all(Mayhem& m, Chore& chore, admin::Desk& desk) {
     };
     TRY(node::read_salvage(m.cluster.console(deposed.site).env(), chore.awaiter(), node,
                            desk.config().shards.at(part.shard), lay));
-    if (!m.cluster.hosts().is_harmed(node))
+    if (m.cluster.hosts().swapped_at(node) == Nanos::min())
       m.cluster.oracle().check_salvage(deposed.epoch, name, *image);
   }
   return {};

@@ -141,6 +141,38 @@ TEST(DeposedSite, KeepsItsLastWritesInTheJournalUntilItHasListedThem) {
   EXPECT_GE(bytes, 400 * kKiB / 8);
 }
 
+// salvage-reaches-back-to-a-commit
+TEST(DeposedSite, SaysSoIfItsBacklogNoLongerListsItsLastWrites) {
+  for (const bool serves_again : {false, true}) {
+    Cluster cluster(1, kOnePair);
+    ASSERT_OK(cluster.start(kLight));
+    ASSERT_OK(cluster.catch_up());
+    cluster.network().partition("east", "west");
+    Client& client = cluster.traffic().client("east", "s0");
+    client.write({0, 0, 512}, true);
+    for (int i = 0; i < 40; ++i) client.write({1, 0, 400 * kKiB}, true);  // The journal wraps.
+    ASSERT_OK(await_answers(cluster));
+    cluster.oracle().expect_handover(true);
+    cluster.machine("east-0").kill();
+    cluster.machine("east-0").disk().flip_bit("/data/shards/s0/backlog/epoch-1/changes", 40, 0);
+    cluster.hosts().note_damage("east-0");
+    if (serves_again) {
+      cluster.hosts().start("east-0");
+      ASSERT_OK(cluster.read_back("east"));
+    }
+    ASSERT_OK(cluster.promote("west"));
+    cluster.network().heal_all();
+    cluster.hosts().start("east-0");
+    cluster.run_for(4s);
+    const Status read = node::read_salvage(cluster.console("east").env(), await_in(cluster.world()),
+                                           "east-0", cluster.config().shards.at("s0"),
+                                           [](const auto&, ByteView) { return Status{}; });
+    ASSERT_FALSE(read);
+    EXPECT_EQ(read.error().code, node::kWritesUnlisted);
+    EXPECT_THAT(read.error().message, testing::HasSubstr("s0"));
+  }
+}
+
 // hang-up-on-an-older-term
 TEST(PausedCopy, DoesNotOfferWhatADeadSourceHadSentIt) {
   Cluster cluster(1, {.east_nodes = 1, .west_nodes = 2, .shards = 1});
