@@ -69,19 +69,19 @@ With one rule removed, the first seed of 1 to 700 that noticed:
 
 ## Left open
 
-From [the last sweep](simulator.md#the-large-sweeps), on `4c92791`:
+From [a sweep](simulator.md#the-large-sweeps), on `4c92791`:
 
 | Seeds | Failure | State |
 |---|---|---|
 | 821117, 831432, 844857 | A detached shard is called protected | The oracle's mistake, mended since |
-| 815702, 819472 | A standby calls a shard or a new volume protected by a cut that lacks it | Not traced. Each standby had a damaged disk, which the oracle does not read. |
-| 818359, 838160 | A volume that was added during a restore is served, where a later plan was to withhold it | By the logs, an earlier run's last order finished the restore, and the volume was then added as new. Not confirmed. |
-| 841883 | A source lost a durable write | By the log, a bit flipped in the last sync before a power cut, while the shard had not opened since. That is a known limit, which the strike avoids only while the power is off. Not confirmed. |
+| 815702, 819472 | A standby calls a shard or a new volume protected by a cut that lacks it | The oracle's mistake. The copy that had come to hold it was on a damaged disk, which the oracle did not read. It now does, and the same runs pass with a right image there. |
+| 818359, 838160 | A volume that was added during a restore is served, where a later plan was to withhold it | The oracle's mistake. The node refused that plan, an earlier order ended the restore, and the volume was then added as new. That is now allowed, only for a volume that nobody had seen. |
+| 841883 | A source lost a durable write | **A real loss, and the known limit.** After a power cut the shard failed to open, and a bit then flipped at byte 41,232 of its journal. No later header called that durable, so recovery ended at 32,496. Without that flip it ends at 61,208, and the seed passes. The strike is left as it is. |
 
 Known from the code, or from earlier sweeps:
 
-- A salvage from a disk whose backlog is damaged or missing leaves writes out, and does not say so.
-  The deposed site does not know where the promoted cut lies in its journal.
+- A salvage trusts the last commit that the deposed site heard of. If the standby then goes back to old
+  disks and is promoted at an earlier cut, the writes between are not listed.
 - A history that is destroyed after its pledge still stops the shard for good.
 - A drill at a past time shows a volume at its present size.
 - A tail with a removed volume's writes cannot be put back if the journal has none left. The status

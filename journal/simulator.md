@@ -65,8 +65,9 @@ Each row has fresh seeds. A seed means the same only on the same build.
 | With the next ten commits | 80,000 | 9 |
 | With restores by the image's sizes | 60,000 | 4 |
 | `4c92791` | 56,000 | 8 |
+| `b8d4253` | 60,000 | 1 |
 
-What the last sweep found is under [Left open](commands-in-simulation.md#left-open). The others found
+What the sweep of `4c92791` found is under [Left open](commands-in-simulation.md#left-open). The others found
 these faults of the product. Each now has a scenario.
 
 | Seed | Fault | Fix |
@@ -78,6 +79,7 @@ these faults of the product. Each now has a scenario.
 | 4388, 646403 | **Wrong volume.** A restore took a volume for sound because a standby on an older config did not list it. | The copy says what its image has, not what it lacks. |
 | 516608 | **Half a database** was served after a switchover whose config lacked a new volume. | The nodes name its database. |
 | 668360 | **A salvage left writes out**, as a full disk had kept their list from being stored. | The journal keeps them until it is. |
+| 936131 | **A salvage left writes out.** A comparison with a lagging second copy began the backlog afresh, and the other copy's cut was promoted. A damaged backlog did the same, which the oracle had excused. | The backlog records whether a commit has reached its base. If none has, `salvage` names the shard and compares with the promoted site. |
 | None | **Wrong second copy**, if a comparison during a first copy found the leading one equal. | The second copy is compared too. |
 | None | A failed read while a history was loaded cut off a sound entry. | Only a bad checksum is a tear. |
 | 528706 | A detached shard that missed a rejoin stayed read-only after its promotion. | It leaves the old role. |
@@ -182,6 +184,7 @@ went with a neighbour's disk, or run a rejoin or reload again that a fault had u
 | `resend-what-the-target-lost` | 3 | `ResumeTest.ACycleIsSentAgainOnceAStandInHasPutOlderRecordsOverIt` |
 | `restore-whole-databases` | over 300 | `Lossy.ALogDoesNotGoBackWithoutItsData` |
 | `roll-back-at-rest` | over 300 | `Seeded/WindowSeeds.APromotionInThePastOutlastsCrashes/0` |
+| `salvage-reaches-back-to-a-commit` | not run | `DeposedSite.SaysSoIfItsBacklogNoLongerListsItsLastWrites` |
 | `same-seal-around-the-cut` | over 300 | `MirrorRule.KeepsThePromises/UnsealsUnheard` |
 | `save-fenced-tails` | over 300 | `MirrorRule.KeepsThePromises/ItsNeighboursRestart` |
 | `save-for-views` | 2 | `Drill.RunsOnSecondCopiesWhileANodeIsDown` |
