@@ -69,7 +69,7 @@ With one rule removed, the first seed of 1 to 700 that noticed:
 
 ## Left open
 
-From [a sweep](simulator.md#the-large-sweeps), on `4c92791`:
+The last sweep's four failures are [listed with it](simulator.md#the-large-sweeps). From [an earlier one](simulator.md#the-large-sweeps), on `4c92791`:
 
 | Seeds | Failure | State |
 |---|---|---|

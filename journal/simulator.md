@@ -66,8 +66,19 @@ Each row has fresh seeds. A seed means the same only on the same build.
 | With restores by the image's sizes | 60,000 | 4 |
 | `4c92791` | 56,000 | 8 |
 | `b8d4253` | 60,000 | 1 |
+| `934e204` | 120,000 | 4 |
 
-What the sweep of `4c92791` found is under [Left open](commands-in-simulation.md#left-open). The others found
+The last row is seeds 1,000,001 to 1,120,000: 16.5 million cuts and 156,000 promotions. Its four
+failures are open.
+
+| Seed | Kind | What was seen |
+|---|---|---|
+| 1085393 | A wrong cut, in a database that a promotion would withhold | The volume's partner shard was detached and no member of that cut. By the trace, the cut was taken during a restore and committed after it, when the oracle no longer excuses a torn one. Probably the oracle's mistake. |
+| 1116930 | **A volume is refused, and the status does not say so** | A restore was interrupted and the lost shard detached. The next plan left the other hosts alone, so a volume there stayed "being restored" while the status said streaming. |
+| 1009527 | A promoted shard never serves | A promotion without etcd was half stored, and a shard's home disk was then damaged and replaced. The repeated promotion did not move the shard to its second copy. The status names it. |
+| 1069498 | A promoted site never serves, and `restore` refuses | Its only node lost its disk after a promotion without etcd, and came back as the standby of epoch 1. Why it never hears of epoch 2 was not traced. |
+
+What the sweep of `4c92791` found is under [Left open](commands-in-simulation.md#left-open). The sweeps before the last found
 these faults of the product. Each now has a scenario.
 
 | Seed | Fault | Fix |
