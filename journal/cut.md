@@ -116,8 +116,9 @@ Under 0.9% of replies were held for over 1 ms in every run. On these networks th
 
 On the real machines that build did worse: 45 to 80% of cuts completed, and the leader's host was
 swamped. The simulator does not charge the leader for a message. So checks now overlap only while a
-round trip is under 9/8 of the hold limit, and stop at 64. The table is from before that, and it has
-not been tried on those machines.
+round trip is under 9/8 of the hold limit, and stop at 64 (`d457cf3`). That was no better, so the overlap
+is gone, and the table describes a build that we did not keep. [The runs](full-size.md#the-leaders-queue)
+that decided it favour fewer probes. In the simulator that costs: at 800–1200 µs the age is 63 and 178 ms.
 
 | Also tried | Result |
 |---|---|

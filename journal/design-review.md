@@ -27,8 +27,7 @@ threads or an odd config.
 | A promotion leaves a shard no volume if all are newer than its cut. The standby's relay then crashed. | It compares nothing. | `AShardThatAPromotionLeftWithNoVolumeStillShips` |
 
 The first review found one. After `promote --at`, only the deposed site has the committed writes
-that the promotion went back over. `salvage` leaves them out, yet `rejoin` said that it saves all
-that is lost. Both commands now say so. Exporting them would take a comparison by checksums.
+that the promotion went back over. `salvage` left them out; it [now exports them](return-trip.md).
 
 ### Wrong guesses
 

@@ -1,6 +1,11 @@
 # On sixty source machines
 
-The figures are in [the performance page](../docs/performance.md). The peak and the burst ran on
+Today's figures are in [the performance page](../docs/performance.md).
+
+## The first runs
+
+At the peak the lag was 122 ms at the median and 465 ms at p99. The burst ended with 288 s, and peaked at
+377 s. The peak and the burst ran on
 `d639163` with the relay's mid-cycle fix; the power cut ran on `2eb27f6`. Each ran once.
 
 - **A rehearsal** on 6 source machines at a tenth of the rate gave a lag of 97 ms at the median and
@@ -12,3 +17,36 @@ The figures are in [the performance page](../docs/performance.md). The peak and 
   The lag figures are from before that. The load for the machine that lost power ran on another one,
   over TCP, so that its record survived.
 - Lag was sampled apart from the load, so the checker did not audit it in these runs.
+
+## The leader's queue
+
+A second cluster of the same shape, with a local round trip of 0.9 to 2.3 ms through a tunnel that
+runs in user space on each machine. Changes that had brought the lag's p99 to 77 ms in the lab, and
+halved a cut's age in the simulator, made it worse here. Lifting the link's cap did not help, so
+the guess of TCP stalls was wrong. Up to half of the cuts failed, in streaks, and writes on the leader's host
+had a p99 of 30 ms. Its two cores were spent on probes, whose queue widened every bound, which
+called for more probes.
+
+150,000 writes a second; one run each, of 15 s unless marked. Lag is in ms. "Later" leaves out the
+first fifteenth. An image was checked, and passed, unless the row says not.
+
+| Build | Leader | Probes in flight, most checks, gap | Lag p50 | p99 | Later | Worst host's write p99 |
+|---|---|---|---|---|---|---|
+| `eef8d15`, 60 s, not checked | 9 | 3, 128, 12 ms | 170 | 852 | | 27 |
+| `250916d`, 25 s, not checked | 35 | 3, 64, 12 ms | 262 | 758 | 708 | 31 |
+| `b69deb8`, 25 s | 44 | 1, 48, 12 ms | 83 | 544 | 233 | 3.8 |
+| `b69deb8` | 35 | 1, 48, 12 ms | 85 | 659 | 659 | 12 |
+| New, no early replacement | 35 | 1, 48, 12 ms | 78 | 190 | 189 | 12 |
+| The same | 35 | 1, 48, 36 ms | 76 | 253 | 144 | |
+| The same | 35 | 1, 8, 36 ms | 75 | 165 | 97 | 5.1 |
+| The same | 35 | 1, 4, 72 ms | 103 | 405 | 399 | 8.5 |
+| New | 35 | 1, 8, 36 ms | 74 | 200 | 111 | 4.7 |
+| `7ed1428`, 60 s; its check was cut short | 35 | 1, 16, 36 ms | 73 | 162 | 152 | 4.3 |
+| `7ed1428`, 60 s | 9 | 1, 16, 36 ms | 84 | 209 | 209 | 25 |
+
+We took 16 checks, not 8, since a simulated site with a round trip of 2 ms needs them. The leader's
+machine matters as much as the settings: number 9 was slow in every run. A leader that hands over to
+a better-placed node, or exchanges that skip TCP and TLS records, would be the next steps.
+
+Five more runs were lost to our scripts, most because they began a new group while one machine still ran the last.
+That machine held a later epoch of the same group, and rightly fenced the new source.

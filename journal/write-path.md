@@ -116,6 +116,11 @@ at the full peak, the same change gained nothing: 141,000 to 147,000 writes a se
 to 150,000. Cores were idle while writes queued for seconds, which pointed at the load's eight
 threads. It now has twice as many.
 
+Nice 10 has a price. Four hosts at 400 MB/s overload 8 cores; shards then fall to cycles by reference,
+whose reads wait for the applier. Three runs each, in turn: with it a write's p99 was 53 to 310 ms and
+the median lag 1.1 to 1.3 s; without it, 69 to 1,850 ms and 0.4 to 0.9 s. We kept it, as the primary
+comes first. At a quarter of the peak the two were equal.
+
 Wrong guesses:
 
 - That the allocator matters. mimalloc and tcmalloc changed the source's CPU by under 2%.

@@ -40,12 +40,14 @@ TEST(SlowNetwork, SixtyNodesDoNotSwampTheLeaderWithProbes) {
   site.world.network().inside_sites().delay = {600us, 1100us};
   site.start_load({.mean_gap = 13us, .reads = 0, .disk = {30us, 300us}});
   site.world.run_for(1s);
+  site.replies = site.replies_held_over_1ms = 0;
   int probes = 0;
   site.world.network().tap([&](const sim::Network::Route& route, const env::Message& message) {
     if (!route.is_reply && parse_to_leader(message.head)->has_probe()) ++probes;
   });
   EXPECT_GT(site.whole_cuts_during(1s), 10);
   EXPECT_LT(probes, 4000);
+  expect_holds_outside_the_p99(site);
   site.world.network().tap([](const auto&, const auto&) {});
   site.expect_right();
 }
