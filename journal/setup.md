@@ -95,7 +95,7 @@ Left as they are:
 - Plain `status` exits with 0 whatever it finds: a runbook under `set -e` must get past it in a disaster.
 - An etcd member with an empty disk must be replaced by hand, and its settings still say "new".
 
-Grafana was in neither Debian nor the conda-forge mirror, so the dashboard has never been drawn.
+Debian has no Grafana, so the dashboard has never been drawn.
 Each of its queries returns data from a real Prometheus.
 
 ## Upgrades
