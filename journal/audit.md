@@ -207,3 +207,30 @@ These verdicts come from reading, but for the two that name seeds.
 | The oracle reads the superblock's second slot, and every copy | | Right. It checks the slot's checksum, as the store does, and compares more copies than before |
 | The paused copy's scenario in `shipping_test.cc` | One arranged case | Right, given its author's run without the rule, which we did not repeat. The faults and the final check are of the same kind |
 | `Mayhem::mend` | Restores a shard whose neighbour lost its disk; waits while a node is in an old epoch | Acceptable. The stop is the one in `disks.md`, and the group must still catch up. But a neighbour whose disk was swapped at any earlier time excuses it |
+
+## The fourth check
+
+Its author wrote neither the product nor the audit.
+
+### Fault tests that were changed since `612bf9e`
+
+A few older changes got a second reading too. The verdicts come from reading, unless they give figures.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The oracle's superblock | The second slot, if the first fails its checksum | Right. `SuperblockFile::load` chooses in the same way |
+| The oracle, on a status of an old epoch | Reads no disks once any node has a later epoch | Right. They then hold the new epoch's writes. That status's lag and the promoted image are still checked |
+| The oracle, during a restore with `--yes` | Leaves a part out of the cut while its database has a detached shard | Right. The status must still call it unprotected. The mark outlives a plan that a later one replaces, but even then covers only a database that a promotion withholds |
+| The oracle, at a commit | Only added or restored volumes may be absent | Stricter, as the third check asked |
+| The oracle, on what a standby calls protected | Reads a damaged copy too | Right. What it finds there must still fit the cut |
+| The oracle, after a restore | A volume that was added meanwhile may be served | Right. It holds once, and only for a volume that no client or cut has seen |
+| `Restorer` | An earlier plan counts until a later one is agreed to | Right. A plan that is refused orders nothing |
+| `Mayhem::mend` | Passes over a stop until the node hears the epoch | Acceptable. It does not look at the reason, but reports a stop that outlasts the news |
+| `Mayhem::mend` | Passes over a stopped shard that has left the config | A little too loose. The reason given is a promotion, but none is required. In seeds 700,001 to 701,500 on `b8d4253`, neither this nor the row above excused a sound disk |
+| The simulated operator | Reloads again if the standby awaits a removed shard, and waits for an image | Right. It is the same command, and the group must still catch up |
+| The simulated salvage | Checked on damaged disks too, but not on swapped ones | Stricter. But a shard that says that it cannot list its writes ends the check, whatever the state of its disk |
+| Two `Window` tests | Reserve the point first | Right. The command does so, `Pledge.ACopyThatMissedItDoesNotServe` demands the refusal, and the crashes and assertions are the same |
+| `SlowNetwork.ProbesThatMeetAQueueGoOneAtATime` | Removed | Right. It tested the overlapping checks, which are gone |
+| `SlowNetwork.SixtyNodesGiveTheirVerdictsPromptly` | Replaced by a limit on probes, on a faster network | Less strict. On `b8d4253` the old test's cuts are 63 ms old at the median and 178 ms at p99, against its limits of 50 and 90 ms. No document promises those. Its limits on holds are promised, and still met (under 2 ms, and 0.82% over 1 ms), but the new test left them out |
+| `DeposedSite.KeepsItsLastWritesInTheJournalUntilItHasListedThem` | More and smaller writes | Right. It still demands every byte written, and the list now needs room |
+| `tests/audit/promotions.py` | No node may take writes to a withheld volume | Right. `keep_copy` demands that just the detached databases are withheld. It tries only the `@stale` name on each node, not the plain one |
