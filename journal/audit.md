@@ -234,3 +234,23 @@ A few older changes got a second reading too. The verdicts come from reading, un
 | `SlowNetwork.SixtyNodesGiveTheirVerdictsPromptly` | Replaced by a limit on probes, on a faster network | Less strict. On `b8d4253` the old test's cuts are 63 ms old at the median and 178 ms at p99, against its limits of 50 and 90 ms. No document promises those. Its limits on holds are promised, and still met (under 2 ms, and 0.82% over 1 ms), but the new test left them out |
 | `DeposedSite.KeepsItsLastWritesInTheJournalUntilItHasListedThem` | More and smaller writes | Right. It still demands every byte written, and the list now needs room |
 | `tests/audit/promotions.py` | No node may take writes to a withheld volume | Right. `keep_copy` demands that just the detached databases are withheld. It tries only the `@stale` name on each node, not the plain one |
+
+The limits on holds have since been added to the test of sixty nodes.
+
+### The runs, on `934e204`
+
+Each ran once, and **every audit passed**.
+
+| Where | Audits | Writes | Reads | Reports | Images |
+|---|---|---|---|---|---|
+| Separate machines: the three runs of the third check, each with both groups | 6 | 1.33 million | 284,000 | 22,700 | 251 |
+| One machine: seeds 9016, 9035, 9042, and 9200 to 9253 but for 9250, which was not reached | 56 | 1.97 million | 471,000 | 42,700 | 202 |
+
+The rounds on one machine ran six at a time beside [chaos](chaos.md#on-934e204), at a load average of
+110 to 170. Run 1 also passed on `b8d4253`.
+
+Two results are as before, and within the exceptions of the guarantees:
+
+- A source machine without power for 36 s cost 37.9 s of lag with the default, and 0.76 s with
+  `mirrors = "on"`. So on these machines only the latter keeps P2 with one machine away.
+- Power cuts took up to 46 answered writes in a run, none of them flushed.

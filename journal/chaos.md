@@ -125,3 +125,29 @@ restored with `--yes` 21 times. No round found a wrong image.
 | 20060 | A drill refused a new volume | The round's own fault: it waited for an empty `unprotected_volumes`, but only `problems` names a volume that is newer than the committed cut | It waits for both |
 | 20094 | A drill ended by itself, saying that the site was being promoted | The round's wait again: it took the empty lists of a site that had no image yet. So the drill began during a new volume's first copy, whose end reopens the standby's shard | One reading must show all of it. That the drill ends there is a limit, now in the docs |
 | 21025, 21044, 21046 | After a detach, verify skipped databases that the standby protected | It also asked the source, which hears later that a shard has joined. That is from the code: both sites agreed 0.7 s later | It asks only the standby. Each seed then passed twice |
+
+## On `934e204`
+
+Seeds 31000 to 31329 ran once each, 14 at a time on tmpfs. For the first eight minutes six rounds of the
+audit ran beside them, and the load average was 110 to 170.
+
+| Failovers passed | Failbacks | Rightly refused | Failed |
+|---|---|---|---|
+| 307 | 139 | 17 | 6 |
+
+No round found a wrong image, read or lag, or a failed write. **In all six failures a write waited over
+1 s while its own node reloaded.** They are open. Those rounds ended there, without a failover.
+
+| Seed | Longest wait, s | From the node's stop to its start, s | Its shard |
+|---|---|---|---|
+| 31005 | 1.45 | 0.73 | Was taken over, and sealed 0.64 s after the start |
+| 31076 | 1.48 | 0.59 | Was taken over, and sealed 0.84 s after the start |
+| 31106 | 1.02 | 0.45 | Was sealed 0.11 s after the start |
+| 31138 | 1.38 | 0.36 | A takeover began, and did not end |
+| 31184 | 1.36 | 0.42 | Was taken over, and sealed 0.77 s after the start |
+| 31189 | 1.08 | 0.42 | Had no mirrors |
+
+All six came while the audit ran, and their median write took 4 to 70 ms, so starved processes are a
+likely part of it. They may not be all of it. A reload's stop gets 250 ms, which may leave a shard
+unsealed, and `Homecoming` then waits up to 1 s for the neighbours' answers. Seed 31138 fits that to
+within 30 ms. Neither cause was confirmed. The guarantees allow a wait during a reload, and give no bound.
