@@ -15,17 +15,13 @@ constexpr std::uint8_t kEndMarkKind = 4;
 constexpr std::uint32_t kUnknownUnsynced = std::numeric_limits<std::uint32_t>::max();
 
 std::uint64_t seal_of(const Header& header, std::uint64_t incarnation, Lsn lsn) {
-  std::array<std::uint64_t, 4> words{std::to_underlying(lsn)};
+  std::array<std::uint64_t, 5> words{std::to_underlying(lsn)};
   std::memcpy(&words[1], &header, offsetof(Header, seal));
   return XXH3_64bits_withSeed(words.data(), sizeof words, incarnation);
 }
 
-std::uint64_t running_hash(Header header, ByteView payload, std::uint64_t previous) {
-  header.hash = XXH3_64bits(payload.data(), payload.size());
-  return XXH3_64bits_withSeed(&header, sizeof header, previous);
-}
-
-Header sealed_header(const WriterState& writer, std::uint8_t kind, const Extent& extent) {
+Header sealed_header(const WriterState& writer, std::uint8_t kind, const Extent& extent,
+                     Locator locator) {
   Header header;
   header.offset = extent.offset;
   header.length = extent.length;
@@ -33,6 +29,7 @@ Header sealed_header(const WriterState& writer, std::uint8_t kind, const Extent&
   header.volume = std::to_underlying(extent.volume);
   header.unsynced = static_cast<std::uint32_t>(
       std::min<std::uint64_t>(writer.head.lsn - writer.durable, kUnknownUnsynced));
+  header.locator = locator;
   header.seal = seal_of(header, writer.incarnation, writer.head.lsn);
   return header;
 }
@@ -56,10 +53,22 @@ Lsn Header::durable_mark(Lsn lsn) const {
   return is_known ? Lsn{std::to_underlying(lsn) - unsynced} : Lsn{};
 }
 
+bool Header::is_of_record() const { return kind != 0 && kind < kEndMarkKind; }
+
+std::uint64_t Header::payload_bytes() const {
+  return kind == std::to_underlying(RecordKind::kZero) ? 0 : length;
+}
+
+std::uint64_t Header::running_hash(ByteView payload, std::uint64_t previous) const {
+  Header hashed = *this;
+  hashed.hash = XXH3_64bits(payload.data(), payload.size());
+  return XXH3_64bits_withSeed(&hashed, sizeof hashed, previous);
+}
+
 Record encode_record(const WriterState& writer, RecordKind kind, const Extent& extent,
                      ByteView payload, Bytes& out) {
-  Header header = sealed_header(writer, std::to_underlying(kind), extent);
-  header.hash = running_hash(header, payload, writer.head.hash);
+  Header header = sealed_header(writer, std::to_underlying(kind), extent, locator_of(payload));
+  header.hash = header.running_hash(payload, writer.head.hash);
   const std::uint64_t size = record_size(payload.size());
   append_header(header, out);
   out.append(payload);
@@ -68,7 +77,7 @@ Record encode_record(const WriterState& writer, RecordKind kind, const Extent& e
 }
 
 void encode_end_mark(const WriterState& writer, Bytes& out) {
-  append_header(sealed_header(writer, kEndMarkKind, {}), out);
+  append_header(sealed_header(writer, kEndMarkKind, {}, {}), out);
 }
 
 Header header_at(ByteView bytes) {
@@ -81,13 +90,12 @@ Boundary decode_records(ByteView bytes, Boundary from,
                         absl::FunctionRef<bool(const Record&, const Header&, ByteView)> visit) {
   while (bytes.size() >= sizeof(Header)) {
     const Header header = header_at(bytes);
-    if (header.kind == 0 || header.kind >= kEndMarkKind) break;
+    if (!header.is_of_record()) break;
     const auto kind = static_cast<RecordKind>(header.kind);
-    const std::uint64_t payload_bytes = kind == RecordKind::kZero ? 0 : header.length;
-    const std::uint64_t size = record_size(payload_bytes);
+    const std::uint64_t size = record_size(header.payload_bytes());
     if (size > bytes.size()) break;
-    const ByteView payload = bytes.substr(sizeof header, payload_bytes);
-    if (header.hash != running_hash(header, payload, from.hash)) break;
+    const ByteView payload = bytes.substr(sizeof header, header.payload_bytes());
+    if (header.hash != header.running_hash(payload, from.hash)) break;
     const Extent extent{VolumeId{header.volume}, header.offset, header.length};
     if (!visit({from.lsn, from.lsn + size, kind, extent, header.hash}, header, payload)) break;
     from = {from.lsn + size, header.hash};

@@ -6,6 +6,7 @@
 #include <bit>
 #include <optional>
 
+#include "store/locator.h"
 #include "store/record.h"
 
 namespace tidemark::store {
@@ -21,14 +22,18 @@ struct Header {
   std::uint64_t kind : 8 = 0;
   std::uint32_t volume = 0;
   std::uint32_t unsynced = 0;  // How far before this header the durable mark was.
-  std::uint64_t seal = 0;      // Binds the fields above to one incarnation and one lsn.
+  Locator locator;
+  std::uint64_t seal = 0;  // Binds the fields above to one incarnation and one lsn.
   std::uint64_t hash = 0;
 
   // Needs no earlier record, so it also recognises a header that lies beyond a damaged one.
   bool is_sealed_for(std::uint64_t incarnation, Lsn lsn) const;
   Lsn durable_mark(Lsn lsn) const;
+  bool is_of_record() const;
+  std::uint64_t payload_bytes() const;
+  std::uint64_t running_hash(ByteView payload, std::uint64_t previous) const;
 };
-static_assert(sizeof(Header) == 40);
+static_assert(sizeof(Header) == 48);
 
 // A place between records, and the running hash there.
 struct Boundary {

@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "store/lineage.h"
+#include "store/mend.h"
 
 namespace tidemark::store {
 namespace {
@@ -62,15 +63,26 @@ Result<RecoveredJournal> recover_journal(const Ring& ring, const pb::Superblock&
     return true;
   };
   const Lsn limit = found.tail.lsn + ring.capacity();
-  const Result<Boundary> head = ring.scan(found.tail, limit, take);
-  TRY(head);
-  found.head = *head;
+  const std::uint64_t incarnation = newest_incarnation(superblock.lineage());
+  for (found.head = found.tail;;) {
+    const Result<Boundary> head = ring.scan(found.head, limit, take);
+    TRY(head);
+    if (!found.mended.empty() && *head == found.head) return ring.damaged_at(head->lsn);
+    found.head = *head;
 
-  const Result<bool> has_hole = was_durable_beyond(ring, newest_incarnation(superblock.lineage()),
-                                                   head->lsn, limit + kRecordAlignment);
-  TRY(has_hole);
-  if (*has_hole || head->lsn < known_durable) return ring.damaged_at(head->lsn);
-  TRY(make_durable(ring, known_durable, head->lsn));
+    const Result<bool> has_hole =
+        was_durable_beyond(ring, incarnation, head->lsn, limit + kRecordAlignment);
+    TRY(has_hole);
+    if (*has_hole || head->lsn < known_durable) return ring.damaged_at(head->lsn);
+
+    // A power cut can take all that vouches for the last sync.
+    if (!rule_holds("mend-the-last-sync")) break;
+    const Result<bool> is_mended = mend_record(ring, *head, limit, incarnation);
+    TRY(is_mended);
+    if (!*is_mended) break;
+    found.mended.push_back(head->lsn);
+  }
+  TRY(make_durable(ring, known_durable, found.head.lsn));
   return found;
 }
 

@@ -15,10 +15,11 @@ struct RecoveredJournal {
   Boundary head;
   std::deque<Record> records;
   std::vector<Note> notes;
+  std::vector<Lsn> mended;  // Where records begin that were slightly wrong.
 };
 
-// Reads from the checkpoint to the first record that is not intact, and makes all before it
-// durable. Fails if anything shows that the journal was durable beyond that point.
+// Reads from the checkpoint to the first record that is not intact and cannot be mended, and makes
+// all before it durable. Fails if anything shows that the journal was durable beyond that point.
 Result<RecoveredJournal> recover_journal(const Ring& ring, const pb::Superblock& superblock);
 
 }  // namespace tidemark::store

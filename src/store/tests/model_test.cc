@@ -231,7 +231,7 @@ class Model : public Rig {
     if (choice == 5) disk.faults().sync_error_chance = 0.1;
     if (choice == 6) disk.faults().write_error_chance = 0.05;
     if (choice == 7) disk.faults().capacity = disk.bytes_used() + random_.below(64 * kKiB);
-    if (choice == 8) machine.power_cut();
+    if (choice == 8) random_.chance(0.5) ? machine.power_cut() : cut_power_and_flip_a_bit();
     if (choice == 9) {
       const Lsn written = store->written();
       const bool has_faults =
@@ -243,6 +243,25 @@ class Model : public Rig {
       EXPECT_GE(store->head(), written);
       machine.kill();
     }
+  }
+
+  // In the last sync. The store may refuse to open, and then gets the bit back.
+  void cut_power_and_flip_a_bit() {
+    disk.faults() = {};
+    const Lsn from = store->durable();
+    const Lsn to = store->head();
+    store->request_sync();
+    if (from == to || !wait_until([&] { return store->durable() == to; })) return;
+    durable_ = to;
+    machine.power_cut();
+    const std::uint64_t at = (from - Lsn{} + random_.below(to - from)) % options.journal_size;
+    const auto bit = static_cast<unsigned>(random_.below(8));
+    disk.flip_bit("/shard/journal", at, bit);
+    if (const Status opened = open(); !opened) {
+      EXPECT_THAT(opened.error().message, testing::HasSubstr("is damaged at position"));
+      disk.flip_bit("/shard/journal", at, bit);
+    }
+    machine.kill();
   }
 
   void recover() {

@@ -1,6 +1,7 @@
 // The recovery table of docs/formats/store.md, but for its rows about staging.
 #include <xxhash.h>
 
+#include "store/record_format.h"
 #include "store/superblock.h"
 #include "store/tests/rig.h"
 
@@ -12,7 +13,7 @@ using Recovery = StoreTest;
 
 const std::string kJournal = "/shard/journal";
 const std::string kSuperblock = "/shard/superblock";
-constexpr std::uint64_t kInPayload = 45;
+constexpr std::uint64_t kInPayload = sizeof(Header) + 5;
 
 TEST_F(Recovery, KillKeepsWhatWasWrittenAndMakesItDurable) {
   const Lsn end = write(kLog, 10, "written");
@@ -41,7 +42,7 @@ TEST_F(Recovery, RecordsBeyondATornOneNeverComeBack) {
   const Lsn end = write(kLog, 0, "second..");
   ASSERT_TRUE(wait_until([&] { return store->written() == end; }));
   const Bytes untorn = read_file(kJournal, 0, end - Lsn{});
-  disk.flip_bit(kJournal, kInPayload);
+  write_file(kJournal, sizeof(Header), Bytes(8, '\0'));
   restart();
   EXPECT_EQ(store->head(), Lsn{});
   write_file(kJournal, 0, untorn);
