@@ -17,6 +17,35 @@ Finding those headers beyond a bad record needs a check that does not depend on 
 hence the second checksum, the seal. Seeding it with the incarnation also disposes of stale records,
 so a truncation is one superblock write and erases nothing.
 
+### The last sync
+
+The end mark is itself unsynced, so a power cut can take it. A bit that then flipped in the last sync
+lost confirmed writes in silence (seed 841883 of an older build).
+
+- *Syncing the mark* doubles the syncs.
+- *A checksum in each sector* would show any damage, since a tear leaves sectors whole. The simulated
+  disk does tear so. But the loop appends to a page while the kernel writes it back, and most devices
+  do not ask for stable pages, so a real sector can be half new. A plain power cut would be refused.
+- *Refusing a record that is one bit from intact* also refuses a tear that took only one set bit.
+- *Trying every bit against the hash* needs no new field, but a torn record of 256 KiB would be hashed
+  two million times.
+- *Chosen:* mend it. Keeping a record that was written is right whether or not it was confirmed, so
+  the two cases need not be told apart. Two sums in the header, 8 bytes, find one bad word. A CRC
+  would too, but none of our libraries has a fast one.
+
+Damage to a record that is known to be durable is still refused, as a disk that is known to be bad
+should be replaced. Wider damage to the last sync remains the same bytes as a tear.
+
+## Telling one volume from another
+
+- *A label* has no room in a raw volume.
+- *A fingerprint of the content* would follow a copy by itself. But no part of a volume is stable, so
+  it would have to be kept in step at each checkpoint, and two young volumes look alike.
+- *Device numbers and `f_fsid`* change at a reboot, which is the very case.
+- *Chosen:* what the kernel knows that lasts, as a checksum of 8 bytes in the superblock. A copy needs
+  the operator's word, for one volume and one start. Files in the data folder travel with the
+  superblock, so they are refused only as each other.
+
 ## Staging
 
 - *Sparse shadow files, overwritten in place,* fold for free. But after a crash a block may be newer

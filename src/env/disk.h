@@ -34,6 +34,9 @@ class File {
   virtual Status allocate(Range range) = 0;
   virtual Status resize(std::uint64_t size) = 0;
   virtual Result<std::uint64_t> size() = 0;
+  // Words that tell this file or device from any other, its copies too, and that outlast a rename
+  // and a reboot. Empty for a device of which the kernel knows nothing of the kind.
+  virtual Result<std::string> identity() = 0;
   // The first run at or after `offset` that may hold data; none if only a hole is left.
   virtual Result<std::optional<Range>> next_data(std::uint64_t offset) = 0;
   // Starts writing dirty pages back without waiting, so that a later sync() is short.

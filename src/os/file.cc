@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
@@ -10,6 +11,7 @@
 
 #include "base/zeroes.h"
 #include "os/descriptor.h"
+#include "os/identity.h"
 
 namespace tidemark::os {
 namespace {
@@ -106,6 +108,8 @@ class RegularFile final : public OpenFile {
     return punched || punched.error().code != EOPNOTSUPP ? punched : write_zeroes(range);
   }
 
+  Result<std::string> identity() override { return identity_of_file(fd(), path()); }
+
   Status allocate(Range range) override { return change_blocks(0, range, "reserve space for"); }
 
   Status resize(std::uint64_t size) override {
@@ -162,6 +166,13 @@ class BlockDevice final : public OpenFile {
     auto punched = change_blocks(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, blocks, "zero");
     if (punched || punched.error().code != EOPNOTSUPP) return punched;
     return change_blocks(FALLOC_FL_ZERO_RANGE | FALLOC_FL_KEEP_SIZE, blocks, "zero");
+  }
+
+  Result<std::string> identity() override {
+    struct stat facts{};
+    TRY(check(fstat(fd(), &facts) == 0, "identify"));
+    return identity_of_device(
+        fmt::format("/sys/dev/block/{}:{}", major(facts.st_rdev), minor(facts.st_rdev)));
   }
 
   Status allocate(Range range) override {

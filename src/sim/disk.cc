@@ -87,6 +87,11 @@ class Disk::File final : public env::File {
     return content_.size();
   }
 
+  Result<std::string> identity() override {
+    TRY(check_open());
+    return fmt::format("inode {}", inode_->number);
+  }
+
   Result<std::optional<env::Range>> next_data(std::uint64_t offset) override {
     TRY(check_open());
     return content_.next_data(offset);
@@ -172,6 +177,7 @@ Result<std::shared_ptr<env::File>> Disk::open(const std::string& path, env::Open
   if (!inode && mode == env::OpenMode::kCreate) {
     TRY(begin_change(path));
     inode = tree_.create_file(path);
+    if (inode) (*inode)->number = ++files_made_;
   }
   TRY(inode);
   if ((*inode)->is_folder) return disk_error(EISDIR, path);

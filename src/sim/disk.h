@@ -103,6 +103,7 @@ class Disk final : public env::Disk {
   DiskFaults faults_;
   DiskCounters counters_;
   std::uint64_t generation_ = 0;  // Files opened in an earlier one are dead.
+  std::uint64_t files_made_ = 0;
   bool halted_ = false;
   std::optional<Crash> crash_;
   std::uint64_t crash_at_ = 0;

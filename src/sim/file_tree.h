@@ -15,6 +15,7 @@ namespace tidemark::sim {
 struct Inode {
   using Entries = std::map<std::string, std::shared_ptr<Inode>>;
   bool is_folder = false;
+  std::uint64_t number = 0;  // Of a file. A snapshot keeps it, as an image of a disk would.
   SparseFile content;
   Entries entries;
   Entries synced_entries;

@@ -112,11 +112,14 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   TRY(ring);
   auto journal = recover_journal(*ring, *superblock);
   TRY(journal);
+  for (const Lsn lsn : journal->mended) {
+    env.log.warn("journal {}: mended the record at position {}; if this recurs, replace the disk",
+                 ring->path(), std::to_underlying(lsn));
+  }
   auto staging = Staging::recover(env.disk, options.folder, *superblock);
   TRY(staging);
   auto volumes = Volumes::open(
-      env.disk, with_unfinished_volumes(*superblock, options, *journal, staging->get()),
-      *superblock);
+      env, with_unfinished_volumes(*superblock, options, *journal, staging->get()), *superblock);
   TRY(volumes);
 
   superblock->set_durable(std::to_underlying(journal->head.lsn));

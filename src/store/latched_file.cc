@@ -35,6 +35,7 @@ class LatchedFile final : public env::File {
   Status allocate(env::Range range) override { return file_->allocate(range); }
   Status resize(std::uint64_t size) override { return file_->resize(size); }
   Result<std::uint64_t> size() override { return file_->size(); }
+  Result<std::string> identity() override { return file_->identity(); }
   void start_writeback() override { file_->start_writeback(); }
 
  private:

@@ -7,6 +7,7 @@
 
 #include "store/extent_map.h"
 #include "store/latched_file.h"
+#include "store/roll_call.h"
 
 namespace tidemark::store {
 namespace {
@@ -14,43 +15,43 @@ namespace {
 // Writeback starts in steps of this size, so that a checkpoint leaves the device no long queue.
 constexpr std::uint64_t kWritebackBytes = 4 * kMiB;
 
-Result<std::shared_ptr<env::File>> open_known(env::Disk& disk, const VolumeSpec& spec,
-                                              const std::string& path, std::uint64_t known_size) {
-  if (spec.size < known_size) {
-    return fail("volume {} has {} bytes and cannot shrink to {}", spec.name, known_size, spec.size);
-  }
-  auto file = open_latched(disk, path, env::OpenMode::kExisting);
-  if (!file && file.error().code == ENOENT) {
+Result<std::shared_ptr<env::File>> open_file(env::Disk& disk, const VolumeSpec& spec,
+                                             const std::string& path, bool is_new) {
+  // A mistyped path or an absent device must not become an empty volume, and be replicated.
+  const bool may_create = is_new && spec.path.empty();
+  auto file =
+      open_latched(disk, path, may_create ? env::OpenMode::kCreate : env::OpenMode::kExisting);
+  if (!file && !is_new && file.error().code == ENOENT) {
     return fail("the file of volume {}, {}, is missing; put it back or rebuild this copy",
                 spec.name, path);
   }
-  TRY(file);
-  const auto size = (*file)->size();
+  return file;
+}
+
+Status fit_known(env::File& file, const VolumeSpec& spec, const std::string& path,
+                 std::uint64_t known_size) {
+  if (spec.size < known_size) {
+    return fail("volume {} has {} bytes and cannot shrink to {}", spec.name, known_size, spec.size);
+  }
+  const auto size = file.size();
   TRY(size);
   if (*size < known_size) {
     return fail("the file of volume {}, {}, was cut from {} bytes to {}", spec.name, path,
                 known_size, *size);
   }
-  if (*size < spec.size) TRY((*file)->resize(spec.size));
-  if (known_size < spec.size) TRY((*file)->sync());
-  return file;
+  if (*size < spec.size) TRY(file.resize(spec.size));
+  return known_size < spec.size ? file.sync() : Status{};
 }
 
-Result<std::shared_ptr<env::File>> open_new(env::Disk& disk, const VolumeSpec& spec,
-                                            const std::string& path) {
-  // A mistyped path or an absent device must not become an empty volume, and be replicated.
-  auto file = open_latched(disk, path,
-                           spec.path.empty() ? env::OpenMode::kCreate : env::OpenMode::kExisting);
-  TRY(file);
-  const auto size = (*file)->size();
+Status fit_new(env::File& file, const VolumeSpec& spec, const std::string& path) {
+  const auto size = file.size();
   TRY(size);
   if (*size > spec.size) {
     return fail("{} already has {} bytes, more than the {} of volume {}", path, *size, spec.size,
                 spec.name);
   }
-  TRY((*file)->resize(spec.size));
-  TRY((*file)->sync());
-  return file;
+  TRY(file.resize(spec.size));
+  return file.sync();
 }
 
 bool continues(const Change& earlier, const Change& later) {
@@ -61,10 +62,11 @@ bool continues(const Change& earlier, const Change& later) {
 
 }  // namespace
 
-Result<std::shared_ptr<Volumes>> Volumes::open(env::Disk& disk, const Options& options,
+Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& options,
                                                pb::Superblock& superblock) {
-  std::map<std::string, std::uint64_t> known;
-  for (const pb::Volume& volume : superblock.volumes()) known[volume.name()] = volume.size();
+  env::Disk& disk = env.disk;
+  const auto roll_call = RollCall::begin(env, options.folder, superblock);
+  TRY(roll_call);
   superblock.clear_volumes();
 
   auto volumes = std::make_shared<Volumes>();
@@ -75,14 +77,17 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Disk& disk, const Options& o
     }
     const std::string path =
         spec.path.empty() ? options.folder + "/volumes/" + spec.name : spec.path;
-    const auto before = known.find(spec.name);
-    if (before == known.end()) {
+    const pb::Volume* before = roll_call->known(spec.name);
+    if (before == nullptr) {
       const std::string folder = std::filesystem::path(path).parent_path();
       if (new_names_in.insert(folder).second && spec.path.empty()) TRY(disk.make_folders(folder));
     }
-    const auto file = before == known.end() ? open_new(disk, spec, path)
-                                            : open_known(disk, spec, path, before->second);
+    const auto file = open_file(disk, spec, path, before == nullptr);
     TRY(file);
+    const auto identity = roll_call->check(spec, path, **file);
+    TRY(identity);
+    TRY(before == nullptr ? fit_new(**file, spec, path)
+                          : fit_known(**file, spec, path, before->size()));
     if (!volumes->volumes_.emplace(volume_id(spec.name), Volume{spec.size, *file}).second) {
       return fail("volume {} has the same id as another of its shard; rename it", spec.name);
     }
@@ -90,12 +95,14 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Disk& disk, const Options& o
     listed.set_name(spec.name);
     listed.set_size(spec.size);
     listed.set_path(spec.path);
+    listed.set_identity(*identity);
   }
   for (const std::string& folder : new_names_in) {
     // A folder that this user may only pass through cannot be synced, and is not its own.
     const Status synced = disk.sync_folder(folder);
     if (!synced && synced.error().code != EACCES) return std::unexpected(synced.error());
   }
+  TRY(roll_call->end());
   return volumes;
 }
 

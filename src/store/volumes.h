@@ -20,8 +20,9 @@ struct Change {
 
 class Volumes final : public Image {
  public:
-  // Opens, creates or grows each file, durably, and replaces the superblock's list.
-  static Result<std::shared_ptr<Volumes>> open(env::Disk& disk, const Options& options,
+  // Opens, creates or grows each file, durably, and replaces the superblock's list. Refuses a
+  // file that is not its volume's.
+  static Result<std::shared_ptr<Volumes>> open(env::Env env, const Options& options,
                                                pb::Superblock& superblock);
 
   std::optional<std::uint64_t> size(VolumeId volume) const;

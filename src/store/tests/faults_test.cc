@@ -77,6 +77,7 @@ class FileThatLosesAWrite : public env::File {
   MOCK_METHOD(Status, resize, (std::uint64_t), (override));
   MOCK_METHOD(Result<std::uint64_t>, size, (), (override));
   MOCK_METHOD(Result<std::optional<env::Range>>, next_data, (std::uint64_t), (override));
+  MOCK_METHOD(Result<std::string>, identity, (), (override));
   MOCK_METHOD(void, start_writeback, (), (override));
 
   std::promise<void> first_began;
