@@ -33,6 +33,10 @@ lost confirmed writes in silence (seed 841883 of an older build).
   the two cases need not be told apart. Two sums in the header, 8 bytes, find one bad word. A CRC
   would too, but none of our libraries has a fast one.
 
+The sums cost about 0.1 us for each write of 2,700 bytes. `store_bench` on tmpfs at depth 1,024, old and
+new in turn, on 32 cores at a load near 9, gave 1.28, 1.22 and 1.22 us of loop CPU a write before, and
+1.22, 1.35 and 1.35 us after.
+
 Damage to a record that is known to be durable is still refused, as a disk that is known to be bad
 should be replaced. Wider damage to the last sync remains the same bytes as a tear.
 

@@ -53,8 +53,7 @@ Result<std::uint64_t> RollCall::check(const VolumeSpec& spec, const std::string&
         spec.name, path, owner->second);
   }
   // A file in the store's folder is copied along with the superblock.
-  const bool is_in_folder = spec.path.empty() && before->path().empty();
-  if (is_in_folder || before->identity() == 0) return identity;
+  if (spec.path.empty() && before->path().empty()) return identity;
   return fail(
       "{} is not the file or device that volume {} had (it is now {}): put the right one there and "
       "restart the node. If you copied the volume to it, first make the empty file {}/{}",

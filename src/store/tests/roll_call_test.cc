@@ -1,4 +1,5 @@
 // Volume files that change places, are replaced, or are moved on purpose.
+#include "store/superblock.h"
 #include "store/tests/rig.h"
 
 namespace tidemark::store {
@@ -55,6 +56,16 @@ TEST_F(Identity, StrangeFileIsRefusedAndLeftAsItIs) {
   options.volumes[2].size *= 2;
   EXPECT_THAT(open_error(), AllOf(HasSubstr("/one is not the file"), HasSubstr(kMark)));
   EXPECT_EQ(disk.peek("/one")->size(), kMiB);
+}
+
+// The other may be a volume of another shard, which this store cannot know.
+TEST_F(Identity, DeviceWithoutASerialNumberIsNotTakenForOneThatHasOne) {
+  machine.kill();
+  SuperblockFile slots(disk.open("/shard/superblock", env::OpenMode::kExisting).value(), "");
+  pb::Superblock superblock = slots.load().value();
+  superblock.mutable_volumes(2)->clear_identity();
+  ASSERT_TRUE(slots.write(superblock.SerializeAsString()));
+  EXPECT_THAT(open_error(), HasSubstr("/one is not the file"));
 }
 
 TEST_F(Identity, RenamedFileAndCopiedFolderNeedNoStep) {
