@@ -7,6 +7,7 @@
 
 #include "base/rules.h"
 #include "history/protocol.h"
+#include "wire/extents.h"
 #include "wire/record.h"
 
 namespace tidemark::history {
@@ -112,17 +113,15 @@ Status Layer::recover_tail() {
 }
 
 Status Layer::add(const Extent& extent, ByteView data) {
-  pending_.add_volumes(std::to_underlying(extent.volume));
-  pending_.add_offsets(extent.offset);
-  pending_.add_lengths(2 * extent.length + (data.empty() ? 1 : 0));
+  wire::add_extent(*pending_.mutable_pieces(), extent, data.empty());
   pending_.add_hashes(XXH3_64bits(data.data(), data.size()));
   pending_data_.append(data);
-  const bool is_full = pending_.volumes_size() == kMaxEntryPieces || pending_data_.size() >= kMiB;
+  const bool is_full = pending_.hashes_size() == kMaxEntryPieces || pending_data_.size() >= kMiB;
   return is_full ? flush() : Status{};
 }
 
 Status Layer::flush() {
-  if (pending_.volumes().empty()) return {};
+  if (pending_.hashes().empty()) return {};
   const Bytes entry = frame(pending_, written_) + pending_data_;
   TRY(file_->write(written_, entry));
   written_ += entry.size();
@@ -165,25 +164,25 @@ Result<Layer::Entry> Layer::entry_at(std::uint64_t at) const {
   proto::LayerEntry head;
   const auto data_at = read_frame(*file_, at, head);
   TRY(data_at);
-  const int count = head.volumes_size();
-  if (head.offsets_size() != count || head.lengths_size() != count || head.hashes_size() != count) {
+  if (head.hashes_size() != wire::count_of(head.pieces())) {
     return fail("an entry of the history is malformed");
   }
   Entry entry{.end = *data_at};
-  for (int i = 0; i < count; ++i) {
-    const Extent extent{VolumeId{head.volumes(i)}, head.offsets(i), head.lengths(i) / 2};
-    Patch patch{.length = extent.length};
-    const bool has_data = head.lengths(i) % 2 == 0;
-    if (extent.end() <= extent.offset || (has_data && extent.length > kMaxPieceBytes)) {
+  auto next_hash = head.hashes().begin();
+  TRY(wire::for_each_extent(head.pieces(), [&](const Extent& extent, bool is_zero) -> Status {
+    if (extent.length == 0 || (!is_zero && extent.length > kMaxPieceBytes)) {
       return fail("an entry of the history names an impossible range");
     }
-    if (has_data) {
-      patch = {extent.length, file_.get(), entry.end, head.hashes(i),
+    const std::uint64_t hash = *next_hash++;
+    Patch patch{.length = extent.length};
+    if (!is_zero) {
+      patch = {extent.length, file_.get(), entry.end, hash,
                static_cast<std::uint32_t>(extent.length)};
       entry.end += extent.length;
     }
     entry.parts.push_back({extent, patch});
-  }
+    return {};
+  }));
   return entry;
 }
 

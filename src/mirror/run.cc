@@ -2,51 +2,50 @@
 
 #include <numeric>
 
+#include "ship/batch.h"
 #include "store/record_format.h"
+#include "wire/extents.h"
 
 namespace tidemark::mirror {
 namespace {
 
 using store::RecordKind;
 
-bool fits(std::uint32_t kind, const Extent& extent, const ship::VolumeSizes& volumes) {
-  if (kind == std::to_underlying(RecordKind::kNote)) return extent.length <= store::kMaxNoteBytes;
-  const auto volume = volumes.find(extent.volume);
-  if (volume == volumes.end() || extent.length == 0 || extent.offset > volume->second ||
-      extent.length > volume->second - extent.offset) {
-    return false;
-  }
-  return kind == std::to_underlying(RecordKind::kZero) ||
-         (kind == std::to_underlying(RecordKind::kWrite) &&
-          extent.length <= store::kMaxRecordPayload);
+bool fits(RecordKind kind, const Extent& extent, const ship::VolumeSizes& volumes) {
+  if (kind == RecordKind::kNote) return extent.length <= store::kMaxNoteBytes;
+  return ship::is_writable(extent, volumes) &&
+         (kind == RecordKind::kZero || extent.length <= store::kMaxRecordPayload);
 }
 
 Status add_records(const proto::Run& run, Lsn from, const ship::VolumeSizes& volumes,
                    std::vector<Record>& records) {
-  const int count = run.sizes_size();
-  if (run.kinds_size() != count || run.volumes_size() != count || run.offsets_size() != count ||
-      run.lengths_size() != count) {
+  const int count = wire::count_of(run.extents());
+  if (run.sizes_size() != count || run.is_note_size() != count) {
     return fail("a neighbour's list of records is malformed");
   }
   ByteView data = run.data();
-  Lsn begin{run.begin()};
-  for (int i = 0; i < count; begin = begin + run.sizes(i++)) {
-    const Extent extent{VolumeId{run.volumes(i)}, run.offsets(i), run.lengths(i)};
-    const auto kind = static_cast<RecordKind>(run.kinds(i));
-    const std::uint64_t bytes = kind == RecordKind::kZero ? 0 : extent.length;
-    if (!fits(run.kinds(i), extent, volumes) || bytes > data.size() ||
-        run.sizes(i) != sizeof(store::Header) + store::round_up(bytes, store::kRecordAlignment)) {
+  Lsn end{run.begin()};
+  int i = 0;
+  return wire::for_each_extent(run.extents(), [&](const Extent& extent, bool is_zero) -> Status {
+    const RecordKind kind = is_zero          ? RecordKind::kZero
+                            : run.is_note(i) ? RecordKind::kNote
+                                             : RecordKind::kWrite;
+    const std::uint64_t size = run.sizes(i++);
+    const std::uint64_t bytes = is_zero ? 0 : extent.length;
+    if (!fits(kind, extent, volumes) || bytes > data.size() ||
+        size != sizeof(store::Header) + store::round_up(bytes, store::kRecordAlignment)) {
       return fail("a neighbour holds a record that does not fit the shard");
     }
     const ByteView payload = data.substr(0, bytes);
     data.remove_prefix(bytes);
-    if (begin < from) continue;
+    const Lsn begin = std::exchange(end, end + size);
+    if (begin < from) return {};
     if (begin != (records.empty() ? from : records.back().end)) {
       return fail("a neighbour's records do not follow on");
     }
-    records.push_back({begin, begin + run.sizes(i), kind, extent, Bytes(payload)});
-  }
-  return {};
+    records.push_back({begin, end, kind, extent, Bytes(payload)});
+    return {};
+  });
 }
 
 }  // namespace
@@ -59,10 +58,8 @@ Result<proto::Run> read_run(store::Store& store, Lsn from) {
   run.mutable_data()->reserve(to - from);
   TRY(store.read_journal(from, to)->for_each([&](const store::Record& record, ByteView payload) {
     run.add_sizes(static_cast<std::uint32_t>(record.end - record.begin));
-    run.add_kinds(std::to_underlying(record.kind));
-    run.add_volumes(std::to_underlying(record.extent.volume));
-    run.add_offsets(record.extent.offset);
-    run.add_lengths(record.extent.length);
+    run.add_is_note(record.kind == RecordKind::kNote);
+    wire::add_extent(*run.mutable_extents(), record.extent, record.kind == RecordKind::kZero);
     run.mutable_data()->append(payload);
   }));
   return run;

@@ -2,6 +2,7 @@
 
 #include "base/rules.h"
 #include "ship/batch.h"
+#include "wire/extents.h"
 #include "wire/pack.h"
 
 namespace tidemark::mirror {
@@ -111,7 +112,7 @@ void StandIn::send_records(const std::vector<Record>& records) {
   for (const Record& record : records) {
     if (record.end > end()) break;
     if (data.size() + record.payload.size() > ship::kMaxBatchBytes ||
-        message.batch().volumes_size() == kMaxPieces) {
+        wire::count_of(message.batch().pieces()) == kMaxPieces) {
       send(message, std::exchange(data, {}));
       message.Clear();
     }

@@ -14,6 +14,9 @@ struct Pieces {
   std::uint64_t data_bytes = 0;
 };
 
+// Whether a record may write to `extent`: it is not empty, and lies within one of `volumes`.
+bool is_writable(const Extent& extent, const VolumeSizes& volumes);
+
 // Refuses pieces that lie outside `volumes`, and batches over the limits.
 Result<Pieces> pieces_of(const proto::Batch& batch, const VolumeSizes& volumes);
 
