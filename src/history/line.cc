@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/join.h"
 #include "history/protocol.h"
-#include "wire/pack.h"
 
 namespace tidemark::history {
 namespace {
@@ -13,53 +13,31 @@ constexpr Nanos kPatiencePerHandshake = 20ms;
 
 Line::Line(env::Env env, std::string shard, std::string node)
     : env_(env), shard_(std::move(shard)), node_(std::move(node)), timer_(env.loop.timer([this] {
-        hang_up();
-        fail_with("no answer in time");
+        if (caller_) caller_->close({"no answer in time"});
       })) {}
 
 void Line::ask(proto::Request request, Bytes body, Nanos patience, Callback<Result<Answer>> done) {
-  if (!channel_) {
-    auto on_close = [this](const Error& error) {
-      const std::string reason = error.message;
-      hang_up();
-      if (done_) fail_with(reason);
-    };
-    channel_ = env_.network.connect(
-        node_, service_of(shard_), {.silence_limit = 10s},
-        {[this](env::Message message) { on_message(std::move(message)); }, on_close});
+  if (!caller_ || caller_->is_closed()) {
+    caller_.emplace(env_, Caller::Callee{shard_, node_, service_of(shard_), kVersion});
   }
-  request.set_version(kVersion);
-  request.set_id(++last_id_);
-  done_ = std::move(done);
   timer_->set(patience);
-  channel_->send(wire::pack(request, std::move(body)));
-}
-
-void Line::on_message(env::Message message) {
-  auto reply = wire::unpack<proto::Reply>(message.head);
-  if (!reply || reply->id() != last_id_ || !done_) return;
-  if (!reply->refusal().empty()) return fail_with(reply->refusal());
-  timer_->cancel();
-  std::exchange(done_, {})(Answer{std::move(*reply), std::move(message.body)});
-}
-
-void Line::fail_with(const std::string& reason) {
-  timer_->cancel();
-  std::exchange(done_, {})(fail("{} on {}: {}", shard_, node_, reason));
+  caller_->ask(std::move(request), std::move(body),
+               [this, done = std::move(done)](Result<Answer> answer) mutable {
+                 timer_->cancel();
+                 done(std::move(answer));
+               });
 }
 
 void ask_all(const Lines& lines, const proto::Request& request, Nanos patience,
              Callback<Answers> done, const Bytes& body) {
-  struct Round {
-    Answers answers;
-    std::size_t left;
-    Callback<Answers> done;
-  };
-  auto round = std::make_shared<Round>(Round{Answers(lines.size()), lines.size(), std::move(done)});
+  auto answers = std::make_shared<Answers>(lines.size());
+  const auto one_done =
+      join(lines.size(),
+           [answers, done = std::move(done)](const Status&) mutable { done(std::move(*answers)); });
   for (std::size_t i = 0; i < lines.size(); ++i) {
-    lines[i]->ask(request, body, patience, [round, i](Result<Answer> answer) {
-      round->answers[i] = std::move(answer);
-      if (--round->left == 0) round->done(std::move(round->answers));
+    lines[i]->ask(request, body, patience, [answers, one_done, i](Result<Answer> answer) {
+      (*answers)[i] = std::move(answer);
+      one_done();
     });
   }
 }

@@ -1,20 +1,18 @@
 // The command line's channel to one copy of a shard. It has one request open at a time.
 #pragma once
 
-#include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "config/config.h"
-#include "env/env.h"
 #include "history/history.pb.h"
+#include "wire/caller.h"
 
 namespace tidemark::history {
 
-struct Answer {
-  proto::Reply reply;
-  Bytes body;
-};
+using Caller = wire::Caller<proto::Request, proto::Reply>;
+using Answer = Caller::Answer;
 
 class Line {
  public:
@@ -25,19 +23,14 @@ class Line {
   // A refusal, a closed channel and the end of `patience` are errors that name the copy. After the
   // last two, the next request dials again. `done` may destroy the line.
   void ask(proto::Request request, Bytes body, Nanos patience, Callback<Result<Answer>> done);
-  void hang_up() { channel_.reset(); }  // The copy ends this line's view.
+  void hang_up() { caller_.reset(); }  // The copy ends this line's view.
 
  private:
-  void on_message(env::Message message);
-  void fail_with(const std::string& reason);
-
   env::Env env_;
   std::string shard_;
   std::string node_;
-  std::unique_ptr<env::Channel> channel_;
+  std::optional<Caller> caller_;
   std::unique_ptr<env::Timer> timer_;
-  std::uint64_t last_id_ = 0;
-  Callback<Result<Answer>> done_;
 };
 
 using Lines = std::vector<Line*>;

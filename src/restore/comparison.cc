@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/join.h"
 #include "history/protocol.h"
 #include "history/scan.h"
 
@@ -33,41 +34,29 @@ Result<std::vector<Extent>> blocks_of(const proto::Compare& order, std::uint64_t
   return blocks;
 }
 
-struct Round {
-  Callback<Result<std::vector<Extent>>> done;
-  std::size_t open = 1;
-  Status outcome;
-  std::vector<Extent> differing;
-
-  void close_one(const Status& status) {
-    if (outcome) outcome = status;
-    if (--open > 0) return;
-    if (!outcome) return done(std::unexpected(outcome.error()));
-    std::ranges::sort(differing, {}, &Extent::offset);
-    std::vector<Extent> joined;
-    for (const Extent& block : differing) {
-      if (joined.empty() || joined.back().end() != block.offset ||
-          joined.back().length + block.length > history::kTurnBytes) {
-        joined.push_back(block);
-      } else {
-        joined.back().length += block.length;
-      }
+std::vector<Extent> join_neighbours(std::vector<Extent> blocks) {
+  std::ranges::sort(blocks, {}, &Extent::offset);
+  std::vector<Extent> joined;
+  for (const Extent& block : blocks) {
+    if (joined.empty() || joined.back().end() != block.offset ||
+        joined.back().length + block.length > history::kTurnBytes) {
+      joined.push_back(block);
+    } else {
+      joined.back().length += block.length;
     }
-    done(std::move(joined));
   }
-};
+  return joined;
+}
 
 void clear(const std::shared_ptr<nbd::Export>& volume, std::uint64_t begin, std::uint64_t end,
-           const std::shared_ptr<Round>& round) {
-  if (begin == end) return;
-  ++round->open;
+           Callback<Status> done) {
+  if (begin == end) return done({});
   const std::uint64_t length = end - begin;
-  volume->block_status(begin, length, [=](const Result<std::vector<nbd::Run>>& runs) {
-    if (runs && runs->front().is_hole && runs->front().length == length) {
-      return round->close_one({});
-    }
-    volume->zero(begin, length, false, [round](const Status& zeroed) { round->close_one(zeroed); });
-  });
+  auto on_runs = [=, done = std::move(done)](const Result<std::vector<nbd::Run>>& runs) mutable {
+    if (runs && runs->front().is_hole && runs->front().length == length) return done({});
+    volume->zero(begin, length, false, std::move(done));
+  };
+  volume->block_status(begin, length, std::move(on_runs));
 }
 
 }  // namespace
@@ -76,24 +65,31 @@ void compare(const std::shared_ptr<nbd::Export>& volume, const proto::Compare& o
              Callback<Result<std::vector<Extent>>> done) {
   const auto blocks = blocks_of(order, volume->size());
   if (!blocks) return done(std::unexpected(blocks.error()));
-  const auto round = std::make_shared<Round>(std::move(done));
+  const auto found = std::make_shared<Result<std::vector<Extent>>>();
+  // Each block is read, and the gaps around them are cleared. Even after an error it waits for
+  // all, so that no change is still under way when `done` runs.
+  const auto one_done =
+      join(2 * blocks->size() + 1, [found, done = std::move(done)](const Status&) mutable {
+        done(*found ? join_neighbours(std::move(**found)) : *found);
+      });
+  auto on_cleared = [found, one_done](const Status& cleared) {
+    if (*found && !cleared) *found = std::unexpected(cleared.error());
+    one_done();
+  };
   std::uint64_t at = order.scan().range().offset();
   for (int i = 0; const Extent& block : *blocks) {
-    clear(volume, at, block.offset, round);
+    clear(volume, at, block.offset, on_cleared);
     at = block.end();
-    ++round->open;
-    auto on_read = [round, block, seed = order.scan().seed(),
+    auto on_read = [found, one_done, block, seed = order.scan().seed(),
                     wanted = order.digests().hashes(i++)](const Result<Bytes>& data) {
       // A block that cannot be read is written anew.
-      if (!data || XXH3_64bits_withSeed(data->data(), data->size(), seed) != wanted) {
-        round->differing.push_back(block);
-      }
-      round->close_one({});
+      const bool is_same = data && XXH3_64bits_withSeed(data->data(), data->size(), seed) == wanted;
+      if (*found && !is_same) (*found)->push_back(block);
+      one_done();
     };
     volume->read(block.offset, static_cast<std::uint32_t>(block.length), on_read);
   }
-  clear(volume, at, order.digests().end(), round);
-  round->close_one({});
+  clear(volume, at, order.digests().end(), on_cleared);
 }
 
 }  // namespace tidemark::restore

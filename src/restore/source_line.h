@@ -1,34 +1,23 @@
-// The command line's channel to one shard on a source node. Several requests may be open on it.
+// The command line's channel to one shard on a source node. The node's session ends with it.
 #pragma once
 
-#include <map>
-
-#include "env/env.h"
 #include "restore/protocol.h"
+#include "wire/caller.h"
 
 namespace tidemark::restore {
 
-class SourceLine {
+class SourceLine : public wire::Caller<proto::Request, proto::Reply> {
  public:
-  SourceLine(env::Env env, std::string shard, std::string node);
+  SourceLine(env::Env env, const std::string& shard, const std::string& node)
+      : Caller(env, {shard, node, service_of(shard), kVersion}) {}
 
-  const std::string& shard() const { return shard_; }
-  const std::string& node() const { return node_; }
-  // A refusal and a closed channel are errors that name the shard and the node. A closed channel
-  // stays closed, since the node's session ended with it. `done` may not destroy the line.
-  void ask(proto::Request request, Bytes body, Callback<Result<proto::Reply>> done);
-
- private:
-  void answer(std::uint64_t id, Result<proto::Reply> reply);
-  void fail_all();
-
-  std::string shard_;
-  std::string node_;
-  std::uint64_t last_id_ = 0;
-  std::map<std::uint64_t, Callback<Result<proto::Reply>>> open_;
-  Error closed_because_;
-  std::unique_ptr<env::Timer> failure_timer_;
-  std::unique_ptr<env::Channel> channel_;
+  // No reply of this service has a body.
+  void ask(proto::Request request, Bytes body, Callback<Result<proto::Reply>> done) {
+    Caller::ask(std::move(request), std::move(body),
+                [done = std::move(done)](Result<Answer> answer) mutable {
+                  answer ? done(std::move(answer->reply)) : done(std::unexpected(answer.error()));
+                });
+  }
 };
 
 }  // namespace tidemark::restore
