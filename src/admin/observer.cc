@@ -7,41 +7,55 @@ namespace {
 
 constexpr Nanos kPatienceHere = 1s;
 constexpr Nanos kPatienceThere = 500ms;
-constexpr Nanos kTimeToConnectToEach = 5ms;
+constexpr int kHandshakesPerPatience = 100;
+
+// A survey keeps the highest record that it ever saw. A site that lost etcd and its disks starts
+// lower, and numbers its cuts again, so no copy would seem to hold the committed one.
+bool is_ahead_of_the_nodes(const Answers& answers) {
+  wire::SiteRecord present;
+  for (const auto& [name, node] : answers.nodes) wire::raise(present, node.record());
+  return !answers.nodes.empty() && wire::raise(present, answers.highest);
+}
 
 }  // namespace
 
-Observer::Side::Side(env::Env env, const config::Config& config, const std::string& site)
-    : survey(env, config, site),
-      meter(config),
-      time_to_connect(kTimeToConnectToEach * std::ssize(config.nodes_of(site))) {}
+Observer::Side::Side(env::Env env, const config::Config& config, std::string site, Nanos patience)
+    : env(env), config(config), site(std::move(site)), patience(patience), meter(config) {}
 
-Callback<Answers> Observer::Side::note_then(Callback<> done) {
+void Observer::Side::ask(Callback<> done) {
   is_asking = true;
-  return [this, done = std::move(done)](Answers answers) mutable {
-    is_asking = false;
-    seen.progress = meter.add(answers);
-    seen.answers = std::make_shared<const Answers>(std::move(answers));
-    done();
+  if (!survey) return ask_afresh(std::move(done));
+  survey->ask({}, patience, [this, done = std::move(done)](Answers answers) mutable {
+    if (is_ahead_of_the_nodes(answers)) return ask_afresh(std::move(done));
+    note(std::move(answers), std::move(done));
+  });
+}
+
+// The first round connects, and learns the record that copies are judged by.
+void Observer::Side::ask_afresh(Callback<> done) {
+  Callback<Answers> then = [this, done = std::move(done)](Answers answers) mutable {
+    note(std::move(answers), std::move(done));
   };
+  survey.emplace(env, config, site);
+  survey->ask({}, patience + patience / kHandshakesPerPatience * std::ssize(config.nodes_of(site)),
+              [this, then = std::move(then)](const Answers&) mutable {
+                survey->ask({}, patience, std::move(then));
+              });
+}
+
+void Observer::Side::note(Answers answers, Callback<> done) {
+  is_asking = false;
+  seen.progress = meter.add(answers);
+  seen.answers = std::make_shared<const Answers>(std::move(answers));
+  done();
 }
 
 Observer::Observer(env::Env env, const config::Config& config, const std::string& site)
-    : here_(env, config, site), there_(env, config, config.other_site(site)) {}
+    : here_(env, config, site, kPatienceHere),
+      there_(env, config, config.other_site(site), kPatienceThere) {}
 
-void Observer::ask_here(Callback<> done) {
-  if (!here_.seen.answers) return here_.survey.ask_afresh(here_.note_then(std::move(done)));
-  here_.survey.ask({}, kPatienceHere, here_.note_then(std::move(done)));
-}
+void Observer::ask_here(Callback<> done) { here_.ask(std::move(done)); }
 
-void Observer::ask_there(Callback<> done) {
-  Callback<Answers> note = there_.note_then(std::move(done));
-  if (there_.seen.answers) return there_.survey.ask({}, kPatienceThere, std::move(note));
-  // The first round learns the record that copies are judged by.
-  there_.survey.ask({}, kPatienceThere + there_.time_to_connect,
-                    [this, note = std::move(note)](const Answers&) mutable {
-                      there_.survey.ask({}, kPatienceThere, std::move(note));
-                    });
-}
+void Observer::ask_there(Callback<> done) { there_.ask(std::move(done)); }
 
 }  // namespace tidemark::admin

@@ -1,8 +1,9 @@
 // Surveys one site, and the other apart from it, so that a slow link never enters this site's lag.
-// Loop thread only.
+// It remembers no record that the nodes have lost, so it agrees with a new one. Loop thread only.
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "admin/progress.h"
@@ -33,12 +34,17 @@ class Observer {
 
  private:
   struct Side {
-    Side(env::Env env, const config::Config& config, const std::string& site);
-    Callback<Answers> note_then(Callback<> done);
+    Side(env::Env env, const config::Config& config, std::string site, Nanos patience);
+    void ask(Callback<> done);
+    void ask_afresh(Callback<> done);
+    void note(Answers answers, Callback<> done);
 
-    Survey survey;
+    env::Env env;
+    const config::Config& config;
+    std::string site;
+    Nanos patience;
+    std::optional<Survey> survey;
     ProgressMeter meter;
-    Nanos time_to_connect;
     Observation::Side seen;
     bool is_asking = false;
   };

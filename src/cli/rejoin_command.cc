@@ -1,3 +1,4 @@
+#include "admin/observer.h"
 #include "admin/orders.h"
 #include "cli/command.h"
 #include "config/quantity.h"
@@ -43,7 +44,12 @@ Status rejoin(const Target& target, const RejoinOptions& options) {
   fmt::print("Site {} is the standby of epoch {}.\n", target.site, status.epoch.number());
   if (options.no_wait) return {};
 
-  for (int round = 1; !(status = session.look(survey)).is_promotable; ++round) {
+  admin::Observer observer(session.env(), session.config(), target.site);
+  auto look = [&] {
+    session.await<bool>([&](auto done) { observer.ask_here([done] { done(true); }); });
+    return summarize(session.config(), target.site, *observer.observation().here.answers);
+  };
+  for (int round = 1; !(status = look()).is_promotable; ++round) {
     if (round % 10 == 0) {
       fmt::print("Not promotable yet ({}): {} to go. This goes on if you interrupt.{}\n",
                  to_string(status.state), config::format_size(status.backlog_bytes),
