@@ -48,6 +48,7 @@ Result<std::uint64_t> read_ranges(const Ranges& ranges, std::uint64_t size, cons
 
 Result<std::uint64_t> read_raw_file(const std::string& path, const ImageVisitor& visit) {
   const os::Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) return os::cannot("open", path);
   const off_t size = lseek(file.get(), 0, SEEK_END);
   if (size < 0) return os::cannot("read", path);
   Ranges ranges;

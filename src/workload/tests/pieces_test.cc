@@ -5,6 +5,7 @@
 
 #include "workload/database.h"
 #include "workload/histogram.h"
+#include "workload/image.h"
 #include "workload/lag_watch.h"
 #include "workload/record.h"
 
@@ -78,6 +79,11 @@ TEST(Exports, AreGroupedByHostAndABadLineIsNamed) {
   EXPECT_EQ(exports.at(0).host, "/s");
   EXPECT_EQ(exports.at(1).host, "h:1");
   EXPECT_TRUE(parse_exports("a nbd://h/a\nb\n").error().message.starts_with("line 2"));
+}
+
+TEST(Image, AMissingFileIsCalledMissing) {
+  const auto size = read_image(testing::TempDir() + "no-such-image", [](auto, auto) {});
+  EXPECT_EQ(size.error().code, ENOENT) << size.error().message;
 }
 
 TEST(LagSample, UnknownIsNotZero) {
