@@ -55,8 +55,7 @@ void play_seed(std::uint64_t seed, Nanos patience, Tally& tally) {
                           : "then the west lost a disk and refused to be promoted");
 }
 
-// The kernel shares the cores between sessions, and the lab gives each process one. Many loads in
-// one process would get one node's share between them.
+// Each round has a process of its own, so that one that crashes does not end the others.
 Status play_apart(std::uint64_t seed, Nanos patience, const Path& dir, Tally& tally) {
   const Path log = dir / fmt::format("{}.log", seed);
   const auto round =

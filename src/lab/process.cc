@@ -162,8 +162,4 @@ Result<bool> poll_until(Nanos limit, Nanos interval, const std::function<Result<
   }
 }
 
-std::string sibling_program(std::string_view name) {
-  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
-}
-
 }  // namespace tidemark::lab

@@ -53,7 +53,6 @@ Result<std::string> run(const Command& command, std::string_view input = {}, Nan
 // Polls until `done` gives true. Stops at its first error, and gives false after `limit`.
 Result<bool> poll_until(Nanos limit, Nanos interval, const std::function<Result<bool>()>& done);
 
-// `tidemark` and `tidemark-lab` are installed side by side.
-std::string sibling_program(std::string_view name);
+using workload::sibling_program;
 
 }  // namespace tidemark::lab

@@ -1,18 +1,17 @@
 // Waiting until a lab can be used.
 #include <libnbd.h>
 
-#include <memory>
-
 #include "config/load.h"
 #include "lab/lab.h"
+#include "workload/link.h"
 
 namespace tidemark::lab {
 namespace {
 
 Status check_export(const std::string& socket, const std::string& volume) {
-  const std::unique_ptr<nbd_handle, decltype(&nbd_close)> client(nbd_create(), nbd_close);
+  const workload::NbdHandle client = workload::make_nbd_handle();
   nbd_handle* handle = client.get();
-  bool going = handle != nullptr && nbd_set_export_name(handle, volume.c_str()) == 0 &&
+  bool going = nbd_set_export_name(handle, volume.c_str()) == 0 &&
                nbd_aio_connect_unix(handle, socket.c_str()) == 0;
   while (going && nbd_aio_is_connecting(handle) != 0) going = nbd_poll(handle, 2000) > 0;
   if (going && nbd_aio_is_ready(handle) != 0 && nbd_is_read_only(handle) == 0) {

@@ -44,10 +44,14 @@ Status write_file(const std::string& path, std::string_view content) {
   return {};
 }
 
+std::string sibling_program(std::string_view name) {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
+}
+
 Status run_tidemark(std::vector<std::string> arguments,
                     const std::function<void(std::string_view)>& on_line,
                     const std::function<bool()>& cancelled) {
-  std::string program = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "tidemark";
+  std::string program = sibling_program("tidemark");
   std::vector<char*> argv{program.data()};
   for (std::string& argument : arguments) argv.push_back(argument.data());
   argv.push_back(nullptr);

@@ -18,6 +18,9 @@ Status write_file(const std::string& path, std::string_view content);  // Whole 
 
 std::string path_of(const os::Descriptor& file);  // Opens it anew, from its start.
 
+// `tidemark` and `tidemark-lab` are installed side by side.
+std::string sibling_program(std::string_view name);
+
 // Runs the `tidemark` that lies beside this program, and hands over each line that it prints. It
 // is killed as soon as `cancelled` says so. If it fails, the error holds what it said.
 Status run_tidemark(std::vector<std::string> arguments,
