@@ -1,6 +1,5 @@
 #include "cli/drill_command.h"
 
-#include "admin/survey.h"
 #include "config/quantity.h"
 #include "history/moment.h"
 #include "history/protocol.h"
@@ -89,9 +88,7 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
 Result<wire::CutName> reserve_point(Session& session, const std::string& at, bool is_pledge) {
   const auto moment = history::parse_moment(at, session.env().clock.wall());
   TRY(moment);
-  admin::Survey survey = session.survey();
-  const auto record =
-      session.await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }).highest;
+  const wire::SiteRecord record = session.desk().ask(session.site()).highest;
   if (wire::role_of(record, session.site()) == wire::Role::kSource) {
     if (!record.epoch().has_back_to()) {
       return fail("site {} is already the source, and only a standby can go back", session.site());

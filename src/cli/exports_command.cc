@@ -10,8 +10,7 @@ namespace tidemark::cli {
 
 std::string uri_of(const config::Node& node, const std::string& volume) {
   if (node.nbd_address) {
-    config::Address address = *node.nbd_address;
-    if (config::is_wildcard(address)) address.host = node.address.host;
+    const config::Address address = config::as_reached(*node.nbd_address, node);
     return fmt::format("nbd://{}/{}", config::format_address(address), volume);
   }
   constexpr auto kPathCharacters = boost::urls::unreserved_chars + '/';
@@ -25,8 +24,7 @@ Status print_exports(const Target& target) {
   const auto opened = open_to_read(target);
   TRY(opened);
   Session& session = **opened;
-  admin::Survey survey = session.survey();
-  const admin::SiteStatus status = session.look(survey);
+  const admin::SiteStatus status = session.look_at(target.site);
   if (status.state == admin::State::kUnreachable) {
     fmt::print(stderr, "tidemark: no node answers, so these are the shards' home nodes\n");
   }

@@ -17,16 +17,7 @@ CLI::App& add_errand(CLI::App& app, const std::string& name, const std::string& 
   return add_site_command(app, name, description, [errand](const Target& target) -> Status {
     const auto opened = Session::open(target);
     TRY(opened);
-    Session& session = **opened;
-    auto await = [&](const auto& start) {
-      session.await<bool>([&](auto done) { start([done] { done(true); }); });
-    };
-    auto say = [](const std::string& line) {
-      fmt::print("{}\n", line);
-      std::fflush(stdout);
-    };
-    admin::Desk desk(session.env(), session.config(), await, say);
-    return errand(desk, target);
+    return errand((*opened)->desk(), target);
   });
 }
 

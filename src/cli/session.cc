@@ -66,6 +66,11 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
   auto etcd = etcd::connect(session->runtime_->context(), session->config_, site, identity);
   TRY(etcd);
   session->etcd_ = std::move(*etcd);
+  session->desk_.emplace(session->env(), session->config_, session->waiter(),
+                         [](const std::string& line) {
+                           fmt::print("{}\n", line);
+                           std::fflush(stdout);
+                         });
   return session;
 }
 
@@ -73,12 +78,6 @@ admin::Survey Session::survey() { return {env(), config_, site_}; }
 
 admin::SiteStatus Session::look(admin::Survey& survey) {
   return summarize(config_, site_,
-                   await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }));
-}
-
-admin::SiteStatus Session::look_at(const std::string& site) {
-  admin::Survey survey(env(), config_, site);
-  return summarize(config_, site,
                    await<admin::Answers>([&](auto done) { survey.ask_afresh(done); }));
 }
 
@@ -94,12 +93,9 @@ admin::SiteStatus Session::look_once_fenced(admin::Survey& survey) {
   }
 }
 
-void Session::sleep(Nanos time) {
-  std::unique_ptr<env::Timer> timer;
-  await<bool>([&](auto done) {
-    timer = runtime_->loop().timer([done] { done(true); });
-    timer->set(time);
-  });
+admin::Desk::Await Session::waiter() {
+  return
+      [this](const auto& start) { await<bool>([&](auto done) { start([done] { done(true); }); }); };
 }
 
 env::Env Session::env() {

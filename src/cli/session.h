@@ -2,9 +2,10 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
-#include "admin/site_status.h"
+#include "admin/desk.h"
 #include "config/config.h"
 #include "os/await.h"
 
@@ -40,14 +41,17 @@ class Session {
   admin::SiteStatus look(admin::Survey& survey);
   // The same, but gives a site that is starting, or is being fenced, a few seconds to finish.
   admin::SiteStatus look_once_fenced(admin::Survey& survey);
-  admin::SiteStatus look_at(const std::string& site);  // Once, at either site.
-  void sleep(Nanos time);
+  admin::SiteStatus look_at(const std::string& site) { return desk().look(site); }
+  void sleep(Nanos time) { desk().sleep(time); }
+  admin::Desk& desk() { return *desk_; }  // It speaks on the standard output.
 
   // Calls `start` with a callback, and runs the loop until that is given a T.
   template <typename T, typename Start>
   T await(Start start) {
     return os::await<T>(*runtime_, std::move(start));
   }
+  // The same for a callback that is given nothing.
+  admin::Desk::Await waiter();
 
  private:
   config::Config config_;
@@ -55,6 +59,7 @@ class Session {
   spdlog::logger log_;
   std::unique_ptr<os::Runtime> runtime_;
   std::unique_ptr<env::Etcd> etcd_;
+  std::optional<admin::Desk> desk_;
 };
 
 }  // namespace tidemark::cli

@@ -3,7 +3,7 @@
 #include <CLI/Error.hpp>
 
 #include "cli/command.h"
-#include "config/quantity.h"
+#include "cli/long_run.h"
 #include "history/verification.h"
 
 namespace tidemark::cli {
@@ -11,8 +11,6 @@ namespace {
 
 using history::Doubt;
 
-constexpr Nanos kProgressInterval = 2s;
-constexpr std::uint64_t kLeastRate = 100'000;
 constexpr std::uint64_t kMostLines = 1000;
 constexpr int kSitesDiffer = 2;
 
@@ -61,9 +59,8 @@ struct Tally {
 
 Result<history::CheckOptions> check_options(const config::Config& config,
                                             const VerifyOptions& options) {
-  const auto rate = config::parse_rate(options.rate);
+  const auto rate = parse_usable_rate("--rate", options.rate);
   TRY(rate);
-  if (*rate < kLeastRate) return fail("--rate must be at least 100 kB/s");
   std::set<std::string> unknown(options.volumes.begin(), options.volumes.end());
   for (const auto& [name, shard] : config.shards) {
     for (const config::Volume& volume : shard.volumes) unknown.erase(volume.name);
@@ -96,14 +93,12 @@ Status verify(const Target& target, const VerifyOptions& options) {
 
   Tally tally;
   std::optional<history::Verification> verification;
-  std::unique_ptr<env::Timer> ticker = session.env().loop.timer([&] {
+  const Ticker ticker(session.env().loop, [&] {
     const history::Progress progress = verification->progress();
     fmt::print(stderr, "{:.1f}% compared, {} read\n", 100 * progress.share,
                config::format_size(progress.read_bytes));
     if (!progress.awaited.empty()) fmt::print(stderr, "Waiting for {}\n", progress.awaited.front());
-    ticker->set(kProgressInterval);
   });
-  ticker->set(kProgressInterval);
   const auto outcome = session.await<history::Outcome>([&](auto done) {
     verification.emplace(session.env(), session.config(),
                          std::set(options.volumes.begin(), options.volumes.end()), *check,

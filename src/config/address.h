@@ -17,4 +17,9 @@ inline bool is_wildcard(const Address& address) {
   return address.host == "0.0.0.0" || address.host == "::";
 }
 
+// Where others find something that `node` listens on.
+inline Address as_reached(const Address& listener, const Node& node) {
+  return is_wildcard(listener) ? Address{node.address.host, listener.port} : listener;
+}
+
 }  // namespace tidemark::config

@@ -113,8 +113,7 @@ Status write_scrape_targets(const config::Config& config, const fs::path& dir) {
   std::string targets;
   for (const auto& [name, node] : config.nodes) {
     if (!node.http_address) continue;
-    config::Address address = *node.http_address;
-    if (config::is_wildcard(address)) address.host = node.address.host;
+    const config::Address address = config::as_reached(*node.http_address, node);
     targets += fmt::format("    - \"{}\"\n", config::format_address(address));
   }
   if (targets.empty()) return {};
