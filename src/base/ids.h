@@ -45,9 +45,9 @@ struct Extent {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   std::uint64_t end() const { return offset + length; }
-  // Safe for any numbers that a peer may send. Nothing lies within a volume of no bytes.
+  // Safe for any numbers that a peer may send.
   bool lies_within(std::uint64_t volume_size) const {
-    return offset < volume_size && length <= volume_size - offset;
+    return offset <= volume_size && length <= volume_size - offset;
   }
   friend auto operator<=>(const Extent&, const Extent&) = default;
 };

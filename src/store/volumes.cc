@@ -113,7 +113,7 @@ std::optional<std::uint64_t> Volumes::size(VolumeId volume) const {
 
 Status Volumes::check_holds(const Extent& extent) const {
   const auto bytes = size(extent.volume);
-  if (bytes && extent.offset <= *bytes && extent.length <= *bytes - extent.offset) return {};
+  if (bytes && extent.lies_within(*bytes)) return {};
   return fail("no volume with id {:08x} has {} bytes at offset {}",
               std::to_underlying(extent.volume), extent.length, extent.offset);
 }

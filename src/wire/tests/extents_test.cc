@@ -46,7 +46,8 @@ TEST(Extent, LiesWithinAVolumeUpToItsLastByte) {
   EXPECT_TRUE((Extent{{}, 0, 10}.lies_within(10)));
   EXPECT_TRUE((Extent{{}, 9, 1}.lies_within(10)));
   EXPECT_FALSE((Extent{{}, 9, 2}.lies_within(10)));
-  EXPECT_FALSE((Extent{{}, 10, 0}.lies_within(10)));
+  EXPECT_TRUE((Extent{{}, 10, 0}.lies_within(10)));
+  EXPECT_FALSE((Extent{{}, 11, 0}.lies_within(10)));
   EXPECT_FALSE((Extent{{}, 2, UINT64_MAX}.lies_within(10)));
 }
 
