@@ -32,7 +32,9 @@ History::Prefix History::send(std::uint64_t offset, ByteView data, bool fua, Sta
 History::Prefix History::send_whole(Image image, Stamp now) {
   image_.resize(std::max(image_.size(), image.size()));
   image.resize(image_.size());
-  return send(0, image, true, now);
+  send(0, image, true, now);
+  changes_.back().restores_over = durable_;
+  return head();
 }
 
 void History::show(Prefix prefix, Stamp now) {
@@ -99,6 +101,37 @@ std::vector<Window> History::windows_of(Fingerprint content) const {
                        prefix < promised() ? changes_[prefix].shown : kNever});
   }
   return windows;
+}
+
+std::vector<Window> History::windows_of_blend(const Image& image) const {
+  std::vector<Window> windows;
+  for (Prefix end = 0; end < head();) {
+    const Change& first = changes_[end++];
+    if (!first.restores_over) continue;
+    while (end < head() && changes_[end].restores_over) ++end;  // It was run again.
+    if (is_blend(image, *first.restores_over, end))
+      windows.push_back({first.sent, changes_[end - 1].shown});
+  }
+  return windows;
+}
+
+bool History::is_blend(Image image, Prefix oldest, Prefix newest) const {
+  Image content = image_;
+  content.resize(std::max(content.size(), image.size()));
+  image.resize(content.size());
+  std::vector<bool> is_explained(content.size());
+  auto explain = [&](std::uint64_t begin, std::uint64_t length) {
+    for (std::uint64_t at = begin; at < begin + length; ++at) {
+      if (content[at] == image[at]) is_explained[at] = true;
+    }
+  };
+  for (Prefix prefix = head(); prefix > oldest; --prefix) {
+    if (prefix == newest) explain(0, content.size());
+    const Change& change = changes_[prefix - 1];
+    change.overwritten.copy(&content[change.offset], change.overwritten.size());
+    if (prefix <= newest) explain(change.offset, change.overwritten.size());
+  }
+  return std::ranges::count(is_explained, false) == 0;
 }
 
 std::string History::compare(Image image) const {

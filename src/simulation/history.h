@@ -57,6 +57,9 @@ class History {
 
   // One for each prefix with that content.
   std::vector<Window> windows_of(Fingerprint content) const;
+  // One for each restore that may have left this image part way: every byte of it is one that the
+  // part had as that restore began, or one that it brought.
+  std::vector<Window> windows_of_blend(const Image& image) const;
   // For people: how an image differs from the content that is most like it.
   std::string compare(Image image) const;
 
@@ -68,8 +71,11 @@ class History {
     bool fua = false;
     Stamp sent;
     Stamp shown = kNever;  // It, or a later one.
+    // Of a restore: the shortest prefix that a power cut could have left for it to begin on.
+    std::optional<Prefix> restores_over;
   };
 
+  bool is_blend(Image image, Prefix oldest, Prefix newest) const;
   Prefix promised() const { return is_in_doubt_ ? durable_ : shown_; }
 
   Image image_;  // At the head.

@@ -85,6 +85,7 @@ void Oracle::check_view(const wire::CutName& name, const std::string& part, cons
   if (is_unknown(log, part)) return;
   auto& cuts = log.cuts.contains(name.number()) ? log.cuts : log.leapt;
   CommittedCut& cut = cuts.try_emplace(name.number(), CommittedCut{name}).first->second;
+  if (cut.torn.contains(part)) report(fmt::format("a drill shows {} half restored", part));
   add_content(log, cut, part, fingerprint_of(image));
   if (const auto right = right_until(log, cut); !right) report(right.error().message);
 }
@@ -167,14 +168,12 @@ bool Oracle::expect_going_back(const Part& part, const std::string& node,
   History& history = served(log, part, *image).history;
   if (history.windows_of(fingerprint_of(*image)).empty()) return false;
   history.send_whole(*image, now());
-  going_back_.insert(part.name);
   return true;
 }
 
 void Oracle::note_gone_back(const std::string& part) {
   History& history = epochs_.rbegin()->second.parts.at(part).history;
   history.show(history.head(), now());
-  going_back_.erase(part);
 }
 
 void Oracle::expect_any_content(const Part& part, bool is_expected) {
@@ -220,16 +219,14 @@ std::optional<Image> Oracle::read_copy_since(EpochLog& log, const std::string& n
   for (auto cut = log.cuts.find(number); cut != log.cuts.end(); ++cut) {
     auto image = read_copy(node, part, cut->second.name);
     if (!image) continue;
-    if (!image->empty() && !is_unknown(log, part.name) && !cut->second.torn.contains(part.name))
+    if (!image->empty() && !is_unknown(log, part.name))
       add_content(log, cut->second, part.name, fingerprint_of(*image));
     return image;
   }
   return std::nullopt;
 }
 
-// Once the lost shard is detached, cuts go on while the rest of its database is restored.
-bool Oracle::is_left_out(const wire::SiteRecord& record, const Part& part) const {
-  if (!going_back_.contains(part.name)) return !wire::is_member(record, part.shard);
+bool Oracle::is_database_outside(const wire::SiteRecord& record, const Part& part) const {
   return std::ranges::any_of(std::views::values(hosts_.parts()), [&](const Part& other) {
     return other.database() == part.database() && !wire::is_member(record, other.shard);
   });
@@ -245,10 +242,9 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Si
   if (log.epoch.number() < epoch().number()) return;
   for (const auto& [part_name, part] : hosts_.parts()) {
     if (is_unknown(log, part_name)) continue;
-    if (is_left_out(record, part)) {
+    if (!wire::is_member(record, part.shard)) {
       cut.lacks.insert(part_name);
       cut.outside.insert(part_name);
-      if (going_back_.contains(part_name)) cut.torn.insert(part_name);
       continue;
     }
     bool is_excused = is_passed;
@@ -261,13 +257,21 @@ void Oracle::check_commit(EpochLog& log, const std::string& site, const wire::Si
       if (!image || image->empty()) continue;
       const History& history = served(log, part, *image).history;
       const Fingerprint content = fingerprint_of(*image);
-      if (history.windows_of(content).empty()) {
+      // Once the lost shard is detached, cuts go on while the rest of its database is restored.
+      const auto restores = is_database_outside(record, part) ? history.windows_of_blend(*image)
+                                                              : std::vector<Window>{};
+      if (!restores.empty()) {
+        cut.torn[part_name] = restores;
+      } else if (history.windows_of(content).empty()) {
         report(fmt::format("cut {} of {} is wrong on {}: {}", name.number(), part_name, node,
                            history.compare(*image)));
       }
       add_content(log, cut, part_name, content);
     }
-    if (cut.contents.contains(part_name)) {
+    if (cut.torn.contains(part_name)) {
+      cut.lacks.insert(part_name);
+      cut.outside.insert(part_name);
+    } else if (cut.contents.contains(part_name)) {
       cut.lacks.erase(part_name);
     } else if (!is_excused && !cut.lacks.contains(part_name)) {
       report(
@@ -312,8 +316,11 @@ Result<std::vector<Window>> Oracle::windows_of(EpochLog& log, const CommittedCut
   for (const auto& [part, content] : cut.contents) {
     if (!log.parts.contains(part)) continue;
     Served& known = log.parts.at(part);
-    const auto windows = content == kAbsent ? std::vector<Window>{{Stamp{}, known.first_seen}}
-                                            : history_of(known).windows_of(content);
+    auto windows = content == kAbsent ? std::vector<Window>{{Stamp{}, known.first_seen}}
+                                      : history_of(known).windows_of(content);
+    if (const auto torn = cut.torn.find(part); torn != cut.torn.end()) {
+      windows.insert(windows.end(), torn->second.begin(), torn->second.end());
+    }
     if (windows.empty()) {
       return fail("cut {} gives {} a content that the source never had, or has lost",
                   cut.name.number(), part);
@@ -408,7 +415,7 @@ void Oracle::check_coverage(EpochLog& log, const admin::SiteStatus& status, Comm
       if (image && !image->empty()) cut.contents.try_emplace(name, fingerprint_of(*image));
     }
     cut.contents.try_emplace(name, kAbsent);
-    if (windows_of(log, cut)) continue;
+    if (!cut.torn.contains(name) && windows_of(log, cut)) continue;
     report(fmt::format("{} passes {} off as protected by cut {}", status.site, name,
                        cut.name.number()));
   }

@@ -65,8 +65,9 @@ class Oracle {
     Contents contents;
     std::set<std::string> lacks;    // The parts that it does not claim to cover.
     std::set<std::string> outside;  // Those of them that a shard which is no member keeps out.
-    std::set<std::string> torn;     // Those of these that a restore was half way through.
-    Stamp not_before;               // It, or a cut before it, has a write that was sent then.
+    // Those of these that it holds as a restore had left them, with when that restore ran.
+    std::map<std::string, std::vector<Window>> torn;
+    Stamp not_before;  // It, or a cut before it, has a write that was sent then.
   };
   struct Served {
     History history;
@@ -104,7 +105,7 @@ class Oracle {
   // At the first committed cut from that number on which the copy holds.
   std::optional<Image> read_copy_since(EpochLog& log, const std::string& node, const Part& part,
                                        std::uint64_t number);
-  bool is_left_out(const wire::SiteRecord& record, const Part& part) const;
+  bool is_database_outside(const wire::SiteRecord& record, const Part& part) const;
   void check_commit(EpochLog& log, const std::string& site, const wire::SiteRecord& record);
   void add_content(EpochLog& log, CommittedCut& cut, const std::string& part, Fingerprint content);
   Result<std::vector<Window>> windows_of(EpochLog& log, const CommittedCut& cut);
@@ -121,7 +122,6 @@ class Oracle {
   std::uint64_t stamps_ = 0;
   std::uint64_t cuts_checked_ = 0;
   std::map<std::uint64_t, EpochLog> epochs_;
-  std::set<std::string> going_back_;  // Parts that a restore may be half way through.
   std::set<std::string> recopied_;    // Parts that a restore was to withhold, and so copy again.
   std::set<std::string> may_be_new_;  // Those of them that were added during the restore.
   std::set<std::string> parted_;      // Databases that an operator may have left half withheld.

@@ -43,6 +43,20 @@ TEST(History, AContentThatRecursDoesNotExcuseAStepBackToBetweenItsTimes) {
   EXPECT_FALSE(after(recurred, "a"));
 }
 
+TEST(History, ARestoreExplainsOnlyWhatItBeganOnOrBroughtAndOnlyWhileItRan) {
+  History history("...");
+  history.show(history.send(0, "aaa", true, at(1)), at(2));
+  EXPECT_TRUE(history.windows_of_blend("a..").empty());
+  history.send_whole("bbb", at(3));
+  history.show(history.send_whole("ccc", at(4)), at(5));
+  history.show(history.send(0, "d", true, at(6)), at(7));
+  const Window restore = history.windows_of_blend("abc").at(0);
+  EXPECT_EQ(restore.from, at(3));
+  EXPECT_EQ(restore.until, at(5));
+  EXPECT_TRUE(history.windows_of_blend("ab.").empty());
+  EXPECT_TRUE(history.windows_of_blend("dbc").empty());
+}
+
 TEST(Oracle, NoticesOneWrongBitAtTheTarget) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
