@@ -31,9 +31,13 @@ that had got further than the leading copy would have kept writes that were give
   lost disk turns up after a partner volume has gone back, it passes as current, and the next cut
   pairs its new log with old data. So the key gets the new position before any volume changes. That
   also ends a seal, whose stand-in would complete cuts in mid-restore.
-- **No durable hold on partner volumes.** No cut completes while the lost shard is away, and a
-  second run compares them again, so a hold in memory is enough for the image. The cost: a partner
-  that restarts between two runs serves a half-restored volume.
+- **The hold on partner volumes is durable.** At first it was in memory, on the guess that no cut
+  completes while the lost shard is away, so a second run always finishes the job. A detach between
+  two runs broke that: the second plan left the partner alone, which then refused clients for ever, or
+  served half a restore if it restarted. The hold is now in the shard's state, the status names it, and a
+  plan that cannot finish such a volume withholds it.
+- **The hold is not the layout's withheld flag,** which would have needed no new state. The standby gets that
+  flag at once, so a promotion during the restore would withhold a sound image, and a second run would not use it.
 - **The command drives the copy.** The standby's views, checksums and reads exist for `verify`, and
   take an operator's certificate. A pull between nodes would have needed a second way in. The cost
   is that the data passes through the operator's machine.

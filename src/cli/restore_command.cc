@@ -40,6 +40,12 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
 
 void describe(const restore::Plan& plan, Nanos now) {
   for (const restore::ShardPlan& shard : plan.shards) describe(shard, now);
+  for (const restore::Abandoned& left : plan.abandoned) {
+    fmt::print(
+        "An interrupted restore began on these volumes on {}, and the standby has no matching "
+        "image left to finish them from. They are withheld until `tidemark attach`: {}.\n",
+        left.node, fmt::join(left.volumes, ", "));
+  }
   if (!plan.databases.empty()) {
     fmt::print(
         "These databases go back: {}.\nWhat was written to them since the cut is then gone for "
@@ -58,6 +64,7 @@ Status run_restore(const Target& target, const RestoreOptions& options) {
   Session& session = **opened;
 
   bool has_begun = false;
+  bool withholds = false;
   std::optional<restore::Restoration> restoration;
   std::unique_ptr<env::Timer> ticker = session.env().loop.timer([&] {
     const restore::Progress& progress = restoration->progress();
@@ -73,7 +80,8 @@ Status run_restore(const Target& target, const RestoreOptions& options) {
       return fail("nothing was changed: add --yes to restore");
     }
     has_begun = true;
-    ticker->set(kProgressInterval);
+    withholds = plan.withholds();
+    if (!plan.shards.empty()) ticker->set(kProgressInterval);
     return {};
   };
   const auto outcome = session.await<Status>([&](auto done) {
@@ -88,8 +96,9 @@ Status run_restore(const Target& target, const RestoreOptions& options) {
   if (!outcome) {
     return fail("{}. Run the command again: it keeps what it has moved", outcome.error().message);
   }
-  fmt::print("Restored, with {} moved. The volumes take writes again.\n",
-             config::format_size(restoration->progress().moved_bytes));
+  fmt::print("Restored, with {} moved. The volumes {}take writes again.\n",
+             config::format_size(restoration->progress().moved_bytes),
+             withholds ? "that are not withheld " : "");
   return {};
 }
 

@@ -1,6 +1,7 @@
 // The steps by which a shard whose disk was lost comes to serve again; see restore/restoration.h.
 #include <algorithm>
 
+#include "base/rules.h"
 #include "node/shard.h"
 #include "store/graft.h"
 
@@ -8,8 +9,41 @@ namespace tidemark::node {
 
 using restore::Standing;
 
+namespace {
+
+using Volumes = restore::Service::Volumes;
+
+Volumes half_restored(const proto::ShardState& state) {
+  Volumes volumes;
+  if (state.half_restored_epoch() != state.served_epoch()) return volumes;
+  for (const std::uint32_t id : state.half_restored()) volumes.insert(VolumeId{id});
+  return volumes;
+}
+
+void note_half_restored(proto::ShardState& state, const Volumes& held, const Volumes& withheld) {
+  state.set_half_restored_epoch(state.served_epoch());
+  state.clear_half_restored();
+  for (const VolumeId id : held) state.add_half_restored(std::to_underlying(id));
+  for (ship::proto::Volume& volume : *state.mutable_layout()->mutable_volumes()) {
+    if (withheld.contains(volume_id(volume.name()))) volume.set_is_withheld(true);
+  }
+}
+
+}  // namespace
+
 restore::Service::Events Shard::restore_events() {
   return {.standing = [this] { return standing(); },
+          .held =
+              [this] {
+                return rule_holds("hold-half-restored-volumes") ? half_restored(disk_.state())
+                                                                : Volumes{};
+              },
+          .hold =
+              [this](const Volumes& held, const Volumes& withheld, Callback<> done) {
+                note_half_restored(disk_.state(), held, withheld);
+                if (!withheld.empty()) announce_layout();
+                disk_.save_state(std::move(done));
+              },
           .prepare =
               [this](Callback<Status> done) {
                 rebuild_.reset();

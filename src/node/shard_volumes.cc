@@ -282,6 +282,7 @@ Result<std::shared_ptr<nbd::Export>> Shard::open(const std::string& name, bool t
 }
 
 void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) const {
+  if (primary_) restore_.add_problem(*status.mutable_problem());
   const Layout all = layout();
   const Layout then = ship::layout_at(all, source_lsn);
   auto is_committed = [&](const std::string& name) {

@@ -102,11 +102,41 @@ Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost
   return {};
 }
 
+// Otherwise a later run may yet take the database back whole.
+bool has_heard_from_all(const config::Config& config, const Facts& facts,
+                        const std::string& database) {
+  return std::ranges::all_of(facts, [&](const auto& entry) {
+    const Standing::Phase phase = entry.second.standing.phase();
+    return phase == Standing::SERVING || phase == Standing::LOST ||
+           std::ranges::count(config.shards.at(entry.first).volumes, database,
+                              &config::Volume::database) == 0;
+  });
+}
+
+void add_abandoned(const config::Config& config, const Facts& facts, Plan& plan) {
+  for (const auto& [name, shard] : facts) {
+    Abandoned abandoned{.shard = name, .node = shard.node, .epoch = shard.standing.epoch()};
+    for (const config::Volume& volume : config.shards.at(name).volumes) {
+      if (std::ranges::count(shard.standing.half_restored(), volume.name) > 0 &&
+          !plan.databases.contains(volume.database) &&
+          has_heard_from_all(config, facts, volume.database)) {
+        abandoned.volumes.insert(volume.name);
+      }
+    }
+    if (!abandoned.volumes.empty()) plan.abandoned.push_back(std::move(abandoned));
+  }
+}
+
 }  // namespace
 
+bool Plan::withholds() const {
+  return !abandoned.empty() ||
+         std::ranges::any_of(shards, [](const auto& one) { return !one.withheld.empty(); });
+}
+
 bool Plan::loses_writes() const {
-  return std::ranges::any_of(
-      shards, [](const auto& one) { return !one.loses_because.empty() || !one.withheld.empty(); });
+  return withholds() ||
+         std::ranges::any_of(shards, [](const auto& one) { return !one.loses_because.empty(); });
 }
 
 Result<Plan> make_plan(const config::Config& config, const Facts& facts) {
@@ -118,6 +148,7 @@ Result<Plan> make_plan(const config::Config& config, const Facts& facts) {
     TRY(pulls.at(name));
     TRY(add_lost(config, pulls, *pulls.at(name), plan));
   }
+  add_abandoned(config, facts, plan);
   if (!rule_holds("restore-whole-databases")) return plan;
 
   for (const auto& [name, shard] : facts) {

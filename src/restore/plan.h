@@ -41,11 +41,22 @@ struct ShardPlan {
   std::set<std::string> withheld;  // Volumes that are restored, but cannot be vouched for.
 };
 
+// Volumes of a shard that serves, which an interrupted run began on and this one cannot finish.
+struct Abandoned {
+  std::string shard;
+  std::string node;
+  std::uint64_t epoch = 0;
+  std::set<std::string> volumes;
+};
+
 struct Plan {
   std::vector<ShardPlan> shards;    // Empty if no disk is lost.
   std::set<std::string> databases;  // That go back, each to one cut.
+  std::vector<Abandoned> abandoned;
 
-  bool loses_writes() const;  // Or gives up a volume that the standby lacks.
+  bool is_empty() const { return shards.empty() && abandoned.empty(); }
+  bool withholds() const;
+  bool loses_writes() const;  // Or withholds a volume.
 };
 
 Result<Plan> make_plan(const config::Config& config, const Facts& facts);

@@ -97,7 +97,7 @@ Status Restoration::on_facts(const Facts& facts) {
     return {};
   }
   TRY(plan);
-  if (plan->shards.empty()) {
+  if (plan->is_empty()) {
     finish(check_all_serve(facts));
     return {};
   }
@@ -117,6 +117,12 @@ bool Restoration::is_worth_waiting(const Plan& plan) {
   return true;
 }
 
+auto Restoration::then(std::size_t count, Step next) {
+  return join(count, lifetime_.guard([this, next](const Status& outcome) {
+    outcome ? (this->*next)() : finish(outcome);
+  }));
+}
+
 template <typename Act>
 void Restoration::for_each(Which which, Act act, Step next) {
   std::vector<Part*> chosen;
@@ -126,9 +132,7 @@ void Restoration::for_each(Which which, Act act, Step next) {
     }
   }
   if (chosen.empty()) return (this->*next)();
-  const auto one_done = join(chosen.size(), lifetime_.guard([this, next](const Status& outcome) {
-    outcome ? (this->*next)() : finish(outcome);
-  }));
+  const auto one_done = then(chosen.size(), next);
   for (Part* part : chosen) act(*part, one_done);
 }
 
@@ -171,7 +175,18 @@ void Restoration::check_pins() {
                                : finish(fail("the standby's committed cut is still moving"));
   }
   const Status confirmed = events_.confirm(plan_);
-  confirmed ? begin_lost() : finish(confirmed);
+  confirmed ? abandon() : finish(confirmed);
+}
+
+void Restoration::abandon() {
+  if (plan_.abandoned.empty()) return begin_lost();
+  const auto one_done = then(plan_.abandoned.size(), &Restoration::begin_lost);
+  for (const Abandoned& left : plan_.abandoned) {
+    proto::Request request;
+    request.mutable_abandon()->set_epoch(left.epoch);
+    request.mutable_abandon()->mutable_volumes()->Add(left.volumes.begin(), left.volumes.end());
+    abandoning_.emplace_back(env_, left.shard, left.node).ask(request, {}, one_done);
+  }
 }
 
 void Restoration::begin_lost() { for_each(Which::kLost, kBegin, &Restoration::fence); }
@@ -232,6 +247,7 @@ void Restoration::finish(Status outcome) {
   env_.loop.post(lifetime_.guard([this, outcome = std::move(outcome)] {
     timer_->cancel();
     parts_.clear();
+    abandoning_.clear();
     std::exchange(events_.done, {})(outcome);
   }));
 }

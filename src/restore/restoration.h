@@ -3,13 +3,14 @@
 //   step     | what                                          | after an interruption
 //   ---------|-----------------------------------------------|----------------------------------
 //   plan     | judges each loss, and pins the standby's cut  | nothing has changed
+//   abandon  | withholds what a past run left, if it must    | the next run withholds the rest
 //   fence    | gives up lost writes, in the shard's etcd key | no earlier disk passes as current
 //   pull     | moves what differs                            | the shards are still lost
 //   partners | are made durable, and handed back             | the same
 //   revive   | the lost shards serve                         | those that are left are still lost
 //
-// No cut completes while a shard that lost writes is still lost, so none holds half a restore.
-// Running it again is always safe. Destroying it interrupts it.
+// No cut covers a database while its shard that lost writes is still lost, so no promotion serves
+// half a restore. Running it again is always safe. Destroying it interrupts it.
 #pragma once
 
 #include "restore/inquiry.h"
@@ -50,6 +51,7 @@ class Restoration {
   void pin();
   void check_pins();
   bool needs_common_cut(const ShardPlan& shard) const;
+  void abandon();
   void begin_lost();
   void fence();
   void begin_partners();
@@ -59,7 +61,9 @@ class Restoration {
   void await_serving();
   void succeed() { finish({}); }
   void finish(Status outcome);
-  // Calls act(part, done) for those parts, and takes the next step once all have succeeded.
+  // To be called `count` times. Takes the next step once all have succeeded.
+  auto then(std::size_t count, Step next);
+  // Calls act(part, done) for those parts, and then takes the next step.
   template <typename Act>
   void for_each(Which which, Act act, Step next);
 
@@ -71,6 +75,7 @@ class Restoration {
   std::unique_ptr<Inquiry> inquiry_;
   Plan plan_;
   std::deque<Part> parts_;
+  std::deque<SourceLine> abandoning_;
   wire::CutName cut_;  // The committed one.
   int pins_ = 0;
   std::uint64_t delivered_ = 0;

@@ -1,5 +1,7 @@
 #include "restore/service.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "history/protocol.h"
@@ -8,6 +10,11 @@
 #include "wire/record.h"
 
 namespace tidemark::restore {
+namespace {
+
+std::unexpected<Error> changed() { return fail("it has changed since the command looked at it"); }
+
+}  // namespace
 
 Service::Service(env::Env env, const config::Shard& shard, Events events)
     : env_(env),
@@ -26,7 +33,25 @@ Service::Service(env::Env env, const config::Shard& shard, Events events)
 void Service::leave() {
   if (command_) callers_.drop(*command_);
   end_session();
-  held_.clear();
+}
+
+std::vector<std::string> Service::held_names() const {
+  const Volumes held = events_.held();
+  std::vector<std::string> names;
+  if (held.empty()) return names;
+  for (const config::Volume& volume : shard_.volumes) {
+    if (held.contains(volume_id(volume.name))) names.push_back(volume.name);
+  }
+  return names;
+}
+
+void Service::add_problem(std::string& problem) const {
+  const std::vector<std::string> names = held_names();
+  if (names.empty()) return;
+  problem += fmt::format("{}refuses the clients of {}, {}", problem.empty() ? "" : "; ",
+                         fmt::join(names, ", "),
+                         command_ ? "while a restore runs"
+                                  : "as a restore was interrupted: run `tidemark restore` again");
 }
 
 void Service::end_session() {
@@ -47,18 +72,21 @@ Status Service::obey(Asker asker, const proto::Request& request, const Bytes& bo
     return fail("only an operator's certificate may restore");
   }
   if (request.has_begin()) return begin(asker, request.begin());
+  if (request.has_abandon()) return abandon(asker, request.abandon());
   if (asker.caller != command_ || exports_.empty()) return fail("no restore has begun here");
   return request.has_finish() ? finish(asker, request.finish()) : change(asker, request, body);
 }
 
-Status Service::begin(Asker asker, const proto::Begin& order) {
+Status Service::check_may_begin(std::uint64_t epoch, Standing::Phase phase) {
   if (command_) return fail("another restore is running");
   const Standing standing = events_.standing();
-  if (standing.epoch() != order.epoch() ||
-      standing.phase() != (order.is_lost() ? Standing::LOST : Standing::SERVING)) {
-    return fail("it has changed since the command looked at it");
-  }
-  std::set<VolumeId> volumes;
+  if (standing.epoch() != epoch || standing.phase() != phase) return changed();
+  return {};
+}
+
+Status Service::begin(Asker asker, const proto::Begin& order) {
+  TRY(check_may_begin(order.epoch(), order.is_lost() ? Standing::LOST : Standing::SERVING));
+  Volumes volumes;
   for (const config::Volume& volume : shard_.volumes) {
     if (std::ranges::count(order.volumes(), volume.name) > 0)
       volumes.insert(volume_id(volume.name));
@@ -73,10 +101,17 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
   is_lost_ = order.is_lost();
   auto take = session_.guard([this, asker, volumes](const Status& prepared) {
     if (!prepared) return reply(asker, prepared);
+    std::map<VolumeId, std::shared_ptr<nbd::Export>> taken;
+    for (const VolumeId volume : volumes) taken[volume] = events_.take(volume);
+    auto accept = [this, asker, taken] {
+      exports_ = taken;
+      reply(asker, {});
+    };
     // A lost shard serves nobody anyway, and may revive after its command has gone.
-    if (!is_lost_) held_.insert(volumes.begin(), volumes.end());
-    for (const VolumeId volume : volumes) exports_[volume] = events_.take(volume);
-    reply(asker, {});
+    if (is_lost_) return accept();
+    Volumes held = events_.held();
+    held.insert(volumes.begin(), volumes.end());
+    events_.hold(held, {}, session_.guard(accept));
   });
   is_lost_ ? events_.prepare(take) : take(Status{});
   return {};
@@ -116,15 +151,17 @@ Status Service::change(Asker asker, const proto::Request& request, const Bytes& 
 Status Service::finish(Asker asker, const proto::Finish& order) {
   if (open_changes_ != 0) return fail("some changes are still under way");
   auto on_finished = [this, asker](const Status& finished) {
-    if (finished) held_.clear();
     end_session();
     reply(asker, finished);
   };
-  auto on_flushed = [this, on_finished, order](const Status& flushed) {
-    if (!flushed || !is_lost_) return on_finished(flushed);
-    events_.revive(order, session_.guard(on_finished));
-  };
   const auto volumes = std::exchange(exports_, {});
+  Volumes still_held = events_.held();
+  std::erase_if(still_held, [&](VolumeId volume) { return volumes.contains(volume); });
+  auto on_flushed = [this, on_finished, order, still_held](const Status& flushed) {
+    if (!flushed) return on_finished(flushed);
+    if (is_lost_) return events_.revive(order, session_.guard(on_finished));
+    events_.hold(still_held, {}, session_.guard([on_finished] { on_finished({}); }));
+  };
   const auto one_done =
       join(volumes.size(),
            session_.guard([this, any = volumes.begin()->second, on_flushed](const Status& zeroed) {
@@ -140,10 +177,32 @@ Status Service::finish(Asker asker, const proto::Finish& order) {
   return {};
 }
 
+Status Service::abandon(Asker asker, const proto::Abandon& order) {
+  TRY(check_may_begin(order.epoch(), Standing::SERVING));
+  Volumes held = events_.held();
+  Volumes abandoned;
+  for (const std::string& name : order.volumes()) {
+    if (held.erase(volume_id(name)) == 0) return changed();
+    abandoned.insert(volume_id(name));
+  }
+  env_.log.warn("{}: {} withholds {} of its volumes, which are half restored", shard_.name,
+                callers_.peer(asker.caller).name, abandoned.size());
+  command_ = asker.caller;
+  events_.hold(held, abandoned, session_.guard([this, asker] {
+    end_session();
+    reply(asker, {});
+  }));
+  return {};
+}
+
 void Service::reply(Asker asker, const Status& outcome, proto::Reply message) {
   message.set_id(asker.request);
   if (!outcome) message.set_refusal(outcome.error().message);
   *message.mutable_standing() = events_.standing();
+  if (message.standing().phase() == Standing::SERVING) {
+    for (const std::string& name : held_names())
+      message.mutable_standing()->add_half_restored(name);
+  }
   callers_.send(asker.caller, wire::pack(message));
 }
 

@@ -1,7 +1,8 @@
 // A source shard's end of a restore: lets one operator's command at a time rewrite some volumes.
 //
-// Volumes are held from a command's Begin until a Finish, which may be a later command's. So an
-// interruption does not hand a half-restored volume back to the clients. Loop thread only.
+// Volumes are held, durably, from a command's Begin until a Finish or an Abandon, which may be a
+// later command's. So neither an interruption nor a restart hands a half-restored volume back to
+// the clients. Loop thread only.
 #pragma once
 
 #include <map>
@@ -17,8 +18,12 @@ namespace tidemark::restore {
 
 class Service {
  public:
+  using Volumes = std::set<VolumeId>;
   struct Events {
     std::move_only_function<Standing()> standing;
+    std::function<Volumes()> held;
+    // Of a shard that serves: replaces what is held, withholds the second set, and stores both.
+    Callback<const Volumes&, const Volumes&, Callback<>> hold;
     Callback<Callback<Status>> prepare;  // Of a lost shard: lets take() work, and nothing else.
     // Of a shard that serves or is prepared. Exports that were opened before stop working.
     std::move_only_function<std::shared_ptr<nbd::Export>(VolumeId)> take;
@@ -28,7 +33,9 @@ class Service {
 
   Service(env::Env env, const config::Shard& shard, Events events);
 
-  bool holds(VolumeId volume) const { return held_.contains(volume); }
+  bool holds(VolumeId volume) const { return events_.held().contains(volume); }
+  // Appends a sentence for the status, if it holds any volume.
+  void add_problem(std::string& problem) const;
   // The shard has left its role. Hangs up on the command.
   void leave();
 
@@ -42,6 +49,9 @@ class Service {
   Status begin(Asker asker, const proto::Begin& order);
   Status change(Asker asker, const proto::Request& request, const Bytes& body);
   Status finish(Asker asker, const proto::Finish& order);
+  Status abandon(Asker asker, const proto::Abandon& order);
+  Status check_may_begin(std::uint64_t epoch, Standing::Phase phase);
+  std::vector<std::string> held_names() const;
   void end_session();
   void reply(Asker asker, const Status& outcome, proto::Reply message = {});
 
@@ -52,7 +62,6 @@ class Service {
   bool is_lost_ = false;
   std::map<VolumeId, std::shared_ptr<nbd::Export>> exports_;  // Between its Begin and its Finish.
   std::size_t open_changes_ = 0;
-  std::set<VolumeId> held_;
   wire::Callers<proto::Request> callers_;
   Lifetime session_;
 };

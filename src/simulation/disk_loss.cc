@@ -49,7 +49,8 @@ class Restorer {
   void supersede_earlier_plan(const restore::Plan& plan, const Parts& parts) {
     for (const auto& [name, part] : parts) {
       const auto shard = std::ranges::find(plan.shards, part.shard, &restore::ShardPlan::shard);
-      if (shard == plan.shards.end() || !shard->is_lost) continue;
+      if (shard == plan.shards.end()) continue;
+      if (!shard->is_lost && !plan.databases.contains(part.database())) continue;
       if (withholding_.erase(name) > 0) oracle_.expect_any_content(part, false);
     }
   }
@@ -63,13 +64,16 @@ class Restorer {
   Status consent_to(const restore::Plan& plan, const Parts& parts) {
     std::map<std::string, const restore::ShardPlan*> by_shard;
     for (const restore::ShardPlan& shard : plan.shards) by_shard[shard.shard] = &shard;
+    std::set<std::string> withheld_volumes;
+    for (const auto& shard : plan.shards) withheld_volumes.merge(std::set(shard.withheld));
+    for (const auto& left : plan.abandoned) withheld_volumes.merge(std::set(left.volumes));
     std::vector<const Part*> named;
     std::vector<const Part*> withheld;
     bool are_all_stopped = true;
     for (const auto& [name, part] : parts) {
       if (plan.databases.contains(part.database())) {
         named.push_back(&part);
-      } else if (by_shard.contains(part.shard) && part.is_among(by_shard[part.shard]->withheld)) {
+      } else if (part.is_among(withheld_volumes)) {
         withheld.push_back(&part);
       } else {
         continue;

@@ -211,6 +211,71 @@ TEST_F(Lossy, AfterADetachASplitDatabaseIsWithheldAndTheRestGoesBack) {
   EXPECT_FALSE(served.at("s2.data") == at_cut.at("s2.data"));
 }
 
+// A restore of s1 is interrupted once it has taken s2.data from its clients.
+class Interrupted : public Lossy {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(Lossy::SetUp());
+    ASSERT_NO_FATAL_FAILURE(lose());
+    rig.begin(true);
+    ASSERT_OK(rig.await("the partner to be held", [&] { return !rig.open("s2.data"); }));
+    rig.run_for(20ms);
+    rig.interrupt();
+    rig.run_for(1s);
+    ASSERT_FALSE(rig.open("s1.log"));
+  }
+  void detach() {
+    ASSERT_OK(admin::detach(desk, {"s1"}, true));
+    rig.run_for(2s);
+  }
+  void expect_attach_to_serve_the_database() {
+    EXPECT_THAT(desk.look("east").coverage.withheld_volumes, ElementsAre("s1.log", "s2.data"));
+    EXPECT_FALSE(rig.open("s2.data"));
+    ASSERT_OK(admin::attach(desk, "east", {"split"}, true));
+    EXPECT_OK(rig.await_equal_sites());
+    EXPECT_THAT(desk.look("east").problems, testing::IsEmpty());
+  }
+
+  admin::Desk desk = rig.cluster().desk();
+};
+
+// hold-half-restored-volumes
+TEST_F(Interrupted, APartnerThatRestartsDoesNotServeItsHalfRestoredVolume) {
+  rig.cluster().machine("east-2").power_cut();
+  rig.hosts().start("east-2");
+  ASSERT_OK(rig.await("its other volume", [&] { return rig.open("s2.log").has_value(); }));
+  EXPECT_FALSE(rig.open("s2.data"));
+  expect_a_restore_to_the_cut();
+}
+
+TEST_F(Interrupted, AfterADetachTheNextRunWithholdsThePartnerUntilItIsAttached) {
+  detach();
+  EXPECT_FALSE(rig.restore(false));
+  ASSERT_OK(rig.restore(true));
+  expect_attach_to_serve_the_database();
+}
+
+TEST_F(Interrupted, APartnerThatWasAwayIsSeenToByALaterRun) {
+  detach();
+  rig.cluster().machine("east-2").kill();
+  ASSERT_OK(rig.restore(true));
+  rig.hosts().start("east-2");
+  rig.run_for(2s);
+  EXPECT_FALSE(rig.open("s2.data"));
+  EXPECT_THAT(desk.look("east").problems,
+              testing::Contains(HasSubstr("s2.data, as a restore was interrupted")));
+  EXPECT_FALSE(rig.restore(false));
+  ASSERT_OK(rig.restore(true));
+  expect_attach_to_serve_the_database();
+}
+
+TEST_F(Interrupted, APartnerIsNotGivenUpWhileTheLostNodeIsOnlyDown) {
+  rig.cluster().machine("east-1").kill();
+  EXPECT_FALSE(rig.restore(true));
+  rig.hosts().start("east-1");
+  expect_a_restore_to_the_cut();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Lossy, testing::Range(0, 90));
 
 TEST_P(Lossy, ASecondRunFinishesTheJob) {
