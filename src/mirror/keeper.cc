@@ -1,6 +1,7 @@
 #include "mirror/keeper.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/rules.h"
 #include "mirror/checked_file.h"
@@ -50,6 +51,9 @@ void Keeper::load() {
     auto tail = read_tail(env_.disk, path);
     if (!tail) {
       env_.log.warn("cannot use the fenced tail {}: {}", path, tail.error().message);
+      std::uint64_t id = 0;
+      std::from_chars(name.data(), name.data() + name.size(), id, 16);
+      if (path == path_of(id)) unusable_.insert(id);
       continue;
     }
     const std::uint64_t id = tail->id();
@@ -173,7 +177,29 @@ void Keeper::part_from(wire::CallerId caller) {
   events_.on_orphans();
 }
 
+// Such a file does not say whose it is, so every key is read.
+void Keeper::sweep_unusable() {
+  if (unusable_.empty()) return;
+  sweep_timer_->set(kSweepInterval);
+  auto remove_unnamed = [this](const Result<std::map<std::string, env::Entry>>& entries) {
+    if (!entries) return;
+    std::set<std::uint64_t> unnamed = unusable_;
+    for (const auto& [name, entry] : *entries) {
+      const auto key = parse_key(name, entry);
+      if (!key) return;
+      for (const proto::TailName& tail : key->custody.tails()) unnamed.erase(tail.id());
+    }
+    for (const std::uint64_t id : unnamed) {
+      unusable_.erase(id);
+      worker_->run([&disk = env_.disk, path = path_of(id)] { std::ignore = disk.remove(path); },
+                   {});
+    }
+  };
+  env_.etcd.get_prefix(kKeyPrefix, lifetime_.guard(remove_unnamed));
+}
+
 void Keeper::sweep() {
+  sweep_unusable();
   for (const std::uint64_t id : orphans()) {
     sweep_timer_->set(kSweepInterval);
     const std::string& shard = tails_.at(id).tail->shard();

@@ -4,6 +4,7 @@
 //  - A tail has one writer, the channel that opened it, and no hole.
 //  - A tail is on disk, and takes no more records, before anyone is told where it ends.
 //  - A tail whose writer has gone is kept for as long as its shard's key names it.
+//  - A file that cannot be used is kept for as long as any key names it: a restart may yet read it.
 #pragma once
 
 #include <map>
@@ -47,6 +48,7 @@ class Keeper {
   void refuse(wire::CallerId caller, const Error& reason);
   void part_from(wire::CallerId caller);
   void sweep();
+  void sweep_unusable();
   void drop(std::uint64_t id);
   std::string path_of(std::uint64_t id) const;
 
@@ -56,6 +58,7 @@ class Keeper {
   Events events_;
   bool is_on_wrong_disk_ = false;
   std::map<std::uint64_t, Kept> tails_;
+  std::set<std::uint64_t> unusable_;
   std::map<wire::CallerId, std::uint64_t> tail_of_;
   std::unique_ptr<env::Timer> sweep_timer_;
   std::unique_ptr<env::Worker> worker_;

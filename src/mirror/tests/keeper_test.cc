@@ -1,0 +1,36 @@
+#include "mirror/checked_file.h"
+#include "mirror/tests/site.h"
+#include "simulation/expect.h"
+
+namespace tidemark::mirror {
+namespace {
+
+std::string tail_file(std::uint64_t id) { return fmt::format("/data/tails/{:x}", id); }
+
+TEST(Keeper, RemovesADamagedTailOnceNoKeyNamesIt) {
+  Site site(1);
+  ASSERT_OK(site.start_mirrored());
+  const int victim = site.leader() + 1;
+  site.machine(host(victim)).kill();
+  ASSERT_OK(site.await_state(victim, Custody::SEALED));
+  const proto::TailName named = site.key(victim).tails(0);
+  sim::Disk& disk = site.machine(named.node()).disk();
+  site.machine(named.node()).kill();
+  ASSERT_NE(disk.peek(tail_file(named.id())), nullptr);
+  disk.flip_bit(tail_file(named.id()), 3);
+  ASSERT_OK(write_file(disk, tail_file(7), "half a tail"));
+  ASSERT_OK(write_file(disk, "/data/tails/7.txt", "not ours"));
+
+  site.hosts().start(named.node());
+  site.run_for(3s);
+  EXPECT_EQ(disk.peek(tail_file(7)), nullptr);
+  EXPECT_NE(disk.peek(tail_file(named.id())), nullptr);
+
+  ASSERT_OK(site.recover());
+  site.run_for(3s);
+  EXPECT_EQ(disk.peek(tail_file(named.id())), nullptr);
+  EXPECT_NE(disk.peek("/data/tails/7.txt"), nullptr);
+}
+
+}  // namespace
+}  // namespace tidemark::mirror
