@@ -58,3 +58,30 @@ needless; the notes do not carry the ballot.
 asked before a promotion without etcd was judged after it, before the oracle had heard of the new
 epoch. The oracle then read the old cut from a disk that had gone on to the promoted one. That comes
 from the log and a backtrace; the oracle is not mended yet.
+
+## An owner that cannot serve
+
+An epoch named one owner for each shard, for good. Until the old source has rejoined, the idle second
+copy is the only other holder of the promoted cut, and nothing could use it.
+
+| Found by | What happened |
+|---|---|
+| Seed 1009527 | A repeated promotion was bound to an earlier proposal, whose owner's journal had been damaged since. |
+| Seed 1069498 | A site lost its only disk and its new etcd's record. It came back as the target of epoch 1, the other site was the target of epoch 2, and targets call nobody. A target that is not called now asks. |
+| Reading | A history that is destroyed after `promote --at` fails the rollback at every start. |
+
+| Option | Verdict |
+|---|---|
+| Drop a proposal whose owner lacks the cut | An empty disk cannot say that it never served, so this loses writes in silence. It also misses a loss one second later. |
+| Overrule the epoch with a higher ballot | Every shard of the site restarts, and a silent owner may go on serving. |
+| A new epoch | The same, and the deposed site's lists of changes no longer fit. |
+| `restore` from the second copy | Copies all data to a node, while another holds it already. |
+| **The stopped owner durably names its heir** | Chosen. One writer, so no vote; other shards notice nothing. |
+
+A lost history proves that the owner never served, so that move needs no option. A lost disk proves
+nothing, so it needs `--without-node`, and is refused while the standby is seen to hold something later.
+The owner's node must run, if only on an empty disk.
+
+The first version let a disk that turned up again speak for the epoch's last writes, and the next
+switchover refused to finish. Such a disk now notes that it was succeeded. If it turns up before its
+heir has reached etcd, it can still serve until it hears from the leader.

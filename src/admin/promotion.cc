@@ -223,15 +223,28 @@ wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record, const SiteSta
 void Promotion::enter(const wire::Epoch& epoch) {
   proto::Request order;
   *order.mutable_enter() = epoch;
-  give_order(
-      survey_, config_, options_.site, order, [this, epoch](const Result<SiteStatus>& status) {
-        if (!status) return finish(std::unexpected(status.error()));
-        if (status->is_serving) return finish(epoch);
-        finish(
-            fail("site {} is the source of epoch {}, but not every export takes writes yet. Mend "
-                 "what follows and run this again:{}",
-                 options_.site, epoch.number(), causes_of(*status)));
-      });
+  collect_answers(survey_, order, [this, epoch](const Result<Answers>& answers) {
+    if (!answers) return finish(std::unexpected(answers.error()));
+    const SiteStatus status = summarize(config_, options_.site, *answers);
+    if (status.is_serving) return finish(epoch);
+    const auto failure = fail(
+        "site {} is the source of epoch {}, but not every export takes writes yet. Mend "
+        "what follows and run this again:{}",
+        options_.site, epoch.number(), causes_of(status));
+    if (succession_ || status.role != wire::Role::kSource) return finish(failure);
+    seek_heirs(*answers, failure.error());
+  });
+}
+
+void Promotion::seek_heirs(const Answers& answers, const Error& otherwise) {
+  auto done = [this, otherwise](const Result<std::optional<wire::Epoch>>& changed) {
+    if (!changed) return finish(std::unexpected(changed.error()));
+    *changed ? enter(**changed) : finish(std::unexpected(otherwise));
+  };
+  succession_.emplace(
+      env_, config_,
+      Succession::Options{options_.site, options_.without_nodes, options_.without_history}, answers,
+      Succession::Events{events_.agree, done});
 }
 
 void Promotion::finish(Result<wire::Epoch> outcome) {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "admin/ballot.h"
+#include "admin/succession.h"
 #include "site/stored_record.h"
 
 namespace tidemark::admin {
@@ -23,6 +24,8 @@ struct PromotionOptions {
   // For a switchover: any cut from this on holds all that the source acknowledged.
   std::uint64_t planned_from_cut = 0;
   wire::CutName back_to;  // If set: a point of the history, from history::SiteDrill::reserve().
+  // A shard that cannot go back after all keeps its volumes as they are, withheld.
+  bool without_history = false;
 };
 
 class Promotion {
@@ -31,6 +34,8 @@ class Promotion {
     // Shown what would be lost; false stops the promotion. Not asked if it is only being finished.
     std::move_only_function<bool(const SiteStatus&)> confirm;
     Callback<Result<wire::Epoch>> done;  // Once every export takes writes. May destroy this.
+    // Told what would be done for shards whose owners cannot serve; false stops the promotion.
+    std::function<bool(const std::string&)> agree = [](const std::string&) { return true; };
   };
 
   Promotion(env::Env env, const config::Config& config, PromotionOptions options, Events events);
@@ -48,6 +53,7 @@ class Promotion {
   void swap_record(const wire::Epoch& epoch);
   wire::Epoch epoch_after(const wire::SiteRecord& record, const SiteStatus& status) const;
   void enter(const wire::Epoch& epoch);
+  void seek_heirs(const Answers& answers, const Error& otherwise);
   void finish(Result<wire::Epoch> outcome);
 
   env::Env env_;
@@ -55,7 +61,8 @@ class Promotion {
   PromotionOptions options_;
   Events events_;
   Survey survey_;
-  site::StoredRecord stored_;  // As last read.
+  std::optional<Succession> succession_;  // At most one in a run.
+  site::StoredRecord stored_;             // As last read.
   std::uint64_t ballot_ = 0;
   int etcd_failures_ = 0;
   int choices_ = 0;

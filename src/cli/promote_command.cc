@@ -11,6 +11,7 @@ namespace {
 struct PromoteOptions {
   bool yes = false;
   bool without_etcd = false;
+  bool without_history = false;
   std::set<std::string> without_nodes;
   std::optional<std::string> at;
 };
@@ -58,6 +59,11 @@ Status promote(const Target& target, const PromoteOptions& options) {
     std::fflush(stdout);
     return options.yes;
   };
+  auto agree = [&](const std::string& steps) {
+    fmt::print("{}\n", steps);
+    std::fflush(stdout);
+    return options.yes;
+  };
   std::optional<admin::Promotion> promotion;
   const auto epoch = session.await<Result<wire::Epoch>>([&](auto done) {
     promotion.emplace(session.env(), session.config(),
@@ -65,8 +71,9 @@ Status promote(const Target& target, const PromoteOptions& options) {
                                               .by = target.person(),
                                               .without_etcd = options.without_etcd,
                                               .without_nodes = options.without_nodes,
-                                              .back_to = *back_to},
-                      admin::Promotion::Events{confirm, done});
+                                              .back_to = *back_to,
+                                              .without_history = options.without_history},
+                      admin::Promotion::Events{confirm, done, agree});
   });
   TRY(epoch);
   fmt::print("Site {} is the source of epoch {}, and its exports take writes.\n", target.site,
@@ -85,8 +92,10 @@ void add_promote_command(CLI::App& app) {
   command.add_option("--at", options->at, R"(Go back to "2027-01-05T09:30:00Z" or "10min ago")");
   command.add_flag("--without-etcd", options->without_etcd,
                    "The site's etcd is gone for good: decide among the nodes");
+  command.add_flag("--without-history", options->without_history,
+                   "After --at: withhold, as they are, the shards whose history has been lost");
   command.add_option("--without-node", options->without_nodes,
-                     "This node is gone for good, with any writes that it took after a promotion");
+                     "This node or its disk is gone for good, with its writes since a promotion");
 }
 
 }  // namespace tidemark::cli

@@ -246,7 +246,8 @@ void Keeper::roll_back(const wire::CutName& cut, Callback<Status> done) {
             return present.contains(extent.volume) ? image.mend(extent, data) : Status{};
           };
           *outcome = replay_backwards(disk, layers, mend);
-          if (*outcome) *outcome = image.sync();
+          // Also after a failure: an operator may take the volumes as they are.
+          if (Status synced = image.sync(); !synced) *outcome = std::move(synced);
         },
         role_.guard([outcome, done = std::move(done)]() mutable { done(*outcome); }));
   };

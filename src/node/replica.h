@@ -32,6 +32,7 @@ class Replica {
   // A sender whose hello was in order. It replaces any earlier one.
   void connect(bool is_partner, Callback<env::Message> send, Callback<Error> on_error);
   void disconnect() { receiver_.reset(); }
+  bool is_connected() const { return receiver_ != nullptr; }
   void on_message(ship::proto::ToTarget message, Bytes body);
 
   std::optional<site::proto::Offer> offer() const;

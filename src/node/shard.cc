@@ -74,8 +74,10 @@ void Shard::settle() {
     disk_.state().clear_lost();
   }
   if (role() == wire::Role::kSource && config_.replicate && state.has_record()) {
-    events_.source().station().set_lost(shard_.name, !state.lost().empty() && !is_stranded_);
+    events_.source().station().set_lost(shard_.name,
+                                        is_owner() && !state.lost().empty() && !is_stranded_);
   }
+  note_an_heir();
   if (!stopped_because_.empty()) return;
   // A new disk takes no role on the config's word alone: the group may be in any epoch by now.
   if (!state.has_record() && !is_informed_ && config_.replicate) return;
@@ -102,6 +104,7 @@ void Shard::leave_role(const Error& reason) {
   restore_.leave();
   rebuild_.reset();
   door_.hang_up();
+  enquiry_.reset();
   role_lifetime_.renew();
   copiers_.clear();
   growing_.clear();
@@ -211,7 +214,8 @@ std::optional<site::proto::Offer> Shard::offer() const {
 std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
   if (role() == wire::Role::kSource && !is_owner()) return std::nullopt;
   // A copy that slept through the deposed epoch has only an earlier one's writes.
-  const bool has_last_writes = remains_ && disk_.state().served_epoch() + 1 == epoch();
+  const bool has_last_writes = remains_ && disk_.state().served_epoch() + 1 == epoch() &&
+                               disk_.state().ceded_epoch() + 1 != epoch();
   const bool is_fenced = role() == wire::Role::kDeposed && stopped_because_.empty();
   if (is_fenced && !has_last_writes) return std::nullopt;
   ShardStatus status;

@@ -13,7 +13,8 @@
 //   target      | anything else                          | a Replica
 //
 // A change of role is durable before the shard acts in it. shard_source.cc and shard_target.cc
-// hold the steps into each side's roles, and shard_volumes.cc the changes to its volumes.
+// hold the steps into each side's roles, shard_succession.cc a change of owner, and
+// shard_volumes.cc the changes to its volumes.
 #pragma once
 
 #include <map>
@@ -21,6 +22,7 @@
 #include <set>
 #include <string>
 
+#include "admin/succession.h"
 #include "config/config.h"
 #include "node/copier.h"
 #include "node/door.h"
@@ -93,6 +95,9 @@ class Shard {
 
   Status become_source();
   void promote();
+  void on_rolled_back(const ship::proto::HeldCut& held, const Status& rolled_back);
+  void begin_epoch(const ship::proto::HeldCut& held);
+  void enter_epoch_at(Lsn begin, const ship::proto::HeldCut& held);
   Status start_primary(bool is_just_promoted);
   Status start_unreplicated();
   void give_up_as_lost(const std::string& evidence);
@@ -100,12 +105,23 @@ class Shard {
   void on_noted();
   proto::Testimony testify(std::uint64_t asked_epoch) const;
 
+  std::string other_copy() const;  // Its node. Empty if there is none.
+  bool may_have_an_heir() const;
+  admin::proto::SuccessionReply::Standing standing_in_succession();
+  bool holds_the_cut();
+  void on_succession(wire::CallerId caller, const admin::proto::SuccessionRequest& request);
+  void cede(wire::CallerId caller, const wire::Heir& heir);
+  void note_an_heir();
+  void outrun_lost_writes(const ship::proto::HeldCut& held);
+  void withhold_split_databases();
+
   restore::Service::Events restore_events();
   restore::Standing standing() const;
   Status revive(const restore::proto::Finish& order);
 
   Status become_target();
   Status start_replica();
+  void ask_the_other_site();
   Status fence();
   Status open_remains();
   void rejoin();
@@ -147,6 +163,19 @@ class Shard {
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<Rebuild> rebuild_;
   restore::Service restore_{env_, shard_, restore_events()};
+  std::string rollback_failure_;
+  std::uint64_t epoch_without_rollback_ = 0;  // By an operator's order.
+  bool has_failed_to_roll_back_ = false;
+  std::unique_ptr<env::Timer> heir_timer_;
+  wire::Callers<admin::proto::SuccessionRequest> succession_{
+      env_.network,
+      admin::succession_service_of(shard_.name),
+      {[](const env::Peer& peer) { return peer.is_operator; },
+       [this](wire::CallerId caller, const auto& request, const Bytes&) {
+         on_succession(caller, request);
+       }}};
+  std::unique_ptr<Hearing> enquiry_;
+  std::unique_ptr<env::Timer> enquiry_timer_ = env_.loop.timer([this] { ask_the_other_site(); });
   Door door_;
   WitnessStand stand_{env_, shard_.name, [this](std::uint64_t asked) { return testify(asked); }};
   Lifetime role_lifetime_;

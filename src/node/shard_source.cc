@@ -9,12 +9,13 @@
 namespace tidemark::node {
 
 Status Shard::become_source() {
-  if (primary_) return {};
   if (!is_owner() && rule_holds("one-owner-for-each-shard")) {
-    leave_role({});
-    if (disk_.is_open()) disk_.history().forget_history();
+    leave_role(primary_ ? why_not_serving() : Error{});
+    // As an heir it would have to go back too.
+    if (disk_.is_open() && !record_.epoch().has_back_to()) disk_.history().forget_history();
     return {};
   }
+  if (primary_) return {};
   if (!disk_.is_open()) TRY(disk_.open());
   proto::ShardState& state = disk_.state();
   if (state.served_epoch() == epoch()) {
@@ -60,39 +61,66 @@ void Shard::promote() {
   is_changing_role_ = true;
   *disk_.state().mutable_record() = record_;
   *disk_.state().mutable_image() = *held;
-  const Lsn end{held->lsn()};
-  auto serve = [this, is_covered] {
+  auto roll_back = [this, held = *held, is_covered] {
+    disk_.history().roll_back(
+        is_covered ? disk_.state().record().epoch().back_to() : wire::CutName{},
+        [this, held](const Status& rolled_back) { on_rolled_back(held, rolled_back); });
+  };
+  disk_.save_state(lifetime_.guard([this, end = Lsn{held->lsn()}, roll_back] {
+    disk_.store().set_apply_limit(end);
+    disk_.store().truncate(end, lifetime_.guard(roll_back));
+  }));
+}
+
+void Shard::on_rolled_back(const ship::proto::HeldCut& held, const Status& rolled_back) {
+  const wire::Epoch& epoch = disk_.state().record().epoch();
+  has_failed_to_roll_back_ = !rolled_back;
+  if (!rolled_back && rolled_back.error().code == ENOSPC) return stop(rolled_back.error());
+  if (!rolled_back && epoch_without_rollback_ != epoch.number()) {
+    rollback_failure_ = fmt::format(
+        "cannot go back to cut {}: {}. {}`tidemark promote --without-history` keeps its volumes as "
+        "they are, withheld",
+        epoch.back_to().number(), rolled_back.error().message,
+        may_have_an_heir() ? "`tidemark promote` moves it to its other copy. If that cannot go "
+                             "back either, "
+                           : "");
+    return stop({rollback_failure_});
+  }
+  const auto heir = epoch.heirs().find(shard_.name);
+  const bool follows_writes = heir != epoch.heirs().end() && heir->second.gives_up_writes();
+  follows_writes ? outrun_lost_writes(held) : begin_epoch(held);
+}
+
+void Shard::begin_epoch(const ship::proto::HeldCut& held) {
+  const wire::Epoch& entered = disk_.state().record().epoch();
+  const bool is_covered = wire::began_with(entered, shard_.name);
+  Status begun = disk_.remove_backlogs();
+  // Going back in time changes the volumes outside the journal, so a rejoin must then compare.
+  if (begun && is_covered && !entered.has_back_to()) {
+    begun = ship::begin_chain(env_, disk_.backlog_folder(entered.number()), Lsn{held.lsn()},
+                              entered.number() - 1, held.source_position());
+  }
+  if (!begun) return stop(begun.error());
+  enter_epoch_at(Lsn{held.lsn()}, held);
+  disk_.save_state(lifetime_.guard([this, is_covered] {
     is_changing_role_ = false;
     if (!stopped_because_.empty()) return;
     if (disk_.state().served_epoch() != epoch()) return settle_soon();
     if (const Status started = start_primary(is_covered); !started) stop(started.error());
-  };
-  auto begin_epoch = [this, end, serve, is_covered,
-                      parent = held->source_position()](Status begun) {
-    proto::ShardState& state = disk_.state();
-    const std::uint64_t epoch = state.record().epoch().number();
-    if (begun) begun = disk_.remove_backlogs();
-    // Going back in time changes the volumes outside the journal, so a rejoin must then compare.
-    if (begun && is_covered && !state.record().epoch().has_back_to()) {
-      begun = ship::begin_chain(env_, disk_.backlog_folder(epoch), end, epoch - 1, parent);
-    }
-    if (!begun) return stop(begun.error());
-    take_volumes_at(Lsn{parent.lsn()});
-    state.set_served_epoch(epoch);
-    state.set_unnoted_epoch(epoch);
-    state.set_epoch_begin(std::to_underlying(end));
-    state.clear_image();
-    state.clear_diverged_epoch();
-    disk_.save_state(lifetime_.guard(serve));
-  };
-  auto roll_back = [this, begin_epoch, is_covered] {
-    if (!is_covered) return begin_epoch({});
-    disk_.history().roll_back(disk_.state().record().epoch().back_to(), begin_epoch);
-  };
-  disk_.save_state(lifetime_.guard([this, end, roll_back] {
-    disk_.store().set_apply_limit(end);
-    disk_.store().truncate(end, lifetime_.guard(roll_back));
   }));
+}
+
+void Shard::enter_epoch_at(Lsn begin, const ship::proto::HeldCut& held) {
+  proto::ShardState& state = disk_.state();
+  take_volumes_at(Lsn{held.source_position().lsn()});
+  for (ship::proto::Volume& volume : *state.mutable_layout()->mutable_volumes()) {
+    if (has_failed_to_roll_back_) volume.set_is_withheld(true);
+  }
+  state.set_served_epoch(state.record().epoch().number());
+  state.set_unnoted_epoch(state.served_epoch());
+  state.set_epoch_begin(std::to_underlying(begin));
+  state.clear_image();
+  state.clear_diverged_epoch();
 }
 
 Status Shard::start_primary(bool is_just_promoted) {
@@ -162,8 +190,12 @@ void Shard::give_up_as_lost(const std::string& evidence) {
   state.set_lost(fmt::format(
       "its disk is old or empty: {} knows of writes that it lacks. It will not serve, and the "
       "standby's image is left alone. Put the right disk back, run `tidemark restore`, or promote "
-      "the standby",
-      evidence));
+      "the standby{}",
+      evidence,
+      may_have_an_heir() ? fmt::format(". If the standby has no image, `tidemark promote "
+                                       "--without-node {}` serves the promoted cut from {}",
+                                       node_.name, other_copy())
+                         : ""));
   *state.mutable_record() = record_;
   state.clear_image();
   disk_.save_state([] {});

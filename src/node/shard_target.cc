@@ -3,6 +3,9 @@
 #include "node/shard.h"
 
 namespace tidemark::node {
+namespace {
+constexpr Nanos kEnquiryInterval = 2s;
+}
 
 Status Shard::become_target() {
   if (!config_.replicate) return {};
@@ -35,8 +38,26 @@ Status Shard::become_target() {
   }
   TRY(start_replica());
   replica_->inbox().on_record(record_);
+  enquiry_timer_->set(kEnquiryInterval);
   events_.on_phase();
   return {};
+}
+
+// A site that has lost its etcd and its disks has forgotten that it was promoted. Both sites then
+// wait as targets, and neither would ever call the other.
+void Shard::ask_the_other_site() {
+  enquiry_.reset();
+  if (!replica_ || role() != wire::Role::kTarget) return;
+  enquiry_timer_->set(kEnquiryInterval);
+  if (replica_->is_connected() || !rule_holds("an-uncalled-target-asks-for-the-epoch")) return;
+  auto on_higher_epoch = [this](const wire::Epoch& higher) {
+    // A disk with that very cut may be an old one, which must not serve on this news alone.
+    if (higher.source_site() != node_.site || replica_->inbox().find(higher.parent_cut())) return;
+    env_.loop.post(lifetime_.guard([this, higher] { events_.on_higher_epoch(higher); }));
+  };
+  enquiry_ = std::make_unique<Hearing>(env_, disk_.store(), shard_.name, epoch(),
+                                       config_.copies_of(shard_, config_.other_site(node_.site)),
+                                       Hearing::Events{[] {}, [] {}, on_higher_epoch});
 }
 
 Status Shard::start_replica() {
@@ -76,11 +97,8 @@ Status Shard::start_replica() {
     remains_ = std::move(*remains);
   }
 
-  auto partners = config_.copies_of(shard_, node_.site);
-  std::erase(partners, node_.name);
-  auto replica =
-      Replica::start(env_, disk_.store(), terms(), partners.empty() ? "" : partners.front(),
-                     std::move(stored), std::move(events));
+  auto replica = Replica::start(env_, disk_.store(), terms(), other_copy(), std::move(stored),
+                                std::move(events));
   TRY(replica);
   replica_ = std::move(*replica);
   return disk_.history().follow(replica_->inbox());

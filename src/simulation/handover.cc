@@ -1,6 +1,20 @@
 #include "simulation/handover.h"
 
 namespace tidemark::simulation {
+namespace {
+
+// Those that the status advises a promotion to do without.
+std::set<std::string> owners_without_disks(const Console& console) {
+  std::set<std::string> nodes;
+  for (const auto& [node, answer] : console.answers().nodes) {
+    for (const auto& shard : answer.shards()) {
+      if (shard.problem().contains("--without-node " + node)) nodes.insert(node);
+    }
+  }
+  return nodes;
+}
+
+}  // namespace
 
 void Handover::begin(Kind kind) {
   kind_ = kind;
@@ -17,7 +31,7 @@ Console& Handover::step() {
     console.begin_switchover();
   } else if (!is_promoting_ || !console.outcome()) {
     is_promoting_ = true;
-    console.begin_promotion(has_lost_etcd(site_));
+    console.begin_promotion(has_lost_etcd(site_), owners_without_disks(console));
   } else {
     replace_lost_etcd();
     Console& deposed = cluster_.console(cluster_.target());

@@ -32,6 +32,19 @@ std::strong_ordering compare_commits(const SiteRecord& a, const SiteRecord& b) {
                                                 theirs.end());
 }
 
+// Only an owner with two disks could name two heirs. Either may win, but all must pick the same.
+bool lacks_heir(const Epoch& epoch, const std::string& shard, const Heir& heir) {
+  auto rank = [](const Heir& one) { return std::pair(one.gives_up_writes(), one.node()); };
+  const auto known = epoch.heirs().find(shard);
+  return known == epoch.heirs().end() || rank(known->second) < rank(heir);
+}
+
+bool lacks_heirs_of(const Epoch& epoch, const Epoch& other) {
+  return std::ranges::any_of(other.heirs(), [&](const auto& entry) {
+    return lacks_heir(epoch, entry.first, entry.second);
+  });
+}
+
 }  // namespace
 
 Role role_of(const SiteRecord& record, const std::string& site) {
@@ -45,6 +58,9 @@ std::string_view to_string(Role role) {
 }
 
 const std::string& owner_of(const Epoch& epoch, const std::string& shard, const std::string& home) {
+  if (const auto heir = epoch.heirs().find(shard); heir != epoch.heirs().end()) {
+    return heir->second.node();
+  }
   const auto owner = epoch.owners().find(shard);
   return owner == epoch.owners().end() ? home : owner->second;
 }
@@ -77,11 +93,18 @@ bool raise(SiteRecord& record, const SiteRecord& other) {
     *record.mutable_members() = other.members();
   }
   if (higher_floor) record.set_floor(other.floor());
-  return later_cut || higher_floor;
+  bool new_heir = false;
+  for (const auto& [shard, heir] : other.epoch().heirs()) {
+    if (!lacks_heir(record.epoch(), shard, heir)) continue;
+    (*record.mutable_epoch()->mutable_heirs())[shard] = heir;
+    new_heir = true;
+  }
+  return later_cut || higher_floor || new_heir;
 }
 
 bool same(const SiteRecord& a, const SiteRecord& b) {
-  return stage(a) == stage(b) && std::is_eq(compare_commits(a, b)) && a.floor() == b.floor();
+  return stage(a) == stage(b) && std::is_eq(compare_commits(a, b)) && a.floor() == b.floor() &&
+         !lacks_heirs_of(a.epoch(), b.epoch()) && !lacks_heirs_of(b.epoch(), a.epoch());
 }
 
 std::uint64_t lowest_live_number(const SiteRecord& record) {

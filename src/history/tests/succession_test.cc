@@ -1,0 +1,216 @@
+// Promoted shards whose owners have lost their disks or their histories.
+#include <gmock/gmock.h>
+
+#include "admin/detachment.h"
+#include "history/tests/rig.h"
+#include "restore/restoration.h"
+
+namespace tidemark::history {
+namespace {
+
+using simulation::config_of;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr simulation::Shape kShape{.east_nodes = 2, .west_nodes = 2, .shards = 2};
+
+std::string error_of(const auto& outcome) { return outcome ? "" : outcome.error().message; }
+
+class Succession : public testing::Test {
+ protected:
+  void start(config::Config config = config_of(kShape)) {
+    config.history = with_history().history;
+    rig.emplace(1, std::move(config));
+    ASSERT_OK(rig->start());
+    rig->run_for(3s);
+    ASSERT_OK(rig->catch_up());
+  }
+  void lose_the_east() {
+    for (const auto& node : rig->config().nodes_of("east")) rig->machine(node).power_cut();
+  }
+  void empty(const std::string& node) {
+    rig->hosts().wipe(node);
+    rig->hosts().start(node);
+    rig->run_for(4s);
+  }
+  Result<wire::Epoch> promote(admin::PromotionOptions options = {}, bool agrees = true) {
+    options.site = "west";
+    std::optional<admin::Promotion> promotion;
+    return rig->wait_for<Result<wire::Epoch>>([&](auto done) {
+      promotion.emplace(rig->env(), rig->config(), options,
+                        admin::Promotion::Events{[](const auto&) { return true; }, done,
+                                                 [&](const auto&) { return agrees; }});
+    });
+  }
+  // The oracle does not hear of it, and so holds any later owner to the promoted cut.
+  void write_unseen(const std::string& node, const std::string& volume) {
+    const auto opened = rig->hosts().node(node)->open(volume);
+    ASSERT_OK(opened);
+    ASSERT_OK(rig->wait_for<Status>([&](auto done) { (*opened)->zero(0, 8192, true, done); }));
+    rig->run_for(1s);
+  }
+  bool serves(const std::string& node, const std::string& volume) {
+    return rig->hosts().node(node)->open(volume).has_value();
+  }
+  wire::CutName pledge_and_destroy(const std::vector<std::string>& nodes) {
+    const proto::Point point = rig->inspect().points.at(1);
+    EXPECT_OK(rig->reserve(point));
+    for (const std::string& node : nodes) {
+      EXPECT_OK(rig->machine(node).disk().remove(simulation::folder_of("s0") + "/history"));
+    }
+    return point.cut();
+  }
+  void expect_failback() {
+    rig->hosts().start_the_dead();
+    rig->traffic().start({});
+    rig->run_for(2s);
+    ASSERT_OK(rig->rejoin("east"));
+    ASSERT_OK(rig->catch_up());
+    ASSERT_OK(rig->switch_over("east"));
+    EXPECT_OK(rig->catch_up());
+  }
+
+  std::optional<Rig> rig;
+};
+
+TEST_F(Succession, TheSecondCopyServesThePromotedCutOnceTheOwnersWritesAreGivenUp) {
+  start();
+  lose_the_east();
+  ASSERT_OK(rig->promote("west"));
+  write_unseen("west-0", "s0.log");
+  empty("west-0");
+  EXPECT_THAT(error_of(promote()), HasSubstr("`tidemark promote --without-node west-0`"));
+  EXPECT_THAT(error_of(promote({.without_nodes = {"west-0"}}, false)), HasSubstr("add --yes"));
+  EXPECT_FALSE(serves("west-1", "s0.log"));
+
+  const auto untouched = rig->hosts().node("west-1")->open("s1.log").value();
+  ASSERT_OK(promote({.without_nodes = {"west-0"}}));
+  EXPECT_OK(rig->wait_for<Result<Bytes>>([&](auto done) { untouched->read(0, 512, done); }));
+  ASSERT_OK(rig->read_back("west"));
+  EXPECT_TRUE(serves("west-1", "s0.log"));
+  EXPECT_FALSE(serves("west-0", "s0.log"));
+  expect_failback();
+}
+
+TEST_F(Succession, ADiskThatIsLostDuringAPromotionWithoutEtcd) {
+  start();
+  lose_the_east();
+  sim::Etcd& etcd = rig->world().etcd("west");
+  etcd.faults().down = true;
+  rig->console("west").begin_promotion(true);
+  ASSERT_TRUE(rig->world().run_until(
+      [&] { return rig->hosts().node("west-1")->record().epoch().number() == 2; }, 10s));
+  rig->hosts().wipe("west-0");
+  etcd.wipe();
+  etcd.faults() = {};
+  empty("west-0");
+  ASSERT_OK(promote({.without_nodes = {"west-0"}}));
+  ASSERT_OK(rig->read_back("west"));
+  expect_failback();
+}
+
+TEST_F(Succession, TheLostDiskDoesNotServeIfItTurnsUp) {
+  start();
+  lose_the_east();
+  ASSERT_OK(rig->promote("west"));
+  write_unseen("west-0", "s0.log");
+  const auto lost = rig->machine("west-0").disk().snapshot();
+  empty("west-0");
+  ASSERT_OK(promote({.without_nodes = {"west-0"}}));
+  rig->hosts().restore("west-0", lost);
+  rig->hosts().start("west-0");
+  EXPECT_FALSE(rig->world().run_until([&] { return serves("west-0", "s0.log"); }, 5s));
+  ASSERT_OK(rig->read_back("west"));
+  expect_failback();
+}
+
+TEST_F(Succession, AnOwnerThatIsSilentOrServingKeepsItsShard) {
+  start();
+  lose_the_east();
+  ASSERT_OK(rig->promote("west"));
+  EXPECT_OK(promote({.without_nodes = {"west-0"}}));
+  rig->machine("west-0").kill();
+  EXPECT_FALSE(promote({.without_nodes = {"west-0"}}));
+  EXPECT_FALSE(serves("west-1", "s0.log"));
+}
+
+// a-later-image-comes-before-an-heir
+TEST_F(Succession, IsRefusedWhileTheStandbyHasALaterImage) {
+  start();
+  ASSERT_OK(rig->switch_over("west"));
+  ASSERT_OK(rig->catch_up());
+  empty("west-0");
+  EXPECT_THAT(error_of(promote({.without_nodes = {"west-0"}})), HasSubstr("has a later image"));
+  EXPECT_FALSE(serves("west-1", "s0.log"));
+}
+
+// an-heir-withholds-split-databases
+TEST_F(Succession, WithholdsADatabaseWhoseOtherVolumeMayHaveGoneOn) {
+  config::Config config = config_of(kShape);
+  config.shards.at("s0").volumes[1].database = "s1";
+  start(config);
+  lose_the_east();
+  ASSERT_OK(rig->promote("west"));
+  rig->oracle().note_attached("s1");  // It is parted on purpose.
+  empty("west-0");
+  ASSERT_OK(promote({.without_nodes = {"west-0"}}));
+  EXPECT_THAT(rig->fresh_status("west").coverage.withheld_volumes, ElementsAre("s0.data"));
+  EXPECT_TRUE(serves("west-1", "s0.log"));
+}
+
+// an-uncalled-target-asks-for-the-epoch
+TEST_F(Succession, ASiteThatLostItsEtcdAndEveryDiskLearnsThatItWasPromoted) {
+  start(config_of({.east_nodes = 1, .west_nodes = 1, .shards = 1}));
+  ASSERT_OK(rig->switch_over("west"));
+  ASSERT_OK(rig->catch_up());
+  rig->hosts().wipe("west-0");
+  rig->run_for(1s);
+  rig->world().etcd("west").wipe();
+  empty("west-0");
+  EXPECT_THAT(rig->fresh_status("west").problems, Contains(HasSubstr("tidemark restore")));
+  std::optional<restore::Restoration> restoration;
+  ASSERT_OK(rig->wait_for<Status>([&](auto done) {
+    restoration.emplace(rig->env(), rig->config(), "west", 100'000'000,
+                        restore::Restoration::Events{[](const auto&) { return Status{}; }, done});
+  }));
+  EXPECT_OK(rig->catch_up());
+}
+
+TEST_F(Succession, TheOtherCopyGoesBackIfTheOwnersHistoryIsDestroyed) {
+  start();
+  const wire::CutName point = pledge_and_destroy({"west-0"});
+  lose_the_east();
+  EXPECT_THAT(error_of(promote({.back_to = point}, false)), HasSubstr("add --yes"));
+  for (const char* node : {"west-0", "west-1"}) rig->hosts().start(node);
+  rig->run_for(4s);
+  EXPECT_THAT(rig->fresh_status("west").problems, Contains(HasSubstr("to its other copy")));
+  ASSERT_OK(promote());
+  ASSERT_OK(rig->read_back("west"));
+  EXPECT_TRUE(serves("west-1", "s0.log"));
+  expect_failback();
+}
+
+TEST_F(Succession, WithNoHistoryLeftTheVolumesAreWithheldAsTheyAre) {
+  start();
+  const wire::CutName point = pledge_and_destroy({"west-0", "west-1"});
+  lose_the_east();
+  EXPECT_FALSE(promote({.back_to = point}, false));
+  for (const char* node : {"west-0", "west-1"}) rig->hosts().start(node);
+  rig->run_for(4s);
+  EXPECT_THAT(error_of(promote()), HasSubstr("--without-history"));
+  ASSERT_OK(promote({.without_history = true}));
+  EXPECT_THAT(rig->fresh_status("west").coverage.withheld_volumes,
+              ElementsAre("s0.data", "s0.log"));
+  EXPECT_FALSE(serves("west-0", "s0.log"));
+
+  rig->oracle().expect_any_content(rig->hosts().parts().at("s0"), true);
+  rig->oracle().note_attached("s0");
+  admin::Desk desk = rig->desk();
+  ASSERT_OK(admin::attach(desk, "west", {"s0"}, true));
+  ASSERT_OK(rig->read_back("west"));
+  expect_failback();
+}
+
+}  // namespace
+}  // namespace tidemark::history
