@@ -70,6 +70,50 @@ def test_salvage_compares_with_the_promoted_site_if_the_backlog_is_lost(lab):
     assert changes[1 << 20:][:9] == b"lost mail"
 
 
+def test_salvage_exports_committed_writes_that_old_standby_disks_gave_up(lab):
+    lab.up(volume_size="16MiB", journal_size="1MiB")
+    client = lab.connect("east", "db000.log")
+    lab.wait_until_replicated()
+    lab.stop("west")
+    lab.snapshot("west")
+    lab.start("west")
+    client.pwrite(b"lost mail", 1 << 20, nbd.CMD_FLAG_FUA)
+    for _ in range(32):  # The journal wraps, and every write is committed.
+        client.pwrite(b"x" * (128 << 10), 8 << 20, nbd.CMD_FLAG_FUA)
+        lab.wait_until_replicated()
+    lab.link("down")
+    lab.roll_back("west")
+    lab.start("west")
+    lab.wait_for_status("west", promotable=True)
+    depose_east(lab)
+    assert lab.connect("west", "db000.log").pread(9, 1 << 20) == bytes(9)
+
+    lab.tidemark("salvage", site="east", out=lab.scratch)
+    changes = (lab.scratch / "east-epoch-1" / "mbx000" / "db000.log.changes").read_bytes()
+    assert changes[1 << 20:][:9] == b"lost mail"
+
+    lab.tidemark("rejoin", site="east", yes=True)
+    lab.tidemark("switchover", site="east")
+    assert lab.connect("east", "db000.log").pread(9, 1 << 20) == bytes(9)
+
+
+def test_salvage_exports_a_shard_that_the_promoted_cut_left_out(lab):
+    lab.up(volume_size="16MiB", set=["replication.mirrors=off"])
+    lab.wait_until_replicated()
+    lab.kill("east-0")
+    lab.tidemark("detach", site="east", yes=True)
+    lab.wait_until_replicated()
+    lab.link("down")
+    lab.start("east-0")
+    lab.wait_for_status("east", serving=True)
+    lab.connect("east", "db000.log").pwrite(b"lost mail", 1 << 20, nbd.CMD_FLAG_FUA)
+    depose_east(lab)
+    lab.wait_for_status("east", state="fenced", problems=[])
+    lab.tidemark("salvage", site="east", out=lab.scratch)
+    changes = (lab.scratch / "east-epoch-1" / "mbx000" / "db000.log.changes").read_bytes()
+    assert changes[1 << 20:][:9] == b"lost mail"
+
+
 @pytest.mark.parametrize("journal_size", ["1MiB", "64MiB"])
 def test_rejoin_sends_only_what_either_site_changed(lab, journal_size):
     lab.up(journal_size=journal_size, split=True)

@@ -119,3 +119,24 @@ def test_sixty_hosts_in_trouble_fit_one_screen(lab):
     assert lines[0].startswith("Site east is the source")
     assert any("2 of 60 answer" in line for line in lines)
     assert sum(max(1, -(-len(line) // 80)) for line in lines) <= 24, "\n".join(lines)
+
+
+def test_a_backlog_that_cannot_be_saved_is_named_with_the_cause_and_the_way_out(lab):
+    lab.up(volume_size="16MiB", journal_size="1MiB")
+    client = lab.connect("east", "db000.log")
+    lab.wait_until_replicated()
+    lab.link("down")
+    folder = lab.volume_file("east-0", "mbx000", "db000.log").parents[1] / "backlog" / "epoch-1"
+    lab.stop("west")
+    lab.wipe("west")  # The first copy then begins the backlog again, in a new file.
+    aside = folder.rename(folder.with_name("aside"))
+    lab.start("west")
+    lab.link("up")
+    client.pwrite(b"mail", 0)
+
+    def named(status):
+        return [line for line in status["problems"] if "cannot save its backlog" in line]
+    (line,) = named(wait_for_full_status(lab, "east", named))
+    assert line.startswith("mbx000: ") and "No such file" in line and "Mend that folder" in line
+    aside.rename(folder)
+    lab.wait_for_status("east", state="streaming", problems=[])

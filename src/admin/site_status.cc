@@ -65,6 +65,7 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
     for (const Shard& shard : status.shards()) {
       if (shard.is_stand_in() && !wire::is_member(answers.highest, shard.name())) continue;
       problems.add(shard.name(), shard.problem());
+      problems.add(shard.name(), shard.backlog_problem());
       if (shard.phase() == Shard::QUIESCED) {
         problems.add(shard.name(), "takes no writes: finish the switchover, or --cancel it");
       }
@@ -121,6 +122,9 @@ void locate_shards(const config::Config& config, const Copies& copies, SiteStatu
                           : status.role == wire::Role::kDeposed ? shard->phase() == Shard::FENCED
                                                                 : !shard->is_stand_in();
       if (counts) nodes.push_back(node);
+      if (shard->has_parent_position()) status.parent_positions[name] = shard->parent_position();
+      if (shard->phase() == Shard::SERVING && !shard->is_stand_in())
+        status.serving_shards.insert(name);
     }
     if (nodes.empty()) continue;
     const std::string& home = config.shards.at(name).home.at(status.site);

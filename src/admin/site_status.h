@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,10 @@ struct SiteStatus {
   std::map<std::string, std::string> node_of_shard;  // At a target: of a copy that is in step.
   // At a target: a later cut than the committed one that some copy of every shard holds.
   std::optional<wire::CutName> complete_cut;
+
+  // For a salvage, at the promoted site.
+  std::set<std::string> serving_shards;
+  std::map<std::string, wire::Position> parent_positions;  // As in ShardStatus.
 
   // For a switchover, at the source.
   std::size_t quiesced_shards = 0;

@@ -7,6 +7,7 @@
 #include <bit>
 #include <cerrno>
 #include <climits>
+#include <mutex>
 
 #include "backlog/change_log.h"
 #include "backlog/ledger.h"
@@ -210,11 +211,20 @@ class LoggedChain final : public Chain {
   }
 
   Status sync() override {
-    auto synced = log_.sync();
-    if (synced || synced.error().code != ENOSPC || save_file_.used_bytes() == 0) return synced;
-    record({.kind = kWithdraw});  // Frees the disk that old content takes.
-    tidy();
-    return log_.sync();
+    Status synced = log_.sync();
+    if (!synced && synced.error().code == ENOSPC && save_file_.used_bytes() != 0) {
+      record({.kind = kWithdraw});  // Frees the disk that old content takes.
+      tidy();
+      synced = log_.sync();
+    }
+    const std::scoped_lock lock(failure_mutex_);
+    failure_ = synced ? std::nullopt : std::optional(synced.error());
+    return synced;
+  }
+
+  std::optional<Error> failure() const override {
+    const std::scoped_lock lock(failure_mutex_);
+    return failure_;
   }
 
   std::vector<Extent> changed(const Cursor& from, std::size_t max_extents) const override {
@@ -370,6 +380,8 @@ class LoggedChain final : public Chain {
   bool positions_unlogged_ = false;
   bool merges_for_room_ = false;
   std::uint64_t ids_made_ = 0;
+  mutable std::mutex failure_mutex_;
+  std::optional<Error> failure_;
 };
 
 }  // namespace

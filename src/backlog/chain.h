@@ -11,7 +11,8 @@
 //    need not: a restart merges all undelivered cycles into the open one.
 //  - Memory, disk and the number of cycles are bounded. At a bound, cycles merge or coarsen.
 //
-// Every call blocks, and all but open() are made on the applier's worker (Store::run_at).
+// Every call blocks, and all but open() and failure() are made on the applier's worker
+// (Store::run_at).
 #pragma once
 
 #include <memory>
@@ -120,6 +121,8 @@ class Chain : public store::ApplyObserver {
   // Closed cycles merge into it first. Both become durable together, by the next sync().
   virtual Status mark(std::span<const Extent> extents, Bytes memo) = 0;
   virtual Status sync() = 0;
+  // Why the last sync failed, if it did. No checkpoint passes meanwhile. For any thread.
+  virtual std::optional<Error> failure() const = 0;
 
   // Up to `max_extents` of all that changed since `base`, in order, from `from` (whose cycle is
   // ignored). It may cover more than changed, never less.

@@ -93,14 +93,15 @@ class ShardOutput {
 
 using Outputs = std::map<std::string, ShardOutput>;  // By shard.
 
-Status export_uncommitted(Session& session, const std::string& node, const config::Shard& shard,
+Status export_uncommitted(Session& session, const std::string& node,
+                          const admin::SiteStatus& promoted, const config::Shard& shard,
                           ShardOutput& output) {
   const env::Env env = session.env();
   auto await = [&](const auto& begin) {
     session.await<bool>([&](auto done) { begin([done] { done(true); }); });
   };
   Nanos next_word = env.clock.steady() + kProgressInterval;
-  TRY(node::read_salvage(env, await, node, shard, [&](const auto& piece, ByteView data) {
+  TRY(node::read_salvage(env, await, node, promoted, shard, [&](const auto& piece, ByteView data) {
     if (env.clock.steady() > next_word) {
       fmt::print(stderr, "{}: {} so far\n", shard.name, config::format_size(output.bytes()));
       next_word = env.clock.steady() + kProgressInterval;
@@ -111,21 +112,10 @@ Status export_uncommitted(Session& session, const std::string& node, const confi
 }
 
 // For writes that no backlog lists: it was lost, or a promotion went back over them.
-Status export_differences(Session& session, const admin::SiteStatus& deposed, Outputs& outputs) {
-  const admin::SiteStatus source = session.look_at(deposed.epoch.source_site());
-  // Until it serves, it may not have gone back yet.
-  if (!source.is_serving || source.epoch.number() != deposed.epoch.number()) {
-    const auto shards = std::views::keys(outputs);
-    return fail(
-        "the writes of {} can only be found by comparing with site {}, which does not serve{}",
-        admin::name_a_few({shards.begin(), shards.end()}), source.site, causes_of(source));
-  }
+Status export_differences(Session& session, const admin::SiteStatus& deposed,
+                          const admin::SiteStatus& source, Outputs& outputs) {
   std::vector<history::Divergence::Pair> pairs;
   for (const std::string& shard : std::views::keys(outputs)) {
-    if (!source.node_of_shard.contains(shard)) {
-      return fail("site {} does not serve {}, so nothing can be compared with it", source.site,
-                  shard);
-    }
     pairs.push_back({shard, deposed.node_of_shard.at(shard), source.node_of_shard.at(shard)});
   }
   auto save = [&](const std::string& shard, const history::Finding& found) {
@@ -159,7 +149,9 @@ Status salvage(const Target& target, const std::string& out) {
   env::Disk& disk = session.env().disk;
   const std::string root =
       fmt::format("{}/{}-epoch-{}", out, target.site, status.epoch.number() - 1);
+  const admin::SiteStatus promoted = session.look_at(status.epoch.source_site());
   std::vector<std::string> missing;
+  std::vector<std::string> unserved;
   Outputs to_compare;
   for (const auto& [name, shard] : session.config().shards) {
     if (disk.list(fmt::format("{}/{}", root, name))) continue;
@@ -167,19 +159,36 @@ Status salvage(const Target& target, const std::string& out) {
       missing.push_back(name);
       continue;
     }
+    // Until it serves, it may not have gone back to its cut yet.
+    const bool is_served = promoted.serving_shards.contains(name);
+    if (promoted.epoch.number() != status.epoch.number() ||
+        (!is_served && !promoted.parent_positions.contains(name))) {
+      unserved.push_back(name);
+      continue;
+    }
     auto output = ShardOutput::create(disk, root, shard);
     TRY(output);
     if (!status.epoch.has_back_to()) {
       const Status listed =
-          export_uncommitted(session, status.node_of_shard.at(name), shard, *output);
+          export_uncommitted(session, status.node_of_shard.at(name), promoted, shard, *output);
       if (listed) continue;
       if (listed.error().code != node::kWritesUnlisted) return listed;
+      if (!is_served) {
+        unserved.push_back(name);
+        continue;
+      }
       fmt::print(stderr, "{}, so all that differs from site {} is exported\n",
                  listed.error().message, status.epoch.source_site());
     }
     to_compare.emplace(name, std::move(*output));
   }
-  if (!to_compare.empty()) TRY(export_differences(session, status, to_compare));
+  if (!to_compare.empty()) TRY(export_differences(session, status, promoted, to_compare));
+  if (!unserved.empty()) {
+    return fail(
+        "only site {} can tell which writes of {} it lacks, and it does not serve them: run this "
+        "again once it does{}",
+        promoted.site, admin::name_a_few(unserved), causes_of(promoted));
+  }
   if (!missing.empty()) {
     return fail("no node is ready to give the writes of {}: start them, and run this again{}",
                 admin::name_a_few(missing), causes_of(status));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "node/backlog_status.h"
 #include "wire/record.h"
 
 namespace tidemark::node {
@@ -232,7 +233,7 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
                              : admin::proto::ShardStatus::STARTING);
   if (!outbox_) return;
   status.set_is_in_step(true);
-  status.set_saved_bytes(outbox_->summary().saved_bytes);
+  describe_backlog(*outbox_, status);
   if (frontend_) status.set_exposure(guard_->exposure());
   if (sender_) {
     describe_shipping(sender_->status(), status);

@@ -1,5 +1,7 @@
 #include "node/remains.h"
 
+#include <cerrno>
+
 #include "base/rules.h"
 #include "ship/protocol.h"
 
@@ -8,8 +10,8 @@ namespace {
 constexpr std::size_t kPageExtents = 16384;
 }
 
-Remains::Remains(store::Store& store, std::shared_ptr<backlog::Chain> chain, Lsn epoch_begin)
-    : store_(store), chain_(std::move(chain)), epoch_begin_(epoch_begin) {}
+Remains::Remains(store::Store& store, std::shared_ptr<backlog::Chain> chain)
+    : store_(store), chain_(std::move(chain)) {}
 
 Result<std::unique_ptr<Remains>> Remains::open(env::Env env, store::Store& store,
                                                const std::string& chain_folder, Lsn epoch_begin,
@@ -20,7 +22,7 @@ Result<std::unique_ptr<Remains>> Remains::open(env::Env env, store::Store& store
       backlog::Chain::open(env.disk, {.folder = chain_folder, .random = env.loop.random()},
                            is_complete ? store.head() : from);
   TRY(chain);
-  auto remains = std::make_unique<Remains>(store, *chain, epoch_begin);
+  auto remains = std::make_unique<Remains>(store, *chain);
   remains->is_ready_ = is_complete;
   if (is_complete) return remains;
 
@@ -28,14 +30,22 @@ Result<std::unique_ptr<Remains>> Remains::open(env::Env env, store::Store& store
   store.add_observer(*chain, from);
   store.run_at(
       store.head(), [chain = *chain, synced](store::Image&) { *synced = chain->sync(); },
-      remains->lifetime_.guard(
-          [self = remains.get(), synced, on_ready = std::move(on_ready)]() mutable {
-            // Else no checkpoint may pass the records, as only the chain's memory lists them.
-            if (*synced || !rule_holds("list-before-releasing"))
-              self->store_.remove_observer(self->chain_);
-            self->is_ready_ = synced->has_value();
-            on_ready(*synced);
-          }));
+      remains->lifetime_.guard([self = remains.get(), synced,
+                                on_ready = std::move(on_ready)]() mutable {
+        // Else no checkpoint may pass the records, as only the chain's memory lists them.
+        if (*synced || !rule_holds("list-before-releasing"))
+          self->store_.remove_observer(self->chain_);
+        self->is_ready_ = synced->has_value();
+        if (!*synced) {
+          synced->error().message =
+              fmt::format("cannot save its backlog ({}), so it cannot be salvaged or rejoin. {}",
+                          synced->error().message,
+                          synced->error().code == ENOSPC
+                              ? "Free space, and it goes on by itself"
+                              : "Mend that folder or its disk, and restart the node");
+        }
+        on_ready(*synced);
+      }));
   store.set_apply_limit(store.head());
   return remains;
 }
@@ -43,18 +53,10 @@ Result<std::unique_ptr<Remains>> Remains::open(env::Env env, store::Store& store
 void Remains::changes(const ship::proto::ChangesRequest& request,
                       Callback<ship::proto::Changes> done) {
   const store::Position since = ship::from_wire(request.since());
-  if (request.has_since() && !store_.has_in_history(since)) return done({});
+  if (!store_.has_in_history(since)) return done({});
   auto page = std::make_shared<ship::proto::Changes>();
-  auto list = [chain = chain_, epoch_begin = epoch_begin_, request, since, page](store::Image&) {
-    const backlog::Summary summary = chain->summary();
-    if (!request.has_since() && !summary.is_base_committed && summary.base > epoch_begin &&
-        rule_holds("salvage-reaches-back-to-a-commit")) {
-      return;
-    }
-    if (request.has_since() && since.lsn < summary.base &&
-        rule_holds("changes-reach-back-to-the-cut")) {
-      return;
-    }
+  auto list = [chain = chain_, request, since, page](store::Image&) {
+    if (since.lsn < chain->summary().base && rule_holds("changes-reach-back-to-the-cut")) return;
     page->set_is_known(true);
     const auto extents = chain->changed(ship::from_wire(request.from()), kPageExtents);
     for (const Extent& extent : extents) {

@@ -20,17 +20,15 @@ class Remains {
   static Result<std::unique_ptr<Remains>> open(env::Env env, store::Store& store,
                                                const std::string& chain_folder, Lsn epoch_begin,
                                                bool is_complete, Callback<Status> on_ready);
-  Remains(store::Store& store, std::shared_ptr<backlog::Chain> chain, Lsn epoch_begin);
+  Remains(store::Store& store, std::shared_ptr<backlog::Chain> chain);
 
   bool is_ready() const { return is_ready_; }
-  // One page of the extents, but only if they cover all after the request's `since`, or else all
-  // after a commit.
+  // One page of the extents, but only if they cover all after the request's `since`.
   void changes(const ship::proto::ChangesRequest& request, Callback<ship::proto::Changes> done);
 
  private:
   store::Store& store_;
   std::shared_ptr<backlog::Chain> chain_;
-  Lsn epoch_begin_;
   bool is_ready_ = false;
   Lifetime lifetime_;
 };

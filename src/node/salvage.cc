@@ -15,7 +15,9 @@ Salvage::Salvage(env::Env env, store::Store& store, Remains& remains, ship::Term
       frontend_(std::make_shared<Frontend>(store, nullptr, nullptr)),
       callers_(env.network, salvage_service_of(terms_.shard),
                {[](const env::Peer& peer) { return peer.is_operator; },
-                [this](wire::CallerId caller, const auto&, const Bytes&) { send_next(caller); },
+                [this](wire::CallerId caller, const auto& request, const Bytes&) {
+                  on_request(caller, request);
+                },
                 [this](wire::CallerId caller) { streams_.erase(caller); }}) {}
 
 Salvage::~Salvage() { frontend_->close({"the site is rejoining, or its node is stopping", EIO}); }
@@ -24,25 +26,33 @@ std::shared_ptr<nbd::Export> Salvage::open(VolumeId volume) {
   return read_only(frontend_->open(volume), "the site is fenced");
 }
 
+void Salvage::on_request(wire::CallerId caller, const proto::SalvageRequest& request) {
+  const auto [stream, is_new] = streams_.try_emplace(caller);
+  if (is_new) stream->second.since = request.since();
+  if (++stream->second.unanswered == 1) send_next(caller);
+}
+
 void Salvage::send_next(wire::CallerId caller) {
-  Stream& stream = streams_[caller];
+  Stream& stream = streams_.at(caller);
+  if (stream.last_word) return send(caller, *stream.last_word);
   if (stream.page && stream.page->has_content()) {
     return stream.page->read([this, caller](Result<ship::Content> content) {
       if (!content) return send_error(caller, content.error());
-      ship::proto::SalvageReply reply;
+      proto::SalvageReply reply;
       for (const auto& piece : content->pieces) ship::add_piece(*reply.mutable_batch(), piece);
-      callers_.send(caller, wire::pack(reply, std::move(content->data)));
+      send(caller, reply, std::move(content->data));
     });
   }
-  if (!stream.next_page) return callers_.send(caller, wire::pack(ship::proto::SalvageReply{}));
+  if (!stream.next_page) return send(caller, {});
 
   ship::proto::ChangesRequest request;
+  *request.mutable_since() = stream.since;
   *request.mutable_from() = *std::exchange(stream.next_page, std::nullopt);
   auto on_page = [this, caller, &stream](const ship::proto::Changes& changes) {
     if (!changes.is_known()) {
-      ship::proto::SalvageReply reply;
+      proto::SalvageReply reply;
       reply.set_is_unlisted(true);
-      return callers_.send(caller, wire::pack(reply));
+      return send(caller, reply);
     }
     const auto extents = ship::extents_of(changes, terms_.volumes);
     if (!extents) return send_error(caller, extents.error());
@@ -57,9 +67,17 @@ void Salvage::send_next(wire::CallerId caller) {
 }
 
 void Salvage::send_error(wire::CallerId caller, const Error& error) {
-  ship::proto::SalvageReply reply;
+  proto::SalvageReply reply;
   reply.set_error(error.message);
-  callers_.send(caller, wire::pack(reply));
+  send(caller, reply);
+}
+
+void Salvage::send(wire::CallerId caller, const proto::SalvageReply& reply, Bytes body) {
+  Stream& stream = streams_.at(caller);
+  callers_.send(caller, wire::pack(reply, std::move(body)));
+  if (!reply.has_batch()) stream.last_word = reply;
+  if (--stream.unanswered == 0) return;
+  env_.loop.post(stream.lifetime.guard([this, caller] { send_next(caller); }));
 }
 
 }  // namespace tidemark::node

@@ -1,5 +1,5 @@
 // What an operator can get from a deposed shard: its last image as read-only exports, and the
-// service "salvage/SHARD", which streams the content of all that changed since the last commit.
+// service "salvage/SHARD", which streams the content of all that changed since the promoted cut.
 #pragma once
 
 #include <map>
@@ -7,6 +7,7 @@
 
 #include "node/frontend.h"
 #include "node/remains.h"
+#include "node/salvage.pb.h"
 #include "ship/catch_up.h"
 #include "wire/callers.h"
 
@@ -23,14 +24,20 @@ class Salvage {
   std::shared_ptr<nbd::Export> open(VolumeId volume);
 
  private:
+  // Requests are answered one at a time, in order.
   struct Stream {
+    wire::Position since;
+    std::uint64_t unanswered = 0;
+    std::optional<proto::SalvageReply> last_word;  // Repeated, so no failure passes for the end.
     std::unique_ptr<ship::CatchUp> page;
     std::optional<ship::proto::Cursor> next_page = ship::proto::Cursor{};
     Lifetime lifetime;
   };
 
+  void on_request(wire::CallerId caller, const proto::SalvageRequest& request);
   void send_next(wire::CallerId caller);
   void send_error(wire::CallerId caller, const Error& error);
+  void send(wire::CallerId caller, const proto::SalvageReply& reply, Bytes body = {});
 
   env::Env env_;
   store::Store& store_;
@@ -38,7 +45,7 @@ class Salvage {
   ship::Terms terms_;
   std::shared_ptr<Frontend> frontend_;
   std::map<wire::CallerId, Stream> streams_;
-  wire::Callers<ship::proto::SalvageRequest> callers_;
+  wire::Callers<proto::SalvageRequest> callers_;
 };
 
 }  // namespace tidemark::node

@@ -7,8 +7,17 @@
 namespace tidemark::node {
 
 Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::string& node,
-                    const config::Shard& shard,
+                    const admin::SiteStatus& promoted, const config::Shard& shard,
                     const std::function<Status(const backlog::Piece&, ByteView)>& take) {
+  auto unlisted = [&](const std::string& why) {
+    return std::unexpected(Error{shard.name + ": " + why, kWritesUnlisted});
+  };
+  const auto since = promoted.parent_positions.find(shard.name);
+  if (since == promoted.parent_positions.end()) {
+    return unlisted(fmt::format("site {} cannot say where its promoted cut lay", promoted.site));
+  }
+  proto::SalvageRequest request;
+  *request.mutable_since() = since->second;
   const ship::VolumeSizes sizes = terms_of(shard, {}).volumes;
   Result<env::Message> message;
   std::function<void()> wake;
@@ -24,18 +33,16 @@ Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::st
   while (!closed) {
     await([&](std::function<void()> done) {
       wake = std::move(done);
-      channel->send(wire::pack(ship::proto::SalvageRequest{}));
+      channel->send(wire::pack(request));
     });
     TRY(message);
-    const auto reply = wire::unpack<ship::proto::SalvageReply>(message->head);
+    const auto reply = wire::unpack<proto::SalvageReply>(message->head);
     if (!reply || !reply->error().empty()) {
       return fail("{}: {}", node, reply ? reply->error() : "its reply cannot be parsed");
     }
     if (reply->is_unlisted()) {
-      return std::unexpected(
-          Error{fmt::format("{}: its backlog on {} was lost or begun again since the last commit",
-                            shard.name, node),
-                kWritesUnlisted});
+      return unlisted(
+          fmt::format("its backlog on {} does not reach back to the promoted cut", node));
     }
     if (!reply->has_batch()) return {};
     const auto pieces = ship::pieces_of(reply->batch(), sizes);

@@ -8,12 +8,15 @@
 
 namespace tidemark::node {
 
-// The error's code if the shard's backlog began afresh since the last commit. No piece has come.
+// The error's code if the writes since the promoted cut cannot be listed, so that only a comparison
+// can find them. No piece has come.
 inline constexpr int kWritesUnlisted = ENODATA;
 
-// Blocks until `take` has had every piece, each with its bytes unless it is zeroes.
+// Blocks until `take` has had every piece, each with its bytes unless it is zeroes. The deposed
+// `node` may have heard of a later commit than was promoted, so it is `promoted`, the other site's
+// status in the deposing epoch, that says where to start.
 Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::string& node,
-                    const config::Shard& shard,
+                    const admin::SiteStatus& promoted, const config::Shard& shard,
                     const std::function<Status(const backlog::Piece&, ByteView)>& take);
 
 }  // namespace tidemark::node

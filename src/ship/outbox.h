@@ -30,6 +30,7 @@ class Outbox {
   CutList& cuts() { return cuts_; }
   Lsn limit() const { return limit_; }
   const backlog::Summary& summary() const { return summary_; }  // As of the last job.
+  std::optional<Error> failure() const { return chain_->failure(); }
   // Records before this are durable, and no cut can still appear among them.
   Lsn settled() const;
   // About how much is left for a reader that has all up to `exact`.

@@ -60,6 +60,8 @@ void promote_at_past_time(Mayhem& m) {
 Status salvage_all(Mayhem& m, Chore& chore, admin::Desk& desk) {
   const admin::SiteStatus deposed = desk.look(m.cluster.target());
   if (deposed.role != wire::Role::kDeposed) return fail("{} is not deposed", deposed.site);
+  const admin::SiteStatus promoted = desk.look(deposed.epoch.source_site());
+  if (promoted.epoch.number() != deposed.epoch.number()) return fail("the epoch has changed");
   for (const auto& [name, part] : parts_of(desk.config())) {
     if (!deposed.node_of_shard.contains(part.shard)) return fail("{} is not ready", part.shard);
     const std::string& node = deposed.node_of_shard.at(part.shard);
@@ -73,7 +75,7 @@ Status salvage_all(Mayhem& m, Chore& chore, admin::Desk& desk) {
       }
       return Status{};
     };
-    TRY(node::read_salvage(m.cluster.console(deposed.site).env(), chore.awaiter(), node,
+    TRY(node::read_salvage(m.cluster.console(deposed.site).env(), chore.awaiter(), node, promoted,
                            desk.config().shards.at(part.shard), lay));
     if (m.cluster.hosts().swapped_at(node) == Nanos::min())
       m.cluster.oracle().check_salvage(deposed.epoch, name, *image);

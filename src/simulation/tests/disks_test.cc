@@ -134,14 +134,15 @@ TEST(DeposedSite, KeepsItsLastWritesInTheJournalUntilItHasListedThem) {
   cluster.run_for(1s);
   std::uint64_t bytes = 0;
   ASSERT_OK(node::read_salvage(cluster.console("east").env(), await_in(cluster.world()), "east-0",
-                               cluster.config().shards.at("s0"), [&](const auto& piece, ByteView) {
+                               cluster.fresh_status("west"), cluster.config().shards.at("s0"),
+                               [&](const auto& piece, ByteView) {
                                  bytes += piece.extent.length;
                                  return Status{};
                                }));
   EXPECT_GE(bytes, 400 * kKiB / 8);
 }
 
-// salvage-reaches-back-to-a-commit
+// changes-reach-back-to-the-cut
 TEST(DeposedSite, SaysSoIfItsBacklogNoLongerListsItsLastWrites) {
   for (const bool serves_again : {false, true}) {
     Cluster cluster(1, kOnePair);
@@ -164,9 +165,10 @@ TEST(DeposedSite, SaysSoIfItsBacklogNoLongerListsItsLastWrites) {
     cluster.network().heal_all();
     cluster.hosts().start("east-0");
     cluster.run_for(4s);
-    const Status read = node::read_salvage(cluster.console("east").env(), await_in(cluster.world()),
-                                           "east-0", cluster.config().shards.at("s0"),
-                                           [](const auto&, ByteView) { return Status{}; });
+    const Status read =
+        node::read_salvage(cluster.console("east").env(), await_in(cluster.world()), "east-0",
+                           cluster.fresh_status("west"), cluster.config().shards.at("s0"),
+                           [](const auto&, ByteView) { return Status{}; });
     ASSERT_FALSE(read);
     EXPECT_EQ(read.error().code, node::kWritesUnlisted);
     EXPECT_THAT(read.error().message, testing::HasSubstr("s0"));
