@@ -61,3 +61,21 @@ request may read, which would also have stopped a repair.
 
 One run of the salvage test in `tests/test_history.py` failed within 8 s, on a busy machine, and its
 message was not kept. It did not come back in over 100 runs, so its cause is unknown.
+
+## Salvage after a promotion from old disks
+
+A deposed shard listed from the last commit that it had heard of. With the standby's disks and etcd
+rolled back, the promoted cut was earlier, and a committed write was in neither the image nor the
+salvage. `rejoin` was right all along: it names the promoted cut's place in the old journal, and
+compares if the backlog starts later. The new test checks both.
+
+| Option | Why, or why not |
+|---|---|
+| The source stores the name of the last commit | It must be durable before each checkpoint, where a healthy backlog does no I/O. And names of different terms have no order, as numbers can be used again. |
+| The epoch carries each shard's place | Every message and superblock holds the epoch, which would grow with the group. |
+| Always compare | It reads both sites whole, on the ordinary day too. |
+| Ask the promoted shard, as `rejoin` does | Chosen: exact, and nothing new is stored. The price is that the promoted site must answer. |
+
+A random run found the opposite case. A node lost power, a stand-in shipped its tail, and the promoted
+cut lay past the end of its journal. Its salvage held older content, which would have undone answered
+writes. A comparison would export the same, so such a shard now gives nothing. A rejoin still compares.

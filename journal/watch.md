@@ -44,3 +44,10 @@ load logged nothing to begin with.
 
 The browser test passed on a page that sorted `east-10` before `east-2`, drew a host green while the
 banner named it as exposed, and called a standby node the slowest though it only waited for the source.
+
+## A watcher that knew too much
+
+A survey keeps the highest record that it has seen, which a promotion needs. After the standby lost
+etcd and every disk, a watcher still asked for cut 805, and said "copying" of a site that was streaming
+under lower numbers. Now it starts a new survey whenever it knows more than all the nodes that answer.
+That costs a round of handshakes, and also covers an epoch or a rejoin that the site has forgotten.

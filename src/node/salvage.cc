@@ -2,10 +2,21 @@
 
 #include <cerrno>
 
+#include "base/rules.h"
 #include "node/exports.h"
 #include "ship/batch.h"
 
 namespace tidemark::node {
+namespace {
+
+// As when a stand-in shipped what a power cut took. Where such a disk differs, it is the older.
+bool ends_before(const store::Store& store, const wire::Position& cut) {
+  return store.head() < Lsn{cut.lsn()} &&
+         store.position(store.head()).incarnation == cut.incarnation() &&
+         rule_holds("salvage-nothing-older-than-the-cut");
+}
+
+}  // namespace
 
 Salvage::Salvage(env::Env env, store::Store& store, Remains& remains, ship::Terms terms)
     : env_(env),
@@ -28,7 +39,10 @@ std::shared_ptr<nbd::Export> Salvage::open(VolumeId volume) {
 
 void Salvage::on_request(wire::CallerId caller, const proto::SalvageRequest& request) {
   const auto [stream, is_new] = streams_.try_emplace(caller);
-  if (is_new) stream->second.since = request.since();
+  if (is_new) {
+    stream->second.since = request.since();
+    if (ends_before(store_, request.since())) stream->second.next_page.reset();
+  }
   if (++stream->second.unanswered == 1) send_next(caller);
 }
 

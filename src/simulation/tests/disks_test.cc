@@ -128,6 +128,8 @@ TEST(DeposedSite, KeepsItsLastWritesInTheJournalUntilItHasListedThem) {
   disk.faults().capacity = disk.bytes_used();
   cluster.network().heal_all();
   cluster.run_for(4s);
+  EXPECT_THAT(cluster.fresh_status("east").problems,
+              testing::Contains(testing::HasSubstr("s0: cannot save its backlog")));
   cluster.machine("east-0").kill();
   disk.faults() = {};
   cluster.hosts().start("east-0");
