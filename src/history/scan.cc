@@ -7,6 +7,10 @@
 
 namespace tidemark::history {
 
+std::uint64_t checksum_of(ByteView block, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(block.data(), block.size(), seed);
+}
+
 Result<proto::Digests> scan_view(View& view, store::Image& image, const proto::Scan& scan) {
   const Extent range = extent_of(scan.range());
   const std::uint64_t block_bytes = scan.block_bytes();
@@ -32,7 +36,7 @@ Result<proto::Digests> scan_view(View& view, store::Image& image, const proto::S
       digests.add_unreadable(at);
     } else if (!is_zeroes(*content)) {
       digests.add_offsets(at);
-      digests.add_hashes(XXH3_64bits_withSeed(content->data(), content->size(), scan.seed()));
+      digests.add_hashes(checksum_of(*content, scan.seed()));
     }
     digests.set_read_bytes(digests.read_bytes() + block.length);
     at = block.end();

@@ -9,6 +9,8 @@ namespace tidemark::history {
 inline constexpr std::uint64_t kCoarseBlockBytes = 64 * kKiB;
 inline constexpr std::uint64_t kFineBlockBytes = 512;
 
+std::uint64_t checksum_of(ByteView block, std::uint64_t seed);
+
 // Covers as much of the scan's range as one turn allows. Blocks count from the range's beginning.
 Result<proto::Digests> scan_view(View& view, store::Image& image, const proto::Scan& scan);
 

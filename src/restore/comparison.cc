@@ -1,7 +1,5 @@
 #include "restore/comparison.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "base/join.h"
@@ -83,7 +81,7 @@ void compare(const std::shared_ptr<nbd::Export>& volume, const proto::Compare& o
     auto on_read = [found, one_done, block, seed = order.scan().seed(),
                     wanted = order.digests().hashes(i++)](const Result<Bytes>& data) {
       // A block that cannot be read is written anew.
-      const bool is_same = data && XXH3_64bits_withSeed(data->data(), data->size(), seed) == wanted;
+      const bool is_same = data && history::checksum_of(*data, seed) == wanted;
       if (*found && !is_same) (*found)->push_back(block);
       one_done();
     };
