@@ -62,6 +62,10 @@ Figures hold_percentile(const std::vector<double>& holds, double share) {
 
 }  // namespace
 
+bool Reading::has_committed(Nanos moment) const {
+  return lag_seconds && *lag_seconds < to_seconds(asked_at - moment);
+}
+
 double Reading::sum(double ShardReading::* counter) const {
   double total = 0;
   for (const auto& [name, shard] : shards) total += shard.*counter;

@@ -39,6 +39,7 @@ struct Reading {
   std::map<std::string, ShardReading> shards;
   std::map<std::string, std::map<std::string, Usage>> usage;  // By role, then member.
 
+  bool has_committed(Nanos moment) const;  // All that was acknowledged before then.
   double sum(double ShardReading::* counter) const;
 };
 

@@ -54,7 +54,7 @@ class Outage {
   Outage(Rig& rig, const Plan& plan) : rig_(rig), plan_(plan) {}
 
   Result<Figures> measure() {
-    auto scatter = connect(Site::kEast);
+    auto scatter = connect();
     TRY(scatter);
     TRY(scatter->prepare());
     TRY(wait_until_drained());
@@ -62,7 +62,7 @@ class Outage {
     TRY(write(*scatter));
     if (plan_.drain) TRY(drain_and_fail_over());
     const Site site = plan_.drain ? Site::kWest : Site::kEast;
-    scatter = connect(site);
+    scatter = connect();
     TRY(scatter);
     const auto blocks = scatter->verify();
     TRY(blocks);
@@ -71,8 +71,8 @@ class Outage {
   }
 
  private:
-  Result<Scatter> connect(Site site) const {
-    const auto exports = workload::site_exports(rig_.lab().layout().config_file(), name_of(site));
+  Result<Scatter> connect() const {
+    const auto exports = rig_.exports();
     TRY(exports);
     return Scatter::connect(*exports, plan_.writes);
   }
@@ -113,9 +113,8 @@ class Outage {
 
   Result<Reading> wait_until_drained() {
     const Nanos ended = boot_time();
-    return rig_.wait_until(kDrainLimit, [&](const Reading& reading) {
-      return reading.lag_seconds && *reading.lag_seconds < to_seconds(reading.asked_at - ended);
-    });
+    return rig_.wait_until(kDrainLimit,
+                           [&](const Reading& reading) { return reading.has_committed(ended); });
   }
 
   Status drain_and_fail_over() {
@@ -126,9 +125,7 @@ class Outage {
     TRY(after);
     figures_["drain"] = {{"took_seconds", to_seconds(after->at - before->at)},
                          {"usage", usage_between(*before, *after)}};
-    const lab::Lab& lab = rig_.lab();
-    TRY(lab.kill(*lab.select({name_of(Site::kEast)})));
-    TRY(lab::run(lab.site_command("tidemark", "promote", Site::kWest, {"--yes"})));
+    TRY(rig_.promote());
     return {};
   }
 

@@ -90,9 +90,8 @@ class Resync {
 
   Status count_repeats(const workload::LoadReport& load) {
     const Nanos ended = workload::boot_time();
-    const auto drained = rig_.wait_until(limit_, [&](const Reading& reading) {
-      return reading.lag_seconds && *reading.lag_seconds < to_seconds(reading.asked_at - ended);
-    });
+    const auto drained = rig_.wait_until(
+        limit_, [&](const Reading& reading) { return reading.has_committed(ended); });
     TRY(drained);
     const double excess = drained->sum(&ShardReading::shipped_bytes) + uncounted_bytes_ -
                           static_cast<double>(load.bytes);

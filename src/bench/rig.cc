@@ -134,9 +134,7 @@ Result<Reading> Rig::wait_for_standby(Nanos limit) const {
   while (workload::boot_time() < began + limit) {
     if (lab::is_interrupted()) return fail("interrupted");
     auto west = take_reading(lab_, Site::kWest);
-    if (!west || west->lag_seconds.value_or(INFINITY) < to_seconds(west->asked_at - began)) {
-      return west;
-    }
+    if (!west || west->has_committed(began)) return west;
   }
   return fail("after {} the west has not caught up", config::format_duration(limit));
 }

@@ -5,37 +5,16 @@
 #include <sys/vfs.h>
 
 #include "lab/commands.h"
+#include "workload/choices.h"
 
 namespace tidemark::bench {
 namespace {
 
-using workload::Content;
-using workload::Durability;
+using workload::kContents;
+using workload::kDurabilities;
 
 constexpr double kFullCores = 32;
 constexpr int kLeastHosts = 3;
-
-template <typename T>
-using Names = std::map<std::string, T>;
-const Names<Content> kContents{{"mail", Content::kMail}, {"encrypted", Content::kEncrypted}};
-const Names<Durability> kDurabilities{{"log-fua", Durability::kLogFua},
-                                      {"fua", Durability::kFua},
-                                      {"flush", Durability::kFlush},
-                                      {"plain", Durability::kPlain}};
-
-template <typename T>
-std::string name_in(const Names<T>& names, T value) {
-  return std::ranges::find(names, value, &Names<T>::value_type::second)->first;
-}
-
-template <typename T>
-void add_choice(CLI::App& command, const std::string& option, const Names<T>& names, T& target) {
-  command
-      .add_option_function<std::string>(
-          option, [&](const std::string& name) { target = names.at(name); }, "As for `load`")
-      ->check(CLI::IsMember(names))
-      ->default_str(name_in(names, target));
-}
 
 int cores() {
   cpu_set_t allowed;
@@ -119,8 +98,8 @@ CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::stri
   if (setup->duration > 0ns) {
     lab::add_duration_option(command, "--duration", setup->duration, "How long to measure");
   }
-  add_choice(command, "--content", kContents, setup->load.content);
-  add_choice(command, "--durability", kDurabilities, setup->load.durability);
+  add_choice(command, "--content", kContents, setup->load.content, "As for `load`");
+  add_choice(command, "--durability", kDurabilities, setup->load.durability, "As for `load`");
   command.add_flag("--overwrite,!--no-overwrite", setup->load.overwrite,
                    "Whether some pages are hot");
   command.add_option("--skew", setup->load.skew, "As for `load`")->check(CLI::Range(0.0, 4.0));

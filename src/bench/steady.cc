@@ -1,7 +1,7 @@
 // steady and promoted: a constant load, before a disaster and after one. The defaults are the
 // customer's peak.
 #include "bench/scenario.h"
-#include "config/quantity.h"
+#include "workload/choices.h"
 #include "workload/histogram.h"
 #include "workload/manifest.h"
 
@@ -10,15 +10,6 @@ namespace {
 
 constexpr double kPeakWritesPerSecond = 150'000;
 constexpr Nanos kWarmUp = 2s;
-
-// A bare number is writes a second; one with a unit is bytes a second.
-Result<double> bytes_per_second(const std::string& rate, workload::Mix mix) {
-  double writes = 0;
-  if (CLI::detail::lexical_cast(rate, writes)) return writes * workload::mean_write_bytes(mix);
-  const auto bytes = config::parse_rate(rate);
-  TRY(bytes);
-  return static_cast<double>(*bytes);
-}
 
 // Leaves out the moments in which cuts speed up and TCP opens its windows.
 Result<Figures> lag_after_warm_up(const std::string& record) {
@@ -66,11 +57,11 @@ void add_peak(CLI::App& bench, const std::string& name, const std::string& summa
   const auto rate =
       std::make_shared<std::string>(fmt::format("{:.0f}", kPeakWritesPerSecond * machine_scale()));
   const auto run = [=](const Setup& setup) -> Result<Figures> {
-    const auto bytes = bytes_per_second(*rate, setup.load.mix);
-    TRY(bytes);
+    const auto writes = workload::parse_writes_per_second(*rate, setup.load.mix);
+    TRY(writes);
     return Rig::with(setup, [&](Rig& rig) -> Result<Figures> {
       if (promotes_first) TRY(rig.promote());
-      return measure(rig, setup, *bytes);
+      return measure(rig, setup, *writes * workload::mean_write_bytes(setup.load.mix));
     });
   };
   add_scenario(bench, name, summary, full_size(30s), run)

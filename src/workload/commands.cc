@@ -4,7 +4,7 @@
 #include <csignal>
 #include <memory>
 
-#include "config/quantity.h"
+#include "workload/choices.h"
 #include "workload/report.h"
 #include "workload/system.h"
 
@@ -69,20 +69,14 @@ struct CheckFlags : CommonFlags {
   std::string save_to;
 };
 
-// A bare number is writes a second; one with a unit is bytes a second.
 Result<Phase> parse_phase(std::string_view text, Mix mix) {
   const std::size_t colon = text.find(':');
   if (colon == text.npos) return fail("--phase takes RATE:DURATION, not \"{}\"", text);
   const auto duration = config::parse_duration(text.substr(colon + 1));
   TRY(duration);
-  Phase phase{.duration = *duration};
-  const std::string_view rate = text.substr(0, colon);
-  const auto number = std::from_chars(rate.begin(), rate.end(), phase.writes_per_second);
-  if (number.ec == std::errc() && number.ptr == rate.end()) return phase;
-  const auto bytes = config::parse_rate(rate);
-  TRY(bytes);
-  phase.writes_per_second = static_cast<double>(*bytes) / mean_write_bytes(mix);
-  return phase;
+  const auto rate = parse_writes_per_second(text.substr(0, colon), mix);
+  TRY(rate);
+  return Phase{*rate, *duration};
 }
 
 Result<bool> load(LoadFlags& flags) {
@@ -140,13 +134,6 @@ void conclude(const Result<bool>& passed) {
   if (!passed || !*passed) throw CLI::RuntimeError(passed ? kExitFailed : kExitCouldNotRun);
 }
 
-template <typename Enum>
-void add_choice(CLI::App& command, const std::string& name, Enum& value,
-                const std::map<std::string, Enum>& choices, const std::string& help) {
-  const auto choose = [&value, choices](const std::string& choice) { value = choices.at(choice); };
-  command.add_option_function<std::string>(name, choose, help)->check(CLI::IsMember(choices));
-}
-
 void add_load(CLI::App& app) {
   const auto flags = std::make_shared<LoadFlags>();
   LoadOptions& options = flags->options;
@@ -155,16 +142,10 @@ void add_load(CLI::App& app) {
   auto* rate = command.add_option("--rate", flags->rate, "Writes a second, or such as 400MB/s");
   rate->needs(command.add_option("--duration", flags->duration, "Such as 60s")->needs(rate));
   command.add_option("--phase", flags->phases, "RATE:DURATION; repeat it")->excludes(rate);
-  add_choice(command, "--mix", options.mix, {{"mail", Mix::kMail}, {"large", Mix::kLargePages}},
-             "Pages of 4 KiB (mail, the default) or 32 KiB");
-  add_choice(command, "--content", options.content,
-             {{"mail", Content::kMail}, {"encrypted", Content::kEncrypted}}, "Default: mail");
-  add_choice(command, "--durability", options.durability,
-             {{"log-fua", Durability::kLogFua},
-              {"fua", Durability::kFua},
-              {"flush", Durability::kFlush},
-              {"plain", Durability::kPlain}},
-             "Default: log-fua, which leaves pages plain");
+  add_choice(command, "--mix", kMixes, options.mix, "Pages of 4 KiB (mail) or 32 KiB");
+  add_choice(command, "--content", kContents, options.content, "Whether it compresses");
+  add_choice(command, "--durability", kDurabilities, options.durability,
+             "log-fua leaves pages plain");
   command.add_flag("--no-overwrite", flags->no_overwrite, "No hot pages");
   const auto add_number = [&](const char* name, double& value, double most, const char* help) {
     command.add_option(name, value, help)->check(CLI::Range(0.0, most))->capture_default_str();
