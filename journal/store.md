@@ -99,3 +99,8 @@ At depth on ext4 the journal alone writes 244 MB/s, about what `dd` got from tha
 - Seed 5617: `staged_bytes()` fell to zero while staged zeroes had yet to drain.
 - Seed 1514 lost a punched hole whose first sync had failed: the simulated disk took the replayed
   punch for a no-op. The store relies on a repeated `zero()` and a good sync being durable.
+- A trim on an adopted device stopped the shard with `EBUSY`, if a page in its range was dirty or
+  being read. Linux drops such pages only for the descriptor that claims the device, and the node
+  claims it on another. The range is now halved until the busy blocks of 64 KiB are found, and
+  those are written over. Writing the range back first was the other option, but that call takes
+  the report of a lost write away from the checkpoint's sync.

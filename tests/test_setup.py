@@ -1,5 +1,6 @@
 """`tidemark init`, `certs renew` and `doctor`, as docs/deployment.md uses them."""
 
+import os
 import random
 import re
 import shutil
@@ -194,6 +195,22 @@ def test_adopted_file_and_device_reach_the_standby_with_their_data(device, group
     group.tidemark("promote", site="west", yes=True)
     for volume, content in expected.items():
         assert group.connect("west", volume).pread(len(content), 0) == content
+
+
+def test_zeroes_reach_a_device_over_pages_that_are_not_written_back(device, group):
+    group.init("--adopt", "old.log", "8MiB", group.hosts["east"][0], device)
+    group.start()
+    with open(device, "r+b", buffering=0) as opened:
+        expected = bytearray(opened.read())
+        # As the node's own last writes do, these leave pages that the kernel will not drop.
+        for offset in (MIB + 4096, 3 * MIB, 6 * MIB - 1):
+            os.pwrite(opened.fileno(), expected[offset:offset + 1], offset)
+        handle = group.connect("east", "old.log")
+        handle.zero(5 * MIB, MIB)
+        expected[MIB:6 * MIB] = bytes(5 * MIB)
+        wait_until(lambda: os.pread(opened.fileno(), 8 * MIB, 0) == expected,
+                   "the zeroes to reach the device")
+    assert group.status("east")["serving"]
 
 
 def test_a_device_is_never_both_mounted_and_served(device, group):

@@ -150,10 +150,7 @@ class BlockDevice final : public OpenFile {
  public:
   using OpenFile::OpenFile;
 
-  // The kernel zeroes whole logical blocks only. Punching needs the device's help; with
-  // ZERO_RANGE the kernel writes the zeroes itself.
   Status zero(Range range) override {
-    constexpr std::uint64_t kAlignment = 64 * kKiB;  // A multiple of every logical block size.
     const auto capacity = size();
     TRY(capacity);
     const std::uint64_t end = std::min(range.offset + range.length, *capacity);
@@ -162,10 +159,7 @@ class BlockDevice final : public OpenFile {
     const auto last = std::max(end / kAlignment * kAlignment, first);
     TRY(write(range.offset, Bytes(first - range.offset, '\0')));
     TRY(write(last, Bytes(end - last, '\0')));
-    const Range blocks{first, last - first};
-    auto punched = change_blocks(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, blocks, "zero");
-    if (punched || punched.error().code != EOPNOTSUPP) return punched;
-    return change_blocks(FALLOC_FL_ZERO_RANGE | FALLOC_FL_KEEP_SIZE, blocks, "zero");
+    return zero_blocks({first, last - first});
   }
 
   Result<std::string> identity() override {
@@ -195,6 +189,25 @@ class BlockDevice final : public OpenFile {
     TRY(capacity);
     if (offset >= *capacity) return std::nullopt;
     return Range{offset, *capacity - offset};
+  }
+
+ private:
+  // The kernel zeroes whole logical blocks only. This is a multiple of every such size.
+  static constexpr std::uint64_t kAlignment = 64 * kKiB;
+
+  // Punching needs the device's help; with ZERO_RANGE the kernel writes the zeroes itself.
+  Status zero_blocks(Range blocks) {
+    Status zeroed = change_blocks(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, blocks, "zero");
+    if (!zeroed && zeroed.error().code == EOPNOTSUPP) {
+      zeroed = change_blocks(FALLOC_FL_ZERO_RANGE | FALLOC_FL_KEEP_SIZE, blocks, "zero");
+    }
+    if (zeroed || zeroed.error().code != EBUSY) return zeroed;
+    // While another descriptor claims the device, as the node's own does, the kernel refuses a
+    // range with a page that is dirty or in use. Only the blocks with such pages are written over.
+    if (blocks.length == kAlignment) return write(blocks.offset, Bytes(kAlignment, '\0'));
+    const std::uint64_t half = blocks.length / kAlignment / 2 * kAlignment;
+    TRY(zero_blocks({blocks.offset, half}));
+    return zero_blocks({blocks.offset + half, blocks.length - half});
   }
 };
 
