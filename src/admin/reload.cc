@@ -13,8 +13,6 @@ namespace {
 
 constexpr Nanos kPatience = 60s;
 constexpr Nanos kPollInterval = 20ms;
-// After a node has restarted: its peers and any watchers call it again before the next one goes.
-constexpr Nanos kRest = 500ms;
 
 // An interrupted run may have left a node in mid-reload.
 bool is_settled(const Answers& answers) {
@@ -156,8 +154,7 @@ class Reload {
 
   Status reload_node(const std::string& site, const std::string& node) {
     const SiteStatus before = desk_.look(site);
-    const auto accepted = desk_.order_node(node, order_);
-    TRY(accepted);
+    TRY(desk_.order_node(node, order_));
     desk_.say(fmt::format("Reloading {}.", node));
     bool has_new_epoch = false;
     TRY(await(site, "recover from the reload of " + node, [&](const Answers& answers) {
@@ -173,8 +170,6 @@ class Reload {
              status.is_promotable >= before.is_promotable && status.is_serving >= before.is_serving;
     }));
     if (has_new_epoch) return fail("a site has been promoted meanwhile: run this again");
-    if (accepted->nodes.contains(node) && accepted->nodes.at(node).is_reloading())
-      desk_.sleep(kRest);
     const auto after = desk_.order_node(node, rehearsal());
     TRY(after);
     if (after->nodes.empty() || after->nodes.at(node).changes().is_needed()) {

@@ -64,7 +64,7 @@ void Survey::dial(const std::string& node, Line& line) {
   line.dialled_at = env_.clock.boot();
   auto on_close = [this, &line](const Error& error) {
     line.problem = error.message;
-    // It may be back at once, as after a reload, so the next round still waits for one call.
+    // It may be back at once, as after a restart, so the next round still waits for one call.
     line.is_responsive &= std::exchange(line.has_answered, false);
     line.owes_answer = false;
     stop_awaiting(line);

@@ -171,6 +171,8 @@ class LoggedChain final : public Chain {
     log_.flush();
   }
 
+  void set_save_bytes(std::uint64_t bytes) override { save_file_.set_max_bytes(bytes); }
+
   void commit(Lsn lsn) override {
     if (lsn < ledger_.base() || (lsn == ledger_.base() && ledger_.is_base_committed())) return;
     record_unless_idle({.kind = kCommit, .lsn = lsn});

@@ -93,6 +93,7 @@ class Chain : public store::ApplyObserver {
   static Result<std::shared_ptr<Chain>> open(env::Disk& disk, Options options, Lsn applied);
 
   virtual Summary summary() const = 0;
+  virtual void set_save_bytes(std::uint64_t bytes) = 0;
 
   // Closes the open cycle at `end`, where the image now is exactly. Over max_cycles, neighbours
   // fold: the boundary whose cut number has the fewest trailing zero bits goes first (no cut

@@ -18,6 +18,8 @@ class SaveFile {
   using Segment = std::shared_ptr<const std::uint64_t>;  // Its offset in the file.
 
   SaveFile(std::shared_ptr<env::File> file, std::uint64_t max_bytes);
+  // A file that is larger already keeps its size until it is unused.
+  void set_max_bytes(std::uint64_t max_bytes) { max_bytes_ = max_bytes; }
   Result<Segment> take_segment();
   void shrink_if_unused();
 

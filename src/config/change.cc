@@ -98,7 +98,23 @@ void compare_names(std::string_view what, const Map& before, const Map& after, C
   }
 }
 
+template <typename Map>
+void keep_addresses(Map& running, Map& next) {
+  Map kept;
+  for (auto& [name, value] : next) {
+    if (auto entry = running.extract(name)) kept.insert(std::move(entry));
+    kept[name] = std::move(value);
+  }
+  next = std::move(kept);
+}
+
 }  // namespace
+
+void overwrite(Config& running, Config next) {
+  keep_addresses(running.nodes, next.nodes);
+  keep_addresses(running.shards, next.shards);
+  running = std::move(next);
+}
 
 Result<Change> find_change(const Config& before, const Config& after, const std::string& node) {
   if (!after.nodes.contains(node)) return fail("it has no node {}: stop that node instead", node);

@@ -20,6 +20,9 @@ struct Change {
 // Refuses what a running `node` cannot follow, or what would put data at risk.
 Result<Change> find_change(const Config& before, const Config& after, const std::string& node);
 
+// References to the nodes and shards that stay remain valid.
+void overwrite(Config& running, Config next);
+
 bool has_same_volumes(const Shard& a, const Shard& b);
 
 // Of the nodes, shards and volumes, which all files of a group must have in common.

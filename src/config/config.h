@@ -1,6 +1,7 @@
 // One group: both sites, their nodes and the shards. Plain data, valid once load_config made it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -58,6 +59,8 @@ struct History {
   // For each drill or verify.
   std::uint64_t view_size = 64 * kGiB;
   std::uint64_t view_memory = 256 * kMiB;
+
+  bool operator==(const History&) const = default;
 };
 
 struct Config {
@@ -95,6 +98,10 @@ struct Config {
     } while (next->second.site != site);
     if (target_copies == 1 || next->first == home) return {home};
     return {home, next->first};
+  }
+  bool has_copy_on(const std::string& shard, const Node& node) const {
+    return shards.contains(shard) &&
+           std::ranges::count(copies_of(shards.at(shard), node.site), node.name) > 0;
   }
   std::vector<std::string> nodes_of(const std::string& site) const {
     std::vector<std::string> names;

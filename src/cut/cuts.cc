@@ -37,6 +37,15 @@ class BoundedTimeCuts final : public Cuts {
     if (leader_) leader_->on_shards_changed();
   }
 
+  void retune(const Options& options) override {
+    auto for_a_term = [](auto& its) { return std::tie(its.site_nodes, its.period, its.method); };
+    const bool ends_term = for_a_term(options) != for_a_term(options_);
+    for_a_term(options_) = for_a_term(options);
+    options_.hold_limit = options.hold_limit;
+    member_.timeline().retune(options_);
+    if (leader_ && ends_term) leader_.emplace(env_, options_);
+  }
+
   Stats stats() const override {
     Stats stats{.period = options_.period};
     member_.fill(stats);

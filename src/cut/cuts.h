@@ -59,6 +59,8 @@ class Cuts {
   virtual std::unique_ptr<Gate> join(const std::string& shard, GateEvents events) = 0;
   // Replaces Options::shards.
   virtual void wait_for(std::vector<std::string> shards) = 0;
+  // Takes all but the node, the epoch and the shards. A leader may start a new term for that.
+  virtual void retune(const Options& options) = 0;
   virtual Stats stats() const = 0;
 };
 

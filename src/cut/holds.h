@@ -17,6 +17,7 @@ class Holds {
   // `on_release` runs right before each reply.
   Holds(env::Env env, Nanos limit, Callback<Ticket> on_release);
 
+  void set_limit(Nanos limit) { limit_ = limit; }
   // The longest hold that still ends within the limit if the timer is as late as it has been.
   Nanos longest_allowed(bool patient) const;
   // Calls `reply` when the timer for `until` fires, even if the clock has stalled short of it.

@@ -31,11 +31,17 @@ Timeline::Timeline(env::Env env, const ClockBound& bound, const Options& options
     : env_(env),
       bound_(bound),
       events_(std::move(events)),
-      nodes_(options.site_nodes.size()),
-      decision_timeout_(vouch_timeout(options.site_nodes.size()) + kOutcomeGrace),
       holds_(env, options.hold_limit,
              [this](Ticket ticket) { note_reply(ticket, env_.clock.steady()); }),
-      timer_(env.loop.timer([this] { advance(); })) {}
+      timer_(env.loop.timer([this] { advance(); })) {
+  retune(options);
+}
+
+void Timeline::retune(const Options& options) {
+  nodes_ = options.site_nodes.size();
+  decision_timeout_ = vouch_timeout(nodes_) + kOutcomeGrace;
+  holds_.set_limit(options.hold_limit);
+}
 
 // A gate's event may add or destroy gates.
 template <typename Visit>

@@ -27,6 +27,8 @@ class Timeline {
 
   Timeline(env::Env env, const ClockBound& bound, const Options& options, Events events);
 
+  void retune(const Options& options);
+
   // For the gates. Of the gates' events, these call only head and on_marked.
   void add_gate(std::uint32_t shard, ShardGate& gate);
   void remove_gate(std::uint32_t shard, const ShardGate& gate);
@@ -76,8 +78,8 @@ class Timeline {
   env::Env env_;
   const ClockBound& bound_;
   Events events_;
-  std::size_t nodes_;
-  Nanos decision_timeout_;  // From the mark.
+  std::size_t nodes_ = 0;
+  Nanos decision_timeout_{};  // From the mark.
   std::map<std::uint32_t, ShardGate*> gates_;
   std::deque<OpenCut> cuts_;  // By ticket. When it is full, announcements are declined.
   Holds holds_;

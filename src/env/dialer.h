@@ -22,6 +22,7 @@ class Dialer {
   void aim_at(const std::string& node);
   // Drops the channel, with no on_close, and dials again after `delay`.
   void redial(Nanos delay);
+  void set_options(ChannelOptions options) { options_ = options; }  // For later channels.
   // Lost if there is no channel.
   void send(Message message);
 

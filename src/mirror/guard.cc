@@ -53,6 +53,17 @@ Guard::Guard(env::Env env, store::Store& store, Options options, Events events)
   timer_->set(0ns);
 }
 
+void Guard::set_options(Options options) {
+  options_ = std::move(options);
+  neighbours_.set_options(options_.neighbours);
+}
+
+void Guard::go_alone(Callback<> done) {
+  on_alone_ = std::move(done);
+  run_begin_ = Lsn{UINT64_MAX};
+  timer_->set(0ns);
+}
+
 void Guard::on_store_progress() {
   // While etcd is away it cannot go alone. A tail then loses its front, which a takeover notices.
   const std::uint64_t head = std::to_underlying(store_.head());
@@ -102,6 +113,8 @@ void Guard::step() {
   const bool may_mirror = !behind_until_ && !is_displaced_ && !sealing_since_;
   neighbours_.tend(may_mirror ? begin : std::nullopt, needed_links());
   sealing_since_ ? step_sealing() : change_key();
+  const bool is_alone = !is_displaced_ && needed_links().empty() && neighbours_.all().empty();
+  if (on_alone_ && is_alone) env_.loop.post(lifetime_.guard(std::exchange(on_alone_, {})));
   const bool has_advanced = advance();
   watch_waiting();
   if (has_advanced) events_.on_answerable();

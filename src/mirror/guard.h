@@ -37,6 +37,12 @@ class Guard {
 
   // Moves answerable() without an event.
   void on_store_progress();
+  void set_options(Options options);
+  // Gives up its mirrors until mirror_after(). `done` runs from the loop once no value of the key
+  // can name a tail. No write waits for that.
+  void go_alone(Callback<> done);
+  // Tails may begin again once the target has more than `lsn`.
+  void mirror_after(Lsn lsn) { run_begin_ = lsn; }
   // Seals the shard at its head, once the target has that or has had its time. Nothing may be
   // appended after this call. `done` runs from the loop, also if etcd could not be reached.
   void seal(Callback<> done);
@@ -79,6 +85,7 @@ class Guard {
   std::optional<Nanos> short_handed_since_;
   std::optional<Nanos> waiting_since_;
   bool is_present_ = true;
+  Callback<> on_alone_;
   Callback<> on_sealed_;
   std::optional<Nanos> sealing_since_;
   std::unique_ptr<env::Timer> timer_;

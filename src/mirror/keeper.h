@@ -26,6 +26,7 @@ class Keeper {
   // Loads the fenced tails in `folder`, which blocks.
   Keeper(env::Env env, std::string folder, std::set<std::string> site_nodes, Events events);
 
+  void set_site_nodes(std::set<std::string> nodes) { site_nodes_ = std::move(nodes); }
   std::vector<std::uint64_t> orphans() const;
   // It then takes no more records: a tail that it saved would go when the right disk comes back.
   void set_on_wrong_disk(bool is_wrong) { is_on_wrong_disk_ = is_wrong; }

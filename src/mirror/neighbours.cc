@@ -141,7 +141,7 @@ void Neighbours::feed() {
 }
 
 Links Neighbours::best() const {
-  if (is_too_costly()) return {};
+  if (!obstacle().empty()) return {};
   Links best;
   for (const std::string& node : options_.candidates) {
     const auto link = link_to(node);

@@ -21,6 +21,7 @@ class Neighbours {
   // `on_change` is every link's.
   Neighbours(env::Env env, store::Store& store, Options options, std::function<void()> on_change);
 
+  void set_options(Options options) { options_ = std::move(options); }
   // Why the config, the size of the site or their cost rules mirrors out. Empty if they do not.
   std::string obstacle() const;
   // Opens and closes links. New tails begin at `begin`; with none, no link is wanted. Links in

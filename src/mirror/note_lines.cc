@@ -21,15 +21,23 @@ Evidence weigh(const proto::Note& note, const store::Store& store, std::uint64_t
 
 NoteLines::NoteLines(env::Env env, const store::Store& store, std::string shard,
                      std::uint64_t epoch, const std::vector<std::string>& nodes, Events events)
-    : store_(store),
+    : env_(env),
+      store_(store),
       shard_(std::move(shard)),
       epoch_(epoch),
       events_(std::move(events)),
       gap_timer_(env.loop.timer([this] { tell(*reached_, gap_); })) {
+  aim_at(nodes);
+}
+
+void NoteLines::aim_at(const std::vector<std::string>& nodes) {
+  auto node_of = [](const Line& line) { return line.dialer->node(); };
+  lines_.remove_if([&](const Line& line) { return std::ranges::count(nodes, node_of(line)) == 0; });
   for (const std::string& node : nodes) {
+    if (std::ranges::count(lines_, node, node_of) > 0) continue;
     Line& line = lines_.emplace_back();
     line.dialer = std::make_unique<env::Dialer>(
-        env, kNotebookService, env::ChannelOptions{},
+        env_, kNotebookService, env::ChannelOptions{},
         env::Dialer::Events{[this, &line] { send(line, std::nullopt); },
                             [this, &line](const env::Message& reply) { on_answer(line, reply); },
                             [this, &line](const Error&) {

@@ -27,6 +27,8 @@ class NoteLines {
   NoteLines(env::Env env, const store::Store& store, std::string shard, std::uint64_t epoch,
             const std::vector<std::string>& nodes, Events events);
 
+  // Keeps the lines to those of `nodes` that it has.
+  void aim_at(const std::vector<std::string>& nodes);
   bool has_tried_all() const;
   bool has_all_answers() const;
   bool has_any_note() const;  // Of this epoch, and the disk holds it.
@@ -44,6 +46,7 @@ class NoteLines {
   void on_answer(Line& line, const env::Message& message);
   void send(Line& line, std::optional<Lsn> reached);
 
+  env::Env env_;
   const store::Store& store_;
   std::string shard_;
   std::uint64_t epoch_;

@@ -14,6 +14,8 @@ class Notebook {
   // Loads the file at `path`, which blocks.
   Notebook(env::Env env, std::string path, std::set<std::string> site_nodes);
 
+  void set_site_nodes(std::set<std::string> nodes) { site_nodes_ = std::move(nodes); }
+
  private:
   void load();
   void on_request(wire::CallerId caller, const proto::ToNotebook& request);

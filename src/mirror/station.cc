@@ -29,6 +29,14 @@ void Station::set_leader(const std::string& leader) {
   leader_.aim_at(warden_ ? "" : leader);
 }
 
+void Station::set_group(Group group) {
+  const bool leads = std::exchange(warden_, nullptr) != nullptr;
+  group_ = std::move(group);
+  keeper_.set_site_nodes(group_.site_nodes);
+  notebook_.set_site_nodes(group_.site_nodes);
+  if (leads) set_leader(node_);
+}
+
 void Station::set_present(const std::string& shard, bool is_present) {
   if (is_present ? present_.insert(shard).second : present_.erase(shard) > 0) on_change();
 }

@@ -22,10 +22,8 @@ class Station {
   // Whether `shard` has found this node's disk to be old or empty.
   void set_lost(const std::string& shard, bool is_lost);
   void note_key(const std::string& shard, const Custody& custody);
-  // For later takeovers of `shard`.
-  void set_volumes(const std::string& shard, ship::VolumeSizes volumes) {
-    group_.shards.at(shard).terms.volumes = std::move(volumes);
-  }
+  // Of the same epoch. A warden begins anew, as at a new leader.
+  void set_group(Group group);
   // Empty, except at the leader.
   std::vector<AbsentShard> absent_shards() const;
 

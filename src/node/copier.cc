@@ -57,13 +57,19 @@ std::shared_ptr<nbd::Export> Copier::watched() {
   return std::make_shared<Watched>(volume_, writes_);
 }
 
+void Copier::widen(std::shared_ptr<nbd::Export> volume) {
+  volume_ = std::move(volume);
+  if (std::exchange(is_at_end_, false)) timer_->set(0ns);
+}
+
 void Copier::step() {
   const bool is_journaled = writes_->open.empty() || writes_->open.begin()->first > relied_on_;
   if (!is_journaled) return timer_->set(kStepDelay);
   if (at_ >= volume_->size() || at_ - reported_ >= kReportBytes) {
     return volume_->flush(lifetime_.guard([this](const Status& flushed) {
       if (!flushed) return try_again();
-      if (at_ < volume_->size()) timer_->set(0ns);
+      is_at_end_ = at_ >= volume_->size();
+      if (!is_at_end_) timer_->set(0ns);
       events_.on_copied(reported_ = at_);
     }));
   }

@@ -25,6 +25,8 @@ class Copier {
 
   // The export that clients must use while this lives. It may outlive it.
   std::shared_ptr<nbd::Export> watched();
+  // The volume has grown. Exports that are open stay watched.
+  void widen(std::shared_ptr<nbd::Export> volume);
 
  private:
   class Watched;
@@ -49,6 +51,7 @@ class Copier {
   std::uint64_t relied_on_ = 0;  // The last of the clients' writes that may have been left alone.
   std::uint64_t step_end_ = 0;
   std::size_t unanswered_ = 0;
+  bool is_at_end_ = false;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -15,11 +15,7 @@ Door::Door(env::Env env, const config::Config& config, const config::Node& node,
       shard_(shard),
       events_(std::move(events)),
       callers_(env.network, ship::service_of(shard.name),
-               {[this](const env::Peer& peer) {
-                  if (peer.is_operator || !config_.nodes.contains(peer.name)) return false;
-                  return config_.nodes.at(peer.name).site != node_.site ||
-                         std::ranges::count(config_.copies_of(shard_, node_.site), peer.name) > 0;
-                },
+               {[this](const env::Peer& peer) { return may_call(peer); },
                 [this](wire::CallerId caller, ship::proto::ToTarget message, Bytes body) {
                   on_request(caller, std::move(message), std::move(body));
                 },
@@ -27,8 +23,15 @@ Door::Door(env::Env env, const config::Config& config, const config::Node& node,
                   if (caller == sender_) hang_up();
                 }}) {}
 
+bool Door::may_call(const env::Peer& peer) const {
+  if (peer.is_operator || !config_.nodes.contains(peer.name)) return false;
+  const config::Node& caller = config_.nodes.at(peer.name);
+  return caller.site != node_.site || config_.has_copy_on(shard_.name, caller);
+}
+
 bool Door::is_partner(wire::CallerId caller) const {
-  return config_.nodes.at(callers_.peer(caller).name).site == node_.site;
+  const auto peer = config_.nodes.find(callers_.peer(caller).name);
+  return peer != config_.nodes.end() && peer->second.site == node_.site;
 }
 
 void Door::hang_up() {
@@ -38,6 +41,9 @@ void Door::hang_up() {
 }
 
 void Door::on_request(wire::CallerId caller, ship::proto::ToTarget message, Bytes body) {
+  // A reload may have ended its right since it called.
+  if (!may_call(callers_.peer(caller)))
+    return caller == sender_ ? hang_up() : callers_.drop(caller);
   if (caller == sender_) {
     // A partner that is behind has an older layout, and sends nothing after its hello.
     if (const auto layout = std::exchange(partner_layout_, std::nullopt)) {

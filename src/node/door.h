@@ -27,6 +27,7 @@ class Door {
   void hang_up();
 
  private:
+  bool may_call(const env::Peer& peer) const;
   bool is_partner(wire::CallerId caller) const;
   void on_request(wire::CallerId caller, ship::proto::ToTarget message, Bytes body);
   Result<Replica*> admit(wire::CallerId caller, const ship::proto::Hello& hello);

@@ -9,22 +9,6 @@
 namespace tidemark::node {
 namespace {
 
-// Clients wait meanwhile, and a clean stop may wait seconds for the standby. A kill is as safe.
-constexpr Nanos kLongestStop = 250ms;
-
-// Empty for the export of a drill, or of a withheld volume.
-std::string shard_with(const config::Config& config, const std::string& volume) {
-  for (const auto& [name, shard] : config.shards) {
-    if (std::ranges::count(shard.volumes, volume, &config::Volume::name) > 0) return name;
-  }
-  return "";
-}
-
-bool holds(const config::Config& config, const std::string& shard, const config::Node& node) {
-  return config.shards.contains(shard) &&
-         std::ranges::count(config.copies_of(config.shards.at(shard), node.site), node.name) > 0;
-}
-
 Status make_room_in(env::Disk& disk, const std::string& path, std::uint64_t size, bool is_dry_run) {
   if (!is_dry_run) TRY(disk.make_folders(std::filesystem::path(path).parent_path()));
   const auto file = disk.open(path, is_dry_run ? env::OpenMode::kExisting : env::OpenMode::kCreate);
@@ -45,26 +29,15 @@ Host::Host(env::Env env, config::Config& config, std::string settings, std::stri
       settings_(std::move(settings)),
       name_(std::move(name)),
       read_file_(std::move(read_file)),
-      switchboard_(env.loop),
-      restart_timer_(env.loop.timer([this] { start_next_node(); })) {
-  start_node();
-}
-
-void Host::start_node() {
-  node_ = std::make_unique<Node>(
-      env_, config_, name_, [this](const admin::proto::Reload& order) { return reload(order); },
-      std::bind_front(&Switchboard::cut_off, &switchboard_));
-}
+      node_(std::make_unique<Node>(env, config, name_, [this](const admin::proto::Reload& order) {
+        return reload(order);
+      })) {}
 
 Result<std::shared_ptr<nbd::Export>> Host::open(const std::string& name) {
-  if (switchboard_.is_holding()) return std::unexpected(Error{"the node is reloading", EAGAIN});
   auto opened = node_->open(name);
-  TRY(opened);
-  auto reopen = [this, name, epoch = node_->record().epoch().number()]() -> decltype(opened) {
-    if (node_->record().epoch().number() == epoch) return node_->open(name);
-    return std::unexpected(Error{"a promotion has ended this connection's epoch", EPERM});
-  };
-  return switchboard_.plug(name, shard_with(config_, name), std::move(*opened), reopen);
+  std::erase_if(opened_, [](const auto& entry) { return entry.second.expired(); });
+  if (opened) opened_.emplace(name, *opened);
+  return opened;
 }
 
 void Host::reload() {
@@ -88,57 +61,31 @@ Result<admin::proto::Changes> Host::reload(const admin::proto::Reload& order) {
   changes.mutable_removals()->Assign(change->removals.begin(), change->removals.end());
   changes.set_removes_volumes(change->removes_from_a_shard);
   TRY(check_homes(next, changes));
-  for (const std::string& volume : change->removed_volumes) {
-    if (switchboard_.is_in_use(volume)) return fail("a client still has volume {} open", volume);
+  for (const auto& [volume, client] : opened_) {
+    if (client.expired() || std::ranges::count(change->removed_volumes, volume) == 0) continue;
+    return fail("a client still has volume {} open", volume);
   }
-  const bool is_source = node_->record().epoch().source_site() == config_.nodes.at(name_).site;
-  const bool restarts = needs_new_node(*file);
-  changes.set_is_needed(restarts || config::shape_digest(next) != config::shape_digest(config_));
+  auto is_same_here = [&](const auto& entry) {
+    return !config_.has_copy_on(entry.first, config_.nodes.at(name_)) ||
+           config::has_same_volumes(entry.second, next.shards.at(entry.first));
+  };
+  changes.set_is_needed(file->settings != settings_ ||
+                        config::shape_digest(next) != config::shape_digest(config_) ||
+                        !std::ranges::all_of(config_.shards, is_same_here) || lacks_volumes());
   if (!changes.is_needed()) return changes;
   TRY(make_room(next, order.is_dry_run()));
   if (order.is_dry_run()) return changes;
   if (changes.removals_size() > 0 && !order.may_remove()) {
     return fail("it would {}, which needs `tidemark reload --yes`", changes.removals(0));
   }
-  if (!restarts) {
-    for (auto& [name, shard] : config_.shards) {
-      if (!holds(config_, name, config_.nodes.at(name_)))
-        shard.volumes = next.shards.at(name).volumes;
-    }
-    node_->on_other_volumes_changed();
-    env_.log.info("took the new config, which changes only other nodes' volumes");
-    return changes;
-  }
-  node_->set_reloading(true);
-  if (!is_source || !config_.replicate) {
-    replace_node(std::move(*file));
-    return changes;
-  }
-  // A shard serves again only once etcd has confirmed its disk.
-  auto on_answer = [this, file = std::move(*file)](const Result<env::Entry>& entry) mutable {
-    if (is_ending_) return;
-    if (entry) return replace_node(std::move(file));
-    node_->set_reloading(false);
-    env_.log.error("the config is not reloaded, as etcd fails: {}", entry.error().message);
-  };
-  env_.etcd.get(site::kRecordKey, lifetime_.guard(std::move(on_answer)));
+  take(std::move(*file));
   return changes;
 }
 
-bool Host::needs_new_node(const File& file) const {
-  const config::Node& self = config_.nodes.at(name_);
-  auto is_same_here = [&](const auto& before, const auto& after) {
-    return before.first == after.first && before.second.home == after.second.home &&
-           (!holds(config_, before.first, self) ||
-            config::has_same_volumes(before.second, after.second));
-  };
-  if (file.settings != settings_ ||
-      !std::ranges::equal(config_.shards, file.config.shards, is_same_here)) {
-    return true;
-  }
-  // A promotion may have left volumes as they were at its cut.
+// A promotion may have left volumes as they were at its cut.
+bool Host::lacks_volumes() const {
   const admin::proto::NodeStatus status = node_->status({});
-  return status.record().epoch().source_site() == self.site &&
+  return status.record().epoch().source_site() == config_.nodes.at(name_).site &&
          std::ranges::any_of(status.shards(),
                              [](const auto& shard) { return shard.pending_volumes_size() > 0; });
 }
@@ -155,7 +102,7 @@ Status Host::check_homes(const config::Config& next, admin::proto::Changes& chan
   }
   for (const auto& [name, shard] : config_.shards) {
     if (!next.shards.contains(name)) continue;
-    const bool drops_copy = holds(config_, name, self) && !holds(next, name, self);
+    const bool drops_copy = config_.has_copy_on(name, self) && !next.has_copy_on(name, self);
     if (is_target) {
       if (drops_copy)
         changes.add_removals(fmt::format("give up the copy of {} on {}", name, name_));
@@ -176,7 +123,8 @@ Status Host::make_room(const config::Config& next, bool is_dry_run) const {
   const config::Node& self = config_.nodes.at(name_);
   for (const auto& [name, shard] : next.shards) {
     const std::string folder = ShardDisk::folder_of(self, name);
-    if (!holds(config_, name, self) || !holds(next, name, self) || !env_.disk.list(folder))
+    if (!config_.has_copy_on(name, self) || !next.has_copy_on(name, self) ||
+        !env_.disk.list(folder))
       continue;
     const std::vector<config::Volume>& known = config_.shards.at(name).volumes;
     for (const config::Volume& volume : shard.volumes) {
@@ -192,24 +140,14 @@ Status Host::make_room(const config::Config& next, bool is_dry_run) const {
   return {};
 }
 
-void Host::replace_node(File file) {
+void Host::take(File file) {
   env_.log.info("reloading the config");
-  next_file_ = std::move(file);
-  switchboard_.hold([this] {
-    restart_timer_->set(kLongestStop);
-    node_->shut_down(stopping_.guard([this] { restart_timer_->set(0ns); }));
-  });
-}
-
-void Host::start_next_node() {
-  stopping_.renew();
-  if (is_ending_) return std::exchange(on_stopped_, {})();
   before_change_();
-  node_.reset();
-  config_ = std::move(next_file_->config);
-  settings_ = std::move(next_file_->settings);
-  start_node();
-  switchboard_.release();
+  node_->drop_shards_not_in(file.config);
+  const config::Config before = config_;
+  config::overwrite(config_, std::move(file.config));
+  settings_ = std::move(file.settings);
+  node_->follow_config(before);
   after_change_();
 }
 
@@ -220,8 +158,7 @@ void Host::around_change(Callback<> before, Callback<> after) {
 
 void Host::shut_down(Callback<> done) {
   is_ending_ = true;
-  if (!switchboard_.is_holding()) return node_->shut_down(std::move(done));
-  on_stopped_ = std::move(done);
+  node_->shut_down(std::move(done));
 }
 
 }  // namespace tidemark::node

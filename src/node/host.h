@@ -1,10 +1,8 @@
-// Runs a node, and replaces it by a new one when the config changes. That is a clean stop and a
-// start, as in a rolling restart, except that clients stay connected and their requests wait.
-// A change to other nodes' volumes alone needs no such stop. Loop thread only.
+// Runs a node, checks each new config, and gives it to the node in place: no shard stops serving.
+// Loop thread only.
 #pragma once
 
 #include "node/node.h"
-#include "node/switchboard.h"
 
 namespace tidemark::node {
 
@@ -30,13 +28,11 @@ class Host : public nbd::Catalog {
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
 
  private:
-  void start_node();
   Result<admin::proto::Changes> reload(const admin::proto::Reload& order);
   Status check_homes(const config::Config& next, admin::proto::Changes& changes) const;
   Status make_room(const config::Config& next, bool is_dry_run) const;
-  bool needs_new_node(const File& file) const;
-  void replace_node(File file);
-  void start_next_node();
+  bool lacks_volumes() const;
+  void take(File file);
 
   env::Env env_;
   config::Config& config_;
@@ -44,15 +40,10 @@ class Host : public nbd::Catalog {
   std::string name_;
   std::function<Result<File>()> read_file_;
   std::unique_ptr<Node> node_;
-  Switchboard switchboard_;
+  std::multimap<std::string, std::weak_ptr<nbd::Export>> opened_;
   Callback<> before_change_ = [] {};
   Callback<> after_change_ = [] {};
-  std::optional<File> next_file_;  // While the node is being replaced.
-  std::unique_ptr<env::Timer> restart_timer_;
   bool is_ending_ = false;
-  Callback<> on_stopped_;  // If it was told to stop during a reload.
-  Lifetime stopping_;
-  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::node

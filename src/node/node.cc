@@ -16,12 +16,12 @@ namespace tidemark::node {
 namespace {
 
 constexpr Nanos kLongestWaitForEtcd = 700ms;  // Less than a command waits for an answer.
+constexpr Nanos kStopRetryDelay = 5ms;
 constexpr std::size_t kMaxEarlyRequests = 1024;
 
 }  // namespace
 
-Node::Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader,
-           const OnShardStop& on_shard_stop)
+Node::Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader)
     : env_(env),
       config_(config),
       self_(config.nodes.at(name)),
@@ -32,24 +32,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
               [this](wire::CallerId caller, const admin::proto::Request& request, const Bytes&) {
                 on_request(caller, request);
               }}) {
-  for (const auto& [shard_name, configured] : config.shards) {
-    if (std::ranges::count(config.copies_of(configured, self_.site), name) == 0) continue;
-    auto shard = std::make_unique<Shard>(
-        env, config, self_, configured,
-        Shard::Events{
-            [this](const wire::Epoch& epoch) { learn_epoch(epoch); },
-            [this] {
-              if (membership_) membership_->offers_changed();
-            },
-            [this] { env_.loop.post(lifetime_.guard([this] { answer_settled_orders(); })); },
-            std::bind_front(on_shard_stop, shard_name),
-            [this]() -> SourceSite& { return source(); }});
-    wire::raise(stored_record_, shard->stored_record());
-    for (const config::Volume& volume : configured.volumes) {
-      shard_of_volume_[volume.name] = shard.get();
-    }
-    shards_[shard_name] = std::move(shard);
-  }
+  make_shards();
   if (config.replicate) {
     voter_.emplace(env, self_.data_dir);
     auto fill_report = [this](site::proto::Report& report) {
@@ -71,6 +54,29 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
 }
 
 Node::~Node() { shards_.clear(); }
+
+void Node::make_shards() {
+  shard_of_volume_.clear();
+  for (const auto& [name, configured] : config_.shards) {
+    if (!config_.has_copy_on(name, self_)) continue;
+    if (!shards_.contains(name)) {
+      auto shard = std::make_unique<Shard>(
+          env_, config_, self_, configured,
+          Shard::Events{
+              [this](const wire::Epoch& epoch) { learn_epoch(epoch); },
+              [this] {
+                if (membership_) membership_->offers_changed();
+              },
+              [this] { env_.loop.post(lifetime_.guard([this] { answer_settled_orders(); })); },
+              [this]() -> SourceSite& { return source(); }});
+      wire::raise(stored_record_, shard->stored_record());
+      shards_[name] = std::move(shard);
+    }
+    for (const config::Volume& volume : configured.volumes) {
+      shard_of_volume_[volume.name] = shards_[name].get();
+    }
+  }
+}
 
 site::Members Node::members() const {
   const auto nodes = config_.nodes_of(self_.site);
@@ -129,14 +135,37 @@ void Node::on_leader() {
   if (source_) source_->set_leader(membership_->leader());
 }
 
-void Node::on_other_volumes_changed() {
-  if (!source_) return;
-  for (const auto& [name, shard] : config_.shards) {
-    source_->station().set_volumes(name, terms_of(shard, {}).volumes);
+void Node::drop_shards_not_in(const config::Config& next) {
+  for (const auto& [name, configured] : config_.shards) {
+    if (next.has_copy_on(name, self_) || shards_.erase(name) == 0) continue;
+    if (source_) source_->station().set_lost(name, false);
   }
 }
 
+void Node::follow_config(const config::Config& before) {
+  if (source_) source_->follow_config();
+  std::erase_if(shards_, [&](const auto& entry) { return !entry.second->follow_config(before); });
+  make_shards();
+  if (membership_) {
+    membership_->set_members(members());
+    membership_->learn(stored_record_);
+    membership_->offers_changed();
+  }
+  on_record();
+}
+
+bool Node::is_reloading() const {
+  return std::ranges::any_of(std::views::values(shards_), &Shard::is_changing_volumes);
+}
+
 void Node::shut_down(Callback<> done) {
+  if (std::ranges::any_of(std::views::values(shards_), &Shard::is_paused)) {
+    stop_timer_ = env_.loop.timer([this, done = std::move(done)]() mutable {
+      env_.loop.post(lifetime_.guard(
+          [this, done = std::move(done)]() mutable { shut_down(std::move(done)); }));
+    });
+    return stop_timer_->set(kStopRetryDelay);
+  }
   auto left = std::make_shared<std::size_t>(shards_.size() + 1);
   auto one_done = [this, left, done = std::make_shared<Callback<>>(std::move(done))] {
     if (--*left > 0) return;
@@ -170,7 +199,7 @@ Result<std::shared_ptr<nbd::Export>> Node::open(const std::string& name) {
 admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   admin::proto::NodeStatus status;
   *status.mutable_record() = record();
-  status.set_is_reloading(is_reloading_);
+  status.set_is_reloading(is_reloading());
   for (const auto& [name, shard] : shards_) {
     if (auto part = shard->status(known)) *status.add_shards() = std::move(*part);
   }

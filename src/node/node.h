@@ -20,20 +20,17 @@ class Node : public nbd::Catalog {
   // Says what a reload changes, and begins it unless it is a dry run.
   using Reloader =
       std::move_only_function<Result<admin::proto::Changes>(const admin::proto::Reload&)>;
-  using OnShardStop = std::function<void(const std::string& shard, const Error& reason)>;
 
   // Opens the stores, which blocks. `config` must outlive it. Destroying it is like a kill.
-  Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader,
-       const OnShardStop& on_shard_stop);
+  Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader);
   ~Node() override;
 
   // Stops serving, and calls back once all that was acknowledged is durable.
   void shut_down(Callback<> done);
-  // The config now gives other volumes to shards that this node does not hold.
-  void on_other_volumes_changed();
-  // It is about to be replaced.
-  void set_reloading(bool is_reloading) { is_reloading_ = is_reloading; }
-  bool is_reloading() const { return is_reloading_; }
+  // Call these before and after the config is overwritten, in one turn.
+  void drop_shards_not_in(const config::Config& next);
+  void follow_config(const config::Config& before);
+  bool is_reloading() const;
 
   std::vector<std::string> names() const override;
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
@@ -47,6 +44,7 @@ class Node : public nbd::Catalog {
     std::uint64_t id = 0;
   };
 
+  void make_shards();
   site::Members members() const;
   void learn_epoch(const wire::Epoch& epoch);
   void on_record();
@@ -63,7 +61,6 @@ class Node : public nbd::Catalog {
   const config::Config& config_;
   const config::Node& self_;
   Reloader reloader_;
-  bool is_reloading_ = false;
   wire::SiteRecord stored_record_;
   std::unique_ptr<site::Membership> membership_;   // Null without replication.
   std::optional<Voter> voter_;                     // With replication.
@@ -71,6 +68,7 @@ class Node : public nbd::Catalog {
   std::optional<SourceSite> source_;               // Of that epoch.
   std::map<std::string, std::unique_ptr<Shard>> shards_;
   std::map<std::string, Shard*> shard_of_volume_;
+  std::unique_ptr<env::Timer> stop_timer_;
   std::vector<WaitingOrder> waiting_orders_;
   // Runs while a standby waits for etcd at its start: an old disk would pass as current until then.
   std::unique_ptr<env::Timer> early_timer_;

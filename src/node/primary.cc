@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/rules.h"
 #include "node/backlog_status.h"
 #include "wire/record.h"
 
@@ -30,6 +31,12 @@ std::vector<std::string> peers_of(const SourceSite& site) {
   return others;
 }
 
+std::vector<std::string> notebooks_of(const SourceSite& site) {
+  std::vector<std::string> peers = peers_of(site);
+  peers.resize(std::min(peers.size(), kNotebooks));
+  return peers;
+}
+
 }  // namespace
 
 Primary::Primary(env::Env env, store::Store& store, Events events)
@@ -48,7 +55,7 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
   const config::Config& config = site.config();
   self->site_ = &site;
   self->terms_ = terms_of(options.shard, site.epoch());
-  self->target_nodes_ = config.copies_of(options.shard, config.other_site(site.node().site));
+  self->target_nodes_ = self->target_nodes();
   auto outbox = ship::Outbox::open(env, store, self->gate_,
                                    {.folder = options.backlog_folder,
                                     .save_bytes = config.save_size,
@@ -68,9 +75,29 @@ std::unique_ptr<Primary> Primary::start_unreplicated(env::Env env, store::Store&
   return primary;
 }
 
+std::vector<std::string> Primary::target_nodes() const {
+  const config::Config& config = site_->config();
+  return config.copies_of(config.shards.at(terms_.shard), config.other_site(site_->node().site));
+}
+
+void Primary::follow_config() {
+  if (site_ == nullptr) return;
+  const config::Config& config = site_->config();
+  peer_notes_->aim_at(notebooks_of(*site_));
+  if (guard_) guard_->set_options(guard_options());
+  if (witness_) witness_->set_interval(etcd_interval(config, kShortestWitnessInterval));
+  outbox_->with_chain(
+      [bytes = config.save_size](backlog::Chain& chain, store::Image&) {
+        chain.set_save_bytes(bytes);
+        return Status{};
+      },
+      [](const Status&) {});
+  const auto former_targets = std::exchange(target_nodes_, target_nodes());
+  if (sender_ && former_targets != target_nodes_) start_sender();
+}
+
 void Primary::seek_clearance(const Options& options) {
-  std::vector<std::string> peers = peers_of(*site_);
-  peers.resize(std::min(peers.size(), kNotebooks));
+  std::vector<std::string> peers = notebooks_of(*site_);
   peer_notes_ = std::make_unique<mirror::NoteLines>(
       env_, store_, terms_.shard, terms_.epoch.number(), peers,
       mirror::NoteLines::Events{[this] { clearance_->decide(); },
@@ -140,9 +167,12 @@ cut::GateEvents Primary::gate_events() {
               [this](const cut::CompleteCut& cut) {
                 if (on_cut_) on_cut_(cut);
                 outbox_->cuts().add(cut);
-                sender_->on_progress();
+                if (sender_) sender_->on_progress();
               },
-          .on_decided = [this] { sender_->on_progress(); }};
+          .on_decided =
+              [this] {
+                if (sender_) sender_->on_progress();
+              }};
 }
 
 void Primary::serve() {
@@ -170,8 +200,36 @@ void Primary::set_terms(ship::Terms terms) {
   if (sender_) start_sender();
 }
 
+void Primary::pause_shipping(Callback<> done) {
+  if (!guard_) return done();
+  auto pause = [this, done = std::move(done)]() mutable {
+    if (is_sealing_) return;
+    is_paused_ = true;
+    sender_.reset();
+    guard_->mirror_after(store_.head());
+    done();
+  };
+  rule_holds("change-volumes-alone") ? guard_->go_alone(std::move(pause)) : pause();
+}
+
+void Primary::resume_shipping() {
+  is_paused_ = false;
+  owes_note_ = true;
+  append_owed_note();
+  if (gate_.is_joined()) start_sender();
+}
+
+// Also an idle shard's cuts must get past the change.
+void Primary::append_owed_note() {
+  if (!owes_note_ || is_sealing_ || !store_.has_room(0, 1)) return;
+  owes_note_ = false;
+  store_.append_note({});
+  store_.request_sync();
+}
+
 void Primary::start_sender() {
   sender_.reset();
+  if (is_paused_) return;
   sender_ = std::make_unique<ship::Sender>(
       env_, *outbox_, site_->pacing(), terms_,
       ship::Sender::Events{[this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
@@ -180,6 +238,7 @@ void Primary::start_sender() {
 }
 
 void Primary::on_store_progress() {
+  append_owed_note();
   if (homecoming_) homecoming_->on_store_progress();
   if (guard_) guard_->on_store_progress();
   on_answerable();
@@ -237,6 +296,9 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
   if (frontend_) status.set_exposure(guard_->exposure());
   if (sender_) {
     describe_shipping(sender_->status(), status);
+  } else if (is_paused_) {
+    status.set_problem("is not shipping while its volumes change");
+    status.set_backlog_bytes(store_.head() - outbox_->limit());
   } else if (frontend_) {
     status.set_problem("cannot answer writes until it reaches a neighbour or etcd");
   } else if (witness_ && !witness_->problem().empty()) {

@@ -48,6 +48,13 @@ class Primary {
   void watch_cuts(Callback<const cut::CompleteCut&> on_cut) { on_cut_ = std::move(on_cut); }
   // Greets the target anew, with these.
   void set_terms(ship::Terms terms);
+  // Call when the config has changed. The volumes follow set_terms() alone.
+  void follow_config();
+  // Goes on serving, but until resume_shipping() no record can reach the target, also by way of a
+  // stand-in. Later ones reach it only after the terms that are set by then.
+  void pause_shipping(Callback<> done);
+  void resume_shipping();
+  bool is_paused() const { return is_paused_; }
   // Stops serving, and seals the shard so that another node can stand in for it.
   void shut_down(Callback<> done);
   // Call before close(), unless the process is ending: etcd then learns of the last writes.
@@ -60,10 +67,12 @@ class Primary {
   void come_home();
   void on_home();
   Lsn reached() const;
+  std::vector<std::string> target_nodes() const;
   mirror::Guard::Options guard_options() const;
   void serve();
   void set_present(bool is_present);
   void start_sender();
+  void append_owed_note();
   void on_answerable();
   cut::GateEvents gate_events();
 
@@ -80,8 +89,10 @@ class Primary {
   std::unique_ptr<Clearance> clearance_;
   std::unique_ptr<mirror::Homecoming> homecoming_;
   std::unique_ptr<mirror::Guard> guard_;
-  std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts.
+  std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts, unless it is paused.
   std::unique_ptr<Witness> witness_;
+  bool is_paused_ = false;
+  bool owes_note_ = false;
   bool is_sealing_ = false;
   std::shared_ptr<Frontend> frontend_;
   std::unique_ptr<env::Timer> sync_timer_;

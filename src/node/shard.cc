@@ -109,6 +109,8 @@ void Shard::leave_role(const Error& reason) {
   copiers_.clear();
   growing_.clear();
   unannounced_ = 0;
+  is_changing_volumes_ = false;
+  shown_layout_.reset();
   if (disk_.is_open()) disk_.history().leave(reason);
   if (primary_) primary_->close(reason);
   if (std::exchange(primary_, nullptr)) events_.on_offer();
@@ -129,7 +131,6 @@ void Shard::stop(const Error& reason) {
   if (reason.code == ENOSPC) retry_timer_->set(1s);
   stopped_because_ = reason.message;
   if (primary_) primary_->note_the_end();
-  events_.on_stop({reason.message, EIO});
   leave_role({reason.message, EIO});
   events_.on_phase();
   if (on_stopped_) std::exchange(on_stopped_, {})();

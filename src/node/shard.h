@@ -13,8 +13,8 @@
 //   target      | anything else                          | a Replica
 //
 // A change of role is durable before the shard acts in it. shard_source.cc and shard_target.cc
-// hold the steps into each side's roles, shard_succession.cc a change of owner, and
-// shard_volumes.cc the changes to its volumes.
+// hold the steps into each side's roles, shard_succession.cc a change of owner, shard_volumes.cc
+// the changes to its volumes, and shard_reload.cc how it takes a new config.
 #pragma once
 
 #include <map>
@@ -42,8 +42,7 @@ class Shard {
   struct Events {
     Callback<wire::Epoch> on_higher_epoch;
     Callback<> on_offer;
-    Callback<> on_phase;  // It may have become settled, or stopped.
-    Callback<const Error&> on_stop;
+    Callback<> on_phase;                            // It may have become settled, or stopped.
     std::move_only_function<SourceSite&()> source;  // Of the record's epoch.
   };
 
@@ -63,6 +62,13 @@ class Shard {
   bool is_settled() const;
   // Stops serving, and calls back once all that was acknowledged is durable.
   void shut_down(Callback<> done);
+
+  // The config was `before` until now. False if this copy must be made anew for that, which a
+  // shard with clients never is.
+  bool follow_config(const config::Config& before);
+  bool is_changing_volumes() const { return is_changing_volumes_; }
+  // For a few syncs during that change. A shut-down then would leave it unsealed.
+  bool is_paused() const { return primary_ && primary_->is_paused(); }
 
   // Its volumes belong among this node's exports, though they may be refused for now.
   bool is_exported_here() const;
@@ -134,9 +140,17 @@ class Shard {
   Status take_layout(const ship::proto::Layout& theirs);
   void note_whole_volumes(const ship::proto::HeldCut& image);
   void on_serving();
+  void start_copier(const ship::proto::Volume& volume);
   void note_copied(const std::string& name, std::uint64_t offset);
   void announce_layout();
   void describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) const;
+
+  bool lacks_configured_volumes() const;
+  bool has_settled_files() const;
+  void change_volumes();
+  void zero_growth();
+  void store_changed_volumes();
+  void end_volume_change();
 
   env::Env env_;
   const config::Config& config_;
@@ -157,6 +171,8 @@ class Shard {
   std::map<std::string, std::unique_ptr<Copier>> copiers_;
   std::set<std::string> growing_;
   int unannounced_ = 0;  // Changes of the layout that are being stored.
+  bool is_changing_volumes_ = false;
+  std::optional<ship::proto::Layout> shown_layout_;  // To clients, until the changed one is stored.
   std::unique_ptr<Remains> remains_;
   std::unique_ptr<Salvage> salvage_;
   std::optional<Lsn> rejoin_note_;

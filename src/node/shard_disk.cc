@@ -13,15 +13,21 @@ ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::N
       config_(config),
       shard_(shard.name),
       options_{.folder = folder_of(node, shard.name),
-               .owner = fmt::format("{}/{}/{}", config.group, node.site, shard.name),
-               .journal_size = config.journal_size},
+               .owner = fmt::format("{}/{}/{}", config.group, node.site, shard.name)},
       on_progress_(std::move(on_progress)),
       on_failure_(std::move(on_failure)) {
-  for (const config::Volume& volume : shard.volumes) {
+  follow_config(node);
+}
+
+void ShardDisk::follow_config(const config::Node& node) {
+  options_.journal_size = config_.journal_size;
+  options_.volumes.clear();
+  for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
     const auto path = volume.paths.find(node.name);
     options_.volumes.push_back(
         {volume.name, volume.size, path == volume.paths.end() ? "" : path->second});
   }
+  has_had_role_ = true;
 }
 
 bool ShardDisk::exists() const { return env_.disk.list(folder_).has_value(); }

@@ -28,6 +28,9 @@ class ShardDisk {
   // The same, unless the store is as open() left it. The caller then starts a role on it.
   Status open_for_new_role();
   void close();
+  // The store gets the config's present volumes when it is next opened, as it is for a new role.
+  void follow_config(const config::Node& node);
+  const std::vector<store::VolumeSpec>& volumes() const { return options_.volumes; }
 
   store::Store& store() const { return *store_; }
   history::Keeper& history() const { return *history_; }

@@ -67,7 +67,7 @@ Standing Shard::standing() const {
   standing.set_epoch(epoch());
   if (role() != wire::Role::kSource || !is_owner()) {
     standing.set_phase(Standing::NOT_THE_SOURCE);
-  } else if (is_serving() && !is_quiesced()) {
+  } else if (is_serving() && !is_quiesced() && has_settled_files()) {
     standing.set_phase(Standing::SERVING);
     return standing;
   } else {

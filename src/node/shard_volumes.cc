@@ -79,7 +79,7 @@ ship::Terms Shard::terms() const {
   return ship::terms_of(shard_.name, disk_.state().record().epoch(), layout());
 }
 
-// Every run begins with a note in the journal, so its cuts lie past the present head.
+// A power cut cannot take the journal back before durable(), so no later write lies before a step.
 bool Shard::follow_configured_volumes() {
   proto::ShardState& state = disk_.state();
   Layout next = without_removed(layout(), shard_);
@@ -98,7 +98,7 @@ bool Shard::follow_configured_volumes() {
       state.mutable_unzeroed()->insert({configured.name, size});
     }
     Volume::Size& step = *volume.add_sizes();
-    step.set_from(std::to_underlying(disk_.store().head()) + 1);
+    step.set_from(std::to_underlying(disk_.store().durable()) + 1);
     step.set_bytes(configured.size);
   }
   if (state.has_layout() && ship::same(next, state.layout())) return false;
@@ -201,18 +201,24 @@ void Shard::on_serving() {
                 }));
       growing_.insert(name);
     }
-    if (volume.has_whole_from()) continue;
-    auto may_go_on = [this] {
-      admin::proto::ShardStatus status;
-      primary_->describe(status);
-      return status.backlog_bytes() < std::min(kCopyBacklogBytes, disk_.store().capacity() / 4);
-    };
-    auto on_copied = [this, name](std::uint64_t offset) { note_copied(name, offset); };
-    copiers_[name] = std::make_unique<Copier>(env_, all, (*state.mutable_copied())[name],
-                                              Copier::Events{may_go_on, on_copied});
+    if (!volume.has_whole_from()) start_copier(volume);
   }
   events_.on_offer();
   events_.on_phase();
+}
+
+void Shard::start_copier(const Volume& volume) {
+  const std::string& name = volume.name();
+  auto all = cut_to(primary_->frontend()->open(volume_id(name)), ship::size_of(volume));
+  if (copiers_.contains(name)) return copiers_[name]->widen(std::move(all));
+  auto may_go_on = [this] {
+    admin::proto::ShardStatus status;
+    primary_->describe(status);
+    return status.backlog_bytes() < std::min(kCopyBacklogBytes, disk_.store().capacity() / 4);
+  };
+  auto on_copied = [this, name](std::uint64_t offset) { note_copied(name, offset); };
+  copiers_[name] = std::make_unique<Copier>(env_, all, (*disk_.state().mutable_copied())[name],
+                                            Copier::Events{may_go_on, on_copied});
 }
 
 void Shard::note_copied(const std::string& name, std::uint64_t offset) {
@@ -244,6 +250,7 @@ void Shard::announce_layout() {
       return ship::find_volume(disk_.state().layout(), entry.first)->has_whole_from();
     });
     primary_->set_terms(terms());
+    if (shown_layout_) end_volume_change();
     events_.on_phase();
   }));
 }
@@ -254,8 +261,10 @@ bool Shard::is_withheld(const std::string& name) const {
 }
 
 Result<std::shared_ptr<nbd::Export>> Shard::open(const std::string& name, bool takes_stale) {
-  const Volume* volume = ship::find_volume(disk_.state().layout(), name);
+  const Volume* volume =
+      ship::find_volume(shown_layout_ ? *shown_layout_ : disk_.state().layout(), name);
   if (salvage_ && !takes_stale) {
+    if (!disk_.store().volume_size(volume_id(name))) return std::unexpected(why_not_serving());
     const auto all = salvage_->open(volume_id(name));
     return volume != nullptr ? cut_to(all, ship::size_of(*volume)) : all;
   }
@@ -265,6 +274,7 @@ Result<std::shared_ptr<nbd::Export>> Shard::open(const std::string& name, bool t
   auto refuse = [&](std::string_view why, int code) {
     return std::unexpected(Error{fmt::format("volume {} {}", name, why), code});
   };
+  if (volume == nullptr && is_changing_volumes_) return refuse("is being added", EAGAIN);
   if (volume == nullptr) {
     return refuse("is newer than the promoted cut: `tidemark reload` adds it again", EPERM);
   }

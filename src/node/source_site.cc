@@ -68,26 +68,38 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
       config_(config),
       node_(node),
       epoch_(std::move(epoch)),
-      cuts_(cut::Cuts::start(env, {.node = node.name,
-                                   .epoch = epoch_.number(),
-                                   .site_nodes = config.nodes_of(node.site),
-                                   .shards = shard_names(config),
-                                   .period = config.cut_period,
-                                   .hold_limit = config.cut_hold_limit,
-                                   .method = config.barrier_cuts ? cut::Method::kBarrier
-                                                                 : cut::Method::kBoundedTime})),
+      cuts_(cut::Cuts::start(env, cut_options())),
       pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
       station_(env, *cuts_, node.name, node.data_dir, group_of(config, node.site, epoch_)) {}
 
-void SourceSite::set_leader(const std::string& leader) {
+cut::Options SourceSite::cut_options() const {
+  return {.node = node_.name,
+          .epoch = epoch_.number(),
+          .site_nodes = config_.nodes_of(node_.site),
+          .shards = shard_names(config_),
+          .period = config_.cut_period,
+          .hold_limit = config_.cut_hold_limit,
+          .method = config_.barrier_cuts ? cut::Method::kBarrier : cut::Method::kBoundedTime};
+}
+
+void SourceSite::follow_config() {
+  cuts_->retune(cut_options());
+  pacing_.set_group(config_.shards.size(), config_.bandwidth_cap.value_or(0));
+  if (pacer_) start_pacer();
+  station_.set_group(group_of(config_, node_.site, epoch_));
+}
+
+void SourceSite::start_pacer() {
   pacer_.reset();
-  if (leader == node_.name) {
-    const auto nodes = config_.nodes_of(node_.site);
-    const auto shards = shard_names(config_);
-    pacer_ = std::make_unique<pace::Pacer>(env_, std::set(nodes.begin(), nodes.end()),
-                                           std::set(shards.begin(), shards.end()),
-                                           config_.bandwidth_cap.value_or(0));
-  }
+  const auto nodes = config_.nodes_of(node_.site);
+  const auto shards = shard_names(config_);
+  pacer_ = std::make_unique<pace::Pacer>(env_, std::set(nodes.begin(), nodes.end()),
+                                         std::set(shards.begin(), shards.end()),
+                                         config_.bandwidth_cap.value_or(0));
+}
+
+void SourceSite::set_leader(const std::string& leader) {
+  leader == node_.name ? start_pacer() : pacer_.reset();
   cuts_->set_leader(leader);
   pacing_.set_leader(leader);
   station_.set_leader(leader);

@@ -24,6 +24,8 @@ class SourceSite {
              wire::Epoch epoch);
 
   void set_leader(const std::string& leader);
+  // Call when the config has changed.
+  void follow_config();
   void describe(admin::proto::NodeStatus& status) const;
 
   const config::Config& config() const { return config_; }
@@ -34,6 +36,9 @@ class SourceSite {
   mirror::Station& station() { return station_; }
 
  private:
+  cut::Options cut_options() const;
+  void start_pacer();
+
   env::Env env_;
   const config::Config& config_;
   const config::Node& node_;

@@ -29,6 +29,7 @@ class Witness {
   Witness(env::Env env, store::Store& store, std::string shard, std::uint64_t epoch, Nanos interval,
           Events events);
 
+  void set_interval(Nanos interval) { interval_ = interval; }
   // Notes the present position now. That goes on after the witness is destroyed.
   void note_the_end();
   const std::string& problem() const { return problem_; }

@@ -85,11 +85,17 @@ void Allowance::refill() {
 Client::Client(env::Env env, std::size_t shards_in_group, std::uint64_t cap)
     : env_(env),
       shards_in_group_(shards_in_group),
+      configured_cap_(cap),
       cap_(cap),
       report_timer_(env.loop.timer([this] { report(); })),
       leader_(env, kService, {},
               {[this] { report(); }, [this](const env::Message& message) { on_grant(message); },
                [this](const Error&) { share_evenly(); }}) {}
+
+void Client::set_group(std::size_t shards_in_group, std::uint64_t cap) {
+  shards_in_group_ = shards_in_group;
+  if (std::exchange(configured_cap_, cap) != cap) cap_ = cap;
+}
 
 void Client::set_leader(const std::string& node) {
   if (node == leader_.node()) return;

@@ -54,6 +54,7 @@ class Client {
  public:
   // `cap` is the group's, in bytes a second; zero for none.
   Client(env::Env env, std::size_t shards_in_group, std::uint64_t cap);
+  void set_group(std::size_t shards_in_group, std::uint64_t cap);
   void set_leader(const std::string& node);
   std::uint64_t cap() const { return cap_; }
 
@@ -67,7 +68,8 @@ class Client {
 
   env::Env env_;
   std::size_t shards_in_group_;
-  std::uint64_t cap_;
+  std::uint64_t configured_cap_;
+  std::uint64_t cap_;  // As the leader last said.
   std::map<std::string, Allowance*> allowances_;
   Nanos report_due_{};
   std::unique_ptr<env::Timer> report_timer_;

@@ -59,6 +59,11 @@ bool Coordinator::hears_from(const std::string& node) const {
       reports_, [&](const auto& entry) { return callers_.peer(entry.first).name == node; });
 }
 
+void Coordinator::set_members(Members members) {
+  members_ = std::move(members);
+  decide_soon();
+}
+
 void Coordinator::dismiss(wire::ShardId shard) {
   dismissed_until_[shard] = env_.clock.steady() + kDismissalLength;
   decide_soon();

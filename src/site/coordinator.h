@@ -27,6 +27,7 @@ class Coordinator {
   // `on_isolated`: most nodes have not reached this one for a while. It may not destroy this.
   Coordinator(env::Env env, Members members, wire::SiteRecord record, Callback<> on_isolated);
 
+  void set_members(Members members);
   // Takes a shard out of the members, and keeps it out for a few seconds.
   void dismiss(wire::ShardId shard);
 

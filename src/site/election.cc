@@ -19,13 +19,16 @@ Election::Election(env::Env env, std::string node, std::size_t nodes_in_site,
                    Callback<const std::string&> on_leader)
     : env_(env),
       node_(std::move(node)),
-      calm_interval_(
-          std::max<Nanos>(1s, kCalmIntervalPerNode * static_cast<std::int64_t>(nodes_in_site))),
-      watchful_interval_(std::max<Nanos>(
-          kWatchfulInterval, kWatchfulIntervalPerNode * static_cast<std::int64_t>(nodes_in_site))),
       on_leader_(std::move(on_leader)),
       timer_(env.loop.timer([this] { step(); })) {
+  set_site_size(nodes_in_site);
   look_soon();
+}
+
+void Election::set_site_size(std::size_t nodes) {
+  const auto count = static_cast<std::int64_t>(nodes);
+  calm_interval_ = std::max<Nanos>(1s, kCalmIntervalPerNode * count);
+  watchful_interval_ = std::max<Nanos>(kWatchfulInterval, kWatchfulIntervalPerNode * count);
 }
 
 // The nodes of a large site look in turn, or the leader's own heartbeat would queue behind them.

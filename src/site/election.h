@@ -14,6 +14,7 @@ class Election {
   Election(env::Env env, std::string node, std::size_t nodes_in_site,
            Callback<const std::string&> on_leader);
 
+  void set_site_size(std::size_t nodes);
   // The leader does not answer: look at the key now, and often.
   void suspect_leader();
   // Lets another node lead, if one can.
@@ -30,8 +31,8 @@ class Election {
 
   env::Env env_;
   std::string node_;
-  Nanos calm_interval_;
-  Nanos watchful_interval_;
+  Nanos calm_interval_{};
+  Nanos watchful_interval_{};
   Callback<const std::string&> on_leader_;
   std::string leader_;
   env::Revision revision_{};

@@ -9,6 +9,10 @@ constexpr Nanos kSilencePerNode = 6ms;  // Bounds the keep-alives that the leade
 constexpr Nanos kFreezeLength = 10s;
 constexpr Nanos kLongestReportDelay = 25ms;
 
+env::ChannelOptions channel_for(const Members& members) {
+  return {.silence_limit = std::max<Nanos>(1s, kSilencePerNode * std::ssize(members.nodes))};
+}
+
 std::optional<std::uint64_t> slowest_next_cut(const proto::Report& report) {
   std::optional<std::uint64_t> least;
   for (const proto::Offer& offer : report.offers()) {
@@ -31,8 +35,7 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
         if (std::exchange(is_frozen_, false)) leader_.redial(0ns);
       })),
       leader_(
-          env, kService,
-          {.silence_limit = std::max<Nanos>(1s, kSilencePerNode * std::ssize(members_.nodes))},
+          env, kService, channel_for(members_),
           {[this] { report(); }, [this](const env::Message& message) { on_announcement(message); },
            [this](const Error&) { election_.suspect_leader(); }}),
       election_(env, node_, members_.nodes.size(),
@@ -45,7 +48,16 @@ std::string Membership::problem() const {
   return "";
 }
 
+void Membership::set_members(Members members) {
+  members_ = std::move(members);
+  election_.set_site_size(members_.nodes.size());
+  leader_.set_options(channel_for(members_));
+  if (coordinator_) coordinator_->set_members(members_);
+  if (members_.nodes.contains(elected_) == leader().empty()) follow(elected_);
+}
+
 void Membership::follow(const std::string& leader) {
+  elected_ = leader;
   coordinator_.reset();
   if (leader == node_) {
     env_.log.info("leading site {}", members_.site);

@@ -33,6 +33,7 @@ class Membership {
   // It leads, or reports to this node.
   bool knows_to_be_running(const std::string& node) const;
 
+  void set_members(Members members);
   // A record from elsewhere than the leader: from an operator, or from the other site.
   void learn(const wire::SiteRecord& record);
   // Learns etcd's record, if etcd answers, without waiting for a leader.
@@ -55,6 +56,7 @@ class Membership {
   env::Env env_;
   std::string node_;
   Members members_;
+  std::string elected_;  // Also if it is not one of the members.
   wire::SiteRecord record_;
   Events events_;
   bool is_informed_ = false;

@@ -72,26 +72,25 @@ Result<Ring> open_ring(env::Disk& disk, const std::string& path, std::uint64_t e
   return Ring(*file, path, expected_size);
 }
 
-// A volume that has left the options stays while anything is waiting to be written to it.
-Options with_unfinished_volumes(const pb::Superblock& superblock, Options options,
-                                const RecoveredJournal& journal, const Staging* staging) {
-  for (const pb::Volume& volume : superblock.volumes()) {
-    if (std::ranges::count(options.volumes, volume.name(), &VolumeSpec::name) != 0) continue;
-    const VolumeId id = volume_id(volume.name());
-    bool is_needed = std::ranges::any_of(journal.records, [&](const Record& record) {
-      return record.kind != RecordKind::kNote && record.extent.volume == id;
-    });
-    if (staging != nullptr) {
-      const auto& extents = staging->index().extents();
-      const auto first = extents.lower_bound({id, 0});
-      is_needed |= first != extents.end() && first->first.first == id;
-    }
-    if (is_needed) options.volumes.push_back({volume.name(), volume.size(), volume.path()});
-  }
-  return options;
+bool has_staged(const Staging* staging, VolumeId volume) {
+  if (staging == nullptr) return false;
+  const auto& extents = staging->index().extents();
+  const auto first = extents.lower_bound({volume, 0});
+  return first != extents.end() && first->first.first == volume;
 }
 
 }  // namespace
+
+Options with_unfinished_volumes(const pb::Superblock& superblock, Options options,
+                                const std::function<bool(VolumeId)>& is_unfinished) {
+  for (const pb::Volume& volume : superblock.volumes()) {
+    if (std::ranges::count(options.volumes, volume.name(), &VolumeSpec::name) == 0 &&
+        is_unfinished(volume_id(volume.name()))) {
+      options.volumes.push_back({volume.name(), volume.size(), volume.path()});
+    }
+  }
+  return options;
+}
 
 Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   TRY(make_store_if_absent(env, options));
@@ -118,8 +117,11 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   }
   auto staging = Staging::recover(env.disk, options.folder, *superblock);
   TRY(staging);
-  auto volumes = Volumes::open(
-      env, with_unfinished_volumes(*superblock, options, *journal, staging->get()), *superblock);
+  auto is_unfinished = [&](VolumeId volume) {
+    return has_record_of(journal->records, volume) || has_staged(staging->get(), volume);
+  };
+  auto volumes =
+      Volumes::open(env, with_unfinished_volumes(*superblock, options, is_unfinished), *superblock);
   TRY(volumes);
 
   superblock->set_durable(std::to_underlying(journal->head.lsn));

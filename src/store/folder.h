@@ -1,6 +1,8 @@
 // Opens or makes the files of a store, and recovers them. Blocks.
 #pragma once
 
+#include <algorithm>
+
 #include "store/recovery.h"
 #include "store/staging.h"
 #include "store/superblock.h"
@@ -16,6 +18,16 @@ struct OpenedFolder {
   std::shared_ptr<Volumes> volumes;
   std::shared_ptr<Staging> staging;  // Null if there is none.
 };
+
+bool has_record_of(const auto& records, VolumeId volume) {
+  return std::ranges::any_of(records, [&](const Record& record) {
+    return record.kind != RecordKind::kNote && record.extent.volume == volume;
+  });
+}
+
+// A volume that has left the options stays while anything is waiting to be written to it.
+Options with_unfinished_volumes(const pb::Superblock& superblock, Options options,
+                                const std::function<bool(VolumeId)>& is_unfinished);
 
 Result<OpenedFolder> open_folder(env::Env env, const Options& options);
 

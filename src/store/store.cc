@@ -15,9 +15,9 @@ constexpr Nanos kWarningInterval = 1min;
 // store, run only where nothing follows them.
 class JournaledStore final : public Store, private Host {
  public:
-  JournaledStore(env::Env env, const std::string& folder, OpenedFolder opened)
+  JournaledStore(env::Env env, const Options& options, OpenedFolder opened)
       : env_(env),
-        folder_(folder),
+        options_(options),
         notes_(std::move(opened.journal.notes)),
         volumes_(std::move(opened.volumes)),
         superblock_(env_.loop, *this, std::move(opened.superblock_file),
@@ -25,7 +25,7 @@ class JournaledStore final : public Store, private Host {
         journal_(env_.loop, *this, std::move(opened.ring), std::move(opened.journal),
                  newest_incarnation(superblock_.contents().lineage())),
         overlay_(env_.loop, *this, journal_, volumes_),
-        applier_(env, *this, journal_, folder, volumes_, std::move(opened.staging),
+        applier_(env, *this, journal_, options.folder, volumes_, std::move(opened.staging),
                  superblock_.contents()),
         checkpointer_(env, *this, journal_, applier_, superblock_),
         truncator_({env_.loop, *this, superblock_, journal_, overlay_, applier_, checkpointer_}),
@@ -63,6 +63,40 @@ class JournaledStore final : public Store, private Host {
   }
 
   std::vector<Note> take_recovered_notes() override { return std::exchange(notes_, {}); }
+
+  void set_volumes(std::vector<VolumeSpec> volumes, Callback<Status> done) override {
+    // One that left and comes back is opened afresh, as its file may be another by now.
+    std::set<VolumeId> returning;
+    for (const VolumeSpec& spec : volumes) {
+      if (std::ranges::count(options_.volumes, spec.name, &VolumeSpec::name) > 0) continue;
+      returning.insert(volume_id(spec.name));
+    }
+    auto is_unfinished = [this](VolumeId volume) {
+      return applier_.staging() || has_record_of(journal_.records(), volume);
+    };
+    auto listed = std::make_shared<pb::Superblock>();
+    for (const pb::Volume& volume : superblock_.contents().volumes()) {
+      const VolumeId id = volume_id(volume.name());
+      if (!returning.contains(id) || is_unfinished(id)) *listed->add_volumes() = volume;
+    }
+    Options next = options_;
+    next.volumes = std::move(volumes);
+    opener_ = env_.loop.worker("volumes", env::Priority::kBackground);
+    opener_->compute(
+        [env = env_, all = with_unfinished_volumes(*listed, next, is_unfinished), listed,
+         present = volumes_->all_but(returning)] {
+          return Volumes::open(env, all, *listed, present);
+        },
+        [this, next, listed,
+         done = std::move(done)](const Result<std::shared_ptr<Volumes>>& opened) mutable {
+          if (!opened) return done(std::unexpected(opened.error()));
+          options_ = std::move(next);
+          volumes_->become(**opened);
+          *superblock_.contents().mutable_volumes() = listed->volumes();
+          superblock_.save(deferred([done = std::move(done)]() mutable { done({}); }));
+          opener_.reset();
+        });
+  }
 
   bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const override {
     return !is_halted_ && journal_.has_room(payload_bytes, records);
@@ -189,7 +223,7 @@ class JournaledStore final : public Store, private Host {
     const Nanos now = env_.clock.steady();
     if (now < next_warning_) return;
     next_warning_ = now + kWarningInterval;
-    env_.log.warn("{}: waiting {}: {}", folder_,
+    env_.log.warn("{}: waiting {}: {}", options_.folder,
                   cause.code == ENOSPC ? "for disk space" : "to try again", cause.message);
   }
 
@@ -220,7 +254,7 @@ class JournaledStore final : public Store, private Host {
   }
 
   env::Env env_;
-  std::string folder_;
+  Options options_;
   Nanos next_warning_ = Nanos::min();
   std::shared_ptr<Events> events_ = std::make_shared<Events>();
   bool is_turn_posted_ = false;
@@ -235,6 +269,7 @@ class JournaledStore final : public Store, private Host {
   Checkpointer checkpointer_;
   Truncator truncator_;
   Progress reported_;
+  std::unique_ptr<env::Worker> opener_;  // While the volumes change.
   Lifetime lifetime_;
 };
 
@@ -243,7 +278,7 @@ class JournaledStore final : public Store, private Host {
 Result<std::unique_ptr<Store>> Store::open(env::Env env, const Options& options) {
   auto opened = open_folder(env, options);
   TRY(opened);
-  return std::make_unique<JournaledStore>(env, options.folder, std::move(*opened));
+  return std::make_unique<JournaledStore>(env, options, std::move(*opened));
 }
 
 }  // namespace tidemark::store

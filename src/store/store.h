@@ -77,6 +77,11 @@ class Store {
   // As found by open(), oldest first: the last note to leave the journal, and all still in it.
   virtual std::vector<Note> take_recovered_notes() = 0;
 
+  // Opens, makes or grows the files as open() would, off the loop, while all else goes on. They are
+  // durable when `done` runs; an error changes nothing. Append nothing more for a volume that is
+  // left out. One call at a time.
+  virtual void set_volumes(std::vector<VolumeSpec> volumes, Callback<Status> done) = 0;
+
   // --- Appending. Each needs has_room(), and returns the record's end. Records are written
   // together at the end of the loop's turn. The store syncs by itself to bound unsynced bytes.
   virtual bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const = 0;

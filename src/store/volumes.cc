@@ -63,7 +63,7 @@ bool continues(const Change& earlier, const Change& later) {
 }  // namespace
 
 Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& options,
-                                               pb::Superblock& superblock) {
+                                               pb::Superblock& superblock, const Table& present) {
   env::Disk& disk = env.disk;
   const auto roll_call = RollCall::begin(env, options.folder, superblock);
   TRY(roll_call);
@@ -82,13 +82,17 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
       const std::string folder = std::filesystem::path(path).parent_path();
       if (new_names_in.insert(folder).second && spec.path.empty()) TRY(disk.make_folders(folder));
     }
-    const auto file = open_file(disk, spec, path, before == nullptr);
+    const auto shared = present.find(volume_id(spec.name));
+    const bool is_shared = before != nullptr && shared != present.end();
+    const auto file =
+        is_shared ? shared->second.open->file : open_file(disk, spec, path, before == nullptr);
     TRY(file);
     const auto identity = roll_call->check(spec, path, **file);
     TRY(identity);
     TRY(before == nullptr ? fit_new(**file, spec, path)
                           : fit_known(**file, spec, path, before->size()));
-    if (!volumes->volumes_.emplace(volume_id(spec.name), Volume{spec.size, *file}).second) {
+    const auto open = is_shared ? shared->second.open : std::make_shared<OpenFile>(*file);
+    if (!volumes->volumes_.emplace(volume_id(spec.name), Volume{spec.size, open}).second) {
       return fail("volume {} has the same id as another of its shard; rename it", spec.name);
     }
     pb::Volume& listed = *superblock.add_volumes();
@@ -106,31 +110,59 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
   return volumes;
 }
 
+Volumes::Table Volumes::all_but(const std::set<VolumeId>& left_out) const {
+  const std::lock_guard lock(mutex_);
+  Table table = volumes_;
+  for (const VolumeId id : left_out) table.erase(id);
+  return table;
+}
+
+void Volumes::become(Volumes& other) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [id, volume] : other.volumes_) {
+    // What was written through the old handle is synced through the new.
+    const auto old = volumes_.find(id);
+    if (old != volumes_.end() && old->second.open != volume.open) volume.open->is_unsynced = true;
+  }
+  std::swap(volumes_, other.volumes_);
+}
+
 std::optional<std::uint64_t> Volumes::size(VolumeId volume) const {
+  const std::lock_guard lock(mutex_);
   const auto found = volumes_.find(volume);
   return found == volumes_.end() ? std::nullopt : std::optional(found->second.size);
 }
 
-Status Volumes::check_holds(const Extent& extent) const {
-  const auto bytes = size(extent.volume);
-  if (bytes && extent.lies_within(*bytes)) return {};
+Result<std::shared_ptr<Volumes::OpenFile>> Volumes::file_of(const Extent& extent) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = volumes_.find(extent.volume); found != volumes_.end()) {
+    if (extent.lies_within(found->second.size)) return found->second.open;
+  }
   return fail("no volume with id {:08x} has {} bytes at offset {}",
               std::to_underlying(extent.volume), extent.length, extent.offset);
 }
 
+Status Volumes::check_holds(const Extent& extent) const {
+  TRY(file_of(extent));
+  return {};
+}
+
 Status Volumes::read(VolumeId volume, std::uint64_t offset, std::span<char> out) {
-  TRY(check_holds({volume, offset, out.size()}));
-  return volumes_.at(volume).file->read(offset, out);
+  const auto open = file_of({volume, offset, out.size()});
+  TRY(open);
+  return (*open)->file->read(offset, out);
 }
 
 bool Volumes::read_cached(VolumeId volume, std::uint64_t offset, std::span<char> out) {
-  return volumes_.at(volume).file->read_cached(offset, out);
+  const auto open = file_of({volume, offset, out.size()});
+  return open && (*open)->file->read_cached(offset, out);
 }
 
 Result<std::optional<Extent>> Volumes::next_data(const Extent& extent) {
-  TRY(check_holds({extent.volume, 0, 0}));
+  const auto open = file_of({extent.volume, 0, 0});
+  TRY(open);
   if (extent.length == 0) return std::nullopt;
-  const auto run = volumes_.at(extent.volume).file->next_data(extent.offset);
+  const auto run = (*open)->file->next_data(extent.offset);
   TRY(run);
   if (!*run || (*run)->offset >= extent.end()) return std::nullopt;
   return intersection({extent.volume, (*run)->offset, (*run)->length}, extent);
@@ -155,8 +187,9 @@ Status Volumes::apply(std::span<const Change> changes) {
 }
 
 Status Volumes::write(const Change& change) {
-  TRY(check_holds(change.extent));
-  Volume& volume = volumes_.at(change.extent.volume);
+  const auto open = file_of(change.extent);
+  TRY(open);
+  OpenFile& volume = **open;
   volume.is_unsynced = true;
   if (change.data.empty()) return volume.file->zero({change.extent.offset, change.extent.length});
   TRY(volume.file->write(change.extent.offset, change.data));
@@ -169,16 +202,16 @@ Status Volumes::write(const Change& change) {
 }
 
 Status Volumes::sync() {
-  for (const auto& [id, volume] : volumes_) {
-    if (volume.is_unsynced) TRY(volume.file->sync());
+  for (const auto& [id, volume] : all_but({})) {
+    if (volume.open->is_unsynced) TRY(volume.open->file->sync());
   }
   return {};
 }
 
 std::vector<std::shared_ptr<env::File>> Volumes::take_unsynced() {
   std::vector<std::shared_ptr<env::File>> files;
-  for (auto& [id, volume] : volumes_) {
-    if (std::exchange(volume.is_unsynced, false)) files.push_back(volume.file);
+  for (const auto& [id, volume] : all_but({})) {
+    if (std::exchange(volume.open->is_unsynced, false)) files.push_back(volume.open->file);
   }
   return files;
 }

@@ -3,6 +3,8 @@
 
 #include <map>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <vector>
 
 #include "env/disk.h"
@@ -20,10 +22,26 @@ struct Change {
 
 class Volumes final : public Image {
  public:
+  struct OpenFile {
+    std::shared_ptr<env::File> file;
+    bool is_unsynced = false;
+    std::uint64_t dirty_bytes = 0;  // Since writeback was last started.
+  };
+  struct Volume {
+    std::uint64_t size = 0;
+    std::shared_ptr<OpenFile> open;
+  };
+  using Table = std::map<VolumeId, Volume>;
+
   // Opens, creates or grows each file, durably, and replaces the superblock's list. Refuses a
-  // file that is not its volume's.
+  // file that is not its volume's. Those in `present` are shared, so that a failed sync is latched
+  // for both.
   static Result<std::shared_ptr<Volumes>> open(env::Env env, const Options& options,
-                                               pb::Superblock& superblock);
+                                               pb::Superblock& superblock,
+                                               const Table& present = {});
+  Table all_but(const std::set<VolumeId>& left_out) const;
+  // Takes the files and sizes of `other`, which no other thread uses.
+  void become(Volumes& other);
 
   std::optional<std::uint64_t> size(VolumeId volume) const;
   Status check_holds(const Extent& extent) const;
@@ -39,16 +57,11 @@ class Volumes final : public Image {
   std::vector<std::shared_ptr<env::File>> take_unsynced();
 
  private:
-  struct Volume {
-    std::uint64_t size = 0;
-    std::shared_ptr<env::File> file;
-    bool is_unsynced = false;
-    std::uint64_t dirty_bytes = 0;  // Since writeback was last started.
-  };
-
+  Result<std::shared_ptr<OpenFile>> file_of(const Extent& extent) const;
   Status write(const Change& change);
 
-  std::map<VolumeId, Volume> volumes_;
+  mutable std::mutex mutex_;  // For the table alone.
+  Table volumes_;
 };
 
 }  // namespace tidemark::store

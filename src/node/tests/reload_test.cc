@@ -56,6 +56,28 @@ class Reload : public testing::TestWithParam<std::uint64_t> {
     }
   }
 
+  // A shard that started again would need several answers from etcd.
+  void expect_no_write_to_wait() {
+    group.world.etcd("east").faults().latency = {50ms, 50ms};
+    group.longest_write = {};
+    const std::size_t before = group.writes();
+    EXPECT_OK(reload(true));
+    group.world.run_for(2s);
+    group.world.etcd("east").faults() = {};
+    EXPECT_GT(group.writes(), before + 100);
+    EXPECT_LT(group.longest_write, 50ms);
+    EXPECT_EQ(group.failed_writes, 0);
+  }
+  // Until the standby has all that was acknowledged, with no help from `node`.
+  void expect_a_stand_in_for(const std::string& node) {
+    group.world.run_for(5s);
+    group.world.machine(node).kill();
+    const std::size_t acknowledged = group.writes() - 1;
+    ASSERT_OK(group.await_commit());
+    promoted_image();
+    EXPECT_GE(group.writes_in_image, acknowledged);
+  }
+
   Group group{GetParam()};
 };
 
@@ -67,12 +89,107 @@ TEST_P(Reload, AVolumeGrowsAndNoWriteFails) {
   EXPECT_LT(group.longest_write, 1s);
 }
 
+TEST_P(Reload, NoWriteWaitsWhileVolumesAreAddedGrownAndRemoved) {
+  add_full_volume();
+  expect_no_write_to_wait();
+  volumes("s1")[1].size = 4 * kOldSize;
+  expect_no_write_to_wait();
+  group.leave_alone("s1.log");
+  volumes("s1").erase(volumes("s1").begin());
+  expect_no_write_to_wait();
+  expect_a_stand_in_for("east-1");
+}
+
+TEST_P(Reload, NoWriteWaitsWhileHostsAreAddedAndRemoved) {
+  const config::Config first = group.file;
+  add_node("east-3");
+  group.file.shards["s3"] = {
+      "s3", {{"east", "east-3"}, {"west", "west-0"}}, {{"s3.log", kMiB, "s3"}}};
+  expect_no_write_to_wait();
+  group.start("east-3");
+  ASSERT_OK(group.await_protection());
+  group.leave_alone("s3.log");
+  group.stop("east-3");
+  group.world.run_for(3s);
+  group.file = first;
+  expect_no_write_to_wait();
+  expect_a_stand_in_for("east-2");
+}
+
+TEST_P(Reload, AnAddedHostBecomesANeighbourAndHasNeighbours) {
+  add_node("east-3");
+  group.file.shards["s3"] = {
+      "s3", {{"east", "east-3"}, {"west", "west-0"}}, {{"s3.log", kMiB, "s3"}}};
+  ASSERT_OK(reload());
+  group.start("east-3");
+  ASSERT_OK(group.await_protection());
+  group.world.machine("east-0").kill();  // east-2 now needs east-3.
+  group.world.run_for(3s);
+  group.start("east-0");
+  expect_a_stand_in_for(GetParam() % 2 == 0 ? "east-2" : "east-3");
+}
+
+TEST_P(Reload, SettingsApplyAndNoWriteWaits) {
+  auto cuts_in_two_seconds = [&] {
+    auto completed = [&] { return group.host("east-0").node().status({}).cuts().completed(); };
+    const std::uint64_t before = completed();
+    group.world.run_for(2s);
+    return completed() - before;
+  };
+  const std::uint64_t at_first = cuts_in_two_seconds();
+  group.file.cut_period *= 4;
+  group.file.barrier_cuts = true;
+  group.file.mirrors = config::Mirrors::kOff;
+  group.file.bandwidth_cap = 50'000'000;
+  expect_no_write_to_wait();
+  EXPECT_LT(cuts_in_two_seconds(), at_first / 2);
+  const admin::proto::NodeStatus status = group.host("east-1").node().status({});
+  EXPECT_THAT(status.shards(0).exposure(), HasSubstr("is \"off\""));
+  EXPECT_EQ(status.bandwidth_cap(), 50'000'000);
+  EXPECT_EQ(image_after_all_writes().size(), 6);
+}
+
+// change-volumes-alone
+TEST_P(Reload, NoStandInShipsWritesThatTheStandbysListOfVolumesLacks) {
+  group.world.run_for(3s);
+  volumes("s1")[1].size = 4 * kOldSize;
+  for (const char* node : {"west-0", "west-1", "east-0", "east-2"}) group.host(node).reload();
+  group.world.run_for(3s);
+  group.world.network().partition("east-1", "west");
+  group.world.etcd("east").faults().unreachable_from.insert("east-1");
+  group.host("east-1").reload();
+  group.world.run_for(1s);
+  group.world.machine("east-1").kill();
+  group.world.run_for(5s);
+  EXPECT_EQ(promoted_image()["s1.data"], kOldSize);
+}
+
+TEST_P(Reload, AVolumeGrowsDuringItsFirstCopy) {
+  add_full_volume();
+  group.world.network().between_sites().bytes_per_second = 1'000'000;
+  ASSERT_OK(reload());
+  volumes("s1").back().size = 9 * kMiB;
+  ASSERT_OK(reload());
+  EXPECT_THAT(group.look("west").coverage.unprotected_volumes, Contains("new.data"));
+  EXPECT_EQ(image_after_all_writes()["new.data"], 9 * kMiB);
+}
+
+TEST_P(Reload, AStopInTheMiddleOfAChangeStillSeals) {
+  volumes("s1")[1].size = 4 * kOldSize;
+  for (const char* node : {"west-0", "west-1", "east-0", "east-2"}) group.host(node).reload();
+  group.world.run_for(2s);
+  group.host("east-1").reload();
+  ASSERT_TRUE(group.world.run_until([&] {
+    return group.host("east-1").node().status({}).shards(0).problem().contains("volumes change");
+  }));
+  group.stop("east-1");
+  ASSERT_OK(group.await_commit());
+  EXPECT_EQ(promoted_image()["s1.data"], 4 * kOldSize);
+}
+
 TEST_P(Reload, OtherHostsDoNotStopAndCanStandInForAGrownShard) {
   group.file.shards.at("s0").volumes[1].size = 4 * kOldSize;
-  bool has_stopped = false;
-  group.host("east-2").around_change([&] { has_stopped = true; }, [] {});
-  ASSERT_OK(reload());
-  EXPECT_FALSE(has_stopped);
+  expect_no_write_to_wait();
   group.world.run_for(5s);
   group.world.machine("east-0").kill();
   const std::size_t acknowledged = group.writes() - 1;
@@ -286,7 +403,6 @@ TEST_P(Reload, AHostIsRemovedFromEachSite) {
   EXPECT_EQ(group.failed_writes, 0);
 }
 
-// a-stop-ends-its-connections
 TEST_P(Reload, AFlushDoesNotSucceedOnAConnectionThatOutlivedAFailedSync) {
   group.stop_writes();
   auto flush = [this](nbd::Export& volume) {

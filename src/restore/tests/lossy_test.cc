@@ -116,7 +116,6 @@ TEST_F(Lossy, APartnersOldClientsAreCutOff) {
   EXPECT_THAT(written.error().message, HasSubstr("restore"));
 }
 
-// an-ended-export-stays-ended
 TEST_F(Lossy, AReloadDoesNotGiveAPartnersOldClientsTheirVolumeBack) {
   lose();
   const auto stale = rig.hosts().host("east-2")->open("s2.data").value();

@@ -58,14 +58,14 @@ TEST(Changes, ClientsDoNotWaitForAStandbyThatIsAway) {
   EXPECT_FALSE(cluster.hosts().is_behind_the_file("east-0"));
 }
 
-TEST(Changes, RequestsThatWaitedKeepTheirOrderAcrossVolumes) {
+TEST(Changes, RequestsKeepTheirOrderAcrossVolumesDuringAChange) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
   ASSERT_OK(cluster.catch_up());
   edit(cluster, grow);
   node::Host& host = *cluster.hosts().host("east-0");
   host.reload();
-  ASSERT_TRUE(cluster.world().run_until([&] { return !host.open("s0.log"); }));
+  ASSERT_TRUE(host.node().is_reloading());
   std::string answered;
   Client& client = cluster.traffic().client("east", "s0");
   client.write({1, 0, 512}, false, [&] { answered += "data "; });
