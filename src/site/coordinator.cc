@@ -12,6 +12,7 @@ constexpr Nanos kReadInterval = 500ms;  // Notices a promotion that was interrup
 constexpr Nanos kRetryDelay = 50ms;
 constexpr Nanos kIsolationLimit = 3s;
 constexpr Nanos kDismissalLength = 5s;
+constexpr Nanos kJoinPatience = 2s;
 
 }  // namespace
 
@@ -100,7 +101,16 @@ wire::SiteRecord Coordinator::wanted_record() {
       if (best == nullptr || offer.next_cut() > best->next_cut()) best = &offer;
     }
   }
-  return role == wire::Role::kTarget ? next_record(std::move(next), offers) : next;
+  if (role != wire::Role::kTarget) return next;
+  return next_record(std::move(next), offers, [this] { return may_wait_for_newcomers(); });
+}
+
+// Further cuts need not end the wait: members whose journals are full receive none until a commit.
+bool Coordinator::may_wait_for_newcomers() {
+  const Nanos now = env_.clock.steady();
+  const std::uint64_t committed = record_.committed().number();
+  if (!wait_ || wait_->after_cut != committed) wait_ = {committed, now + kJoinPatience};
+  return now < wait_->until;
 }
 
 void Coordinator::decide() {

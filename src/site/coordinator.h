@@ -36,11 +36,17 @@ class Coordinator {
   const std::string& etcd_problem() const { return etcd_problem_; }
 
  private:
+  struct Wait {
+    std::uint64_t after_cut = 0;
+    Nanos until{};
+  };
+
   void on_report(wire::CallerId caller, proto::Report report);
   void learn(const wire::SiteRecord& record);
   void decide_soon();
   void decide();
   wire::SiteRecord wanted_record();
+  bool may_wait_for_newcomers();
   void read();
   void on_etcd_failure(const Error& error);
   void check_reach();
@@ -52,7 +58,8 @@ class Coordinator {
   std::optional<StoredRecord> stored_;  // As far as is known.
   std::map<wire::CallerId, proto::Report> reports_;
   std::map<wire::ShardId, Nanos> dismissed_until_;
-  bool has_read_ = false;  // Until then, this node's record may be stale, and is not announced.
+  std::optional<Wait> wait_;  // The last, for a shard that is about to join.
+  bool has_read_ = false;     // Until then, this node's record may be stale, and is not announced.
   bool is_busy_ = false;
   bool is_decision_posted_ = false;
   std::string etcd_problem_;

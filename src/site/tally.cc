@@ -50,7 +50,8 @@ const wire::CutName* cut_with_newcomers(const wire::CutName& newest, Offers offe
 
 }  // namespace
 
-wire::SiteRecord next_record(wire::SiteRecord record, const Offers& all) {
+wire::SiteRecord next_record(wire::SiteRecord record, const Offers& all,
+                             const std::function<bool()>& may_wait) {
   const std::uint64_t lowest = rule_holds("floor-voids-reports") ? wire::lowest_live_number(record)
                                                                  : record.committed().number() + 1;
   // Nothing commits without members, so none could join with a committed cut.
@@ -66,8 +67,9 @@ wire::SiteRecord next_record(wire::SiteRecord record, const Offers& all) {
   const wire::CutName* cut =
       offers.size() == members && members > 0 ? newest_common_cut(offers, lowest) : nullptr;
   if (cut != nullptr) {
-    if (!others.empty()) cut = cut_with_newcomers(*cut, offers, others, lowest);
-    if (cut == nullptr) return record;
+    const auto* shared = others.empty() ? cut : cut_with_newcomers(*cut, offers, others, lowest);
+    if (shared == nullptr && may_wait()) return record;
+    if (shared != nullptr) cut = shared;
     *record.mutable_committed() = *cut;
     for (const auto& [shard, offer] : others) {
       if (holds(*offer, *cut) || !rule_holds("join-with-a-held-cut")) add_member(record, shard);

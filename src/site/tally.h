@@ -1,6 +1,7 @@
 // Decides what a target site commits next. Does no I/O.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "site/site.pb.h"
@@ -14,7 +15,9 @@ using Offers = std::map<wire::ShardId, const proto::Offer*>;
 // rises past the cuts that some member can no longer offer, so the others may fold them.
 //
 // Other shards that offer that cut become members. One that has nearly caught up is waited for,
-// but only for a few cuts: else it might always be a moment late.
-wire::SiteRecord next_record(wire::SiteRecord record, const Offers& offers);
+// but only for a few cuts: else it might always be a moment late. `may_wait` is asked only then.
+wire::SiteRecord next_record(
+    wire::SiteRecord record, const Offers& offers,
+    const std::function<bool()>& may_wait = [] { return true; });
 
 }  // namespace tidemark::site

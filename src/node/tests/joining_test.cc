@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "site/tally.h"
+#include "sim/world.h"
+#include "site/coordinator.h"
+#include "wire/pack.h"
 #include "wire/record.h"
 
 namespace tidemark::site {
@@ -56,6 +58,29 @@ TEST_F(Joining, AShardThatIsCloseIsWaitedForBriefly) {
   offer("old", 101, 120);
   EXPECT_EQ(commit(), 120);
   EXPECT_FALSE(wire::is_member(record, "new"));
+}
+
+// As when every journal at the standby is full, which only a commit mends.
+TEST_F(Joining, TheWaitEndsThoughNoShardReceivesAnotherCut) {
+  offer("new", 101, 101);
+  offer("old", 102, 113);
+  sim::World world(1);
+  const env::Env env = world.add_machine("west-0", "west").env();
+  const Coordinator coordinator(env, {"west", {"west-0"}, {"old", "new"}}, record, [] {});
+  proto::Report report;
+  *report.mutable_record() = record;
+  for (const auto& [shard, made] : offers) *report.add_offers() = made;
+  const auto channel = env.network.connect("west-0", kService, {},
+                                           {[](const env::Message&) {}, [](const Error&) {}});
+  channel->send(wire::pack(report));
+  auto has_committed = [&] {
+    const auto stored = wire::parse_record(world.etcd("west").get(kRecordKey).value);
+    return stored && stored->committed().number() == 113;
+  };
+  world.run_until(has_committed, 1s);
+  EXPECT_FALSE(has_committed());
+  world.run_until(has_committed, 5s);
+  EXPECT_TRUE(has_committed());
 }
 
 TEST_F(Joining, AShardThatOffersOnlyCutsThatNoMemberHasIsNotWaitedFor) {
