@@ -76,7 +76,7 @@ The last sweep's four failures are [listed with it](simulator.md#the-large-sweep
 | 821117, 831432, 844857 | A detached shard is called protected | The oracle's mistake, mended since |
 | 815702, 819472 | A standby calls a shard or a new volume protected by a cut that lacks it | The oracle's mistake. The copy that had come to hold it was on a damaged disk, which the oracle did not read. It now does, and the same runs pass with a right image there. |
 | 818359, 838160 | A volume that was added during a restore is served, where a later plan was to withhold it | The oracle's mistake. The node refused that plan, an earlier order ended the restore, and the volume was then added as new. That is now allowed, only for a volume that nobody had seen. |
-| 841883 | A source lost a durable write | **A real loss, and the known limit.** After a power cut the shard failed to open, and a bit then flipped at byte 41,232 of its journal. No later header called that durable, so recovery ended at 32,496. Without that flip it ends at 61,208, and the seed passes. The strike is left as it is. |
+| 841883 | A source lost a durable write | **A real loss, and the known limit.** After a power cut the shard failed to open, and a bit then flipped at byte 41,232 of its journal. No later header called that durable, so recovery ended at 32,496. Without that flip it ends at 61,208, and the seed passes. Cured since: see [store.md](store.md). |
 
 Known from the code, or from earlier sweeps:
 

@@ -255,10 +255,6 @@ void Disk::crash_after(std::uint64_t operations, Crash crash) {
   crash_at_ = counters_.operations + operations;
 }
 
-void Disk::write_back() {
-  tree_.for_each_file([](const std::string&, SparseFile& file) { file.sync(); });
-}
-
 void Disk::flip_bit(const std::string& path, std::uint64_t offset, unsigned bit) {
   const auto inode = tree_.find(path);
   CHECK(inode && offset < (*inode)->content.size() && bit < 8);

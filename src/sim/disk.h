@@ -77,7 +77,6 @@ class Disk final : public env::Disk {
   bool is_halted() const { return halted_; }
   void on_crash(Callback<Crash> hook) { on_crash_ = std::move(hook); }
 
-  void write_back();  // Syncs every file, as the kernel does in time.
   void flip_bit(const std::string& path, std::uint64_t offset, unsigned bit = 0);
   // Damages written data in a file whose path has `path_part` in it. Gives the path, if any.
   std::optional<std::string> flip_random_bit(std::string_view path_part = "");

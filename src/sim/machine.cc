@@ -76,7 +76,6 @@ void Machine::die(Crash crash) {
   run().process.paused = false;
   world_.network().detach(run().process, crash == Crash::kPowerCut);
   if (crash == Crash::kPowerCut) clock_.reboot();
-  is_powered_off_ |= crash == Crash::kPowerCut;
   if (!awaits_burial_) return;
   disk_.halt();
   world_.after(0ns, [this] { bury(); });
@@ -94,7 +93,6 @@ void Machine::restart() {
   kill();
   bury();
   log_.info("started");
-  is_powered_off_ = false;
   start();
 }
 

@@ -24,7 +24,6 @@ class Machine {
   const std::string& site() const { return identity_.site; }
   bool is_running() const { return run().process.alive; }  // Also while paused.
   bool is_paused() const { return run().process.paused; }
-  bool is_powered_off() const { return is_powered_off_; }  // From a power cut to the next start.
 
   // Of the latest process. Once that has died nothing it registered runs, but it stays valid.
   env::Env env();
@@ -70,7 +69,6 @@ class Machine {
   spdlog::logger log_;
   Callback<> on_death_;
   bool awaits_burial_ = false;
-  bool is_powered_off_ = false;
   std::vector<std::unique_ptr<Run>> runs_;  // The dead stay, so that references to them hold.
 };
 

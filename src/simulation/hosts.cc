@@ -119,8 +119,6 @@ void Hosts::restore(const std::string& name, const sim::Disk::Snapshot& snapshot
 }
 
 void Hosts::flip_bit(const std::string& name, std::string_view path_part) {
-  // Bits flip at rest. Damage to the very last sync, with a power cut, passes for a torn tail.
-  machine(name).disk().write_back();
   if (machine(name).disk().flip_random_bit(path_part)) note_damage(name);
 }
 

@@ -161,8 +161,6 @@ void fill_disk(Mayhem& m) {
 void flip_bit(Mayhem& m) {
   const std::string node = m.any_node();
   const auto* part = m.random.one_of({"/journal", "/superblock", "/staging/", "/backlog/"});
-  // After a power cut, damage to the very last sync passes for a torn tail.
-  if (m.cluster.machine(node).is_powered_off()) return;
   m.say(node + part);
   m.cluster.hosts().flip_bit(node, part);
 }
