@@ -100,7 +100,7 @@ std::map<std::string, env::Entry> Etcd::get_prefix(const std::string& prefix) co
 env::Revision Etcd::put(const std::string& key, Bytes value) {
   const env::Revision revision{++state_.revision};
   const env::Entry& entry = state_.entries[key] = {std::move(value), revision};
-  if (on_write_) on_write_(key, entry);
+  for (auto& hook : on_write_) hook(key, entry);
   return revision;
 }
 

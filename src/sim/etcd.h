@@ -41,7 +41,7 @@ class Etcd {
   env::Revision put(const std::string& key, Bytes value);
   // Sees every write as it takes effect.
   void on_write(Callback<const std::string&, const env::Entry&> hook) {
-    on_write_ = std::move(hook);
+    on_write_.push_back(std::move(hook));
   }
 
   Snapshot snapshot() const { return state_; }
@@ -55,7 +55,7 @@ class Etcd {
   Snapshot state_;
   EtcdFaults faults_;
   std::uint64_t calls_ = 0;
-  Callback<const std::string&, const env::Entry&> on_write_;
+  std::vector<Callback<const std::string&, const env::Entry&>> on_write_;
 };
 
 }  // namespace tidemark::sim

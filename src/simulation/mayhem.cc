@@ -64,13 +64,22 @@ void Mayhem::heal() {
   cluster.hosts().start_the_dead();
 }
 
-bool Mayhem::has_lost_neighbour(const std::string& problem) const {
+bool Mayhem::has_lost_neighbour(const admin::proto::ShardStatus& shard) const {
+  const std::string& problem = shard.problem();
   std::string node;
   constexpr std::string_view kLead = "and its neighbour ";
   const std::size_t at = problem.find(kLead);
   if (at == std::string::npos) return false;
   std::istringstream(problem.substr(at + kLead.size())) >> node;
-  return !cluster.config().nodes.contains(node) || cluster.hosts().swapped_at(node) != Nanos::min();
+  return tails_.is_lost(shard.name(), node);
+}
+
+// A promotion chooses no copy of a shard that its file lacks, so the home may not hold the cut.
+bool Mayhem::was_promoted_unasked(const admin::proto::ShardStatus& shard,
+                                  const wire::Epoch& epoch) const {
+  return !cluster.config().shards.contains(shard.name()) &&
+         !epoch.owners().contains(shard.name()) &&
+         shard.problem().contains("the promotion knows of writes that it lacks");
 }
 
 void Mayhem::mend() {
@@ -82,9 +91,8 @@ void Mayhem::mend() {
     const admin::proto::NodeStatus status = node->status({});
     for (const admin::proto::ShardStatus& shard : status.shards()) {
       if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_stand_in()) continue;
-      // A promotion chooses no copy of a shard that is being removed.
-      if (!cluster.config().shards.contains(shard.name())) continue;
-      if (has_lost_neighbour(shard.problem())) {
+      if (was_promoted_unasked(shard, status.record().epoch())) continue;
+      if (has_lost_neighbour(shard)) {
         if (!is_restoring) chores.begin([this](Chore& chore) { restore_source(*this, chore); });
         continue;
       }

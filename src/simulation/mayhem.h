@@ -8,6 +8,7 @@
 #include "simulation/chores.h"
 #include "simulation/handover.h"
 #include "simulation/strike.h"
+#include "simulation/tails.h"
 
 namespace tidemark::simulation {
 
@@ -51,8 +52,10 @@ class Mayhem {
   Auditor auditor{cluster};
 
  private:
-  bool has_lost_neighbour(const std::string& problem) const;
+  bool has_lost_neighbour(const admin::proto::ShardStatus& shard) const;
+  bool was_promoted_unasked(const admin::proto::ShardStatus& shard, const wire::Epoch& epoch) const;
 
+  Tails tails_{cluster.hosts()};
   std::map<std::uint64_t, Callback<>> reverts_;
   std::uint64_t last_revert_ = 0;
   std::set<std::string> restarted_;

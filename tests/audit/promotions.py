@@ -51,15 +51,25 @@ def fail_over_without_etcd(saboteur: Saboteur) -> None:
     saboteur.do("start", site)
     group.order(site, "promote", yes=True, without_etcd=True)
     exports = group.exports(site)
-    for volume in exports:
-        servers = [node for node in group.nodes(site) if serves(stint, node, volume)]
-        is_withheld = volume.endswith("@stale")
-        assert len(servers) == (0 if is_withheld else 1), f"P6: {servers} take writes to {volume}"
+    for export in exports:
+        check_who_serves(stint, site, export)
     stint.keep_copy("the promoted image", exports)
 
 
-def serves(stint: Stint, node: str, volume: str) -> bool:
+def check_who_serves(stint: Stint, site: str, export: str) -> None:
+    """One node has a volume under the listed name, and none has it under its other name."""
+    volume = export.removesuffix("@stale")
+    listed = ["read-only" if export != volume else "writable"]
+    for name in (volume, f"{volume}@stale"):
+        found = {node: mode for node in stint.group.nodes(site)
+                 if (mode := mode_of(stint, node, name))}
+        expected = listed if name == export else []
+        assert list(found.values()) == expected, f"P6: {export} is listed, but {name} is {found}"
+
+
+def mode_of(stint: Stint, node: str, export: str) -> str | None:
     socket = stint.group.settings["nodes"][node]["nbd_socket"]
     with suppress(nbd.Error):
-        return not connect(f"nbd+unix:///{volume}?socket={quote(socket)}").is_read_only()
-    return False
+        is_read_only = connect(f"nbd+unix:///{export}?socket={quote(socket)}").is_read_only()
+        return "read-only" if is_read_only else "writable"
+    return None

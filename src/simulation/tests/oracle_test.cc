@@ -1,4 +1,5 @@
 // The oracle must be able to fail.
+#include "simulation/tails.h"
 #include "simulation/tests/scenario.h"
 
 namespace tidemark::simulation {
@@ -63,6 +64,21 @@ TEST(Oracle, NoticesOneWrongBitAtTheTarget) {
   cluster.machine("west-0").disk().flip_bit("/data/shards/s0/volumes/s0.data", 99);
   cluster.run_for(1s);
   EXPECT_FALSE(cluster.oracle().verdict());
+}
+
+TEST(Tails, OnlyADiskThatIsLostAfterItGotATailExcusesAShard) {
+  config::Config config = config_of({.east_nodes = 3, .west_nodes = 1, .shards = 1});
+  config.mirrors = config::Mirrors::kOn;
+  Cluster cluster(1, config);
+  const Tails tails(cluster.hosts());
+  cluster.hosts().wipe("east-1");
+  EXPECT_FALSE(tails.is_lost("s0", "east-1"));
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  EXPECT_FALSE(tails.is_lost("s0", "east-1"));
+  cluster.hosts().wipe("east-1");
+  EXPECT_TRUE(tails.is_lost("s0", "east-1"));
+  EXPECT_FALSE(tails.is_lost("s0", "east-2"));
 }
 
 TEST(Oracle, NoticesALagThatIsTooSmall) {
