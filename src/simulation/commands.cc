@@ -75,8 +75,14 @@ Status salvage_all(Mayhem& m, Chore& chore, admin::Desk& desk) {
       }
       return Status{};
     };
-    TRY(node::read_salvage(m.cluster.console(deposed.site).env(), chore.awaiter(), node, promoted,
-                           desk.config().shards.at(part.shard), lay));
+    const Status listed =
+        node::read_salvage(m.cluster.console(deposed.site).env(), chore.awaiter(), node, promoted,
+                           desk.config().shards.at(part.shard), lay);
+    if (!listed && listed.error().code == node::kWritesUnlisted) {
+      TRY(salvage_by_comparing(m.cluster, chore, desk, deposed, part));
+      continue;
+    }
+    TRY(listed);
     if (m.cluster.hosts().swapped_at(node) == Nanos::min())
       m.cluster.oracle().check_salvage(deposed.epoch, name, *image);
   }

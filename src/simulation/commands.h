@@ -20,6 +20,11 @@ void remove_host(Mayhem& m);
 void change_setting(Mayhem& m);
 void reload_until_done(Mayhem& m, Chore& chore);
 
+// --- unlisted_salvage.cc
+// As `tidemark salvage` goes on if the deposed node cannot list its writes. The oracle checks it.
+Status salvage_by_comparing(Cluster& cluster, Chore& chore, admin::Desk& desk,
+                            const admin::SiteStatus& deposed, const Part& part);
+
 // --- disk_loss.cc
 void lose_source_disk(Mayhem& m);
 void restore_source(Mayhem& m, Chore& chore);  // Until every shard serves.

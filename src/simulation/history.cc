@@ -125,8 +125,9 @@ bool History::is_blend(Image image, Prefix oldest, Prefix newest) const {
       if (content[at] == image[at]) is_explained[at] = true;
     }
   };
-  for (Prefix prefix = head(); prefix > oldest; --prefix) {
+  for (Prefix prefix = head();; --prefix) {
     if (prefix == newest) explain(0, content.size());
+    if (prefix == oldest) break;
     const Change& change = changes_[prefix - 1];
     change.overwritten.copy(&content[change.offset], change.overwritten.size());
     if (prefix <= newest) explain(change.offset, change.overwritten.size());

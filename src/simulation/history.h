@@ -60,6 +60,7 @@ class History {
   // One for each restore that may have left this image part way: every byte of it is one that the
   // part had as that restore began, or one that it brought.
   std::vector<Window> windows_of_blend(const Image& image) const;
+  bool has_had_each_byte(const Image& image) const { return is_blend(image, 0, head()); }
   // For people: how an image differs from the content that is most like it.
   std::string compare(Image image) const;
 

@@ -109,6 +109,12 @@ void Oracle::check_salvage(const wire::Epoch& epoch, const std::string& part, co
   }
 }
 
+void Oracle::check_left_out(const wire::Epoch& epoch, const std::string& part, const Image& image) {
+  if (!epochs_.at(epoch.number()).parts.at(part).history.has_had_each_byte(image)) {
+    report(fmt::format("the salvage of {} leaves out what the promoted site never had", part));
+  }
+}
+
 History& Oracle::history_of(Served& served) {
   if (!served.node.empty() && hosts_.loss_mark(served.node) != served.loss_mark) {
     served.history.doubt_unflushed();

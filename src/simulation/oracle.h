@@ -41,6 +41,8 @@ class Oracle {
   std::optional<Image> promoted_image(const wire::Epoch& epoch, const std::string& part) const;
   // That image, with the salvaged writes laid over it, must have all that the old source answered.
   void check_salvage(const wire::Epoch& epoch, const std::string& part, const Image& image);
+  // A salvage by comparison left these bytes out, so the promoted site must have had each of them.
+  void check_left_out(const wire::Epoch& epoch, const std::string& part, const Image& image);
   void check_status(const admin::SiteStatus& status, Nanos asked_at);
   void note_promised(std::uint64_t cut_number);  // An operator agreed to promote at that cut.
   // While an operator hands the source's role over, the source may refuse requests.

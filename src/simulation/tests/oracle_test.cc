@@ -1,4 +1,5 @@
 // The oracle must be able to fail.
+#include "simulation/commands.h"
 #include "simulation/tails.h"
 #include "simulation/tests/scenario.h"
 
@@ -79,6 +80,29 @@ TEST(Tails, OnlyADiskThatIsLostAfterItGotATailExcusesAShard) {
   cluster.hosts().wipe("east-1");
   EXPECT_TRUE(tails.is_lost("s0", "east-1"));
   EXPECT_FALSE(tails.is_lost("s0", "east-2"));
+}
+
+TEST(Oracle, PassesASalvageByComparisonButNotOneThatLeavesAWriteOut) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east", "west");
+  cluster.run_for(1s);
+  cluster.oracle().expect_handover(true);
+  ASSERT_OK(cluster.promote("west"));
+  cluster.network().heal_all();
+  cluster.run_for(4s);
+  const admin::SiteStatus deposed = cluster.fresh_status("east");
+  const Part& part = cluster.hosts().parts().at("s0");
+  Chores chores(cluster);
+  chores.begin([&](Chore& chore) {
+    chore.insist("salvage", [&](admin::Desk& desk) {
+      return salvage_by_comparing(cluster, chore, desk, deposed, part);
+    });
+  });
+  ASSERT_OK(cluster.await("the salvage", [&] { return chores.check_all_done().has_value(); }));
+  cluster.oracle().check_left_out(deposed.epoch, "s0", Image(zeroed_image(part).size(), 'x'));
+  ASSERT_FALSE(cluster.oracle().verdict());
+  EXPECT_THAT(cluster.oracle().verdict().error().message, HasSubstr("leaves out"));
 }
 
 TEST(Oracle, NoticesALagThatIsTooSmall) {
