@@ -85,3 +85,11 @@ The owner's node must run, if only on an empty disk.
 The first version let a disk that turned up again speak for the epoch's last writes, and the next
 switchover refused to finish. Such a disk now notes that it was succeeded. If it turns up before its
 heir has reached etcd, it can still serve until it hears from the leader.
+
+## Withholding thousands of volumes
+
+The epoch listed withheld volumes by name, and each superblock stores the epoch in 256 KiB. 8,000 names
+of 64 bytes take 528 kB. Their ids, which a config already keeps distinct, take 32 kB, and 131 kB for
+the 32,768 volumes that a config may have. A bitmap would be smaller, but means nothing once the
+config changes. The list still travels with every commit of that epoch; its cost on a large
+standby was not measured.

@@ -49,6 +49,16 @@ std::vector<std::string> whole_databases(const config::Config& config,
   return whole;
 }
 
+std::vector<std::string> withheld_by(const config::Config& config, const wire::Epoch& epoch) {
+  std::set<std::string> named;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (wire::withholds(epoch, volume.name)) named.insert(volume.name);
+    }
+  }
+  return whole_databases(config, named);
+}
+
 Coverage coverage_of(const config::Config& config, const wire::SiteRecord& record,
                      const std::vector<const proto::ShardStatus*>& shards) {
   std::set<std::string> outside;

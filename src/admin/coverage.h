@@ -47,5 +47,8 @@ std::vector<std::string> databases_with(const config::Config& config,
 std::vector<std::string> whole_databases(const config::Config& config,
                                          const std::set<std::string>& volumes,
                                          const DatabaseOf& more = {});
+// Sorted. The promoting command's config may have lacked some volumes of the databases that it
+// named.
+std::vector<std::string> withheld_by(const config::Config& config, const wire::Epoch& epoch);
 
 }  // namespace tidemark::admin

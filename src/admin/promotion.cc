@@ -4,6 +4,7 @@
 
 #include "admin/orders.h"
 #include "base/rules.h"
+#include "wire/members.h"
 
 namespace tidemark::admin {
 namespace {
@@ -211,8 +212,7 @@ wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record, const SiteSta
   epoch.set_promoted_at_unix_s(env_.clock.wall() / 1s);
   epoch.set_is_planned(options_.planned_from_cut != 0);
   *epoch.mutable_members() = record.members().shards();
-  const auto lacking = status.coverage.lacking_at(config_, options_.back_to.number());
-  epoch.mutable_withheld()->Assign(lacking.begin(), lacking.end());
+  wire::set_withheld(epoch, status.coverage.lacking_at(config_, options_.back_to.number()));
   for (const auto& [shard, node] : status.node_of_shard) {
     if (node != config_.shards.at(shard).home.at(options_.site))
       (*epoch.mutable_owners())[shard] = node;

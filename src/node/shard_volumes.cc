@@ -91,8 +91,7 @@ bool Shard::follow_configured_volumes() {
       state.mutable_copied()->erase(configured.name);
       state.mutable_unzeroed()->erase(configured.name);
       // It had clients before the promotion, who must not take this file for their volume.
-      const auto& lacking = state.record().epoch().withheld();
-      volume.set_is_withheld(std::ranges::count(lacking, configured.name) > 0 &&
+      volume.set_is_withheld(wire::withholds(state.record().epoch(), configured.name) &&
                              rule_holds("withhold-stale-volumes"));
     } else {
       state.mutable_unzeroed()->insert({configured.name, size});
@@ -111,9 +110,7 @@ void Shard::take_volumes_at(Lsn source_lsn) {
   const wire::Epoch& epoch = state.record().epoch();
   Layout next = without_removed(ship::layout_at(layout(), source_lsn), shard_);
   const bool is_stale = !wire::began_with(epoch, shard_.name) && state.has_layout();
-  // The command's config may have lacked some volumes of those databases.
-  const auto named =
-      admin::whole_databases(config_, {epoch.withheld().begin(), epoch.withheld().end()});
+  const auto named = admin::withheld_by(config_, epoch);
   for (Volume& volume : *next.mutable_volumes()) {
     const bool is_named = std::ranges::binary_search(named, volume.name());
     if ((is_stale || is_named || !volume.has_whole_from()) &&

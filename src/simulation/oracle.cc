@@ -44,7 +44,8 @@ Oracle::Served& Oracle::served(EpochLog& log, const Part& part, const Image& fir
                                                  .first_seen = now(),
                                                  .first_image = first_seen})
                       .first->second;
-  if (part.is_among(log.epoch.withheld()) || !wire::began_with(log.epoch, part.shard)) {
+  auto is_withheld = [&](const auto& volume) { return wire::withholds(log.epoch, volume.name); };
+  if (std::ranges::any_of(part.volumes, is_withheld) || !wire::began_with(log.epoch, part.shard)) {
     fresh.withheld_content = fingerprint_of(first_seen);
   } else if (log.epoch.number() > 1) {
     check_beginning(log, part, fingerprint_of(first_seen));

@@ -67,10 +67,8 @@ Result<pb::Superblock> SuperblockFile::load() {
 
 Status SuperblockFile::write(ByteView serialized) {
   if (sizeof(SlotHeader) + serialized.size() > kSlotBytes) {
-    return fail(
-        "superblock {} cannot hold {} bytes: the shard has, or a promotion withheld, too many "
-        "volumes",
-        path_, serialized.size());
+    return fail("superblock {} cannot hold {} bytes: the shard has too many volumes", path_,
+                serialized.size());
   }
   const SlotHeader header{.body_bytes = static_cast<std::uint32_t>(serialized.size()),
                           .sequence = ++sequence_};

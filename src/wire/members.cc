@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/ids.h"
+
 namespace tidemark::wire {
 
 ShardId shard_id(std::string_view name) { return ShardId{XXH64(name.data(), name.size(), 0)}; }
@@ -17,6 +19,16 @@ bool is_member(const SiteRecord& record, std::string_view shard) {
 bool began_with(const Epoch& epoch, std::string_view shard) {
   return epoch.members().empty() ||
          std::ranges::binary_search(epoch.members(), std::to_underlying(shard_id(shard)));
+}
+
+bool withholds(const Epoch& epoch, std::string_view volume) {
+  return std::ranges::binary_search(epoch.withheld(), std::to_underlying(volume_id(volume)));
+}
+
+void set_withheld(Epoch& epoch, const std::vector<std::string>& volumes) {
+  epoch.clear_withheld();
+  for (const std::string& name : volumes) epoch.add_withheld(std::to_underlying(volume_id(name)));
+  std::sort(epoch.mutable_withheld()->begin(), epoch.mutable_withheld()->end());
 }
 
 void add_member(SiteRecord& record, ShardId shard) {

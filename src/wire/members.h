@@ -4,7 +4,9 @@
 // a shard joins with a committed cut that it holds, and leaves only by an operator's order.
 #pragma once
 
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "wire/common.pb.h"
 
@@ -16,6 +18,9 @@ ShardId shard_id(std::string_view name);
 bool is_member(const SiteRecord& record, std::string_view shard);
 // Whether the cut at which `epoch` began covers `shard`.
 bool began_with(const Epoch& epoch, std::string_view shard);
+// Whether the promotion that began `epoch` named `volume` as no part of its cut.
+bool withholds(const Epoch& epoch, std::string_view volume);
+void set_withheld(Epoch& epoch, const std::vector<std::string>& volumes);
 
 // Each raises the version if it changes anything.
 void add_member(SiteRecord& record, ShardId shard);
