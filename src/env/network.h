@@ -58,6 +58,8 @@ struct ChannelOptions {
   bool waits_its_turn = false;
 };
 
+// A service's name stands for version 1 of its messages. A later one is named as in "admin@2", and
+// a caller of a version that is not offered is told which one is.
 class Network {
  public:
   virtual ~Network() = default;

@@ -24,6 +24,12 @@ void grow_descriptor_table() {
       fcntl(any.get(), F_DUPFD_CLOEXEC, std::min(kDescriptors, getdtablesize()) - 1));
 }
 
+// A service's name and its version: see env::Network.
+std::pair<std::string_view, std::string_view> split_version(std::string_view service) {
+  const std::size_t at = service.find('@');
+  return {service.substr(0, at), at == std::string_view::npos ? "1" : service.substr(at + 1)};
+}
+
 // Owns each accepted connection until its hello.
 class TlsNetwork final : public env::Network, private Connection::Owner {
  public:
@@ -104,7 +110,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
 
   void open_channel(std::unique_ptr<Connection> connection, const Hello& hello) {
     const auto service = services_.find(hello.service());
-    if (service == services_.end()) return connection->refuse("this service is not offered now");
+    if (service == services_.end()) return connection->refuse(why_not_offered(hello.service()));
     auto channel =
         std::make_unique<StripedChannel>(transport_, limits_.stripes, hello, connection->peer());
     if (hello.bulk()) {
@@ -114,6 +120,17 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
     channel->accept(std::move(connection));
     const auto accept = service->second;  // It may replace itself.
     (*accept)(std::move(channel));
+  }
+
+  std::string why_not_offered(std::string_view service) const {
+    const auto [name, wanted] = split_version(service);
+    for (const auto& [offered, acceptor] : services_) {
+      const auto [its_name, version] = split_version(offered);
+      if (its_name != name) continue;
+      return fmt::format("it speaks version {} of {}, and this program version {:.8}", version,
+                         name, wanted);
+    }
+    return "this service is not offered now";
   }
 
   void join(std::unique_ptr<Connection> connection, const Hello& hello) {

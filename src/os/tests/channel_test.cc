@@ -202,6 +202,15 @@ TEST_F(Channel, PausedLoopDoesNotBlameThePeer) {
   EXPECT_TRUE(passes_a_message());
 }
 
+TEST_F(Channel, AServiceOfAnotherVersionIsRefusedByName) {
+  dial("a", "b");
+  EXPECT_TRUE(passes_a_message());
+  networks_["b"]->listen("test", nullptr);
+  networks_["b"]->listen("test@2", [](auto) { ADD_FAILURE(); });
+  dial("a", "b");
+  EXPECT_THAT(why_closed(caller_), HasSubstr("version 2 of test, and this program version 1"));
+}
+
 TEST_F(Channel, SaysWhyItCouldNotOpen) {
   dial("a", "z");
   EXPECT_FALSE(caller_.closed);
