@@ -77,7 +77,7 @@ Status Keeper::use_view(wire::CallerId id, const proto::Request& request, Bytes 
                                   : request.has_read() ? request.read()
                                                        : request.mend());
   const std::uint64_t size = store_.volume_size(extent.volume).value_or(0);
-  if (extent.offset >= size || extent.length > size - extent.offset ||
+  if (extent.length == 0 || !extent.lies_within(size) ||
       (!request.has_scan() && extent.length > kTurnBytes) ||
       (request.has_mend() && body.size() != extent.length)) {
     return fail("it has no such range: give the command and the nodes the same config");

@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "ship/protocol.h"
+#include "wire/extents.h"
 
 namespace tidemark::node {
 namespace {
@@ -59,11 +60,7 @@ void Remains::changes(const ship::proto::ChangesRequest& request,
     if (since.lsn < chain->summary().base && rule_holds("changes-reach-back-to-the-cut")) return;
     page->set_is_known(true);
     const auto extents = chain->changed(ship::from_wire(request.from()), kPageExtents);
-    for (const Extent& extent : extents) {
-      page->add_volumes(std::to_underlying(extent.volume));
-      page->add_offsets(extent.offset);
-      page->add_lengths(extent.length);
-    }
+    for (const Extent& extent : extents) wire::add_extent(*page->mutable_extents(), extent);
     if (extents.size() < kPageExtents) return;
     *page->mutable_next() = ship::to_wire({{}, extents.back().volume, extents.back().end()});
   };

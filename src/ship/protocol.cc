@@ -1,6 +1,7 @@
 #include "ship/protocol.h"
 
 #include "base/rules.h"
+#include "wire/extents.h"
 
 namespace tidemark::ship {
 
@@ -43,19 +44,15 @@ bool is_ahead_of(const proto::Progress& ours, const proto::Progress& theirs) {
 }
 
 Result<std::vector<Extent>> extents_of(const proto::Changes& changes, const VolumeSizes& volumes) {
-  const int count = changes.volumes_size();
-  if (changes.offsets_size() != count || changes.lengths_size() != count) {
-    return fail("a list of changes is malformed");
-  }
   std::vector<Extent> extents;
-  for (int i = 0; i < count; ++i) {
-    const auto volume = volumes.find(VolumeId{changes.volumes(i)});
-    const std::uint64_t offset = changes.offsets(i);
-    if (volume == volumes.end() || offset >= volume->second) continue;
+  TRY(wire::for_each_extent(changes.extents(), [&](Extent extent, bool /*is_zero*/) -> Status {
+    const auto volume = volumes.find(extent.volume);
+    if (volume == volumes.end() || extent.offset >= volume->second) return {};
     // A coarsened set may reach past the end.
-    extents.push_back(
-        {volume->first, offset, std::min(changes.lengths(i), volume->second - offset)});
-  }
+    extent.length = std::min(extent.length, volume->second - extent.offset);
+    extents.push_back(extent);
+    return {};
+  }));
   return extents;
 }
 
