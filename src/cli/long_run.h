@@ -9,11 +9,10 @@
 
 namespace tidemark::cli {
 
-// `what` names the option in the error.
-inline Result<std::uint64_t> parse_usable_rate(std::string_view what, const std::string& text) {
+inline Result<std::uint64_t> parse_rate_option(const std::string& text) {
   constexpr std::uint64_t kLeastRate = 100'000;
   auto rate = config::parse_rate(text);
-  if (rate && *rate < kLeastRate) return fail("{} must be at least 100 kB/s", what);
+  if (rate && *rate < kLeastRate) return fail("--rate must be at least 100 kB/s");
   return rate;
 }
 

@@ -3,14 +3,12 @@
 #include "admin/orders.h"
 #include "base/zeroes.h"
 #include "cli/command.h"
-#include "config/quantity.h"
+#include "cli/long_run.h"
 #include "history/divergence.h"
 #include "node/salvage_reader.h"
 
 namespace tidemark::cli {
 namespace {
-
-constexpr Nanos kProgressInterval = 2s;
 
 // One volume's changes: a sparse image that holds only them, and a list of where they are.
 class VolumeOutput {
@@ -96,18 +94,12 @@ using Outputs = std::map<std::string, ShardOutput>;  // By shard.
 Status export_uncommitted(Session& session, const std::string& node,
                           const admin::SiteStatus& promoted, const config::Shard& shard,
                           ShardOutput& output) {
-  const env::Env env = session.env();
-  auto await = [&](const auto& begin) {
-    session.await<bool>([&](auto done) { begin([done] { done(true); }); });
-  };
-  Nanos next_word = env.clock.steady() + kProgressInterval;
-  TRY(node::read_salvage(env, await, node, promoted, shard, [&](const auto& piece, ByteView data) {
-    if (env.clock.steady() > next_word) {
-      fmt::print(stderr, "{}: {} so far\n", shard.name, config::format_size(output.bytes()));
-      next_word = env.clock.steady() + kProgressInterval;
-    }
-    return output.add(piece, data);
-  }));
+  const Ticker ticker(session.env().loop, [&] {
+    fmt::print(stderr, "{}: {} so far\n", shard.name, config::format_size(output.bytes()));
+  });
+  TRY(node::read_salvage(
+      session.env(), session.waiter(), node, promoted, shard,
+      [&](const auto& piece, ByteView data) { return output.add(piece, data); }));
   return output.finish();
 }
 
@@ -125,11 +117,8 @@ Status export_differences(Session& session, const admin::SiteStatus& deposed,
   };
   auto finish = [&](const std::string& shard) { return outputs.at(shard).finish(); };
   std::optional<history::Divergence> divergence;
-  std::unique_ptr<env::Timer> ticker = session.env().loop.timer([&] {
-    fmt::print(stderr, "{:.1f}% compared\n", 100 * divergence->share());
-    ticker->set(kProgressInterval);
-  });
-  ticker->set(kProgressInterval);
+  const Ticker ticker(session.env().loop,
+                      [&] { fmt::print(stderr, "{:.1f}% compared\n", 100 * divergence->share()); });
   return session.await<Status>([&](auto done) {
     divergence.emplace(session.env(), session.config(), pairs,
                        history::Divergence::Events{save, finish, done});

@@ -59,7 +59,7 @@ struct Tally {
 
 Result<history::CheckOptions> check_options(const config::Config& config,
                                             const VerifyOptions& options) {
-  const auto rate = parse_usable_rate("--rate", options.rate);
+  const auto rate = parse_rate_option(options.rate);
   TRY(rate);
   std::set<std::string> unknown(options.volumes.begin(), options.volumes.end());
   for (const auto& [name, shard] : config.shards) {

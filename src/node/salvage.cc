@@ -5,6 +5,7 @@
 #include "base/rules.h"
 #include "node/exports.h"
 #include "ship/batch.h"
+#include "wire/record.h"
 
 namespace tidemark::node {
 namespace {
@@ -43,7 +44,11 @@ void Salvage::on_request(wire::CallerId caller, const proto::SalvageRequest& req
     stream->second.since = request.since();
     if (ends_before(store_, request.since())) stream->second.next_page.reset();
   }
-  if (++stream->second.unanswered == 1) send_next(caller);
+  stream->second.unanswered.push_back(request.id());
+  if (stream->second.unanswered.size() > 1) return;
+  const Status known =
+      wire::check_format("the salvage's protocol", request.version(), kSalvageVersion);
+  known ? send_next(caller) : send_error(caller, known.error());
 }
 
 void Salvage::send_next(wire::CallerId caller) {
@@ -82,15 +87,17 @@ void Salvage::send_next(wire::CallerId caller) {
 
 void Salvage::send_error(wire::CallerId caller, const Error& error) {
   proto::SalvageReply reply;
-  reply.set_error(error.message);
+  reply.set_refusal(error.message);
   send(caller, reply);
 }
 
-void Salvage::send(wire::CallerId caller, const proto::SalvageReply& reply, Bytes body) {
+void Salvage::send(wire::CallerId caller, proto::SalvageReply reply, Bytes body) {
   Stream& stream = streams_.at(caller);
+  reply.set_id(stream.unanswered.front());
+  stream.unanswered.pop_front();
   callers_.send(caller, wire::pack(reply, std::move(body)));
   if (!reply.has_batch()) stream.last_word = reply;
-  if (--stream.unanswered == 0) return;
+  if (stream.unanswered.empty()) return;
   env_.loop.post(stream.lifetime.guard([this, caller] { send_next(caller); }));
 }
 

@@ -2,6 +2,7 @@
 // service "salvage/SHARD", which streams the content of all that changed since the promoted cut.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -13,6 +14,7 @@
 
 namespace tidemark::node {
 
+inline constexpr std::uint32_t kSalvageVersion = 1;
 inline std::string salvage_service_of(const std::string& shard) { return "salvage/" + shard; }
 
 class Salvage {
@@ -27,7 +29,7 @@ class Salvage {
   // Requests are answered one at a time, in order.
   struct Stream {
     wire::Position since;
-    std::uint64_t unanswered = 0;
+    std::deque<std::uint64_t> unanswered;          // Their ids.
     std::optional<proto::SalvageReply> last_word;  // Repeated, so no failure passes for the end.
     std::unique_ptr<ship::CatchUp> page;
     std::optional<ship::proto::Cursor> next_page = ship::proto::Cursor{};
@@ -37,7 +39,7 @@ class Salvage {
   void on_request(wire::CallerId caller, const proto::SalvageRequest& request);
   void send_next(wire::CallerId caller);
   void send_error(wire::CallerId caller, const Error& error);
-  void send(wire::CallerId caller, const proto::SalvageReply& reply, Bytes body = {});
+  void send(wire::CallerId caller, proto::SalvageReply reply, Bytes body = {});
 
   env::Env env_;
   store::Store& store_;

@@ -3,6 +3,7 @@
 #include "node/salvage.h"
 #include "node/source_site.h"
 #include "ship/batch.h"
+#include "wire/caller.h"
 
 namespace tidemark::node {
 
@@ -19,43 +20,33 @@ Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::st
   proto::SalvageRequest request;
   *request.mutable_since() = since->second;
   const ship::VolumeSizes sizes = terms_of(shard, {}).volumes;
-  Result<env::Message> message;
-  std::function<void()> wake;
-  auto deliver = [&](Result<env::Message> next) {
-    if (!wake) return;
-    message = std::move(next);
-    std::exchange(wake, {})();
-  };
-  std::optional<Error> closed;
-  const auto channel = env.network.connect(
-      node, salvage_service_of(shard.name), {.silence_limit = 10s},
-      {deliver, [&](const Error& error) { deliver(std::unexpected(*(closed = error))); }});
-  while (!closed) {
-    await([&](std::function<void()> done) {
-      wake = std::move(done);
-      channel->send(wire::pack(request));
+  using Caller = wire::Caller<proto::SalvageRequest, proto::SalvageReply>;
+  Caller caller(env, {shard.name, node, salvage_service_of(shard.name), kSalvageVersion});
+  while (true) {
+    Result<Caller::Answer> answer;
+    await([&](const std::function<void()>& done) {
+      caller.ask(request, {}, [&answer, done](Result<Caller::Answer> given) {
+        answer = std::move(given);
+        done();
+      });
     });
-    TRY(message);
-    const auto reply = wire::unpack<proto::SalvageReply>(message->head);
-    if (!reply || !reply->error().empty()) {
-      return fail("{}: {}", node, reply ? reply->error() : "its reply cannot be parsed");
-    }
-    if (reply->is_unlisted()) {
+    TRY(answer);
+    const auto& [reply, body] = *answer;
+    if (reply.is_unlisted()) {
       return unlisted(
           fmt::format("its backlog on {} does not reach back to the promoted cut", node));
     }
-    if (!reply->has_batch()) return {};
-    const auto pieces = ship::pieces_of(reply->batch(), sizes);
+    if (!reply.has_batch()) return {};
+    const auto pieces = ship::pieces_of(reply.batch(), sizes);
     TRY(pieces);
-    if (pieces->data_bytes != message->body.size()) return fail("{}: a batch is malformed", node);
-    ByteView data = message->body;
+    if (pieces->data_bytes != body.size()) return fail("{}: a batch is malformed", node);
+    ByteView data = body;
     for (const backlog::Piece& piece : pieces->list) {
       const ByteView content = data.substr(0, piece.is_zero ? 0 : piece.extent.length);
       TRY(take(piece, content));
       data.remove_prefix(content.size());
     }
   }
-  return std::unexpected(*closed);
 }
 
 }  // namespace tidemark::node

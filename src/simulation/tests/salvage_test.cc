@@ -32,6 +32,7 @@ class SalvageService : public testing::Test {
     const auto channel = cluster.console("east").env().network.connect(
         "east-0", node::salvage_service_of("s0"), {}, {take, [](const Error&) {}});
     node::proto::SalvageRequest request;
+    request.set_version(node::kSalvageVersion);
     *request.mutable_since() = since;
     for (std::size_t i = 0; i < kRequests; ++i) channel->send(wire::pack(request));
     cluster.run_for(2s);
