@@ -69,7 +69,7 @@ With one rule removed, the first seed of 1 to 700 that noticed:
 
 ## Left open
 
-The last sweep's four failures are [listed with it](simulator.md#the-large-sweeps). From [an earlier one](simulator.md#the-large-sweeps), on `4c92791`:
+The later sweeps' failures are [listed with them](simulator.md#the-large-sweeps). From [an earlier one](simulator.md#the-large-sweeps), on `4c92791`:
 
 | Seeds | Failure | State |
 |---|---|---|
@@ -80,9 +80,8 @@ The last sweep's four failures are [listed with it](simulator.md#the-large-sweep
 
 Known from the code, or from earlier sweeps:
 
-- A salvage trusts the last commit that the deposed site heard of. If the standby then goes back to old
-  disks and is promoted at an earlier cut, the writes between are not listed.
-- A history that is destroyed after its pledge still stops the shard for good.
+- A history that is destroyed after its pledge stops the shard for good, unless
+  [its other copy can succeed it](promotion.md#an-owner-that-cannot-serve).
 - A drill at a past time shows a volume at its present size.
 - A tail with a removed volume's writes cannot be put back if the journal has none left. The status
   says to put the volume back for one start.

@@ -66,19 +66,21 @@ Each row has fresh seeds. A seed means the same only on the same build.
 | With restores by the image's sizes | 60,000 | 4 |
 | `4c92791` | 56,000 | 8 |
 | `b8d4253` | 60,000 | 1 |
-| `934e204` | 120,000 | 4 |
+| `934e204`, from seed 1,000,001 | 120,000 | 4 |
+| `51e9e90`, from 2,000,000 | 60,001 | 3 |
+| `8fde17f`, from 2,063,001 | 37,000 | 0 |
 
-The last row is seeds 1,000,001 to 1,120,000: 16.5 million cuts and 156,000 promotions. Its four
-failures are open.
+The failures since `934e204` are all cured.
 
-| Seed | Kind | What was seen |
-|---|---|---|
-| 1085393 | A wrong cut, in a database that a promotion would withhold | The volume's partner shard was detached and no member of that cut. By the trace, the cut was taken during a restore and committed after it, when the oracle no longer excuses a torn one. Probably the oracle's mistake. |
-| 1116930 | **A volume is refused, and the status does not say so** | A restore was interrupted and the lost shard detached. The next plan left the other hosts alone, so a volume there stayed "being restored" while the status said streaming. |
-| 1009527 | A promoted shard never serves | A promotion without etcd was half stored, and a shard's home disk was then damaged and replaced. The repeated promotion did not move the shard to its second copy. The status names it. |
-| 1069498 | A promoted site never serves, and `restore` refuses | Its only node lost its disk after a promotion without etcd, and came back as the standby of epoch 1. Why it never hears of epoch 2 was not traced. |
+| Seed | What was seen | Cure | Scenario |
+|---|---|---|---|
+| 1085393 | A wrong cut, in a database that a promotion would withhold | The oracle's mistake: [see below](#a-cut-from-the-middle-of-a-restore). | `TornCut.*` |
+| 1116930, 2046860 | **A volume was refused, and the status did not say so.** A restore was interrupted and the lost shard detached, so the next plan left the other hosts alone. | [The hold](restore.md#other-decisions) is durable and in the status, and the next run withholds the volume. 2046860 was matched by its log, not replayed with the cure. | `Interrupted.*` |
+| 1009527, 1069498 | A promoted shard never served | [An owner that cannot serve](promotion.md#an-owner-that-cannot-serve) | |
+| 2031243 | **Commits stopped for good.** The leader waited for a joining shard until the members had 16 more cuts. Their journals were full at 11, and only a commit makes room. | The wait also ends after 2 s. | `Joining.TheWaitEnds…` |
+| 2032214 | **A salvage undid answered writes.** A stand-in had shipped more than the node's own disk kept. | [Such a shard gives nothing](return-trip.md#salvage-after-a-promotion-from-old-disks). | `Salvage.IsEmptyIfAStandIn…` |
 
-What the sweep of `4c92791` found is under [Left open](commands-in-simulation.md#left-open). The sweeps before the last found
+What the sweep of `4c92791` found is under [Left open](commands-in-simulation.md#left-open). The sweeps before `934e204` found
 these faults of the product. Each now has a scenario.
 
 | Seed | Fault | Fix |
@@ -104,6 +106,27 @@ these faults of the product. Each now has a scenario.
 Most other failures were the simulator's. The oracle read a torn superblock slot, only one of two
 copies, or disks that had been promoted since. Its operator did not restore a shard whose last writes
 went with a neighbour's disk, or run a rejoin or reload again that a fault had undone.
+
+## A cut from the middle of a restore
+
+Once the lost shard is detached, cuts go on while its partners are rewritten. The oracle excused any
+content of theirs in a cut that was *committed* during the restore. Seed 1085393 committed cut 38 at
+9.11 s, after a restore that ran from 8.06 to 8.69 s.
+
+The new check asks when the cut was *taken*. Each byte must be from before or after the restore, the other
+shards must date the cut within it, and the standby's status must name the volume. With only the oracle
+changed, the seed replays and passes: both torn volumes of cut 38 are such blends. The old oracle fails both
+`TornCut` scenarios. It rejects the cut that is rightly withheld, and accepts bytes that no restore brought.
+
+## Checks that were too loose
+
+| It accepted | Now |
+|---|---|
+| Any stop of a shard that is being removed | Only that of a home which a promotion did not choose, and which lacks the cut |
+| A shard stranded by a neighbour whose disk had ever been swapped | Only a swap since etcd named that neighbour's newest tail |
+| A salvage that ended at "unlisted" | It goes on by comparison, as the command does. Forced on every salvage of seeds 1 to 3,000, it checked 451 parts and none failed. With the findings dropped, 11 of 300 seeds failed. |
+| In the audit, a withheld volume that served under its usual name | Both names are tried on every node |
+| No flipped bit in the last sync | Bits flip anywhere, since [the store mends that](store.md) |
 
 ## Wrong guesses
 
@@ -195,7 +218,6 @@ went with a neighbour's disk, or run a rejoin or reload again that a fault had u
 | `resend-what-the-target-lost` | 3 | `ResumeTest.ACycleIsSentAgainOnceAStandInHasPutOlderRecordsOverIt` |
 | `restore-whole-databases` | over 300 | `Lossy.ALogDoesNotGoBackWithoutItsData` |
 | `roll-back-at-rest` | over 300 | `Seeded/WindowSeeds.APromotionInThePastOutlastsCrashes/0` |
-| `salvage-reaches-back-to-a-commit` | not run | `DeposedSite.SaysSoIfItsBacklogNoLongerListsItsLastWrites` |
 | `same-seal-around-the-cut` | over 300 | `MirrorRule.KeepsThePromises/UnsealsUnheard` |
 | `save-fenced-tails` | over 300 | `MirrorRule.KeepsThePromises/ItsNeighboursRestart` |
 | `save-for-views` | 2 | `Drill.RunsOnSecondCopiesWhileANodeIsDown` |
