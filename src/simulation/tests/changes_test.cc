@@ -89,6 +89,28 @@ TEST(Changes, ARemovalEndsThoughTheStandbyHasRestartedOnTheNewFile) {
   EXPECT_OK(cluster.catch_up());
 }
 
+TEST(Changes, AVolumeIsRemovedWhileTheBacklogHoldsItByReference) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  const config::Config first = cluster.config();
+  edit(cluster, add_volume);
+  ASSERT_OK(reload(cluster));
+  ASSERT_OK(cluster.catch_up());
+  cluster.network().partition("east", "west");
+  Client& client = cluster.traffic().client("east", "new");
+  ASSERT_OK(cluster.await("its client", [&] { return client.is_ready(); }));
+  client.write({0, 0, 512}, true);
+  cluster.run_for(1s);
+  client.stay_away();
+  cluster.traffic().burst(cluster.traffic().client("east", "s0"), 4 * kMiB);
+  cluster.run_for(10s);
+  cluster.edit(first);
+  cluster.hosts().start("west-0");
+  cluster.network().heal_all();
+  ASSERT_OK(reload(cluster));
+  EXPECT_OK(cluster.catch_up());
+}
+
 TEST(Changes, AReloadThatAPromotionOvertakesSaysSo) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));
