@@ -62,7 +62,9 @@ void Switchover::await_small_backlog() {
     }
     for (const SiteStatus* site : {&source, &target}) {
       if (site->coverage.unprotected_volumes.empty()) continue;
-      return finish(fail("site {} does not have every volume yet{}", site_, causes_of(*site)));
+      // A first copy cannot end while an earlier run has the writes stopped.
+      const Status refusal = lacks_volumes(*site);
+      return source.quiesced_shards > 0 ? call_off(refusal) : finish(refusal);
     }
     if (target.is_promotable && target.state == State::kStreaming) return quiesce();
     if (target.state != State::kDisconnected) give_up_at_ = env_.clock.steady() + kDrainLimit;
@@ -76,6 +78,10 @@ void Switchover::await_small_backlog() {
   });
 }
 
+Status Switchover::lacks_volumes(const SiteStatus& as_seen) const {
+  return fail("site {} does not have every volume yet{}", site_, causes_of(as_seen));
+}
+
 void Switchover::quiesce() {
   events_.on_step(fmt::format("Stopping writes at {}", old_site_));
   proto::Request order;
@@ -86,6 +92,8 @@ void Switchover::quiesce() {
     if (!source->is_quiesced) {
       return call_off(fail("not every shard of {} stopped{}", old_site_, causes_of(*source)));
     }
+    // A reload may have added one since the last look.
+    if (!source->coverage.unprotected_volumes.empty()) return call_off(lacks_volumes(*source));
     give_up_at_ = env_.clock.steady() + kDrainLimit;
     await_last_cut();
   });

@@ -29,6 +29,7 @@ class Switchover {
  private:
   void look(Callback<const SiteStatus&, const SiteStatus&> then);
   void await_small_backlog();
+  Status lacks_volumes(const SiteStatus& as_seen) const;
   void quiesce();
   void await_last_cut();
   void promote();

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/switchover.h"
 #include "node/tests/group.h"
 #include "simulation/expect.h"
 
@@ -185,6 +186,34 @@ TEST_P(Reload, AStopInTheMiddleOfAChangeStillSeals) {
   group.stop("east-1");
   ASSERT_OK(group.await_commit());
   EXPECT_EQ(promoted_image()["s1.data"], 4 * kOldSize);
+}
+
+TEST_P(Reload, ASwitchoverThatAnAddedVolumeOvertakesLetsWritesGoOn) {
+  add_full_volume();
+  hang_up("west");
+  std::optional<Status> outcome;
+  auto add_at_the_last_moment = [&](const std::string& step) {
+    if (step.starts_with("Stopping writes")) group.host("east-1").reload();
+  };
+  admin::Switchover switchover(
+      group.world.machine("console").env(), group.file, "west", "a test",
+      {add_at_the_last_moment, [&](Status status) { outcome = std::move(status); }});
+  switchover.run();
+  ASSERT_TRUE(group.world.run_until([&] { return outcome.has_value(); }));
+  EXPECT_THAT(*outcome ? "" : outcome->error().message, HasSubstr("not have every volume"));
+  EXPECT_OK(group.await_protection());
+}
+
+TEST_P(Reload, ASwitchoverThatIsRunAgainDoesNotKeepAFirstCopyFromEnding) {
+  add_full_volume();
+  group.world.network().between_sites().bytes_per_second = 1'000'000;
+  ASSERT_OK(reload());
+  admin::proto::Request order;
+  order.set_quiesce(true);
+  ASSERT_OK(group.desk().order("east", order));
+  EXPECT_FALSE(group.switch_over("west"));
+  ASSERT_OK(group.await_protection());
+  EXPECT_OK(group.switch_over("west"));
 }
 
 TEST_P(Reload, OtherHostsDoNotStopAndCanStandInForAGrownShard) {
