@@ -47,7 +47,7 @@ void Host::reload() {
 }
 
 Result<admin::proto::Changes> Host::reload(const admin::proto::Reload& order) {
-  if (is_ending_ || node_->is_reloading()) return fail("it is stopping or reloading");
+  if (node_->is_stopping() || node_->is_reloading()) return fail("it is stopping or reloading");
   auto file = read_file_();
   TRY(file);
   const config::Config& next = file->config;
@@ -154,11 +154,6 @@ void Host::take(File file) {
 void Host::around_change(Callback<> before, Callback<> after) {
   before_change_ = std::move(before);
   after_change_ = std::move(after);
-}
-
-void Host::shut_down(Callback<> done) {
-  is_ending_ = true;
-  node_->shut_down(std::move(done));
 }
 
 }  // namespace tidemark::node

@@ -22,7 +22,7 @@ class Host : public nbd::Catalog {
   void reload();
   // For what else holds on to the config: the first runs before it changes, the second after.
   void around_change(Callback<> before, Callback<> after);
-  void shut_down(Callback<> done);
+  void shut_down(Callback<> done) { node_->shut_down(std::move(done)); }
 
   std::vector<std::string> names() const override { return node_->names(); }
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
@@ -43,7 +43,6 @@ class Host : public nbd::Catalog {
   std::multimap<std::string, std::weak_ptr<nbd::Export>> opened_;
   Callback<> before_change_ = [] {};
   Callback<> after_change_ = [] {};
-  bool is_ending_ = false;
 };
 
 }  // namespace tidemark::node

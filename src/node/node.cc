@@ -159,6 +159,7 @@ bool Node::is_reloading() const {
 }
 
 void Node::shut_down(Callback<> done) {
+  is_stopping_ = true;
   if (std::ranges::any_of(std::views::values(shards_), &Shard::is_paused)) {
     stop_timer_ = env_.loop.timer([this, done = std::move(done)]() mutable {
       env_.loop.post(lifetime_.guard(
@@ -277,6 +278,7 @@ void Node::obey(const admin::proto::Request& order, const std::string& from) {
     for (auto& [name, shard] : shards_) shard->quiesce(order.quiesce());
     return;
   }
+  if (is_stopping_) return;  // Its shards would not store the rejoin that its answer confirmed.
   wire::SiteRecord rejoined = record();
   wire::raise(rejoined, order.known());
   if (!rejoined.deposed() || rejoined.epoch().number() != order.rejoin()) return;

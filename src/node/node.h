@@ -31,6 +31,7 @@ class Node : public nbd::Catalog {
   void drop_shards_not_in(const config::Config& next);
   void follow_config(const config::Config& before);
   bool is_reloading() const;
+  bool is_stopping() const { return is_stopping_; }
 
   std::vector<std::string> names() const override;
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
@@ -61,6 +62,7 @@ class Node : public nbd::Catalog {
   const config::Config& config_;
   const config::Node& self_;
   Reloader reloader_;
+  bool is_stopping_ = false;
   wire::SiteRecord stored_record_;
   std::unique_ptr<site::Membership> membership_;   // Null without replication.
   std::optional<Voter> voter_;                     // With replication.

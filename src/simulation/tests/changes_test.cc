@@ -356,6 +356,17 @@ TEST(Changes, ADetachedShardThatMissedTheRejoinIsNotLeftFenced) {
   EXPECT_OK(cluster.hosts().node("east-1")->open("s1.log@stale"));
 }
 
+TEST(Changes, ANodeThatIsStoppingDoesNotConfirmARejoin) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.oracle().expect_handover(true);
+  ASSERT_OK(cluster.promote("west"));
+  cluster.run_for(2s);
+  cluster.world().etcd("east").faults().latency = {900ms, 900ms};
+  cluster.hosts().stop("east-0");
+  EXPECT_FALSE(cluster.rejoin("east"));
+}
+
 TEST(Changes, ASiteWithoutMembersIsNotPromotableAndGetsThemBack) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
