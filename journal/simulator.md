@@ -69,6 +69,8 @@ Each row has fresh seeds. A seed means the same only on the same build.
 | `934e204`, from seed 1,000,001 | 120,000 | 4 |
 | `51e9e90`, from 2,000,000 | 60,001 | 3 |
 | `8fde17f`, from 2,063,001 | 37,000 | 0 |
+| `ecba37c`, with the narrower checks, from 2,100,001 | 20,000 | 1 |
+| `8cef7ba`, from 2,120,001 | 15,000 | 0 |
 
 The failures since `934e204` are all cured.
 
@@ -76,9 +78,10 @@ The failures since `934e204` are all cured.
 |---|---|---|---|
 | 1085393 | A wrong cut, in a database that a promotion would withhold | The oracle's mistake: [see below](#a-cut-from-the-middle-of-a-restore). | `TornCut.*` |
 | 1116930, 2046860 | **A volume was refused, and the status did not say so.** A restore was interrupted and the lost shard detached, so the next plan left the other hosts alone. | [The hold](restore.md#other-decisions) is durable and in the status, and the next run withholds the volume. 2046860 was matched by its log, not replayed with the cure. | `Interrupted.*` |
-| 1009527, 1069498 | A promoted shard never served | [An owner that cannot serve](promotion.md#an-owner-that-cannot-serve) | |
+| 1009527, 1069498 | A promoted shard never served | [An owner that cannot serve](promotion.md#an-owner-that-cannot-serve). The seeds no longer replay. | `Succession.*` |
 | 2031243 | **Commits stopped for good.** The leader waited for a joining shard until the members had 16 more cuts. Their journals were full at 11, and only a commit makes room. | The wait also ends after 2 s. | `Joining.TheWaitEnds…` |
 | 2032214 | **A salvage undid answered writes.** A stand-in had shipped more than the node's own disk kept. | [Such a shard gives nothing](return-trip.md#salvage-after-a-promotion-from-old-disks). | `Salvage.IsEmptyIfAStandIn…` |
+| 2115665 | A switchover stopped the writes just after a reload had added a volume. Its first copy could not end, and each new run refused. | The switchover is called off. The seed was matched by its log. | `Reload.ASwitchoverThat…` |
 
 What the sweep of `4c92791` found is under [Left open](commands-in-simulation.md#left-open). The sweeps before `934e204` found
 these faults of the product. Each now has a scenario.
