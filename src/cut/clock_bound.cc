@@ -17,7 +17,7 @@ constexpr int kPatientFactor = 10;
 
 // A window has room for the exchange that ranks this many eighths down from the best.
 constexpr std::size_t kAmpleEighths = 6;   // If that is free,
-constexpr std::size_t kScarceEighths = 2;  // and at least this.
+constexpr std::size_t kScarceEighths = 4;  // and at least this.
 constexpr Nanos kFreeWidth = 1ms;          // Such holds do not lengthen the period.
 
 // 250 ppm between the two clocks, and their granularity.
@@ -80,6 +80,10 @@ std::optional<Nanos> ClockBound::width(Nanos now) const {
   const auto present =
       window(newest.leader + (now - newest.received), now, kOldestExchange, /*patient=*/false);
   return present ? std::optional(present->width()) : std::nullopt;
+}
+
+Nanos ClockBound::least_round_trip() const {
+  return std::ranges::min(exchanges_, {}, &Exchange::round_trip).round_trip();
 }
 
 }  // namespace tidemark::cut

@@ -18,6 +18,7 @@ struct Exchange {
   Nanos received{};
   Nanos turnaround{};  // The probe had reached the leader this long before its reading.
 
+  Nanos round_trip() const { return received - sent - turnaround; }
   Nanos surely_before(Nanos leader_time) const;
   Nanos surely_after(Nanos leader_time) const;
 };
@@ -41,6 +42,7 @@ class ClockBound {
   std::optional<Window> window(Nanos leader_time, Nanos now, Nanos longest_hold,
                                bool patient) const;
   std::optional<Nanos> width(Nanos now) const;
+  Nanos least_round_trip() const;  // There is an exchange.
 
  private:
   std::deque<Exchange> exchanges_;

@@ -92,6 +92,7 @@ Status Leader::on_message(const std::string& node, const env::Message& message) 
     wire::ToMember reply;
     reply.mutable_echo()->set_time(now.count());
     reply.mutable_echo()->set_turnaround((now - message.arrived.value_or(now)).count());
+    reply.mutable_echo()->set_check_gap(schedule_.check_round(tally_.awaited_before(now)).count());
     reply.set_idle(schedule_.is_idle());
     session.channel->send({.head = reply.SerializeAsString()});
     session.bound_width = Nanos{parsed->probe().bound_width()};
@@ -229,6 +230,7 @@ void Leader::announce(Nanos now, wire::Announcement& announcement) {
   tally_.open(time, is_excused_);
   announcement.set_time(time.count());
   announcement.set_patient(patient);
+  announcement.set_check_spread(schedule_.check_round(options_.site_nodes.size()).count());
   announcement.set_barrier(options_.method == Method::kBarrier);
   if (announcement.barrier()) holding_.open(time, is_excused_);
   if (patient &&
@@ -242,13 +244,13 @@ void Leader::broadcast(wire::ToMember& news) {
   send_news(sessions_.size());
   news_ = news.SerializeAsString();
   news_resumes_at_.clear();
-  Nanos widest{};
+  std::vector<Nanos> widths;
   for (auto& [node, session] : sessions_) {
     if (session.shards.empty()) continue;
     session.awaits_news = true;
-    widest = std::max(widest, session.bound_width);
+    widths.push_back(session.bound_width);
   }
-  schedule_.note_widest_bound(widest);
+  schedule_.note_bounds(std::move(widths));
   send_news_in_slices();
 }
 

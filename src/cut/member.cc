@@ -8,7 +8,7 @@ namespace {
 constexpr int kExchangesBeforeClaim = 4;
 constexpr Nanos kLongestProbeGap = 300ms;  // Above the idle period, whose checks then suffice.
 constexpr Nanos kShortestProbeGap = 10ms;
-constexpr int kProbeGapInSpreads = 24;  // More probes would queue at the leader, and widen bounds.
+constexpr int kProbeGapInSpreads = 48;  // More probes would queue at the leader, and widen bounds.
 constexpr Nanos kWideBound = 1ms;
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
 constexpr Nanos kDelayAfterRefusal = 1s;
@@ -77,14 +77,14 @@ void Member::on_message(const env::Message& message) {
   if (!term_) {
     term_ = Term{parsed->term()};
     logged_reason_.clear();
-    return probe_timer_->set(draw_probe_delay(env_.loop, options_.site_nodes.size()));
+    return probe_timer_->set(draw_up_to(env_.loop, probe_spread(options_.site_nodes.size())));
   }
   const Term term = *term_;  // A gate's event may change the leader.
   if (parsed->has_echo()) {
     const Probe probe = *std::exchange(probe_, std::nullopt);
     on_echo(
         {probe.sent, Nanos{parsed->echo().time()}, received, Nanos{parsed->echo().turnaround()}},
-        probe.marked);
+        probe.marked, Nanos{parsed->echo().check_gap()});
   }
   if (parsed->has_release()) timeline_.release_barrier({term, Nanos{parsed->release()}});
   if (parsed->has_announcement() && term_) on_announcement(parsed->announcement());
@@ -97,25 +97,31 @@ void Member::on_message(const env::Message& message) {
 void Member::on_announcement(const wire::Announcement& announcement) {
   const CutId id{*term_, Nanos{announcement.time()}};
   leader_uses_barriers_ = announcement.barrier();
-  if (!announcement.barrier()) return timeline_.announce(id, announcement.patient());
+  if (!announcement.barrier()) {
+    return timeline_.announce(id, announcement.patient(),
+                              draw_up_to(env_.loop, Nanos{announcement.check_spread()}));
+  }
   if (!timeline_.raise_barrier(id, announcement.patient())) return;
   wire::ToLeader message;
   message.set_holding(announcement.time());
   send(message);
 }
 
-void Member::on_echo(const Exchange& exchange, Ticket marked) {
+void Member::on_echo(const Exchange& exchange, Ticket marked, Nanos check_gap) {
   bound_.add(exchange);
   timeline_.check(exchange, marked);
   if (first_exchanges_ < kExchangesBeforeClaim) {
     ++first_exchanges_;
     claim();
   }
-  if (first_exchanges_ < kExchangesBeforeClaim || timeline_.needs_check()) {
-    probe();
-  } else {
-    probe_timer_->set(probe_gap());
-  }
+  if (first_exchanges_ < kExchangesBeforeClaim) return probe();
+  if (!timeline_.needs_check()) return probe_timer_->set(probe_gap());
+  // The time that this exchange spent in queues is added, so a slower leader gets fewer.
+  const Nanos round_trip = exchange.received - exchange.sent;
+  const Nanos queued = std::max(round_trip - bound_.least_round_trip(), 0ns);
+  const Nanos gap = std::min(check_gap + queued, kLongestProbeGap);
+  const Nanos delay = gap / 2 + draw_up_to(env_.loop, gap) - round_trip;
+  delay > 0ns ? probe_timer_->set(delay) : probe();
 }
 
 // A wide bound has no room for the drift allowance of old exchanges, so it is kept fresh.

@@ -34,7 +34,7 @@ class Member {
   void reset();
   void greet();
   void on_message(const env::Message& message);
-  void on_echo(const Exchange& exchange, Ticket marked);
+  void on_echo(const Exchange& exchange, Ticket marked, Nanos check_gap);
   void on_announcement(const wire::Announcement& announcement);
   void give_up(const std::string& reason);
   void probe();

@@ -10,12 +10,14 @@ bool is_sane_time(std::int64_t time) {
   return -kLimit < time && time < kLimit;
 }
 
+bool is_sane_span(std::int64_t span) { return span >= 0 && is_sane_time(span); }
+
 bool is_sane_number(std::uint64_t number) { return number < std::uint64_t{1} << 63; }
 
 }  // namespace
 
-Nanos draw_probe_delay(env::Loop& loop, std::size_t nodes) {
-  return Nanos{loop.random() % (probe_spread(nodes) + 1ns).count()};
+Nanos draw_up_to(env::Loop& loop, Nanos most) {
+  return Nanos{loop.random() % (most + 1ns).count()};
 }
 
 std::uint32_t index_in(std::vector<std::string>& names, const std::string& name) {
@@ -41,7 +43,8 @@ Result<wire::ToMember> parse_to_member(const Bytes& bytes) {
     return is_sane_time(outcome.time()) && is_sane_number(outcome.number());
   };
   if (!is_sane_time(message.echo().time()) || !is_sane_time(message.announcement().time()) ||
-      !is_sane_time(message.echo().turnaround()) || message.echo().turnaround() < 0 ||
+      !is_sane_span(message.echo().turnaround()) || !is_sane_span(message.echo().check_gap()) ||
+      !is_sane_span(message.announcement().check_spread()) ||
       !std::ranges::all_of(message.outcomes(), is_sane)) {
     return fail("a cut message holds a time or a number out of range");
   }

@@ -14,9 +14,9 @@ namespace tidemark::cut {
 inline constexpr const char* kService = "cut";
 inline constexpr std::uint32_t kVersion = 2;
 
-// Nodes spread their probes over this long, so that they do not queue at the leader.
+// Nodes spread their probes over at least this long, so that they do not queue at the leader.
 constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }
-Nanos draw_probe_delay(env::Loop& loop, std::size_t nodes);
+Nanos draw_up_to(env::Loop& loop, Nanos most);
 
 // How long the leader waits for verdicts. It takes longer to hear a large site.
 constexpr Nanos vouch_timeout(std::size_t nodes) { return 200ms + 20 * probe_spread(nodes); }

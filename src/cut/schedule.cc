@@ -16,6 +16,8 @@ constexpr int kCutsToShedLead = 400;
 constexpr int kMostPeriodsBorrowed = 6;
 constexpr int kCutsToRepay = 12;
 constexpr Nanos kWidestUsableBound = 20ms;
+constexpr int kChecksPerBound = 14;  // Machines that are slow to answer have wide bounds too.
+constexpr Nanos kLongestCheck = 200us;
 constexpr Nanos kPatientAfter = 15s;
 constexpr Nanos kPatientRetry = 1s;
 
@@ -47,8 +49,17 @@ void Schedule::note_announced_late() {
   extra_lead_ = std::min({extra_lead_ + kLeastNotice, kLongestExtraLead, 32 * shortest_period_});
 }
 
-void Schedule::note_widest_bound(Nanos width) {
-  widest_bound_ = std::clamp(width, 0ns, kWidestUsableBound);
+void Schedule::note_bounds(std::vector<Nanos> widths) {
+  if (widths.empty()) return;
+  widest_bound_ = std::clamp(std::ranges::max(widths), 0ns, kWidestUsableBound);
+  const auto median = widths.begin() + std::ssize(widths) / 2;
+  std::ranges::nth_element(widths, median);
+  median_bound_ = *median;
+}
+
+Nanos Schedule::check_round(std::size_t members) const {
+  return std::clamp(median_bound_ / kChecksPerBound, probe_spread(1), kLongestCheck) *
+         static_cast<std::int64_t>(std::min(members, nodes_));
 }
 
 void Schedule::update_idleness(Nanos now) { idle_ = now - last_write_ > kIdleAfter; }

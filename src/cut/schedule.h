@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <optional>
+#include <vector>
 
 #include "cut/cuts.h"
 
@@ -23,7 +24,7 @@ class Schedule {
   void note_failed(Nanos now);
   void note_replies(std::uint32_t all, std::uint32_t slow);
   void note_announced_late();
-  void note_widest_bound(Nanos width);
+  void note_bounds(std::vector<Nanos> widths);
   // Call only when is_idle() is about to reach every member, since they must end the idleness.
   void update_idleness(Nanos now);
 
@@ -35,6 +36,9 @@ class Schedule {
   Nanos lead() const;  // How long before its time it usually is.
   Nanos announce_by() const { return next_time() - lead(); }
   Next take_next(Nanos now);
+  // How long the leader takes to answer one check from each of so many members, with no queue.
+  // A check that queues fails, and trying again at once would keep the queue standing.
+  Nanos check_round(std::size_t members) const;
 
  private:
   // Sums over the recent cuts, in which older ones fade.
@@ -54,6 +58,7 @@ class Schedule {
   Nanos extra_lead_{};  // For members that wait for a processor. It adds nothing to the lag.
   std::size_t nodes_;
   Nanos widest_bound_{};
+  Nanos median_bound_{};
   Nanos last_time_;
   std::optional<Nanos> replacement_time_;
   Nanos borrowed_{};  // By replacements. Paying it back keeps the mean gap at one period.

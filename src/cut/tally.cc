@@ -46,6 +46,11 @@ std::optional<Nanos> Tally::oldest_open() const {
   return open_.empty() ? std::nullopt : std::optional(open_.begin()->first);
 }
 
+std::size_t Tally::awaited_before(Nanos time) const {
+  const auto next = open_.lower_bound(time);
+  return next == open_.begin() ? 0 : std::prev(next)->second.missing;
+}
+
 std::vector<std::uint32_t> Tally::missing(Nanos open_time) const {
   const Count& count = open_.at(open_time);
   std::vector<std::uint32_t> shards;

@@ -33,6 +33,8 @@ class Tally {
   std::vector<Outcome> take_outcomes();
   bool is_open(Nanos time) const { return open_.contains(time); }
   std::optional<Nanos> oldest_open() const;
+  // How many shards have yet to vouch for the newest open cut before `time`.
+  std::size_t awaited_before(Nanos time) const;
   std::vector<std::uint32_t> missing(Nanos open_time) const;
 
  private:

@@ -13,7 +13,7 @@ namespace {
 using State = OpenCut::State;
 
 constexpr std::size_t kMostOpenCuts = 64;
-constexpr int kMostChecks = 16;         // The next cut is a better bet than more.
+constexpr int kMostChecks = 24;         // The next cut is a better bet than more.
 constexpr Nanos kOutcomeGrace = 100ms;  // Past the leader's own timeout.
 
 // When the timer has work for this cut.
@@ -38,8 +38,7 @@ Timeline::Timeline(env::Env env, const ClockBound& bound, const Options& options
 }
 
 void Timeline::retune(const Options& options) {
-  nodes_ = options.site_nodes.size();
-  decision_timeout_ = vouch_timeout(nodes_) + kOutcomeGrace;
+  decision_timeout_ = vouch_timeout(options.site_nodes.size()) + kOutcomeGrace;
   holds_.set_limit(options.hold_limit);
 }
 
@@ -168,7 +167,9 @@ std::optional<Window> Timeline::window_of(Nanos time, bool patient) const {
   return bound_.window(time, env_.clock.steady(), holds_.longest_allowed(patient), patient);
 }
 
-void Timeline::announce(CutId id, bool patient) { open(id, patient, window_of(id.time, patient)); }
+void Timeline::announce(CutId id, bool patient, Nanos check_delay) {
+  if (open(id, patient, window_of(id.time, patient))) cuts_.back().check_delay = check_delay;
+}
 
 bool Timeline::raise_barrier(CutId id, bool patient) {
   const Nanos now = env_.clock.steady();
@@ -196,11 +197,7 @@ bool Timeline::open(CutId id, bool patient, std::optional<Window> window) {
     return false;
   }
   newest_announced_ = Ticket{std::to_underlying(newest_announced_) + 1};
-  cuts_.push_back({.id = id,
-                   .window = *window,
-                   .check_delay = draw_probe_delay(env_.loop, nodes_),
-                   .patient = patient,
-                   .ticket = newest_announced_});
+  cuts_.push_back({.id = id, .window = *window, .patient = patient, .ticket = newest_announced_});
   next_opening_ = std::min(next_opening_, window->opens);
   set_timer();
   return true;

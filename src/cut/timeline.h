@@ -39,7 +39,7 @@ class Timeline {
   void raise_number(std::uint64_t number) { highest_number_ = std::max(highest_number_, number); }
 
   // For the link.
-  void announce(CutId id, bool patient);
+  void announce(CutId id, bool patient, Nanos check_delay = 0ns);
   // Marks the cut at once. False if it was declined.
   bool raise_barrier(CutId id, bool patient);
   void release_barrier(CutId id);
@@ -78,7 +78,6 @@ class Timeline {
   env::Env env_;
   const ClockBound& bound_;
   Events events_;
-  std::size_t nodes_ = 0;
   Nanos decision_timeout_{};  // From the mark.
   std::map<std::uint32_t, ShardGate*> gates_;
   std::deque<OpenCut> cuts_;  // By ticket. When it is full, announcements are declined.

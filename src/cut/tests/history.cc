@@ -24,6 +24,7 @@ std::map<CutId, History::Edges> History::edges() const {
           std::max(cut.last_submitted_inside, submitted_before[report.writes_inside]);
       cut.first_shown_outside = std::min(cut.first_shown_outside, shown_from[report.writes_inside]);
       cut.latest_not_before = std::max(cut.latest_not_before, report.not_before);
+      cut.last_reported = std::max(cut.last_reported, report.reported);
     }
   }
   return cuts;
@@ -55,6 +56,18 @@ std::vector<std::uint64_t> History::numbers(const std::string& shard) const {
 std::size_t History::whole_cuts() const {
   return std::ranges::count_if(
       edges(), [&](const auto& cut) { return cut.second.shards == journals.size(); });
+}
+
+std::vector<Nanos> History::ages(Nanos from, Nanos to) const {
+  std::map<Nanos, Nanos> dates{{Nanos::min(), 0ns}};  // By when the last shard was told.
+  for (const auto& [id, cut] : edges()) {
+    if (cut.shards == journals.size()) dates[cut.last_reported] = cut.latest_not_before;
+  }
+  std::vector<Nanos> ages;
+  for (Nanos now = from; now < to; now += 1ms)
+    ages.push_back(now - std::prev(dates.upper_bound(now))->second);
+  std::ranges::sort(ages);
+  return ages;
 }
 
 }  // namespace tidemark::cut

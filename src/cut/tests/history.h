@@ -30,6 +30,8 @@ struct History {
   std::vector<std::uint64_t> numbers(const std::string& shard) const;
   // Cuts that every shard was told of.
   std::size_t whole_cuts() const;
+  // The age of the newest such cut, at each millisecond of a span. Sorted.
+  std::vector<Nanos> ages(Nanos from, Nanos to) const;
 
  private:
   struct Edges {
@@ -37,6 +39,7 @@ struct History {
     Nanos last_submitted_inside = Nanos::min();
     Nanos first_shown_outside = Nanos::max();
     Nanos latest_not_before = Nanos::min();
+    Nanos last_reported = Nanos::min();
   };
   std::map<CutId, Edges> edges() const;
 };

@@ -44,11 +44,19 @@ Site::Node& Site::add_node(const std::string& name, const std::string& shard, Op
 
 void Site::restart(Node& node) {
   node.machine.restart();
-  node.cuts = Cuts::start(node.machine.env(), node.options);
+  const env::Env env = node.machine.env();
+  env::Network& network = node.tunnel ? *node.tunnel : env.network;
+  node.cuts =
+      Cuts::start({env.clock, env.loop, env.disk, network, env.etcd, env.log}, node.options);
   join(node);
   if (const auto known = history.numbers(node.shard); !known.empty()) {
     node.gate->raise_number(known.back());
   }
+}
+
+void Site::restart_behind_tunnel(Node& node, Tunnel::Costs costs) {
+  node.tunnel = std::make_unique<Tunnel>(world, node.machine, costs);
+  restart(node);
 }
 
 void Site::join(Node& node) {

@@ -8,6 +8,7 @@
 
 #include "cut/cuts.h"
 #include "cut/tests/history.h"
+#include "cut/tests/tunnel.h"
 #include "sim/world.h"
 
 namespace tidemark::cut {
@@ -18,6 +19,7 @@ class Site {
     sim::Machine& machine;
     Options options;
     std::string shard;
+    std::unique_ptr<Tunnel> tunnel;  // If its messages cost time.
     std::unique_ptr<Cuts> cuts;
     std::unique_ptr<Gate> gate;
     Lifetime life;
@@ -37,6 +39,7 @@ class Site {
 
   Node& add_node(const std::string& name, const std::string& shard, Options options);
   void restart(Node& node);
+  void restart_behind_tunnel(Node& node, Tunnel::Costs costs);
   void join(Node& node);
   void set_leader(const std::string& leader);
   void start_load(Load load);
