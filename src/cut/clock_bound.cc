@@ -5,6 +5,8 @@
 #include <functional>
 #include <vector>
 
+#include "cut/protocol.h"
+
 namespace tidemark::cut {
 namespace {
 
@@ -18,7 +20,6 @@ constexpr int kPatientFactor = 10;
 // A window has room for the exchange that ranks this many eighths down from the best.
 constexpr std::size_t kAmpleEighths = 6;   // If that is free,
 constexpr std::size_t kScarceEighths = 4;  // and at least this.
-constexpr Nanos kFreeWidth = 1ms;          // Such holds do not lengthen the period.
 
 // 250 ppm between the two clocks, and their granularity.
 Nanos error_over(Nanos span) { return std::chrono::abs(span) / 4000 + 2us; }
@@ -66,7 +67,7 @@ std::optional<Window> ClockBound::window(Nanos leader_time, Nanos now, Nanos lon
     return Window{opens[rank] - kSlack * factor, closes[0], closes[rank] + kSlack * factor};
   };
   std::size_t eighths = kAmpleEighths;
-  while (eighths > kScarceEighths && ranked(eighths).width() > kFreeWidth * factor) --eighths;
+  while (eighths > kScarceEighths && ranked(eighths).width() > kWideBound * factor) --eighths;
   Window window = ranked(eighths);
   // A hold can give up the room at the close when it runs short of time, but not this.
   const Nanos spare = std::max(longest_hold - kSlack - (closes[0] - opens[0]), 0ns);

@@ -10,21 +10,14 @@ namespace {
 class BoundedTimeCuts final : public Cuts {
  public:
   BoundedTimeCuts(env::Env env, Options options)
-      : env_(env), options_(std::move(options)), member_(env, options_) {
+      : env_(env), options_(std::move(options)), member_(env, options_, [this] { review(); }) {
     env_.network.listen(kService, [this](std::unique_ptr<env::Channel> channel) {
       if (leader_) leader_->accept(std::move(channel));
     });
   }
   ~BoundedTimeCuts() override { env_.network.listen(kService, {}); }
 
-  void set_leader(const std::string& node) override {
-    if (node != options_.node) {
-      leader_.reset();
-    } else if (!leader_) {
-      leader_.emplace(env_, options_);
-    }
-    member_.follow(node);
-  }
+  void set_leader(const std::string& node) override { member_.set_elected(node); }
 
   std::unique_ptr<Gate> join(const std::string& shard, GateEvents events) override {
     return std::make_unique<ShardGate>(member_.timeline(), member_.index_of(shard),
@@ -43,21 +36,42 @@ class BoundedTimeCuts final : public Cuts {
     for_a_term(options_) = for_a_term(options);
     options_.hold_limit = options.hold_limit;
     member_.timeline().retune(options_);
-    if (leader_ && ends_term) leader_.emplace(env_, options_);
+    if (!ends_term) return;
+    leader_.reset();
+    review();
   }
 
   Stats stats() const override {
     Stats stats{.period = options_.period};
     member_.fill(stats);
-    if (leader_) leader_->fill(stats);
+    if (is_me(member_.leader())) leader_->fill(stats);
     return stats;
   }
 
  private:
+  bool is_me(const std::string& node) const { return node == options_.node; }
+
+  // Keeps a leader here while the node is elected, is the deputy or is on trial.
+  void review() {
+    const bool is_elected = is_me(member_.elected());
+    const bool leads = is_me(member_.leader());
+    if (!is_elected && !leads && !is_me(member_.candidate())) return leader_.reset();
+    if (!leader_) {
+      auto review_soon = [this] { env_.loop.post(lifetime_.guard([this] { review(); })); };
+      leader_.emplace(env_, options_, !is_elected,
+                      Leader::Events{.on_departure = review_soon, .on_recall = [this] {
+                                       if (is_me(member_.elected())) member_.go_back();
+                                     }});
+    }
+    leader_->refer_to(is_elected && !leads ? member_.leader() : "");
+    if (leads && !is_elected && !leader_->is_followed_by(member_.elected())) member_.go_back();
+  }
+
   env::Env env_;
   Options options_;
   Member member_;
   std::optional<Leader> leader_;
+  Lifetime lifetime_;
 };
 
 }  // namespace

@@ -3,8 +3,12 @@
 // Every node follows the leader's clock and vouches for its shards. The node that is the leader
 // also announces cut times, collects the vouches and numbers the complete cuts. Two nodes that
 // both think they lead cost cuts, never a wrong one.
+//
+// The site's elected leader leads the cuts too, unless it has found a deputy that is nearer to the
+// others. Every node follows the one that the elected node follows, or goes back to ask it.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -28,10 +32,13 @@ struct Options {
   Nanos period = 25ms;
   Nanos hold_limit = 2ms;                // At most 20 ms.
   Method method = Method::kBoundedTime;  // The leader's applies.
+
+  bool has_node(const std::string& name) const { return std::ranges::count(site_nodes, name) > 0; }
 };
 
 struct Stats {
   // Of this node.
+  std::string leader;                // Of the cuts: the elected one, or its deputy.
   std::optional<Nanos> bound_width;  // latest - earliest, now. None without a leader.
   std::uint64_t marked = 0;
   std::uint64_t completed = 0;

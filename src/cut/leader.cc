@@ -10,7 +10,12 @@ namespace {
 constexpr std::size_t kMostShards = 1U << 17U;
 constexpr std::size_t kMembersPerSlice = 8;
 constexpr Nanos kNameBlockersAfter = 1s;
+// A new leader counts afresh towards a patient cut, so it must not come late in that count.
+constexpr Nanos kLatestTrial = 3s;
+constexpr std::size_t kFewestForTrial = 3;
 constexpr std::uint64_t kMostQueuedBytes = 64 * kKiB;  // Past it, the member is dropped.
+
+Term draw_term(env::Loop& loop) { return Term{rule_holds("random-term") ? loop.random() : 1}; }
 
 Status check_hello(const wire::Hello& hello, const Options& options) {
   if (hello.version() != kVersion) {
@@ -25,10 +30,12 @@ Status check_hello(const wire::Hello& hello, const Options& options) {
 
 }  // namespace
 
-Leader::Leader(env::Env env, const Options& options)
+Leader::Leader(env::Env env, const Options& options, bool is_deputy, Events events)
     : env_(env),
       options_(options),
-      term_(Term{rule_holds("random-term") ? env.loop.random() : 1}),
+      events_(std::move(events)),
+      term_(draw_term(env.loop)),
+      scout_(env.clock.steady(), is_deputy),
       schedule_(options, env.clock.steady()),
       timer_(env.loop.timer([this] { advance(); })) {
   on_shards_changed();
@@ -49,7 +56,7 @@ void Leader::on_shards_changed() {
 
 void Leader::accept(std::unique_ptr<env::Channel> channel) {
   const std::string node = channel->peer().name;
-  if (channel->peer().is_operator || std::ranges::count(options_.site_nodes, node) == 0) {
+  if (channel->peer().is_operator || !options_.has_node(node)) {
     if (logged_refusals_.try_emplace("").second) {
       env_.log.error("{} may not take part in cuts: it is not a node of this site", node);
     }
@@ -72,6 +79,7 @@ void Leader::drop(const std::string& node) {
   if (session == sessions_.end()) return;
   roster_changed_ |= !session->second.shards.empty();
   sessions_.erase(session);
+  events_.on_departure();
   advance();
 }
 
@@ -83,6 +91,7 @@ void Leader::log_refusal(const std::string& node, const std::string& reason) {
 Status Leader::on_message(const std::string& node, const env::Message& message) {
   const Nanos now = env_.clock.steady();
   Session& session = sessions_.at(node);
+  if (session.has_moved) return {};
   const auto parsed = parse_to_leader(message.head);
   TRY(parsed);
   if (parsed->has_hello() == session.welcomed) return fail("it sent a message out of turn");
@@ -96,11 +105,16 @@ Status Leader::on_message(const std::string& node, const env::Message& message) 
     reply.set_idle(schedule_.is_idle());
     session.channel->send({.head = reply.SerializeAsString()});
     session.bound_width = Nanos{parsed->probe().bound_width()};
+    session.usual_width += (session.bound_width - session.usual_width) / 8;
   }
   if (parsed->has_hello()) on_hello(node, parsed->hello());
   if (parsed->has_claim()) TRY(on_claim(session, parsed->claim()));
   if (parsed->has_verdict()) on_verdict(session, parsed->verdict());
   if (parsed->has_holding()) on_holding(session, Nanos{parsed->holding()});
+  if (parsed->has_trial_result()) {
+    const bool is_compared = node == options_.node || node == scout_.candidate();
+    scout_.add_result(node, is_compared ? std::nullopt : std::optional(parsed->trial_result()));
+  }
   if (parsed->wrote()) schedule_.note_write(now);
   roster_changed_ |= std::exchange(session.silent, false);
   advance();
@@ -119,6 +133,33 @@ void Leader::on_hello(const std::string& node, const wire::Hello& hello) {
     reply.set_refusal(fmt::format("{} is refused: {}", node, status.error().message));
   }
   session.channel->send({.head = reply.SerializeAsString()});
+  if (!session.welcomed || deputy_.empty() || hello.is_trial()) return;
+  if (hello.lost_deputy() == deputy_) {
+    env_.log.info("leading the cuts again, as {} could not follow {}", node, deputy_);
+    return events_.on_recall();
+  }
+  wire::ToMember referral;
+  referral.set_deputy(deputy_);
+  session.channel->send({.head = referral.SerializeAsString()});
+  session.has_moved = true;
+}
+
+void Leader::refer_to(const std::string& deputy) {
+  if (std::exchange(deputy_, deputy) == deputy) return;
+  scout_.end();
+  scout_.rest(env_.clock.steady());
+  schedule_ = Schedule(options_, env_.clock.steady());
+  if (deputy.empty()) return;
+  wire::ToMember news;
+  news.set_deputy(deputy);
+  tell_everyone(news);
+  send_news(sessions_.size());  // A deputy ends as soon as its own node has moved.
+  for (auto& [node, session] : sessions_) {
+    session.has_moved = session.welcomed;
+    session.shards.clear();
+  }
+  take_roster();
+  term_ = draw_term(env_.loop);
 }
 
 Status Leader::on_claim(Session& session, const wire::Claim& claim) {
@@ -198,6 +239,8 @@ void Leader::advance() {
   const Nanos now = env_.clock.steady();
   time_out_cuts(now);
   if (std::exchange(roster_changed_, false)) take_roster();
+  review_trial(now);
+  const bool may_announce = ready_ && !scout_.has_won();
 
   wire::ToMember news;
   for (const Outcome& outcome : tally_.take_outcomes()) {
@@ -213,10 +256,15 @@ void Leader::advance() {
   // An announcement that is nearly due rides with the outcomes, which saves a message.
   const Nanos early =
       news.outcomes().empty() ? 0ns : std::min(schedule_.lead(), schedule_.period());
-  if (ready_ && now + early >= schedule_.announce_by()) announce(now, *news.mutable_announcement());
+  if (may_announce && now + early >= schedule_.announce_by())
+    announce(now, *news.mutable_announcement());
   if (news.has_announcement() || !news.outcomes().empty()) broadcast(news);
+  if (scout_.has_won() && !tally_.oldest_open()) {
+    env_.log.info("handing the cuts over: {}", scout_.findings());
+    refer_to(std::string(scout_.candidate()));
+  }
 
-  Nanos next = ready_ ? schedule_.announce_by() : Nanos::max();
+  Nanos next = may_announce ? schedule_.announce_by() : Nanos::max();
   if (const auto oldest = tally_.oldest_open())
     next = std::min(next, *oldest + vouch_timeout(options_.site_nodes.size()));
   if (next == Nanos::max()) return timer_->cancel();
@@ -226,6 +274,11 @@ void Leader::advance() {
 }
 
 void Leader::announce(Nanos now, wire::Announcement& announcement) {
+  std::vector<Nanos> widths;
+  for (const auto& [node, session] : sessions_) {
+    if (!session.shards.empty()) widths.push_back(session.bound_width);
+  }
+  schedule_.note_bounds(std::move(widths));
   const auto [time, patient] = schedule_.take_next(now);
   tally_.open(time, is_excused_);
   announcement.set_time(time.count());
@@ -239,18 +292,51 @@ void Leader::announce(Nanos now, wire::Announcement& announcement) {
   }
 }
 
+void Leader::review_trial(Nanos now) {
+  if (!scout_.candidate().empty() &&
+      (!ready_ || scout_.has_lost(now) || !sessions_.contains(scout_.candidate()))) {
+    env_.log.info("keeping the cuts: {}", scout_.findings());
+    scout_.end();
+    wire::ToMember news;
+    news.set_candidate("");
+    tell_everyone(news);
+  }
+  if (ready_ && options_.method == Method::kBoundedTime && sessions_.size() >= kFewestForTrial &&
+      now - schedule_.last_complete() < kLatestTrial &&
+      scout_.wants_trial(now, schedule_.median_bound())) {
+    begin_trial(now);
+  }
+}
+
+void Leader::begin_trial(Nanos now) {
+  std::set<std::string> members;
+  std::pair<Nanos, std::string> narrowest{Nanos::max(), ""};
+  for (const auto& [node, session] : sessions_) {
+    if (!session.welcomed || session.has_moved) continue;
+    members.insert(node);
+    if (node != options_.node) narrowest = std::min(narrowest, {session.usual_width, node});
+  }
+  if (narrowest.second.empty()) return;
+  scout_.begin(now, schedule_.median_bound(), narrowest.second, std::move(members));
+  wire::ToMember news;
+  news.set_candidate(scout_.candidate());
+  tell_everyone(news);
+}
+
+void Leader::tell_everyone(const wire::ToMember& news) {
+  start_news(news, [](const Session& session) { return session.welcomed && !session.has_moved; });
+}
+
 void Leader::broadcast(wire::ToMember& news) {
   news.set_idle(schedule_.is_idle());
+  start_news(news, [](const Session& session) { return !session.shards.empty(); });
+}
+
+void Leader::start_news(const wire::ToMember& news, bool (*is_for)(const Session&)) {
   send_news(sessions_.size());
   news_ = news.SerializeAsString();
   news_resumes_at_.clear();
-  std::vector<Nanos> widths;
-  for (auto& [node, session] : sessions_) {
-    if (session.shards.empty()) continue;
-    session.awaits_news = true;
-    widths.push_back(session.bound_width);
-  }
-  schedule_.note_bounds(std::move(widths));
+  for (auto& [node, session] : sessions_) session.awaits_news = is_for(session);
   send_news_in_slices();
 }
 

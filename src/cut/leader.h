@@ -1,4 +1,4 @@
-// One term of the leader: serves its clock, announces cuts and decides them. Loop thread only.
+// The leader of the cuts: serves its clock, announces cuts and decides them. Loop thread only.
 //
 // Invariant: a cut is open only while each shard has had the same one claimant since it was
 // announced. So a node's vouch covers exactly the shards that it last claimed.
@@ -12,26 +12,38 @@
 #include "cut/cuts.h"
 #include "cut/protocol.h"
 #include "cut/schedule.h"
+#include "cut/scout.h"
 #include "cut/tally.h"
 
 namespace tidemark::cut {
 
 class Leader {
  public:
+  // Neither may destroy this.
+  struct Events {
+    Callback<> on_departure;  // A member has left.
+    Callback<> on_recall;     // A member could not follow the deputy.
+  };
+
   // `options` outlives this.
-  Leader(env::Env env, const Options& options);
+  Leader(env::Env env, const Options& options, bool is_deputy, Events events);
 
   void accept(std::unique_ptr<env::Channel> channel);
   void on_shards_changed();
+  // Sends callers on to a deputy. Empty: they are served here.
+  void refer_to(const std::string& deputy);
+  bool is_followed_by(const std::string& node) const { return sessions_.contains(node); }
   void fill(Stats& stats) const;
 
  private:
   struct Session {
     std::unique_ptr<env::Channel> channel;
     bool welcomed = false;
-    bool silent = false;  // It let a cut time out, and has not been heard since.
+    bool has_moved = false;  // It was sent to a deputy, and will close the channel.
+    bool silent = false;     // It let a cut time out, and has not been heard since.
     std::vector<std::uint32_t> shards;
     Nanos bound_width{};
+    Nanos usual_width = 2 * kWideBound;
     bool awaits_news = false;
   };
 
@@ -51,14 +63,21 @@ class Leader {
   // Sends what was decided, announces the next cut if it is due, and sets the timer.
   void advance();
   void announce(Nanos now, wire::Announcement& announcement);
+  void review_trial(Nanos now);
+  void begin_trial(Nanos now);
+  void tell_everyone(const wire::ToMember& news);
   void broadcast(wire::ToMember& news);
+  void start_news(const wire::ToMember& news, bool (*is_for)(const Session&));
   // True if some members are still to be told.
   bool send_news(std::size_t most_members);
   void send_news_in_slices();
 
   env::Env env_;
   const Options& options_;
+  Events events_;
   Term term_;
+  std::string deputy_;
+  Scout scout_;
   Schedule schedule_;
   std::vector<std::string> names_;  // Of every shard seen in this term.
   std::vector<std::uint32_t> awaited_;

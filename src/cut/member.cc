@@ -9,93 +9,96 @@ constexpr int kExchangesBeforeClaim = 4;
 constexpr Nanos kLongestProbeGap = 300ms;  // Above the idle period, whose checks then suffice.
 constexpr Nanos kShortestProbeGap = 10ms;
 constexpr int kProbeGapInSpreads = 48;  // More probes would queue at the leader, and widen bounds.
-constexpr Nanos kWideBound = 1ms;
+constexpr Nanos kTrialGap = 30ms;
+constexpr Nanos kGapAfterTrial = 100ms;  // Keeps the bound fresh for the move.
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
-constexpr Nanos kDelayAfterRefusal = 1s;
 
 }  // namespace
 
-Member::Member(env::Env env, const Options& options)
+Member::Member(env::Env env, const Options& options, Callback<> on_moved)
     : env_(env),
       options_(options),
+      on_moved_(std::move(on_moved)),
       timeline_(env, bound_, options,
                 {.on_gates_changed = [this] { claim(); },
-                 .on_check_due = [this] { begin_checks(); },
+                 .on_check_due = [this] { probe(); },
                  .on_verdict = [this](Nanos time, bool vouches) { send_verdict(time, vouches); },
                  .on_request = [this] { wake_timer_->set(kWakeDelay); }}),
-      dialer_(env, kService, {},
-              {.on_dial = [this] { greet(); },
-               .on_message = [this](const env::Message& message) { on_message(message); },
-               .on_close = [this](const Error&) { reset(); }}),
+      lines_{Line(env, options, events_of(0)), Line(env, options, events_of(1))},
       probe_timer_(env.loop.timer([this] { probe(); })),
+      trial_timer_(env.loop.timer([this] { probe_both(); })),
       wake_timer_(env.loop.timer([this] { wake_leader_on_write(); })) {}
 
-void Member::follow(const std::string& leader) {
-  if (leader == dialer_.node()) return;
-  dialer_.aim_at(leader);
+Line::Events Member::events_of(std::size_t line) {
+  auto is_trial = [this, line] { return trial_line_ == &lines_[line]; };
+  return {.on_welcome =
+              [this, is_trial] {
+                if (is_trial()) return probe_both();
+                probe_timer_->set(draw_up_to(env_.loop, probe_spread(options_.site_nodes.size())));
+              },
+          .on_news =
+              [this, is_trial](const wire::ToMember& news, std::optional<Exchange> exchange) {
+                if (!is_trial()) return on_news(news, exchange);
+                if (exchange) on_trial_echo(*exchange);
+              },
+          .on_lost =
+              [this, is_trial] {
+                if (!is_trial()) return on_lost();
+                trial_ = {};
+              }};
+}
+
+void Member::set_elected(const std::string& node) {
+  if (std::exchange(elected_, node) != node) go_back();
+}
+
+void Member::go_back() {
+  if (leader() != elected_) follow(elected_);
+  on_moved_();
+}
+
+void Member::follow(const std::string& node, wire::Hello hello) {
+  line_->aim_at(node, std::move(hello));
   reset();
+}
+
+void Member::on_lost() {
+  if (leader() == elected_) return reset();
+  wire::Hello hello;
+  hello.set_lost_deputy(leader());
+  follow(elected_, hello);
 }
 
 void Member::fill(Stats& stats) const {
   stats.bound_width = bound_.width(env_.clock.steady());
+  stats.leader = leader();
   timeline_.fill(stats);
 }
 
 void Member::reset() {
-  term_.reset();
-  probe_.reset();
   first_exchanges_ = 0;
   leader_is_idle_ = false;
   probe_timer_->cancel();
   bound_.clear();
   timeline_.abandon();
+  try_out("");
 }
 
-void Member::greet() {
-  wire::ToLeader message;
-  message.mutable_hello()->set_version(kVersion);
-  message.mutable_hello()->set_epoch(options_.epoch);
-  send(message);
-}
-
-void Member::give_up(const std::string& reason) {
-  if (std::exchange(logged_reason_, reason) != reason) {
-    env_.log.error("cannot take part in the cuts of {}: {}", dialer_.node(), reason);
-  }
-  dialer_.redial(kDelayAfterRefusal);
-  reset();
-}
-
-void Member::on_message(const env::Message& message) {
-  const Nanos received = message.arrived.value_or(env_.clock.steady());
-  const auto parsed = parse_to_member(message.head);
-  if (!parsed) return give_up(parsed.error().message);
-  if (!parsed->refusal().empty()) return give_up(parsed->refusal());
-  if (parsed->has_term() == term_.has_value() || (parsed->has_echo() && !probe_)) {
-    return give_up("the leader sent a message out of turn");
-  }
-  if (!term_) {
-    term_ = Term{parsed->term()};
-    logged_reason_.clear();
-    return probe_timer_->set(draw_up_to(env_.loop, probe_spread(options_.site_nodes.size())));
-  }
-  const Term term = *term_;  // A gate's event may change the leader.
-  if (parsed->has_echo()) {
-    const Probe probe = *std::exchange(probe_, std::nullopt);
-    on_echo(
-        {probe.sent, Nanos{parsed->echo().time()}, received, Nanos{parsed->echo().turnaround()}},
-        probe.marked, Nanos{parsed->echo().check_gap()});
-  }
-  if (parsed->has_release()) timeline_.release_barrier({term, Nanos{parsed->release()}});
-  if (parsed->has_announcement() && term_) on_announcement(parsed->announcement());
-  if (!std::exchange(leader_is_idle_, parsed->idle())) wake_leader_on_write();
-  for (const auto& outcome : parsed->outcomes()) {
+void Member::on_news(const wire::ToMember& news, const std::optional<Exchange>& exchange) {
+  if (!news.deputy().empty()) return move_to(news.deputy());
+  if (news.has_candidate()) return try_out(news.candidate());
+  const Term term = *line_->term();  // A gate's event may change the leader.
+  if (exchange) on_echo(*exchange, Nanos{news.echo().check_gap()});
+  if (news.has_release()) timeline_.release_barrier({term, Nanos{news.release()}});
+  if (news.has_announcement() && line_->term()) on_announcement(news.announcement());
+  if (!std::exchange(leader_is_idle_, news.idle())) wake_leader_on_write();
+  for (const auto& outcome : news.outcomes()) {
     timeline_.decide({term, Nanos{outcome.time()}}, outcome.number());
   }
 }
 
 void Member::on_announcement(const wire::Announcement& announcement) {
-  const CutId id{*term_, Nanos{announcement.time()}};
+  const CutId id{*line_->term(), Nanos{announcement.time()}};
   leader_uses_barriers_ = announcement.barrier();
   if (!announcement.barrier()) {
     return timeline_.announce(id, announcement.patient(),
@@ -104,12 +107,13 @@ void Member::on_announcement(const wire::Announcement& announcement) {
   if (!timeline_.raise_barrier(id, announcement.patient())) return;
   wire::ToLeader message;
   message.set_holding(announcement.time());
-  send(message);
+  line_->send(message);
 }
 
-void Member::on_echo(const Exchange& exchange, Ticket marked, Nanos check_gap) {
+void Member::on_echo(const Exchange& exchange, Nanos check_gap) {
   bound_.add(exchange);
-  timeline_.check(exchange, marked);
+  trial_.add_of_leader(exchange);
+  timeline_.check(exchange, marked_when_probed_);
   if (first_exchanges_ < kExchangesBeforeClaim) {
     ++first_exchanges_;
     claim();
@@ -132,16 +136,11 @@ Nanos Member::probe_gap() const {
                     kShortestProbeGap, kLongestProbeGap);
 }
 
-void Member::begin_checks() {
-  if (!probe_) probe();  // Else an echo decides whether another is needed.
-}
-
 void Member::probe() {
+  if (line_->is_probing()) return;  // Its echo decides whether another is needed.
   probe_timer_->cancel();
-  wire::ToLeader message;
-  message.mutable_probe()->set_bound_width(bound_.width(env_.clock.steady()).value_or(0ns).count());
-  probe_ = {env_.clock.steady(), timeline_.newest_marked()};
-  send(message);
+  marked_when_probed_ = timeline_.newest_marked();
+  line_->probe(bound_.width(env_.clock.steady()).value_or(0ns));
 }
 
 void Member::claim() {
@@ -149,7 +148,7 @@ void Member::claim() {
   wire::ToLeader message;
   wire::Claim& claim = *message.mutable_claim();
   for (const std::uint32_t shard : timeline_.shards()) claim.add_shards(names_[shard]);
-  send(message);
+  line_->send(message);
 }
 
 void Member::send_verdict(Nanos time, bool vouches) {
@@ -162,7 +161,7 @@ void Member::send_verdict(Nanos time, bool vouches) {
   message.mutable_verdict()->set_slow_replies(timeline_.take_slow_replies());
   message.set_wrote(timeline_.take_wrote());
   leader_is_idle_ &= !message.wrote();
-  send(message);
+  line_->send(message);
 }
 
 void Member::wake_leader_on_write() {
@@ -171,11 +170,46 @@ void Member::wake_leader_on_write() {
   leader_is_idle_ = false;
   wire::ToLeader message;
   message.set_wrote(true);
-  send(message);
+  line_->send(message);
 }
 
-void Member::send(const wire::ToLeader& message) {
-  dialer_.send({.head = message.SerializeAsString()});
+void Member::try_out(const std::string& node) {
+  trial_ = {};
+  wire::Hello hello;
+  hello.set_is_trial(true);
+  const bool is_known = options_.has_node(node);
+  trial_line_->aim_at(is_known ? node : "", hello,
+                      draw_up_to(env_.loop, dial_spread(options_.site_nodes.size())));
+  on_moved_();
+}
+
+void Member::probe_both() {
+  if (!trial_line_->term() || trial_line_->is_probing()) return;
+  if (trial_.lacks_of_leader() && !timeline_.needs_check()) probe();
+  trial_line_->probe(trial_.bound().width(env_.clock.steady()).value_or(0ns));
+}
+
+void Member::on_trial_echo(const Exchange& exchange) {
+  if (const auto result = trial_.add_of_candidate(exchange)) {
+    wire::ToLeader message;
+    *message.mutable_trial_result() = *result;
+    line_->send(message);
+  }
+  const Nanos gap = trial_.is_over() ? kGapAfterTrial : kTrialGap;
+  trial_timer_->set(gap / 2 + draw_up_to(env_.loop, gap));
+}
+
+// After a trial the channel is open and the clock is bounded, so the next cut is hardly late.
+void Member::move_to(const std::string& deputy) {
+  if (!options_.has_node(deputy)) return follow(elected_);
+  if (deputy != candidate() || !trial_.is_over()) return follow(deputy);
+  const ClockBound bound = trial_.bound();
+  std::swap(line_, trial_line_);
+  reset();
+  bound_ = bound;
+  first_exchanges_ = kExchangesBeforeClaim;
+  claim();
+  probe_timer_->set(probe_gap());
 }
 
 }  // namespace tidemark::cut

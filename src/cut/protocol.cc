@@ -29,7 +29,7 @@ std::uint32_t index_in(std::vector<std::string>& names, const std::string& name)
 Result<wire::ToLeader> parse_to_leader(const Bytes& bytes) {
   wire::ToLeader message;
   if (!message.ParseFromString(bytes)) return fail("a cut message does not parse");
-  if (!is_sane_time(message.verdict().time()) ||
+  if (!is_sane_time(message.verdict().time()) || !is_sane_span(message.probe().bound_width()) ||
       !is_sane_number(message.verdict().highest_number())) {
     return fail("a cut message holds a time or a number out of range");
   }

@@ -13,9 +13,12 @@ namespace tidemark::cut {
 
 inline constexpr const char* kService = "cut";
 inline constexpr std::uint32_t kVersion = 2;
+inline constexpr Nanos kWideBound = 1ms;  // Holds within it do not lengthen the period.
 
 // Nodes spread their probes over at least this long, so that they do not queue at the leader.
 constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }
+// And their calls to a candidate over this long, so that its handshakes do not.
+constexpr Nanos dial_spread(std::size_t nodes) { return 15ms * static_cast<std::int64_t>(nodes); }
 Nanos draw_up_to(env::Loop& loop, Nanos most);
 
 // How long the leader waits for verdicts. It takes longer to hear a large site.

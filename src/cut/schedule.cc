@@ -41,6 +41,7 @@ void Schedule::note_write(Nanos now) {
 }
 
 void Schedule::note_replies(std::uint32_t all, std::uint32_t slow) {
+  if (idle_) return;
   recent_.replies += all;
   recent_.slow_replies += slow;
 }
@@ -92,18 +93,23 @@ void Schedule::note_failed(Nanos now) {
   }
 }
 
+void Schedule::fit_period_to_holds(Nanos gap) {
+  // A longer gap came before the load or the term did, and would inflate the next periods.
+  const double seconds = to_seconds(std::min(gap, 2 * period()));
+  if (recent_.replies > 0 && recent_.cuts > 0) {
+    const double mean_period = recent_.seconds / recent_.cuts;
+    const double needed = mean_period * recent_.slow_replies / recent_.replies / kSlowShare;
+    period_for_holds_ = duration_cast<Nanos>(std::min(needed, 1.0) * 1s);
+  }
+  recent_ = {recent_.cuts * kFade + 1, recent_.seconds * kFade + seconds, recent_.replies * kFade,
+             recent_.slow_replies * kFade};
+}
+
 Schedule::Next Schedule::take_next(Nanos now) {
   const Nanos time = std::max(next_time(), now + notice());
   replacement_time_.reset();
   borrowed_ = std::max(borrowed_ + period() - (time - last_time_), 0ns);
-  if (recent_.replies > 0 && recent_.cuts > 0) {
-    const double mean_period = recent_.seconds / recent_.cuts;
-    const double seconds = mean_period * recent_.slow_replies / recent_.replies / kSlowShare;
-    period_for_holds_ = duration_cast<Nanos>(std::min(seconds, 1.0) * 1s);
-  }
-  recent_ = {recent_.cuts * kFade + 1,
-             recent_.seconds * kFade + to_seconds(std::min(time - last_time_, kLongestPeriod)),
-             recent_.replies * kFade, recent_.slow_replies * kFade};
+  if (!idle_) fit_period_to_holds(time - last_time_);
   last_time_ = time;
   extra_lead_ -= extra_lead_ / kCutsToShedLead;
   const bool patient =

@@ -30,6 +30,7 @@ class Schedule {
 
   bool is_idle() const { return idle_; }
   Nanos period() const;
+  Nanos median_bound() const { return median_bound_; }
   Nanos last_complete() const { return last_complete_; }
   // How long before its time a cut must be announced.
   Nanos notice() const;
@@ -50,6 +51,7 @@ class Schedule {
   };
 
   Nanos next_time() const;
+  void fit_period_to_holds(Nanos gap);
 
   Nanos shortest_period_;
   bool uses_barriers_;

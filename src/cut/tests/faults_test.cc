@@ -64,6 +64,29 @@ TEST_P(Faults, CutsStayRightAndKeepCompleting) {
   site.expect_right();
 }
 
+class FaultsAroundAHandover : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(FaultsAroundAHandover, CutsStayRightAndFindOneLeader) {
+  Site site(4 + GetParam() % 5, GetParam());
+  sim::Random& random = site.world.random();
+  site.slow_down(/*leader_slowness=*/3);
+  site.start_load({.mean_gap = 300us});
+  std::string leader = "n0";
+  site.world.after(random.between(2s, 3s), [&] { disturb_a_clock(site); });
+  site.world.run_for(random.between(2s, 2800ms));  // The trial begins at 2 s.
+  for (int round = 0; round < 2; ++round) {
+    for (int fault = 0; fault < 2; ++fault) {
+      disturb_a_node(site, leader);
+      site.world.run_for(random.between(0ms, 100ms));
+    }
+    site.world.run_for(random.between(1800ms, 2600ms));
+    EXPECT_GE(site.whole_cuts_during(1s), 5) << "round " << round;
+  }
+  site.expect_right();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FaultsAroundAHandover, testing::Range<std::uint64_t>(1, 41));
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Faults,
                          testing::Combine(testing::Range<std::uint64_t>(1, 41),
                                           testing::Values(Method::kBoundedTime, Method::kBarrier)));

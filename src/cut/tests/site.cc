@@ -59,6 +59,16 @@ void Site::restart_behind_tunnel(Node& node, Tunnel::Costs costs) {
   restart(node);
 }
 
+void Site::slow_down(double leader_slowness) {
+  world.network().inside_sites().delay = {150us, 300us};
+  for (Node& node : nodes) {
+    const double drawn = 1 + static_cast<double>(world.random().below(1000)) / 1000;
+    restart_behind_tunnel(node, {.slowness = &node == &nodes[0] ? leader_slowness : drawn});
+  }
+  nodes[0].tunnel->set_chatter(2000);
+  set_leader("n0");
+}
+
 void Site::join(Node& node) {
   auto on_complete = [this, &node](const CompleteCut& complete) {
     const Nanos age = node.machine.clock().boot() - complete.not_before;

@@ -40,6 +40,8 @@ class Site {
   Node& add_node(const std::string& name, const std::string& shard, Options options);
   void restart(Node& node);
   void restart_behind_tunnel(Node& node, Tunnel::Costs costs);
+  // Puts each node behind a tunnel, on a machine that is up to twice as slow as the best.
+  void slow_down(double leader_slowness);
   void join(Node& node);
   void set_leader(const std::string& leader);
   void start_load(Load load);

@@ -6,17 +6,7 @@
 namespace tidemark::cut {
 namespace {
 
-void slow_down(Site& site, double leader_slowness) {
-  site.world.network().inside_sites().delay = {150us, 300us};
-  for (Site::Node& node : site.nodes) {
-    const double drawn = 1 + static_cast<double>(site.world.random().below(1000)) / 1000;
-    site.restart_behind_tunnel(node,
-                               {.slowness = &node == &site.nodes[0] ? leader_slowness : drawn});
-  }
-  site.nodes[0].tunnel->set_chatter(2000);
-  site.set_leader("n0");
-  site.start_load({.mean_gap = 13us, .reads = 0, .disk = {30us, 300us}});
-}
+const Site::Load kPeak{.mean_gap = 13us, .reads = 0, .disk = {30us, 300us}};
 
 // Of the newest complete cut, sorted.
 std::vector<Nanos> ages_during(Site& site, Nanos duration) {
@@ -32,9 +22,36 @@ Nanos p99(const std::vector<Nanos>& sorted) { return sorted[sorted.size() * 99 /
 
 TEST(UnevenMachines, ChecksDoNotKeepAQueueStandingAtASlowLeader) {
   Site site(60);
-  slow_down(site, 2);
+  site.slow_down(/*leader_slowness=*/2);
+  site.start_load(kPeak);
   site.world.run_for(1s);
-  EXPECT_LT(p99(ages_during(site, 3s)), 150ms);
+  EXPECT_LT(p99(ages_during(site, 2s)), 150ms);
+  site.expect_right();
+}
+
+TEST(UnevenMachines, TheLongPeriodOfAnIdleSiteDoesNotOutlastIt) {
+  Site site(60);
+  site.slow_down(/*leader_slowness=*/1);
+  site.world.run_for(5s);
+  site.start_load(kPeak);
+  site.world.run_for(100ms);
+  EXPECT_LT(ages_during(site, 2s).back(), 100ms);
+  site.expect_right();
+}
+
+TEST(UnevenMachines, ASlowLeaderHandsTheCutsOverOnceAndWithoutAGap) {
+  Site site(60);
+  site.slow_down(/*leader_slowness=*/2);
+  site.start_load(kPeak);
+  site.world.run_for(1s);
+  EXPECT_LT(ages_during(site, 4s).back(), 150ms);
+  const std::string deputy = site.nodes[0].cuts->stats().leader;
+  EXPECT_NE(deputy, "n0");
+  EXPECT_LT(p99(ages_during(site, 2s)), 70ms);
+
+  site.stop_load();
+  site.world.run_for(70s);
+  for (const Site::Node& node : site.nodes) EXPECT_EQ(node.cuts->stats().leader, deputy);
   site.expect_right();
 }
 
