@@ -136,7 +136,7 @@ audit ran beside them, and the load average was 110 to 170.
 | 307 | 139 | 17 | 6 |
 
 No round found a wrong image, read or lag, or a failed write. **In all six failures a write waited over
-1 s while its own node reloaded.** They are open. Those rounds ended there, without a failover.
+1 s while its own node reloaded.** Those rounds ended there, without a failover.
 
 | Seed | Longest wait, s | From the node's stop to its start, s | Its shard |
 |---|---|---|---|
@@ -151,3 +151,17 @@ All six came while the audit ran, and their median write took 4 to 70 ms, so sta
 likely part of it. They may not be all of it. A reload's stop gets 250 ms, which may leave a shard
 unsealed, and `Homecoming` then waits up to 1 s for the neighbours' answers. Seed 31138 fits that to
 within 30 ms. Neither cause was confirmed. The guarantees allow a wait during a reload, and give no bound.
+
+## With reloads in place
+
+A reload now [stops no shard](members.md#in-place-after-all). Each seed ran once, with the same limits.
+
+| Seeds | Build | Failovers passed | Failbacks | Rightly refused | Failed |
+|---|---|---|---|---|---|
+| The six above | `78536de` | 6 | 5 | 0 | 0 |
+| 32000 to 32047 | `78536de` | 47 | 24 | 1 | 0 |
+| 32100 to 32115 | `8cef7ba` | 16 | 7 | 0 | 0 |
+
+Of the 64 new rounds, 43 had reloads in their plan. The load average was about 50 to 115 for the first two rows,
+less than when the six failed, so these passes alone prove little. The tests in simulated time are
+the evidence.
