@@ -70,7 +70,7 @@ Each row has fresh seeds. A seed means the same only on the same build.
 | `51e9e90`, from 2,000,000 | 60,001 | 3 |
 | `8fde17f`, from 2,063,001 | 37,000 | 0 |
 | `ecba37c`, with the narrower checks, from 2,100,001 | 20,000 | 1 |
-| `8cef7ba`, from 2,120,001 | 15,000 | 0 |
+| `8cef7ba`, from 2,120,001 | 30,000 | 0 |
 
 The failures since `934e204` are all cured.
 
