@@ -83,8 +83,10 @@ nothing, so it needs `--without-node`, and is refused while the standby is seen 
 The owner's node must run, if only on an empty disk.
 
 The first version let a disk that turned up again speak for the epoch's last writes, and the next
-switchover refused to finish. Such a disk now notes that it was succeeded. If it turns up before its
-heir has reached etcd, it can still serve until it hears from the leader.
+switchover refused to finish. Such a disk now notes that it was succeeded.
+
+[The audit](audit.md#the-hand-over-to-a-second-copy) then lost confirmed writes in two ways. So the owner
+now revokes the lost disk in etcd before it names an heir, and a silent standby must be given up by name.
 
 ## Withholding thousands of volumes
 

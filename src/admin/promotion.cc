@@ -241,10 +241,10 @@ void Promotion::seek_heirs(const Answers& answers, const Error& otherwise) {
     if (!changed) return finish(std::unexpected(changed.error()));
     *changed ? enter(**changed) : finish(std::unexpected(otherwise));
   };
-  succession_.emplace(
-      env_, config_,
-      Succession::Options{options_.site, options_.without_nodes, options_.without_history}, answers,
-      Succession::Events{events_.agree, done});
+  succession_.emplace(env_, config_,
+                      Succession::Options{options_.site, options_.without_nodes,
+                                          options_.without_history, options_.without_standby},
+                      answers, Succession::Events{events_.agree, done});
 }
 
 void Promotion::finish(Result<wire::Epoch> outcome) {

@@ -26,6 +26,9 @@ struct PromotionOptions {
   wire::CutName back_to;  // If set: a point of the history, from history::SiteDrill::reserve().
   // A shard that cannot go back after all keeps its volumes as they are, withheld.
   bool without_history = false;
+  // With `without_nodes`: if the other site is silent, any image that it has of their shards is
+  // lost.
+  bool without_standby = false;
 };
 
 class Promotion {

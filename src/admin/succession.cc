@@ -31,6 +31,7 @@ Succession::Succession(env::Env env, const config::Config& config, Options optio
     for (const proto::ShardStatus& copy : answer.shards()) {
       const auto shard = config.shards.find(copy.name());
       if (copy.phase() != proto::ShardStatus::STOPPED || shard == config.shards.end()) continue;
+      if (copy.is_stand_in()) continue;
       Case& stopped = cases_.emplace_back(Case{copy.name(), {node, question}});
       for (const std::string& other : config.copies_of(shard->second, options_.site)) {
         if (other != node && answers.nodes.contains(other)) stopped.other = {other, question};
@@ -120,6 +121,14 @@ Result<std::string> Succession::plan(Case& stopped) const {
           shard);
     }
     if (!has_heir) return fail("no other node that answers holds the promoted cut of {}", shard);
+    if (!has_heard_the_standby(shard) && !options_.is_standby_given_up &&
+        rule_holds("a-silent-standby-may-hold-a-later-image")) {
+      return fail(
+          "nothing was changed: the other site's copies of {} do not all answer. If that site has "
+          "rejoined since the promotion, it has a later image, which this would overwrite: bring "
+          "it back and run `tidemark restore`. Otherwise add --without-standby",
+          shard);
+    }
     order.mutable_cede()->set_gives_up_writes(true);
     step = fmt::format(
         "Shard {} moves to {}, and returns to the promoted cut. All that {} wrote to it since is "
@@ -138,13 +147,20 @@ bool Succession::may_standby_hold(const std::string& shard) const {
     return false;
   }
   return std::ranges::count(standby.shards_without_image, shard) == 0 ||
-         std::ranges::any_of(
-             config_.copies_of(config_.shards.at(shard), site),
-             [this](const auto& node) { return standby_answers_.silent.contains(node); });
+         !has_heard_the_standby(shard);
+}
+
+bool Succession::has_heard_the_standby(const std::string& shard) const {
+  return std::ranges::none_of(
+      config_.copies_of(config_.shards.at(shard), config_.other_site(options_.site)),
+      [this](const auto& node) { return standby_answers_.silent.contains(node); });
 }
 
 void Succession::conclude() {
   for (const Case& stopped : cases_) {
+    if (const std::string& problem = stopped.owner.reply.problem(); !problem.empty()) {
+      return finish(fail("shard {} was not moved, as {}", stopped.shard, problem));
+    }
     wire::raise(record_, wire::record_entering(stopped.owner.reply.epoch(), options_.site));
   }
   finish(record_.epoch());

@@ -20,6 +20,7 @@ class Succession {
     std::string site;
     std::set<std::string> given_up_nodes;  // With whatever they wrote in this epoch.
     bool may_skip_rollback = false;
+    bool is_standby_given_up = false;  // With any image, if it does not answer.
   };
   struct Events {
     std::function<bool(const std::string&)> agree;  // To what this says.
@@ -51,6 +52,7 @@ class Succession {
   // Sets the owner's order, if there is one to give, and says what it does.
   Result<std::string> plan(Case& stopped) const;
   bool may_standby_hold(const std::string& shard) const;
+  bool has_heard_the_standby(const std::string& shard) const;
   void conclude();
   void finish(Result<std::optional<wire::Epoch>> outcome);
 

@@ -12,6 +12,7 @@ struct PromoteOptions {
   bool yes = false;
   bool without_etcd = false;
   bool without_history = false;
+  bool without_standby = false;
   std::set<std::string> without_nodes;
   std::optional<std::string> at;
 };
@@ -72,7 +73,8 @@ Status promote(const Target& target, const PromoteOptions& options) {
                                               .without_etcd = options.without_etcd,
                                               .without_nodes = options.without_nodes,
                                               .back_to = *back_to,
-                                              .without_history = options.without_history},
+                                              .without_history = options.without_history,
+                                              .without_standby = options.without_standby},
                       admin::Promotion::Events{confirm, done, agree});
   });
   TRY(epoch);
@@ -96,6 +98,9 @@ void add_promote_command(CLI::App& app) {
                    "After --at: withhold, as they are, the shards whose history has been lost");
   command.add_option("--without-node", options->without_nodes,
                      "This node or its disk is gone for good, with its writes since a promotion");
+  command.add_flag(
+      "--without-standby", options->without_standby,
+      "With --without-node: the other site is silent, and has not rejoined or is lost");
 }
 
 }  // namespace tidemark::cli

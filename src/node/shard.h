@@ -116,6 +116,7 @@ class Shard {
   admin::proto::SuccessionReply::Standing standing_in_succession();
   bool holds_the_cut();
   void on_succession(wire::CallerId caller, const admin::proto::SuccessionRequest& request);
+  void revoke_and_cede(wire::CallerId caller, const wire::Heir& heir);
   void cede(wire::CallerId caller, const wire::Heir& heir);
   void note_an_heir();
   void outrun_lost_writes(const ship::proto::HeldCut& held);

@@ -59,7 +59,8 @@ void Shard::on_succession(wire::CallerId caller, const admin::proto::SuccessionR
   const bool may_cede =
       lost_history || (reply.standing() == Reply::LOST_DISK && request.cede().gives_up_writes());
   if (may_cede && may_have_an_heir() && request.cede().node() == other_copy()) {
-    return cede(caller, request.cede());
+    const bool must_revoke = !lost_history && rule_holds("revoke-a-disk-before-its-heir-is-named");
+    return must_revoke ? revoke_and_cede(caller, request.cede()) : cede(caller, request.cede());
   }
   if (lost_history && request.skip_rollback()) {
     epoch_without_rollback_ = epoch();
@@ -67,6 +68,28 @@ void Shard::on_succession(wire::CallerId caller, const admin::proto::SuccessionR
   }
   *reply.mutable_epoch() = record_.epoch();
   succession_.send(caller, wire::pack(reply));
+}
+
+// The lost disk knows of no heir. If it turned up, it would confirm writes that the heir then
+// drops.
+void Shard::revoke_and_cede(wire::CallerId caller, const wire::Heir& heir) {
+  auto is_still_lost = [this, ordered_in = epoch()] {
+    return epoch() == ordered_in && standing_in_succession() == Reply::LOST_DISK && !rebuild_;
+  };
+  auto conclude = [this, caller, heir, is_still_lost](const Status& revoked) {
+    if (revoked && is_still_lost()) return cede(caller, heir);
+    Reply reply;
+    *reply.mutable_epoch() = record_.epoch();
+    reply.set_problem(revoked ? "it is no longer waiting for a disk"
+                              : "that needs the site's etcd: " + revoked.error().message);
+    succession_.send(caller, wire::pack(reply));
+  };
+  auto revoke = [this, is_still_lost, conclude](const Result<StoredNote>& stored) {
+    if (!stored) return conclude(std::unexpected(stored.error()));
+    if (!is_still_lost()) return conclude({});
+    revoke_disks(env_, shard_.name, epoch(), *stored, lifetime_.guard(conclude));
+  };
+  read_note(env_, shard_.name, lifetime_.guard(revoke));
 }
 
 void Shard::cede(wire::CallerId caller, const wire::Heir& heir) {

@@ -65,6 +65,21 @@ void read_note(env::Env env, const std::string& shard, Callback<Result<StoredNot
   });
 }
 
+void revoke_disks(env::Env env, const std::string& shard, std::uint64_t epoch,
+                  const StoredNote& stored, Callback<Status> done) {
+  const wire::Position& last = stored.note.position();
+  // No run of a store has incarnation zero, so this was done before.
+  if (stored.note.epoch() == epoch && last.incarnation() == 0) return done({});
+  Note note;
+  note.set_epoch(epoch);
+  note.mutable_position()->set_lsn((ship::era_of(Lsn{last.lsn()}) + 1) << ship::kEraShift);
+  auto on_swapped = [done = std::move(done)](const Swapped& swapped) mutable {
+    if (!swapped) return done(std::unexpected(swapped.error()));
+    done(*swapped ? Status{} : fail("the shard's note changed meanwhile"));
+  };
+  write_note(env, shard, stored.revision, note, std::move(on_swapped));
+}
+
 Witness::Witness(env::Env env, store::Store& store, std::string shard, std::uint64_t epoch,
                  Nanos interval, Events events)
     : env_(env),

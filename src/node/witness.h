@@ -15,6 +15,9 @@ struct StoredNote {
   env::Revision revision{};
 };
 void read_note(env::Env env, const std::string& shard, Callback<Result<StoredNote>> done);
+// Replaces `stored` by a note of the next era, which no disk that served the epoch so far can hold.
+void revoke_disks(env::Env env, const std::string& shard, std::uint64_t epoch,
+                  const StoredNote& stored, Callback<Status> done);
 
 class Witness {
  public:

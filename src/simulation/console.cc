@@ -83,10 +83,14 @@ void Console::begin_promotion(bool without_etcd, const std::set<std::string>& wi
   auto done = [this](const Result<wire::Epoch>& outcome) {
     finish(outcome ? Status{} : std::unexpected(outcome.error()));
   };
-  promotion_ = std::make_unique<admin::Promotion>(
-      env(), hosts_.config(),
-      admin::PromotionOptions{machine_.site(), "the simulator", without_etcd, without_nodes},
-      admin::Promotion::Events{confirm, done});
+  promotion_ =
+      std::make_unique<admin::Promotion>(env(), hosts_.config(),
+                                         admin::PromotionOptions{.site = machine_.site(),
+                                                                 .by = "the simulator",
+                                                                 .without_etcd = without_etcd,
+                                                                 .without_nodes = without_nodes,
+                                                                 .without_standby = true},
+                                         admin::Promotion::Events{confirm, done});
 }
 
 }  // namespace tidemark::simulation

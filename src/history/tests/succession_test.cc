@@ -17,6 +17,10 @@ constexpr simulation::Shape kShape{.east_nodes = 2, .west_nodes = 2, .shards = 2
 
 std::string error_of(const auto& outcome) { return outcome ? "" : outcome.error().message; }
 
+admin::PromotionOptions without_the_disk() {
+  return {.without_nodes = {"west-0"}, .without_standby = true};
+}
+
 class Succession : public testing::Test {
  protected:
   void start(config::Config config = config_of(kShape)) {
@@ -81,11 +85,11 @@ TEST_F(Succession, TheSecondCopyServesThePromotedCutOnceTheOwnersWritesAreGivenU
   write_unseen("west-0", "s0.log");
   empty("west-0");
   EXPECT_THAT(error_of(promote()), HasSubstr("`tidemark promote --without-node west-0`"));
-  EXPECT_THAT(error_of(promote({.without_nodes = {"west-0"}}, false)), HasSubstr("add --yes"));
+  EXPECT_THAT(error_of(promote(without_the_disk(), false)), HasSubstr("add --yes"));
   EXPECT_FALSE(serves("west-1", "s0.log"));
 
   const auto untouched = rig->hosts().node("west-1")->open("s1.log").value();
-  ASSERT_OK(promote({.without_nodes = {"west-0"}}));
+  ASSERT_OK(promote(without_the_disk()));
   EXPECT_OK(rig->wait_for<Result<Bytes>>([&](auto done) { untouched->read(0, 512, done); }));
   ASSERT_OK(rig->read_back("west"));
   EXPECT_TRUE(serves("west-1", "s0.log"));
@@ -105,7 +109,7 @@ TEST_F(Succession, ADiskThatIsLostDuringAPromotionWithoutEtcd) {
   etcd.wipe();
   etcd.faults() = {};
   empty("west-0");
-  ASSERT_OK(promote({.without_nodes = {"west-0"}}));
+  ASSERT_OK(promote(without_the_disk()));
   ASSERT_OK(rig->read_back("west"));
   expect_failback();
 }
@@ -117,10 +121,35 @@ TEST_F(Succession, TheLostDiskDoesNotServeIfItTurnsUp) {
   write_unseen("west-0", "s0.log");
   const auto lost = rig->machine("west-0").disk().snapshot();
   empty("west-0");
-  ASSERT_OK(promote({.without_nodes = {"west-0"}}));
+  ASSERT_OK(promote(without_the_disk()));
   rig->hosts().restore("west-0", lost);
   rig->hosts().start("west-0");
   EXPECT_FALSE(rig->world().run_until([&] { return serves("west-0", "s0.log"); }, 5s));
+  ASSERT_OK(rig->read_back("west"));
+  expect_failback();
+}
+
+// revoke-a-disk-before-its-heir-is-named
+TEST_F(Succession, TheLostDiskDoesNotServeThoughNobodyWhoKnowsOfItsHeirRuns) {
+  start();
+  lose_the_east();
+  ASSERT_OK(rig->promote("west"));
+  write_unseen("west-0", "s0.log");
+  const auto lost = rig->machine("west-0").disk().snapshot();
+  empty("west-0");
+  rig->world().etcd("west").faults().unreachable_from.insert("west-1");
+  rig->console("west").begin_promotion(false, {"west-0"});
+  ASSERT_TRUE(rig->world().run_until(
+      [&] { return !rig->hosts().node("west-0")->record().epoch().heirs().empty(); }, 20s));
+  rig->console("west").interrupt();
+  rig->machine("west-1").kill();
+  rig->hosts().restore("west-0", lost);
+  rig->hosts().start("west-0");
+  EXPECT_FALSE(rig->world().run_until([&] { return serves("west-0", "s0.log"); }, 5s));
+  rig->world().etcd("west").faults() = {};
+  rig->hosts().start("west-1");
+  rig->run_for(4s);
+  ASSERT_OK(promote(without_the_disk()));
   ASSERT_OK(rig->read_back("west"));
   expect_failback();
 }
@@ -129,9 +158,9 @@ TEST_F(Succession, AnOwnerThatIsSilentOrServingKeepsItsShard) {
   start();
   lose_the_east();
   ASSERT_OK(rig->promote("west"));
-  EXPECT_OK(promote({.without_nodes = {"west-0"}}));
+  EXPECT_OK(promote(without_the_disk()));
   rig->machine("west-0").kill();
-  EXPECT_FALSE(promote({.without_nodes = {"west-0"}}));
+  EXPECT_FALSE(promote(without_the_disk()));
   EXPECT_FALSE(serves("west-1", "s0.log"));
 }
 
@@ -141,7 +170,18 @@ TEST_F(Succession, IsRefusedWhileTheStandbyHasALaterImage) {
   ASSERT_OK(rig->switch_over("west"));
   ASSERT_OK(rig->catch_up());
   empty("west-0");
-  EXPECT_THAT(error_of(promote({.without_nodes = {"west-0"}})), HasSubstr("has a later image"));
+  EXPECT_THAT(error_of(promote(without_the_disk())), HasSubstr("has a later image"));
+  EXPECT_FALSE(serves("west-1", "s0.log"));
+}
+
+// a-silent-standby-may-hold-a-later-image
+TEST_F(Succession, IsRefusedWhileTheStandbyIsSilent) {
+  start();
+  ASSERT_OK(rig->switch_over("west"));
+  ASSERT_OK(rig->catch_up());
+  lose_the_east();
+  empty("west-0");
+  EXPECT_THAT(error_of(promote({.without_nodes = {"west-0"}})), HasSubstr("--without-standby"));
   EXPECT_FALSE(serves("west-1", "s0.log"));
 }
 
@@ -154,7 +194,7 @@ TEST_F(Succession, WithholdsADatabaseWhoseOtherVolumeMayHaveGoneOn) {
   ASSERT_OK(rig->promote("west"));
   rig->oracle().note_attached("s1");  // It is parted on purpose.
   empty("west-0");
-  ASSERT_OK(promote({.without_nodes = {"west-0"}}));
+  ASSERT_OK(promote(without_the_disk()));
   EXPECT_THAT(rig->fresh_status("west").coverage.withheld_volumes, ElementsAre("s0.data"));
   EXPECT_TRUE(serves("west-1", "s0.log"));
 }
