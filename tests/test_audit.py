@@ -10,12 +10,14 @@ from pathlib import Path
 import pytest
 
 from audit.checker import Copy, Harm, Verdict
+from audit.faults import Saboteur
 from audit.group import Group
 from audit.promotions import fail_over
 from audit.record import Failure, History, Lane, Read, Report, Write
-from audit.rounds import bring_up
+from audit.rounds import bring_up, strike_disaster
 from audit.stint import Stint
 from audit.strikes import StrikeLog, harms_of
+from audit.succession import lose_an_owners_disk
 from harness import run
 
 AUDIT = [sys.executable, "-B", "-m", "audit"]
@@ -130,6 +132,18 @@ def test_a_running_group_is_audited_over_tcp(lab, monkeypatch):
     assert run(*AUDIT, config=lab.config, seconds=3, check=False).returncode != 0
     done = run(*AUDIT, config=lab.config, seconds=3, overwrite_volumes=True)
     assert "images are right" in done.stdout
+
+
+def test_a_reload_with_faults_and_a_promoted_node_that_loses_its_disk(lab):
+    group, dice = bring_up(lab, hosts=3, standby_nodes=3), random.Random(1)
+    with Stint(group, "east", lab.record, dice) as stint:
+        saboteur = Saboteur(lab, stint, dice)
+        saboteur.settle()
+        saboteur.reload_with_a_fault()
+        strike_disaster(saboteur, "at once")
+        fail_over(stint)
+    stint.judge()
+    lose_an_owners_disk(lab, stint, dice)
 
 
 def test_a_round_keeps_every_promise(monkeypatch):

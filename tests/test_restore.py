@@ -3,11 +3,12 @@
 import json
 import os
 import signal
+from contextlib import suppress
 
 import nbd
 import pytest
 
-from drills import write_and_replicate
+from drills import connect, write_and_replicate
 from harness import BIN, wait_until
 from test_takeover import (assert_a_failover_loses_nothing, end_load, start_under_load,
                            stood_in_for, wait_until_mirrored)
@@ -128,3 +129,42 @@ def test_a_nodes_certificate_cannot_restore(lab):
     replace_disk(lab, "east-0")
     refused = restore(lab, yes=True, identity="east-1", check=False)
     assert refused.returncode == 1 and "operator's certificate" in refused.stderr
+
+
+def test_a_half_restored_partner_stays_closed_through_a_restart_and_a_detach(lab):
+    lab.up(hosts=3, databases=3, split=True, volume_size="16MiB", set="replication.mirrors=off")
+    partner = "db000.data"  # On east-1. Its log is on east-0.
+    uri = lab.exports("east")[partner]
+    write_and_replicate(lab, os.urandom(16 * MIB), volume=partner)
+    write_and_replicate(lab, b"o" * 4096, volume="db001.log")
+    lab.wipe("east-0")
+    lab.connect("east", partner).pwrite(os.urandom(16 * MIB), 0, nbd.CMD_FLAG_FUA)
+    lab.start("east-0")
+
+    def is_refused():
+        with suppress(nbd.Error):
+            connect(uri)
+            return False
+        return True
+    first = lab.spawn("restore", BIN / "tidemark", "restore", "--config", lab.config,
+                      "--site", "east", "--rate", "1MB/s", "--yes")
+    wait_until(lambda: "B moved" in lab.log("restore") and is_refused(), "some progress")
+    first.kill()
+    first.wait()
+    lab.kill("east-1")
+    lab.start("east-1")
+    assert wait_until(lambda: lab.status("east")["leader"] and read(lab, "east", "db001.log"),
+                      "east-1 to serve its other volume") == b"o" * 4096
+    assert is_refused() and partner in str(lab.status("east")["problems"])
+
+    lab.tidemark("detach", site="east", yes=True)
+    lab.wait_until_replicated()
+    assert restore(lab, check=False).returncode == 1
+    restore(lab, yes=True)
+    assert is_refused() and f"{partner}@stale" in lab.exports("east")
+    lab.tidemark("attach", "db000", "db002", site="east", yes=True)
+    at_the_source = read(lab, "east", partner, 16 * MIB)
+    lab.wait_for_status("west", problems=[])
+    lab.wait_until_replicated()
+    lab.promote()
+    assert read(lab, "west", partner, 16 * MIB) == at_the_source

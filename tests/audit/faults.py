@@ -4,6 +4,7 @@ import json
 import random
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Callable
 
 from harness import Lab, run, wait_until
@@ -173,6 +174,32 @@ class Saboteur:
             self.lab.config.write_text(grown + more)
             self.group.order(self.source, "reload", yes=True)
             self.linger(1)
+
+    def reload_with_a_fault(self) -> None:
+        """A node is struck at some point of a reload, which is then run again. No other host's
+        request may fail."""
+        shard = self.dice.choice(list(self.group.settings["shards"]))
+        text = re.sub(r"(?m)(^\s*size = .)(\d+)", lambda size: f"{size[1]}{int(size[2]) + 1}",
+                      self.lab.config.read_text())
+        period = self.dice.choice(["20ms", "30ms", "50ms"])
+        text = re.sub(r"(?m)^\s*cut_period = .*\n", "", text)
+        text = text.replace("[replication]\n", f'[replication]\ncut_period = "{period}"\n')
+        name = f"spare{self.dice.getrandbits(32)}"
+        for more in (f'[[shards.{shard}.volumes]]\nname = "{name}"\nsize = "8MiB"\n', ""):
+            site = self.dice.choice([self.source, self.source, self.standby])
+            victim = self.holder(site, self.dice.choice(POSTS[:2]))
+            verb = self.dice.choice(["kill", "kill", "stop", "pause", "isolate"])
+            self.stint.note("reload, with a fault")
+            self.lab.config.write_text(text + more)
+            with ThreadPoolExecutor() as pool:
+                pool.submit(self.group.order, self.source, "reload", yes=True, check=False)
+                self.linger(1)
+                self.stint.harm([victim])
+                self.do(verb, victim)
+                self.linger(2)
+                self.do(REPAIRS[verb], victim)
+            wait_until(lambda: self.group.order(self.source, "reload", yes=True), "the reload")
+            self.settle()
 
     def episodes(self, count: int) -> None:
         weights: dict[Callable[[], None], int] = {

@@ -16,6 +16,7 @@ from .promotions import fail_over, fail_over_to_the_past, fail_over_without_etcd
 from .record import now
 from .salvage import check_salvage
 from .stint import Stint
+from .succession import lose_an_owners_disk
 
 DISASTERS = ["at once", "rolling", "in a resync", "after a lost disk", "after an old disk",
              "with a standby node", "cut off", "false alarm"]
@@ -113,6 +114,7 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
     dice = random.Random(seed)
     hosts = dice.choice([3, 4, 5, 5])
     extras = random.Random(f"extras {seed}")  # Apart, so that older seeds keep their faults.
+    later = random.Random(f"later extras {seed}")
     goes_back = extras.random() < 0.25
     group = bring_up(lab, *HISTORY * goes_back, hosts=hosts, standby_nodes=dice.randint(3, 4),
                      journal_size=dice.choice(["1MiB", "2MiB", "16MiB"]), bandwidth="10MB/s")
@@ -125,6 +127,8 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
         saboteur.episodes(episodes)
         if extras.random() < 0.3:
             Saboteur(lab, first, extras).lose_etcd()
+        if later.random() < 0.5:
+            Saboteur(lab, first, later).reload_with_a_fault()
         past = (next_point(lab), now()) if goes_back else None
         strike_disaster(saboteur, disaster)
         if past:
@@ -136,6 +140,8 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
         # This salvage compares the sites, so it is exact only while nothing is written.
         return_old_source(saboteur, "east", old_exports)
         check_salvage(first, old_exports)
+    elif later.random() < 0.3 and len(group.status("west")["nodes"]) == len(group.nodes("west")):
+        lose_an_owners_disk(lab, first, later)
 
     with Stint(group, "west", lab.record / "2", dice) as stint:
         saboteur = Saboteur(lab, stint, dice)

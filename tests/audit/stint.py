@@ -34,7 +34,7 @@ class Stint(ExitStack):
         self._exports = group.exports(source)
         self.volumes_of: dict[str, set[str]] = defaultdict(set)
         for volume, uri in self._exports.items():
-            self.volumes_of[self._host(uri)].add(volume)
+            self.volumes_of[self.host(uri)].add(volume)
         self._lanes: list[Lane] = []
         self._jobs = self._deal_lanes()
         self._base = read_image(self._exports, self._lanes)
@@ -87,12 +87,13 @@ class Stint(ExitStack):
                   f"{len(self.copies)} images are right")
         return verdict
 
-    def _host(self, uri: str) -> str:
+    def host(self, uri: str) -> str:
         """The node's name if the config has the URI's socket or address, and otherwise that."""
         for name, node in self.group.settings["nodes"].items():
             if unquote(uri).endswith(f"socket={node.get('nbd_socket')}"):
                 return name
-            if urlsplit(uri).netloc == node.get("nbd_address"):
+            machine = node["address"].rpartition(":")[0]
+            if urlsplit(uri).netloc == node.get("nbd_address", "").replace("0.0.0.0", machine):
                 return name
         return urlsplit(uri).netloc or urlsplit(uri).query
 
