@@ -58,12 +58,12 @@ that the promotion went back over. `salvage` left them out; it [now exports them
 | An epoch listed withheld volumes by name, so some thousands would not have fitted a superblock. | It lists their ids. |
 | A damaged file of a fenced tail was never removed. | It goes once no key names it. |
 | The salvage service ended its stream early if a second request came during a read. | It answers requests in order. |
+| If one node refused a switchover's order to stop writes, the others stayed stopped. | The command calls it off. |
 
 ### Seen by reading, and left
 
 | Finding | Why it stays |
 |---|---|
-| If one node refuses a switchover's order to stop writes, the command ends without calling it off on the others. | Only a node with replication off in its own config would refuse alone. `--cancel` lets the others write. |
 | `reload` recognises differing configs by the text of a problem. | One constant holds the text. A field in the status would be sturdier. |
 
 ## Design, mended

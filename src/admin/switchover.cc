@@ -87,7 +87,7 @@ void Switchover::quiesce() {
   proto::Request order;
   order.set_quiesce(true);
   give_order(source_, config_, old_site_, order, [this](const Result<SiteStatus>& source) {
-    if (!source) return finish(std::unexpected(source.error()));
+    if (!source) return call_off(std::unexpected(source.error()));  // The others may have stopped.
     if (source->role != wire::Role::kSource) return run();
     if (!source->is_quiesced) {
       return call_off(fail("not every shard of {} stopped{}", old_site_, causes_of(*source)));

@@ -213,6 +213,18 @@ TEST(Switchover, ThatCannotBeCalledOffSaysWhyItFailed) {
   EXPECT_THAT(error, HasSubstr("--cancel --yes"));
 }
 
+TEST(Switchover, ThatOneNodeRefusesLetsTheOthersWriteAgain) {
+  Cluster cluster(1, {.east_nodes = 3, .west_nodes = 1, .shards = 2});
+  ASSERT_OK(cluster.start(kLight));
+  config::Config unreplicated = cluster.config();
+  unreplicated.replicate = false;
+  cluster.hosts().start("east-2", unreplicated);
+  cluster.run_for(3s);
+  EXPECT_THAT(error_of(cluster.switch_over("west")), HasSubstr("east-2 refuses"));
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.fresh_status("east").is_serving);
+}
+
 TEST(Switchover, IgnoresTheOldWritesOfANodeThatSleptThroughAnEpoch) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));
