@@ -91,7 +91,6 @@ that the promotion went back over. `salvage` left them out; it [now exports them
 |---|---|
 | There are two checksum scanners: `ship/digest` (128 bits, on the live store) and `history/scan` (64 bits, on a frozen view, which `restore/comparison` also uses). | One walks many volumes by callbacks, and fails at a bad block. The other blocks a worker, covers one range, and lists bad blocks. They could share only a call of the hash. |
 | `admin::Survey` and `admin::Succession` match their own replies. | A survey keeps late answers, and does not wait for a node that was silent. Succession opens a channel for each question, so it has no ids to match. |
-| `restore/service` still spells out an extent's bounds, `cli/restore_command` has its own ticker and least rate, and `Node::shut_down` counts by hand. `restore/join.h` only forwards to `base`. | A few lines each, with `lies_within`, `cli/long_run.h` and `join`. |
 | Some services carry a version in a message as well as in their name. | They had it first, and each reports the refusal in its own way. |
 | `cli/reader` and `setup/doctor` each hide a node from the config, so that a runtime with its certificate does not listen. | It is two lines each. A flag would pass through three layers. |
 | `lab/process` and `workload/system` each start programs, and the lab spells out its own flags for etcd. | The lab's programs enter a namespace, and its etcd has other timers. |

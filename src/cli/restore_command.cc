@@ -1,14 +1,12 @@
 #include <fmt/ranges.h>
 
 #include "cli/command.h"
+#include "cli/long_run.h"
 #include "config/quantity.h"
 #include "restore/restoration.h"
 
 namespace tidemark::cli {
 namespace {
-
-constexpr Nanos kProgressInterval = 2s;
-constexpr std::uint64_t kLeastRate = 100'000;
 
 struct RestoreOptions {
   std::string rate = "200MB/s";
@@ -56,9 +54,8 @@ void describe(const restore::Plan& plan, Nanos now) {
 }
 
 Status run_restore(const Target& target, const RestoreOptions& options) {
-  const auto rate = config::parse_rate(options.rate);
+  const auto rate = parse_rate_option(options.rate);
   TRY(rate);
-  if (*rate < kLeastRate) return fail("--rate must be at least 100 kB/s");
   const auto opened = Session::open(target);
   TRY(opened);
   Session& session = **opened;
@@ -66,14 +63,14 @@ Status run_restore(const Target& target, const RestoreOptions& options) {
   bool has_begun = false;
   bool withholds = false;
   std::optional<restore::Restoration> restoration;
-  std::unique_ptr<env::Timer> ticker = session.env().loop.timer([&] {
+  std::optional<Ticker> ticker;
+  auto say_progress = [&] {
     const restore::Progress& progress = restoration->progress();
     fmt::print(stderr, "{:.1f}% compared, {} moved\n",
                100 * static_cast<double>(progress.passed_bytes) /
                    static_cast<double>(progress.total_bytes),
                config::format_size(progress.moved_bytes));
-    ticker->set(kProgressInterval);
-  });
+  };
   auto confirm = [&](const restore::Plan& plan) -> Status {
     describe(plan, session.env().clock.wall());
     if (plan.loses_writes() && !options.yes) {
@@ -81,7 +78,7 @@ Status run_restore(const Target& target, const RestoreOptions& options) {
     }
     has_begun = true;
     withholds = plan.withholds();
-    if (!plan.shards.empty()) ticker->set(kProgressInterval);
+    if (!plan.shards.empty()) ticker.emplace(session.env().loop, say_progress);
     return {};
   };
   const auto outcome = session.await<Status>([&](auto done) {

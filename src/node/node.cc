@@ -8,6 +8,7 @@
 
 #include "admin/coverage.h"
 #include "admin/survey.h"
+#include "base/join.h"
 #include "history/protocol.h"
 #include "wire/members.h"
 #include "wire/record.h"
@@ -167,11 +168,9 @@ void Node::shut_down(Callback<> done) {
     });
     return stop_timer_->set(kStopRetryDelay);
   }
-  auto left = std::make_shared<std::size_t>(shards_.size() + 1);
-  auto one_done = [this, left, done = std::make_shared<Callback<>>(std::move(done))] {
-    if (--*left > 0) return;
-    membership_ ? membership_->leave(std::move(*done)) : (*done)();
-  };
+  auto one_done = join(shards_.size() + 1, [this, done = std::move(done)](const Status&) mutable {
+    membership_ ? membership_->leave(std::move(done)) : done();
+  });
   for (auto& [name, shard] : shards_) shard->shut_down(one_done);
   env_.loop.post(lifetime_.guard(one_done));
 }

@@ -1,6 +1,6 @@
 #include "restore/inquiry.h"
 
-#include "restore/join.h"
+#include "base/join.h"
 
 namespace tidemark::restore {
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "base/join.h"
 #include "history/protocol.h"
 #include "history/scan.h"
-#include "restore/join.h"
 
 namespace tidemark::restore {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/join.h"
 #include "base/rules.h"
-#include "restore/join.h"
 #include "wire/pack.h"
 
 namespace tidemark::restore {

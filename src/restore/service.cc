@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
+#include "base/join.h"
 #include "history/protocol.h"
 #include "restore/comparison.h"
-#include "restore/join.h"
 #include "wire/record.h"
 
 namespace tidemark::restore {
@@ -121,8 +121,7 @@ Status Service::change(Asker asker, const proto::Request& request, const Bytes& 
   const Extent extent =
       history::extent_of(request.has_write() ? request.write() : request.compare().scan().range());
   const auto found = exports_.find(extent.volume);
-  if (found == exports_.end() || extent.offset >= found->second->size() ||
-      extent.length > found->second->size() - extent.offset ||
+  if (found == exports_.end() || extent.length == 0 || !extent.lies_within(found->second->size()) ||
       (request.has_write() &&
        (body.size() != extent.length || body.size() > history::kTurnBytes))) {
     return fail("it has no such range: give the command and the nodes the same config");
