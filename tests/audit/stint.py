@@ -93,7 +93,8 @@ class Stint(ExitStack):
             if unquote(uri).endswith(f"socket={node.get('nbd_socket')}"):
                 return name
             machine = node["address"].rpartition(":")[0]
-            if urlsplit(uri).netloc == node.get("nbd_address", "").replace("0.0.0.0", machine):
+            address = node.get("nbd_address", "").replace("0.0.0.0", machine)
+            if address and urlsplit(uri).netloc == address:
                 return name
         return urlsplit(uri).netloc or urlsplit(uri).query
 
