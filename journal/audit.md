@@ -254,3 +254,52 @@ Two results are as before, and within the exceptions of the guarantees:
 - A source machine without power for 36 s cost 37.9 s of lag with the default, and 0.76 s with
   `mirrors = "on"`. So on these machines only the latter keeps P2 with one machine away.
 - Power cuts took up to 46 answered writes in a run, none of them flushed.
+
+## The fifth check
+
+Its author wrote none of the product, but for the two cures below.
+
+### The hand-over to a second copy
+
+Its design admitted two gaps. With real processes, each lost a write that had been confirmed with FUA.
+
+| Steps | What was lost | Cure |
+|---|---|---|
+| A promoted owner gets an empty disk, and cedes while etcd is down. The heir is killed. The lost disk is put back, and etcd starts | That disk served, since etcd's note still fitted it. Its new writes went when the heir returned | The owner moves the note to the next era before it cedes, so it needs etcd for that |
+| The old source rejoins and catches up. The owner loses its disk, the standby falls silent, and `--without-node` is given | All since the promotion, though the standby had it. Nothing said that the standby had not been heard | Refused, unless `--without-standby` gives that image up too |
+
+`tests/test_succession.py` failed on both before the cures. Two things remain:
+
+- Nothing at the source remembers that the other site has rejoined, so `--without-standby` is the
+  operator's word.
+- By reading: if the owner dies between revoking and ceding, a later restore that loses nothing goes
+  on in the old era, and etcd refuses it. The standby's image is then whole, and can be promoted.
+
+Our first simulated test passed without the cure: the command was still running, and told the old disk
+of its heir. Rehearsing on separate machines showed a fault of the audit. It did not know a node by
+`nbd_address = "0.0.0.0:..."`, and so called a struck host spared. Our first cure took every Unix
+socket for the first node's, and seeds 9311 to 9316 failed for that.
+
+The rounds now also reload with a node struck in the middle, and take a promoted node's disk.
+
+### Fault tests that were changed since `51e9e90`
+
+The verdicts come from reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Recovery.RecordsBeyondATornOneNeverComeBack` | Zeroes the payload, in place of flipping a bit | Right. One bit is now mended, so it no longer tore the record. The assertions are the same, and `LastSync.*` tries a tear at every byte |
+| The store's model | Half its power cuts also flip a bit of the last sync | Stricter. A refusal is allowed, but not a silent loss |
+| `flip-bit` | Also without power, and in what is not written back | Stricter |
+| `DeposedSite.KeepsItsLastWrites…` and `SaysSoIfItsBacklog…` | Pass the promoted site's status | Right. The command does so. The faults and assertions are the same, and the first also demands the status line |
+| `salvage_all` | Compares if a shard cannot list its writes; gives up if the epoch has changed | Stricter, as the fourth check asked. A byte may be left out if the promoted site had it at any time in the epoch, which a comparison under load cannot better |
+| `handover.cc` | Gives `--without-node` wherever the status advises it | A little too loose. A sound disk that was wrongly called lost would be succeeded, and no longer stop the run. It now needs a disk that was harmed. The oracle still excuses no lost write |
+| The oracle, on a half-restored cut | Judged by when it was taken, not by when it commits | Stricter. Its content went unchecked. Each byte must now be from before or after the restore, and no drill or status may pass it off |
+| The oracle, on withheld volumes | By id | The same check |
+| `Restorer` | Counts abandoned volumes as withheld; a later plan ends an earlier excuse | Right. The second is stricter |
+| `Mayhem::mend` | A lost neighbour must have held a tail; a removed shard must have met a promotion | Stricter, as the third and fourth checks asked |
+| `check_who_serves`, in the audit | Tries both names of each volume | Stricter, as the fourth check asked |
+| `Changes.RequestsKeepTheirOrder…` | Writes while the node is reloading, not while it refuses to open | Right. That state is gone, and the order is demanded as before |
+| `Reload.OtherHostsDoNotStop…` | No write waits 50 ms on any host, in place of a hook on one | Stricter. With etcd at 50 ms, a restart cannot pass |
+| The rules `an-ended-export-stays-ended` and `a-stop-ends-its-connections` | Removed with the switchboard | Right. Both their tests remain, unchanged |
+| The cuts' `Site::restart` | Starts the node's cuts on a network that may be a tunnel | Right. No fault or assertion changed |

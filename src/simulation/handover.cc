@@ -3,10 +3,11 @@
 namespace tidemark::simulation {
 namespace {
 
-// Those that the status advises a promotion to do without.
-std::set<std::string> owners_without_disks(const Console& console) {
+// Those that the status advises a promotion to do without. A sound disk gets no such way out.
+std::set<std::string> owners_without_disks(const Console& console, const Hosts& hosts) {
   std::set<std::string> nodes;
   for (const auto& [node, answer] : console.answers().nodes) {
+    if (!hosts.config().nodes.contains(node) || !hosts.may_fail(node)) continue;
     for (const auto& shard : answer.shards()) {
       if (shard.problem().contains("--without-node " + node)) nodes.insert(node);
     }
@@ -31,7 +32,7 @@ Console& Handover::step() {
     console.begin_switchover();
   } else if (!is_promoting_ || !console.outcome()) {
     is_promoting_ = true;
-    console.begin_promotion(has_lost_etcd(site_), owners_without_disks(console));
+    console.begin_promotion(has_lost_etcd(site_), owners_without_disks(console, cluster_.hosts()));
   } else {
     replace_lost_etcd();
     Console& deposed = cluster_.console(cluster_.target());
