@@ -10,8 +10,11 @@ namespace {
 
 // From Linux 6.12, a thread that wakes preempts one that has asked for a longer slice. The length
 // does not change its share of the core. Older kernels ignore it.
-constexpr Nanos kUrgentSlice = 100us;
+// The kernel's own, of up to 3 ms: with a shorter one the loop preempts its clients too, at each
+// request, and a busy machine gets far less done.
+constexpr Nanos kUrgentSlice = 0ms;
 constexpr Nanos kBackgroundSlice = 30ms;
+constexpr Nanos kLeisurelySlice = 4ms;  // A background thread that wakes waits for it to end.
 constexpr int kLeisurelyNiceness = 10;  // A tenth of a usual thread's share, so it never starves.
 
 // The argument of sched_setattr(2), which this glibc does not declare.
@@ -38,7 +41,10 @@ void schedule_as(env::Priority priority) {
     wanted.policy = SCHED_BATCH;  // When it wakes, it does not preempt the running thread.
     wanted.slice_ns = kBackgroundSlice.count();
   }
-  if (priority == env::Priority::kLeisurely) wanted.niceness += kLeisurelyNiceness;
+  if (priority == env::Priority::kLeisurely) {
+    wanted.niceness += kLeisurelyNiceness;
+    wanted.slice_ns = kLeisurelySlice.count();
+  }
   syscall(SYS_sched_setattr, 0, &wanted, 0);
 }
 
