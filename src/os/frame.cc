@@ -4,6 +4,8 @@
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 
+#include "base/unfilled.h"
+
 namespace tidemark::os {
 namespace {
 
@@ -25,10 +27,6 @@ struct WireHeader {
 static_assert(sizeof(WireHeader) == FrameHeader::kBytes);
 
 Bytes bytes_of(const auto& wire) { return {reinterpret_cast<const char*>(&wire), sizeof wire}; }
-
-void resize_unfilled(Bytes& bytes, std::size_t size) {
-  bytes.resize_and_overwrite(size, [size](char*, std::size_t) { return size; });
-}
 
 }  // namespace
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/unfilled.h"
 
 namespace tidemark::ship {
 namespace {
@@ -182,7 +183,8 @@ Result<Bytes> Decompressor::decompress(ByteView body, std::uint64_t size) {
 }
 
 Result<Bytes> Decompressor::read_stream(ByteView stream, std::uint64_t size) {
-  Bytes data(size + 1, '\0');  // One more, to notice a stream that holds too much.
+  Bytes data;
+  resize_unfilled(data, size + 1);  // One more, to notice a stream that holds too much.
   ZSTD_inBuffer in{stream.data(), stream.size(), 0};
   ZSTD_outBuffer out{data.data(), data.size(), 0};
   while (in.pos < in.size && out.pos < out.size) {  // It stops at the end of each frame.

@@ -1,12 +1,13 @@
 #include "store/batch.h"
 
+#include "base/unfilled.h"
 #include "store/extent_map.h"
 
 namespace tidemark::store {
 
 Status Batch::load(const Ring& ring) {
   if (!records_.empty()) return {};
-  bytes_.resize(to_.lsn - from_.lsn);
+  resize_unfilled(bytes_, to_.lsn - from_.lsn);
   TRY(ring.read(from_.lsn, bytes_));
   std::vector<Record> records;
   ExtentMap folded;

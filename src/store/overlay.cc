@@ -9,6 +9,9 @@ namespace {
 using enum Piece::Source;
 
 constexpr int kRetiredPerTurn = 256;
+constexpr std::ptrdiff_t kMostUnmapped = 2048;  // Bounds the work that a read finds left.
+constexpr std::ptrdiff_t kMappedAtOnce = 64;
+constexpr std::ptrdiff_t kAll = PTRDIFF_MAX;
 // Larger reads would keep the loop too long, even from the cache.
 constexpr std::uint64_t kMaxInlineBytes = 256 * kKiB;
 constexpr std::size_t kMaxInlinePieces = 32;
@@ -99,8 +102,23 @@ Overlay::Overlay(env::Loop& loop, Host& host, Journal& journal, std::shared_ptr<
       host_(host),
       journal_(journal),
       volumes_(std::move(volumes)),
-      retired_(journal.tail()) {
-  for (const Record& record : journal.records()) map_.add(record);
+      retired_(journal.tail()),
+      mapped_(journal.tail()) {
+  map_records(kAll);
+}
+
+void Overlay::on_append() {
+  if (++unmapped_ > kMostUnmapped) map_records(kMappedAtOnce);
+}
+
+void Overlay::map_records(std::ptrdiff_t most) {
+  if (mapped_ == journal_.head()) return;
+  auto record = journal_.record_after(mapped_);
+  for (; most > 0 && record != journal_.records().end(); --most, ++record) {
+    map_.add(*record);
+    mapped_ = record->end;
+  }
+  unmapped_ = journal_.records().end() - record;
 }
 
 template <typename Work, typename Done>
@@ -117,11 +135,15 @@ void Overlay::compute(Work work, Done done) {
 void Overlay::retire(Lsn applied) {
   if (retired_ >= applied) return;
   auto record = journal_.record_after(retired_);
-  for (int count = 0; count < kRetiredPerTurn && retired_ < applied; ++count, ++record) {
+  const Lsn until = std::min(applied, mapped_);
+  for (int count = 0; count < kRetiredPerTurn && retired_ < until; ++count, ++record) {
     map_.remove(*record);
     retired_ = record->end;
   }
-  if (retired_ < applied) host_.wake();
+  if (retired_ < until) return host_.wake();
+  if (applied <= mapped_) return;
+  retired_ = mapped_ = applied;
+  unmapped_ = journal_.records().end() - journal_.record_after(applied);
 }
 
 void Overlay::truncate(Lsn lsn, Callback<> done) {
@@ -137,8 +159,13 @@ void Overlay::truncate(Lsn lsn, Callback<> done) {
         compute([old = std::exchange(map_, std::move(map))]() mutable { return old = {}, true; },
                 [](bool) {});
         retired_ = std::min(retired_, lsn);
-        // Reads under way may be using the dropped records, which new ones will overwrite.
-        after_earlier_reads(0, std::move(done));
+        mapped_ = journal_.head();  // The dropped records stay in the journal until `done`.
+        // Reads under way may be using them, and new ones will overwrite them.
+        after_earlier_reads(0, [this, lsn, done = std::move(done)]() mutable {
+          mapped_ = lsn;
+          unmapped_ = 0;
+          done();
+        });
       });
 }
 
@@ -152,6 +179,7 @@ void Overlay::after_earlier_reads(std::size_t first_reader, Callback<> done) {
 
 void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
                    Callback<Result<Bytes>> done) {
+  map_records(kAll);
   std::vector<Fetch> fetches;
   Lsn oldest = journal_.head();
   std::uint64_t bytes = extent.length;
@@ -192,6 +220,7 @@ void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
 void Overlay::data_runs(const Extent& extent, std::size_t max_runs,
                         std::shared_ptr<Staging> staging,
                         Callback<Result<std::vector<Extent>>> done) {
+  map_records(kAll);
   std::vector<Piece> pieces;
   map_.cover(extent, [&](const Piece& piece) {
     if (pieces.size() < kMaxPiecesForRuns) {

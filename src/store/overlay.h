@@ -1,8 +1,9 @@
 // Serves reads: records that are not yet applied, over staging, over the volumes.
 // Loop thread only. What the page cache cannot answer at once goes to a worker.
 //
-// Invariant: the map covers exactly the records from retired() to the head, and the journal's
-// tail does not pass retired().
+// Invariant: the map covers exactly the records from retired() to `mapped_`, and the journal's
+// tail does not pass retired(). The newest records are mapped only when a read comes, so most of a
+// standby's never are.
 #pragma once
 
 #include <array>
@@ -17,7 +18,8 @@ class Overlay {
  public:
   Overlay(env::Loop& loop, Host& host, Journal& journal, std::shared_ptr<Volumes> volumes);
 
-  void add(const Record& record) { map_.add(record); }
+  // Call after each write or zeroing that the journal takes.
+  void on_append();
   // Forgets records up to `applied`, a bounded number in each turn.
   void retire(Lsn applied);
   Lsn retired() const { return retired_; }
@@ -35,6 +37,7 @@ class Overlay {
     std::size_t jobs = 0;
   };
 
+  void map_records(std::ptrdiff_t most);
   void after_earlier_reads(std::size_t first_reader, Callback<> done);
   template <typename Work, typename Done>
   void compute(Work work, Done done);
@@ -45,6 +48,8 @@ class Overlay {
   std::shared_ptr<Volumes> volumes_;
   ExtentMap map_;
   Lsn retired_;
+  Lsn mapped_;
+  std::ptrdiff_t unmapped_ = 0;  // About how many records follow `mapped_`.
   std::array<Reader, 4> readers_;
 };
 

@@ -1,5 +1,7 @@
 #include "store/ring.h"
 
+#include "base/unfilled.h"
+
 namespace tidemark::store {
 namespace {
 
@@ -28,7 +30,7 @@ Status Ring::write(Lsn at, ByteView data) const {
 Result<Boundary> Ring::scan(Boundary from, Lsn limit, Visitor visit) const {
   Bytes chunk;
   while (from.lsn < limit) {
-    chunk.resize(std::min(limit - from.lsn, kScanChunkBytes));
+    resize_unfilled(chunk, std::min(limit - from.lsn, kScanChunkBytes));
     TRY(read(from.lsn, chunk));
     const Boundary reached = decode_records(chunk, from, visit);
     if (reached == from) break;

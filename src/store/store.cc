@@ -202,9 +202,9 @@ class JournaledStore final : public Store, private Host {
 
   Lsn append_change(RecordKind kind, const Extent& extent, ByteView payload) {
     CHECK(volumes_->check_holds(extent));
-    const Record& record = journal_.append(kind, extent, payload);
-    overlay_.add(record);
-    return record.end;
+    const Lsn end = journal_.append(kind, extent, payload).end;
+    overlay_.on_append();
+    return end;
   }
 
   // Makes a callback that may destroy the store safe to call from inside a part.
