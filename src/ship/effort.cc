@@ -11,6 +11,8 @@ constexpr std::size_t kUsualStep = 2;
 constexpr double kSpare = 0.25;
 constexpr double kBusy = 0.8;
 constexpr Nanos kPeriod = 1s;  // A change of level empties the window.
+// A short backlog is as likely to come from a lack of CPU, which working harder would prolong.
+constexpr int kPeriodsBeforeHarder = 5;
 
 }  // namespace
 
@@ -22,9 +24,11 @@ void Effort::add_work(Nanos took, bool is_behind, Nanos now) {
   const double busy = to_seconds(worked_) / to_seconds(now - period_start_);
   worked_ = 0ns;
   period_start_ = now;
+  periods_behind_ = is_behind ? std::min(periods_behind_ + 1, kPeriodsBeforeHarder) : 0;
 
   const std::size_t lightest = is_behind ? 0 : kUsualStep;
-  const std::size_t hardest = is_behind ? kLevels.size() - 1 : kUsualStep;
+  const std::size_t hardest =
+      periods_behind_ == kPeriodsBeforeHarder ? kLevels.size() - 1 : kUsualStep;
   if (step_ > hardest || (busy > kBusy && step_ > lightest)) {
     --step_;
   } else if (busy < kSpare && step_ < hardest) {

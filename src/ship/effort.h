@@ -1,4 +1,4 @@
-// Chooses how hard one channel compresses: harder while it is behind and its worker has time to
+// Chooses how hard one channel compresses: harder while it stays behind and its worker has time to
 // spare, and lighter while the worker is what holds it back. Time on the worker is elapsed time, so
 // a machine that is short of CPU counts as a busy worker.
 #pragma once
@@ -20,6 +20,7 @@ class Effort {
   std::size_t step_;
   Nanos period_start_;
   Nanos worked_{};
+  int periods_behind_ = 0;  // In a row.
 };
 
 }  // namespace tidemark::ship

@@ -109,5 +109,14 @@ TEST(Effort, FollowsTheBottleneck) {
   EXPECT_EQ(settle(10ms, false), 1);
 }
 
+TEST(Effort, WorksNoHarderForAShortBacklog) {
+  Nanos now{};
+  Effort effort(now);
+  for (int second = 1; second < 20; ++second) {
+    effort.add_work(10ms, second % 5 != 0, now += 1s);
+    EXPECT_EQ(effort.zstd_level(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::ship
