@@ -44,12 +44,17 @@ Result<Figures> measure(const Contender& server, const Setup& setup) {
   TRY(large);
   const auto small = read("--rw=randread", "--bs=4k", "--iodepth=16");
   TRY(small);
+  // Those reads ran beside the shipping of what was just written.
+  TRY(server.settle());
+  const auto at_rest = read("--rw=randread", "--bs=4k", "--iodepth=16");
+  TRY(at_rest);
   const auto exports = server.final_exports();
   TRY(exports);
   TRY(fill(*exports, "--verify_only"));
   return Figures{{"1_MiB_writes_bytes_per_second", *written},
                  {"1_MiB_reads_bytes_per_second", *large},
                  {"4_KiB_random_reads_bytes_per_second", *small},
+                 {"the_same_once_shipped_bytes_per_second", *at_rest},
                  {"image", "passed"}};
 }
 
