@@ -90,7 +90,7 @@ void Replica::on_batch(const ship::Pieces& pieces, ByteView data, const ship::pr
   if (!relay_) return;
   // That vouches only for this copy: where a first copy has not come, the partner's file differs.
   if (was_compared && rule_holds("compare-the-partner-too")) return start_relay();
-  relay_->forward(pieces, data, head.after());
+  relay_->forward(pieces, data, head);
 }
 
 void Replica::on_confirmed() {

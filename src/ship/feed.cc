@@ -8,7 +8,7 @@
 namespace tidemark::ship {
 namespace {
 
-constexpr std::uint64_t kWorthwhileBytes = 32 * kKiB;
+constexpr std::uint64_t kWorthwhileBytes = 64 * kKiB;
 constexpr std::uint64_t kBehindCuts = 8;
 // A read waits for the applier, which moves in steps of up to 4 MiB. To catch up with a busy shard
 // it must take more than that.

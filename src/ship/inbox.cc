@@ -68,7 +68,8 @@ bool Inbox::has_room(const Pieces& pieces) const {
          store_.has_room(pieces.data_bytes + kNoteBytes, pieces.list.size() + 1);
 }
 
-void Inbox::append(const Pieces& pieces, ByteView data, const proto::Progress& after) {
+void Inbox::append(const Pieces& pieces, ByteView data, const proto::Progress& after,
+                   bool may_wait) {
   for (const auto& [extent, is_zero] : pieces.list) {
     if (is_zero) {
       store_.append_zero(extent);
@@ -78,7 +79,7 @@ void Inbox::append(const Pieces& pieces, ByteView data, const proto::Progress& a
     }
   }
   unsynced_.push_back({store_.append_note(after.SerializeAsString()), after});
-  store_.request_sync();
+  if (!may_wait) store_.request_sync();
   newest_ = after;
   newest_.clear_cut();
 }

@@ -36,7 +36,9 @@ class Inbox {
   Inbox(env::Env env, store::Store& store, Commitment stored, Events events);
 
   bool has_room(const Pieces& pieces) const;
-  void append(const Pieces& pieces, ByteView data, const proto::Progress& after);
+  // One that may wait asks for no sync: it shares a later batch's, or the store's unasked one.
+  void append(const Pieces& pieces, ByteView data, const proto::Progress& after,
+              bool may_wait = false);
   void on_store_progress();
   // Takes a later record of the same epoch.
   void on_record(const wire::SiteRecord& record);

@@ -20,6 +20,7 @@ constexpr std::size_t kMaxProgressBytes = 400;
 Receiver::Receiver(env::Env env, Inbox& inbox, env::Worker& worker, const Terms& terms,
                    Events events)
     : env_(env), inbox_(inbox), worker_(worker), terms_(terms), events_(std::move(events)) {
+  inbox.store().request_sync();  // The first ack waits for what an earlier channel left.
   // A coarse extent may reach past a volume's size, as far as its file goes.
   for (const auto& [id, size] : terms.volumes)
     bounds_[id] = inbox.store().volume_size(id).value_or(0);
@@ -98,7 +99,7 @@ void Receiver::on_inbox_change() {
     while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces)) {
       Batch& batch = unpacked_.front();
       drop_removed_volumes(batch);
-      inbox_.append(batch.pieces, batch.data, batch.head.after());
+      inbox_.append(batch.pieces, batch.data, batch.head.after(), batch.head.may_wait());
       ++appended_;
       events_.on_batch(batch.pieces, batch.data, batch.head);
       unpacked_.pop_front();

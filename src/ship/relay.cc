@@ -36,7 +36,7 @@ const proto::Progress* Relay::confirmed() const {
   return stage_ == Stage::kAttached ? &partner_.durable() : nullptr;
 }
 
-void Relay::forward(const Pieces& pieces, ByteView data, const proto::Progress& after) {
+void Relay::forward(const Pieces& pieces, ByteView data, const proto::Batch& head) {
   if (stage_ == Stage::kWaiting) return begin_if_ahead();
   if (pending_bytes_ > kMaxPendingBytes ||
       queue_.size() + unconfirmed_.size() > kMaxPendingBatches) {
@@ -46,7 +46,8 @@ void Relay::forward(const Pieces& pieces, ByteView data, const proto::Progress& 
   }
   if (stage_ == Stage::kCatchingUp && pieces.list.empty()) return;
   Outgoing& outgoing = queue_.emplace_back(true, Content{pieces.list, Bytes(data)});
-  if (stage_ != Stage::kCatchingUp) outgoing.after = after;
+  if (stage_ != Stage::kCatchingUp) outgoing.after = head.after();
+  outgoing.may_wait = stage_ == Stage::kAttached && head.may_wait();
   pending_bytes_ += data.size();
   pump();
 }
@@ -156,6 +157,7 @@ void Relay::send(Outgoing outgoing) {
   proto::Batch& batch = *message.mutable_batch();
   for (const backlog::Piece& piece : outgoing.content.pieces) add_piece(batch, piece);
   batch.set_is_catch_up(!outgoing.after || outgoing.attaches);
+  batch.set_may_wait(outgoing.may_wait);
   const proto::Progress& ours = inbox_.newest();
   if (!outgoing.after && behind_.has_exact() && reach_of(ours) > reach_of(behind_)) {
     *behind_.mutable_newest() = ours.has_newest() ? ours.newest() : ours.exact();

@@ -26,7 +26,7 @@ class Relay {
         const std::string& partner, Callback<> on_confirmed);
 
   // Call right after the batch was appended to the inbox.
-  void forward(const Pieces& pieces, ByteView data, const proto::Progress& after);
+  void forward(const Pieces& pieces, ByteView data, const proto::Batch& head);
   // What the attached partner holds durably. Null if none is attached.
   const proto::Progress* confirmed() const;
 
@@ -37,6 +37,7 @@ class Relay {
     Content content;
     std::optional<proto::Progress> after;  // None while catching up.
     bool attaches = false;
+    bool may_wait = false;
   };
 
   void on_message(proto::ToSource message);

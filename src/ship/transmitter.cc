@@ -39,12 +39,13 @@ Transmitter::Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowanc
 
 void Transmitter::pump() {
   while (may_start_batch()) {
-    is_trickle_due_ = false;
+    const bool is_trickle = std::exchange(is_trickle_due_, false);
     trickle_timer_->cancel();
-    auto on_draft = [this](Result<std::optional<Draft>> draft) {
+    auto on_draft = [this, is_trickle](Result<std::optional<Draft>> draft) {
       if (!draft) return events_.on_error(draft.error());
-      if (*draft) return encode(std::move(**draft));
-      pump();
+      if (!*draft) return pump();
+      (*draft)->head.set_may_wait(!is_trickle && may_wait(**draft));
+      encode(std::move(**draft));
     };
     const std::uint64_t room =
         std::min(allowance_.room_bytes(in_flight_bytes_), kMaxBytesInFlight - in_flight_bytes_);
@@ -65,6 +66,11 @@ bool Transmitter::may_start_batch() {
     return false;
   }
   return allowance_.may_send(in_flight_bytes_);
+}
+
+// A commit waits only for the batch that names its cut. Other acks matter only to a window.
+bool Transmitter::may_wait(const Draft& draft) const {
+  return !draft.cut && draft.journal && allowance_.is_open() && !feed_.is_behind();
 }
 
 void Transmitter::encode(Draft draft) {

@@ -40,6 +40,7 @@ class Transmitter {
   };
 
   bool may_start_batch();
+  bool may_wait(const Draft& draft) const;
   void encode(Draft draft);
   void send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes);
 

@@ -59,6 +59,19 @@ class InboxTest : public store::StoreTest {
   std::unique_ptr<Inbox> inbox;
 };
 
+TEST_F(InboxTest, ABatchThatMayWaitSharesTheNextSyncOrGetsItsOwnInTheEnd) {
+  const auto take_one_that_may_wait = [&] {
+    inbox->append({{{{kData, 0, 3}}}, 3}, "old", inbox->newest(), true);
+    world.run_for(40ms);
+    EXPECT_EQ(inbox->unsynced_batches(), 1);
+  };
+  take_one_that_may_wait();
+  EXPECT_TRUE(world.run_until([&] { return inbox->is_settled(); }, 100ms));
+  take_one_that_may_wait();
+  take_cut("");
+  EXPECT_EQ(commit(), "old");
+}
+
 TEST_F(InboxTest, HalfABatchIsNoPartOfTheNextCut) {
   take_cut("old");
   write(kData, 0, "new");
