@@ -7,6 +7,7 @@
 #include <deque>
 #include <optional>
 
+#include "os/beat.h"
 #include "os/frame.h"
 #include "os/reactor.h"
 #include "os/tcp_flow.h"
@@ -24,6 +25,7 @@ struct Transport {
   Turns turns;
   std::unique_ptr<env::Worker> handshakes;  // One takes a millisecond, and callers come in crowds.
   Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
+  Beats beats;
 };
 
 class Connection {

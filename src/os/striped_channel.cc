@@ -17,8 +17,6 @@ constexpr Nanos kPromptWait = 5ms;
 constexpr std::size_t kPromptStripes = 6;         // The rest are for a link too lossy for those.
 constexpr std::uint64_t kBatchBytes = 64 * kKiB;  // Small messages that waited go out together.
 
-Nanos tick_for(Nanos limit) { return std::max(limit / kTicksPerSilenceLimit, kShortestTick); }
-
 }  // namespace
 
 StripedChannel::StripedChannel(Transport& transport, StripeLimits limits, Hello hello,
@@ -29,8 +27,14 @@ StripedChannel::StripedChannel(Transport& transport, StripeLimits limits, Hello 
       peer_(std::move(peer)),
       events_(std::make_shared<env::ChannelEvents>()),
       arrivals_(limits.reorder_bytes),
+      beat_(transport.beats.join(transport.reactor)),
       ticker_(transport.reactor.timer([this] { tick(); })) {
-  ticker_->set(tick_for(silence_limit()));
+  set_ticker();
+}
+
+void StripedChannel::set_ticker() {
+  const Nanos tick = std::max(silence_limit() / kTicksPerSilenceLimit, kShortestTick);
+  ticker_->set(beat_->round(tick, transport_.clock.steady()));
 }
 
 void StripedChannel::dial(const config::Node& node, bool waits_its_turn) {
@@ -193,7 +197,7 @@ void StripedChannel::receive(std::uint64_t number, env::Message message) {
 }
 
 void StripedChannel::tick() {
-  ticker_->set(tick_for(silence_limit()));
+  set_ticker();
   set_backlog_ticks(std::max(backlog_ticks_ - 1, 0));
   auto is_paused = [](const Stripe& stripe) { return stripe.connection->is_paused(); };
   if (std::ranges::all_of(stripes_, is_paused)) return close({"the peer skipped a message"});

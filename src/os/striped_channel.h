@@ -65,6 +65,7 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
   void write_to(Stripe& stripe);
   void widen_if_backed_up(std::uint64_t stuck_bytes);
   void receive(std::uint64_t number, env::Message message);
+  void set_ticker();
   void tick();
   Nanos silence_limit() const { return Nanos(hello_.silence_limit_ns()); }
   void drop_everything();
@@ -87,6 +88,7 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
   std::uint64_t next_number_ = 0;
   ReorderBuffer arrivals_;
 
+  std::shared_ptr<const Beat> beat_;
   std::unique_ptr<env::Timer> ticker_;
   std::shared_ptr<StripedChannel> open_{this, [](StripedChannel*) {}};
   Lifetime lifetime_;
