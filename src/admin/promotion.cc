@@ -226,7 +226,11 @@ void Promotion::enter(const wire::Epoch& epoch) {
   collect_answers(survey_, order, [this, epoch](const Result<Answers>& answers) {
     if (!answers) return finish(std::unexpected(answers.error()));
     const SiteStatus status = summarize(config_, options_.site, *answers);
-    if (status.is_serving) return finish(epoch);
+    // The leader may have answered while it still stood in for a shard that its heir now serves.
+    const bool do_heirs_serve =
+        succession_ && status.serving_shards.size() + status.coverage.outside_shards.size() ==
+                           config_.shards.size();
+    if (status.is_serving || do_heirs_serve) return finish(epoch);
     const auto failure = fail(
         "site {} is the source of epoch {}, but not every export takes writes yet. Mend "
         "what follows and run this again:{}",

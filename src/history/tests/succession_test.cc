@@ -97,6 +97,21 @@ TEST_F(Succession, TheSecondCopyServesThePromotedCutOnceTheOwnersWritesAreGivenU
   expect_failback();
 }
 
+TEST_F(Succession, EndsWellThoughTheLeaderStoodInForTheOwner) {
+  for (const char* shard : {"s0", "s1", "s2"}) {
+    start(config_of({.east_nodes = 3, .west_nodes = 3, .shards = 3}));
+    ASSERT_OK(rig->switch_over("west"));
+    ASSERT_OK(rig->catch_up());
+    rig->traffic().stop();
+    lose_the_east();
+    const std::string owner = rig->fresh_status("west").node_of_shard.at(shard);
+    rig->hosts().stop(owner);
+    rig->run_for(2s);
+    empty(owner);
+    EXPECT_OK(promote({.without_nodes = {owner}, .without_standby = true}));
+  }
+}
+
 TEST_F(Succession, ADiskThatIsLostDuringAPromotionWithoutEtcd) {
   start();
   lose_the_east();
