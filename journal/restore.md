@@ -34,10 +34,16 @@ that had got further than the leading copy would have kept writes that were give
 - **The hold on partner volumes is durable.** At first it was in memory, on the guess that no cut
   completes while the lost shard is away, so a second run always finishes the job. A detach between
   two runs broke that: the second plan left the partner alone, which then refused clients for ever, or
-  served half a restore if it restarted. The hold is now in the shard's state, the status names it, and a
+  served half a restore if it restarted. The hold is now stored, the status names it, and a
   plan that cannot finish such a volume withholds it.
 - **The hold is not the layout's withheld flag,** which would have needed no new state. The standby gets that
   flag at once, so a promotion during the restore would withhold a sound image, and a second run would not use it.
+- **The standby knows which cuts hold half a restore.** With the hold in the source's state alone, a
+  promotion withheld the partner only because its database had a detached shard. Once that shard had left
+  the config, half a restore was served as whole. The hold is now a range of lsns in the layout, and a cut
+  inside it lacks the volume, as one before the end of a first copy does. Shipping pauses while the range is opened,
+  as for a growth, so no stand-in ships the restore's writes ahead of the layout. The standby takes such a layout
+  without restarting its role, which would drop the views that the restore has pinned.
 - **The command drives the copy.** The standby's views, checksums and reads exist for `verify`, and
   take an operator's certificate. A pull between nodes would have needed a second way in. The cost
   is that the data passes through the operator's machine.

@@ -56,6 +56,11 @@ void Replica::connect(bool is_partner, Callback<env::Message> send, Callback<Err
   receiver_->on_inbox_change();
 }
 
+void Replica::set_layout(ship::proto::Layout layout) {
+  terms_.layout = std::move(layout);
+  lead(false);  // The next relay greets the partner with it.
+}
+
 // A source that only calls to see what a copy holds does not make it lead.
 void Replica::lead(bool leads) {
   if (std::exchange(leads_, leads) == leads) return;

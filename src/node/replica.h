@@ -29,6 +29,7 @@ class Replica {
 
   ship::Inbox& inbox() const { return *inbox_; }
   const ship::Terms& terms() const { return terms_; }
+  void set_layout(ship::proto::Layout layout);  // Of the same volumes.
   // A sender whose hello was in order. It replaces any earlier one.
   void connect(bool is_partner, Callback<env::Message> send, Callback<Error> on_error);
   void disconnect() { receiver_.reset(); }

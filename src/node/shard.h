@@ -123,6 +123,9 @@ class Shard {
   void withhold_split_databases();
 
   restore::Service::Events restore_events();
+  void hold_for_restore(const restore::Service::Volumes& volumes, Callback<> done);
+  void release_from_restore(const restore::Service::Volumes& volumes, bool withholds,
+                            Callback<> done);
   restore::Standing standing() const;
   Status revive(const restore::proto::Finish& order);
 

@@ -13,37 +13,50 @@ namespace {
 
 using Volumes = restore::Service::Volumes;
 
-Volumes half_restored(const proto::ShardState& state) {
+Volumes half_restored(const ship::proto::Layout& layout) {
   Volumes volumes;
-  if (state.half_restored_epoch() != state.served_epoch()) return volumes;
-  for (const std::uint32_t id : state.half_restored()) volumes.insert(VolumeId{id});
+  for (const ship::proto::Volume& volume : layout.volumes()) {
+    if (ship::is_being_restored(volume)) volumes.insert(volume_id(volume.name()));
+  }
   return volumes;
 }
 
-void note_half_restored(proto::ShardState& state, const Volumes& held, const Volumes& withheld) {
-  state.set_half_restored_epoch(state.served_epoch());
-  state.clear_half_restored();
-  for (const VolumeId id : held) state.add_half_restored(std::to_underlying(id));
-  for (ship::proto::Volume& volume : *state.mutable_layout()->mutable_volumes()) {
-    if (withheld.contains(volume_id(volume.name()))) volume.set_is_withheld(true);
+}  // namespace
+
+// As with a change of volumes, nothing that follows reaches the standby before the layout does.
+void Shard::hold_for_restore(const Volumes& volumes, Callback<> done) {
+  for (ship::proto::Volume& volume : *disk_.state().mutable_layout()->mutable_volumes()) {
+    if (!volumes.contains(volume_id(volume.name())) || ship::is_being_restored(volume)) continue;
+    volume.add_restores()->set_from(std::to_underlying(disk_.store().durable()) + 1);
   }
+  is_changing_volumes_ = true;
+  primary_->pause_shipping(role_lifetime_.guard([this, done = std::move(done)]() mutable {
+    shown_layout_ = disk_.state().layout();
+    announce_layout();
+    disk_.save_state(std::move(done));
+  }));
 }
 
-}  // namespace
+void Shard::release_from_restore(const Volumes& volumes, bool withholds, Callback<> done) {
+  for (ship::proto::Volume& volume : *disk_.state().mutable_layout()->mutable_volumes()) {
+    if (!volumes.contains(volume_id(volume.name())) || !ship::is_being_restored(volume)) continue;
+    volume.mutable_restores()->rbegin()->set_until(std::to_underlying(disk_.store().durable()));
+    if (withholds) volume.set_is_withheld(true);
+  }
+  announce_layout();
+  disk_.save_state(std::move(done));
+}
 
 restore::Service::Events Shard::restore_events() {
   return {.standing = [this] { return standing(); },
           .held =
               [this] {
-                return rule_holds("hold-half-restored-volumes") ? half_restored(disk_.state())
-                                                                : Volumes{};
+                return rule_holds("hold-half-restored-volumes")
+                           ? half_restored(disk_.state().layout())
+                           : Volumes{};
               },
-          .hold =
-              [this](const Volumes& held, const Volumes& withheld, Callback<> done) {
-                note_half_restored(disk_.state(), held, withheld);
-                if (!withheld.empty()) announce_layout();
-                disk_.save_state(std::move(done));
-              },
+          .hold = std::bind_front(&Shard::hold_for_restore, this),
+          .release = std::bind_front(&Shard::release_from_restore, this),
           .prepare =
               [this](Callback<Status> done) {
                 rebuild_.reset();

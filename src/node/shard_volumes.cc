@@ -144,19 +144,32 @@ Status Shard::take_layout(const Layout& theirs) {
         admin::kConfigsDiffer, node_.name, volume.name());
   }
   const bool is_as_assumed = ship::same(theirs, layout());
+  const bool has_same_volumes = ship::same_but_for_restores(theirs, layout());
   *disk_.state().mutable_layout() = theirs;
-  if (is_as_assumed) return {};
-  leave_role({"the shard's volumes have changed"});
-  change_role();
+  if (is_as_assumed && unannounced_ == 0) return {};
+  if (!has_same_volumes) {
+    leave_role({"the shard's volumes have changed"});
+    change_role();
+  } else if (!is_as_assumed) {
+    // It keeps its role, and so the views that the restore reads from.
+    door_.hang_up();
+    replica_->set_layout(theirs);
+    ++unannounced_;
+    disk_.save_state(role_lifetime_.guard([this] { --unannounced_; }));
+  }
   return std::unexpected(Error{"the standby is storing the list of volumes", EAGAIN});
 }
 
 void Shard::note_whole_volumes(const ship::proto::HeldCut& image) {
   auto& since = *disk_.state().mutable_whole_since_cut();
   for (const Volume& volume : disk_.state().layout().volumes()) {
-    if (volume.has_whole_from() && volume.whole_from() == 0) {
+    const Lsn lsn{image.source_position().lsn()};
+    const bool is_half_restored = ship::is_half_restored_at(volume, lsn);
+    const bool was_half_restored = !volume.restores().empty() && since.contains(volume.name());
+    if (volume.has_whole_from() && volume.whole_from() == 0 && !is_half_restored &&
+        !was_half_restored) {
       since.erase(volume.name());
-    } else if (!volume.has_whole_from() || volume.whole_from() > image.source_position().lsn()) {
+    } else if (!volume.has_whole_from() || Lsn{volume.whole_from()} > lsn || is_half_restored) {
       since[volume.name()] = UINT64_MAX;
     } else {
       std::uint64_t& cut = since.insert({volume.name(), UINT64_MAX}).first->second;
@@ -292,12 +305,14 @@ void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) 
   if (primary_) restore_.add_problem(*status.mutable_problem());
   const Layout all = layout();
   const Layout then = ship::layout_at(all, source_lsn);
-  auto is_committed = [&](const std::string& name) {
-    if (!primary_ || !config_.replicate) return true;
+  auto is_committed = [&](const Volume& stored) {
+    if (!config_.replicate) return stored.has_whole_from();
     // Its copier stays until the standby is told that it is whole.
-    return !copiers_.contains(name) &&
-           ship::find_volume(disk_.state().layout(), name)->whole_from() <= status.committed_lsn();
+    return stored.has_whole_from() && !copiers_.contains(stored.name()) &&
+           stored.whole_from() <= status.committed_lsn() &&
+           !ship::is_half_restored_at(stored, Lsn{status.committed_lsn()});
   };
+  const auto& known = disk_.state().whole_since_cut();
   for (const config::Volume& configured : shard_.volumes) {
     const Volume* volume = ship::find_volume(then, configured.name);
     if (volume == nullptr || ship::size_of(*volume) < configured.size) {
@@ -305,11 +320,12 @@ void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) 
     }
     if (volume == nullptr) continue;
     const Volume& stored = *ship::find_volume(all, configured.name);
-    if (!volume->has_whole_from() || !is_committed(configured.name)) {
+    const bool was_always_whole = stored.has_whole_from() && stored.whole_from() == 0 &&
+                                  (stored.restores().empty() || !known.contains(configured.name));
+    if (primary_ ? !is_committed(stored) : !volume->has_whole_from()) {
       status.add_incomplete_volumes(configured.name);
-    } else if (replica_ && stored.whole_from() != 0) {
+    } else if (replica_ && !was_always_whole) {
       // The stored image may be older than the cut that this speaks of.
-      const auto& known = disk_.state().whole_since_cut();
       const auto since = known.find(configured.name);
       const std::uint64_t cut = since == known.end() ? UINT64_MAX : since->second;
       if (cut != UINT64_MAX || rule_holds("date-a-volume-before-it-is-stored")) {
@@ -317,7 +333,7 @@ void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) 
             std::min(cut, status.committed_cut());
       }
     }
-    if (!stored.has_whole_from() || stored.whole_from() != 0) {
+    if (!was_always_whole || !stored.restores().empty()) {
       (*status.mutable_database_of())[configured.name] = configured.database;
     }
     if (volume->is_withheld()) status.add_withheld_volumes(configured.name);

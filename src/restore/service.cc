@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/join.h"
 #include "history/protocol.h"
@@ -109,9 +110,7 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
     };
     // A lost shard serves nobody anyway, and may revive after its command has gone.
     if (is_lost_) return accept();
-    Volumes held = events_.held();
-    held.insert(volumes.begin(), volumes.end());
-    events_.hold(held, {}, session_.guard(accept));
+    events_.hold(volumes, session_.guard(accept));
   });
   is_lost_ ? events_.prepare(take) : take(Status{});
   return {};
@@ -154,12 +153,12 @@ Status Service::finish(Asker asker, const proto::Finish& order) {
     reply(asker, finished);
   };
   const auto volumes = std::exchange(exports_, {});
-  Volumes still_held = events_.held();
-  std::erase_if(still_held, [&](VolumeId volume) { return volumes.contains(volume); });
-  auto on_flushed = [this, on_finished, order, still_held](const Status& flushed) {
+  const auto ids = std::views::keys(volumes);
+  auto on_flushed = [this, on_finished, order,
+                     whole = Volumes(ids.begin(), ids.end())](const Status& flushed) {
     if (!flushed) return on_finished(flushed);
     if (is_lost_) return events_.revive(order, session_.guard(on_finished));
-    events_.hold(still_held, {}, session_.guard([on_finished] { on_finished({}); }));
+    events_.release(whole, false, session_.guard([on_finished] { on_finished({}); }));
   };
   const auto one_done =
       join(volumes.size(),
@@ -187,7 +186,7 @@ Status Service::abandon(Asker asker, const proto::Abandon& order) {
   env_.log.warn("{}: {} withholds {} of its volumes, which are half restored", shard_.name,
                 callers_.peer(asker.caller).name, abandoned.size());
   command_ = asker.caller;
-  events_.hold(held, abandoned, session_.guard([this, asker] {
+  events_.release(abandoned, true, session_.guard([this, asker] {
     end_session();
     reply(asker, {});
   }));

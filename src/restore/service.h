@@ -22,8 +22,9 @@ class Service {
   struct Events {
     std::move_only_function<Standing()> standing;
     std::function<Volumes()> held;
-    // Of a shard that serves: replaces what is held, withholds the second set, and stores both.
-    Callback<const Volumes&, const Volumes&, Callback<>> hold;
+    // Of a shard that serves. Each stores the change, and tells the standby.
+    Callback<const Volumes&, Callback<>> hold;
+    Callback<const Volumes&, bool /*withholds*/, Callback<>> release;
     Callback<Callback<Status>> prepare;  // Of a lost shard: lets take() work, and nothing else.
     // Of a shard that serves or is prepared. Exports that were opened before stop working.
     std::move_only_function<std::shared_ptr<nbd::Export>(VolumeId)> take;

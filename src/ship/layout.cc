@@ -6,6 +6,14 @@
 
 namespace tidemark::ship {
 
+bool is_half_restored_at(const proto::Volume& volume, Lsn lsn) {
+  auto covers = [lsn](const proto::Volume::Restore& restore) {
+    return Lsn{restore.from()} <= lsn && (!restore.has_until() || lsn < Lsn{restore.until()});
+  };
+  return std::ranges::any_of(volume.restores(), covers) &&
+         rule_holds("no-image-holds-half-a-restore");
+}
+
 const proto::Volume* find_volume(const proto::Layout& layout, const std::string& name) {
   const auto found = std::ranges::find(layout.volumes(), name, &proto::Volume::name);
   return found == layout.volumes().end() ? nullptr : &*found;
@@ -13,6 +21,13 @@ const proto::Volume* find_volume(const proto::Layout& layout, const std::string&
 
 bool same(const proto::Layout& a, const proto::Layout& b) {
   return a.SerializeAsString() == b.SerializeAsString();
+}
+
+bool same_but_for_restores(proto::Layout a, proto::Layout b) {
+  for (proto::Layout* layout : {&a, &b}) {
+    for (proto::Volume& volume : *layout->mutable_volumes()) volume.clear_restores();
+  }
+  return same(a, b);
 }
 
 Terms terms_of(std::string shard, wire::Epoch epoch, proto::Layout layout) {
@@ -36,7 +51,10 @@ proto::Layout layout_at(const proto::Layout& layout, Lsn lsn) {
     proto::Volume& kept = *then.add_volumes();
     kept.set_name(volume.name());
     kept.add_sizes()->set_bytes(bytes);
-    if (volume.has_whole_from() && Lsn{volume.whole_from()} <= lsn) kept.set_whole_from(0);
+    if (volume.has_whole_from() && Lsn{volume.whole_from()} <= lsn &&
+        !is_half_restored_at(volume, lsn)) {
+      kept.set_whole_from(0);
+    }
     kept.set_is_withheld(volume.is_withheld());
   }
   return then;

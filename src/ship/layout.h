@@ -11,12 +11,18 @@ namespace tidemark::ship {
 inline std::uint64_t size_of(const proto::Volume& volume) {
   return volume.sizes().empty() ? 0 : volume.sizes().rbegin()->bytes();
 }
+inline bool is_being_restored(const proto::Volume& volume) {
+  return !volume.restores().empty() && !volume.restores().rbegin()->has_until();
+}
+bool is_half_restored_at(const proto::Volume& volume, Lsn lsn);
 // Null if there is none.
 const proto::Volume* find_volume(const proto::Layout& layout, const std::string& name);
 bool same(const proto::Layout& a, const proto::Layout& b);
+bool same_but_for_restores(proto::Layout a, proto::Layout b);
 Terms terms_of(std::string shard, wire::Epoch epoch, proto::Layout layout);
 
-// The volumes as they were at `lsn`, as if they had always been so.
+// The volumes as they were at `lsn`, as if they had always been so. A half-restored one is
+// not whole.
 proto::Layout layout_at(const proto::Layout& layout, Lsn lsn);
 
 }  // namespace tidemark::ship

@@ -202,7 +202,10 @@ std::optional<Image> read_held_cut(const sim::Disk& disk, const std::string& fol
   if (!reader.has_every_file()) return Image{};
   if (!state->has_layout()) return image;
   const Lsn at = is_stored ? Lsn{stored.source_position().lsn()} : reader.source_lsn();
-  return as_laid_out(std::move(*image), part, ship::layout_at(state->layout(), at));
+  // The oracle judges a half-restored image by its bytes, whatever the copy says of it.
+  ship::proto::Layout layout = state->layout();
+  for (ship::proto::Volume& volume : *layout.mutable_volumes()) volume.clear_restores();
+  return as_laid_out(std::move(*image), part, ship::layout_at(layout, at));
 }
 
 }  // namespace tidemark::simulation

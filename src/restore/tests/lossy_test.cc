@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/detachment.h"
+#include "admin/reload.h"
 #include "restore/tests/rig.h"
 
 namespace tidemark::restore {
@@ -227,6 +228,33 @@ class Interrupted : public Lossy {
     ASSERT_OK(admin::detach(desk, {"s1"}, true));
     rig.run_for(2s);
   }
+  // Nothing then says that s2.data had a partner.
+  void remove_the_lost_host() {
+    config::Config file = rig.cluster().config();
+    file.shards.erase("s1");
+    file.nodes.erase("east-1");
+    rig.cluster().machine("east-1").kill();
+    rig.run_for(10s);
+    rig.cluster().edit(file);
+    admin::Desk reloading = rig.cluster().desk();
+    ASSERT_OK(admin::reload(reloading, true));
+    rig.run_for(2s);
+  }
+  void expect_a_promotion_to_withhold_the_partner() {
+    for (const std::string& node : rig.cluster().config().nodes_of("east")) {
+      rig.cluster().machine(node).kill();
+    }
+    simulation::Console& console = rig.cluster().console("west");
+    rig.cluster().oracle().expect_handover(true);
+    console.begin_promotion();
+    ASSERT_OK(rig.await("the promotion", [&] { return !console.is_busy(); }));
+    auto is_served = [&](const std::string& volume) {
+      return rig.hosts().node("west-0")->open(volume) || rig.hosts().node("west-1")->open(volume);
+    };
+    EXPECT_TRUE(is_served("s2.log"));
+    EXPECT_FALSE(is_served("s2.data"));
+    EXPECT_TRUE(is_served("s2.data@stale"));
+  }
   void expect_attach_to_serve_the_database() {
     EXPECT_THAT(desk.look("east").coverage.withheld_volumes, ElementsAre("s1.log", "s2.data"));
     EXPECT_FALSE(rig.open("s2.data"));
@@ -266,6 +294,22 @@ TEST_F(Interrupted, APartnerThatWasAwayIsSeenToByALaterRun) {
   EXPECT_FALSE(rig.restore(false));
   ASSERT_OK(rig.restore(true));
   expect_attach_to_serve_the_database();
+}
+
+// no-image-holds-half-a-restore
+TEST_F(Interrupted, APromotionWithholdsThePartnerThoughTheLostShardHasLeftTheConfig) {
+  detach();
+  ASSERT_NO_FATAL_FAILURE(remove_the_lost_host());
+  expect_a_promotion_to_withhold_the_partner();
+}
+
+TEST_F(Interrupted, TheStandbysOtherCopyWithholdsThePartnerToo) {
+  detach();
+  ASSERT_NO_FATAL_FAILURE(remove_the_lost_host());
+  const std::string home = rig.cluster().config().shards.at("s2").home.at("west");
+  rig.hosts().wipe(home);
+  rig.hosts().start(home);
+  expect_a_promotion_to_withhold_the_partner();
 }
 
 TEST_F(Interrupted, APartnerIsNotGivenUpWhileTheLostNodeIsOnlyDown) {
