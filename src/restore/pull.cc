@@ -29,7 +29,7 @@ Pull::Pull(env::Env env, SourceLine& source, const std::string& copy,
   }
   while (lanes_.size() < std::min(kLanes, stretches_.size())) {
     Lane& lane = lanes_.emplace_back(std::make_unique<history::Line>(env, source.shard(), copy));
-    lane.timer = env.loop.timer([this, &lane] { scan(lane); });
+    lane.timer = env.loop.timer([&lane] { std::exchange(lane.next, {})(); });
   }
 }
 
@@ -64,7 +64,12 @@ void Pull::step(Lane& lane) {
     lane.left = stretches_.front();
     stretches_.pop_front();
   }
-  lane.timer->set(std::max(meter_.next_scan_at - env_.clock.steady(), 0ns));
+  go_on_at(lane, meter_.next_scan_at, [this, &lane] { scan(lane); });
+}
+
+void Pull::go_on_at(Lane& lane, Nanos time, Callback<> next) const {
+  lane.next = std::move(next);
+  lane.timer->set(std::max(time - env_.clock.steady(), 0ns));
 }
 
 void Pull::scan(Lane& lane) {
@@ -77,9 +82,11 @@ void Pull::scan(Lane& lane) {
                      began = env_.clock.steady()](const history::Answer& answer) {
     const std::uint64_t read =
         std::min(answer.reply.digests().read_bytes(), 2 * history::kTurnBytes);
-    meter_.next_scan_at =
-        std::max(meter_.next_scan_at, began) + Nanos{read * (1s / 1ns) / meter_.rate};
-    compare(lane, scan, answer.reply.digests());
+    // Lanes that scanned at once take turns to move what they found.
+    const Nanos turn = std::max(meter_.next_scan_at, began);
+    meter_.next_scan_at = turn + Nanos{read * (1s / 1ns) / meter_.rate};
+    go_on_at(lane, read == 0 ? began : turn,
+             [this, &lane, scan, found = answer.reply.digests()] { compare(lane, scan, found); });
   };
   lane.line->ask(request, {}, kPatience, unless_failed(lane, on_scanned));
 }

@@ -35,12 +35,14 @@ class Pull {
   struct Lane {
     std::unique_ptr<history::Line> line;
     std::unique_ptr<env::Timer> timer;
-    Extent left;  // Of its stretch.
+    Callback<> next;  // What the timer runs.
+    Extent left;      // Of its stretch.
     std::deque<history::proto::Range> differing;
     Callback<Status> done;
   };
 
   void step(Lane& lane);
+  void go_on_at(Lane& lane, Nanos time, Callback<> next) const;
   void scan(Lane& lane);
   void compare(Lane& lane, const history::proto::Scan& scan, const history::proto::Digests& found);
   void move(Lane& lane);
