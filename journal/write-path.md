@@ -127,6 +127,69 @@ Wrong guesses:
 - That the added latency on a disk came from the product. With one host on a quiet machine it is
   about 0.1 ms at p99.
 
+## The whole peak on 32 cores
+
+Two machines: an EPYC of family 25 under Linux 6.18 ("slow"), and one of family 26 under 7.3 ("fast").
+On the slow one the peak took 28 cores: the nodes' loops 15.7, the load and the link 5.1, compressing
+3.0, applying 2.4, unpacking 1.2 and etcd 0.9. No function of ours had over 0.5. In a small lab each write cost
+the loops 1.2 thread switches, 2.8 `epoll_wait`, 1.5 `epoll_ctl` and 0.6 TCP messages.
+
+`bench steady --volume-size 32MiB --set replication.mirrors=off`, 8 or 9 s, on the slow machine. One
+figure a run, in ms. Each row adds to the last one that was kept.
+
+| Change | Lag p50 | p99 after 2 s | Write p99 | Standby's cores |
+|---|---|---|---|---|
+| None | 315, 222 | 1,860, 457 | 43, 36 | 7.2, 6.6 |
+| One sync and ack a cycle; a late overlay; no zeroing; harder levels only after 5 s | 212 | 487 | 72 | 6.8 |
+| Batches from 64 KiB | 123 | 196 | 18 | 6.3 |
+| The appliers' timers out of step (stays in the rows below, but not kept) | 117, 157 | 214, 537 | 16, 17 | 6.4, 6.3 |
+| Batches from 128 KiB (not kept) | 104 | 143 | 9.0 | 6.1 |
+| Shipping threads with a slice of 1 ms, preempting (not kept) | 1,330 | 2,450 | 108 | 6.2 |
+| The loop's slice 3 ms, not 0.1 | 93, 93 | 123, 123 | 5.1, 5.4 | 6.4, 6.4 |
+| Batches from 128 KiB (not kept) | 95 | 123 | 6.4 | 6.1 |
+| Huge pages for the heap (not kept) | 92 | 120 | 5.4 | 6.3 |
+| The applier's slice 3 ms, not 30 | 90 | 113 | 5.6 | 6.4 |
+
+The second row's build also gave a lag of 3.6 s, as the first run after the machine booted. Another
+sitting there lost 16 to 46 s to the host in most runs, and lagged by 0.7 to 2.6 s whatever we set.
+
+We expected the gain from saved CPU, but the source's fell by only 3%: a loop with more time batches
+less. Most came from the slice. Our reading is that a loop with 0.1 ms preempts the load's threads at
+every request, which it could not do to a client on another machine. So we checked a busy host too: beside four
+spinning processes on four cores, a write's p99 was 3.3 and 4.3 ms with 0.1 ms, and 3.2 and 3.3 with
+the kernel's own 2.8. With 3 ms it was the same, but the lag's p99 was 105 and 124 ms, not 70. The
+loop therefore keeps the kernel's slice, and the applier has 4 ms, so that the loop still preempts it.
+
+With the defaults, on the fast machine, 20 s, old and new in turn, beside some light work:
+
+| | Old | New |
+|---|---|---|
+| Lag p50 | 79, 91, 74 | 73, 76, 73 |
+| Lag p99 | 138, 191, 208 | 155, 122, 130 |
+| Write p99 | 8.5, 21, 11.5 | 8.9, 6.5, 6.5 |
+| Longest hold | 4.9, 18, 5.5 | 9.7, 5.5, 5.8 |
+| Source's cores | 14.9, 12.2, 12.7 | 14.6, 12.6, 11.1 |
+| Standby's cores | 6.0, 5.3, 5.3 | 5.0, 4.4, 4.5 |
+
+The goal is still missed. One run each of the new build gave a p99 of 147 ms with 0.1% loss, and 86 ms
+at 250 MB/s of encrypted data, with every shard mirrored. At 50,000 writes a second a write's p99 was
+1.4 ms. On the slow machine it was 3.9 ms before these changes and 3.3 after, so the 21 ms measured
+earlier was probably time stolen by the host. Mirrors cost as much CPU as before: a fifth of a
+mirrored loop is waking and switching, and the lab's firewall is 3.5%.
+
+What is left:
+
+- The first half second has up to 300 ms, since an idle site cuts every 250 ms.
+- The slow machine cannot carry mirrors at the peak. Until they give up, after 3 s, it lags by 0.3 to
+  0.7 s. Giving up after 0.3 s was tried once on the fast one (79 ms after 2 s, against 90 to 106), and not
+  kept: a short hiccup would then cost a minute without mirrors.
+- A shard that is alone sends two notes every 5 ms, which is up to 24,000 messages a second in all. That
+  interval is what exposes an old disk, so it stayed.
+- The first seconds of a backlog no longer raise zstd's level. Its effect was not measured alone.
+
+Small reads were left alone. In one run of `bench transfer` they gave 624 MB/s beside the shipping
+and 718 after it, against nbdkit's 530 and 489.
+
 ## Peers
 
 `bench peers --duration 1s --rates 60000`, on a disk:
