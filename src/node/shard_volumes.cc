@@ -69,6 +69,11 @@ bool joined_after(const proto::ShardState& state, const std::string& volume, std
   return since != state.whole_since_cut().end() && cut < since->second;
 }
 
+bool was_always_whole(const proto::ShardState& state, const Volume& volume) {
+  return volume.has_whole_from() && volume.whole_from() == 0 &&
+         (volume.restores().empty() || !state.whole_since_cut().contains(volume.name()));
+}
+
 }  // namespace
 
 Layout Shard::layout() const {
@@ -162,18 +167,26 @@ Status Shard::take_layout(const Layout& theirs) {
 
 void Shard::note_whole_volumes(const ship::proto::HeldCut& image) {
   auto& since = *disk_.state().mutable_whole_since_cut();
+  const std::uint64_t number = image.cut().name().number();
   for (const Volume& volume : disk_.state().layout().volumes()) {
-    const Lsn lsn{image.source_position().lsn()};
-    const bool is_half_restored = ship::is_half_restored_at(volume, lsn);
-    const bool was_half_restored = !volume.restores().empty() && since.contains(volume.name());
-    if (volume.has_whole_from() && volume.whole_from() == 0 && !is_half_restored &&
-        !was_half_restored) {
-      since.erase(volume.name());
-    } else if (!volume.has_whole_from() || Lsn{volume.whole_from()} > lsn || is_half_restored) {
+    auto is_half_restored = [&](const ship::proto::HeldCut& held) {
+      return held.cut().name().number() <= number &&
+             ship::is_half_restored_at(volume, Lsn{held.source_position().lsn()});
+    };
+    // The history also keeps the cuts that lie between two images.
+    const bool has_passed_a_restore =
+        !volume.restores().empty() && replica_ &&
+        std::ranges::any_of(replica_->inbox().cuts(), is_half_restored);
+    if (!volume.has_whole_from() || volume.whole_from() > image.source_position().lsn() ||
+        is_half_restored(image)) {
       since[volume.name()] = UINT64_MAX;
+    } else if (has_passed_a_restore) {
+      since[volume.name()] = number;
+    } else if (was_always_whole(disk_.state(), volume)) {
+      since.erase(volume.name());
     } else {
       std::uint64_t& cut = since.insert({volume.name(), UINT64_MAX}).first->second;
-      cut = std::min(cut, image.cut().name().number());
+      cut = std::min(cut, number);
     }
   }
 }
@@ -320,11 +333,9 @@ void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) 
     }
     if (volume == nullptr) continue;
     const Volume& stored = *ship::find_volume(all, configured.name);
-    const bool was_always_whole = stored.has_whole_from() && stored.whole_from() == 0 &&
-                                  (stored.restores().empty() || !known.contains(configured.name));
     if (primary_ ? !is_committed(stored) : !volume->has_whole_from()) {
       status.add_incomplete_volumes(configured.name);
-    } else if (replica_ && !was_always_whole) {
+    } else if (replica_ && !was_always_whole(disk_.state(), stored)) {
       // The stored image may be older than the cut that this speaks of.
       const auto since = known.find(configured.name);
       const std::uint64_t cut = since == known.end() ? UINT64_MAX : since->second;
@@ -333,7 +344,7 @@ void Shard::describe_volumes(Lsn source_lsn, admin::proto::ShardStatus& status) 
             std::min(cut, status.committed_cut());
       }
     }
-    if (!was_always_whole || !stored.restores().empty()) {
+    if (!was_always_whole(disk_.state(), stored) || !stored.restores().empty()) {
       (*status.mutable_database_of())[configured.name] = configured.database;
     }
     if (volume->is_withheld()) status.add_withheld_volumes(configured.name);

@@ -82,6 +82,48 @@ TEST_P(TornCut, IsWithheldThoughItIsCommittedAfterTheRestore) {
   EXPECT_FALSE(stale->value().substr(kHalf) == at_cut.substr(kHalf, kHalf));
 }
 
+TEST_P(TornCut, IsKnownToAPromotionThatGoesBackToIt) {
+  // With odd seeds the commit leaps over the torn cuts, which the history keeps all the same.
+  sim::EtcdFaults& faults = cluster.world().etcd("west").faults();
+  if (GetParam() % 2 == 1) faults.unreachable_from = {"west-0", "west-1"};
+  ASSERT_OK(write(0, at_cut.substr(0, kHalf)));
+  rig.run_for(1s);
+  const std::uint64_t torn_cut = cluster.fresh_status("west").committed_cut;
+  ASSERT_OK(write(kHalf, at_cut.substr(kHalf)));
+  proto::Request finish;
+  finish.mutable_finish();
+  ASSERT_OK(rig.order(*partner, finish));
+  cluster.oracle().note_gone_back("s2.data");
+  rig.run_for(2s);
+  faults = {};
+  rig.run_for(5s);
+  const admin::SiteStatus& status = cluster.fresh_status("west");
+  ASSERT_THAT(status.coverage.whole_since_cut, Contains(testing::Key("s2.data")));
+  EXPECT_GT(status.coverage.whole_since_cut.at("s2.data"), torn_cut);
+  EXPECT_LE(status.coverage.whole_since_cut.at("s2.data"), status.committed_cut);
+}
+
+// change-volumes-alone
+TEST(TornCuts, NoStandInShipsHalfARestoreThatTheStandbyHasNotHeardOf) {
+  Rig rig(1, config::Mirrors::kOn);
+  simulation::Cluster& cluster = rig.cluster();
+  ASSERT_OK(cluster.start());
+  rig.stop_clients();
+  rig.run_for(3s);
+  cluster.network().partition("east-2", "west");
+  SourceLine partner(cluster.console("east").env(), "s2", "east-2");
+  proto::Request request;
+  request.mutable_begin()->set_epoch(1);
+  request.mutable_begin()->add_volumes("s2.data");
+  ASSERT_OK(rig.order(partner, request));
+  const Bytes half(kHalf, 'x');
+  *request.mutable_write() = history::range_of({volume_id("s2.data"), 0, kHalf});
+  ASSERT_OK(rig.order(partner, request, half));
+  cluster.machine("east-2").kill();
+  rig.run_for(10s);
+  EXPECT_FALSE(rig.committed().value().at("s2.data").starts_with(half));
+}
+
 TEST_P(TornCut, IsNoExcuseForBytesThatTheRestoreDidNotBring) {
   ASSERT_OK(write(0, Bytes(kHalf, 'x')));
   rig.run_for(1s);
