@@ -127,6 +127,65 @@ that decided it favour fewer probes. In the simulator that costs: at 800–1200 
 | More room at the close while no reply would wait over 1 ms | 2 ms younger, but over 1% of replies were slow. |
 | Narrowing a window by exchanges after the announcement | Little, once the margin was mended, and it gives up "the window is fixed". |
 
+## When messages cost time
+
+The simulator had charged nothing for a message, so it had praised changes that failed on real
+machines. `src/cut/tests/tunnel` now puts a queue in front of each of 60 machines, which are 1 to 2
+times slow, stall a tenth of the time and add 150 to 300 µs each way. The leader also has 2,000 other
+messages a second. We did not know the real costs, so we used three models:
+
+| Model | A message costs the tunnel, the loop | An idle tunnel wakes in |
+|---|---|---|
+| Cheap | 10 µs, 10 µs | 80 to 250 µs |
+| Middle (in the tests) | 15 µs, 10 µs | 50 to 200 µs |
+| Dear | 25 µs, 15 µs | 30 to 100 µs |
+
+The middle one shows what the real machines did: failures in streaks, worse with more probes and
+with a slower leader. Checks that queued failed, were repeated at once, and so kept the queue standing.
+Their exchanges then pushed the good ones out of the bound, and the next cut was too wide to hold for.
+
+Each cell is the p99 age of the newest complete cut in ms, with a leader that is 2 and 1.3 times slow,
+over 15 s at 150,000 writes a second. The link adds about 45 ms. One seed, or the mean of two where marked *.
+
+| | Cheap | Middle | Dear |
+|---|---|---|---|
+| Before * | 104, 68 | 680, 107 | 14,980, 1,046 |
+| First checks spread over 6 ms, not 1.5 | 141, 78 | 977, 152 | 7,221, 658 |
+| The leader paces all checks | 115, 84 | 143, 72 | 410, 191 |
+| And the last nodes overlap four checks, up to 48 | 88, 57 | 208, 56 | 1,479, 489 |
+| And room for the median exchange, not the best quarter | 84, 62 | 100, 53 | 693, 138 |
+| And a node adds its last exchange's queueing to its gap | 93, 66 | 93, 56 | 177, 64 |
+| The same, without overlap, up to 24 checks, half the probes between cuts (kept) * | 102, 71 | 98, 60 | 150, 66 |
+| And a deputy, after 6 s (kept) * | 82, 72 | 50, 60 | 48, 48 |
+
+In the last row every cut completed, to the nearest percent. Under 1% of replies waited over 1 ms in every row.
+The price of the wider room is a longer period where messages are cheap: with the better leader the
+median age there rose from 34 to 44 ms. None of this has run on separate machines yet.
+
+| Also tried | Result |
+|---|---|
+| A fixed slot for each node's first check, not a random one | No better |
+| Three times the queueing in the gap | Fewer failures in the dear model, but 25 to 60 ms older in the others |
+| Room for five or six eighths of the exchanges | Safer in the dear model, 5 to 15 ms older in the others |
+| No probes between cuts | Once 2.3 s at p99 |
+| 64 exchanges in the bound; only the last 150 ms; more or less room at the opening | Within the noise |
+
+### A deputy
+
+Moving the site's whole leadership would cost four handshakes a node and a gap in the cuts. And one
+cannot tell from the bounds alone whether the leader is the slow one. So only the cuts move, and only
+after [a trial](../docs/formats/cut-protocol.md#a-deputy) in which every node times both machines. That
+also leaves the channels open: in a lab of 8 hosts, built to hand over every 0.7 s, every cut completed
+and the greatest lag was 80 ms. The same build passed 2,000 simulator seeds.
+
+- With three nodes, one noisy result moved the cuts between equal machines. The gain that is needed now
+  grows as the results get fewer.
+- After the first handovers the period jumped to 250 ms. The estimate of the period for holds
+  multiplied the share of slow replies by the mean of the recent gaps, and counted the gap before a term's
+  first cut. It counted an idle site's gaps too, so every load on a slow network began that way. That
+  may be why the real runs were so much better [without their first second](full-size.md#the-leaders-queue).
+- If the deputy dies in silence, cuts stop until its channels time out after 2 s, as with the leader.
+
 ## What still fails
 
 No bound is narrower than the shortest round trip to the leader, so from about 1.75 ms no window

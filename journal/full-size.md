@@ -45,8 +45,8 @@ first fifteenth. An image was checked, and passed, unless the row says not.
 | `7ed1428`, 60 s | 9 | 1, 16, 36 ms | 84 | 209 | 209 | 25 |
 
 We took 16 checks, not 8, since a simulated site with a round trip of 2 ms needs them. The leader's
-machine matters as much as the settings: number 9 was slow in every run. A leader that hands over to
-a better-placed node, or exchanges that skip TCP and TLS records, would be the next steps.
+machine matters as much as the settings: number 9 was slow in every run. [Paced checks and a deputy](cut.md#when-messages-cost-time)
+came of these runs. Exchanges that skip TCP and TLS records were not built.
 
 Five more runs were lost to our scripts, most because they began a new group while one machine still ran the last.
 That machine held a later epoch of the same group, and rightly fenced the new source.

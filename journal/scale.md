@@ -110,3 +110,25 @@ In the second row the loop was not running during the long waits. The guess was 
 priority, but both other priorities did no better. The kernel waits for an RCU grace period whenever a
 process with threads outgrows its descriptor table; that was inferred from the cure, not traced.
 With 60 hosts on those 8 cores the longest write is still 23, 12 and 15 ms.
+
+On 32 quiet cores, `experiments/scale/lose-the-leader` gave 7.1, 6.7 and 9.1 ms for 60 hosts, and
+4.0, 5.7 and 7.7 ms in the seconds before the kill. At `fa0caf6`, before paced checks and shared beats,
+it gave 8.3, 9.9 and 17 ms, the last while the host took processor time. Nothing was changed for this
+figure: the 23 ms seem to have been a want of cores.
+
+## What wakes an idle node
+
+One of 60 woke 137 times a second, and its profile was flat. By its sockets' counters and its timers:
+about 55 for messages, most of them keep-alives on 13 channels; 41 for those channels' timers; 10 for
+the mirror guard; the rest for four cuts and two calls to etcd.
+
+Up to 16 channels now share a beat, so their timers fire together, and so do the keep-alives that a
+neighbour sends. With one beat for all, a leader would stop to tend 240 channels at once.
+
+| `bench idle --duration 8s`, 32 cores, in turn; % of a core, mean of 60 with the leader | | | |
+|---|---|---|---|
+| Before | 1.13 | 1.03 | 1.76 |
+| After | 0.92 | 1.00 | 1.25 |
+
+The host took processor time from the third pair. That is at the goal of 1%, not safely under it. Fewer
+keep-alives would make a short pause look like a death, and rarer idle cuts would raise the idle lag.
