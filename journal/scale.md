@@ -88,6 +88,23 @@ Sampling the lag every 10 ms costs the standby 0.3 cores for 150 shards, mostly 
 shard's layout. Not built: three messages a cut in place of four, by letting the leader check the
 opening edge from the verdict's own arrival.
 
+## A third look
+
+With paced checks, at 600 hosts and beside other work, four runs gave a lag of 178 to 254 ms at p50 and
+0.4 to 1.2 s at p99, with 95 to 97% of cuts complete. A trace of one showed a cut decided 30 ms after
+its time, and that every failure was an announcement that came too late for some node, with 90 ms of lead.
+
+So we announced 300 µs ahead for each node, not 100. Runs of 12 s, in turn, on another, quiet machine of 32 cores:
+
+| Lead | Lag p50, ms | p99, s | Cuts that completed |
+|---|---|---|---|
+| 60 ms, and what late cuts add (kept) | 499, 482, 453 | 1.46, 1.91, 1.36 | 84, 82, 89% |
+| 180 ms | 457, 432, 570 | 1.38, 1.24, 1.31 | 83, 91, 86% |
+
+That is too little to tell from noise, so it was dropped. There the busiest source node took 0.85 of a
+core, against 0.53 on the first machine. **The goal is still missed.** Next we would give the cuts of a large
+site to [a deputy](cut.md#a-deputy) whatever its bounds, so that cuts and pacing have a core each.
+
 ## What position notes cost
 
 Idle, a source node of 60 takes 0.59, 0.55 and 0.48% of a core, the leader included: notes go only
