@@ -141,10 +141,12 @@ figure a run, in ms. Each row adds to the last one that was kept.
 |---|---|---|---|---|
 | None | 315, 222 | 1,860, 457 | 43, 36 | 7.2, 6.6 |
 | One sync and ack a cycle; a late overlay; no zeroing; harder levels only after 5 s | 212 | 487 | 72 | 6.8 |
-| Batches from 64 KiB | 123 | 196 | 18 | 6.3 |
+| Batches from 64 KiB | 123 | 182 | 18 | 6.3 |
 | The appliers' timers out of step (stays in the rows below, but not kept) | 117, 157 | 214, 537 | 16, 17 | 6.4, 6.3 |
 | Batches from 128 KiB (not kept) | 104 | 143 | 9.0 | 6.1 |
 | Shipping threads with a slice of 1 ms, preempting (not kept) | 1,330 | 2,450 | 108 | 6.2 |
+| The same, and the applier's slice 2 ms (not kept) | 114 | 178 | 14 | 6.5 |
+| The applier's slice 1 ms (not kept) | 106 | 172 | 9.6 | 6.3 |
 | The loop's slice 3 ms, not 0.1 | 93, 93 | 123, 123 | 5.1, 5.4 | 6.4, 6.4 |
 | Batches from 128 KiB (not kept) | 95 | 123 | 6.4 | 6.1 |
 | Huge pages for the heap (not kept) | 92 | 120 | 5.4 | 6.3 |
@@ -189,6 +191,9 @@ What is left:
 
 Small reads were left alone. In one run of `bench transfer` they gave 624 MB/s beside the shipping
 and 718 after it, against nbdkit's 530 and 489.
+
+With both sites on one disk, `bench latency --duration 5s` still adds 3.1 ms at p99 in a burst and 4.0
+in a resync (one run). None of these changes was aimed at that.
 
 ## Peers
 
