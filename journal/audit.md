@@ -286,7 +286,7 @@ found two more things:
 | Finding | Cause | Outcome |
 |---|---|---|
 | The hand-over worked, but `promote` failed, in 3 runs of 12 | The leader answered while it still stood in, and that hid the heir | Mended. `Succession.EndsWellThoughTheLeaderStoodInForTheOwner` failed before |
-| Seed 9314: a standby node was killed 0.56 s into a reload, and 14 reports said "not promotable" | We infer that the reload had its partner away, as commits go on without a copy that is being reopened. Polling showed such a copy in each of 8 reloads, for tens of milliseconds. 20 more kills missed that moment | Not mended. The status was true, and P5 excepts two copies being away. The manual now says so, and **the audit now excuses it**, if a standby node is struck during a reload |
+| Seed 9314: a standby node was killed 0.56 s into a reload, and 14 reports said "not promotable" | We infer that the reload had its partner away, as commits go on without a copy that is being reopened. Polling showed such a copy in each of 8 reloads, for tens of milliseconds. 20 more kills missed that moment | At first excused in the audit, which made it less strict; that was taken back. Mended: commits wait 0.5 s for a copy that has just left. `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` failed before, on three seeds of four |
 
 ### Fault tests that were changed since `51e9e90`
 

@@ -6,14 +6,16 @@
 namespace tidemark::node {
 namespace {
 constexpr int kOfferedCuts = 64;
-}
+constexpr Nanos kPartnerGrace = 500ms;  // A reload or a restart has it away for less.
+}  // namespace
 
 Replica::Replica(env::Env env, ship::Terms terms, std::string partner, Events events)
     : env_(env),
       terms_(std::move(terms)),
       partner_(std::move(partner)),
       events_(std::move(events)),
-      worker_(env.loop.worker("unpack", env::Priority::kBackground)) {}
+      worker_(env.loop.worker("unpack", env::Priority::kBackground)),
+      grace_(env.loop.timer([this] { events_.on_offer(); })) {}
 
 Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& store,
                                                 ship::Terms terms, std::string partner,
@@ -58,7 +60,7 @@ void Replica::connect(bool is_partner, Callback<env::Message> send, Callback<Err
 
 void Replica::set_layout(ship::proto::Layout layout) {
   terms_.layout = std::move(layout);
-  lead(false);  // The next relay greets the partner with it.
+  if (!partner_.empty()) lead(false);  // The next relay greets the partner with it.
 }
 
 // A source that only calls to see what a copy holds does not make it lead.
@@ -71,6 +73,8 @@ void Replica::lead(bool leads) {
 
 void Replica::start_relay() {
   relay_.reset();
+  confirmed_cut_.reset();
+  grace_->set(kPartnerGrace);
   relay_ = std::make_unique<ship::Relay>(env_, *inbox_, *changes_, terms_, partner_, [this] {
     env_.loop.post(lifetime_.guard([this] { on_confirmed(); }));
   });
@@ -101,7 +105,13 @@ void Replica::on_batch(const ship::Pieces& pieces, ByteView data, const ship::pr
 void Replica::on_confirmed() {
   if (receiver_) receiver_->on_inbox_change();
   const auto cut = confirmed() == nullptr ? std::nullopt : std::optional(confirmed()->next_cut());
+  if (confirmed_cut_ && !cut) grace_->set(kPartnerGrace);
   if (std::exchange(confirmed_cut_, cut) != cut) events_.on_offer();
+}
+
+bool Replica::waits_for_partner() const {
+  const bool has_just_lost_it = confirmed_cut_ && confirmed() == nullptr;
+  return (grace_->is_set() || has_just_lost_it) && rule_holds("wait-a-moment-for-the-partner");
 }
 
 std::optional<site::proto::Offer> Replica::offer() const {
@@ -113,12 +123,17 @@ std::optional<site::proto::Offer> Replica::offer() const {
   if (confirmed() != nullptr && rule_holds("commit-waits-for-both-copies")) {
     next_cut = std::min(next_cut, confirmed()->next_cut());
   }
+  std::uint64_t first_cut = 0;
+  if (waits_for_partner()) {
+    if (confirmed() == nullptr) next_cut = 0;
+    first_cut = relay_->first_shared_cut();
+  }
   for (wire::CutName& cut : inbox_->live_cuts(kOfferedCuts + 1)) {
     if (cut.number() >= next_cut || offer.cuts_size() == kOfferedCuts) {
       next_cut = std::min(next_cut, cut.number());
       break;
     }
-    *offer.add_cuts() = std::move(cut);
+    if (cut.number() >= first_cut) *offer.add_cuts() = std::move(cut);
   }
   offer.set_last_cut(inbox_->last_cut());
   // Stale cuts keep the journal full until the floor has passed them.

@@ -47,6 +47,9 @@ class Replica {
   void start_relay();
   void on_batch(const ship::Pieces& pieces, ByteView data, const ship::proto::Batch& head);
   void on_confirmed();
+  // For a moment after the copies part, only cuts that both hold are offered. Else each short
+  // absence would leave the committed cut on one node.
+  bool waits_for_partner() const;
   const ship::proto::Progress* confirmed() const { return relay_ ? relay_->confirmed() : nullptr; }
 
   env::Env env_;
@@ -56,6 +59,7 @@ class Replica {
   std::unique_ptr<ship::Inbox> inbox_;
   std::optional<ship::RecentChanges> changes_;  // If there is a partner.
   std::unique_ptr<env::Worker> worker_;
+  std::unique_ptr<env::Timer> grace_;
   std::unique_ptr<ship::Relay> relay_;
   std::unique_ptr<ship::Receiver> receiver_;
   bool was_exact_ = false;  // After the last batch.

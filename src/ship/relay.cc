@@ -137,6 +137,7 @@ void Relay::pump() {
   if (stage_ != Stage::kCatchingUp) return;
   if (catch_up_->is_done()) {
     stage_ = Stage::kAttaching;
+    first_shared_cut_ = inbox_.newest().next_cut();
     send({.after = inbox_.newest(), .attaches = true});
     attach_count_ = confirmed_count_ + unconfirmed_.size();
   } else if (catch_up_->has_content() && pending_bytes_ < kCatchUpWindowBytes &&

@@ -29,6 +29,8 @@ class Relay {
   void forward(const Pieces& pieces, ByteView data, const proto::Batch& head);
   // What the attached partner holds durably. Null if none is attached.
   const proto::Progress* confirmed() const;
+  // The partner may lack older cuts, which came while it was catching up.
+  std::uint64_t first_shared_cut() const { return first_shared_cut_; }
 
  private:
   enum class Stage { kGreeting, kWaiting, kCatchingUp, kAttaching, kAttached };
@@ -66,6 +68,7 @@ class Relay {
   std::uint64_t pending_bytes_ = 0;        // Queued or unconfirmed.
   std::uint64_t confirmed_count_ = 0;
   std::uint64_t attach_count_ = 0;  // The partner is attached once it has confirmed this many.
+  std::uint64_t first_shared_cut_ = 0;
   std::unique_ptr<env::Timer> patience_;
   OutageLog outage_{env_};
   TargetLine line_;

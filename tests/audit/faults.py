@@ -194,8 +194,7 @@ class Saboteur:
             with ThreadPoolExecutor() as pool:
                 pool.submit(self.group.order, self.source, "reload", yes=True, check=False)
                 self.linger(1)
-                # The reload may have the victim's partner away: see docs/changing-the-group.md.
-                self.stint.harm([victim], costs_the_image=site == self.standby)
+                self.stint.harm([victim])
                 self.do(verb, victim)
                 self.linger(2)
                 self.do(REPAIRS[verb], victim)

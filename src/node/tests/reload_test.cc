@@ -90,6 +90,29 @@ TEST_P(Reload, AVolumeGrowsAndNoWriteFails) {
   EXPECT_LT(group.longest_write, 1s);
 }
 
+// So either node may fail at any moment of it.
+TEST_P(Reload, NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain) {
+  group.world.run_for(2s);
+  const auto nodes = group.file.nodes_of("west");
+  for (const auto& node : nodes) group.world.machine(node).timing().urgent_job = {5ms, 10ms};
+  std::set<std::string> left_behind;
+  std::unique_ptr<env::Timer> watch = group.world.machine("console").env().loop.timer([&] {
+    for (const std::string& node : nodes) {
+      const admin::proto::NodeStatus status = group.host(node).node().status({});
+      for (const auto& copy : status.shards()) {
+        const bool is_open = copy.phase() == admin::proto::ShardStatus::RECEIVING;
+        if (is_open && !copy.is_in_step()) left_behind.insert(copy.name() + " on " + node);
+      }
+    }
+    watch->set(1ms);
+  });
+  watch->set(0ms);
+  volumes("s1")[1].size = 4 * kOldSize;
+  ASSERT_OK(reload());
+  group.world.run_for(2s);
+  EXPECT_THAT(left_behind, testing::IsEmpty());
+}
+
 TEST_P(Reload, NoWriteWaitsWhileVolumesAreAddedGrownAndRemoved) {
   add_full_volume();
   expect_no_write_to_wait();
