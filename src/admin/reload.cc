@@ -21,6 +21,18 @@ bool is_settled(const Answers& answers) {
   });
 }
 
+// They may wait for a node that is started only after the reload.
+std::set<std::string> waiting_to_start(const Answers& answers, const std::string& node) {
+  std::set<std::string> shards;
+  if (!answers.nodes.contains(node)) return shards;
+  for (const proto::ShardStatus& shard : answers.nodes.at(node).shards()) {
+    if (shard.phase() == proto::ShardStatus::STARTING && !shard.problem().empty()) {
+      shards.insert(shard.name());
+    }
+  }
+  return shards;
+}
+
 class Reload {
  public:
   Reload(Desk& desk, bool may_remove)
@@ -153,7 +165,9 @@ class Reload {
   }
 
   Status reload_node(const std::string& site, const std::string& node) {
-    const SiteStatus before = desk_.look(site);
+    const Answers earlier = desk_.ask(site);
+    const SiteStatus before = summarize(config_, site, earlier);
+    const std::set<std::string> waiting = waiting_to_start(earlier, node);
     TRY(desk_.order_node(node, order_));
     desk_.say(fmt::format("Reloading {}.", node));
     bool has_new_epoch = false;
@@ -163,8 +177,8 @@ class Reload {
       const auto answer = answers.nodes.find(node);
       if (answer == answers.nodes.end() || answer->second.is_reloading()) return false;
       const SiteStatus status = summarize(config_, site, answers);
-      auto is_starting = [](const proto::ShardStatus& shard) {
-        return shard.phase() == proto::ShardStatus::STARTING;
+      auto is_starting = [&](const proto::ShardStatus& shard) {
+        return shard.phase() == proto::ShardStatus::STARTING && !waiting.contains(shard.name());
       };
       return std::ranges::none_of(answer->second.shards(), is_starting) && is_settled(answers) &&
              status.is_promotable >= before.is_promotable && status.is_serving >= before.is_serving;
