@@ -71,6 +71,7 @@ Each row has fresh seeds. A seed means the same only on the same build.
 | `8fde17f`, from 2,063,001 | 37,000 | 0 |
 | `ecba37c`, with the narrower checks, from 2,100,001 | 20,000 | 1 |
 | `8cef7ba`, from 2,120,001 | 30,000 | 0 |
+| `e628345`, from 3,000,000 | 15,001 | 1 |
 
 The failures since `934e204` are all cured.
 
@@ -82,6 +83,8 @@ The failures since `934e204` are all cured.
 | 2031243 | **Commits stopped for good.** The leader waited for a joining shard until the members had 16 more cuts. Their journals were full at 11, and only a commit makes room. | The wait also ends after 2 s. | `Joining.TheWaitEnds…` |
 | 2032214 | **A salvage undid answered writes.** A stand-in had shipped more than the node's own disk kept. | [Such a shard gives nothing](return-trip.md#salvage-after-a-promotion-from-old-disks). | `Salvage.IsEmptyIfAStandIn…` |
 | 2115665 | A switchover stopped the writes just after a reload had added a volume. Its first copy could not end, and each new run refused. | The switchover is called off. The seed was matched by its log. | `Reload.ASwitchoverThat…` |
+| 3005650 | **A shard could not be restored.** It had never served, so it rightly began on an empty disk that was lent to its node, and its own disk was then rightly refused. The simulated operator had no step for that. But `restore`, which the status named, refused too, since the standby had no image of the shard. | With `--yes` it keeps what the disk holds, withheld. Zeroing the volumes would have destroyed what may be the only data left. The operator takes this way only for a shard that first served on a lent disk. | `restore`: `NoImage.*`; `Changes.ANewShardThatBegan…` |
+| 4962, on `6ebb43a` | A reload waited a minute and failed. A shard of a new group was waiting to hear from a new standby node, which is started only after the reload. | The reload does not wait for a shard that was waiting before it. | `Changes.AReloadDoesNotWait…` |
 
 What the sweep of `4c92791` found is under [Left open](commands-in-simulation.md#left-open). The sweeps before `934e204` found
 these faults of the product. Each now has a scenario.

@@ -22,6 +22,11 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
       fmt::print("Volume {} on {} goes back with its database, and its clients are cut off.\n",
                  volume.name, shard.node);
     }
+  } else if (!shard.has_image()) {
+    fmt::print(
+        "The standby has no image of shard {}. It goes on with whatever the disk of {} holds now, "
+        "which replaces anything that the standby has of it. All else is gone for good.\n",
+        shard.shard, shard.node);
   } else if (shard.loses_because.empty()) {
     fmt::print("Shard {} on {} is rebuilt from {}. None of its writes is lost.\n", shard.shard,
                shard.node, shard.copy);
@@ -66,6 +71,7 @@ Status run_restore(const Target& target, const RestoreOptions& options) {
   std::optional<Ticker> ticker;
   auto say_progress = [&] {
     const restore::Progress& progress = restoration->progress();
+    if (progress.total_bytes == 0) return;
     fmt::print(stderr, "{:.1f}% compared, {} moved\n",
                100 * static_cast<double>(progress.passed_bytes) /
                    static_cast<double>(progress.total_bytes),

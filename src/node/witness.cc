@@ -19,15 +19,14 @@ constexpr Nanos kJournalWait = 1ms;
 constexpr int kIntervalsBetweenReads = 10;  // While idle, to notice that etcd has lost the note.
 constexpr int kTriesAtTheEnd = 3;
 
-std::string key_of(const std::string& shard) { return "shards/" + shard; }
-
 void write_note(env::Env env, const std::string& shard, env::Revision expected, const Note& note,
                 Callback<Swapped> done) {
   site::proto::Witness value;
   value.set_format(kFormat);
   value.set_epoch(note.epoch());
   *value.mutable_position() = note.position();
-  env.etcd.compare_and_swap(key_of(shard), expected, value.SerializeAsString(), std::move(done));
+  env.etcd.compare_and_swap(note_key_of(shard), expected, value.SerializeAsString(),
+                            std::move(done));
 }
 
 // Leaves the note of any other run alone.
@@ -46,6 +45,10 @@ void raise_note(env::Env env, const std::string& shard, const Note& note, int tr
   });
 }
 
+}  // namespace
+
+std::string note_key_of(const std::string& shard) { return "shards/" + shard; }
+
 Result<StoredNote> parse_note(const std::string& key, const Result<env::Entry>& entry) {
   TRY(entry);
   StoredNote stored{.revision = entry->revision};
@@ -57,11 +60,9 @@ Result<StoredNote> parse_note(const std::string& key, const Result<env::Entry>& 
   return stored;
 }
 
-}  // namespace
-
 void read_note(env::Env env, const std::string& shard, Callback<Result<StoredNote>> done) {
-  env.etcd.get(key_of(shard), [shard, done = std::move(done)](const auto& entry) mutable {
-    done(parse_note(key_of(shard), entry));
+  env.etcd.get(note_key_of(shard), [shard, done = std::move(done)](const auto& entry) mutable {
+    done(parse_note(note_key_of(shard), entry));
   });
 }
 

@@ -14,6 +14,8 @@ struct StoredNote {
   mirror::proto::Note note;
   env::Revision revision{};
 };
+std::string note_key_of(const std::string& shard);
+Result<StoredNote> parse_note(const std::string& key, const Result<env::Entry>& entry);
 void read_note(env::Env env, const std::string& shard, Callback<Result<StoredNote>> done);
 // Replaces `stored` by a note of the next era, which no disk that served the epoch so far can hold.
 void revoke_disks(env::Env env, const std::string& shard, std::uint64_t epoch,

@@ -30,8 +30,16 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     plan.copy = node;
   }
   if (best == nullptr || !best->is_in_step()) TRY(have_all_answered);
-  if (best == nullptr) return fail("the other site holds no standby's image of {}", shard);
   plan.volumes = configured.volumes;
+  if (best == nullptr) {
+    // A deposed site's disks may have all that is left of the shard.
+    auto is_standby = [](const auto& copy) { return copy.second->is_target(); };
+    if (!std::ranges::all_of(facts.copies, is_standby)) {
+      return fail("the other site holds no standby's image of {}", shard);
+    }
+    for (const config::Volume& volume : plan.volumes) plan.unsound.insert(volume.name);
+    return plan;
+  }
   for (config::Volume& volume : plan.volumes) {
     const auto size = best->whole_sizes().find(volume.name);
     if (size == best->whole_sizes().end() ||
@@ -55,7 +63,8 @@ void judge_loss(ShardPlan& plan) {
   } else if (custody.state() != Custody::SEALED) {
     plan.loses_because = "its neighbours have not handed over its last writes";
     plan.may_get_better = true;
-  } else if (held.incarnation() != custody.durable().incarnation() || held.lsn() != custody.end()) {
+  } else if (!plan.has_image() || held.incarnation() != custody.durable().incarnation() ||
+             held.lsn() != custody.end()) {
     plan.loses_because = "it was sealed, but no committed cut holds its last writes so far";
     plan.may_get_better = true;
   } else if (plan.received > Lsn{custody.end()} && rule_holds("go-on-past-what-was-shipped")) {
@@ -66,7 +75,8 @@ void judge_loss(ShardPlan& plan) {
     return;
   }
   // A whole era lies between, so no copy holds a position of the lost disk that is as high.
-  const Lsn known{std::max({held.lsn(), custody.durable().lsn(), custody.end()})};
+  const Lsn known{std::max(
+      {held.lsn(), custody.durable().lsn(), custody.end(), std::to_underlying(plan.received)})};
   plan.goes_on_at = Lsn{(ship::era_of(known) + 2) << ship::kEraShift};
 }
 

@@ -39,6 +39,9 @@ struct ShardPlan {
   Lsn received{};  // The furthest that a copy has got, committed or not.
   Lsn goes_on_at{};
   std::set<std::string> withheld;  // Volumes that are restored, but cannot be vouched for.
+
+  // Without one, nothing is pulled: the volumes keep what the node's disk holds.
+  bool has_image() const { return !copy.empty(); }
 };
 
 // Volumes of a shard that serves, which an interrupted run began on and this one cannot finish.

@@ -40,6 +40,7 @@ history::Lines Pull::lines() const {
 }
 
 void Pull::run(Callback<Status> done) {
+  if (lanes_.empty()) return done({});
   const auto one_done = join(lanes_.size(), std::move(done));
   for (Lane& lane : lanes_) {
     lane.done = one_done;

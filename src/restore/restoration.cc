@@ -61,7 +61,8 @@ constexpr auto kFinish = [](auto& part, const auto& done) {
 Restoration::Part::Part(env::Env env, ShardPlan& planned, Meter& meter)
     : plan(planned),
       source(env, plan.shard, plan.node),
-      pull(env, source, plan.copy, plan.volumes, meter),
+      pull(env, source, plan.copy, plan.has_image() ? plan.volumes : std::vector<config::Volume>{},
+           meter),
       incarnation(plan.loses_because.empty() ? plan.cut_position.incarnation()
                                              : env.loop.random() | 1U),
       planned_cut(plan.point.cut().number()) {}
@@ -148,6 +149,7 @@ void Restoration::pin() {
     if (shard.is_in_step && shard.point.cut().number() > cut_.number()) cut_ = shard.point.cut();
   }
   auto pin_part = [this](Part& part, const auto& done) {
+    if (!part.plan.has_image()) return done(Status{});
     history::proto::Request request;
     history::proto::Pin& pin = *request.mutable_pin();
     if (needs_common_cut(part.plan)) *pin.mutable_not_before() = cut_;

@@ -27,8 +27,9 @@ class Restorer {
     for (const std::string& part : stopped_) chore_.stop_clients(part);
     if (m_.has_lost_source()) return {};
     bool had_work = false;
-    auto confirm = [&](const restore::Plan& plan) {
+    auto confirm = [&](const restore::Plan& plan) -> Status {
       had_work = true;
+      TRY(check_has_images(plan));
       const Parts parts = parts_of(config);
       if (plan.loses_writes()) return consent_to(plan, parts);
       supersede_earlier_plan(plan, parts);
@@ -43,6 +44,15 @@ class Restorer {
     if (!outcome && has_lost_both_copies(outcome.error())) m_.give_up_source();
     TRY(outcome);
     return had_work ? fail("another shard of that disk may be left") : Status{};
+  }
+
+  // Any other shard is lost only after the standby has had an image of it.
+  Status check_has_images(const restore::Plan& plan) const {
+    for (const restore::ShardPlan& shard : plan.shards) {
+      if (shard.has_image() || m_.loans.began_on_a_lent_disk(shard.shard)) continue;
+      return fail("the other site holds no standby's image of {}", shard.shard);
+    }
+    return {};
   }
 
   // Until a later plan is agreed to, the last order of an earlier one may still take effect.
@@ -141,6 +151,7 @@ void restore_source(Mayhem& m, Chore& chore) {
   chore.wait_until([&] { return !m.is_restoring; });
   m.is_restoring = true;
   Restorer(m, chore).run();
+  m.loans.note_restored();
   m.is_restoring = false;
 }
 

@@ -92,7 +92,9 @@ void Mayhem::mend() {
     for (const admin::proto::ShardStatus& shard : status.shards()) {
       if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_stand_in()) continue;
       if (was_promoted_unasked(shard, status.record().epoch())) continue;
-      if (has_lost_neighbour(shard)) {
+      const bool is_own_disk_old = loans.began_on_a_lent_disk(shard.name()) &&
+                                   shard.problem().starts_with("its disk is old or empty");
+      if (is_own_disk_old || has_lost_neighbour(shard)) {
         if (!is_restoring) chores.begin([this](Chore& chore) { restore_source(*this, chore); });
         continue;
       }

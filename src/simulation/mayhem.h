@@ -7,6 +7,7 @@
 #include "simulation/auditor.h"
 #include "simulation/chores.h"
 #include "simulation/handover.h"
+#include "simulation/loans.h"
 #include "simulation/strike.h"
 #include "simulation/tails.h"
 
@@ -20,7 +21,7 @@ class Mayhem {
   // Undoes every fault now, and starts the dead.
   void heal();
   // Restarts nodes whose shards have stopped, and replaces damaged disks at the target, and
-  // restores a shard whose last writes went with a neighbour.
+  // restores a shard whose last writes went with a neighbour or a lent disk.
   void mend();
   // A damaged disk has stopped a shard of the source, so only a failover is left.
   bool has_lost_source() const { return has_lost_source_; }
@@ -50,6 +51,7 @@ class Mayhem {
   int names_given = 0;
   Handover handover{cluster};
   Auditor auditor{cluster};
+  Loans loans{cluster};
 
  private:
   bool has_lost_neighbour(const admin::proto::ShardStatus& shard) const;

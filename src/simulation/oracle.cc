@@ -204,6 +204,14 @@ void Oracle::note_added_during_restore(const Part& part) {
 
 std::uint64_t Oracle::committed_cut() const { return epochs_.rbegin()->second.latest; }
 
+bool Oracle::has_served(const std::string& shard) const {
+  return std::ranges::any_of(epochs_.rbegin()->second.parts, [&](const auto& entry) {
+    const auto part = hosts_.parts().find(entry.first);
+    return part != hosts_.parts().end() && part->second.shard == shard &&
+           !entry.second.node.empty();
+  });
+}
+
 void Oracle::on_record(const std::string& site, const Bytes& value) {
   const auto record = wire::parse_record(value);
   if (!record) return report(record.error().message);

@@ -198,14 +198,12 @@ void swap_target_disk(Mayhem& m) {
 void lend_source_disk(Mayhem& m, const std::string& node, const sim::Disk::Snapshot& wrong) {
   if (!m.has_served || !m.handover.is_done() || m.is_rebuilding) return;
   m.is_rebuilding = true;
-  m.cluster.machine(node).kill();
-  m.undo(m.random.between(500ms, 4s),
-         [&m, node, right = m.cluster.machine(node).disk().snapshot()] {
-           m.say(node + " gets its own disk back");
-           m.cluster.hosts().restore(node, right);
-           m.cluster.hosts().start(node);
-           m.is_rebuilding = false;
-         });
+  auto put_back = m.loans.take_own_disk(node);
+  m.undo(m.random.between(500ms, 4s), [&m, node, put_back = std::move(put_back)]() mutable {
+    m.say(node + " gets its own disk back");
+    put_back();
+    m.is_rebuilding = false;
+  });
   swap_disk(m, node, wrong);
 }
 

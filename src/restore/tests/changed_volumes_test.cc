@@ -125,5 +125,57 @@ TEST_F(ChangedVolumes, OneThatIsHalfCopiedIsWithheldAfterADetachToo) {
   EXPECT_THAT(rig.plan().shards.at(0).withheld, ElementsAre("new"));
 }
 
+// The link fails before the first cut, and east-0 is then left with an old disk.
+class NoImage : public testing::Test {
+ protected:
+  void SetUp() override {
+    rig.hosts().start_the_dead();
+    ASSERT_TRUE(cluster.world().run_until([&] {
+      return rig.open("s0.log") && rig.open("s1.log") && rig.open("s2.log") && rig.open("s3.log");
+    }));
+    cluster.network().partition("east", "west");
+    cluster.traffic().start({});
+    rig.run_for(4s);
+    rig.stop_clients();
+    kept = rig.served().value().at("s0.data");
+    ASSERT_NE(kept, Bytes(kept.size(), '\0'));
+    rig.hosts().stop("east-0");
+    rig.run_for(8s);
+    const auto old = cluster.machine("east-0").disk().snapshot();
+    rig.hosts().start("east-0");
+    rig.run_for(4s);
+    rig.open("s0.data").value()->write(0, Bytes(512, 'x'), true, [](const Status&) {});
+    rig.run_for(3s);
+    rig.lose_disk("east-0", &old);
+    cluster.network().heal_all();
+  }
+
+  Rig rig{1, config::Mirrors::kOff};
+  simulation::Cluster& cluster = rig.cluster();
+  Bytes kept;
+};
+
+TEST_F(NoImage, TheShardKeepsWhatItsDiskHoldsAndIsWithheldOnlyWithConsent) {
+  EXPECT_EQ(rig.restore(false).error().message, "not confirmed");
+  ASSERT_EQ(rig.plan().shards.size(), 1U);
+  EXPECT_THAT(rig.plan().shards[0].withheld, ElementsAre("s0.data", "s0.log"));
+  for (const auto& [name, part] : rig.hosts().parts()) {
+    if (part.shard == "s0") cluster.oracle().expect_any_content(part, true);
+  }
+  ASSERT_OK(rig.restore(true));
+  EXPECT_FALSE(rig.open("s0.data"));
+  admin::Desk desk = cluster.desk();
+  const auto databases = admin::databases_with(cluster.config(), {"s0.data", "s0.log"});
+  ASSERT_OK(admin::attach(desk, "east", databases, true));
+  ASSERT_OK(rig.await_equal_sites());
+  EXPECT_TRUE(rig.served().value().at("s0.data") == kept);
+}
+
+TEST_F(NoImage, IsNotBelievedWhileACopyIsSilent) {
+  cluster.machine("west-1").kill();
+  EXPECT_FALSE(rig.restore(true));
+  EXPECT_TRUE(rig.plan().is_empty());
+}
+
 }  // namespace
 }  // namespace tidemark::restore

@@ -111,6 +111,57 @@ TEST(Changes, AVolumeIsRemovedWhileTheBacklogHoldsItByReference) {
   EXPECT_OK(cluster.catch_up());
 }
 
+// Only the new standby node can end that wait, and it is started after the reload.
+TEST(Changes, AReloadDoesNotWaitForAShardThatWasWaitingBefore) {
+  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 2, .shards = 2});
+  cluster.hosts().start("east-0");
+  cluster.run_for(100ms);
+  edit(cluster, [](config::Config& file) { add_node(file, "west", "west-2"); });
+  for (const char* node : {"west-0", "west-1"}) cluster.hosts().start(node);
+  cluster.run_for(4s);
+  ASSERT_THAT(cluster.hosts().node("east-0")->status({}).shards(1).problem(),
+              testing::HasSubstr("waits for the standby"));
+  ASSERT_OK(reload(cluster));
+  cluster.hosts().install("west-2", true);
+  cluster.hosts().start("west-2");
+  EXPECT_OK(cluster.catch_up());
+}
+
+TEST(Changes, ANewShardThatBeganOnALentDiskIsRestoredWithoutAnImage) {
+  Cluster cluster(1, {.east_nodes = 2, .west_nodes = 1, .shards = 1});
+  Mayhem mayhem(cluster);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.machine("east-1").kill();
+  edit(cluster, [](config::Config& file) {
+    add_shard(file, {}, "s10").home = {{"east", "east-1"}, {"west", "west-0"}};
+  });
+  ASSERT_OK(reload(cluster));
+  cluster.network().partition("east", "west");
+  auto put_back = mayhem.loans.take_own_disk("east-1");
+  cluster.hosts().wipe("east-1");
+  cluster.hosts().start("east-1");
+  cluster.run_for(5s);
+  put_back();
+  EXPECT_TRUE(mayhem.loans.began_on_a_lent_disk("s10"));
+  cluster.network().heal_all();
+  mayhem.heal();
+  mayhem.mend();
+  tidy_up(mayhem);
+  ASSERT_OK(
+      cluster.await("the operator", [&] { return mayhem.chores.check_all_done().has_value(); }));
+  EXPECT_FALSE(mayhem.has_lost_source());
+  ASSERT_OK(cluster.catch_up());
+  EXPECT_OK(cluster.promote("west"));
+}
+
+TEST(Changes, AShardThatHasServedIsNotTakenToBeginOnALentDisk) {
+  Cluster cluster(1, kOnePair);
+  Loans loans(cluster);
+  ASSERT_OK(cluster.start(kLight));
+  loans.take_own_disk("east-0")();
+  EXPECT_FALSE(loans.began_on_a_lent_disk("s0"));
+}
+
 TEST(Changes, AReloadThatAPromotionOvertakesSaysSo) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));
