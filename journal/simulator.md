@@ -85,6 +85,7 @@ The failures since `934e204` are all cured.
 | 2115665 | A switchover stopped the writes just after a reload had added a volume. Its first copy could not end, and each new run refused. | The switchover is called off. The seed was matched by its log. | `Reload.ASwitchoverThat…` |
 | 3005650 | **A shard could not be restored.** It had never served, so it rightly began on an empty disk that was lent to its node, and its own disk was then rightly refused. The simulated operator had no step for that. But `restore`, which the status named, refused too, since the standby had no image of the shard. | With `--yes` it keeps what the disk holds, withheld. Zeroing the volumes would have destroyed what may be the only data left. The operator takes this way only for a shard that first served on a lent disk. | `restore`: `NoImage.*`; `Changes.ANewShardThatBegan…` |
 | 4962, on `6ebb43a` | A reload waited a minute and failed. A shard of a new group was waiting to hear from a new standby node, which is started only after the reload. | The reload does not wait for a shard that was waiting before it. | `Changes.AReloadDoesNotWait…` |
+| 3100367, on `d5fd946` | A volume that was added during a restore was served, where a later plan was to withhold it. | The check's mistake. The node refused that plan, an earlier order ended the restore, and the volume was new. The check allowed that only if the earlier plan had needed `--yes`. | None |
 
 What the sweep of `4c92791` found is under [Left open](commands-in-simulation.md#left-open). The sweeps before `934e204` found
 these faults of the product. Each now has a scenario.

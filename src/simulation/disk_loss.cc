@@ -57,6 +57,7 @@ class Restorer {
 
   // Until a later plan is agreed to, the last order of an earlier one may still take effect.
   void supersede_earlier_plan(const restore::Plan& plan, const Parts& parts) {
+    if (first_agreed_.empty()) first_agreed_ = parts;
     for (const auto& [name, part] : parts) {
       const auto shard = std::ranges::find(plan.shards, part.shard, &restore::ShardPlan::shard);
       if (shard == plan.shards.end()) continue;
@@ -108,7 +109,6 @@ class Restorer {
       }
       going_back_.insert(part->name);
     }
-    if (first_agreed_.empty()) first_agreed_ = parts;
     for (const Part* part : withheld) {
       if (!first_agreed_.contains(part->name)) oracle_.note_added_during_restore(*part);
       oracle_.expect_any_content(*part, true);
