@@ -61,8 +61,14 @@ void Oracle::check_beginning(EpochLog& log, const Part& part, Fingerprint conten
   EpochLog& parent = epochs_.at(log.epoch.number() - 1);
   if (is_unknown(parent, part.name)) return;
   // A volume that is newer than the cut is added again, with whatever its file holds.
-  if (hosts_.was_added(part) && (!parent.parts.contains(part.name) ||
-                                 parent.parts.at(part.name).history.windows_of(content).empty())) {
+  auto is_added_again = [&](const Served& known) {
+    if (known.history.windows_of(content).empty()) return true;
+    // A new file is all zeroes, as the volume may also have been since.
+    return content == fingerprint_of(zeroed_image(part)) &&
+           right_until(parent, log.first).value_or(kNever) < known.first_seen;
+  };
+  if (hosts_.was_added(part) &&
+      (!parent.parts.contains(part.name) || is_added_again(parent.parts.at(part.name)))) {
     content = kAbsent;
   }
   // A promotion may take a complete cut that etcd never committed.
