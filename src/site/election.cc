@@ -16,10 +16,11 @@ constexpr Nanos kCalmIntervalPerNode = 20ms;  // Bounds etcd's load, however man
 }  // namespace
 
 Election::Election(env::Env env, std::string node, std::size_t nodes_in_site,
-                   Callback<const std::string&> on_leader)
+                   Callback<const std::string&> on_leader, Callback<> on_look)
     : env_(env),
       node_(std::move(node)),
       on_leader_(std::move(on_leader)),
+      on_look_(std::move(on_look)),
       timer_(env.loop.timer([this] { step(); })) {
   set_site_size(nodes_in_site);
   look_soon();
@@ -66,6 +67,7 @@ void Election::read() {
     const bool is_free =
         entry->value.empty() || entry->value == node_ || now - *changed_at_ >= kTakeOverAfter;
     if (is_free && now >= abstain_until_) return write();
+    on_look_();
     learn(entry->value == node_ ? "" : entry->value);
     const bool is_calm = !std::exchange(is_suspicious_, false) && moved;
     timer_->set(is_calm ? calm_interval_ : watchful_interval_);

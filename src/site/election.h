@@ -11,8 +11,9 @@ namespace tidemark::site {
 
 class Election {
  public:
+  // `on_look`: it has read the key as a follower, at a pace that etcd bears from the whole site.
   Election(env::Env env, std::string node, std::size_t nodes_in_site,
-           Callback<const std::string&> on_leader);
+           Callback<const std::string&> on_leader, Callback<> on_look);
 
   void set_site_size(std::size_t nodes);
   // The leader does not answer: look at the key now, and often.
@@ -34,6 +35,7 @@ class Election {
   Nanos calm_interval_{};
   Nanos watchful_interval_{};
   Callback<const std::string&> on_leader_;
+  Callback<> on_look_;
   std::string leader_;
   env::Revision revision_{};
   std::optional<Nanos> changed_at_;  // When `revision_` was first seen.

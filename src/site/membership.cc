@@ -38,8 +38,9 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
           env, kService, channel_for(members_),
           {[this] { report(); }, [this](const env::Message& message) { on_announcement(message); },
            [this](const Error&) { election_.suspect_leader(); }}),
-      election_(env, node_, members_.nodes.size(),
-                [this](const std::string& leader) { follow(leader); }) {}
+      election_(
+          env, node_, members_.nodes.size(), [this](const std::string& leader) { follow(leader); },
+          [this] { keep_up_without_leader(); }) {}
 
 std::string Membership::problem() const {
   if (coordinator_ && !coordinator_->etcd_problem().empty()) return coordinator_->etcd_problem();
@@ -103,6 +104,13 @@ void Membership::consult_etcd(Callback<> done) {
     done();
   };
   read_record(env_.etcd, lifetime_.guard(std::move(on_record)));
+}
+
+// The leader may have committed cuts that this node's copies lack. Until the node knows that, it
+// offers an image that a promotion would refuse.
+void Membership::keep_up_without_leader() {
+  if (leader().empty() || leader_.has_answered()) return;
+  if (wire::role_of(record_, members_.site) == wire::Role::kTarget) consult_etcd([] {});
 }
 
 void Membership::freeze_commits() {

@@ -48,6 +48,7 @@ class Membership {
  private:
   void follow(const std::string& leader);
   void on_announcement(const env::Message& message);
+  void keep_up_without_leader();
   proto::Report make_report();
   void report();
   void report_if_urgent();

@@ -286,5 +286,26 @@ TEST_F(Fence, HoldsAfterAPowerCutWithNobodyLeftToAsk) {
   EXPECT_FALSE(cluster.traffic().client("east", "s0").is_ready());
 }
 
+// The leader holds the only copy of the last commits, and goes away as the other node returns.
+TEST(Promotion, ACopyThatMissedCommitsSaysSoBeforeItsSiteHasANewLeader) {
+  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 2, .shards = 1});
+  ASSERT_OK(cluster.start(kLight));
+  const std::string leader = cluster.fresh_status("west").leader;
+  const std::string other = leader == "west-0" ? "west-1" : "west-0";
+  cluster.machine(other).pause();
+  cluster.run_for(6s);
+  cluster.machine("east-0").kill();
+  cluster.run_for(500ms);
+  ASSERT_TRUE(first_shard_of(cluster, leader).is_in_step());
+  cluster.machine(leader).pause();
+  cluster.machine(other).resume();
+  cluster.run_for(50ms);
+  EXPECT_EQ(cluster.hosts().node(other)->status({}).leader(), leader);
+  EXPECT_FALSE(first_shard_of(cluster, other).is_in_step());
+  cluster.machine(leader).resume();
+  EXPECT_OK(cluster.await("an image", [&] { return cluster.fresh_status("west").is_promotable; }));
+  EXPECT_OK(cluster.promote("west"));
+}
+
 }  // namespace
 }  // namespace tidemark::simulation
