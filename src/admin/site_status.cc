@@ -136,6 +136,16 @@ void locate_shards(const config::Config& config, const Copies& copies, SiteStatu
   status.exposures = exposures.lines();
 }
 
+// For a moment both answer, and the shard does not count as serving.
+void note_returns(const Copies& copies, const Shards& shards, SiteStatus& status) {
+  Problems returning;
+  for (const auto& [name, shard] : shards) {
+    if (!shard->is_stand_in() || copies.at(name).size() == 1) continue;
+    returning.add(name, "its node is back, but the leader still stands in for it");
+  }
+  std::ranges::move(returning.lines(), std::back_inserter(status.problems));
+}
+
 void note_fencing(const config::Config& config, const Answers& answers, SiteStatus& status) {
   std::vector<std::string> unready;
   for (const auto& [name, shard] : config.shards) {
@@ -298,6 +308,7 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
   std::deque<Shard> merged;
   for (const auto& [name, all] : copies) shards[name] = &merged.emplace_back(merge(all));
   locate_shards(config, copies, status);
+  note_returns(copies, shards, status);
   note_quiescence(members, shards, status);
   status.complete_cut = newest_complete_cut(members, copies, answers.highest);
 

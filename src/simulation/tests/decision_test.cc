@@ -239,6 +239,24 @@ TEST(Switchover, IgnoresTheOldWritesOfANodeThatSleptThroughAnEpoch) {
   EXPECT_OK(cluster.catch_up());
 }
 
+TEST(Status, SaysWhyAShardDoesNotServeWhileItsStandInLingers) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  admin::Answers answers{.highest = cluster.hosts().node("east-0")->record()};
+  for (const char* node : {"east-0", "east-1"}) {
+    answers.nodes[node] = cluster.hosts().node(node)->status({});
+  }
+  admin::proto::ShardStatus& returned = *answers.nodes["east-1"].mutable_shards(0);
+  admin::proto::ShardStatus& stand_in = *answers.nodes["east-0"].add_shards() = returned;
+  stand_in.set_is_stand_in(true);
+  stand_in.set_phase(admin::proto::ShardStatus::RECEIVING);
+  returned.set_is_connected(false);
+  const admin::SiteStatus status = admin::summarize(cluster.config(), "east", answers);
+  EXPECT_FALSE(status.is_serving);
+  EXPECT_THAT(status.problems, testing::Contains(HasSubstr("s1: its node is back")));
+}
+
 TEST(Status, AnOldDiskIsNotCalledPromotableWhileEtcdIsDown) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
