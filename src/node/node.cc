@@ -17,6 +17,7 @@ namespace tidemark::node {
 namespace {
 
 constexpr Nanos kLongestWaitForEtcd = 700ms;  // Less than a command waits for an answer.
+constexpr Nanos kLongestWaitForACopy = 300ms;
 constexpr Nanos kStopRetryDelay = 5ms;
 constexpr std::size_t kMaxEarlyRequests = 1024;
 
@@ -219,11 +220,29 @@ void Node::take_early_requests() {
   }
 }
 
+// A copy that is being opened again still holds its image, but cannot say so yet.
+bool Node::holds_back(const admin::proto::Request& request) {
+  if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) return false;
+  if (is_settled() || wire::role_of(record(), self_.site) != wire::Role::kTarget) return false;
+  if (held_questions_.empty()) question_timer_->set(kLongestWaitForACopy);
+  return held_questions_.size() < kMaxEarlyRequests;
+}
+
+void Node::answer_held_questions() {
+  question_timer_->cancel();
+  for (const auto& [caller, request] : std::exchange(held_questions_, {})) {
+    admin::proto::NodeStatus answer = status(request.known());
+    answer.set_id(request.id());
+    admin_.send(caller, wire::pack(answer));
+  }
+}
+
 void Node::on_request(wire::CallerId caller, const admin::proto::Request& request) {
   if (early_timer_) {
     if (early_requests_.size() < kMaxEarlyRequests) early_requests_.emplace_back(caller, request);
     return;
   }
+  if (holds_back(request)) return held_questions_.push_back({caller, request});
   std::string refusal;
   Result<admin::proto::Changes> changes;
   if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) {
@@ -286,11 +305,14 @@ void Node::obey(const admin::proto::Request& order, const std::string& from) {
   membership_->learn(rejoined);
 }
 
+bool Node::is_settled() const {
+  return std::ranges::all_of(std::views::values(shards_), &Shard::is_settled);
+}
+
 void Node::answer_settled_orders() {
+  if ((waiting_orders_.empty() && held_questions_.empty()) || !is_settled()) return;
+  answer_held_questions();
   if (waiting_orders_.empty()) return;
-  if (!std::ranges::all_of(shards_, [](const auto& entry) { return entry.second->is_settled(); })) {
-    return;
-  }
   admin::proto::NodeStatus answer = status(record());
   for (const WaitingOrder& order : std::exchange(waiting_orders_, {})) {
     answer.set_id(order.id);

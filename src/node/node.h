@@ -54,6 +54,9 @@ class Node : public nbd::Catalog {
   SourceSite& source();
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
   void take_early_requests();
+  bool is_settled() const;
+  bool holds_back(const admin::proto::Request& request);
+  void answer_held_questions();
   void vote(wire::CallerId caller, const admin::proto::Request& request);
   void obey(const admin::proto::Request& order, const std::string& from);
   void answer_settled_orders();
@@ -75,6 +78,9 @@ class Node : public nbd::Catalog {
   // Runs while a standby waits for etcd at its start: an old disk would pass as current until then.
   std::unique_ptr<env::Timer> early_timer_;
   std::vector<std::pair<wire::CallerId, admin::proto::Request>> early_requests_;
+  std::vector<std::pair<wire::CallerId, admin::proto::Request>> held_questions_;
+  std::unique_ptr<env::Timer> question_timer_ =
+      env_.loop.timer([this] { answer_held_questions(); });
   wire::Callers<admin::proto::Request> admin_;
   Lifetime lifetime_;
 };

@@ -113,6 +113,21 @@ TEST_P(Reload, NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain) {
   EXPECT_THAT(left_behind, testing::IsEmpty());
 }
 
+TEST_P(Reload, TheStandbyStaysPromotableWhileItsOnlyCopyIsOpenedAgain) {
+  group.world.run_for(2s);
+  group.world.machine("west-0").timing().urgent_job = {5ms, 10ms};
+  group.world.machine("west-1").kill();
+  group.world.run_for(3s);
+  volumes("s1")[1].size = 4 * kOldSize;
+  for (const char* node : {"west-0", "east-1"}) {
+    group.host(node).reload();
+    for (int look = 0; look < 100; ++look) {
+      ASSERT_TRUE(group.look("west").is_promotable) << node << ", look " << look;
+      group.world.run_for(2ms);
+    }
+  }
+}
+
 TEST_P(Reload, NoWriteWaitsWhileVolumesAreAddedGrownAndRemoved) {
   add_full_volume();
   expect_no_write_to_wait();
