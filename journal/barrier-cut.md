@@ -42,6 +42,18 @@ Lag leaves out the first 2 s.
 | Write p99, ms | 5.6, 4.4, 3.6 | 5.7, 4.5, 3.8 |
 | Source cores | 2.83, 2.78, 2.77 | 2.77, 2.76, 2.79 |
 
+## On sixty machines
+
+`d5fd946`, 150,000 writes a second for 30 s, in turn, with a local round trip of 1 to 2 ms. Every image passed.
+
+| | Bounded time | Barrier |
+|---|---|---|
+| Complete / marked cuts | 1179/1182, 1166/1167, 1173/1178 | 2/268, 2/281 |
+| Lag p99 | 166, 124, 127 ms | 14.9, 14.9 s |
+| Replies held over 1 ms | Not kept, 18,476, 21,438 | 33,866, 34,230 |
+
+Only the patient barriers completed. The others still held replies, so a write's p99 was no better.
+
 ## In the simulator
 
 60 nodes, about 150,000 requests a second, 3 s, one seed. Complete / marked cuts:
@@ -59,7 +71,7 @@ it was decided in under 1 ms against 3.
 ## The choice
 
 Bounded time is the default. It depends on each node's best recent round trip, and a barrier on the
-worst present one of any node. They were not compared on separate machines.
+worst present one of any node.
 
 ## What went wrong
 

@@ -50,3 +50,23 @@ came of these runs. Exchanges that skip TCP and TLS records were not built.
 
 Five more runs were lost to our scripts, most because they began a new group while one machine still ran the last.
 That machine held a later epoch of the same group, and rightly fenced the new source.
+
+## With paced checks and a deputy
+
+A third cluster of that shape, on `d5fd946`. Runs of 30 s at the peak, each on a new group, after 8 s of
+idleness, with the [barrier's runs](barrier-cut.md#on-sixty-machines) between them. Every image passed.
+
+| Run | Lag p50, p90, p99, most, in ms | Hand-overs, with the median round trip in ms |
+|---|---|---|
+| 1 | 84, 98, 166, 267 | 1.12 to 1.00, then 1.04 to 0.88 |
+| 2 | 80, 91, 124, 150 | 1.22 to 1.04, then 1.04 to 0.88 |
+| 3 | 82, 94, 127, 163 | 1.05 to 0.94 |
+
+The model had promised 95 to 125 ms. Cuts hardly fail now, where 7% did, and the worst host's write p99
+fell from 25 ms to between 4 and 9. The machines differ from the last cluster's, and the old build was
+not run on these, so that is no controlled comparison. The median is no better: checks in turn take longer,
+and the link is about 90% full. We did not trace what makes up the rest of the p99.
+
+The load ended before each promotion, so these runs did not audit the lag. The results of a third barrier
+run and of one with mirrors off were lost: their machine's files were too large to copy, and we saw that
+only after the cluster had gone.
