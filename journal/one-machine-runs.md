@@ -27,9 +27,10 @@ The median of the lag's p99 fell from 260 to 114 ms, but the baseline's best run
 six miss 100 ms. Writes got slower and the nodes use 1.7 to 1.8 times the CPU. The new defaults
 include mirrors and a second copy at the target; these runs do not separate their cost.
 
-With `3eb6c64`, on a machine whose host took at most 5 s from a run, the baseline's lag p99 was 105, 114 and
-143 ms, and the new build's 98, 86 and 85. So most of the gap above, and of the slow writes, was the host's doing.
-The new build still takes twice the CPU, and 0.4 ms more for the median write, with mirrors and a second copy.
+A later sitting lost 19 to 270 s a run to the host. It gave a lag p99 of 554, 237 and 369 ms for the baseline
+and 143, 147 and 161 for the build of the day, whose writes had a p99 of 21 to 25 ms. With `3eb6c64`, and at most 5 s
+lost, the lags were 105, 114 and 143 against 98, 86 and 85, and that write p99 was 2.6 to 4.3 ms. The new
+build takes twice the CPU, and 0.4 ms more for the median write.
 
 ## Steady load, on tmpfs
 
