@@ -49,6 +49,7 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
       volume.size = std::min(volume.size, size->second);
     }
   }
+  plan.described_cut = best->image_cut().number();
   plan.is_in_step = best->is_in_step();
   *plan.point.mutable_cut() = plan.is_in_step ? best->newest() : best->image_cut();
   plan.cut_position = best->image_source();

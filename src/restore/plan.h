@@ -27,6 +27,7 @@ struct ShardPlan {
   std::string copy;  // The node to pull from.
   history::proto::Point point;
   bool is_in_step = false;  // Or else the shard is detached, and its image is of an older cut.
+  std::uint64_t described_cut = 0;  // The next two are true of that cut's image.
   std::set<std::string> unsound;  // Volumes that its image lacks, wholly or in part, or withholds.
   std::vector<config::Volume> volumes;  // With their sizes in that image.
   bool is_lost = false;  // Or else it serves, and holds part of a database that goes back.

@@ -80,6 +80,9 @@ Restoration::Restoration(env::Env env, const config::Config& config, std::string
 }
 
 void Restoration::inquire() {
+  parts_.clear();
+  meter_.progress = {};
+  cut_.Clear();
   inquiry_ = std::make_unique<Inquiry>(env_, config_, site_, [this](const Result<Facts>& facts) {
     const Status planned = facts ? on_facts(*facts) : std::unexpected(facts.error());
     if (!planned) finish(planned);
@@ -172,9 +175,14 @@ void Restoration::check_pins() {
     const bool is_common = needs_common_cut(part.plan);
     const bool is_sealed = part.plan.is_lost && part.plan.loses_because.empty();
     const std::uint64_t wanted = is_common ? cut_.number() : part.planned_cut;
-    if ((is_sealed && !is_common) || (part.oldest_view == wanted && newest == wanted)) continue;
-    return ++pins_ < kMostPins ? pin()
-                               : finish(fail("the standby's committed cut is still moving"));
+    // A later cut may have other volumes, or other sizes.
+    const bool is_outdated =
+        !is_sealed && newest != part.plan.described_cut && rule_holds("plan-for-the-pinned-cut");
+    const bool is_pinned =
+        (is_sealed && !is_common) || (part.oldest_view == wanted && newest == wanted);
+    if (is_pinned && !is_outdated) continue;
+    if (++pins_ >= kMostPins) return finish(fail("the standby's committed cut is still moving"));
+    return is_outdated ? timer_->set(kPollInterval) : pin();
   }
   const Status confirmed = events_.confirm(plan_);
   confirmed ? abandon() : finish(confirmed);

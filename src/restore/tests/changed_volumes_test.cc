@@ -67,6 +67,33 @@ TEST_F(ChangedVolumes, OneThatHasGrownSinceIsRestoredAndGrowsAgain) {
   EXPECT_TRUE(rig.served().value().at("s0.data") == before + Bytes(before.size(), '\0'));
 }
 
+class LateCommit : public ChangedVolumes, public testing::WithParamInterface<int> {};
+
+// At some of these moments the commit passes the growth between the plan and its pins.
+TEST_P(LateCommit, AVolumeHasTheSizeOfTheCutThatIsPulled) {
+  const Bytes before = rig.served().value().at("s0.data");
+  edit([](auto& volumes) { volumes[1].size *= 2; });
+  cluster.network().partition("east-3", "west");
+  rig.run_for(200ms);
+  const std::uint64_t old_cut = cluster.oracle().committed_cut();
+  rig.hosts().host("east-0")->reload();
+  rig.run_for(1s);
+  const Bytes grown(before.size(), 'x');
+  rig.open("s0.data").value()->write(before.size(), grown, true, [](const Status&) {});
+  rig.run_for(1s);
+  rig.lose_disk("east-0");
+  rig.run_for(1s);
+  cluster.network().between_sites().delay = {60ms, 60ms};
+  cluster.network().heal_all();
+  rig.run_for(GetParam() * 25ms);
+  ASSERT_OK(rig.restore(true));
+  const bool has_growth = rig.plan().shards.at(0).point.cut().number() > old_cut;
+  EXPECT_TRUE(rig.served().value().at("s0.data") ==
+              before + (has_growth ? grown : Bytes(grown.size(), '\0')));
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, LateCommit, testing::Range(0, 5));
+
 TEST_F(ChangedVolumes, OneThatIsHalfCopiedIsGivenUpOnlyWithConsentAndCopiedAgain) {
   begin_first_copy();
   rig.hosts().stop("east-0");
