@@ -62,10 +62,12 @@ void Oracle::check_beginning(EpochLog& log, const Part& part, Fingerprint conten
   if (is_unknown(parent, part.name)) return;
   // A volume that is newer than the cut is added again, with whatever its file holds.
   auto is_added_again = [&](const Served& known) {
-    if (known.history.windows_of(content).empty()) return true;
+    const std::vector<Window> windows = known.history.windows_of(content);
+    if (windows.empty()) return true;
     // A new file is all zeroes, as the volume may also have been since.
-    return content == fingerprint_of(zeroed_image(part)) &&
-           right_until(parent, log.first).value_or(kNever) < known.first_seen;
+    const Stamp until = right_until(parent, log.first).value_or(kNever);
+    return content == fingerprint_of(zeroed_image(part)) && until < known.first_seen &&
+           until < std::ranges::min(windows, {}, &Window::from).from;
   };
   if (hosts_.was_added(part) &&
       (!parent.parts.contains(part.name) || is_added_again(parent.parts.at(part.name)))) {
