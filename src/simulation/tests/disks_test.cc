@@ -178,8 +178,12 @@ TEST(DeposedSite, SaysSoIfItsBacklogNoLongerListsItsLastWrites) {
 }
 
 // hang-up-on-an-older-term
-TEST(PausedCopy, DoesNotOfferWhatADeadSourceHadSentIt) {
-  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 2, .shards = 1});
+// What is on its way at the pause differs from seed to seed.
+class PausedCopy : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, PausedCopy, testing::Range(1, 21));
+
+TEST_P(PausedCopy, DoesNotOfferWhatADeadSourceHadSentIt) {
+  Cluster cluster(GetParam(), {.east_nodes = 1, .west_nodes = 2, .shards = 1});
   cluster.hosts().start("west-0");  // It comes to lead the site, and the other copy the shard.
   cluster.run_for(1s);
   ASSERT_OK(cluster.start(kLight));
@@ -194,10 +198,22 @@ TEST(PausedCopy, DoesNotOfferWhatADeadSourceHadSentIt) {
   cluster.machine("east-0").power_cut();
   const std::uint64_t last = cluster.oracle().committed_cut();
   cluster.hosts().start("east-0");
+  // With odd seeds few cuts are new, so the old ones still have higher numbers once the copy has
+  // stopped waiting for its partner.
+  const bool stalls = GetParam() % 2 == 1;
+  if (stalls) {
+    cluster.run_for(200ms);
+    cluster.network().partition("east", "west-0");
+  }
   ASSERT_OK(cluster.await("commits", [&] { return cluster.oracle().committed_cut() > last + 3; }));
   cluster.machine("west-1").resume();
   cluster.run_for(50ms);
   cluster.network().heal_all();
+  if (stalls) {
+    cluster.machine("east-0").pause();
+    cluster.run_for(1s);
+    cluster.machine("east-0").resume();
+  }
   cluster.run_for(1s);
   EXPECT_OK(cluster.catch_up());
 }
