@@ -62,12 +62,20 @@ kernel drops the mounts and loop devices. No teardown order is left to get wrong
 | `taskset -c 30,31 make test CORES=2`, cores shared with other work | b69deb8 | All 861 unit tests in 191 s; 182 of 183 system tests in 26 minutes (`verify`, above) |
 | Address and undefined behaviour, after the fixes | e88d04b | All 916 unit tests, 198 of 200 system tests, and no report |
 | 111 of the system tests on two cores, after the fixes | e88d04b | 110, with both chaos seeds |
+| Address and undefined behaviour | 3eb6c64 | All 1,165 unit tests with the quick seeds, and all 239 system tests. No report. |
+| Thread | 3eb6c64 | 238 of 239 system tests, the quick seeds, and all unit tests but those of `node`, `restore`, the simulator's scenarios and 8 of `mirror`, which are simulations on one thread. No report. |
+| 12 fuzzers, 30 s each | 3eb6c64 | 7.2 million inputs, no finding |
 
 Neither failure at e88d04b came from the sanitizers or the cores. A change for reloads had let any
 standby node ship any shard, which a test of certificates caught in both runs. And the test of the first
 copy did not yet give the operator's word, which a source disk had come to need with the link down.
 
-No test failed only because a sanitizer slowed it. A small program with a deliberate race did fail
+The runs at 3eb6c64 shared 32 cores with other work, at a load of 80 to 170. The failure was
+`test_switchover_under_load_loses_nothing_however_it_is_interrupted`. It gives the load one second to start.
+In the third round the load was still reading its volumes when writes were stopped, and ended with an
+error. It was not run again, and the test is unchanged.
+
+In the earlier runs, no test failed only because a sanitizer slowed it. A small program with a deliberate race did fail
 `tools/fail-on-sanitizer-reports`, and the lab's nodes had its options in their environment.
 
 ## Reading the specifications

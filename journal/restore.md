@@ -62,6 +62,10 @@ A wrong guess: a lab test expected the command to fail while the link was down. 
 only between the nodes, so the restore went through. For the same reason the lab's speed (1.01 GB in
 7.5, 7.5 and 7.7 s, at the default rate) says nothing about the link's round trip.
 
+The rate did not hold for a shard's first 24 MiB, since all lanes scanned at once and then moved what they
+had found. The lab test that interrupts a slow restore depended on a lane being late, and at 622b624 it
+failed three times in three. Lanes now take turns to move.
+
 A bug that the sweep of faults missed: a lost shard held its volumes like a partner, so if the command
 ended while the store settled, the shard came back and refused every client. With the simulator's
 fast disks that wait is too short to hit. It was found by reading, and has a scenario of its own.

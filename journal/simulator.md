@@ -154,13 +154,18 @@ changed, the seed replays and passes: both torn volumes of cut 38 are such blend
 
 | Rule | Seeds to notice | A named test that notices |
 |---|---|---|
-| `a-failed-read-is-no-tear` | not run | `Layer.AnEntryThatCannotBeReadIsNotCutOff` |
-| `a-removed-neighbour-is-lost` | not run | `WrongDisk.AShardDoesNotWaitForNeighboursThatHaveLeftTheConfig` |
+| `a-failed-read-is-no-tear` | over 100 | `Layer.AnEntryThatCannotBeReadIsNotCutOff` |
+| `a-later-image-comes-before-an-heir` | over 100 | `Succession.IsRefusedWhileTheStandbyHasALaterImage` |
+| `a-removed-neighbour-is-lost` | over 100 | `WrongDisk.AShardDoesNotWaitForNeighboursThatHaveLeftTheConfig` |
+| `a-silent-standby-may-hold-a-later-image` | over 100 | `Succession.IsRefusedWhileTheStandbyIsSilent` |
 | `alone-before-answering` | 243 | `MirrorFaults.TheGroupRecoversWhenTheMachinesReturn` |
+| `an-heir-withholds-split-databases` | over 100 | `Succession.WithholdsADatabaseWhoseOtherVolumeMayHaveGoneOn` |
+| `an-uncalled-target-asks-for-the-epoch` | over 100 | `Succession.ASiteThatLostItsEtcdAndEveryDiskLearnsThatItWasPromoted` |
 | `announce-each-round` | over 300 | `ResumeTest.AComparisonThatFitsOneBatchDoesNotPassForAListOfChanges` |
 | `ask-before-a-promoted-disk-serves` | over 300 | `OldSourceDisk.ACopyFromJustBeforeAPromotionIsNotPromotedAgain` |
 | `ask-peers-for-the-epoch` | over 300 | `OldSourceDisk.AnotherNodeKnowsOfAPromotionThatEtcdHasForgotten` |
 | `cancel-outruns-the-swap` | over 300 | `InterruptedSwitchover.ItsSwapCannotLandAfterACancel` |
+| `change-volumes-alone` | over 100 | `Seeds/Reload.NoStandInShipsWritesThatTheStandbysListOfVolumesLacks/0` |
 | `changes-reach-back-to-the-cut` | 3 | `Seeds/Reload.AGrowthThatAPromotionLostReadsAsZeroesWhenItIsRepeated/0` |
 | `check-by-later-exchange` | over 300 | `CutRules.AStallHiddenByASlowExchangeCostsTheCut` |
 | `coarsen-only-open-cycle` | over 300 | `ChainModel.EveryFinishedCycleIsExactlyTheImageAtItsEnd` |
@@ -169,11 +174,11 @@ changed, the seed replays and passes: both torn volumes of cut 38 are such blend
 | `commits-never-go-back` | over 300 | `Disks.OlderCutsUnderHigherNumbersAreNeverCommitted` |
 | `compare-histories` | over 300 | `Disks.ASourceThatReusesShippedPositionsIsFoundOutByTheStandby` |
 | `compare-no-older-than-the-base` | over 300 | `ResumeTest.AComparisonStartsAgainIfAPowerCutLeftTheVolumesOlderThanItsBase` |
-| `compare-the-partner-too` | not run | `ChangedVolumes.OneThatNeverCameReachesTheSecondCopyAfterAComparison` |
+| `compare-the-partner-too` | over 100 | `ChangedVolumes.OneThatNeverCameReachesTheSecondCopyAfterAComparison` |
 | `comparison-needs-its-base` | over 300 | `Disk.AComparisonIsNotReusedOnceARestartHasRaisedTheBase` |
 | `copy-around-new-writes` | over 300 | `Copier.SendsEveryByteAndUndoesNoWrite` |
 | `cuts-only-rise` | over 300 | `CutRules.AGateDropsACutNumberedBelowWhatTheTargetKnows` |
-| `date-a-volume-before-it-is-stored` | not run | `Changes.AVolumeIsLackingInThePastFromItsFirstCommitOn` |
+| `date-a-volume-before-it-is-stored` | over 100 | `Changes.AVolumeIsLackingInThePastFromItsFirstCommitOn` |
 | `drill-at-one-cut` | over 300 | `Drill.AgreesOnACutAgainIfAShardMovedOnBeforeItsOrderCame` |
 | `drop-half-a-batch` | over 300 | `InboxTest.HalfABatchIsNoPartOfTheNextCut` |
 | `each-rejoin-is-new` | 217 | `Changes.AnOlderCopyOfARejoiningDiskIsComparedAfresh` |
@@ -182,17 +187,20 @@ changed, the seed replays and passes: both torn volumes of cut 38 are such blend
 | `fence-the-lost-disk` | over 300 | `Lossy.TheLostDiskCannotComeBackOnceAPartnerMayHaveGoneBack` |
 | `fetch-before-serving` | 224 | `Takeover.MachinesMayGoOneAfterAnotherAndTheStandInToo` |
 | `floor-voids-reports` | over 300 | `Commit.PassesOverAReportThatTheFloorHasVoided` |
-| `go-on-past-what-was-shipped` | not run | `Lossless.IsNotClaimedIfUnansweredWritesWereShippedPastTheSeal` |
-| `hang-up-on-an-older-term` | not run | `PausedCopy.DoesNotOfferWhatADeadSourceHadSentIt` |
+| `go-on-past-what-was-shipped` | over 100 | `Lossless.IsNotClaimedIfUnansweredWritesWereShippedPastTheSeal` |
+| `hang-up-on-an-older-term` | over 100 | `Seeds/PausedCopy.DoesNotOfferWhatADeadSourceHadSentIt/8` |
 | `history-matches` | over 300 | `Model.StoreKeepsItsPromisesThroughRandomFaults` |
+| `hold-half-restored-volumes` | over 100 | `Lossy.TheLostDiskCannotComeBackOnceAPartnerMayHaveGoneBack` |
 | `hold-reads` | over 300 | `Shipping.AWriteNeverArrivesWithoutOneThatAReadShowedBeforeIt` |
 | `hold-replies` | 32 | `Barriers.SixtyBusyNodesOnAFastNetworkCompleteEachCut` |
 | `join-with-a-held-cut` | over 300 | `Joining.NeedsTheCommittedCutItself` |
 | `keep-reported-cuts` | 1 | `Promotion.FindsAnImageAfterEtcdFallsBackAndThePowerFailsAtAnyStep` |
 | `keep-until-committed` | 8 | `ChainModel.EveryFinishedCycleIsExactlyTheImageAtItsEnd` |
-| `list-before-releasing` | not run | `DeposedSite.KeepsItsLastWritesInTheJournalUntilItHasListedThem` |
+| `know-a-volume-by-its-file` | over 100 | `Identity.SwappedFilesAreRefusedUntilTheyAreSwappedBack` |
+| `list-before-releasing` | over 100 | `DeposedSite.KeepsItsLastWritesInTheJournalUntilItHasListedThem` |
 | `marks-are-final` | over 300 | `Barriers.ClocksMayFailAllTheTime` |
 | `mend-only-the-unchanged` | over 300 | `Seeded/VerifySeeds.RepairsWithoutUndoingNewerWrites/0` |
+| `mend-the-last-sync` | over 100 | `LastSync.SurvivesDamageToAnyByteOfAnyKindOfRecord` |
 | `merge-keeps-progress` | over 300 | `ChainTest.ShippingDoesNotStartAgainAfterAMerge` |
 | `mirror-before-showing` | over 300 | `MirrorFaults.TheGroupRecoversWhenTheMachinesReturn` |
 | `mirror-from-the-target` | 283 | `MirrorRule.KeepsThePromises/AnswersAloneThenMirrors` |
@@ -200,6 +208,7 @@ changed, the seed replays and passes: both torn volumes of cut 38 are such blend
 | `never-part-a-database` | over 300 | `Seeds/Detach.TheOthersGoOnAndAPromotionWithholdsWholeDatabases/0` |
 | `no-cut-under-newer-content` | over 300 | `FeedTest.NamesNoCutOlderThanWhatAPartnerHasGivenTheCopy` |
 | `no-cycle-in-fuzzy-range` | over 300 | `FeedTest.ClosesNoCycleAmongTheRecordsThatARestartReplays` |
+| `no-image-holds-half-a-restore` | over 100 | `Interrupted.APromotionWithholdsThePartnerThoughTheLostShardHasLeftTheConfig` |
 | `no-records-under-a-cycle` | over 300 | `ResumeTest.ARestartedSourceFinishesACycleBeforeItShipsRecords` |
 | `no-tail-is-lost` | over 300 | `MirrorRule.KeepsThePromises/TheOnlyFullTailIsLost` |
 | `note-again-when-idle` | 297 | `LostEtcd.AnIdleShardNotesItsPositionAgain` |
@@ -211,12 +220,12 @@ changed, the seed replays and passes: both torn volumes of cut 38 are such blend
 | `one-cut-for-each-number` | over 300 | `Shipping.CommitsGoOnWhenAnOldDiskKnowsAnotherCutByTheCommittedNumber` |
 | `one-line-of-batches` | over 300 | `ResumeTest.ACopyWithAHigherCountFromAnotherChannelIsNotTakenToBeAhead` |
 | `one-owner-for-each-shard` | 2 | `Seeds/Detach.NeedsConsentAndAShardThatIsAway/0` |
-| `pledge-the-history` | not run | `Pledge.OutlastsAFullDisk` |
-| `promote-only-pledged-copies` | not run | `Pledge.ACopyThatMissedItDoesNotServe` |
+| `pledge-the-history` | over 100 | `Pledge.OutlastsAFullDisk` |
+| `promote-only-pledged-copies` | over 100 | `Pledge.ACopyThatMissedItDoesNotServe` |
 | `promote-only-with-every-shard` | 15 | `Promotion.IsRefusedWhileAShardHasNoCopy` |
 | `promote-the-newest-complete-cut` | over 300 | `Promotion.WithoutEtcdKeepsACommitThatNoNodeHadStored` |
 | `promotions-share-a-node` | over 300 | `Decision.WithoutEtcdDoesNotRestOnTheNodeThatMissedThePromotion` |
-| `put-back-a-removed-volumes-writes` | not run | `WrongDisk.AShardGetsItsTailBackThoughAVolumeHasLeftItsConfig` |
+| `put-back-a-removed-volumes-writes` | over 100 | `WrongDisk.AShardGetsItsTailBackThoughAVolumeHasLeftItsConfig` |
 | `raise-the-floor` | 6 | `Shipping.AStalledShardDoesNotWedgeTheOthersBehindFullJournals` |
 | `random-term` | over 300 | `CutRules.ARestartedLeaderStartsAnotherTerm` |
 | `record-incarnation` | over 300 | `Model.StoreKeepsItsPromisesThroughRandomFaults` |
@@ -224,7 +233,9 @@ changed, the seed replays and passes: both torn volumes of cut 38 are such blend
 | `resend-a-cycle-under-older-records` | over 300 | `ResumeTest.ACycleIsSentAgainOnceAStandInHasPutOlderRecordsOverIt` |
 | `resend-what-the-target-lost` | 3 | `ResumeTest.ACycleIsSentAgainOnceAStandInHasPutOlderRecordsOverIt` |
 | `restore-whole-databases` | over 300 | `Lossy.ALogDoesNotGoBackWithoutItsData` |
+| `revoke-a-disk-before-its-heir-is-named` | over 100 | `Succession.TheLostDiskDoesNotServeThoughNobodyWhoKnowsOfItsHeirRuns` |
 | `roll-back-at-rest` | over 300 | `Seeded/WindowSeeds.APromotionInThePastOutlastsCrashes/0` |
+| `salvage-nothing-older-than-the-cut` | over 100 | `Salvage.IsEmptyIfAStandInShippedMoreThanTheDiskKept` |
 | `same-seal-around-the-cut` | over 300 | `MirrorRule.KeepsThePromises/UnsealsUnheard` |
 | `save-fenced-tails` | over 300 | `MirrorRule.KeepsThePromises/ItsNeighboursRestart` |
 | `save-for-views` | 2 | `Drill.RunsOnSecondCopiesWhileANodeIsDown` |
@@ -242,15 +253,22 @@ changed, the seed replays and passes: both torn volumes of cut 38 are such blend
 | `unmark-a-broken-history` | over 300 | `Recorder.LetsTheApplierGoOnOnlyOnceAHistoryWithAGapIsVoid` |
 | `unseal-before-answering` | over 300 | `MirrorRule.KeepsThePromises/FindsItsSeal` |
 | `verify-at-one-cut` | 104 | `Seeded/VerifySeeds.RaisesNoFalseAlarmInABacklog/0` |
-| `verify-only-what-the-cut-has` | not run | `Changes.VerifyLeavesOutWhatThePromotedCutDoesNotServe` |
+| `verify-only-what-the-cut-has` | over 100 | `Changes.VerifyLeavesOutWhatThePromotedCutDoesNotServe` |
 | `void-when-etcd-goes-back` | over 300 | `MirrorRule.KeepsThePromises/EtcdGoesBack` |
+| `wait-a-moment-for-the-partner` | over 100 | `Seeds/Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain/0` |
 | `wait-for-a-lost-tail` | over 300 | `WrongDisk.DoesNotCondemnAShardWhoseTailIsOnTheRightOne` |
 | `withdraw-undecided-cuts` | over 300 | `FeedTest.DoesNotWaitAtAnUndecidedCutThatTheApplierHasPassed` |
 | `withhold-stale-volumes` | over 300 | `Seeds/Detach.TheOthersGoOnAndAPromotionWithholdsWholeDatabases/0` |
-| `withhold-what-the-command-does-not-know` | not run | `Changes.APromotionWithAnOlderFileStillWithholdsAWholeDatabase` |
+| `withhold-what-the-command-does-not-know` | over 100 | `Changes.APromotionWithAnOlderFileStillWithholdsAWholeDatabase` |
 | `wrong-disk-keeps-no-tails` | over 300 | `WrongDisk.IsGivenNoTailThatItsOwnDiskWouldThenLack` |
-| `zero-a-later-growth-again` | not run | `Changes.APromotionThatGoesBackPastAGrowthServesZeroesThere` |
+| `zero-a-later-growth-again` | over 100 | `Changes.APromotionThatGoesBackPastAGrowthServesZeroesThere` |
 
 The rows come from several runs, on different commits. The random runs seldom notice a rule within
 300 seeds, so the named tests carry the weight. `withdraw-undecided-cuts` guards only progress:
 without it the sender waits at a cut that the applier has passed.
+
+The 25 rows with "over 100" were run on 3eb6c64, with 100 seeds. At first the script found no test for
+seven of them. Six have theirs among the history's tests, which it did not try; those were run by hand.
+Nothing noticed `hang-up-on-an-older-term` any more, in 40 seeds of its scenario. The likely cause is that a
+copy now waits half a second for its partner, and new commits outrun the old cuts meanwhile. The scenario now
+also holds those commits back, and 4 of its 20 seeds fail without the rule.
