@@ -65,6 +65,7 @@ kernel drops the mounts and loop devices. No teardown order is left to get wrong
 | Address and undefined behaviour | 3eb6c64 | All 1,165 unit tests with the quick seeds, and all 239 system tests. No report. |
 | Thread | 3eb6c64 | 238 of 239 system tests, the quick seeds, and all unit tests but those of `node`, `restore`, the simulator's scenarios and 8 of `mirror`, which are simulations on one thread. No report. |
 | 12 fuzzers, 30 s each | 3eb6c64 | 7.2 million inputs, no finding |
+| Address and undefined behaviour | 1165c4c | 316 unit tests: the quick seeds, reloads, promotions and some restores. No report. |
 
 Neither failure at e88d04b came from the sanitizers or the cores. A change for reloads had let any
 standby node ship any shard, which a test of certificates caught in both runs. And the test of the first

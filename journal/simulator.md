@@ -220,6 +220,7 @@ changed, the seed replays and passes: both torn volumes of cut 38 are such blend
 | `one-cut-for-each-number` | over 300 | `Shipping.CommitsGoOnWhenAnOldDiskKnowsAnotherCutByTheCommittedNumber` |
 | `one-line-of-batches` | over 300 | `ResumeTest.ACopyWithAHigherCountFromAnotherChannelIsNotTakenToBeAhead` |
 | `one-owner-for-each-shard` | 2 | `Seeds/Detach.NeedsConsentAndAShardThatIsAway/0` |
+| `plan-for-the-pinned-cut` | over 100 | `Moments/LateCommit.AVolumeHasTheSizeOfTheCutThatIsPulled/0` |
 | `pledge-the-history` | over 100 | `Pledge.OutlastsAFullDisk` |
 | `promote-only-pledged-copies` | over 100 | `Pledge.ACopyThatMissedItDoesNotServe` |
 | `promote-only-with-every-shard` | 15 | `Promotion.IsRefusedWhileAShardHasNoCopy` |
@@ -267,7 +268,7 @@ The rows come from several runs, on different commits. The random runs seldom no
 300 seeds, so the named tests carry the weight. `withdraw-undecided-cuts` guards only progress:
 without it the sender waits at a cut that the applier has passed.
 
-The 25 rows with "over 100" were run on 3eb6c64, with 100 seeds. At first the script found no test for
+The rows with "over 100" had 100 seeds: `plan-for-the-pinned-cut` on 1165c4c, and 25 on 3eb6c64. At first the script found no test for
 seven of them. Six have theirs among the history's tests, which it did not try; those were run by hand.
 Nothing noticed `hang-up-on-an-older-term` any more, in 40 seeds of its scenario. The likely cause is that a
 copy now waits half a second for its partner, and new commits outrun the old cuts meanwhile. The scenario now
