@@ -360,6 +360,10 @@ Result<std::vector<Window>> Oracle::windows_of(EpochLog& log, const CommittedCut
                   cut.name.number(), to_seconds(std::max(common[0].from, windows[0].from).time),
                   to_seconds(std::min(common[0].until, windows[0].until).time));
     }
+    // Each try of a restore repeats a content, and the same windows would multiply with each part.
+    auto bounds = [](const Window& window) { return std::pair(window.from, window.until); };
+    std::ranges::sort(narrowed, {}, bounds);
+    narrowed.erase(std::ranges::unique(narrowed, {}, bounds).begin(), narrowed.end());
     common = std::move(narrowed);
   }
   return common;
