@@ -46,10 +46,10 @@ class Restorer {
     return had_work ? fail("another shard of that disk may be left") : Status{};
   }
 
-  // Any other shard is lost only after the standby has had an image of it.
+  // A plan may go without an image only if there has never been one.
   Status check_has_images(const restore::Plan& plan) const {
     for (const restore::ShardPlan& shard : plan.shards) {
-      if (shard.has_image() || m_.loans.began_on_a_lent_disk(shard.shard)) continue;
+      if (shard.has_image() || !oracle_.has_committed(shard.shard)) continue;
       return fail("the other site holds no standby's image of {}", shard.shard);
     }
     return {};

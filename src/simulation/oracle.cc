@@ -220,6 +220,11 @@ bool Oracle::has_served(const std::string& shard) const {
   });
 }
 
+bool Oracle::has_committed(const std::string& shard) const {
+  return std::ranges::any_of(std::views::values(epochs_.rbegin()->second.cuts),
+                             [&](const CommittedCut& cut) { return cut.contents.contains(shard); });
+}
+
 void Oracle::on_record(const std::string& site, const Bytes& value) {
   const auto record = wire::parse_record(value);
   if (!record) return report(record.error().message);

@@ -52,7 +52,8 @@ class Oracle {
   // The highest epoch that either site has recorded or served in, and its newest committed cut.
   const wire::Epoch& epoch() const { return epochs_.rbegin()->second.epoch; }
   std::uint64_t committed_cut() const;
-  bool has_served(const std::string& shard) const;  // A client, in that epoch.
+  bool has_served(const std::string& shard) const;     // A client, in that epoch.
+  bool has_committed(const std::string& shard) const;  // A cut of that epoch that holds it.
   std::uint64_t cuts_checked() const { return cuts_checked_; }
   // Every copy at the target holds the committed cut, and that has all that was ever sent.
   Status check_sites_are_equal();
