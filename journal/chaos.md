@@ -165,3 +165,26 @@ A reload now [stops no shard](members.md#in-place-after-all). Each seed ran once
 Of the 64 new rounds, 43 had reloads in their plan. The load average was about 50 to 115 for the first two rows,
 less than when the six failed, so these passes alone prove little. The tests in simulated time are
 the evidence.
+
+## From `3eb6c64` on
+
+Each seed ran once, on tmpfs, beside simulator sweeps, sanitizers and the audit on 32 cores.
+
+| Seeds | Build | At a time | Load average | Failovers passed | Failbacks | Rightly refused | Failed |
+|---|---|---|---|---|---|---|---|
+| 33000 to 33339 | `3eb6c64` | 9 | 40 to 180 | 319 | 162 | 20 | 1 |
+| 33340 to 33489 | `7221675` | 6 | 40 to 185 | 139 | 73 | 11 | 0 |
+| 33490 to 33609 | `2031122` | 8 | 40 to 105 | 114 | 62 | 6 | 0 |
+
+No round found a wrong image, read or lag, or a write that failed or waited too long.
+
+**In seed 33018 the status said promotable, and `promote` refused.** `west-1` was paused for 2.5 s, and the
+leader, `west-0`, committed up to cut 184 alone. Then `west-0` was paused as `west-1` woke. For the
+1.5 s until it took over, `west-1` knew only of cut 174, which it held. The promotion read etcd, and
+rightly refused.
+
+Since `7221675`, a standby node whose leader does not answer reads the site record whenever the election
+looks at its key. That pace already bounds etcd's load in a large site. Reading etcd for each status
+would leave no gap, but every status would then wait for an etcd that is down. So a gap remains: until
+the node has noticed the silence and etcd has answered. `Promotion.ACopyThatMissedCommits…` failed before
+the cure. The seed was not run again.

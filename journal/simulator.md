@@ -72,8 +72,13 @@ Each row has fresh seeds. A seed means the same only on the same build.
 | `ecba37c`, with the narrower checks, from 2,100,001 | 20,000 | 1 |
 | `8cef7ba`, from 2,120,001 | 30,000 | 0 |
 | `e628345`, from 3,000,000 | 15,001 | 1 |
+| `3eb6c64`, from 4,000,000 | 50,000 | 3 |
+| `7221675`, from 4,050,000 | 20,000 | 1 |
+| `2031122`, from 4,070,000 | 30,000 | 1 |
+| `d7ff626`, which has the same product, from 4,100,000 | 4,000 | 0 |
 
-The failures since `934e204` are all cured.
+The last four rows ran beside chaos and sanitizers, at a load average of 14 to 184 on 32 cores. The
+failures since `934e204` are all cured.
 
 | Seed | What was seen | Cure | Scenario |
 |---|---|---|---|
@@ -86,6 +91,13 @@ The failures since `934e204` are all cured.
 | 3005650 | **A shard could not be restored.** It had never served, so it rightly began on an empty disk that was lent to its node, and its own disk was then rightly refused. The simulated operator had no step for that. But `restore`, which the status named, refused too, since the standby had no image of the shard. | With `--yes` it keeps what the disk holds, withheld. Zeroing the volumes would have destroyed what may be the only data left. The operator takes this way only for a shard that first served on a lent disk. | `restore`: `NoImage.*`; `Changes.ANewShardThatBegan…` |
 | 4962, on `6ebb43a` | A reload waited a minute and failed. A shard of a new group was waiting to hear from a new standby node, which is started only after the reload. | The reload does not wait for a shard that was waiting before it. | `Changes.AReloadDoesNotWait…` |
 | 3100367, on `d5fd946` | A volume that was added during a restore was served, where a later plan was to withhold it. | The check's mistake. The node refused that plan, an earlier order ended the restore, and the volume was new. The check allowed that only if the earlier plan had needed `--yes`. | None |
+| 4041106 | **A restore gave a content that never was.** The commit passed a volume's growth between the plan and its pins. The newer cut was pulled with the older size, so the new part was zeroed. | The command plans again if a pin is of another cut than the plan describes. | `restore`: `LateCommit.*`, which has the race at one of its five moments |
+| 4007079 | A promoted cut seemed to hold a write from 6 s later. | The check's mistake. A volume newer than the cut came back as an empty file, and a client had once zeroed all of it for 21 ms. Zeroes now count as a new file if the volume had them only after the cut. | None |
+| 4060227 | A volume seemed to have two images at one cut. | The first form of that mend was too wide: it also took zeroes that the cut did hold for a new file. | None |
+| 4046246 | The run filled 18 GB, and was ended by hand. | The check's mistake. A restore was rightly refused 17 times while a reload was under way, and each try multiplied its windows of time. It drops repeats, and the same run passes. | None |
+| 4074873 | The operator was stuck on a new shard that lost its disk 40 ms after its node's first start. | The simulated operator would go without an image only after a lent disk. It now does so for any shard that no committed cut has held. | None |
+
+With `--outside roll-back-source-etcd`, seeds 60 and 260 of `d7ff626` do not recover. They were not looked into.
 
 What the sweep of `4c92791` found is under [Left open](commands-in-simulation.md#left-open). The sweeps before `934e204` found
 these faults of the product. Each now has a scenario.
