@@ -75,7 +75,7 @@ Each row has fresh seeds. A seed means the same only on the same build.
 | `3eb6c64`, from 4,000,000 | 50,000 | 3 |
 | `7221675`, from 4,050,000 | 20,000 | 1 |
 | `2031122`, from 4,070,000 | 30,000 | 1 |
-| `d7ff626`, which has the same product, from 4,100,000 | 4,000 | 0 |
+| `f68a9eb`, which has the same product, from 4,100,000 | 4,000 | 0 |
 
 The last four rows ran beside chaos and sanitizers, at a load average of 14 to 184 on 32 cores. The
 failures since `934e204` are all cured.
@@ -97,7 +97,7 @@ failures since `934e204` are all cured.
 | 4046246 | The run filled 18 GB, and was ended by hand. | The check's mistake. A restore was rightly refused 17 times while a reload was under way, and each try multiplied its windows of time. It drops repeats, and the same run passes. | None |
 | 4074873 | The operator was stuck on a new shard that lost its disk 40 ms after its node's first start. | The simulated operator would go without an image only after a lent disk. It now does so for any shard that no committed cut has held. | None |
 
-With `--outside roll-back-source-etcd`, seeds 60 and 260 of `d7ff626` do not recover. They were not looked into.
+With `--outside roll-back-source-etcd`, seeds 60 and 260 of `f68a9eb` do not recover. They were not looked into.
 
 What the sweep of `4c92791` found is under [Left open](commands-in-simulation.md#left-open). The sweeps before `934e204` found
 these faults of the product. Each now has a scenario.
