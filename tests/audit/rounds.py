@@ -136,18 +136,20 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
         else:
             fail_over_somehow(Saboteur(lab, first, extras))
     first.judge()
-    if goes_back and has_its_disks:
+    has_heirs = (not (goes_back and has_its_disks) and later.random() < 0.3
+                 and disaster != "with a standby node")  # That node lacks the promoted cut.
+    if has_heirs:
+        lose_an_owners_disk(lab, first, later)
+    if (goes_back or has_heirs) and has_its_disks:
         # This salvage compares the sites, so it is exact only while nothing is written.
         return_old_source(saboteur, "east", old_exports)
         check_salvage(first, old_exports)
-    elif later.random() < 0.3 and len(group.status("west")["nodes"]) == len(group.nodes("west")):
-        lose_an_owners_disk(lab, first, later)
 
     with Stint(group, "west", lab.record / "2", dice) as stint:
         saboteur = Saboteur(lab, stint, dice)
         stint.harm([], costs_the_image=True)
         return_old_source(saboteur, "east", old_exports)
-        if has_its_disks and not goes_back:
+        if has_its_disks and not (goes_back or has_heirs):
             check_salvage(first, old_exports)
         stint.note("rejoin")
         group.order("east", "rejoin", yes=True)
