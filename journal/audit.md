@@ -309,3 +309,52 @@ The verdicts come from reading.
 | `Reload.OtherHostsDoNotStop…` | No write waits 50 ms on any host, in place of a hook on one | Stricter. With etcd at 50 ms, a restart cannot pass |
 | The rules `an-ended-export-stays-ended` and `a-stop-ends-its-connections` | Removed with the switchboard | Right. Both their tests remain, unchanged |
 | The cuts' `Site::restart` | Starts the node's cuts on a network that may be a tunnel | Right. No fault or assertion changed |
+| The oracle reads a copy without its marks of restores | | Right. A half-restored image is still judged by its bytes |
+| `Loans`, in `Mayhem::mend` | A node's own disk may be called old, if the shard first served on a lent one | Right. The stop is then true, the excuse needs that first start, and the group must still catch up |
+| `Restorer`, on a plan with no image | Agrees only if no cut of the epoch held the shard | Acceptable. It looks only at the part that has the shard's name, so a shard without one is always excused |
+| The oracle, at a promotion | An added volume of zeroes may count as absent | Right. Only if the cut is older than the volume's first sight and than any time when it was all zeroes |
+| `PausedCopy.DoesNotOffer…` | Twenty seeds, the odd ones with a stall | As strict. The even ones run the old case, though not on its seed |
+
+### The runs
+
+Each seed ran once on each build, four at a time, at a load average of up to 100.
+
+| Build | Where | Passed | Writes | Reads | Reports | Images |
+|---|---|---|---|---|---|---|
+| `3eb6c64` | One machine, seeds 9401 to 9448 | **42 of 48** | 1.84 million | 448,000 | 32,100 | 165 |
+| `3eb6c64` | The same with the audit mended, seeds 9451 to 9474 | **23 of 24** | 963,000 | 226,000 | 18,700 | 86 |
+| `3eb6c64` | Separate machines, runs 1 and 2 | 4 of 4 | 861,000 | 193,000 | 14,600 | 158 |
+| `2031122` | One machine, seeds 9601 to 9636 | 36 of 36 | 1.71 million | 406,000 | 27,300 | 128 |
+| `2031122` | Separate machines, run 3 | 2 of 2 | 499,000 | 106,000 | 8,500 | 88 |
+
+No image, read or reported lag was wrong, and no flushed write was lost. `--single --seconds 6` passed
+19 of 19 on both builds. Its lag peaked at 2.6 s, and a failover lost at most 0.03 s.
+
+| Seeds | Failure | Cause | Outcome |
+|---|---|---|---|
+| 9440, 9464 | One report said "not promotable" | The product. A standby node was killed while a reload had its partner's copy open again, which could not yet say what it held | `6ca230f` holds the answer for up to 0.3 s. A slower reopening would show it again |
+| 9409 | A switchover was refused, with no cause | The leader still stood in for a reconnected node. The refusal was right, and the audit had asked too early | The status now gives the cause. The audit demands that no stand-in is left |
+| 9415, 9423, 9442 | The salvage lacked 4 to 7 sectors | The audit. After an heir, salvage compares. The record shows zeroes there at the old source, and the promoted site's load zeroing them too | The same check now runs before that load, as after `--at` |
+| 9441 | `promote` found no heir | The audit. That node had died before the promoted cut | It asks for none after that disaster |
+
+Somebody else checked the changes for 9409 and 9415, but not yet that for 9441. With the mended audit, the five seeds
+that were its own fault passed. The fault of 9440 came in 2 of 72 rounds, so 36 that pass show little;
+`Reload.TheStandbyStaysPromotableWhileItsOnlyCopyIsOpenedAgain` holds it.
+
+The separate machines were those of the third check, with both groups.
+
+| Run | Faults |
+|---|---|
+| 1 | Single power cuts and pauses in each site; an isolated node; a reload; a wiped machine of each site, with its etcd member; a source without power for 36 s; a rolling disaster |
+| 2 | 29 random power cuts of machines and sites, and 5 one-way partitions, in 140 s; a power cut during a reload; a promotion while the source is only cut off |
+| 3 | As run 1, and power cuts of each whole site |
+
+| Peak lag, s, in runs 1 and 3 | Mirrors on | Default |
+|---|---|---|
+| A source machine away for 5 s | 0.8 to 2.7 | 5.4 to 6.0 |
+| A source machine without power for 36 s | 0.8 to 2.0 | 36.6 to 37.4 |
+| A standby machine away for 4 s | 1.2 to 2.7 | 1.1 to 2.7 |
+
+So on these machines, still only `mirrors = "on"` keeps P2 with one machine away. A power cut during a
+reload cost 5.0 s even then, for an absence of 3 s: a shard has no mirrors while its volumes change.
+Power cuts took up to 43 answered writes in a run, none of them flushed.
