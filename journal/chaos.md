@@ -175,6 +175,7 @@ Each seed ran once, on tmpfs, beside simulator sweeps, sanitizers and the audit 
 | 33000 to 33339 | `3eb6c64` | 9 | 40 to 180 | 319 | 162 | 20 | 1 |
 | 33340 to 33489 | `7221675` | 6 | 40 to 185 | 139 | 73 | 11 | 0 |
 | 33490 to 33609 | `2031122` | 8 | 40 to 105 | 114 | 62 | 6 | 0 |
+| 33610 to 33669, with nothing beside them | `2031122` | 20 | Not noted | 56 | 23 | 4 | 0 |
 
 No round found a wrong image, read or lag, or a write that failed or waited too long.
 

@@ -125,3 +125,18 @@ Mirrors add 0.34 ms to the median write and 77% to the source's CPU. The second 
 the target's CPU. The lag's p99 over a whole run comes from its first 2 s.
 
 `burst` was not run.
+
+## On a quiet machine
+
+Until `2031122` nearly every run at the peak had shared its machine with compilers or tests, or had been on a
+slower one. That build ran alone, with the commands in [the performance page](../docs/performance.md#on-one-machine).
+
+| | Beside other work, a few commits earlier | Alone |
+|---|---|---|
+| Lag p99 at the peak, ms | 155, 122, 130 | 101, 91, 92 |
+| Write p99 there, ms | 8.9, 6.5, 6.5 | 3.6, 3.3, 3.5 |
+| Lag p99 at 600 hosts, ms | 400 to 1,200; 1,400 to 1,900 on the slower machine | 222, 220, 216 |
+| An idle source node, % of a core | 0.92, 1.00, 1.25, on the slower machine | 0.72, 0.71, 0.71 |
+
+So the causes that we gave for those misses were real only when cores were short. One run at 600 hosts showed
+100.84% of cuts complete, probably since a cut is marked before the first reading and completes after it.

@@ -104,6 +104,7 @@ So we announced 300 µs ahead for each node, not 100. Runs of 12 s, in turn, on 
 That is too little to tell from noise, so it was dropped. There the busiest source node took 0.85 of a
 core, against 0.53 on the first machine. **The goal is still missed.** Next we would give the cuts of a large
 site to [a deputy](cut.md#a-deputy) whatever its bounds, so that cuts and pacing have a core each.
+[Alone on the first machine](one-machine-runs.md#on-a-quiet-machine), the goal was later met.
 
 ## What position notes cost
 
