@@ -7,7 +7,6 @@ namespace {
 
 constexpr Nanos kPatienceHere = 1s;
 constexpr Nanos kPatienceThere = 500ms;
-constexpr int kHandshakesPerPatience = 100;
 
 // A survey keeps the highest record that it ever saw. A site that lost etcd and its disks starts
 // lower, and numbers its cuts again, so no copy would seem to hold the committed one.
@@ -31,16 +30,11 @@ void Observer::Side::ask(Callback<> done) {
   });
 }
 
-// The first round connects, and learns the record that copies are judged by.
 void Observer::Side::ask_afresh(Callback<> done) {
-  Callback<Answers> then = [this, done = std::move(done)](Answers answers) mutable {
+  auto then = [this, done = std::move(done)](Answers answers) mutable {
     note(std::move(answers), std::move(done));
   };
-  survey.emplace(env, config, site);
-  survey->ask({}, patience + patience / kHandshakesPerPatience * std::ssize(config.nodes_of(site)),
-              [this, then = std::move(then)](const Answers&) mutable {
-                survey->ask({}, patience, std::move(then));
-              });
+  survey.emplace(env, config, site).ask_afresh(std::move(then), patience);
 }
 
 void Observer::Side::note(Answers answers, Callback<> done) {

@@ -9,8 +9,7 @@ namespace tidemark::admin {
 namespace {
 
 constexpr Nanos kRedialInterval = 250ms;
-constexpr Nanos kPatience = 1s;
-constexpr Nanos kPatiencePerHandshake = 10ms;
+constexpr int kHandshakesPerPatience = 100;
 
 }  // namespace
 
@@ -31,11 +30,11 @@ Survey::Survey(env::Env env, const config::Config& config, const std::string& si
 
 void Survey::learn(const wire::SiteRecord& record) { wire::raise(highest_, record); }
 
-void Survey::ask_afresh(Callback<Answers> done) {
+void Survey::ask_afresh(Callback<Answers> done, Nanos patience) {
   for (auto& [node, line] : lines_) line.is_responsive = true;
-  const Nanos patience = kPatience + kPatiencePerHandshake * std::ssize(lines_);
-  ask({}, patience, [this, done = std::move(done)](const Answers&) mutable {
-    ask({}, kPatience, std::move(done));
+  const Nanos to_connect = patience + patience / kHandshakesPerPatience * std::ssize(lines_);
+  ask({}, to_connect, [this, patience, done = std::move(done)](const Answers&) mutable {
+    ask({}, patience, std::move(done));
   });
 }
 

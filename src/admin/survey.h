@@ -37,7 +37,7 @@ class Survey {
   // `done` may destroy the survey.
   void ask(proto::Request request, Nanos patience, Callback<Answers> done);
   // Asks twice: the first round connects, and learns the record that the second is judged by.
-  void ask_afresh(Callback<Answers> done);
+  void ask_afresh(Callback<Answers> done, Nanos patience = 1s);
   const wire::SiteRecord& highest() const { return highest_; }
   void learn(const wire::SiteRecord& record);
 

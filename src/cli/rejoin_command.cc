@@ -46,7 +46,7 @@ Status rejoin(const Target& target, const RejoinOptions& options) {
 
   admin::Observer observer(session.env(), session.config(), target.site);
   auto look = [&] {
-    session.await<bool>([&](auto done) { observer.ask_here([done] { done(true); }); });
+    session.waiter()([&](const auto& done) { observer.ask_here(done); });
     return summarize(session.config(), target.site, *observer.observation().here.answers);
   };
   for (int round = 1; !(status = look()).is_promotable; ++round) {

@@ -213,6 +213,12 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   return status;
 }
 
+admin::proto::NodeStatus Node::answer_to(const admin::proto::Request& request) const {
+  admin::proto::NodeStatus answer = status(request.known());
+  answer.set_id(request.id());
+  return answer;
+}
+
 void Node::take_early_requests() {
   early_timer_.reset();
   for (const auto& [caller, request] : std::exchange(early_requests_, {})) {
@@ -231,9 +237,7 @@ bool Node::holds_back(const admin::proto::Request& request) {
 void Node::answer_held_questions() {
   question_timer_->cancel();
   for (const auto& [caller, request] : std::exchange(held_questions_, {})) {
-    admin::proto::NodeStatus answer = status(request.known());
-    answer.set_id(request.id());
-    admin_.send(caller, wire::pack(answer));
+    admin_.send(caller, wire::pack(answer_to(request)));
   }
 }
 
@@ -263,8 +267,7 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       return answer_settled_orders();
     }
   }
-  admin::proto::NodeStatus answer = status(request.known());
-  answer.set_id(request.id());
+  admin::proto::NodeStatus answer = answer_to(request);
   answer.set_refusal(refusal);
   if (request.has_reload() && changes) *answer.mutable_changes() = *changes;
   admin_.send(caller, wire::pack(answer));
@@ -272,8 +275,7 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
 
 void Node::vote(wire::CallerId caller, const admin::proto::Request& request) {
   voter_->consider(request.propose(), [this, caller, request](admin::proto::Vote vote) {
-    admin::proto::NodeStatus answer = status(request.known());
-    answer.set_id(request.id());
+    admin::proto::NodeStatus answer = answer_to(request);
     *answer.mutable_vote() = std::move(vote);
     admin_.send(caller, wire::pack(answer));
   });

@@ -53,6 +53,7 @@ class Node : public nbd::Catalog {
   void wait_for_members();
   SourceSite& source();
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
+  admin::proto::NodeStatus answer_to(const admin::proto::Request& request) const;
   void take_early_requests();
   bool is_settled() const;
   bool holds_back(const admin::proto::Request& request);

@@ -134,7 +134,7 @@ void Shard::outrun_lost_writes(const ship::proto::HeldCut& held) {
     if (!stored || !disk_.store().is_at_rest()) return heir_timer_->set(kPollInterval);
     const Lsn known{
         std::max({stored->note.position().lsn(), held.lsn(), held.source_position().lsn()})};
-    const Lsn begin{(ship::era_of(known) + 2) << ship::kEraShift};
+    const Lsn begin = ship::beyond_lost_writes(known);
     if (const Status removed = disk_.remove_backlogs(); !removed) return stop(removed.error());
     enter_epoch_at(begin, held);
     withhold_split_databases();

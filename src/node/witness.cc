@@ -73,7 +73,8 @@ void revoke_disks(env::Env env, const std::string& shard, std::uint64_t epoch,
   if (stored.note.epoch() == epoch && last.incarnation() == 0) return done({});
   Note note;
   note.set_epoch(epoch);
-  note.mutable_position()->set_lsn((ship::era_of(Lsn{last.lsn()}) + 1) << ship::kEraShift);
+  const Lsn next_era = ship::start_of_era(ship::era_of(Lsn{last.lsn()}) + 1);
+  note.mutable_position()->set_lsn(std::to_underlying(next_era));
   auto on_swapped = [done = std::move(done)](const Swapped& swapped) mutable {
     if (!swapped) return done(std::unexpected(swapped.error()));
     done(*swapped ? Status{} : fail("the shard's note changed meanwhile"));

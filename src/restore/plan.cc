@@ -75,10 +75,9 @@ void judge_loss(ShardPlan& plan) {
     plan.goes_on_at = Lsn{custody.end()};
     return;
   }
-  // A whole era lies between, so no copy holds a position of the lost disk that is as high.
   const Lsn known{std::max(
       {held.lsn(), custody.durable().lsn(), custody.end(), std::to_underlying(plan.received)})};
-  plan.goes_on_at = Lsn{(ship::era_of(known) + 2) << ship::kEraShift};
+  plan.goes_on_at = ship::beyond_lost_writes(known);
 }
 
 using Pulls = std::map<std::string, Result<ShardPlan>>;  // By shard.

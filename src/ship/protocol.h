@@ -49,6 +49,9 @@ bool is_ahead_of(const proto::Progress& ours, const proto::Progress& theirs);
 // A restore that gives writes up goes on in a later era. No journal leads there from the last.
 inline constexpr unsigned kEraShift = 48;
 inline std::uint64_t era_of(Lsn lsn) { return std::to_underlying(lsn) >> kEraShift; }
+inline Lsn start_of_era(std::uint64_t era) { return Lsn{era << kEraShift}; }
+// A whole era lies between, so no copy holds a position of the lost disk that is as high.
+inline Lsn beyond_lost_writes(Lsn known) { return start_of_era(era_of(known) + 2); }
 // Leaves out what lies outside `volumes`.
 Result<std::vector<Extent>> extents_of(const proto::Changes& changes, const VolumeSizes& volumes);
 

@@ -54,6 +54,14 @@ class Succession : public testing::Test {
     ASSERT_OK(rig->wait_for<Status>([&](auto done) { (*opened)->zero(0, 8192, true, done); }));
     rig->run_for(1s);
   }
+  void lose_a_promoted_disk(sim::Disk::Snapshot& lost) {
+    start();
+    lose_the_east();
+    ASSERT_OK(rig->promote("west"));
+    write_unseen("west-0", "s0.log");
+    lost = rig->machine("west-0").disk().snapshot();
+    empty("west-0");
+  }
   bool serves(const std::string& node, const std::string& volume) {
     return rig->hosts().node(node)->open(volume).has_value();
   }
@@ -130,12 +138,8 @@ TEST_F(Succession, ADiskThatIsLostDuringAPromotionWithoutEtcd) {
 }
 
 TEST_F(Succession, TheLostDiskDoesNotServeIfItTurnsUp) {
-  start();
-  lose_the_east();
-  ASSERT_OK(rig->promote("west"));
-  write_unseen("west-0", "s0.log");
-  const auto lost = rig->machine("west-0").disk().snapshot();
-  empty("west-0");
+  sim::Disk::Snapshot lost;
+  ASSERT_NO_FATAL_FAILURE(lose_a_promoted_disk(lost));
   ASSERT_OK(promote(without_the_disk()));
   rig->hosts().restore("west-0", lost);
   rig->hosts().start("west-0");
@@ -146,12 +150,8 @@ TEST_F(Succession, TheLostDiskDoesNotServeIfItTurnsUp) {
 
 // revoke-a-disk-before-its-heir-is-named
 TEST_F(Succession, TheLostDiskDoesNotServeThoughNobodyWhoKnowsOfItsHeirRuns) {
-  start();
-  lose_the_east();
-  ASSERT_OK(rig->promote("west"));
-  write_unseen("west-0", "s0.log");
-  const auto lost = rig->machine("west-0").disk().snapshot();
-  empty("west-0");
+  sim::Disk::Snapshot lost;
+  ASSERT_NO_FATAL_FAILURE(lose_a_promoted_disk(lost));
   rig->world().etcd("west").faults().unreachable_from.insert("west-1");
   rig->console("west").begin_promotion(false, {"west-0"});
   ASSERT_TRUE(rig->world().run_until(
