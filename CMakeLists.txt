@@ -8,7 +8,8 @@ set(TIDEMARK_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,un
 include(cmake/Toolchain.cmake)
 include(cmake/Subsystem.cmake)
 
-file(GLOB subsystems CONFIGURE_DEPENDS src/*/CMakeLists.txt)
+file(GLOB subsystems CONFIGURE_DEPENDS
+     src/*/CMakeLists.txt lab/CMakeLists.txt lab/*/CMakeLists.txt testing/*/CMakeLists.txt)
 foreach(subsystem IN LISTS subsystems)
   cmake_path(GET subsystem PARENT_PATH folder)
   add_subdirectory(${folder})

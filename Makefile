@@ -17,7 +17,7 @@ UNIT_SECONDS ?= 600
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env=ASAN_OPTIONS,UBSAN_OPTIONS,TSAN_OPTIONS)
 COMPILE = cmake --build $(BUILD) --parallel $(CORES)
 
-.PHONY: programs everything configured demo package test test-unit test-system lint sanitize \
+.PHONY: programs everything configured released demo package test test-unit test-system lint sanitize \
         sanitize-address sanitize-thread fuzz clean
 .NOTPARALLEL:
 
@@ -47,7 +47,11 @@ test-unit: everything
 	ctest --test-dir $(BUILD) --parallel $(CORES) --timeout $(UNIT_SECONDS) --output-on-failure \
 	  --no-tests=error
 
-test-system: everything
+# For tests/test_released.py, which says so if this has failed.
+released: configured
+	-test -x $(BUILD)/release-0.1.0/bin/tidemark || tools/build-release 9aac231 $(BUILD)/release-0.1.0
+
+test-system: everything released
 	@tools/install-packages lab package test
 	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
 	  /usr/bin/python3 -B -m pytest --numprocesses $(LABS) $(PYTEST_ARGS)

@@ -1,10 +1,10 @@
-# Each src/<folder>/fuzz/<name>_fuzz.cc is a libFuzzer entry point. `make fuzz` links and runs them.
+# Each <folder>/fuzz/<name>_fuzz.cc is a libFuzzer entry point. `make fuzz` links and runs them.
 # Any other build only compiles them, which keeps them in step with the code and under clang-tidy.
 option(TIDEMARK_FUZZ "Link the fuzzers (needs clang)" OFF)
 set(TIDEMARK_FUZZ_SECONDS 20 CACHE STRING "How long each fuzzer runs")
 
 add_custom_target(fuzzers)
-file(GLOB sources CONFIGURE_DEPENDS src/*/fuzz/*_fuzz.cc)
+file(GLOB sources CONFIGURE_DEPENDS src/*/fuzz/*_fuzz.cc lab/*/fuzz/*_fuzz.cc)
 foreach(source IN LISTS sources)
   string(REGEX MATCH "([^/]+)/fuzz/([^/]+)\\.cc$" matched ${source})
   set(folder ${CMAKE_MATCH_1})
@@ -19,6 +19,6 @@ foreach(source IN LISTS sources)
   else()
     add_library(${fuzzer} OBJECT ${source})
   endif()
-  target_link_libraries(${fuzzer} tm_${folder} tm_sim)
+  target_link_libraries(${fuzzer} tm_${folder} tm_fake)
   add_dependencies(fuzzers ${fuzzer})
 endforeach()

@@ -1,4 +1,4 @@
-# One folder under src/ is one library, named tm_<folder>.
+# One folder is one library, named tm_<folder>, whose headers are included as "<folder>/name.h".
 
 # tidemark_subsystem(USES <libraries> [TESTS_USE <libraries>])
 # Builds the folder's *.cc (but main.cc) and *.proto, and tests/*.cc as <folder>_tests.
@@ -9,7 +9,8 @@ function(tidemark_subsystem)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(tm_${name} STATIC ${sources})
   set_target_properties(tm_${name} PROPERTIES LINKER_LANGUAGE CXX)
-  target_include_directories(tm_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH parent)
+  target_include_directories(tm_${name} PUBLIC ${parent})
   target_link_libraries(tm_${name} PUBLIC ${ARG_USES})
 
   file(GLOB protos CONFIGURE_DEPENDS *.proto)

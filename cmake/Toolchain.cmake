@@ -8,9 +8,11 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
-# GCC 12 reports false overlaps inside std::string (-Wrestrict).
+# GCC 12 reports false overlaps inside std::string (-Wrestrict), and clang a deprecated call
+# inside that library's own std::stable_sort.
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
-                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+                    $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>
+                    $<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
 add_link_options(-fuse-ld=mold)
 if(TIDEMARK_SANITIZE)
   add_compile_options(-fsanitize=${TIDEMARK_SANITIZE} -fno-sanitize-recover=all)

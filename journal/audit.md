@@ -16,10 +16,8 @@ That covers every real-time dependency, not only the chains that the clients mea
 marks in the data, so zeroes and one-byte writes count. It does not cover two writers racing on the
 same bytes, or the 1 ms and 2 ms of P4: Python clients on a busy machine cannot time those.
 
-A writer that reconnects first reads its whole lane. After a power cut that may lose writes, the lane
-may be in any state since its last flush or FUA write, and the step back counts as one more write. At
-any other time it must be whole. A log of what was struck says which power cuts may: all but that of
-one machine with `mirrors = "on"`.
+A writer that reconnects first reads its whole lane, which must be whole. Until the sixth check a power
+cut could take writes that were not flushed; now nothing excuses a lost write.
 
 ## What it found
 
@@ -358,3 +356,156 @@ The separate machines were those of the third check, with both groups.
 So on these machines, still only `mirrors = "on"` keeps P2 with one machine away. A power cut during a
 reload cost 5.0 s even then, for an absence of 3 s: a shard has no mirrors while its volumes change.
 Power cuts took up to 43 answered writes in a run, none of them flushed.
+
+## The sixth check: real disks
+
+Its author wrote none of the product. The promises had grown: every answered write outlasts a power
+cut, a bad block is mended, a sick machine holds nobody up, and `promote` fences what it reaches. The
+rounds only killed processes, so they could show little of that. Now each node has an ext4 device, and
+`hardware.py` cuts the power of nodes and sites, makes machines sick, and swaps volume files. Half the
+disasters are power cuts. The record may hold no answer to a request sent after `promote` returned.
+
+### The runs
+
+Each seed ran once, on 32 shared cores at a load average of 40 to 250.
+
+| Build | Seeds | Passed | Failed |
+|---|---|---|---|
+| `98284bb` | 11 to 22 | 11 | 15 |
+| `dec5074` | 101 to 110 | 8 | 102, 104 |
+| `0c282d6` | 201 to 209 | 9 | |
+| `0f5c3d4` | 301 to 306 | 6 | |
+| `810e370` | 401 to 403, 421 to 425 | 7 | 421 |
+| `5ecf25a` | 501 to 503, and the round of `test_audit.py` | 3 | The latter |
+
+No image, read or reported lag was wrong, and no answered write was lost.
+
+| Seen in | Failure | Outcome |
+|---|---|---|
+| Seeds 15, 102, 104 | After rot or a swap in one source file, one read got `EIO`, though both other copies were sound. In the two that we traced it came within 0.5 s, and the same read was right 0.1 s later | The product: a read got one round of mending. It now gets four. Not seen in the rounds from `0c282d6` on |
+| Seed 421 | The standby said "not promotable" for 0.9 s. One node had just been starved, and status showed every copy in step. A reload began, and another node was killed 0.9 s into it | **Open.** The log has the first node's copy in step only 0.4 s after status did. It may have lacked the last cut, or been opening again, which the guarantees allow for |
+| `test_audit.py`, seed 2 | **P2.** With 20 ms added to what the source's leader sends, no cut completed for over 30 s. It kept the lead, and status blamed another node | **Open.** By hand, in 35 s, that leader gave lags of up to 10.1 s; a follower 0.2 s; and a leader at 5 ms 0.5 s. The test had passed once on an earlier build |
+| By hand | After 10 s of writes with the link down, `restore` said that it loses "at most the last 47 ms of writes before west-0 last heard from it" | The plan now adds all that was answered since |
+| By hand | The lab's `fill` never ended on XFS, which refuses to allocate all that it calls free | The lab now halves its step. The case ran on ext4 |
+
+`--single --seconds 6 --seed 1` passed **26 of 31** on `dec5074`. Losing a standby machine took the lag
+past its limit of 5 s five times, to between 6.1 and 14.7 s. The load average was up to 250, and in the
+two logs that we read the standby called its disk slow. On `0f5c3d4`, at a load average of 45, those five
+peaked at 0.7 to 2.4 s. Build and load both differ, so that does not prove the cause.
+
+27 cases by hand passed on `0f5c3d4` or `810e370`, each reading back what it had written:
+
+- rot during an outage, a new standby disk, a restore and a repair; in all three copies; under small writes;
+- volumes that went back, with and without their checksums, or changed places; an old journal;
+- a bad sector after a site's power cut; half a write over TCP; a removed name; an old export name;
+- a disaster in a first copy; a promoted site lost in a rejoin; a promoted disk lost while alone;
+- a moved database and a typo in the file; a site and an etcd from a snapshot; full disks; an older image.
+
+A wrong guess: an adopted file differed just after `rejoin` returned. The committed cycle zeroes and
+rewrites it, and within a second it was whole again.
+
+Not checked: slewed clocks, expired certificates, etcd's alarm and stale reads, upgrades, separate
+machines, P4's times, and P2 with the default `mirrors = "auto"`.
+
+### Fault tests that were changed since `6d39f35`
+
+The verdicts come from reading, but for the first row.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The rigs of the mirrors and the history | Waited for the first config | Too loose, and taken back. It hid two failures. One was the product's, and is mended. In the other the test's own probe never stopped writing; ending it before the comparison is right |
+| The simulator's rot | Only under writes of multiples of 16 bytes | Too loose, and taken back. It hid wrong bytes, which are mended |
+| `has_lost_blocks` | Any bad block excused a group that did not recover | Too loose. It now needs the same block bad in every copy |
+| `Hosts::is_damaged` | True of every node once a source's volume was struck | **Too loose.** Checks that spare a damaged disk then spare all |
+| `Restorer::has_lost_both_copies` | Any promoted site without a standby may find no image | **Too loose.** Its reason is a copy that missed the promoted cut, but it does not require one |
+| `Cuts.ACutIsDecidedThoughTheLeaderFallsSilent` | 2 s, not 350 ms | **Less strict.** A node may now vouch late, but nothing derives the new limit |
+| `test_sick_source.py` | No longer demands that a slow disk gets no stand-in | Less strict. `SickMachine` in the simulator still does |
+| `cut-power-with-a-bad-sector` | Spares a recovery's sync | Narrowed after a seed failed. That sync has no parity, which the store's format now states; the guarantees do not |
+| `Mayhem::mend` | Restores a shard that stopped as old after etcd forgot its seal, or after its disk was swapped just before a promotion | Acceptable. Each needs its fault, and the first is new to the sweep |
+| The salvage's checks | Skipped if it holds a mark, on a damaged node | A little too loose: the other blocks go unchecked |
+| `Succession.*` | Replaced by `SecondCopy.*` | Stricter where they overlap. Two have no successor by name: a lost disk that nobody running knows of, and a site without etcd and every disk |
+| The barrier, the deputy, the toll, replaced cuts, the shortcut, batches that may wait | Removed | Right: the mechanisms are gone. No test kept the limits on a cut's age under a slow leader |
+| The oracle and the audit, on plain writes; `LastSync`; the store's model; `OneMachine` | No excuse for a power cut; a sector, not a bit; 1 s, not 5 s | Stricter |
+| Eight or so waits for a start | Up to 6 s longer | Right. A start now waits 5 s for a silent standby |
+| `Site::measure`, and the simulated client | A write may wait for its own disk | Right. The limits are the same |
+| The flipped bits of `test_disks.py`, `test_verify.py` and `Verify`; `Identity` | Staged so that no parity or checksum mends them; a true copy is accepted | Right. The same refusals are demanded |
+| `Promotion.KilledAtEachStep…` | Expects a complete cut, if there is one | Acceptable. It is still one exact cut, but taken from the product's status |
+| `Shipping.ANodeMayReturn…`, `kOnePair` | The link is held down; the spool is off or bounded | Acceptable. They keep the old cases, but that bound on disk use does not hold for the default spool |
+| The tests of SIGHUP, of a blind `status`, and of restarts on a file | Replaced, as the group holds its config | As strict |
+| The audit's client over TCP | Reads another's lane on its own connection | Right, by the new rule for TCP writers |
+
+## The seventh check: two images, references and rejoins
+
+Its author wrote none of the product. The audit could not have seen a wrong reference, since no byte of its load
+came twice. Half its writes are now cut from one stock of noise, base64 and zeroes. A round may also cut the power
+of a standby that is staging on a slow disk, and of a promoted node in the middle of a rejoin.
+
+`--two-images` plays rounds with no mirrors. One or two hosts are left behind, and then come power cuts, sick disks,
+bursts, drills, rot and swaps. A round ends in either image, with salvage and a failback, or in a restore of the
+hosts. Promotions and restores are interrupted by power cuts. The whole image, with what its promotion set aside
+laid over it, must be a right newest image.
+
+The audit had two excuses that no document states:
+
+| Excuse | Now |
+|---|---|
+| Any "no answer in time" excused "not promotable", so P5 went unchecked whenever a standby node was paused | Only the silence of a node that no fault struck. The guarantees say so |
+| No reported lag bound a withheld database | The whole image's lag does |
+
+### The runs
+
+Three at a time, on 32 shared cores at a load average of up to 100.
+
+| Build | Usual rounds passed | Rounds with two images passed |
+|---|---|---|
+| Two images, just before they were merged | 4 of 6 | 10 of 13 |
+| `5c0a8a1` | 6 of 6 | 8 of 9 |
+| `34f7c75` | 7 of 7 | 13 of 13 |
+
+No image, read or reported lag was wrong.
+
+| Seen in | Failure | Outcome |
+|---|---|---|
+| Seeds 1001, 1102 | In a rejoin, with no fault, one status offered no image. A copy that was being opened again did not count towards the older image | Mended, and not seen since |
+| Two images, seed 11; then by hand | A block rotted in one standby copy and was overwritten, so that copy kept a mark for the earlier cut. After `--image newest` the withheld volume gave `EIO`, and the mark went over the other copy's good block | `promote` now takes the copy that kept no mark. The same steps then read right |
+| By hand, on `34f7c75` | The same, with another block rotten in each copy: `EIO` for two blocks that the other copy had right. `--image whole` read them right | **Open,** and among [the limits](../docs/mending.md#limits) |
+| Two images, seed 1, twice | The audit wanted a set-aside file for a volume that had not changed | Our mistake. Without a file, the volume is judged as it is |
+| Two images, seed 107 | The audit counted lines of status, which names two stopped shards in one | Our mistake. It asks each node |
+
+Not checked: separate machines, clocks, P4's times, the default `mirrors = "auto"`, a host left behind for a slow
+network, a full disk with two images, and a disk lost in mid-rejoin. Lanes cover only the first few MiB of a volume,
+so large trims and references far back are not reached.
+
+### Fault tests that were changed with these features
+
+The verdicts come from reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The lab's checker | Judges withheld databases by themselves | **Looser than it need be.** It takes the product's word for what is withheld, and no lag binds those databases. Only `--expect-all` objects |
+| `Interrupted.*`, after a detach | First lose the kept cuts | Acceptable. The old assertions stand, on a rarer state. With kept cuts, `test_a_half_restored_partner…` now demands the exact content of the cut |
+| `Mayhem::was_promoted_unasked`, `has_lost_neighbour` | Go by the reason of a stop, not its text | **A little looser.** Any witness of an old disk, and any lost tail, now excuses; before, only the one named |
+| The simulated client | A read's 5 s run from the last mended block | Looser for a struck block, as the promise is. Stricter for every other request on a damaged node |
+| `Codec.PageRefersBackToItsLogRecord`, `NoiseThatRepeatsIsCompressed` | Removed | Acceptable. References take over, but repeated noise in a volume that is not searched now costs in full |
+| `Lossless.BadOrdersAreRefused…`, `TornCut` | Send batches as a node | Stricter on sender and ticket. The malformed comparison and its fuzzer have no successor |
+| `ChangedVolumes.OneThatNeverCame…` | Cuts the link after the data has moved | Right. A restore now needs the link; the assertions are the same |
+| `Site::expect_stall`, `StaleSeal`, `Detach`, `Lossy`, `TornCut.IsWithheld…` | Speak of the whole image, and of databases that go back whole | Right, by the new promise, and no looser |
+| `Window.APromotionIsRefused…`, `Pledge.ACopyThatMissedIt…` | One sound copy serves | Right. The refusal is still demanded when no copy is sound |
+| `test_mending.py` | Waits for staging to drain; the restore's new words | Right. The fault now surely lands on the only copy that the node has |
+| `Layers` | Fills the second layer until the journal is full | Acceptable. The assertions are the same |
+| `Loans`; a halted disk counts as a fault | | Each widens an excuse, but only with the state that causes it |
+| `Hosts::is_damaged`, `has_lost_blocks`, `has_lost_both_copies`, the salvage's checks, forgotten seals, `Cuts.ACutIsDecided…`, `test_a_half_restored_partner…` | Narrowed, most as the sixth check asked | Stricter |
+| `Judge`, `SickMachine`, the view's stall, `wait_until_at_rest`, the engines' settings | Follow new names | As strict |
+| `test_map.py`, the mail that is lost | Kills the only standby node, in place of cutting the link | Right. The mail is now surely lost, and the assertions are the same |
+| `test_watch.py`'s page; the oracle's removed entries of staging | A new field; entries of no length cut no cell | As strict; stricter, since fewer cells pass as marks |
+
+### After the last fixes
+
+On `788b6dc`, four at a time, **13 of 14** usual rounds passed (seeds 4001 to 4014), and 14 of 14 with two images
+(301 to 314). They hold 2.0 million writes, 460,000 reads, 28,000 reports and 122 images. No image, read or reported
+lag was wrong.
+
+In seed 4013 the salvage seemed to lack 20 kB in 8 lanes. A standby node had missed the promoted cut, so salvage compared
+its two shards, while the promoted site took writes. The record shows zeroes in all those bytes at the old source, and
+the promoted site's load writing zeroes there too. So it lacked nothing, as in seed 9415. After that disaster the same
+check now runs before the load, and the runbook names the case. That change has been neither run nor read by anyone else.

@@ -4,8 +4,11 @@
 
 A cut by bounded time assumes something of clocks. A barrier assumes nothing: each node marks the
 cut when told, and holds replies until the leader has heard that all have marked. But its hold is a
-round trip to the slowest node, and it must give up at 2 ms. Both are built, behind the same gate,
-and `replication.cut_method` picks one. The same seeded fault tests run on both.
+round trip to the slowest node, and it must give up at 2 ms. Both were built, behind the same gate,
+and `replication.cut_method` picked one in 0.1.0. The same seeded fault tests ran on both.
+
+The barrier completed 0.7% of its cuts on 60 machines, so it left the product. Commit `9aac231` has it,
+and `experiments/cuts/barrier.patch` shows what it added to `src/cut`.
 
 ## In the lab
 

@@ -43,8 +43,9 @@ in every batch, and would miss an attachment inside a file system. So each 512 b
 how many values 64 of its bytes take, and the noisy cells go round zstd. In the unit test, half
 base64 and half noise takes under 0.89, of a possible 0.875.
 
-Noise can still repeat, as when a page copies a compressed attachment from its log record. So it is
-tried in a block of its own, at intervals that double up to 4 MiB while that does not pay.
+Noise can still repeat, as when a page copies a compressed attachment from its log record. Release 0.1.0
+tried it in a block of its own, at intervals that doubled up to 4 MiB while that did not pay.
+[References](references.md) now find such repeats, so the trials are gone.
 
 ## Base64 beside text
 
@@ -55,7 +56,18 @@ run on a busy machine; size after, and MB/s to compress and to unpack:
 | | mail | text | A program (`cmake`) |
 |---|---|---|---|
 | Noise apart | 0.692, 438, 1,102 | 0.287, 330, 1,134 | 0.472, 317, 964 |
-| Noise and base64 apart (chosen) | 0.662, 448, 1,012 | 0.289, 324, 1,080 | 0.480, 294, 867 |
+| Noise and base64 apart (0.1.0) | 0.662, 448, 1,012 | 0.289, 324, 1,080 | 0.480, 294, 867 |
 
 That is what level 3 gave before, at half its cost. Batches of 16 KiB give 0.667, and of 128 KiB
-0.657. Decoding the base64 would reach about 0.64, by our estimate, and was not built.
+0.657.
+
+## Base64 decoded
+
+Runs of base64 now go round zstd at six bits a digit, by table look-ups, and only their line ends go through
+it. Cells of zeroes are left out, so they no longer push text out of the window. The load's content shrinks to
+0.644 in place of 0.661 (`bench codec`, batches of 167 kB).
+
+It is cheaper, too. On a busy machine, compressing PostgreSQL's trace, which is mostly base64, took 1.2 to 1.7 ms
+for each MB in place of 3.4. The load's content gains less, since its text takes most of the time: 2.5 ms both
+before and after to compress, and 0.9 in place of 1.0 to unpack, in one run of each. In `perf`, both ends together
+took a quarter less when scaled by code that had not changed, so the gain is between none and that.

@@ -172,9 +172,11 @@ median age there rose from 34 to 44 ms. None of this has run on separate machine
 
 ### A deputy
 
+This was in 0.1.0, and [has gone since](grid.md#the-deputy).
+
 Moving the site's whole leadership would cost four handshakes a node and a gap in the cuts. And one
 cannot tell from the bounds alone whether the leader is the slow one. So only the cuts move, and only
-after [a trial](../docs/formats/cut-protocol.md#a-deputy) in which every node times both machines. That
+after a trial in which every node times both machines. That
 also leaves the channels open: in a lab of 8 hosts, built to hand over every 0.7 s, every cut completed
 and the greatest lag was 80 ms. The same build passed 2,000 simulator seeds.
 

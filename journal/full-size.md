@@ -1,6 +1,6 @@
 # On sixty source machines
 
-Today's figures are in [the performance page](../docs/performance.md).
+Today's figures are in [the performance page](figures-of-0.1.0.md).
 
 ## The first runs
 
@@ -70,3 +70,16 @@ and the link is about 90% full. We did not trace what makes up the rest of the p
 The load ended before each promotion, so these runs did not audit the lag. The results of a third barrier
 run and of one with mirrors off were lost: their machine's files were too large to copy, and we saw that
 only after the cluster had gone.
+
+## A tenth of the size, with durable answers
+
+Larger clusters could not be had, so the code of `788b6dc` ran on 6 + 2 machines, with etcd apart.
+[The performance page](../docs/performance.md#on-separate-machines) has the steady runs. Three more without
+replication, in the first sitting, had a median host's p99 of 2.7, 2.8 and 2.9 ms. Their checks ran out of time
+on the shaped link, so they do not count. The baseline thus moved by 1 ms between sittings.
+
+- **One source killed,** with no mirrors: the newest image's lag peaked at 5.1 s and then was 70 ms. Its seven
+  databases were left behind, and the whole image passed the check.
+- **All six sources lost power** under plain writes, at 3,000 a second from another machine, and started again.
+  Then every machine of both sites lost power, and the standby was promoted. Both images held all 101,795
+  answered writes, and none of 728 lags was understated.

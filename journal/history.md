@@ -80,3 +80,11 @@ The median does not move. The p99 varies too much on this machine to show a smal
 Each of the seven safety rules in `src/history` makes some test fail when it is removed. Three did not
 at first, and got tests. Of 30 further seeds for each scenario one failed: the drill came out one cut
 older than etcd's record, of which no node had heard yet. It now asks etcd too, for up to 300 ms.
+
+## A point that one copy lacks
+
+`promote --at` refused listed points with "its history does not hold cut N". We suspected a copy that gets a
+cut after its commit, and that was true: such a cut becomes the image without ever being listed, so it made no
+point. But it was the smaller cause. A copy that was away or behind at a point can never have it, and every
+copy that was in step had to. So each restart of a standby node left points that nobody could promote
+without stopping that node. Now one copy of each shard is enough, and it becomes the owner.

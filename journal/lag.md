@@ -92,3 +92,27 @@ costs more, and may never return; one run with 256 MiB journals stayed behind to
 
 So it turns on how a short supply of CPU is shared. Making the way back from cycles by reference
 cheaper is the open problem.
+
+# Which clock measures the lag
+
+0.1.0 used `CLOCK_BOOTTIME`, since lag must count a suspend, and trusted it to 500 ppm. But NTP slews
+that clock, and chrony does so at up to 83,333 ppm: an outage of 30.0 s showed as 27.6 s. The simulator
+missed it because its boot clock was always true. Two more things made it worse. The source kept whichever
+stamp of the standby dated cuts latest, for ever, so an error decayed by only 0.5 ms a second. And the
+site's figure was the least of all shards', so one wrong host decided it.
+
+| Option | Why not |
+|---|---|
+| Allow for a twelfth on every interval | Adds 9% to every figure: 27 s to the lag of a burst. |
+| Carry the raw and the boot reading, and take the longer interval | Two numbers in every stamp, and a fast slew still adds 8%. |
+| Ask `adjtimex` for the slew | It gives the present rate, not what happened while the process was down. |
+| **Raw clock + (`CLOCK_BOOTTIME` - `CLOCK_MONOTONIC`)** | Chosen. The difference is exactly the time spent suspended, and all three outlast a restart. |
+
+A stamp is now used for a second at most. The site's figure is the least that stands when any one host is
+left out. The greatest figure would be safe too, but one host that hears of commits late would then raise it.
+
+The lab's `clock_drift_ppm` used to skew the raw clock as well, which NTP cannot do. It now gives the
+first 125 ppm to all of the kernel's clocks and the rest only to those that NTP slews, below the product's sum.
+
+What remains: a virtual machine that is frozen without knowing it loses that time on every clock. Only another
+host can show that, so a site of one host then understates its lag.

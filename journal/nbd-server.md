@@ -13,8 +13,19 @@ yields its old write.
 | Poll for a hang-up before every write | Not built: a system call for each write. |
 | Poll before a write only if another connection used the export since the last poll | Chosen. A lone connection never polls, and siblings poll once a turn. |
 
-With the poll removed, the session test and the socket test for this case both fail. TCP can hide
-the close behind unread data, hence the second, cruder rule in `docs/nbd.md`.
+With the poll removed, the session test and the socket test for this case both fail.
+
+Over TCP the first guess was that a close hides only behind data that the server has left unread, so
+only a connection that had been held back lost to a newer one. That was wrong: half a write, delayed
+in the network, landed over a newer FUA write in both sites. Nothing that the server can see tells
+such a connection from a live sibling.
+
+| Option | Verdict |
+|---|---|
+| Any request on a newer connection ends the older | Not built: a backup or `nbdinfo` would cut off an engine. |
+| A write on a newer connection ends the older ones' writes | Built first. It breaks clients that write apart on several connections, as the audit does. |
+| Drop a late write only where a newer connection has written | Not built: it still changes blocks that a recovering engine has read. |
+| Drop it where a newer writer has written or read | Chosen. Anywhere else, the client cannot tell it from a write that landed before the reconnection. |
 
 ## Large reads
 

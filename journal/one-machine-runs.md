@@ -129,7 +129,7 @@ the target's CPU. The lag's p99 over a whole run comes from its first 2 s.
 ## On a quiet machine
 
 Until `2031122` nearly every run at the peak had shared its machine with compilers or tests, or had been on a
-slower one. That build ran alone, with the commands in [the performance page](../docs/performance.md#on-one-machine).
+slower one. That build ran alone, with the commands in [the performance page](figures-of-0.1.0.md#on-one-machine).
 
 | | Beside other work, a few commits earlier | Alone |
 |---|---|---|

@@ -30,6 +30,10 @@ while that shows a queue, and grows otherwise. A pure delay rule would yield the
 keeps its queue full, so a delay that outlasts twelve cuts of the window becomes the new base. That
 is tested against a modelled link only, not against real competing traffic.
 
+After an outage the link took 1.3 s to fill. The first two samples of a new channel had round trips of
+72 and 96 ms, because TCP's own window was still small, and the pacer cut its 4 MiB to 0.6. A late sample
+no longer counts while the rate is a quarter above any recent one. The link is then full after 0.5 s.
+
 ## Who gets the window
 
 Strict order switches each connection on and off, and TCP starts slowly. Shares are now in

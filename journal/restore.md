@@ -44,11 +44,16 @@ that had got further than the leading copy would have kept writes that were give
   inside it lacks the volume, as one before the end of a first copy does. Shipping pauses while the range is opened,
   as for a growth, so no stand-in ships the restore's writes ahead of the layout. The standby takes such a layout
   without restarting its role, which would drop the views that the restore has pinned.
-- **The command drives the copy.** The standby's views, checksums and reads exist for `verify`, and
+- **At first the command drove the copy.** The standby's views, checksums and reads exist for `verify`, and
   take an operator's certificate. A pull between nodes would have needed a second way in. The cost
   is that the data passes through the operator's machine.
-- **Six views for each shard.** A view answers one request at a time, and 4 MiB take two round trips
-  of the link.
+  It also needed six views for each shard, since a view answers one request at a time.
+- **Now the standby sends the view,** by the `CatchUp` that one copy already used for its partner and
+  for salvage. The second way in turned out to be small: the operator still pins the view and begins
+  the restore, and tells each end of the other. Restore's own comparison is gone. Running the shipping
+  stream backwards was considered and not built: its sender needs an outbox, a chain and cuts, and a
+  view has none. `verify` keeps its own scan, which goes down to 512 bytes and compares at the operator's.
+  A second copy, for blocks that the first has lost, now costs a second comparison.
 
 ## What the tests notice
 

@@ -200,7 +200,7 @@ changed, the seed replays and passes: both torn volumes of cut 38 are such blend
 | `fetch-before-serving` | 224 | `Takeover.MachinesMayGoOneAfterAnotherAndTheStandInToo` |
 | `floor-voids-reports` | over 300 | `Commit.PassesOverAReportThatTheFloorHasVoided` |
 | `go-on-past-what-was-shipped` | over 100 | `Lossless.IsNotClaimedIfUnansweredWritesWereShippedPastTheSeal` |
-| `hang-up-on-an-older-term` | over 100 | `Seeds/PausedCopy.DoesNotOfferWhatADeadSourceHadSentIt/8` |
+| `hang-up-on-an-older-term` | over 100 | `LateBatch.OfADeadSourceIsNotCommittedOverALaterTermsCut` |
 | `history-matches` | over 300 | `Model.StoreKeepsItsPromisesThroughRandomFaults` |
 | `hold-half-restored-volumes` | over 100 | `Lossy.TheLostDiskCannotComeBackOnceAPartnerMayHaveGoneBack` |
 | `hold-reads` | over 300 | `Shipping.AWriteNeverArrivesWithoutOneThatAReadShowedBeforeIt` |
@@ -285,3 +285,22 @@ seven of them. Six have theirs among the history's tests, which it did not try; 
 Nothing noticed `hang-up-on-an-older-term` any more, in 40 seeds of its scenario. The likely cause is that a
 copy now waits half a second for its partner, and new commits outrun the old cuts meanwhile. The scenario now
 also holds those commits back, and 4 of its 20 seeds fail without the rule.
+
+## Excuses that went
+
+A failed restore was excused at any promoted site without a standby, which is the very case that second copies
+are for. It is now excused only if no sound disk was ever seen to hold an image of that shard in the epoch.
+The operator no longer restores a shard whose seal etcd forgot, and reads reasons, not messages.
+
+`PausedCopy` had stopped reaching `hang-up-on-an-older-term`. The likely cause is that a source's start now waits a
+second for the silent copy, and the old channel times out meanwhile. `LateBatch` holds a channel open by itself.
+
+Once a source's volume was struck, every node counted as damaged: no disk was read at a commit, any request could fail,
+one mark skipped the salvage check, and a run with a lost block owed no recovery. Now a strike excuses its own blocks. An image
+with such holes must match some prefix of the history in all the others, and those prefixes give its windows. A simulated
+operator overwrites a block that no copy has, and the run must then end like any other. In 300 seeds that all struck
+volumes, 24 had left through that excuse.
+
+That found no wrong byte by itself. It found a copy that would not give a block because it had lost its own checksums,
+and several faults of the oracle: it took the rest of a cut mark for data, and lost blocks in a salvage for zeroes.
+A swapped volume still counts as unknown on its node until the end, when every copy is read whole.

@@ -6,6 +6,8 @@ rejected by reasoning and never built.
 
 ## Telling damage from a torn tail
 
+This is version 1. [Durable answers](durable-answers.md) has what replaced the end mark and the mending.
+
 - *A checksum alone* cannot: both end the scan.
 - *The durable mark in each record* catches damage to all but the last sync, and an idle store's last
   sync may be its only one.

@@ -195,6 +195,33 @@ and 718 after it, against nbdkit's 530 and 489.
 With both sites on one disk, `bench latency --duration 5s` still adds 3.1 ms at p99 in a burst and 4.0
 in a resync (one run). None of these changes was aimed at that.
 
+## With durable answers and checksums
+
+The peak still took 21 to 22 cores of a slow machine (family 25), and the source's loops waited 24 s for a
+core in each second. Profiles came from 8-core machines with 7 to 15 hosts.
+
+| Change | Result |
+|---|---|
+| Records leave memory once applied, not at the checkpoint | Kept. Page faults had been a quarter of a standby's loop, and left its profile. |
+| Peers read notes every 100 ms, under `SO_RCVLOWAT` | Kept. Notes no longer wake their peer. With the row above, the source took 13.4 cores against 13.7 to 14.4, in separate sittings. |
+| `GOMAXPROCS` for the lab's etcd | Kept at 2. With 1 it took 0.7 cores against 1.0. This gain is the lab's, and helps 0.1.0 alike. |
+| LTO, no PIE, no PLT | 13.1 + 7.4 cores against 13.3 + 7.3. Not kept. |
+| tcmalloc; mimalloc | Within the noise, as before. Not kept. |
+| The standby's loop as `SCHED_BATCH`; appliers as `SCHED_IDLE` | Write p99 26 and 42 ms against 22. Not kept. |
+| All workers as `SCHED_IDLE` | At two thirds of an 8-core machine's share of the peak, write p99 7 and 20 ms against 11 to 118, but a median lag of up to 1.5 s. Not kept. |
+| Workers, the standby and etcd on half of the cores | With cores to spare, write p99 1.4 to 1.6 ms against 2.8 to 6. Workers alone: no gain. So much of the tail on one machine is the other site's. Not kept, since real sites share no cores. |
+
+Each is one or two runs. Taken with references and staging in layers, the nodes' CPU at the peak ended level with
+0.1.0's: the source's fell by 1.3 cores and the standby's rose as much.
+
+We expected a hot spot, and found none. At 333 writes a second a source's loop slept 768 times a second: about
+300 for writes, 165 for the timer of notes, 120 for cuts, 73 for workers' reports, and the rest for channels'
+ticks, pacing and reads of notes. Each cost about 80 µs in these virtual machines. A cut every 500 ms left the p99
+at 2.1 ms, so holds are not the tail there. The notes' 5 ms stayed, since it bounds what an old disk can hide.
+
+Not built: acks that only carry a commit could ride on the next batch's (half of all acks at light load),
+the relay could pass batches on compressed, and the link's TLS could leave the loop.
+
 ## Peers
 
 `bench peers --duration 1s --rates 60000`, on a disk:

@@ -29,6 +29,25 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A failover would lose over 30 s of writes, as seen from {{ $labels.site }}."
+      - alert: TidemarkLeftBehind
+        expr: min by (group, site) (tidemark_site_left_behind_databases) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Commits leave {{ $value }} databases behind. Run tidemark status."
+      - alert: TidemarkNewestLagHigh
+        expr: >-
+          min by (group, site) (tidemark_site_newest_lag_seconds) > 30
+          and min by (group, site) (tidemark_site_left_behind_databases) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Even the newest image is over 30 s old, as seen from {{ $labels.site }}."
+      - alert: TidemarkWholeImageRunsOut
+        expr: max by (group) (tidemark_site_whole_image_seconds_left) < 2 * 3600
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby has room to keep the whole image for under 2 h. Run tidemark status."
       - alert: TidemarkNotPromotable
         expr: max by (group, site) (tidemark_site_promotable) == 0
         for: 30s
@@ -65,18 +84,67 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} needs an operator. Run tidemark status."
+      - alert: TidemarkDatabasesDown
+        expr: min by (group, site) (tidemark_site_unserved_databases) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} databases are not served. Run tidemark status."
+      - alert: TidemarkRequestsFail
+        expr: increase(tidemark_volume_errors_total{volume!~"drill/.*"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Clients of {{ $labels.volume }} got errors. See the log of {{ $labels.node }}."
+      - alert: TidemarkWritesSlow
+        expr: histogram_quantile(0.99, rate(tidemark_node_write_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One write in 100 on {{ $labels.node }} takes over 100 ms. Check its disk."
       - alert: TidemarkDiskFull
         expr: max by (group, site, node) (tidemark_shard_space_wanted_bytes) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.node }} is full."
+      - alert: TidemarkBadBlocks
+        expr: tidemark_shard_bad_blocks > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has bad blocks that are not mended. Run tidemark status."
+      - alert: TidemarkDiskRots
+        expr: sum by (group, site, node) (increase(tidemark_shard_bad_blocks_found_total[1d])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} found bad blocks in the last day. Check its disks."
+      - alert: TidemarkCopiesDiffered
+        expr: tidemark_shard_disputed_files > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Copies of {{ $labels.shard }} differed, and no checksum decides. Run tidemark status."
+      - alert: TidemarkScrubOld
+        expr: tidemark_shard_scrub_age_seconds > 60 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has not scrubbed a volume of {{ $labels.shard }} for 60 days."
       - alert: TidemarkNodeSilent
         expr: max by (group, site, member) (tidemark_site_member_up) == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.member }} does not answer its site."
+      - alert: TidemarkCertificatesExpire
+        expr: min by (group, site) (tidemark_site_certificate_seconds_left) < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate in {{ $labels.site }} has under 30 days left. Run tidemark certs renew."
+      - alert: TidemarkEtcdMemberSilent
+        expr: min by (group, site) (tidemark_site_silent_etcd_members) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A member of the etcd of {{ $labels.site }} does not answer. Run tidemark status."
       - alert: TidemarkExposed
         expr: max by (group, site) (tidemark_site_survives_one_loss) == 0
         for: 10m

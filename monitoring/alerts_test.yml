@@ -117,3 +117,82 @@ tests:
           - {labels: '{alertname="TidemarkDiskFull"}', value: 1}
           - {labels: '{alertname="TidemarkLongHolds"}', value: 1}
           - {labels: '{alertname="TidemarkUnprotectedVolumes"}', value: 1}
+  - name: blocks rot, and at first are mended
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1x20}
+      - {series: 'tidemark_shard_bad_blocks_found_total{site="west"}', values: 0 0 1x8 2x10}
+      - {series: 'tidemark_shard_bad_blocks{site="west"}', values: 0 0 1 0x7 1x10}
+      - {series: 'tidemark_shard_disputed_files{site="west"}', values: 0x9 2x10}
+      - {series: 'tidemark_shard_scrub_age_seconds{site="west"}', values: 5183500+60x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TidemarkDiskRots"}', value: 1}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidemarkDiskRots"}', value: 1}
+          - {labels: '{alertname="TidemarkBadBlocks"}', value: 1}
+          - {labels: '{alertname="TidemarkCopiesDiffered"}', value: 1}
+          - {labels: '{alertname="TidemarkScrubOld"}', value: 1}
+  - name: certificates near their end, and an etcd member dies
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1x20}
+      - {series: 'tidemark_site_certificate_seconds_left{site="west"}', values: 2592500-60x20}
+      - {series: 'tidemark_site_silent_etcd_members{site="west"}', values: 0 0 1 0x7 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidemarkCertificatesExpire"}', value: 1}
+          - {labels: '{alertname="TidemarkEtcdMemberSilent"}', value: 1}
+  - name: writes slow down, then fail, and a database goes down; a drill's errors do not count
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="east"}', values: 1x30}
+      - {series: 'tidemark_site_lag_seconds{site="east"}', values: 0.1x30}
+      - {series: 'tidemark_site_unserved_databases{site="east"}', values: 0x20 7x10}
+      - {series: 'tidemark_volume_errors_total{volume="db000.log"}', values: 0x20 3x10}
+      - {series: 'tidemark_volume_errors_total{volume="drill/db000.log"}', values: 0+1x30}
+      - {series: 'tidemark_node_write_seconds_bucket{le="0.1"}', values: 0+100x7 800+90x22}
+      - {series: 'tidemark_node_write_seconds_bucket{le="1"}', values: 0+100x30}
+      - {series: 'tidemark_node_write_seconds_bucket{le="+Inf"}', values: 0+100x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TidemarkDatabasesDown"}', value: 1}
+          - {labels: '{alertname="TidemarkRequestsFail"}', value: 1}
+          - {labels: '{alertname="TidemarkWritesSlow"}', value: 1}
+  - name: a host is left behind, the whole image fills a disk, and then the newest stalls too
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x30}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0+60x30}
+      - {series: 'tidemark_site_newest_lag_seconds{site="west"}', values: 0.1x20 60+60x9}
+      - {series: 'tidemark_site_left_behind_databases{site="west"}', values: 0 7x29}
+      - {series: 'tidemark_site_whole_image_seconds_left{site="west"}', values: 90000x10 600x19}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="TidemarkLagHigh"}', value: 1}
+          - {labels: '{alertname="TidemarkLeftBehind"}', value: 1}
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TidemarkLagHigh"}', value: 1}
+          - {labels: '{alertname="TidemarkLeftBehind"}', value: 1}
+          - {labels: '{alertname="TidemarkNewestLagHigh"}', value: 1}
+          - {labels: '{alertname="TidemarkWholeImageRunsOut"}', value: 1}

@@ -28,6 +28,7 @@ class Deployment:
         self.hosts = {site: [f"{net}.{first + i}" for i in range(3)]
                       for site, first in [("east", 10), ("west", 20)]}
         self.program = BIN / "tidemark"  # What a node runs at its next start.
+        self.command_program = self.program
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def init(self, *arguments: object, check: bool = True, **options: object) -> Finished:
@@ -35,7 +36,14 @@ class Deployment:
                    "standby_hosts": self.hosts["west"], "databases": "db000,db001,db002",
                    "log_size": "64MiB", "data_size": "64MiB", "journal_size": "16MiB",
                    "save_size": "64MiB", "data_dir": self.scratch / "data", **options}
-        return run(BIN / "tidemark", "init", *arguments, check=check, **options)
+        return run(self.command_program, "init", *arguments, check=check, **options)
+
+    def add_setting(self, table: str, lines: str) -> None:
+        """To every file that `init` wrote."""
+        for config in self.dir.rglob("cluster.toml"):
+            text, heading = config.read_text(), f"[{table}]\n"
+            text += "" if heading in text else f"\n{heading}"
+            config.write_text(text.replace(heading, f"{heading}{lines}\n"))
 
     def copy_bundles_out(self) -> None:
         for bundle in [self.dir / "operator", *(self.dir / "hosts").iterdir()]:
@@ -87,20 +95,24 @@ class Deployment:
         return handle
 
     def tidemark(self, *arguments: object, check: bool = True, **options: object) -> Finished:
-        return run(BIN / "tidemark", *arguments, check=check, config=self.config, **options)
+        return run(self.command_program, *arguments, check=check, config=self.config, **options)
 
     def status(self, site: str) -> dict:
         return json.loads(self.tidemark("status", site=site, json=True, check=False).stdout)
 
-    def wait_until_replicated(self) -> None:
-        """Until the west holds all that was acknowledged before this call."""
+    def shards(self, site: str) -> list[dict]:
+        status = json.loads(self.tidemark("status", site=site, json=True, details=True).stdout)
+        return [shard for node in status["nodes"].values() for shard in node["shards"]]
+
+    def wait_until_replicated(self, standby: str = "west") -> None:
+        """Until the standby holds all that was acknowledged before this call."""
         called = time.monotonic()
 
         def caught_up() -> bool:
             waited = time.monotonic() - called
-            lag = self.status("west")["lag_seconds"]
+            lag = self.status(standby)["lag_seconds"]
             return lag is not None and lag < waited
-        wait_until(caught_up, "the west to catch up")
+        wait_until(caught_up, f"{standby} to catch up")
 
     def doctor(self, node: str) -> Finished:
         return run(BIN / "tidemark", "doctor", config=self.etc(node) / "cluster.toml", name=node,

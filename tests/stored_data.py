@@ -42,9 +42,7 @@ def content(volume: str, last_round: int) -> bytearray:
 
 def describe(group: Deployment) -> None:
     group.init(log_size=SIZE, data_size=SIZE, journal_size="1MiB")
-    for config in group.dir.rglob("cluster.toml"):
-        config.write_text(config.read_text().replace("[replication]",
-                                                     '[replication]\nmirrors = "off"'))
+    group.add_setting("replication", 'mirrors = "off"')
     group.copy_bundles_out()
 
 
@@ -72,21 +70,18 @@ def make(archive: Path, group: Deployment) -> None:
         keys = group.etcdctl(site, "get", "--prefix", "/tidemark/", "--write-out=json")
         (group.scratch / f"{site}-keys.json").write_bytes(keys)
 
-    def shards(site: str) -> list[dict]:
-        status = json.loads(group.tidemark("status", site=site, json=True, details=True).stdout)
-        return [shard for node in status["nodes"].values() for shard in node["shards"]]
-
     describe(group)
     group.start()
     write(COMMITTED)
     group.wait_until_replicated()
     group.processes["east-2"].kill()
     write(STAGED)
-    wait_until(lambda: any(int(shard["staged_bytes"]) for shard in shards("west")), "staging")
+    wait_until(lambda: any(int(shard["staged_bytes"]) for shard in group.shards("west")),
+               "staging")
     save_keys("west")
     group.kill("west")
     write(UNSENT)
-    assert any(shard["is_by_reference"] for shard in shards("east"))
+    assert any(shard["is_by_reference"] for shard in group.shards("east"))
     save_keys("east")
     group.kill("east")
     run("tar", "--create", "--sparse", "--xz", "--sort=name", "--exclude=*-etcd-*",

@@ -1,10 +1,11 @@
-"""The folders of src/ use each other only as the table in docs/architecture.md allows."""
+"""The C++ folders use each other only as the table in docs/architecture.md allows."""
 
 import re
 from pathlib import Path
 
 ROOT = Path(__file__).parent.parent
-FOLDERS = {path.parent.name: path.parent for path in ROOT.glob("src/*/CMakeLists.txt")}
+FOLDERS = {path.parent.name: path.parent for top in ("src", "lab", "testing")
+           for path in (ROOT / top).rglob("CMakeLists.txt")}
 PAGE = (ROOT / "docs" / "architecture.md").read_text()
 TABLE = PAGE.split("## Which folder may use which")[1].split("\n## ")[0]
 LAYER = {folder: int(layer) for layer, folder in re.findall(r"^\| (\d+) \| `(\w+)`", TABLE, re.M)}
@@ -36,3 +37,8 @@ def test_a_folder_links_only_lower_layers():
 def test_a_folder_includes_only_what_it_links():
     assert [(folder, used) for folder in FOLDERS
             for used in included_by(folder) - linked_by(folder)] == []
+
+
+def test_the_product_links_no_tool():
+    product = {name for name, path in FOLDERS.items() if path.parent.name == "src"}
+    assert [(folder, used) for folder in product for used in linked_by(folder) - product] == []

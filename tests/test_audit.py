@@ -12,12 +12,12 @@ import pytest
 from audit.checker import Copy, Harm, Verdict
 from audit.faults import Saboteur
 from audit.group import Group
-from audit.promotions import fail_over
+from audit.promotions import fail_over, fail_over_without_a_host
 from audit.record import Failure, History, Lane, Read, Report, Write
 from audit.rounds import bring_up, strike_disaster
+from audit.second_copies import lose_an_owners_disk
 from audit.stint import Stint
 from audit.strikes import StrikeLog, harms_of
-from audit.succession import lose_an_owners_disk
 from harness import run
 
 AUDIT = [sys.executable, "-B", "-m", "audit"]
@@ -63,9 +63,22 @@ def test_false_reports_and_failed_requests_are_caught():
     assert breaches(reports=[Report(5, "target", 3.1, True, [])]) == []
     assert breaches(reports=[Report(5, "target", 2.9, True, [])]) == ["P3"]
     assert breaches(reports=[Report(5, "target", None, False, [])]) == ["P5"]
+    assert breaches(reports=[Report(5, "target", None, False, [], "whole")]) == ["P5"]
+    assert breaches(reports=[Report(5, "target", None, False, [], "before-rejoin")]) == []
+    silence = [Report(5, "target", None, False, ["west-0: no answer in time"])]
+    assert breaches(reports=silence, harms=[Harm(4, nodes={"west-1"})]) == []
+    assert breaches(reports=silence, harms=[Harm(4, nodes={"west-0"})]) == ["P5"]
     failures = [Failure(connected=0, at=1.5, error="EIO")]
     assert breaches(failures=failures, harms=[Harm(1, 2, {"log"})]) == []
     assert breaches(failures=failures, harms=[Harm(1, 2, {"data"}), Harm(2, 3, {"log"})]) == ["P4"]
+
+
+def test_an_answer_after_the_fence_is_caught():
+    verdict = Verdict({DATA: EMPTY}, {DATA: History([PAGE])}, [], [], [])
+    verdict.check_fence(3.5)
+    assert verdict.breaches == []
+    verdict.check_fence(2.5)
+    assert [line.split(":")[0] for line in verdict.breaches] == ["P6"]
 
 
 def test_a_long_lag_needs_a_reason():
@@ -76,22 +89,31 @@ def test_a_long_lag_needs_a_reason():
     assert breaches(reports=unknown) == ["P2"]
 
 
-def test_only_a_power_cut_may_lose_a_write_and_only_one_that_was_not_flushed():
-    def after_a_loss(flushes, **harm):
-        history = History([RECORD], flushes=flushes, returns=[Read(0, 4, zlib.crc32(EMPTY), 7, 8)])
-        copy = Copy("image", {LOG: EMPTY}, math.inf, is_whole=True)
-        verdict = Verdict({LOG: EMPTY}, {LOG: history}, [], [copy], [Harm(5, 6, {"log"}, **harm)])
+def test_a_newest_image_is_judged_by_its_own_lag():
+    def judge(newest_lag, harm):
+        reports = [Report(40, "target", 39, True, [], newest_lag=newest_lag)]
+        copy = Copy("newest", {LOG: EMPTY}, math.inf, is_newest=True)
+        record = Write(0, 4, 1, sent=34, answered=35)
+        verdict = Verdict({LOG: EMPTY}, {LOG: History([record])}, reports, [copy], [harm])
         return [line.split(":")[0] for line in verdict.breaches]
-    assert after_a_loss([], forgets=True) == []
-    assert after_a_loss([]) == after_a_loss([2.1], forgets=True) == ["reads", "no loss"]
+    assert judge(5.1, Harm(1, leaves_behind=True)) == []
+    assert judge(4.9, Harm(1, leaves_behind=True)) == ["P3"]
+    assert judge(35, Harm(1, leaves_behind=True)) == judge(5.1, Harm(1)) == ["P2"]
+
+
+def test_no_fault_may_lose_an_answered_write():
+    history = History([RECORD], returns=[Read(0, 4, zlib.crc32(EMPTY), 7, 8)])
+    copy = Copy("image", {LOG: EMPTY}, math.inf, is_whole=True)
+    verdict = Verdict({LOG: EMPTY}, {LOG: history}, [], [copy], [Harm(5, 6, {"log"}, stalls=True)])
+    assert [line.split(":")[0] for line in verdict.breaches] == ["reads", "no loss"]
 
 
 @pytest.mark.parametrize("mirrors, lines, excused", [
     ("on", ["power-cut east-0"], set()),
     ("on", ["down west-0"], set()),
     ("auto", ["slow east-0"], set()),
-    ("auto", ["down east-0"], {"stalls"}),
-    ("auto", ["power-cut east-0"], {"stalls", "forgets"}),
+    ("auto", ["down east-0"], {"leaves_behind"}),
+    ("auto", ["power-cut east-0"], {"leaves_behind"}),
     ("on", ["down link"], {"stalls"}),
     ("on", ["down west"], {"stalls", "costs_the_image"}),
     ("on", ["down west-0", "down west-1"], {"stalls", "costs_the_image"}),
@@ -144,6 +166,15 @@ def test_a_reload_with_faults_and_a_promoted_node_that_loses_its_disk(lab):
         fail_over(stint)
     stint.judge()
     lose_an_owners_disk(lab, stint, dice)
+
+
+def test_a_newest_image_keeps_every_promise(lab):
+    lab.up(split=True, hosts=5, volume_size="16MiB", set="replication.mirrors=off")
+    dice = random.Random(1)
+    with Stint(Group(lab.config), "east", lab.record, dice) as stint:
+        stint.group.await_recovery_point("west")
+        fail_over_without_a_host(Saboteur(lab, stint, dice), "newest")
+    stint.judge()
 
 
 def test_a_round_keeps_every_promise(monkeypatch):

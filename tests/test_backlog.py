@@ -1,6 +1,7 @@
 """First copies, bursts, outages and the bandwidth cap."""
 
 import json
+import os
 import random
 import time
 
@@ -72,7 +73,7 @@ def test_first_copy_runs_under_writes_and_skips_holes_and_zeroes(lab):
     assert_promoted_copy_is(lab, content)
 
 
-def test_seeded_target_gets_only_what_differs(lab):
+def test_seeded_standby_gets_only_what_differs(lab):
     rng = random.Random(2)
     shipped_disk = {0: rng.randbytes(64 * MIB)}
     lab.up(**ONE_DATABASE, no_start=True)
@@ -85,9 +86,10 @@ def test_seeded_target_gets_only_what_differs(lab):
     assert_promoted_copy_is(lab, content)
 
 
-@pytest.mark.parametrize("save_size", ["1GiB", "0B"])
-def test_resync_keeps_its_progress_while_the_link_flaps(lab, save_size):
-    lab.up(split=True, journal_size="1MiB", save_size=save_size, bandwidth="4MB/s")
+@pytest.mark.parametrize("spool_size, save_size", [("1GiB", "0B"), ("0B", "1GiB"), ("0B", "0B")])
+def test_resync_keeps_its_progress_while_the_link_flaps(lab, spool_size, save_size):
+    lab.up(split=True, journal_size="1MiB", save_size=save_size, bandwidth="4MB/s",
+           set=f"storage.spool_size={spool_size}")
     lab.link("down")
     lab.load(rate="8MB/s", duration="5s", content="encrypted")
     load = lab.start_load(after=lab.record, rate="200kB/s", duration="10min", content="encrypted")
@@ -104,6 +106,50 @@ def test_resync_keeps_its_progress_while_the_link_flaps(lab, save_size):
     assert load.wait() == 0
     lab.wait_until_replicated()
     assert total(lab, "shipped_bytes") < 1.5 * total(lab, "journaled_bytes")
+    lab.kill("east")
+    lab.promote("west")
+    lab.check("west", expect_all=True)
+
+
+def write_through(volume, content, rng, begin_mib, end_mib):
+    for offset in range(begin_mib * MIB, end_mib * MIB, MIB):
+        content[offset:offset + MIB] = data = rng.randbytes(MIB)
+        volume.pwrite(data, offset)
+
+
+def test_backlog_gives_its_disk_space_to_writes(lab):
+    rng = random.Random(3)
+    lab.up(**ONE_DATABASE, journal_size="4MiB", disk_size="192MiB")
+    volume, content = lab.connect("east", VOLUME), bytearray(256 * MIB)
+    write_through(volume, content, rng, 0, 24)
+    lab.wait_until_replicated()
+    lab.link("down")
+    for _ in range(3):
+        write_through(volume, content, rng, 0, 24)
+    assert total(lab, "spooled_bytes") > 64 * MIB
+    write_through(volume, content, rng, 24, 130)
+    assert total(lab, "spooled_bytes") == 0
+    lab.link("up")
+    assert_promoted_copy_is(lab, content)
+
+
+def test_image_advances_through_a_backlog_after_its_source_is_killed(lab):
+    lab.up(hosts=2, journal_size="4MiB", bandwidth="4MB/s")
+    lab.link("down")
+    lab.load(rate="4MB/s", duration="8s", content="encrypted", no_overwrite=True)
+    lab.kill("east-0", "east-1")
+    lab.link("up")
+    lab.start("east-0", "east-1")
+    cuts = set()
+
+    def is_caught_up():
+        status = lab.status("west")
+        if status["lag_seconds"] is not None and status["lag_seconds"] < 2:
+            return True
+        cuts.add(status["committed_cut"] // 32)
+        return False
+    wait_until(is_caught_up, "the backlog to drain", 120)
+    assert len(cuts) >= 4
     lab.kill("east")
     lab.promote("west")
     lab.check("west", expect_all=True)
@@ -139,7 +185,51 @@ def test_benchmark_checks_its_image_and_cleans_up(tmp_path, monkeypatch, scenari
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     report = json.loads(run(BIN / "tidemark-lab", "bench", scenario, json=True, hosts=2,
                             standby_nodes=2, journal_size="1MiB", bandwidth="2MB/s",
-                            **options).stdout)
+                            fragmented="1MiB", **options).stdout)
     assert report[figure]
     assert report.get("replicated", report)["image"]["verdict"] == "passed"
     assert not list(tmp_path.iterdir())
+
+
+def test_small_standby_stages_a_whole_outage_beside_its_reserve(lab):
+    rng = random.Random(4)
+    lab.up(**ONE_DATABASE, journal_size="4MiB", disk_size="192MiB", set="storage.save_size=1MiB")
+    volume, content = lab.connect("east", VOLUME), bytearray(256 * MIB)
+    write_through(volume, content, rng, 0, 24)
+    lab.wait_until_replicated()
+    lab.isolate_source()  # Or the outage's first cuts could arrive, and grow the volume.
+    write_through(volume, content, rng, 0, 130)
+    write_through(volume, content, rng, 0, 130)  # With no room to save, the cycles merge into one.
+    assert total(lab, "spooled_bytes") < 4 * MIB
+    lab.link("up")
+    assert_promoted_copy_is(lab, content)
+
+
+def test_scattered_backlog_and_a_large_trim_outlast_a_power_cut_while_they_drain(lab):
+    """The standby's journal is an eighth of the backlog, so that goes through its staging."""
+    lab.up(hosts=1, databases=1, standby_nodes=1, disks="ext4", journal_size="4MiB",
+           volume_size="64MiB")
+    lab.link("down")
+    expected = bytearray(64 * MIB)
+    volume = lab.connect("east", "db000.data")
+
+    def scatter(seed):
+        for piece in random.Random(seed).sample(range(2048), 512):
+            offset, content = piece * 32768, os.urandom(32768)
+            expected[offset:offset + len(content)] = content
+            volume.pwrite(content, offset)
+    scatter(1)
+    volume.trim(48 * MIB, MIB)
+    expected[MIB:49 * MIB] = bytes(48 * MIB)
+    scatter(2)
+    lab.link("up")
+    lab.wait_until_replicated()
+    lab.kill("east")
+    lab.power_cut("west-0")
+    lab.start("west-0")
+    lab.wait_for_status("west", promotable=True)
+    lab.promote()
+    promoted = lab.connect("west", "db000.data")
+    assert promoted.pread(32 * MIB, 0) + promoted.pread(32 * MIB, 32 * MIB) == expected
+    raw = lab.volume_file("west-0", "mbx000", "db000.data")
+    wait_until(lambda: raw.read_bytes() == expected, "staging to drain")

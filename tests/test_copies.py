@@ -1,6 +1,8 @@
-"""The target keeps two copies of each shard, and can lose either."""
+"""The standby keeps two copies of each shard, and can lose either."""
 
 import json
+import re
+import time
 
 import nbd
 import pytest
@@ -48,6 +50,28 @@ def test_lost_copy_is_rebuilt_inside_the_site(lab):
     lab.kill("east", "west-1")
     lab.promote()
     lab.check(expect_all=True)
+
+
+def test_a_whole_older_image_is_offered_with_its_lag(lab):
+    lab.up(split=True)
+    await_two_copies(lab)
+    load = lab.start_load(rate=500, duration="600s")
+    time.sleep(1)
+    lab.kill("west-1")
+    left_at = time.monotonic()
+    time.sleep(2)
+    lab.wait_until_replicated()
+    load.terminate()
+    assert load.wait() == 0
+    lab.kill("east", "west-0")
+    lab.start("west-1")
+    away = time.monotonic() - left_at
+    offer = lab.promote(check=False).stderr
+    lag = re.search(r"--image whole .* its lag is at most ([0-9.]+) ?s", offer)
+    assert lag and float(lag[1]) >= away - 0.1, offer  # It is rounded.
+    assert lab.status("west")["role"] == "target"
+    lab.promote(image="whole")
+    lab.check()
 
 
 def test_node_that_missed_the_promotion_serves_nothing(lab):

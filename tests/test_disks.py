@@ -56,13 +56,18 @@ def lose_disk(lab: Lab, node: str, disk: str) -> None:
 
 
 def flip_bit_in_journal(lab: Lab, node: str, content: bytes) -> None:
-    with open(lab.dir / "data" / node / "shards" / "mbx000" / "journal", "r+b") as journal:
+    """In its ring, where a start puts the records, and where nothing can mend them."""
+    path = lab.dir / "data" / node / "shards" / "mbx000" / "journal"
+    lab.start(node)
+    wait_until(lambda: content in path.read_bytes()[:path.stat().st_size >> 20 << 20], "recovery")
+    lab.stop(node)
+    with open(path, "r+b") as journal:
         at = journal.read().index(content)
         os.pwrite(journal.fileno(), bytes([content[0] ^ 1]), at)
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
-def test_target_that_lost_its_disk_is_not_promotable_until_it_is_rebuilt(lab, disk):
+def test_standby_that_lost_its_disk_is_not_promotable_until_it_is_rebuilt(lab, disk):
     lab.up(standby_nodes=1, **SMALL)
     write_mail(lab)
     lab.snapshot("west-0")
@@ -178,7 +183,7 @@ def test_flipped_bit_in_a_source_journal_is_neither_served_nor_shipped(lab):
     lab.up(**SMALL)
     write_mail(lab)
     lab.wait_until_replicated()
-    lab.link("down")
+    lab.isolate_source()
     content = os.urandom(4096)
     volume = lab.connect("east", "db000.log")
     volume.pwrite(content, 16 << 20, nbd.CMD_FLAG_FUA)
@@ -196,7 +201,7 @@ def test_flipped_bit_in_a_source_journal_is_neither_served_nor_shipped(lab):
     assert lab.connect("west", "db000.log").pread(4096, 16 << 20) in (content, bytes(4096))
 
 
-def test_flipped_bit_in_a_target_journal_is_found_and_an_emptied_disk_is_rebuilt(lab):
+def test_flipped_bit_in_a_standby_journal_is_found_and_an_emptied_disk_is_rebuilt(lab):
     lab.up(standby_nodes=1, **SMALL)
     lab.kill("west-etcd")  # Nothing commits, so the records stay in the journal.
     content = os.urandom(4096)
@@ -241,7 +246,7 @@ def test_full_disk_is_reported_and_freeing_it_resumes_the_work(lab, node, restar
     fail_over_with_everything(lab)
 
 
-def test_target_with_a_full_disk_harms_no_write_and_can_be_promoted(lab):
+def test_standby_with_a_full_disk_harms_no_write_and_can_be_promoted(lab):
     lab.up(standby_nodes=1, disk_size="400MiB", **SMALL)
     write_mail(lab)
     lab.wait_until_replicated()

@@ -4,6 +4,8 @@ import base64
 import random
 import time
 
+import pytest
+
 from engines import Dovecot, Machine
 from harness import BIN, Lab
 
@@ -44,8 +46,9 @@ def served_messages(dovecot: Dovecot) -> list[int]:
     return sorted(numbers)
 
 
-def test_mail_accepted_before_the_recovery_point_is_served_whole(lab):
-    lab.up(split=True, databases=1)
+@pytest.mark.parametrize("loses_power", [False, True])
+def test_mail_accepted_before_the_recovery_point_is_served_whole(lab, loses_power):
+    lab.up(split=True, databases=1, disks="ext4" if loses_power else None)
     accepted_at: list[float] = []
     with Machine(lab) as machine:
         dovecot = start_dovecot(lab, machine, "east")
@@ -56,7 +59,7 @@ def test_mail_accepted_before_the_recovery_point_is_served_whole(lab):
         deliver(dovecot, accepted_at, until=lambda: cutting.poll() is not None)
         last = len(accepted_at) + 30
         deliver(dovecot, accepted_at, until=lambda: len(accepted_at) == last)
-        lab.kill("east")
+        (lab.power_cut if loses_power else lab.kill)("east")
 
     status = lab.status("west")
     recovery_point = status["answered_at_boot_ns"] / 1e9 - status["lag_seconds"]

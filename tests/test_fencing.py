@@ -65,6 +65,24 @@ def test_old_primary_returns_with_its_backlog_and_changes_nothing(lab, west_mean
     lab.check(expect_all=True)
 
 
+def test_promote_fences_a_source_that_only_the_command_reaches(lab):
+    lab.up(volume_size="16MiB")
+    client = lab.connect("east", "db000.log")
+    client.pwrite(b"in time", 0)
+    lab.wait_until_replicated()
+    lab.link("down")
+    assert "Site east is fenced" in lab.promote().stdout
+    with pytest.raises(nbd.Error):
+        client.pwrite(b"too late", 0, nbd.CMD_FLAG_FUA)
+
+
+def test_promote_names_the_nodes_that_it_could_not_fence(lab):
+    lab.up(volume_size="16MiB")
+    lab.pause("east-1")
+    assert "do not answer: east-1." in lab.promote().stdout
+    assert "is fenced" in lab.log("east-0")
+
+
 def test_fenced_site_stays_fenced_on_its_own_and_cannot_be_promoted(lab):
     lab.up()
     lab.load(rate=500, duration="1s")

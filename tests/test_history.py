@@ -46,6 +46,19 @@ def test_a_promotion_goes_back_only_with_yes_and_stays_there(lab):
     assert volume.pread(4096, 200 << 20) == bytes(4096)
 
 
+def test_a_point_that_one_copy_was_away_for_is_promoted_from_the_other(lab):
+    lab.up(set=HISTORY)
+    lab.kill("west-0")
+    write_and_replicate(lab, GOOD)
+    before = next_point(lab)
+    ruin(lab)
+    lab.start("west-0")
+    wait_until(lambda: "only good copy" not in str(lab.status("west")["exposures"]),
+               "west-0 to catch up")
+    lab.promote(at=before)
+    assert lab.connect("west", "db000.data").pread(len(GOOD), 0) == GOOD
+
+
 def test_salvage_exports_the_committed_writes_that_a_promotion_went_back_over(lab):
     lab.up(set=HISTORY)
     write_and_replicate(lab, GOOD)

@@ -1,7 +1,5 @@
 """Adopted devices and files that swap names, are renumbered or are moved; see docs/disks.md."""
 
-import shutil
-
 import pytest
 
 from harness import run, wait_until
@@ -48,7 +46,7 @@ def test_a_volume_is_served_only_from_what_it_adopted(attach, group):
         for volume in VOLUMES:
             assert group.connect("east", volume).pread(len(volume), 0) == volume.encode()
 
-    log, data, copy = (group.scratch / f"{name}.raw" for name in ("log", "data", "copy"))
+    log, data, other = (group.scratch / f"{name}.raw" for name in ("log", "data", "other"))
     options = []
     for volume, file in zip(VOLUMES, (log, data)):
         file.write_bytes(volume.encode().ljust(SIZE, b"\0"))
@@ -62,11 +60,11 @@ def test_a_volume_is_served_only_from_what_it_adopted(attach, group):
     restart_with(log, data)  # As devices, they have new numbers.
     assert_served()
 
-    shutil.copy(log, copy)
-    restart_with(copy, data)
+    other.write_bytes(b"old.log, and more".ljust(SIZE, b"\0"))
+    restart_with(other, data)
     mark = group.scratch / "data/east-0/shards/shard-0/trust-volume-old.log"
     assert_refused(str(mark))
     mark.touch()
-    restart_with(copy, data)
+    restart_with(other, data)
     assert_served()
     assert not mark.exists()

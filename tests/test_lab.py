@@ -240,3 +240,60 @@ def test_only_a_disk_of_its_own_is_filled_and_down_unmounts_it(make_lab):
     assert file.read_text() == "old"
     own.command("down")
     assert not file.parent.is_mount()
+
+
+@pytest.mark.parametrize("file_system", ["ext4", "xfs"])
+def test_power_cut_keeps_only_what_was_synced(lab, file_system):
+    lab.up(no_start=True, hosts=1, standby_nodes=1, disks=file_system, disk_size="512MiB")
+    path = lab.dir / "data" / "east-0" / "file"
+    with open(path, "wb", buffering=0) as file:
+        file.write(b"a" * 8192)
+        os.fsync(file.fileno())
+        os.pwrite(file.fileno(), b"b" * 4096, 0)
+    lab.power_cut("east-0")
+    assert path.read_bytes() == b"a" * 8192
+
+
+def test_power_cut_tears_what_the_device_had_not_flushed(lab):
+    lab.up(no_start=True, hosts=1, standby_nodes=1, disks="ext4", disk_size="64MiB")
+    path = lab.dir / "data" / "east-0" / "file"
+    run("dd", "if=/dev/zero", f"of={path}", "bs=1M", "count=1", "conv=fsync")
+    run("dd", "if=/dev/urandom", f"of={path}", "bs=1M", "count=1", "conv=notrunc", "oflag=direct")
+    lab.power_cut("east-0")
+    content = path.read_bytes()
+    assert {any(content[at:at + 512]) for at in range(0, 1 << 20, 512)} == {True, False}
+
+
+def test_slow_delays_a_disk_or_hangs_it_until_it_is_sound_again(lab):
+    lab.up(no_start=True, hosts=1, standby_nodes=1, disks="ext4", disk_size="64MiB")
+
+    def sync() -> float:
+        began = time.monotonic()
+        run("dd", "if=/dev/zero", f"of={lab.dir}/data/east-0/file", "count=1", "conv=fsync")
+        return time.monotonic() - began
+    lab.slow("east-0", disk="300ms")
+    assert sync() > 0.6  # A write, and a flush.
+    lab.slow("east-0", disk="hung")
+    with ThreadPoolExecutor(1) as thread:
+        hung = thread.submit(sync)
+        time.sleep(2)
+        was_done = hung.done()
+        lab.slow("east-0")
+        assert not was_done and hung.result() > 1
+
+
+def test_slow_delays_packets_and_takes_the_processor(lab):
+    lab.up(hosts=1, standby_nodes=1)
+
+    def answer_time() -> float:
+        began = time.monotonic()
+        etcdctl(lab, "west-etcd-0", "endpoint", "status")
+        return time.monotonic() - began
+    lab.slow("west-etcd-0", network="200ms")
+    assert answer_time() > 0.6  # TCP, TLS and the answer.
+    lab.slow("west-etcd-0", cpu="1%")
+    wait_until(lambda: lab.members()["west-etcd-0"]["state"] == "paused", "a pause")
+    lab.slow("west-etcd-0")
+    assert {lab.members()["west-etcd-0"]["state"] for _ in range(5)} == {"running"}
+    refused = lab.power_cut("east-0", check=False)
+    assert refused.returncode == 1 and "up --disks" in refused.stderr

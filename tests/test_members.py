@@ -9,7 +9,8 @@ import time
 import nbd
 import pytest
 
-from harness import Lab, wait_until
+from harness import BIN, Lab, run, wait_until
+from harness.programs import words
 
 MIB = 1 << 20
 
@@ -49,6 +50,8 @@ def test_detach_lets_the_others_go_on_and_withholds_whole_databases(lab):
 
     asked = lab.tidemark("detach", site="east", check=False)
     assert asked.returncode == 1 and "out of the group: db000, db001." in asked.stdout
+    assert lab.tidemark("detach", "east-1", site="east", check=False).stdout == asked.stdout
+    assert "is not away" in lab.tidemark("detach", "db002", site="east", check=False).stderr
     lab.tidemark("detach", site="east", yes=True)
     lab.wait_until_replicated()
     assert any("db000.log" in line and "not protected" in line
@@ -116,20 +119,6 @@ def test_volumes_are_added_grown_and_removed_under_load(lab):
     lab.check("west", expect_all=True)
 
 
-def test_sighup_refuses_a_bad_file_and_takes_a_good_one(lab):
-    lab.up()
-    client = lab.connect("east", "db000.log")
-    original = lab.config.read_text()
-    pid = lab.members()["east-0"]["pid"]
-    for text, logged in [("[nodes", "not valid TOML"),
-                         ('[history]\nwindow = "1 min"', "reloading the config")]:
-        lab.config.write_text(original + "\n" + text)
-        os.kill(pid, signal.SIGHUP)
-        wait_until(lambda: logged in lab.log("east-0"), f"the log to say {logged}")
-        client.pwrite(b"still here", 0, nbd.CMD_FLAG_FUA)
-    lab.wait_until_replicated()
-
-
 def test_a_host_is_removed_and_added_again(lab):
     lab.up(hosts=3, standby_nodes=3)
     original = lab.config.read_text()
@@ -137,7 +126,12 @@ def test_a_host_is_removed_and_added_again(lab):
     tables = re.split(r"(?m)^(?=\[)", original)
     lab.config.write_text("".join(table for table in tables
                                   if not re.search("east-2|west-2|mbx002", table)))
-    load = start_load(lab)
+    staying = lab.scratch / "exports"
+    staying.write_text("".join(f"{name} {uri}\n" for name, uri in lab.exports("east").items()
+                               if "east-2" not in uri))
+    load = lab.spawn("load", *words(BIN / "tidemark-lab", "load", exports=staying, rate=2000,
+                                    record=lab.record, duration="10min", json=True))
+    time.sleep(1)
     lab.tidemark("reload", site="east", yes=True)
     lab.wait_for_status("west", state="streaming", problems=[])
 
@@ -145,9 +139,25 @@ def test_a_host_is_removed_and_added_again(lab):
     lab.tidemark("reload", site="east", yes=True)
     lab.wait_until_replicated()
     lab.start("west-2", "east-2")
+    wait_until(lambda: run("nbdinfo", lab.exports("east")["db002.log"]), "the new volume")
     lab.connect("east", "db002.log").pwrite(b"back", 0, nbd.CMD_FLAG_FUA)
     assert end_load(lab, load)["errors"] == 0
     wait_until_protected(lab)
     fail_over(lab)
     assert lab.connect("west", "db002.log").pread(4, 0) == b"back"
     lab.check("west", expect_all=True)
+
+
+def test_a_volume_under_a_removed_ones_name_is_blank(lab):
+    lab.up()
+    without = lab.config.read_text()
+    for mail in b"first owner", b"second owner":
+        lab.config.write_text(without + '[[shards.mbx000.volumes]]\nname = "box"\nsize = "1MiB"\n')
+        lab.tidemark("reload", site="east")
+        box = lab.connect("east", "box")
+        assert box.pread(MIB, 0) == bytes(MIB)
+        box.pwrite(mail, 0)
+        box.shutdown()
+        lab.config.write_text(without)
+        lab.tidemark("reload", site="east", yes=True)
+    assert len(list(lab.dir.glob("data/*/shards/mbx000/removed/box.1"))) == 3

@@ -3,6 +3,8 @@
 import os
 from pathlib import Path
 
+import pytest
+
 from engines import Machine, PostgreSQL
 from harness import Lab, run, wait_until
 
@@ -30,8 +32,9 @@ def await_transactions(database: PostgreSQL, more: int) -> int:
     return goal
 
 
-def test_promoted_site_recovers_and_a_volume_by_volume_copy_does_not(lab):
-    lab.up(split=True, databases=1)
+@pytest.mark.parametrize("loses_power", [False, True])
+def test_promoted_site_recovers_and_a_volume_by_volume_copy_does_not(lab, loses_power):
+    lab.up(split=True, databases=1, disks="ext4" if loses_power else None)
     east, west = lab.exports("east"), lab.exports("west")
     with Machine(lab) as machine:
         database = postgresql_on(machine, east[WAL], east[DATA], fresh=True)
@@ -42,7 +45,7 @@ def test_promoted_site_recovers_and_a_volume_by_volume_copy_does_not(lab):
         lab.wait_until_replicated()
         lab.link("down")
         committed = await_transactions(database, 300)
-        lab.kill("east")
+        (lab.power_cut if loses_power else lab.kill)("east")
 
     lab.promote()
     late_data = copy_of(lab, "west", DATA)
@@ -76,4 +79,4 @@ def test_switchovers_lose_no_transaction(lab):
             committed += 100
             # With the engine still running, so that only what it had flushed can count.
             if next_site:
-                lab.tidemark("switchover", site=next_site)
+                lab.tidemark("switchover", site=next_site, yes=True)

@@ -51,7 +51,7 @@ def test_without_a_takeover_whole_databases_go_back_and_only_with_yes(lab):
     volumes = sorted(lab.exports("east"))
     for volume in volumes:
         write_and_replicate(lab, b"o" * 4096, volume=volume)
-    lab.link("down")
+    lab.isolate_source()
     clients = {volume: lab.connect("east", volume) for volume in volumes}
     for client in clients.values():
         client.pwrite(b"n" * 4096, 0, nbd.CMD_FLAG_FUA)
@@ -135,7 +135,8 @@ def test_a_half_restored_partner_stays_closed_through_a_restart_and_a_detach(lab
     lab.up(hosts=3, databases=3, split=True, volume_size="16MiB", set="replication.mirrors=off")
     partner = "db000.data"  # On east-1. Its log is on east-0.
     uri = lab.exports("east")[partner]
-    write_and_replicate(lab, os.urandom(16 * MIB), volume=partner)
+    at_the_cut = os.urandom(16 * MIB)
+    write_and_replicate(lab, at_the_cut, volume=partner)
     write_and_replicate(lab, b"o" * 4096, volume="db001.log")
     lab.wipe("east-0")
     lab.connect("east", partner).pwrite(os.urandom(16 * MIB), 0, nbd.CMD_FLAG_FUA)
@@ -153,18 +154,21 @@ def test_a_half_restored_partner_stays_closed_through_a_restart_and_a_detach(lab
     first.wait()
     lab.kill("east-1")
     lab.start("east-1")
-    assert wait_until(lambda: lab.status("east")["leader"] and read(lab, "east", "db001.log"),
-                      "east-1 to serve its other volume") == b"o" * 4096
+
+    def other_volume():
+        with suppress(nbd.Error):  # It is refused while its shard starts.
+            return lab.connect("east", "db001.log")
+    other = wait_until(lambda: lab.status("east")["leader"] and other_volume(),
+                       "east-1 to serve its other volume")
+    assert other.pread(4096, 0) == b"o" * 4096
     assert is_refused() and partner in str(lab.status("east")["problems"])
 
     lab.tidemark("detach", site="east", yes=True)
     lab.wait_until_replicated()
     assert restore(lab, check=False).returncode == 1
     restore(lab, yes=True)
-    assert is_refused() and f"{partner}@stale" in lab.exports("east")
-    lab.tidemark("attach", "db000", "db002", site="east", yes=True)
-    at_the_source = read(lab, "east", partner, 16 * MIB)
+    assert is_refused() and read(lab, "east", partner, 16 * MIB) == at_the_cut
     lab.wait_for_status("west", problems=[])
     lab.wait_until_replicated()
     lab.promote()
-    assert read(lab, "west", partner, 16 * MIB) == at_the_source
+    assert read(lab, "west", partner, 16 * MIB) == at_the_cut

@@ -3,13 +3,16 @@
 import os
 import random
 import re
+import select
 import shutil
 import socket
 import ssl
 import subprocess
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import nbd
 import pytest
 
 from harness import BIN, run, wait_until
@@ -141,22 +144,25 @@ def test_a_hosts_own_key_looks_but_gives_no_orders_and_opens_only_its_sites_etcd
     assert not may_write("west-etcd-0", "east")
 
 
-def test_node_waits_for_a_late_device_and_then_tells_systemd(device, group):
+def test_node_waits_for_a_late_device_and_tells_systemd_once_it_serves(device, group):
     late = Path("/dev") / group.scratch.name
     group.init("--adopt", "old.log", "8MiB", group.hosts["east"][0], late)
     group.copy_bundles_out()
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
         systemd.bind(str(group.scratch / "notify"))
+        systemd.settimeout(60)
         group.start_node("east-0", NOTIFY_SOCKET=systemd.getsockname())
-        wait_until(lambda: "waiting" in (group.scratch / "east-0.log").read_text(), "a notice")
-        with pytest.raises(BlockingIOError):
-            systemd.recv(100, socket.MSG_DONTWAIT)
-        late.symlink_to(device)
-        try:
-            assert systemd.recv(100) == b"READY=1"
-            group.start(but="east-0")
-        finally:
-            late.unlink()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(group.start, but="east-0")
+            wait_until(lambda: "waiting" in (group.scratch / "east-0.log").read_text(), "a notice")
+            assert not select.select([systemd], [], [], 0)[0]
+            late.symlink_to(device)
+            try:
+                assert systemd.recv(100) == b"READY=1"
+                nbd.NBD().connect_uri(
+                    f"nbd+unix:///old.log?socket={group.scratch}/data/east-0/nbd.sock")
+            finally:
+                late.unlink()
 
 
 @pytest.fixture
@@ -220,9 +226,12 @@ def test_a_device_is_never_both_mounted_and_served(device, group):
     run("mkfs.ext4", "-q", device)
     group.init("--adopt", "old.log", "8MiB", group.hosts["east"][0], device)
     group.copy_bundles_out()
+    for index in range(3):
+        group.start_etcd(f"east-{index}")
     refused = mount_and("timeout", 60, BIN / "tidemark", "node", "--name=east-0",
                         f"--config={group.etc('east-0')}/cluster.toml")
     assert refused.returncode == 1 and f"{device} is mounted" in refused.stderr
+    group.kill("east")
     group.start()
     assert "busy" in mount_and("true").stderr
 
@@ -320,8 +329,20 @@ def test_doctor_notices_members_of_etcd_that_are_separate_clusters(group):
 def test_doctor_blames_a_stopped_shard_and_not_the_link(group):
     group.init("--adopt", "lost", "1MiB", group.hosts["east"][0], group.scratch / "no such file")
     group.copy_bundles_out()
+    for index in range(3):
+        group.start_etcd(f"east-{index}")
     group.start_node("east-0")
     report = wait_until(lambda: has_finding(seen := group.doctor("east-0"), "FAIL", "east shards",
                                             "No such file.*restart tidemark@east-0") and seen,
                         "the finding")
     assert not has_finding(report, "FAIL", "east link")
+
+
+def test_a_file_behind_a_loop_device_is_not_adopted(device, group, tmp_path):
+    group.init("--adopt", "old.log", "8MiB", group.hosts["east"][0], tmp_path / "backing")
+    group.copy_bundles_out()
+    for index in range(3):
+        group.start_etcd(f"east-{index}")
+    group.start_node("east-0")
+    assert group.processes["east-0"].wait(60) == 1
+    assert f"is in use by {device}" in (group.scratch / "east-0.log").read_text()

@@ -68,24 +68,6 @@ def test_source_names_the_standby_machine_that_must_not_fail(lab):
     wait_for_full_status(lab, "east", lambda status: status["survives_one_loss"] is True)
 
 
-def test_site_that_the_command_cannot_reach_leaves_survival_unknown(lab):
-    lab.up(hosts=3, set=["replication.mirrors=on"])
-    blind = lab.scratch / "blind.toml"
-    text = lab.config.read_text()
-    for name in "west-0", "west-1":
-        member = lab.members()[name]
-        text = text.replace(f"{member['address']}:{member['port']}", f"{member['address']}:1")
-    blind.write_text(text)
-
-    def unknown():
-        status = json.loads(run(BIN / "tidemark", "status", config=blind, site="east",
-                                json=True).stdout)
-        assert status["other_site"]["state"] == "unreachable"
-        assert status["survives_one_loss"] is None, status
-        return status
-    assert wait_until(unknown, "the east to be well")["lag_seconds"] is not None
-
-
 def test_time_left_is_given_only_while_the_backlog_shrinks(lab):
     lab.up(bandwidth_cap="1MB/s")
     write_noise(lab, 200)

@@ -30,9 +30,9 @@ def stood_in_for(lab: Lab) -> list[str]:
             if shard["is_stand_in"] and shard["is_connected"]]
 
 
-def start_under_load(lab: Lab, mirrors: str = "on"):
+def start_under_load(lab: Lab, mirrors: str = "on", **options):
     """Mirrors are forced on, since a busy test machine can look like a slow network."""
-    lab.up(hosts=HOSTS, split=True, set=f"replication.mirrors={mirrors}")
+    lab.up(hosts=HOSTS, split=True, set=f"replication.mirrors={mirrors}", **options)
     load = lab.start_load(rate=2000, duration="10min", watch_lag="west", json=True)
     wait_until(lambda: all(int(shard["journaled_bytes"]) > 50_000 for shard in east_shards(lab)),
                "the load to reach every host")
@@ -87,6 +87,22 @@ def test_a_machine_that_was_taken_over_comes_back(lab, fault, repair):
     wait_until_mirrored(lab)
     time.sleep(0.5)
     end_load(lab, load)
+    assert_a_failover_loses_nothing(lab)
+
+
+def test_a_machine_may_die_in_a_long_outage_in_which_both_neighbours_restarted(lab):
+    lab.up(hosts=3, split=True, journal_size="4MiB", set="replication.mirrors=on")
+    wait_until_mirrored(lab, 3)
+    lab.link("down")
+    lab.load(rate="18MB/s", duration="4s")
+    assert list(lab.dir.glob("data/east-1/tails-pieces/*/*"))
+    for neighbour in ("east-1", "east-2"):
+        lab.kill(neighbour)
+        lab.start(neighbour)
+        wait_until(lambda: any(shard["name"] == "mbx000" and not shard["exposure"]
+                               for shard in east_shards(lab)), "the tail to be copied")
+    lab.wipe("east-0")
+    lab.link("up")
     assert_a_failover_loses_nothing(lab)
 
 

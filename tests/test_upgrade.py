@@ -1,6 +1,5 @@
 """Changing builds: node by node under load, on stored data, and with versions that are unknown."""
 
-import ctypes
 import os
 import signal
 import socketserver
@@ -13,7 +12,7 @@ from pathlib import Path
 import pytest
 
 import stored_data
-from harness import BIN, run, wait_until
+from harness import BIN, run, wait_until, xxh3
 from stored_data import COMMITTED, SIZE, UNSENT, VOLUMES
 
 ARCHIVES = sorted((Path(__file__).parent / "stored").glob("version-*.tar.xz"))
@@ -96,24 +95,22 @@ def test_stored_source_serves_and_sends_its_backlog(group, archive):
     assert_holds(group, "west", UNSENT)
 
 
-def superblock_of_version_2(content):
-    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
-    xxh3.restype, xxh3.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
+def superblock_of_version_3(content):
     for slot in (0, 256 << 10):
-        struct.pack_into("<I", content, slot + 16, 2)
+        struct.pack_into("<I", content, slot + 16, 3)
         body_bytes, = struct.unpack_from("<I", content, slot + 20)
         covered = bytes(content[slot + 8:slot + 32 + body_bytes])
-        struct.pack_into("<Q", content, slot, xxh3(covered, len(covered)))
+        struct.pack_into("<Q", content, slot, xxh3(covered))
 
 
-def change_log_of_version_2(content):
-    struct.pack_into("<Q", content, 8, 2)
+def change_log_of_version_3(content):
+    struct.pack_into("<Q", content, 8, 3)
 
 
 @pytest.mark.parametrize("site, name, rewrite, complaint", [
-    ("east", "superblock", superblock_of_version_2, "format version 2"),
-    ("west", "superblock", superblock_of_version_2, "format version 2"),
-    ("east", "backlog/epoch-1/changes", change_log_of_version_2, "change log of version 2"),
+    ("east", "superblock", superblock_of_version_3, "format version 3"),
+    ("west", "superblock", superblock_of_version_3, "format version 3"),
+    ("east", "backlog/epoch-1/changes", change_log_of_version_3, "change log of version 3"),
 ])
 def test_unknown_disk_format_is_refused_by_name_and_kept(group, site, name, rewrite, complaint):
     stored_data.unpack(FIRST, group, site)

@@ -11,11 +11,18 @@ DIFFERENCE = f"db000.data differs at {SPOT - SPOT % 512}+512: "
 
 
 def flip(lab, node):
-    with open(lab.volume_file(node, "mbx000", "db000.data"), "r+b") as volume:
+    """In a file that is then vouched for, so that no checksum decides. Gives the shard's folder."""
+    path = lab.volume_file(node, "mbx000", "db000.data")
+    lab.stop(node)
+    with open(path, "r+b") as volume:
         volume.seek(SPOT)
         byte = volume.read(1)[0]
         volume.seek(SPOT)
         volume.write(bytes([byte ^ 4]))
+    (path.parents[1] / "trust-volume-db000.data").touch()
+    lab.start(node)
+    lab.wait_until_replicated()
+    return path.parents[1]
 
 
 def verify(lab, **options):
@@ -38,12 +45,14 @@ def test_a_busy_group_raises_no_false_alarm(lab):
 
 def test_one_flipped_bit_at_the_standby_is_found_and_repaired_only_with_yes(lab):
     lab.up()
-    flip(lab, "west-0")
+    folder = flip(lab, "west-0")
     refused = verify(lab, repair=True)
     assert refused.returncode == 2 and "add --yes" in refused.stdout
     assert DIFFERENCE + "the standby is in doubt: west-0\n" in refused.stdout
     repaired = verify(lab, repair=True, yes=True)
     assert repaired.returncode == 0 and "512 B were repaired" in repaired.stdout
+    assert [file.read_bytes()[SPOT % 512] for file in folder.glob("disputed/*")] == [4]
+    lab.wait_for_status("west", disputed_files=1)
     assert verify(lab).returncode == 0
 
 
@@ -58,8 +67,11 @@ def test_a_source_in_doubt_is_not_copied_unless_it_is_trusted(lab):
 
 def test_one_copy_cannot_tell_which_side_is_wrong(lab):
     lab.up(standby_nodes=1)
-    flip(lab, "east-0")
-    assert DIFFERENCE + "either side may be wrong" in verify(lab).stdout
+    folder = flip(lab, "east-0")
+    assert "no checksum decides" in str(lab.wait_for_status("east", disputed_files=2)["problems"])
+    assert [file.read_bytes()[SPOT % 4096] for file in sorted(folder.glob("disputed/*"))] == [4, 0]
+    for _ in range(2):
+        assert DIFFERENCE + "either side may be wrong" in verify(lab, repair=True, yes=True).stdout
     assert verify(lab, volume="db000.log").returncode == 0
 
 

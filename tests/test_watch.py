@@ -11,11 +11,12 @@ import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
+import nbd
 import pytest
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from harness import run, wait_until
+from harness import BIN, run, wait_until
 
 MONITORING = Path(__file__).resolve().parents[1] / "monitoring"
 NODES = ["east-0", "east-1", "east-2", "west-0", "west-1"]
@@ -77,6 +78,39 @@ def test_only_lookouts_give_the_site_and_an_unknown_lag_is_left_out(lab):
     assert metric(nodes["west-0"], "site_lag_seconds") is None
 
 
+def test_reads_writes_errors_and_clients_are_counted_and_logged(lab):
+    address = up(lab)["east-0"]
+    client = lab.connect("east", "db000.log")
+    for _ in range(26):
+        client.pwrite(b"m" * 1000, 0)
+    client.trim(4096, 4096)
+    client.pread(512, 0)
+    client.flush()
+    client.set_strict_mode(0)
+    with pytest.raises(nbd.Error):
+        client.pread(512, client.get_size())
+
+    def figures():
+        found = re.findall(r'^tidemark_volume_(\w+){.*volume="db000.log"} (\S+)$',
+                           get(address, "/metrics"), re.MULTILINE)
+        return {name: float(value) for name, value in found}
+    expected = {"reads_total": 1, "read_bytes_total": 512, "writes_total": 27,
+                "written_bytes_total": 26_000, "errors_total": 1, "clients": 1}
+    wait_until(lambda: figures() == expected, f"{expected}")
+    assert metric(address, "node_write_seconds_count") == 3
+    assert metric(address, "node_read_seconds_sum") > 0
+
+    client.shutdown()
+    wait_until(lambda: "the last clients have left db000.log" in lab.log("east-0"), "the log")
+    for end in lab.stop, lab.kill:
+        end("east-0")
+        lab.start("east-0")
+        lab.wait_for_status("east", serving=True)
+    lives = ["starts", "stopped", "starts", "starts, after a crash"]
+    wait_until(lambda: re.findall(r"east-0: (?:Tidemark \S+ )?(stopped|starts(?:, after a crash)?)",
+                                  lab.log("east-0")) == lives, f"{lives}")
+
+
 def test_bad_and_idle_clients_keep_no_scrape_out(lab):
     address = up(lab)["east-0"]
 
@@ -97,6 +131,23 @@ def test_bad_and_idle_clients_keep_no_scrape_out(lab):
             idle.enter_context(socket.create_connection(address))
         assert metric(address, "node_info") == 1
         assert len(os.listdir(descriptors)) < before + 100
+
+
+def test_a_scrape_outlasts_a_change_of_config(lab):
+    address = up(lab)["east-0"]
+    stored = lab.dir / "data/east-0/config"
+    wait_until(stored.exists, "the first config")
+    edited = lab.scratch / "edited.toml"
+    edited.write_text(lab.config.read_text().replace('mirrors = "on"', 'mirrors = "off"'))
+    # The server closes a connection after 10 s, so each one here lives for only a moment.
+    reload = subprocess.Popen([BIN / "tidemark", "reload", "--site", "east", "--config", edited])
+    while reload.poll() is None:
+        with socket.create_connection(address, timeout=30) as client:
+            assert metric(address, "node_info") == 1
+            client.sendall(b"GET /metrics HTTP/1.1\r\n\r\n")
+            assert client.makefile("rb").readline().split()[1] == b"200"
+    assert reload.returncode == 0
+    wait_until(lambda: "runs on the group's config 2" in lab.log("east-0"), "the new config")
 
 
 def test_real_prometheus_fills_the_dashboard_and_raises_alerts(lab):
@@ -162,8 +213,8 @@ def test_page_follows_the_group_and_keeps_no_old_answer_on_show(lab, browser):
         const text = arguments[0];
         const host = {name: text, condition: 'silent', notes: [text]};
         draw({health: 'OK', headline: text, state: text, lag: 1, slowest: text, backlog: 0,
-              progress: text, wire: 0, shipped: 0, cap: 0, problems: [text], exposures: [text],
-              sites: [{name: text, role: text, hosts: [host]}]}, []);
+              progress: text, wire: 0, shipped: 0, cap: 0, left_behind: [], problems: [text],
+              exposures: [text], sites: [{name: text, role: text, hosts: [host]}]}, []);
         return [document.body.textContent.split(text).length - 1, document.images.length];
     """, markup)
     assert shown == [9, 0]

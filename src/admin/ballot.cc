@@ -9,7 +9,10 @@
 namespace tidemark::admin {
 namespace {
 
-bool has_passed(const wire::SiteRecord& record, const wire::CutName& cut) {
+bool has_passed(const wire::SiteRecord& record, const wire::Epoch& epoch) {
+  // A detach gives up the whole image with no commit.
+  if (epoch.has_newest_cut() && !record.members().has_whole()) return true;
+  const wire::CutName& cut = epoch.has_newest_cut() ? epoch.newest_cut() : epoch.parent_cut();
   return wire::cut_of(record.committed()) != wire::cut_of(cut) &&
          wire::lowest_live_number(record) > cut.number();
 }
@@ -100,7 +103,7 @@ Result<std::optional<proto::Proposal>> Ballot::binding_proposal(
     }
   }
   if (!latest.has_epoch() || !rule_holds("repeat-an-accepted-promotion")) return std::nullopt;
-  const bool is_passed = has_passed(record, latest.epoch().parent_cut());
+  const bool is_passed = has_passed(record, latest.epoch());
   // The later commit in etcd shows that the proposal's swap failed.
   if (is_passed && !latest.is_without_etcd()) return std::nullopt;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/site_status.h"
+#include "admin/survey.h"
 #include "base/rules.h"
 #include "wire/members.h"
 
@@ -69,9 +70,7 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
   DatabaseOf database_of;
   for (const proto::ShardStatus* shard : shards) {
     // It speaks of an older image, which no promotion takes for current.
-    if (shard->phase() == proto::ShardStatus::RECEIVING && !shard->is_in_step() &&
-        !shard->is_stand_in())
-      continue;
+    if (receives(*shard) && !shard->is_in_step() && !shard->is_stand_in()) continue;
     for (const auto& [volume, cut] : shard->whole_since_cut()) {
       whole_since_cut[volume] = std::max(whole_since_cut[volume], cut);
     }
@@ -93,6 +92,9 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
                     .pending_volumes = {pending.begin(), pending.end()},
                     .whole_since_cut = std::move(whole_since_cut),
                     .database_of = std::move(database_of)};
+  for (const proto::ShardStatus* shard : shards) {
+    coverage.lives.insert(shard->lives().begin(), shard->lives().end());
+  }
   unprotected.merge(volumes_of(config, coverage.outside_shards));
   coverage.unprotected_volumes = whole_databases(config, unprotected, coverage.database_of);
   return coverage;

@@ -13,6 +13,10 @@ namespace tidemark::admin {
 
 // Ends the name of the read-only export of a withheld volume.
 inline constexpr std::string_view kStaleSuffix = "@stale";
+// A volume with a life has it in its export's name; see node/export_names.h.
+inline std::string export_name(const std::string& volume, const std::string& life) {
+  return life.empty() ? volume : volume + "@" + life;
+}
 // Begins the reason why a standby refuses a stream that has a volume which its config lacks.
 inline constexpr std::string_view kConfigsDiffer = "the sites' configs differ";
 
@@ -27,6 +31,7 @@ struct Coverage {
   std::vector<std::string> pending_volumes;   // Not yet as large as the config says, or not there.
 
   std::map<std::string, std::uint64_t> whole_since_cut;  // Of volumes added in this epoch.
+  std::map<std::string, std::string> lives;              // By volume, of those that have one.
   DatabaseOf database_of;                                // As the nodes say, of such volumes.
 
   // What a promotion that goes back to this cut withholds. Zero: it does not go back.

@@ -21,14 +21,7 @@ Survey& Desk::survey_of(const std::string& site) {
 }
 
 Answers Desk::ask(const std::string& site) {
-  Answers answers;
-  await_([&](const std::function<void()>& done) {
-    survey_of(site).ask_afresh([&answers, done](Answers found) {
-      answers = std::move(found);
-      done();
-    });
-  });
-  return answers;
+  return await<Answers>([&](auto done) { survey_of(site).ask_afresh(std::move(done)); });
 }
 
 std::string Desk::find_source() {
@@ -38,23 +31,8 @@ std::string Desk::find_source() {
 }
 
 Result<Answers> Desk::order(const std::string& site, const proto::Request& request) {
-  return order(survey_of(site), request);
-}
-
-Result<Answers> Desk::order_node(const std::string& node, const proto::Request& request) {
-  Survey survey(env_, {node}, wire::first_record(config_.first_source));
-  return order(survey, request);
-}
-
-Result<Answers> Desk::order(Survey& survey, const proto::Request& request) {
-  Result<Answers> outcome;
-  await_([&](const std::function<void()>& done) {
-    collect_answers(survey, request, [&outcome, done](Result<Answers> answers) {
-      outcome = std::move(answers);
-      done();
-    });
-  });
-  return outcome;
+  return await<Result<Answers>>(
+      [&](auto done) { collect_answers(survey_of(site), request, std::move(done)); });
 }
 
 }  // namespace tidemark::admin

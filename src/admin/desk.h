@@ -24,13 +24,26 @@ class Desk {
   SiteStatus look(const std::string& site) { return summarize(config_, site, ask(site)); }
   // By the highest epoch that either site knows.
   std::string find_source();
-  // Each fails if a node refuses.
+  // Fails if a node refuses.
   Result<Answers> order(const std::string& site, const proto::Request& request);
-  Result<Answers> order_node(const std::string& node, const proto::Request& request);
+
+  env::Env env() const { return env_; }
+  // Calls `start` with a callback, and gives what that is called with.
+  template <typename T>
+  T await(const auto& start) {
+    // Shared, since an interrupted errand may be gone when the callback comes.
+    const auto outcome = std::make_shared<std::optional<T>>();
+    await_([&](const std::function<void()>& done) {
+      start([outcome, done](T given) {
+        *outcome = std::move(given);
+        done();
+      });
+    });
+    return std::move(**outcome);
+  }
 
  private:
   Survey& survey_of(const std::string& site);
-  Result<Answers> order(Survey& survey, const proto::Request& request);
 
   env::Env env_;
   const config::Config& config_;

@@ -23,18 +23,9 @@ void say_what_leaves(Desk& desk, const std::vector<std::string>& shards) {
   const std::set<std::string> volumes = volumes_of(config, shards);
   desk.say(fmt::format("Detaching {} takes these databases out of the group: {}.",
                        fmt::join(shards, ", "), fmt::join(databases_with(config, volumes), ", ")));
-  std::set<std::string> partners;
-  for (const std::string& volume : whole_databases(config, volumes)) {
-    if (!volumes.contains(volume)) partners.insert(volume);
-  }
   desk.say(
       "A promotion will withhold them until the shards are back and have caught up. The "
-      "standby keeps its last image of the shards.");
-  if (partners.empty()) return;
-  desk.say(
-      fmt::format("Those databases also have volumes on other shards, which move on, so the "
-                  "standby will have no matching image of: {}.",
-                  fmt::join(databases_with(config, partners), ", ")));
+      "standby keeps its last image of each, but no longer one that matches the other databases.");
 }
 
 }  // namespace
@@ -48,7 +39,9 @@ Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint6
     const wire::Members& members = answers->highest.members();
     const bool is_done =
         members.version() != 0 &&
-        std::ranges::find_first_of(members.shards(), shard_ids) == members.shards().end();
+        std::ranges::find_first_of(members.shards(), shard_ids) == members.shards().end() &&
+        std::ranges::find_first_of(members.whole().left_behind(), shard_ids) ==
+            members.whole().left_behind().end();
     if (is_done && !answers->nodes.empty()) return {};
     if (answers->nodes.empty() || desk.now() > deadline) {
       return fail("site {} has not recorded the change. Mend what follows and run this again:{}",
@@ -60,20 +53,23 @@ Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint6
 Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
   const config::Config& config = desk.config();
   const SiteStatus source = desk.look(desk.find_source());
-  const SiteStatus target = desk.look(config.other_site(source.site));
+  const SiteStatus standby = desk.look(config.other_site(source.site));
   // After a disaster it lets a standby that has lost a shard be promoted without it.
   const bool has_source = source.state != State::kUnreachable;
-  if (!has_source && (shards.empty() || target.state == State::kUnreachable)) {
+  if (!has_source && (shards.empty() || standby.state == State::kUnreachable)) {
     return fail("no node of site {}, the source, answers{}", source.site, causes_of(source));
   }
-  const std::vector<std::string>& away =
-      has_source ? source.absent_shards : target.shards_without_image;
+  std::vector<std::string> away = has_source ? source.absent_shards : standby.shards_without_image;
+  for (const std::string& shard : standby.newest.value_or(NewestImage{}).shards_left_behind) {
+    if (!has(away, shard)) away.push_back(shard);
+  }
   auto is_out = [&](const std::string& shard) {
-    return has(target.coverage.outside_shards, shard) &&
+    return has(standby.coverage.outside_shards, shard) &&
            (!has_source || has(source.coverage.outside_shards, shard));
   };
   if (shards.empty()) std::ranges::remove_copy_if(away, std::back_inserter(shards), is_out);
   std::vector<std::uint64_t> ids;
+  std::vector<std::uint64_t> absent_ids;  // A source takes a shard that serves back at once.
   for (const std::string& shard : shards) {
     if (!config.shards.contains(shard))
       return fail("the config has no shard {}", config::quote(shard));
@@ -84,20 +80,21 @@ Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
           shard);
     }
     ids.push_back(std::to_underlying(wire::shard_id(shard)));
+    if (has(source.absent_shards, shard) || is_out(shard)) absent_ids.push_back(ids.back());
   }
   if (shards.empty()) {
     desk.say("No shard that is away holds the recovery point back.");
     return {};
   }
   if (std::ranges::all_of(config.shards, [&](const auto& entry) {
-        return has(shards, entry.first) || has(target.coverage.outside_shards, entry.first);
+        return has(shards, entry.first) || has(standby.coverage.outside_shards, entry.first);
       })) {
     return fail("no shard would be left in the group");
   }
   say_what_leaves(desk, shards);
   if (!is_confirmed) return fail("nothing was changed: add --yes to detach");
-  if (has_source) TRY(dismiss(desk, source.site, ids));
-  if (target.role == wire::Role::kTarget) TRY(dismiss(desk, target.site, ids));
+  if (has_source) TRY(dismiss(desk, source.site, absent_ids));
+  if (standby.role == wire::Role::kStandby) TRY(dismiss(desk, standby.site, ids));
   desk.say(fmt::format("The group goes on without {}.", fmt::join(shards, ", ")));
   return {};
 }

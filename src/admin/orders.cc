@@ -30,7 +30,7 @@ void order_rejoin(Survey& survey, const config::Config& config, const std::strin
   give_order(survey, config, site, order,
              [done = std::move(done)](Result<SiteStatus> status) mutable {
                if (status &&
-                   (status->role != wire::Role::kTarget || status->state == State::kUnreachable)) {
+                   (status->role != wire::Role::kStandby || status->state == State::kUnreachable)) {
                  return done(fail("site {} has not rejoined{}", status->site, causes_of(*status)));
                }
                done(std::move(status));

@@ -11,7 +11,7 @@ void collect_answers(Survey& survey, proto::Request order, Callback<Result<Answe
 void give_order(Survey& survey, const config::Config& config, const std::string& site,
                 proto::Request order, Callback<Result<SiteStatus>> done);
 
-// Makes a deposed site the target of the epoch that deposed it. Safe to repeat.
+// Makes a deposed site the standby of the epoch that deposed it. Safe to repeat.
 void order_rejoin(Survey& survey, const config::Config& config, const std::string& site,
                   std::uint64_t epoch, Callback<Result<SiteStatus>> done);
 

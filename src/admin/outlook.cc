@@ -12,6 +12,7 @@ namespace tidemark::admin {
 namespace {
 
 constexpr std::size_t kEtcdMembersToLoseOne = 3;
+constexpr Nanos kKeepingNotice = 2h;
 
 bool answers(const SiteStatus& status) { return status.state != State::kUnreachable; }
 
@@ -21,8 +22,13 @@ void add_exposures(const config::Config& config, const SiteStatus& status, const
   if (const auto away = std::views::keys(answers.silent); !away.empty()) {
     lines.push_back(name_a_few({away.begin(), away.end()}) + ": away already");
   }
-  if (config.sites.at(status.site).etcd.size() < kEtcdMembersToLoseOne) {
+  const std::size_t members = config.sites.at(status.site).etcd.size();
+  const std::size_t silent = status.fitness.silent_etcd_members.value_or(0);
+  if (members < kEtcdMembersToLoseOne) {
     lines.push_back(fmt::format("etcd of {}: has fewer than three members", status.site));
+  } else if (2 * (silent + 1) >= members) {
+    lines.push_back(fmt::format("etcd of {}: only {} of {} members answer", status.site,
+                                members - std::min(silent, members), members));
   }
 }
 
@@ -35,11 +41,80 @@ void assess_survival(const config::Config& config, Outlook& outlook) {
     add_exposures(config, *outlook.there, *outlook.seen.there.answers, outlook.exposures);
   }
   if (here.state != State::kStreaming && here.state != State::kCatchingUp) {
-    outlook.exposures.emplace_back("the recovery point is not moving as it is");
+    outlook.exposures.emplace_back("the recovery point already stands still");
   }
   if (!outlook.exposures.empty() || !is_there_silent) {
     outlook.survives_one_loss = outlook.exposures.empty();
   }
+}
+
+void assess_stall(const config::Config& config, Outlook& outlook) {
+  SiteStatus& here = outlook.here;
+  std::optional<SiteView> there;
+  if (outlook.there) there.emplace(*outlook.there, *outlook.seen.there.answers);
+  outlook.stall = find_stall(config, {here, *outlook.seen.here.answers}, there ? &*there : nullptr);
+  if (!outlook.stall || !outlook.stall->is_fault()) return;
+  here.problems.insert(here.problems.begin(),
+                       "the recovery point is held up: " + outlook.stall->text);
+  here.slowest_shard.clear();
+  if (outlook.stall->stops_commits && here.state == State::kCatchingUp)
+    here.state = State::kStalled;
+  if (here.state == State::kCatchingUp) outlook.exposures.push_back(outlook.stall->text);
+}
+
+void assess_images(Outlook& outlook) {
+  SiteStatus& here = outlook.here;
+  for (const SiteStatus* site : {&here, outlook.there ? &*outlook.there : nullptr}) {
+    if (site == nullptr || !answers(*site)) continue;
+    if (site->role == wire::Role::kStandby) outlook.keeping = site->keeping;
+    if (site->role != wire::Role::kSource) continue;
+    outlook.mirrored_shards = 0;
+    const Answers& all = *(site == &here ? outlook.seen.here : outlook.seen.there).answers;
+    for (const auto& [node, answer] : all.nodes) {
+      *outlook.mirrored_shards +=
+          std::ranges::count_if(answer.shards(), &proto::ShardStatus::is_mirrored);
+    }
+  }
+  if (outlook.keeping && outlook.keeping->time_left.value_or(kKeepingNotice) < kKeepingNotice) {
+    here.problems.insert(here.problems.begin(),
+                         fmt::format("{}: has room to keep the whole image for about {} more: free "
+                                     "space, or give that image up with `tidemark detach`",
+                                     outlook.keeping->fullest_node,
+                                     config::format_duration(*outlook.keeping->time_left)));
+  }
+  if (!here.newest) return;
+  here.problems.insert(here.problems.begin(),
+                       fmt::format("{}: left behind with {}, so only the whole image has them",
+                                   name_a_few(here.newest->left_behind),
+                                   name_a_few(here.newest->shards_left_behind)));
+}
+
+void assess_service(const config::Config& config, Outlook& outlook) {
+  const SiteStatus& here = outlook.here;
+  if (here.role != wire::Role::kSource || !answers(here)) return;
+  std::vector<std::string> all;
+  std::vector<std::string> idle;
+  for (const auto& [name, shard] : config.shards) {
+    all.push_back(name);
+    if (!here.serving_shards.contains(name)) idle.push_back(name);
+  }
+  std::set<std::string> unserved = volumes_of(config, idle);
+  unserved.insert(here.coverage.withheld_volumes.begin(), here.coverage.withheld_volumes.end());
+  outlook.databases = databases_with(config, volumes_of(config, all)).size();
+  outlook.unserved_databases = databases_with(config, unserved);
+  const bool has_rejoined =
+      outlook.there && answers(*outlook.there) && outlook.there->role == wire::Role::kStandby;
+  outlook.has_no_standby = here.epoch.number() > 1 && !here.lag && !has_rejoined &&
+                           (here.committed_cut == 0 || !here.parent_positions.empty());
+}
+
+std::string describe_service(const Outlook& outlook) {
+  if (outlook.unserved_databases.empty()) {
+    return fmt::format("serves all {} databases", outlook.databases);
+  }
+  return fmt::format("serves {} of {} databases, but NOT {}",
+                     outlook.databases - outlook.unserved_databases.size(), outlook.databases,
+                     name_a_few(outlook.unserved_databases));
 }
 
 // The other site, if it has been promoted and this one has not heard.
@@ -67,6 +142,8 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
   if (outlook.seen.there.answers) {
     outlook.there = summarize(config, config.other_site(site), *outlook.seen.there.answers);
   }
+  assess_images(outlook);
+  assess_stall(config, outlook);
   const bool is_source_there = outlook.here.role != wire::Role::kSource && outlook.there &&
                                answers(*outlook.there) &&
                                outlook.there->role == wire::Role::kSource;
@@ -84,6 +161,7 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
                                        outlook.here.state != State::kDisconnected)) {
     outlook.backlog_bytes = outlook.here.backlog_bytes;
   }
+  assess_service(config, outlook);
   assess_survival(config, outlook);
   return outlook;
 }
@@ -104,21 +182,36 @@ std::string headline(const Outlook& outlook) {
     return fmt::format("Site {} still acts as the source, but {} was PROMOTED in epoch {}.",
                        status.site, other->site, other->epoch.number());
   }
+  if (outlook.has_no_standby) {
+    return fmt::format("Site {} {}, with no standby.", status.site, describe_service(outlook));
+  }
   std::string loss = status.lag ? fmt::format("at most the last {} of writes",
                                               config::format_duration(*status.lag))
                                 : "an unknown amount";
   if (const auto& volumes = status.coverage.unprotected_volumes; !volumes.empty()) {
     loss += ", and ALL of " + name_a_few(volumes);
   }
+  if (status.newest && status.newest->lag) {
+    loss += fmt::format(", or {} without {}", config::format_duration(*status.newest->lag),
+                        name_a_few(status.newest->left_behind));
+  }
+  if (!status.has_image && status.newest && status.newest->is_promotable) {
+    return fmt::format("Site {} can be promoted only --image newest, without {}.", status.site,
+                       name_a_few(status.newest->left_behind));
+  }
   if (status.is_promotable) {
     return fmt::format("Site {} can be promoted now, and would lose {}.", status.site, loss);
+  }
+  if (status.has_image && !status.fitness.obstacle.empty() &&
+      !status.fitness.is_etcd_the_only_obstacle) {
+    return fmt::format("Site {} CANNOT be promoted now: {}.", status.site, status.fitness.obstacle);
   }
   if (status.has_image) {
     return fmt::format("Site {} can be promoted only --without-etcd, and would lose {}.",
                        status.site, loss);
   }
   const std::string lacking = name_a_few(status.shards_without_image);
-  if (status.role == wire::Role::kTarget) {
+  if (status.role == wire::Role::kStandby) {
     return fmt::format("Site {} CANNOT be promoted now: it has no good copy of {}.", status.site,
                        lacking);
   }
@@ -130,7 +223,19 @@ std::string headline(const Outlook& outlook) {
     return fmt::format("Site {} is the source, and {} CANNOT be promoted now.", status.site,
                        other->site);
   }
-  return fmt::format("Site {} is the source. A failover now would lose {}.", status.site, loss);
+  const std::string service =
+      outlook.unserved_databases.empty() ? "" : ", and " + describe_service(outlook);
+  return fmt::format("Site {} is the source{}. A failover now would lose {}.", status.site, service,
+                     loss);
+}
+
+std::string describe_keeping(const Outlook& outlook) {
+  if (!outlook.keeping || outlook.keeping->bytes == 0) return "";
+  const auto& [bytes, time_left, node] = *outlook.keeping;
+  std::string text = config::format_size(bytes) + " at the standby";
+  if (!time_left) return text;
+  return fmt::format("{}; {} has room for about {} more", text, node,
+                     config::format_duration(*time_left));
 }
 
 std::string describe_progress(const Outlook& outlook) {
@@ -165,6 +270,14 @@ Verdict judge(const Outlook& outlook, Nanos max_lag) {
       usurper(outlook) != nullptr) {
     return {kCritical, "the group is not replicating"};
   }
+  if (outlook.has_no_standby) {
+    return {kCritical, "there is no standby until the other site has rejoined"};
+  }
+  for (const SiteStatus* site : {&status, unpromotable_standby(outlook)}) {
+    if (site != nullptr && site->has_image && !site->fitness.obstacle.empty()) {
+      return {kCritical, site->fitness.obstacle};
+    }
+  }
   if (!status.shards_without_image.empty() || unpromotable_standby(outlook) != nullptr) {
     return {kCritical, "the standby has no image to promote"};
   }
@@ -176,6 +289,9 @@ Verdict judge(const Outlook& outlook, Nanos max_lag) {
     return {kCritical, "the lag is over " + config::format_duration(max_lag)};
   }
   if (!status.problems.empty()) return {kWarning, status.problems.front()};
+  if (outlook.there && !outlook.there->fitness.problems.empty()) {
+    return {kWarning, outlook.there->fitness.problems.front()};
+  }
   if (status.state != State::kStreaming) {
     return {kWarning, fmt::format("the state is {}", to_string(status.state))};
   }

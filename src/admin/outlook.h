@@ -7,6 +7,7 @@
 
 #include "admin/observer.h"
 #include "admin/site_status.h"
+#include "admin/stall.h"
 
 namespace tidemark::admin {
 
@@ -15,16 +16,30 @@ struct Outlook {
   SiteStatus here;
   std::optional<SiteStatus> there;  // If the other site was asked.
 
+  std::optional<Stall> stall;  // If it is a fault, it is also the first of `here.problems`.
+
   // From the source if it answers. Times are given only while the site is catching up or copying.
   Progress progress;
-  std::optional<std::uint64_t> backlog_bytes;  // Unknown at a target that the source cannot reach.
+  std::optional<std::uint64_t> backlog_bytes;  // Unknown at a standby that the source cannot reach.
   std::optional<std::uint64_t> bandwidth_cap;  // Known only from the source. Zero: none.
+
+  std::optional<std::size_t> mirrored_shards;  // Known only from the source.
+  std::optional<Keeping> keeping;              // Known only from the standby.
 
   // Whether the recovery point would go on after the loss of any one machine. Unknown if nothing
   // speaks against it but a site that was asked does not answer.
   std::optional<bool> survives_one_loss;
   std::vector<std::string> exposures;  // Why not.
 
+  // At a source.
+  std::size_t databases = 0;
+  std::vector<std::string> unserved_databases;
+  bool has_no_standby = false;  // It was promoted, and the other site has not rejoined.
+
+  std::optional<Nanos> newest_lag() const { return here.newest ? here.newest->lag : here.lag; }
+  std::vector<std::string> left_behind() const {
+    return here.newest ? here.newest->left_behind : std::vector<std::string>{};
+  }
   bool is_behind() const {
     return here.state == State::kCatchingUp || here.state == State::kCopying;
   }
@@ -35,6 +50,8 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
 
 // One sentence: can I fail over now, and what would I lose?
 std::string headline(const Outlook& outlook);
+// What it costs to keep earlier cuts, and how long that can go on. Empty if none is kept.
+std::string describe_keeping(const Outlook& outlook);
 // "about 2 min left: ...", "not catching up: ...", or empty if there is nothing to catch up with.
 std::string describe_progress(const Outlook& outlook);
 

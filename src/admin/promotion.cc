@@ -2,17 +2,43 @@
 
 #include <cerrno>
 
+#include "admin/older_image.h"
 #include "admin/orders.h"
+#include "admin/outlook.h"
 #include "base/rules.h"
-#include "wire/members.h"
+#include "config/quantity.h"
+#include "wire/images.h"
 
 namespace tidemark::admin {
 namespace {
 
 constexpr int kMaxEtcdFailures = 4;
-constexpr int kMaxChoices = 20;
+constexpr int kMaxChoices = 25;
+constexpr int kMostWaitsForHome = 5;
+constexpr Nanos kWaitForHome = 20ms;
+constexpr std::uint64_t kCutsInFlight = 4;
 constexpr Nanos kPatience = 2s;
 constexpr Nanos kVotePatience = 4s;  // It takes two syncs. Both rounds fit in one freeze.
+constexpr const char* kAddYes = "nothing was changed: add --yes to promote";
+
+bool is_any_connected(const Answers& answers) {
+  return std::ranges::any_of(answers.nodes, [](const auto& entry) {
+    return std::ranges::any_of(entry.second.shards(), &proto::ShardStatus::is_connected);
+  });
+}
+
+// One copy always syncs a cut first, and that should not move a shard for a whole epoch.
+bool is_a_home_about_to_hold(const config::Config& config, const SiteStatus& status,
+                             const Answers& answers) {
+  return std::ranges::any_of(answers.nodes, [&](const auto& node) {
+    return std::ranges::any_of(node.second.shards(), [&](const proto::ShardStatus& copy) {
+      const auto shard = config.shards.find(copy.name());
+      return shard != config.shards.end() && shard->second.home.at(status.site) == node.first &&
+             !copy.is_in_step() && copy.next_cut() <= status.committed_cut &&
+             copy.next_cut() + kCutsInFlight > status.committed_cut;
+    });
+  });
+}
 
 }  // namespace
 
@@ -22,7 +48,8 @@ Promotion::Promotion(env::Env env, const config::Config& config, PromotionOption
       config_(config),
       options_(std::move(options)),
       events_(std::move(events)),
-      survey_(env, config, options_.site) {
+      survey_(env, config, options_.site),
+      other_site_(env, config, config.other_site(options_.site)) {
   read_record(&Promotion::inspect);
 }
 
@@ -61,12 +88,99 @@ void Promotion::inspect() {
   survey_.ask_afresh([this](const Answers& answers) {
     const SiteStatus status = summarize(config_, options_.site, answers);
     if (!answers.nodes.empty() && status.role == wire::Role::kSource) return enter(status.epoch);
-    if (const Status possible = check(status); !possible) {
-      return finish(std::unexpected(possible.error()));
-    }
-    if (!events_.confirm(status)) return finish(fail("nothing was changed: add --yes to promote"));
-    freeze();
+    if (options_.image != Image::kBeforeRejoin || answers.nodes.empty()) return offer(answers);
+    other_site_.look([this, answers, status](const Answers& live) {
+      const bool is_called = status.role == wire::Role::kStandby && is_any_connected(answers);
+      if ((is_called || !live.nodes.empty()) && rule_holds("no-fork-while-the-live-site-answers")) {
+        return finish(
+            fail("nothing was changed: site {} still answers, and its data is newer. If it is to "
+                 "be given up all the same, stop its nodes first",
+                 status.epoch.source_site()));
+      }
+      status.role == wire::Role::kDeposed ? inspect_fork(status) : offer(answers);
+    });
   });
+}
+
+// A deposed site's image is promoted as that of a rejoin which has received nothing.
+void Promotion::inspect_fork(const SiteStatus& status) {
+  if (!std::exchange(is_confirmed_, true) && !events_.confirm(status)) return finish(fail(kAddYes));
+  order_rejoin(survey_, config_, options_.site, status.epoch.number(),
+               [this](const Result<SiteStatus>& rejoined) {
+                 rejoined ? inspect() : finish(std::unexpected(rejoined.error()));
+               });
+}
+
+void Promotion::offer(const Answers& answers) {
+  if (const Status picked = pick_image(answers); !picked) {
+    return finish(std::unexpected(picked.error()));
+  }
+  SiteStatus status = summarize(config_, options_.site, as_picked(answers));
+  status.newest = summarize(config_, options_.site, answers).newest;
+  if (const Status possible = check(status); !possible) {
+    return finish(std::unexpected(possible.error()));
+  }
+  if (!is_confirmed_ && !events_.confirm(status)) return finish(fail(kAddYes));
+  freeze();
+}
+
+// An older image loses more than the status said, so it is taken only when asked for.
+Status Promotion::pick_image(const Answers& answers) {
+  const SiteStatus status = summarize(config_, options_.site, answers);
+  const bool is_plain = options_.planned_from_cut == 0 && options_.back_to.number() == 0;
+  if (status.newest && options_.image == Image::kNewest) return {};
+  if (is_plain && options_.image == Image::kCommitted) TRY(check_choice(status));
+  older_image_ = is_plain ? status.older_image : std::nullopt;
+  const bool is_fork = older_image_ && older_image_->number() == 0;
+  if (options_.image == Image::kBeforeRejoin && !answers.nodes.empty()) {
+    if (is_fork) return {};
+    return fail("site {} has no whole image from before a rejoin{}", status.site,
+                status.committed_cut != 0 ? ": it holds a later one" : causes_of(status));
+  }
+  if (is_fork && rule_holds("a-fork-only-by-name")) {
+    return fail(
+        "site {0} has not finished its rejoin. If {1} is lost, --image before-rejoin promotes what "
+        "{0} held when it was deposed, without anything that {1} took since",
+        status.site, status.epoch.source_site());
+  }
+  if (!older_image_ || options_.image == Image::kWhole) return {};
+  const auto lag = summarize(config_, options_.site, as_picked(answers)).lag;
+  return fail(
+      "site {} cannot be promoted at cut {}, which no node that answers holds of {}. Start one "
+      "that "
+      "does, and run this again. If they are gone for good, --image whole promotes cut {}, which "
+      "is "
+      "whole but older: its lag is {}{}",
+      status.site, status.committed_cut, name_a_few(status.shards_without_image),
+      older_image_->number(), lag ? "at most " + config::format_duration(*lag) : "unknown",
+      causes_of(status));
+}
+
+Status Promotion::check_choice(const SiteStatus& status) const {
+  if (!status.newest || !rule_holds("ask-which-image")) return {};
+  const NewestImage& newest = *status.newest;
+  if (status.has_image && newest.whole_lag_at_last_contact.value_or(kPromisedLag) < kPromisedLag) {
+    return {};
+  }
+  auto describe = [](bool is_held, std::uint64_t cut, const std::optional<Nanos>& lag) {
+    if (!is_held)
+      return fmt::format("cut {}, but the nodes that answer do not hold all of it", cut);
+    return fmt::format("cut {}, whose lag is {}", cut,
+                       lag ? "at most " + config::format_duration(*lag) : "unknown");
+  };
+  return std::unexpected(
+      Error{fmt::format(
+                "nothing was changed: site {} has two images, and either loses something. Choose:\n"
+                "  --image whole   every database at {}\n"
+                "  --image newest  {}. It withholds {}",
+                status.site, describe(status.has_image, status.committed_cut, status.lag),
+                describe(newest.has_image, newest.cut, newest.lag), name_a_few(newest.left_behind)),
+            kChoiceNeeded});
+}
+
+Answers Promotion::as_picked(const Answers& answers) const {
+  if (options_.image == Image::kNewest) return as_newest(answers);
+  return older_image_ ? as_of(config_, as_whole(answers), *older_image_) : as_whole(answers);
 }
 
 Status Promotion::check(const SiteStatus& status) const {
@@ -76,10 +190,10 @@ Status Promotion::check(const SiteStatus& status) const {
   if (status.role == wire::Role::kDeposed) {
     return fail(
         "site {} was deposed by epoch {}, and its data is older than that of {}. It "
-        "cannot be promoted until it has rejoined",
+        "cannot be promoted until it has rejoined, unless that site is lost: see --image",
         status.site, status.epoch.number(), status.epoch.source_site());
   }
-  if (status.committed_cut == 0) {
+  if (status.committed_cut == 0 && !older_image_) {
     return fail("site {} has no image yet: its first copy is not complete", status.site);
   }
   if (!status.has_image && rule_holds("promote-only-with-every-shard")) {
@@ -95,16 +209,26 @@ Status Promotion::check(const SiteStatus& status) const {
   return {};
 }
 
-// A copy that was away or behind when the point was reserved may be the one that is to serve.
-Status Promotion::check_histories(const SiteStatus& status, const Answers& answers) const {
-  if (options_.back_to.number() == 0 || !rule_holds("promote-only-pledged-copies")) return {};
-  for (const auto& [shard, node] : status.node_of_shard) {
-    for (const proto::ShardStatus& copy : answers.nodes.at(node).shards()) {
-      if (copy.name() != shard || copy.pledged_cut() == options_.back_to.number()) continue;
-      return fail(
-          "nothing was changed: {} on {} has not kept its history for cut {}: run this again",
-          shard, node, options_.back_to.number());
+// A copy that was away or behind at the point, or when it was reserved, leaves the shard to the
+// other.
+Status Promotion::choose_copies_with_history(SiteStatus& status, const Answers& answers) const {
+  const std::uint64_t point = options_.back_to.number();
+  if (point == 0 || !rule_holds("promote-only-pledged-copies")) return {};
+  std::map<std::string, std::set<std::string>> able;  // By shard.
+  for (const auto& [node, answer] : answers.nodes) {
+    for (const proto::ShardStatus& copy : answer.shards()) {
+      const bool is_whole = copy.is_in_step() && !is_in_doubt(answer, copy, answers);
+      if (is_whole && copy.pledged_cut() == point) able[copy.name()].insert(node);
     }
+  }
+  for (auto& [shard, node] : status.node_of_shard) {
+    if (able[shard].empty()) {
+      return fail(
+          "nothing was changed: no copy of {} that is in step has kept its history for cut {}: run "
+          "this again",
+          shard, point);
+    }
+    if (!able[shard].contains(node)) node = *able[shard].begin();
   }
   return {};
 }
@@ -116,7 +240,9 @@ void Promotion::freeze() {
   give_order(survey_, config_, options_.site, order, [this](const Result<SiteStatus>& status) {
     if (!status) return finish(std::unexpected(status.error()));
     // etcd may have committed, and a status shown, a cut that no node has stored as committed.
-    if (status->complete_cut && rule_holds("promote-the-newest-complete-cut")) {
+    // After going back that gains nothing, and the copy with the history may lack it.
+    if (status->complete_cut && !older_image_ && options_.back_to.number() == 0 &&
+        rule_holds("promote-the-newest-complete-cut")) {
       wire::SiteRecord newest = survey_.highest();
       *newest.mutable_committed() = *status->complete_cut;
       survey_.learn(newest);
@@ -129,18 +255,28 @@ void Promotion::choose() {
   if (++choices_ > kMaxChoices) return finish(fail("commits do not pause: run this again"));
   const wire::SiteRecord known = survey_.highest();
   survey_.ask({}, kPatience, [this, known](const Answers& answers) {
-    const SiteStatus status = summarize(config_, options_.site, answers);
+    const Answers picked = as_picked(answers);
+    SiteStatus status = summarize(config_, options_.site, picked);
     if (status.role == wire::Role::kSource) return enter(status.epoch);
     if (!wire::same(answers.highest, known)) return freeze();
     if (const Status possible = check(status); !possible) {
       return finish(std::unexpected(possible.error()));
     }
-    if (const Status kept = check_histories(status, answers); !kept) {
+    if (is_a_home_about_to_hold(config_, status, picked) && ++waits_ <= kMostWaitsForHome &&
+        rule_holds("wait-a-moment-for-the-home")) {
+      return wait_timer_->set(kWaitForHome);
+    }
+    if (const Status kept = choose_copies_with_history(status, picked); !kept) {
       return finish(std::unexpected(kept.error()));
     }
     // The time orders runs that share no node, which only --without-node allows.
     ballot_ = std::max<std::uint64_t>(ballot_ + 1, std::max(env_.clock.wall(), 0ns) / 1us);
-    propose(epoch_after(known, status));
+    wire::Epoch epoch = epoch_after(picked, status);
+    if (wire::has_two_images(answers.highest) && options_.image != Image::kNewest &&
+        !older_image_) {
+      *epoch.mutable_newest_cut() = answers.highest.committed();
+    }
+    propose(epoch);
   });
 }
 
@@ -174,7 +310,8 @@ void Promotion::hold_ballot(const proto::Proposal& proposal,
       return enter(answers.highest.epoch());
     }
     if (!wire::same(answers.highest, known)) return freeze();
-    const Ballot ballot(config_, options_.site, options_.without_nodes, answers);
+    const Answers picked = as_picked(answers);
+    const Ballot ballot(config_, options_.site, options_.without_nodes, picked);
     if (const auto higher = ballot.outbid_by()) {
       ballot_ = std::max(ballot_, *higher);
       return freeze();
@@ -201,7 +338,8 @@ void Promotion::swap_record(const wire::Epoch& epoch) {
                              lifetime_.guard(on_swapped));
 }
 
-wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record, const SiteStatus& status) const {
+wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) const {
+  const wire::SiteRecord& record = picked.highest;
   wire::Epoch epoch;
   epoch.set_number(record.epoch().number() + 1);
   epoch.set_source_site(options_.site);
@@ -211,8 +349,17 @@ wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record, const SiteSta
   epoch.set_promoted_by(options_.by);
   epoch.set_promoted_at_unix_s(env_.clock.wall() / 1s);
   epoch.set_is_planned(options_.planned_from_cut != 0);
+  // After a switchover the other site rejoins at once.
+  epoch.set_feeds_second_copies(
+      !epoch.is_planned() && rule_holds("feed-the-second-copies") &&
+      config_.copies_of(config_.shards.begin()->second, options_.site).size() > 1);
   *epoch.mutable_members() = record.members().shards();
-  wire::set_withheld(epoch, status.coverage.lacking_at(config_, options_.back_to.number()));
+  const auto withheld = status.coverage.lacking_at(config_, options_.back_to.number());
+  wire::set_withheld(epoch, withheld);
+  if (!epoch.has_back_to() && !older_image_) {
+    const auto partings = choose_partings(config_, picked, withheld, status.node_of_shard);
+    epoch.mutable_partings()->Assign(partings.begin(), partings.end());
+  }
   for (const auto& [shard, node] : status.node_of_shard) {
     if (node != config_.shards.at(shard).home.at(options_.site))
       (*epoch.mutable_owners())[shard] = node;
@@ -221,38 +368,45 @@ wire::Epoch Promotion::epoch_after(const wire::SiteRecord& record, const SiteSta
 }
 
 void Promotion::enter(const wire::Epoch& epoch) {
+  if (fence_ == Fence::kNotBegun && rule_holds("promote-fences-what-it-reaches")) {
+    fence_ = Fence::kBegun;
+    other_site_.fence(epoch, [this](Answers answers) {
+      fence_ = Fence::kDone;
+      fenced_ = std::move(answers);
+      finish_once_fenced();
+    });
+  }
   proto::Request order;
   *order.mutable_enter() = epoch;
   collect_answers(survey_, order, [this, epoch](const Result<Answers>& answers) {
     if (!answers) return finish(std::unexpected(answers.error()));
     const SiteStatus status = summarize(config_, options_.site, *answers);
-    // The leader may have answered while it still stood in for a shard that its heir now serves.
-    const bool do_heirs_serve =
-        succession_ && status.serving_shards.size() + status.coverage.outside_shards.size() ==
-                           config_.shards.size();
-    if (status.is_serving || do_heirs_serve) return finish(epoch);
-    const auto failure = fail(
-        "site {} is the source of epoch {}, but not every export takes writes yet. Mend "
-        "what follows and run this again:{}",
-        options_.site, epoch.number(), causes_of(status));
-    if (succession_ || status.role != wire::Role::kSource) return finish(failure);
-    seek_heirs(*answers, failure.error());
+    has_entered_ = status.role == wire::Role::kSource;
+    if (status.is_serving) return finish(epoch);
+    if (has_entered_ && std::exchange(options_.without_history, false)) return skip_rollback(epoch);
+    finish(
+        fail("site {} is the source of epoch {}, but not every export takes writes yet. Mend "
+             "what follows and run this again:{}",
+             options_.site, epoch.number(), causes_of(status)));
   });
 }
 
-void Promotion::seek_heirs(const Answers& answers, const Error& otherwise) {
-  auto done = [this, otherwise](const Result<std::optional<wire::Epoch>>& changed) {
-    if (!changed) return finish(std::unexpected(changed.error()));
-    *changed ? enter(**changed) : finish(std::unexpected(otherwise));
-  };
-  succession_.emplace(env_, config_,
-                      Succession::Options{options_.site, options_.without_nodes,
-                                          options_.without_history, options_.without_standby},
-                      answers, Succession::Events{events_.agree, done});
+void Promotion::skip_rollback(const wire::Epoch& epoch) {
+  proto::Request order;
+  order.set_skip_rollback(epoch.number());
+  collect_answers(survey_, order, [this, epoch](const Result<Answers>& answers) {
+    answers ? enter(epoch) : finish(std::unexpected(answers.error()));
+  });
 }
 
 void Promotion::finish(Result<wire::Epoch> outcome) {
-  std::exchange(events_.done, {})(std::move(outcome));
+  outcome_ = std::move(outcome);
+  finish_once_fenced();
+}
+
+void Promotion::finish_once_fenced() {
+  if (!outcome_ || fence_ == Fence::kBegun) return;
+  std::exchange(events_.done, {})(*std::exchange(outcome_, std::nullopt));
 }
 
 }  // namespace tidemark::admin

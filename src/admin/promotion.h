@@ -1,4 +1,4 @@
-// Makes a target site the source of a new epoch, at its committed cut.
+// Makes a standby site the source of a new epoch, at its committed cut.
 //
 // The one step that decides is a compare-and-swap on the site record, or without etcd the nodes'
 // vote. All before it only reads, pauses commits or votes, and all after it follows from the
@@ -6,17 +6,29 @@
 // Destroying this object interrupts it.
 #pragma once
 
+#include <cerrno>
 #include <string>
 
 #include "admin/ballot.h"
-#include "admin/succession.h"
+#include "admin/other_site.h"
 #include "site/stored_record.h"
 
 namespace tidemark::admin {
 
+enum class Image {
+  kCommitted,     // Of two images the whole one, if it was current when the source was last heard.
+  kWhole,         // The newest whole one that the nodes which answer can give.
+  kNewest,        // The committed cut, even if it leaves shards behind.
+  kBeforeRejoin,  // What this site held when it was deposed.
+};
+
+// The code of the error that asks for one of two images to be named.
+inline constexpr int kChoiceNeeded = ENOTUNIQ;
+
 struct PromotionOptions {
   std::string site;
   std::string by;  // For the logs.
+  Image image = Image::kCommitted;
   // The site's etcd is gone for good: take the nodes' highest record.
   bool without_etcd = false;
   // Nodes that are gone for good, with whatever an earlier promotion let them write.
@@ -26,9 +38,6 @@ struct PromotionOptions {
   wire::CutName back_to;  // If set: a point of the history, from history::SiteDrill::reserve().
   // A shard that cannot go back after all keeps its volumes as they are, withheld.
   bool without_history = false;
-  // With `without_nodes`: if the other site is silent, any image that it has of their shards is
-  // lost.
-  bool without_standby = false;
 };
 
 class Promotion {
@@ -36,39 +45,58 @@ class Promotion {
   struct Events {
     // Shown what would be lost; false stops the promotion. Not asked if it is only being finished.
     std::move_only_function<bool(const SiteStatus&)> confirm;
-    Callback<Result<wire::Epoch>> done;  // Once every export takes writes. May destroy this.
-    // Told what would be done for shards whose owners cannot serve; false stops the promotion.
-    std::function<bool(const std::string&)> agree = [](const std::string&) { return true; };
+    // Once every export takes writes, and the other site is fenced as far as it answers. May
+    // destroy this.
+    Callback<Result<wire::Epoch>> done;
   };
 
   Promotion(env::Env env, const config::Config& config, PromotionOptions options, Events events);
+
+  // The site is the source, even if the promotion has failed since some shard does not serve.
+  bool has_entered() const { return has_entered_; }
+  // Once it is done: the nodes of the other site that answer are fenced.
+  const Answers& fenced() const { return fenced_; }
 
  private:
   void read_record(void (Promotion::*then)());
   void give_up_on_etcd(const Error& error);
   void inspect();
+  void inspect_fork(const SiteStatus& status);
+  Status pick_image(const Answers& answers);
+  Status check_choice(const SiteStatus& status) const;
+  Answers as_picked(const Answers& answers) const;
+  void offer(const Answers& answers);
   Status check(const SiteStatus& status) const;
-  Status check_histories(const SiteStatus& status, const Answers& answers) const;
+  Status choose_copies_with_history(SiteStatus& status, const Answers& answers) const;
   void freeze();
   void choose();
   void propose(const wire::Epoch& fresh);
   void hold_ballot(const proto::Proposal& proposal, Callback<const Ballot&, const Answers&> then);
   void swap_record(const wire::Epoch& epoch);
-  wire::Epoch epoch_after(const wire::SiteRecord& record, const SiteStatus& status) const;
+  wire::Epoch epoch_after(const Answers& picked, SiteStatus status) const;
   void enter(const wire::Epoch& epoch);
-  void seek_heirs(const Answers& answers, const Error& otherwise);
+  void skip_rollback(const wire::Epoch& epoch);
   void finish(Result<wire::Epoch> outcome);
+  void finish_once_fenced();
 
   env::Env env_;
   const config::Config& config_;
   PromotionOptions options_;
   Events events_;
   Survey survey_;
-  std::optional<Succession> succession_;  // At most one in a run.
-  site::StoredRecord stored_;             // As last read.
+  OtherSite other_site_;
+  std::optional<wire::CutName> older_image_;  // That is promoted in place of the committed cut.
+  bool is_confirmed_ = false;
+  bool has_entered_ = false;
+  enum class Fence { kNotBegun, kBegun, kDone } fence_ = Fence::kNotBegun;
+  Answers fenced_;
+  std::optional<Result<wire::Epoch>> outcome_;
+  site::StoredRecord stored_;  // As last read.
   std::uint64_t ballot_ = 0;
   int etcd_failures_ = 0;
   int choices_ = 0;
+  int waits_ = 0;
+  std::unique_ptr<env::Timer> wait_timer_ = env_.loop.timer([this] { choose(); });
   Lifetime lifetime_;
 };
 

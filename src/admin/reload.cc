@@ -3,31 +3,32 @@
 #include <algorithm>
 #include <ranges>
 
-#include "admin/detachment.h"
 #include "admin/orders.h"
-#include "config/change.h"
+#include "group/lines.h"
 #include "wire/members.h"
 
 namespace tidemark::admin {
 namespace {
 
-constexpr Nanos kPatience = 60s;
-constexpr Nanos kPollInterval = 20ms;
+using group::Edition;
+using group::Replies;
 
-// An interrupted run may have left a node in mid-reload.
-bool is_settled(const Answers& answers) {
-  return std::ranges::all_of(answers.nodes, [](const auto& entry) {
-    return entry.second.problem().empty() && !entry.second.is_reloading();
-  });
+constexpr Nanos kPatience = 60s;
+constexpr Nanos kLevellingPatience = 1s;
+constexpr Nanos kPollInterval = 20ms;
+constexpr group::Lines::Patience kAnswerPatience{.in_all = 5s};
+
+std::vector<std::string> names_in(const Replies& replies) {
+  const auto names = std::views::keys(replies);
+  return {names.begin(), names.end()};
 }
 
-// They may wait for a node that is started only after the reload.
-std::set<std::string> waiting_to_start(const Answers& answers, const std::string& node) {
+std::set<std::string> starting_shards(const Answers& answers, bool only_if_held_up) {
   std::set<std::string> shards;
-  if (!answers.nodes.contains(node)) return shards;
-  for (const proto::ShardStatus& shard : answers.nodes.at(node).shards()) {
-    if (shard.phase() == proto::ShardStatus::STARTING && !shard.problem().empty()) {
-      shards.insert(shard.name());
+  for (const auto& [node, answer] : answers.nodes) {
+    for (const proto::ShardStatus& shard : answer.shards()) {
+      if (shard.phase() != proto::ShardStatus::STARTING) continue;
+      if (!only_if_held_up || !shard.problem().empty()) shards.insert(shard.name());
     }
   }
   return shards;
@@ -35,160 +36,298 @@ std::set<std::string> waiting_to_start(const Answers& answers, const std::string
 
 class Reload {
  public:
-  Reload(Desk& desk, bool may_remove)
-      : desk_(desk),
-        config_(desk.config()),
-        source_(desk.find_source()),
-        target_(config_.other_site(source_)) {
-    order_.mutable_reload()->set_config_digest(config::shape_digest(config_));
-    order_.mutable_reload()->set_may_remove(may_remove);
-  }
+  Reload(Desk& desk, const config::Document& file, ReloadOptions options)
+      : desk_(desk), file_(file), config_(desk.config()), options_(options), lines_(desk.env()) {}
 
-  Status run(bool is_dry_run) {
-    for (const std::string& site : {source_, target_}) TRY(inspect(site));
-    for (const std::string& line : additions_) desk_.say("Will " + line + ".");
-    for (const std::string& line : removals_) desk_.say("Will " + line + ".");
-    if (!removals_.empty())
-      desk_.say("What is removed is no longer served or protected. No file is deleted.");
-    if (is_dry_run) return {};
-    if (!removals_.empty() && !order_.reload().may_remove()) {
+  Status run(const std::function<env::Etcd&(const std::string&)>& etcd_of) {
+    TRY(unchanged(find_source()));
+    env::Etcd& etcd = etcd_of(source_);
+    TRY(unchanged(read_present(etcd)));
+    TRY(unchanged(rehearse()));
+    describe();
+    if (options_.is_dry_run) return {};
+    if (!removals_.empty() && !options_.may_remove) {
       return fail("nothing was changed: add --yes to remove");
     }
-    if (removes_volumes_) TRY(await_commit());
+    if (must_commit_first()) TRY(unchanged(await_commit()));
+    const auto edition = is_present() ? Result<Edition>(*latest()) : accept(etcd);
+    TRY(edition);
     // The standby takes only volumes that its config has.
-    for (const std::string& site : removes_volumes_ || moves_stream_
-                                       ? std::array{source_, target_}
-                                       : std::array{target_, source_}) {
-      if (site == target_ && moves_stream_) {
-        TRY(await(site, "have a good copy that stays, of every shard",
-                  [this](const Answers& answers) { return left_without_copy(answers).empty(); }));
-      }
-      for (const std::string& node : behind_[site]) {
-        TRY(dismiss_removed_shards());
-        TRY(reload_node(site, node));
-      }
+    for (const std::string& site :
+         removes_from_a_shard() ? std::array{source_, standby_} : std::array{standby_, source_}) {
+      TRY(hand_out(site, *edition));
     }
-    TRY(dismiss_removed_shards());
-    if (!silent_.empty()) {
-      desk_.say(fmt::format("{} did not answer, and will read the file when started.",
-                            name_a_few(silent_)));
-    }
-    desk_.say("Every running node has the new config.");
-    return {};
+    return conclude(*edition);
   }
 
  private:
-  proto::Request rehearsal() const {
-    proto::Request order = order_;
-    order.mutable_reload()->set_is_dry_run(true);
-    return order;
+  static Status unchanged(const Status& step) {
+    return step ? step : fail("nothing was changed: {}", step.error().message);
   }
 
-  Status inspect(const std::string& site) {
-    TRY(await(site, "have a leader and its etcd, and end its reloads", is_settled));
-    const auto answers = desk_.order(site, rehearsal());
-    if (!answers) return fail("nothing was changed: {}", answers.error().message);
-    if (answers->nodes.empty()) {
-      desk_.say(fmt::format("No node of site {} answers. Run this again when they do.", site));
+  Replies ask(const std::vector<std::string>& nodes, const group::proto::Request& request) {
+    return desk_.await<Replies>(
+        [&](auto done) { lines_.ask(nodes, request, kAnswerPatience, std::move(done)); });
+  }
+
+  const std::string& site_of(const std::string& node) const { return config_.nodes.at(node).site; }
+
+  Status find_source() {
+    wire::SiteRecord highest;
+    for (const auto& [site, unused] : config_.sites) {
+      const Answers& answers = before_[site] = desk_.ask(site);
+      wire::raise(highest, answers.highest);
+      for (const auto& [node, answer] : answers.nodes) nodes_.push_back(node);
     }
-    for (const auto& [node, reason] : answers->silent) silent_.push_back(node);
-    for (const auto& [node, answer] : answers->nodes) {
-      if (!answer.changes().is_needed()) continue;
-      behind_[site].push_back(node);
-      additions_.insert(answer.changes().additions().begin(), answer.changes().additions().end());
-      removals_.insert(answer.changes().removals().begin(), answer.changes().removals().end());
-      removes_volumes_ |= answer.changes().removes_volumes();
+    epoch_ = highest.epoch().number();
+    source_ = highest.epoch().source_site();
+    standby_ = config_.other_site(source_);
+    if (!before_[source_].nodes.empty()) return {};
+    return fail("only the source accepts a config, and no node of site {} answers{}", source_,
+                causes_of(summarize(config_, source_, before_[source_])));
+  }
+
+  // The file is to be checked against the last config, which some nodes may not have yet.
+  Status read_present(env::Etcd& etcd) {
+    const auto accepted = desk_.await<Result<group::Accepted>>(
+        [&](auto done) { group::read_accepted(etcd, std::move(done)); });
+    if (!accepted) {
+      return fail("only the etcd of site {} accepts a config: {}", source_,
+                  accepted.error().message);
     }
-    if (!summarize(config_, site, *answers).coverage.unknown_members.empty()) {
-      removals_.insert("take the shards that this config lacks out of the cuts");
-      dismissing_.insert(site);
+    accepted_ = *accepted;
+    held_ = ask(nodes_, {});
+    for (const std::string& node : nodes_) {
+      if (held_.contains(node)) continue;
+      return fail(
+          "{} takes no config: it has just stopped, runs an older version, or has "
+          "replication off",
+          node);
     }
-    return site == target_ ? check_copies(desk_.ask(site)) : Status{};
+    if (!accepted_.edition || options_.is_dry_run) return {};
+    std::ignore = hand(nodes_, *accepted_.edition);  // This file may be the cure for an objection.
+    held_ = ask(nodes_, {});
+    return {};
+  }
+
+  Status rehearse() {
+    group::proto::Request order;
+    order.set_rehearse(file_.text);
+    *order.mutable_known() = latest() ? latest()->version() : group::proto::Version{};
+    rehearsed_ = ask(nodes_, order);
+    for (const std::string& node : nodes_) {
+      if (!rehearsed_.contains(node)) return fail("{} has stopped answering", node);
+      const group::proto::Reply& reply = rehearsed_.at(node);
+      if (!reply.objection().empty()) return fail("{} refuses: {}", node, reply.objection());
+      changes_.insert(reply.changes().changes().begin(), reply.changes().changes().end());
+      removals_.insert(reply.changes().removals().begin(), reply.changes().removals().end());
+      removed_.volumes.insert(reply.changes().removed_volumes().begin(),
+                              reply.changes().removed_volumes().end());
+      for (const std::string& shard : reply.changes().removed_shards()) {
+        removed_.shards.insert(std::to_underlying(wire::shard_id(shard)));
+      }
+    }
+    for (const auto& [site, answers] : before_) {
+      for (const std::uint64_t id : summarize(config_, site, answers).coverage.unknown_members) {
+        if (latest() && std::ranges::count(latest()->retired(), id) > 0) continue;
+        if (!removed_.shards.insert(id).second) continue;
+        removals_.insert("take the shards that this config lacks out of the cuts");
+      }
+    }
+    return check_copies();
   }
 
   // Adding or removing a standby node moves second copies, which then start empty.
-  std::set<std::string> left_without_copy(const Answers& answers) const {
+  Status check_copies() {
     std::map<std::string, bool> keeps_good_copy;
+    const Answers answers = desk_.ask(standby_);
     for (const auto& [node, answer] : answers.nodes) {
       for (const proto::ShardStatus& shard : answer.shards()) {
         if (!shard.is_in_step() || !config_.shards.contains(shard.name())) continue;
-        keeps_good_copy[shard.name()] |= will_hold(node, shard.name());
+        keeps_good_copy[shard.name()] |= config_.has_copy_on(shard.name(), config_.nodes.at(node));
       }
     }
-    std::set<std::string> shards;
+    for (const auto& [node, reply] : rehearsed_) {
+      for (const auto& moved : reply.changes().moved_copies()) {
+        // It may be the only good one.
+        if (answers.silent.contains(moved.node())) keeps_good_copy.emplace(moved.shard(), false);
+      }
+    }
     for (const auto& [shard, keeps] : keeps_good_copy) {
-      if (!keeps) shards.insert(shard);
-    }
-    return shards;
-  }
-
-  bool will_hold(const std::string& node, const std::string& shard) const {
-    return std::ranges::count(config_.copies_of(config_.shards.at(shard), target_), node) > 0;
-  }
-
-  Status check_copies(const Answers& answers) {
-    for (const std::string& shard : left_without_copy(answers)) {
-      // A node on the new file refuses the copy that is moving away, so only the source can feed
-      // it.
-      if (std::ranges::any_of(std::views::keys(answers.nodes), [&](const std::string& node) {
-            return will_hold(node, shard) && std::ranges::count(behind_[target_], node) == 0;
-          })) {
-        moves_stream_ = true;
-        continue;
-      }
+      if (keeps) continue;
       return fail(
-          "nothing was changed: the new config leaves shard {} on no standby node that has "
-          "its image. Keep one of its copies where it is",
+          "the new config leaves shard {} on no standby node that is known to have its image. Keep "
+          "one of its good copies where it is, or wait until another has caught up",
           shard);
     }
     return {};
   }
 
-  // An older cut may need what is about to be removed. A standby node that has restarted on the
-  // new file has removed it already, and commits nothing until the source does too.
-  Status await_commit() {
-    const Nanos closed_at = desk_.now();
-    return await(source_, "commit the last writes to what is removed", [&](const Answers& answers) {
-      const SiteStatus status = summarize(config_, source_, answers);
-      const auto& lag = status.lag;
-      return !config_.replicate || causes_of(status).contains(kConfigsDiffer) ||
-             (lag && *lag < desk_.now() - closed_at - (answers.answered_at - answers.asked_at));
+  void describe() {
+    for (const std::string& line : changes_) desk_.say("Will " + line + ".");
+    for (const std::string& line : removals_) desk_.say("Will " + line + ".");
+    if (!removals_.empty()) {
+      desk_.say("What is removed is no longer served or protected. No file is deleted.");
+    }
+    if (changes_.empty() && removals_.empty()) desk_.say("The file changes nothing.");
+  }
+
+  std::optional<Edition> latest() const {
+    const Edition* held = group::latest_in(held_);
+    if (held == nullptr) return accepted_.edition;
+    return accepted_.edition && group::is_later(*accepted_.edition, *held) ? accepted_.edition
+                                                                           : *held;
+  }
+
+  bool is_present() const {
+    return accepted_.edition && !group::is_later(*latest(), *accepted_.edition) &&
+           accepted_.edition->version().epoch() == epoch_ &&
+           accepted_.edition->text() == file_.text && changes_.empty() && removals_.empty();
+  }
+
+  bool removes_from_a_shard() const {
+    return std::ranges::any_of(rehearsed_, [](const auto& entry) {
+      return entry.second.changes().removes_from_a_shard();
     });
   }
 
-  Status dismiss_removed_shards() {
-    for (const std::string& site : dismissing_) {
-      const std::vector<std::uint64_t> ids = desk_.look(site).coverage.unknown_members;
-      if (!ids.empty()) TRY(dismiss(desk_, site, ids));
-    }
-    return {};
+  // An older cut may need what is about to be removed. A node that is without it already may hold
+  // up every commit until the others are too.
+  bool must_commit_first() const {
+    return std::ranges::all_of(rehearsed_, [](const auto& entry) {
+      return entry.second.changes().removes_from_a_shard();
+    });
   }
 
-  Status reload_node(const std::string& site, const std::string& node) {
-    const Answers earlier = desk_.ask(site);
-    const SiteStatus before = summarize(config_, site, earlier);
-    const std::set<std::string> waiting = waiting_to_start(earlier, node);
-    TRY(desk_.order_node(node, order_));
-    desk_.say(fmt::format("Reloading {}.", node));
-    bool has_new_epoch = false;
-    TRY(await(site, "recover from the reload of " + node, [&](const Answers& answers) {
-      has_new_epoch = answers.highest.epoch().number() > before.epoch.number();
-      if (has_new_epoch) return true;
-      const auto answer = answers.nodes.find(node);
-      if (answer == answers.nodes.end() || answer->second.is_reloading()) return false;
-      const SiteStatus status = summarize(config_, site, answers);
-      auto is_starting = [&](const proto::ShardStatus& shard) {
-        return shard.phase() == proto::ShardStatus::STARTING && !waiting.contains(shard.name());
-      };
-      return std::ranges::none_of(answer->second.shards(), is_starting) && is_settled(answers) &&
-             status.is_promotable >= before.is_promotable && status.is_serving >= before.is_serving;
-    }));
-    if (has_new_epoch) return fail("a site has been promoted meanwhile: run this again");
-    const auto after = desk_.order_node(node, rehearsal());
-    TRY(after);
-    if (after->nodes.empty() || after->nodes.at(node).changes().is_needed()) {
-      return fail("{} has not taken the file: see its log, and run this again", node);
+  Status await_commit() {
+    const Nanos closed_at = desk_.now();
+    return await(source_, "commit the last writes to what is removed", [&](const Answers& answers) {
+      const auto lag = summarize(config_, source_, answers).lag;
+      return lag && *lag < desk_.now() - closed_at - (answers.answered_at - answers.asked_at);
+    });
+  }
+
+  Result<Edition> accept(env::Etcd& etcd) {
+    std::vector<Edition> earlier;
+    std::uint64_t serial = 0;
+    if (accepted_.edition) {
+      serial = accepted_.edition->version().serial();
+      if (accepted_.edition->version().epoch() == epoch_) earlier.push_back(*accepted_.edition);
     }
+    for (const auto& [node, reply] : held_) {
+      serial = std::max(serial, reply.version().serial());
+      if (site_of(node) == source_) earlier.push_back(reply.edition());
+    }
+    Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
+    const auto swapped = desk_.await<Result<std::optional<env::Revision>>>([&](auto done) {
+      etcd.compare_and_swap(group::kKey, accepted_.revision, edition.SerializeAsString(),
+                            std::move(done));
+    });
+    if (!swapped) {
+      return fail("etcd did not confirm the config ({}): run this again", swapped.error().message);
+    }
+    if (!*swapped) return fail("nothing was changed: another reload came first. Run this again");
+    return edition;
+  }
+
+  // Until each of them that goes on answering has followed it, or a later one.
+  Status hand(std::vector<std::string> nodes, const Edition& edition) {
+    group::proto::Request order;
+    *order.mutable_take() = edition;
+    *order.mutable_known() = edition.version();
+    Status outcome;
+    for (const Nanos deadline = desk_.now() + kPatience; !nodes.empty();) {
+      Replies replies = ask(nodes, order);
+      std::erase_if(replies, [&](const auto& entry) {
+        const auto& [node, reply] = entry;
+        if (!reply.objection().empty()) outcome = fail("{} {}", node, reply.objection());
+        return !reply.objection().empty() ||
+               std::is_gteq(group::compare(reply.version(), edition.version()));
+      });
+      nodes = names_in(replies);
+      if (desk_.now() >= deadline && !nodes.empty()) {
+        return fail("{} has not stored it{}", name_a_few(nodes),
+                    causes_of(desk_.look(site_of(nodes.front()))));
+      }
+      desk_.sleep(kPollInterval);
+    }
+    return outcome;
+  }
+
+  Status hand_out(const std::string& site, const Edition& edition) {
+    if (before_[site].nodes.empty()) return {};
+    desk_.say(fmt::format("Handing config {} to site {}.", edition.version().serial(), site));
+    // If both copies of a shard are opened again at once, neither knows what the other lacks.
+    std::vector<std::vector<std::string>> turns;
+    for (const auto& [node, answer] : before_[site].nodes) {
+      if (turns.empty() || site == standby_) turns.emplace_back();
+      turns.back().push_back(node);
+    }
+    for (const std::vector<std::string>& nodes : turns) {
+      if (const Status handed = hand(nodes, edition); !handed) {
+        return fail("the group has accepted the config, but {}. It tries again by itself",
+                    handed.error().message);
+      }
+      TRY(await_recovery(site));
+      if (site == standby_) await_level_copies();
+    }
+    return await(site, "stop waiting for what is removed", [&](const Answers& answers) {
+      return summarize(config_, site, answers).coverage.unknown_members.empty();
+    });
+  }
+
+  // A commit past all that any copy has now shows that each feeds its partner again.
+  void await_level_copies() {
+    std::uint64_t next_cut = 0;
+    const Answers answers = desk_.ask(standby_);
+    if (summarize(config_, standby_, before_[standby_]).state != State::kStreaming) return;
+    for (const auto& [node, answer] : answers.nodes) {
+      for (const auto& copy : answer.shards()) next_cut = std::max(next_cut, copy.next_cut());
+    }
+    const Nanos deadline = desk_.now() + kLevellingPatience;
+    while (desk_.look(standby_).committed_cut < next_cut && desk_.now() < deadline) {
+      desk_.sleep(kPollInterval);
+    }
+  }
+
+  Status await_recovery(const std::string& site) {
+    // Those may wait for a node that is started only after the reload.
+    const std::set<std::string> held_up = starting_shards(before_[site], true);
+    const SiteStatus before = summarize(config_, site, before_[site]);
+    bool has_new_epoch = false;
+    TRY(await(site, "recover from the reload", [&](const Answers& answers) {
+      has_new_epoch = answers.highest.epoch().number() > epoch_;
+      const SiteStatus status = summarize(config_, site, answers);
+      auto is_reloading = [](const auto& entry) { return entry.second.is_reloading(); };
+      return has_new_epoch || (std::ranges::none_of(answers.nodes, is_reloading) &&
+                               std::ranges::includes(held_up, starting_shards(answers, false)) &&
+                               status.is_promotable >= before.is_promotable &&
+                               status.is_serving >= before.is_serving);
+    }));
+    return has_new_epoch ? fail("a site has been promoted meanwhile: run this again") : Status{};
+  }
+
+  Status conclude(const Edition& edition) {
+    group::proto::Request request;
+    *request.mutable_known() = edition.version();
+    const Replies replies = ask(nodes_, request);
+    for (const auto& [node, reply] : replies) {
+      if (std::is_eq(group::compare(reply.version(), edition.version()))) continue;
+      return fail("{} runs on config {} by now: run this again", node, reply.version().serial());
+    }
+    if (std::ranges::none_of(replies,
+                             [&](const auto& one) { return site_of(one.first) == source_; })) {
+      return fail("no node of site {} answers any more: run this again", source_);
+    }
+    std::vector<std::string> silent;
+    for (const auto& [name, node] : config_.nodes) {
+      if (!replies.contains(name)) silent.push_back(name);
+    }
+    if (!silent.empty()) {
+      desk_.say(
+          fmt::format("{} did not answer, and will get it from the others.", name_a_few(silent)));
+    }
+    desk_.say("Every running node has the new config.");
     return {};
   }
 
@@ -204,23 +343,28 @@ class Reload {
   }
 
   Desk& desk_;
+  const config::Document& file_;
   const config::Config& config_;
+  ReloadOptions options_;
+  group::Lines lines_;
+  std::uint64_t epoch_ = 0;
   std::string source_;
-  std::string target_;
-  proto::Request order_;
-  std::map<std::string, std::vector<std::string>> behind_;  // The nodes to reload, by site.
-  std::vector<std::string> silent_;
-  std::set<std::string> additions_;
+  std::string standby_;
+  std::map<std::string, Answers> before_;  // By site.
+  std::vector<std::string> nodes_;         // That answered then.
+  group::Accepted accepted_;
+  Replies held_;
+  Replies rehearsed_;
+  std::set<std::string> changes_;
   std::set<std::string> removals_;
-  std::set<std::string> dismissing_;  // Sites.
-  bool removes_volumes_ = false;
-  bool moves_stream_ = false;  // The source must turn to a copy that stays, before the other goes.
+  group::Removals removed_;
 };
 
 }  // namespace
 
-Status reload(Desk& desk, bool may_remove, bool is_dry_run) {
-  return Reload(desk, may_remove).run(is_dry_run);
+Status reload(Desk& desk, const config::Document& file,
+              const std::function<env::Etcd&(const std::string&)>& etcd_of, ReloadOptions options) {
+  return Reload(desk, file, options).run(etcd_of);
 }
 
 }  // namespace tidemark::admin

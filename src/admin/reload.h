@@ -1,12 +1,20 @@
-// Has every node read its config file again, one at a time, in the order that keeps the standby's
-// image and the recovery point. It can be interrupted and run again.
+// Makes an operator's file the group's config: every node that answers checks it, the source's etcd
+// accepts it, and the nodes take it. It can be interrupted and run again.
 #pragma once
 
 #include "admin/desk.h"
+#include "config/document.h"
 
 namespace tidemark::admin {
 
-// The desk has the new config. No node changes unless all that answer accept their file.
-Status reload(Desk& desk, bool may_remove, bool is_dry_run = false);
+struct ReloadOptions {
+  bool may_remove = false;
+  bool is_dry_run = false;
+};
+
+// The desk has the file's config. `etcd_of` gives a site's etcd.
+Status reload(Desk& desk, const config::Document& file,
+              const std::function<env::Etcd&(const std::string& site)>& etcd_of,
+              ReloadOptions options);
 
 }  // namespace tidemark::admin

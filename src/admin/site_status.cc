@@ -8,8 +8,11 @@
 #include <ranges>
 #include <set>
 
+#include "admin/block_health.h"
+#include "admin/lag.h"
+#include "admin/older_image.h"
 #include "config/quantity.h"
-#include "wire/members.h"
+#include "wire/images.h"
 #include "wire/pack.h"
 
 namespace tidemark::admin {
@@ -57,7 +60,7 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
                                was_source ? ", and may still take writes" : ""));
     }
     for (const std::string& shard : status.cuts().blocking_shards()) {
-      problems.add(shard, "does not vouch for cuts, so none completes");
+      problems.add(shard, "misses every cut, so none completes");
     }
     if (status.cuts().has_held_long_lately()) {
       problems.add(node, "has held writes for over 2 ms, as its clock bound was too wide");
@@ -66,6 +69,8 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
       if (shard.is_stand_in() && !wire::is_member(answers.highest, shard.name())) continue;
       problems.add(shard.name(), shard.problem());
       problems.add(shard.name(), shard.backlog_problem());
+      problems.add(node, shard.sickness());
+      for (const std::string& problem : block_problems(shard)) problems.add(node, problem);
       if (shard.phase() == Shard::QUIESCED) {
         problems.add(shard.name(), "takes no writes: finish the switchover, or --cancel it");
       }
@@ -78,21 +83,30 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
   return problems.lines();
 }
 
-// Every shard's figure bounds the age of a cut that is committed for all, so the least will do.
-std::optional<Nanos> lag_of(const Shards& shards, const Answers& answers) {
-  std::optional<Nanos> least;
-  for (const auto& [name, shard] : shards) {
-    if (shard->has_lag_ns()) least = std::min(least.value_or(Nanos::max()), Nanos{shard->lag_ns()});
-  }
-  if (least) *least += answers.answered_at - answers.asked_at;
-  return least;
-}
-
 struct Copy {
   std::string node;
   const Shard* shard = nullptr;
 };
 using Copies = std::map<std::string, std::vector<Copy>>;
+
+std::optional<Nanos> lag_of(const config::Config& config, const SiteStatus& status,
+                            const Copies& copies, const Answers& answers) {
+  const bool is_standby = status.role == wire::Role::kStandby;
+  std::vector<LagFigure> figures;
+  for (const auto& [name, all] : copies) {
+    const auto& homes = config.shards.at(name).home;
+    const auto home = homes.find(config.other_site(status.site));
+    const std::string& source = home == homes.end() ? name : home->second;
+    for (const auto& [node, shard] : all) {
+      if (!shard->has_lag_ns() || !shard->is_in_step()) continue;
+      figures.push_back(
+          {is_standby ? source : node, node, shard->committed_cut(), Nanos{shard->lag_ns()}});
+    }
+  }
+  std::optional<Nanos> lag = site_lag(figures);
+  if (lag) *lag += answers.answered_at - answers.asked_at;
+  return lag;
+}
 
 // One shard's figures, from the copy (or the stand-in) that is doing its work.
 Shard merge(const std::vector<Copy>& copies) {
@@ -103,7 +117,7 @@ Shard merge(const std::vector<Copy>& copies) {
   };
   Shard merged = *std::ranges::max(copies, {}, rank).shard;
   for (const auto& [node, shard] : copies) {
-    if (shard->phase() != Shard::RECEIVING || !shard->is_in_step()) continue;
+    if (!receives(*shard) || !shard->is_in_step()) continue;
     merged.set_is_in_step(true);
     if (shard->has_lag_ns() && (!merged.has_lag_ns() || shard->lag_ns() < merged.lag_ns())) {
       merged.set_lag_ns(shard->lag_ns());
@@ -118,7 +132,7 @@ void locate_shards(const config::Config& config, const Copies& copies, SiteStatu
     std::vector<std::string> nodes;
     for (const auto& [node, shard] : all) {
       exposures.add(node, shard->exposure());
-      const bool counts = status.role == wire::Role::kTarget    ? shard->is_in_step()
+      const bool counts = status.role == wire::Role::kStandby   ? shard->is_in_step()
                           : status.role == wire::Role::kDeposed ? shard->phase() == Shard::FENCED
                                                                 : !shard->is_stand_in();
       if (counts) nodes.push_back(node);
@@ -129,7 +143,7 @@ void locate_shards(const config::Config& config, const Copies& copies, SiteStatu
     if (nodes.empty()) continue;
     const std::string& home = config.shards.at(name).home.at(status.site);
     status.node_of_shard[name] = std::ranges::count(nodes, home) > 0 ? home : nodes.front();
-    if (status.role == wire::Role::kTarget && nodes.size() == 1) {
+    if (status.role == wire::Role::kStandby && nodes.size() == 1) {
       exposures.add(nodes.front(), "holds the only good copy of a shard");
     }
   }
@@ -140,7 +154,10 @@ void locate_shards(const config::Config& config, const Copies& copies, SiteStatu
 void note_returns(const Copies& copies, const Shards& shards, SiteStatus& status) {
   Problems returning;
   for (const auto& [name, shard] : shards) {
-    if (!shard->is_stand_in() || copies.at(name).size() == 1) continue;
+    auto is_coming_back = [](const Copy& copy) {
+      return !copy.shard->is_stand_in() && copy.shard->phase() != Shard::STOPPED;
+    };
+    if (!shard->is_stand_in() || std::ranges::none_of(copies.at(name), is_coming_back)) continue;
     returning.add(name, "its node is back, but the leader still stands in for it");
   }
   std::ranges::move(returning.lines(), std::back_inserter(status.problems));
@@ -155,9 +172,12 @@ void note_fencing(const config::Config& config, const Answers& answers, SiteStat
     status.problems.push_back(name_a_few(unready) + ": no fenced node has its last writes ready");
   }
   if (answers.nodes.empty()) return;
-  auto has_not_heard = [&](const auto& entry) { return is_in_old_epoch(entry.second, answers); };
+  auto is_under_way = [&](const auto& entry) {
+    return is_in_old_epoch(entry.second, answers) ||
+           std::ranges::count(entry.second.shards(), Shard::STARTING, &Shard::phase) > 0;
+  };
   status.state =
-      std::ranges::any_of(answers.nodes, has_not_heard) ? State::kFencing : State::kFenced;
+      std::ranges::any_of(answers.nodes, is_under_way) ? State::kFencing : State::kFenced;
   status.is_wholly_fenced = status.state == State::kFenced && unready.empty();
 }
 
@@ -192,7 +212,7 @@ void set_outsiders_aside(const config::Config& config, const wire::SiteRecord& r
   }
   for (const std::string& name : status.coverage.outside_shards) {
     const auto outsider = copies.extract(name);
-    if (!outsider || status.role != wire::Role::kTarget) continue;
+    if (!outsider || status.role != wire::Role::kStandby) continue;
     auto rank = [&](const Copy& copy) {
       return std::pair(copy.shard->image_cut(),
                        copy.node == config.shards.at(name).home.at(status.site));
@@ -235,6 +255,17 @@ void note_quiescence(std::size_t members, const Shards& shards, SiteStatus& stat
   if (drained == members) status.drained_from_cut = from_cut;
 }
 
+std::optional<Nanos> second_copy_lag_of(const Shards& shards, std::size_t members,
+                                        const Answers& answers) {
+  if (shards.empty() || shards.size() < members) return std::nullopt;
+  Nanos greatest{};
+  for (const auto& [name, shard] : shards) {
+    if (!shard->has_second_copy_lag_ns()) return std::nullopt;
+    greatest = std::max(greatest, Nanos{shard->second_copy_lag_ns()});
+  }
+  return greatest + (answers.answered_at - answers.asked_at);
+}
+
 State state_of(const SiteStatus& status, const Shards& shards, std::size_t members,
                const config::Config& config) {
   auto count = [&](auto test) {
@@ -257,7 +288,7 @@ State state_of(const SiteStatus& status, const Shards& shards, std::size_t membe
       count([](const Shard& shard) { return shard.space_wanted_bytes() > 0; }) > 0;
   const bool has_work =
       count([](const Shard& shard) {
-        return !shard.is_target_full() &&
+        return !shard.is_standby_full() &&
                (shard.backlog_bytes() > kSmallBacklogBytes || shard.has_compared());
       }) > 0;
   return has_work && !is_blocked ? State::kCatchingUp : State::kStalled;
@@ -279,13 +310,20 @@ std::string name_a_few(const std::vector<std::string>& names) {
                      names.size() - kShown + 1);
 }
 
-SiteStatus summarize(const config::Config& config, const std::string& site,
-                     const Answers& answers) {
+namespace {
+
+SiteStatus summarize_one_image(const config::Config& config, const std::string& site,
+                               const Answers& answers) {
   SiteStatus status{.site = site,
                     .role = wire::role_of(answers.highest, site),
                     .epoch = answers.highest.epoch(),
                     .committed_cut = answers.highest.committed().number(),
-                    .problems = problems_of(site, answers)};
+                    .problems = problems_of(site, answers),
+                    .fitness = fitness_of(site, answers)};
+  status.problems.insert(status.problems.begin(), status.fitness.problems.begin(),
+                         status.fitness.problems.end());
+  // That would be a commit among its own second copies.
+  if (status.role == wire::Role::kSource) status.committed_cut = 0;
   Copies copies;
   std::deque<Shard> doubted;
   for (const auto& [node, answer] : answers.nodes) {
@@ -312,14 +350,14 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
   note_quiescence(members, shards, status);
   status.complete_cut = newest_complete_cut(members, copies, answers.highest);
 
-  const bool is_target = status.role == wire::Role::kTarget;
+  const bool is_standby = status.role == wire::Role::kStandby;
   status.is_serving = status.role == wire::Role::kSource;
   std::pair<std::uint64_t, std::uint64_t> slowest{UINT64_MAX, 0};
   for (const auto& [name, configured] : config.shards) {
     if (std::ranges::binary_search(outside, name)) continue;
     const Shard* shard = shards.contains(name) ? shards.at(name) : nullptr;
     if (shard == nullptr || shard->phase() != Shard::SERVING) status.is_serving = false;
-    if (shard == nullptr ? is_target : !shard->is_in_step()) {
+    if (shard == nullptr ? is_standby : !shard->is_in_step()) {
       status.shards_without_image.push_back(name);
     }
     const std::uint64_t next_cut =
@@ -329,13 +367,23 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
     if (rank < slowest) std::tie(slowest, status.slowest_shard) = std::pair(rank, name);
     if (shard == nullptr) continue;
     status.backlog_bytes += shard->backlog_bytes();
-    status.committed_cut = std::max(status.committed_cut, shard->committed_cut());
+    // The lag may come from a stand-in while the shard's own node starts, or the reverse.
+    for (const Copy& copy : copies.at(name)) {
+      status.committed_cut = std::max(status.committed_cut, copy.shard->committed_cut());
+    }
   }
 
-  status.has_image = is_target && members > 0 && status.shards_without_image.empty();
-  status.is_promotable = status.has_image;
+  status.has_image = is_standby && members > 0 && status.shards_without_image.empty();
+  if (is_standby && !status.has_image) status.older_image = older_image(config, answers);
+  if (status.older_image) {
+    status.problems.push_back(
+        fmt::format("only an older image can be promoted: see `tidemark promote --image {}`",
+                    option_for(*status.older_image)));
+  }
+  status.is_promotable = status.has_image && status.fitness.obstacle.empty();
   if (status.has_image) doubt_unconfirmed_disks(answers, status);
-  if (status.shards_without_image.empty()) status.lag = lag_of(shards, answers);
+  if (status.shards_without_image.empty()) status.lag = lag_of(config, status, copies, answers);
+  status.second_copy_lag = second_copy_lag_of(shards, members, answers);
   if (status.role == wire::Role::kDeposed) {
     note_fencing(config, answers, status);
   } else if (!answers.nodes.empty()) {
@@ -344,6 +392,18 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
   const bool is_behind = status.state == State::kCatchingUp || status.state == State::kCopying ||
                          status.state == State::kStalled;
   if (!is_behind) status.slowest_shard.clear();
+  return status;
+}
+
+}  // namespace
+
+SiteStatus summarize(const config::Config& config, const std::string& site,
+                     const Answers& answers) {
+  SiteStatus status = wire::has_two_images(answers.highest)
+                          ? summarize_one_image(config, site, as_whole(answers))
+                          : summarize_one_image(config, site, answers);
+  status.newest = newest_image_of(config, status, answers);
+  status.keeping = keeping_of(answers);
   return status;
 }
 

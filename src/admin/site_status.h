@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "admin/coverage.h"
+#include "admin/fitness.h"
 #include "admin/survey.h"
+#include "admin/two_images.h"
 #include "config/config.h"
 #include "wire/record.h"
 
@@ -29,30 +31,39 @@ std::string_view to_string(State state);
 
 struct SiteStatus {
   std::string site;
-  wire::Role role = wire::Role::kTarget;
+  wire::Role role = wire::Role::kStandby;
   wire::Epoch epoch;
   State state = State::kUnreachable;
-  bool has_image = false;      // A target with a copy of every shard at `committed_cut`.
-  bool is_promotable = false;  // And that cut is not only the word of disks that may be old.
-  bool is_serving = false;     // Every shard takes writes.
+  bool has_image = false;  // A standby with a copy of every shard at `committed_cut`.
+  // And that cut is not only the word of disks that may be old, and `fitness` has no obstacle.
+  bool is_promotable = false;
+  bool is_serving = false;  // Every shard takes writes.
   // Deposed: every node that answers knows it, and each shard's last writes can be salvaged.
   bool is_wholly_fenced = false;
   std::uint64_t committed_cut = 0;
   std::optional<Nanos> lag;  // An upper bound at Answers::answered_at.
+  // At a promoted source with no standby: the greatest of any shard, if all are known.
+  std::optional<Nanos> second_copy_lag;
   std::uint64_t backlog_bytes = 0;
   std::string slowest_shard;  // The one that holds the group back, if any does.
   std::string leader;
   std::vector<std::string> shards_without_image;  // Or whose node does not answer.
   std::vector<std::string> problems;
+  Fitness fitness;
   // The fields above speak of the shards that the cuts cover, and this of the rest.
   Coverage coverage;
   // At a source: those that neither take writes nor have a stand-in that keeps the cuts going.
   std::vector<std::string> absent_shards;
   // Machines whose loss would now stall the recovery point or leave no image, each with the reason.
   std::vector<std::string> exposures;
-  std::map<std::string, std::string> node_of_shard;  // At a target: of a copy that is in step.
-  // At a target: a later cut than the committed one that some copy of every shard holds.
+  std::map<std::string, std::string> node_of_shard;  // At a standby: of a copy that is in step.
+  // At a standby: a later cut than the committed one that some copy of every shard holds.
   std::optional<wire::CutName> complete_cut;
+
+  std::optional<wire::CutName> older_image;  // Unless it has_image. See admin/older_image.h.
+
+  std::optional<NewestImage> newest;  // While there are two images.
+  Keeping keeping;
 
   // For a salvage, at the promoted site.
   std::set<std::string> serving_shards;

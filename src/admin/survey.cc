@@ -11,12 +11,18 @@ namespace {
 constexpr Nanos kRedialInterval = 250ms;
 constexpr int kHandshakesPerPatience = 100;
 
+// The network begins its errors with the service and the node, and whoever reads this knows both.
+std::string without_channel(const std::string& error, const std::string& node) {
+  const std::string end_of_prefix = " with " + node + ": ";
+  const std::size_t at = error.find(end_of_prefix);
+  return at == std::string::npos ? error : error.substr(at + end_of_prefix.size());
+}
+
 }  // namespace
 
 bool is_in_doubt(const proto::NodeStatus& node, const proto::ShardStatus& copy,
                  const Answers& answers) {
-  return !node.problem().empty() && copy.phase() == proto::ShardStatus::RECEIVING &&
-         copy.is_in_step() &&
+  return !node.problem().empty() && receives(copy) && copy.is_in_step() &&
          copy.committed_cut() < std::min(answers.highest.committed().number(), answers.cut_to_hold);
 }
 
@@ -26,7 +32,9 @@ Survey::Survey(env::Env env, const std::vector<std::string>& nodes, wire::SiteRe
 }
 
 Survey::Survey(env::Env env, const config::Config& config, const std::string& site)
-    : Survey(env, config.nodes_of(site), wire::first_record(config.first_source)) {}
+    : Survey(env, config.nodes_of(site), wire::first_record(config.first_source)) {
+  site_ = site;
+}
 
 void Survey::learn(const wire::SiteRecord& record) { wire::raise(highest_, record); }
 
@@ -91,6 +99,17 @@ void Survey::stop_awaiting(Line& line) {
   if (std::exchange(line.is_awaited, false) && --awaited_ == 0) timer_->set(0ns);
 }
 
+// No disk keeps a source's members. If its etcd goes back while its nodes restart, they count their
+// versions again, so the ones that a long-running observer remembers would stand for ever.
+void Survey::forget_old_members() {
+  if (wire::role_of(highest_, site_) != wire::Role::kSource) return;
+  wire::SiteRecord present;
+  for (const auto& [node, status] : answers_.nodes) wire::raise(present, status.record());
+  if (present.epoch().number() == highest_.epoch().number()) {
+    *highest_.mutable_members() = present.members();
+  }
+}
+
 bool Survey::has_doubts() const {
   return std::ranges::any_of(answers_.nodes, [this](const auto& entry) {
     return std::ranges::any_of(entry.second.shards(), [&](const proto::ShardStatus& copy) {
@@ -103,9 +122,11 @@ void Survey::finish() {
   for (auto& [node, line] : lines_) {
     if (std::exchange(line.is_awaited, false)) line.is_responsive = false;
     if (answers_.nodes.contains(node)) continue;
-    answers_.silent[node] = line.problem.empty() ? "no answer in time" : line.problem;
+    answers_.silent[node] =
+        line.problem.empty() ? "no answer in time" : without_channel(line.problem, node);
   }
   awaited_ = 0;
+  forget_old_members();
   answers_.highest = highest_;
   if (may_ask_again_ && has_doubts()) {
     ask({}, patience_, std::exchange(done_, {}));

@@ -28,6 +28,11 @@ struct Answers {
 bool is_in_doubt(const proto::NodeStatus& node, const proto::ShardStatus& copy,
                  const Answers& answers);
 
+// A copy that is being opened again still says what it holds.
+inline bool receives(const proto::ShardStatus& copy) {
+  return copy.phase() == proto::ShardStatus::RECEIVING || copy.has_image();
+}
+
 class Survey {
  public:
   Survey(env::Env env, const std::vector<std::string>& nodes, wire::SiteRecord first_record);
@@ -57,9 +62,11 @@ class Survey {
   void stop_awaiting(Line& line);
   void finish();
   bool has_doubts() const;
+  void forget_old_members();
 
   env::Env env_;
   std::map<std::string, Line> lines_;
+  std::string site_;  // Empty unless the nodes are all of one.
   wire::SiteRecord highest_;
   std::uint64_t round_ = 0;
   std::size_t awaited_ = 0;

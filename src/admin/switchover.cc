@@ -22,13 +22,13 @@ Switchover::Switchover(env::Env env, const config::Config& config, std::string s
       old_site_(config.other_site(site_)),
       by_(std::move(by)),
       events_(std::move(events)),
-      target_(env, config, site_),
+      standby_(env, config, site_),
       source_(env, config, old_site_) {}
 
 void Switchover::look(Callback<const SiteStatus&, const SiteStatus&> then) {
   source_.ask_afresh([this, then = std::move(then)](const Answers& old_answers) mutable {
-    target_.ask_afresh([this, source = summarize(config_, old_site_, old_answers),
-                        then = std::move(then)](const Answers& answers) mutable {
+    standby_.ask_afresh([this, source = summarize(config_, old_site_, old_answers),
+                         then = std::move(then)](const Answers& answers) mutable {
       then(source, summarize(config_, site_, answers));
     });
   });
@@ -40,39 +40,49 @@ void Switchover::run() {
 }
 
 void Switchover::await_small_backlog() {
-  look([this](const SiteStatus& source, const SiteStatus& target) {
-    for (const SiteStatus* site : {&source, &target}) {
+  look([this](const SiteStatus& source, const SiteStatus& standby) {
+    for (const SiteStatus* site : {&source, &standby}) {
       if (site->state != State::kUnreachable) continue;
       return finish(
           fail("no node of site {} answers. A switchover needs both sites; after a "
                "disaster, use promote{}",
                site->site, causes_of(*site)));
     }
-    if (target.role == wire::Role::kSource && target.epoch.number() >= source.epoch.number()) {
+    if (standby.role == wire::Role::kSource && standby.epoch.number() >= source.epoch.number()) {
       // Rejoining gives up what the old source kept, so only a switchover's own epoch may do it.
-      if (target.epoch.is_planned() || source.role == wire::Role::kTarget) return promote();
+      if (standby.epoch.is_planned() || source.role == wire::Role::kStandby) return promote();
       return finish(fail("site {} is already the source, by a promotion: salvage and rejoin {}",
                          site_, old_site_));
     }
-    if (target.role != wire::Role::kTarget) {
+    if (standby.role != wire::Role::kStandby) {
       return finish(fail("site {} is deposed: rejoin it first", site_));
     }
     if (source.role != wire::Role::kSource || (!source.is_serving && source.quiesced_shards == 0)) {
       return finish(fail("not every shard of site {} is running{}", old_site_, causes_of(source)));
     }
-    for (const SiteStatus* site : {&source, &target}) {
+    for (const SiteStatus* site : {&source, &standby}) {
       if (site->coverage.unprotected_volumes.empty()) continue;
       // A first copy cannot end while an earlier run has the writes stopped.
       const Status refusal = lacks_volumes(*site);
       return source.quiesced_shards > 0 ? call_off(refusal) : finish(refusal);
     }
-    if (target.is_promotable && target.state == State::kStreaming) return quiesce();
-    if (target.state != State::kDisconnected) give_up_at_ = env_.clock.steady() + kDrainLimit;
+    // After an interrupted run, they have lost their disks already.
+    if (spares_clients_ && source.quiesced_shards == 0 && !source.fitness.exports_in_use.empty()) {
+      return finish(fail(
+          "nothing was changed: site {} has clients, which would lose their disks. Stop them, or "
+          "add --yes{}",
+          old_site_, list_exports(source.fitness.exports_in_use)));
+    }
+    if (!standby.fitness.obstacle.empty()) {
+      return finish(fail("site {} cannot be promoted{}", site_, causes_of(standby)));
+    }
+    if (standby.is_promotable && standby.state == State::kStreaming) return stop_engines(source);
+    if (standby.state != State::kDisconnected) give_up_at_ = env_.clock.steady() + kDrainLimit;
     if (env_.clock.steady() > give_up_at_) {
       return finish(fail("site {} does not reach {}{}", old_site_, site_, causes_of(source)));
     }
     events_.on_step(fmt::format("Waiting for {} to catch up: {}, with a backlog of {}", site_,
-                                to_string(target.state),
+                                to_string(standby.state),
                                 config::format_size(source.backlog_bytes)));
     again(kBacklogPoll, &Switchover::await_small_backlog);
   });
@@ -80,6 +90,18 @@ void Switchover::await_small_backlog() {
 
 Status Switchover::lacks_volumes(const SiteStatus& as_seen) const {
   return fail("site {} does not have every volume yet{}", site_, causes_of(as_seen));
+}
+
+void Switchover::stop_engines(const SiteStatus& source) {
+  std::set<std::string> nodes;
+  for (const auto& [name, node] : source.fitness.exports_in_use) nodes.insert(node);
+  if (nodes.empty() || !events_.stop_engines || source.quiesced_shards > 0) return quiesce();
+  events_.on_step(fmt::format("Stopping the mapped databases at {}", old_site_));
+  events_.stop_engines(nodes, lifetime_.guard([this](const Status& stopped) {
+    if (stopped) return quiesce();
+    finish(fail("site {} stays the source, and starts its databases again: {}", old_site_,
+                stopped.error().message));
+  }));
 }
 
 void Switchover::quiesce() {
@@ -189,9 +211,9 @@ void Switchover::resume_unless_promoted(const Status& outcome,
         "with --cancel --yes",
         site_, old_site_, stored.error().message, outcome ? "" : outcome.error().message + "\n"));
   }
-  if (stored) target_.learn(stored->record);
-  look([this, outcome](const SiteStatus& source, const SiteStatus& target) {
-    if (target.role == wire::Role::kSource && target.epoch.number() >= source.epoch.number()) {
+  if (stored) standby_.learn(stored->record);
+  look([this, outcome](const SiteStatus& source, const SiteStatus& standby) {
+    if (standby.role == wire::Role::kSource && standby.epoch.number() >= source.epoch.number()) {
       return finish(fail("site {} is already the source: run the switchover to its end", site_));
     }
     resume_writes(outcome);

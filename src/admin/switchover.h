@@ -1,10 +1,12 @@
 // Swaps the sites' roles and loses no acknowledged write: waits for the backlog to drain, stops the
 // source's writes durably, waits until a cut behind the last of them is committed, promotes the
-// target, and makes the old source its target.
+// standby, and makes the old source its standby.
 //
 // Each step follows from what the sites say, so it can be interrupted and run again. Until then, or
 // until it is cancelled, the source takes no writes. Destroying this object interrupts it.
 #pragma once
+
+#include <set>
 
 #include "admin/promotion.h"
 
@@ -15,12 +17,16 @@ class Switchover {
   struct Events {
     Callback<const std::string&> on_step;  // For people.
     Callback<Status> done;                 // May destroy this.
+    // Optional. Stops the engines of these nodes, which have clients, before their writes stop.
+    Callback<const std::set<std::string>&, Callback<Status>> stop_engines;
   };
 
   // `env.etcd` is that of `site`, which is to become the source.
   Switchover(env::Env env, const config::Config& config, std::string site, std::string by,
              Events events);
 
+  // From now on it refuses to stop the writes while the source has a client.
+  void spare_clients() { spares_clients_ = true; }
   void run();
   // Lets the old source take writes again, if `site` was not yet promoted.
   // Unless forced, only if that site's etcd can rule a promotion out.
@@ -30,6 +36,7 @@ class Switchover {
   void look(Callback<const SiteStatus&, const SiteStatus&> then);
   void await_small_backlog();
   Status lacks_volumes(const SiteStatus& as_seen) const;
+  void stop_engines(const SiteStatus& source);
   void quiesce();
   void await_last_cut();
   void promote();
@@ -47,11 +54,12 @@ class Switchover {
   std::string old_site_;
   std::string by_;
   Events events_;
-  Survey target_;
+  Survey standby_;
   Survey source_;
   std::optional<std::uint64_t> last_cut_;  // Any cut from this on holds every write.
   Nanos give_up_at_{};
   bool is_forced_ = false;
+  bool spares_clients_ = false;
   std::unique_ptr<Promotion> promotion_;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;

@@ -11,6 +11,7 @@
 
 #include "backlog/change_log.h"
 #include "backlog/ledger.h"
+#include "backlog/read_ahead.h"
 #include "backlog/varint.h"
 #include "base/check.h"
 #include "base/rules.h"
@@ -22,6 +23,8 @@ using enum ChangeKind;
 
 constexpr std::size_t kExtentsPerStep = 1024;           // Memory is checked between steps.
 constexpr std::uint64_t kMemoryPerExtentAtOnce = 1024;  // By default, merges of some 50 ms.
+// More than one step of the applier can write. Only zeroes cover more, and they come at any rate.
+constexpr std::uint64_t kMostSavedInStep = 8 * kMiB;
 
 // Removes what `set` covers from `extents`, which are in one volume, and returns it.
 std::vector<Extent> take_covered(std::vector<Extent>& extents, const ExtentSet& set) {
@@ -63,7 +66,8 @@ std::size_t choose_fold(const std::deque<Cycle>& closed) {
 class LoggedChain final : public Chain {
  public:
   LoggedChain(env::Disk& disk, Options options, std::shared_ptr<env::File> saves)
-      : options_(std::move(options)),
+      : disk_(disk),
+        options_(std::move(options)),
         save_file_(std::move(saves), options_.save_bytes),
         ledger_(empty_ledger()),
         log_(disk, options_.folder, [this](const ChangeSink& sink) {
@@ -94,19 +98,13 @@ class LoggedChain final : public Chain {
   }
 
   Status before_apply(store::Image& image, std::span<const store::Record> records) override {
-    // Records that come again are already accounted for.
-    records = records.subspan(count_up_to(records, ledger_.applied()));
-    if (const auto committed = count_up_to(records, ledger_.base()); committed > 0) {
-      record_unless_idle({.kind = kTrack, .lsn = records[committed - 1].end});
-      records = records.subspan(committed);
-    }
-    while (!records.empty()) {
-      const auto delivered = count_up_to(records, ledger_.reached());
-      const auto count = std::min(delivered > 0 ? delivered : records.size(), kExtentsPerStep);
-      track(image, records.first(count));
-      records = records.subspan(count);
-    }
+    save_budget_bytes_ = rule_holds("no-write-waits-for-a-trim") ? kMostSavedInStep : UINT64_MAX;
+    track_all(&image, records);
     return {};
+  }
+
+  void track_unapplied(std::span<const store::Record> records) override {
+    track_all(nullptr, records);
   }
 
   Status before_checkpoint(Lsn /*lsn*/) override {
@@ -116,7 +114,26 @@ class LoggedChain final : public Chain {
   Summary summary() const override {
     Summary summary = ledger_.summary();
     summary.saved_bytes = save_file_.used_bytes();
+    // These sets are never coarsened, so they must leave the others room for that.
+    summary.may_spool =
+        !summary.holds_marks && ledger_.spooled_memory_bytes() < options_.memory_bytes / 8;
     return summary;
+  }
+
+  void note_spooled(Lsn begin, Lsn end) override {
+    if (begin > ledger_.reached() || end < ledger_.applied()) return;
+    if (ledger_.can_spool() && !ledger_.open().extents.empty()) record({.kind = kSpool});
+  }
+
+  void note_spool_dropped() override { unspool_after({}); }
+
+  void give_space_back(std::uint64_t wanted_bytes) override {
+    if (save_file_.used_bytes() != 0) {
+      record({.kind = kWithdraw});
+      tidy();
+    } else if (options_.yields_to_writes && log_.disk_bytes() > wanted_bytes) {
+      std::ignore = give_up_log();
+    }
   }
 
   Status close(Lsn end, std::uint64_t cut_number) override {
@@ -135,17 +152,19 @@ class LoggedChain final : public Chain {
 
   Result<std::optional<Chunk>> read(store::Image& image, Lsn exact, const Cursor& partial,
                                     std::uint64_t max_bytes) override {
+    if (rule_holds("read-spooled-sets-too")) unspool_after(exact);
     const auto index = choose_cycle(exact, partial);
     if (!index) return std::nullopt;
     Cycle& cycle = ledger_.closed()[*index];
     const bool resumes = find_started(ledger_.closed(), partial) == index;
     if (cycle.stage == Stage::kUnread) {
       record({.kind = kStart, .number = *index});
-      // So that the target's cursor still spares work after a crash. Nothing else depends on it.
-      std::ignore = log_.sync();
+      // So that the standby's cursor still spares work after a crash. Nothing else depends on it.
+      sync_if_logged();
     }
-    auto chunk =
-        read_chunk(image, save_file_, cycle, resumes ? place_of(partial) : Place{}, max_bytes);
+    const Place from = resumes ? place_of(partial) : Place{};
+    read_ahead_.keep_ahead_of(image, cycle, from, max_bytes);
+    auto chunk = read_chunk(image, save_file_, cycle, from, max_bytes);
     if (!chunk && chunk.error().code == EBADMSG) {
       record({.kind = kWithdraw});  // The open cycle needs no old content.
       tidy();
@@ -213,14 +232,16 @@ class LoggedChain final : public Chain {
   }
 
   Status sync() override {
+    if (is_log_given_up_ && !has_room_for_log()) return {};
+    is_log_given_up_ = false;
     Status synced = log_.sync();
-    if (!synced && synced.error().code == ENOSPC && save_file_.used_bytes() != 0) {
-      record({.kind = kWithdraw});  // Frees the disk that old content takes.
-      tidy();
+    const auto lacks_room = [&] { return !synced && synced.error().code == ENOSPC; };
+    if (lacks_room() && save_file_.used_bytes() != 0) {
+      give_space_back(UINT64_MAX);
       synced = log_.sync();
     }
-    const std::scoped_lock lock(failure_mutex_);
-    failure_ = synced ? std::nullopt : std::optional(synced.error());
+    if (lacks_room() && options_.yields_to_writes) return give_up_log();
+    set_failure(synced);
     return synced;
   }
 
@@ -253,7 +274,46 @@ class LoggedChain final : public Chain {
     positions_unlogged_ = true;
   }
 
-  void track(store::Image& image, std::span<const store::Record> records) {
+  void set_failure(const Status& status) {
+    const std::scoped_lock lock(failure_mutex_);
+    failure_ = status ? std::nullopt : std::optional(status.error());
+  }
+
+  // A restart would take what a stale log lacks to be committed.
+  Status give_up_log() {
+    const Status removed = log_.remove();
+    is_log_given_up_ = removed.has_value();
+    set_failure(removed ? std::unexpected(Error{"the disk is full", ENOSPC}) : removed);
+    return removed;
+  }
+
+  bool has_room_for_log() const {
+    return disk_.free_bytes(options_.folder).value_or(0) > 2 * ledger_.memory_bytes() + kMiB;
+  }
+
+  void unspool_after(Lsn lsn) {
+    if (!ledger_.has_spooled_after(lsn)) return;
+    record({.kind = kUnspool, .lsn = lsn});
+    tidy();
+  }
+
+  // Without an image nothing can be saved.
+  void track_all(store::Image* image, std::span<const store::Record> records) {
+    // Records that come again are already accounted for.
+    records = records.subspan(count_up_to(records, ledger_.applied()));
+    if (const auto committed = count_up_to(records, ledger_.base()); committed > 0) {
+      record_unless_idle({.kind = kTrack, .lsn = records[committed - 1].end});
+      records = records.subspan(committed);
+    }
+    while (!records.empty()) {
+      const auto delivered = count_up_to(records, ledger_.reached());
+      const auto count = std::min(delivered > 0 ? delivered : records.size(), kExtentsPerStep);
+      track(image, records.first(count));
+      records = records.subspan(count);
+    }
+  }
+
+  void track(store::Image* image, std::span<const store::Record> records) {
     Change change{.kind = kTrack, .lsn = records.back().end};
     for (const store::Record& record : records) {
       if (record.kind == store::RecordKind::kNote || record.extent.length == 0) continue;
@@ -261,7 +321,8 @@ class LoggedChain final : public Chain {
     }
     std::ranges::sort(change.extents);
     // Searching all the sets of an unfinished merge would cost more than the cuts are worth.
-    if (!ledger_.closed().empty() && (ledger_.is_merging() || !save(image, change.extents))) {
+    if (!ledger_.closed().empty() &&
+        (ledger_.is_merging() || image == nullptr || !save(*image, change.extents))) {
       record({.kind = kWithdraw});
     }
     record(change);
@@ -279,19 +340,25 @@ class LoggedChain final : public Chain {
     for (const Extent& extent : extents) {
       take_covered(unclaimed.emplace_back(1, extent), ledger_.open().extents);
     }
-    const auto save_for = [&](Cycle& owner, const Cycle& holder) -> Status {
+    std::vector<Extent> parts;
+    std::vector<Cycle*> owners;
+    const auto claim_for = [&](Cycle& owner, const Cycle& holder) {
       for (const std::size_t index : holder.filter.select(extents)) {
         for (const Extent& part : take_covered(unclaimed[index], holder.extents)) {
-          TRY(save_content(image, part, save_file_, owner.saves));
+          parts.push_back(part);
+          owners.push_back(&owner);
         }
       }
-      return {};
     };
     auto& closed = ledger_.closed();
     for (auto cycle = closed.rbegin(); cycle != closed.rend(); ++cycle) {
-      TRY(save_for(*cycle, *cycle));
+      claim_for(*cycle, *cycle);
     }
-    for (const Cycle& cycle : ledger_.withdrawn()) TRY(save_for(closed.front(), cycle));
+    for (const Cycle& cycle : ledger_.withdrawn()) claim_for(closed.front(), cycle);
+    start_reading(image, parts, save_budget_bytes_);
+    for (std::size_t i = 0; i < parts.size(); ++i) {
+      TRY(save_content(image, parts[i], save_file_, owners[i]->saves, save_budget_bytes_));
+    }
     return {};
   }
 
@@ -325,9 +392,13 @@ class LoggedChain final : public Chain {
   std::uint64_t middle_memory_bytes() const { return options_.memory_bytes / 16 * 12; }
   std::uint64_t low_memory_bytes() const { return options_.memory_bytes / 16 * 11; }
 
+  void sync_if_logged() {
+    if (!is_log_given_up_) std::ignore = log_.sync();
+  }
+
   void write_snapshot() {
     log_.discard();
-    std::ignore = log_.sync();  // If it fails, the next checkpoint tries again.
+    sync_if_logged();  // If it fails, the next checkpoint tries again.
   }
 
   // A merge frees the filters and saves at once, packs the sets as it goes, and needs no snapshot.
@@ -375,12 +446,16 @@ class LoggedChain final : public Chain {
     return CycleId{XXH64(&ids_made_, sizeof ids_made_, options_.random) | 1};
   }
 
+  env::Disk& disk_;
   Options options_;
   SaveFile save_file_;  // Before the ledger, whose cycles hold its segments.
   Ledger ledger_;
   ChangeLog log_;
+  ReadAhead read_ahead_;
   bool positions_unlogged_ = false;
+  bool is_log_given_up_ = false;
   bool merges_for_room_ = false;
+  std::uint64_t save_budget_bytes_ = 0;  // In this step of the applier.
   std::uint64_t ids_made_ = 0;
   mutable std::mutex failure_mutex_;
   std::optional<Error> failure_;

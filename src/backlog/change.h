@@ -28,7 +28,10 @@ enum class ChangeKind : std::uint8_t {
   kMakeDelivered = 14,  // The open cycle becomes one of these, with id, lsn, number and flags.
   kMakeWithdrawn = 15,
   kMakeClosed = 16,
-  kCoarsen = 17,  // flags (the granule), number (the widest gap to bridge). Not in a snapshot.
+  kCoarsen = 17,      // flags (the granule), number (the widest gap to bridge). Not in a snapshot.
+  kSpool = 18,        // The open cycle joins the spooled sets.
+  kUnspool = 19,      // lsn (the spooled sets that end after it merge into the open cycle)
+  kMakeSpooled = 20,  // As the other kinds that make something, in a snapshot.
 };
 
 struct Change {

@@ -12,7 +12,7 @@ namespace {
 static_assert(std::endian::native == std::endian::little);
 
 constexpr std::uint64_t kMagic = 0x4e49'4148'434b'4d54;  // "TMKCHAIN"
-constexpr std::uint64_t kVersion = 1;
+constexpr std::uint64_t kVersion = 2;  // Version 1 lacks only the kinds of change for the spool.
 constexpr std::uint64_t kFlushBytes = 256 * kKiB;
 constexpr std::uint64_t kMaxPendingBytes = 4 * kMiB;  // Beyond it, a snapshot takes their place.
 constexpr std::uint64_t kCompactionSlackBytes = 64 * kKiB;
@@ -80,9 +80,9 @@ Result<bool> ChangeLog::load(const ChangeSink& sink) {
   Header header;
   TRY(file.read(0, bytes_of(header)));
   if (header.magic != kMagic) return false;
-  if (header.version != kVersion) {
-    return fail("{}{} is a backlog change log of version {}; this program reads version {}",
-                folder_, kLogName, header.version, kVersion);
+  if (header.version == 0 || header.version > kVersion) {
+    return fail("{}{} is a backlog change log of version {}; this program reads 1 to {}", folder_,
+                kLogName, header.version, kVersion);
   }
   if (header.synced_bytes != ~header.synced_bytes_inverted) header.synced_bytes = 0;  // Torn.
 
@@ -137,6 +137,12 @@ Status ChangeLog::sync() {
   synced_bytes_ = tail_.offset;
   std::ignore = write_header(*file_, synced_bytes_);  // The old, lower figure is still true.
   return {};
+}
+
+Status ChangeLog::remove() {
+  discard();
+  TRY(disk_.remove(folder_ + kLogName));
+  return disk_.sync_folder(folder_);
 }
 
 void ChangeLog::compact_if_large(std::uint64_t live_bytes) {

@@ -23,6 +23,8 @@ class ChangeLog {
   Status sync();
   // Replaces the file with a snapshot if it is over twice `live_bytes`. A failure costs only space.
   void compact_if_large(std::uint64_t live_bytes);
+  std::uint64_t disk_bytes() const { return file_ ? tail_.offset : 0; }
+  Status remove();                   // Durably. The next sync() writes a snapshot.
   void discard() { file_.reset(); }  // The next sync() writes a snapshot.
 
  private:

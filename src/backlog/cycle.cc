@@ -30,7 +30,7 @@ Result<Piece> read_front(store::Image& image, Extent extent, std::uint64_t max_b
   }
   extent.length = std::min(extent.length, max_bytes);
   data.resize(extent.length);
-  TRY(image.read(extent.volume, extent.offset, data));
+  TRY(image.read_marking(extent.volume, extent.offset, data));
   return Piece{extent, false};
 }
 
@@ -79,11 +79,14 @@ void add_front(Chunk& chunk, const Piece& front, ByteView data) {
 
 }  // namespace
 
-Status save_content(store::Image& image, Extent extent, SaveFile& file, Saves& saves) {
+Status save_content(store::Image& image, Extent extent, SaveFile& file, Saves& saves,
+                    std::uint64_t& budget_bytes) {
   Bytes buffer;
   while (extent.length > 0) {
+    if (budget_bytes == 0) return fail("saving so much old content would hold up writes");
     const auto front = read_front(image, extent, store::kMaxRecordPayload, buffer);
     TRY(front);
+    if (!front->is_zero) budget_bytes -= std::min(budget_bytes, front->extent.length);
     Chunk old;
     add_front(old, *front, buffer);
     ByteView data = old.data;
@@ -103,6 +106,8 @@ Status save_content(store::Image& image, Extent extent, SaveFile& file, Saves& s
 Result<Chunk> read_chunk(store::Image& image, const SaveFile& file, const Cycle& cycle, Place from,
                          std::uint64_t max_bytes) {
   max_bytes = std::clamp<std::uint64_t>(max_bytes, 1, kGiB);
+  // A chunk may end in a mark, and the next be read after that block is mended.
+  if (max_bytes > store::kMarkCellBytes) max_bytes -= max_bytes % store::kMarkCellBytes;
   Chunk chunk;
   Bytes data;
   std::uint64_t scanned = 0;

@@ -31,7 +31,9 @@ struct Cycle {
 inline constexpr std::size_t kMaxChunkPieces = 4096;
 
 // Keeps what `image` now holds in `extent`. Holes and zeroes take no space.
-Status save_content(store::Image& image, Extent extent, SaveFile& file, Saves& saves);
+// It fails rather than read more than `budget_bytes`, which it lowers.
+Status save_content(store::Image& image, Extent extent, SaveFile& file, Saves& saves,
+                    std::uint64_t& budget_bytes);
 
 // Fills all of the chunk but `cycle`. A piece with data is at most store::kMaxRecordPayload.
 Result<Chunk> read_chunk(store::Image& image, const SaveFile& file, const Cycle& cycle, Place from,

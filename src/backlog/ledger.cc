@@ -10,6 +10,7 @@ namespace tidemark::backlog {
 namespace {
 
 constexpr std::size_t kMaxDeliveredSets = 32;
+constexpr std::size_t kMaxSpooledSets = 64;
 constexpr std::size_t kExtentsPerChange = 8192;
 constexpr std::size_t kMergedPerWrite = 32;
 
@@ -116,6 +117,15 @@ bool Ledger::apply(const Change& change) {
       return restore(closed_, change);
     case kCoarsen:
       return begin_coarsening({change.flags, change.number});
+    case kSpool:
+      if (!can_spool()) return false;
+      spool();
+      return true;
+    case kUnspool:
+      unspool(change.lsn);
+      return true;
+    case kMakeSpooled:
+      return restore(spooled_, change);
   }
   return false;
 }
@@ -198,13 +208,16 @@ void Ledger::follow_cursor(std::deque<Cycle>& cycles, const Cursor& cursor) {
   retire(cycle, cycle.extents.take_before(place));
 }
 
-// Moves on what the target's position shows it to have, and forgets what is committed. A position
+// Moves on what the standby's position shows it to have, and forgets what is committed. A position
 // says nothing of marked extents, unless the reader was given them all and has then gone past.
 void Ledger::settle() {
   const auto has_arrived = [&](const Cycle& cycle) {
     if (!cycle.marked) return cycle.end <= reached();
     return cycle.end < reached() && cycle.stage == Stage::kReadOut;
   };
+  for (; !spooled_.empty() && has_arrived(spooled_.front()); spooled_.pop_front()) {
+    retire(spooled_.front(), spooled_.front().extents.take_all());
+  }
   for (Cycle& cycle : withdrawn_) {
     if (has_arrived(cycle)) retire(cycle, cycle.extents.take_all());
   }
@@ -238,11 +251,37 @@ void Ledger::retire(Cycle& cycle, ExtentSet extents) {
   set.extents.absorb(std::move(extents));
 }
 
+bool Ledger::can_spool() const {
+  return closed_.empty() && withdrawn_.empty() && !is_merging() && !open_.marked;
+}
+
+// A set that is half delivered would be sent again whole if the spool were lost. So none grows
+// beyond about a quarter of them all.
+void Ledger::spool() {
+  std::uint64_t bytes = 0;
+  for (const Cycle& set : spooled_) bytes += set.extents.bytes();
+  if (spooled_.empty() || (spooled_.back().extents.bytes() >= std::max(bytes / 4, kMiB) &&
+                           spooled_.size() < kMaxSpooledSets)) {
+    spooled_.emplace_back();
+  }
+  spooled_.back().end = applied_;
+  spooled_.back().extents.absorb(open_.extents.take_all());
+}
+
+void Ledger::unspool(Lsn after) {
+  if (!has_spooled_after(after)) return;
+  withdraw();
+  std::vector<ExtentSet> sets;
+  for (; has_spooled_after(after); spooled_.pop_back()) {
+    sets.push_back(spooled_.back().extents.take_all());
+  }
+  merge_into_open(std::move(sets));
+}
+
 void Ledger::withdraw() {
   if (closed_.empty()) return;
   ++merges_;
   std::vector<ExtentSet> sets;
-  sets.push_back(open_.extents.take_all());
   for (Cycle& cycle : closed_) {
     cycle.saves = {};
     cycle.filter = {};
@@ -254,6 +293,11 @@ void Ledger::withdraw() {
     }
   }
   closed_.clear();
+  merge_into_open(std::move(sets));
+}
+
+void Ledger::merge_into_open(std::vector<ExtentSet> sets) {
+  sets.push_back(open_.extents.take_all());
   merger_.add(std::move(sets));
   if (merger_.sum(&ExtentSet::count) <= at_once_) finish_merge();
   merger_.step(open_.extents, at_once_);  // So that it ends even if cycles hold few writes.
@@ -305,6 +349,7 @@ void Ledger::shrink_delivered(std::uint64_t limit) {
 void Ledger::shrink(std::uint64_t limit) {
   shrink_delivered(limit);
   if (memory_bytes() <= limit) return;
+  unspool({});
   if (rule_holds("coarsen-only-open-cycle")) {
     withdraw();
   } else {
@@ -338,6 +383,7 @@ Status Ledger::snapshot(const ChangeSink& sink) const {
   TRY(sink(positions()));
   TRY(sink({.kind = ChangeKind::kMemo, .memo = memo_}));
   TRY(snapshot_cycles(delivered_, ChangeKind::kMakeDelivered, sink));
+  TRY(snapshot_cycles(spooled_, ChangeKind::kMakeSpooled, sink));
   TRY(snapshot_cycles(withdrawn_, ChangeKind::kMakeWithdrawn, sink));
   TRY(snapshot_cycles(closed_, ChangeKind::kMakeClosed, sink));
   return snapshot_extents(open_, sink);
@@ -345,7 +391,7 @@ Status Ledger::snapshot(const ChangeSink& sink) const {
 
 bool Ledger::idle() const {
   return open_.extents.empty() && closed_.empty() && withdrawn_.empty() && delivered_.empty() &&
-         !is_merging();
+         spooled_.empty() && !is_merging();
 }
 
 bool Ledger::withdrawn_is_marked() const { return std::ranges::any_of(withdrawn_, &Cycle::marked); }
@@ -373,15 +419,17 @@ CycleInfo Ledger::info(std::size_t closed_index) const {
 std::vector<const ExtentSet*> Ledger::sets() const {
   std::vector<const ExtentSet*> sets = merger_.sets();
   sets.push_back(&open_.extents);
-  for (const auto* cycles : {&delivered_, &withdrawn_, &closed_}) {
+  for (const auto* cycles : {&delivered_, &spooled_, &withdrawn_, &closed_}) {
     for (const Cycle& cycle : *cycles) sets.push_back(&cycle.extents);
   }
   return sets;
 }
 
+std::uint64_t Ledger::spooled_memory_bytes() const { return memory_of(spooled_); }
+
 std::uint64_t Ledger::memory_bytes() const {
-  return memory_of(delivered_) + memory_of(withdrawn_) + memory_of(closed_) + open_.memory_bytes() +
-         merger_.sum(&ExtentSet::memory_bytes);
+  return memory_of(delivered_) + memory_of(spooled_) + memory_of(withdrawn_) + memory_of(closed_) +
+         open_.memory_bytes() + merger_.sum(&ExtentSet::memory_bytes);
 }
 
 Summary Ledger::summary() const {
@@ -391,6 +439,10 @@ Summary Ledger::summary() const {
   summary.closed.reserve(closed_.size());
   for (std::size_t i = 0; i < closed_.size(); ++i) summary.closed.push_back(info(i));
   summary.open_bytes = open_.extents.bytes() + (closed_.empty() ? withdrawn_bytes() : 0);
+  for (const Cycle& set : spooled_) {
+    summary.spooled_bytes += set.extents.bytes();
+    summary.spooled_extents += set.extents.count();
+  }
   summary.delivered = delivery_;
   summary.memo = memo_;
   summary.memory_bytes = memory_bytes();

@@ -38,12 +38,16 @@ class Ledger {
   Lsn base() const { return base_; }
   bool is_base_committed() const { return is_base_committed_; }
   Lsn applied() const { return applied_; }
-  Lsn reached() const { return std::max(base_, delivery_.exact); }  // The target has all up to it.
+  Lsn reached() const { return std::max(base_, delivery_.exact); }  // The standby has all up to it.
   const Bytes& memo() const { return memo_; }
   // No sets: deliveries, commits and committed records then change only positions().
   bool idle() const;
 
   const Cycle& open() const { return open_; }
+  // Only what follows the spooled sets directly, and is in one piece, can join them.
+  bool can_spool() const;
+  bool has_spooled_after(Lsn lsn) const { return !spooled_.empty() && spooled_.back().end > lsn; }
+  std::uint64_t spooled_memory_bytes() const;
   const std::deque<Cycle>& withdrawn() const { return withdrawn_; }
   std::deque<Cycle>& closed() { return closed_; }  // The caller may change filters and saves.
   // These three count the withdrawn cycles in.
@@ -64,7 +68,10 @@ class Ledger {
   void follow_cursor(std::deque<Cycle>& cycles, const Cursor& cursor);
   void settle();
   void retire(Cycle& cycle, ExtentSet extents);
+  void spool();
+  void unspool(Lsn after);
   void withdraw();
+  void merge_into_open(std::vector<ExtentSet> sets);
   bool begin_coarsening(Grain grain);
   void merge_into(Cycle& cycle, std::deque<Cycle>& others);
   bool restore(std::deque<Cycle>& cycles, const Change& change);
@@ -78,6 +85,7 @@ class Ledger {
   Delivery delivery_;
   Bytes memo_;
   std::deque<Cycle> delivered_;  // Not yet committed.
+  std::deque<Cycle> spooled_;
   std::deque<Cycle> withdrawn_;
   std::deque<Cycle> closed_;
   Cycle open_;

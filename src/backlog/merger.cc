@@ -27,24 +27,24 @@ void Merger::add(std::vector<ExtentSet> sets) {
   parts_.erase(largest);
 }
 
-void Merger::step(ExtentSet& target, std::size_t extents) {
+void Merger::step(ExtentSet& standby, std::size_t extents) {
   if (empty() || extents == 0) return;
-  std::vector<const ExtentSet*> sources{&target};
+  std::vector<const ExtentSet*> sources{&standby};
   for (const ExtentSet& part : parts_) sources.push_back(&part);
   const auto slice = list_union(sources, {}, extents);
   for (const Extent& extent : grain_ ? widened(slice, *grain_) : slice) united_.add(extent);
   const Place end = end_of(slice.back());
-  target.take_before(end);
+  standby.take_before(end);
   for (ExtentSet& part : parts_) part.take_before(end);
   std::erase_if(parts_, [](const ExtentSet& part) { return part.empty(); });
-  if (empty()) finish(target);
+  if (empty()) finish(standby);
 }
 
-void Merger::finish(ExtentSet& target) {
+void Merger::finish(ExtentSet& standby) {
   grain_.reset();
   parts_.push_back(united_.take_all());
-  parts_.push_back(target.take_all());
-  target = unite(std::exchange(parts_, {}));
+  parts_.push_back(standby.take_all());
+  standby = unite(std::exchange(parts_, {}));
 }
 
 std::vector<const ExtentSet*> Merger::sets() const {

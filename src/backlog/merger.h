@@ -14,9 +14,9 @@ class Merger {
   void add(std::vector<ExtentSet> sets);
   // Until the merge ends, each slice is widened so.
   void coarsen_to(Grain grain) { grain_ = grain; }
-  // Unites about `extents` more. It borrows from `target`, which gets everything at the last step.
-  void step(ExtentSet& target, std::size_t extents);
-  void finish(ExtentSet& target);
+  // Unites about `extents` more. It borrows from `standby`, which gets everything at the last step.
+  void step(ExtentSet& standby, std::size_t extents);
+  void finish(ExtentSet& standby);
 
   bool empty() const { return parts_.empty(); }
   std::vector<const ExtentSet*> sets() const;

@@ -26,13 +26,13 @@ void add_config_option(CLI::App& command, std::string& path) {
 }
 
 CLI::App& add_site_command(CLI::App& app, const std::string& name, const std::string& description,
-                           std::function<Status(const Target&)> run) {
-  auto target = std::make_shared<Target>();
-  CLI::App& command =
-      add_command(app, name, description, [target, run = std::move(run)] { return run(*target); });
-  add_config_option(command, target->config_path);
-  command.add_option("--site", target->site, "The site to act on")->required();
-  command.add_option("--identity", target->identity, "The certificate to use, from tls_dir")
+                           std::function<Status(const Invocation&)> run) {
+  auto invocation = std::make_shared<Invocation>();
+  CLI::App& command = add_command(app, name, description,
+                                  [invocation, run = std::move(run)] { return run(*invocation); });
+  add_config_option(command, invocation->config_path);
+  command.add_option("--site", invocation->site, "The site to act on")->required();
+  command.add_option("--identity", invocation->identity, "The certificate to use, from tls_dir")
       ->capture_default_str();
   return command;
 }

@@ -17,7 +17,7 @@ void add_config_option(CLI::App& command, std::string& path);
 
 // A subcommand with --config, --site and --identity.
 CLI::App& add_site_command(CLI::App& app, const std::string& name, const std::string& description,
-                           std::function<Status(const Target&)> run);
+                           std::function<Status(const Invocation&)> run);
 
 // The NBD URI of one of a node's exports.
 std::string uri_of(const config::Node& node, const std::string& volume);
@@ -29,6 +29,7 @@ void add_group_commands(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_exports_command(CLI::App& app);
 void add_limit_command(CLI::App& app);
+void add_map_commands(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_promote_command(CLI::App& app);
 void add_rejoin_command(CLI::App& app);

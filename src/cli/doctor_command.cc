@@ -9,12 +9,13 @@
 namespace tidemark::cli {
 namespace {
 
-Status consult(const Target& target) {
+Status consult(const Invocation& invocation) {
   static constexpr std::array kLabels{"ok", "WARN", "FAIL"};
-  if (target.identity != Target{}.identity) TRY(setup::become_service_user(target.config_path));
-  auto config = config::load_config(target.config_path);
+  if (invocation.identity != Invocation{}.identity)
+    TRY(setup::become_service_user(invocation.config_path));
+  auto config = config::load_config(invocation.config_path);
   TRY(config);
-  const setup::Report report = setup::examine(std::move(*config), target.identity);
+  const setup::Report report = setup::examine(std::move(*config), invocation.identity);
   for (const auto& [verdict, topic, text] : report.findings) {
     fmt::print("{:<4}  {:<12}  {}\n", kLabels.at(std::to_underlying(verdict)), topic, text);
   }
@@ -27,12 +28,12 @@ Status consult(const Target& target) {
 }  // namespace
 
 void add_doctor_command(CLI::App& app) {
-  auto target = std::make_shared<Target>();
+  auto invocation = std::make_shared<Invocation>();
   CLI::App& command = add_command(app, "doctor", "Check the set-up, and say what to change",
-                                  [target] { return consult(*target); });
-  add_config_option(command, target->config_path);
+                                  [invocation] { return consult(*invocation); });
+  add_config_option(command, invocation->config_path);
   command
-      .add_option("--name", target->identity,
+      .add_option("--name", invocation->identity,
                   "The certificate to use. With a node's, this host's disks and buffers are "
                   "checked too")
       ->capture_default_str();

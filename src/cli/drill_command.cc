@@ -36,6 +36,12 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
     moment = *parsed;
     fmt::print(stderr, "Reading the history back to {}...\n", history::format_moment(*moment));
   }
+  const auto in_use = session.look_at(session.site()).fitness.exports_in_use;
+  if (!options.yes && !in_use.empty()) {
+    drill.forbid_replacing(
+        {"nothing was changed: another drill is running, and has clients. Stop them, or add --yes" +
+         admin::list_exports(in_use)});
+  }
   const auto status =
       session.await<Result<DrillStatus>>([&](auto done) { drill.start(moment, done); });
   TRY(status);
@@ -117,15 +123,17 @@ void add_drill_commands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand("drill", "Rehearse on throw-away exports at the standby");
   group.require_subcommand(1);
   auto add = [&](const std::string& name, const std::string& description, auto act) -> CLI::App& {
-    return add_site_command(group, name, description, [=](const Target& target) -> Status {
-      const auto session = Session::open(target);
+    return add_site_command(group, name, description, [=](const Invocation& invocation) -> Status {
+      const auto session = Session::open(invocation);
       TRY(session);
-      SiteDrill drill((*session)->env(), (*session)->config(), target.site);
+      SiteDrill drill((*session)->env(), (*session)->config(), invocation.site);
       return act(**session, drill, *options);
     });
   };
-  add("start", "Export the committed cut, writable, and list each volume with its NBD URI", start)
-      .add_option("--at", options->at, R"(Go back to "2027-01-05T09:30:00Z" or "10min ago")");
+  CLI::App& starting = add(
+      "start", "Export the committed cut, writable, and list each volume with its NBD URI", start);
+  starting.add_flag("--yes", options->yes, "Replace another drill even if it has clients");
+  starting.add_option("--at", options->at, R"(Go back to "2027-01-05T09:30:00Z" or "10min ago")");
   add("stop", "End the drill", stop)
       .add_flag("--yes", options->yes, "Discard what was written to it");
   add("status", "Show the drill, and the times that the site can go back to", show);

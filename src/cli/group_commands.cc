@@ -1,7 +1,11 @@
-// The commands that change which shards and volumes the group has.
+// The commands that change or show which shards and volumes the group has.
+#include <ranges>
+#include <set>
+
 #include "admin/detachment.h"
 #include "admin/reload.h"
 #include "cli/command.h"
+#include "cli/reader.h"
 
 namespace tidemark::cli {
 namespace {
@@ -13,40 +17,79 @@ struct Options {
 };
 
 CLI::App& add_errand(CLI::App& app, const std::string& name, const std::string& description,
-                     const std::function<Status(admin::Desk&, const Target&)>& errand) {
-  return add_site_command(app, name, description, [errand](const Target& target) -> Status {
-    const auto opened = Session::open(target);
+                     const std::function<Status(admin::Desk&, const Invocation&)>& errand) {
+  return add_site_command(app, name, description, [errand](const Invocation& invocation) -> Status {
+    const auto opened = Session::open(invocation);
     TRY(opened);
-    return errand((*opened)->desk(), target);
+    return errand((*opened)->desk(), invocation);
   });
+}
+
+// An operator knows a dead host by its node or by its databases. Other names are left as they are.
+std::vector<std::string> shards_named(const config::Config& config,
+                                      const std::vector<std::string>& names) {
+  std::set<std::string> shards;
+  for (const std::string& name : names) {
+    std::set<std::string> found;
+    for (const auto& [shard_name, shard] : config.shards) {
+      if (std::ranges::count(std::views::values(shard.home), name) > 0 ||
+          std::ranges::count(shard.volumes, name, &config::Volume::database) > 0) {
+        found.insert(shard_name);
+      }
+    }
+    shards.merge(found.empty() || config.shards.contains(name) ? std::set{name} : found);
+  }
+  return {shards.begin(), shards.end()};
+}
+
+Status reload_file(const Invocation& invocation, const Options& options) {
+  const auto file = load_site_file(invocation);
+  TRY(file);
+  const auto opened = Session::open(invocation, *file);
+  TRY(opened);
+  Session& session = **opened;
+  return admin::reload(session.desk(), *file,
+                       [&](const std::string& site) -> env::Etcd& { return session.etcd_of(site); },
+                       {.may_remove = options.yes, .is_dry_run = options.dry_run});
+}
+
+Status print_config(const Invocation& invocation) {
+  const auto opened = open_to_read(invocation);
+  TRY(opened);
+  const std::string& text = (*opened)->group_text();
+  if (text.empty()) return fail("no node of site {} that answers holds a config", invocation.site);
+  fmt::print("{}", text);
+  return {};
 }
 
 }  // namespace
 
 void add_group_commands(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App& detach = add_errand(app, "detach", "Let the group go on without shards that are away",
-                                [options](admin::Desk& desk, const Target&) {
-                                  return admin::detach(desk, options->names, options->yes);
-                                });
-  detach.add_option("shard", options->names, "Default: all that hold the recovery point back");
+  CLI::App& detach = add_errand(
+      app, "detach", "Let the group go on without shards that are away",
+      [options](admin::Desk& desk, const Invocation&) {
+        return admin::detach(desk, shards_named(desk.config(), options->names), options->yes);
+      });
+  detach.add_option("shard", options->names,
+                    "Or a node, or a database. Default: all that hold the recovery point back");
   detach.add_flag("--yes", options->yes, "Do it. Without this, only say which databases leave");
 
   CLI::App& attach =
       add_errand(app, "attach", "Serve databases that a promotion withheld, as they are",
-                 [options](admin::Desk& desk, const Target& target) {
-                   return admin::attach(desk, target.site, options->names, options->yes);
+                 [options](admin::Desk& desk, const Invocation& invocation) {
+                   return admin::attach(desk, invocation.site, options->names, options->yes);
                  });
   attach.add_option("database", options->names, "Default: all that are withheld");
   attach.add_flag("--yes", options->yes, "Do it. Without this, only name them");
 
-  CLI::App& reload =
-      add_errand(app, "reload", "Have the nodes of both sites read their config file again",
-                 [options](admin::Desk& desk, const Target&) {
-                   return admin::reload(desk, options->yes, options->dry_run);
-                 });
+  CLI::App& reload = add_site_command(
+      app, "reload", "Make this file the config of every node in both sites",
+      [options](const Invocation& invocation) { return reload_file(invocation, *options); });
   reload.add_flag("--yes", options->yes, "Allow removals. No file is deleted");
-  reload.add_flag("--dry-run", options->dry_run, "Only check the files, and say what would change");
+  reload.add_flag("--dry-run", options->dry_run, "Only check the file, and say what would change");
+
+  add_site_command(app, "config", "Print the config that the site's nodes run on", print_config);
 }
 
 }  // namespace tidemark::cli

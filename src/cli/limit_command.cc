@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::uint64_t kLeastCap = 100'000;
 
-Status set_limit(const Target& target, const std::string& rate) {
+Status set_limit(const Invocation& invocation, const std::string& rate) {
   std::optional<std::uint64_t> cap;
   if (rate == "none") {
     cap = 0;
@@ -17,11 +17,16 @@ Status set_limit(const Target& target, const std::string& rate) {
     if (*parsed < kLeastCap) return fail("a cap must be at least 100 kB/s; \"none\" lifts it");
     cap = *parsed;
   }
-  const auto session = Session::open(target);
+  const auto session = Session::open(invocation);
   TRY(session);
   TRY((*session)->await<Status>(
       [&](auto done) { pace::set_cap((*session)->env().etcd, cap, done); }));
-  fmt::print("From about a second on, site {} ships with {}.\n", target.site,
+  if ((*session)->look_at(invocation.site).role != wire::Role::kSource && cap.value_or(0) != 0) {
+    fmt::print(stderr,
+               "tidemark: site {} is not the source, so this caps nothing until it is promoted\n",
+               invocation.site);
+  }
+  fmt::print("From about a second on, site {} ships with {}.\n", invocation.site,
              !cap        ? "the cap in its config"
              : *cap == 0 ? "no cap"
                          : "a cap of " + config::format_size(*cap) + "/s");
@@ -33,7 +38,7 @@ Status set_limit(const Target& target, const std::string& rate) {
 void add_limit_command(CLI::App& app) {
   auto rate = std::make_shared<std::string>();
   add_site_command(app, "limit", "Change the bandwidth cap of a running site",
-                   [rate](const Target& target) { return set_limit(target, *rate); })
+                   [rate](const Invocation& invocation) { return set_limit(invocation, *rate); })
       .add_option("rate", *rate, "Such as 150MB/s; or \"none\"; or \"config\" to go back")
       ->required();
 }

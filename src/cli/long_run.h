@@ -16,6 +16,11 @@ inline Result<std::uint64_t> parse_rate_option(const std::string& text) {
   return rate;
 }
 
+// Zero for "none", which leaves the pace to the link.
+inline Result<std::uint64_t> parse_rate_or_none(const std::string& text) {
+  return text == "none" ? 0 : parse_rate_option(text);
+}
+
 // Says how far a command has come every few seconds, for as long as it exists.
 class Ticker {
  public:

@@ -1,30 +1,51 @@
 #include <malloc.h>
 
 #include <csignal>
+#include <filesystem>
 
+#include "cli/client_log.h"
 #include "cli/command.h"
 #include "config/load.h"
+#include "history/protocol.h"
+#include "map/desk.h"
 #include "nbd/server.h"
-#include "node/host.h"
+#include "node/export_names.h"
 #include "os/folder_lock.h"
 #include "setup/devices.h"
+#include "setup/reserve.h"
+#include "setup/sentry.h"
 #include "setup/service.h"
 #include "watch/watch.h"
 
 namespace tidemark::cli {
 namespace {
 
+constexpr Nanos kRoundInterval = 500ms;
+constexpr Nanos kStartingRoundInterval = 20ms;
+
 struct NodeOptions {
   std::string config_path;
   std::string name;
 };
 
-Result<node::Host::File> read_file(const std::string& path) {
-  auto text = config::read_config_text(path);
+Result<group::Seat> read_seat(const NodeOptions& options) {
+  const std::string& path = options.config_path;
+  const auto text = config::read_config_text(path);
   TRY(text);
-  auto config = config::parse_config(*text, path);
-  TRY(config);
-  return node::Host::File{std::move(*config), config::settings_of(*text)};
+  auto file = config::parse_document(*text, path);
+  auto own = file ? file->config : config::parse_own_part(*text, path, options.name);
+  TRY(own);
+  if (!own->nodes.contains(options.name)) return fail("{} has no node \"{}\"", path, options.name);
+  return group::Seat{
+      options.name, std::move(*own), std::move(file),
+      [path](const std::string& held) { return config::parse_document(held, path); }};
+}
+
+// A shard that has stopped will not serve by waiting, and must not hold up the others' clients.
+bool has_started(const node::Node& node) {
+  return std::ranges::none_of(node.status({}).shards(), [](const auto& shard) {
+    return shard.phase() == admin::proto::ShardStatus::STARTING && !shard.is_stand_in();
+  });
 }
 
 Status run_node(const NodeOptions& options) {
@@ -32,61 +53,104 @@ Status run_node(const NodeOptions& options) {
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
   mallopt(M_TRIM_THRESHOLD, 16 * kMiB);
 
+  setup::join_the_block_path();
   TRY(setup::become_service_user(options.config_path));
-  auto file = read_file(options.config_path);
-  TRY(file);
-  config::Config* config = &file->config;
-  if (!config->nodes.contains(options.name)) {
-    return fail("{} has no node \"{}\"", options.config_path, options.name);
-  }
-  const config::Node self = config->nodes.at(options.name);
+  auto seat = read_seat(options);
+  TRY(seat);
+  const config::Node self = seat->self();
   const auto lock = os::lock_folder(self.data_dir);
   TRY(lock);
-  setup::wait_for_devices(*config, self.name);
-  setup::DeviceClaims devices(self.name);
-  TRY(devices.claim(*config));
-  const auto opened = Session::open(std::move(*config), self.site, self.name);
+  const auto opened = Session::open(seat->config, self.site, self.name);
   TRY(opened);
   Session& session = **opened;
   os::Runtime& runtime = session.runtime();
+  spdlog::logger& log = session.env().log;
 
-  node::Host node(session.env(), session.changing_config(), std::move(file->settings), self.name,
-                  [&]() -> Result<node::Host::File> {
-                    auto edited = read_file(options.config_path);
-                    if (edited) TRY(devices.check(edited->config));
-                    return edited;
-                  });
+  Status outcome;
+  auto end_on_failure = [&](const Status& step) {
+    if (!step) runtime.stop();
+    return outcome = outcome ? step : outcome;
+  };
+  setup::DeviceClaims devices(self.name);
+  setup::Sentry sentry(session.config(), self.name);
+  setup::Reserve reserve(session.env(), self.data_dir);
+  std::optional<node::Host> host;
+  ClientLog clients(log);
+  std::unique_ptr<watch::Watch> watch;
+  auto before_change = [&] {
+    if (watch) watch->pause();
+  };
+  auto after_change = [&] {
+    if (const Status claimed = devices.claim(session.config()); !claimed) {
+      log.error("{}", claimed.error().message);
+    }
+    if (watch) return watch->resume();
+    auto started =
+        watch::Watch::start(session.env(), session.config(), self.name, [&](watch::View& view) {
+          view.own = host->node().status({});
+          view.usage = clients.by_volume();
+        });
+    if (started) watch = std::move(*started);
+    if (!started) std::ignore = end_on_failure(std::unexpected(started.error()));
+  };
+  host.emplace(session.env(), session.changing_config(), std::move(*seat),
+               node::Host::Events{[&](const config::Config& next) { return devices.check(next); },
+                                  [&](const config::Config& first) {
+                                    setup::wait_for_devices(first, self.name);
+                                    return end_on_failure(devices.claim(first));
+                                  },
+                                  before_change, after_change,
+                                  [&](admin::proto::Fitness& fitness) {
+                                    sentry.describe(fitness);
+                                    fitness.set_has_no_room_to_promote(reserve.is_missing());
+                                    fitness.set_has_drill(std::ranges::any_of(
+                                        host->names(), history::is_drill_export));
+                                  },
+                                  [&] { reserve.lend(); }});
   nbd::Endpoints endpoints{.unix_path = self.nbd_socket};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
-  const auto server = nbd::Server::listen(runtime.context(), node, endpoints, session.env().log);
+  node::ExportNames exports(*host, self.nbd_address.has_value());
+  map::Desk desk(session.env(), session.config(), self.name, *host, exports);
+  std::error_code ignored;
+  const bool was_cut_short = std::filesystem::is_socket(self.nbd_socket, ignored);
+  log.info("Tidemark {} starts{}", TIDEMARK_VERSION,
+           was_cut_short ? ", after a crash, a kill or a power cut" : "");
+  const auto server = nbd::Server::listen(runtime.loop(), desk, endpoints, log);
   TRY(server);
-  auto start_watch = [&] {
-    return watch::Watch::start(session.env(), session.config(), self.name,
-                               [&](const auto& known) { return node.node().status(known); });
-  };
-  auto watch = start_watch();
-  TRY(watch);
-  node.around_change([&] { watch = nullptr; },
-                     [&] {
-                       const Status claimed = devices.claim(session.config());
-                       if (!claimed) session.env().log.error("{}", claimed.error().message);
-                       watch = start_watch();
-                       if (!watch) session.env().log.error("{}", watch.error().message);
-                     });
+  TRY(host->start());
+  TRY(outcome);
+
+  bool is_ready = false;
+  std::unique_ptr<env::Timer> rounds = session.env().loop.timer([&] {
+    clients.follow(**server);
+    if (host->has_node()) {
+      const site::Membership* membership = host->node().membership();
+      sentry.watch_etcd(membership != nullptr &&
+                        (membership->leader() == self.name || !membership->problem().empty()));
+      if (wire::role_of(host->node().record(), self.site) == wire::Role::kStandby) reserve.keep();
+      if (!is_ready && has_started(host->node())) {
+        is_ready = true;
+        setup::announce_ready();
+      }
+    }
+    rounds->set(is_ready ? kRoundInterval : kStartingRoundInterval);
+  });
+  rounds->set(0ns);
 
   bool is_stopping = false;
   for (const int signal : {SIGTERM, SIGINT}) {
     runtime.on_signal(signal, [&] {
       if (std::exchange(is_stopping, true)) return runtime.stop();
+      log.info("stopping");
       // Clients that reconnect then resend what was not answered, and see no error.
       (*server)->disconnect_all();
-      node.shut_down([&] { runtime.stop(); });
+      host->shut_down([&] { runtime.stop(); });
     });
   }
-  runtime.on_signal(SIGHUP, [&] { node.reload(); });
-  setup::announce_ready();
+  runtime.on_signal(SIGHUP, [&] { log.warn("SIGHUP changes nothing: run `tidemark reload`"); });
   runtime.run();
-  return {};
+  log.info("stopped");
+  return outcome;
 }
 
 }  // namespace

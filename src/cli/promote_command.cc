@@ -1,8 +1,12 @@
+#include <fmt/chrono.h>
 #include <fmt/format.h>
+
+#include <ranges>
 
 #include "admin/promotion.h"
 #include "cli/command.h"
 #include "cli/drill_command.h"
+#include "cli/restore_command.h"
 #include "config/quantity.h"
 
 namespace tidemark::cli {
@@ -15,7 +19,44 @@ struct PromoteOptions {
   bool without_standby = false;
   std::set<std::string> without_nodes;
   std::optional<std::string> at;
+  admin::Image image = admin::Image::kCommitted;
 };
+
+void say_what_a_fork_loses(const admin::SiteStatus& status, Nanos now) {
+  const std::time_t forked_at =
+      std::clamp<std::time_t>(status.epoch.promoted_at_unix_s(), 0, UINT32_MAX);
+  fmt::print(
+      "Site {0} goes back to what it held when it was deposed. That loses all that {1} "
+      "acknowledged since it was promoted at {2:%FT%TZ}: a lag of about {3}.\n",
+      status.site, status.epoch.source_site(), fmt::gmtime(forked_at),
+      config::format_duration(std::max<Nanos>(now - forked_at * 1s, 0ns)));
+}
+
+void say_what_is_fenced(const std::string& site, const admin::Answers& answers) {
+  if (answers.silent.empty()) return fmt::print("Site {} is fenced.\n", site);
+  const auto silent = std::views::keys(answers.silent);
+  fmt::print(
+      "These nodes of {} do not answer: {}. One that still runs takes writes until it hears of the "
+      "promotion, so stop its engines if you can.\n",
+      site, admin::name_a_few({silent.begin(), silent.end()}));
+}
+
+void say_what_is_set_aside(const config::Config& config, const wire::Epoch& epoch) {
+  if (epoch.has_back_to() || (!epoch.has_newest_cut() && epoch.partings().empty())) return;
+  for (const wire::Parting& parting : epoch.partings()) {
+    std::set<std::string> volumes;
+    for (const auto& [name, shard] : config.shards) {
+      for (const config::Volume& volume : shard.volumes) {
+        if (wire::lists(parting, volume_id(volume.name))) volumes.insert(volume.name);
+      }
+    }
+    fmt::print("These withheld databases span hosts, and are whole at cut {}: {}.\n",
+               parting.cut().number(), fmt::join(admin::databases_with(config, volumes), ", "));
+  }
+  fmt::print(
+      "What this site had of later cuts is in each shard's folder salvage/epoch-{}-newest.\n",
+      epoch.number() - 1);
+}
 
 void say_what_is_lost(const admin::SiteStatus& status) {
   const std::string& source = status.epoch.source_site();
@@ -29,7 +70,7 @@ void say_what_is_lost(const admin::SiteStatus& status) {
         "Promoting it loses all that {} acknowledged after that cut, whose age is unknown.\n",
         source);
   }
-  if (!status.is_promotable) {
+  if (!status.is_promotable && status.fitness.obstacle.empty()) {
     fmt::print(
         "No node has heard from etcd since it started, so a later cut may have been committed.\n");
   }
@@ -38,20 +79,28 @@ void say_what_is_lost(const admin::SiteStatus& status) {
   }
 }
 
-Status promote(const Target& target, const PromoteOptions& options) {
-  const auto opened = Session::open(target);
+Status promote(const Invocation& invocation, const PromoteOptions& options) {
+  const auto opened = Session::open(invocation);
   TRY(opened);
   Session& session = **opened;
   for (const std::string& node : options.without_nodes) {
-    if (std::ranges::count(session.config().nodes_of(target.site), node) == 0) {
-      return fail("site {} has no node \"{}\"", target.site, node);
+    if (std::ranges::count(session.config().nodes_of(invocation.site), node) == 0) {
+      return fail("site {} has no node \"{}\"", invocation.site, node);
     }
   }
   const auto back_to =
       options.at ? reserve_point(session, *options.at, options.yes) : wire::CutName{};
   TRY(back_to);
   auto confirm = [&](const admin::SiteStatus& status) {
-    if (!options.at) say_what_is_lost(status);
+    if (options.image == admin::Image::kBeforeRejoin) {
+      say_what_a_fork_loses(status, session.env().clock.wall());
+    } else if (!options.at) {
+      say_what_is_lost(status);
+    }
+    if (status.newest && status.newest->cut > status.committed_cut) {
+      fmt::print("That is the whole image. The newest, cut {}, would withhold {}: see --image.\n",
+                 status.newest->cut, admin::name_a_few(status.newest->left_behind));
+    }
     const auto lacking = status.coverage.lacking_at(session.config(), back_to->number());
     if (!lacking.empty()) {
       fmt::print("These volumes are not part of that cut, and will be withheld: {}.\n",
@@ -60,26 +109,34 @@ Status promote(const Target& target, const PromoteOptions& options) {
     std::fflush(stdout);
     return options.yes;
   };
-  auto agree = [&](const std::string& steps) {
-    fmt::print("{}\n", steps);
-    std::fflush(stdout);
-    return options.yes;
-  };
+  const admin::PromotionOptions wanted{.site = invocation.site,
+                                       .by = invocation.person(),
+                                       .image = options.image,
+                                       .without_etcd = options.without_etcd,
+                                       .without_nodes = options.without_nodes,
+                                       .back_to = *back_to,
+                                       .without_history = options.without_history && options.yes};
   std::optional<admin::Promotion> promotion;
-  const auto epoch = session.await<Result<wire::Epoch>>([&](auto done) {
-    promotion.emplace(session.env(), session.config(),
-                      admin::PromotionOptions{.site = target.site,
-                                              .by = target.person(),
-                                              .without_etcd = options.without_etcd,
-                                              .without_nodes = options.without_nodes,
-                                              .back_to = *back_to,
-                                              .without_history = options.without_history,
-                                              .without_standby = options.without_standby},
-                      admin::Promotion::Events{confirm, done, agree});
-  });
+  auto run = [&] {
+    return session.await<Result<wire::Epoch>>([&](auto done) {
+      promotion.emplace(session.env(), session.config(), wanted,
+                        admin::Promotion::Events{confirm, done});
+    });
+  };
+  auto epoch = run();
+  if (!epoch && promotion->has_entered() && options.yes) {
+    const Status restored = restore_shards(session, {.without_standby = options.without_standby,
+                                                     .may_lose_on = options.without_nodes});
+    if (!restored)
+      return fail("{}\nA restore cannot mend that: {}", epoch.error().message,
+                  restored.error().message);
+    epoch = run();
+  }
   TRY(epoch);
-  fmt::print("Site {} is the source of epoch {}, and its exports take writes.\n", target.site,
+  fmt::print("Site {} is the source of epoch {}, and its exports take writes.\n", invocation.site,
              epoch->number());
+  say_what_is_set_aside(session.config(), *epoch);
+  say_what_is_fenced(session.config().other_site(invocation.site), promotion->fenced());
   return {};
 }
 
@@ -87,20 +144,32 @@ Status promote(const Target& target, const PromoteOptions& options) {
 
 void add_promote_command(CLI::App& app) {
   auto options = std::make_shared<PromoteOptions>();
-  CLI::App& command =
-      add_site_command(app, "promote", "Make the standby the source, at its committed cut",
-                       [options](const Target& target) { return promote(target, *options); });
+  CLI::App& command = add_site_command(
+      app, "promote", "Make the standby the source, at its committed cut",
+      [options](const Invocation& invocation) { return promote(invocation, *options); });
   command.add_flag("--yes", options->yes, "Do it. Without this, only say what would be lost");
-  command.add_option("--at", options->at, R"(Go back to "2027-01-05T09:30:00Z" or "10min ago")");
+  CLI::Option* at = command.add_option("--at", options->at,
+                                       R"(Go back to "2027-01-05T09:30:00Z" or "10min ago")");
+  auto take_image = [options](const std::string& name) {
+    options->image = name == "whole"    ? admin::Image::kWhole
+                     : name == "newest" ? admin::Image::kNewest
+                                        : admin::Image::kBeforeRejoin;
+  };
+  command
+      .add_option_function<std::string>(
+          "--image", take_image,
+          "The last image of every database; the newest, without those left behind; or what the "
+          "site held before it was deposed")
+      ->check(CLI::IsMember({"whole", "newest", "before-rejoin"}))
+      ->excludes(at);
   command.add_flag("--without-etcd", options->without_etcd,
                    "The site's etcd is gone for good: decide among the nodes");
   command.add_flag("--without-history", options->without_history,
                    "After --at: withhold, as they are, the shards whose history has been lost");
   command.add_option("--without-node", options->without_nodes,
-                     "This node or its disk is gone for good, with its writes since a promotion");
-  command.add_flag(
-      "--without-standby", options->without_standby,
-      "With --without-node: the other site is silent, and has not rejoined or is lost");
+                     "This node or its disk is gone for good, with the writes that only it had");
+  command.add_flag("--without-standby", options->without_standby,
+                   "With --without-node: as for `tidemark restore`");
 }
 
 }  // namespace tidemark::cli

@@ -5,7 +5,11 @@
 
 namespace tidemark::cli {
 
+std::vector<std::string> nodes_with_keys(const config::Config& config);  // On this host.
+// It may have the identity of a node that is running.
+Result<std::unique_ptr<Session>> open_beside_node(config::Config config, const std::string& site,
+                                                  const std::string& identity);
 // If the operator's certificate was asked for and is not here, a node's is used in its place.
-Result<std::unique_ptr<Session>> open_to_read(const Target& target);
+Result<std::unique_ptr<Session>> open_to_read(const Invocation& invocation);
 
 }  // namespace tidemark::cli

@@ -1,7 +1,11 @@
+#include <fmt/ranges.h>
+
 #include "admin/observer.h"
 #include "admin/orders.h"
 #include "cli/command.h"
+#include "cli/long_run.h"
 #include "config/quantity.h"
+#include "rejoin/carry_back.h"
 
 namespace tidemark::cli {
 namespace {
@@ -9,45 +13,62 @@ namespace {
 struct RejoinOptions {
   bool yes = false;
   bool no_wait = false;
+  std::string rate = "none";
 };
 
-void say_what_is_lost(const std::string& site, const wire::Epoch& epoch) {
+Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std::uint64_t rate) {
+  const wire::Epoch& epoch = status.epoch;
+  const std::string& source = epoch.source_site();
   fmt::print(
-      "Rejoining overwrites site {0} with the data of {1}. What {0} acknowledged after cut {2} is "
-      "then gone for good: `tidemark salvage` exports it first.\n",
-      site, epoch.source_site(),
-      (epoch.has_back_to() ? epoch.back_to() : epoch.parent_cut()).number());
+      "Rejoining gives site {0} the data of {1}. Each node first sets aside what {0} acknowledged "
+      "after cut {2}, in DATA_DIR/shards/SHARD/salvage.\n",
+      status.site, source, (epoch.has_back_to() ? epoch.back_to() : epoch.parent_cut()).number());
+  const admin::Answers deposed = session.desk().ask(status.site);
+  const admin::Answers promoted = session.desk().ask(source);
+  const auto databases = rejoin::databases_to_carry_back(session.config(), deposed, promoted);
+  if (!databases.empty()) {
+    fmt::print(
+        "Site {} withholds these databases, and {} has them whole, so they are first carried "
+        "back: {}. `tidemark attach` then serves them.\n",
+        source, status.site, fmt::join(databases, ", "));
+  }
+  std::fflush(stdout);
+  if (!yes) return fail("nothing was changed: add --yes to rejoin");
+  return rejoin::carry_back(session.env(), session.waiter(), session.config(),
+                            summarize(session.config(), status.site, deposed),
+                            summarize(session.config(), source, promoted), databases, rate);
 }
 
-Status rejoin(const Target& target, const RejoinOptions& options) {
-  const auto opened = Session::open(target);
+Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
+  const auto rate = parse_rate_or_none(options.rate);
+  TRY(rate);
+  const auto opened = Session::open(invocation);
   TRY(opened);
   Session& session = **opened;
   admin::Survey survey = session.survey();
   admin::SiteStatus status = session.look_once_fenced(survey);
   if (status.state == admin::State::kUnreachable) {
-    return fail("no node of site {} answers{}", target.site, causes_of(status));
+    return fail("no node of site {} answers{}", invocation.site, causes_of(status));
   }
   if (status.role == wire::Role::kSource) {
     return fail(
         "site {} is the source of epoch {}, as far as it knows. Only a deposed site can "
         "rejoin, and it learns of a promotion once the link is up",
-        target.site, status.epoch.number());
+        invocation.site, status.epoch.number());
   }
   if (status.role == wire::Role::kDeposed) {
-    say_what_is_lost(target.site, status.epoch);
-    if (!options.yes) return fail("nothing was changed: add --yes to rejoin");
+    TRY(prepare(session, status, options.yes, *rate));
   }
   TRY(session.await<Result<admin::SiteStatus>>([&](auto done) {
-    order_rejoin(survey, session.config(), target.site, status.epoch.number(), done);
+    order_rejoin(survey, session.config(), invocation.site, status.epoch.number(), done);
   }));
-  fmt::print("Site {} is the standby of epoch {}.\n", target.site, status.epoch.number());
+  fmt::print("Site {} is the standby of epoch {}.\n", invocation.site, status.epoch.number());
   if (options.no_wait) return {};
 
-  admin::Observer observer(session.env(), session.config(), target.site);
+  admin::Observer observer(session.env(), session.config(), invocation.site);
   auto look = [&] {
     session.waiter()([&](const auto& done) { observer.ask_here(done); });
-    return summarize(session.config(), target.site, *observer.observation().here.answers);
+    return summarize(session.config(), invocation.site, *observer.observation().here.answers);
   };
   for (int round = 1; !(status = look()).is_promotable; ++round) {
     if (round % 10 == 0) {
@@ -66,10 +87,12 @@ Status rejoin(const Target& target, const RejoinOptions& options) {
 
 void add_rejoin_command(CLI::App& app) {
   auto options = std::make_shared<RejoinOptions>();
-  CLI::App& command =
-      add_site_command(app, "rejoin", "Make a deposed site the standby of the promoted one",
-                       [options](const Target& target) { return rejoin(target, *options); });
-  command.add_flag("--yes", options->yes, "Do it. Without this, only say what would be lost");
+  CLI::App& command = add_site_command(
+      app, "rejoin", "Make a deposed site the standby of the promoted one",
+      [options](const Invocation& invocation) { return run_rejoin(invocation, *options); });
+  command.add_flag("--yes", options->yes, "Do it. Without this, only say what it would do");
+  command.add_option("--rate", options->rate, "A limit to how fast databases are carried back")
+      ->capture_default_str();
   command.add_flag("--no-wait", options->no_wait, "Return before the site is promotable");
 }
 

@@ -1,3 +1,5 @@
+#include "cli/restore_command.h"
+
 #include <fmt/ranges.h>
 
 #include "cli/command.h"
@@ -8,15 +10,13 @@
 namespace tidemark::cli {
 namespace {
 
-struct RestoreOptions {
-  std::string rate = "200MB/s";
-  bool yes = false;
-};
+std::string describe_image(const restore::ShardPlan& shard, Nanos now) {
+  if (shard.point.cut().number() == 0) return "the image that was promoted";
+  return fmt::format("cut {}, of about {} ago", shard.point.cut().number(),
+                     config::format_duration(std::max(now - shard.point.unix_ms() * 1ms, 0ns)));
+}
 
 void describe(const restore::ShardPlan& shard, Nanos now) {
-  const std::string cut =
-      fmt::format("cut {}, of about {} ago", shard.point.cut().number(),
-                  config::format_duration(std::max(now - shard.point.unix_ms() * 1ms, 0ns)));
   if (!shard.is_lost) {
     for (const config::Volume& volume : shard.volumes) {
       fmt::print("Volume {} on {} goes back with its database, and its clients are cut off.\n",
@@ -32,7 +32,22 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
                shard.node, shard.copy);
   } else {
     fmt::print("Shard {} on {} is rebuilt from {}. It goes back to {}, since {}.\n", shard.shard,
-               shard.node, shard.copy, cut, shard.loses_because);
+               shard.node, shard.copy, describe_image(shard, now), shard.loses_because);
+    if (shard.last_lag) {
+      fmt::print(
+          "That loses at most the last {} of writes before {} last heard from it, and every write "
+          "that it answered after that, as in an outage of the link.\n",
+          config::format_duration(*shard.last_lag), shard.copy);
+    }
+  }
+  for (const config::Volume& volume : shard.volumes) {
+    const auto parted = shard.parted_at.find(volume.name);
+    if (!shard.is_lost || parted == shard.parted_at.end() || parted->second == 0 ||
+        parted->second >= shard.point.cut().number()) {
+      continue;
+    }
+    fmt::print("Volume {} goes further back, to cut {}: the last with all of its database.\n",
+               volume.name, parted->second);
   }
   if (shard.withheld.empty()) return;
   fmt::print(
@@ -58,12 +73,18 @@ void describe(const restore::Plan& plan, Nanos now) {
   std::fflush(stdout);
 }
 
-Status run_restore(const Target& target, const RestoreOptions& options) {
-  const auto rate = parse_rate_option(options.rate);
+bool may_go_on(const restore::Plan& plan, const RestoreOptions& options) {
+  if (options.yes || !plan.loses_writes()) return true;
+  return !options.may_lose_on.empty() && std::ranges::all_of(plan.shards, [&](const auto& shard) {
+    return !shard.is_lost || options.may_lose_on.contains(shard.node);
+  });
+}
+
+}  // namespace
+
+Status restore_shards(Session& session, const RestoreOptions& options) {
+  const auto rate = parse_rate_or_none(options.rate);
   TRY(rate);
-  const auto opened = Session::open(target);
-  TRY(opened);
-  Session& session = **opened;
 
   bool has_begun = false;
   bool withholds = false;
@@ -79,17 +100,15 @@ Status run_restore(const Target& target, const RestoreOptions& options) {
   };
   auto confirm = [&](const restore::Plan& plan) -> Status {
     describe(plan, session.env().clock.wall());
-    if (plan.loses_writes() && !options.yes) {
-      return fail("nothing was changed: add --yes to restore");
-    }
+    if (!may_go_on(plan, options)) return fail("nothing was changed: add --yes to restore");
     has_begun = true;
     withholds = plan.withholds();
     if (!plan.shards.empty()) ticker.emplace(session.env().loop, say_progress);
     return {};
   };
   const auto outcome = session.await<Status>([&](auto done) {
-    restoration.emplace(session.env(), session.config(), target.site, *rate,
-                        restore::Restoration::Events{confirm, done});
+    restoration.emplace(session.env(), session.config(), session.site(), *rate,
+                        restore::Restoration::Events{confirm, done}, options.without_standby);
   });
 
   if (!has_begun) {
@@ -105,15 +124,19 @@ Status run_restore(const Target& target, const RestoreOptions& options) {
   return {};
 }
 
-}  // namespace
-
 void add_restore_command(CLI::App& app) {
   auto options = std::make_shared<RestoreOptions>();
   CLI::App& command =
       add_site_command(app, "restore", "Rebuild the source's lost disks from the standby's copy",
-                       [options](const Target& target) { return run_restore(target, *options); });
-  command.add_option("--rate", options->rate, "How fast the standby is read")
+                       [options](const Invocation& invocation) -> Status {
+                         const auto session = Session::open(invocation);
+                         TRY(session);
+                         return restore_shards(**session, *options);
+                       });
+  command.add_option("--rate", options->rate, "A limit to how fast the standby is read")
       ->capture_default_str();
+  command.add_flag("--without-standby", options->without_standby,
+                   "The other site is gone for good: use this site's second copies, however old");
   command.add_flag("--yes", options->yes, "Go on even if databases must go back in time");
 }
 

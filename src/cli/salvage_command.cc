@@ -5,44 +5,11 @@
 #include "cli/command.h"
 #include "cli/long_run.h"
 #include "history/divergence.h"
-#include "node/salvage_reader.h"
+#include "rejoin/change_files.h"
+#include "rejoin/salvage_reader.h"
 
 namespace tidemark::cli {
 namespace {
-
-// One volume's changes: a sparse image that holds only them, and a list of where they are.
-class VolumeOutput {
- public:
-  static Result<VolumeOutput> create(env::Disk& disk, const std::string& path, std::uint64_t size) {
-    auto image = disk.open(path + ".changes", env::OpenMode::kCreate);
-    TRY(image);
-    auto list = disk.open(path + ".extents", env::OpenMode::kCreate);
-    TRY(list);
-    TRY((*image)->resize(size));
-    return VolumeOutput(std::move(*image), std::move(*list));
-  }
-
-  Status add(const backlog::Piece& piece, ByteView data) {
-    const std::string line = fmt::format("{} {} {}\n", piece.extent.offset, piece.extent.length,
-                                         piece.is_zero ? "zero" : "data");
-    TRY(list_->write(listed_, line));
-    listed_ += line.size();
-    return image_->write(piece.extent.offset, data);
-  }
-
-  Status finish() {
-    TRY(image_->sync());
-    return list_->sync();
-  }
-
- private:
-  VolumeOutput(std::shared_ptr<env::File> image, std::shared_ptr<env::File> list)
-      : image_(std::move(image)), list_(std::move(list)) {}
-
-  std::shared_ptr<env::File> image_;
-  std::shared_ptr<env::File> list_;
-  std::uint64_t listed_ = 0;
-};
 
 // A shard's folder gets its name only when it is whole, so a second run skips just those.
 class ShardOutput {
@@ -51,9 +18,8 @@ class ShardOutput {
                                     const config::Shard& shard) {
     ShardOutput output(disk, root, shard.name);
     TRY(disk.remove(output.draft()));
-    TRY(disk.make_folders(output.draft()));
     for (const config::Volume& volume : shard.volumes) {
-      auto files = VolumeOutput::create(disk, output.draft() + "/" + volume.name, volume.size);
+      auto files = rejoin::ChangeFiles::open(disk, output.draft(), volume.name, volume.size);
       TRY(files);
       output.volumes_.emplace(volume_id(volume.name), std::move(*files));
     }
@@ -68,11 +34,15 @@ class ShardOutput {
   std::uint64_t bytes() const { return bytes_; }
 
   Status finish() {
-    for (auto& [id, volume] : std::exchange(volumes_, {})) TRY(volume.finish());
-    TRY(disk_.sync_folder(draft()));
+    std::uint64_t lost = 0;
+    for (auto& [id, volume] : std::exchange(volumes_, {})) {
+      TRY(volume.sync());
+      lost += volume.lost_bytes();
+    }
     TRY(disk_.rename(draft(), root_ + "/" + shard_));
     TRY(disk_.sync_folder(root_));
-    fmt::print("{}: {}\n", shard_, config::format_size(bytes_));
+    fmt::print("{}: {}{}\n", shard_, config::format_size(bytes_),
+               lost == 0 ? "" : ", of which bad blocks have lost " + config::format_size(lost));
     std::fflush(stdout);
     return {};
   }
@@ -85,7 +55,7 @@ class ShardOutput {
   env::Disk& disk_;
   std::string root_;
   std::string shard_;
-  std::map<VolumeId, VolumeOutput> volumes_;
+  std::map<VolumeId, rejoin::ChangeFiles> volumes_;
   std::uint64_t bytes_ = 0;
 };
 
@@ -97,7 +67,7 @@ Status export_uncommitted(Session& session, const std::string& node,
   const Ticker ticker(session.env().loop, [&] {
     fmt::print(stderr, "{}: {} so far\n", shard.name, config::format_size(output.bytes()));
   });
-  TRY(node::read_salvage(
+  TRY(rejoin::read_salvage(
       session.env(), session.waiter(), node, promoted, shard,
       [&](const auto& piece, ByteView data) { return output.add(piece, data); }));
   return output.finish();
@@ -125,19 +95,19 @@ Status export_differences(Session& session, const admin::SiteStatus& deposed,
   });
 }
 
-Status salvage(const Target& target, const std::string& out) {
-  const auto opened = Session::open(target);
+Status salvage(const Invocation& invocation, const std::string& out) {
+  const auto opened = Session::open(invocation);
   TRY(opened);
   Session& session = **opened;
   admin::Survey survey = session.survey();
   const admin::SiteStatus status = session.look_once_fenced(survey);
   if (status.role != wire::Role::kDeposed) {
     return fail("only a deposed site has writes to salvage, and {} is not known to be one{}",
-                target.site, causes_of(status));
+                invocation.site, causes_of(status));
   }
   env::Disk& disk = session.env().disk;
   const std::string root =
-      fmt::format("{}/{}-epoch-{}", out, target.site, status.epoch.number() - 1);
+      fmt::format("{}/{}-epoch-{}", out, invocation.site, status.epoch.number() - 1);
   const admin::SiteStatus promoted = session.look_at(status.epoch.source_site());
   std::vector<std::string> missing;
   std::vector<std::string> unserved;
@@ -161,7 +131,7 @@ Status salvage(const Target& target, const std::string& out) {
       const Status listed =
           export_uncommitted(session, status.node_of_shard.at(name), promoted, shard, *output);
       if (listed) continue;
-      if (listed.error().code != node::kWritesUnlisted) return listed;
+      if (listed.error().code != rejoin::kWritesUnlisted) return listed;
       if (!is_served) {
         unserved.push_back(name);
         continue;
@@ -192,7 +162,7 @@ void add_salvage_command(CLI::App& app) {
   auto out = std::make_shared<std::string>("salvage");
   add_site_command(app, "salvage",
                    "Export the writes of a deposed site that the promoted one lacks",
-                   [out](const Target& target) { return salvage(target, *out); })
+                   [out](const Invocation& invocation) { return salvage(invocation, *out); })
       .add_option("--out", *out, "The folder to write into")
       ->capture_default_str();
 }

@@ -1,18 +1,21 @@
 #include "cli/session.h"
 
 #include <openssl/ssl.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
-#include "config/load.h"
-#include "etcd/client.h"
+#include "config/change.h"
+#include "config/quantity.h"
+#include "etcd/aside.h"
+#include "group/lines.h"
+#include "os/log_sink.h"
 #include "os/tls_context.h"
+#include "pki/expiry.h"
 #include "pki/subject.h"
 
 namespace tidemark::cli {
 
-std::string Target::person() const {
+std::string Invocation::person() const {
   const char* before_sudo = secure_getenv("SUDO_USER");
   const char* login = before_sudo != nullptr ? before_sudo : secure_getenv("LOGNAME");
   utsname machine{};
@@ -21,29 +24,36 @@ std::string Target::person() const {
   return fmt::format("{} ({:?} on {:?})", identity, user, std::string_view(machine.nodename));
 }
 
-Result<config::Config> load_site_config(const Target& target) {
-  auto config = config::load_config(target.config_path);
-  TRY(config);
-  if (!config->sites.contains(target.site)) {
-    return fail("{} has no site \"{}\": its sites are {} and {}", target.config_path, target.site,
-                config->sites.begin()->first, config->sites.rbegin()->first);
+Result<config::Document> load_site_file(const Invocation& invocation) {
+  auto file = config::load_document(invocation.config_path);
+  TRY(file);
+  if (const auto& sites = file->config.sites; !sites.contains(invocation.site)) {
+    return fail("{} has no site \"{}\": its sites are {} and {}", invocation.config_path,
+                invocation.site, sites.begin()->first, sites.rbegin()->first);
   }
-  return config;
+  return file;
 }
 
 Session::Session(config::Config config, std::string site, const std::string& identity)
     : config_(std::move(config)),
       site_(std::move(site)),
-      log_(identity, std::make_shared<spdlog::sinks::stderr_sink_mt>()) {
+      log_(identity, os::make_log_sink(STDERR_FILENO)) {
   log_.set_pattern("%Y-%m-%dT%H:%M:%S.%e%z %l %n: %v");
 }
 
-Result<std::unique_ptr<Session>> Session::open(const Target& target) {
-  auto config = load_site_config(target);
-  TRY(config);
+Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation) {
+  const auto file = load_site_file(invocation);
+  TRY(file);
+  auto session = open(invocation, *file);
+  if (session) TRY((*session)->take_group_config(*file, invocation.config_path));
+  return session;
+}
+
+Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation,
+                                               const config::Document& file) {
   // etcd takes any of the group's certificates, and a promotion writes there before it gives
   // orders.
-  const auto tls = os::make_tls_context(config->tls_dir, target.identity);
+  const auto tls = os::make_tls_context(file.config.tls_dir, invocation.identity);
   if (!tls) {
     return fail("{}. Orders need the operator's folder: --config DIR/operator/cluster.toml",
                 tls.error().message);
@@ -51,10 +61,16 @@ Result<std::unique_ptr<Session>> Session::open(const Target& target) {
   const auto subject = pki::read_subject(*SSL_CTX_get0_certificate(tls->get()));
   TRY(subject);
   if (subject->role != pki::Role::kOperator) {
-    return fail("{}.crt has the role {}: commands need an operator's certificate", target.identity,
-                pki::role_name(subject->role));
+    return fail("{}.crt has the role {}: commands need an operator's certificate",
+                invocation.identity, pki::role_name(subject->role));
   }
-  return open(std::move(*config), target.site, target.identity);
+  const auto left = pki::time_left(file.config.tls_dir, invocation.identity);
+  if (left && *left < admin::kExpiryNotice) {
+    fmt::print(stderr, "tidemark: {}.crt {}: {}\n", invocation.identity,
+               *left > 0s ? "expires in " + config::format_duration(*left) : "has expired",
+               admin::kRenewalAdvice);
+  }
+  return open(file.config, invocation.site, invocation.identity);
 }
 
 Result<std::unique_ptr<Session>> Session::open(config::Config config, const std::string& site,
@@ -63,15 +79,46 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
   auto runtime = os::Runtime::create(session->config_, identity);
   TRY(runtime);
   session->runtime_ = std::move(*runtime);
-  auto etcd = etcd::connect(session->runtime_->context(), session->config_, site, identity);
-  TRY(etcd);
-  session->etcd_ = std::move(*etcd);
+  for (const auto& [name, unused] : session->config_.sites) {
+    auto etcd = etcd::connect_aside(session->runtime_->loop(), session->config_, name, identity,
+                                    {.follows_config = true});
+    TRY(etcd);
+    session->etcds_[name] = std::move(*etcd);
+  }
   session->desk_.emplace(session->env(), session->config_, session->waiter(),
                          [](const std::string& line) {
                            fmt::print("{}\n", line);
                            std::fflush(stdout);
                          });
   return session;
+}
+
+Status Session::take_group_config(const config::Document& file, const std::string& path) {
+  group::Lines lines(env());
+  group::proto::Request request;
+  request.mutable_known();
+  group::Replies replies;
+  // A node on an empty disk answers the command only once it has asked the group.
+  for (const Nanos deadline = env().clock.steady() + 1500ms;; sleep(50ms)) {
+    replies = await<group::Replies>([&](auto done) {
+      lines.ask(config_.nodes_of(site_), request, {.in_all = 1s, .after_an_edition = 50ms}, done);
+    });
+    auto is_searching = [](const auto& entry) { return entry.second.is_searching(); };
+    if (std::ranges::none_of(replies, is_searching) || env().clock.steady() >= deadline) break;
+  }
+  const group::Edition* latest = group::latest_in(replies);
+  if (latest == nullptr) return {};
+  auto held = group::open_edition(
+      *latest, [&](const std::string& text) { return config::parse_document(text, path); });
+  if (!held) return fail("the group's config cannot be read here: {}", held.error().message);
+  if (config::fingerprint(*held) != config::fingerprint(file)) {
+    fmt::print(stderr, "tidemark: {} differs from the group's config, which is used instead\n",
+               path);
+  }
+  config::keep_own_part(held->config, file.config);
+  config::overwrite(config_, std::move(held->config));
+  group_text_ = std::move(held->text);
+  return {};
 }
 
 admin::Survey Session::survey() { return {env(), config_, site_}; }
@@ -99,7 +146,8 @@ admin::Desk::Await Session::waiter() {
 }
 
 env::Env Session::env() {
-  return {runtime_->clock(), runtime_->loop(), runtime_->disk(), runtime_->network(), *etcd_, log_};
+  return {runtime_->clock(),   runtime_->loop(), runtime_->disk(),
+          runtime_->network(), etcd_of(site_),   log_};
 }
 
 }  // namespace tidemark::cli

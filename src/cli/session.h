@@ -6,13 +6,13 @@
 #include <string>
 
 #include "admin/desk.h"
-#include "config/config.h"
+#include "config/document.h"
 #include "os/await.h"
 
 namespace tidemark::cli {
 
 // The options that every command on a site takes.
-struct Target {
+struct Invocation {
   std::string config_path;
   std::string site;
   std::string identity = "operator";
@@ -21,21 +21,30 @@ struct Target {
   std::string person() const;
 };
 
-// Loads the config, and checks that it has the site.
-Result<config::Config> load_site_config(const Target& target);
+// Loads the file, and checks that it has the site.
+Result<config::Document> load_site_file(const Invocation& invocation);
 
 class Session {
  public:
-  static Result<std::unique_ptr<Session>> open(const Target& target);
+  // As an operator, on the config that the site's nodes hold.
+  static Result<std::unique_ptr<Session>> open(const Invocation& invocation);
+  // The same, but on the file as it is.
+  static Result<std::unique_ptr<Session>> open(const Invocation& invocation,
+                                               const config::Document& file);
   static Result<std::unique_ptr<Session>> open(config::Config config, const std::string& site,
                                                const std::string& identity);
   Session(config::Config config, std::string site, const std::string& identity);
 
   const config::Config& config() const { return config_; }
-  config::Config& changing_config() { return config_; }  // For a node that reloads.
+  config::Config& changing_config() { return config_; }  // For a node.
+  // Replaces the config, which is that of `file`, with the latest that the site's nodes hold.
+  Status take_group_config(const config::Document& file, const std::string& path);
+  // Of that config. Empty if no node that answered holds one.
+  const std::string& group_text() const { return group_text_; }
   const std::string& site() const { return site_; }
   os::Runtime& runtime() const { return *runtime_; }
   env::Env env();
+  env::Etcd& etcd_of(const std::string& site) const { return *etcds_.at(site); }
 
   admin::Survey survey();  // Of the site.
   admin::SiteStatus look(admin::Survey& survey);
@@ -55,10 +64,11 @@ class Session {
 
  private:
   config::Config config_;
+  std::string group_text_;
   std::string site_;
   spdlog::logger log_;
   std::unique_ptr<os::Runtime> runtime_;
-  std::unique_ptr<env::Etcd> etcd_;
+  std::map<std::string, std::unique_ptr<env::Etcd>> etcds_;  // By site.
   std::optional<admin::Desk> desk_;
 };
 

@@ -14,6 +14,7 @@ constexpr Nanos kOtherSiteInterval = 2s;
 struct StatusOptions {
   bool json = false;
   bool details = false;
+  bool all = false;
   bool watch = false;
   bool check = false;
   bool local = false;
@@ -38,7 +39,7 @@ class StatusRun {
   admin::Health once() {
     const bool is_text = !options_.json && !options_.check;
     ask_here();
-    if (is_text) print_now(answer_as_text(outlook()));
+    if (is_text) print_now(answer_as_text(outlook(), options_.all));
     if (asks_there_) ask_there();
     if (!options_.local && !options_.check && outlook().is_behind()) {
       session_.sleep(kTimeBetweenSamples);
@@ -50,7 +51,7 @@ class StatusRun {
     const admin::Outlook now = outlook();
     const admin::Verdict verdict = judge(now, max_lag_);
     print_now(options_.json ? status_as_json(now, verdict, options_.details)
-              : is_text     ? prospects_as_text(now)
+              : is_text     ? prospects_as_text(now, options_.all)
                             : verdict_as_text(now, verdict));
     return verdict.health;
   }
@@ -62,9 +63,10 @@ class StatusRun {
       ask_here();
       admin::Outlook now = outlook();
       if (asks_there_ && !now.there && now.exposures.empty()) now.survives_one_loss.reset();
-      print_now(options_.json ? status_as_json(now, judge(now, max_lag_), options_.details)
-                              : (isatty(1) != 0 ? "\033[H\033[2J" : "\n") + answer_as_text(now) +
-                                    prospects_as_text(now));
+      print_now(options_.json
+                    ? status_as_json(now, judge(now, max_lag_), options_.details)
+                    : (isatty(1) != 0 ? "\033[H\033[2J" : "\n") +
+                          answer_as_text(now, options_.all) + prospects_as_text(now, options_.all));
       if (asks_there_ && !observer_.is_asking_there() && env.clock.boot() >= ask_there_at) {
         ask_there_at = env.clock.boot() + kOtherSiteInterval;
         observer_.ask_there([] {});
@@ -92,14 +94,14 @@ class StatusRun {
   admin::Observer observer_;
 };
 
-Result<admin::Health> show_status(const Target& target, const StatusOptions& options) {
+Result<admin::Health> show_status(const Invocation& invocation, const StatusOptions& options) {
   const auto interval = config::parse_duration(options.interval);
   TRY(interval);
   if (*interval < 1ms) return fail("--interval must be at least 1ms");
   const auto max_lag = config::parse_duration(options.max_lag);
   TRY(max_lag);
   if (*max_lag <= 0ns) return fail("--max-lag must be more than zero");
-  const auto session = open_to_read(target);
+  const auto session = open_to_read(invocation);
   TRY(session);
   StatusRun run(**session, options, *max_lag);
   if (!options.watch) return run.once();
@@ -107,8 +109,8 @@ Result<admin::Health> show_status(const Target& target, const StatusOptions& opt
   return admin::Health::kUnknown;
 }
 
-Status run_status(const Target& target, const StatusOptions& options) {
-  const auto health = show_status(target, options);
+Status run_status(const Invocation& invocation, const StatusOptions& options) {
+  const auto health = show_status(invocation, options);
   if (!options.check) {
     TRY(health);
     return {};
@@ -121,11 +123,12 @@ Status run_status(const Target& target, const StatusOptions& options) {
 
 void add_status_command(CLI::App& app) {
   auto options = std::make_shared<StatusOptions>();
-  CLI::App& command =
-      add_site_command(app, "status", "Say whether a failover is possible, and what it would lose",
-                       [options](const Target& target) { return run_status(target, *options); });
+  CLI::App& command = add_site_command(
+      app, "status", "Say whether a failover is possible, and what it would lose",
+      [options](const Invocation& invocation) { return run_status(invocation, *options); });
   auto* json = command.add_flag("--json", options->json, "One JSON object on a line");
   command.add_flag("--details", options->details, "Add each node's own answer")->needs(json);
+  command.add_flag("--all", options->all, "Every problem and database, not one screen of them");
   command.add_flag("--local", options->local, "Ask only this site, and only once");
   auto* watch = command.add_flag("--watch", options->watch, "Repeat until interrupted");
   command.add_option("--interval", options->interval, "About how often")

@@ -1,12 +1,16 @@
 #include "cli/status_view.h"
 
+#include <fmt/format.h>
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "admin/block_health.h"
+#include "admin/older_image.h"
 #include "config/quantity.h"
+#include "os/clock.h"
 
 namespace tidemark::cli {
 namespace {
@@ -14,7 +18,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr std::size_t kScreenColumns = 80;
-constexpr std::size_t kListRows = 8;  // For problems, and then for exposures.
+constexpr std::size_t kListRows = 7;  // For problems, and then for exposures.
 
 template <typename T>
 std::string row(std::string_view label, const T& value) {
@@ -34,7 +38,7 @@ List list(std::string_view label, const std::vector<std::string>& lines, std::si
     const std::size_t rows = (next.size() + kScreenColumns - 2) / kScreenColumns;
     if (rows > made.rows_left && made.rows_left < kListRows) {
       const std::size_t hidden = lines.size() - shown;
-      return {made.text + row(label, fmt::format("{} more in --json", hidden))};
+      return {made.text + row(label, fmt::format("{} more with --all", hidden))};
     }
     made.text += next;
     made.rows_left -= std::min(rows, made.rows_left);
@@ -42,8 +46,8 @@ List list(std::string_view label, const std::vector<std::string>& lines, std::si
   return made;
 }
 
-List list_problems(const admin::Outlook& outlook) {
-  return list("problem", outlook.here.problems, kListRows);
+List list_problems(const admin::Outlook& outlook, bool shows_all) {
+  return list("problem", outlook.here.problems, shows_all ? SIZE_MAX : kListRows);
 }
 
 std::string describe_link(const admin::Outlook& outlook) {
@@ -59,7 +63,7 @@ std::string describe_link(const admin::Outlook& outlook) {
 
 std::string describe_other_site(const admin::SiteStatus& there) {
   if (there.state == admin::State::kUnreachable) return there.site + " does not answer";
-  if (there.role != wire::Role::kTarget) {
+  if (there.role != wire::Role::kStandby) {
     return fmt::format("{} is {}, in epoch {}", there.site,
                        there.role == wire::Role::kSource ? "the source" : "fenced",
                        there.epoch.number());
@@ -90,47 +94,72 @@ Json or_null(const std::optional<T>& value) {
 Json or_null(const std::optional<Nanos>& time) { return time ? Json(to_seconds(*time)) : Json(); }
 Json or_null(const std::string& name) { return name.empty() ? Json() : Json(name); }
 
+// Scripts know the roles by these names.
+std::string_view json_name_of(wire::Role role) {
+  if (role == wire::Role::kSource) return "source";
+  return role == wire::Role::kStandby ? "target" : "deposed";
+}
+
 Json standing_of(const admin::SiteStatus& status) {
   const bool is_known = status.state != admin::State::kUnreachable;
   return {{"site", status.site},
-          {"role", is_known ? Json(to_string(status.role)) : Json("unknown")},
+          {"role", is_known ? Json(json_name_of(status.role)) : Json("unknown")},
           {"epoch", is_known ? Json(status.epoch.number()) : Json()},
           {"state", to_string(status.state)},
           {"promotable", status.is_promotable},
+          {"older_image", or_null(status.older_image.transform(admin::option_for))},
           {"serving", status.is_serving}};
 }
 
 }  // namespace
 
-std::string answer_as_text(const admin::Outlook& outlook) {
+std::string answer_as_text(const admin::Outlook& outlook, bool shows_all) {
   const admin::SiteStatus& status = outlook.here;
   const admin::Answers& answers = *outlook.seen.here.answers;
   std::string text = headline(outlook) + "\n\n" + row("state", to_string(status.state));
   if (!answers.nodes.empty()) {
     text +=
         row("role", fmt::format("{}, in epoch {}", to_string(status.role), status.epoch.number()));
+    if (!outlook.unserved_databases.empty()) {
+      const std::vector<std::string>& names = outlook.unserved_databases;
+      text += row("NOT served",
+                  shows_all ? fmt::to_string(fmt::join(names, ", ")) : admin::name_a_few(names));
+    }
+    if (status.state == admin::State::kFenced) {
+      text += row("next", "`tidemark rejoin` makes it the standby; `salvage` first, if you wish");
+    }
+    if (status.fitness.has_drill) text += row("drill", "running: see `tidemark drill status`");
     text += row("committed cut", status.committed_cut);
     text += row("lag", status.lag ? config::format_duration(*status.lag) : "unknown");
+    if (const auto& newest = status.newest) {
+      text += row("newest lag", newest->lag ? config::format_duration(*newest->lag) : "unknown");
+      text += row("left behind", shows_all ? fmt::to_string(fmt::join(newest->left_behind, ", "))
+                                           : admin::name_a_few(newest->left_behind));
+    }
     const auto& backlog = outlook.backlog_bytes;
     text += row("backlog", backlog ? config::format_size(*backlog) : "unknown");
     if (!status.slowest_shard.empty()) text += row("held back by", status.slowest_shard);
     text += row("nodes", fmt::format("{} of {} answer{}", answers.nodes.size(),
                                      answers.nodes.size() + answers.silent.size(),
                                      status.leader.empty() ? "" : "; " + status.leader + " leads"));
+    text += row("blocks", describe(admin::total_blocks(answers)));
   }
-  return text + list_problems(outlook).text;
+  return text + list_problems(outlook, shows_all).text;
 }
 
-std::string prospects_as_text(const admin::Outlook& outlook) {
+std::string prospects_as_text(const admin::Outlook& outlook, bool shows_all) {
   std::string text;
   if (const std::string progress = describe_progress(outlook); !progress.empty()) {
     text += row("progress", progress);
+  }
+  if (const std::string keeping = describe_keeping(outlook); !keeping.empty()) {
+    text += row("older cuts", keeping);
   }
   if (outlook.bandwidth_cap) text += row("link", describe_link(outlook));
   if (outlook.there) text += row("other site", describe_other_site(*outlook.there));
   if (outlook.here.state == admin::State::kUnreachable) return text;
   return text + row("machines", describe_survival(outlook)) +
-         list("exposed", outlook.exposures, list_problems(outlook).rows_left).text;
+         list("at risk", outlook.exposures, list_problems(outlook, shows_all).rows_left).text;
 }
 
 std::string verdict_as_text(const admin::Outlook& outlook, const admin::Verdict& verdict) {
@@ -147,28 +176,48 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
   const admin::SiteStatus& status = outlook.here;
   const admin::Answers& answers = *outlook.seen.here.answers;
   const admin::Progress& progress = outlook.progress;
+  const admin::BlockTotals blocks = admin::total_blocks(answers);
   Json json = standing_of(status);
-  json.update({{"committed_cut", status.committed_cut},
-               {"lag_seconds", or_null(status.lag)},
-               {"backlog_bytes", status.backlog_bytes},
-               {"slowest_shard", or_null(status.slowest_shard)},
-               {"leader", or_null(status.leader)},
-               {"problems", status.problems},
-               {"unprotected_volumes", status.coverage.unprotected_volumes},
-               {"catch_up_seconds", or_null(progress.time_left)},
-               {"drain_bytes_per_second", or_null(progress.drain_rate)},
-               {"shipped_bytes_per_second", or_null(progress.shipped_rate)},
-               {"wire_bytes_per_second", or_null(progress.wire_rate)},
-               {"compared", or_null(progress.compared)},
-               {"comparing_seconds_left", or_null(progress.comparing_left)},
-               {"bandwidth_cap_bytes_per_second", or_null(outlook.bandwidth_cap)},
-               {"survives_one_loss", or_null(outlook.survives_one_loss)},
-               {"exposures", outlook.exposures},
-               {"other_site", outlook.there ? standing_of(*outlook.there) : Json()},
-               {"health", to_string(verdict.health)},
-               {"health_reason", or_null(verdict.reason)},
-               {"asked_at_boot_ns", answers.asked_at.count()},
-               {"answered_at_boot_ns", answers.answered_at.count()}});
+  json.update(
+      {{"committed_cut", status.committed_cut},
+       {"lag_seconds", or_null(status.lag)},
+       {"newest_cut", status.newest ? status.newest->cut : status.committed_cut},
+       {"newest_lag_seconds", or_null(outlook.newest_lag())},
+       {"left_behind", outlook.left_behind()},
+       {"kept_bytes", outlook.keeping ? Json(outlook.keeping->bytes) : Json()},
+       {"whole_image_seconds_left", outlook.keeping ? or_null(outlook.keeping->time_left) : Json()},
+       {"mirrored_shards", or_null(outlook.mirrored_shards)},
+       {"second_copy_lag_seconds", or_null(status.second_copy_lag)},
+       {"backlog_bytes", status.backlog_bytes},
+       {"slowest_shard", or_null(status.slowest_shard)},
+       {"leader", or_null(status.leader)},
+       {"problems", status.problems},
+       {"unprotected_volumes", status.coverage.unprotected_volumes},
+       {"unserved_databases", outlook.unserved_databases},
+       {"drill", status.fitness.has_drill},
+       {"certificate_seconds_left", or_null(status.fitness.certificate_time_left.transform(
+                                        [](auto left) { return left.count(); }))},
+       {"silent_etcd_members", or_null(status.fitness.silent_etcd_members)},
+       {"bad_blocks", blocks.bad},
+       {"bad_blocks_found", blocks.found},
+       {"bad_blocks_mended", blocks.mended},
+       {"disputed_files", blocks.disputed_files},
+       {"bytes_without_checksums", blocks.unknown_bytes},
+       {"scrub_age_seconds", or_null(blocks.scrub_age)},
+       {"catch_up_seconds", or_null(progress.time_left)},
+       {"drain_bytes_per_second", or_null(progress.drain_rate)},
+       {"shipped_bytes_per_second", or_null(progress.shipped_rate)},
+       {"wire_bytes_per_second", or_null(progress.wire_rate)},
+       {"compared", or_null(progress.compared)},
+       {"comparing_seconds_left", or_null(progress.comparing_left)},
+       {"bandwidth_cap_bytes_per_second", or_null(outlook.bandwidth_cap)},
+       {"survives_one_loss", or_null(outlook.survives_one_loss)},
+       {"exposures", outlook.exposures},
+       {"other_site", outlook.there ? standing_of(*outlook.there) : Json()},
+       {"health", to_string(verdict.health)},
+       {"health_reason", or_null(verdict.reason)},
+       {"asked_at_boot_ns", os::to_boottime(answers.asked_at).count()},
+       {"answered_at_boot_ns", os::to_boottime(answers.answered_at).count()}});
   if (details) {
     for (const auto& [node, answer] : answers.nodes) json["nodes"][node] = json_of(answer);
   }

@@ -7,10 +7,10 @@
 
 namespace tidemark::cli {
 
-// The text comes in two parts, which together fit one screen. The first needs only one round of
-// this site's answers, so it need not wait for the other site or for a second sample.
-std::string answer_as_text(const admin::Outlook& outlook);
-std::string prospects_as_text(const admin::Outlook& outlook);
+// The text comes in two parts, which together fit one screen unless it `shows_all`. The first needs
+// only one round of this site's answers, so it need not wait for the other site or a second sample.
+std::string answer_as_text(const admin::Outlook& outlook, bool shows_all);
+std::string prospects_as_text(const admin::Outlook& outlook, bool shows_all);
 
 // One line, in the form that monitoring plugins print.
 std::string verdict_as_text(const admin::Outlook& outlook, const admin::Verdict& verdict);

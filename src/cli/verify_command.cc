@@ -48,7 +48,7 @@ struct Tally {
   void add(const history::Finding& finding) {
     bytes += finding.length;
     if (finding.is_repaired) repaired_bytes += finding.length;
-    doubts_source |= finding.doubt == Doubt::kSource && !finding.is_repaired;
+    doubts_source |= finding.doubt == Doubt::kSource || finding.doubt == Doubt::kEither;
     if (++ranges == kMostLines + 1) fmt::print("Further ranges are only counted.\n");
     if (ranges > kMostLines) return;
     fmt::print("{} differs at {}+{}: {}{}\n", finding.volume, finding.offset, finding.length,
@@ -74,18 +74,18 @@ void say_what_is_left(const Tally& tally, const VerifyOptions& options) {
              tally.ranges, config::format_size(tally.repaired_bytes));
   if (tally.doubts_source && !options.trust_source) {
     fmt::print(
-        "Where the source is in doubt, a drill gives the standby's version. A repair leaves such "
+        "Where the source may be wrong, a drill gives the standby's version. A repair leaves such "
         "ranges alone unless --trust-source is added.\n");
   }
   if (options.repair && !options.yes) {
     fmt::print(
-        "A repair discards the standby's version of these ranges, for the source's. Nothing was "
+        "A repair sets the standby's version of these ranges aside, for the source's. Nothing was "
         "changed: add --yes to repair.\n");
   }
 }
 
-Status verify(const Target& target, const VerifyOptions& options) {
-  const auto opened = Session::open(target);
+Status verify(const Invocation& invocation, const VerifyOptions& options) {
+  const auto opened = Session::open(invocation);
   TRY(opened);
   Session& session = **opened;
   const auto check = check_options(session.config(), options);
@@ -125,14 +125,14 @@ void add_verify_command(CLI::App& app) {
   auto options = std::make_shared<VerifyOptions>();
   CLI::App& command = add_site_command(
       app, "verify", "Compare the sites at one cut by checksums, while writes go on",
-      [options](const Target& target) { return verify(target, *options); });
+      [options](const Invocation& invocation) { return verify(invocation, *options); });
   command.add_option("--rate", options->rate, "How fast each shard is read")->capture_default_str();
   command.add_option("--volume", options->volumes, "Compare only this one; may be repeated");
   auto* repair =
       command.add_flag("--repair", options->repair, "Send the standby the ranges that differ");
-  command.add_flag("--trust-source", options->trust_source, "Even where the source is in doubt")
+  command.add_flag("--trust-source", options->trust_source, "Even where the source may be wrong")
       ->needs(repair);
-  command.add_flag("--yes", options->yes, "Do the repair. Without this, only say what it discards")
+  command.add_flag("--yes", options->yes, "Do the repair. Without this, only say what it replaces")
       ->needs(repair);
 }
 

@@ -1,11 +1,10 @@
 #include "config/change.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
-#include "config/address.h"
+#include "base/birth.h"
 #include "config/quantity.h"
 
 namespace tidemark::config {
@@ -24,23 +23,7 @@ std::map<std::string, Placed> volumes_of(const Config& config) {
   return all;
 }
 
-// What a process reads only when it starts.
-auto fixed_part(const Config& config, const Node& node) {
-  auto text = [](const std::optional<Address>& address) {
-    return address ? format_address(*address) : "";
-  };
-  std::string sites;
-  for (const auto& [name, site] : config.sites) {
-    sites += name;
-    for (const Address& member : site.etcd) sites += " " + text(member);
-  }
-  return std::tuple(config.group, config.first_source, config.tls_dir, config.replicate, sites,
-                    node.site, text(node.address), node.data_dir, node.nbd_socket,
-                    text(node.nbd_address), text(node.http_address));
-}
-
-Status compare_volume(const Placed& before, const Placed& after, const Config& old_config,
-                      const Config& config) {
+Status compare_volume(const Placed& before, const Placed& after, Change& change) {
   const Volume& volume = *after.volume;
   if (before.shard->name != after.shard->name) {
     return fail("volume {} cannot move from shard {} to {}: add one with another name", volume.name,
@@ -50,17 +33,9 @@ Status compare_volume(const Placed& before, const Placed& after, const Config& o
     return fail("volume {} has {} and cannot shrink", volume.name,
                 format_size(before.volume->size));
   }
-  for (const auto& [site, unused] : config.sites) {
-    const auto holders = config.copies_of(*after.shard, site);
-    for (const std::string& node : old_config.copies_of(*before.shard, site)) {
-      auto path_in = [&](const Volume& its) {
-        return its.paths.contains(node) ? its.paths.at(node) : "";
-      };
-      if (std::ranges::count(holders, node) == 0 || path_in(volume) == path_in(*before.volume))
-        continue;
-      return fail("the file of volume {} on {} cannot move while that node runs", volume.name,
-                  node);
-    }
+  if (volume.database != before.volume->database) {
+    change.changes.push_back(
+        fmt::format("put volume {} in database {}", volume.name, volume.database));
   }
   return {};
 }
@@ -70,11 +45,11 @@ Status compare_volumes(const Config& before, const Config& after, Change& change
   bool adds_to_a_shard = false;
   for (const auto& [name, placed] : volumes_of(after)) {
     const auto old = gone.extract(name);
-    if (old) TRY(compare_volume(old.mapped(), placed, before, after));
+    if (old) TRY(compare_volume(old.mapped(), placed, change));
     if (old && old.mapped().volume->size == placed.volume->size) continue;
     adds_to_a_shard |= before.shards.contains(placed.shard->name);
-    change.additions.push_back(fmt::format("{} volume {}, {} {}", old ? "grow" : "add", name,
-                                           old ? "to" : "of", format_size(placed.volume->size)));
+    change.changes.push_back(fmt::format("{} volume {}, {} {}", old ? "grow" : "add", name,
+                                         old ? "to" : "of", format_size(placed.volume->size)));
   }
   for (const auto& [name, placed] : gone) {
     change.removes_from_a_shard |= after.shards.contains(placed.shard->name);
@@ -88,10 +63,43 @@ Status compare_volumes(const Config& before, const Config& after, Change& change
   return {};
 }
 
+void compare_homes(const Config& before, const Config& after, Change& change) {
+  for (const auto& [name, shard] : before.shards) {
+    if (!after.shards.contains(name)) {
+      change.removed_shards.push_back(name);
+      continue;
+    }
+    for (const auto& [site, home] : after.shards.at(name).home) {
+      if (home == shard.home.at(site)) continue;
+      change.changes.push_back(fmt::format("make {} the home of {} in {}", home, name, site));
+    }
+  }
+}
+
+// A node that comes or goes has one line, and not one for each of its keys.
+void compare_settings(const Document& before, const Document& after, Change& change) {
+  auto is_of_one_node_only = [&](const std::string& key) {
+    if (!key.starts_with("nodes.")) return false;
+    const std::string node = key.substr(6, key.rfind('.') - 6);
+    return before.config.nodes.contains(node) != after.config.nodes.contains(node);
+  };
+  for (const auto& [key, value] : after.settings) {
+    const auto old = before.settings.find(key);
+    if (is_of_one_node_only(key) || (old != before.settings.end() && old->second == value))
+      continue;
+    change.changes.push_back(fmt::format(
+        "set {} to {}{}", key, value, old == before.settings.end() ? "" : ", from " + old->second));
+  }
+  for (const auto& [key, value] : before.settings) {
+    if (is_of_one_node_only(key) || after.settings.contains(key)) continue;
+    change.changes.push_back(fmt::format("unset {}, which is {}", key, value));
+  }
+}
+
 template <typename Map>
 void compare_names(std::string_view what, const Map& before, const Map& after, Change& change) {
   for (const auto& [name, unused] : after) {
-    if (!before.contains(name)) change.additions.push_back(fmt::format("add {} {}", what, name));
+    if (!before.contains(name)) change.changes.push_back(fmt::format("add {} {}", what, name));
   }
   for (const auto& [name, unused] : before) {
     if (!after.contains(name)) change.removals.push_back(fmt::format("remove {} {}", what, name));
@@ -116,37 +124,50 @@ void overwrite(Config& running, Config next) {
   running = std::move(next);
 }
 
-Result<Change> find_change(const Config& before, const Config& after, const std::string& node) {
-  if (!after.nodes.contains(node)) return fail("it has no node {}: stop that node instead", node);
-  if (fixed_part(before, before.nodes.at(node)) != fixed_part(after, after.nodes.at(node))) {
-    return fail(
-        "it changes the group, its sites, tls_dir, replication.enabled or the entry of {}, "
-        "which are read only when a node starts",
-        node);
+Result<Change> find_change(const Document& before, const Document& after) {
+  const Config& old = before.config;
+  const Config& next = after.config;
+  if (old.group != next.group || old.first_source != next.first_source ||
+      !std::ranges::equal(std::views::keys(old.sites), std::views::keys(next.sites))) {
+    return fail("a group's name, first_source and the names of its sites never change");
+  }
+  for (const auto& [name, node] : old.nodes) {
+    if (!next.nodes.contains(name) || next.nodes.at(name).site == node.site) continue;
+    return fail("node {} cannot move to another site: add one with another name", name);
   }
   Change change;
-  compare_names("node", before.nodes, after.nodes, change);
-  compare_names("shard", before.shards, after.shards, change);
-  TRY(compare_volumes(before, after, change));
+  compare_names("node", old.nodes, next.nodes, change);
+  compare_names("shard", old.shards, next.shards, change);
+  TRY(compare_volumes(old, next, change));
+  compare_homes(old, next, change);
+  compare_settings(before, after, change);
   return change;
+}
+
+void keep_own_part(Config& config, const Config& own, const std::string& node) {
+  config.tls_dir = own.tls_dir;
+  if (!config.nodes.contains(node)) return;
+  config.replicate = own.replicate;
+  Node& entry = config.nodes.at(node);
+  const std::string site = entry.site;
+  (entry = own.nodes.at(node)).site = site;
+}
+
+bool has_same_own_part(const Config& a, const Config& b, const std::string& node) {
+  auto own_part = [&](const Config& config) {
+    const Node& self = config.nodes.at(node);
+    return std::tuple(config.replicate, self.address, self.data_dir, self.nbd_socket,
+                      self.nbd_address, self.http_address);
+  };
+  return own_part(a) == own_part(b);
 }
 
 bool has_same_volumes(const Shard& a, const Shard& b) {
   auto parts = [](const Volume& volume) {
-    return std::tie(volume.name, volume.size, volume.database, volume.paths);
+    return std::tuple(volume.name, volume.size, volume.database, volume.paths,
+                      known_birth(volume.born));
   };
   return std::ranges::equal(a.volumes, b.volumes, {}, parts, parts);
-}
-
-std::uint64_t shape_digest(const Config& config) {
-  std::string text = std::to_string(config.target_copies);
-  for (const auto& [name, node] : config.nodes) text += fmt::format("\n{} {}", name, node.site);
-  for (const auto& [name, placed] : volumes_of(config)) {
-    text += fmt::format("\n{} {} {} {}", name, placed.volume->size, placed.volume->database,
-                        placed.shard->name);
-    for (const auto& [site, home] : placed.shard->home) text += " " + home;
-  }
-  return XXH64(text.data(), text.size(), 0);
 }
 
 }  // namespace tidemark::config

@@ -4,28 +4,30 @@
 #include <string>
 #include <vector>
 
-#include "base/result.h"
-#include "config/config.h"
+#include "config/document.h"
 
 namespace tidemark::config {
 
 struct Change {
   // Each line is for an operator to read.
-  std::vector<std::string> additions;
+  std::vector<std::string> changes;
   std::vector<std::string> removals;
+  std::vector<std::string> removed_shards;
   std::vector<std::string> removed_volumes;
-  bool removes_from_a_shard = false;  // That stays. The source must then go first.
+  bool removes_from_a_shard = false;  // That stays.
 };
 
-// Refuses what a running `node` cannot follow, or what would put data at risk.
-Result<Change> find_change(const Config& before, const Config& after, const std::string& node);
+// Refuses what no group can follow, or what would put data at risk.
+Result<Change> find_change(const Document& before, const Document& after);
+
+// Gives `config` what a host takes from its own file alone: `own` has that, for `node` if any.
+void keep_own_part(Config& config, const Config& own, const std::string& node = "");
+// Whether a process that has started on `a` listens, stores and replicates as `b` says.
+bool has_same_own_part(const Config& a, const Config& b, const std::string& node);
 
 // References to the nodes and shards that stay remain valid.
 void overwrite(Config& running, Config next);
 
 bool has_same_volumes(const Shard& a, const Shard& b);
-
-// Of the nodes, shards and volumes, which all files of a group must have in common.
-std::uint64_t shape_digest(const Config& config);
 
 }  // namespace tidemark::config

@@ -15,6 +15,8 @@ namespace tidemark::config {
 struct Address {
   std::string host;
   std::uint16_t port = 0;
+
+  bool operator==(const Address&) const = default;
 };
 
 struct Site {
@@ -41,6 +43,9 @@ struct Volume {
   std::string database;  // Volumes of one database are never parted. Default: name up to its dot.
   // By node: an existing raw file or block device to use in place of one under the data folder.
   std::map<std::string, std::string> paths;
+  // Tells it from an earlier volume of the same name: it is of the accepted config that added it.
+  // Zero if that is not known.
+  std::uint64_t born = 0;
 };
 
 struct Shard {
@@ -51,7 +56,7 @@ struct Shard {
 
 // Whether a source shard sends its newest records to two other nodes of its site before answering.
 enum class Mirrors { kAuto, kOn, kOff };
-// Going back in time at the target. Sizes are for each copy of a shard.
+// Going back in time at the standby. Sizes are for each copy of a shard.
 struct History {
   Nanos window{};  // Zero: keep none.
   Nanos interval = 1min;
@@ -72,14 +77,14 @@ struct Config {
   bool replicate = true;  // False: serve and journal only, to measure what replication adds.
   std::optional<std::uint64_t> bandwidth_cap;  // Bytes a second, for the whole group.
   Nanos cut_period = 25ms;
-  int target_copies = 2;  // One or two. A site of one node keeps one.
+  int standby_copies = 2;  // One or two. A site of one node keeps one.
   Nanos cut_hold_limit = 2ms;
-  bool barrier_cuts = false;
   Mirrors mirrors = Mirrors::kAuto;
 
   // Each is per shard.
   std::uint64_t journal_size = 256 * kMiB;
-  std::uint64_t save_size = 4 * kGiB;  // Most old content kept for cycles held by reference.
+  std::uint64_t save_size = 4 * kGiB;     // Most old content kept for cycles held by reference.
+  std::uint64_t spool_size = UINT64_MAX;  // Also bounded by what the disk can spare.
   History history;
 
   std::map<std::string, Site> sites;  // Exactly two.
@@ -89,14 +94,14 @@ struct Config {
   const std::string& other_site(const std::string& site) const {
     return sites.begin()->first == site ? sites.rbegin()->first : sites.begin()->first;
   }
-  // The nodes that hold `shard` while `site` is the target, its home, and the next by name.
+  // The nodes that hold `shard` while `site` is the standby, its home, and the next by name.
   std::vector<std::string> copies_of(const Shard& shard, const std::string& site) const {
     const std::string& home = shard.home.at(site);
     auto next = nodes.find(home);
     do {
       if (++next == nodes.end()) next = nodes.begin();
     } while (next->second.site != site);
-    if (target_copies == 1 || next->first == home) return {home};
+    if (standby_copies == 1 || next->first == home) return {home};
     return {home, next->first};
   }
   bool has_copy_on(const std::string& shard, const Node& node) const {

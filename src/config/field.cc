@@ -189,6 +189,10 @@ T Field::quantity(Result<T> (*parse)(std::string_view), std::string_view least,
 std::uint64_t Field::size(std::string_view least, std::string_view most) const {
   constexpr std::uint64_t kSector = 512;
   const std::uint64_t bytes = quantity(parse_size, least, most);
+  // Nobody means so few bytes, and no other unit can be guessed.
+  if (bytes != 0 && bytes < kMiB && (node_->is_integer() || absl::ascii_isdigit(text().back()))) {
+    refuse("{0} would be bytes: add the unit, as in \"{0} GiB\" or \"{0} B\"", bytes);
+  }
   if (bytes % kSector != 0) {
     refuse("{} bytes is not a multiple of {}: use KiB, MiB or GiB, or write {}", bytes, kSector,
            (bytes / kSector + 1) * kSector);

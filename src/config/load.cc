@@ -3,8 +3,8 @@
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
+#include <functional>
 #include <memory>
-#include <sstream>
 #include <system_error>
 
 #include "config/sections.h"
@@ -51,15 +51,15 @@ void read_replication(const Field& table, Config& config) {
     config.bandwidth_cap = field.rate("10 kB/s", "1 TB/s");
   }
   if (const Field field = table["target_copies"]) {
-    config.target_copies = field.number() == 1 ? 1 : 2;
-    if (field.number() != config.target_copies) field.refuse("write 1 or 2");
+    config.standby_copies = field.number() == 1 ? 1 : 2;
+    if (field.number() != config.standby_copies) field.refuse("write 1 or 2");
   }
   if (const Field field = table["cut_period"]) config.cut_period = field.duration("1 ms", "10 s");
   if (const Field field = table["cut_hold_limit"]) {
     config.cut_hold_limit = field.duration("1 ms", "20 ms");
   }
-  if (const Field field = table["cut_method"]) {
-    config.barrier_cuts = field.one_of({"bounded-time", "barrier"}, "a cut method") == "barrier";
+  if (const Field field = table["cut_method"]; field && field.text() != "bounded-time") {
+    field.refuse("delete this line, since all cuts are now by bounded time");
   }
   if (const Field field = table["mirrors"]) {
     const std::string mode = field.one_of({"auto", "on", "off"}, "a mirror mode");
@@ -68,11 +68,12 @@ void read_replication(const Field& table, Config& config) {
 }
 
 void read_storage(const Field& table, Config& config) {
-  table.allow_only({"journal_size", "save_size"});
+  table.allow_only({"journal_size", "save_size", "spool_size"});
   if (const Field field = table["journal_size"]) {
     config.journal_size = field.size("1 MiB", "16 GiB");
   }
   if (const Field field = table["save_size"]) config.save_size = field.size("0 B", "1 PiB");
+  if (const Field field = table["spool_size"]) config.spool_size = field.size("0 B", "1 PiB");
 }
 
 void read_history(const Field& table, History& history) {
@@ -84,39 +85,53 @@ void read_history(const Field& table, History& history) {
   if (const Field field = table["view_memory"]) history.view_memory = field.size("1 MiB", "1 TiB");
 }
 
-}  // namespace
+Config read_group(const Field& root, const Source& source, Claims& claims) {
+  Config config{.group = root["group"].name()};
+  const Field tls_dir = root["tls_dir"];
+  config.tls_dir = tls_dir ? tls_dir.path() : source.resolve("tls");
+  read_sites(root["sites"], claims, config);
+  return config;
+}
 
-Result<Config> parse_config(std::string_view text, const std::string& path) {
+Result<Config> parse(std::string_view text, const std::string& path,
+                     const std::function<Config(const Field&, const Source&)>& read) {
   const Result<toml::table> table = parse_toml(text, path);
   TRY(table);
   std::error_code error;
   Source source{.path = path, .folder = std::filesystem::absolute(path, error).parent_path()};
   if (error) return fail("{}: cannot find its folder: {}", path, error.message());
 
-  const Field root(source, *table);
-  root.allow_only({"group", "first_source", "tls_dir", "replication", "storage", "history", "sites",
-                   "nodes", "shards"});
-  Config config{.group = root["group"].name()};
-  const Field tls_dir = root["tls_dir"];
-  config.tls_dir = tls_dir ? tls_dir.path() : source.resolve("tls");
-  read_replication(root["replication"], config);
-  read_storage(root["storage"], config);
-  read_history(root["history"], config.history);
-  Claims claims;
-  read_sites(root["sites"], claims, config);
-  config.first_source = root["first_source"].one_of(names_in(config.sites), "a site");
-  read_nodes(root["nodes"], claims, config);
-  read_shards(root["shards"], claims, config);
+  Config config = read(Field(source, *table), source);
   if (source.mistake) return std::unexpected(*source.mistake);
   return config;
 }
 
-std::string settings_of(std::string_view text) {
-  toml::table table = parse_toml(text, "").value_or(toml::table{});
-  table.erase("shards");
-  std::ostringstream settings;
-  settings << table;
-  return settings.str();
+}  // namespace
+
+Result<Config> parse_config(std::string_view text, const std::string& path) {
+  return parse(text, path, [](const Field& root, const Source& source) {
+    root.allow_only({"group", "first_source", "tls_dir", "replication", "storage", "history",
+                     "sites", "nodes", "shards"});
+    Claims claims;
+    Config config = read_group(root, source, claims);
+    read_replication(root["replication"], config);
+    read_storage(root["storage"], config);
+    read_history(root["history"], config.history);
+    config.first_source = root["first_source"].one_of(names_in(config.sites), "a site");
+    read_nodes(root["nodes"], claims, config);
+    read_shards(root["shards"], claims, config);
+    return config;
+  });
+}
+
+Result<Config> parse_own_part(std::string_view text, const std::string& path,
+                              const std::string& node) {
+  return parse(text, path, [&](const Field& root, const Source& source) {
+    Claims claims;
+    Config config = read_group(root, source, claims);
+    if (const Field entry = root["nodes"][node]) read_node(entry, claims, config);
+    return config;
+  });
 }
 
 Result<std::string> read_config_text(const std::string& path) {

@@ -66,22 +66,26 @@ void read_sites(const Field& sites, Claims& claims, Config& config) {
   if (config.sites.size() < 2) sites.refuse("a group has two sites: add a [sites.NAME] for each");
 }
 
+void read_node(const Field& entry, Claims& claims, Config& config) {
+  Node node{.name = entry.checked_name(entry.key())};
+  if (node.name == "operator" || node.name == "ca") {
+    entry.refuse("{}.crt in tls_dir has another use: rename the node", node.name);
+  }
+  entry.allow_only({"site", "address", "data_dir", "nbd_socket", "nbd_address", "http_address",
+                    "clock_offset", "clock_drift_ppm"});
+  node.site = entry["site"].one_of(names_in(config.sites), "a site");
+  node.address = read_reachable_address(entry["address"], claims);
+  node.nbd_address = read_listener(entry["nbd_address"], node, claims);
+  node.http_address = read_listener(entry["http_address"], node, claims);
+  read_paths(entry, claims, node);
+  read_clock(entry, node);
+  if (!entry.failed()) config.nodes[entry.key()] = std::move(node);
+}
+
 void read_nodes(const Field& nodes, Claims& claims, Config& config) {
   for (const Field& entry : nodes.entries()) {
-    Node node{.name = entry.checked_name(entry.key())};
-    if (node.name == "operator" || node.name == "ca") {
-      entry.refuse("{}.crt in tls_dir has another use: rename the node", node.name);
-    }
-    entry.allow_only({"site", "address", "data_dir", "nbd_socket", "nbd_address", "http_address",
-                      "clock_offset", "clock_drift_ppm"});
-    node.site = entry["site"].one_of(names_in(config.sites), "a site");
-    node.address = read_reachable_address(entry["address"], claims);
-    node.nbd_address = read_listener(entry["nbd_address"], node, claims);
-    node.http_address = read_listener(entry["http_address"], node, claims);
-    read_paths(entry, claims, node);
-    read_clock(entry, node);
+    read_node(entry, claims, config);
     if (entry.failed()) return;
-    config.nodes[entry.key()] = std::move(node);
   }
 }
 

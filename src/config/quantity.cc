@@ -41,7 +41,12 @@ constexpr auto kTimeUnits = std::to_array<Unit>({{"ns", 1},
                                                  {"ms", kMillion},
                                                  {"s", kBillion},
                                                  {"min", 60 * kBillion},
-                                                 {"h", 3600 * kBillion}});
+                                                 {"h", 3600 * kBillion},
+                                                 {"d", 86'400 * kBillion},
+                                                 {"second", kBillion},
+                                                 {"minute", 60 * kBillion},
+                                                 {"hour", 3600 * kBillion},
+                                                 {"day", 86'400 * kBillion}});
 
 struct Quantity {
   std::string number;
@@ -101,7 +106,8 @@ Result<std::uint64_t> parse_size(std::string_view text) {
 
 Result<std::uint64_t> parse_rate(std::string_view text) {
   const auto [number, unit] = split(text);
-  const Unit* known = find_unit(kBitRateUnits, unit);
+  // "Mbps" with a small b is always bits.
+  const Unit* known = find_unit(kBitRateUnits, absl::StrReplaceAll(unit, {{"bps", "bit/s"}}));
   // The B must be a capital: "Mb/s" is written for bits and for bytes.
   if (unit.empty() || unit.ends_with("B/s")) {
     known = find_unit(kByteUnits, unit.substr(0, unit.rfind('/')));
@@ -115,8 +121,10 @@ Result<Nanos> parse_duration(std::string_view text) {
   const bool negative = text.starts_with('-');
   const auto [number, unit] = split(text.substr(negative || text.starts_with('+') ? 1 : 0));
   if (number == "0" && unit.empty()) return Nanos{};
-  const auto count = evaluate(text, number, find_unit(kTimeUnits, unit),
-                              "write a duration such as \"25 ms\", in ns, us, ms, s, min or h");
+  const bool is_plural = unit.size() > 3 && unit.ends_with('s');
+  const auto count = evaluate(
+      text, number, find_unit(kTimeUnits, unit.substr(0, unit.size() - (is_plural ? 1 : 0))),
+      "write a duration such as \"25 ms\", in ns, us, ms, s, min, h or d");
   TRY(count);
   return negative ? -Nanos(*count) : Nanos(*count);
 }

@@ -23,12 +23,32 @@ Numbered split_number(const std::string& name) {
   return parts;
 }
 
+// As in "db010-db012" or "db010-012", which would otherwise be one database.
+Status refuse_dashed_range(const std::string& text) {
+  for (std::size_t dash = text.find('-'); dash != std::string::npos;
+       dash = text.find('-', dash + 1)) {
+    const Numbered first = split_number(text.substr(0, dash));
+    const Numbered last = split_number(text.substr(dash + 1));
+    const bool is_alike = last.prefix == first.prefix ||
+                          (last.prefix.empty() && last.digits == first.digits && last.digits > 2);
+    if (first.digits == 0 || !is_alike || first.number >= last.number) continue;
+    return fail(
+        "{} would be one database: write \"{}..{}{}\" for a range, or name its volumes "
+        "under `volumes`",
+        quote(text), text.substr(0, dash), first.prefix, text.substr(text.size() - last.digits));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> expand_range(const std::string& text) {
   constexpr std::size_t kLongestRange = 512;  // Bounds the memory that the names take.
   const std::size_t dots = text.find("..");
-  if (dots == std::string::npos) return std::vector{text};
+  if (dots == std::string::npos) {
+    TRY(refuse_dashed_range(text));
+    return std::vector{text};
+  }
 
   const std::string last_name = text.substr(dots + 2);
   const Numbered first = split_number(text.substr(0, dots));

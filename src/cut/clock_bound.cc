@@ -52,8 +52,12 @@ std::optional<Window> ClockBound::window(Nanos leader_time, Nanos now, Nanos lon
   // The two directions queue independently, so each edge is ranked on its own.
   std::vector<Nanos> opens;
   std::vector<Nanos> closes;
+  opens.reserve(exchanges_.size());
+  closes.reserve(exchanges_.size());
+  Nanos oldest = now;
   for (const Exchange& exchange : exchanges_) {
     if (now - exchange.sent > kOldestExchange) continue;
+    oldest = std::min(oldest, exchange.sent);
     opens.push_back(exchange.surely_before(leader_time));
     closes.push_back(exchange.surely_after(leader_time));
   }
@@ -64,7 +68,8 @@ std::optional<Window> ClockBound::window(Nanos leader_time, Nanos now, Nanos lon
   const int factor = patient ? kPatientFactor : 1;
   const auto ranked = [&](std::size_t eighths) {
     const std::size_t rank = opens.size() * eighths / 8;
-    return Window{opens[rank] - kSlack * factor, closes[0], closes[rank] + kSlack * factor};
+    return Window{opens[rank] - kSlack * factor, closes[0], closes[rank] + kSlack * factor,
+                  oldest + kLongestEvidence};
   };
   std::size_t eighths = kAmpleEighths;
   while (eighths > kScarceEighths && ranked(eighths).width() > kWideBound * factor) --eighths;
@@ -81,6 +86,10 @@ std::optional<Nanos> ClockBound::width(Nanos now) const {
   const auto present =
       window(newest.leader + (now - newest.received), now, kOldestExchange, /*patient=*/false);
   return present ? std::optional(present->width()) : std::nullopt;
+}
+
+std::optional<Nanos> ClockBound::newest_reading() const {
+  return exchanges_.empty() ? std::nullopt : std::optional(exchanges_.back().leader);
 }
 
 Nanos ClockBound::least_round_trip() const {

@@ -28,6 +28,7 @@ struct Window {
   Nanos opens{};
   Nanos passed{};  // By the best exchange. What follows is room for the check.
   Nanos closes{};
+  Nanos expires{};  // A later exchange than this says nothing against a second clock fault.
   Nanos width() const { return closes - opens; }
 };
 
@@ -42,7 +43,8 @@ class ClockBound {
   std::optional<Window> window(Nanos leader_time, Nanos now, Nanos longest_hold,
                                bool patient) const;
   std::optional<Nanos> width(Nanos now) const;
-  Nanos least_round_trip() const;  // There is an exchange.
+  Nanos least_round_trip() const;               // There is an exchange.
+  std::optional<Nanos> newest_reading() const;  // Of the leader's clock.
 
  private:
   std::deque<Exchange> exchanges_;

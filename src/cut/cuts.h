@@ -1,11 +1,8 @@
 // Cuts, for one node of the source site. Loop thread only.
 //
 // Every node follows the leader's clock and vouches for its shards. The node that is the leader
-// also announces cut times, collects the vouches and numbers the complete cuts. Two nodes that
-// both think they lead cost cuts, never a wrong one.
-//
-// The site's elected leader leads the cuts too, unless it has found a deputy that is nearer to the
-// others. Every node follows the one that the elected node follows, or goes back to ask it.
+// also sets the grid of cut times, collects the vouches and numbers the complete cuts. Two nodes
+// that both think they lead cost cuts, never a wrong one.
 #pragma once
 
 #include <algorithm>
@@ -13,16 +10,11 @@
 #include <string>
 #include <vector>
 
+#include "cut/budget.h"
 #include "cut/gate.h"
 #include "env/env.h"
 
 namespace tidemark::cut {
-
-enum class Method {
-  kBoundedTime,  // Each node holds replies while it is unsure that the leader's clock passed a
-                 // time.
-  kBarrier,      // Each node holds replies until the leader has heard that all do. Uses no clock.
-};
 
 struct Options {
   std::string node;
@@ -30,15 +22,14 @@ struct Options {
   std::vector<std::string> site_nodes;  // Peers with other names are refused.
   std::vector<std::string> shards;      // A cut waits for these, and for any other that has joined.
   Nanos period = 25ms;
-  Nanos hold_limit = 2ms;                // At most 20 ms.
-  Method method = Method::kBoundedTime;  // The leader's applies.
+  Nanos hold_limit = 2ms;        // At most 20 ms.
+  bool passes_laggards = false;  // See cut/laggards.h.
 
   bool has_node(const std::string& name) const { return std::ranges::count(site_nodes, name) > 0; }
 };
 
 struct Stats {
   // Of this node.
-  std::string leader;                // Of the cuts: the elected one, or its deputy.
   std::optional<Nanos> bound_width;  // latest - earliest, now. None without a leader.
   std::uint64_t marked = 0;
   std::uint64_t completed = 0;
@@ -47,7 +38,7 @@ struct Stats {
   Nanos longest_hold{};
   std::uint64_t long_holds = 0;  // Allowed past the limit, because no cut had completed for 15 s.
   bool has_held_long_lately = false;  // In the last ten minutes.
-  // At the leader: the shards that did not vouch, once no cut has completed for 1 s.
+  // At the leader: the laggards, and once no cut has completed for 1 s, all that did not vouch.
   std::vector<std::string> blocking_shards;
   Nanos period{};
 };
@@ -68,7 +59,10 @@ class Cuts {
   virtual void wait_for(std::vector<std::string> shards) = 0;
   // Takes all but the node, the epoch and the shards. A leader may start a new term for that.
   virtual void retune(const Options& options) = 0;
+  virtual Budget& budget() = 0;
   virtual Stats stats() const = 0;
+  // This node leads, and cuts are blocked since no other node can follow its clock.
+  virtual bool is_out_of_reach() const = 0;
 };
 
 }  // namespace tidemark::cut

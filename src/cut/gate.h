@@ -12,16 +12,17 @@ namespace tidemark::cut {
 
 struct CompleteCut {
   Cut cut;
-  Lsn lsn{};  // The journal's head when the cut was marked.
+  Lsn lsn{};  // The lesser of head() when the cut was marked, and answerable() once it had passed.
   // On this node's boot clock: every write in the group answered before it is inside the cut.
   Nanos not_before{};
 };
 
-// head and on_marked may run inside sequence() of any gate of the node. The others run from the
-// loop.
+// head may run inside sequence() of any gate of the node. The others run from the loop.
 struct GateEvents {
   std::move_only_function<Lsn()> head;
-  Callback<> on_marked;               // A cut was marked at head(): a good time to sync.
+  // Nothing beyond it has been answered or read. It never falls, and lies inside no write. A cut
+  // ends here at the latest, so it never waits for a disk. Empty: it is head().
+  std::move_only_function<Lsn()> answerable;
   Callback<CompleteCut> on_complete;  // In order of lsn, and of number.
   Callback<> on_decided;              // first_undecided() moved.
 };
@@ -41,12 +42,12 @@ class Gate {
   virtual bool may_reply(Ticket ticket) = 0;
   virtual void hold(Ticket ticket, Callback<> reply) = 0;
 
-  // The lsn of the oldest marked cut that may still become complete. Each is decided within a
+  // The head at the oldest marked cut that may still become complete. Each is decided within a
   // bounded time, with or without a leader.
   virtual std::optional<Lsn> first_undecided() const = 0;
   // Gives up the undecided cuts before `lsn`: on_complete will not be called for them.
   virtual void withdraw_before(Lsn lsn) = 0;
-  // Later cuts will be numbered above `number`, which the target already knows.
+  // Later cuts will be numbered above `number`, which the standby already knows.
   virtual void raise_number(std::uint64_t number) = 0;
 };
 

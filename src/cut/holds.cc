@@ -10,7 +10,6 @@ constexpr Nanos kPatientLimit = 20ms;
 constexpr Nanos kLeastLateness = 200us;
 constexpr Nanos kMostLateness = 500us;
 constexpr Nanos kTimerPadding = 15us;  // Timers run on another clock, which may be slewed.
-constexpr Nanos kSlowHold = 1ms;
 constexpr std::size_t kBuckets = 16;
 
 std::size_t bucket_of(Nanos held) {
@@ -20,9 +19,10 @@ std::size_t bucket_of(Nanos held) {
 
 }  // namespace
 
-Holds::Holds(env::Env env, Nanos limit, Callback<Ticket> on_release)
+Holds::Holds(env::Env env, Nanos limit, Budget& budget, Callback<Ticket> on_release)
     : env_(env),
       limit_(limit),
+      budget_(budget),
       on_release_(std::move(on_release)),
       timer_(env.loop.timer([this] { on_timer(); })),
       histogram_(kBuckets) {}
@@ -38,11 +38,11 @@ void Holds::add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callba
     last_long_hold_ = now;
   }
   held_.push_back({&owner, ticket, now, until, std::move(reply)});
-  if (!timer_->is_set() || until < timer_target_) set_timer(until, now);
+  if (!timer_->is_set() || until < timer_due_) set_timer(until, now);
 }
 
 void Holds::set_timer(Nanos until, Nanos now) {
-  timer_target_ = until;
+  timer_due_ = until;
   timer_->set(std::clamp(until - now, 0ns, kPatientLimit) + kTimerPadding);
 }
 
@@ -57,7 +57,7 @@ void Holds::release_if(Predicate is_due) {
     ++histogram_[bucket_of(length)];
     longest_ = std::max(longest_, length);
     // A wait for the processor would have delayed this reply anyway.
-    if (std::min(length, held.until - held.since + kLeastLateness) > kSlowHold) ++slow_replies_;
+    budget_.note_hold(std::min(length, held.until - held.since + kLeastLateness));
     on_release_(held.ticket);
     held.reply();
   }
@@ -66,8 +66,8 @@ void Holds::release_if(Predicate is_due) {
 void Holds::on_timer() {
   const Nanos now = env_.clock.steady();
   // No margin would have covered a later timer, so counting more of it would only cost cuts.
-  mean_lateness_ += (std::clamp(now - timer_target_, 0ns, kMostLateness) - mean_lateness_) / 16;
-  release_if([due = std::max(now, timer_target_)](const Held& held) { return held.until <= due; });
+  mean_lateness_ += (std::clamp(now - timer_due_, 0ns, kMostLateness) - mean_lateness_) / 16;
+  release_if([due = std::max(now, timer_due_)](const Held& held) { return held.until <= due; });
   if (held_.empty()) return;
   set_timer(std::ranges::min_element(held_, {}, &Held::until)->until, env_.clock.steady());
 }

@@ -5,7 +5,6 @@
 #include <deque>
 #include <functional>
 #include <memory>
-#include <utility>
 #include <vector>
 
 #include "cut/cuts.h"
@@ -15,7 +14,7 @@ namespace tidemark::cut {
 class Holds {
  public:
   // `on_release` runs right before each reply.
-  Holds(env::Env env, Nanos limit, Callback<Ticket> on_release);
+  Holds(env::Env env, Nanos limit, Budget& budget, Callback<Ticket> on_release);
 
   void set_limit(Nanos limit) { limit_ = limit; }
   // The longest hold that still ends within the limit if the timer is as late as it has been.
@@ -24,8 +23,6 @@ class Holds {
   void add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callback<> reply);
   void release_all_of(const Gate& owner);
   void release_early(const std::function<bool(Ticket)>& is_free);
-  // How many were held for over 1 ms, since the last call.
-  std::uint32_t take_slow_replies() { return std::exchange(slow_replies_, 0); }
   void fill(Stats& stats) const;
 
  private:
@@ -44,14 +41,14 @@ class Holds {
 
   env::Env env_;
   Nanos limit_;
+  Budget& budget_;
   Callback<Ticket> on_release_;
   std::deque<Held> held_;
   std::unique_ptr<env::Timer> timer_;
-  Nanos timer_target_{};
+  Nanos timer_due_{};
   Nanos mean_lateness_{};
   std::vector<std::uint64_t> histogram_;
   Nanos longest_{};
-  std::uint32_t slow_replies_ = 0;
   std::uint64_t long_holds_ = 0;
   Nanos last_long_hold_ = Nanos::min();
 };

@@ -1,6 +1,7 @@
 #include "cut/leader.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/rules.h"
 
@@ -10,9 +11,12 @@ namespace {
 constexpr std::size_t kMostShards = 1U << 17U;
 constexpr std::size_t kMembersPerSlice = 8;
 constexpr Nanos kNameBlockersAfter = 1s;
-// A new leader counts afresh towards a patient cut, so it must not come late in that count.
-constexpr Nanos kLatestTrial = 3s;
-constexpr std::size_t kFewestForTrial = 3;
+constexpr Nanos kHopelessBound = 15ms;  // Even a patient cut can hardly hold for that long.
+constexpr Nanos kLateMemory = 2s;
+// After a patient cut, so that the standby has it of every shard before a later one of most.
+constexpr Nanos kGatheringTail = 200ms;
+constexpr Nanos kRivalSilence = 400ms;  // Longer than a member leaves between probes.
+constexpr Nanos kFurthestAhead = 2s;    // A member's verdict on a later cut is ignored.
 constexpr std::uint64_t kMostQueuedBytes = 64 * kKiB;  // Past it, the member is dropped.
 
 Term draw_term(env::Loop& loop) { return Term{rule_holds("random-term") ? loop.random() : 1}; }
@@ -30,12 +34,17 @@ Status check_hello(const wire::Hello& hello, const Options& options) {
 
 }  // namespace
 
-Leader::Leader(env::Env env, const Options& options, bool is_deputy, Events events)
+// Numbers are of no use while a member vouches for nothing.
+bool Leader::Session::is_excused(Nanos now) const {
+  return now < late_until && last_vouch > now - kLateMemory &&
+         rule_holds("late-node-holds-up-nobody");
+}
+
+Leader::Leader(env::Env env, const Options& options, Nanos own_bound)
     : env_(env),
       options_(options),
-      events_(std::move(events)),
+      own_bound_(own_bound),
       term_(draw_term(env.loop)),
-      scout_(env.clock.steady(), is_deputy),
       schedule_(options, env.clock.steady()),
       timer_(env.loop.timer([this] { advance(); })) {
   on_shards_changed();
@@ -44,6 +53,7 @@ Leader::Leader(env::Env env, const Options& options, bool is_deputy, Events even
 std::uint32_t Leader::index_of(const std::string& shard) {
   const std::uint32_t index = index_in(names_, shard);
   last_declined_.resize(names_.size(), Nanos::min());
+  laggards_.resize(names_.size());
   return index;
 }
 
@@ -79,7 +89,6 @@ void Leader::drop(const std::string& node) {
   if (session == sessions_.end()) return;
   roster_changed_ |= !session->second.shards.empty();
   sessions_.erase(session);
-  events_.on_departure();
   advance();
 }
 
@@ -89,36 +98,32 @@ void Leader::log_refusal(const std::string& node, const std::string& reason) {
 }
 
 Status Leader::on_message(const std::string& node, const env::Message& message) {
-  const Nanos now = env_.clock.steady();
   Session& session = sessions_.at(node);
-  if (session.has_moved) return {};
   const auto parsed = parse_to_leader(message.head);
   TRY(parsed);
   if (parsed->has_hello() == session.welcomed) return fail("it sent a message out of turn");
   if (session.channel->queued_bytes() > kMostQueuedBytes) return fail("it does not read");
 
-  if (parsed->has_probe()) {
-    wire::ToMember reply;
-    reply.mutable_echo()->set_time(now.count());
-    reply.mutable_echo()->set_turnaround((now - message.arrived.value_or(now)).count());
-    reply.mutable_echo()->set_check_gap(schedule_.check_round(tally_.awaited_before(now)).count());
-    reply.set_idle(schedule_.is_idle());
-    session.channel->send({.head = reply.SerializeAsString()});
-    session.bound_width = Nanos{parsed->probe().bound_width()};
-    session.usual_width += (session.bound_width - session.usual_width) / 8;
-  }
+  session.last_heard = env_.clock.steady();
+  if (parsed->has_probe()) on_probe(session, parsed->probe(), message.arrived);
   if (parsed->has_hello()) on_hello(node, parsed->hello());
   if (parsed->has_claim()) TRY(on_claim(session, parsed->claim()));
-  if (parsed->has_verdict()) on_verdict(session, parsed->verdict());
-  if (parsed->has_holding()) on_holding(session, Nanos{parsed->holding()});
-  if (parsed->has_trial_result()) {
-    const bool is_compared = node == options_.node || node == scout_.candidate();
-    scout_.add_result(node, is_compared ? std::nullopt : std::optional(parsed->trial_result()));
-  }
-  if (parsed->wrote()) schedule_.note_write(now);
-  roster_changed_ |= std::exchange(session.silent, false);
+  if (parsed->has_verdicts()) on_verdicts(session, parsed->verdicts());
+  if (parsed->wrote()) schedule_.note_write(env_.clock.steady());
   advance();
   return {};
+}
+
+void Leader::on_probe(Session& session, const wire::Probe& probe, std::optional<Nanos> arrived) {
+  const Nanos now = env_.clock.steady();
+  wire::ToMember reply;
+  wire::Echo& echo = *reply.mutable_echo();
+  echo.set_time(now.count());
+  echo.set_turnaround((now - arrived.value_or(now)).count());
+  echo.set_check_gap(schedule_.check_round(tally_.awaited().value_or(sessions_.size())).count());
+  reply.set_idle(schedule_.is_idle());
+  session.channel->send({.head = reply.SerializeAsString()});
+  session.bound_width = Nanos{probe.bound_width()};
 }
 
 void Leader::on_hello(const std::string& node, const wire::Hello& hello) {
@@ -133,33 +138,6 @@ void Leader::on_hello(const std::string& node, const wire::Hello& hello) {
     reply.set_refusal(fmt::format("{} is refused: {}", node, status.error().message));
   }
   session.channel->send({.head = reply.SerializeAsString()});
-  if (!session.welcomed || deputy_.empty() || hello.is_trial()) return;
-  if (hello.lost_deputy() == deputy_) {
-    env_.log.info("leading the cuts again, as {} could not follow {}", node, deputy_);
-    return events_.on_recall();
-  }
-  wire::ToMember referral;
-  referral.set_deputy(deputy_);
-  session.channel->send({.head = referral.SerializeAsString()});
-  session.has_moved = true;
-}
-
-void Leader::refer_to(const std::string& deputy) {
-  if (std::exchange(deputy_, deputy) == deputy) return;
-  scout_.end();
-  scout_.rest(env_.clock.steady());
-  schedule_ = Schedule(options_, env_.clock.steady());
-  if (deputy.empty()) return;
-  wire::ToMember news;
-  news.set_deputy(deputy);
-  tell_everyone(news);
-  send_news(sessions_.size());  // A deputy ends as soon as its own node has moved.
-  for (auto& [node, session] : sessions_) {
-    session.has_moved = session.welcomed;
-    session.shards.clear();
-  }
-  take_roster();
-  term_ = draw_term(env_.loop);
 }
 
 Status Leader::on_claim(Session& session, const wire::Claim& claim) {
@@ -167,176 +145,176 @@ Status Leader::on_claim(Session& session, const wire::Claim& claim) {
   std::vector<std::uint32_t> shards;
   for (const std::string& shard : claim.shards()) shards.push_back(index_of(shard));
   roster_changed_ |= std::exchange(session.shards, shards) != shards;
+  drop_silent_rivals(session);
   return {};
 }
 
-void Leader::on_verdict(const Session& session, const wire::Verdict& verdict) {
-  tally_.raise_number(verdict.highest_number());
-  schedule_.note_replies(verdict.requests(), verdict.slow_replies());
-  const Nanos time{verdict.time()};
-  if (verdict.vouches()) return tally_.vouch(time, session.shards);
-  if (verdict.announced_late() && tally_.is_open(time)) schedule_.note_announced_late();
-  if (options_.method == Method::kBarrier && !tally_.is_open(time)) return;
-  // A node that gives up on a barrier was kept waiting by those that have not marked it.
-  for (const auto shard : holding_.is_open(time) ? holding_.missing(time) : session.shards) {
-    last_declined_[shard] = env_.clock.steady();
-  }
-  tally_.fail(time);
+// A stand-in should not have to wait for the channel of the node that it replaces to time out.
+void Leader::drop_silent_rivals(const Session& claimant) {
+  const Nanos long_ago = env_.clock.steady() - kRivalSilence;
+  roster_changed_ |=
+      std::erase_if(sessions_, [&](const auto& entry) {
+        const Session& other = entry.second;
+        return other.last_heard < long_ago &&
+               std::ranges::find_first_of(other.shards, claimant.shards) != other.shards.end();
+      }) > 0;
 }
 
-void Leader::on_holding(const Session& session, Nanos time) {
-  holding_.vouch(time, session.shards);
-  for (const Outcome& outcome : holding_.take_outcomes()) {
-    if (outcome.number == 0) continue;
-    wire::ToMember news;
-    news.set_release(outcome.time.count());
-    broadcast(news);
+void Leader::on_verdicts(Session& session, const wire::Verdicts& verdicts) {
+  const Nanos now = env_.clock.steady();
+  tally_.raise_number(verdicts.highest_number());
+  if (session.shards.empty()) return;
+  for (const std::int64_t time : verdicts.declined()) {
+    for (const auto shard : session.shards) {
+      last_declined_[shard] = now;
+      laggards_.note_declined(shard, now);
+    }
+    if (is_passed_over(session.shards[0], Nanos{time}, now)) continue;
+    open(Nanos{time}, now);
+    tally_.fail(Nanos{time});
+  }
+  for (const std::int64_t time : verdicts.vouched()) {
+    session.last_vouch = now;
+    if (now - Nanos{time} > vouch_timeout(options_.site_nodes.size())) {
+      session.late_until = now + kLateMemory;
+    }
+    open(Nanos{time}, now);
+    for (const auto shard : session.shards) laggards_.note_vouch(shard, now);
+    tally_.vouch(Nanos{time}, session.shards);
+  }
+  // A late node's replies are slow anyway, and should not cost the others their cuts.
+  if (now < session.late_until || is_laggard(session.shards[0], now)) return;
+  const wire::Spending& spent = verdicts.spending();
+  schedule_.note_spending({spent.replies(), spent.slowed_by_holds(), spent.slowed_by_mirrors()});
+}
+
+void Leader::open(Nanos time, Nanos now) {
+  if (!tally_.is_new(time) || time > now + kFurthestAhead) return;
+  std::vector<bool> is_excused(names_.size(), true);
+  for (const auto& [node, session] : sessions_) {
+    for (const std::uint32_t shard : session.shards) {
+      if (session.is_excused(now)) laggards_.note_missing(shard, now);
+      is_excused[shard] = session.is_excused(now) || is_passed_over(shard, time, now);
+    }
+  }
+  tally_.open(time, is_excused);
+}
+
+bool Leader::is_laggard(std::uint32_t shard, Nanos now) const {
+  return options_.passes_laggards && laggards_.has(shard, now);
+}
+
+bool Leader::is_passed_over(std::uint32_t shard, Nanos cut_time, Nanos now) const {
+  const bool is_gathered = gathering_.first <= cut_time && cut_time < gathering_.second;
+  return is_laggard(shard, now) && !(is_gathered && laggards_.declines(shard, now));
+}
+
+bool Leader::lacks_a_running_node(Nanos cut_time, Nanos now) const {
+  return std::ranges::any_of(awaited_, [&](std::uint32_t shard) {
+    return laggards_.declines(shard, now) && is_passed_over(shard, cut_time, now);
+  });
+}
+
+void Leader::note_absences(Nanos now) {
+  next_laggard_at_ = Nanos::max();
+  if (!options_.passes_laggards) return;
+  for (const std::uint32_t shard : unready_shards()) {
+    laggards_.note_missing(shard, now);
+    if (!laggards_.has(shard, now)) {
+      next_laggard_at_ = std::min(next_laggard_at_, laggards_.due(shard));
+    }
   }
 }
 
 std::vector<std::uint32_t> Leader::unready_shards() const {
   std::vector<int> claimants(names_.size());
-  std::vector<bool> silent(names_.size());
   std::vector<bool> is_awaited(names_.size());
-  for (const std::uint32_t shard : awaited_) is_awaited[shard] = true;
+  const Nanos now = env_.clock.steady();
+  for (const std::uint32_t shard : awaited_) is_awaited[shard] = !is_laggard(shard, now);
   for (const auto& [node, session] : sessions_) {
-    for (const std::uint32_t shard : session.shards) {
-      ++claimants[shard];
-      silent[shard] = session.silent;
-    }
+    for (const std::uint32_t shard : session.shards) ++claimants[shard];
   }
   std::vector<std::uint32_t> unready;
   for (std::uint32_t shard = 0; shard < claimants.size(); ++shard) {
     const bool contested = rule_holds("one-claimant") && claimants[shard] > 1;
-    if ((claimants[shard] == 0 && is_awaited[shard]) || contested || silent[shard])
-      unready.push_back(shard);
+    if ((claimants[shard] == 0 && is_awaited[shard]) || contested) unready.push_back(shard);
   }
   return unready;
 }
 
-void Leader::take_roster() {
-  tally_.fail_all();
-  is_excused_.assign(names_.size(), true);
-  for (const auto& [node, session] : sessions_) {
-    for (const std::uint32_t shard : session.shards) is_excused_[shard] = false;
-  }
-  ready_ = std::ranges::count(is_excused_, false) > 0 && unready_shards().empty();
-}
-
 void Leader::time_out_cuts(Nanos now) {
-  const auto oldest = tally_.oldest_open();
-  if (!oldest || now < *oldest + vouch_timeout(options_.site_nodes.size())) return;
-  const auto missing = (holding_.is_open(*oldest) ? holding_ : tally_).missing(*oldest);
-  for (const std::uint32_t shard : missing) last_declined_[shard] = now;
-  for (auto& [node, session] : sessions_) {
-    session.silent |=
-        !session.shards.empty() && std::ranges::binary_search(missing, session.shards[0]);
+  const Nanos timeout = vouch_timeout(options_.site_nodes.size());
+  for (auto oldest = tally_.oldest_open(); oldest && now >= *oldest + timeout;
+       oldest = tally_.oldest_open()) {
+    const auto missing = tally_.missing(*oldest);
+    for (const std::uint32_t shard : missing) {
+      last_declined_[shard] = now;
+      laggards_.note_missing(shard, now);
+    }
+    for (auto& [node, session] : sessions_) {
+      if (session.shards.empty() || !std::ranges::binary_search(missing, session.shards[0]))
+        continue;
+      session.late_until = now + kLateMemory;
+      if (session.is_excused(now)) tally_.excuse(session.shards);
+    }
+    tally_.fail(*oldest);
   }
-  roster_changed_ = true;
 }
 
 void Leader::advance() {
   const Nanos now = env_.clock.steady();
-  time_out_cuts(now);
-  if (std::exchange(roster_changed_, false)) take_roster();
-  review_trial(now);
-  const bool may_announce = ready_ && !scout_.has_won();
-
+  roster_changed_ |= now >= next_laggard_at_;
+  if (!roster_changed_) time_out_cuts(now);
   wire::ToMember news;
   for (const Outcome& outcome : tally_.take_outcomes()) {
     wire::Outcome& sent = *news.add_outcomes();
     sent.set_time(outcome.time.count());
     sent.set_number(outcome.number);
-    holding_.fail(outcome.time);
-    if (outcome.number != 0) schedule_.note_complete(now);
-    schedule_.update_idleness(now);
+    schedule_.note_outcome(now, outcome.number != 0 && !lacks_a_running_node(outcome.time, now));
   }
-  const bool has_failed = !news.outcomes().empty() && news.outcomes().rbegin()->number() == 0;
-  if (has_failed && !tally_.oldest_open()) schedule_.note_failed(now);
-  // An announcement that is nearly due rides with the outcomes, which saves a message.
-  const Nanos early =
-      news.outcomes().empty() ? 0ns : std::min(schedule_.lead(), schedule_.period());
-  if (may_announce && now + early >= schedule_.announce_by())
-    announce(now, *news.mutable_announcement());
-  if (news.has_announcement() || !news.outcomes().empty()) broadcast(news);
-  if (scout_.has_won() && !tally_.oldest_open()) {
-    env_.log.info("handing the cuts over: {}", scout_.findings());
-    refer_to(std::string(scout_.candidate()));
+  if (roster_changed_ || !news.outcomes().empty()) note_bounds();
+  if (std::exchange(roster_changed_, false)) {
+    note_absences(now);
+    const bool had_cuts = std::exchange(has_cuts_, unready_shards().empty());
+    const Grid& grid = schedule_.restart(now, has_cuts_);
+    tally_.start_at(has_cuts_ ? grid.from : Nanos::max());
+    if (has_cuts_ || had_cuts) {
+      *news.mutable_grid() = to_wire(grid);
+      news.mutable_grid()->set_voids_earlier(true);
+    }
+  } else if (const auto grid = schedule_.revise(now)) {
+    *news.mutable_grid() = to_wire(*grid);
+    if (grid->patient) gathering_ = {grid->from, *grid->patient + kGatheringTail};
+    const Nanos since = schedule_.last_complete();
+    if (grid->patient && std::exchange(warned_since_, since) != since) {
+      env_.log.warn("no cut has completed for 15 s: one may hold replies up to 20 ms");
+    }
   }
+  if (news.has_grid() || !news.outcomes().empty()) broadcast(news);
 
-  Nanos next = may_announce ? schedule_.announce_by() : Nanos::max();
-  if (const auto oldest = tally_.oldest_open())
-    next = std::min(next, *oldest + vouch_timeout(options_.site_nodes.size()));
+  const auto oldest = tally_.oldest_open();
+  const Nanos next =
+      oldest ? *oldest + vouch_timeout(options_.site_nodes.size()) : next_laggard_at_;
   if (next == Nanos::max()) return timer_->cancel();
-  if (std::exchange(timer_target_, next) != next || !timer_->is_set()) {
+  if (std::exchange(timer_due_, next) != next || !timer_->is_set()) {
     timer_->set(std::max(next - now, 0ns));
   }
 }
 
-void Leader::announce(Nanos now, wire::Announcement& announcement) {
+void Leader::note_bounds() {
   std::vector<Nanos> widths;
   for (const auto& [node, session] : sessions_) {
     if (!session.shards.empty()) widths.push_back(session.bound_width);
   }
   schedule_.note_bounds(std::move(widths));
-  const auto [time, patient] = schedule_.take_next(now);
-  tally_.open(time, is_excused_);
-  announcement.set_time(time.count());
-  announcement.set_patient(patient);
-  announcement.set_check_spread(schedule_.check_round(options_.site_nodes.size()).count());
-  announcement.set_barrier(options_.method == Method::kBarrier);
-  if (announcement.barrier()) holding_.open(time, is_excused_);
-  if (patient &&
-      std::exchange(warned_since_, schedule_.last_complete()) != schedule_.last_complete()) {
-    env_.log.warn("no cut has completed for 15 s: one may hold replies up to 20 ms");
-  }
-}
-
-void Leader::review_trial(Nanos now) {
-  if (!scout_.candidate().empty() &&
-      (!ready_ || scout_.has_lost(now) || !sessions_.contains(scout_.candidate()))) {
-    env_.log.info("keeping the cuts: {}", scout_.findings());
-    scout_.end();
-    wire::ToMember news;
-    news.set_candidate("");
-    tell_everyone(news);
-  }
-  if (ready_ && options_.method == Method::kBoundedTime && sessions_.size() >= kFewestForTrial &&
-      now - schedule_.last_complete() < kLatestTrial &&
-      scout_.wants_trial(now, schedule_.median_bound())) {
-    begin_trial(now);
-  }
-}
-
-void Leader::begin_trial(Nanos now) {
-  std::set<std::string> members;
-  std::pair<Nanos, std::string> narrowest{Nanos::max(), ""};
-  for (const auto& [node, session] : sessions_) {
-    if (!session.welcomed || session.has_moved) continue;
-    members.insert(node);
-    if (node != options_.node) narrowest = std::min(narrowest, {session.usual_width, node});
-  }
-  if (narrowest.second.empty()) return;
-  scout_.begin(now, schedule_.median_bound(), narrowest.second, std::move(members));
-  wire::ToMember news;
-  news.set_candidate(scout_.candidate());
-  tell_everyone(news);
-}
-
-void Leader::tell_everyone(const wire::ToMember& news) {
-  start_news(news, [](const Session& session) { return session.welcomed && !session.has_moved; });
 }
 
 void Leader::broadcast(wire::ToMember& news) {
   news.set_idle(schedule_.is_idle());
-  start_news(news, [](const Session& session) { return !session.shards.empty(); });
-}
-
-void Leader::start_news(const wire::ToMember& news, bool (*is_for)(const Session&)) {
   send_news(sessions_.size());
   news_ = news.SerializeAsString();
   news_resumes_at_.clear();
-  for (auto& [node, session] : sessions_) session.awaits_news = is_for(session);
+  for (auto& [node, session] : sessions_) session.awaits_news = !session.shards.empty();
   send_news_in_slices();
 }
 
@@ -359,16 +337,39 @@ void Leader::send_news_in_slices() {
   }));
 }
 
+bool Leader::is_out_of_reach() const {
+  // Else all the others would be left behind. If it was as far from the last leader, the whole site
+  // is slow, and only a leader that stays can bring a patient cut.
+  const Nanos too_wide = 2 * options_.hold_limit;
+  const bool is_odd_one = options_.passes_laggards && sessions_.size() > 2 && own_bound_ < too_wide;
+  auto is_hopeless = [&](const auto& entry) {
+    return entry.first == options_.node ||
+           entry.second.bound_width >
+               (is_odd_one ? std::min(too_wide, kHopelessBound) : kHopelessBound);
+  };
+  if (sessions_.size() <= 1 || !std::ranges::all_of(sessions_, is_hopeless)) return false;
+  Stats stats;
+  fill(stats);
+  return !stats.blocking_shards.empty();
+}
+
 void Leader::fill(Stats& stats) const {
   stats.period = schedule_.period();
-  const Nanos recently = env_.clock.steady() - kNameBlockersAfter;
-  if (schedule_.last_complete() > recently) return;
-  const auto unready = unready_shards();
-  for (std::uint32_t shard = 0; shard < names_.size(); ++shard) {
-    if (last_declined_[shard] > recently || std::ranges::binary_search(unready, shard)) {
-      stats.blocking_shards.push_back(names_[shard]);
+  const Nanos now = env_.clock.steady();
+  const Nanos recently = now - kNameBlockersAfter;
+  std::set<std::uint32_t> blocking;
+  for (const std::uint32_t shard : awaited_) {
+    if (is_laggard(shard, now)) blocking.insert(shard);
+  }
+  // While some are passed over, the others' odd refusal blocks nothing.
+  if (schedule_.last_complete() <= recently) {
+    const bool has_laggards = !blocking.empty();
+    for (const std::uint32_t shard : unready_shards()) blocking.insert(shard);
+    for (std::uint32_t shard = 0; shard < names_.size() && !has_laggards; ++shard) {
+      if (last_declined_[shard] > recently) blocking.insert(shard);
     }
   }
+  for (const std::uint32_t shard : blocking) stats.blocking_shards.push_back(names_[shard]);
 }
 
 }  // namespace tidemark::cut

@@ -9,111 +9,89 @@ constexpr int kExchangesBeforeClaim = 4;
 constexpr Nanos kLongestProbeGap = 300ms;  // Above the idle period, whose checks then suffice.
 constexpr Nanos kShortestProbeGap = 10ms;
 constexpr int kProbeGapInSpreads = 48;  // More probes would queue at the leader, and widen bounds.
-constexpr Nanos kTrialGap = 30ms;
-constexpr Nanos kGapAfterTrial = 100ms;  // Keeps the bound fresh for the move.
+constexpr Nanos kDelayAfterRefusal = 1s;
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
 
 }  // namespace
 
-Member::Member(env::Env env, const Options& options, Callback<> on_moved)
+Member::Member(env::Env env, const Options& options)
     : env_(env),
       options_(options),
-      on_moved_(std::move(on_moved)),
-      timeline_(env, bound_, options,
+      timeline_(env, options,
                 {.on_gates_changed = [this] { claim(); },
                  .on_check_due = [this] { probe(); },
-                 .on_verdict = [this](Nanos time, bool vouches) { send_verdict(time, vouches); },
+                 .on_verdicts = [this](const auto& verdicts) { send_verdicts(verdicts); },
                  .on_request = [this] { wake_timer_->set(kWakeDelay); }}),
-      lines_{Line(env, options, events_of(0)), Line(env, options, events_of(1))},
+      leader_(env, kService, {},
+              {.on_dial = [this] { greet(); },
+               .on_message = [this](const env::Message& message) { on_message(message); },
+               .on_close = [this](const Error&) { reset(); }}),
       probe_timer_(env.loop.timer([this] { probe(); })),
-      trial_timer_(env.loop.timer([this] { probe_both(); })),
       wake_timer_(env.loop.timer([this] { wake_leader_on_write(); })) {}
 
-Line::Events Member::events_of(std::size_t line) {
-  auto is_trial = [this, line] { return trial_line_ == &lines_[line]; };
-  return {.on_welcome =
-              [this, is_trial] {
-                if (is_trial()) return probe_both();
-                probe_timer_->set(draw_up_to(env_.loop, probe_spread(options_.site_nodes.size())));
-              },
-          .on_news =
-              [this, is_trial](const wire::ToMember& news, std::optional<Exchange> exchange) {
-                if (!is_trial()) return on_news(news, exchange);
-                if (exchange) on_trial_echo(*exchange);
-              },
-          .on_lost =
-              [this, is_trial] {
-                if (!is_trial()) return on_lost();
-                trial_ = {};
-              }};
-}
-
-void Member::set_elected(const std::string& node) {
-  if (std::exchange(elected_, node) != node) go_back();
-}
-
-void Member::go_back() {
-  if (leader() != elected_) follow(elected_);
-  on_moved_();
-}
-
-void Member::follow(const std::string& node, wire::Hello hello) {
-  line_->aim_at(node, std::move(hello));
+void Member::follow(const std::string& leader) {
+  if (leader == leader_.node()) return;
+  leader_.aim_at(leader);
   reset();
 }
 
-void Member::on_lost() {
-  if (leader() == elected_) return reset();
-  wire::Hello hello;
-  hello.set_lost_deputy(leader());
-  follow(elected_, hello);
-}
-
-void Member::fill(Stats& stats) const {
-  stats.bound_width = bound_.width(env_.clock.steady());
-  stats.leader = leader();
-  timeline_.fill(stats);
+void Member::greet() {
+  wire::ToLeader message;
+  message.mutable_hello()->set_version(kVersion);
+  message.mutable_hello()->set_epoch(options_.epoch);
+  send(message);
 }
 
 void Member::reset() {
+  term_.reset();
+  probed_at_.reset();
   first_exchanges_ = 0;
   leader_is_idle_ = false;
   probe_timer_->cancel();
-  bound_.clear();
   timeline_.abandon();
-  try_out("");
 }
 
-void Member::on_news(const wire::ToMember& news, const std::optional<Exchange>& exchange) {
-  if (!news.deputy().empty()) return move_to(news.deputy());
-  if (news.has_candidate()) return try_out(news.candidate());
-  const Term term = *line_->term();  // A gate's event may change the leader.
-  if (exchange) on_echo(*exchange, Nanos{news.echo().check_gap()});
-  if (news.has_release()) timeline_.release_barrier({term, Nanos{news.release()}});
-  if (news.has_announcement() && line_->term()) on_announcement(news.announcement());
-  if (!std::exchange(leader_is_idle_, news.idle())) wake_leader_on_write();
-  for (const auto& outcome : news.outcomes()) {
-    timeline_.decide({term, Nanos{outcome.time()}}, outcome.number());
+void Member::give_up(const std::string& reason) {
+  if (std::exchange(logged_reason_, reason) != reason) {
+    env_.log.error("cannot take part in the cuts of {}: {}", leader_.node(), reason);
   }
+  leader_.redial(kDelayAfterRefusal);
+  reset();
 }
 
-void Member::on_announcement(const wire::Announcement& announcement) {
-  const CutId id{*line_->term(), Nanos{announcement.time()}};
-  leader_uses_barriers_ = announcement.barrier();
-  if (!announcement.barrier()) {
-    return timeline_.announce(id, announcement.patient(),
-                              draw_up_to(env_.loop, Nanos{announcement.check_spread()}));
+void Member::on_message(const env::Message& message) {
+  const Nanos received = message.arrived.value_or(env_.clock.steady());
+  const auto news = parse_to_member(message.head);
+  if (!news) return give_up(news.error().message);
+  if (!news->refusal().empty()) return give_up(news->refusal());
+  if (news->has_term() == term_.has_value() || (news->has_echo() && !probed_at_)) {
+    return give_up("the leader sent a message out of turn");
   }
-  if (!timeline_.raise_barrier(id, announcement.patient())) return;
-  wire::ToLeader message;
-  message.set_holding(announcement.time());
-  line_->send(message);
+  if (!term_) {
+    term_ = Term{news->term()};
+    logged_reason_.clear();
+    return probe_timer_->set(draw_up_to(env_.loop, probe_spread(options_.site_nodes.size())));
+  }
+  if (news->has_echo()) {
+    const wire::Echo& echo = news->echo();
+    on_echo({*std::exchange(probed_at_, std::nullopt), Nanos{echo.time()}, received,
+             Nanos{echo.turnaround()}},
+            Nanos{echo.check_gap()});
+  }
+  // A gate's event may change the leader.
+  for (const auto& outcome : news->outcomes()) {
+    if (term_) timeline_.decide(Nanos{outcome.time()}, outcome.number());
+  }
+  if (!term_) return;
+  if (news->has_grid()) {
+    timeline_.follow(*term_, from_wire(news->grid()), news->grid().voids_earlier());
+  }
+  if (!std::exchange(leader_is_idle_, news->idle())) wake_leader_on_write();
 }
 
 void Member::on_echo(const Exchange& exchange, Nanos check_gap) {
-  bound_.add(exchange);
-  trial_.add_of_leader(exchange);
-  timeline_.check(exchange, marked_when_probed_);
+  timeline_.add_exchange(exchange, marked_when_probed_);
+  if (!term_) return;
   if (first_exchanges_ < kExchangesBeforeClaim) {
     ++first_exchanges_;
     claim();
@@ -122,7 +100,7 @@ void Member::on_echo(const Exchange& exchange, Nanos check_gap) {
   if (!timeline_.needs_check()) return probe_timer_->set(probe_gap());
   // The time that this exchange spent in queues is added, so a slower leader gets fewer.
   const Nanos round_trip = exchange.received - exchange.sent;
-  const Nanos queued = std::max(round_trip - bound_.least_round_trip(), 0ns);
+  const Nanos queued = std::max(round_trip - timeline_.bound().least_round_trip(), 0ns);
   const Nanos gap = std::min(check_gap + queued, kLongestProbeGap);
   const Nanos delay = gap / 2 + draw_up_to(env_.loop, gap) - round_trip;
   delay > 0ns ? probe_timer_->set(delay) : probe();
@@ -130,17 +108,21 @@ void Member::on_echo(const Exchange& exchange, Nanos check_gap) {
 
 // A wide bound has no room for the drift allowance of old exchanges, so it is kept fresh.
 Nanos Member::probe_gap() const {
-  if (leader_is_idle_ || leader_uses_barriers_) return kLongestProbeGap;
-  if (bound_.width(env_.clock.steady()) < kWideBound) return kLongestProbeGap;
+  if (leader_is_idle_) return kLongestProbeGap;
+  if (timeline_.bound().width(env_.clock.steady()) < kWideBound) return kLongestProbeGap;
   return std::clamp(kProbeGapInSpreads * probe_spread(options_.site_nodes.size()),
                     kShortestProbeGap, kLongestProbeGap);
 }
 
 void Member::probe() {
-  if (line_->is_probing()) return;  // Its echo decides whether another is needed.
+  if (probed_at_) return;  // Its echo decides whether another is needed.
   probe_timer_->cancel();
-  marked_when_probed_ = timeline_.newest_marked();
-  line_->probe(bound_.width(env_.clock.steady()).value_or(0ns));
+  wire::ToLeader message;
+  const Nanos width = timeline_.bound().width(env_.clock.steady()).value_or(0ns);
+  message.mutable_probe()->set_bound_width(std::max(width, 0ns).count());
+  marked_when_probed_ = timeline_.begin_exchange();
+  probed_at_ = env_.clock.steady();
+  send(message);
 }
 
 void Member::claim() {
@@ -148,20 +130,22 @@ void Member::claim() {
   wire::ToLeader message;
   wire::Claim& claim = *message.mutable_claim();
   for (const std::uint32_t shard : timeline_.shards()) claim.add_shards(names_[shard]);
-  line_->send(message);
+  send(message);
 }
 
-void Member::send_verdict(Nanos time, bool vouches) {
+void Member::send_verdicts(const Timeline::Verdicts& verdicts) {
   wire::ToLeader message;
-  message.mutable_verdict()->set_time(time.count());
-  message.mutable_verdict()->set_vouches(vouches);
-  message.mutable_verdict()->set_highest_number(timeline_.highest_number());
-  message.mutable_verdict()->set_announced_late(timeline_.take_announced_late());
-  message.mutable_verdict()->set_requests(timeline_.take_requests());
-  message.mutable_verdict()->set_slow_replies(timeline_.take_slow_replies());
+  wire::Verdicts& sent = *message.mutable_verdicts();
+  for (const Nanos time : verdicts.vouched) sent.add_vouched(time.count());
+  for (const Nanos time : verdicts.declined) sent.add_declined(time.count());
+  sent.set_highest_number(timeline_.highest_number());
+  const Spending spending = timeline_.budget().take_spending();
+  sent.mutable_spending()->set_replies(spending.replies);
+  sent.mutable_spending()->set_slowed_by_holds(spending.slowed_by_holds);
+  sent.mutable_spending()->set_slowed_by_mirrors(spending.slowed_by_mirrors);
   message.set_wrote(timeline_.take_wrote());
   leader_is_idle_ &= !message.wrote();
-  line_->send(message);
+  send(message);
 }
 
 void Member::wake_leader_on_write() {
@@ -170,46 +154,11 @@ void Member::wake_leader_on_write() {
   leader_is_idle_ = false;
   wire::ToLeader message;
   message.set_wrote(true);
-  line_->send(message);
+  send(message);
 }
 
-void Member::try_out(const std::string& node) {
-  trial_ = {};
-  wire::Hello hello;
-  hello.set_is_trial(true);
-  const bool is_known = options_.has_node(node);
-  trial_line_->aim_at(is_known ? node : "", hello,
-                      draw_up_to(env_.loop, dial_spread(options_.site_nodes.size())));
-  on_moved_();
-}
-
-void Member::probe_both() {
-  if (!trial_line_->term() || trial_line_->is_probing()) return;
-  if (trial_.lacks_of_leader() && !timeline_.needs_check()) probe();
-  trial_line_->probe(trial_.bound().width(env_.clock.steady()).value_or(0ns));
-}
-
-void Member::on_trial_echo(const Exchange& exchange) {
-  if (const auto result = trial_.add_of_candidate(exchange)) {
-    wire::ToLeader message;
-    *message.mutable_trial_result() = *result;
-    line_->send(message);
-  }
-  const Nanos gap = trial_.is_over() ? kGapAfterTrial : kTrialGap;
-  trial_timer_->set(gap / 2 + draw_up_to(env_.loop, gap));
-}
-
-// After a trial the channel is open and the clock is bounded, so the next cut is hardly late.
-void Member::move_to(const std::string& deputy) {
-  if (!options_.has_node(deputy)) return follow(elected_);
-  if (deputy != candidate() || !trial_.is_over()) return follow(deputy);
-  const ClockBound bound = trial_.bound();
-  std::swap(line_, trial_line_);
-  reset();
-  bound_ = bound;
-  first_exchanges_ = kExchangesBeforeClaim;
-  claim();
-  probe_timer_->set(probe_gap());
+void Member::send(const wire::ToLeader& message) {
+  leader_.send({.head = message.SerializeAsString()});
 }
 
 }  // namespace tidemark::cut

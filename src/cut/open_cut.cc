@@ -14,6 +14,10 @@ void OpenCut::note_outside_reply(Nanos now) {
 
 bool OpenCut::check(const Exchange& exchange) {
   ++checks;
+  if (exchange.received > window.expires && rule_holds("late-vouches-expire")) {
+    spoiled = true;
+    return false;
+  }
   const Nanos opens = exchange.surely_before(id.time);
   const Nanos closes = exchange.surely_after(id.time);
   checked_opens = std::max(checked_opens, opens);
@@ -27,9 +31,8 @@ bool OpenCut::check(const Exchange& exchange) {
 }
 
 Nanos OpenCut::not_before() const {
-  if (is_barrier) return marked_at_boot;  // No outside reply went before every node had marked.
   const Nanos late = std::max(marked_at - std::min(window.opens, checked_opens), 0ns);
-  return marked_at_boot - late - late / 500;  // The boot clock may be slewed against the steady.
+  return marked_at_boot - (rule_holds("date-cuts-from-their-time") ? late + late / 2000 : 0ns);
 }
 
 }  // namespace tidemark::cut

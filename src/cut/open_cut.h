@@ -1,10 +1,8 @@
-// One announced cut at one node, and the evidence on which the node may vouch for it. No I/O.
+// One cut at one node, and the evidence on which the node may vouch for it. No I/O.
 //
-// The window is fixed when the cut is announced, from earlier exchanges. The node vouches once
+// The window comes from exchanges that preceded the cut's time. The node vouches once
 // later exchanges agree that its last inside request preceded the cut's time and that its first
 // outside reply followed it. One clock fault can falsify the earlier or the later ones, not both.
-//
-// A barrier's window opens when it is announced, and only the leader's release shows it passed.
 #pragma once
 
 #include <cstdint>
@@ -17,16 +15,16 @@
 namespace tidemark::cut {
 
 struct OpenCut {
-  enum class State { kAnnounced, kMarked, kChecking, kVouched };
+  enum class State { kAhead, kMarked, kChecking, kVouched };
 
   CutId id;
   Window window;
   Nanos check_delay{};  // From the window's close, so that probes do not queue at the leader.
   bool patient = false;
-  bool is_barrier = false;
   Ticket ticket{};  // Requests with this ticket or a higher one are outside.
-  State state = State::kAnnounced;
-  bool spoiled = false;  // The node will not vouch, so nothing is held for it any more.
+  State state = State::kAhead;
+  bool spoiled = false;      // The node will not vouch, so nothing is held for it any more.
+  std::uint64_t number = 0;  // The leader gives it one, and may not wait for a late node's vouch.
 
   Nanos last_inside{};
   Nanos marked_at{};
@@ -39,7 +37,7 @@ struct OpenCut {
 
   // True while an outside reply must wait for the window to close.
   bool guards_replies() const { return !spoiled && !replies_confirmed && !first_outside_reply; }
-  Nanos check_time() const { return window.closes + check_delay; }  // Not for a barrier.
+  Nanos check_time() const { return window.closes + check_delay; }
   void note_outside_reply(Nanos now);
   // Takes an exchange that began after the mark. True once the node may vouch.
   bool check(const Exchange& exchange);

@@ -6,11 +6,15 @@ namespace tidemark::cut {
 namespace {
 
 bool is_sane_time(std::int64_t time) {
-  constexpr std::int64_t kLimit = std::int64_t{1} << 61;
+  constexpr std::int64_t kLimit = std::int64_t{1} << 60;
   return -kLimit < time && time < kLimit;
 }
 
 bool is_sane_span(std::int64_t span) { return span >= 0 && is_sane_time(span); }
+
+bool is_sane_stride(std::int64_t stride) {
+  return stride == 0 || (1ms <= Nanos{stride} && Nanos{stride} <= 1min);
+}
 
 bool is_sane_number(std::uint64_t number) { return number < std::uint64_t{1} << 63; }
 
@@ -26,11 +30,28 @@ std::uint32_t index_in(std::vector<std::string>& names, const std::string& name)
   return index;
 }
 
+wire::Grid to_wire(const Grid& grid) {
+  wire::Grid sent;
+  sent.set_from(grid.from.count());
+  sent.set_stride(grid.stride.count());
+  if (grid.patient) sent.set_patient(grid.patient->count());
+  sent.set_check_spread(grid.check_spread.count());
+  return sent;
+}
+
+Grid from_wire(const wire::Grid& grid) {
+  return {Nanos{grid.from()}, Nanos{grid.stride()},
+          grid.has_patient() ? std::optional(Nanos{grid.patient()}) : std::nullopt,
+          Nanos{grid.check_spread()}};
+}
+
 Result<wire::ToLeader> parse_to_leader(const Bytes& bytes) {
   wire::ToLeader message;
   if (!message.ParseFromString(bytes)) return fail("a cut message does not parse");
-  if (!is_sane_time(message.verdict().time()) || !is_sane_span(message.probe().bound_width()) ||
-      !is_sane_number(message.verdict().highest_number())) {
+  if (!std::ranges::all_of(message.verdicts().vouched(), is_sane_time) ||
+      !std::ranges::all_of(message.verdicts().declined(), is_sane_time) ||
+      !is_sane_span(message.probe().bound_width()) ||
+      !is_sane_number(message.verdicts().highest_number())) {
     return fail("a cut message holds a time or a number out of range");
   }
   return message;
@@ -42,9 +63,9 @@ Result<wire::ToMember> parse_to_member(const Bytes& bytes) {
   const auto is_sane = [](const wire::Outcome& outcome) {
     return is_sane_time(outcome.time()) && is_sane_number(outcome.number());
   };
-  if (!is_sane_time(message.echo().time()) || !is_sane_time(message.announcement().time()) ||
+  if (!is_sane_time(message.echo().time()) || !is_sane_time(message.grid().from()) ||
       !is_sane_span(message.echo().turnaround()) || !is_sane_span(message.echo().check_gap()) ||
-      !is_sane_span(message.announcement().check_spread()) ||
+      !is_sane_span(message.grid().check_spread()) || !is_sane_stride(message.grid().stride()) ||
       !std::ranges::all_of(message.outcomes(), is_sane)) {
     return fail("a cut message holds a time or a number out of range");
   }

@@ -7,25 +7,30 @@
 #include "base/result.h"
 #include "base/units.h"
 #include "cut/cut.pb.h"
+#include "cut/grid.h"
 #include "env/loop.h"
 
 namespace tidemark::cut {
 
 inline constexpr const char* kService = "cut";
-inline constexpr std::uint32_t kVersion = 2;
+inline constexpr std::uint32_t kVersion = 3;
 inline constexpr Nanos kWideBound = 1ms;  // Holds within it do not lengthen the period.
 
 // Nodes spread their probes over at least this long, so that they do not queue at the leader.
 constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }
-// And their calls to a candidate over this long, so that its handshakes do not.
-constexpr Nanos dial_spread(std::size_t nodes) { return 15ms * static_cast<std::int64_t>(nodes); }
 Nanos draw_up_to(env::Loop& loop, Nanos most);
 
 // How long the leader waits for verdicts. It takes longer to hear a large site.
 constexpr Nanos vouch_timeout(std::size_t nodes) { return 200ms + 20 * probe_spread(nodes); }
 
+// The clock assumption: at most one fault lies between two exchanges that are this far apart.
+inline constexpr Nanos kLongestEvidence = 1500ms;
+
 // Where `name` is in `names`, to whose end it is added if it is new.
 std::uint32_t index_in(std::vector<std::string>& names, const std::string& name);
+
+wire::Grid to_wire(const Grid& grid);
+Grid from_wire(const wire::Grid& grid);
 
 // What these return is safe to compute with: no time or number is near an overflow.
 Result<wire::ToLeader> parse_to_leader(const Bytes& bytes);

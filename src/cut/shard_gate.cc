@@ -39,10 +39,6 @@ void ShardGate::raise_number(std::uint64_t number) {
   timeline_.raise_number(number);
 }
 
-void ShardGate::report_marked() {
-  if (events_.on_marked) events_.on_marked();
-}
-
 void ShardGate::forget(Ticket cut) {
   const auto mark = std::ranges::find(marks_, cut, &Mark::cut);
   if (mark == marks_.end()) return;
@@ -53,7 +49,11 @@ void ShardGate::forget(Ticket cut) {
 void ShardGate::complete(Ticket cut, const Cut& numbered, Nanos not_before) {
   const auto mark = std::ranges::find(marks_, cut, &Mark::cut);
   if (mark == marks_.end()) return;
-  const Lsn lsn = mark->lsn;
+  Lsn lsn = mark->lsn;
+  // The cut's time has passed, so whatever is not answerable yet will be answered after it.
+  if (events_.answerable && rule_holds("mark-what-can-be-answered")) {
+    lsn = std::min(lsn, events_.answerable());
+  }
   forget(cut);
   if (rule_holds("cuts-only-rise") && (numbered.number <= last_number_ || lsn < last_lsn_)) return;
   last_number_ = numbered.number;

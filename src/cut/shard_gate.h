@@ -25,7 +25,6 @@ class ShardGate final : public Gate {
 
   // For the timeline, which names a cut by its ticket.
   void mark(Ticket cut) { marks_.push_back({cut, events_.head()}); }
-  void report_marked();
   void forget(Ticket cut);
   void complete(Ticket cut, const Cut& numbered, Nanos not_before);
   void report_decided();

@@ -7,6 +7,16 @@
 
 namespace tidemark::cut {
 
+namespace {
+constexpr std::size_t kMostFailuresKept = 256;
+}
+
+void Tally::start_at(Nanos time) {
+  open_.clear();
+  failed_.clear();
+  decided_before_ = time;
+}
+
 void Tally::open(Nanos time, const std::vector<bool>& is_excused) {
   open_.emplace(time,
                 Count{is_excused, static_cast<std::size_t>(std::ranges::count(is_excused, false))});
@@ -22,18 +32,28 @@ void Tally::vouch(Nanos time, std::span<const std::uint32_t> shards) {
   }
   if (count.missing > 0) return;
   open_.erase(cut);
-  fail_before(time);
+  while (!open_.empty() && open_.begin()->first < time) fail(open_.begin()->first);
+  decided_before_ = time + 1ns;
+  failed_.erase(failed_.begin(), failed_.upper_bound(time));
   outcomes_.push_back({time, ++last_number_});
+}
+
+void Tally::excuse(std::span<const std::uint32_t> shards) {
+  for (auto next = open_.begin(); next != open_.end();) {
+    const Nanos time = next->first;
+    vouch(time, shards);
+    next = open_.upper_bound(time);
+  }
 }
 
 void Tally::fail(Nanos time) {
   if (open_.erase(time) == 0) return;
+  failed_.insert(time);
+  if (failed_.size() > kMostFailuresKept) {
+    decided_before_ = std::max(decided_before_, failed_.extract(failed_.begin()).value() + 1ns);
+  }
   outcomes_.push_back({time, 0});
   if (!rule_holds("number-complete-cuts")) ++last_number_;
-}
-
-void Tally::fail_before(Nanos time) {
-  while (!open_.empty() && open_.begin()->first < time) fail(open_.begin()->first);
 }
 
 void Tally::raise_number(std::uint64_t number) {
@@ -46,9 +66,8 @@ std::optional<Nanos> Tally::oldest_open() const {
   return open_.empty() ? std::nullopt : std::optional(open_.begin()->first);
 }
 
-std::size_t Tally::awaited_before(Nanos time) const {
-  const auto next = open_.lower_bound(time);
-  return next == open_.begin() ? 0 : std::prev(next)->second.missing;
+std::optional<std::size_t> Tally::awaited() const {
+  return open_.empty() ? std::nullopt : std::optional(open_.rbegin()->second.missing);
 }
 
 std::vector<std::uint32_t> Tally::missing(Nanos open_time) const {

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -21,20 +22,25 @@ struct Outcome {
 
 class Tally {
  public:
-  // `is_excused` has an entry for each shard, and is false for at least one.
+  // Forgets the open cuts, and ignores all before `time` from now on.
+  void start_at(Nanos time);
+  bool is_new(Nanos time) const {
+    return time >= decided_before_ && !open_.contains(time) && !failed_.contains(time);
+  }
+  // The cut is new. `is_excused` has an entry for each shard.
   void open(Nanos time, const std::vector<bool>& is_excused);
   // Ignored unless the cut is open. Completing a cut fails the older ones.
   void vouch(Nanos time, std::span<const std::uint32_t> shards);
+  // No open cut waits for these any more.
+  void excuse(std::span<const std::uint32_t> shards);
   void fail(Nanos time);
-  void fail_all() { fail_before(Nanos::max()); }
   void raise_number(std::uint64_t number);
 
   // What was decided since the last call, in order.
   std::vector<Outcome> take_outcomes();
-  bool is_open(Nanos time) const { return open_.contains(time); }
   std::optional<Nanos> oldest_open() const;
-  // How many shards have yet to vouch for the newest open cut before `time`.
-  std::size_t awaited_before(Nanos time) const;
+  // How many shards have yet to vouch for the newest open cut.
+  std::optional<std::size_t> awaited() const;
   std::vector<std::uint32_t> missing(Nanos open_time) const;
 
  private:
@@ -43,9 +49,9 @@ class Tally {
     std::size_t missing = 0;
   };
 
-  void fail_before(Nanos time);
-
   std::map<Nanos, Count> open_;
+  Nanos decided_before_ = Nanos::max();
+  std::set<Nanos> failed_;  // Since then.
   std::vector<Outcome> outcomes_;
   std::uint64_t last_number_ = 0;
 };

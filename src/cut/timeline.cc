@@ -1,6 +1,7 @@
 #include "cut/timeline.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
 #include "base/rules.h"
@@ -12,35 +13,29 @@ namespace {
 
 using State = OpenCut::State;
 
-constexpr std::size_t kMostOpenCuts = 64;
-constexpr int kMostChecks = 24;         // The next cut is a better bet than more.
-constexpr Nanos kOutcomeGrace = 100ms;  // Past the leader's own timeout.
+constexpr std::size_t kMostOpenCuts = 128;  // Past it, the oldest are declined.
+constexpr int kMostCutsAtOnce = 4;
+constexpr int kMostChecks = 24;  // The next cut is a better bet than more.
 
-// When the timer has work for this cut.
-Nanos next_step(const OpenCut& cut, Nanos decision_timeout) {
+// When the timer has work for this cut. A request marks it sooner if it must.
+Nanos next_step(const OpenCut& cut) {
   if (cut.spoiled) return Nanos::min();
-  if (cut.state == State::kAnnounced) return cut.window.opens;
-  const Nanos timeout = cut.marked_at + decision_timeout;
-  return cut.state == State::kMarked && !cut.is_barrier ? std::min(cut.check_time(), timeout)
-                                                        : timeout;
+  return cut.state <= State::kMarked ? cut.check_time() : cut.marked_at + kLongestEvidence;
+}
+
+bool is_complete(const OpenCut& cut) {
+  return cut.number != 0 && cut.state == State::kVouched && !cut.spoiled;
 }
 
 }  // namespace
 
-Timeline::Timeline(env::Env env, const ClockBound& bound, const Options& options, Events events)
+Timeline::Timeline(env::Env env, const Options& options, Events events)
     : env_(env),
-      bound_(bound),
       events_(std::move(events)),
-      holds_(env, options.hold_limit,
+      budget_(env.loop.random()),
+      holds_(env, options.hold_limit, budget_,
              [this](Ticket ticket) { note_reply(ticket, env_.clock.steady()); }),
-      timer_(env.loop.timer([this] { advance(); })) {
-  retune(options);
-}
-
-void Timeline::retune(const Options& options) {
-  decision_timeout_ = vouch_timeout(options.site_nodes.size()) + kOutcomeGrace;
-  holds_.set_limit(options.hold_limit);
-}
+      timer_(env.loop.timer([this] { advance(); })) {}
 
 // A gate's event may add or destroy gates.
 template <typename Visit>
@@ -53,10 +48,12 @@ void Timeline::for_each_gate(Visit visit) {
 }
 
 void Timeline::add_gate(std::uint32_t shard, ShardGate& gate) {
-  CHECK(gates_.emplace(shard, &gate).second);
   // What the journal already holds was submitted at some unknown time up to now.
-  last_request_ = env_.clock.steady();
-  for (OpenCut& cut : cuts_) cut.spoiled |= cut.state != State::kVouched;
+  last_request_ = mark_due();
+  for (OpenCut& cut : cuts_)
+    cut.spoiled |= cut.state == State::kMarked || cut.state == State::kChecking;
+  CHECK(gates_.emplace(shard, &gate).second);
+  open_next();
   set_timer();
   events_.on_gates_changed();
 }
@@ -68,50 +65,66 @@ void Timeline::remove_gate(std::uint32_t shard, const ShardGate& gate) {
 }
 
 Ticket Timeline::sequence() {
-  mark_due(/*for_request=*/true);
-  ++requests_;
-  if (watching_requests_) {
-    watching_requests_ = false;
-    events_.on_request();
-  }
-  if (!rule_holds("marks-are-final")) {
-    for (const OpenCut& cut : cuts_) {
-      const auto window = window_of(cut.id.time, cut.patient);
-      if (cut.ticket == newest_marked_ && window && last_request_ < window->opens) return Ticket{};
-    }
-  }
+  last_request_ = mark_due();
+  budget_.note_reply();
+  if (std::exchange(watching_requests_, false)) events_.on_request();
   return newest_marked_;
 }
 
-void Timeline::mark_due(bool for_request) {
+OpenCut* Timeline::cut_ahead() {
+  return !cuts_.empty() && cuts_.back().state == State::kAhead ? &cuts_.back() : nullptr;
+}
+
+std::optional<Window> Timeline::window_of(Nanos time, bool patient) const {
+  return bound_.window(time, env_.clock.steady(), holds_.longest_allowed(patient), patient);
+}
+
+void Timeline::open_next() {
+  const auto reading = bound_.newest_reading();
+  if (cut_ahead() != nullptr || gates_.empty() || !grid_.has_cuts() || !reading) return;
+  // No window comes from an exchange after the cut: one fault could falsify it and the check alike.
+  const Nanos time = grid_.first_after(std::max(newest_time_, *reading));
+  const bool patient = time == grid_.patient;
+  const auto window = window_of(time, patient);
+  if (!window) return;
+  newest_time_ = time;
+  newest_opened_ = Ticket{std::to_underlying(newest_opened_) + 1};
+  cuts_.push_back({.id = {term_, time},
+                   .window = *window,
+                   .check_delay = draw_up_to(env_.loop, grid_.check_spread),
+                   .patient = patient,
+                   .ticket = newest_opened_,
+                   .spoiled = last_request_ >= window->opens});
+  if (cuts_.size() > kMostOpenCuts) cuts_[cuts_.size() - kMostOpenCuts - 1].spoiled = true;
+}
+
+// The newest exchanges give the narrowest window.
+void Timeline::redraw_window() {
+  OpenCut* cut = cut_ahead();
+  if (cut == nullptr) return open_next();
+  if (cut->spoiled || bound_.newest_reading() >= cut->id.time) return;
+  const auto window = window_of(cut->id.time, cut->patient);
+  if (window && last_request_ < window->opens) cut->window = *window;
+}
+
+Nanos Timeline::mark_due() {
   Nanos now = env_.clock.steady();
-  if (now < next_opening_) {
-    if (for_request) last_request_ = now;
-    return;
-  }
+  const OpenCut* first = cut_ahead();
+  if (first == nullptr || now < first->window.opens) return now;
   const Nanos boot = env_.clock.boot();
   now = std::max(now, env_.clock.steady());
-  for (const OpenCut& cut : cuts_) {
-    if (cut.window.opens <= now) newest_marked_ = std::max(newest_marked_, cut.ticket);
-  }
-  next_opening_ = Nanos::max();
-  bool marked_any = false;
-  for (OpenCut& cut : cuts_) {
-    if (cut.state != State::kAnnounced) continue;
-    if (cut.ticket > newest_marked_) {
-      next_opening_ = std::min(next_opening_, cut.window.opens);
-      continue;
-    }
-    cut.state = State::kMarked;
-    cut.last_inside = last_request_;
-    cut.marked_at = now;
-    cut.marked_at_boot = boot;
-    for (const auto& [shard, gate] : gates_) gate->mark(cut.ticket);
+  for (OpenCut* cut = nullptr; (cut = cut_ahead()) != nullptr && cut->window.opens <= now;) {
+    cut->state = State::kMarked;
+    cut->last_inside = last_request_;
+    cut->marked_at = now;
+    cut->marked_at_boot = boot;
+    newest_marked_ = cut->ticket;
+    for (const auto& [shard, gate] : gates_) gate->mark(cut->ticket);
     ++marked_;
-    marked_any = true;
+    open_next();
   }
-  if (for_request) last_request_ = now;
-  if (marked_any) for_each_gate([](ShardGate& gate) { gate.report_marked(); });
+  set_timer();
+  return now;
 }
 
 Nanos Timeline::release_time(Ticket ticket, Nanos now) {
@@ -119,7 +132,7 @@ Nanos Timeline::release_time(Ticket ticket, Nanos now) {
   for (OpenCut& cut : cuts_) {
     if (cut.ticket > ticket || !cut.guards_replies() || now > cut.window.closes) continue;
     const Nanos deadline = now + holds_.longest_allowed(cut.patient);
-    if (cut.is_barrier || cut.window.passed < deadline) {
+    if (cut.window.passed < deadline) {
       cut.window.closes = std::min(cut.window.closes, deadline);
       until = std::max(until, cut.window.closes + 1ns);
     } else {
@@ -163,118 +176,143 @@ void Timeline::withdraw(Ticket cut) {
   set_timer();
 }
 
-std::optional<Window> Timeline::window_of(Nanos time, bool patient) const {
-  return bound_.window(time, env_.clock.steady(), holds_.longest_allowed(patient), patient);
-}
-
-void Timeline::announce(CutId id, bool patient, Nanos check_delay) {
-  if (open(id, patient, window_of(id.time, patient))) cuts_.back().check_delay = check_delay;
-}
-
-bool Timeline::raise_barrier(CutId id, bool patient) {
-  const Nanos now = env_.clock.steady();
-  last_request_ = std::min(last_request_, now - 1ns);
-  if (!open(id, patient, Window{now, Nanos::max(), Nanos::max()})) return false;
-  cuts_.back().is_barrier = true;
-  mark_due(/*for_request=*/false);
-  return true;
-}
-
-void Timeline::release_barrier(CutId id) {
-  const auto cut = std::ranges::find(cuts_, id, &OpenCut::id);
-  if (cut == cuts_.end() || !cut->is_barrier || cut->state != State::kMarked) return;
-  if (cut->spoiled) return;
-  cut->replies_confirmed = true;
-  cut->state = State::kVouched;
-  holds_.release_early([this](Ticket ticket) { return !is_guarded(ticket); });
-  events_.on_verdict(id.time, true);
-}
-
-bool Timeline::open(CutId id, bool patient, std::optional<Window> window) {
-  announced_late_ = window && last_request_ >= window->opens;
-  if (!window || cuts_.size() >= kMostOpenCuts || announced_late_) {
-    events_.on_verdict(id.time, false);
-    return false;
-  }
-  newest_announced_ = Ticket{std::to_underlying(newest_announced_) + 1};
-  cuts_.push_back({.id = id, .window = *window, .patient = patient, .ticket = newest_announced_});
-  next_opening_ = std::min(next_opening_, window->opens);
+void Timeline::follow(Term term, const Grid& grid, bool voids_earlier) {
+  mark_due();
+  term_ = term;
+  grid_ = grid;
+  drop_if([&](const OpenCut& cut) {
+    if (cut.id.time < grid.from) return voids_earlier && cut.number == 0;
+    return cut.state == State::kAhead;
+  });
+  newest_time_ = cuts_.empty() ? grid.from - 1ns : std::max(cuts_.back().id.time, grid.from - 1ns);
+  open_next();
   set_timer();
-  return true;
 }
 
-void Timeline::check(const Exchange& exchange, Ticket marked) {
+Ticket Timeline::begin_exchange() {
+  mark_due();
+  return newest_marked_;
+}
+
+void Timeline::add_exchange(const Exchange& exchange, Ticket marked) {
+  mark_due();
+  bound_.add(exchange);
+  redraw_window();
   for (OpenCut& cut : cuts_) {
     if (cut.ticket > marked || cut.spoiled || cut.state != State::kChecking) continue;
     if (cut.check(exchange)) {
       cut.state = State::kVouched;
-      events_.on_verdict(cut.id.time, true);
+      verdicts_.vouched.push_back(cut.id.time);
     } else if (cut.checks >= kMostChecks) {
       cut.spoiled = true;
     }
   }
-  set_timer();
+  send_verdicts();
+  complete_numbered();
 }
 
-void Timeline::decide(CutId id, std::uint64_t number) {
+void Timeline::decide(Nanos time, std::uint64_t number) {
+  mark_due();
   raise_number(number);
-  if (number != 0) {
-    for (OpenCut& cut : cuts_) cut.patient = false;
+  for (OpenCut& cut : cuts_) {
+    if (cut.id.time == time) cut.number = number;
+    if (number != 0) cut.patient = false;
   }
-  const auto open = std::ranges::find(cuts_, id, &OpenCut::id);
-  if (open == cuts_.end()) return;
-  const OpenCut cut = *open;
-  cuts_.erase(open);
-  if (number != 0 && cut.state == State::kVouched) {
+  drop_if([&](const OpenCut& cut) {
+    return cut.number == 0 && (cut.id.time == time || (number != 0 && cut.id.time < time));
+  });
+  open_next();
+  complete_numbered();
+}
+
+void Timeline::drop_if(const std::function<bool(const OpenCut&)>& has_failed) {
+  const auto dropped = std::erase_if(cuts_, [&](const OpenCut& cut) {
+    if (!has_failed(cut)) return false;
+    for (const auto& [shard, gate] : gates_) gate->forget(cut.ticket);
+    return true;
+  });
+  gates_have_news_ |= dropped > 0;
+}
+
+// Each cut costs a shard a message, and a starved node has little time. Of those that it marked
+// together, the standby wants the newest, and a backlog the one with the roundest number.
+void Timeline::thin_out_late_cuts() {
+  if (std::ranges::count_if(cuts_, is_complete) <= kMostCutsAtOnce) return;
+  const auto is_of_no_use = [this](const OpenCut& cut) {
+    bool has_newer = false;
+    bool has_rounder = false;
+    for (const OpenCut& other : cuts_) {
+      if (!is_complete(other) || other.marked_at != cut.marked_at) continue;
+      has_newer |= other.number > cut.number;
+      has_rounder |= std::countr_zero(other.number) > std::countr_zero(cut.number);
+    }
+    return has_newer && has_rounder;
+  };
+  std::vector<Ticket> useless;
+  for (const OpenCut& cut : cuts_) {
+    if (is_complete(cut) && is_of_no_use(cut)) useless.push_back(cut.ticket);
+  }
+  drop_if([&](const OpenCut& cut) { return std::ranges::binary_search(useless, cut.ticket); });
+}
+
+// The gates' events may do anything to this timeline, so it looks afresh after each.
+void Timeline::complete_numbered() {
+  thin_out_late_cuts();
+  for (auto next = std::ranges::find_if(cuts_, is_complete); next != cuts_.end();
+       next = std::ranges::find_if(cuts_, is_complete)) {
+    const OpenCut cut = *next;
+    cuts_.erase(next);
+    drop_if([&](const OpenCut& older) { return older.ticket < cut.ticket; });
     ++completed_;
-    for_each_gate(
-        [&](ShardGate& gate) { gate.complete(cut.ticket, {id, number}, cut.not_before()); });
-  } else {
-    forget(cut.ticket);
-    holds_.release_early([this](Ticket ticket) { return !is_guarded(ticket); });
+    for_each_gate([&](ShardGate& gate) {
+      gate.complete(cut.ticket, {cut.id, cut.number}, cut.not_before());
+    });
   }
+  holds_.release_early([this](Ticket ticket) { return !is_guarded(ticket); });
+  gates_have_news_ = false;
   set_timer();
   for_each_gate([](ShardGate& gate) { gate.report_decided(); });
 }
 
 void Timeline::abandon() {
-  for (const OpenCut& cut : cuts_) forget(cut.ticket);
-  cuts_.clear();
-  gates_have_news_ = true;
+  drop_if([](const OpenCut&) { return true; });
+  bound_.clear();
+  grid_ = {};
+  newest_time_ = Nanos::min();
   set_timer();
 }
 
-void Timeline::forget(Ticket cut) {
-  for (const auto& [shard, gate] : gates_) gate->forget(cut);
-}
-
 void Timeline::advance() {
-  mark_due(/*for_request=*/false);
-  const Nanos now = env_.clock.steady();
+  const Nanos now = mark_due();
   bool check_due = false;
   for (OpenCut& cut : cuts_) {
-    if (cut.state != State::kAnnounced && now >= cut.marked_at + decision_timeout_) {
-      cut.spoiled = true;
-    }
+    if (cut.state != State::kAhead && now >= cut.marked_at + kLongestEvidence) cut.spoiled = true;
     if (cut.spoiled) {
-      if (cut.state != State::kVouched) events_.on_verdict(cut.id.time, false);
-      forget(cut.ticket);
-    } else if (cut.state == State::kMarked && !cut.is_barrier && now >= cut.check_time()) {
+      if (cut.state != State::kVouched) verdicts_.declined.push_back(cut.id.time);
+    } else if (cut.state == State::kMarked && now >= cut.check_time()) {
       cut.state = State::kChecking;
       check_due = true;
     }
   }
-  std::erase_if(cuts_, [](const OpenCut& cut) { return cut.spoiled; });
+  drop_if([](const OpenCut& cut) { return cut.spoiled; });
+  open_next();
   gates_have_news_ = false;
   set_timer();
+  send_verdicts();
   if (check_due) events_.on_check_due();
   for_each_gate([](ShardGate& gate) { gate.report_decided(); });
 }
 
+void Timeline::send_verdicts() {
+  if (verdicts_.vouched.empty() && verdicts_.declined.empty()) return;
+  events_.on_verdicts(std::exchange(verdicts_, {}));
+}
+
 void Timeline::set_timer() {
-  if (cuts_.empty() && !gates_have_news_) return timer_->cancel();
   Nanos next = gates_have_news_ ? Nanos::min() : Nanos::max();
-  for (const OpenCut& cut : cuts_) next = std::min(next, next_step(cut, decision_timeout_));
+  for (const OpenCut& cut : cuts_) next = std::min(next, next_step(cut));
+  if (next == Nanos::max()) return timer_->cancel();
+  if (std::exchange(timer_due_, next) == next && timer_->is_set()) return;
   const Nanos now = env_.clock.steady();
   timer_->set(std::max(next, now) - now);
 }
@@ -298,6 +336,7 @@ std::vector<std::uint32_t> Timeline::shards() const {
 }
 
 void Timeline::fill(Stats& stats) const {
+  stats.bound_width = bound_.width(env_.clock.steady());
   stats.marked = marked_;
   stats.completed = completed_;
   holds_.fill(stats);

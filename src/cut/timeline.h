@@ -1,6 +1,7 @@
 // The open cuts of one node, between its gates and its link to the leader. Loop thread only.
 //
 // All of a node's shards mark a cut in the same instant, so the node gives one verdict for all.
+// The next cut of the grid is always open, so a request finds it however long the node was paused.
 // Invariant: a cut that is marked stays marked, whatever the clock or later exchanges say.
 #pragma once
 
@@ -9,6 +10,7 @@
 #include <memory>
 #include <vector>
 
+#include "cut/grid.h"
 #include "cut/holds.h"
 #include "cut/open_cut.h"
 
@@ -18,18 +20,22 @@ class ShardGate;
 
 class Timeline {
  public:
+  struct Verdicts {
+    std::vector<Nanos> vouched;
+    std::vector<Nanos> declined;
+  };
   struct Events {
     Callback<> on_gates_changed;
     Callback<> on_check_due;  // needs_check() became true.
-    Callback<Nanos /*time*/, bool /*vouches*/> on_verdict;
+    Callback<const Verdicts&> on_verdicts;
     Callback<> on_request;  // Once after each watch_requests().
   };
 
-  Timeline(env::Env env, const ClockBound& bound, const Options& options, Events events);
+  Timeline(env::Env env, const Options& options, Events events);
 
-  void retune(const Options& options);
+  void retune(const Options& options) { holds_.set_limit(options.hold_limit); }
 
-  // For the gates. Of the gates' events, these call only head and on_marked.
+  // For the gates. Of the gates' events, these call only head.
   void add_gate(std::uint32_t shard, ShardGate& gate);
   void remove_gate(std::uint32_t shard, const ShardGate& gate);
   Ticket sequence();
@@ -39,57 +45,60 @@ class Timeline {
   void raise_number(std::uint64_t number) { highest_number_ = std::max(highest_number_, number); }
 
   // For the link.
-  void announce(CutId id, bool patient, Nanos check_delay = 0ns);
-  // Marks the cut at once. False if it was declined.
-  bool raise_barrier(CutId id, bool patient);
-  void release_barrier(CutId id);
-  // `marked` is what newest_marked() was when the exchange began.
-  void check(const Exchange& exchange, Ticket marked);
-  void decide(CutId id, std::uint64_t number);  // Zero: it failed.
-  // Gives up every open cut, with no verdict. The gates hear of it from the loop.
+  void follow(Term term, const Grid& grid, bool voids_earlier);
+  // Marks what is due, and gives the newest mark: an exchange that begins now can check as far.
+  Ticket begin_exchange();
+  void add_exchange(const Exchange& exchange, Ticket marked);
+  void decide(Nanos time, std::uint64_t number);  // Zero: it failed.
+  // Forgets the term: its clock, its grid and its open cuts. The gates hear of it from the loop.
   void abandon();
   void watch_requests() { watching_requests_ = true; }
   bool take_wrote();
-  // True if a cut was declined for want of notice, since the last call.
-  bool take_announced_late() { return std::exchange(announced_late_, false); }
-  std::uint32_t take_requests() { return std::exchange(requests_, 0); }
-  std::uint32_t take_slow_replies() { return holds_.take_slow_replies(); }
+  Budget& budget() { return budget_; }
   bool needs_check() const;
-  Ticket newest_marked() const { return newest_marked_; }
+  const ClockBound& bound() const { return bound_; }
   std::uint64_t highest_number() const { return highest_number_; }
   std::vector<std::uint32_t> shards() const;
   void fill(Stats& stats) const;
 
  private:
-  bool open(CutId id, bool patient, std::optional<Window> window);
+  OpenCut* cut_ahead();
   std::optional<Window> window_of(Nanos time, bool patient) const;
+  void open_next();
+  void redraw_window();
   bool is_guarded(Ticket ticket) const;
-  // Marks the cuts whose windows have opened. A request is inside all the others.
-  void mark_due(bool for_request);
+  // Marks the cuts whose windows have opened by the time that it gives.
+  Nanos mark_due();
   // When the ticket's reply may go. Spoils the cuts that it cannot wait for.
   Nanos release_time(Ticket ticket, Nanos now);
   void note_reply(Ticket ticket, Nanos now);
+  // Drops these cuts, with no verdict.
+  void drop_if(const std::function<bool(const OpenCut&)>& has_failed);
+  void thin_out_late_cuts();
+  void complete_numbered();
   void advance();
+  void send_verdicts();
   void set_timer();
-  void forget(Ticket cut);
   template <typename Visit>
   void for_each_gate(Visit visit);
 
   env::Env env_;
-  const ClockBound& bound_;
   Events events_;
-  Nanos decision_timeout_{};  // From the mark.
+  ClockBound bound_;
+  Term term_{};
+  Grid grid_;
+  Nanos newest_time_ = Nanos::min();  // Of the cuts that were opened or passed over in this term.
   std::map<std::uint32_t, ShardGate*> gates_;
-  std::deque<OpenCut> cuts_;  // By ticket. When it is full, announcements are declined.
+  std::deque<OpenCut> cuts_;  // By ticket, and by time. Only the last may be unmarked.
+  Verdicts verdicts_;
+  Budget budget_;
   Holds holds_;
   std::unique_ptr<env::Timer> timer_;
+  Nanos timer_due_{};
   bool gates_have_news_ = false;  // The timer must call report_decided().
-  Ticket newest_announced_{};
+  Ticket newest_opened_{};
   Ticket newest_marked_{};
-  Nanos next_opening_ = Nanos::max();
   Nanos last_request_{};
-  std::uint32_t requests_ = 0;
-  bool announced_late_ = false;
   bool watching_requests_ = false;
   std::uint64_t highest_number_ = 0;
   std::uint64_t marked_ = 0;

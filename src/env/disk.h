@@ -14,10 +14,15 @@
 
 namespace tidemark::env {
 
+inline constexpr std::uint64_t kSectorBytes = 4 * kKiB;  // The largest that disks have.
+
 struct Range {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
 };
+
+// Of an open file, towards the path by which it was opened.
+enum class Standing { kInPlace, kMoved, kDeleted };
 
 class File {
  public:
@@ -26,8 +31,17 @@ class File {
   virtual Status read(std::uint64_t offset, std::span<char> out) = 0;
   // The same without waiting for the device. False if it would have to; `out` is then undefined.
   virtual bool read_cached(std::uint64_t offset, std::span<char> out) = 0;
+  // Starts reading the range into the cache, without waiting for it.
+  virtual void prefetch(Range /*range*/) {}
+  // Frees the cache of a range that will not be read again soon.
+  virtual void evict(Range /*range*/) {}
   // Writes all of `data`. A full disk gives code ENOSPC.
   virtual Status write(std::uint64_t offset, ByteView data) = 0;
+  // The same, and these bytes are durable when it returns. Earlier writes need not be.
+  virtual Status write_durably(std::uint64_t offset, ByteView data) {
+    TRY(write(offset, data));
+    return sync();
+  }
   // Makes the range read as zeroes, and frees its blocks if it can. The size stays.
   virtual Status zero(Range range) = 0;
   // Reserves blocks for the range, growing the file, so that writes there cannot meet ENOSPC.
@@ -37,7 +51,9 @@ class File {
   // Words that tell this file or device from any other, its copies too, and that outlast a rename
   // and a reboot. Empty for a device of which the kernel knows nothing of the kind.
   virtual Result<std::string> identity() = 0;
-  // The first run at or after `offset` that may hold data; none if only a hole is left.
+  virtual Standing standing() { return Standing::kInPlace; }
+  // The first run at or after `offset` that may hold data; none if only a hole is left. Another may
+  // begin where it ends. The cost does not follow the size of the file.
   virtual Result<std::optional<Range>> next_data(std::uint64_t offset) = 0;
   // Starts writing dirty pages back without waiting, so that a later sync() is short.
   virtual void start_writeback() = 0;
@@ -45,7 +61,13 @@ class File {
   virtual Status sync() = 0;
 };
 
-enum class OpenMode { kExisting, kCreate };
+enum class OpenMode {
+  kExisting,
+  kCreate,
+  // An existing file, past the page cache where that is possible. Write only whole sectors, and
+  // allocate() only what holds no data: until that is written, zeroes may be, to make it cheaper.
+  kDirect,
+};
 
 // Files and folders are created for their owner only. A creation, rename or removal survives a
 // power cut after sync_folder() on its parent.

@@ -1,4 +1,4 @@
-// The site's etcd, as a linearizable store of keys. Loop thread only. Keys are relative to the
+// The site's etcd, as a store of keys. Loop thread only. Keys are relative to the
 // group's prefix. Every call ends within about two seconds, so guard callbacks with a Lifetime.
 #pragma once
 
@@ -24,8 +24,11 @@ struct Entry {
 class Etcd {
  public:
   virtual ~Etcd() = default;
+  // Some versions of etcd give a stale answer to a plain read after a member has paused.
   virtual void get(const std::string& key, Callback<Result<Entry>> done) = 0;
-  // Every key that starts with `prefix`, read at one revision.
+  // Never stale: it goes through etcd's log, and so costs as much as a write.
+  virtual void get_latest(const std::string& key, Callback<Result<Entry>> done) = 0;
+  // Every key that starts with `prefix`, in one plain read.
   virtual void get_prefix(const std::string& prefix,
                           Callback<Result<std::map<std::string, Entry>>> done) = 0;
   // Writes `value` if the key is still at `expected`. Gives the new revision, or none if the key

@@ -16,7 +16,7 @@ class Clock {
  public:
   virtual ~Clock() = default;
   virtual Nanos steady() const = 0;  // CLOCK_MONOTONIC_RAW: cuts and timeouts.
-  virtual Nanos boot() const = 0;    // CLOCK_BOOTTIME: lag, which must count a suspend.
+  virtual Nanos boot() const = 0;    // Lag: counts a suspend, and NTP does not slew it.
   virtual Nanos wall() const = 0;    // For people only. May step either way.
   // Readings of boot() compare only while this stays the same, which it does across processes.
   virtual std::uint64_t boot_id() const = 0;
@@ -39,9 +39,6 @@ class Worker {
   virtual ~Worker() = default;
   // `work` runs on another thread, and then `done` (if not empty) on the loop, in job order.
   virtual void run(Callback<> work, Callback<> done) = 0;
-  // Lets run() do the work itself while recent jobs took less time than waking a thread does. One
-  // that then takes long holds up the loop, so this is only for work that the loop depends on.
-  virtual void allow_shortcut() {}
 
   // The same, passing what `work` returns to `done`.
   template <typename Work, typename Done>

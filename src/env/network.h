@@ -56,6 +56,9 @@ struct ChannelOptions {
   // Once the peer's machine has taken the call, wait longer than the silence limit for the peer
   // itself: it may have a queue of callers, and calling again would only lengthen it.
   bool waits_its_turn = false;
+  // A steady stream to the peer may lie unread in its machine for this long, which spares it a
+  // wake-up for each message. The end of the channel has it read at once.
+  Nanos read_delay{};
 };
 
 // A service's name stands for version 1 of its messages. A later one is named as in "admin@2", and

@@ -19,18 +19,23 @@ bool says_key_moved(const std::string& reply) {
 
 class Client final : public env::Etcd {
  public:
-  Client(boost::asio::io_context& io, const config::Site& site, Credentials credentials,
-         const std::string& group, Options options)
-      : members_(io, site.etcd, std::move(credentials)),
-        prefix_(kRoot + group + "/"),
-        options_(options) {}
+  Client(boost::asio::io_context& io, const config::Config& config, const config::Site& site,
+         Credentials credentials, Options options)
+      : io_(io),
+        followed_(options.follows_config ? &config : nullptr),
+        site_(site),
+        credentials_(std::move(credentials)),
+        prefix_(kRoot + config.group + "/"),
+        options_(options) {
+    members_.emplace_back(io_, site_.etcd, credentials_);
+  }
 
   void get(const std::string& key, Callback<Result<env::Entry>> done) override {
-    read(get_request(prefix_ + key),
-         [key, done = std::move(done)](Result<Entries> entries) mutable {
-           if (!entries) return done(std::unexpected(entries.error()));
-           done(std::move((*entries)[key]));
-         });
+    read_one(get_request(prefix_ + key), key, std::move(done));
+  }
+
+  void get_latest(const std::string& key, Callback<Result<env::Entry>> done) override {
+    read_one(latest_request(prefix_ + key), key, std::move(done));
   }
 
   void get_prefix(const std::string& prefix, Callback<Result<Entries>> done) override {
@@ -46,16 +51,31 @@ class Client final : public env::Etcd {
       if (revision && *revision) trim_history_if_due(**revision);
       done(revision);
     };
-    members_.submit(
+    members().submit(
         {swap_request(prefix_ + key, expected, value), std::move(on_reply), says_key_moved});
   }
 
  private:
+  Members& members() {
+    if (followed_ != nullptr && followed_->sites.at(site_.name).etcd != site_.etcd) {
+      site_ = followed_->sites.at(site_.name);
+      members_.emplace_back(io_, site_.etcd, credentials_);
+    }
+    return members_.back();
+  }
+
+  void read_one(Request request, const std::string& key, Callback<Result<env::Entry>> done) {
+    read(std::move(request), [key, done = std::move(done)](Result<Entries> entries) mutable {
+      if (!entries) return done(std::unexpected(entries.error()));
+      done(std::move((*entries)[key]));
+    });
+  }
+
   void read(Request request, Callback<Result<Entries>> done) {
     auto on_reply = [this, done = std::move(done)](Result<std::string> reply) mutable {
       done(reply ? relative_entries(*reply) : std::unexpected(reply.error()));
     };
-    members_.submit({std::move(request), std::move(on_reply)});
+    members().submit({std::move(request), std::move(on_reply)});
   }
 
   Result<Entries> relative_entries(const std::string& reply) const {
@@ -77,12 +97,16 @@ class Client final : public env::Etcd {
     if (oldest_kept <= 0 || oldest_kept % options_.history_revisions != 0) return;
     auto on_reply = [this, oldest_kept](const Result<std::string>& reply) {
       if (!reply || parse_other_keys(*reply).value_or(true)) return;
-      members_.submit({compaction_request(env::Revision{oldest_kept}), [](const auto&) {}});
+      members().submit({compaction_request(env::Revision{oldest_kept}), [](const auto&) {}});
     };
-    members_.submit({other_keys_request(kRoot), on_reply});
+    members().submit({other_keys_request(kRoot), on_reply});
   }
 
-  Members members_;
+  boost::asio::io_context& io_;
+  const config::Config* followed_;
+  config::Site site_;
+  Credentials credentials_;
+  std::list<Members> members_;  // The last is in use. Earlier ones may still owe answers.
   std::string prefix_;
   Options options_;
 };
@@ -99,7 +123,7 @@ Result<std::unique_ptr<env::Etcd>> connect(boost::asio::io_context& io,
   }
   Credentials credentials{config.tls_dir, identity};
   TRY(os::make_tls_context(config.tls_dir, identity));
-  return std::make_unique<Client>(io, found->second, std::move(credentials), config.group, options);
+  return std::make_unique<Client>(io, config, found->second, std::move(credentials), options);
 }
 
 }  // namespace tidemark::etcd

@@ -19,6 +19,8 @@ namespace tidemark::etcd {
 struct Options {
   // If etcd holds only Tidemark's keys, its history is kept between this and twice this long.
   std::int64_t history_revisions = 5000;
+  // Each call goes to the members that the config has by then. It must outlive the client.
+  bool follows_config = false;
 };
 
 // Checks the site and the TLS files of `identity` (a node's name, or "operator"), but dials only

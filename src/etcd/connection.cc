@@ -7,6 +7,7 @@
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
@@ -14,7 +15,9 @@
 #include <utility>
 
 #include "config/address.h"
+#include "os/names.h"
 #include "os/tls_context.h"
+#include "pki/expiry.h"
 
 namespace tidemark::etcd {
 namespace {
@@ -33,10 +36,7 @@ constexpr Nanos kHandshakeLimit = 20s;
 class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
  public:
   Exchange(asio::io_context& io, config::Address member, Credentials credentials)
-      : member_(std::move(member)),
-        credentials_(std::move(credentials)),
-        resolver_(io),
-        socket_(io) {}
+      : member_(std::move(member)), credentials_(std::move(credentials)), socket_(io) {}
 
   void post(const Request& request, Callback<Result<std::string>> done) {
     request_ = {http::verb::post, request.path, 11, request.body};
@@ -50,11 +50,15 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void close() {
     done_ = nullptr;
-    resolver_.cancel();
+    query_.reset();
     socket_ = tcp::socket(socket_.get_executor());
   }
 
   bool may_have_sent() const { return may_have_sent_; }
+
+  std::chrono::seconds certificate_time_left() {
+    return pki::time_left(*SSL_get0_peer_certificate(tls_->native_handle()));
+  }
 
   bool keep_handshake() {
     done_ = nullptr;
@@ -73,12 +77,21 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void dial() {
-    resolver_.async_resolve(
-        member_.host, std::to_string(member_.port), tcp::resolver::numeric_service,
-        then("resolve", [this](const tcp::resolver::results_type& endpoints) {
-          asio::async_connect(socket_, endpoints,
-                              then("connect", [this](const tcp::endpoint&) { shake_hands(); }));
-        }));
+    query_.emplace(
+        os::Names::of_the_system(), member_,
+        [self = shared_from_this(), work = asio::make_work_guard(socket_.get_executor())](
+            const Result<os::Endpoints>& found) mutable {
+          asio::post(work.get_executor(),
+                     [self = std::move(self), found] { self->connect(found); });
+          work.reset();
+        });
+  }
+
+  void connect(const Result<os::Endpoints>& found) {
+    if (!done_) return;
+    if (!found) return finish(fail("cannot resolve: {}", found.error().message));
+    asio::async_connect(socket_, *found,
+                        then("connect", [this](const tcp::endpoint&) { shake_hands(); }));
   }
 
   void shake_hands() {
@@ -119,7 +132,7 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
 
   config::Address member_;
   Credentials credentials_;
-  tcp::resolver resolver_;
+  std::optional<os::Names::Query> query_;
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
   boost::beast::flat_buffer buffer_;
@@ -142,6 +155,10 @@ void Connection::post(const Request& request, Callback<Result<std::string>> done
 }
 
 bool Connection::keep_handshake() { return exchange_->keep_handshake(); }
+
+std::chrono::seconds Connection::certificate_time_left() const {
+  return exchange_->certificate_time_left();
+}
 
 bool Connection::may_have_sent() const { return exchange_->may_have_sent(); }
 

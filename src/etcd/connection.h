@@ -1,6 +1,7 @@
 // One HTTPS connection to one etcd member, kept alive, with one request at a time and no timeout.
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <string>
 
@@ -33,6 +34,8 @@ class Connection {
   // If the TLS handshake is under way, drops the request and lets the handshake go on for the next
   // post(). False if the connection is of no further use.
   bool keep_handshake();
+  // Of the member's certificate. Only after a reply.
+  std::chrono::seconds certificate_time_left() const;
 
  private:
   class Exchange;

@@ -61,15 +61,25 @@ Request get_request(const std::string& key) {
   return {"/v3/kv/range", json{{"key", encode(key)}}.dump()};
 }
 
+// A transaction that may write goes through the log. This one deletes a key that never exists, so
+// it makes no revision, and passes an etcd that is out of space.
+Request latest_request(const std::string& key) {
+  const json read{{"request_range", {{"key", encode(key)}}}};
+  const json no_write{{"request_delete_range", {{"key", encode(key + zero_byte())}}}};
+  return {"/v3/kv/txn", json{{"success", json::array({read, no_write})}}.dump()};
+}
+
 Request prefix_request(const std::string& prefix) {
   return {"/v3/kv/range", range(prefix, first_key_after(prefix)).dump()};
 }
 
 Result<Entries> parse_entries(const std::string& reply) {
   return parse(reply, [](const json& root, env::Revision) -> Result<Entries> {
+    const json& found =
+        root.contains("succeeded") ? root.at("responses").at(0).at("response_range") : root;
     Entries entries;
-    if (!root.contains("kvs")) return entries;
-    for (const json& pair : root.at("kvs").get_ref<const json::array_t&>()) {
+    if (!found.contains("kvs")) return entries;
+    for (const json& pair : found.at("kvs").get_ref<const json::array_t&>()) {
       auto key = bytes_field(pair, "key");
       auto value = bytes_field(pair, "value");
       const auto revision = revision_field(pair, "mod_revision");

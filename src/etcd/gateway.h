@@ -18,6 +18,7 @@ struct Request {
 using Entries = std::map<std::string, env::Entry>;
 
 Request get_request(const std::string& key);
+Request latest_request(const std::string& key);
 Request prefix_request(const std::string& prefix);
 Result<Entries> parse_entries(const std::string& reply);
 

@@ -2,6 +2,7 @@
 
 #include "history/protocol.h"
 #include "nbd/runs.h"
+#include "store/cut_cells.h"
 
 namespace tidemark::history {
 namespace {
@@ -30,10 +31,7 @@ class Drill::Volume : public nbd::Export {
   bool read_only() const override { return false; }
 
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
-    auto work = [extent = Extent{id_, offset, length}](View& view, store::Image& image) {
-      return view.read(image, extent);
-    };
-    drill_->snapshot().run(length, work, std::move(done));
+    drill_->read({id_, offset, length}, std::move(done));
   }
 
   void write(std::uint64_t offset, ByteView data, bool /*fua*/, Callback<Status> done) override {
@@ -60,8 +58,8 @@ class Drill::Volume : public nbd::Export {
     if (extent.length == 0) return done({});
     drill_->written_bytes_ += extent.length;
     const std::uint64_t bytes = data.size();
-    auto work = [extent, data = std::move(data)](View& view, store::Image&) {
-      return view.write(extent, data);
+    auto work = [extent, data = std::move(data)](View& view, store::Image& image) {
+      return view.write(image, extent, data);
     };
     drill_->snapshot().run(bytes, std::move(work), std::move(done));
   }
@@ -70,6 +68,32 @@ class Drill::Volume : public nbd::Export {
   VolumeId id_;
   std::uint64_t size_;
 };
+
+void Drill::read(const Extent& extent, Callback<Result<Bytes>> done) {
+  auto on_read = [self = shared_from_this(), extent,
+                  done = std::move(done)](Result<Bytes> content) mutable {
+    const bool is_lost = !content && content.error().code == store::kBadBlock;
+    is_lost && self->partner_ ? self->read_with_partner(extent, std::move(done))
+                              : done(std::move(content));
+  };
+  snapshot_->read(extent, store::OnBad::kFail, std::move(on_read));
+}
+
+void Drill::read_with_partner(const Extent& extent, Callback<Result<Bytes>> done) {
+  const Extent cells = store::whole_cells(extent);
+  auto trim = [self = shared_from_this(), extent, cells,
+               done = std::move(done)](const Result<Bytes>& content) mutable {
+    done(content ? content->substr(extent.offset - cells.offset, extent.length) : content);
+  };
+  snapshot_->run(
+      cells.length,
+      [cells](View& view, store::Image& image) {
+        return view.read(image, cells, store::OnBad::kMark);
+      },
+      [this, cells, trim = std::move(trim)](Result<Bytes> own) mutable {
+        own ? partner_->fill_in(cells, std::move(*own), std::move(trim)) : trim(own);
+      });
+}
 
 std::shared_ptr<nbd::Export> Drill::open(VolumeId volume, std::uint64_t size) {
   return std::make_shared<Volume>(shared_from_this(), volume, size);

@@ -2,6 +2,7 @@
 // and ends with its node. Loop thread only.
 #pragma once
 
+#include "history/partner_view.h"
 #include "history/snapshot.h"
 #include "nbd/backend.h"
 
@@ -9,7 +10,9 @@ namespace tidemark::history {
 
 class Drill : public std::enable_shared_from_this<Drill> {
  public:
-  explicit Drill(std::shared_ptr<Snapshot> snapshot) : snapshot_(std::move(snapshot)) {}
+  // `partner` is null if the shard has no other copy in this site.
+  Drill(std::shared_ptr<Snapshot> snapshot, std::unique_ptr<PartnerView> partner)
+      : snapshot_(std::move(snapshot)), partner_(std::move(partner)) {}
 
   // The export may outlive the snapshot's end, and then fails every request.
   std::shared_ptr<nbd::Export> open(VolumeId volume, std::uint64_t size);
@@ -19,7 +22,11 @@ class Drill : public std::enable_shared_from_this<Drill> {
  private:
   class Volume;
 
+  void read(const Extent& extent, Callback<Result<Bytes>> done);
+  void read_with_partner(const Extent& extent, Callback<Result<Bytes>> done);
+
   std::shared_ptr<Snapshot> snapshot_;
+  std::unique_ptr<PartnerView> partner_;
   std::uint64_t written_bytes_ = 0;
 };
 

@@ -24,15 +24,17 @@ bool reaches(const wire::CutName& cut, const wire::CutName& wanted) {
 
 }  // namespace
 
-Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, std::string shard,
-               std::string folder, LayoutSource layout)
+Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, std::string node,
+               std::string shard, std::string folder, LayoutSource layout)
     : env_(env),
       store_(store),
       config_(config),
+      node_(std::move(node)),
       shard_(std::move(shard)),
       folder_(std::move(folder)),
       layout_(std::move(layout)),
       cleaner_(env.loop.worker("history", env::Priority::kBackground)),
+      kept_(env, store, folder_ + "/kept"),
       hold_timer_(env.loop.timer([this] { release(); })),
       watch_timer_(env.loop.timer([this] { watch(); })),
       service_(env.network, service_of(shard_),
@@ -44,10 +46,11 @@ Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, 
 
 Keeper::~Keeper() { leave({"the node is stopping", ESHUTDOWN}); }
 
-Status Keeper::follow(const ship::Inbox& inbox) {
-  const auto& [record, image] = inbox.commitment();
+Status Keeper::follow(const ship::Inbox& inbox, bool is_second_copy) {
+  const auto& [record, image, kept] = inbox.commitment();
   // A restart in mid-promotion finds the new epoch's record, with the old one's image and history.
-  const bool is_being_promoted = image && record.committed().number() == 0;
+  const bool is_being_promoted =
+      image && image->cut().name().number() != 0 && record.committed().number() == 0;
   const std::uint64_t epoch = record.epoch().number() - (is_being_promoted ? 1 : 0);
   if (!window_ || window_->epoch() != epoch) {
     window_.reset();
@@ -59,8 +62,18 @@ Status Keeper::follow(const ship::Inbox& inbox) {
   }
   inbox_ = &inbox;
   image_ = image;
+  is_second_copy_ = is_second_copy;
+  received_until_ = store_.head();
   watch_timer_->set(kWatchInterval);
   return {};
+}
+
+void Keeper::on_store_progress() {
+  if (last_commit_) last_commit_->on_store_progress();
+  if (inbox_ == nullptr) return;
+  if (std::exchange(received_until_, store_.head()) < store_.head()) {
+    received_at_ = env_.clock.boot();
+  }
 }
 
 void Keeper::leave(const Error& reason) {
@@ -72,12 +85,15 @@ void Keeper::leave(const Error& reason) {
   rest_timer_.reset();
   const Error why{reason.message.empty() ? "the site is being promoted" : reason.message, EIO};
   end_views(why);
+  last_commit_.reset();
+  received_at_.reset();
   for (auto& [id, caller] : callers_) reply(id, std::unexpected(why));
   role_.renew();
 }
 
 void Keeper::forget_history() {
   window_.reset();
+  kept_.follow({});
   // What is left after a failure is of an earlier epoch, so it is never used.
   cleaner_->run(
       [&disk = env_.disk, folder = folder_ + "/history"] { std::ignore = disk.remove(folder); },
@@ -92,6 +108,7 @@ void Keeper::release() {
 }
 
 void Keeper::on_stored(const ship::Commitment& stored, Callback<> apply) {
+  kept_.follow(stored.kept);
   if (inbox_ == nullptr || !stored.image) return apply();
   if (hold_timer_->is_set() && store_.head() - store_.applied() < store_.capacity() / 2) {
     held_back_ = [this, stored, apply = std::move(apply)]() mutable {
@@ -99,19 +116,39 @@ void Keeper::on_stored(const ship::Commitment& stored, Callback<> apply) {
     };
     return;
   }
-  for (const ship::proto::HeldCut& held : inbox_->cuts()) {
-    if (held.cut().name().number() > stored.image->cut().name().number()) break;
+  auto pass = [this](const ship::proto::HeldCut& held) {
     // An earlier one has been folded into staging, or applied in a first copy.
-    if (Lsn{held.lsn()} < store_.scheduled()) continue;
+    if (Lsn{held.lsn()} < store_.scheduled()) return;
     const proto::Point point = point_of(held);
-    window_->on_cut(point, Lsn{held.lsn()});
+    if (!is_second_copy_) window_->on_cut(point, Lsn{held.lsn()});
     offer(point, Lsn{held.lsn()});
+  };
+  const std::uint64_t number = stored.image->cut().name().number();
+  for (const ship::proto::HeldCut& held : inbox_->cuts()) {
+    if (held.cut().name().number() >= number) break;
+    pass(held);
   }
+  // The inbox does not list a cut that came after its commit.
+  if (number != 0) pass(*stored.image);
   image_ = stored.image;
   apply();
 }
 
+void Keeper::follow_second_copies(const wire::CutName* committed,
+                                  const std::function<void(Lsn)>& apply) {
+  if (committed == nullptr) return last_commit_.reset();
+  if (!last_commit_) {
+    last_commit_.emplace(env_.loop, store_, [this, apply](const proto::Point& point, Lsn lsn) {
+      auto snapshot = take_snapshot(point, lsn);
+      if (snapshot) apply(lsn);
+      return snapshot;
+    });
+  }
+  last_commit_->on_commit(*committed);
+}
+
 void Keeper::on_complete(const cut::CompleteCut& cut) {
+  if (last_commit_) last_commit_->on_complete(cut);
   newest_complete_ = wire::name_of(cut.cut);
   newest_complete_lsn_ = cut.lsn;
   if (callers_.empty()) return;
@@ -121,7 +158,7 @@ void Keeper::on_complete(const cut::CompleteCut& cut) {
 }
 
 proto::Point Keeper::point_of(const ship::proto::HeldCut& held) const {
-  const Nanos age = ship::age_of(env_.clock, held.cut().at_target()).value_or(0ns);
+  const Nanos age = ship::age_of(env_.clock, held.cut().at_standby()).value_or(0ns);
   proto::Point point;
   *point.mutable_cut() = held.cut().name();
   point.set_source_lsn(held.source_position().lsn());
@@ -134,6 +171,11 @@ void Keeper::offer(const proto::Point& point, Lsn lsn) {
     if (!caller.awaited || !reaches(point.cut(), *caller.awaited)) continue;
     const auto snapshot = take_snapshot(point, lsn);
     caller.snapshot = snapshot.value_or(nullptr);
+    if (snapshot && caller.wants_partings) {
+      caller.awaited.reset();
+      go_back_to_kept(id, partings_before(point.cut()));
+      continue;
+    }
     reply(id, snapshot ? Status{} : std::unexpected(snapshot.error()));
   }
 }
@@ -173,7 +215,8 @@ void Keeper::end_drill(const Error& reason) {
 
 // False if there were none.
 bool Keeper::end_views(const Error& reason) {
-  bool had_any = drill_ != nullptr;
+  bool had_any = drill_ != nullptr || (last_commit_ && last_commit_->has_view());
+  if (last_commit_) last_commit_->end_view(reason);
   end_drill(reason);
   for (auto& [id, caller] : callers_) {
     if (!caller.snapshot || !caller.snapshot->health()) continue;
@@ -189,9 +232,10 @@ void Keeper::watch() {
   }
   if (inbox_ != nullptr) window_->expire();
   const bool has_history = inbox_ != nullptr && window_->bytes() != 0;
-  if (drill_ || !callers_.empty() || has_history) yield_to_replication();
+  const bool has_views = drill_ || !callers_.empty() || (last_commit_ && last_commit_->has_view());
+  if (has_views || has_history) yield_to_replication();
   const bool keeps_history = inbox_ != nullptr && config_.history.window != 0ns;
-  if (drill_ || !callers_.empty() || keeps_history) watch_timer_->set(kWatchInterval);
+  if (has_views || keeps_history) watch_timer_->set(kWatchInterval);
 }
 
 void Keeper::yield_to_replication() {
@@ -203,7 +247,7 @@ void Keeper::yield_to_replication() {
     if (!end_views({reason, ENOSPC}) && has_history) window_->give_up_oldest(reason);
     return;
   }
-  // A source may apply whatever is durable; a target, what is committed.
+  // A source may apply whatever is durable; a standby, what is committed.
   const Lsn limit = image_ ? Lsn{image_->lsn()} : store_.durable();
   const bool is_behind =
       store_.applied() < limit && store_.head() - store_.applied() > capacity / 4 * 3;
@@ -233,33 +277,61 @@ void Keeper::roll_back(const wire::CutName& cut, Callback<Status> done) {
   if (!window_) return done(fail("it keeps no history"));
   auto restore = [this, done = std::move(done)](Result<LayerFiles> layers) mutable {
     if (!layers) return done(std::unexpected(layers.error()));
-    auto outcome = std::make_shared<Status>();
     std::set<VolumeId> present;
     for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
       present.insert(volume_id(volume.name));
     }
-    store_.run_at(
-        store_.head(),
-        [outcome, present, &disk = env_.disk, layers = std::move(*layers)](store::Image& image) {
+    rewrite(
+        [present, &disk = env_.disk, layers = std::move(*layers)](store::Image& image) {
           auto mend = [&](const Extent& extent, ByteView data) {
             // The history still has the volumes that a reload has removed since.
             return present.contains(extent.volume) ? image.mend(extent, data) : Status{};
           };
-          *outcome = replay_backwards(disk, layers, mend);
-          // Also after a failure: an operator may take the volumes as they are.
-          if (Status synced = image.sync(); !synced) *outcome = std::move(synced);
+          return replay_backwards(disk, layers, mend);
         },
-        role_.guard([outcome, done = std::move(done)]() mutable { done(*outcome); }));
+        std::move(done));
   };
-  // A record that a restart could replay would undo the rollback.
-  rest_timer_ = env_.loop.timer([this, cut, restore = std::move(restore)]() mutable {
-    if (!store_.is_at_rest() && rule_holds("roll-back-at-rest")) {
-      return rest_timer_->set(kRestInterval);
-    }
+  when_at_rest([this, cut, restore = std::move(restore)]() mutable {
     env_.log.info("{}: returning the volumes to cut {}", shard_, cut.number());
     window_->find(cut, store_.head(), role_.guard(std::move(restore)));
   });
+}
+
+void Keeper::return_to_kept(const std::vector<wire::Parting>& cuts, KeptCuts::SetAside set_aside,
+                            Callback<Status> done) {
+  if (cuts.empty()) return done({});
+  when_at_rest([this, rollback = kept_.rollback(cuts, std::move(set_aside)),
+                done = std::move(done)]() mutable { rewrite(rollback, std::move(done)); });
+}
+
+// A record that a restart could replay would undo a rollback.
+void Keeper::when_at_rest(Callback<> then) {
+  rest_timer_ = env_.loop.timer([this, then = std::move(then)]() mutable {
+    if (!store_.is_at_rest() && rule_holds("roll-back-at-rest")) {
+      return rest_timer_->set(kRestInterval);
+    }
+    then();
+  });
   rest_timer_->set(0ns);
+}
+
+void Keeper::rewrite(std::function<Status(store::Image&)> work, Callback<Status> done) {
+  auto outcome = std::make_shared<Status>();
+  store_.run_at(
+      store_.head(),
+      [outcome, work = std::move(work)](store::Image& image) {
+        *outcome = work(image);
+        // Also after a failure: an operator may take the volumes as they are.
+        if (Status synced = image.sync(); !synced) *outcome = std::move(synced);
+      },
+      role_.guard([outcome, done = std::move(done)]() mutable { done(*outcome); }));
+}
+
+void Keeper::describe(admin::proto::ShardStatus& status) const {
+  if (received_at_) status.set_silence_ns((env_.clock.boot() - *received_at_).count());
+  if (!status.has_keeping()) return;
+  kept_.describe(*status.mutable_keeping());
+  status.mutable_keeping()->set_free_bytes(env_.disk.free_bytes(folder_).value_or(0));
 }
 
 }  // namespace tidemark::history

@@ -2,7 +2,7 @@
 //
 // None of them may cost replication anything that it needs: when the disk is short or the applier
 // cannot keep up, views end first and then the history, unless a promotion has been pledged that.
-// Loop thread only.
+// Kept cuts are never given up. Loop thread only.
 #pragma once
 
 #include <map>
@@ -10,6 +10,9 @@
 
 #include "cut/gate.h"
 #include "history/drill.h"
+#include "history/kept_cuts.h"
+#include "history/last_commit.h"
+#include "history/sending.h"
 #include "history/window.h"
 #include "ship/inbox.h"
 #include "wire/callers.h"
@@ -20,16 +23,21 @@ class Keeper {
  public:
   using LayoutSource = std::function<const ship::proto::Layout&()>;
 
-  Keeper(env::Env env, store::Store& store, const config::Config& config, std::string shard,
-         std::string folder, LayoutSource layout);
+  Keeper(env::Env env, store::Store& store, const config::Config& config, std::string node,
+         std::string shard, std::string folder, LayoutSource layout);
   ~Keeper();
 
-  // --- At a target. Call follow() before the inbox sets a limit, and leave() before it goes.
-  Status follow(const ship::Inbox& inbox);
+  // --- At a standby. Call follow() before the inbox sets a limit, and leave() before it goes.
+  // The second copy of a promoted source is a standby to a restore alone.
+  Status follow(const ship::Inbox& inbox, bool is_second_copy = false);
+  KeptCuts& kept() { return kept_; }  // Open it before the inbox.
+  void describe(admin::proto::ShardStatus& status) const;
+  void on_store_progress();
   // The inbox's commitment is durable. Calls `apply`, which lets it act on that, now or very soon.
   void on_stored(const ship::Commitment& stored, Callback<> apply);
   // A drill's export. Code ENOENT if there is none of that name.
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name);
+  std::uint64_t drill_cut() const { return drill_ ? drill_->snapshot().point().cut().number() : 0; }
 
   // The point that its history was checked back to, and is kept for. Zero if there is none.
   std::uint64_t pledged_cut() const;
@@ -37,11 +45,17 @@ class Keeper {
   // --- In a promotion, once the journal ends at the apply limit. Returns the volumes to `cut`,
   // durably, or calls back at once if that is no cut. May be repeated after a crash.
   void roll_back(const wire::CutName& cut, Callback<Status> done);
+  // The same for kept cuts.
+  void return_to_kept(const std::vector<wire::Parting>& cuts, KeptCuts::SetAside set_aside,
+                      Callback<Status> done);
   std::optional<Lsn> source_lsn_of(const wire::CutName& cut) const;  // If that is a point.
 
   // --- At a source.
   void forget_history();
   void on_complete(const cut::CompleteCut& cut);
+  // What its second copies have committed. Null if it feeds none. Their commits do not move the
+  // applier, so `apply` is told how far it must come for a view of that cut to be read.
+  void follow_second_copies(const wire::CutName* committed, const std::function<void(Lsn)>& apply);
 
   // Ends every view. The history stays, for roll_back().
   void leave(const Error& reason);
@@ -51,26 +65,40 @@ class Keeper {
     std::uint64_t request = 0;
     bool owes_reply = false;
     std::optional<wire::CutName> awaited;
+    bool wants_partings = false;
     std::shared_ptr<Snapshot> snapshot;
+    std::unique_ptr<Sending> sending;  // Of that.
   };
 
   void on_request(wire::CallerId id, const proto::Request& request, Bytes body);
   Status obey(wire::CallerId id, const proto::Request& request, Bytes body);
+  std::string partner() const;  // The node with the shard's other copy in this site, or empty.
   Status use_view(wire::CallerId id, const proto::Request& request, Bytes body);
+  Status send_view(wire::CallerId id, const proto::Send& order, store::OnBad on_bad);
+  void scan(wire::CallerId id, const proto::Scan& order, bool has_mended);
+  void repair(wire::CallerId id, const Extent& extent, Bytes content);
   void send(wire::CallerId id, proto::Reply message, Bytes body = {});
   void reply(wire::CallerId id, const Status& outcome);
   proto::State state() const;
+  proto::State state_of_standby() const;
+  void describe_volumes(Lsn source_lsn, proto::State& state, const std::string& only = {}) const;
+  void describe_partings(proto::State& state) const;
 
   void hold();
   void release();
   Status pin(wire::CallerId id, const proto::Pin& pin);
-  Status pin_applied(wire::CallerId id);
+  Status take_view(wire::CallerId id, const Result<std::shared_ptr<Snapshot>>& snapshot);
   Status pin_past(wire::CallerId id, const wire::CutName& cut);
-  void reserve(const wire::CutName& cut, Callback<Status> done);
-  void pledge(const wire::CutName& cut, Callback<Status> done);
+  std::vector<wire::Parting> partings_before(const wire::CutName& cut) const;  // Newest first.
+  void go_back_to_kept(wire::CallerId id, const std::vector<wire::Parting>& cuts);
+  void reserve(const wire::CutName& cut, store::OnBad on_bad, Callback<Status> done);
+  void pledge(const wire::CutName& cut, store::OnBad on_bad, Callback<Status> done);
   void offer(const proto::Point& point, Lsn lsn);
   Result<std::shared_ptr<Snapshot>> take_snapshot(const proto::Point& point, Lsn lsn);
   proto::Point point_of(const ship::proto::HeldCut& held) const;
+
+  void when_at_rest(Callback<> then);
+  void rewrite(std::function<Status(store::Image&)> work, Callback<Status> done);
 
   void end_drill(const Error& reason);
   bool end_views(const Error& reason);
@@ -80,12 +108,17 @@ class Keeper {
   env::Env env_;
   store::Store& store_;
   const config::Config& config_;
+  std::string node_;
   std::string shard_;
   std::string folder_;
   LayoutSource layout_;
   std::unique_ptr<env::Worker> cleaner_;
   const ship::Inbox* inbox_ = nullptr;
   std::optional<ship::proto::HeldCut> image_;  // The cut at the apply limit.
+  bool is_second_copy_ = false;
+  Lsn received_until_{};
+  std::optional<Nanos> received_at_;
+  std::optional<LastCommit> last_commit_;
   wire::CutName newest_complete_;
   Lsn newest_complete_lsn_{};
   std::unique_ptr<Window> window_;
@@ -94,6 +127,7 @@ class Keeper {
   std::string drill_ended_because_;
   std::map<wire::CallerId, Caller> callers_;
   Callback<> held_back_;
+  KeptCuts kept_;
   std::unique_ptr<env::Timer> hold_timer_;
   std::unique_ptr<env::Timer> watch_timer_;
   std::unique_ptr<env::Timer> rest_timer_;

@@ -1,14 +1,26 @@
 // The keeper's answers to the command line. A caller has one request open at a time.
 #include <algorithm>
 
+#include "base/rules.h"
 #include "config/quantity.h"
+#include "history/disputed.h"
 #include "history/keeper.h"
 #include "history/protocol.h"
 #include "history/scan.h"
 #include "ship/layout.h"
+#include "wire/images.h"
+#include "wire/pack.h"
 #include "wire/record.h"
 
 namespace tidemark::history {
+
+namespace {
+
+store::OnBad on_bad_of(const proto::Request& request) {
+  return request.marks_lost_blocks() ? store::OnBad::kMark : store::OnBad::kFail;
+}
+
+}  // namespace
 
 void Keeper::on_request(wire::CallerId id, const proto::Request& request, Bytes body) {
   Caller& caller = callers_[id];
@@ -27,17 +39,19 @@ void Keeper::on_request(wire::CallerId id, const proto::Request& request, Bytes 
 // Replies, now or later, unless it fails.
 Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body) {
   TRY(wire::check_format("the command's protocol", request.version(), kVersion));
+  const bool reads_the_past = request.pin().has_back_to() || request.has_read();
   proto::Reply answer;
   if (request.order_case() == proto::Request::ORDER_NOT_SET) {
     for (proto::Point& point :
          inbox_ != nullptr ? window_->points() : std::vector<proto::Point>{}) {
       *answer.mutable_state()->add_points() = std::move(point);
     }
-  } else if (!service_.peer(id).is_operator) {
+  } else if (!service_.peer(id).is_operator &&
+             !(reads_the_past && service_.peer(id).name == partner())) {
     return fail("only an operator's certificate may give orders");
   } else if (request.has_pin()) {
     return pin(id, request.pin());
-  } else if (request.has_scan() || request.has_read()) {
+  } else if (request.has_scan() || request.has_read() || request.has_send()) {
     return use_view(id, request, {});
   } else if (request.has_stop_drill()) {
     if (drill_ && drill_->written_bytes() > request.stop_drill()) {
@@ -51,7 +65,9 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
     hold();
   } else if (request.has_reserve()) {
     auto done = [this, id](const Status& kept) { reply(id, kept); };
-    request.is_pledge() ? pledge(request.reserve(), done) : reserve(request.reserve(), done);
+    const store::OnBad on_bad = on_bad_of(request);
+    request.is_pledge() ? pledge(request.reserve(), on_bad, done)
+                        : reserve(request.reserve(), on_bad, done);
     return {};
   } else {
     return use_view(id, request, std::move(body));
@@ -60,19 +76,30 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
   return {};
 }
 
+std::string Keeper::partner() const {
+  auto copies = config_.copies_of(config_.shards.at(shard_), config_.nodes.at(node_).site);
+  std::erase(copies, node_);
+  return copies.empty() ? "" : copies.front();
+}
+
 Status Keeper::use_view(wire::CallerId id, const proto::Request& request, Bytes body) {
   std::shared_ptr<Snapshot>& snapshot = callers_.at(id).snapshot;
   if (!snapshot) return fail("it has no view for this command");
   TRY(snapshot->health());
   if (request.has_start_drill()) {
     if (drill_) return fail("another drill is running");
-    drill_ = std::make_shared<Drill>(std::move(snapshot));
+    const wire::CutName cut = snapshot->point().cut();
+    drill_ = std::make_shared<Drill>(
+        std::move(snapshot),
+        partner().empty() ? nullptr : std::make_unique<PartnerView>(env_, shard_, partner(), cut));
     drill_ended_because_.clear();
     env_.log.info("{}: {} starts a drill at cut {}", shard_, service_.peer(id).name,
                   drill_->snapshot().point().cut().number());
     reply(id, {});
     return {};
   }
+  const store::OnBad on_bad = on_bad_of(request);
+  if (request.has_send()) return send_view(id, request.send(), on_bad);
   const Extent extent = extent_of(request.has_scan()   ? request.scan().range()
                                   : request.has_read() ? request.read()
                                                        : request.mend());
@@ -82,48 +109,101 @@ Status Keeper::use_view(wire::CallerId id, const proto::Request& request, Bytes 
       (request.has_mend() && body.size() != extent.length)) {
     return fail("it has no such range: give the command and the nodes the same config");
   }
-  using Outcome = Result<std::pair<proto::Reply, Bytes>>;
-  auto work = [request, extent, body = std::move(body)](View& view,
-                                                        store::Image& image) -> Outcome {
-    Outcome::value_type outcome;
-    if (request.has_scan()) {
-      auto digests = scan_view(view, image, request.scan());
-      TRY(digests);
-      *outcome.first.mutable_digests() = std::move(*digests);
-    } else if (request.has_read()) {
-      auto content = view.read(image, extent);
-      TRY(content);
-      outcome.second = std::move(*content);
-    } else {
-      TRY(view.mend(image, extent, body));
+  if (request.has_scan()) {
+    scan(id, request.scan(), false);
+  } else if (request.has_read()) {
+    snapshot->read(extent, on_bad, [this, id](Result<Bytes> content) {
+      content ? send(id, {}, std::move(*content)) : reply(id, std::unexpected(content.error()));
+    });
+  } else {
+    TRY(store::check_unmarked(extent.volume, extent.offset, body));
+    repair(id, extent, std::move(body));
+  }
+  return {};
+}
+
+Status Keeper::send_view(wire::CallerId id, const proto::Send& order, store::OnBad on_bad) {
+  Caller& caller = callers_.at(id);
+  for (const auto& [volume, size] : order.sizes()) {
+    if (size == 0 || size > store_.volume_size(VolumeId{volume}).value_or(0)) {
+      return fail("it has no such range: give the command and the nodes the same config");
     }
-    return outcome;
-  };
-  snapshot->run(kTurnBytes, std::move(work), [this, id](Outcome outcome) {
-    if (!outcome) return reply(id, std::unexpected(outcome.error()));
-    send(id, std::move(outcome->first), std::move(outcome->second));
+  }
+  if (!config_.nodes.contains(order.node())) return fail("it knows no node {}", order.node());
+  if (!caller.sending) {
+    caller.sending = std::make_unique<Sending>(env_, shard_, caller.snapshot, order, on_bad);
+  }
+  caller.sending->ask(order, [this, id](Result<proto::Sent> sent) {
+    if (!sent) return reply(id, std::unexpected(sent.error()));
+    proto::Reply answer;
+    *answer.mutable_sent() = std::move(*sent);
+    send(id, std::move(answer));
   });
   return {};
 }
 
+void Keeper::scan(wire::CallerId id, const proto::Scan& order, bool has_mended) {
+  auto work = [order](View& view, store::Image& image) { return scan_view(view, image, order); };
+  Snapshot& snapshot = *callers_.at(id).snapshot;
+  snapshot.run(kTurnBytes, work, [=, this, &snapshot](Result<proto::Digests> digests) {
+    if (!digests) return reply(id, std::unexpected(digests.error()));
+    if (digests->unreadable().empty() || has_mended) {
+      proto::Reply answer;
+      *answer.mutable_digests() = std::move(*digests);
+      return send(id, std::move(answer));
+    }
+    std::vector<Extent> unreadable;
+    for (const std::uint64_t offset : digests->unreadable()) {
+      if (unreadable.empty() || unreadable.back().end() != offset) {
+        unreadable.push_back({VolumeId{order.range().volume()}, offset});
+      }
+      unreadable.back().length += std::min(order.block_bytes(), digests->end() - offset);
+    }
+    snapshot.mend(unreadable, [=, this](const Status& mended) {
+      mended&& callers_.contains(id) ? scan(id, order, true) : reply(id, mended);
+    });
+  });
+}
+
+// What a copy can read has passed its checksum, so it may yet be the right version.
+void Keeper::repair(wire::CallerId id, const Extent& extent, Bytes content) {
+  Disputed version{.offset = extent.offset, .holder = "before-repair"};
+  for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
+    if (volume_id(volume.name) == extent.volume) version.volume = volume.name;
+  }
+  auto work = [=, &disk = env_.disk, folder = folder_, content = std::move(content)](
+                  View& view, store::Image& image) mutable -> Status {
+    if (auto held = view.read(image, extent); held && rule_holds("keep-what-a-repair-replaces")) {
+      version.content = std::move(*held);
+      TRY(set_aside(disk, folder, version));
+    }
+    return view.mend(image, extent, content);
+  };
+  callers_.at(id).snapshot->run(kTurnBytes, std::move(work),
+                                [this, id](const Status& mended) { reply(id, mended); });
+}
+
 Status Keeper::pin(wire::CallerId id, const proto::Pin& pin) {
   Caller& caller = callers_.at(id);
+  caller.sending.reset();
   caller.snapshot.reset();
   const bool awaits_limit =
       store_.imaged() < store_.scheduled() && image_ && Lsn{image_->lsn()} >= store_.scheduled();
   if (awaits_limit) return fail("it is starting");
   if (pin.has_back_to()) return pin_past(id, pin.back_to());
-  if (pin.as_applied()) return pin_applied(id);
+  if (pin.as_applied() && inbox_ != nullptr) return fail("it is a standby");
+  if (pin.as_applied()) return take_view(id, take_snapshot({}, store_.scheduled()));
+  if (pin.at_last_commit() && !last_commit_) return fail("it feeds no second copy");
+  if (pin.at_last_commit()) return take_view(id, last_commit_->view());
   if (inbox_ == nullptr && newest_complete_.number() == 0) return fail("it is not replicating");
   caller.awaited = pin.not_before();
+  caller.wants_partings = pin.with_partings() && inbox_ != nullptr;
   if (image_) offer(point_of(*image_), Lsn{image_->lsn()});
   release();
   return {};
 }
 
-Status Keeper::pin_applied(wire::CallerId id) {
-  if (inbox_ != nullptr) return fail("it is a standby");
-  const auto snapshot = take_snapshot({}, store_.scheduled());
+Status Keeper::take_view(wire::CallerId id, const Result<std::shared_ptr<Snapshot>>& snapshot) {
   TRY(snapshot);
   callers_.at(id).snapshot = *snapshot;
   reply(id, {});
@@ -133,6 +213,16 @@ Status Keeper::pin_applied(wire::CallerId id) {
 // A view of the present takes over where the layers end.
 Status Keeper::pin_past(wire::CallerId id, const wire::CutName& cut) {
   if (!image_) return fail("it holds no image");
+  if (const auto* whole = inbox_->commitment().whole();
+      whole && wire::cut_of(whole->cut().name()) == wire::cut_of(cut)) {
+    const auto snapshot = take_snapshot(point_of(*whole), Lsn{image_->lsn()});
+    TRY(snapshot);
+    callers_.at(id).snapshot = *snapshot;
+    std::vector<wire::Parting> back;
+    if (whole->lsn() != image_->lsn()) *back.emplace_back().mutable_cut() = cut;
+    go_back_to_kept(id, back);
+    return {};
+  }
   const std::vector<proto::Point> points = window_->points();
   const auto point = std::ranges::find(points, wire::cut_of(cut),
                                        [](const auto& held) { return wire::cut_of(held.cut()); });
@@ -163,17 +253,44 @@ Status Keeper::pin_past(wire::CallerId id, const wire::CutName& cut) {
   return {};
 }
 
-void Keeper::reserve(const wire::CutName& cut, Callback<Status> done) {
+std::vector<wire::Parting> Keeper::partings_before(const wire::CutName& cut) const {
+  std::vector<wire::Parting> partings;
+  for (const wire::Parting& parting : inbox_->commitment().record.members().partings()) {
+    if (parting.cut().number() < cut.number() && !inbox_->find_all({parting}).empty()) {
+      partings.insert(partings.begin(), parting);
+    }
+  }
+  return partings;
+}
+
+void Keeper::go_back_to_kept(wire::CallerId id, const std::vector<wire::Parting>& cuts) {
+  auto go_back = [index = kept_.indexer(cuts, config_.history.view_memory)](
+                     View& view, store::Image&) -> Status {
+    auto older = index();
+    TRY(older);
+    view.go_back(std::move(*older));
+    return view.health();
+  };
+  callers_.at(id).snapshot->run(kTurnBytes, std::move(go_back),
+                                [this, id](const Status& status) { reply(id, status); });
+}
+
+void Keeper::reserve(const wire::CutName& cut, store::OnBad on_bad, Callback<Status> done) {
   window_->reserve(kReserveTime);
   auto on_checked = [this, done = std::move(done)](const Status& sound) mutable {
     window_->reserve(kReserveTime);
     done(sound);
   };
-  auto on_found = [this, on_checked = std::move(on_checked)](Result<LayerFiles> layers) mutable {
+  auto on_found = [this, on_bad,
+                   on_checked = std::move(on_checked)](Result<LayerFiles> layers) mutable {
     cleaner_->compute(
-        [&disk = env_.disk, layers]() -> Status {
+        [&disk = env_.disk, layers, on_bad]() -> Status {
           TRY(layers);
-          return replay_backwards(disk, *layers, [](const Extent&, ByteView) { return Status{}; });
+          return replay_backwards(disk, *layers, [&](const Extent& extent, ByteView data) {
+            return on_bad == store::OnBad::kMark
+                       ? Status{}
+                       : store::check_unmarked(extent.volume, extent.offset, data);
+          });
         },
         role_.guard(std::move(on_checked)));
   };
@@ -181,7 +298,7 @@ void Keeper::reserve(const wire::CutName& cut, Callback<Status> done) {
 }
 
 // The check may take long, so the pledge comes after it, and then the point is looked up again.
-void Keeper::pledge(const wire::CutName& cut, Callback<Status> done) {
+void Keeper::pledge(const wire::CutName& cut, store::OnBad on_bad, Callback<Status> done) {
   auto on_found = [this, cut, done = std::move(done)](const Result<LayerFiles>& layers) mutable {
     if (!layers) return done(std::unexpected(layers.error()));
     pledged_cut_ = cut.number();
@@ -191,7 +308,7 @@ void Keeper::pledge(const wire::CutName& cut, Callback<Status> done) {
     if (!stored) return on_found(std::unexpected(stored.error()));
     window_->find(cut, Lsn{}, role_.guard(std::move(on_found)));
   };
-  reserve(cut, [this, on_pledged = std::move(on_pledged)](const Status& sound) mutable {
+  reserve(cut, on_bad, [this, on_pledged = std::move(on_pledged)](const Status& sound) mutable {
     sound ? window_->pledge(kReserveTime, role_.guard(std::move(on_pledged))) : on_pledged(sound);
   });
 }
@@ -213,28 +330,63 @@ void Keeper::send(wire::CallerId id, proto::Reply message, Bytes body) {
   service_.send(id, wire::pack(message, std::move(body)));
 }
 
-proto::State Keeper::state() const {
-  proto::State state;
-  state.set_is_target(inbox_ != nullptr);
-  *state.mutable_newest() = newest_complete_;
-  if (image_ || newest_complete_.number() != 0) {
-    const ship::proto::Layout then = ship::layout_at(
-        layout_(), image_ ? Lsn{image_->source_position().lsn()} : newest_complete_lsn_);
-    for (const ship::proto::Volume& volume : then.volumes()) {
-      if (!volume.has_whole_from()) continue;
-      (*state.mutable_whole_sizes())[volume.name()] = ship::size_of(volume);
-      if (volume.is_withheld()) state.add_withheld(volume.name());
+void Keeper::describe_partings(proto::State& state) const {
+  for (const wire::Parting& parting : inbox_->commitment().record.members().partings()) {
+    const ship::KeptCuts kept = inbox_->find_all({parting});
+    for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
+      if (!wire::lists(parting, volume_id(volume.name))) continue;
+      (*state.mutable_parted_at())[volume.name] = kept.empty() ? 0 : parting.cut().number();
+      if (kept.empty()) continue;
+      describe_volumes(Lsn{kept[0].held().source_position().lsn()}, *state.mutable_parted(),
+                       volume.name);
     }
   }
-  if (inbox_ != nullptr) {
-    state.set_is_in_step(inbox_->is_in_step());
-    *state.mutable_newest() = inbox_->commitment().record.committed();
-    state.set_received_lsn(std::to_underlying(ship::reach_of(inbox_->newest())));
-    state.set_history_bytes(window_->bytes());
+}
+
+void Keeper::describe_volumes(Lsn source_lsn, proto::State& state, const std::string& only) const {
+  const ship::proto::Layout then = ship::layout_at(layout_(), source_lsn);
+  for (const ship::proto::Volume& volume : then.volumes()) {
+    if (!volume.has_whole_from() || (!only.empty() && volume.name() != only)) continue;
+    (*state.mutable_whole_sizes())[volume.name()] = ship::size_of(volume);
+    (*state.mutable_lives())[volume.name()] = volume.life();
+    if (volume.is_withheld()) state.add_withheld(volume.name());
   }
-  if (image_) {
-    *state.mutable_image_cut() = image_->cut().name();
-    *state.mutable_image_source() = image_->source_position();
+}
+
+proto::State Keeper::state_of_standby() const {
+  proto::State state;
+  state.set_is_standby(true);
+  state.set_is_in_step(inbox_->is_in_step());
+  *state.mutable_newest() = inbox_->commitment().record.committed();
+  state.set_received_lsn(std::to_underlying(ship::reach_of(inbox_->newest())));
+  state.set_history_bytes(window_->bytes());
+  if (!image_) return state;
+  describe_volumes(Lsn{image_->source_position().lsn()}, state);
+  describe_partings(state);
+  if (const auto* whole = inbox_->commitment().whole()) *state.mutable_whole() = point_of(*whole);
+  *state.mutable_image_cut() = image_->cut().name();
+  *state.mutable_image_source() = image_->source_position();
+  const auto age = ship::age_of(env_.clock, image_->cut().at_standby());
+  if (age && received_at_) {
+    state.set_last_lag_ns((*age - (env_.clock.boot() - *received_at_)).count());
+  }
+  return state;
+}
+
+proto::State Keeper::state() const {
+  proto::State state;
+  if (inbox_ != nullptr) {
+    (is_second_copy_ ? *state.mutable_second_copy() : state) = state_of_standby();
+  } else if (newest_complete_.number() != 0) {
+    *state.mutable_newest() = newest_complete_;
+    describe_volumes(newest_complete_lsn_, state);
+  }
+  if (const auto committed = last_commit_ ? last_commit_->cut() : std::nullopt) {
+    proto::State& own = *state.mutable_second_copy();
+    own.set_is_standby(true);
+    own.set_is_in_step(true);
+    *own.mutable_newest() = *own.mutable_image_cut() = wire::name_of(committed->cut);
+    describe_volumes(committed->lsn, own);
   }
   if (drill_) {
     *state.mutable_drill()->mutable_point() = drill_->snapshot().point();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backlog/read_ahead.h"
 #include "base/zeroes.h"
 
 namespace tidemark::history {
@@ -14,6 +15,20 @@ backlog::ExtentSet changed_by(std::span<const store::Record> records) {
     }
   }
   return changed;
+}
+
+std::vector<Extent> gaps_in(const backlog::ExtentSet& set, const Extent& extent) {
+  std::vector<Extent> gaps;
+  backlog::ExtentSet::Reader reader(set, backlog::begin_of(extent));
+  for (std::uint64_t at = extent.offset; at < extent.end();) {
+    auto next = reader.next();
+    if (!next || backlog::begin_of(*next) >= backlog::end_of(extent)) {
+      next = {extent.volume, extent.end(), 0};
+    }
+    if (next->offset > at) gaps.push_back({extent.volume, at, next->offset - at});
+    at = next->end();
+  }
+  return gaps;
 }
 
 Status read_pieces(store::Image& image, Extent extent, PieceVisitor visit) {
@@ -32,10 +47,27 @@ Status read_pieces(store::Image& image, Extent extent, PieceVisitor visit) {
       if (*run) data_end = (*run)->end();
     }
     data.resize(is_hole ? 0 : piece.length);
-    if (!is_hole) TRY(image.read(piece.volume, piece.offset, data));
+    if (!is_hole) TRY(image.read_marking(piece.volume, piece.offset, data));
     TRY(visit(piece, is_zeroes(data) ? ByteView{} : data));
     extent = {extent.volume, piece.end(), extent.end() - piece.end()};
   }
+  return {};
+}
+
+Status read_unsaved(store::Image& image, std::span<const store::Record> records,
+                    backlog::ExtentSet& saved, PieceVisitor visit) {
+  constexpr std::uint64_t kMaxSavedSetBytes = 16 * kMiB;
+  const backlog::ExtentSet changed = changed_by(records);
+  std::vector<Extent> gaps;
+  for (backlog::ExtentSet::Reader reader(changed); const auto extent = reader.next();) {
+    std::ranges::copy(gaps_in(saved, *extent), std::back_inserter(gaps));
+  }
+  backlog::start_reading(image, gaps, 16 * kMiB);  // A trim may cover terabytes.
+  for (const Extent& gap : gaps) {
+    TRY(read_pieces(image, gap, visit));
+    saved.add(gap);
+  }
+  if (saved.memory_bytes() > kMaxSavedSetBytes) saved = {};
   return {};
 }
 

@@ -20,6 +20,7 @@ inline std::string service_of(const std::string& shard) { return "history/" + sh
 inline std::string drill_export_name(std::uint64_t cut_number, const std::string& volume) {
   return fmt::format("drill-{}/{}", cut_number, volume);
 }
+inline bool is_drill_export(const std::string& name) { return name.contains('/'); }
 inline std::string volume_of_export(const std::string& name) {
   return name.substr(name.find('/') + 1);
 }

@@ -5,25 +5,6 @@
 #include "base/rules.h"
 
 namespace tidemark::history {
-namespace {
-
-constexpr std::uint64_t kMaxSavedSetBytes = 16 * kMiB;
-
-std::vector<Extent> gaps_in(const backlog::ExtentSet& set, const Extent& extent) {
-  std::vector<Extent> gaps;
-  backlog::ExtentSet::Reader reader(set, backlog::begin_of(extent));
-  for (std::uint64_t at = extent.offset; at < extent.end();) {
-    auto next = reader.next();
-    if (!next || backlog::begin_of(*next) >= backlog::end_of(extent)) {
-      next = {extent.volume, extent.end(), 0};
-    }
-    if (next->offset > at) gaps.push_back({extent.volume, at, next->offset - at});
-    at = next->end();
-  }
-  return gaps;
-}
-
-}  // namespace
 
 Status remove_mark(env::Disk& disk, const std::string& folder) {
   TRY(disk.remove(folder + "/" + kMarkName));
@@ -88,12 +69,7 @@ Status Recorder::save(store::Image& image, std::span<const store::Record> record
     }
     return layer_->add(piece, data);
   };
-  const backlog::ExtentSet changed = changed_by(records);
-  for (backlog::ExtentSet::Reader reader(changed); const auto extent = reader.next();) {
-    for (const Extent& gap : gaps_in(saved_, *extent)) TRY(read_pieces(image, gap, add));
-    saved_.add(*extent);
-  }
-  if (saved_.memory_bytes() > kMaxSavedSetBytes) saved_ = {};
+  TRY(read_unsaved(image, records, saved_, add));
   return rule_holds("sync-history-before-applying") ? layer_->sync() : Status{};
 }
 

@@ -1,6 +1,7 @@
 // Reading a run of layers, to see the volumes as they were at the first one's point. Blocks.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,7 @@ namespace tidemark::history {
 struct LayerFile {
   std::string path;
   std::uint64_t length = 0;
+  std::function<bool(VolumeId)> counts;  // Empty: all its volumes do.
 };
 using LayerFiles = std::vector<LayerFile>;  // Oldest first, with none missing.
 

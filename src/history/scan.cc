@@ -17,7 +17,6 @@ Result<proto::Digests> scan_view(View& view, store::Image& image, const proto::S
   if (block_bytes != kCoarseBlockBytes && block_bytes != kFineBlockBytes) {
     return fail("checksums are not made of blocks of {} bytes", block_bytes);
   }
-  view.forget_before({range.volume, range.offset});
   proto::Digests digests;
   std::uint64_t at = range.offset;
   std::uint64_t data_end = 0;

@@ -105,7 +105,7 @@ void ShardCheck::settle_next() {
     }
     const Doubt doubt = unsettled_.front().doubt;
     const bool has_good_source =
-        doubt == Doubt::kSource ? options_.trust_source : doubt != Doubt::kSourceUnreadable;
+        doubt == Doubt::kStandby || (options_.trust_source && doubt != Doubt::kSourceUnreadable);
     if (options_.repair && has_good_source) return repair(unsettled_.front());
   }
   offset_ = scanned_to_;

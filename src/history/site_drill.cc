@@ -25,6 +25,7 @@ bool is_same(const wire::CutName& a, const wire::CutName& b) {
 }
 
 bool holds(const proto::State& state, const proto::Point& point) {
+  if (state.has_whole() && is_same(state.whole().cut(), point.cut())) return true;
   return std::ranges::any_of(state.points(),
                              [&](const auto& held) { return is_same(held.cut(), point.cut()); });
 }
@@ -113,9 +114,10 @@ Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
     if (state == nullptr) {
       objections.emplace(line.shard(), states_[i].error().message);
     } else if (past != nullptr ? !holds(*state, *past) : !state->is_in_step()) {
-      objections.emplace(line.shard(), fmt::format("{} on {} {}", line.shard(), line.node(),
-                                                   state->is_target() ? "does not hold that cut yet"
-                                                                      : "is not a standby"));
+      objections.emplace(
+          line.shard(),
+          fmt::format("{} on {} {}", line.shard(), line.node(),
+                      state->is_standby() ? "does not hold that cut yet" : "is not a standby"));
     } else if (auto& best = chosen.emplace(line.shard(), i).first->second;
                attempts_ > 0 && state->newest().number() > state_of(best)->newest().number()) {
       best = i;
@@ -159,6 +161,13 @@ void SiteDrill::begin(const DrillStatus& status) {
   if (status.written_bytes != 0) {
     return finish(fail("{} drill is running at cut {}, and was written to: stop it first",
                        status.is_whole ? "another" : "part of a", status.point.cut().number()));
+  }
+  if (refusal_ && !status.node_of.empty() && attempts_ == 0) {
+    return finish(std::unexpected(*refusal_));
+  }
+  // Of two images, only the whole one has every shard.
+  for (std::size_t i = 0; i < states_.size() && !past; ++i) {
+    if (state_of(i) != nullptr && state_of(i)->has_whole()) past = state_of(i)->whole();
   }
   const auto lines = choose_copies(past ? &*past : nullptr);
   if (!lines) return finish(std::unexpected(lines.error()));
@@ -222,24 +231,23 @@ void SiteDrill::finish(Result<DrillStatus> outcome) {
   std::exchange(on_started_, {})(std::move(outcome));
 }
 
-void SiteDrill::order_where(absl::FunctionRef<bool(const proto::State&)> is_concerned,
-                            const proto::Request& order, Nanos patience, Callback<Status> done) {
+Lines SiteDrill::lines_where(absl::FunctionRef<bool(const proto::State&)> is_concerned) const {
   Lines lines;
   for (std::size_t i = 0; i < states_.size(); ++i) {
     if (state_of(i) != nullptr && is_concerned(*state_of(i))) lines.push_back(lines_.all()[i]);
   }
-  if (lines.empty()) return done({});
-  ask_all(lines, order, patience,
-          [done = std::move(done)](const Answers& answers) mutable { done(check_all(answers)); });
+  return lines;
 }
 
 void SiteDrill::stop(bool may_discard, Callback<Status> done) {
   proto::Request order;
   order.set_stop_drill(may_discard ? UINT64_MAX : 0);
-  auto has_trace = [](const proto::State& state) {
+  const Lines lines = lines_where([](const proto::State& state) {
     return state.has_drill() || !state.drill_ended_because().empty();
-  };
-  order_where(has_trace, order, kPatience, std::move(done));
+  });
+  if (lines.empty()) return done({});
+  ask_all(lines, order, kPatience,
+          [done = std::move(done)](const Answers& answers) mutable { done(check_all(answers)); });
 }
 
 bool SiteDrill::is_still_to_come(const proto::Point& point) const {
@@ -265,14 +273,31 @@ void SiteDrill::reserve(Nanos unix_time, bool is_pledge, Callback<Result<proto::
     proto::Request order;
     *order.mutable_reserve() = point->cut();
     order.set_is_pledge(is_pledge);
-    order_where([](const proto::State& state) { return state.is_in_step(); }, order,
-                kHistoryPatience,
-                [point, done = std::move(done)](const Status& sound) mutable {
-                  if (sound) return done(point);
-                  done(fail("{}. If the shard's other copy is sound, stop this node and try again",
-                            sound.error().message));
-                });
+    reserve_on(lines_where([&](const proto::State& state) { return holds(state, *point); }), order,
+               [point, done = std::move(done)](const Status& kept) mutable {
+                 done(kept ? point : std::unexpected(kept.error()));
+               });
   });
+}
+
+// A copy that was away or behind at the point can never have it, and is not needed. One whose
+// history has a mark for a bad block is taken only if the other cannot do better.
+void SiteDrill::reserve_on(const Lines& lines, proto::Request order, Callback<Status> done) {
+  auto count = [=, this, done = std::move(done)](const Answers& answers) mutable {
+    std::set<std::string> kept;
+    for (std::size_t i = 0; i < lines.size(); ++i) {
+      if (answers[i]) kept.insert(lines[i]->shard());
+    }
+    Lines left;
+    for (std::size_t i = 0; i < lines.size(); ++i) {
+      if (kept.contains(lines[i]->shard())) continue;
+      if (order.marks_lost_blocks()) return done(std::unexpected(answers[i].error()));
+      left.push_back(lines[i]);
+    }
+    order.set_marks_lost_blocks(true);
+    left.empty() ? done({}) : reserve_on(left, order, std::move(done));
+  };
+  ask_all(lines, order, kHistoryPatience, std::move(count));
 }
 
 }  // namespace tidemark::history

@@ -30,10 +30,12 @@ class SiteDrill {
   // At the committed cut, or at the last point no later than `unix_time`. A whole drill that fits
   // is left as it is, and any other is replaced, unless something was written to it.
   void start(std::optional<Nanos> unix_time, Callback<Result<DrillStatus>> done);
+  // From now on start() fails with this, rather than replace a drill.
+  void forbid_replacing(Error refusal) { refusal_ = std::move(refusal); }
   // On every copy that answered inspect(). Without `may_discard`, not where something was written.
   void stop(bool may_discard, Callback<Status> done);
   // Finds the last point no later than `unix_time`, has its layers checked and keeps them for some
-  // minutes, for a promotion. Every copy that is in step must hold it: any may become the owner.
+  // minutes, for a promotion. One copy of each shard is enough.
   // A promotion needs `is_pledge`; see Window::pledge().
   void reserve(Nanos unix_time, bool is_pledge, Callback<Result<proto::Point>> done);
 
@@ -47,8 +49,8 @@ class SiteDrill {
   void agree_on_cut(const Lines& lines);
   void pin(const Lines& lines, const proto::Pin& pin, const wire::CutName& cut);
   void export_views(const Lines& lines);
-  void order_where(absl::FunctionRef<bool(const proto::State&)> is_concerned,
-                   const proto::Request& order, Nanos patience, Callback<Status> done);
+  Lines lines_where(absl::FunctionRef<bool(const proto::State&)> is_concerned) const;
+  void reserve_on(const Lines& lines, proto::Request order, Callback<Status> done);
   void retry(const Error& error);
   void finish(Result<DrillStatus> outcome);
 
@@ -58,6 +60,7 @@ class SiteDrill {
   SiteLines lines_;
   Answers states_;
   std::optional<Nanos> unix_time_;
+  std::optional<Error> refusal_;
   int attempts_ = 0;
   wire::CutName committed_in_etcd_;
   std::unique_ptr<env::Timer> etcd_timer_;

@@ -1,5 +1,6 @@
 #include "history/snapshot.h"
 
+#include "base/join.h"
 #include "history/protocol.h"
 
 namespace tidemark::history {
@@ -31,6 +32,32 @@ void Snapshot::end(const Error& reason) {
   cleaner_.run([view = std::exchange(view_, nullptr)]() mutable { view.reset(); }, {});
   for (auto& done : std::exchange(running_, {})) done(std::unexpected(reason));
   for (Task& task : std::exchange(waiting_, {})) task.done(std::unexpected(reason));
+  for (auto& done : std::exchange(mending_, {})) done(std::unexpected(reason));
+}
+
+void Snapshot::mend(const std::vector<Extent>& extents, Callback<Status> done) {
+  if (!view_) return done(std::unexpected(ended_because_));
+  const auto place = mending_.insert(mending_.end(), std::move(done));
+  const auto one_done = join(extents.size(), lifetime_.guard([this, place](const Status& mended) {
+    const auto self = shared_from_this();
+    Callback<Status> waiting = std::move(*place);
+    mending_.erase(place);
+    waiting(mended);
+  }));
+  for (const Extent& extent : extents) store_.mend(extent, one_done);
+}
+
+void Snapshot::read(const Extent& extent, store::OnBad on_bad, Callback<Result<Bytes>> done) {
+  auto reading = [extent](store::OnBad how) {
+    return [extent, how](View& view, store::Image& image) { return view.read(image, extent, how); };
+  };
+  run(extent.length, reading(store::OnBad::kFail),
+      [=, this, done = std::move(done)](Result<Bytes> content) mutable {
+        if (content || content.error().code != store::kBadBlock) return done(std::move(content));
+        mend({extent}, [=, this, done = std::move(done)](const Status&) mutable {
+          run(extent.length, reading(on_bad), std::move(done));
+        });
+      });
 }
 
 void Snapshot::enqueue(Task task) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <memory>
 
 #include "history/history.pb.h"
@@ -39,6 +40,10 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
                done(std::move(*result));
              }});
   }
+  // Has the store mend these from other copies. `done` runs exactly once.
+  void mend(const std::vector<Extent>& extents, Callback<Status> done);
+  // `on_bad` is for what cannot be mended.
+  void read(const Extent& extent, store::OnBad on_bad, Callback<Result<Bytes>> done);
 
  private:
   struct Task {
@@ -58,6 +63,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   Error ended_because_;
   std::deque<Task> waiting_;  // Its callers bound them: the NBD server, or one a channel.
   std::vector<Callback<Status>> running_;
+  std::list<Callback<Status>> mending_;
   Lifetime lifetime_;
 };
 

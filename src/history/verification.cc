@@ -73,7 +73,7 @@ void Verification::choose_lines(const Answers& states) {
     job.is_waiting = false;
     if (job.check->is_done()) continue;
     const auto source = std::ranges::find_if(by_shard[shard], [&](std::size_t i) {
-      return states[i] && !states[i]->reply.state().is_target() &&
+      return states[i] && !states[i]->reply.state().is_standby() &&
              states[i]->reply.state().newest().number() != 0;
     });
     job.problem = shard + ": no node that answers is its source";

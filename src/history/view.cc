@@ -4,6 +4,8 @@
 
 #include "base/rules.h"
 #include "config/quantity.h"
+#include "history/layer.h"
+#include "store/cut_cells.h"
 
 namespace tidemark::history {
 
@@ -26,7 +28,8 @@ Status View::before_apply(store::Image& image, std::span<const store::Record> re
   const backlog::ExtentSet changed = changed_by(records);
   backlog::ExtentSet::Reader reader(changed, {needed_from_.first, needed_from_.second});
   while (const auto extent = reader.next()) {
-    if (!break_on_error(save(image, *extent))) break;
+    written_.add(*extent);
+    if (!break_on_error(save(image, store::whole_cells(*extent)))) break;
   }
   return {};
 }
@@ -47,7 +50,7 @@ Status View::append(const Extent& extent, ByteView data) {
                                              config::format_size(limits_.disk_bytes)),
                                  ENOSPC});
   }
-  if (patches_.memory_bytes() > limits_.memory_bytes) {
+  if (patches_.memory_bytes() + written_.memory_bytes() > limits_.memory_bytes) {
     return fail("it needs more memory than history.view_memory ({})",
                 config::format_size(limits_.memory_bytes));
   }
@@ -57,14 +60,25 @@ Status View::append(const Extent& extent, ByteView data) {
   return {};
 }
 
-Result<Bytes> View::read(store::Image& image, const Extent& extent) {
+Result<Bytes> View::read(store::Image& image, const Extent& extent, store::OnBad on_bad) {
   TRY(health());
-  Bytes out(extent.length, '\0');
-  for (const auto& [part, patch] : patches_.cover(extent)) {
-    const auto slice = std::span(out).subspan(part.offset - extent.offset, part.length);
-    TRY(patch ? patch->read(slice) : image.read(part.volume, part.offset, slice));
+  const Extent wide = store::whole_cells(extent);
+  Bytes out(wide.length, '\0');
+  store::CutCells cut;
+  for (const auto& [part, patch] : patches_.cover(wide)) {
+    const auto slice = std::span(out).subspan(part.offset - wide.offset, part.length);
+    Status read = patch ? patch->read(slice) : cut.read(image, part, slice, on_bad);
+    const bool is_damaged = patch && !read && !is_disk_error(read);
+    if (is_damaged) read.error().code = store::kBadBlock;
+    if (is_damaged && on_bad == store::OnBad::kMark && store::whole_cells(part) == part) {
+      store::fill_with_mark(part.volume, part.offset, slice);
+    } else {
+      TRY(read);
+    }
   }
-  return out;
+  TRY(cut.finish(wide, out, on_bad));  // A bad block may have been saved.
+  if (wide == extent) return out;
+  return out.substr(extent.offset - wide.offset, extent.length);
 }
 
 Result<std::optional<Extent>> View::next_data(store::Image& image, Extent extent) {
@@ -81,8 +95,13 @@ Result<std::optional<Extent>> View::next_data(store::Image& image, Extent extent
   return std::nullopt;
 }
 
-Status View::write(const Extent& extent, ByteView data) {
+Status View::write(store::Image& image, const Extent& extent, ByteView data) {
   TRY(health());
+  for (const std::uint64_t edge : {extent.offset, extent.end()}) {
+    if (edge % store::kMarkCellBytes == 0) continue;
+    // The rest of a mark's cell would pass for data.
+    TRY(read(image, {extent.volume, edge, 1}, store::OnBad::kFail));
+  }
   if (data.empty()) return break_on_error(append(extent, {}));
   for (const auto& [part, patch] : patches_.cover(extent)) {
     const ByteView slice = data.substr(part.offset - extent.offset, part.length);
@@ -101,6 +120,7 @@ void View::go_back(OlderContent older) {
 void View::forget_before(store::VolumeOffset place) {
   needed_from_ = std::max(needed_from_, place);
   patches_.erase_before(needed_from_);
+  written_.take_before({needed_from_.first, needed_from_.second});
 }
 
 Status View::mend(store::Image& image, const Extent& extent, ByteView data) {
@@ -109,8 +129,11 @@ Status View::mend(store::Image& image, const Extent& extent, ByteView data) {
     return fail("the view no longer knows what has changed in that range");
   }
   for (const auto& [part, patch] : patches_.cover(extent)) {
-    if (patch && rule_holds("mend-only-the-unchanged")) continue;
-    TRY(image.mend(part, data.substr(part.offset - extent.offset, part.length)));
+    const bool is_changed = patch && rule_holds("mend-only-the-unchanged");
+    if (is_changed && !history_files_.empty()) continue;  // The history has no exact extents.
+    for (const Extent& gap : is_changed ? gaps_in(written_, part) : std::vector{part}) {
+      TRY(image.mend(gap, data.substr(gap.offset - extent.offset, gap.length)));
+    }
   }
   return image.sync();
 }

@@ -30,13 +30,16 @@ class View final : public store::ApplyObserver {
   View(std::shared_ptr<env::File> scratch, ViewLimits limits)
       : scratch_(std::move(scratch)), limits_(limits) {}
 
+  bool wants_exact_extents() const override { return true; }
   Status before_apply(store::Image& image, std::span<const store::Record> records) override;
   Status before_checkpoint(Lsn /*lsn*/) override { return {}; }
 
-  Result<Bytes> read(store::Image& image, const Extent& extent);
+  Result<Bytes> read(store::Image& image, const Extent& extent,
+                     store::OnBad on_bad = store::OnBad::kFail);
   // The first run within `extent` that may hold data.
   Result<std::optional<Extent>> next_data(store::Image& image, Extent extent);
-  Status write(const Extent& extent, ByteView data);  // Empty `data` stands for zeroes.
+  Status write(store::Image& image, const Extent& extent,
+               ByteView data);  // Empty `data` stands for zeroes.
   // Moves the view back in time. `older` must reach at least to the view's moment.
   void go_back(OlderContent older);
   // Nothing before `place` will be read again, so it need not be saved.
@@ -57,6 +60,7 @@ class View final : public store::ApplyObserver {
   std::shared_ptr<env::File> scratch_;
   ViewLimits limits_;
   Patchwork patches_;
+  backlog::ExtentSet written_;  // By records. What is saved for them is whole cells.
   std::vector<std::shared_ptr<env::File>> history_files_;
   store::VolumeOffset needed_from_{};
   std::atomic<std::uint64_t> used_bytes_ = 0;

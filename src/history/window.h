@@ -1,4 +1,4 @@
-// A target shard's history: the points that it can go back to, each with a layer on disk.
+// A standby shard's history: the points that it can go back to, each with a layer on disk.
 //
 // Copies choose their points without talking to each other, yet choose the same ones: the first
 // cut with a round number in each interval of the source's clock. Loop thread only.

@@ -13,10 +13,11 @@ Collector::Collector(env::Env env, const Custody& custody, ship::VolumeSizes vol
     : volumes_(std::move(volumes)), events_(std::move(events)) {
   for (const proto::TailName& name : custody.tails()) {
     Neighbour& neighbour = neighbours_.emplace_back(name);
-    auto greet = [&neighbour] {
+    auto greet = [&neighbour, custody] {
       proto::ToKeeper request;
-      request.set_version(kVersion);
+      request.set_version(kTailVersion);
       request.mutable_fence()->set_id(neighbour.name.id());
+      *request.mutable_fence()->mutable_fenced_under() = custody;
       neighbour.dialer->send(wire::pack(request));
     };
     neighbour.dialer = std::make_unique<env::Dialer>(

@@ -14,10 +14,10 @@ using proto::Custody;
 inline constexpr std::uint32_t kVersion = 1;
 inline constexpr const char* kKeyPrefix = "mirrors/";
 inline constexpr const char* kKeeperService = "mirror";
-inline constexpr const char* kNotebookService = "notes";
 inline constexpr const char* kWardenService = "warden";
-// The silence limit is how long a hung node takes to be noticed.
-inline constexpr env::ChannelOptions kChannel{.silence_limit = 1s};
+// The silence limit is how long a hung node takes to be noticed. It leaves time to stand in for one
+// within a second, and spares a starved one that runs twice a second.
+inline constexpr env::ChannelOptions kChannel{.silence_limit = 560ms};
 
 inline std::string key_of(const std::string& shard) { return kKeyPrefix + shard; }
 

@@ -8,13 +8,13 @@
 namespace tidemark::mirror {
 namespace {
 
-constexpr Nanos kTick = 100ms;
 constexpr Nanos kSealingTick = 10ms;
 constexpr Nanos kRetryDelay = 50ms;
 constexpr Nanos kLongestWait = 250ms;    // For either neighbour. Then it goes alone.
 constexpr Nanos kAbsentAfter = 1s;       // Without answering. It may have been taken over.
 constexpr Nanos kShortHandedLimit = 1s;  // To find a new neighbour. Then it goes alone.
 constexpr Nanos kLeastTimeBehind = 2s;   // So that a load near the bound does not flap.
+constexpr Nanos kHungAfter = 2s;
 constexpr Nanos kLongestDrain = 3s;
 constexpr Nanos kLongestSealing = 5s;
 constexpr std::size_t kMostInDoubt = 16;  // Past it, no new neighbours are proposed.
@@ -37,19 +37,22 @@ Nanos lasted(std::optional<Nanos>& since, bool holds, Nanos now) {
 
 }  // namespace
 
-Guard::Guard(env::Env env, store::Store& store, Options options, Events events)
+Guard::Guard(env::Env env, store::Store& store, cut::Budget& budget, Options options, Events events)
     : env_(env),
       store_(store),
       options_(std::move(options)),
       events_(std::move(events)),
       run_(env.loop.random()),
       run_begin_(store.head()),
-      neighbours_(env, store, options_.neighbours, [this] { on_link_change(); }),
+      neighbours_(env, store, budget, options_.neighbours, [this] { on_link_change(); }),
       answerable_(store.head()),
-      timer_(env.loop.timer([this] {
-        neighbours_.tick();
-        step();
-      })) {
+      key_(env.etcd, key_of(options_.neighbours.shard), kVersion),
+      pulse_(env,
+             [this] {
+               neighbours_.tick();
+               step();
+             }),
+      timer_(env.loop.timer([this] { step(); })) {
   timer_->set(0ns);
 }
 
@@ -75,7 +78,7 @@ void Guard::on_store_progress() {
 
 bool Guard::advance() {
   if (is_displaced_ && rule_holds("unseal-before-answering")) return false;
-  Lsn limit = store_.written();
+  Lsn limit = store_.durable();
   auto wait_for = [&](const Links& links) {
     const bool binds =
         rule_holds("alone-before-answering") ? !links.empty() : count_open(links) > 0;
@@ -106,10 +109,11 @@ Links Guard::needed_links() const {
 }
 
 void Guard::step() {
-  if (!timer_->is_set()) timer_->set(on_sealed_ ? kSealingTick : kTick);
+  pulse_.keep_going();
+  if (on_sealed_ && !timer_->is_set()) timer_->set(kSealingTick);
   watch_backlog();
   std::optional<Lsn> begin = events_.delivered();
-  if (begin && !rule_holds("mirror-from-the-target")) begin = store_.durable();
+  if (begin && !rule_holds("mirror-from-the-standby")) begin = store_.durable();
   const bool may_mirror = !behind_until_ && !is_displaced_ && !sealing_since_;
   neighbours_.tend(may_mirror ? begin : std::nullopt, needed_links());
   sealing_since_ ? step_sealing() : change_key();
@@ -124,7 +128,7 @@ void Guard::watch_backlog() {
   const Nanos now = env_.clock.steady();
   const Lsn delivered = events_.delivered().value_or(Lsn{});
   const std::uint64_t backlog = store_.head() - delivered;
-  // A tail holds records of one incarnation, so the target must first have some of this run's.
+  // A tail holds records of one incarnation, so the standby must first have some of this run's.
   if (delivered <= run_begin_) {
     behind_until_ = behind_until_.value_or(now);
   } else if (backlog > options_.tail_bytes) {
@@ -135,51 +139,80 @@ void Guard::watch_backlog() {
 }
 
 void Guard::watch_waiting() {
+  const Nanos now = pulse_.running_time();
+  const bool has_synced = std::exchange(seen_durable_, store_.durable()) != store_.durable();
+  lasted(syncing_since_, !has_synced && store_.durable() < store_.head(), now);
   if (sealing_since_) return;
   const bool is_cut_off = !registered_.empty() && count_open(registered_) == 0;
-  const Nanos waited =
-      lasted(waiting_since_, is_cut_off || answerable_ < store_.written(), env_.clock.steady());
-  const bool is_present = !is_displaced_ && waited < kAbsentAfter;
+  const Nanos waited = lasted(waiting_since_, is_cut_off || answerable_ < store_.durable(), now);
+  // If its own silence closed both links, a stand-in is probably at work already.
+  const bool was_missed = is_cut_off && (!is_present_ || was_just_away());
+  const bool is_present = !is_displaced_ && !was_missed && waited < kAbsentAfter;
   if (std::exchange(is_present_, is_present) != is_present) events_.on_presence();
+}
+
+// A takeover needs every tail that the key names. So a lost one is struck out at once, and the
+// other serves by itself while a second is sought.
+Links Guard::wanted_links() {
+  const Nanos now = pulse_.running_time();
+  const bool is_stuck = waiting_since_ && now - *waiting_since_ >= kLongestWait;
+  const bool may_mirror = !behind_until_ && !is_displaced_ && !is_stuck && key_.problem().empty() &&
+                          neighbours_.obstacle().empty();
+  Links links = may_mirror ? neighbours_.best() : Links{};
+  // Without the last tail of a backlog there would be no mirrors until the standby has caught up.
+  const bool is_replaceable = neighbours_.has_records_from(events_.delivered().value_or(Lsn{}));
+  const Nanos short_handed =
+      lasted(short_handed_since_, links.empty() && !registered_.empty() && is_replaceable, now);
+  if (links.empty() && may_mirror && short_handed < kShortHandedLimit) {
+    if (count_open(registered_) > 0 && !rule_holds("strike-out-a-lost-tail")) return registered_;
+    std::ranges::copy_if(registered_, std::back_inserter(links), &Link::is_open);
+  }
+  return links;
 }
 
 void Guard::change_key() {
   const Nanos now = env_.clock.steady();
-  const bool is_stuck = waiting_since_ && now - *waiting_since_ >= kLongestWait;
-  const bool may_mirror = !behind_until_ && !is_displaced_ && !is_stuck && etcd_problem_.empty();
-  const Links best = may_mirror ? neighbours_.best() : Links{};
-  const bool is_settled = in_doubt_.empty() && !is_displaced_ && best == registered_;
-  proposed_ = is_settled || is_busy_ || in_doubt_.size() >= kMostInDoubt ? Links{} : best;
-  const Nanos short_handed = lasted(short_handed_since_, best.empty() && !is_settled, now);
+  const Links wanted = wanted_links();
+  const bool is_settled = in_doubt_.empty() && !is_displaced_ && wanted == registered_;
+  proposed_ = is_settled || is_busy_ || in_doubt_.size() >= kMostInDoubt ? Links{} : wanted;
 
   if (is_busy_ || now < next_call_) return;
-  if (!key_ || !etcd_problem_.empty() || (is_settled && now >= next_read_)) return read();
-  if (is_settled) return;
+  if (!key_.is_known() || (is_settled && now >= next_read_)) return read();
+  if (is_settled) return step_aside_if_stuck();
   if (!proposed_.empty()) {
     if (end_of(proposed_) >= answerable_) write(Custody::MIRRORED, std::exchange(proposed_, {}));
     return;
   }
-  if (may_mirror && count_open(registered_) > 0 && short_handed < kShortHandedLimit) return;
-  // The target may hold all before a seal, so a power cut must not take that from this disk.
-  if (is_displaced_ && store_.durable() < std::min(Lsn{key_->custody.end()}, store_.head())) {
-    store_.request_sync();
+  // To unseal ends the stand-in, and a sick node would take long to ship again.
+  if (is_displaced_ && (pulse_.is_starved() || was_just_away() || disk_hangs())) return;
+  // The standby may hold all before a seal, so a power cut must not take that from this disk.
+  if (is_displaced_ && store_.durable() < std::min(Lsn{key_.value().end()}, store_.head())) {
     return timer_->set(kSealingTick);
   }
   write(Custody::ALONE, {});
+}
+
+// A new channel to the standby needs the disk. A stand-in's does not, and the shard can answer no
+// write anyway, so it seals itself and stands aside as if it had been taken over.
+void Guard::step_aside_if_stuck() {
+  const auto end =
+      disk_hangs() && rule_holds("hung-disk-steps-aside") ? events_.stuck_at() : std::nullopt;
+  if (!end) return;
+  is_displaced_ = true;
+  write(Custody::SEALED, registered_, *end);
 }
 
 void Guard::seal(Callback<> done) {
   on_sealed_ = std::move(done);
   sealing_since_ = env_.clock.steady();
   proposed_.clear();
-  store_.request_sync();
   timer_->set(0ns);
 }
 
 void Guard::step_sealing() {
   if (!on_sealed_) return;
   const Nanos now = env_.clock.steady();
-  const bool is_sealed = key_ && key_->custody.state() == Custody::SEALED;
+  const bool is_sealed = key_.value().state() == Custody::SEALED;
   if (is_sealed || is_displaced_ || now - *sealing_since_ >= kLongestSealing) {
     return env_.loop.post(std::exchange(on_sealed_, {}));
   }
@@ -188,45 +221,32 @@ void Guard::step_sealing() {
       (is_draining && now - *sealing_since_ < kLongestDrain)) {
     return;
   }
-  if (!key_ || !etcd_problem_.empty()) return read();
-  write(Custody::SEALED, is_draining ? registered_ : Links{});
+  if (!key_.is_known()) return read();
+  write(Custody::SEALED, is_draining ? registered_ : Links{}, store_.head());
 }
 
 void Guard::read() {
   is_busy_ = true;
-  const std::string& shard = options_.neighbours.shard;
-  env_.etcd.get(key_of(shard), lifetime_.guard([this, shard](Result<env::Entry> entry) {
-    auto key = parse_key(shard, std::move(entry));
-    if (!key) return on_etcd_answer(std::unexpected(key.error()));
-    if (!key_ || !key_->is(key->entry)) adopt(std::move(*key));
-    on_etcd_answer({});
-  }));
+  key_.read([this](const Status&) { on_etcd_answer(); });
 }
 
-void Guard::write(Custody::State state, Links links) {
+void Guard::write(Custody::State state, Links links, Lsn end) {
   Custody next = alone_after({}, options_.epoch);
   next.set_serial(serial_ + 1);
   next.set_run(run_);
   next.set_state(state);
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
-  if (state == Custody::SEALED) next.set_end(std::to_underlying(store_.head()));
+  next.set_end(std::to_underlying(end));
   for (const auto& link : links) *next.add_tails() = link->name();
   if (std::ranges::count(in_doubt_, links) == 0) in_doubt_.push_back(std::move(links));
 
   is_busy_ = true;
-  auto on_swapped = [this, next](Result<std::optional<env::Revision>> swapped) {
-    if (!swapped) return on_etcd_answer(std::unexpected(swapped.error()));
-    if (!*swapped) return read();
-    adopt({{next.SerializeAsString(), **swapped}, next});
-    on_etcd_answer({});
-  };
-  env_.etcd.compare_and_swap(key_of(options_.neighbours.shard), key_->entry.revision,
-                             next.SerializeAsString(), lifetime_.guard(on_swapped));
+  key_.swap(next, [this](wire::Swap) { on_etcd_answer(); });
 }
 
 // The key has left its last revision, so no swap from there can still succeed.
-void Guard::adopt(KeyState key) {
-  const Custody& custody = key.custody;
+void Guard::adopt() {
+  const Custody& custody = key_.value();
   const Links known = needed_links();
   const bool was_mirrored = !registered_.empty();
   registered_.clear();
@@ -244,8 +264,8 @@ void Guard::adopt(KeyState key) {
   is_displaced_ = !is_own && custody.state() != Custody::ALONE && custody.epoch() >= options_.epoch;
   if (!is_own) registered_.clear();
   serial_ = std::max(serial_, custody.serial());
-  key_ = std::move(key);
-  events_.on_key(key_->custody);
+  adopted_ = {key_.entry(), custody};
+  events_.on_key(custody);
 
   const std::string& shard = options_.neighbours.shard;
   if (is_displaced_) {
@@ -256,26 +276,41 @@ void Guard::adopt(KeyState key) {
   }
 }
 
-void Guard::on_etcd_answer(const Status& answer) {
+void Guard::on_etcd_answer() {
   is_busy_ = false;
-  etcd_problem_ = answer ? "" : answer.error().message;
+  if (key_.is_known() && !(adopted_ && adopted_->is(key_.entry()))) adopt();
   const Nanos now = env_.clock.steady();
   next_read_ = now + options_.read_interval;
-  if (!answer) next_call_ = now + kRetryDelay;
+  if (!key_.is_known()) next_call_ = now + kRetryDelay;
   step();
+}
+
+std::string Guard::sickness() const {
+  if (pulse_.is_starved()) return "its processor is starved";
+  return disk_hangs() ? "its disk hangs" : "";
+}
+
+bool Guard::disk_hangs() const {
+  return syncing_since_ && pulse_.running_time() - *syncing_since_ >= kHungAfter;
 }
 
 std::string Guard::exposure() const {
   const Lsn delivered = events_.delivered().value_or(Lsn{});
   if (!registered_.empty() && count_open(registered_) == registered_.size() && !behind_until_) {
-    return "";
+    const std::size_t site_nodes = options_.neighbours.candidates.size();
+    const bool is_short_handed = registered_.size() == 1 && site_nodes > 2;
+    return is_short_handed ? "has one neighbour only, as " + neighbours_.last_failure() : "";
   }
   std::string reason = neighbours_.obstacle();
   if (reason.empty() && behind_until_) {
     reason = delivered <= run_begin_ ? "the standby has not caught up since it started"
                                      : "the standby is further behind than neighbours can hold";
   }
-  if (reason.empty() && !etcd_problem_.empty()) reason = "etcd failed: " + etcd_problem_;
+  if (reason.empty() && !key_.problem().empty()) reason = "etcd failed: " + key_.problem();
+  if (reason.empty() && !neighbours_.has_records_from(delivered) &&
+      std::ranges::none_of(neighbours_.all(), &Link::is_live)) {
+    reason = "the standby lacks writes that neither the journal nor a neighbour still has";
+  }
   if (reason.empty()) reason = neighbours_.last_failure();
   return "is not mirrored, as " + (reason.empty() ? "it is looking for neighbours" : reason);
 }

@@ -6,6 +6,8 @@
 #pragma once
 
 #include "mirror/neighbours.h"
+#include "mirror/pulse.h"
+#include "wire/register.h"
 
 namespace tidemark::mirror {
 
@@ -14,19 +16,21 @@ class Guard {
   struct Options {
     Neighbours::Options neighbours;
     std::uint64_t epoch = 0;
-    std::uint64_t tail_bytes = 0;  // It goes alone when the target is further behind than this.
+    std::uint64_t tail_bytes = 0;  // It goes alone when the standby is further behind than this.
     Nanos read_interval{};         // Bounds how long a change that others made goes unnoticed.
   };
   // None may destroy the guard.
   struct Events {
-    std::function<std::optional<Lsn>()> delivered;  // The target has all before this.
+    std::function<std::optional<Lsn>()> delivered;  // The standby has all before this.
     Callback<> on_answerable;
     Callback<> on_presence;
     Callback<const Custody&> on_key;
+    // While shipping waits for the disk: where the answered writes end.
+    std::function<std::optional<Lsn>()> stuck_at;
   };
 
   // The key must be ALONE or of an earlier epoch, and this run must have appended nothing yet.
-  Guard(env::Env env, store::Store& store, Options options, Events events);
+  Guard(env::Env env, store::Store& store, cut::Budget& budget, Options options, Events events);
 
   Lsn answerable() const { return answerable_; }
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
@@ -34,16 +38,20 @@ class Guard {
   bool is_mirrored() const { return !registered_.empty() && in_doubt_.empty(); }
   // Why a crash would now stall the recovery point. Empty if it would not.
   std::string exposure() const;
+  // What is wrong with this machine, for the status. Empty if nothing is.
+  std::string sickness() const;
 
+  // Call after appending each write.
+  void time_write() { neighbours_.time_write(!registered_.empty()); }
   // Moves answerable() without an event.
   void on_store_progress();
   void set_options(Options options);
   // Gives up its mirrors until mirror_after(). `done` runs from the loop once no value of the key
   // can name a tail. No write waits for that.
   void go_alone(Callback<> done);
-  // Tails may begin again once the target has more than `lsn`.
+  // Tails may begin again once the standby has more than `lsn`.
   void mirror_after(Lsn lsn) { run_begin_ = lsn; }
-  // Seals the shard at its head, once the target has that or has had its time. Nothing may be
+  // Seals the shard at its head, once the standby has that or has had its time. Nothing may be
   // appended after this call. `done` runs from the loop, also if etcd could not be reached.
   void seal(Callback<> done);
 
@@ -54,12 +62,16 @@ class Guard {
   void watch_waiting();
   bool advance();
   Links needed_links() const;
+  bool was_just_away() const { return pulse_.last_gap() >= kChannel.silence_limit; }
+  bool disk_hangs() const;
+  void step_aside_if_stuck();
+  Links wanted_links();
   void change_key();
   void step_sealing();
   void read();
-  void write(Custody::State state, Links links);
-  void adopt(KeyState key);
-  void on_etcd_answer(const Status& answer);
+  void write(Custody::State state, Links links, Lsn end = {});
+  void adopt();
+  void on_etcd_answer();
 
   env::Env env_;
   store::Store& store_;
@@ -70,24 +82,28 @@ class Guard {
   Neighbours neighbours_;
   Lsn answerable_;
 
-  std::optional<KeyState> key_;
-  std::uint64_t serial_ = 0;     // The highest seen.
-  bool is_displaced_ = false;    // The key's value is somebody else's, or stale.
-  Links registered_;             // What the key names.
-  std::vector<Links> in_doubt_;  // What swaps from the key's revision have named.
-  Links proposed_;               // For the next swap, once they hold all that was answered.
+  wire::Register<Custody> key_;
+  std::optional<KeyState> adopted_;  // The last that it has seen.
+  std::uint64_t serial_ = 0;         // The highest seen.
+  bool is_displaced_ = false;        // The key's value is somebody else's, or stale.
+  Links registered_;                 // What the key names.
+  std::vector<Links> in_doubt_;      // What swaps from the key's revision have named.
+  Links proposed_;                   // For the next swap, once they hold all that was answered.
   bool is_busy_ = false;
   Nanos next_read_{};
   Nanos next_call_{};
-  std::string etcd_problem_;
 
   std::optional<Nanos> behind_until_;
+  // These three are running times.
   std::optional<Nanos> short_handed_since_;
   std::optional<Nanos> waiting_since_;
+  std::optional<Nanos> syncing_since_;
+  Lsn seen_durable_{};
   bool is_present_ = true;
   Callback<> on_alone_;
   Callback<> on_sealed_;
   std::optional<Nanos> sealing_since_;
+  Pulse pulse_;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -1,6 +1,7 @@
 #include "mirror/homecoming.h"
 
 #include "base/rules.h"
+#include "mirror/witnesses.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -17,39 +18,33 @@ Homecoming::Homecoming(env::Env env, store::Store& store, ship::Terms terms,
       terms_(std::move(terms)),
       peers_(std::move(peers)),
       events_(std::move(events)),
+      key_(env.etcd, key_of(terms_.shard), kVersion),
       timer_(env.loop.timer([this] { collector_ ? collect() : read(); })) {
   timer_->set(0ns);
 }
 
 void Homecoming::read() {
-  env_.etcd.get(key_of(terms_.shard), lifetime_.guard([this](Result<env::Entry> entry) {
-    auto key = parse_key(terms_.shard, std::move(entry));
-    if (!key) return retry(key.error());
-    etcd_problem_.clear();
-    on_key(std::move(*key));
-  }));
+  key_.read([this](const Status&) { on_key(); });
 }
 
-void Homecoming::on_key(KeyState key) {
-  key_ = std::move(key);
-  const Custody& custody = key_.custody;
-  if (custody.epoch() < terms_.epoch.number()) {
-    key_.custody = alone_after(custody, terms_.epoch.number());
-    return claim();
+void Homecoming::on_key() {
+  if (!key_.is_known()) return timer_->set(kRetryDelay);
+  const Custody& custody = key_.value();
+  proto::Note note;
+  note.set_epoch(custody.epoch());
+  *note.mutable_position() = custody.durable();
+  const bool says_something = custody.has_durable() || custody.epoch() > terms_.epoch.number();
+  if (says_something && weigh(note, store_, terms_.epoch.number()) == Word::kLacks) {
+    return accuse("etcd");
   }
-  const bool is_old =
-      custody.epoch() > terms_.epoch.number() ||
-      (custody.has_durable() && !store_.has_in_history(ship::from_wire(custody.durable())));
-  if (is_old && rule_holds("old-disk-does-not-serve")) return finish(events_.on_lost);
-
-  const bool is_sealed = custody.state() == Custody::SEALED;
-  const bool is_same_run =
-      store_.position(store_.head()).incarnation == custody.durable().incarnation();
-  if ((is_sealed && !lacks_sealed_records()) || !rule_holds("fetch-before-serving")) return claim();
-  if (!is_same_run) return is_sealed ? finish(events_.on_lost) : claim();
+  if (!rule_holds("fetch-before-serving")) return claim();
+  last_run_ = store_.position(store_.head()).incarnation;
+  if (lacks_sealed_records() && custody.durable().incarnation() != last_run_) return accuse("etcd");
+  const Custody sought = lacks_sealed_records() ? custody : tails_to_collect();
+  if (sought.tails().empty() && !lacks_sealed_records()) return claim();
   patient_until_ = env_.clock.steady() + kPatience;
   collector_ = std::make_unique<Collector>(
-      env_, custody, open_volumes(),
+      env_, sought, open_volumes(),
       Collector::Events{[this] { collect(); },
                         [this](std::vector<Record> records) {
                           fetched_.assign(std::make_move_iterator(records.begin()),
@@ -58,6 +53,25 @@ void Homecoming::on_key(KeyState key) {
                         }});
   if (rule_holds("a-removed-neighbour-is-lost")) collector_->give_up_all_but(peers_);
   collect();
+}
+
+// Those that may go on from the end of the disk's last run.
+Custody Homecoming::tails_to_collect() const {
+  auto is_of_last_run = [this](const Custody& key) {
+    return key.epoch() == terms_.epoch.number() && key.durable().incarnation() == last_run_;
+  };
+  Custody sought;
+  if (is_of_last_run(key_.value()) && key_.value().state() != Custody::SEALED)
+    sought = key_.value();
+  for (const proto::Tail& tail : events_.fenced_tails()) {
+    if (!is_of_last_run(tail.fenced_under()) || Lsn{tail.end()} <= store_.head()) continue;
+    if (sought.tails().empty()) sought = tail.fenced_under();
+    for (const proto::TailName& name : tail.fenced_under().tails()) {
+      if (std::ranges::count(sought.tails(), name.id(), &proto::TailName::id) > 0) continue;
+      *sought.add_tails() = name;
+    }
+  }
+  return sought;
 }
 
 // The records may be older than the removal of their volume.
@@ -71,9 +85,10 @@ ship::VolumeSizes Homecoming::open_volumes() const {
 }
 
 bool Homecoming::lacks_sealed_records() const {
-  const Custody& custody = key_.custody;
+  const Custody& custody = key_.value();
   // A stand-in names no hash, and this end may be older than the journal's tail.
-  return custody.state() == Custody::SEALED && custody.end() > custody.durable().lsn() &&
+  return custody.epoch() == terms_.epoch.number() && custody.state() == Custody::SEALED &&
+         custody.end() > custody.durable().lsn() &&
          !store_.has_in_history({custody.durable().incarnation(), Lsn{custody.end()}});
 }
 
@@ -84,7 +99,7 @@ void Homecoming::on_store_progress() {
 void Homecoming::collect() {
   if (awaits_store_) return;
   if (store_.head() < collector_->durable() && rule_holds("old-disk-does-not-serve")) {
-    return finish(events_.on_lost);
+    return accuse("a neighbour");
   }
   put_back();
   if (awaits_store_ || !fetched_.empty() || collector_->fetch(store_.head())) return;
@@ -103,21 +118,22 @@ void Homecoming::collect() {
 // A neighbour that has lost its copy may only have started on the wrong disk.
 void Homecoming::await_tails() {
   if (!collector_->has_all_answers()) return stranded_at_.reset();
-  if (collector_->has_all_tails()) return finish(events_.on_lost);
+  if (collector_->has_all_tails()) return accuse("etcd");
   const Nanos now = env_.clock.steady();
   stranded_at_ = stranded_at_.value_or(now + kPatienceWithLostTails);
   if (now < *stranded_at_ && rule_holds("wait-for-a-lost-tail")) {
     return timer_->set(*stranded_at_ - now);
   }
-  Callback<> event = [this, why = collector_->problem()] { events_.on_stranded(why); };
-  finish(event);
+  const std::string why = collector_->problem();
+  finish();
+  events_.on_stranded(why);
 }
 
 void Homecoming::put_back() {
   if (fetched_.empty()) return;
   if (!std::exchange(is_putting_back_, true)) {
     awaits_store_ = true;
-    store_.resume_incarnation(key_.custody.durable().incarnation(), lifetime_.guard([this] {
+    store_.resume_incarnation(last_run_, lifetime_.guard([this] {
       awaits_store_ = false;
       collect();
     }));
@@ -125,9 +141,10 @@ void Homecoming::put_back() {
   }
   for (; !fetched_.empty(); fetched_.pop_front()) {
     const Record& record = fetched_.front();
-    if (!store_.has_room(record.payload.size(), 1)) return store_.request_sync();
+    if (!store_.has_room(record.payload.size(), 1)) return;
     if (record.kind == store::RecordKind::kWrite) {
-      store_.append_write(record.extent.volume, record.extent.offset, record.payload);
+      store_.append_write(record.extent.volume, record.extent.offset,
+                          {record.payload, record.checksum});
     } else if (record.kind == store::RecordKind::kZero) {
       store_.append_zero(record.extent);
     } else {
@@ -139,35 +156,28 @@ void Homecoming::put_back() {
 // Also replaces ALONE: a swap of the last run's may still be on its way.
 void Homecoming::claim() {
   // If the store stayed open, a power cut could still take records that a stand-in has shipped.
-  if (store_.durable() < store_.head()) {
-    store_.request_sync();
-    return timer_->set(kSyncWait);
-  }
-  Custody next = alone_after(key_.custody, terms_.epoch.number());
+  if (store_.durable() < store_.head()) return timer_->set(kSyncWait);
+  if (!events_.may_unseal()) return finish();
+  Custody next = alone_after(key_.value(), terms_.epoch.number());
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
-  auto on_swapped = [this](Result<std::optional<env::Revision>> swapped) {
-    if (!swapped) return retry(swapped.error());
-    *swapped ? finish(events_.on_home) : read();
-  };
-  env_.etcd.compare_and_swap(key_of(terms_.shard), key_.entry.revision, next.SerializeAsString(),
-                             lifetime_.guard(on_swapped));
+  key_.swap(next, [this](wire::Swap outcome) {
+    if (outcome != wire::Swap::kDone) return on_key();
+    finish();
+    events_.on_home();
+  });
 }
 
-void Homecoming::retry(const Error& error) {
-  etcd_problem_ = error.message;
-  timer_->set(kRetryDelay);
-}
-
-void Homecoming::finish(Callback<>& event) {
+void Homecoming::finish() {
   collector_.reset();
   timer_->cancel();
-  event();
+}
+
+void Homecoming::accuse(const std::string& who) {
+  finish();
+  events_.on_lacks(who);
 }
 
 std::string Homecoming::problem() const {
-  if (!etcd_problem_.empty()) {
-    return "waits for etcd to confirm that its disk is current: " + etcd_problem_;
-  }
   if (!collector_ || !lacks_sealed_records() || collector_->problem().empty()) return "";
   return fmt::format(
       "a power cut took writes that the standby may hold, and {}. Start that node again, on its "

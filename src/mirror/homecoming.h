@@ -7,41 +7,47 @@
 //   MIRRORED or TAKING_OVER             | gets what the neighbours hand over within a second
 //   SEALED                              | holds all up to the seal, while a neighbour may have it
 //
-// A disk that lacks what it had once made durable is old or empty, and leaves the key alone.
+// etcd may have forgotten a takeover, so it also gets what is in the fenced tails of its peers.
+// A disk that lacks what it had once made durable leaves the key alone.
 #pragma once
 
 #include <deque>
 
 #include "mirror/collector.h"
+#include "wire/register.h"
 
 namespace tidemark::mirror {
 
 class Homecoming {
  public:
-  // One of them is called, once. Neither may destroy this object before it returns.
+  // None may destroy this object before it returns. One of the last three ends it.
   struct Events {
+    std::function<std::vector<proto::Tail>()> fenced_tails;  // As its peers have told of them.
+    std::function<bool()> may_unseal;  // It has all that it can get. False ends it too.
     Callback<> on_home;
-    Callback<> on_lost;
+    Callback<std::string> on_lacks;  // With who knows of a position that the disk lacks.
     // The disk is sound, but lacks sealed records that no neighbour has either. Says which has not.
     Callback<std::string> on_stranded;
   };
 
-  // `peers` are the site's other nodes. A neighbour that is none of them has left with its copy.
+  // `peers` are the site's nodes. A neighbour that is none of them has left with its copy.
   Homecoming(env::Env env, store::Store& store, ship::Terms terms, std::vector<std::string> peers,
              Events events);
 
   void on_store_progress();
+  const std::string& etcd_problem() const { return key_.problem(); }
   std::string problem() const;
 
  private:
   void read();
-  void on_key(KeyState key);
+  void on_key();
+  Custody tails_to_collect() const;
   void collect();
   void await_tails();
   void put_back();
   void claim();
-  void retry(const Error& error);
-  void finish(Callback<>& event);
+  void finish();
+  void accuse(const std::string& who);
   bool lacks_sealed_records() const;
   ship::VolumeSizes open_volumes() const;
 
@@ -50,14 +56,14 @@ class Homecoming {
   ship::Terms terms_;
   std::vector<std::string> peers_;
   Events events_;
-  KeyState key_;
+  wire::Register<Custody> key_;
   std::unique_ptr<Collector> collector_;
+  std::uint64_t last_run_ = 0;  // The incarnation of the disk's last record.
   Nanos patient_until_{};
   std::optional<Nanos> stranded_at_;
   std::deque<Record> fetched_;
-  bool is_putting_back_ = false;  // The store writes as the incarnation that the key names.
+  bool is_putting_back_ = false;  // The store writes as that incarnation.
   bool awaits_store_ = false;
-  std::string etcd_problem_;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -4,7 +4,7 @@
 #include <charconv>
 
 #include "base/rules.h"
-#include "mirror/checked_file.h"
+#include "mirror/run.h"
 #include "wire/record.h"
 
 namespace tidemark::mirror {
@@ -12,22 +12,38 @@ namespace {
 
 // For all tails together. A writer that would pass it is refused, and finds another neighbour.
 constexpr std::uint64_t kMaxMemoryBytes = 96 * kMiB;
+constexpr std::uint64_t kAmpleMemoryBytes = kMaxMemoryBytes / 2;  // Past it, runs go to files.
+constexpr std::uint64_t kPiecesPerAmpleMemory = 12;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
 constexpr Nanos kSweepInterval = 1s;
+constexpr std::uint64_t kPulsesPerSpaceCheck = 5;
 
-Result<Tail> read_tail(env::Disk& disk, const std::string& path) {
-  const auto content = read_file(disk, path, kMaxMemoryBytes);
-  TRY(content);
-  return Tail::decode(*content);
+std::uint64_t id_of(const std::string& name) {
+  std::uint64_t id = 0;
+  std::from_chars(name.data(), name.data() + name.size(), id, 16);
+  return id;
+}
+
+// A stand-in may have shipped records of a fenced tail that the shard's disk lacks. So a key that
+// does not name the tail must also show that it is the later one.
+bool is_needed(const proto::Tail& tail, const Custody& key) {
+  if (std::ranges::count(key.tails(), tail.id(), &proto::TailName::id) > 0) return true;
+  const Custody& then = tail.fenced_under();
+  return tail.has_fenced_under() && key.epoch() <= then.epoch() &&
+         key.durable().lsn() < tail.end() && (key.is_void() || key.serial() <= then.serial()) &&
+         rule_holds("tails-outlast-a-forgotten-seal");
 }
 
 }  // namespace
 
-Keeper::Keeper(env::Env env, std::string folder, std::set<std::string> site_nodes, Events events)
+Keeper::Keeper(env::Env env, std::string folder, std::set<std::string> site_nodes,
+               std::uint64_t journal_bytes, Events events)
     : env_(env),
       folder_(std::move(folder)),
       site_nodes_(std::move(site_nodes)),
+      journal_bytes_(journal_bytes),
       events_(std::move(events)),
+      pulse_(env, [this] { on_pulse(); }),
       sweep_timer_(env.loop.timer([this] { sweep(); })),
       worker_(env.loop.worker("tails", env::Priority::kBackground)),
       callers_(env.network, kKeeperService,
@@ -39,25 +55,35 @@ Keeper::Keeper(env::Env env, std::string folder, std::set<std::string> site_node
                 },
                 [this](wire::CallerId caller) { part_from(caller); }}) {
   load();
+  // The pieces of a tail that was not saved are of no use.
+  for (const std::string& name :
+       env_.disk.list(pieces_folder()).value_or(std::vector<std::string>{})) {
+    const std::uint64_t id = id_of(name);
+    if (tails_.contains(id) || unusable_.contains(id)) continue;
+    worker_->run(
+        [&disk = env_.disk, path = place_of(id).pieces] { std::ignore = disk.remove(path); }, {});
+  }
 }
 
-std::string Keeper::path_of(std::uint64_t id) const { return fmt::format("{}/{:x}", folder_, id); }
+// The disk's own shards come first: tails leave it while there is still room for two journals.
+LongTail::Place Keeper::place_of(std::uint64_t id) const {
+  return {fmt::format("{}/{:x}", folder_, id), fmt::format("{}/{:x}", pieces_folder(), id),
+          2 * journal_bytes_};
+}
 
 void Keeper::load() {
   const auto names = env_.disk.list(folder_);
   if (!names || names->empty() || !env_.disk.sync_folder(folder_)) return;
   for (const std::string& name : *names) {
-    const std::string path = folder_ + "/" + name;
-    auto tail = read_tail(env_.disk, path);
-    if (!tail) {
-      env_.log.warn("cannot use the fenced tail {}: {}", path, tail.error().message);
-      std::uint64_t id = 0;
-      std::from_chars(name.data(), name.data() + name.size(), id, 16);
-      if (path == path_of(id)) unusable_.insert(id);
-      continue;
+    const std::uint64_t id = id_of(name);
+    if (place_of(id).file != folder_ + "/" + name) continue;
+    auto tail = LongTail::load(env_.disk, *worker_, place_of(id));
+    if (tail) {
+      tails_[id] = {.tail = std::move(*tail), .place = Kept::kSaved};
+    } else {
+      env_.log.warn("cannot use the fenced tail {}: {}", place_of(id).file, tail.error().message);
+      unusable_.insert(id);
     }
-    const std::uint64_t id = tail->id();
-    tails_[id] = {.tail = std::make_shared<Tail>(std::move(*tail)), .place = Kept::kSaved};
   }
   sweep_timer_->set(kSweepInterval);
 }
@@ -70,6 +96,15 @@ std::vector<std::uint64_t> Keeper::orphans() const {
   return ids;
 }
 
+std::vector<proto::Tail> Keeper::fenced_tails_of(const std::string& shard) const {
+  std::vector<proto::Tail> fenced;
+  for (const auto& [id, kept] : tails_) {
+    if (kept.place != Kept::kSaved || kept.tail->newest().shard() != shard) continue;
+    fenced.push_back(kept.tail->summary());
+  }
+  return fenced;
+}
+
 void Keeper::on_request(wire::CallerId caller, proto::ToKeeper request, Bytes body) {
   if (const Status served = serve(caller, std::move(request), std::move(body)); !served) {
     refuse(caller, served.error());
@@ -79,31 +114,49 @@ void Keeper::on_request(wire::CallerId caller, proto::ToKeeper request, Bytes bo
 Status Keeper::serve(wire::CallerId caller, proto::ToKeeper request, Bytes body) {
   const bool is_writing = !request.has_fence() && !request.has_fetch_from();
   if (is_writing && is_on_wrong_disk_) return fail("its disk is old or empty");
+  if (is_writing && pulse_.is_starved()) return fail("its processor is starved");
+  if (is_writing) pulse_.keep_going();
   const auto known = tail_of_.find(caller);
   if (known == tail_of_.end()) {
-    TRY(wire::check_format("the caller's mirror protocol", request.version(), kVersion));
+    TRY(wire::check_format("the caller's mirror protocol", request.version(), kTailVersion));
     if (request.has_fence()) {
-      fence(caller, request.fence().id());
+      fence(caller, request.fence());
       return {};
     }
     const std::uint64_t id = request.open().id();
     if (!request.has_open() || tails_.contains(id)) return fail("a message came out of turn");
-    tails_[id] = {std::make_shared<Tail>(request.open().shard(), id), caller};
+    tails_[id] = {std::make_unique<LongTail>(env_.disk, *worker_, place_of(id),
+                                             Tail(request.open().shard(), id)),
+                  caller};
     tail_of_[caller] = id;
     return {};
   }
   const auto kept = tails_.find(known->second);
   if (kept == tails_.end()) return fail("the tail is no longer needed");
-  if (kept->second.writer == caller)
-    return extend(kept->second, std::move(request), std::move(body));
-  if (!request.has_fetch_from() || kept->second.place != Kept::kSaved) {
+  const bool is_writer = kept->second.writer == caller;
+  if (is_writer && is_writing) return extend(kept->second, std::move(request), std::move(body));
+  if (!request.has_fetch_from() || (!is_writer && kept->second.place != Kept::kSaved)) {
     return fail("a message came out of turn");
   }
-  send_part(caller, *kept->second.tail, Lsn{request.fetch_from()}, kPartBytes);
+  kept->second.tail->fetch(Lsn{request.fetch_from()}, kPartBytes,
+                           [this, caller](const Result<proto::Tail>& part) {
+                             part ? send_part(caller, *part) : refuse(caller, part.error());
+                           });
   return {};
 }
 
+void Keeper::on_pulse() {
+  if (pulse_.is_starved()) pulse_.keep_going();
+  for (const auto& [id, kept] : tails_) {
+    if (!kept.writer || !kept.tail->has_pieces()) continue;
+    pulse_.keep_going();
+    if (pulses_ % kPulsesPerSpaceCheck == 0) kept.tail->check_space();
+  }
+  ++pulses_;
+}
+
 Status Keeper::extend(Kept& kept, proto::ToKeeper request, Bytes body) {
+  TRY(kept.tail->disk_problem());
   kept.tail->trim(Lsn{request.trim()}, Lsn{request.durable()});
   if (request.has_run()) {
     std::uint64_t memory_bytes = body.size();
@@ -111,16 +164,24 @@ Status Keeper::extend(Kept& kept, proto::ToKeeper request, Bytes body) {
     if (memory_bytes > kMaxMemoryBytes) return fail("its memory for tails is full");
     request.mutable_run()->set_data(std::move(body));
     TRY(kept.tail->append(std::move(*request.mutable_run())));
+    const std::uint64_t ample = std::min(journal_bytes_ / 4 * 3, kAmpleMemoryBytes);
+    if (memory_bytes > ample) kept.tail->put_away(ample / kPiecesPerAmpleMemory);
   }
   proto::FromKeeper ack;
-  ack.set_received(std::to_underlying(kept.tail->received()));
-  ack.set_end(std::to_underlying(kept.tail->end()));
+  ack.set_received(std::to_underlying(kept.tail->newest().received()));
+  ack.set_end(std::to_underlying(kept.tail->newest().end()));
   ack.set_is_pong(request.has_ping());
   callers_.send(*kept.writer, wire::pack(ack));
   return {};
 }
 
-void Keeper::fence(wire::CallerId caller, std::uint64_t id) {
+void Keeper::fence(wire::CallerId caller, const proto::Tail& order) {
+  const std::uint64_t id = order.id();
+  if (const auto open = tails_.find(id); open != tails_.end() && open->second.writer) {
+    const wire::CallerId writer = *open->second.writer;
+    callers_.drop(writer);
+    part_from(writer);  // Drops a tail that has no record yet.
+  }
   const auto found = tails_.find(id);
   if (found == tails_.end()) {
     proto::FromKeeper answer;
@@ -129,18 +190,11 @@ void Keeper::fence(wire::CallerId caller, std::uint64_t id) {
   }
   Kept& kept = found->second;
   tail_of_[caller] = id;
-  if (kept.writer) {
-    callers_.drop(*kept.writer);
-    part_from(*kept.writer);
-  }
-  if (kept.place == Kept::kSaved) return send_part(caller, *kept.tail, Lsn{}, 0);
+  if (kept.place == Kept::kSaved) return send_part(caller, kept.tail->summary());
   kept.fencers.push_back(caller);
   if (std::exchange(kept.place, Kept::kSaving) == Kept::kSaving) return;
-  worker_->compute(
-      [&disk = env_.disk, path = path_of(id), tail = kept.tail] {
-        return rule_holds("save-fenced-tails") ? write_file(disk, path, tail->encode()) : Status{};
-      },
-      [this, id](const Status& saved) { on_saved(id, saved); });
+  kept.tail->fence_under(order.fenced_under());
+  kept.tail->save([this, id](const Status& saved) { on_saved(id, saved); });
 }
 
 void Keeper::on_saved(std::uint64_t id, const Status& saved) {
@@ -149,14 +203,14 @@ void Keeper::on_saved(std::uint64_t id, const Status& saved) {
   Kept& kept = found->second;
   kept.place = saved ? Kept::kSaved : Kept::kInMemory;
   for (const wire::CallerId caller : std::exchange(kept.fencers, {})) {
-    saved ? send_part(caller, *kept.tail, Lsn{}, 0) : refuse(caller, saved.error());
+    saved ? send_part(caller, kept.tail->summary()) : refuse(caller, saved.error());
   }
 }
 
-void Keeper::send_part(wire::CallerId caller, const Tail& tail, Lsn from, std::uint64_t max_bytes) {
+void Keeper::send_part(wire::CallerId caller, const proto::Tail& part) {
   proto::FromKeeper answer;
   answer.set_has_tail(true);
-  callers_.send(caller, wire::pack(answer, tail.part(from, max_bytes).SerializeAsString()));
+  callers_.send(caller, wire::pack(answer, part.SerializeAsString()));
 }
 
 // The caller hangs up when it has read this.
@@ -171,7 +225,7 @@ void Keeper::part_from(wire::CallerId caller) {
   const auto known = tail_of_.extract(caller);
   const auto kept = known ? tails_.find(known.mapped()) : tails_.end();
   if (kept == tails_.end() || kept->second.writer != caller) return;
-  if (kept->second.tail->received() == Lsn{}) return drop(kept->first);
+  if (kept->second.tail->newest().received() == Lsn{}) return drop(kept->first);
   kept->second.writer.reset();
   if (!sweep_timer_->is_set()) sweep_timer_->set(kSweepInterval);
   events_.on_orphans();
@@ -191,8 +245,7 @@ void Keeper::sweep_unusable() {
     }
     for (const std::uint64_t id : unnamed) {
       unusable_.erase(id);
-      worker_->run([&disk = env_.disk, path = path_of(id)] { std::ignore = disk.remove(path); },
-                   {});
+      LongTail(env_.disk, *worker_, place_of(id), Tail("", id)).discard();
     }
   };
   env_.etcd.get_prefix(kKeyPrefix, lifetime_.guard(remove_unnamed));
@@ -202,26 +255,23 @@ void Keeper::sweep() {
   sweep_unusable();
   for (const std::uint64_t id : orphans()) {
     sweep_timer_->set(kSweepInterval);
-    const std::string& shard = tails_.at(id).tail->shard();
-    env_.etcd.get(key_of(shard), lifetime_.guard([this, id, shard](Result<env::Entry> entry) {
-      const auto key = parse_key(shard, std::move(entry));
-      if (!key) return;
-      events_.on_key(shard, key->custody);
-      if (std::ranges::count(key->custody.tails(), id, &proto::TailName::id) == 0) drop(id);
-    }));
+    const std::string& shard = tails_.at(id).tail->newest().shard();
+    env_.etcd.get_latest(
+        key_of(shard), lifetime_.guard([this, id, shard](Result<env::Entry> entry) {
+          const auto key = parse_key(shard, std::move(entry));
+          if (!key) return;
+          events_.on_key(shard, key->custody);
+          const auto kept = tails_.find(id);
+          if (kept != tails_.end() && !is_needed(kept->second.tail->summary(), key->custody))
+            drop(id);
+        }));
   }
 }
 
 void Keeper::drop(std::uint64_t id) {
   auto kept = tails_.extract(id);
   if (!kept) return;
-  // Freeing many runs takes long too. A file that stays is swept again after the next start.
-  worker_->run(
-      [&disk = env_.disk, path = path_of(id), kept = std::move(kept.mapped())]() mutable {
-        if (kept.place != Kept::kInMemory) std::ignore = disk.remove(path);
-        kept.tail.reset();
-      },
-      {});
+  kept.mapped().tail->discard();  // A file that stays is swept again after the next start.
   events_.on_orphans();
 }
 

@@ -3,7 +3,8 @@
 // Invariants:
 //  - A tail has one writer, the channel that opened it, and no hole.
 //  - A tail is on disk, and takes no more records, before anyone is told where it ends.
-//  - A tail whose writer has gone is kept for as long as its shard's key names it.
+//  - A tail whose writer has gone is kept for as long as its shard's key names it, or may
+//    have forgotten it.
 //  - A file that cannot be used is kept for as long as any key names it: a restart may yet read it.
 #pragma once
 
@@ -11,7 +12,8 @@
 #include <set>
 
 #include "mirror/custody.h"
-#include "mirror/tail.h"
+#include "mirror/long_tail.h"
+#include "mirror/pulse.h"
 #include "wire/callers.h"
 
 namespace tidemark::mirror {
@@ -23,17 +25,20 @@ class Keeper {
     Callback<const std::string&, const Custody&> on_key;  // As just read, with its shard.
   };
 
-  // Loads the fenced tails in `folder`, which blocks.
-  Keeper(env::Env env, std::string folder, std::set<std::string> site_nodes, Events events);
+  // Loads the fenced tails in `folder`, which blocks. A journal's size sets the scale of its
+  // bounds.
+  Keeper(env::Env env, std::string folder, std::set<std::string> site_nodes,
+         std::uint64_t journal_bytes, Events events);
 
   void set_site_nodes(std::set<std::string> nodes) { site_nodes_ = std::move(nodes); }
   std::vector<std::uint64_t> orphans() const;
+  std::vector<proto::Tail> fenced_tails_of(const std::string& shard) const;  // Without runs.
   // It then takes no more records: a tail that it saved would go when the right disk comes back.
   void set_on_wrong_disk(bool is_wrong) { is_on_wrong_disk_ = is_wrong; }
 
  private:
   struct Kept {
-    std::shared_ptr<Tail> tail;
+    std::unique_ptr<LongTail> tail;
     std::optional<wire::CallerId> writer;
     enum { kInMemory, kSaving, kSaved } place = kInMemory;
     std::vector<wire::CallerId> fencers;  // Waiting until it is saved.
@@ -43,24 +48,29 @@ class Keeper {
   void on_request(wire::CallerId caller, proto::ToKeeper request, Bytes body);
   Status serve(wire::CallerId caller, proto::ToKeeper request, Bytes body);
   Status extend(Kept& kept, proto::ToKeeper request, Bytes body);
-  void fence(wire::CallerId caller, std::uint64_t id);
+  void fence(wire::CallerId caller, const proto::Tail& order);
   void on_saved(std::uint64_t id, const Status& saved);
-  void send_part(wire::CallerId caller, const Tail& tail, Lsn from, std::uint64_t max_bytes);
+  void send_part(wire::CallerId caller, const proto::Tail& part);
+  void on_pulse();
   void refuse(wire::CallerId caller, const Error& reason);
   void part_from(wire::CallerId caller);
   void sweep();
   void sweep_unusable();
   void drop(std::uint64_t id);
-  std::string path_of(std::uint64_t id) const;
+  std::string pieces_folder() const { return folder_ + "-pieces"; }
+  LongTail::Place place_of(std::uint64_t id) const;
 
   env::Env env_;
   std::string folder_;
   std::set<std::string> site_nodes_;
+  std::uint64_t journal_bytes_;
   Events events_;
   bool is_on_wrong_disk_ = false;
   std::map<std::uint64_t, Kept> tails_;
   std::set<std::uint64_t> unusable_;
   std::map<wire::CallerId, std::uint64_t> tail_of_;
+  Pulse pulse_;
+  std::uint64_t pulses_ = 0;
   std::unique_ptr<env::Timer> sweep_timer_;
   std::unique_ptr<env::Worker> worker_;
   wire::Callers<proto::ToKeeper> callers_;

@@ -6,13 +6,17 @@
 namespace tidemark::mirror {
 namespace {
 
-constexpr std::uint64_t kCatchUpWindowBytes = 512 * kKiB;  // Keeps each turn of the loop short.
-constexpr std::uint64_t kMaxQueuedBytes = 48 * kMiB;       // Past it the link closes.
+constexpr std::uint64_t kWindowBytes = 768 * kKiB;  // Keeps each turn of the loop short.
+constexpr std::uint64_t kRecentBytes = 24 * kMiB;   // The journal keeps more than this in memory.
 constexpr Nanos kPingInterval = 1s;  // Also trims the tail of a shard that has gone idle.
 constexpr int kEagerPings = 8;
 constexpr int kMostSlowPings = 48;  // In a row. All but the eager ones are a tick apart.
 
 }  // namespace
+
+bool RunSource::has_records_from(Lsn lsn) const {
+  return lsn >= store_.in_memory_from() && store_.head() - lsn <= kRecentBytes;
+}
 
 Result<const RunSource::Packed*> RunSource::run_from(Lsn lsn) {
   if (last_ && last_->begin == lsn) return &*last_;
@@ -46,7 +50,7 @@ Link::Link(env::Env env, RunSource& source, const std::string& shard, const std:
   name_.set_node(node);
   name_.set_id(env.loop.random());
   proto::ToKeeper request;
-  request.set_version(kVersion);
+  request.set_version(kTailVersion);
   request.mutable_open()->set_shard(shard);
   request.mutable_open()->set_id(name_.id());
   channel_->send(wire::pack(request));
@@ -57,12 +61,46 @@ void Link::close(const Error& reason) {
   if (std::exchange(channel_, nullptr)) problem_ = reason.message;
 }
 
+void Link::begin_at(Lsn lsn) {
+  sent_ = received_ = lsn;
+  is_copying_ = !source_.has_records_from(lsn);
+}
+
+std::optional<Lsn> Link::wants_copy_from() const {
+  return is_open() && is_copying_ && *sent_ - received_ < kWindowBytes ? sent_ : std::nullopt;
+}
+
+void Link::forward(const proto::Tail& part) {
+  if (!is_open() || !is_copying_) return;
+  if (part.runs().empty()) return close({"the other neighbour lacks the records to copy"});
+  // The tail begins where the other has a run begin. A gap later on is the keeper's to refuse.
+  if (!std::exchange(has_forwarded_, true)) received_ = Lsn{part.runs(0).begin()};
+  proto::ToKeeper request;
+  proto::Run& joined = *request.mutable_run();
+  joined.set_begin(part.runs(0).begin());
+  joined.set_hash(part.runs(0).hash());
+  Bytes records;
+  for (const proto::Run& run : part.runs()) {
+    records += run.data();
+    joined.set_is_whole(run.is_whole());
+  }
+  sent_ = Lsn{joined.begin()} + records.size();
+  channel_->send(source_.pack(request, std::move(records)));
+  is_copying_ = !source_.has_records_from(*sent_);
+}
+
+void Link::fetch(Lsn from, Callback<const proto::Tail&> done) {
+  on_fetched_ = std::move(done);
+  proto::ToKeeper request;
+  request.set_fetch_from(std::to_underlying(from));
+  channel_->send(wire::pack(request));
+}
+
 void Link::pump() {
-  if (!is_open() || !sent_) return;
+  if (!is_open() || !sent_ || is_copying_) return;
   const store::Store& store = source_.store();
-  while (*sent_ < store.written()) {
-    if (*sent_ < live_from_ && *sent_ - received_ >= kCatchUpWindowBytes) return;
-    if (channel_->queued_bytes() > kMaxQueuedBytes) return close({"it does not keep up"});
+  while (*sent_ < store.head()) {
+    if (*sent_ - received_ >= kWindowBytes) return;
     const auto run = source_.run_from(*sent_);
     if (!run) return close(run.error());
     channel_->send((*run)->message);
@@ -99,7 +137,14 @@ Status Link::on_message(const env::Message& message) {
   if (!ack || Lsn{std::max(ack->received(), ack->end())} > sent_.value_or(Lsn{})) {
     return fail("its answer makes no sense");
   }
-  if (!ack->refusal().empty()) return fail("{}", ack->refusal());
+  was_refused_ = !ack->refusal().empty();
+  if (was_refused_) return fail("{}", ack->refusal());
+  if (ack->has_tail()) {
+    const auto part = wire::unpack<proto::Tail>(message.body);
+    if (!part || !on_fetched_) return fail("its answer makes no sense");
+    std::exchange(on_fetched_, nullptr)(*part);
+    return {};
+  }
   received_ = std::max(received_, Lsn{ack->received()});
   end_ = std::max(end_, Lsn{ack->end()});
   if (ack->is_pong() && pinged_at_) on_pong();

@@ -23,6 +23,7 @@ class RunSource {
   explicit RunSource(store::Store& store) : store_(store) {}
   const store::Store& store() const { return store_; }
   void set_trim(Lsn trim) { trim_ = trim; }
+  bool has_records_from(Lsn lsn) const;  // And will for a while yet.
   Result<const Packed*> run_from(Lsn lsn);
   env::Message pack(proto::ToKeeper& request, Bytes body = {}) const;
 
@@ -41,7 +42,12 @@ class Link {
 
   // Once it has proved fast enough, it needs begin_at(), and then catches up with the journal.
   bool awaits_begin() const { return is_open() && is_fast_ && !sent_; }
-  void begin_at(Lsn lsn) { sent_ = received_ = lsn; }
+  // What the journal no longer has must be given to forward(), from another link's fetch().
+  void begin_at(Lsn lsn);
+  std::optional<Lsn> wants_copy_from() const;
+  void forward(const proto::Tail& part);
+  bool is_fetching() const { return on_fetched_ != nullptr; }
+  void fetch(Lsn from, Callback<const proto::Tail&> done);
   void pump();
   void tick();
   void close(const Error& reason);
@@ -50,9 +56,10 @@ class Link {
   bool is_open() const { return channel_ != nullptr; }
   bool is_live() const { return is_open() && end_ >= live_from_; }
   std::uint64_t unsent_bytes() const {
-    return is_open() && sent_ ? source_.store().written() - *sent_ : 0;
+    return is_open() && sent_ && !is_copying_ ? source_.store().head() - *sent_ : 0;
   }
   bool is_too_slow() const;
+  bool was_refused() const { return was_refused_; }
   Lsn end() const { return end_; }  // The neighbour's tail reached this. It stays after a close.
   const std::string& problem() const { return problem_; }
 
@@ -75,6 +82,10 @@ class Link {
   Lsn live_from_{UINT64_MAX};  // Where sending first caught up.
   std::optional<Nanos> pinged_at_;
   Nanos next_ping_{};
+  bool is_copying_ = false;
+  bool has_forwarded_ = false;
+  Callback<const proto::Tail&> on_fetched_;
+  bool was_refused_ = false;
   bool is_fast_ = false;
   int slow_pings_ = 0;
 };

@@ -1,6 +1,10 @@
 #include "mirror/neighbours.h"
 
 #include <algorithm>
+#include <ranges>
+#include <span>
+
+#include "base/rules.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -8,40 +12,61 @@ namespace {
 constexpr std::size_t kNeighbours = 2;
 // Of the 1 ms that replication may add to a write.
 constexpr Nanos kLongestRoundTrip = 700us;
-// One answer is enough, and messages cost more than their bytes. If the first neighbour hangs, a
-// write waits this much longer, and the other then goes first.
-constexpr Nanos kBatchDelay = 8ms;
+// One answer is enough, and messages cost more than their bytes. So the second neighbour gets
+// records in batches, and at once only if the first is much later than usual.
+constexpr int kPatienceFactor = 4;
+constexpr Nanos kLeastPatience = 500us;
+constexpr Nanos kMostPatience = 8ms;
 constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
 constexpr Nanos kShunAfterFailure = 1s;
+constexpr Nanos kShunAfterRefusal = 5s;  // A starved node has no time for handshakes.
 constexpr Nanos kShunIfSlow = 10s;
+
+// The last candidate is the shard's own node. It keeps the tail while no neighbour does, so that
+// the next can copy what has left the journal. No key names that tail, and no write waits for it.
+const std::string& own_node(const Neighbours::Options& options) {
+  return options.candidates.back();
+}
+
+std::span<const std::string> other_nodes(const Neighbours::Options& options) {
+  return std::span(options.candidates).first(options.candidates.size() - 1);
+}
+
+auto to_others(const Links& links, const Neighbours::Options& options) {
+  return links | std::views::filter(
+                     [&](const auto& link) { return link->name().node() != own_node(options); });
+}
 
 }  // namespace
 
-Neighbours::Neighbours(env::Env env, store::Store& store, Options options,
+Neighbours::Neighbours(env::Env env, store::Store& store, cut::Budget& budget, Options options,
                        std::function<void()> on_change)
     : env_(env),
+      store_(store),
+      budget_(budget),
       options_(std::move(options)),
       on_change_(std::move(on_change)),
       source_(store),
-      batch_timer_(env.loop.timer([this] {
+      patience_timer_(env.loop.timer([this] {
         for (const auto& link : links_) link->pump();
       })) {}
 
 std::string Neighbours::obstacle() const {
   if (options_.mode == config::Mirrors::kOff) return "replication.mirrors is \"off\"";
-  if (options_.candidates.empty()) return "the site has no other node";
-  if (options_.mode == config::Mirrors::kAuto && options_.candidates.size() < kNeighbours) {
+  if (other_nodes(options_).empty()) return "the site has no other node";
+  if (options_.mode == config::Mirrors::kAuto && other_nodes(options_).size() < kNeighbours) {
     return "the site has only one other node (set replication.mirrors to \"on\" to use it)";
   }
-  if (is_too_costly()) {
-    return "waiting for neighbours made writes over 1 ms slower (set replication.mirrors to \"on\" "
-           "to accept that)";
+  if (verdict() == cut::Budget::Mirrors::kResting) {
+    return "waiting for neighbours would add over 1 ms to the p99 of its writes (set "
+           "replication.mirrors to \"on\" to accept that)";
   }
   return "";
 }
 
-bool Neighbours::is_too_costly() const {
-  return options_.mode == config::Mirrors::kAuto && toll_.is_too_high(env_.clock.steady());
+cut::Budget::Mirrors Neighbours::verdict() const {
+  return options_.mode == config::Mirrors::kAuto ? budget_.mirrors(env_.clock.steady())
+                                                 : cut::Budget::Mirrors::kFit;
 }
 
 bool Neighbours::is_shunned(const std::string& node) const {
@@ -56,9 +81,17 @@ std::shared_ptr<Link> Neighbours::link_to(const std::string& node) const {
 
 std::vector<std::string> Neighbours::wanted_nodes() const {
   std::vector<std::string> nodes;
-  for (const std::string& node : options_.candidates) {
+  bool has_any_failed = false;
+  for (const std::string& node : other_nodes(options_)) {
+    has_any_failed |= is_shunned(node);
     if (!is_shunned(node)) nodes.push_back(node);
     if (nodes.size() == kNeighbours) break;
+  }
+  const std::string& own = own_node(options_);
+  if ((has_any_failed || link_to(own)) && !is_shunned(own) &&
+      std::ranges::none_of(to_others(links_, options_), &Link::is_live) &&
+      rule_holds("keep-the-tail-while-alone")) {
+    nodes.push_back(own);
   }
   return nodes;
 }
@@ -66,13 +99,16 @@ std::vector<std::string> Neighbours::wanted_nodes() const {
 void Neighbours::note_failures() {
   for (const auto& link : links_) {
     const std::string& node = link->name().node();
-    if (link->is_too_slow()) {
+    if (node == own_node(options_)) {
+      if (!link->is_open()) shunned_until_[node] = env_.clock.steady() + kShunAfterRefusal;
+    } else if (link->is_too_slow()) {
       shunned_until_[node] = env_.clock.steady() + kShunIfSlow;
       last_failure_ = fmt::format(
           "the round trip to {} is over {} us (set replication.mirrors to \"on\" to accept that)",
           node, kLongestRoundTrip / 1us);
     } else if (!link->is_open()) {
-      shunned_until_[node] = env_.clock.steady() + kShunAfterFailure;
+      shunned_until_[node] =
+          env_.clock.steady() + (link->was_refused() ? kShunAfterRefusal : kShunAfterFailure);
       last_failure_ = fmt::format("its neighbour {} failed ({})", node, link->problem());
     }
   }
@@ -87,18 +123,39 @@ void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
     }
     return !link->is_open();
   });
-  const Nanos longest = options_.mode == config::Mirrors::kOn ? Nanos::max() : kLongestRoundTrip;
   for (const std::string& node : wanted) {
     const auto link = link_to(node);
     if (!link) {
+      const bool may_be_slow = options_.mode == config::Mirrors::kOn || node == own_node(options_);
+      const Nanos longest = may_be_slow ? Nanos::max() : kLongestRoundTrip;
       links_.push_back(std::make_shared<Link>(env_, source_, options_.shard, node, longest, [this] {
         feed();
+        copy_tail();
         on_change_();
       }));
-    } else if (link->awaits_begin() && *begin >= source_.store().tail()) {
+    } else if (link->awaits_begin() && (source_.has_records_from(*begin) || donor() != nullptr)) {
       link->begin_at(*begin);
       link->pump();
     }
+  }
+  copy_tail();
+}
+
+Link* Neighbours::donor() const {
+  const auto live = std::ranges::find_if(links_, &Link::is_live);
+  return live == links_.end() || !rule_holds("copy-a-long-tail") ? nullptr : live->get();
+}
+
+// So a backlog's tail outlasts its keeper: the next one gets it from the other, a part at a time.
+void Neighbours::copy_tail() {
+  if (std::ranges::any_of(links_, &Link::is_fetching)) return;
+  for (const auto& link : links_) {
+    const auto from = link->wants_copy_from();
+    if (!from) continue;
+    if (donor() == nullptr) return link->close({"no neighbour has the records to copy"});
+    return donor()->fetch(*from, [taker = std::weak_ptr(link)](const proto::Tail& part) {
+      if (const auto open = taker.lock()) open->forward(part);
+    });
   }
 }
 
@@ -107,48 +164,75 @@ void Neighbours::close_all(const Error& reason) {
 }
 
 void Neighbours::tick() {
-  for (const auto& link : links_) link->tick();
+  for (const auto& link : links_) {
+    link->tick();
+    link->pump();
+  }
+  is_running_ = !live_links().empty();
+  if (is_running_) budget_.note_mirrors_running(env_.clock.steady());
+  if (std::ranges::none_of(to_others(links_, options_), &Link::is_live)) stopwatch_.clear();
 }
 
 void Neighbours::pump(Lsn trim) {
   source_.set_trim(trim);
+  std::uint64_t unsent = 0;
+  for (const auto& link : links_) unsent = std::max(unsent, link->unsent_bytes());
+  store_.keep_in_memory_from(std::min(trim, Lsn{std::to_underlying(store_.head()) - unsent}));
   feed();
+}
+
+void Neighbours::time_write(bool is_relied_on) {
+  is_relied_on_ = is_relied_on;
+  if (is_running_ || is_relied_on) stopwatch_.add_write(store_.head());
 }
 
 // One exchange at a time, so that messages grow instead of multiplying when the nodes are busy.
 void Neighbours::feed() {
-  if (links_.empty()) return;
+  const auto send_batches = [&] {
+    for (const auto& link : links_) {
+      // What the applier has taken may soon leave the journal.
+      const std::uint64_t unsent = link->unsent_bytes();
+      if (unsent >= kBatchBytes || unsent > store_.head() - store_.scheduled()) link->pump();
+    }
+  };
+  auto others = to_others(links_, options_);
+  if (others.empty()) return send_batches();
   Link& first = **std::ranges::max_element(
-      links_, {}, [](const auto& link) { return std::pair(link->is_live(), link->end()); });
-  const store::Store& store = source_.store();
+      others, {}, [](const auto& link) { return std::pair(link->is_live(), link->end()); });
+  const Nanos now = env_.clock.steady();
+  stopwatch_.advance(store_.durable(), first.end(), now,
+                     [&](Nanos wait) { budget_.note_mirror_wait(wait, is_relied_on_, now); });
   if (exchange_ && first.end() >= exchange_->until) {
-    const Nanos now = env_.clock.steady();
-    toll_.add(now - std::exchange(exchange_, std::nullopt)->began, now);
+    usual_exchange_ += (std::min(now - exchange_->began, kMostPatience) - usual_exchange_) / 16;
+    exchange_.reset();
+    patience_timer_->cancel();
   }
   const bool is_asked =
-      exchange_ && first.is_live() && first.unsent_bytes() <= store.written() - exchange_->until;
+      exchange_ && first.is_live() && first.unsent_bytes() <= store_.head() - exchange_->until;
   if (!is_asked) {
-    // A neighbour's end moves only with whole writes.
-    if (first.is_live() && first.unsent_bytes() > 0 && store.written() == store.head()) {
-      exchange_ = {store.written(), env_.clock.steady()};
-    }
+    if (first.is_live() && first.unsent_bytes() > 0) exchange_ = {store_.head(), now};
     first.pump();
   }
-  for (const auto& link : links_) {
-    if (link->unsent_bytes() >= kBatchBytes) link->pump();
-    if (link->unsent_bytes() > 0 && !batch_timer_->is_set()) batch_timer_->set(kBatchDelay);
+  send_batches();
+  if (first.end() < store_.head() && !patience_timer_->is_set()) {
+    patience_timer_->set(
+        std::clamp(kPatienceFactor * usual_exchange_, kLeastPatience, kMostPatience));
   }
 }
 
 Links Neighbours::best() const {
+  return verdict() == cut::Budget::Mirrors::kFit ? live_links() : Links{};
+}
+
+Links Neighbours::live_links() const {
   if (!obstacle().empty()) return {};
   Links best;
-  for (const std::string& node : options_.candidates) {
+  for (const std::string& node : other_nodes(options_)) {
     const auto link = link_to(node);
     if (link && link->is_live() && !link->is_too_slow()) best.push_back(link);
     if (best.size() == kNeighbours) return best;
   }
-  const bool is_site_small = options_.candidates.size() < kNeighbours;
+  const bool is_site_small = other_nodes(options_).size() < kNeighbours;
   return is_site_small ? best : Links{};
 }
 

@@ -5,8 +5,9 @@
 #include <map>
 
 #include "config/config.h"
+#include "cut/budget.h"
 #include "mirror/link.h"
-#include "mirror/toll.h"
+#include "mirror/stopwatch.h"
 
 namespace tidemark::mirror {
 
@@ -19,7 +20,8 @@ class Neighbours {
   };
 
   // `on_change` is every link's.
-  Neighbours(env::Env env, store::Store& store, Options options, std::function<void()> on_change);
+  Neighbours(env::Env env, store::Store& store, cut::Budget& budget, Options options,
+             std::function<void()> on_change);
 
   void set_options(Options options) { options_ = std::move(options); }
   // Why the config, the size of the site or their cost rules mirrors out. Empty if they do not.
@@ -32,9 +34,12 @@ class Neighbours {
   // Sends what the journal has gained: promptly to the neighbour that is furthest ahead, and in
   // batches to the other. They may drop what precedes `trim`.
   void pump(Lsn trim);
+  // Times the write that ends at the journal's head. `is_relied_on`: writes wait for neighbours.
+  void time_write(bool is_relied_on);
 
-  // The live links to mirror on. Empty if there are too few.
+  // The live links to mirror on. Empty if there are too few, or they are still on trial.
   Links best() const;
+  bool has_records_from(Lsn lsn) const { return source_.has_records_from(lsn); }
   const Links& all() const { return links_; }
   const std::string& last_failure() const { return last_failure_; }
 
@@ -46,13 +51,18 @@ class Neighbours {
   };
 
   void feed();
-  bool is_too_costly() const;
+  Link* donor() const;
+  void copy_tail();
+  Links live_links() const;
+  cut::Budget::Mirrors verdict() const;
   void note_failures();
   std::vector<std::string> wanted_nodes() const;
   std::shared_ptr<Link> link_to(const std::string& node) const;
   bool is_shunned(const std::string& node) const;
 
   env::Env env_;
+  store::Store& store_;
+  cut::Budget& budget_;
   Options options_;
   std::function<void()> on_change_;
   RunSource source_;
@@ -60,8 +70,11 @@ class Neighbours {
   std::map<std::string, Nanos> shunned_until_;
   std::string last_failure_;
   std::optional<Exchange> exchange_;
-  Toll toll_;
-  std::unique_ptr<env::Timer> batch_timer_;
+  Nanos usual_exchange_{};
+  Stopwatch stopwatch_;
+  bool is_running_ = false;  // Enough links are live.
+  bool is_relied_on_ = false;
+  std::unique_ptr<env::Timer> patience_timer_;
 };
 
 }  // namespace tidemark::mirror

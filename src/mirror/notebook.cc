@@ -1,61 +1,107 @@
 #include "mirror/notebook.h"
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/rules.h"
 #include "mirror/checked_file.h"
-#include "mirror/custody.h"
 
 namespace tidemark::mirror {
 namespace {
+
+constexpr std::uint32_t kFileFormat = 1;
 constexpr Nanos kSaveInterval = 1s;
 constexpr std::uint64_t kMaxFileBytes = 16 * kMiB;
 constexpr int kMaxNotes = 1 << 16;
+
+// A power cut leaves the old file or the new one.
+Status replace_file(env::Disk& disk, const std::string& path, ByteView content) {
+  const auto file = disk.open(path + ".new", env::OpenMode::kCreate);
+  TRY(file);
+  TRY((*file)->write(0, content));
+  TRY((*file)->resize(content.size()));
+  TRY((*file)->sync());
+  TRY(disk.rename(path + ".new", path));
+  return disk.sync_folder(path.substr(0, path.rfind('/')));
+}
+
 }  // namespace
 
-Notebook::Notebook(env::Env env, std::string path, std::set<std::string> site_nodes)
+Notebook::Notebook(env::Env env, std::string path, Events events)
     : env_(env),
       path_(std::move(path)),
-      site_nodes_(std::move(site_nodes)),
-      rest_timer_(env.loop.timer([this] {
-        is_saving_ = false;
-        save();
-      })),
+      events_(std::move(events)),
+      rest_timer_(env.loop.timer([this] { save(); })),
       worker_(env.loop.worker("notes", env::Priority::kBackground)),
       callers_(env.network, kNotebookService,
-               {[this](const env::Peer& peer) {
-                  return !peer.is_operator && site_nodes_.contains(peer.name);
-                },
+               {[](const env::Peer&) { return true; },
                 [this](wire::CallerId caller, const proto::ToNotebook& request, const Bytes&) {
-                  on_request(caller, request);
+                  if (request.version() != kNotebookVersion) return callers_.drop(caller);
+                  if (request.note().is_beginning()) return take_beginning(caller, request);
+                  request.has_note() ? take_note(caller, request) : answer(caller, request);
                 }}) {
   load();
-  notes_.set_format(kVersion);
+  notes_.set_format(kFileFormat);
 }
 
 void Notebook::load() {
   const auto file = read_file(env_.disk, path_, kMaxFileBytes);
-  if (!file && file.error().code == ENOENT) return;
+  if (!file && file.error().code == ENOENT) {
+    std::ignore = env_.disk.make_folders(path_.substr(0, path_.rfind('/')));
+    return;
+  }
   const auto content = file ? without_checksum(*file) : std::nullopt;
   const auto stored = content ? wire::unpack<proto::Notes>(Bytes(*content)) : std::nullopt;
-  if (!stored || stored->format() != kVersion) {
+  if (!stored || stored->format() != kFileFormat) {
     return env_.log.warn("cannot use {}, and starts it afresh", path_);
   }
   notes_ = *stored;
 }
 
-void Notebook::on_request(wire::CallerId caller, const proto::ToNotebook& request) {
-  if (request.version() != kVersion || std::ssize(tellers_) >= kMaxNotes) return;
-  auto& notes = *notes_.mutable_by_shard();
-  if (!request.has_note()) {
-    tellers_[request.shard()] = caller;
-    const auto known = notes.find(request.shard());
-    return callers_.send(caller, wire::pack(known == notes.end() ? proto::Note{} : known->second));
+bool Notebook::is_node(wire::CallerId caller, bool of_this_site) const {
+  const env::Peer& peer = callers_.peer(caller);
+  return !peer.is_operator && events_.is_of_this_site(peer.name) == of_this_site;
+}
+
+void Notebook::answer(wire::CallerId caller, const proto::ToNotebook& question) {
+  if (question.will_tell() && is_node(caller, true) && std::ssize(tellers_) < kMaxNotes) {
+    tellers_[question.shard()] = caller;
   }
+  proto::Testimony testimony = events_.testify(question);
+  // A disk forgets its oldest runs, so the beginning counts only until the copy has received more.
+  const auto begun = notes_.beginnings().find(question.shard());
+  if (begun != notes_.beginnings().end() && begun->second.epoch() == question.epoch() &&
+      is_node(caller, false) &&
+      std::ranges::count(testimony.notes(), question.epoch(), &proto::Note::epoch) == 0) {
+    *testimony.add_notes() = begun->second;
+  }
+  const auto known = notes_.by_shard().find(question.shard());
+  if (known != notes_.by_shard().end() && known->second.epoch() >= question.epoch()) {
+    *testimony.add_notes() = known->second;
+    testimony.set_is_firsthand(firsthand_.contains(question.shard()));
+  }
+  callers_.send(caller, wire::pack(testimony));
+}
+
+void Notebook::take_note(wire::CallerId caller, const proto::ToNotebook& request) {
   const auto teller = tellers_.find(request.shard());
   if (teller == tellers_.end() || teller->second != caller) return;
-  notes[request.shard()] = request.note();
+  proto::Note& note = (*notes_.mutable_by_shard())[request.shard()];
+  if (note.position().incarnation() != request.note().position().incarnation()) {
+    owed_receipts_.push_back(caller);
+  }
+  note = request.note();
+  firsthand_.insert(request.shard());
   is_changed_ = rule_holds("save-the-notes");
+  if (!rest_timer_->is_set() || !owed_receipts_.empty()) save();
+}
+
+void Notebook::take_beginning(wire::CallerId caller, const proto::ToNotebook& request) {
+  if (!is_node(caller, false) || notes_.beginnings_size() >= kMaxNotes) return;
+  proto::Note& note = (*notes_.mutable_beginnings())[request.shard()];
+  if (note.epoch() <= request.note().epoch()) note = request.note();
+  owed_receipts_.push_back(caller);
+  is_changed_ = true;
   save();
 }
 
@@ -64,11 +110,20 @@ void Notebook::save() {
   is_saving_ = true;
   worker_->compute(
       [&disk = env_.disk, path = path_, content = with_checksum(notes_.SerializeAsString())] {
-        return write_file(disk, path, content);
+        return replace_file(disk, path, content);
       },
-      [this](const Status& saved) {
+      [this, owed = std::exchange(owed_receipts_, {})](const Status& saved) {
+        is_saving_ = false;
         is_changed_ |= !saved;
-        rest_timer_->set(kSaveInterval);
+        rest_timer_->set(owed_receipts_.empty() ? kSaveInterval : 0ns);
+        if (!saved) {
+          std::ranges::copy_if(owed, std::back_inserter(owed_receipts_),
+                               [this](wire::CallerId caller) { return callers_.has(caller); });
+          return;
+        }
+        proto::Testimony receipt;
+        receipt.set_is_receipt(true);
+        for (const wire::CallerId caller : owed) callers_.send(caller, wire::pack(receipt));
       });
 }
 

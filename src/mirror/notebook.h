@@ -1,33 +1,47 @@
-// The positions that other nodes' shards have told this one: see note_lines.h. They are saved
-// within a second, so they outlast a restart of the whole site.
+// What one node knows of other nodes' source disks, and the service that answers for it: see
+// witnesses.h. A beginning and the first note of a disk's run are saved at once, and later ones
+// within a second.
 #pragma once
 
 #include <set>
 
-#include "mirror/mirror.pb.h"
+#include "mirror/notes.pb.h"
 #include "wire/callers.h"
 
 namespace tidemark::mirror {
 
+inline constexpr const char* kNotebookService = "notes";
+inline constexpr std::uint32_t kNotebookVersion = 2;
+
 class Notebook {
  public:
-  // Loads the file at `path`, which blocks.
-  Notebook(env::Env env, std::string path, std::set<std::string> site_nodes);
+  struct Events {
+    // None if it is no node of the group.
+    std::function<std::optional<bool>(const std::string& node)> is_of_this_site;
+    // Gives the node's epoch, and what its own copy of the shard has received.
+    std::function<proto::Testimony(const proto::ToNotebook& question)> testify;
+  };
 
-  void set_site_nodes(std::set<std::string> nodes) { site_nodes_ = std::move(nodes); }
+  // Loads the file at `path`, which blocks.
+  Notebook(env::Env env, std::string path, Events events);
 
  private:
   void load();
-  void on_request(wire::CallerId caller, const proto::ToNotebook& request);
+  void answer(wire::CallerId caller, const proto::ToNotebook& question);
+  void take_note(wire::CallerId caller, const proto::ToNotebook& request);
+  void take_beginning(wire::CallerId caller, const proto::ToNotebook& request);
+  bool is_node(wire::CallerId caller, bool of_this_site) const;
   void save();
 
   env::Env env_;
   std::string path_;
-  std::set<std::string> site_nodes_;
+  Events events_;
   proto::Notes notes_;
-  std::map<std::string, wire::CallerId> tellers_;  // Only a shard's last caller is believed.
+  std::map<std::string, wire::CallerId> tellers_;  // Only a shard's last one is believed.
+  std::set<std::string> firsthand_;                // Shards that have told this process.
+  std::vector<wire::CallerId> owed_receipts_;      // For notes that are not being saved yet.
   bool is_changed_ = false;
-  bool is_saving_ = false;  // Or resting after a save.
+  bool is_saving_ = false;
   std::unique_ptr<env::Timer> rest_timer_;
   std::unique_ptr<env::Worker> worker_;
   wire::Callers<proto::ToNotebook> callers_;

@@ -1,7 +1,6 @@
 #include "mirror/run.h"
 
-#include <numeric>
-
+#include "base/rules.h"
 #include "ship/batch.h"
 #include "store/record_format.h"
 #include "wire/extents.h"
@@ -11,68 +10,87 @@ namespace {
 
 using store::RecordKind;
 
-bool fits(RecordKind kind, const Extent& extent, const ship::VolumeSizes& volumes) {
-  if (kind == RecordKind::kNote) return extent.length <= store::kMaxNoteBytes;
-  return ship::is_writable(extent, volumes) &&
-         (kind == RecordKind::kZero || extent.length <= store::kMaxRecordPayload);
+bool fits(const store::Record& record, const ship::VolumeSizes& volumes) {
+  if (record.kind == RecordKind::kNote) return record.extent.length <= store::kMaxNoteBytes;
+  return ship::is_writable(record.extent, volumes) &&
+         (record.kind == RecordKind::kZero || record.extent.length <= store::kMaxRecordPayload);
 }
 
-Status add_records(const proto::Run& run, Lsn from, const ship::VolumeSizes& volumes,
-                   std::vector<Record>& records) {
-  const int count = wire::count_of(run.extents());
-  if (run.sizes_size() != count || run.is_note_size() != count) {
-    return fail("a neighbour's list of records is malformed");
-  }
-  ByteView data = run.data();
-  Lsn end{run.begin()};
-  int i = 0;
-  return wire::for_each_extent(run.extents(), [&](const Extent& extent, bool is_zero) -> Status {
-    const RecordKind kind = is_zero          ? RecordKind::kZero
-                            : run.is_note(i) ? RecordKind::kNote
-                                             : RecordKind::kWrite;
-    const std::uint64_t size = run.sizes(i++);
-    const std::uint64_t bytes = is_zero ? 0 : extent.length;
-    if (!fits(kind, extent, volumes) || bytes > data.size() ||
-        size != sizeof(store::Header) + store::round_up(bytes, store::kRecordAlignment)) {
-      return fail("a neighbour holds a record that does not fit the shard");
-    }
-    const ByteView payload = data.substr(0, bytes);
-    data.remove_prefix(bytes);
-    const Lsn begin = std::exchange(end, end + size);
-    if (begin < from) return {};
-    if (begin != (records.empty() ? from : records.back().end)) {
-      return fail("a neighbour's records do not follow on");
-    }
-    records.push_back({begin, end, kind, extent, Bytes(payload)});
-    return {};
-  });
+Status for_each_record(const proto::Run& run,
+                       absl::FunctionRef<Status(const store::Record&, ByteView)> visit) {
+  Status visited;
+  const store::Boundary reached =
+      store::decode_records(run.data(), {Lsn{run.begin()}, run.hash()},
+                            [&](const store::Record& record, const auto&, ByteView payload) {
+                              visited = visit(record, payload);
+                              return visited.has_value();
+                            });
+  TRY(visited);
+  if (reached.lsn == end_of(run)) return {};
+  return fail("the record at position {} does not match its checksum",
+              std::to_underlying(reached.lsn));
 }
 
 }  // namespace
 
-Result<proto::Run> read_run(store::Store& store, Lsn from) {
-  const Lsn to = store.boundary_within(from, store.written(), store::kMaxRecordPayload);
+Result<proto::Run> read_run(const store::Store& store, Lsn from) {
+  const Lsn to = store.boundary_within(from, store.head(), store::kMaxRecordPayload);
+  std::optional<Bytes> records = store.recent_records(from, to);
+  if (!records) return fail("it fell behind what the journal keeps in memory");
   proto::Run run;
   run.set_begin(std::to_underlying(from));
+  run.set_hash(store.position(from).hash);
   run.set_is_whole(to == store.head());
-  run.mutable_data()->reserve(to - from);
-  TRY(store.read_journal(from, to)->for_each([&](const store::Record& record, ByteView payload) {
-    run.add_sizes(static_cast<std::uint32_t>(record.end - record.begin));
-    run.add_is_note(record.kind == RecordKind::kNote);
-    wire::add_extent(*run.mutable_extents(), record.extent, record.kind == RecordKind::kZero);
-    run.mutable_data()->append(payload);
-  }));
+  run.set_data(std::move(*records));
   return run;
 }
 
-Lsn end_of(const proto::Run& run) {
-  return Lsn{std::accumulate(run.sizes().begin(), run.sizes().end(), run.begin())};
+Status check_run(const proto::Run& run) {
+  if (!rule_holds("check-each-run")) return {};
+  return for_each_record(run, [](const store::Record&, ByteView) { return Status{}; });
+}
+
+Status upgrade_run(proto::Run& run) {
+  if (run.old_is_note_size() != wire::count_of(run.old_extents())) {
+    return fail("its list of records is malformed");
+  }
+  ByteView payloads = run.data();
+  Bytes records;
+  store::Boundary at{Lsn{run.begin()}, run.hash()};
+  auto is_note = run.old_is_note().begin();
+  TRY(wire::for_each_extent(run.old_extents(), [&](const Extent& extent, bool is_zero) -> Status {
+    const RecordKind kind = *is_note++ ? RecordKind::kNote
+                            : is_zero  ? RecordKind::kZero
+                                       : RecordKind::kWrite;
+    const std::uint64_t bytes = kind == RecordKind::kZero ? 0 : extent.length;
+    if (bytes > payloads.size()) return fail("it lacks the data of a record");
+    const store::Record record = store::encode_record(
+        0, at, kind, extent, payloads.substr(0, bytes), [&](ByteView part) { records += part; });
+    payloads.remove_prefix(bytes);
+    at = {record.end, record.hash};
+    return {};
+  }));
+  run.clear_old_extents();
+  run.clear_old_is_note();
+  run.set_data(std::move(records));
+  return {};
 }
 
 Result<std::vector<Record>> records_of(const proto::Tail& part, Lsn from,
                                        const ship::VolumeSizes& volumes) {
   std::vector<Record> records;
-  for (const proto::Run& run : part.runs()) TRY(add_records(run, from, volumes, records));
+  const auto take = [&](const store::Record& record, ByteView payload) -> Status {
+    if (!fits(record, volumes))
+      return fail("a neighbour holds a record that does not fit the shard");
+    if (record.begin < from) return {};
+    if (record.begin != (records.empty() ? from : records.back().end)) {
+      return fail("a neighbour's records do not follow on");
+    }
+    records.push_back(
+        {record.begin, record.end, record.kind, record.extent, Bytes(payload), record.checksum});
+    return {};
+  };
+  for (const proto::Run& run : part.runs()) TRY(for_each_record(run, take));
   if (records.empty()) return fail("a neighbour sent none of the records that it was asked for");
   return records;
 }

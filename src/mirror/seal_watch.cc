@@ -1,5 +1,7 @@
 #include "mirror/seal_watch.h"
 
+#include <fmt/ranges.h>
+
 #include "base/rules.h"
 
 namespace tidemark::mirror {
@@ -7,14 +9,23 @@ namespace {
 constexpr Nanos kReadInterval = 250ms;  // When no cut asks for one sooner.
 }
 
-SealWatch::SealWatch(env::Env env, cut::Cuts& cuts, std::string shard, KeyState seal, Events events)
+SealWatch::SealWatch(env::Env env, cut::Cuts& cuts, Options options, Events events)
     : env_(env),
-      shard_(std::move(shard)),
-      seal_(std::move(seal)),
+      options_(std::move(options)),
       events_(std::move(events)),
-      timer_(env.loop.timer([this] { read(); })),
-      gate_(cuts.join(shard_,
-                      {.head = [this] { return Lsn{seal_.custody.end()}; },
+      began_at_(env.clock.steady()),
+      key_(env.etcd, key_of(options_.shard), kVersion),
+      peers_(env,
+             {options_.shard, options_.seal.custody.epoch(),
+              [this](const proto::Note& note) {
+                const bool is_past = note.position().lsn() > options_.seal.custody.end();
+                return is_past && note.epoch() == options_.seal.custody.epoch() ? Word::kLacks
+                                                                                : Word::kHolds;
+              }},
+             options_.peers, {[] {}, [](const wire::Epoch&) {}}),
+      timer_(env.loop.timer([this] { check(); })),
+      gate_(cuts.join(options_.shard,
+                      {.head = [this] { return Lsn{options_.seal.custody.end()}; },
                        .on_complete = [this](const cut::CompleteCut& cut) { on_complete(cut); }})) {
   timer_->set(kReadInterval);
 }
@@ -25,13 +36,34 @@ void SealWatch::on_complete(const cut::CompleteCut& cut) {
   if (timer_->is_set()) timer_->set(0ns);
 }
 
-void SealWatch::read() {
-  auto on_read = [this, cuts = std::exchange(unchecked_, {})](Result<env::Entry> entry) mutable {
-    if (!entry || !seal_.is(*entry)) return events_.on_end();
-    timer_->set(unchecked_.empty() ? kReadInterval : 0ns);
-    events_.on_cuts(std::move(cuts));
-  };
-  env_.etcd.get(key_of(shard_), lifetime_.guard(std::move(on_read)));
+void SealWatch::check() {
+  peers_.ask_again();
+  key_.read([this, cuts = std::exchange(unchecked_, {})](const Status& read) mutable {
+    read&& options_.seal.is(key_.entry()) ? on_checked(std::move(cuts)) : events_.on_end();
+  });
+}
+
+void SealWatch::on_checked(std::vector<cut::CompleteCut> cuts) {
+  if (verdict() == Verdict::kLost) {
+    env_.log.warn("{}: has answered writes later than the last that etcd shows", options_.shard);
+    Custody voided = options_.seal.custody;
+    voided.set_serial(voided.serial() + 1);
+    voided.set_is_void(true);
+    return key_.swap(voided, [this](wire::Swap) { events_.on_end(); });
+  }
+  timer_->set(unchecked_.empty() ? kReadInterval : 0ns);
+  if (verdict() == Verdict::kServe) events_.on_cuts(std::move(cuts));
+}
+
+Verdict SealWatch::verdict() const {
+  return judge_seal(peers_.statements(), options_.saw_it_made, env_.clock.steady() - began_at_);
+}
+
+std::string SealWatch::obstacle() const {
+  if (verdict() != Verdict::kWait || env_.clock.steady() - began_at_ < kPatienceWithPeers)
+    return "";
+  return fmt::format("not all of the nodes that would know of later writes ({}) answer",
+                     fmt::join(options_.peers, ", "));
 }
 
 }  // namespace tidemark::mirror

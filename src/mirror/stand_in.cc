@@ -15,29 +15,29 @@ constexpr int kMaxPieces = 4096;
 }  // namespace
 
 StandIn::StandIn(env::Env env, cut::Cuts& cuts, const Shard& shard, const KeyState& seal,
-                 Callback<> on_end)
+                 bool saw_it_made, Callback<> on_end)
     : env_(env),
       terms_(shard.terms),
       seal_(seal.custody),
-      watch_(env, cuts, terms_.shard, seal,
+      watch_(env, cuts, {terms_.shard, seal, shard.peers, saw_it_made},
              {[this](const std::vector<cut::CompleteCut>& checked) {
                 for (const cut::CompleteCut& cut : checked) cuts_.add(cut);
                 pump();
               },
               std::move(on_end)}),
-      target_(env, terms_,
-              {[this] { target_clock_ = {}; },
-               [this](const ship::proto::ToSource& message) { on_message(message); },
-               [this](const Error& error) {
-                 link_problem_ = error.message;
-                 sent_.reset();
-               },
-               // The node's own shards, or its leader, bring that news.
-               [](const wire::Epoch&) {}}) {
-  target_.aim_at(shard.target_nodes);
+      standby_(env, terms_,
+               {[this] { standby_clock_ = {}; },
+                [this](const ship::proto::ToSource& message) { on_message(message); },
+                [this](const Error& error) {
+                  link_problem_ = error.message;
+                  sent_.reset();
+                },
+                // The node's own shards, or its leader, bring that news.
+                [](const wire::Epoch&) {}}) {
+  standby_.aim_at(shard.standby_nodes);
 }
 
-Status StandIn::check_target(const ship::proto::Progress& held) const {
+Status StandIn::check_standby(const ship::proto::Progress& held) const {
   if (held.epoch() != terms_.epoch.number() || held.round() != 0) {
     return fail("the standby's copy of it is not complete");
   }
@@ -51,15 +51,15 @@ Status StandIn::check_target(const ship::proto::Progress& held) const {
 }
 
 void StandIn::on_message(const ship::proto::ToSource& message) {
-  if (!message.has_ack()) return target_.hang_up({"the standby sent something unexpected"});
+  if (!message.has_ack()) return standby_.hang_up({"the standby sent something unexpected"});
   last_ack_ = message.ack();
-  target_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
+  standby_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
   const std::uint64_t lowest_live = last_ack_->lowest_live_cut();
   cuts_.drop_below(lowest_live);
   if (!sent_) {
-    const Status usable = check_target(last_ack_->durable());
+    const Status usable = check_standby(last_ack_->durable());
     obstacle_ = usable ? "" : usable.error().message;
-    if (!usable) return target_.hang_up(usable.error());
+    if (!usable) return standby_.hang_up(usable.error());
     link_problem_.clear();
     sent_ = last_ack_->durable();
   }
@@ -80,11 +80,9 @@ void StandIn::pump() {
     const cut::CompleteCut* cut = cuts_.first_from(end(), sent_->next_cut());
     if (cut == nullptr) return;
     sent_->set_next_cut(cut->cut.number + 1);
-    ship::proto::ToTarget message;
-    ship::proto::DatedCut& dated = *message.mutable_batch()->mutable_after()->mutable_cut();
-    *dated.mutable_name() = wire::name_of(cut->cut);
-    *dated.mutable_at_source() = ship::moment_of(env_.clock, cut->not_before);
-    *dated.mutable_at_target() = target_clock_.at_least(cut->not_before);
+    ship::proto::ToStandby message;
+    *message.mutable_batch()->mutable_after()->mutable_cut() =
+        ship::dated(*cut, env_.clock, standby_clock_);
     send(message, {});
   }
 }
@@ -103,11 +101,11 @@ void StandIn::fetch() {
   obstacle_ = collector_->problem();
   if (!collector_->has_all_tails()) return;
   obstacle_ = "the standby lacks writes that only its disk holds";
-  if (!rule_holds("mirror-from-the-target")) advance_to(end());
+  if (!rule_holds("mirror-from-the-standby")) advance_to(end());
 }
 
 void StandIn::send_records(const std::vector<Record>& records) {
-  ship::proto::ToTarget message;
+  ship::proto::ToStandby message;
   Bytes data;
   for (const Record& record : records) {
     if (record.end > end()) break;
@@ -119,24 +117,25 @@ void StandIn::send_records(const std::vector<Record>& records) {
     advance_to(record.end);
     if (record.kind == store::RecordKind::kNote) continue;
     ship::add_piece(*message.mutable_batch(),
-                    {record.extent, record.kind == store::RecordKind::kZero});
+                    {record.extent, record.kind == store::RecordKind::kZero, record.checksum});
     data += record.payload;
   }
   send(message, std::move(data));
 }
 
-// It names no hash: the node may have to write these records again, and they then get other ones.
+// It names no hash: the node may have to write these records again, and those of 0.1.0 then get
+// others.
 void StandIn::advance_to(Lsn lsn) {
   *sent_->mutable_exact() = ship::to_wire(store::Position{seal_.durable().incarnation(), lsn});
   sent_->clear_partial();
   if (lsn >= Lsn{sent_->newest().lsn()}) sent_->clear_newest();
 }
 
-void StandIn::send(ship::proto::ToTarget& message, Bytes data) {
+void StandIn::send(ship::proto::ToStandby& message, Bytes data) {
   sent_->set_batches(sent_->batches() + 1);
   message.mutable_batch()->mutable_after()->MergeFrom(*sent_);
   message.mutable_batch()->set_backlog_bytes(end() - position());
-  target_.send(wire::pack(message, std::move(data)));
+  standby_.send(wire::pack(message, std::move(data)));
 }
 
 ship::SenderStatus StandIn::status() const {
@@ -144,7 +143,7 @@ ship::SenderStatus StandIn::status() const {
   if (!last_ack_) return status;
   const ship::proto::Progress& held = last_ack_->durable();
   status.note(*last_ack_, env_.clock);
-  status.is_target_full = last_ack_->is_full();
+  status.is_standby_full = last_ack_->is_full();
   status.backlog_bytes = end() - std::min(end(), Lsn{held.exact().lsn()});
   status.oldest_waiting_cut = held.next_cut();
   return status;

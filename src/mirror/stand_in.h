@@ -1,7 +1,7 @@
-// Ships for a sealed shard whose node is away: what the target lacks up to the seal, from the
+// Ships for a sealed shard whose node is away: what the standby lacks up to the seal, from the
 // neighbours' tails, and from then on the cuts alone. It keeps nothing, so any node can replace it.
 //
-// Invariant: a batch names a cut only if the target's content after it is exactly the seal.
+// Invariant: a batch names a cut only if the standby's content after it is exactly the seal.
 #pragma once
 
 #include "mirror/collector.h"
@@ -15,24 +15,25 @@ class StandIn {
  public:
   struct Shard {
     ship::Terms terms;
-    std::vector<std::string> target_nodes;
+    std::vector<std::string> standby_nodes;
+    std::vector<std::string> peers;  // That keep its notes.
   };
 
-  // `seal` has been read from etcd. `on_end` is SealWatch's.
-  StandIn(env::Env env, cut::Cuts& cuts, const Shard& shard, const KeyState& seal,
+  // `seal` has been read from etcd. The last two are SealWatch's.
+  StandIn(env::Env env, cut::Cuts& cuts, const Shard& shard, const KeyState& seal, bool saw_it_made,
           Callback<> on_end);
 
   ship::SenderStatus status() const;
   // Why the recovery point cannot advance until the shard's node is back. Empty if it can.
-  const std::string& obstacle() const { return obstacle_; }
+  std::string obstacle() const { return obstacle_.empty() ? watch_.obstacle() : obstacle_; }
 
  private:
   void on_message(const ship::proto::ToSource& message);
-  Status check_target(const ship::proto::Progress& held) const;
+  Status check_standby(const ship::proto::Progress& held) const;
   void pump();
   void fetch();
   void send_records(const std::vector<Record>& records);
-  void send(ship::proto::ToTarget& message, Bytes data);
+  void send(ship::proto::ToStandby& message, Bytes data);
   void advance_to(Lsn lsn);
   Lsn position() const { return Lsn{sent_->exact().lsn()}; }
   Lsn end() const { return Lsn{seal_.end()}; }
@@ -43,12 +44,12 @@ class StandIn {
   ship::CutList cuts_;
   SealWatch watch_;
   std::unique_ptr<Collector> collector_;
-  ship::PeerClock target_clock_;
+  ship::PeerClock standby_clock_;
   std::optional<ship::proto::Ack> last_ack_;
-  std::optional<ship::proto::Progress> sent_;  // On this channel, once the target can follow on.
+  std::optional<ship::proto::Progress> sent_;  // On this channel, once the standby can follow on.
   std::string obstacle_;
   std::string link_problem_;
-  ship::TargetLine target_;
+  ship::StandbyLine standby_;
 };
 
 }  // namespace tidemark::mirror

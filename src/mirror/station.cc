@@ -10,21 +10,29 @@ Station::Station(env::Env env, cut::Cuts& cuts, std::string node, const std::str
       cuts_(cuts),
       node_(std::move(node)),
       group_(std::move(group)),
-      keeper_(env, data_dir + "/tails", group_.site_nodes,
+      keeper_(env, data_dir + "/tails", group_.site_nodes, group_.journal_bytes,
               {[this] { on_change(); },
                [this](const std::string& shard, const Custody& key) { note_key(shard, key); }}),
-      notebook_(env, data_dir + "/notes", group_.site_nodes),
       leader_(env, kWardenService, kChannel,
               {[this] { leader_.send(wire::pack(report_)); }, [](const env::Message&) {}}) {
   report_.set_version(kVersion);
   on_change();
+  read_first_keys();
+}
+
+void Station::read_first_keys() {
+  env_.etcd.get_prefix(kKeyPrefix, lifetime_.guard([this](const auto& entries) {
+    if (!entries) return first_read_timer_->set(1s);
+    began_at_ = {};
+    for (const auto& [key, entry] : *entries) began_at_ = std::max(began_at_, entry.revision);
+  }));
 }
 
 void Station::set_leader(const std::string& leader) {
   if (leader != node_) {
     warden_.reset();
   } else if (!warden_) {
-    warden_ = std::make_unique<Warden>(env_, cuts_, group_, report_);
+    warden_ = std::make_unique<Warden>(env_, cuts_, group_, report_, began_at_);
   }
   leader_.aim_at(warden_ ? "" : leader);
 }
@@ -33,7 +41,6 @@ void Station::set_group(Group group) {
   const bool leads = std::exchange(warden_, nullptr) != nullptr;
   group_ = std::move(group);
   keeper_.set_site_nodes(group_.site_nodes);
-  notebook_.set_site_nodes(group_.site_nodes);
   if (leads) set_leader(node_);
 }
 

@@ -1,17 +1,16 @@
-// One source node's part in surviving the loss of another: keeps its neighbours' tails and notes,
+// One source node's part in surviving the loss of another: keeps its neighbours' tails,
 // tells the leader what it sees, and is the warden while it leads. Loop thread only, like all of
 // mirror/.
 #pragma once
 
 #include "mirror/keeper.h"
-#include "mirror/notebook.h"
 #include "mirror/warden.h"
 
 namespace tidemark::mirror {
 
 class Station {
  public:
-  // Fenced tails and notes are kept in `data_dir`. `cuts` outlives this.
+  // Fenced tails are kept in `data_dir`. `cuts` outlives this.
   Station(env::Env env, cut::Cuts& cuts, std::string node, const std::string& data_dir,
           Group group);
 
@@ -24,11 +23,13 @@ class Station {
   void note_key(const std::string& shard, const Custody& custody);
   // Of the same epoch. A warden begins anew, as at a new leader.
   void set_group(Group group);
+  const Keeper& keeper() const { return keeper_; }
   // Empty, except at the leader.
   std::vector<AbsentShard> absent_shards() const;
 
  private:
   void on_change();
+  void read_first_keys();
 
   env::Env env_;
   cut::Cuts& cuts_;
@@ -37,10 +38,12 @@ class Station {
   std::set<std::string> present_;
   std::set<std::string> lost_;
   proto::Report report_;
+  env::Revision began_at_{INT64_MAX};  // The latest of the keys when it first read them.
+  std::unique_ptr<env::Timer> first_read_timer_ = env_.loop.timer([this] { read_first_keys(); });
   Keeper keeper_;
-  Notebook notebook_;
   std::unique_ptr<Warden> warden_;
   env::Dialer leader_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::mirror

@@ -1,9 +1,12 @@
 // A shard's gate, which leaves the cuts while a stand-in may answer for the shard, and joins again.
 #pragma once
 
+#include <algorithm>
+#include <deque>
 #include <functional>
 #include <memory>
 
+#include "base/rules.h"
 #include "cut/gate.h"
 
 namespace tidemark::mirror {
@@ -21,6 +24,19 @@ class SwitchedGate final : public cut::Gate {
   }
   void leave() { gate_.reset(); }
 
+  // Names a write of several records, right after they are appended.
+  void keep_whole(Lsn begin, Lsn end) {
+    while (!writes_.empty() && writes_.front().end <= answerable_()) writes_.pop_front();
+    writes_.push_back({begin, end});
+  }
+  // Where the answerable writes end: the position itself, or the start of the write that it is in.
+  Lsn answerable() const {
+    const Lsn position = answerable_();
+    const auto write = std::ranges::upper_bound(writes_, position, {}, &Write::end);
+    if (write == writes_.end() || !rule_holds("mark-tears-no-write")) return position;
+    return std::min(position, write->begin);
+  }
+
   cut::Ticket sequence() override { return gate_ ? gate_->sequence() : cut::Ticket{}; }
   bool may_reply(cut::Ticket ticket) override { return !gate_ || gate_->may_reply(ticket); }
   void hold(cut::Ticket ticket, Callback<> reply) override {
@@ -28,7 +44,7 @@ class SwitchedGate final : public cut::Gate {
   }
   std::optional<Lsn> first_undecided() const override {
     const std::optional<Lsn> marked = gate_ ? gate_->first_undecided() : std::nullopt;
-    return std::min(answerable_(), marked.value_or(Lsn{UINT64_MAX}));
+    return std::min(answerable(), marked.value_or(Lsn{UINT64_MAX}));
   }
   void withdraw_before(Lsn lsn) override {
     if (gate_) gate_->withdraw_before(lsn);
@@ -39,7 +55,13 @@ class SwitchedGate final : public cut::Gate {
   }
 
  private:
+  struct Write {
+    Lsn begin;
+    Lsn end;
+  };
+
   std::function<Lsn()> answerable_;
+  std::deque<Write> writes_;  // Those that were not yet answerable when the last was added.
   std::unique_ptr<cut::Gate> gate_;
   std::uint64_t number_ = 0;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "mirror/checked_file.h"
-#include "mirror/custody.h"
 #include "mirror/run.h"
 #include "wire/record.h"
 
@@ -11,21 +10,19 @@ namespace tidemark::mirror {
 namespace {
 
 constexpr std::uint64_t kRunOverheadBytes = 512;
-constexpr std::uint64_t kRecordOverheadBytes = 32;
 
-std::uint64_t memory_of(const proto::Run& run) {
-  return kRunOverheadBytes + kRecordOverheadBytes * run.sizes_size() + run.data().size();
-}
+std::uint64_t memory_of(const proto::Run& run) { return kRunOverheadBytes + run.data().size(); }
 
 }  // namespace
 
 Tail::Tail(std::string shard, std::uint64_t id) {
-  summary_.set_format(kVersion);
+  summary_.set_format(kTailVersion);
   summary_.set_shard(std::move(shard));
   summary_.set_id(id);
 }
 
 Status Tail::append(proto::Run run) {
+  TRY(check_run(run));
   if (received_ == Lsn{}) {
     received_ = Lsn{run.begin()};
     summary_.set_begin(run.begin());
@@ -50,6 +47,21 @@ void Tail::trim(Lsn lsn, Lsn durable) {
   }
 }
 
+Tail Tail::split_off(std::uint64_t bytes) {
+  Tail front(shard(), id());
+  front.summary_.set_begin(summary_.begin());
+  while (!runs_.empty() && end_of(runs_.front()) <= end() && front.memory_bytes_ < bytes) {
+    summary_.set_begin(std::to_underlying(end_of(runs_.front())));
+    front.memory_bytes_ += memory_of(runs_.front());
+    front.runs_.push_back(std::move(runs_.front()));
+    runs_.pop_front();
+  }
+  memory_bytes_ -= front.memory_bytes_;
+  front.summary_.set_end(summary_.begin());
+  front.received_ = begin();
+  return front;
+}
+
 proto::Tail Tail::part(Lsn from, std::uint64_t max_bytes) const {
   proto::Tail part = summary_;
   std::uint64_t bytes = 0;
@@ -69,7 +81,11 @@ Result<Tail> Tail::decode(ByteView file) {
   if (!content || !stored.ParseFromArray(content->data(), static_cast<int>(content->size()))) {
     return fail("it is damaged or incomplete");
   }
-  TRY(wire::check_format("it", stored.format(), kVersion));
+  if (stored.format() == 1) {
+    for (proto::Run& run : *stored.mutable_runs()) TRY(upgrade_run(run));
+    stored.set_format(kTailVersion);
+  }
+  TRY(wire::check_format("it", stored.format(), kTailVersion));
   Tail tail(stored.shard(), stored.id());
   for (proto::Run& run : *stored.mutable_runs()) TRY(tail.append(std::move(run)));
   stored.clear_runs();

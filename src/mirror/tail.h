@@ -16,9 +16,14 @@ class Tail {
   Status append(proto::Run run);
   // Drops the runs that end by `lsn`. The shard's own disk has come as far as `durable`.
   void trim(Lsn lsn, Lsn durable);
+  // Moves its oldest runs, up to about `bytes` and not past end(), into a tail of their own.
+  Tail split_off(std::uint64_t bytes);
+
+  void fence_under(const proto::Custody& key) { *summary_.mutable_fenced_under() = key; }
 
   const std::string& shard() const { return summary_.shard(); }
   std::uint64_t id() const { return summary_.id(); }
+  Lsn begin() const { return Lsn{summary_.begin()}; }
   Lsn received() const { return received_; }
   Lsn end() const { return Lsn{summary_.end()}; }  // Of the last whole run.
   std::uint64_t memory_bytes() const { return memory_bytes_; }

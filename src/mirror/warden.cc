@@ -14,11 +14,13 @@ constexpr Nanos kNameAfter = 1500ms;  // A shard that has been absent for less m
 
 }  // namespace
 
-Warden::Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::Report& own)
+Warden::Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::Report& own,
+               const env::Revision& began_at)
     : env_(env),
       cuts_(cuts),
       group_(group),
       own_(own),
+      began_at_(began_at),
       timer_(env.loop.timer([this] { look(); })),
       callers_(env.network, kWardenService,
                {[this](const env::Peer& peer) {
@@ -108,7 +110,7 @@ void Warden::on_keys(std::map<std::string, env::Entry> entries) {
     state.highest_serial = std::max(state.highest_serial, serial);
   }
   went_back &= rule_holds("void-when-etcd-goes-back");
-  if (went_back) env_.log.warn("etcd has gone backwards: voiding every seal and mirror");
+  if (went_back) env_.log.warn("etcd has gone backwards: no takeover relies on what it holds");
 
   for (auto& [shard, state] : cases_) {
     if (went_back) state.stale_value = state.key.entry.value;
@@ -143,12 +145,13 @@ void Warden::act(const std::string& shard, Case& absent) {
         env_, custody, configured.terms.volumes,
         Collector::Events{[this, &shard, &absent] { seal_if_fenced(shard, absent); }});
   } else if (custody.state() == Custody::SEALED && !absent.stand_in) {
-    env_.log.info("{}: is sealed; standing in for its node", shard);
+    env_.log.info("{}: its last writes are safe; standing in for its node", shard);
     absent.stand_in =
-        std::make_unique<StandIn>(env_, cuts_, configured, absent.key, [this, &absent] {
-          look_soon();
-          absent.stand_in.reset();
-        });
+        std::make_unique<StandIn>(env_, cuts_, configured, absent.key,
+                                  absent.key.entry.revision > began_at_, [this, &absent] {
+                                    look_soon();
+                                    absent.stand_in.reset();
+                                  });
   }
 }
 

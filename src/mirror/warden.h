@@ -15,6 +15,7 @@ struct Group {
   std::uint64_t epoch = 0;
   std::set<std::string> site_nodes;
   std::map<std::string, StandIn::Shard> shards;
+  std::uint64_t journal_bytes = 0;
 };
 
 struct AbsentShard {
@@ -25,8 +26,10 @@ struct AbsentShard {
 
 class Warden {
  public:
-  // `group` and `own`, which is this node's report, outlive it.
-  Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::Report& own);
+  // The references outlive it. `own` is this node's report. A key of a later revision than
+  // `began_at` was written while this node ran.
+  Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::Report& own,
+         const env::Revision& began_at);
 
   // Call when `own` has changed. No shard that it names has a stand-in when this returns.
   void on_reports();
@@ -56,6 +59,7 @@ class Warden {
   cut::Cuts& cuts_;
   const Group& group_;
   const proto::Report& own_;
+  const env::Revision& began_at_;
   std::map<wire::CallerId, proto::Report> reports_;
   std::set<std::uint64_t> orphans_;
   std::map<std::string, Case> cases_;  // One for each shard.

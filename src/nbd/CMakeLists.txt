@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_base Boost::headers TESTS_USE PkgConfig::libnbd)
+tidemark_subsystem(USES tm_env Boost::headers TESTS_USE tm_os PkgConfig::libnbd)

@@ -33,6 +33,10 @@ class Export {
   virtual void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) = 0;
   // `data` need only last for the call.
   virtual void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) = 0;
+  // The same, but `data` lasts as long as `done` does, so it can be taken in a little at a time.
+  virtual void write_lent(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) {
+    write(offset, data, fua, std::move(done));
+  }
   // Both trim and write-zeroes.
   virtual void zero(std::uint64_t offset, std::uint64_t length, bool fua,
                     Callback<Status> done) = 0;

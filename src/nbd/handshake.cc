@@ -13,7 +13,8 @@ bool is_string(ByteView text) { return text.size() <= kMaxStringBytes && !text.c
 
 }  // namespace
 
-Handshake::Handshake(Catalog& catalog, Outbox& outbox) : catalog_(catalog), outbox_(outbox) {
+Handshake::Handshake(Catalog& catalog, Outbox& outbox, bool shares_writes)
+    : catalog_(catalog), outbox_(outbox), shares_writes_(shares_writes) {
   outbox_.append(
       Packed(kGreetingMagic, kOptionMagic, std::uint16_t{kFixedNewstyle | kNoZeroes}).view());
 }
@@ -78,12 +79,12 @@ Status Handshake::answer(ByteView data) {
 
 Status Handshake::export_name(const std::string& name) {
   if (!is_string(name)) return fail("the export name is too long or holds a NUL");
-  auto target = catalog_.open(name);
-  TRY(target);  // This option has no way to report an error.
-  outbox_.append(Packed((*target)->size(), flags_of(**target)).view());
+  auto volume = catalog_.open(name);
+  TRY(volume);  // This option has no way to report an error.
+  outbox_.append(Packed((*volume)->size(), flags_of(**volume)).view());
   constexpr std::size_t kPaddingBytes = 124;
   if ((*client_flags_ & kNoZeroes) == 0) outbox_.append(Bytes(kPaddingBytes, '\0'));
-  choose(name, std::move(*target));
+  choose(name, std::move(*volume));
   return {};
 }
 
@@ -103,15 +104,15 @@ void Handshake::info(Unpacker data) {
   if (!data.ended_exactly() || !is_string(name)) {
     return reply(OptionReply::kInvalid, "malformed request for an export");
   }
-  std::shared_ptr<Export> target = open(name);
-  if (!target) return;
-  reply(OptionReply::kInfo, Packed(Info::kExport, target->size(), flags_of(*target)).view());
+  std::shared_ptr<Export> volume = open(name);
+  if (!volume) return;
+  reply(OptionReply::kInfo, Packed(Info::kExport, volume->size(), flags_of(*volume)).view());
   reply(
       OptionReply::kInfo,
       Packed(Info::kBlockSize, kMinimumBlockBytes, kPreferredBlockBytes, kMaxPayloadBytes).view());
   if (wants_name) reply(OptionReply::kInfo, Packed(Info::kName) + name);
   reply(OptionReply::kAck);
-  if (option_ == Option::kGo) choose(name, std::move(target));
+  if (option_ == Option::kGo) choose(name, std::move(volume));
 }
 
 void Handshake::meta_context(Unpacker data) {
@@ -140,23 +141,24 @@ void Handshake::meta_context(Unpacker data) {
 }
 
 std::shared_ptr<Export> Handshake::open(const std::string& name) {
-  auto target = catalog_.open(name);
-  if (target) return std::move(*target);
-  reply(target.error().code == ENOENT ? OptionReply::kUnknown : OptionReply::kPolicy,
-        ByteView(target.error().message).substr(0, kMaxStringBytes));
+  auto volume = catalog_.open(name);
+  if (volume) return std::move(*volume);
+  reply(volume.error().code == ENOENT ? OptionReply::kUnknown : OptionReply::kPolicy,
+        ByteView(volume.error().message).substr(0, kMaxStringBytes));
   return nullptr;
 }
 
-void Handshake::choose(const std::string& name, std::shared_ptr<Export> target) {
+void Handshake::choose(const std::string& name, std::shared_ptr<Export> volume) {
   terms_.name = name;
-  terms_.target = std::move(target);
+  terms_.volume = std::move(volume);
   terms_.block_status = context_export_ == name;
 }
 
-std::uint16_t Handshake::flags_of(const Export& target) const {
+std::uint16_t Handshake::flags_of(const Export& volume) const {
   using namespace export_flag;
-  return kHasFlags | kFlush | kFua | kMultiConn | kCache | (terms_.structured ? kDontFragment : 0) |
-         (target.read_only() ? kReadOnly : kTrim | kWriteZeroes | kFastZero);
+  return kHasFlags | kFlush | kFua | kCache | (terms_.structured ? kDontFragment : 0) |
+         (shares_writes_ || volume.read_only() ? kMultiConn : 0) |
+         (volume.read_only() ? kReadOnly : kTrim | kWriteZeroes | kFastZero);
 }
 
 void Handshake::reply(OptionReply type, ByteView data) {

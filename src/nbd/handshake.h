@@ -16,14 +16,15 @@ inline constexpr std::size_t kMaxOptionBytes = 16 * kKiB;
 // What the two sides agreed on.
 struct Terms {
   std::string name;
-  std::shared_ptr<Export> target;  // Set when the handshake has succeeded.
+  std::shared_ptr<Export> volume;  // Set when the handshake has succeeded.
   bool structured = false;
   bool block_status = false;
 };
 
 class Handshake {
  public:
-  Handshake(Catalog& catalog, Outbox& outbox);
+  // `shares_writes`: several connections may write to one export.
+  Handshake(Catalog& catalog, Outbox& outbox, bool shares_writes);
 
   // Answers the message at the front of `input` and returns its size, or 0 if it is not all there.
   // An error ends the connection.
@@ -38,12 +39,13 @@ class Handshake {
   void info(Unpacker data);
   void meta_context(Unpacker data);
   std::shared_ptr<Export> open(const std::string& name);
-  void choose(const std::string& name, std::shared_ptr<Export> target);
-  std::uint16_t flags_of(const Export& target) const;
+  void choose(const std::string& name, std::shared_ptr<Export> volume);
+  std::uint16_t flags_of(const Export& volume) const;
   void reply(OptionReply type, ByteView data = {});
 
   Catalog& catalog_;
   Outbox& outbox_;
+  bool shares_writes_;
   std::optional<std::uint32_t> client_flags_;
   Option option_{};                            // The one being answered.
   std::optional<std::string> context_export_;  // For which base:allocation was selected.

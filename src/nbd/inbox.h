@@ -24,6 +24,8 @@ class Inbox {
   void consume(std::size_t count) { begin_ += count; }
   // Moves what is unread out of the scratch buffer.
   void park(std::size_t need);
+  // Gives away the buffer of the large message that was just consumed.
+  std::shared_ptr<const void> release();
 
  private:
   void move_to(std::span<char> buffer, std::unique_ptr<char[]> owner);

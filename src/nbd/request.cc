@@ -88,11 +88,11 @@ Status check_request(const Request& request, const Terms& terms) {
     return refuse(EINVAL, "a flag does not apply to this command");
   }
   if (command == Command::kFlush) return {};
-  if (request.changes_data() && terms.target->read_only()) {
+  if (request.changes_data() && terms.volume->read_only()) {
     return refuse(EPERM, "the export is read-only");
   }
   if (request.length == 0) return refuse(EINVAL, "the length is zero");
-  const std::uint64_t size = terms.target->size();
+  const std::uint64_t size = terms.volume->size();
   if (request.offset > size || request.length > size - request.offset) {
     return refuse(command == Command::kWrite || command == Command::kWriteZeroes ? ENOSPC : EINVAL,
                   "the range passes the end of the export");

@@ -10,8 +10,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
-#include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <filesystem>
 #include <list>
 
@@ -31,13 +29,17 @@ constexpr int kSweepsPerPatience = 6;
 constexpr int kWarningsPerSweep = 10;
 constexpr int kUnixSendBufferBytes = 4 * kMiB;  // TCP sizes its own.
 
+// Asio only opens, tunes and closes the sockets here. The loop does the waiting.
+
 // Moves bytes between a socket and its session. A turn is at most one receive and one send.
 class Connection final : public Link, public std::enable_shared_from_this<Connection> {
  public:
   // `on_closed` is given the reason, or nothing if the client left or the node asked for it.
-  Connection(Socket socket, bool is_tcp, Catalog& catalog, std::shared_ptr<Commons> commons,
-             Callback<const Status&> on_closed)
-      : socket_(std::move(socket)),
+  Connection(env::Poller& loop, Socket socket, bool is_tcp, Catalog& catalog,
+             std::shared_ptr<Commons> commons, Callback<const Status&> on_closed)
+      : loop_(loop),
+        socket_(std::move(socket)),
+        watch_(loop.watch(socket_.native_handle())),
         is_tcp_(is_tcp),
         session_(std::make_shared<Session>(*this, catalog, std::move(commons))),
         on_closed_(std::move(on_closed)) {
@@ -52,7 +54,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
 
   void wake() override {
     if (std::exchange(turn_posted_, true)) return;
-    asio::post(socket_.get_executor(), [self = shared_from_this()] {
+    loop_.post([self = shared_from_this()] {
       self->turn_posted_ = false;
       self->turn();
     });
@@ -73,11 +75,6 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
         ::recv(socket_.native_handle(), unread.data(), unread.size(), MSG_DONTWAIT | MSG_PEEK);
     unread.resize(std::max<ssize_t>(count, 0));
     return unread;
-  }
-
-  bool is_drained() override {
-    error_code shows_on_next_read;
-    return socket_.available(shows_on_next_read) == 0;
   }
 
   bool hides_hang_up() const override { return is_tcp_; }
@@ -113,17 +110,17 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
 
     const Wants wants = session_->wants();
     if (wants == Wants::kTurn || (wants == Wants::kRoom && sent)) wake();
-    if (wants == Wants::kInput) turn_when(readable_, Socket::wait_read);
-    if (session_->has_output()) turn_when(writable_, Socket::wait_write);
+    if (wants == Wants::kInput) turn_when(readable_, &env::Watch::when_readable);
+    if (session_->has_output()) turn_when(writable_, &env::Watch::when_writable);
   }
 
-  void turn_when(Ready& ready, Socket::wait_type event) {
+  void turn_when(Ready& ready, void (env::Watch::*event)(Callback<>)) {
     if (ready == Ready::kYes) wake();
     if (ready != Ready::kNo) return;
     ready = Ready::kWatched;
-    socket_.async_wait(event, [self = shared_from_this(), &ready](error_code) {
+    (*watch_.*event)([this, &ready] {
       ready = Ready::kYes;
-      self->turn();
+      shared_from_this()->turn();
     });
   }
 
@@ -160,13 +157,16 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
 
   void close(const Status& why) {
     if (!socket_.is_open()) return;
+    watch_.reset();
     error_code ignored;
     std::ignore = socket_.close(ignored);
     session_->close();
     on_closed_(why);
   }
 
+  env::Poller& loop_;
   Socket socket_;
+  std::unique_ptr<env::Watch> watch_;
   bool is_tcp_;
   std::shared_ptr<Session> session_;
   Callback<const Status&> on_closed_;
@@ -177,14 +177,14 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   int silent_sweeps_ = 0;
 };
 
-class AsioServer final : public Server {
+class SocketServer final : public Server {
  public:
-  AsioServer(asio::io_context& context, Catalog& catalog, spdlog::logger& log, Limits limits)
-      : context_(context), catalog_(catalog), log_(log), limits_(limits), sweeper_(context) {
-    sweep_later();
+  SocketServer(env::Poller& loop, Catalog& catalog, spdlog::logger& log, Limits limits)
+      : loop_(loop), catalog_(catalog), log_(log), limits_(limits) {
+    sweep();
   }
 
-  ~AsioServer() override {
+  ~SocketServer() override {
     disconnect_all();
     if (!unix_path_.empty()) ::unlink(unix_path_.c_str());
   }
@@ -207,7 +207,7 @@ class AsioServer final : public Server {
     using std::filesystem::perms;
     std::filesystem::permissions(path, perms::owner_read | perms::owner_write);
     listener.acceptor.listen();
-    accept(listener, false);
+    start_accepting(listener, false);
   }
 
   void listen_tcp(const TcpEndpoint& where) {
@@ -220,7 +220,7 @@ class AsioServer final : public Server {
     listener.acceptor.listen();
     std::memcpy(address.data(), listener.acceptor.local_endpoint().data(), address.size());
     tcp_port_ = address.port();
-    accept(listener, true);
+    start_accepting(listener, true);
   }
 
   void disconnect(const std::string& export_name) override {
@@ -236,32 +236,46 @@ class AsioServer final : public Server {
     for (const auto& connection : snapshot()) connection->send_and_close();
   }
 
+  std::map<std::string, Usage> usage() const override {
+    std::map<std::string, Usage> all;
+    for (const auto& [name, traffic] : commons_->traffic) all[name] = traffic.usage;
+    for (const auto& connection : connections_) {
+      const Session& session = connection->session();
+      if (!session.in_handshake()) ++all[session.export_name()].clients;
+    }
+    return all;
+  }
+
   std::size_t connection_count() const override { return connections_.size(); }
   std::uint16_t tcp_port() const override { return tcp_port_; }
 
  private:
   struct Listener {
-    Listener(asio::io_context& context, const Protocol& protocol)
-        : acceptor(context, protocol), retry(context) {}
+    Listener(asio::io_context& context, const Protocol& protocol) : acceptor(context, protocol) {}
     Acceptor acceptor;
-    asio::steady_timer retry;
+    std::unique_ptr<env::Watch> watch;
+    std::unique_ptr<env::Timer> retry;
   };
 
   // Closing a connection takes it off the list.
   std::list<std::shared_ptr<Connection>> snapshot() const { return connections_; }
 
+  void start_accepting(Listener& listener, bool is_tcp) {
+    listener.acceptor.non_blocking(true);
+    listener.watch = loop_.watch(listener.acceptor.native_handle());
+    listener.retry = loop_.timer([=, this, &listener] { accept(listener, is_tcp); });
+    accept(listener, is_tcp);
+  }
+
   void accept(Listener& listener, bool is_tcp) {
-    listener.acceptor.async_accept(
-        lifetime_.guard([this, &listener, is_tcp](error_code error, Socket socket) {
-          if (!error) {
-            serve(std::move(socket), is_tcp);
-            return accept(listener, is_tcp);
-          }
-          warn("cannot accept a connection: " + error.message());
-          listener.retry.expires_after(100ms);
-          listener.retry.async_wait(
-              lifetime_.guard([this, &listener, is_tcp](error_code) { accept(listener, is_tcp); }));
-        }));
+    listener.watch->when_readable([this, &listener, is_tcp] {
+      error_code error;
+      Socket socket = listener.acceptor.accept(error);
+      if (!error) serve(std::move(socket), is_tcp);
+      if (!error || error == asio::error::would_block) return accept(listener, is_tcp);
+      warn("cannot accept a connection: " + error.message());
+      listener.retry->set(100ms);
+    });
   }
 
   void serve(Socket socket, bool is_tcp) {
@@ -270,7 +284,7 @@ class AsioServer final : public Server {
     }
     const auto place = connections_.emplace(connections_.end());
     *place = std::make_shared<Connection>(
-        std::move(socket), is_tcp, catalog_, commons_, [this, place](const Status& why) {
+        loop_, std::move(socket), is_tcp, catalog_, commons_, [this, place](const Status& why) {
           if (!why) {
             warn(fmt::format("closed a connection to {:?}: {:?}", (*place)->session().export_name(),
                              why.error().message));
@@ -280,41 +294,38 @@ class AsioServer final : public Server {
     (*place)->wake();
   }
 
-  void sweep_later() {
-    sweeper_.expires_after(limits_.patience / kSweepsPerPatience);
-    sweeper_.async_wait(lifetime_.guard([this](error_code) {
-      if (const int warnings = std::exchange(warnings_, 0); warnings > kWarningsPerSweep) {
-        log_.warn("nbd: {} more warnings were left out", warnings - kWarningsPerSweep);
-      }
-      for (const auto& connection : snapshot()) connection->sweep(commons_->budget.has_waiters());
-      sweep_later();
-    }));
+  void sweep() {
+    if (const int warnings = std::exchange(warnings_, 0); warnings > kWarningsPerSweep) {
+      log_.warn("nbd: {} more warnings were left out", warnings - kWarningsPerSweep);
+    }
+    for (const auto& connection : snapshot()) connection->sweep(commons_->budget.has_waiters());
+    sweeper_->set(limits_.patience / kSweepsPerPatience);
   }
 
   void warn(const std::string& message) {
     if (++warnings_ <= kWarningsPerSweep) log_.warn("nbd: {}", message);
   }
 
-  asio::io_context& context_;
+  env::Poller& loop_;
+  asio::io_context context_;  // Never run.
   Catalog& catalog_;
   spdlog::logger& log_;
   Limits limits_;
   std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
   std::list<Listener> listeners_;
   std::list<std::shared_ptr<Connection>> connections_;
-  asio::steady_timer sweeper_;
+  std::unique_ptr<env::Timer> sweeper_ = loop_.timer([this] { sweep(); });
   std::string unix_path_;
   std::uint16_t tcp_port_ = 0;
   int warnings_ = 0;
-  Lifetime lifetime_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Server>> Server::listen(asio::io_context& context, Catalog& catalog,
+Result<std::unique_ptr<Server>> Server::listen(env::Poller& loop, Catalog& catalog,
                                                const Endpoints& endpoints, spdlog::logger& log,
                                                Limits limits) {
-  auto server = std::make_unique<AsioServer>(context, catalog, log, limits);
+  auto server = std::make_unique<SocketServer>(loop, catalog, log, limits);
   std::string place = endpoints.unix_path;
   const auto failure = [&](const std::error_code& error) {
     return fail("cannot listen for NBD on {}: {}{}", place, error.message(),

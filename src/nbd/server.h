@@ -1,19 +1,19 @@
 // The NBD server: listens, and runs a session for each connection. Loop thread only.
 //
-// Destroying it closes every connection and removes the Unix socket. The context, the catalog and
+// Destroying it closes every connection and removes the Unix socket. The loop, the catalog and
 // the logger must outlive it. docs/nbd.md lists the features and the limits.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 
+#include "env/poller.h"
 #include "nbd/backend.h"
+#include "nbd/usage.h"
 
-namespace boost::asio {
-class io_context;
-}
 namespace spdlog {
 class logger;
 }
@@ -39,7 +39,7 @@ struct Limits {
 class Server {
  public:
   // Replaces a socket that nobody listens on, and nothing else.
-  static Result<std::unique_ptr<Server>> listen(boost::asio::io_context& context, Catalog& catalog,
+  static Result<std::unique_ptr<Server>> listen(env::Poller& loop, Catalog& catalog,
                                                 const Endpoints& endpoints, spdlog::logger& log,
                                                 Limits limits = {});
   virtual ~Server() = default;
@@ -49,6 +49,7 @@ class Server {
   virtual void disconnect(const std::string& export_name) = 0;
   virtual void disconnect_all() = 0;
 
+  virtual std::map<std::string, Usage> usage() const = 0;  // Since it began, by export.
   virtual std::size_t connection_count() const = 0;
   virtual std::uint16_t tcp_port() const = 0;  // Zero without TCP.
 };

@@ -6,6 +6,8 @@
 namespace tidemark::nbd {
 namespace {
 
+constexpr std::size_t kMostBytesInOneGo = 1 * kMiB;  // More than the scratch buffer holds.
+
 constexpr std::uint32_t kFillBytes = 128 * kKiB;
 
 std::size_t cost_of(const Request& request) {
@@ -16,6 +18,12 @@ std::size_t cost_of(const Request& request) {
     return kRequestOverheadBytes + kMaxRunsInReply * sizeof(Run);
   }
   return kRequestOverheadBytes + request.payload_bytes();
+}
+
+Nanos now() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
+Usage::Requests& requests_like(const Request& request, Usage& usage) {
+  return request.changes_data() ? usage.writes : usage.reads;
 }
 
 bool leads_to_disconnect(ByteView input) {
@@ -35,7 +43,7 @@ Session::Session(Link& link, Catalog& catalog, std::shared_ptr<Commons> commons)
       commons_(std::move(commons)),
       account_(commons_->budget, [this] { link_->wake(); }),
       inbox_(commons_->scratch),
-      handshake_(std::in_place, catalog, outbox_) {}
+      handshake_(std::in_place, catalog, outbox_, !link.hides_hang_up()) {}
 
 Status Session::received(std::size_t count) {
   inbox_.add(count);
@@ -61,11 +69,6 @@ Status Session::resume() {
     return {};
   }
   wants_ = **step;
-  if (wants_ == Wants::kRoom && traffic_ != nullptr && !sessions_when_held_back_) {
-    sessions_when_held_back_ = traffic_->sessions;
-  } else if (wants_ == Wants::kInput && sessions_when_held_back_ && link_->is_drained()) {
-    sessions_when_held_back_.reset();
-  }
   inbox_.park(front_need_);
   settle();
   return {};
@@ -80,13 +83,14 @@ void Session::close() {
   link_ = nullptr;
   wants_ = Wants::kNothing;
   account_.stop_waiting();
+  if (traffic_ != nullptr) traffic_->overtaken.erase(number_);
   if (in_turn_) return;  // The backend may be looking at the inbox. resume() calls this again.
   inbox_.consume(inbox_.unread().size());
   inbox_.park(0);
   front_need_ = front_cost_ = 0;
   outbox_ = {};
   handshake_.reset();
-  terms_.target.reset();
+  terms_.volume.reset();
   settle();
 }
 
@@ -108,12 +112,13 @@ Session::Step Session::step_handshake() {
   inbox_.consume(*used);
   turn_cost_ += kTurnBytes / 8;
   if (handshake_->aborted()) return Wants::kNothing;
-  if (handshake_->terms().target) {
+  if (handshake_->terms().volume) {
     terms_ = std::move(handshake_->terms());
     handshake_.reset();
     traffic_ = &commons_->traffic[terms_.name];
     number_ = ++traffic_->sessions;
     others_requests_ = traffic_->requests;
+    if (link_->hides_hang_up()) traffic_->overtaken[number_] = {};
   }
   return std::nullopt;
 }
@@ -137,6 +142,7 @@ Session::Step Session::step_request() {
 
   const Status valid = check_request(*request, terms_);
   if (!valid || request->command == Command::kCache) {  // A hint, which may be ignored.
+    if (!valid) ++traffic_->usage.errors;
     put_reply(outbox_, terms_, *request, valid);
     turn_cost_ += std::exchange(front_cost_, 0);
   } else if (request->has(command_flag::kNoHole)) {
@@ -145,7 +151,9 @@ Session::Step Session::step_request() {
     return std::nullopt;
   } else {
     TRY(take_place_in_order(*request));
+    inbox_.consume(message.size());
     pass_on(*request, message.substr(kRequestHeaderBytes));
+    return std::nullopt;
   }
   inbox_.consume(message.size());
   return std::nullopt;
@@ -158,6 +166,8 @@ Session::Step Session::step_fill(const Request& request) {
   if (length == 0 || !fill_->status) {
     if (fill_->unanswered > 0) return Wants::kRoom;
     account_.stop_waiting();
+    ++traffic_->usage.writes.count;
+    if (!fill_->status) ++traffic_->usage.errors;
     put_reply(outbox_, terms_, request, fill_->status);
     fill_.reset();
     inbox_.consume(kRequestHeaderBytes);
@@ -169,7 +179,7 @@ Session::Step Session::step_fill(const Request& request) {
   const std::uint64_t offset = request.offset + fill_->passed_on;
   fill_->passed_on += length;
   ++fill_->unanswered;
-  terms_.target->write(offset, ByteView(kZeroes).substr(0, length), request.has(command_flag::kFua),
+  terms_.volume->write(offset, ByteView(kZeroes).substr(0, length), request.has(command_flag::kFua),
                        [self = shared_from_this(), slot = occupy_slot(request)](Status status) {
                          --self->fill_->unanswered;
                          if (!status) self->fill_->status = std::move(status);
@@ -195,15 +205,27 @@ Status Session::take_place_in_order(const Request& request) {
     if (std::exchange(others_requests_, others) != others && is_abandoned()) {
       return fail("the client hung up and another connection went on: its last writes are dropped");
     }
-    if (sessions_when_held_back_ && traffic_->newest_writer > *sessions_when_held_back_ &&
-        link_->hides_hang_up()) {
-      return fail("a newer connection wrote while this one was held back: its writes are dropped");
+    const auto overtaken = traffic_->overtaken.find(number_);
+    if (overtaken != traffic_->overtaken.end() &&
+        overtaken->second.overlaps(request.offset, request.length)) {
+      return fail("a newer connection has used the range that this one writes: it is dropped");
     }
-    traffic_->newest_writer = std::max(traffic_->newest_writer, number_);
+    has_written_ = true;
   }
+  overtake_older_sessions(request);
   ++own_requests_;
   ++traffic_->requests;
   return {};
+}
+
+void Session::overtake_older_sessions(const Request& request) {
+  const std::ranges::subrange older(traffic_->overtaken.begin(),
+                                    traffic_->overtaken.lower_bound(number_));
+  if (older.empty() || request.command == Command::kFlush) return;
+  used_.add(request.offset, request.length);
+  if (!has_written_) return;
+  for (auto& [number, ranges] : older) ranges.add(used_);
+  used_ = {};
 }
 
 std::uint32_t Session::occupy_slot(const Request& request) {
@@ -226,9 +248,27 @@ Request Session::free_slot(std::uint32_t slot) {
   return slots_[slot].request;
 }
 
+void Session::count(Slot& slot) {
+  const Request& request = slot.request;
+  const bool is_read = request.command == Command::kRead;
+  if (!is_read && !request.changes_data()) return;
+  Usage::Requests& requests = requests_like(request, traffic_->usage);
+  requests.bytes += is_read ? request.length : request.payload_bytes();
+  if (requests.count++ % kRequestsPerTiming == 0) slot.began = now();
+}
+
+void Session::count_reply(const Slot& slot, bool is_error) {
+  if (is_error) ++traffic_->usage.errors;
+  if (slot.began == 0ns) return;
+  requests_like(slot.request, traffic_->usage).latencies.add(now() - slot.began);
+}
+
 // The request waits in a slot, so that the callback is small enough to need no allocation.
 auto Session::reply_when_done(const Request& request) {
-  return [self = shared_from_this(), slot = occupy_slot(request)](auto result) {
+  const std::uint32_t slot = occupy_slot(request);
+  count(slots_[slot]);
+  return [self = shared_from_this(), slot](auto result) {
+    self->count_reply(self->slots_[slot], !result);
     const Request answered = self->free_slot(slot);
     if (self->link_ != nullptr) put_reply(self->outbox_, self->terms_, answered, std::move(result));
     self->settle();
@@ -236,19 +276,24 @@ auto Session::reply_when_done(const Request& request) {
 }
 
 void Session::pass_on(const Request& request, ByteView payload) {
-  Export& target = *terms_.target;
+  Export& volume = *terms_.volume;
   const bool fua = request.has(command_flag::kFua);
   switch (request.command) {
     case Command::kRead:
-      return target.read(request.offset, request.length, reply_when_done(request));
+      return volume.read(request.offset, request.length, reply_when_done(request));
     case Command::kWrite:
-      return target.write(request.offset, payload, fua, reply_when_done(request));
+      if (payload.size() <= kMostBytesInOneGo) {
+        return volume.write(request.offset, payload, fua, reply_when_done(request));
+      }
+      return volume.write_lent(request.offset, payload, fua,
+                               [buffer = inbox_.release(), reply = reply_when_done(request)](
+                                   Status outcome) { reply(std::move(outcome)); });
     case Command::kFlush:
-      return target.flush(reply_when_done(request));
+      return volume.flush(reply_when_done(request));
     case Command::kBlockStatus:
-      return target.block_status(request.offset, request.length, reply_when_done(request));
+      return volume.block_status(request.offset, request.length, reply_when_done(request));
     default:
-      return target.zero(request.offset, request.length, fua, reply_when_done(request));
+      return volume.zero(request.offset, request.length, fua, reply_when_done(request));
   }
 }
 

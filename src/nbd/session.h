@@ -3,6 +3,7 @@
 // Invariants: a request is passed on only when all of it has arrived, and in the order received.
 // A client that loses a connection resends on another and then writes newer data, so no write of a
 // dropped connection is passed on after a request that another connection sent since the drop.
+// Over TCP a dropped connection may look alive, so it never changes what a newer writer has used.
 #pragma once
 
 #include <map>
@@ -13,7 +14,9 @@
 
 #include "nbd/budget.h"
 #include "nbd/inbox.h"
+#include "nbd/ranges.h"
 #include "nbd/request.h"
+#include "nbd/usage.h"
 
 namespace tidemark::nbd {
 
@@ -32,17 +35,18 @@ class Link {
   virtual Peer peer() = 0;
   // What is in the socket. It stays there.
   virtual Bytes peek() = 0;
-  virtual bool is_drained() = 0;
-  // True for TCP, where a close can be stuck at the client behind data that we have not taken.
+  // True for TCP, where a close can be lost, or be overtaken by a new connection.
   virtual bool hides_hang_up() const = 0;
 };
 
 // What the sessions of one server share.
 struct Commons {
   struct Traffic {
-    std::uint64_t sessions = 0;       // Ever opened. Each is numbered by this count.
-    std::uint64_t newest_writer = 0;  // The highest numbered session that has written.
+    std::uint64_t sessions = 0;  // Ever opened. Each is numbered by this count.
     std::uint64_t requests = 0;
+    // By number, for each open session that hides a hang-up: what newer writers have used.
+    std::map<std::uint64_t, Ranges> overtaken;
+    Usage usage;
   };
   Budget budget;
   std::map<std::string, Traffic> traffic;  // By export.
@@ -87,6 +91,7 @@ class Session : public std::enable_shared_from_this<Session> {
   struct Slot {
     Request request;
     std::size_t cost = 0;
+    Nanos began{};  // Zero unless it is timed.
   };
   // The write-zeroes at the front of the inbox, while it is passed on as plain writes.
   struct Fill {
@@ -104,9 +109,12 @@ class Session : public std::enable_shared_from_this<Session> {
   bool reserve(std::size_t cost);
   bool is_abandoned();
   Status take_place_in_order(const Request& request);
+  void overtake_older_sessions(const Request& request);
   void pass_on(const Request& request, ByteView payload);
   std::uint32_t occupy_slot(const Request& request);
   Request free_slot(std::uint32_t slot);
+  void count(Slot& slot);
+  void count_reply(const Slot& slot, bool is_error);
   auto reply_when_done(const Request& request);
   void settle();
 
@@ -133,7 +141,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::uint64_t own_requests_ = 0;
   std::uint64_t others_requests_ = 0;  // As of when the client was last known to be connected.
   bool said_goodbye_ = false;
-  std::optional<std::uint64_t> sessions_when_held_back_;  // Until the socket is drained again.
+  bool has_written_ = false;
+  Ranges used_;  // And not yet told to older sessions, as a mere reader overtakes nobody.
 };
 
 }  // namespace tidemark::nbd

@@ -1,2 +1,2 @@
-tidemark_subsystem(USES tm_admin tm_config tm_cut tm_history tm_mirror tm_nbd tm_restore tm_ship tm_site
-                   TESTS_USE tm_simulation)
+tidemark_subsystem(USES tm_history tm_mend tm_rejoin tm_restore tm_source tm_standby
+                   TESTS_USE tm_simulator)

@@ -1,48 +1,57 @@
-// Runs a node, checks each new config, and gives it to the node in place: no shard stops serving.
+// Runs a node on the group's config, and gives it each later one in place: no shard stops serving.
 // Loop thread only.
 #pragma once
 
+#include "group/keeper.h"
 #include "node/node.h"
 
 namespace tidemark::node {
 
-class Host : public nbd::Catalog {
+class Host : public nbd::Catalog, private group::Follower {
  public:
-  struct File {
-    config::Config config;
-    std::string settings;  // Stands for all but the shards, and is only compared.
+  // For what else in the process depends on the config.
+  struct Events {
+    std::function<Status(const config::Config&)> check = [](const auto&) { return Status{}; };
+    // Before the node's stores are first opened. After a failure they never are.
+    std::function<Status(const config::Config&)> begin = check;
+    std::function<void()> before_change = [] {};
+    std::function<void()> after_change = [] {};  // The first config too.
+    std::function<void(admin::proto::Fitness&)> describe = [](auto&) {};
+    std::function<void()> make_room = [] {};  // These two as in Node::Events.
   };
 
-  // It overwrites `config`, which must outlive it. Blocks.
-  Host(env::Env env, config::Config& config, std::string settings, std::string name,
-       std::function<Result<File>()> read_file);
+  // It overwrites `config`, which must outlive it.
+  Host(env::Env env, config::Config& config, group::Seat seat, Events events);
+  Status start() { return keeper_.start(); }  // Blocks.
 
+  // A node that has stored no config has none to run on until it has asked the group.
+  bool has_node() const { return node_ != nullptr; }
   Node& node() const { return *node_; }
-  // As for an operator's order that allows no removal. The outcome goes to the log.
-  void reload();
-  // For what else holds on to the config: the first runs before it changes, the second after.
-  void around_change(Callback<> before, Callback<> after);
-  void shut_down(Callback<> done) { node_->shut_down(std::move(done)); }
+  group::Keeper& keeper() { return keeper_; }
+  const group::Keeper& keeper() const { return keeper_; }
+  void shut_down(Callback<> done) { node_ ? node_->shut_down(std::move(done)) : done(); }
 
-  std::vector<std::string> names() const override { return node_->names(); }
+  std::vector<std::string> names() const override;
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
 
  private:
-  Result<admin::proto::Changes> reload(const admin::proto::Reload& order);
-  Status check_homes(const config::Config& next, admin::proto::Changes& changes) const;
-  Status make_room(const config::Config& next, bool is_dry_run) const;
-  bool lacks_volumes() const;
-  void take(File file);
+  Result<std::vector<std::string>> check_disks(const config::Config& config) override;
+  void run_on(config::Document document) override;
+  Standing standing() const override;
+  Result<group::proto::Changes> rehearse(config::Document next) override;
+  Status prepare(config::Document next) override;
+  void retire(const group::Edition& edition) override;
+  void take_again() override;
+
+  const std::string& name() const { return keeper_.seat().node; }
+  Status check(config::Config& next, bool is_dry_run) const;
 
   env::Env env_;
   config::Config& config_;
-  std::string settings_;
-  std::string name_;
-  std::function<Result<File>()> read_file_;
+  config::Document document_;  // As the group has it, without what is this host's own.
+  Events events_;
   std::unique_ptr<Node> node_;
-  std::multimap<std::string, std::weak_ptr<nbd::Export>> opened_;
-  Callback<> before_change_ = [] {};
-  Callback<> after_change_ = [] {};
+  group::Keeper keeper_;
 };
 
 }  // namespace tidemark::node

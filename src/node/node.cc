@@ -8,6 +8,7 @@
 
 #include "admin/coverage.h"
 #include "admin/survey.h"
+#include "admin/two_images.h"
 #include "base/join.h"
 #include "history/protocol.h"
 #include "wire/members.h"
@@ -17,26 +18,32 @@ namespace tidemark::node {
 namespace {
 
 constexpr Nanos kLongestWaitForEtcd = 700ms;  // Less than a command waits for an answer.
-constexpr Nanos kLongestWaitForACopy = 300ms;
 constexpr Nanos kStopRetryDelay = 5ms;
 constexpr std::size_t kMaxEarlyRequests = 1024;
 
 }  // namespace
 
-Node::Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader)
+Node::Node(env::Env env, const config::Config& config, const std::string& name, Events events)
     : env_(env),
       config_(config),
       self_(config.nodes.at(name)),
-      reloader_(std::move(reloader)),
+      events_(std::move(events)),
       stored_record_(wire::first_record(config.first_source)),
       admin_(env.network, admin::kService,
              {[](const env::Peer&) { return true; },
               [this](wire::CallerId caller, const admin::proto::Request& request, const Bytes&) {
                 on_request(caller, request);
               }}) {
-  make_shards();
+  make_shards(true);  // It takes no role until it has seen the record on every disk.
   if (config.replicate) {
     voter_.emplace(env, self_.data_dir);
+    auto is_of_this_site = [this](const std::string& other) -> std::optional<bool> {
+      if (!config_.nodes.contains(other)) return std::nullopt;
+      return config_.nodes.at(other).site == self_.site;
+    };
+    notebook_.emplace(
+        env, self_.data_dir + "/notes",
+        mirror::Notebook::Events{is_of_this_site, std::bind_front(&Node::testify, this)});
     auto fill_report = [this](site::proto::Report& report) {
       for (const auto& [shard_name, shard] : shards_) {
         if (auto offer = shard->offer()) *report.add_offers() = std::move(*offer);
@@ -45,8 +52,9 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
     };
     membership_ = std::make_unique<site::Membership>(
         env, name, members(), stored_record_,
-        site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, fill_report});
-    if (wire::role_of(stored_record_, self_.site) == wire::Role::kTarget) {
+        site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, fill_report,
+                                 [this] { check_leading(); }});
+    if (wire::role_of(stored_record_, self_.site) == wire::Role::kStandby) {
       early_timer_ = env.loop.timer([this] { take_early_requests(); });
       early_timer_->set(kLongestWaitForEtcd);
       membership_->consult_etcd([this] { take_early_requests(); });
@@ -57,7 +65,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
 
 Node::~Node() { shards_.clear(); }
 
-void Node::make_shards() {
+void Node::make_shards(bool may_block) {
   shard_of_volume_.clear();
   for (const auto& [name, configured] : config_.shards) {
     if (!config_.has_copy_on(name, self_)) continue;
@@ -70,7 +78,8 @@ void Node::make_shards() {
                 if (membership_) membership_->offers_changed();
               },
               [this] { env_.loop.post(lifetime_.guard([this] { answer_settled_orders(); })); },
-              [this]() -> SourceSite& { return source(); }});
+              [this]() -> source::SourceSite& { return source(); }},
+          may_block);
       wire::raise(stored_record_, shard->stored_record());
       shards_[name] = std::move(shard);
     }
@@ -80,10 +89,28 @@ void Node::make_shards() {
   }
 }
 
+mirror::proto::Testimony Node::testify(const mirror::proto::ToNotebook& question) const {
+  mirror::proto::Testimony testimony;
+  *testimony.mutable_epoch() = record().epoch();
+  if (const auto shard = shards_.find(question.shard()); shard != shards_.end()) {
+    shard->second->testify(question.epoch(), testimony);
+  } else {  // Its disk may hold a copy that its config has yet to name.
+    testimony.set_is_incomplete(wire::role_of(record(), self_.site) != wire::Role::kSource);
+  }
+  if (source_ && question.will_tell()) {
+    const auto fenced = source_->station().keeper().fenced_tails_of(question.shard());
+    testimony.mutable_fenced()->Assign(fenced.begin(), fenced.end());
+  }
+  return testimony;
+}
+
 site::Members Node::members() const {
   const auto nodes = config_.nodes_of(self_.site);
   const auto shards = std::views::keys(config_.shards);
-  return {self_.site, {nodes.begin(), nodes.end()}, {shards.begin(), shards.end()}};
+  return {self_.site,
+          {nodes.begin(), nodes.end()},
+          {shards.begin(), shards.end()},
+          admin::spanning_databases(config_)};
 }
 
 const wire::SiteRecord& Node::record() const {
@@ -106,9 +133,11 @@ void Node::on_record() {
                   "; {} promoted site {} at cut {}, at {:%FT%TZ}", epoch.promoted_by(),
                   epoch.source_site(), epoch.parent_cut().number(),
                   fmt::gmtime(std::clamp<std::time_t>(epoch.promoted_at_unix_s(), 0, UINT32_MAX))));
+    if (role == wire::Role::kSource) events_.make_room();
     for (auto& [name, shard] : shards_) shard->leave_epoch(record());
     source_.reset();
   }
+  if (source_) source_->follow(record());
   for (auto& [name, shard] : shards_) {
     shard->follow(record(), membership_ && membership_->is_informed());
   }
@@ -125,9 +154,10 @@ void Node::wait_for_members() {
   source().cuts().wait_for(std::move(members));
 }
 
-SourceSite& Node::source() {
+source::SourceSite& Node::source() {
   if (!source_) {
-    source_.emplace(env_, config_, self_, record().epoch());
+    source_.emplace(env_, config_, self_, record(),
+                    [this](const wire::SiteRecord& news) { membership_->learn(news); });
     on_leader();
   }
   return *source_;
@@ -135,6 +165,13 @@ SourceSite& Node::source() {
 
 void Node::on_leader() {
   if (source_) source_->set_leader(membership_->leader());
+}
+
+// A leader on a slow network widens every node's bound, where a follower widens only its own.
+void Node::check_leading() {
+  if (!source_ || !source_->cuts().is_out_of_reach()) return;
+  env_.log.warn("giving up the lead: its network is too slow for any node to follow its clock");
+  membership_->resign();
 }
 
 void Node::drop_shards_not_in(const config::Config& next) {
@@ -146,11 +183,10 @@ void Node::drop_shards_not_in(const config::Config& next) {
 
 void Node::follow_config(const config::Config& before) {
   if (source_) source_->follow_config();
-  std::erase_if(shards_, [&](const auto& entry) { return !entry.second->follow_config(before); });
-  make_shards();
+  for (auto& [name, shard] : shards_) shard->follow_config(before);
+  make_shards(false);
   if (membership_) {
     membership_->set_members(members());
-    membership_->learn(stored_record_);
     membership_->offers_changed();
   }
   on_record();
@@ -179,6 +215,7 @@ void Node::shut_down(Callback<> done) {
 std::vector<std::string> Node::names() const {
   std::vector<std::string> names;
   for (const auto& [name, shard] : shard_of_volume_) {
+    if (const auto cut = shard->drill_cut()) names.push_back(history::drill_export_name(cut, name));
     if (!shard->is_exported_here()) continue;
     names.push_back(shard->is_withheld(name) ? name + std::string(admin::kStaleSuffix) : name);
   }
@@ -186,6 +223,13 @@ std::vector<std::string> Node::names() const {
 }
 
 Result<std::shared_ptr<nbd::Export>> Node::open(const std::string& name) {
+  auto opened = open_in_shard(name);
+  std::erase_if(opened_, [](const auto& entry) { return entry.second.expired(); });
+  if (opened) opened_.emplace(name, *opened);
+  return opened;
+}
+
+Result<std::shared_ptr<nbd::Export>> Node::open_in_shard(const std::string& name) {
   const bool is_stale = name.ends_with(admin::kStaleSuffix);
   const auto shard =
       shard_of_volume_.find(is_stale ? name.substr(0, name.size() - admin::kStaleSuffix.size())
@@ -197,10 +241,22 @@ Result<std::shared_ptr<nbd::Export>> Node::open(const std::string& name) {
   return shard->second->open(shard->first, is_stale);
 }
 
+// A drill that has ended gives its clients only errors, so they have nothing to lose.
+bool Node::is_worth_keeping(const std::string& name) const {
+  const auto shard = shard_of_volume_.find(history::volume_of_export(name));
+  return shard == shard_of_volume_.end() || name == shard->first ||
+         name == history::drill_export_name(shard->second->drill_cut(), shard->first);
+}
+
 admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   admin::proto::NodeStatus status;
   *status.mutable_record() = record();
   status.set_is_reloading(is_reloading());
+  events_.describe(*status.mutable_fitness());
+  for (const auto& [name, client] : opened_) {
+    if (client.expired() || !is_worth_keeping(name)) continue;
+    ++(*status.mutable_fitness()->mutable_clients())[name];
+  }
   for (const auto& [name, shard] : shards_) {
     if (auto part = shard->status(known)) *status.add_shards() = std::move(*part);
   }
@@ -213,12 +269,6 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   return status;
 }
 
-admin::proto::NodeStatus Node::answer_to(const admin::proto::Request& request) const {
-  admin::proto::NodeStatus answer = status(request.known());
-  answer.set_id(request.id());
-  return answer;
-}
-
 void Node::take_early_requests() {
   early_timer_.reset();
   for (const auto& [caller, request] : std::exchange(early_requests_, {})) {
@@ -226,19 +276,12 @@ void Node::take_early_requests() {
   }
 }
 
-// A copy that is being opened again still holds its image, but cannot say so yet.
-bool Node::holds_back(const admin::proto::Request& request) {
-  if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) return false;
-  if (is_settled() || wire::role_of(record(), self_.site) != wire::Role::kTarget) return false;
-  if (held_questions_.empty()) question_timer_->set(kLongestWaitForACopy);
-  return held_questions_.size() < kMaxEarlyRequests;
-}
-
-void Node::answer_held_questions() {
-  question_timer_->cancel();
-  for (const auto& [caller, request] : std::exchange(held_questions_, {})) {
-    admin_.send(caller, wire::pack(answer_to(request)));
-  }
+void Node::answer(wire::CallerId caller, std::uint64_t id, const wire::SiteRecord& known,
+                  const admin::proto::NodeStatus& more) {
+  admin::proto::NodeStatus answer = status(known);
+  answer.set_id(id);
+  answer.MergeFrom(more);
+  admin_.send(caller, wire::pack(answer));
 }
 
 void Node::on_request(wire::CallerId caller, const admin::proto::Request& request) {
@@ -246,18 +289,14 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     if (early_requests_.size() < kMaxEarlyRequests) early_requests_.emplace_back(caller, request);
     return;
   }
-  if (holds_back(request)) return held_questions_.push_back({caller, request});
   std::string refusal;
-  Result<admin::proto::Changes> changes;
   if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) {
     if (!admin_.peer(caller).is_operator) {
       refusal = "only an operator's certificate may give orders";
-    } else if (request.has_reload()) {
-      changes = reloader_(request.reload());
-      if (!changes) refusal = changes.error().message;
     } else if (!membership_) {
       refusal = "replication is off in its config";
     } else if (request.has_freeze()) {
+      events_.make_room();
       membership_->freeze_commits();
     } else if (request.has_propose()) {
       return vote(caller, request);
@@ -267,22 +306,26 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       return answer_settled_orders();
     }
   }
-  admin::proto::NodeStatus answer = answer_to(request);
-  answer.set_refusal(refusal);
-  if (request.has_reload() && changes) *answer.mutable_changes() = *changes;
-  admin_.send(caller, wire::pack(answer));
+  admin::proto::NodeStatus more;
+  more.set_refusal(refusal);
+  answer(caller, request.id(), request.known(), more);
 }
 
 void Node::vote(wire::CallerId caller, const admin::proto::Request& request) {
   voter_->consider(request.propose(), [this, caller, request](admin::proto::Vote vote) {
-    admin::proto::NodeStatus answer = answer_to(request);
-    *answer.mutable_vote() = std::move(vote);
-    admin_.send(caller, wire::pack(answer));
+    admin::proto::NodeStatus more;
+    *more.mutable_vote() = std::move(vote);
+    answer(caller, request.id(), request.known(), more);
   });
 }
 
 void Node::obey(const admin::proto::Request& order, const std::string& from) {
   if (order.has_enter()) return learn_epoch(order.enter());
+  if (order.has_skip_rollback()) {
+    if (order.skip_rollback() != record().epoch().number()) return;
+    for (auto& [name, shard] : shards_) shard->skip_rollback();
+    return;
+  }
   if (order.has_detach()) {
     for (const std::uint64_t id : order.detach().ids()) membership_->dismiss(wire::ShardId{id});
     return;
@@ -312,13 +355,9 @@ bool Node::is_settled() const {
 }
 
 void Node::answer_settled_orders() {
-  if ((waiting_orders_.empty() && held_questions_.empty()) || !is_settled()) return;
-  answer_held_questions();
-  if (waiting_orders_.empty()) return;
-  admin::proto::NodeStatus answer = status(record());
+  if (waiting_orders_.empty() || !is_settled()) return;
   for (const WaitingOrder& order : std::exchange(waiting_orders_, {})) {
-    answer.set_id(order.id);
-    admin_.send(order.caller, wire::pack(answer));
+    answer(order.caller, order.id, record(), {});
   }
 }
 

@@ -7,22 +7,24 @@
 #include <string>
 
 #include "admin/admin.pb.h"
+#include "admin/voter.h"
 #include "config/config.h"
+#include "mirror/notebook.h"
 #include "nbd/backend.h"
 #include "node/shard.h"
-#include "node/voter.h"
 #include "site/membership.h"
 
 namespace tidemark::node {
 
 class Node : public nbd::Catalog {
  public:
-  // Says what a reload changes, and begins it unless it is a dry run.
-  using Reloader =
-      std::move_only_function<Result<admin::proto::Changes>(const admin::proto::Reload&)>;
+  struct Events {
+    std::function<void(admin::proto::Fitness&)> describe;  // Adds what only the host knows.
+    std::function<void()> make_room;  // Its site is about to be promoted, or is.
+  };
 
   // Opens the stores, which blocks. `config` must outlive it. Destroying it is like a kill.
-  Node(env::Env env, const config::Config& config, const std::string& name, Reloader reloader);
+  Node(env::Env env, const config::Config& config, const std::string& name, Events events);
   ~Node() override;
 
   // Stops serving, and calls back once all that was acknowledged is durable.
@@ -31,12 +33,16 @@ class Node : public nbd::Catalog {
   void drop_shards_not_in(const config::Config& next);
   void follow_config(const config::Config& before);
   bool is_reloading() const;
+  void dismiss(wire::ShardId shard) { membership_->dismiss(shard); }
   bool is_stopping() const { return is_stopping_; }
 
   std::vector<std::string> names() const override;
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
   admin::proto::NodeStatus status(const wire::SiteRecord& known) const;
   const wire::SiteRecord& record() const;
+  std::optional<Stop> why_stopped(const std::string& shard) const {
+    return shards_.contains(shard) ? shards_.at(shard)->why_stopped() : std::nullopt;
+  }
   const site::Membership* membership() const { return membership_.get(); }
 
  private:
@@ -45,19 +51,23 @@ class Node : public nbd::Catalog {
     std::uint64_t id = 0;
   };
 
-  void make_shards();
+  void make_shards(bool may_block);
+  mirror::proto::Testimony testify(const mirror::proto::ToNotebook& question) const;
+  Result<std::shared_ptr<nbd::Export>> open_in_shard(const std::string& name);
+  bool is_worth_keeping(const std::string& name) const;  // The client of that export.
   site::Members members() const;
   void learn_epoch(const wire::Epoch& epoch);
   void on_record();
   void on_leader();
+  void check_leading();
   void wait_for_members();
-  SourceSite& source();
+  source::SourceSite& source();
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
-  admin::proto::NodeStatus answer_to(const admin::proto::Request& request) const;
   void take_early_requests();
   bool is_settled() const;
-  bool holds_back(const admin::proto::Request& request);
-  void answer_held_questions();
+  // With its status, and the fields that `more` has.
+  void answer(wire::CallerId caller, std::uint64_t id, const wire::SiteRecord& known,
+              const admin::proto::NodeStatus& more);
   void vote(wire::CallerId caller, const admin::proto::Request& request);
   void obey(const admin::proto::Request& order, const std::string& from);
   void answer_settled_orders();
@@ -65,23 +75,22 @@ class Node : public nbd::Catalog {
   env::Env env_;
   const config::Config& config_;
   const config::Node& self_;
-  Reloader reloader_;
+  Events events_;
   bool is_stopping_ = false;
   wire::SiteRecord stored_record_;
   std::unique_ptr<site::Membership> membership_;   // Null without replication.
-  std::optional<Voter> voter_;                     // With replication.
+  std::optional<admin::Voter> voter_;              // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.
-  std::optional<SourceSite> source_;               // Of that epoch.
+  std::optional<source::SourceSite> source_;       // Of that epoch.
   std::map<std::string, std::unique_ptr<Shard>> shards_;
   std::map<std::string, Shard*> shard_of_volume_;
+  std::multimap<std::string, std::weak_ptr<nbd::Export>> opened_;  // By export.
+  std::optional<mirror::Notebook> notebook_;                       // With replication.
   std::unique_ptr<env::Timer> stop_timer_;
   std::vector<WaitingOrder> waiting_orders_;
   // Runs while a standby waits for etcd at its start: an old disk would pass as current until then.
   std::unique_ptr<env::Timer> early_timer_;
   std::vector<std::pair<wire::CallerId, admin::proto::Request>> early_requests_;
-  std::vector<std::pair<wire::CallerId, admin::proto::Request>> held_questions_;
-  std::unique_ptr<env::Timer> question_timer_ =
-      env_.loop.timer([this] { answer_held_questions(); });
   wire::Callers<admin::proto::Request> admin_;
   Lifetime lifetime_;
 };

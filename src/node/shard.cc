@@ -2,253 +2,428 @@
 
 #include <cerrno>
 
+#include "config/change.h"
+#include "node/layouts.h"
+#include "wire/members.h"
+
 namespace tidemark::node {
+namespace {
 
 using admin::proto::ShardStatus;
+using restore::Standing;
 
-Shard::Shard(env::Env env, const config::Config& config, const config::Node& node,
-             const config::Shard& shard, Events events)
-    : env_(env),
-      config_(config),
-      node_(node),
-      shard_(shard),
-      events_(std::move(events)),
-      disk_(
-          env, config, node, shard, [this] { on_store_progress(); },
-          [this](const Error& error) { stop(error); }),
-      record_(wire::first_record(config.first_source)),
-      retry_timer_(env.loop.timer([this] { retry(); })),
+constexpr const char* kStopping = "the node is stopping";
+
+}  // namespace
+
+Shard::Shard(env::Env world, const config::Config& group, const config::Node& self,
+             const config::Shard& configured, Events listeners, bool may_block)
+    : Copy(world, group, self, configured, std::move(listeners)),
       door_(env, config, node, shard,
-            {[this]() -> const wire::Epoch& { return record_.epoch(); },
-             [this]() -> Result<Replica*> {
-               if (replica_ && role() == wire::Role::kTarget) return replica_.get();
-               return std::unexpected(why_not_serving());
-             },
-             [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
-             [this](const ship::proto::Layout& layout) { return take_layout(layout); }}) {
-  // A second copy takes no disk space until its site is a target.
-  if (shard.home.at(node.site) == node.name || disk_.exists()) open_disk();
+            {[this]() -> const wire::Epoch& { return record.epoch(); },
+             [this] { return replica_for_door(); },
+             [this](wire::Epoch higher) { events.on_higher_epoch(std::move(higher)); },
+             [this](const auto& theirs) { return as<Receiving>()->take_layout(theirs); }}) {
+  // A second copy takes no disk space until its site is a standby.
+  if (shard.home.at(node.site) != node.name && !disk.exists()) return;
+  may_block ? on_opened(disk.open_now()) : reopen();
 }
 
-void Shard::open_disk() {
-  if (const Status opened = disk_.open(); !opened) return stop(opened.error());
-  if (!disk_.state().lost().empty()) stop({disk_.state().lost()});
+// NOLINTNEXTLINE(bugprone-exception-escape): the variant is never without a value.
+Shard::~Shard() { become<Idle>({kStopping, ESHUTDOWN}); }
+
+// --- Changing roles
+
+Role& Shard::role() const {
+  return std::visit([](Role& role) -> Role& { return role; }, role_);
 }
 
-void Shard::retry() {
-  stopped_because_.clear();
-  is_changing_role_ = false;
-  open_disk();
-  settle();
+void Shard::end_role(const Error& reason) {
+  restore_.leave();
+  door_.hang_up();
+  if (disk.is_open()) disk.history().leave(reason);
+  role().leave(reason);
 }
 
-Shard::~Shard() { leave_role({"the node is stopping", ESHUTDOWN}); }
-
-bool Shard::is_owner() const {
-  return wire::owner_of(record_.epoch(), shard_.name, shard_.home.at(node_.site)) == node_.name;
+template <typename R, typename... Args>
+R& Shard::become(const Error& reason, Args&&... args) {
+  const bool was_reported = as<Serving>() != nullptr || as<Receiving>() != nullptr;
+  end_role(reason);
+  R& next = role_.emplace<R>(static_cast<Copy&>(*this), std::forward<Args>(args)...);
+  if (was_reported) events.on_offer();
+  return next;
 }
 
-void Shard::leave_epoch(const wire::SiteRecord& record) {
-  record_ = record;
-  if (primary_) primary_->note_the_end();
-  if (primary_ || rebuild_) leave_role(why_not_serving());
+template <typename R>
+Status Shard::go_on_as() {
+  if (as<R>() == nullptr) become<R>(site() == wire::Role::kSource ? Error{} : why_not_serving());
+  return as<R>()->follow();
 }
 
-void Shard::follow(const wire::SiteRecord& record, bool is_informed) {
-  record_ = record;
-  is_informed_ = is_informed;
-  settle();
+Situation Shard::situation() const {
+  const wire::Epoch& stored = disk.state().record().epoch();
+  return {.site = site(),
+          .epoch = epoch(),
+          .replicates = config.replicate,
+          .is_informed = is_informed,
+          .is_owner = is_owner(),
+          .is_covered = wire::began_with(record.epoch(), shard.name),
+          .feeds_second_copies = wire::feeds_second_copies(record, node.site),
+          .has_disk = disk.is_open(),
+          .stored_epoch = stored.number(),
+          .served_epoch = disk.state().served_epoch(),
+          .is_overruled = stored.number() == epoch() && stored.ballot() != record.epoch().ballot(),
+          .is_drained = as<Receiving>() != nullptr && as<Receiving>()->is_drained(),
+          .stop = why_stopped().transform([](const Stop& stop) { return stop.reason; })};
 }
 
-void Shard::settle_soon() {
-  env_.loop.post(lifetime_.guard([this] { settle(); }));
+std::optional<Stop> Shard::why_stopped() const {
+  if (is_stopping_) return Stop{StopReason::kShuttingDown, kStopping};
+  return as<Stopped>() != nullptr ? std::optional(as<Stopped>()->stop()) : std::nullopt;
 }
 
 void Shard::settle() {
-  if (is_changing_role_) return;
-  // What an old disk lacked matters only to the epoch that it was to serve.
-  const proto::ShardState& state = disk_.state();
-  if (!state.lost().empty() && stopped_because_ == state.lost() &&
-      state.record().epoch().number() < epoch()) {
-    stopped_because_.clear();
-    disk_.state().clear_lost();
+  if (is_stopping_ || role().is_busy() || disk.is_opening()) return;
+  const Situation now = situation();
+  const NextRole next = next_role(now);
+  if (now.stop && next != NextRole::kStopped) {
+    disk.state().clear_lost();
+    disk.state().set_lacks_served_writes(now.served_epoch != 0);
   }
-  if (role() == wire::Role::kSource && config_.replicate && state.has_record()) {
-    events_.source().station().set_lost(shard_.name,
-                                        is_owner() && !state.lost().empty() && !is_stranded_);
+  if (now.site == wire::Role::kSource && config.replicate && now.stored_epoch != 0) {
+    const bool is_lost = !disk.state().lost().empty() && now.stop != StopReason::kStranded;
+    events.source().station().set_lost(shard.name, now.is_owner && is_lost);
   }
-  note_an_heir();
-  if (!stopped_because_.empty()) return;
-  // A new disk takes no role on the config's word alone: the group may be in any epoch by now.
-  if (!state.has_record() && !is_informed_ && config_.replicate) return;
-
-  const Status outcome = role() == wire::Role::kSource    ? become_source()
-                         : role() == wire::Role::kDeposed ? fence()
-                                                          : become_target();
-  if (!outcome) stop(outcome.error());
+  if (const Status taken = take(next); !taken) fail_with(taken.error());
 }
 
-void Shard::change_role() {
-  is_changing_role_ = true;
-  disk_.save_state(lifetime_.guard([this] {
-    // In a turn of its own, since settling may reopen the store.
-    env_.loop.post(lifetime_.guard([this] {
-      is_changing_role_ = false;
-      settle();
-      events_.on_phase();
-    }));
-  }));
-}
-
-void Shard::leave_role(const Error& reason) {
-  restore_.leave();
-  rebuild_.reset();
-  door_.hang_up();
-  enquiry_.reset();
-  role_lifetime_.renew();
-  copiers_.clear();
-  growing_.clear();
-  unannounced_ = 0;
-  is_changing_volumes_ = false;
-  shown_layout_.reset();
-  if (disk_.is_open()) disk_.history().leave(reason);
-  if (primary_) primary_->close(reason);
-  if (std::exchange(primary_, nullptr)) events_.on_offer();
-  salvage_.reset();
-  if (std::exchange(replica_, nullptr)) events_.on_offer();
-  remains_.reset();
-  rejoin_note_.reset();
-  // Also when a new epoch ends the primary that a shut-down was waiting for.
-  if (!on_stopped_ || std::exchange(is_draining_, true)) return;
-  disk_.store().request_sync();
-  env_.loop.post(lifetime_.guard([this] { on_store_progress(); }));
-}
-
-void Shard::stop(const Error& reason) {
-  if (std::exchange(logged_stop_, reason.message) != reason.message) {
-    env_.log.error("{}: stopped: {}", shard_.name, reason.message);
+Status Shard::take(NextRole next) {
+  if (next == NextRole::kStopped) return {};
+  if (next != NextRole::kIdle && !disk.is_open()) {
+    reopen();
+    return {};
   }
-  if (reason.code == ENOSPC) retry_timer_->set(1s);
-  stopped_because_ = reason.message;
-  if (primary_) primary_->note_the_end();
-  leave_role({reason.message, EIO});
-  events_.on_phase();
+  switch (next) {
+    case NextRole::kServing:
+      return go_on_as<Serving>();
+    case NextRole::kReceiving:
+      return go_on_as<Receiving>();
+    case NextRole::kDeposed:
+      return go_on_as<Deposed>();
+    case NextRole::kFounding:
+      return found();
+    case NextRole::kPromoting:
+      if (const auto held = as<Receiving>()->cut_to_promote()) {
+        return become<Promoting>({}, *held).follow();
+      }
+      if (!is_owner()) {
+        *disk.state().mutable_record() = record;
+        disk.state().clear_image();
+        change_role({});
+        return {};
+      }
+      [[fallthrough]];
+    case NextRole::kLost:
+      give_up_as_lost("the promotion");
+      return {};
+    default:
+      if (as<Serving>() != nullptr) become<Idle>(why_not_serving());
+      return go_on_as<Idle>();
+  }
+}
+
+Status Shard::found() {
+  *disk.state().mutable_record() = record;
+  disk.state().set_served_epoch(epoch());
+  take_volumes_at(*this, Lsn{UINT64_MAX});
+  change_role({});
+  return {};
+}
+
+void Shard::settle_soon() {
+  env.loop.post(lifetime_.guard([this] { settle(); }));
+}
+
+void Shard::change_role(const Error& reason) {
+  become<Switching>(reason).store_state([this] {
+    role_.emplace<Idle>(static_cast<Copy&>(*this));
+    settle();
+    events.on_phase();
+  });
+}
+
+void Shard::serve_promoted() {
+  if (disk.state().served_epoch() != epoch()) {
+    become<Idle>({});
+    return settle_soon();
+  }
+  served_in = epoch();
+  const Status started = become<Serving>({}).start(wire::began_with(record.epoch(), shard.name));
+  if (!started) fail_with(started.error());
+}
+
+void Shard::reopen(ShardDisk::Job meanwhile, Callback<Status> then) {
+  if (is_stopping_ || disk.is_opening()) return;
+  if (as<Stopped>() == nullptr) become<Switching>(why_not_serving());
+  disk.open(std::move(meanwhile), [this, then = std::move(then)](const Status& opened) mutable {
+    if (then) then(opened);
+    if (is_stopping_) return;
+    if (!opened || as<Stopped>() == nullptr || !as<Stopped>()->is_rebuilding()) on_opened(opened);
+    if (stored_record().epoch().number() > epoch()) events.on_higher_epoch(stored_record().epoch());
+    settle();
+    events.on_phase();
+  });
+}
+
+void Shard::on_opened(const Status& opened) {
+  if (!opened) return fail_with(opened.error());
+  if (!disk.state().lost().empty()) return stop({StopReason::kLostDisk, disk.state().lost()});
+  become<Idle>({});
+}
+
+void Shard::stop(Stop stop) {
+  if (std::exchange(logged_stop_, stop.message) != stop.message) {
+    env.log.error("{}: stopped: {}", shard.name, stop.message);
+  }
+  if (as<Serving>() != nullptr) as<Serving>()->note_the_end();
+  become<Stopped>({stop.message, EIO}, stop);
+  events.on_phase();
   if (on_stopped_) std::exchange(on_stopped_, {})();
 }
 
+// --- What the node asks of it
+
+void Shard::leave_epoch(const wire::SiteRecord& later) {
+  record = later;
+  if (as<Serving>() != nullptr) {
+    as<Serving>()->note_the_end();
+    is_stopping_ ? drain() : void(become<Idle>(why_not_serving()));
+  } else if (as<Stopped>() != nullptr && as<Stopped>()->is_rebuilding()) {
+    end_role(why_not_serving());
+  }
+}
+
+void Shard::follow(const wire::SiteRecord& latest, bool is_the_sites) {
+  record = latest;
+  is_informed = is_the_sites;
+  settle();
+}
+
+void Shard::quiesce(bool quiesced) {
+  if (as<Serving>() != nullptr && !is_stopping_) as<Serving>()->quiesce(quiesced);
+}
+
+void Shard::shut_down(Callback<> done) {
+  const bool has_nothing_to_do = why_stopped() || !disk.is_open();
+  is_stopping_ = true;
+  if (has_nothing_to_do) return done();
+  on_stopped_ = std::move(done);
+  if (as<Serving>() == nullptr) return drain();
+  as<Serving>()->shut_down([this] { drain(); });
+}
+
+void Shard::drain() {
+  become<Stopped>({kStopping, ESHUTDOWN}, *why_stopped());
+  env.loop.post(lifetime_.guard([this] { on_store_progress(); }));
+}
+
 void Shard::on_store_progress() {
-  if (primary_) primary_->on_store_progress();
-  if (rebuild_) rebuild_->on_store_progress();
-  if (replica_) replica_->inbox().on_store_progress();
-  if (remains_ && !replica_ && role() == wire::Role::kTarget) settle_soon();
-  if (is_draining_ && on_stopped_ && disk_.store().durable() == disk_.store().head()) {
+  role().on_store_progress();
+  if (on_stopped_ && as<Stopped>() != nullptr && disk.store().durable() == disk.store().head()) {
     std::exchange(on_stopped_, {})();
   }
 }
 
-void Shard::shut_down(Callback<> done) {
-  const bool has_nothing_to_do = !stopped_because_.empty() || !disk_.is_open();
-  stopped_because_ = "the node is stopping";
-  retry_timer_->cancel();
-  if (has_nothing_to_do) return done();
-  on_stopped_ = std::move(done);
-  role_lifetime_.renew();
-  copiers_.clear();
-  auto drain = lifetime_.guard([this] { leave_role({stopped_because_, ESHUTDOWN}); });
-  primary_ ? primary_->shut_down(drain) : drain();
+void Shard::follow_config(const config::Config& before) {
+  disk.follow_config(node);
+  if (as<Serving>() != nullptr) as<Serving>()->follow_config();
+  const bool volumes_differ = !config::has_same_volumes(before.shards.at(shard.name), shard) ||
+                              (as<Serving>() != nullptr && lacks_configured_volumes(*this));
+  if (is_serving() && !is_quiesced()) {
+    if (volumes_differ) as<Serving>()->volumes().change();
+    return;
+  }
+  const bool is_to_serve = site() == wire::Role::kSource && is_owner();
+  // The others have only their next role to give the config to.
+  if (!is_to_serve && as<Receiving>() == nullptr && !why_stopped()) return;
+  const std::string& of = is_to_serve ? config.other_site(node.site) : node.site;
+  if (volumes_differ ||
+      before.copies_of(before.shards.at(shard.name), of) != config.copies_of(shard, of) ||
+      (is_to_serve ? before.nodes_of(node.site) != config.nodes_of(node.site)
+                   : before.history != config.history)) {
+    if (as<Stopped>() != nullptr) end_role(why_not_serving());
+    reopen();
+  }
 }
 
-bool Shard::is_settled() const {
-  if (!stopped_because_.empty()) return true;
-  if (is_changing_role_) return false;
-  if (role() == wire::Role::kTarget) return replica_ != nullptr;
-  if (role() == wire::Role::kDeposed) return !remains_ || remains_->is_ready();
-  return !is_owner() || (is_serving() && growing_.empty() && unannounced_ == 0);
+bool Shard::is_changing_volumes() const {
+  return as<Serving>() != nullptr && as<Serving>()->is_changing_volumes();
+}
+
+void Shard::skip_rollback() {
+  if (!why_stopped() || why_stopped()->reason != StopReason::kLostHistory) return;
+  epoch_without_rollback = epoch();
+  reopen();
+}
+
+void Shard::attach(const std::vector<std::string>& names) {
+  if (as<Serving>() != nullptr) as<Serving>()->volumes().attach(names);
 }
 
 Error Shard::why_not_serving() const {
-  if (role() == wire::Role::kDeposed) {
-    return {fmt::format("site {} is fenced, since {} was promoted to epoch {}", node_.site,
-                        record_.epoch().source_site(), epoch()),
+  if (site() == wire::Role::kDeposed) {
+    return {fmt::format("site {} is fenced, since {} was promoted to epoch {}", node.site,
+                        record.epoch().source_site(), epoch()),
             EPERM};
   }
-  if (!stopped_because_.empty()) return {stopped_because_, EIO};
-  if (role() == wire::Role::kTarget && replica_) {
-    return {fmt::format("site {} is the standby: promote it first", node_.site), EPERM};
+  if (const auto stopped = why_stopped()) return {stopped->message, EIO};
+  if (site() == wire::Role::kStandby && as<Receiving>() != nullptr) {
+    return {fmt::format("site {} is the standby: promote it first", node.site), EPERM};
   }
-  if (role() == wire::Role::kSource && !is_owner()) {
-    return {fmt::format("another node serves shard {}: see `tidemark exports`", shard_.name),
-            EPERM};
+  if (site() == wire::Role::kSource && !is_owner()) {
+    return {fmt::format("another node serves shard {}: see `tidemark exports`", shard.name), EPERM};
   }
-  if (is_quiesced()) return {fmt::format("site {} is being switched over", node_.site), ESHUTDOWN};
-  return {fmt::format("shard {} is starting", shard_.name), EAGAIN};
+  if (is_quiesced()) return {fmt::format("site {} is being switched over", node.site), ESHUTDOWN};
+  return {fmt::format("shard {} is starting", shard.name), EAGAIN};
 }
 
 bool Shard::is_exported_here() const {
-  if (role() == wire::Role::kSource) return is_owner();
-  return salvage_ || shard_.home.at(node_.site) == node_.name;
+  if (site() == wire::Role::kSource) return is_owner();
+  return (as<Deposed>() != nullptr && as<Deposed>()->has_salvage()) ||
+         shard.home.at(node.site) == node.name;
 }
 
-proto::Testimony Shard::testify(std::uint64_t asked_epoch) const {
-  proto::Testimony testimony;
-  *testimony.mutable_epoch() = record_.epoch();
-  const bool receives = role() == wire::Role::kTarget && epoch() == asked_epoch;
-  const bool can_look = replica_ && replica_->terms().epoch.number() == asked_epoch;
-  testimony.set_is_complete(!receives || can_look);
-  if (!can_look) return testimony;
-  const ship::proto::Progress& held = replica_->inbox().durable();
+bool Shard::is_withheld(const std::string& name) const {
+  if (site() == wire::Role::kDeposed) return true;
+  const ship::proto::Volume* volume = ship::find_volume(disk.state().layout(), name);
+  return site() == wire::Role::kSource && volume != nullptr && volume->is_withheld();
+}
+
+Result<std::shared_ptr<nbd::Export>> Shard::open(const std::string& name, bool takes_stale) {
+  return role().open(name, takes_stale);
+}
+
+Result<std::shared_ptr<nbd::Export>> Shard::open_drill(const std::string& name) {
+  if (!disk.is_open()) return std::unexpected(why_not_serving());
+  return open_drill_of(*this, name);
+}
+
+std::optional<site::proto::Offer> Shard::offer() const {
+  return as<Receiving>() != nullptr ? as<Receiving>()->offer() : std::nullopt;
+}
+
+std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
+  if (site() == wire::Role::kSource && !is_owner()) return std::nullopt;
+  ShardStatus status;
+  status.set_name(shard.name);
+  if (const auto stopped = why_stopped()) {
+    status.set_phase(ShardStatus::STOPPED);
+    status.set_problem(stopped->message);
+    // A source that cannot serve says nothing against the standby's copy.
+    status.set_is_in_step(site() == wire::Role::kSource);
+  } else if (site() == wire::Role::kDeposed &&
+             (as<Deposed>() == nullptr || !as<Deposed>()->has_last_writes())) {
+    return is_settled() ? std::nullopt : std::optional(status);  // Else it is starting.
+  } else {
+    role().describe(known, status);
+    if (as<Serving>() != nullptr) restore_.add_problem(*status.mutable_problem());
+  }
+  if (!disk.is_open()) return status;
+  const store::Store& store = disk.store();
+  status.set_journaled_bytes(std::to_underlying(store.head()));
+  status.set_journal_used_bytes(store.head() - store.tail());
+  status.set_journal_capacity_bytes(store.capacity());
+  status.set_staged_bytes(store.staged_bytes());
+  status.set_space_wanted_bytes(std::max(status.space_wanted_bytes(), store.space_wanted()));
+  disk.mender().describe(*status.mutable_blocks());
+  return status;
+}
+
+// --- What its services ask of it
+
+mend::Standing Shard::standing_for_mending() const {
+  mend::Standing standing{.epoch = epoch()};
+  if (is_serving() && !is_quiesced() && !is_changing_volumes()) {
+    standing.serving = &disk.state().layout();
+  }
+  if (as<Receiving>() != nullptr && as<Receiving>()->is_settled()) {
+    standing.received = &as<Receiving>()->replica().inbox().newest();
+  }
+  return standing;
+}
+
+void Shard::testify(std::uint64_t asked_epoch, mirror::proto::Testimony& testimony) const {
+  const bool receives = site() == wire::Role::kStandby && epoch() == asked_epoch;
+  const standby::Replica* replica =
+      as<Receiving>() != nullptr ? &as<Receiving>()->replica() : nullptr;
+  const bool can_look =
+      receives && replica != nullptr && replica->terms().epoch.number() == asked_epoch;
+  testimony.set_is_incomplete(receives && !can_look);
+  if (!can_look) return;
+  const ship::proto::Progress& held = replica->inbox().durable();
   auto add = [&](const wire::Position& position) {
-    mirror::proto::Note& note = *testimony.add_held();
+    mirror::proto::Note& note = *testimony.add_notes();
     note.set_epoch(held.epoch());
     *note.mutable_position() = position;
   };
   add(held.exact());
   if (held.has_newest()) add(held.newest());
-  return testimony;
 }
 
-std::optional<site::proto::Offer> Shard::offer() const {
-  if (!replica_ || replica_->terms().epoch.number() != epoch()) return std::nullopt;
-  return replica_->offer();
+Result<standby::Replica*> Shard::replica_for_door() const {
+  if (as<Receiving>() != nullptr && as<Receiving>()->is_settled())
+    return &as<Receiving>()->replica();
+  Error refusal = why_not_serving();
+  if (site() == wire::Role::kSource && !role().is_settled()) refusal.code = EAGAIN;
+  return std::unexpected(refusal);
 }
 
-std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
-  if (role() == wire::Role::kSource && !is_owner()) return std::nullopt;
-  // A copy that slept through the deposed epoch has only an earlier one's writes.
-  const bool has_last_writes = remains_ && disk_.state().served_epoch() + 1 == epoch() &&
-                               disk_.state().ceded_epoch() + 1 != epoch();
-  const bool is_fenced = role() == wire::Role::kDeposed && stopped_because_.empty();
-  if (is_fenced && !has_last_writes) return std::nullopt;
-  ShardStatus status;
-  status.set_name(shard_.name);
-  if (is_fenced) {
-    status.set_phase(remains_->is_ready() ? ShardStatus::FENCED : ShardStatus::STARTING);
-    status.set_wrote_until_fenced(disk_.state().quiesced_epoch() != disk_.state().served_epoch());
-  } else if (!stopped_because_.empty()) {
-    status.set_phase(ShardStatus::STOPPED);
-    status.set_problem(stopped_because_);
-    // A source that cannot serve says nothing against the standby's copy.
-    status.set_is_in_step(role() == wire::Role::kSource);
-  } else if (primary_) {
-    primary_->describe(status);
-    describe_volumes(Lsn{UINT64_MAX}, status);
-    const bool is_durable = is_quiesced() && !is_changing_role_;
-    if (is_durable && status.phase() == ShardStatus::SERVING)
-      status.set_phase(ShardStatus::QUIESCED);
-  } else if (replica_ && replica_->terms().epoch.number() == epoch()) {
-    status.set_pledged_cut(disk_.history().pledged_cut());
-    if (const auto held = replica_->describe(known, status)) {
-      describe_volumes(Lsn{held->source_position().lsn()}, status);
-    }
+restore::Service::Events Shard::restore_events() {
+  using Volumes = restore::Service::Volumes;
+  return {.standing = [this] { return standing(); },
+          .held = [this] { return half_restored(disk.state().layout()); },
+          .hold =
+              [this](const Volumes& volumes, Callback<> done) {
+                as<Serving>()->volumes().hold_for_restore(volumes, std::move(done));
+              },
+          .release =
+              [this](const Volumes& volumes, bool withholds, Callback<> done) {
+                as<Serving>()->volumes().release_from_restore(volumes, withholds, std::move(done));
+              },
+          .prepare = [this](Callback<Status> done) { as<Stopped>()->rebuild(std::move(done)); },
+          .take =
+              [this](VolumeId volume) {
+                source::Frontend& frontend = as<Stopped>() != nullptr ? as<Stopped>()->frontend()
+                                                                      : as<Serving>()->frontend();
+                frontend.withdraw(volume);
+                return frontend.open(volume);
+              },
+          .store = [this]() -> store::Store& { return disk.store(); },
+          .revive =
+              [this](const restore::proto::Finish& order, Callback<Status> done) {
+                logged_stop_.clear();
+                as<Stopped>()->revive(order, std::move(done));
+              }};
+}
+
+Standing Shard::standing() const {
+  Standing standing;
+  standing.set_epoch(epoch());
+  standing.set_feeds_second_copies(wire::awaits_rejoin(record, node.site));
+  if (site() != wire::Role::kSource || !is_owner()) {
+    standing.set_phase(Standing::NOT_THE_SOURCE);
+  } else if (is_serving() && !is_quiesced() && as<Serving>()->volumes().has_settled_files()) {
+    standing.set_phase(Standing::SERVING);
+    return standing;
+  } else {
+    const auto stopped = why_stopped();
+    standing.set_has_lost_only_history(stopped && stopped->reason == StopReason::kLostHistory);
+    const bool is_lost = disk.is_open() && stopped &&
+                         (lacks_writes(stopped->reason) || standing.has_lost_only_history());
+    standing.set_phase(is_lost ? Standing::LOST : Standing::NOT_SERVING);
   }
-  if (!disk_.is_open()) return status;
-  const store::Store& store = disk_.store();
-  status.set_journaled_bytes(std::to_underlying(store.head()));
-  status.set_journal_used_bytes(store.head() - store.tail());
-  status.set_journal_capacity_bytes(store.capacity());
-  status.set_staged_bytes(store.staged_bytes());
-  status.set_space_wanted_bytes(store.space_wanted());
-  return status;
+  standing.set_problem(why_not_serving().message);
+  return standing;
 }
 
 }  // namespace tidemark::node

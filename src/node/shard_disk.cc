@@ -8,14 +8,17 @@ constexpr std::uint32_t kStateFormat = 1;
 }
 
 ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::Node& node,
-                     const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure)
+                     const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure,
+                     std::function<mend::Standing()> standing)
     : env_(env),
       config_(config),
+      node_(node.name),
       shard_(shard.name),
       options_{.folder = folder_of(node, shard.name),
                .owner = fmt::format("{}/{}/{}", config.group, node.site, shard.name)},
       on_progress_(std::move(on_progress)),
-      on_failure_(std::move(on_failure)) {
+      on_failure_(std::move(on_failure)),
+      standing_(std::move(standing)) {
   follow_config(node);
 }
 
@@ -25,57 +28,107 @@ void ShardDisk::follow_config(const config::Node& node) {
   for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
     const auto path = volume.paths.find(node.name);
     options_.volumes.push_back(
-        {volume.name, volume.size, path == volume.paths.end() ? "" : path->second});
+        {volume.name, volume.size, path == volume.paths.end() ? "" : path->second, volume.born});
   }
   has_had_role_ = true;
 }
 
 bool ShardDisk::exists() const { return env_.disk.list(folder_).has_value(); }
 
-void ShardDisk::close() {
-  history_.reset();
-  store_.reset();
-  lifetime_.renew();
+env::Env ShardDisk::store_env() {
+  return {env_.clock, workers_.emplace(env_.loop), env_.disk, env_.network, env_.etcd, env_.log};
 }
 
-Status ShardDisk::open() {
-  close();
+Status ShardDisk::open_now() {
   has_had_role_ = false;
-  auto store = store::Store::open(env_, options_);
-  TRY(store);
+  return adopt(store::Store::recover(store_env(), options_));
+}
+
+void ShardDisk::open(Job meanwhile, Callback<Status> done) {
+  is_opening_ = true;
+  lifetime_.renew();
+  if (!store_) return recover(std::move(meanwhile), std::move(done));
+  store_->set_events({});
+  workers_->halt([this, meanwhile = std::move(meanwhile), done = std::move(done)]() mutable {
+    history_.reset();
+    mender_.reset();
+    store_.reset();
+    recover(std::move(meanwhile), std::move(done));
+  });
+}
+
+void ShardDisk::recover(Job meanwhile, Callback<Status> done) {
+  has_had_role_ = false;
+  opener_ = env_.loop.worker("open", env::Priority::kBackground);
+  opener_->compute(
+      [env = store_env(), options = options_,
+       meanwhile = std::move(meanwhile)]() -> Result<store::Store::Recovered> {
+        if (meanwhile) TRY(meanwhile());
+        return store::Store::recover(env, options);
+      },
+      [this, done = std::move(done)](Result<store::Store::Recovered> recovered) mutable {
+        opener_.reset();
+        is_opening_ = false;
+        const Status adopted = adopt(std::move(recovered));
+        has_had_role_&& adopted ? open({}, std::move(done)) : done(adopted);  // A new config.
+      });
+}
+
+Status ShardDisk::adopt(Result<store::Store::Recovered> recovered) {
+  TRY(recovered);
+  auto store = (*recovered)();
   state_.Clear();
-  if (!(*store)->state().empty()) {
-    if (!state_.ParseFromString((*store)->state())) return fail("its state cannot be parsed");
+  if (!store->state().empty()) {
+    if (!state_.ParseFromString(store->state())) return fail("its state cannot be parsed");
     TRY(wire::check_format("its state", state_.format(), kStateFormat));
   }
   state_.set_format(kStateFormat);
-  store_ = std::move(*store);
-  history_ = std::make_unique<history::Keeper>(env_, *store_, config_, shard_, folder_,
+  store_ = std::move(store);
+  mender_ = std::make_unique<mend::Mender>(
+      mend::Copy{env_, *store_, config_, node_, shard_, folder_, standing_});
+  history_ = std::make_unique<history::Keeper>(env_, *store_, config_, node_, shard_, folder_,
                                                [this]() -> const auto& { return state_.layout(); });
   store_->set_events({[this] { on_progress_(); },
                       [this](const Error& error) {
                         env_.loop.post(lifetime_.guard([this, error] { on_failure_(error); }));
                       }});
+  watch_fork();
   return {};
 }
 
-Status ShardDisk::open_for_new_role() {
-  if (!store_ || has_had_role_) TRY(open());
-  has_had_role_ = true;
-  return {};
+void ShardDisk::watch_fork() {
+  set_aside_.reset();
+  if (state_.fork().has_end() && store_->imaged() >= Lsn{state_.fork().end()}) state_.clear_fork();
+  const proto::Fork& fork = state_.fork();
+  if (fork.salvaged_epoch() == 0) return;
+  set_aside_ = std::make_shared<rejoin::SetAside>(
+      env_.disk, rejoin::SetAside::folder_of(folder_, fork.salvaged_epoch()), *store_,
+      fork.layout(), state_.layout());
+  if (fork.has_end()) set_aside_->end_at(Lsn{fork.end()});
+  // A replay of the shard's own writes would show it what they overwrote.
+  store_->add_observer(set_aside_, std::max(store_->imaged(), Lsn{fork.begin()}));
+}
+
+void ShardDisk::end_fork(Lsn lsn) {
+  state_.clear_diverged_epoch();
+  if (!state_.has_fork() || state_.fork().has_end()) return;
+  state_.mutable_fork()->set_end(std::to_underlying(lsn));
+  if (set_aside_) set_aside_->end_at(lsn);
 }
 
 void ShardDisk::save_state(Callback<> done) {
-  store_->save_state(state_.SerializeAsString(), std::move(done));
+  store_->save_state(state_.SerializeAsString(), lifetime_.guard(std::move(done)));
 }
 
 std::string ShardDisk::backlog_folder(std::uint64_t epoch) const {
   return fmt::format("{}/backlog/epoch-{}", folder_, epoch);
 }
 
-Status ShardDisk::remove_backlogs() {
-  TRY(env_.disk.remove(folder_ + "/backlog"));
-  return env_.disk.sync_folder(folder_);
+ShardDisk::Job ShardDisk::backlog_removal() const {
+  return [&disk = env_.disk, folder = folder_]() -> Status {
+    TRY(disk.remove(folder + "/backlog"));
+    return disk.sync_folder(folder);
+  };
 }
 
 }  // namespace tidemark::node

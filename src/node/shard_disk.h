@@ -5,8 +5,11 @@
 #include <string>
 
 #include "config/config.h"
+#include "env/worker_group.h"
 #include "history/keeper.h"
+#include "mend/mender.h"
 #include "node/state.pb.h"
+#include "rejoin/set_aside.h"
 #include "store/store.h"
 
 namespace tidemark::node {
@@ -15,45 +18,68 @@ class ShardDisk {
  public:
   // `on_failure` runs in a turn of its own, so it may close the store.
   ShardDisk(env::Env env, const config::Config& config, const config::Node& node,
-            const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure);
+            const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure,
+            std::function<mend::Standing()> standing);
 
   static std::string folder_of(const config::Node& node, const std::string& shard) {
     return node.data_dir + "/shards/" + shard;
   }
   bool exists() const;
-  bool is_open() const { return store_ != nullptr; }
-  // Makes the store if there is none. An open one is closed first, as if by a kill, which frees
-  // it of an earlier role's limits and observers. Blocks.
-  Status open();
-  // The same, unless the store is as open() left it. The caller then starts a role on it.
-  Status open_for_new_role();
-  void close();
+  bool is_open() const { return store_ != nullptr && !is_opening_; }
+  bool is_opening() const { return is_opening_; }
+  // Makes the store if there is none. Blocks, so it is only for a node that serves nothing yet.
+  Status open_now();
+  // The same off the loop, however long the disk takes. An open store is closed first, as if by a
+  // kill, which frees it of an earlier role's limits and observers. `meanwhile`, if any, runs on a
+  // worker between the two. One call at a time.
+  using Job = std::function<Status()>;
+  void open(Job meanwhile, Callback<Status> done);
+  // Gives the store to a role. False if one has had it since it was opened.
+  bool take() { return !std::exchange(has_had_role_, true); }
   // The store gets the config's present volumes when it is next opened, as it is for a new role.
   void follow_config(const config::Node& node);
   const std::vector<store::VolumeSpec>& volumes() const { return options_.volumes; }
 
   store::Store& store() const { return *store_; }
   history::Keeper& history() const { return *history_; }
+  const mend::Mender& mender() const { return *mender_; }
   proto::ShardState& state() { return state_; }
   const proto::ShardState& state() const { return state_; }
   void save_state(Callback<> done);
 
   const std::string& folder() const { return folder_; }
   std::string backlog_folder(std::uint64_t epoch) const;
-  Status remove_backlogs();
+  Job backlog_removal() const;
+  Status remove_backlogs() const { return backlog_removal()(); }
+  // Null unless a rejoin has something to set aside. It watches the store in every role.
+  const std::shared_ptr<rejoin::SetAside>& set_aside() const { return set_aside_; }
+  // Notes in the state that the copy's image is now at `lsn`, if it had been rejoining.
+  void end_fork(Lsn lsn);
 
  private:
+  env::Env store_env();
+  void recover(Job meanwhile, Callback<Status> done);
+  Status adopt(Result<store::Store::Recovered> recovered);
+  void watch_fork();
+
   env::Env env_;
   const config::Config& config_;
+  std::string node_;
   std::string shard_;
   store::Options options_;
   const std::string& folder_ = options_.folder;
   Callback<> on_progress_;
   Callback<Error> on_failure_;
+  std::function<mend::Standing()> standing_;
+  std::optional<env::WorkerGroup> workers_;  // The store's.
   std::unique_ptr<store::Store> store_;
+  std::unique_ptr<mend::Mender> mender_;
   std::unique_ptr<history::Keeper> history_;  // While there is a store.
+  std::shared_ptr<rejoin::SetAside> set_aside_;
   bool has_had_role_ = false;
   proto::ShardState state_;
+  bool is_opening_ = false;
+  std::unique_ptr<env::Worker> opener_;
   Lifetime lifetime_;
 };
 

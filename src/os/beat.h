@@ -11,9 +11,9 @@ class Beat {
  public:
   explicit Beat(Nanos phase) : phase_(phase) {}
 
-  // Within a quarter of `delay`.
+  // Within half of `delay`.
   Nanos round(Nanos delay, Nanos now) const {
-    if (delay < 2 * kStep) return delay;
+    if (delay < kStep) return delay;
     const Nanos past = ((now + delay - phase_) % kStep + kStep) % kStep;
     return past < kStep / 2 ? delay - past : delay - past + kStep;
   }

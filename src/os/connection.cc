@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::size_t kSliceBytes = 64 * kKiB;  // The work of one turn.
 constexpr std::size_t kSmallBytes = 8 * kKiB;   // Cheaper to copy, or to send, than to put off.
-constexpr std::size_t kFrameCostBytes = kKiB;   // Counts tiny frames against a slice too.
+constexpr int kFramesOfStream = 4;  // Within one read delay. A question and its sequel are fewer.
+constexpr std::size_t kFrameCostBytes = kKiB;  // Counts tiny frames against a slice too.
 
 }  // namespace
 
@@ -97,6 +98,25 @@ void Connection::set_bulk(Congestion congestion) {
   if (tls_) tune_for_bulk(socket_->descriptor(), congestion);
 }
 
+void Connection::set_read_delay(Nanos delay) {
+  if (delay <= 0ns) return;
+  read_delay_ = delay;
+  gather_timer_ = transport_.reactor.timer([this] {
+    const std::weak_ptr alive = alive_;
+    if (is_gathering_ && !is_paused_) read_slice();
+    if (!alive.expired()) let_stream_gather();
+  });
+}
+
+// The kernel reports the end of a connection whatever the low-water mark.
+void Connection::let_stream_gather() {
+  const bool is_stream = std::exchange(recent_frames_, 0) >= kFramesOfStream;
+  if (is_stream) gather_timer_->set(read_delay_);
+  if (std::exchange(is_gathering_, is_stream) == is_stream) return;
+  const int least_bytes = is_stream ? kSmallBytes : 1;
+  setsockopt(socket_->descriptor(), SOL_SOCKET, SO_RCVLOWAT, &least_bytes, sizeof least_bytes);
+}
+
 bool Connection::has_heard() {
   if (!tls_) return false;
   if (is_in_handshake_step_) return true;  // The wait is ours, not the peer's.
@@ -127,6 +147,7 @@ void Connection::read_slice() {
     }
     if (parser_.state() == FrameParser::State::kHasFrame) {
       greeting_timer_.reset();
+      if (gather_timer_ && ++recent_frames_ == 1 && !is_gathering_) gather_timer_->set(read_delay_);
       Frame frame = parser_.take();
       frame.message.arrived = tls_->arrival();
       owner_->on_frame(*this, std::move(frame));

@@ -49,6 +49,8 @@ class Connection {
   void hand_to(Owner& owner) { owner_ = &owner; }
   // Reads only in turns, and leaves little unsent in the kernel, where no other stripe can take it.
   void set_bulk(Congestion congestion);
+  // See env::ChannelOptions.
+  void set_read_delay(Nanos delay);
   TcpFlow flow() const { return tls_ ? flow_of(socket_->descriptor()) : TcpFlow{}; }
   const env::Peer& peer() const { return peer_; }
 
@@ -64,6 +66,7 @@ class Connection {
   bool is_paused() const { return is_paused_; }
   // Whether anything has arrived since the last call, read or not.
   bool has_heard();
+  std::optional<Nanos> heard_at() const { return tls_ ? tls_->arrival() : std::nullopt; }
   // Whether a message has been queued since the last call.
   bool has_spoken() { return std::exchange(has_spoken_, false); }
   // TCP is connected, and the peer's first frame is still to come.
@@ -79,6 +82,7 @@ class Connection {
   Status check_peer();
 
   void wait_to_read();
+  void let_stream_gather();
   void read_in_turn();
   void read_slice();
 
@@ -102,6 +106,10 @@ class Connection {
   FrameParser parser_;
   bool is_paused_ = false;
   std::uint64_t bytes_heard_ = 0;
+  Nanos read_delay_{};
+  std::unique_ptr<env::Timer> gather_timer_;  // Only with a read delay.
+  int recent_frames_ = 0;                     // Since it was last set.
+  bool is_gathering_ = false;
 
   bool has_spoken_ = false;
   Writing writing_ = Writing::kNotYet;

@@ -7,14 +7,17 @@
 #include <filesystem>
 
 #include "os/descriptor.h"
+#include "os/direct_file.h"
 #include "os/file.h"
+#include "os/floor.h"
 
 namespace tidemark::os {
 
 namespace fs = std::filesystem;
 
 Result<std::shared_ptr<env::File>> Disk::open(const std::string& path, env::OpenMode mode) {
-  return open_file(path, mode);
+  return mode == env::OpenMode::kDirect ? open_direct_file(path)
+                                        : open_file(path, mode, options_.keeps_floor);
 }
 
 Status Disk::make_folders(const std::string& path) {
@@ -69,7 +72,8 @@ Result<std::uint64_t> Disk::free_bytes(const std::string& path) {
   std::error_code error;
   const fs::space_info space = fs::space(path, error);
   if (error) return cannot("measure the free space of", path, error.value());
-  return space.available;
+  const std::uint64_t floor = options_.keeps_floor ? floor_of(space.capacity) : 0;
+  return space.available - std::min(space.available, floor);
 }
 
 }  // namespace tidemark::os

@@ -1,16 +1,23 @@
 #include "os/file.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <array>
+#include <limits>
+#include <mutex>
 
 #include "base/zeroes.h"
 #include "os/descriptor.h"
+#include "os/floor.h"
 #include "os/identity.h"
 
 namespace tidemark::os {
@@ -36,6 +43,16 @@ class OpenFile : public env::File {
   bool read_cached(std::uint64_t offset, std::span<char> out) override {
     return fill(offset, out, cached_read_flags_);
   }
+
+  void prefetch(Range range) override {
+    // The kernel reads no more than the device's readahead for one call, which is this by default.
+    constexpr std::uint64_t kStepBytes = 128 * kKiB;
+    for (std::uint64_t done = 0; done < range.length; done += kStepBytes) {
+      advise({range.offset + done, std::min(kStepBytes, range.length - done)}, POSIX_FADV_WILLNEED);
+    }
+  }
+
+  void evict(Range range) override { advise(range, POSIX_FADV_DONTNEED); }
 
   Status write(std::uint64_t offset, ByteView data) override {
     while (!data.empty()) {
@@ -76,6 +93,10 @@ class OpenFile : public env::File {
   }
 
  private:
+  void advise(Range range, int advice) const {
+    if (range.length != 0) posix_fadvise(fd(), to_off(range.offset), to_off(range.length), advice);
+  }
+
   bool fill(std::uint64_t offset, std::span<char> out, int flags) {
     while (!out.empty()) {
       const iovec into{out.data(), out.size()};
@@ -100,26 +121,54 @@ class OpenFile : public env::File {
 
 class RegularFile final : public OpenFile {
  public:
-  using OpenFile::OpenFile;
+  RegularFile(std::string path, Descriptor descriptor, bool is_in_memory, bool keeps_floor)
+      : OpenFile(std::move(path), std::move(descriptor), is_in_memory), keeps_floor_(keeps_floor) {}
+
+  Status write(std::uint64_t offset, ByteView data) override {
+    TRY(check_floor({offset, data.size()}, "write"));
+    return OpenFile::write(offset, data);
+  }
 
   Status zero(Range range) override {
     auto punched =
         change_blocks(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, range, "punch a hole in");
+    forget_data(to_off(range.offset), to_off(range.offset + range.length));
     return punched || punched.error().code != EOPNOTSUPP ? punched : write_zeroes(range);
   }
 
   Result<std::string> identity() override { return identity_of_file(fd(), path()); }
 
-  Status allocate(Range range) override { return change_blocks(0, range, "reserve space for"); }
+  env::Standing standing() override {
+    struct stat open{};
+    struct stat named{};
+    if (fstat(fd(), &open) != 0) return env::Standing::kInPlace;
+    if (open.st_nlink == 0) return env::Standing::kDeleted;
+    if (stat(path().c_str(), &named) != 0) {
+      return errno == ENOENT ? env::Standing::kMoved : env::Standing::kInPlace;
+    }
+    const bool is_same = named.st_dev == open.st_dev && named.st_ino == open.st_ino;
+    return is_same ? env::Standing::kInPlace : env::Standing::kMoved;
+  }
+
+  Status allocate(Range range) override {
+    TRY(check_floor(range, "reserve space for"));
+    Status reserved = change_blocks(0, range, "reserve space for");
+    // XFS asks for free space for the whole range, even if the file has every block of it.
+    const bool is_needless = !reserved && reserved.error().code == ENOSPC &&
+                             size().value_or(0) >= range.offset + range.length &&
+                             has_blocks(fd(), range);
+    return is_needless ? Status{} : reserved;
+  }
 
   Status resize(std::uint64_t size) override {
+    forget_data(0, std::numeric_limits<off_t>::max());
     return check(TEMP_FAILURE_RETRY(ftruncate(fd(), to_off(size))) == 0, "resize");
   }
 
   Result<std::optional<Range>> next_data(std::uint64_t offset) override {
     for (;;) {
       const off_t begin = lseek(fd(), to_off(offset), SEEK_DATA);
-      const off_t end = begin < 0 ? begin : lseek(fd(), begin, SEEK_HOLE);
+      const off_t end = begin < 0 ? begin : end_of_data(begin);
       if (end < 0 && errno == ENXIO) return std::nullopt;
       TRY(check(end >= 0, "find data in"));
       // Another thread may have zeroed the run between the two calls.
@@ -128,6 +177,49 @@ class RegularFile final : public OpenFile {
   }
 
  private:
+  Status check_floor(Range range, std::string_view action) {
+    if (!keeps_floor_ || floor_.admits(fd(), range)) return {};
+    return cannot(action, path(), ENOSPC);
+  }
+
+  // SEEK_HOLE visits every extent up to the next hole, so it is asked only where one is near, or
+  // where the file system cannot list extents. Then it is asked once for each long run.
+  off_t end_of_data(off_t begin) {
+    {
+      const std::scoped_lock lock(mutex_);
+      if (long_run_.first <= begin && begin < long_run_.second) return long_run_.second;
+    }
+    if (const auto end = end_of_unbroken_extents(begin)) return *end;
+    const off_t end = lseek(fd(), begin, SEEK_HOLE);
+    const std::scoped_lock lock(mutex_);
+    if (end - begin >= to_off(kMiB)) long_run_ = {begin, end};
+    return end;
+  }
+
+  // None unless the next so many extents follow each other without a hole.
+  std::optional<off_t> end_of_unbroken_extents(off_t begin) {
+    constexpr std::uint32_t kExtents = 64;
+    alignas(fiemap) std::array<char, sizeof(fiemap) + kExtents * sizeof(fiemap_extent)> buffer{};
+    auto* map = reinterpret_cast<fiemap*>(buffer.data());
+    map->fm_start = begin;
+    map->fm_length = FIEMAP_MAX_OFFSET - begin;
+    map->fm_extent_count = kExtents;
+    if (ioctl(fd(), FS_IOC_FIEMAP, map) != 0 || map->fm_mapped_extents < kExtents) return {};
+    std::uint64_t end = begin;
+    for (const fiemap_extent& extent : std::span(&map->fm_extents[0], kExtents)) {
+      const auto flags = FIEMAP_EXTENT_UNWRITTEN | FIEMAP_EXTENT_LAST;
+      if (extent.fe_logical > end || (extent.fe_flags & flags) != 0) return {};
+      end = extent.fe_logical + extent.fe_length;
+    }
+    return to_off(end);
+  }
+
+  void forget_data(off_t begin, off_t end) {
+    const std::scoped_lock lock(mutex_);
+    if (end <= long_run_.first || begin >= long_run_.second) return;
+    long_run_.first = end;  // Readers move forwards.
+  }
+
   // Writes only over data. A file system that cannot punch holes may not report them either.
   Status write_zeroes(Range range) {
     constexpr std::uint64_t kStepBytes = 256 * kKiB;
@@ -144,6 +236,11 @@ class RegularFile final : public OpenFile {
     }
     return {};
   }
+
+  bool keeps_floor_;
+  Floor floor_;
+  std::mutex mutex_;
+  std::pair<off_t, off_t> long_run_;  // Held data when it was last asked about.
 };
 
 class BlockDevice final : public OpenFile {
@@ -213,7 +310,8 @@ class BlockDevice final : public OpenFile {
 
 }  // namespace
 
-Result<std::shared_ptr<env::File>> open_file(const std::string& path, env::OpenMode mode) {
+Result<std::shared_ptr<env::File>> open_file(const std::string& path, env::OpenMode mode,
+                                             bool keeps_floor) {
   const int create = mode == env::OpenMode::kCreate ? O_CREAT : 0;
   Descriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC | create, 0600));
   struct stat facts{};
@@ -224,7 +322,8 @@ Result<std::shared_ptr<env::File>> open_file(const std::string& path, env::OpenM
   fcntl(file.get(), F_SETFL, O_NOATIME);  // Only the file's owner may; others do without.
   if (S_ISBLK(facts.st_mode)) return std::make_shared<BlockDevice>(path, std::move(file), false);
   if (!S_ISREG(facts.st_mode)) return fail("{} is neither a file nor a block device", path);
-  return std::make_shared<RegularFile>(path, std::move(file), file_system.f_type == TMPFS_MAGIC);
+  return std::make_shared<RegularFile>(path, std::move(file), file_system.f_type == TMPFS_MAGIC,
+                                       keeps_floor);
 }
 
 }  // namespace tidemark::os

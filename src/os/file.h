@@ -5,6 +5,7 @@
 
 namespace tidemark::os {
 
-Result<std::shared_ptr<env::File>> open_file(const std::string& path, env::OpenMode mode);
+Result<std::shared_ptr<env::File>> open_file(const std::string& path, env::OpenMode mode,
+                                             bool keeps_floor = false);
 
 }  // namespace tidemark::os

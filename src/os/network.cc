@@ -65,6 +65,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
     hello.set_channel(transport_.reactor.random());
     hello.set_bulk(options.bulk);
     hello.set_silence_limit_ns(options.silence_limit.count());
+    hello.set_read_delay_ns(options.read_delay.count());
     auto channel = std::make_unique<StripedChannel>(transport_, limits_.stripes, std::move(hello),
                                                     env::Peer{node});
     channel->set_events(std::move(events));

@@ -1,19 +1,11 @@
 #include "os/reactor.h"
 
-#include <openssl/rand.h>
-
-#include <boost/asio/connect.hpp>
-#include <boost/asio/executor_work_guard.hpp>
-#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <list>
-#include <optional>
 
-#include "base/check.h"
-#include "os/worker.h"
+#include "os/names.h"
+#include "os/side_thread.h"
 
 namespace tidemark::os {
 namespace {
@@ -22,136 +14,115 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using boost::system::error_code;
 
-constexpr Nanos kLongestDelay = std::chrono::years(100);  // Keeps deadlines from overflowing.
 constexpr Nanos kAcceptPause = 100ms;
+constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
 
-// Asio waits on a timerfd, which has no slack.
-class AsioTimer final : public env::Timer {
+class TcpSocket final : public Socket {
  public:
-  AsioTimer(asio::io_context& context, const env::Clock& clock, Callback<> on_fire)
-      : clock_(clock),
-        timer_(context),
-        on_fire_(std::make_shared<Callback<>>(std::move(on_fire))) {}
+  explicit TcpSocket(Reactor& reactor) : reactor_(reactor) {}
 
-  void set(Nanos delay) override {
-    deadline_ = clock_.steady() + std::clamp(delay, 0ns, kLongestDelay);
-    wait();
-  }
-  void cancel() override {
-    deadline_.reset();
-    timer_.cancel();
-  }
-  bool is_set() const override { return deadline_.has_value(); }
-
- private:
-  void wait() {
-    timer_.expires_after(*deadline_ - clock_.steady());
-    timer_.async_wait(lifetime_.guard([this](error_code aborted) {
-      if (aborted || !deadline_) return;
-      // Asio's clock runs at another rate, and an expiry may predate the latest set().
-      if (clock_.steady() < *deadline_) return wait();
-      cancel();
-      const auto on_fire = on_fire_;  // It may destroy this timer.
-      (*on_fire)();
-    }));
-  }
-
-  const env::Clock& clock_;
-  asio::steady_timer timer_;
-  std::shared_ptr<Callback<>> on_fire_;
-  std::optional<Nanos> deadline_;
-  Lifetime lifetime_;
-};
-
-class AsioSocket final : public Socket {
- public:
-  explicit AsioSocket(tcp::socket socket)
-      : socket_(std::make_shared<tcp::socket>(std::move(socket))),
-        resolver_(socket_->get_executor()) {
-    if (socket_->is_open()) tune();
-  }
-  ~AsioSocket() override {
-    error_code ignored;
-    std::ignore = socket_->close(ignored);
+  void adopt(int descriptor) {
+    watch_.reset();
+    socket_ = Descriptor(descriptor);
+    watch_ = reactor_.watch(descriptor);
+    const int yes = 1;
+    setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
   }
 
   void connect(const config::Address& address, Callback<Status> done) override {
     on_connect_ = std::move(done);
-    error_code not_numeric;
-    const auto ip = asio::ip::make_address(address.host, not_numeric);
-    // Look-ups share one thread, so a number does not wait behind a slow name server.
-    if (!not_numeric) return try_each(std::vector{tcp::endpoint(ip, address.port)});
-    resolver_.async_resolve(
-        address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-        lifetime_.guard([this](error_code error, const tcp::resolver::results_type& found) {
-          if (error) return finish_connect(error);
-          try_each({found.begin(), found.end()});
-        }));
+    auto on_found = lifetime_.guard([this](const Result<Endpoints>& found) {
+      untried_.clear();
+      if (found) untried_.assign(found->begin(), found->end());
+      try_next(found ? "the host has no address" : found.error().message);
+    });
+    query_.emplace(Names::of_the_system(), address,
+                   [&reactor = reactor_, on_found](const Result<Endpoints>& found) {
+                     reactor.post([found, on_found = on_found]() mutable { on_found(found); });
+                   });
   }
 
-  int descriptor() override { return socket_->native_handle(); }
-  void when_readable(Callback<> ready) override { wait(tcp::socket::wait_read, std::move(ready)); }
-  void when_writable(Callback<> ready) override { wait(tcp::socket::wait_write, std::move(ready)); }
+  int descriptor() override { return socket_.get(); }
+  void when_readable(Callback<> ready) override { watch_->when_readable(std::move(ready)); }
+  void when_writable(Callback<> ready) override { watch_->when_writable(std::move(ready)); }
 
  private:
-  void try_each(const std::vector<tcp::endpoint>& endpoints) {
-    asio::async_connect(*socket_, endpoints,
-                        lifetime_.guard([this, keep = socket_](error_code error, const auto&) {
-                          finish_connect(error);
-                        }));
+  void try_next(const std::string& last_failure) {
+    if (untried_.empty()) return std::exchange(on_connect_, nullptr)(fail("{}", last_failure));
+    const int made = ::socket(untried_.front().protocol().family(), SOCK_STREAM | kSocketFlags, 0);
+    if (made < 0) return give_up_address(errno);
+    adopt(made);
+    go_on_connecting();
   }
 
-  void finish_connect(error_code error) {
-    if (!error) tune();
-    std::exchange(on_connect_, nullptr)(error ? Status(fail("{}", error.message())) : Status());
+  // Called again, connect(2) tells how the first call went.
+  void go_on_connecting() {
+    const tcp::endpoint& to = untried_.front();
+    if (::connect(socket_.get(), to.data(), to.size()) == 0 || errno == EISCONN) {
+      return std::exchange(on_connect_, nullptr)({});
+    }
+    if (errno != EINPROGRESS && errno != EALREADY) return give_up_address(errno);
+    when_writable([this] { go_on_connecting(); });
   }
 
-  void tune() {
-    error_code shows_on_first_use;
-    std::ignore = socket_->non_blocking(true, shows_on_first_use);
-    std::ignore = socket_->set_option(tcp::no_delay(true), shows_on_first_use);
+  void give_up_address(int code) {
+    untried_.pop_front();
+    try_next(std::generic_category().message(code));
   }
 
-  void wait(tcp::socket::wait_type type, Callback<> ready) {
-    socket_->async_wait(
-        type, lifetime_.guard([ready = std::move(ready)](error_code) mutable { ready(); }));
-  }
-
-  std::shared_ptr<tcp::socket> socket_;  // async_connect looks at it even after being cancelled.
-  tcp::resolver resolver_;
+  Reactor& reactor_;
+  Descriptor socket_{-1};
+  std::unique_ptr<env::Watch> watch_;
+  std::optional<Names::Query> query_;
+  std::deque<tcp::endpoint> untried_;
   Callback<Status> on_connect_;
   Lifetime lifetime_;
 };
 
-class AsioListener final : public Listener {
+class TcpListener final : public Listener {
  public:
-  AsioListener(Reactor& reactor, const tcp::endpoint& endpoint, Reactor::Accept accept)
-      : acceptor_(reactor.context(), endpoint),
+  // Throws what Asio throws.
+  TcpListener(Reactor& reactor, asio::io_context& side, const tcp::endpoint& endpoint,
+              Reactor::Accept accept)
+      : reactor_(reactor),
+        socket_(listen_on(side, endpoint)),
+        watch_(reactor.watch(socket_.get())),
         accept_(std::make_shared<Reactor::Accept>(std::move(accept))),
-        pause_(reactor.timer([this] { accept_next(); })) {
-    accept_next();
+        pause_(reactor.timer([this] { wait(); })) {
+    wait();
   }
 
  private:
-  void accept_next() {
-    acceptor_.async_accept(lifetime_.guard([this](error_code error, tcp::socket socket) {
-      if (error) return pause_->set(kAcceptPause);  // Out of descriptors, most likely.
-      accept_next();
-      const auto accept = accept_;  // It may destroy this listener.
-      (*accept)(std::make_unique<AsioSocket>(std::move(socket)));
-    }));
+  static int listen_on(asio::io_context& side, const tcp::endpoint& endpoint) {
+    tcp::acceptor acceptor(side, endpoint);
+    acceptor.non_blocking(true);
+    return acceptor.release();
   }
 
-  tcp::acceptor acceptor_;
+  void wait() {
+    watch_->when_readable([this] {
+      const int accepted = accept4(socket_.get(), nullptr, nullptr, kSocketFlags);
+      // Out of descriptors, most likely.
+      if (accepted < 0) return errno == EAGAIN ? wait() : pause_->set(kAcceptPause);
+      wait();
+      auto socket = std::make_unique<TcpSocket>(reactor_);
+      socket->adopt(accepted);
+      const auto accept = accept_;  // It may destroy this listener.
+      (*accept)(std::move(socket));
+    });
+  }
+
+  Reactor& reactor_;
+  Descriptor socket_;
+  std::unique_ptr<env::Watch> watch_;
   std::shared_ptr<Reactor::Accept> accept_;
   std::unique_ptr<env::Timer> pause_;
-  Lifetime lifetime_;
 };
 
 class SignalWatch {
  public:
-  SignalWatch(asio::io_context& context, int number, Callback<> handler)
-      : signals_(context, number), handler_(std::move(handler)) {
+  SignalWatch(env::Loop& loop, asio::io_context& side, int number, Callback<> handler)
+      : loop_(loop), signals_(side, number), handler_(std::move(handler)) {
     wait();
   }
 
@@ -160,74 +131,50 @@ class SignalWatch {
     signals_.async_wait([this](error_code aborted, int /*number*/) {
       if (aborted) return;
       wait();
-      handler_();
+      loop_.post([this] { handler_(); });
     });
   }
 
+  env::Loop& loop_;
   asio::signal_set signals_;
   Callback<> handler_;
 };
 
-class AsioReactor final : public Reactor {
+class SystemReactor final : public Reactor {
  public:
-  explicit AsioReactor(const env::Clock& clock) : clock_(clock) {}
-
-  void post(Callback<> task) override { asio::post(context_, std::move(task)); }
-
-  std::unique_ptr<env::Timer> timer(Callback<> on_fire) override {
-    return std::make_unique<AsioTimer>(context_, clock_, std::move(on_fire));
+  using Reactor::Reactor;
+  ~SystemReactor() override {
+    side_.stop();
+    drop_tasks();
   }
 
-  std::unique_ptr<env::Worker> worker(std::string_view name, env::Priority priority) override {
-    return make_worker(*this, name, priority);
-  }
-
-  std::uint64_t random() override {
-    std::uint64_t value = 0;
-    CHECK(RAND_bytes(reinterpret_cast<unsigned char*>(&value), sizeof value) == 1);
-    return value;
-  }
-
-  std::unique_ptr<Socket> socket() override {
-    return std::make_unique<AsioSocket>(tcp::socket(context_));
-  }
+  std::unique_ptr<Socket> socket() override { return std::make_unique<TcpSocket>(*this); }
 
   Result<std::unique_ptr<Listener>> listen(const config::Address& address, Accept accept) override {
     try {
-      const auto found = tcp::resolver(context_).resolve(address.host, std::to_string(address.port),
-                                                         tcp::resolver::numeric_service);
-      return std::make_unique<AsioListener>(*this, *found.begin(), std::move(accept));
+      const auto found =
+          tcp::resolver(side_.context())
+              .resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service);
+      return std::make_unique<TcpListener>(*this, side_.context(), *found.begin(),
+                                           std::move(accept));
     } catch (const boost::system::system_error& error) {
       return fail("cannot listen on {}:{}: {}", address.host, address.port, error.code().message());
     }
   }
 
-  asio::io_context& context() override { return context_; }
-
   void on_signal(int number, Callback<> handler) override {
-    signals_.emplace_back(context_, number, std::move(handler));
+    signals_.emplace_back(*this, side_.context(), number, std::move(handler));
   }
-
-  void run() override {
-    {
-      const auto even_when_idle = asio::make_work_guard(context_);
-      context_.run();
-    }
-    context_.restart();
-  }
-
-  void stop() override { context_.stop(); }
 
  private:
-  const env::Clock& clock_;
-  asio::io_context context_{1};  // One thread runs it; others may still post.
+  SideThread side_{"signals"};
   std::list<SignalWatch> signals_;
 };
 
 }  // namespace
 
 std::unique_ptr<Reactor> Reactor::create(const env::Clock& clock) {
-  return std::make_unique<AsioReactor>(clock);
+  return std::make_unique<SystemReactor>(clock);
 }
 
 }  // namespace tidemark::os

@@ -33,7 +33,11 @@ class SystemRuntime final : public Runtime {
   Status start(const config::Config& config, const std::string& identity) {
     const auto found = config.nodes.find(identity);
     const config::Node node = found == config.nodes.end() ? config::Node{} : found->second;
-    auto clock = make_clock(node.clock_offset, node.clock_drift_ppm);
+    disk_ = Disk({.keeps_floor = found != config.nodes.end()});
+    // No crystal is further off than this. On a real host the rest would be NTP's doing.
+    constexpr double kWorstCrystalPpm = 125;
+    const double drift = std::clamp(node.clock_drift_ppm, -kWorstCrystalPpm, kWorstCrystalPpm);
+    auto clock = make_clock(node.clock_offset, drift, node.clock_drift_ppm - drift);
     TRY(clock);
     clock_ = std::move(*clock);
     reactor_ = Reactor::create(*clock_);
@@ -44,10 +48,9 @@ class SystemRuntime final : public Runtime {
   }
 
   env::Clock& clock() override { return *clock_; }
-  env::Loop& loop() override { return *reactor_; }
+  env::Poller& loop() override { return *reactor_; }
   env::Disk& disk() override { return disk_; }
   env::Network& network() override { return *network_; }
-  boost::asio::io_context& context() override { return reactor_->context(); }
 
   void on_signal(int number, Callback<> handler) override {
     reactor_->on_signal(number, std::move(handler));

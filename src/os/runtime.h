@@ -6,10 +6,7 @@
 
 #include "config/config.h"
 #include "env/env.h"
-
-namespace boost::asio {
-class io_context;
-}
+#include "env/poller.h"
 
 namespace tidemark::os {
 
@@ -23,11 +20,9 @@ class Runtime {
   virtual ~Runtime() = default;
 
   virtual env::Clock& clock() = 0;
-  virtual env::Loop& loop() = 0;
+  virtual env::Poller& loop() = 0;
   virtual env::Disk& disk() = 0;
   virtual env::Network& network() = 0;
-  // For the other edges: the NBD listener, the etcd client, HTTP.
-  virtual boost::asio::io_context& context() = 0;
 
   virtual void on_signal(int number, Callback<> handler) = 0;
   // Runs the loop on this thread until stop(). May be called again afterwards.

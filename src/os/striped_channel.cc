@@ -54,6 +54,7 @@ void StripedChannel::dial_up_to(std::size_t stripes) {
 
 void StripedChannel::accept(std::unique_ptr<Connection> connection) {
   connection->hand_to(*this);
+  connection->set_read_delay(Nanos(hello_.read_delay_ns()));
   add_stripe(std::move(connection), true).connection->send({.kind = FrameKind::kWelcome});
   dispatch();
 }
@@ -214,6 +215,11 @@ void StripedChannel::tick() {
       std::ranges::minmax_element(stripes_, {}, &Stripe::silent_ticks);
   const bool is_peer_silent = liveliest->silent_ticks >= kTicksPerSilenceLimit;
   if (is_peer_silent) return close({fmt::format("silent for {} s", to_seconds(silence_limit()))});
+  const auto heard_at = liveliest->connection->heard_at();
+  if (liveliest->silent_ticks == kTicksPerSilenceLimit - 1 && heard_at) {
+    // The last tick comes when the limit is up, and not up to a tick after that.
+    ticker_->set(std::max(*heard_at + silence_limit() - transport_.clock.steady(), kShortestTick));
+  }
   if (quietest->silent_ticks < kTicksPerStuckStripe) return;
   on_end(*quietest->connection, {"one of its connections is stuck"});
 }

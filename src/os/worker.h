@@ -1,12 +1,56 @@
-// env::Worker on a thread of its own, which starts with the first job.
+// A worker: a queue of jobs, with a thread that starts when it is first needed.
 #pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
 
 #include "env/loop.h"
 
 namespace tidemark::os {
 
-// `loop` must accept post() from any thread. A job's `work` is destroyed on the worker's thread.
-std::unique_ptr<env::Worker> make_worker(env::Loop& loop, std::string_view name,
-                                         env::Priority priority);
+// Whoever is *in charge* of it, and nobody else, runs its jobs: its own thread, or one of the loop.
+class JobQueue : public std::enable_shared_from_this<JobQueue> {
+ public:
+  JobQueue(env::Loop& loop, std::string_view name, env::Priority priority);
+
+  // --- On the loop.
+  // True if it was idle: the caller is now in charge.
+  [[nodiscard]] bool add(Callback<> work, Callback<> done);
+  void leave_to_own_thread();
+  void close();  // As the destructor of an env::Worker.
+
+  // --- For whoever is in charge.
+  // Gives what the loop must then run to report the job, unless an earlier report will cover it.
+  [[nodiscard]] Callback<> run_one();
+  // False if it is idle again, with nobody in charge.
+  [[nodiscard]] bool has_more();
+
+ private:
+  struct Job {
+    Callback<> work;
+    bool reports = false;
+  };
+  enum class Charge { kNobody, kLoop, kOwnThread };
+
+  void serve();
+  void report();
+
+  env::Loop& loop_;
+  const std::string name_;
+  const env::Priority priority_;
+  std::thread thread_;
+  std::deque<Callback<>> dones_;  // Loop only.
+  std::atomic<std::size_t> finished_ = 0;
+
+  std::mutex mutex_;  // Guards the rest.
+  std::deque<Job> jobs_;
+  Charge charge_ = Charge::kNobody;
+  bool is_running_ = false;
+  bool is_closed_ = false;
+  std::condition_variable changed_;
+};
 
 }  // namespace tidemark::os

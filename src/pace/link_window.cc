@@ -10,6 +10,7 @@ constexpr Nanos kShortestSample = 100ms;
 constexpr std::size_t kSamplesKept = 5;
 constexpr Nanos kControlDelay = 10ms;  // From a report to its grant.
 
+constexpr double kRise = 1.25;
 constexpr double kShrink = 0.9;
 constexpr double kGrowth = 1.1;
 constexpr double kFastGrowth = 1.5;
@@ -36,6 +37,7 @@ void LinkWindow::add_delivered(std::uint64_t bytes, Nanos round_trip, Nanos now)
 }
 
 void LinkWindow::end_sample(double bytes_per_second, Nanos round_trip) {
+  const bool is_rising = !rates_.empty() && bytes_per_second > kRise * std::ranges::max(rates_);
   rates_.push_back(bytes_per_second);
   if (rates_.size() > kSamplesKept) rates_.pop_front();
   const double pipe = std::ranges::max(rates_) * to_seconds(base_round_trip_ + kControlDelay);
@@ -47,6 +49,7 @@ void LinkWindow::end_sample(double bytes_per_second, Nanos round_trip) {
     window_bytes_ = std::clamp(kMostWhenClear * pipe, window_bytes_, growth * window_bytes_);
     return;
   }
+  if (is_rising) return;  // TCP is still opening its own window, and says nothing of the link.
   clear_samples_ = 0;
   window_bytes_ =
       std::max(kLeastWindowBytes, std::min(kShrink * window_bytes_, kMostWhenQueued * pipe));

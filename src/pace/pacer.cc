@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "wire/register.h"
+
 namespace tidemark::pace {
 namespace {
 
@@ -14,18 +16,10 @@ constexpr Nanos kCapInterval = 1s;
 
 void set_cap(env::Etcd& etcd, std::optional<std::uint64_t> cap, Callback<Status> done) {
   proto::Cap value;
-  value.set_format(kCapFormat);
   value.set_is_set(cap.has_value());
   value.set_bytes_per_second(cap.value_or(0));
-  etcd.get(kCapKey, [&etcd, value, done = std::move(done)](Result<env::Entry> entry) mutable {
-    if (!entry) return done(std::unexpected(entry.error()));
-    etcd.compare_and_swap(kCapKey, entry->revision, value.SerializeAsString(),
-                          [done = std::move(done)](auto swapped) mutable {
-                            if (!swapped) return done(std::unexpected(swapped.error()));
-                            if (!*swapped) return done(fail("someone else just changed the cap"));
-                            done({});
-                          });
-  });
+  wire::change_key<proto::Cap>(
+      etcd, kCapKey, kCapFormat, [value](const proto::Cap&) { return value; }, std::move(done));
 }
 
 Pacer::Pacer(env::Env env, std::set<std::string> site_nodes, std::set<std::string> shards,

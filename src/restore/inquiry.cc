@@ -6,7 +6,7 @@ namespace tidemark::restore {
 
 Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& site,
                  Callback<Result<Facts>> done)
-    : copies_(env, config, {config.other_site(site)}) {
+    : copies_(env, config, {config.other_site(site), site}) {
   for (const auto& [name, shard] : config.shards) {
     facts_.try_emplace(name);
     for (const std::string& node : config.copies_of(shard, site)) {
@@ -28,12 +28,17 @@ Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& 
       one_done(Status{});
     });
   }
-  copies_.describe([this, one_done](const history::Answers& answers) {
+  copies_.describe([this, &config, site, one_done](const history::Answers& answers) {
     for (std::size_t i = 0; const history::Line* line : copies_.all()) {
       const auto& answer = answers[i++];
-      auto& state = facts_.at(line->shard()).copies[line->node()];
-      state = answer ? Result<history::proto::State>(answer->reply.state())
-                     : std::unexpected(answer.error());
+      ShardFacts& shard = facts_.at(line->shard());
+      const bool is_local = config.nodes.at(line->node()).site == site;
+      Copies& copies = is_local ? shard.second_copies : shard.copies;
+      if (!answer) {
+        copies[line->node()] = std::unexpected(answer.error());
+      } else if (const auto& state = answer->reply.state(); !is_local || state.has_second_copy()) {
+        copies[line->node()] = is_local ? state.second_copy() : state;
+      }
     }
     one_done(Status{});
   });
@@ -46,6 +51,7 @@ void Inquiry::note(const SourceLine& line, const Result<proto::Reply>& reply) {
     shard.node = line.node();
     shard.standing = reply->standing();
   } else if (shard.node.empty() && (!reply || shard.standing.problem().empty())) {
+    if (!reply) shard.standing.set_phase(Standing::NOT_SERVING);  // Its node may be starting.
     shard.standing.set_problem(reply ? reply->standing().problem() : reply.error().message);
   }
 }

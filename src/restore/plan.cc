@@ -10,55 +10,115 @@ namespace {
 
 using mirror::Custody;
 
-// A copy that is not in step will do only if no other can be better.
-Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& facts) {
+// A standby's other images are from before its rejoin.
+bool holds_a_cut(const Copies::value_type& copy) {
+  return copy.second && copy.second->image_cut().number() != 0;
+}
+
+Result<bool> takes_second_copy(const std::string& shard, const ShardFacts& facts,
+                               bool without_standby) {
+  auto has_image = [](const auto& copy) { return copy.second && copy.second->has_image_cut(); };
+  auto is_silent = [](const auto& copy) { return !copy.second; };
+  if (std::ranges::any_of(facts.copies, holds_a_cut) &&
+      rule_holds("a-standby-comes-before-a-second-copy")) {
+    return false;
+  }
+  if (facts.standing.feeds_second_copies() && !facts.second_copies.empty()) return true;
+  if (std::ranges::none_of(facts.second_copies, has_image)) return false;
+  if (without_standby || std::ranges::none_of(facts.copies, is_silent) ||
+      !rule_holds("a-silent-standby-may-hold-a-later-image")) {
+    return true;
+  }
+  return fail(
+      "the other site's copies of {} do not all answer, and may have a later image than its second "
+      "copy here. Bring that site back, or if it is gone for good add --without-standby",
+      shard);
+}
+
+// A copy that holds neither the committed cut nor the whole image will do only if no other can be
+// better.
+Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& facts,
+                            bool without_standby, bool with_partings) {
   const std::string& shard = configured.name;
   ShardPlan plan{.shard = shard, .node = facts.node, .epoch = facts.standing.epoch()};
   plan.key = facts.key;
+  const auto is_second_copy = takes_second_copy(shard, facts, without_standby);
+  TRY(is_second_copy);
+  plan.is_second_copy = *is_second_copy;
+  for (const Copies* copies : {&facts.copies, &facts.second_copies}) {
+    for (const auto& [node, state] : *copies) {
+      if (state) plan.received = std::max(plan.received, Lsn{state->received_lsn()});
+    }
+  }
   const history::proto::State* best = nullptr;
   Status have_all_answered;
   auto rank = [](const auto& state) {
-    return std::pair(state.is_in_step(), state.image_cut().number());
+    const auto kept =
+        std::ranges::count_if(state.parted_at(), [](const auto& one) { return one.second != 0; });
+    return std::tuple(state.is_in_step(), kept, state.image_cut().number());
   };
-  for (const auto& [node, state] : facts.copies) {
+  for (const auto& copy : plan.is_second_copy ? facts.second_copies : facts.copies) {
+    const auto& [node, state] = copy;
     if (!state) have_all_answered = std::unexpected(state.error());
-    if (state) plan.received = std::max(plan.received, Lsn{state->received_lsn()});
-    if (!state || !state->has_image_cut() || (best != nullptr && rank(*state) <= rank(*best))) {
+    const bool has_image =
+        holds_a_cut(copy) || (plan.is_second_copy && state && state->has_image_cut());
+    if (!has_image || (best != nullptr && rank(*state) <= rank(*best))) {
       continue;
     }
     best = &*state;
     plan.copy = node;
   }
-  if (best == nullptr || !best->is_in_step()) TRY(have_all_answered);
+  if (best == nullptr || !(best->is_in_step() || best->has_whole())) TRY(have_all_answered);
+  plan.has_heard_every_copy = have_all_answered.has_value();
+  for (const auto& [node, state] : plan.is_second_copy ? facts.second_copies : facts.copies) {
+    if (best == nullptr || !state || node == plan.copy) continue;
+    const bool is_alike = best->is_in_step() ? state->is_in_step() && std::get<1>(rank(*state)) ==
+                                                                          std::get<1>(rank(*best))
+                                             : rank(*state) == rank(*best);
+    if (is_alike && node != plan.node && plan.copy != plan.node) plan.other_copy = node;
+  }
   plan.volumes = configured.volumes;
   if (best == nullptr) {
     // A deposed site's disks may have all that is left of the shard.
-    auto is_standby = [](const auto& copy) { return copy.second->is_target(); };
-    if (!std::ranges::all_of(facts.copies, is_standby)) {
-      return fail("the other site holds no standby's image of {}", shard);
+    auto is_standby = [](const auto& copy) { return copy.second && copy.second->is_standby(); };
+    const bool is_needed = !plan.is_second_copy || facts.standing.phase() == Standing::LOST;
+    if (is_needed && !std::ranges::all_of(facts.copies, is_standby)) {
+      return fail("the other site holds no standby's image of {}{}", shard,
+                  plan.is_second_copy ? ", nor does its second copy hold one" : "");
     }
     for (const config::Volume& volume : plan.volumes) plan.unsound.insert(volume.name);
     return plan;
   }
   for (config::Volume& volume : plan.volumes) {
-    const auto size = best->whole_sizes().find(volume.name);
-    if (size == best->whole_sizes().end() ||
-        std::ranges::count(best->withheld(), volume.name) > 0) {
+    const auto parted = best->parted_at().find(volume.name);
+    const bool has_parted = with_partings && parted != best->parted_at().end();
+    if (has_parted) plan.parted_at.insert(*parted);
+    const history::proto::State& image = has_parted ? best->parted() : *best;
+    const auto size = image.whole_sizes().find(volume.name);
+    if (size == image.whole_sizes().end() ||
+        std::ranges::count(image.withheld(), volume.name) > 0) {
       plan.unsound.insert(volume.name);
     } else {
       volume.size = std::min(volume.size, size->second);
+      const auto life = image.lives().find(volume.name);
+      if (life != image.lives().end()) plan.lives.insert(*life);
     }
   }
   plan.described_cut = best->image_cut().number();
   plan.is_in_step = best->is_in_step();
   *plan.point.mutable_cut() = plan.is_in_step ? best->newest() : best->image_cut();
   plan.cut_position = best->image_source();
+  if (best->has_last_lag_ns()) plan.last_lag = Nanos{best->last_lag_ns()};
   return plan;
 }
 
-void judge_loss(ShardPlan& plan) {
+void judge_loss(ShardPlan& plan, bool has_served) {
   const Custody& custody = plan.key.custody;
   const wire::Position& held = plan.cut_position;
+  if (!has_served && plan.has_image()) {
+    plan.goes_on_at = ship::beyond_lost_writes(plan.received);
+    return;
+  }
   if (custody.epoch() != plan.epoch || custody.is_void() || custody.state() == Custody::ALONE) {
     plan.loses_because = "no takeover saved its last writes";
   } else if (custody.state() != Custody::SEALED) {
@@ -66,7 +126,7 @@ void judge_loss(ShardPlan& plan) {
     plan.may_get_better = true;
   } else if (!plan.has_image() || held.incarnation() != custody.durable().incarnation() ||
              held.lsn() != custody.end()) {
-    plan.loses_because = "it was sealed, but no committed cut holds its last writes so far";
+    plan.loses_because = "its last writes were saved, but no committed cut holds them so far";
     plan.may_get_better = true;
   } else if (plan.received > Lsn{custody.end()} && rule_holds("go-on-past-what-was-shipped")) {
     plan.loses_because = "the standby has unanswered writes of it, which must be taken back";
@@ -85,27 +145,51 @@ using Pulls = std::map<std::string, Result<ShardPlan>>;  // By shard.
 // Whether the standby holds all of the database at one cut.
 Result<bool> has_matching_images(const config::Config& config, const Pulls& pulls,
                                  const std::string& database) {
-  std::set<std::uint64_t> cuts;
+  std::set<std::pair<bool, std::uint64_t>> cuts;
   for (const auto& [name, shard] : config.shards) {
     for (const config::Volume& volume : shard.volumes) {
       if (volume.database != database) continue;
       const Result<ShardPlan>& pull = pulls.at(name);
       TRY(pull);
       if (pull->unsound.contains(volume.name)) return false;
-      cuts.insert(pull->is_in_step ? 0 : pull->point.cut().number());
+      const auto parted = pull->parted_at.find(volume.name);
+      cuts.emplace(pull->is_second_copy, parted != pull->parted_at.end() ? parted->second
+                                         : pull->is_in_step              ? UINT64_MAX
+                                                            : pull->point.cut().number());
     }
   }
   return cuts.size() == 1;
 }
 
-Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost, Plan& plan) {
+// The standby's nodes hear that it has parted one after the other.
+bool is_parting(const config::Config& config, const Pulls& pulls, const std::string& database) {
+  std::set<bool> has_parted;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      const Result<ShardPlan>& pull = pulls.at(name);
+      if (volume.database == database && pull && pull->has_image()) {
+        has_parted.insert(pull->parted_at.contains(volume.name));
+      }
+    }
+  }
+  return has_parted.size() > 1;
+}
+
+// `lost` is planned for its last image, which will do unless its databases must go back.
+Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost, bool has_served,
+                Plan& plan) {
+  judge_loss(lost, has_served);
+  if (!lost.loses_because.empty()) {
+    lost = *pulls.at(lost.shard);
+    judge_loss(lost, has_served);
+  }
   lost.is_lost = true;
   lost.withheld = lost.unsound;
-  judge_loss(lost);
   for (const config::Volume& volume : lost.volumes) {
     if (lost.loses_because.empty()) break;
     const auto matches = has_matching_images(config, pulls, volume.database);
     TRY(matches);
+    lost.may_get_better |= is_parting(config, pulls, volume.database);
     *matches ? plan.databases.insert(volume.database) : lost.withheld.insert(volume.name);
   }
   plan.shards.push_back(std::move(lost));
@@ -149,14 +233,18 @@ bool Plan::loses_writes() const {
          std::ranges::any_of(shards, [](const auto& one) { return !one.loses_because.empty(); });
 }
 
-Result<Plan> make_plan(const config::Config& config, const Facts& facts) {
+Result<Plan> make_plan(const config::Config& config, const Facts& facts, bool without_standby) {
   Pulls pulls;
-  for (const auto& [name, shard] : facts) pulls[name] = plan_pull(config.shards.at(name), shard);
+  for (const auto& [name, shard] : facts) {
+    pulls[name] = plan_pull(config.shards.at(name), shard, without_standby, true);
+  }
   Plan plan;
   for (const auto& [name, shard] : facts) {
     if (shard.standing.phase() != Standing::LOST) continue;
     TRY(pulls.at(name));
-    TRY(add_lost(config, pulls, *pulls.at(name), plan));
+    const auto last = plan_pull(config.shards.at(name), shard, without_standby, false);
+    TRY(last);
+    TRY(add_lost(config, pulls, *last, !shard.standing.has_lost_only_history(), plan));
   }
   add_abandoned(config, facts, plan);
   if (!rule_holds("restore-whole-databases")) return plan;

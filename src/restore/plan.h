@@ -1,6 +1,7 @@
 // What a restore will do, given what both sites and the source's etcd say. No I/O.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <vector>
@@ -12,10 +13,13 @@
 
 namespace tidemark::restore {
 
+using Copies = std::map<std::string, Result<history::proto::State>>;  // By node.
+
 struct ShardFacts {
   std::string node;  // That is its source. Empty if none says so.
   Standing standing;
-  std::map<std::string, Result<history::proto::State>> copies;  // By the standby's node.
+  Copies copies;         // In the other site.
+  Copies second_copies;  // In a promoted source itself.
   mirror::KeyState key;
 };
 using Facts = std::map<std::string, ShardFacts>;  // By shard.
@@ -24,13 +28,20 @@ struct ShardPlan {
   std::string shard;
   std::string node;
   std::uint64_t epoch = 0;
-  std::string copy;  // The node to pull from.
+  std::string copy;             // The node to pull from.
+  bool is_second_copy = false;  // It is in the source's own site, and may be the shard's own node.
   history::proto::Point point;
+  std::optional<Nanos> last_lag;  // As in history.proto.
   bool is_in_step = false;  // Or else the shard is detached, and its image is of an older cut.
+  // The volumes that are pulled at an earlier cut, where their database parted, with that cut.
+  std::map<std::string, std::uint64_t> parted_at;
   std::uint64_t described_cut = 0;  // The next two are true of that cut's image.
   std::set<std::string> unsound;  // Volumes that its image lacks, wholly or in part, or withholds.
-  std::vector<config::Volume> volumes;  // With their sizes in that image.
-  bool is_lost = false;  // Or else it serves, and holds part of a database that goes back.
+  std::vector<config::Volume> volumes;       // With their sizes in that image.
+  std::map<std::string, std::string> lives;  // Of the sound ones.
+  bool has_heard_every_copy = false;
+  std::string other_copy;  // With the same image, for blocks that `copy` has lost. May be empty.
+  bool is_lost = false;    // Or else it serves, and holds part of a database that goes back.
 
   // Of a lost shard.
   std::string loses_because;  // Empty if the cut holds every write that it answered.
@@ -43,6 +54,11 @@ struct ShardPlan {
 
   // Without one, nothing is pulled: the volumes keep what the node's disk holds.
   bool has_image() const { return !copy.empty(); }
+  // Then it does not matter which cut the copy has reached.
+  bool has_only_parted_volumes() const {
+    return std::ranges::all_of(volumes,
+                               [&](const auto& one) { return parted_at.contains(one.name); });
+  }
 };
 
 // Volumes of a shard that serves, which an interrupted run began on and this one cannot finish.
@@ -63,6 +79,9 @@ struct Plan {
   bool loses_writes() const;  // Or withholds a volume.
 };
 
-Result<Plan> make_plan(const config::Config& config, const Facts& facts);
+// A shard's second copy is used if the other site has no cut of it. If that site is silent and may
+// have one, this takes `without_standby`.
+Result<Plan> make_plan(const config::Config& config, const Facts& facts,
+                       bool without_standby = false);
 
 }  // namespace tidemark::restore

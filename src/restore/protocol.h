@@ -10,9 +10,7 @@ namespace tidemark::restore {
 
 using proto::Standing;
 
-inline constexpr std::uint32_t kVersion = 1;
-// How many ranges of one shard are pulled at a time, and so how many orders may be open.
-inline constexpr std::size_t kLanes = 6;
+inline constexpr std::uint32_t kVersion = 2;
 
 inline std::string service_of(const std::string& shard) { return "restore/" + shard; }
 

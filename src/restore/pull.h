@@ -1,5 +1,5 @@
-// Makes some volumes of a source shard equal to one target copy at one cut, moving only the blocks
-// that differ. Each lane has a view of its own, and takes the next stretch when it is free.
+// Has one copy of a shard make some volumes of its source equal to a view of it. The data goes from
+// node to node; see ship/transfer_sender.h.
 #pragma once
 
 #include <deque>
@@ -17,45 +17,35 @@ struct Progress {
 
 // What all pulls of one restore share.
 struct Meter {
-  std::uint64_t rate = 0;  // Bytes a second that the standby reads, and so at most sends.
-  Nanos next_scan_at{};
+  std::uint64_t rate = 0;  // Bytes a second that the standby compares or sends. Zero: no limit.
+  std::uint64_t running = 0;
   Progress progress;
 };
 
 class Pull {
  public:
-  Pull(env::Env env, SourceLine& source, const std::string& copy,
-       std::vector<config::Volume> volumes, Meter& meter);
+  // `spare`, unless it is empty, is a node with the same image, for blocks that `copy` has lost.
+  Pull(env::Env env, const SourceLine& source, const std::string& copy,
+       const std::vector<config::Volume>& volumes, Meter& meter, const std::string& spare = "");
 
-  history::Lines lines() const;  // Each needs a view before run().
-  // `done` runs at the first error, while other lanes go on. It may not destroy this.
-  void run(Callback<Status> done);
+  history::Lines lines();                       // Each needs a view before run().
+  void announce_in(proto::Begin& begin) const;  // The source takes no data that it was not told of.
+  // `done` may not destroy this.
+  // With `marks_lost_blocks`, a block that no copy can mend comes as a mark. Else it is an error,
+  // with the code store::kBadBlock.
+  void run(Callback<Status> done, bool marks_lost_blocks = false);
 
  private:
-  struct Lane {
-    std::unique_ptr<history::Line> line;
-    std::unique_ptr<env::Timer> timer;
-    Callback<> next;  // What the timer runs.
-    Extent left;      // Of its stretch.
-    std::deque<history::proto::Range> differing;
-    Callback<Status> done;
-  };
+  void ask();
+  void on_news(const history::proto::Sent& sent);
+  void finish(Status outcome);
 
-  void step(Lane& lane);
-  void go_on_at(Lane& lane, Nanos time, Callback<> next) const;
-  void scan(Lane& lane);
-  void compare(Lane& lane, const history::proto::Scan& scan, const history::proto::Digests& found);
-  void move(Lane& lane);
-  // Wraps the handler of a success. An error ends the lane.
-  template <typename Then>
-  static auto unless_failed(Lane& lane, Then then);
-
-  env::Env env_;
-  SourceLine& source_;
-  std::vector<config::Volume> volumes_;  // By id, since a view forgets what it has passed.
   Meter& meter_;
-  std::deque<Extent> stretches_;
-  std::deque<Lane> lanes_;
+  std::deque<history::Line> copies_;
+  std::size_t sending_ = 0;  // Of those.
+  history::proto::Request request_;
+  history::proto::Sent counted_;
+  Callback<Status> done_;
 };
 
 }  // namespace tidemark::restore

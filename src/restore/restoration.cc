@@ -1,10 +1,12 @@
 #include "restore/restoration.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/join.h"
 #include "base/rules.h"
-#include "wire/pack.h"
+#include "mirror/etcd_note.h"
+#include "store/block.h"
 
 namespace tidemark::restore {
 namespace {
@@ -14,6 +16,8 @@ constexpr Nanos kTakeoverPatience = 5s;  // Without progress.
 constexpr Nanos kPinPatience = 20s;
 constexpr Nanos kServingPatience = 30s;
 constexpr int kMostPins = 5;
+constexpr int kMostPlans = 4;
+constexpr int kPlanAgain = EAGAIN;  // The code of an error that a new plan may get past.
 
 Status check_all_serve(const Facts& facts) {
   for (const auto& [name, shard] : facts) {
@@ -41,11 +45,17 @@ wire::Position position_of(std::uint64_t incarnation, Lsn lsn) {
 }
 
 constexpr auto kBegin = [](auto& part, const auto& done) {
-  part.source.ask(begin_order(part.plan), {}, done);
+  proto::Request request = begin_order(part.plan);
+  part.pull.announce_in(*request.mutable_begin());
+  part.source.ask(request, {}, done);
 };
 
 constexpr auto kFinish = [](auto& part, const auto& done) {
   proto::Request request;
+  if (part.plan.loses_because.empty()) {
+    request.mutable_finish()->mutable_lives()->insert(part.plan.lives.begin(),
+                                                      part.plan.lives.end());
+  }
   *request.mutable_finish()->mutable_position() =
       position_of(part.incarnation, part.plan.goes_on_at);
   request.mutable_finish()->mutable_withheld()->Add(part.plan.withheld.begin(),
@@ -58,21 +68,23 @@ constexpr auto kFinish = [](auto& part, const auto& done) {
 
 }  // namespace
 
-Restoration::Part::Part(env::Env env, ShardPlan& planned, Meter& meter)
+Restoration::Part::Part(env::Env env, ShardPlan& planned, Meter& meter, bool uses_both_copies)
     : plan(planned),
       source(env, plan.shard, plan.node),
       pull(env, source, plan.copy, plan.has_image() ? plan.volumes : std::vector<config::Volume>{},
-           meter),
-      incarnation(plan.loses_because.empty() ? plan.cut_position.incarnation()
-                                             : env.loop.random() | 1U),
-      planned_cut(plan.point.cut().number()) {}
+           meter, uses_both_copies ? plan.other_copy : ""),
+      incarnation(plan.goes_on_at == Lsn{plan.cut_position.lsn()} ? plan.cut_position.incarnation()
+                                                                  : env.loop.random() | 1U),
+      planned_cut(plan.point.cut().number()),
+      uses_both_copies(uses_both_copies) {}
 
 Restoration::Restoration(env::Env env, const config::Config& config, std::string site,
-                         std::uint64_t rate, Events events)
+                         std::uint64_t rate, Events events, bool without_standby)
     : env_(env),
       config_(config),
       site_(std::move(site)),
       events_(std::move(events)),
+      without_standby_(without_standby),
       meter_{.rate = rate},
       patient_until_(env.clock.steady() + kTakeoverPatience),
       timer_(env.loop.timer([this] { (this->*timed_step_)(); })) {
@@ -81,7 +93,9 @@ Restoration::Restoration(env::Env env, const config::Config& config, std::string
 
 void Restoration::inquire() {
   parts_.clear();
-  meter_.progress = {};
+  abandoning_.clear();
+  meter_.running = 0;
+  meter_.progress = {.moved_bytes = meter_.progress.moved_bytes};
   cut_.Clear();
   inquiry_ = std::make_unique<Inquiry>(env_, config_, site_, [this](const Result<Facts>& facts) {
     const Status planned = facts ? on_facts(*facts) : std::unexpected(facts.error());
@@ -89,14 +103,16 @@ void Restoration::inquire() {
   });
 }
 
-Status Restoration::on_facts(const Facts& facts) {
-  auto plan = make_plan(config_, facts);
+Status Restoration::on_facts(Facts facts) {
+  for (const std::string& shard : refused_) facts.at(shard).key.custody.set_is_void(true);
+  auto plan = make_plan(config_, facts, without_standby_);
   // A node that has only just started is about to serve, or to find that its disk is lost.
   const bool is_any_starting = std::ranges::any_of(facts, [](const auto& entry) {
-    return entry.second.standing.phase() == Standing::NOT_SERVING;
+    return entry.second.standing.phase() == Standing::NOT_SERVING || entry.second.node.empty();
   });
   const bool may_change = (plan && is_worth_waiting(*plan)) || is_any_starting;
-  if (may_change && env_.clock.steady() < patient_until_) {
+  const Nanos more = is_any_starting ? mirror::kPatienceWithStandby : 0ns;
+  if (may_change && env_.clock.steady() < patient_until_ + more) {
     timer_->set(kPollInterval);
     return {};
   }
@@ -106,14 +122,18 @@ Status Restoration::on_facts(const Facts& facts) {
     return {};
   }
   plan_ = std::move(*plan);
-  for (ShardPlan& shard : plan_.shards) parts_.emplace_back(env_, shard, meter_);
+  for (ShardPlan& shard : plan_.shards) {
+    parts_.emplace_back(env_, shard, meter_, lacking_.contains(shard.shard));
+  }
   pin();
   return {};
 }
 
 bool Restoration::is_worth_waiting(const Plan& plan) {
   std::uint64_t delivered = 0;
-  for (const ShardPlan& shard : plan.shards) delivered += shard.cut_position.lsn();
+  for (const ShardPlan& shard : plan.shards) {
+    if (shard.is_lost) delivered += shard.cut_position.lsn();
+  }
   if (std::ranges::none_of(plan.shards, &ShardPlan::may_get_better)) return false;
   if (std::exchange(delivered_, delivered) != delivered) {
     patient_until_ = env_.clock.steady() + kTakeoverPatience;
@@ -123,8 +143,17 @@ bool Restoration::is_worth_waiting(const Plan& plan) {
 
 auto Restoration::then(std::size_t count, Step next) {
   return join(count, lifetime_.guard([this, next](const Status& outcome) {
-    outcome ? (this->*next)() : finish(outcome);
+    if (outcome) return (this->*next)();
+    outcome.error().code == kPlanAgain && ++plans_ < kMostPlans ? plan_again() : finish(outcome);
   }));
+}
+
+void Restoration::plan_again() {
+  lifetime_.renew();
+  pins_ = 0;
+  patient_until_ = env_.clock.steady() + kTakeoverPatience;
+  timed_step_ = &Restoration::inquire;
+  timer_->set(0ns);
 }
 
 template <typename Act>
@@ -143,7 +172,7 @@ void Restoration::for_each(Which which, Act act, Step next) {
 // A shard that loses nothing has the same content at the cut that was judged and at every later
 // one.
 bool Restoration::needs_common_cut(const ShardPlan& shard) const {
-  return shard.is_in_step && !plan_.databases.empty();
+  return shard.is_in_step && !plan_.databases.empty() && !shard.has_only_parted_volumes();
 }
 
 void Restoration::pin() {
@@ -155,9 +184,22 @@ void Restoration::pin() {
     if (!part.plan.has_image()) return done(Status{});
     history::proto::Request request;
     history::proto::Pin& pin = *request.mutable_pin();
+    pin.set_at_last_commit(part.plan.copy == part.plan.node);
+    pin.set_with_partings(!part.plan.parted_at.empty());
+    if ((part.uses_both_copies || pin.with_partings()) && part.plan.is_in_step) {
+      *pin.mutable_not_before() = part.plan.point.cut();
+    }
     if (needs_common_cut(part.plan)) *pin.mutable_not_before() = cut_;
     auto on_pinned = [&part, done](const history::Answers& answers) {
       if (const Status pinned = history::check_all(answers); !pinned) return done(pinned);
+      for (const auto& answer : answers) {
+        const auto& now = answer->reply.state().parted_at();
+        auto is_as_planned = [&](const auto& one) {
+          return now.contains(one.first) && now.at(one.first) == one.second;
+        };
+        if (std::ranges::all_of(part.plan.parted_at, is_as_planned)) continue;
+        return done(Status(std::unexpected(Error{"the standby's image has changed", kPlanAgain})));
+      }
       auto number_of = [](const auto& answer) { return answer->reply.pinned().cut().number(); };
       const auto [oldest, newest] = std::ranges::minmax_element(answers, {}, number_of);
       part.plan.point = (*newest)->reply.pinned();
@@ -171,6 +213,7 @@ void Restoration::pin() {
 
 void Restoration::check_pins() {
   for (const Part& part : parts_) {
+    if (part.plan.has_only_parted_volumes()) continue;
     const std::uint64_t newest = part.plan.point.cut().number();
     const bool is_common = needs_common_cut(part.plan);
     const bool is_sealed = part.plan.is_lost && part.plan.loses_because.empty();
@@ -201,29 +244,61 @@ void Restoration::abandon() {
 
 void Restoration::begin_lost() { for_each(Which::kLost, kBegin, &Restoration::fence); }
 
-// This also ends a seal, so nobody completes cuts in the shard's stead.
+// Giving writes up also ends a seal, so nobody completes cuts in the shard's stead.
 void Restoration::fence() {
   auto swap = [this](const Part& part, const auto& done) {
     const ShardPlan& plan = part.plan;
-    if (plan.loses_because.empty() || !rule_holds("fence-the-lost-disk")) return done(Status{});
-    mirror::Custody next = mirror::alone_after(plan.key.custody, plan.epoch);
-    *next.mutable_durable() = position_of(part.incarnation, plan.goes_on_at);
-    auto on_swapped = [done, shard = plan.shard](Result<std::optional<env::Revision>> swapped) {
-      if (swapped && !*swapped) swapped = fail("{} has changed hands meanwhile", shard);
-      done(swapped);
+    mirror::Custody next = plan.key.custody;
+    if (!plan.loses_because.empty() && rule_holds("fence-the-lost-disk")) {
+      next = mirror::alone_after(next, plan.epoch);
+      *next.mutable_durable() = position_of(part.incarnation, plan.goes_on_at);
+    }
+    auto edit = [next, planned = plan.key.entry.value, shard = plan.shard](
+                    const mirror::Custody& now) -> Result<std::optional<mirror::Custody>> {
+      if (now.SerializeAsString() == next.SerializeAsString()) return std::nullopt;
+      if (now.SerializeAsString() == planned) return next;
+      return std::unexpected(Error{shard + " has changed hands meanwhile", kPlanAgain});
     };
-    env_.etcd.compare_and_swap(mirror::key_of(plan.shard), plan.key.entry.revision,
-                               next.SerializeAsString(), on_swapped);
+    wire::change_key<mirror::Custody>(env_.etcd, mirror::key_of(plan.shard), mirror::kVersion, edit,
+                                      done);
   };
-  for_each(Which::kLost, swap, &Restoration::begin_partners);
+  for_each(Which::kLost, swap, &Restoration::lift_revocations);
+}
+
+// Release 0.1.0 revoked a shard's disks, by a note that no run can have made, before it named an
+// heir. If the shard's owner is still its owner, no heir followed.
+void Restoration::lift_revocations() {
+  using mirror::proto::StoredNote;
+  auto lift = [this](const Part& part, const auto& done) {
+    auto edit = [position = position_of(part.incarnation, part.plan.goes_on_at),
+                 epoch = part.plan.epoch](StoredNote note) -> std::optional<StoredNote> {
+      if (note.epoch() != epoch || note.position().incarnation() != 0) return std::nullopt;
+      *note.mutable_position() = position;
+      return note;
+    };
+    wire::change_key<StoredNote>(env_.etcd, mirror::note_key_of(part.plan.shard),
+                                 mirror::kStoredNoteFormat, edit, done);
+  };
+  for_each(Which::kLost, lift, &Restoration::begin_partners);
 }
 
 void Restoration::begin_partners() { for_each(Which::kPartners, kBegin, &Restoration::pull); }
 
+// A copy that has lost a block's checksum too cannot ask for the block, so both are then pinned at
+// one cut. Not at first: a restore should not depend on a copy that it does not need.
 void Restoration::pull() {
-  for_each(
-      Which::kAll, [](Part& part, const auto& done) { part.pull.run(done); },
-      &Restoration::finish_partners);
+  auto run = [this](Part& part, const auto& done) {
+    const bool has_another = !part.plan.other_copy.empty() && !part.uses_both_copies;
+    auto on_pulled = [this, shard = part.plan.shard, has_another, done](Status pulled) {
+      if (!pulled && pulled.error().code == store::kBadBlock && has_another) {
+        lacking_.insert(shard);
+        pulled.error().code = kPlanAgain;
+      }
+      done(pulled);
+    };
+    part.pull.run(on_pulled, part.plan.has_heard_every_copy && !has_another);
+  };
+  for_each(Which::kAll, run, &Restoration::finish_partners);
 }
 
 void Restoration::finish_partners() { for_each(Which::kPartners, kFinish, &Restoration::revive); }
@@ -243,8 +318,11 @@ void Restoration::await_serving() {
           env_.clock.steady() < patient_until_) {
         return timer_->set(kPollInterval);
       }
-      done(Status(fail("{} has its data, but does not serve: {}", part.plan.shard,
-                       reply->standing().problem())));
+      const bool is_refused = reply->standing().phase() == Standing::LOST;
+      if (is_refused) refused_.insert(part.plan.shard);
+      done(Status(std::unexpected(Error{fmt::format("{} has its data, but does not serve: {}",
+                                                    part.plan.shard, reply->standing().problem()),
+                                        is_refused ? kPlanAgain : 0})));
     });
   };
   for_each(Which::kLost, check, &Restoration::succeed);

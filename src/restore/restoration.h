@@ -10,7 +10,8 @@
 //   revive   | the lost shards serve                         | those that are left are still lost
 //
 // No cut covers a database while its shard that lost writes is still lost, so no promotion serves
-// half a restore. Running it again is always safe. Destroying it interrupts it.
+// half a restore. Running it again is always safe, and it does so by itself if a plan turns out to
+// be outdated. Destroying it interrupts it.
 #pragma once
 
 #include "restore/inquiry.h"
@@ -21,32 +22,35 @@ namespace tidemark::restore {
 class Restoration {
  public:
   struct Events {
-    // Before anything changes, if there is something to do. An error ends the run.
+    // Before each plan changes anything. An error ends the run.
     std::move_only_function<Status(const Plan&)> confirm;
     Callback<Status> done;  // May destroy this object.
   };
 
-  // `site` is the source, and `env` has its etcd. `rate` is Meter's.
+  // `site` is the source, and `env` has its etcd. `rate` is Meter's, and `without_standby`
+  // make_plan()'s.
   Restoration(env::Env env, const config::Config& config, std::string site, std::uint64_t rate,
-              Events events);
+              Events events, bool without_standby = false);
 
   const Progress& progress() const { return meter_.progress; }
 
  private:
   struct Part {
-    Part(env::Env env, ShardPlan& planned, Meter& meter);
+    Part(env::Env env, ShardPlan& planned, Meter& meter, bool uses_both_copies);
     ShardPlan& plan;
     SourceLine source;
     Pull pull;
     std::uint64_t incarnation;  // That is said to have written up to where it goes on.
     std::uint64_t planned_cut;
+    bool uses_both_copies;
     std::uint64_t oldest_view = 0;  // The plan has the newest.
   };
   using Step = void (Restoration::*)();
   enum class Which { kLost, kPartners, kAll };
 
   void inquire();
-  Status on_facts(const Facts& facts);
+  Status on_facts(Facts facts);
+  void plan_again();
   bool is_worth_waiting(const Plan& plan);
   void pin();
   void check_pins();
@@ -54,6 +58,7 @@ class Restoration {
   void abandon();
   void begin_lost();
   void fence();
+  void lift_revocations();
   void begin_partners();
   void pull();
   void finish_partners();
@@ -69,8 +74,10 @@ class Restoration {
 
   env::Env env_;
   const config::Config& config_;
+  std::set<std::string> lacking_;  // Shards whose chosen copy has lost a block.
   std::string site_;
   Events events_;
+  bool without_standby_;
   Meter meter_;
   std::unique_ptr<Inquiry> inquiry_;
   Plan plan_;
@@ -78,6 +85,9 @@ class Restoration {
   std::deque<SourceLine> abandoning_;
   wire::CutName cut_;  // The committed one.
   int pins_ = 0;
+  int plans_ = 0;
+  // Shards that were revived, and then met someone who knew of more. Their seals are worthless.
+  std::set<std::string> refused_;
   std::uint64_t delivered_ = 0;
   Nanos patient_until_{};
   Step timed_step_ = &Restoration::inquire;

@@ -6,8 +6,6 @@
 #include <ranges>
 
 #include "base/join.h"
-#include "history/protocol.h"
-#include "restore/comparison.h"
 #include "wire/record.h"
 
 namespace tidemark::restore {
@@ -23,9 +21,9 @@ Service::Service(env::Env env, const config::Shard& shard, Events events)
       events_(std::move(events)),
       callers_(env.network, service_of(shard.name),
                {[](const env::Peer&) { return true; },
-                [this](wire::CallerId caller, const proto::Request& request, const Bytes& body) {
+                [this](wire::CallerId caller, const proto::Request& request, const Bytes&) {
                   const Asker asker{caller, request.id()};
-                  if (const Status taken = obey(asker, request, body); !taken) reply(asker, taken);
+                  if (const Status taken = obey(asker, request); !taken) reply(asker, taken);
                 },
                 [this](wire::CallerId caller) {
                   if (caller == command_) end_session();
@@ -59,11 +57,11 @@ void Service::end_session() {
   session_.renew();
   command_.reset();
   exports_.clear();
-  open_changes_ = 0;
+  receiver_.reset();
 }
 
 // Replies, now or later, unless it fails.
-Status Service::obey(Asker asker, const proto::Request& request, const Bytes& body) {
+Status Service::obey(Asker asker, const proto::Request& request) {
   TRY(wire::check_format("the restore's protocol", request.version(), kVersion));
   if (request.order_case() == proto::Request::ORDER_NOT_SET) {
     reply(asker, {});
@@ -75,7 +73,7 @@ Status Service::obey(Asker asker, const proto::Request& request, const Bytes& bo
   if (request.has_begin()) return begin(asker, request.begin());
   if (request.has_abandon()) return abandon(asker, request.abandon());
   if (asker.caller != command_ || exports_.empty()) return fail("no restore has begun here");
-  return request.has_finish() ? finish(asker, request.finish()) : change(asker, request, body);
+  return finish(asker, request.finish());
 }
 
 Status Service::check_may_begin(std::uint64_t epoch, Standing::Phase phase) {
@@ -100,12 +98,13 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
                 callers_.peer(asker.caller).name, volumes.size());
   command_ = asker.caller;
   is_lost_ = order.is_lost();
-  auto take = session_.guard([this, asker, volumes](const Status& prepared) {
+  auto take = session_.guard([this, asker, volumes, order](const Status& prepared) {
     if (!prepared) return reply(asker, prepared);
     std::map<VolumeId, std::shared_ptr<nbd::Export>> taken;
     for (const VolumeId volume : volumes) taken[volume] = events_.take(volume);
-    auto accept = [this, asker, taken] {
+    auto accept = [this, asker, taken, order] {
       exports_ = taken;
+      receive(order);
       reply(asker, {});
     };
     // A lost shard serves nobody anyway, and may revive after its command has gone.
@@ -116,38 +115,22 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
   return {};
 }
 
-Status Service::change(Asker asker, const proto::Request& request, const Bytes& body) {
-  const Extent extent =
-      history::extent_of(request.has_write() ? request.write() : request.compare().scan().range());
-  const auto found = exports_.find(extent.volume);
-  if (found == exports_.end() || extent.length == 0 || !extent.lies_within(found->second->size()) ||
-      (request.has_write() &&
-       (body.size() != extent.length || body.size() > history::kTurnBytes))) {
-    return fail("it has no such range: give the command and the nodes the same config");
-  }
-  if (open_changes_ == kLanes) return fail("too many orders are open");
-  ++open_changes_;
-  const std::shared_ptr<nbd::Export> volume = found->second;
-  if (request.has_write()) {
-    volume->write(extent.offset, body, false, session_.guard([this, asker](const Status& written) {
-      --open_changes_;
-      reply(asker, written);
-    }));
-    return {};
-  }
-  auto on_compared = [this, asker](const Result<std::vector<Extent>>& differing) {
-    --open_changes_;
-    if (!differing) return reply(asker, std::unexpected(differing.error()));
-    proto::Reply message;
-    for (const Extent& part : *differing) *message.add_differing() = history::range_of(part);
-    reply(asker, {}, std::move(message));
-  };
-  compare(volume, request.compare(), session_.guard(on_compared));
-  return {};
+void Service::receive(const proto::Begin& order) {
+  ship::TransferReceiver::Terms terms{
+      shard_.name, {order.senders().begin(), order.senders().end()}, order.ticket()};
+  for (const auto& [id, volume] : exports_) terms.volumes[id] = volume->size();
+  receiver_ = std::make_unique<ship::TransferReceiver>(
+      env_, std::move(terms), ship::Original(events_.store()),
+      [this](const Extent& extent, ByteView data, Callback<Status> done) {
+        nbd::Export& volume = *exports_.at(extent.volume);
+        data.empty() ? volume.zero(extent.offset, extent.length, false, std::move(done))
+                     : volume.write(extent.offset, data, false, std::move(done));
+      });
 }
 
 Status Service::finish(Asker asker, const proto::Finish& order) {
-  if (open_changes_ != 0) return fail("some changes are still under way");
+  if (receiver_->is_writing()) return fail("some changes are still under way");
+  receiver_.reset();
   auto on_finished = [this, asker](const Status& finished) {
     end_session();
     reply(asker, finished);
@@ -193,7 +176,8 @@ Status Service::abandon(Asker asker, const proto::Abandon& order) {
   return {};
 }
 
-void Service::reply(Asker asker, const Status& outcome, proto::Reply message) {
+void Service::reply(Asker asker, const Status& outcome) {
+  proto::Reply message;
   message.set_id(asker.request);
   if (!outcome) message.set_refusal(outcome.error().message);
   *message.mutable_standing() = events_.standing();

@@ -12,6 +12,7 @@
 #include "config/config.h"
 #include "nbd/backend.h"
 #include "restore/protocol.h"
+#include "ship/transfer_receiver.h"
 #include "wire/callers.h"
 
 namespace tidemark::restore {
@@ -28,6 +29,7 @@ class Service {
     Callback<Callback<Status>> prepare;  // Of a lost shard: lets take() work, and nothing else.
     // Of a shard that serves or is prepared. Exports that were opened before stop working.
     std::move_only_function<std::shared_ptr<nbd::Export>(VolumeId)> take;
+    std::move_only_function<store::Store&()> store;  // The same.
     // Of a lost shard, whose volumes are now whole and durable.
     Callback<const proto::Finish&, Callback<Status>> revive;
   };
@@ -46,15 +48,15 @@ class Service {
     std::uint64_t request = 0;
   };
 
-  Status obey(Asker asker, const proto::Request& request, const Bytes& body);
+  Status obey(Asker asker, const proto::Request& request);
   Status begin(Asker asker, const proto::Begin& order);
-  Status change(Asker asker, const proto::Request& request, const Bytes& body);
+  void receive(const proto::Begin& order);
   Status finish(Asker asker, const proto::Finish& order);
   Status abandon(Asker asker, const proto::Abandon& order);
   Status check_may_begin(std::uint64_t epoch, Standing::Phase phase);
   std::vector<std::string> held_names() const;
   void end_session();
-  void reply(Asker asker, const Status& outcome, proto::Reply message = {});
+  void reply(Asker asker, const Status& outcome);
 
   env::Env env_;
   const config::Shard& shard_;
@@ -62,7 +64,7 @@ class Service {
   std::optional<wire::CallerId> command_;
   bool is_lost_ = false;
   std::map<VolumeId, std::shared_ptr<nbd::Export>> exports_;  // Between its Begin and its Finish.
-  std::size_t open_changes_ = 0;
+  std::unique_ptr<ship::TransferReceiver> receiver_;
   wire::Callers<proto::Request> callers_;
   Lifetime session_;
 };

@@ -8,6 +8,7 @@
 
 #include "config/address.h"
 #include "config/load.h"
+#include "env/whole_file.h"
 #include "os/descriptor.h"
 #include "os/disk.h"
 #include "pki/issue.h"
@@ -52,28 +53,15 @@ Result<std::vector<Holder>> holders_of(const config::Config& config, const fs::p
   return holders;
 }
 
-// A reader sees the old file or the new. It is for its owner only, as is a folder made for it.
+// It is for its owner only, as is a folder made for it.
 Status replace_file(const fs::path& path, ByteView content) {
   os::Disk disk;
-  const std::string draft = path.string() + ".new";
-  TRY(disk.make_folders(path.parent_path()));
-  const auto file = disk.open(draft, env::OpenMode::kCreate);
-  TRY(file);
-  TRY((*file)->resize(0));
-  TRY((*file)->write(0, content));
-  TRY((*file)->sync());
-  TRY(disk.rename(draft, path));
-  return disk.sync_folder(path.parent_path());
+  return env::replace_file(disk, path, content);
 }
 
 Result<Bytes> read_file(const fs::path& path) {
-  const auto file = os::Disk().open(path, env::OpenMode::kExisting);
-  TRY(file);
-  const auto size = (*file)->size();
-  TRY(size);
-  Bytes content(*size, '\0');
-  TRY((*file)->read(0, content));
-  return content;
+  os::Disk disk;
+  return env::read_file(disk, path, config::kMaxConfigBytes);
 }
 
 Status copy_into(const fs::path& folder, const fs::path& original) {

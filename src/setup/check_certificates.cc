@@ -13,8 +13,6 @@ namespace fs = std::filesystem;
 using enum Verdict;
 
 constexpr const char* kTopic = "certificates";
-constexpr std::chrono::days kNotice{30};
-constexpr const char* kRenew = "run `tidemark certs renew`, and copy each bundle's tls out again";
 
 void check_key_mode(const fs::path& key, Report& report) {
   std::error_code error;
@@ -64,16 +62,16 @@ bool check_certificates(const config::Config& config, const std::string& identit
     if (file.extension() != ".crt" || name == "ca") continue;
     const auto left = life_left(config, name);
     if (!left) {
-      report.add(kFailure, kTopic, "{}: {}", left.error().message, kRenew);
+      report.add(kFailure, kTopic, "{}: {}", left.error().message, admin::kRenewalAdvice);
       is_usable &= name != identity;
       continue;
     }
     shortest = std::min(shortest, *left);
-    if (*left < kNotice) expiring.push_back(name);
+    if (*left < admin::kExpiryNotice) expiring.push_back(name);
   }
   if (!expiring.empty()) {
     report.add(kWarning, kTopic, "{} will expire, the first within {} days: {}",
-               admin::name_a_few(expiring), shortest.count() + 1, kRenew);
+               admin::name_a_few(expiring), shortest.count() + 1, admin::kRenewalAdvice);
   } else if (is_usable) {
     report.add(kOk, kTopic, "good for {} more days", shortest.count());
   }

@@ -26,6 +26,7 @@ constexpr Nanos kSlowSync = 5ms;
 struct Needs {
   std::uint64_t journals = 0;
   std::uint64_t in_all = 0;
+  std::uint64_t largest_file = 0;
 };
 
 std::uint64_t left_to_allocate(const fs::path& path, std::uint64_t size) {
@@ -63,6 +64,7 @@ Needs survey_shards(const config::Config& config, const config::Node& node, Repo
       if (const auto path = volume.paths.find(node.name); path != volume.paths.end()) {
         check_adopted(volume, path->second, report);
       } else {
+        needs.largest_file = std::max(needs.largest_file, volume.size);
         needs.in_all += left_to_allocate(folder / "volumes" / volume.name, volume.size);
       }
     }
@@ -73,7 +75,7 @@ Needs survey_shards(const config::Config& config, const config::Node& node, Repo
 
 void check_space(const fs::path& folder, Needs needs, Report& report) {
   constexpr const char* kTopic = "disk space";
-  const auto free = os::Disk().free_bytes(folder);
+  const auto free = os::Disk({.keeps_floor = true}).free_bytes(folder);
   if (!free) return report.add(kFailure, kTopic, "{}", free.error().message);
   const std::string seen = fmt::format("{} has {} free", folder.string(), format_size(*free));
   if (*free < needs.journals) {
@@ -87,6 +89,15 @@ void check_space(const fs::path& folder, Needs needs, Report& report) {
     report.add(kOk, kTopic, "{}; all but staging needs at most {}", seen,
                format_size(needs.in_all));
   }
+}
+
+void check_largest_file(const fs::path& folder, std::uint64_t size, Report& report) {
+  const os::Descriptor file(open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  if (!file.is_open() || lseek(file.get(), static_cast<off_t>(size), SEEK_SET) >= 0) return;
+  report.add(
+      kFailure, "disk space",
+      "the file system of {} has no files of {} bytes: use XFS, a device or a smaller volume",
+      folder.string(), size);
 }
 
 // Writes as the journal does: a page at a time into allocated space.
@@ -137,7 +148,9 @@ void check_disks(const config::Config& config, const config::Node& node, Report&
     report.add(kFailure, "file modes", "any user can change {}: give it mode 700", node.data_dir);
   }
   while (!fs::exists(folder, error)) folder = folder.parent_path();  // The node makes the rest.
-  check_space(folder, survey_shards(config, node, report), report);
+  const Needs needs = survey_shards(config, node, report);
+  check_space(folder, needs, report);
+  check_largest_file(folder, needs.largest_file, report);
   check_sync_time(folder, report);
 }
 

@@ -1,10 +1,11 @@
 #include <absl/strings/numbers.h>
 
+#include <boost/asio/io_context.hpp>
 #include <nlohmann/json.hpp>
 
 #include "config/address.h"
+#include "etcd/checkup.h"
 #include "etcd/members.h"
-#include "os/await.h"
 #include "setup/checks.h"
 
 namespace tidemark::setup {
@@ -17,20 +18,24 @@ constexpr std::int64_t kLongHistory = 50'000;
 constexpr const char* kCompactionFlags =
     "start etcd with --auto-compaction-mode revision --auto-compaction-retention 10000";
 
-class Prober {
- public:
-  Prober(os::Runtime& runtime, etcd::Credentials credentials)
-      : runtime_(runtime), credentials_(std::move(credentials)) {}
+// Calls `start` with a callback, and runs `io` until that is given a T.
+template <typename T>
+T await(boost::asio::io_context& io, const auto& start) {
+  std::optional<T> outcome;
+  start([&](T value) { outcome = std::move(value); });
+  while (!outcome) io.run_one();
+  return std::move(*outcome);
+}
 
+struct Prober {
   Result<std::string> ask(const config::Address& member, etcd::Request request) const {
-    etcd::Members only(runtime_.context(), {member}, credentials_);
-    return os::await<Result<std::string>>(
-        runtime_, [&](auto done) { only.submit({std::move(request), done}); });
+    boost::asio::io_context io;
+    etcd::Members only(io, {member}, credentials);
+    return await<Result<std::string>>(io,
+                                      [&](auto done) { only.submit({std::move(request), done}); });
   }
 
- private:
-  os::Runtime& runtime_;
-  etcd::Credentials credentials_;
+  etcd::Credentials credentials;
 };
 
 // Empty if the reply lacks it.
@@ -62,9 +67,9 @@ void check_history(const Prober& prober, const config::Address& member, const st
 
 }  // namespace
 
-void check_etcd(os::Runtime& runtime, const config::Config& config, const config::Site& site,
-                const std::string& identity, std::set<std::string>& clusters_seen, Report& report) {
-  const Prober prober(runtime, {config.tls_dir, identity});
+void check_etcd(const config::Config& config, const config::Site& site, const std::string& identity,
+                std::set<std::string>& clusters_seen, Report& report) {
+  const Prober prober{{config.tls_dir, identity}};
   const std::string topic = site.name + " etcd";
   std::size_t answered = 0;
   std::set<std::string> clusters;
@@ -78,6 +83,11 @@ void check_etcd(os::Runtime& runtime, const config::Config& config, const config
     clusters.insert(header_field(*reply, "cluster_id"));
     if (++answered == 1) check_history(prober, member, *reply, topic, report);
   }
+  boost::asio::io_context io;
+  etcd::Checkup checkup(io, site.etcd, {config.tls_dir, identity});
+  const std::string obstacle =
+      await<etcd::Condition>(io, [&](auto done) { checkup.run(done); }).obstacle();
+  if (!obstacle.empty()) report.add(kFailure, topic, "{}", obstacle);
   const std::size_t found = clusters.size();
   clusters_seen.merge(clusters);  // Leaves those that it had already.
   if (found > 1) {
@@ -87,7 +97,7 @@ void check_etcd(os::Runtime& runtime, const config::Config& config, const config
                found);
   } else if (!clusters.empty()) {
     report.add(kFailure, topic, "is the other site's cluster too: give each site its own");
-  } else if (answered == site.etcd.size()) {
+  } else if (answered == site.etcd.size() && obstacle.empty()) {
     report.add(kOk, topic, "{0} of {0} members answer", answered);
   }
 }

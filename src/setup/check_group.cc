@@ -1,6 +1,6 @@
 #include <fstream>
 
-#include "admin/site_status.h"
+#include "admin/outlook.h"
 #include "config/address.h"
 #include "config/quantity.h"
 #include "os/striped_channel.h"
@@ -135,6 +135,28 @@ void check_site(const config::Config& config, const Visit& visit, Report& report
   check_stopped_shards(visit, report);
   check_link(visit, report);
   check_clocks(visit, report);
+}
+
+void check_commits(const config::Config& config, const std::vector<Visit>& visits, Report& report) {
+  if (visits.size() != 2) return;
+  auto side = [&](std::size_t i) { return std::make_shared<admin::Answers>(visits[i].answers); };
+  std::optional<admin::Stall> stall;
+  for (const std::size_t here : {0U, 1U}) {
+    const admin::Outlook outlook =
+        admin::assess(config, visits[here].site, {{side(here)}, {side(1 - here)}});
+    if (!outlook.unserved_databases.empty()) {
+      report.add(kFailure, "databases", "these are not served: {}",
+                 fmt::join(outlook.unserved_databases, ", "));
+    }
+    if (outlook.here.role == wire::Role::kStandby && outlook.here.newest) {
+      report.add(kFailure, "databases", "these are left behind: {}",
+                 fmt::join(outlook.left_behind(), ", "));
+    }
+    if (!stall) stall = outlook.stall;
+  }
+  if (!stall) return;
+  report.add(stall->is_fault() ? kFailure : kWarning, "commits",
+             "the recovery point is held up: {}", stall->text);
 }
 
 // The busiest shard may want the whole link. About half of a socket's buffer holds data in flight.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <filesystem>
+#include <fstream>
 #include <set>
 #include <thread>
 
@@ -23,6 +24,19 @@ std::set<std::string> adopted_by(const config::Config& config, const std::string
   return paths;
 }
 
+// Writes through one would pass the node by.
+Status check_no_loop_device(const std::string& path) {
+  std::error_code ignored;
+  for (const auto& device : std::filesystem::directory_iterator("/sys/block", ignored)) {
+    std::string backing;
+    std::getline(std::ifstream(device.path() / "loop/backing_file"), backing);
+    if (backing.empty() || !std::filesystem::equivalent(backing, path, ignored)) continue;
+    return fail("{} is in use by /dev/{}: stop its engine, unmount it and detach that device", path,
+                device.path().filename().string());
+  }
+  return {};
+}
+
 }  // namespace
 
 void wait_for_devices(const config::Config& config, const std::string& node) {
@@ -41,7 +55,11 @@ Result<DeviceClaims::Claims> DeviceClaims::claim_new(const config::Config& confi
   Claims claimed;
   for (const std::string& path : adopted_by(config, node_)) {
     std::error_code ignored;
-    if (claims_.contains(path) || !std::filesystem::is_block_file(path, ignored)) continue;
+    if (claims_.contains(path)) continue;
+    if (!std::filesystem::is_block_file(path, ignored)) {
+      TRY(check_no_loop_device(path));
+      continue;
+    }
     os::Descriptor claim(open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
     if (claim.is_open()) {
       claimed.emplace(path, std::move(claim));

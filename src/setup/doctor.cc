@@ -1,7 +1,7 @@
 #include "setup/doctor.h"
 
 #include "admin/survey.h"
-#include "etcd/client.h"
+#include "etcd/aside.h"
 #include "os/await.h"
 #include "os/runtime.h"
 #include "setup/checks.h"
@@ -36,19 +36,21 @@ Status check_network(config::Config& config, const std::string& identity, Report
   os::Runtime& runtime = **created;
   spdlog::logger silent(identity);
   std::set<std::string> clusters;
+  std::vector<Visit> visits;
 
   for (const auto& [name, site] : config.sites) {
     const bool is_remote = is_node && config.nodes.at(identity).site != name;
     // The other site's etcd does not admit a node.
-    if (!is_remote) check_etcd(runtime, config, site, identity, clusters, report);
-    const auto etcd = etcd::connect(runtime.context(), config, name, identity);
+    if (!is_remote) check_etcd(config, site, identity, clusters, report);
+    const auto etcd = etcd::connect_aside(runtime.loop(), config, name, identity);
     TRY(etcd);
     const env::Env env{runtime.clock(),   runtime.loop(), runtime.disk(),
                        runtime.network(), **etcd,         silent};
-    const Visit seen = visit(runtime, env, config, name);
+    const Visit& seen = visits.emplace_back(visit(runtime, env, config, name));
     check_site(config, seen, report);
     if (is_remote && seen.round_trip) check_socket_buffers(config, *seen.round_trip, report);
   }
+  check_commits(config, visits, report);
   return {};
 }
 

@@ -71,6 +71,7 @@ std::string etcd_settings(const config::Config& config, const config::Site& site
     set(prefix + "KEY_FILE", "tls/" + name + ".key");
   }
   text += "# A peer needs the site's certificate, but may call from any of its host's addresses.\n";
+  text += "# From etcd 3.6 on, take EXPERIMENTAL_ out of this name.\n";
   set("EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
   text += "# No cut commits during an election.\n";
   set("HEARTBEAT_INTERVAL", "20");

@@ -2,6 +2,7 @@
 
 #include <grp.h>
 #include <pwd.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
@@ -30,6 +31,10 @@ Status become_service_user(const std::string& config_path) {
   if (access(kServiceConfig, R_OK) == 0) return {};
   return fail("the user {0} cannot read {1}: run `chown -R {0}: /etc/tidemark`", kServiceUser,
               kServiceConfig);
+}
+
+void join_the_block_path() {
+  if (std::getenv("NOTIFY_SOCKET") != nullptr) prctl(PR_SET_IO_FLUSHER, 1L, 0L, 0L, 0L);
 }
 
 // The protocol is in sd_notify(3).

@@ -1,2 +1,2 @@
-tidemark_subsystem(USES tm_backlog tm_cut tm_pace tm_store tm_wire PkgConfig::zstd
-                   TESTS_USE tm_sim)
+tidemark_subsystem(USES tm_backlog tm_cut tm_pace tm_site tm_refer tm_store tm_wire PkgConfig::zstd
+                   TESTS_USE tm_fake)

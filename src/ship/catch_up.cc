@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "store/cut_cells.h"
+
 namespace tidemark::ship {
 namespace {
 
@@ -30,9 +32,9 @@ Hashes hashes_before(const proto::Digests& digests, Place end) {
 
 }  // namespace
 
-CatchUp::CatchUp(env::Loop& loop, store::Store& store, const VolumeSizes& volumes,
+CatchUp::CatchUp(env::Loop& loop, Original original, const VolumeSizes& volumes,
                  std::optional<backlog::ExtentSet> changes, Events events)
-    : loop_(loop), store_(store), volumes_(volumes), events_(std::move(events)) {
+    : loop_(loop), original_(std::move(original)), volumes_(volumes), events_(std::move(events)) {
   if (changes) {
     owed_ = std::move(*changes);
   } else {
@@ -52,7 +54,7 @@ void CatchUp::ask_if_idle() {
 void CatchUp::on_digests(proto::Digests theirs) {
   if (!asked_) return events_.on_compared(fail("the other copy sent checksums unasked"));
   scan_ = std::make_unique<DigestScan>(
-      loop_, store_, volumes_, *asked_,
+      loop_, original_, volumes_, *asked_,
       [this, theirs = std::move(theirs)](const Result<proto::Digests>& ours) {
         if (!ours) return events_.on_compared(std::unexpected(ours.error()));
         note_differences(*ours, theirs);
@@ -81,6 +83,17 @@ void CatchUp::note_differences(const proto::Digests& ours, const proto::Digests&
   }
 }
 
+std::uint64_t CatchUp::compared_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [volume, size] : volumes_) {
+    if (compare_from_ && volume >= compare_from_->volume) {
+      return bytes + (volume == compare_from_->volume ? compare_from_->offset : 0);
+    }
+    bytes += size;
+  }
+  return bytes;
+}
+
 void CatchUp::read(Callback<Result<Content>> done) {
   is_reading_ = true;
   on_content_ = std::move(done);
@@ -88,15 +101,20 @@ void CatchUp::read(Callback<Result<Content>> done) {
 }
 
 void CatchUp::read_more() {
-  const auto extent = backlog::ExtentSet::Reader(owed_).next();
+  auto extent = backlog::ExtentSet::Reader(owed_).next();
+  if (extent) extent = store::whole_cells(*extent);
   if (!extent || content_.pieces.size() >= kMaxPieces || content_.data.size() >= kMaxBatchBytes) {
     return finish_read(std::exchange(content_, {}));
   }
-  store_.data_runs(*extent, 1,
-                   lifetime_.guard([this, extent](const Result<std::vector<Extent>>& runs) {
-                     if (!runs) return finish_read(std::unexpected(runs.error()));
-                     read_run(*extent, *runs);
-                   }));
+  // A run may end inside a cell. Going back to the cell's start would find that run for ever.
+  if (backlog::begin_of(*extent) < read_until_) {
+    extent = {extent->volume, read_until_.offset, extent->end() - read_until_.offset};
+  }
+  original_.data_runs(*extent, 1,
+                      lifetime_.guard([this, extent](const Result<std::vector<Extent>>& runs) {
+                        if (!runs) return finish_read(std::unexpected(runs.error()));
+                        read_run(*extent, *runs);
+                      }));
 }
 
 void CatchUp::read_run(const Extent& extent, const std::vector<Extent>& runs) {
@@ -106,17 +124,18 @@ void CatchUp::read_run(const Extent& extent, const std::vector<Extent>& runs) {
   }
   const Extent part{extent.volume, extent.offset,
                     std::min(runs.front().length, kMaxBatchBytes - content_.data.size())};
-  store_.read(part, lifetime_.guard([this, part](const Result<Bytes>& data) {
+  original_.read_mended(part, lifetime_.guard([this, part](const Result<Bytes>& data) {
     if (!data) return finish_read(std::unexpected(data.error()));
     add(part, *data);
   }));
 }
 
 void CatchUp::add(const Extent& extent, ByteView data) {
-  content_.pieces.push_back({extent, data.empty()});
+  content_.pieces.push_back({extent, data.empty(), store::checksum_of(data)});
   content_.data.append(data);
   // A comparison adds only further on, so nothing before this extent is still owed.
-  owed_.take_before(backlog::end_of(extent));
+  read_until_ = backlog::end_of(extent);
+  owed_.take_before(read_until_);
   loop_.post(lifetime_.guard([this] { read_more(); }));
 }
 

@@ -24,12 +24,13 @@ class CatchUp {
   };
 
   // Without `changes`, it compares. `volumes` must outlive it.
-  CatchUp(env::Loop& loop, store::Store& store, const VolumeSizes& volumes,
+  CatchUp(env::Loop& loop, Original original, const VolumeSizes& volumes,
           std::optional<backlog::ExtentSet> changes, Events events);
 
   void on_digests(proto::Digests theirs);
   bool has_content() const { return !is_reading_ && !owed_.empty(); }
   bool is_done() const { return !is_reading_ && owed_.empty() && !compare_from_; }
+  std::uint64_t compared_bytes() const;
   // One batch's worth, no older than the store is at this call. `done` runs later.
   void read(Callback<Result<Content>> done);
 
@@ -42,10 +43,11 @@ class CatchUp {
   void finish_read(Result<Content> content);
 
   env::Loop& loop_;
-  store::Store& store_;
+  Original original_;
   const VolumeSizes& volumes_;
   Events events_;
   backlog::ExtentSet owed_;
+  backlog::Place read_until_;
   std::optional<backlog::Place> compare_from_;
   std::optional<proto::DigestRequest> asked_;
   std::unique_ptr<DigestScan> scan_;

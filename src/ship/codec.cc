@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <utility>
 
 #include "base/check.h"
 #include "base/unfilled.h"
+#include "base/zeroes.h"
+#include "ship/base64_runs.h"
 
 namespace tidemark::ship {
 namespace {
@@ -13,8 +16,6 @@ namespace {
 constexpr int kWindowLog = 21;
 constexpr int kMaxWindowLog = 24;
 constexpr std::uint64_t kLeastWorthwhileBytes = 256;
-constexpr std::uint64_t kFirstSkipBytes = 64 * kKiB;
-constexpr std::uint64_t kLongestSkipBytes = 4 * kMiB;
 
 constexpr std::size_t kCellBytes = 512;
 constexpr std::size_t kProbes = 64;
@@ -23,11 +24,17 @@ constexpr std::size_t kProbes = 64;
 constexpr std::size_t kNoisyValues = 49;
 constexpr std::size_t kEncodedValues = 33;
 
-enum Kind : std::uint8_t { kPlain, kEncoded, kNoisy, kKinds };
+enum Kind : std::uint8_t { kPlain, kEncoded, kNoisy, kZeroes, kKinds };
 template <typename T>
 using ByKind = std::array<T, kKinds>;
 
+struct SplitSizes {
+  std::uint32_t rest = 0;
+  std::uint32_t decoded = 0;
+};
+
 Kind kind_of(ByteView cell) {
+  if (is_zeroes(cell)) return kZeroes;
   std::array<bool, 256> seen{};
   std::size_t values = 0;
   for (std::size_t i = 0; i < kProbes; ++i) {  // One byte of each word, but not always the same.
@@ -42,13 +49,13 @@ std::size_t map_bytes(std::uint64_t data_bytes) { return (data_bytes / kCellByte
 
 Kind kind_at(ByteView map, std::size_t cell) {
   const unsigned bits = static_cast<unsigned char>(map[cell / 4]) >> (cell % 4 * 2) & 3U;
-  return std::min(static_cast<Kind>(bits), kNoisy);
+  return static_cast<Kind>(bits);
 }
 
 Bytes map_of(ByteView data) {
   Bytes map(map_bytes(data.size()), '\0');
   for (std::size_t cell = 0; cell < data.size() / kCellBytes; ++cell) {
-    const Kind kind = kind_of(data.substr(cell * kCellBytes));
+    const Kind kind = kind_of(data.substr(cell * kCellBytes, kCellBytes));
     map[cell / 4] = static_cast<char>(map[cell / 4] | kind << (cell % 4 * 2));
   }
   return map;
@@ -66,7 +73,12 @@ Bytes interleave(ByKind<ByteView> cells, ByteView map, std::uint64_t data_bytes)
   Bytes data;
   data.reserve(data_bytes);
   for (std::size_t cell = 0; cell < data_bytes / kCellBytes; ++cell) {
-    ByteView& from = cells[kind_at(map, cell)];
+    const Kind kind = kind_at(map, cell);
+    if (kind == kZeroes) {
+      data.append(kCellBytes, '\0');
+      continue;
+    }
+    ByteView& from = cells[kind];
     data += from.substr(0, kCellBytes);
     from.remove_prefix(kCellBytes);
   }
@@ -94,27 +106,23 @@ Compressor::Compressor() : context_(ZSTD_createCCtx(), ZSTD_freeCCtx) {
 bool Compressor::compress(Bytes& data, int zstd_level) {
   if (data.size() < kLeastWorthwhileBytes) return false;
   const Bytes map = map_of(data);
-  const std::uint64_t noisy_bytes = sizes_of(map, data.size())[kNoisy];
-  const bool is_trial = is_trial_due(noisy_bytes);
-  if (!is_trial && data.size() - noisy_bytes <= data.size() / 32) return false;
+  if (data.size() - sizes_of(map, data.size())[kNoisy] <= data.size() / 32) return false;
 
-  Bytes body = static_cast<char>(is_trial) + map;
-  body.reserve(body.size() + ZSTD_compressBound(data.size()) + 2 * kKiB);
+  decoded_.clear();
+  rest_.clear();
+  for_each_run(data, map, kEncoded, [&](ByteView run) { split_base64(run, decoded_, rest_); });
+  const SplitSizes split{static_cast<std::uint32_t>(rest_.size()),
+                         static_cast<std::uint32_t>(decoded_.size())};
+  Bytes body;
+  body.reserve(map.size() + ZSTD_compressBound(data.size()) + 2 * kKiB);
+  body.append(map).append(reinterpret_cast<const char*>(&split), sizeof split);
   set_level(zstd_level, body);
-  auto append_block = [&](Kind kind) {
-    const std::size_t begin = body.size();
-    for_each_run(data, map, kind,
-                 [&](ByteView run) { append_to_stream(run, ZSTD_e_continue, body); });
-    append_to_stream({}, ZSTD_e_flush, body);
-    return body.size() - begin;
-  };
-  append_block(kPlain);
-  append_block(kEncoded);
-  if (is_trial) {
-    end_trial(noisy_bytes, append_block(kNoisy));
-  } else {
-    for_each_run(data, map, kNoisy, [&](ByteView run) { body += run; });
-  }
+  for_each_run(data, map, kPlain,
+               [&](ByteView run) { append_to_stream(run, ZSTD_e_continue, body); });
+  append_to_stream({}, ZSTD_e_flush, body);
+  append_to_stream(rest_, ZSTD_e_flush, body);
+  body += decoded_;
+  for_each_run(data, map, kNoisy, [&](ByteView run) { body += run; });
   data = std::move(body);
   return true;
 }
@@ -143,43 +151,32 @@ void Compressor::append_to_stream(ByteView data, ZSTD_EndDirective directive, By
   }
 }
 
-bool Compressor::is_trial_due(std::uint64_t noisy_bytes) {
-  const bool is_due = skip_bytes_ == 0 && noisy_bytes > 0;
-  skip_bytes_ -= std::min(skip_bytes_, noisy_bytes);
-  return is_due;
-}
-
-// Noise that does not shrink is tried less and less often.
-void Compressor::end_trial(std::uint64_t noisy_bytes, std::uint64_t compressed_bytes) {
-  const bool paid = compressed_bytes < noisy_bytes - noisy_bytes / 32;
-  next_skip_bytes_ =
-      paid ? 0 : std::clamp(2 * next_skip_bytes_, kFirstSkipBytes, kLongestSkipBytes);
-  skip_bytes_ = next_skip_bytes_;
-}
-
 Decompressor::Decompressor() : context_(ZSTD_createDCtx(), ZSTD_freeDCtx) {
   CHECK(context_);
   ZSTD_DCtx_setParameter(context_.get(), ZSTD_d_windowLogMax, kMaxWindowLog);
 }
 
 Result<Bytes> Decompressor::decompress(ByteView body, std::uint64_t size) {
-  const std::size_t head_bytes = 1 + map_bytes(size);
-  if (body.size() < head_bytes || (body[0] != 0 && body[0] != 1)) {
+  SplitSizes split;
+  const ByteView map = body.substr(0, map_bytes(size));
+  if (body.size() < map_bytes(size) + sizeof split) {
     return fail("a batch is damaged: its body does not begin with a map of its cells");
   }
-  const ByteView map = body.substr(1, head_bytes - 1);
+  std::memcpy(&split, &body[map.size()], sizeof split);
+  body.remove_prefix(map.size() + sizeof split);
   const auto sizes = sizes_of(map, size);
-  const std::uint64_t raw_bytes = body[0] == 0 ? sizes[kNoisy] : 0;
-  body.remove_prefix(head_bytes);
-  if (body.size() < raw_bytes) return fail("a batch is not the size that it claims");
-
-  auto streamed = read_stream(body.substr(0, body.size() - raw_bytes), size - raw_bytes);
+  if (body.size() < split.decoded + sizes[kNoisy] || split.rest > 2 * sizes[kEncoded]) {
+    return fail("a batch is not the size that it claims");
+  }
+  const ByteView raw = body.substr(body.size() - split.decoded - sizes[kNoisy]);
+  auto streamed = read_stream(body.substr(0, body.size() - raw.size()), sizes[kPlain] + split.rest);
   if (!streamed || sizes[kPlain] == size) return streamed;
   const ByteView sorted = *streamed;
-  const ByteView ends_in_noise = raw_bytes > 0 ? body : sorted;
-  return interleave({sorted.substr(0, sizes[kPlain]), sorted.substr(sizes[kPlain], sizes[kEncoded]),
-                     ends_in_noise.substr(ends_in_noise.size() - sizes[kNoisy])},
-                    map, size);
+  const auto encoded =
+      join_base64(raw.substr(0, split.decoded), sorted.substr(sizes[kPlain]), sizes[kEncoded]);
+  TRY(encoded);
+  return interleave({sorted.substr(0, sizes[kPlain]), *encoded, raw.substr(split.decoded)}, map,
+                    size);
 }
 
 Result<Bytes> Decompressor::read_stream(ByteView stream, std::uint64_t size) {

@@ -26,6 +26,14 @@ const cut::CompleteCut* CutList::first_from(Lsn lsn, std::uint64_t number) const
   return found == cuts_.end() ? nullptr : &*found;
 }
 
+const cut::CompleteCut* CutList::first_anchor_from(Lsn lsn, std::uint64_t number) const {
+  const auto* cut = first_from(lsn, number);
+  while (cut != nullptr && cut->cut.number % kAnchorStride != 0) {
+    cut = first_from(lsn, (cut->cut.number / kAnchorStride + 1) * kAnchorStride);
+  }
+  return cut;
+}
+
 std::size_t CutList::count_from(Lsn lsn) const {
   return cuts_.end() - std::ranges::lower_bound(cuts_, lsn, {}, &cut::CompleteCut::lsn);
 }

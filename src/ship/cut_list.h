@@ -1,7 +1,7 @@
 // The complete cuts of one source shard that may still be committed, oldest first.
 //
-// It lives in memory only: a lost cut merely joins two cycles. When it grows too long it keeps the
-// numbers with the most trailing zero bits, as every other shard does.
+// A lost cut merely joins two cycles, so only the spool stores any. When the list grows too long it
+// keeps the numbers with the most trailing zero bits, as every other shard does.
 #pragma once
 
 #include <deque>
@@ -10,6 +10,11 @@
 
 namespace tidemark::ship {
 
+// A backlog keeps the *anchors*: cuts whose number is a multiple of this, on every shard alike.
+inline constexpr std::uint64_t kAnchorStride = 32;
+// The not_before of a cut from before a reboot, which this machine's clock cannot date.
+inline constexpr Nanos kUndated = Nanos::min();
+
 class CutList {
  public:
   void add(const cut::CompleteCut& cut);
@@ -17,6 +22,7 @@ class CutList {
 
   // The first cut at or after `lsn` that is numbered at least `number`, or null.
   const cut::CompleteCut* first_from(Lsn lsn, std::uint64_t number) const;
+  const cut::CompleteCut* first_anchor_from(Lsn lsn, std::uint64_t number) const;
   // What first_from() would be numbered at least, counting cuts that are still to come.
   std::uint64_t next_number(Lsn lsn, std::uint64_t number) const;
   std::size_t count_from(Lsn lsn) const;

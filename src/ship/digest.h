@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "ship/original.h"
 #include "ship/protocol.h"
 
 namespace tidemark::ship {
@@ -11,25 +12,35 @@ namespace tidemark::ship {
 // The block that holds `offset`, of those that are hashed.
 Extent digest_block_at(VolumeId volume, std::uint64_t volume_size, std::uint64_t offset);
 
-// Hashes a bounded stretch of a store's newest content, each block as it is when it is read.
+// Hashes a bounded stretch of an original, each block as it is when it is read.
 // Destroying it cancels it.
 class DigestScan {
  public:
-  DigestScan(env::Loop& loop, store::Store& store, const VolumeSizes& volumes,
+  DigestScan(env::Loop& loop, Original original, const VolumeSizes& volumes,
              const proto::DigestRequest& request, Callback<Result<proto::Digests>> done);
 
  private:
   void step();
-  void hash_block(const Extent& block);
   void step_soon();
+  void find_data(const Extent& extent, std::size_t max_runs,
+                 void (DigestScan::*then)(const std::vector<Extent>&));
+  void open_window(const std::vector<Extent>& first);
+  void list_blocks(const std::vector<Extent>& runs);
+  void read_more();
+  void hash(const Extent& blocks, int first, ByteView content);
+  void end_with(Result<proto::Digests> digests);
+  proto::DigestRange& range() { return *digests_.mutable_ranges()->rbegin(); }
 
   env::Loop& loop_;
-  store::Store& store_;
+  Original original_;
   const VolumeSizes& volumes_;
   VolumeSizes::const_iterator volume_;
   std::uint64_t offset_ = 0;
   std::uint64_t seed_;
+  std::uint64_t window_end_ = 0;
   std::size_t blocks_ = 0;
+  int next_read_ = 0;  // Of the range's blocks.
+  std::uint64_t reading_bytes_ = 0;
   proto::Digests digests_;
   Callback<Result<proto::Digests>> done_;
   Lifetime lifetime_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "backlog/extent_set.h"
+#include "base/join.h"
 #include "base/rules.h"
 #include "ship/batch.h"
 
@@ -9,6 +11,7 @@ namespace tidemark::ship {
 namespace {
 
 constexpr std::uint64_t kWorthwhileBytes = 64 * kKiB;
+constexpr std::uint64_t kSpoolAheadBytes = 8 * kMiB;
 constexpr std::uint64_t kBehindCuts = 8;
 // A read waits for the applier, which moves in steps of up to 4 MiB. To catch up with a busy shard
 // it must take more than that.
@@ -17,7 +20,25 @@ constexpr std::uint64_t kMostChunksInRead = 64;
 struct ChainRead {
   Result<std::vector<backlog::Chunk>> chunks;  // None if it must wait.
   std::uint64_t merges = 0;
+  std::set<Extent> marked;
 };
+
+// The pieces that hold a mark for a bad block.
+std::set<Extent> marked_in(const std::vector<backlog::Chunk>& chunks) {
+  std::set<Extent> marked;
+  for (const backlog::Chunk& chunk : chunks) {
+    ByteView rest = chunk.data;
+    for (const backlog::Piece& piece : chunk.pieces) {
+      const Extent& extent = piece.extent;
+      if (piece.is_zero) continue;
+      if (store::find_mark(extent.volume, extent.offset, rest.substr(0, extent.length))) {
+        marked.insert(extent);
+      }
+      rest.remove_prefix(extent.length);
+    }
+  }
+  return marked;
+}
 
 // The next chunk, closing the open cycle at `applied` if no closed one is left.
 Result<backlog::Chunk> read_chain(backlog::Chain& chain, store::Image& image,
@@ -41,6 +62,7 @@ Result<std::vector<backlog::Chunk>> read_chunks(backlog::Chain& chain, store::Im
   do {
     auto chunk = read_chain(chain, image, sent, applied, max_bytes);
     TRY(chunk);
+    set_checksums(chunk->pieces, chunk->data);
     sent.partial = chunk->next;
     chunks.push_back(std::move(*chunk));
   } while (!chunks.back().ends_cycle && chunks.size() < most_chunks);
@@ -54,7 +76,7 @@ Status Draft::read_journal() {
   data.reserve(bytes);
   return std::exchange(journal, nullptr)->for_each([this](const auto& record, ByteView payload) {
     if (record.kind == store::RecordKind::kNote) return;
-    add_piece(head, {record.extent, record.kind == store::RecordKind::kZero});
+    add_piece(head, {record.extent, record.kind == store::RecordKind::kZero, record.checksum});
     data.append(payload);
   });
 }
@@ -68,10 +90,23 @@ Feed::Feed(Outbox& outbox, proto::Progress start)
   sent_.set_format(kVersion);
   sent_.clear_cut();
   // After a restart the journal may begin before the end of a half-delivered cycle.
-  if (sent_.has_newest() && rule_holds("no-records-under-a-cycle")) outbox_.leave_fuzzy_range();
+  if (is_inside_cycle() && rule_holds("no-records-under-a-cycle")) outbox_.leave_fuzzy_range();
 }
 
-bool Feed::reads_chain() const { return sent_.round() != 0 || position() < outbox_.limit(); }
+bool Feed::is_before_journal() const { return sent_.round() != 0 || position() < outbox_.limit(); }
+
+bool Feed::is_inside_cycle() const {
+  const backlog::Cursor cursor = from_wire(sent_.partial());
+  return sent_.has_newest() && cursor.cycle != backlog::CycleId{} &&
+         cursor.offset != backlog::kPastTheEnd.offset;
+}
+
+bool Feed::reads_spool() const {
+  if (!spans_.empty()) return true;
+  if (sent_.round() != 0 || (is_inside_cycle() && rule_holds("no-spans-under-a-cycle")))
+    return false;
+  return position() < outbox_.limit() && outbox_.spool().holds_record_after(position());
+}
 
 const cut::CompleteCut* Feed::next_cut() const {
   const Lsn fuzzy_until{rule_holds("no-cut-under-newer-content") ? sent_.newest().lsn() : 0};
@@ -79,11 +114,12 @@ const cut::CompleteCut* Feed::next_cut() const {
 }
 
 Feed::Supply Feed::supply() const {
-  if (is_reading_ || (waits_after_merge_ && has_unacknowledged())) return Supply::kNothing;
+  if (is_reading_ || awaits_spans_ || (waits_after_merge_ && has_unacknowledged()))
+    return Supply::kNothing;
   if (must_announce_round_) return Supply::kNoData;
   const cut::CompleteCut* cut = next_cut();
   if (cut != nullptr && cut->lsn == position() && sent_.round() == 0) return Supply::kNoData;
-  if (reads_chain()) return Supply::kPlenty;
+  if (is_before_journal()) return Supply::kPlenty;
   const Lsn settled = outbox_.settled();
   if (settled <= position()) return Supply::kNothing;
   const bool reaches_cut = cut != nullptr && cut->lsn <= settled;
@@ -101,7 +137,13 @@ void Feed::next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> 
     stamp(draft);
     return done(std::move(draft));
   }
-  if (!reads_chain()) return done(from_journal(max_bytes));
+  if (reads_spool()) {
+    read_spool_ahead();
+    if (!spans_.empty()) return done(from_span(max_bytes));
+    awaits_spans_ = std::move(done);
+    return;
+  }
+  if (!is_before_journal()) return done(from_journal(max_bytes));
 
   is_reading_ = true;
   outbox_.leave_fuzzy_range();
@@ -112,16 +154,61 @@ void Feed::next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> 
        known = merges_at_last_read_](backlog::Chain& chain, store::Image& image) {
         const std::uint64_t merges = chain.summary().merges;
         if (is_in_flight && merges != known) return ChainRead{{}, known};
-        return ChainRead{read_chunks(chain, image, sent, applied, max_bytes, most_chunks), merges};
+        ChainRead read{read_chunks(chain, image, sent, applied, max_bytes, most_chunks), merges};
+        if (read.chunks) read.marked = marked_in(*read.chunks);
+        return read;
       },
       lifetime_.guard([this, done = std::move(done)](ChainRead read) mutable {
-        is_reading_ = false;
         merges_at_last_read_ = read.merges;
+        if (read.chunks && !std::ranges::includes(asked_for_, read.marked)) {
+          return mend(read.marked, [done = std::move(done)]() mutable { done(std::nullopt); });
+        }
+        is_reading_ = false;
         if (!read.chunks) return done(std::unexpected(read.chunks.error()));
+        asked_for_.clear();
         waits_after_merge_ = read.chunks->empty();
         if (waits_after_merge_) return done(std::nullopt);
         for (backlog::Chunk& chunk : *read.chunks) done(from_chunk(std::move(chunk)));
       }));
+}
+
+// The standby may have the only good copy of a block, which a mark would overwrite.
+void Feed::mend(const std::set<Extent>& marked, Callback<> done) {
+  const auto one_done = join(
+      marked.size(), lifetime_.guard([this, marked, done = std::move(done)](const Status&) mutable {
+        asked_for_.insert(marked.begin(), marked.end());
+        is_reading_ = false;
+        done();
+      }));
+  for (const Extent& extent : marked) outbox_.store().mend(extent, one_done);
+}
+
+void Feed::read_spool_ahead() {
+  const Lsn from = spans_.empty() ? position() : spans_.back()->end();
+  if (is_reading_spool_ || from - position() >= kSpoolAheadBytes) return;
+  if (!outbox_.spool().holds_record_after(from)) return;
+  is_reading_spool_ = true;
+  outbox_.spool().read(from, lifetime_.guard([this, from](const backlog::Spool::Spans& spans) {
+    is_reading_spool_ = false;
+    // Meanwhile the feed may have gone on by other means.
+    const Lsn wanted = spans_.empty() ? position() : spans_.back()->end();
+    if (from == wanted && (!spans_.empty() || (!is_reading_ && reads_spool()))) {
+      spans_.insert(spans_.end(), spans.begin(), spans.end());
+    }
+    if (awaits_spans_) std::exchange(awaits_spans_, {})(std::nullopt);
+  }));
+}
+
+// A span lacks what it later overwrites, so no cut inside it is whole.
+Draft Feed::from_span(std::uint64_t max_bytes) {
+  const Lsn span_end = spans_.front()->end();
+  auto slice = backlog::Span::slice(spans_.front(), position(), max_bytes);
+  if (slice.end == span_end) spans_.pop_front();
+  Draft draft{.journal = std::move(slice.records), .bytes = slice.data_bytes};
+  if (rule_holds("no-cut-inside-a-span")) reach(span_end);
+  advance_to(slice.end);
+  stamp(draft);
+  return draft;
 }
 
 Draft Feed::from_journal(std::uint64_t max_bytes) {
@@ -139,9 +226,7 @@ Draft Feed::from_chunk(backlog::Chunk chunk) {
   draft.bytes = draft.data.size();
   for (const backlog::Piece& piece : chunk.pieces) add_piece(draft.head, piece);
   *sent_.mutable_partial() = to_wire(chunk.next);
-  if (chunk.cycle.end > Lsn{sent_.newest().lsn()}) {
-    *sent_.mutable_newest() = to_wire(outbox_.store().position(chunk.cycle.end));
-  }
+  reach(chunk.cycle.end);
   if (chunk.ends_cycle) {
     // What a comparison marked is always in the first cycle.
     sent_.set_round(0);
@@ -149,6 +234,11 @@ Draft Feed::from_chunk(backlog::Chunk chunk) {
   }
   stamp(draft);
   return draft;
+}
+
+void Feed::reach(Lsn lsn) {
+  if (lsn > Lsn{sent_.newest().lsn()})
+    *sent_.mutable_newest() = to_wire(outbox_.store().position(lsn));
 }
 
 void Feed::advance_to(Lsn lsn) {
@@ -183,7 +273,7 @@ std::uint64_t Feed::next_cut_number() const {
 }
 
 bool Feed::is_behind() const {
-  return reads_chain() || outbox_.cuts().last_number() > next_cut_number() + kBehindCuts;
+  return is_before_journal() || outbox_.cuts().last_number() > next_cut_number() + kBehindCuts;
 }
 
 }  // namespace tidemark::ship

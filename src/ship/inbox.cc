@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "wire/images.h"
 #include "wire/pack.h"
 #include "wire/record.h"
 
@@ -11,7 +12,8 @@ namespace {
 
 constexpr std::uint64_t kNoteBytes = 512;  // More than any Progress takes.
 constexpr std::size_t kMaxCuts = 8192;     // Past this the sender waits, and thins its own cuts.
-constexpr Nanos kStoreDelay = 200ms;       // Delays applying, not the commit.
+constexpr Nanos kWorkInterval = 500ms;
+constexpr Nanos kStoreDelay = 200ms;  // Delays applying, not the commit.
 
 std::uint64_t number_of(const proto::HeldCut& held) { return held.cut().name().number(); }
 
@@ -21,6 +23,17 @@ bool is_cut(const proto::HeldCut& held, const wire::CutName& name) {
 }
 
 }  // namespace
+
+const proto::KeptCut* find_kept(const KeptCuts& kept, const wire::CutName& cut) {
+  const auto found = std::ranges::find_if(
+      kept, [&](const proto::KeptCut& one) { return is_cut(one.held(), cut); });
+  return found == kept.end() ? nullptr : &*found;
+}
+
+const proto::HeldCut* Commitment::whole() const {
+  const proto::KeptCut* found = find_kept(kept, record.members().whole().cut());
+  return found != nullptr && found->volumes().empty() ? &found->held() : nullptr;
+}
 
 Result<std::unique_ptr<Inbox>> Inbox::open(env::Env env, store::Store& store, Commitment stored,
                                            Events events) {
@@ -68,32 +81,34 @@ bool Inbox::has_room(const Pieces& pieces) const {
          store_.has_room(pieces.data_bytes + kNoteBytes, pieces.list.size() + 1);
 }
 
-void Inbox::append(const Pieces& pieces, ByteView data, const proto::Progress& after,
-                   bool may_wait) {
-  for (const auto& [extent, is_zero] : pieces.list) {
+void Inbox::append(const Pieces& pieces, ByteView data, const proto::Progress& after) {
+  for (const auto& [extent, is_zero, checksum] : pieces.list) {
     if (is_zero) {
       store_.append_zero(extent);
     } else {
-      store_.append_write(extent.volume, extent.offset, data.substr(0, extent.length));
+      store_.append_write(extent.volume, extent.offset, {data.substr(0, extent.length), checksum});
       data.remove_prefix(extent.length);
     }
   }
-  unsynced_.push_back({store_.append_note(after.SerializeAsString()), after});
-  if (!may_wait) store_.request_sync();
+  unsynced_.push_back({store_.append_note(after.SerializeAsString()), after, env_.clock.steady()});
   newest_ = after;
   newest_.clear_cut();
 }
 
+std::optional<Nanos> Inbox::unsynced_since() const {
+  return unsynced_.empty() ? std::nullopt : std::optional(unsynced_.front().since);
+}
+
 void Inbox::on_store_progress() {
   if (!is_open_) return;
-  const auto offered = std::pair(cuts_.size(), durable_.next_cut());
+  const auto offered = std::tuple(cuts_.size(), durable_.next_cut(), work_);
   while (!unsynced_.empty() && unsynced_.front().end <= store_.durable()) {
     take_as_durable(unsynced_.front().end, unsynced_.front().progress);
     unsynced_.pop_front();
   }
   set_limits();
   store_soon();
-  if (offered != std::pair(cuts_.size(), durable_.next_cut())) events_.on_cuts();
+  if (offered != std::tuple(cuts_.size(), durable_.next_cut(), work_)) events_.on_cuts();
   events_.on_change();
 }
 
@@ -101,26 +116,41 @@ void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
   durable_ = progress;
   durable_.clear_cut();
   durable_end_ = end;
+  const bool is_of_backlog = progress.has_newest() || progress.round() != 0;
+  if (is_of_backlog && work_noted_at_ < env_.clock.steady() - kWorkInterval) {
+    work_noted_at_ = env_.clock.steady();
+    ++work_;
+  }
   const std::uint64_t number = progress.cut().name().number();
   if (progress.has_cut()) last_cut_ = number;
   const std::uint64_t streams_next = progress.has_cut() ? number : progress.next_cut();
   if (!cuts_.empty() && streams_next <= number_of(cuts_.back())) {
     stale_below_ = number_of(cuts_.back()) + 1;
   }
-  const bool is_live = progress.has_cut() && progress.epoch() == stored_.record.epoch().number() &&
-                       number >= wire::lowest_live_number(stored_.record);
-  if (!is_live || (!cuts_.empty() && number <= number_of(cuts_.back()))) return;
-  proto::HeldCut& held = cuts_.emplace_back();
+  if (!progress.has_cut() || progress.epoch() != stored_.record.epoch().number()) return;
+  proto::HeldCut held;
   *held.mutable_cut() = progress.cut();
   *held.mutable_source_position() = progress.exact();
   held.set_lsn(std::to_underlying(end));
+  // What the applier has passed, before a restart, can no longer be told from what followed it.
+  if (is_cut(held, known_.record.committed()) && lacks_committed() && end > store_.scheduled()) {
+    known_.image = std::move(held);
+  } else if (number >= wire::lowest_live_number(stored_.record) &&
+             (cuts_.empty() || number > number_of(cuts_.back()))) {
+    cuts_.push_back(std::move(held));
+  }
 }
 
 void Inbox::on_record(const wire::SiteRecord& record) {
   // Looked up first: a cut that an earlier record voided must never become the image.
   const auto held = find(record.committed());
   const Cut before = wire::cut_of(known_.record.committed());
+  KeptCuts kept = find_all(wire::cuts_to_keep(record));
   if (!wire::raise(known_.record, record)) return;
+  if (known_.record.members().version() == record.members().version() &&
+      wire::cut_of(known_.record.committed()) == wire::cut_of(record.committed())) {
+    known_.kept = std::move(kept);
+  }
   if (held) known_.image = held;
   if (wire::cut_of(known_.record.committed()) != before) doubt_cuts_of_other_terms();
   store_soon();
@@ -149,8 +179,40 @@ std::optional<proto::HeldCut> Inbox::find(const wire::CutName& cut) const {
   return *found;
 }
 
+KeptCuts Inbox::find_all(const std::vector<wire::Parting>& wanted) const {
+  KeptCuts found;
+  for (const wire::Parting& parting : wanted) {
+    proto::KeptCut kept;
+    for (const std::uint32_t volume : parting.volumes()) {
+      if (store_.volume_size(VolumeId{volume})) kept.add_volumes(volume);
+    }
+    if (kept.volumes().empty() && !parting.volumes().empty()) continue;
+    const proto::KeptCut* earlier = find_kept(known_.kept, parting.cut());
+    if (const auto held = find(parting.cut())) {
+      *kept.mutable_held() = *held;
+    } else if (earlier != nullptr) {
+      *kept.mutable_held() = earlier->held();
+      // The applier may have passed it, so it can gain no volume.
+      const bool has_all =
+          earlier->volumes().empty() ||
+          (!kept.volumes().empty() && std::ranges::includes(earlier->volumes(), kept.volumes()));
+      if (!has_all) continue;
+    } else {
+      continue;
+    }
+    *found.Add() = std::move(kept);
+  }
+  return found;
+}
+
 bool Inbox::is_in_step() const {
   return known_.image && is_cut(*known_.image, known_.record.committed());
+}
+
+bool Inbox::lacks_committed() const {
+  const std::uint64_t committed = known_.record.committed().number();
+  return committed != 0 && !is_in_step() &&
+         (cuts_.empty() || number_of(cuts_.back()) < wire::lowest_live_number(known_.record));
 }
 
 std::vector<wire::CutName> Inbox::live_cuts(std::size_t most) const {
@@ -161,8 +223,13 @@ std::vector<wire::CutName> Inbox::live_cuts(std::size_t most) const {
   return names;
 }
 
+bool Inbox::has_unstored_image() const {
+  return known_.image && (!stored_.image || stored_.image->lsn() != known_.image->lsn());
+}
+
 void Inbox::store_soon() {
-  if (!is_open_ || is_storing_ || wire::same(known_.record, stored_.record)) return;
+  if (!is_open_ || is_storing_) return;
+  if (wire::same(known_.record, stored_.record) && !has_unstored_image()) return;
   if (store_.head() - store_.applied() > store_.capacity() / 8) return store_now();
   if (!store_timer_->is_set()) store_timer_->set(kStoreDelay);
 }
@@ -190,7 +257,14 @@ void Inbox::act_on(const Commitment& stored) {
 
 void Inbox::set_limits() {
   const bool protects_cut = !cuts_.empty() && rule_holds("keep-reported-cuts");
-  const Lsn foldable = protects_cut ? Lsn{cuts_.front().lsn()} : durable_end_;
+  Lsn foldable = protects_cut ? Lsn{cuts_.front().lsn()} : durable_end_;
+  if (has_unstored_image()) foldable = std::min(foldable, Lsn{known_.image->lsn()});
+  for (const proto::KeptCut& kept : known_.kept) {
+    const bool is_stored = find_kept(stored_.kept, kept.held().cut().name()) != nullptr;
+    if (!is_stored && (!stored_.image || kept.held().lsn() > stored_.image->lsn())) {
+      foldable = std::min(foldable, Lsn{kept.held().lsn()});
+    }
+  }
   if (!stored_.image) return store_.set_apply_limit(foldable);
   store_.set_apply_limit(Lsn{stored_.image->lsn()});
   store_.set_spill_limit(foldable);

@@ -25,7 +25,10 @@ bool same(const proto::Layout& a, const proto::Layout& b) {
 
 bool same_but_for_restores(proto::Layout a, proto::Layout b) {
   for (proto::Layout* layout : {&a, &b}) {
-    for (proto::Volume& volume : *layout->mutable_volumes()) volume.clear_restores();
+    for (proto::Volume& volume : *layout->mutable_volumes()) {
+      volume.clear_restores();
+      volume.clear_life();
+    }
   }
   return same(a, b);
 }
@@ -56,6 +59,8 @@ proto::Layout layout_at(const proto::Layout& layout, Lsn lsn) {
       kept.set_whole_from(0);
     }
     kept.set_is_withheld(volume.is_withheld());
+    kept.set_life(volume.life());
+    kept.set_born(volume.born());
   }
   return then;
 }

@@ -1,6 +1,6 @@
 // A shard's volumes over time, so that a volume's size and content belong to the same cut.
 //
-// The source stores a change before any client can see it, and its hello carries it to the target,
+// The source stores a change before any client can see it, and its hello carries it to the standby,
 // which stores it before it takes the stream.
 #pragma once
 

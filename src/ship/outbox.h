@@ -1,16 +1,17 @@
-// All that a source shard holds for its target, connected or not. It sets the applier's limit.
+// All that a source shard holds for its standby, connected or not. It sets the applier's limit.
 //
-// While the target keeps up, only committed records are applied. Once the journal is half full, or
-// the sender is many cuts behind, the oldest are applied anyway. The chain takes them by reference,
-// and a range written twice between two anchors crosses once. So the chain covers what comes before
-// limit() and the journal what follows; there is no mode to switch, and writes never wait for the
-// link.
+// While the standby keeps up, only committed records are applied. Once the journal is half full, or
+// the sender is many cuts behind, the oldest are applied anyway. They go to the spool first if it
+// has room, and the chain lists them in any case. So the chain covers what comes before limit() and
+// the journal what follows; there is no mode to switch, and writes never wait for the link, or for
+// disk space that the backlog holds.
 #pragma once
 
 #include <memory>
 #include <optional>
 
-#include "backlog/chain.h"
+#include "backlog/jobs.h"
+#include "backlog/spool.h"
 #include "cut/gate.h"
 #include "ship/cut_list.h"
 #include "store/store.h"
@@ -23,11 +24,13 @@ class Outbox {
   static Result<std::unique_ptr<Outbox>> open(env::Env env, store::Store& store, cut::Gate& gate,
                                               backlog::Options options, Lsn epoch_begin);
   Outbox(env::Env env, store::Store& store, cut::Gate& gate, std::shared_ptr<backlog::Chain> chain,
-         Lsn limit);
+         std::unique_ptr<backlog::Spool> spool, Lsn limit);
 
   store::Store& store() const { return store_; }
   cut::Gate& gate() const { return gate_; }
   CutList& cuts() { return cuts_; }
+  backlog::Spool& spool() { return *spool_; }
+  const backlog::Spool& spool() const { return *spool_; }
   Lsn limit() const { return limit_; }
   const backlog::Summary& summary() const { return summary_; }  // As of the last job.
   std::optional<Error> failure() const { return chain_->failure(); }
@@ -36,12 +39,19 @@ class Outbox {
   // About how much is left for a reader that has all up to `exact`.
   std::uint64_t bytes_after(Lsn exact, bool owes_marked) const;
 
-  // Call when the journal has grown. `sent` is how far a connected sender has read.
+  void set_space(std::uint64_t save_bytes, std::uint64_t spool_bytes);
+  // Call when the store has made progress. `sent` is how far a connected sender has read.
   void make_room(std::optional<Lsn> sent);
   void on_delivered(const backlog::Delivery& delivery);
-  void on_committed(Lsn lsn);
+  // `is_whole`: no earlier cut may be promoted, so the chain need not list what comes before.
+  void on_committed(Lsn lsn, bool is_whole = true);
+  // While so, commits are a second copy's. The chain must go on listing all for the other site.
+  void set_keeps_changes(bool keeps) { keeps_changes_ = keeps; }
+  // Another reader stands there. What follows leaves the journal only to make room.
+  void spare_from(std::optional<Lsn> lsn) { spared_ = lsn; }
+  void apply_up_to(Lsn lsn);  // That of a complete cut, though it is not committed.
 
-  // Acts on the target's news now, and gives the limit() at which the next job will run.
+  // Acts on the standby's news now, and gives the limit() at which the next job will run.
   Lsn flush_limit() {
     pass_on_news();
     return limit_;
@@ -68,23 +78,46 @@ class Outbox {
   void run_job(Lsn at, Callback<backlog::Chain&, store::Image&> work, Callback<> done);
   void pass_on_news();
   void pass_on_news_soon();
-  void fold_if_behind(std::optional<Lsn> sent);
+  void recover_spool();
+  Lsn reached() const;
+  void take_out_if_behind();
+  void take_out_if_half_full();
+  void take_out(Lsn to);
+  bool should_spool(Lsn to) const;
+  void append_to_spool(Lsn to);
+  void apply_spooled();
+  void drop_spool_if_folding_pays(Lsn listed);
+  void drop_spool();
+  void watch_space();
+  void give_space_back();
   void apply_by_reference(Lsn to, std::optional<Lsn> sent);
   void close_at(Lsn lsn, std::uint64_t cut_number);
 
+  env::Env env_;
   store::Store& store_;
   cut::Gate& gate_;
   std::shared_ptr<backlog::Chain> chain_;
+  backlog::Jobs jobs_;
+  std::unique_ptr<backlog::Spool> spool_;
   backlog::Summary summary_;
   CutList cuts_;
   Lsn limit_;
   Lsn fuzzy_until_;
   std::optional<Lsn> last_closed_;
-  // News from the target, gathered so that the applier works in large steps.
+  std::optional<Lsn> sent_;
+  std::optional<Lsn> spared_;
+  Lsn last_delivered_{};
+  // News from the standby, gathered so that the applier works in large steps.
   std::optional<backlog::Delivery> delivered_;
   std::optional<Lsn> committed_;
+  std::optional<Lsn> committed_whole_;
   Lsn newest_committed_{};
+  Lsn newest_whole_{};
+  bool keeps_changes_ = false;
+  Lsn wanted_limit_{};
   std::unique_ptr<env::Timer> news_timer_;
+  bool is_watching_space_ = false;
+  std::unique_ptr<env::Timer> space_timer_;
   Lifetime lifetime_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "wire/members.h"
+#include "wire/images.h"
 #include "wire/pack.h"
 #include "wire/record.h"
 
@@ -10,6 +10,7 @@ namespace tidemark::ship {
 namespace {
 
 constexpr std::size_t kMaxUnpacked = 8;
+static_assert(kMaxUnpacked <= refer::Window::kMostUnstored);
 // Twice what a sender keeps in flight, so only a broken one is ever refused.
 constexpr std::uint64_t kMaxArrivedBytes = 64 * kMiB;
 constexpr std::size_t kMaxArrivedBatches = 2048;
@@ -19,8 +20,12 @@ constexpr std::size_t kMaxProgressBytes = 400;
 
 Receiver::Receiver(env::Env env, Inbox& inbox, env::Worker& worker, const Terms& terms,
                    Events events)
-    : env_(env), inbox_(inbox), worker_(worker), terms_(terms), events_(std::move(events)) {
-  inbox.store().request_sync();  // The first ack waits for what an earlier channel left.
+    : env_(env),
+      inbox_(inbox),
+      worker_(worker),
+      terms_(terms),
+      events_(std::move(events)),
+      resolver_(env, inbox.store(), [this] { on_inbox_change(); }) {
   // A coarse extent may reach past a volume's size, as far as its file goes.
   for (const auto& [id, size] : terms.volumes)
     bounds_[id] = inbox.store().volume_size(id).value_or(0);
@@ -46,7 +51,7 @@ void Receiver::drop_removed_volumes(Batch& batch) const {
   batch.data = std::move(kept);
 }
 
-void Receiver::on_message(proto::ToTarget message, Bytes body) {
+void Receiver::on_message(proto::ToStandby message, Bytes body) {
   if (acknowledged_ && message.has_batch()) {
     const Status taken = take(std::move(*message.mutable_batch()), std::move(body));
     if (!taken) events_.on_error(taken.error());
@@ -65,7 +70,8 @@ void Receiver::answer(const proto::DigestRequest& request) {
     events_.send(wire::pack(message));
   };
   if (!request.has_changes()) {
-    scan_ = std::make_unique<DigestScan>(env_.loop, inbox_.store(), terms_.volumes, request, reply);
+    scan_ = std::make_unique<DigestScan>(env_.loop, Original(inbox_.store()), terms_.volumes,
+                                         request, reply);
     return;
   }
   events_.changes(request.changes(), lifetime_.guard([reply](proto::Changes changes) {
@@ -81,10 +87,10 @@ Status Receiver::take(proto::Batch head, Bytes body) {
   const proto::Progress& after = head.after();
   const bool is_of_epoch =
       after.epoch() == terms_.epoch.number() || (head.is_catch_up() && after.epoch() == 0);
-  if (after.format() != kVersion || !is_of_epoch || after.ByteSizeLong() > kMaxProgressBytes ||
-      (!head.is_compressed() && body.size() != pieces->data_bytes)) {
+  if (after.format() != kVersion || !is_of_epoch || after.ByteSizeLong() > kMaxProgressBytes) {
     return fail("a batch is malformed");
   }
+  if (!head.is_compressed() && !head.has_references()) TRY(verify(head, *pieces, body));
   arrived_bytes_ += body.size();
   if (arrived_bytes_ > kMaxArrivedBytes || arrived_.size() >= kMaxArrivedBatches) {
     return fail("the source sent far more than was acknowledged");
@@ -99,7 +105,7 @@ void Receiver::on_inbox_change() {
     while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces)) {
       Batch& batch = unpacked_.front();
       drop_removed_volumes(batch);
-      inbox_.append(batch.pieces, batch.data, batch.head.after(), batch.head.may_wait());
+      inbox_.append(batch.pieces, batch.data, batch.head.after());
       ++appended_;
       events_.on_batch(batch.pieces, batch.data, batch.head);
       unpacked_.pop_front();
@@ -109,31 +115,69 @@ void Receiver::on_inbox_change() {
   acknowledge();
 }
 
+std::uint64_t Receiver::waiting_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto* batches : {&arrived_, &unpacked_}) {
+    for (const Batch& batch : *batches) bytes += batch.pieces.data_bytes;
+  }
+  return bytes;
+}
+
+Status Receiver::Batch::unpack(Decompressor& decompressor) {
+  if (!is_packed()) return {};
+  if (head.is_compressed()) {
+    auto plain =
+        decompressor.decompress(data, assembly ? assembly->sent_bytes() : pieces.data_bytes);
+    TRY(plain);
+    data = std::move(*plain);
+  }
+  if (assembly) {
+    auto whole = std::exchange(assembly, nullptr)->run(data);
+    TRY(whole);
+    data = std::move(*whole);
+  }
+  return verify(head, pieces, data);
+}
+
 void Receiver::unpack_more() {
-  while (!arrived_.empty() && unpacking_ + unpacked_.size() < kMaxUnpacked) {
+  for (; admitted_ < arrived_.size() && admitted_ + unpacking_ + unpacked_.size() < kMaxUnpacked;
+       ++admitted_) {
+    Batch& batch = arrived_[admitted_];
+    if (!batch.head.has_references()) continue;
+    batch.assembly = resolver_.admit(batch.pieces.list, batch.head.references());
+  }
+  while (admitted_ > 0 && (!arrived_.front().assembly || arrived_.front().assembly->is_ready())) {
     Batch batch = std::move(arrived_.front());
     arrived_.pop_front();
+    --admitted_;
     arrived_bytes_ -= batch.data.size();
-    if (!batch.head.is_compressed() && unpacking_ == 0) {
+    if (!batch.is_packed() && unpacking_ == 0) {
       unpacked_.push_back(std::move(batch));
       continue;
     }
     ++unpacking_;
+    const bool refers = batch.head.references().gaps_size() > 0;
     worker_.compute(
         [batch = std::move(batch), decompressor = decompressor_]() mutable -> Result<Batch> {
-          if (!batch.head.is_compressed()) return std::move(batch);
-          auto plain = decompressor->decompress(batch.data, batch.pieces.data_bytes);
-          TRY(plain);
-          batch.data = std::move(*plain);
+          TRY(batch.unpack(*decompressor));
           return std::move(batch);
         },
-        lifetime_.guard([this](Result<Batch> unpacked) {
+        lifetime_.guard([this, refers](Result<Batch> unpacked) {
           --unpacking_;
+          if (!unpacked && refers) return refuse_references(unpacked.error());
           if (!unpacked) return events_.on_error(unpacked.error());
           unpacked_.push_back(std::move(*unpacked));
           on_inbox_change();
         }));
   }
+}
+
+void Receiver::refuse_references(const Error& error) {
+  proto::ToSource message;
+  message.set_reference_failed(true);
+  events_.send(wire::pack(message));
+  events_.on_error(
+      {"a batch that refers to bytes of this copy must be sent again in full: " + error.message});
 }
 
 void Receiver::acknowledge() {
@@ -149,9 +193,10 @@ void Receiver::acknowledge() {
     if (held->batches() < acknowledged_progress_.batches()) held = &acknowledged_progress_;
   }
   const std::uint64_t taken = appended_ - inbox_.unsynced_batches();
-  // While a partner confirms, a batch is news only once it has.
+  // While a partner confirms, a batch is news only once it has. Neither term of the sum falls.
   const auto news = std::tuple(held == &inbox_.durable() ? taken : std::get<0>(*acknowledged_),
-                               lowest_live, committed, is_full());
+                               lowest_live + commitment.record.members().version(), committed,
+                               is_full(), events_.is_sick());
   const bool moved = held->batches() != acknowledged_progress_.batches();
   if (std::exchange(acknowledged_, news) == news && !moved) return;
   acknowledged_progress_ = *held;
@@ -161,9 +206,16 @@ void Receiver::acknowledge() {
   *ack.mutable_durable() = acknowledged_progress_;
   ack.set_batches_taken(taken);
   if (inbox_.is_in_step()) *ack.mutable_committed() = *commitment.image;
+  if (wire::has_two_images(commitment.record)) {
+    *ack.mutable_whole() = commitment.record.members().whole();
+    if (const proto::HeldCut* whole = commitment.whole()) *ack.mutable_held_whole() = *whole;
+  }
   ack.set_lowest_live_cut(lowest_live);
   ack.set_is_outsider(!wire::is_member(commitment.record, terms_.shard));
   ack.set_is_full(is_full());
+  ack.set_is_sick(events_.is_sick());
+  ack.set_is_slow_to_read(resolver_.is_slow());
+  if (inbox_.lacks_committed()) *ack.mutable_lacks() = commitment.record.committed();
   *ack.mutable_sent_at() = moment_of(env_.clock, env_.clock.boot());
   ack.set_store_id(inbox_.store().id());
   events_.send(wire::pack(message));

@@ -1,9 +1,10 @@
-// The target's end of one channel: checks and unpacks batches into the inbox, and acknowledges
+// The standby's end of one channel: checks and unpacks batches into the inbox, and acknowledges
 // them once they are durable. Destroying it drops what it has not yet journaled.
 #pragma once
 
 #include <deque>
 
+#include "refer/resolver.h"
 #include "ship/codec.h"
 #include "ship/digest.h"
 #include "ship/inbox.h"
@@ -19,28 +20,38 @@ class Receiver {
     // If not null, no more than this is acknowledged.
     std::move_only_function<const proto::Progress*()> confirmed;
     Callback<const proto::ChangesRequest&, Callback<proto::Changes>> changes;
+    std::move_only_function<bool()> is_sick;
   };
 
   // `worker` decompresses. `terms` must outlive it.
   Receiver(env::Env env, Inbox& inbox, env::Worker& worker, const Terms& terms, Events events);
 
-  void on_message(proto::ToTarget message, Bytes body);
+  void on_message(proto::ToStandby message, Bytes body);
   // Call once after construction, and whenever the inbox has changed.
   void on_inbox_change();
 
+  bool has_greeted() const { return acknowledged_.has_value(); }
+  void refuse(const Error& reason) { events_.on_error(reason); }
   bool is_full() const { return !unpacked_.empty(); }
+  std::optional<Nanos> reading_since() const { return resolver_.reading_since(); }
+  std::uint64_t waiting_bytes() const;  // Of the data that has come and is not yet journaled.
 
  private:
   struct Batch {
     proto::Batch head;
     Pieces pieces;
     Bytes data;
+    std::shared_ptr<refer::Assembly> assembly;
+
+    bool is_packed() const { return head.is_compressed() || head.has_references(); }
+    Status unpack(Decompressor& decompressor);
   };
 
   Status take(proto::Batch head, Bytes body);
   void answer(const proto::DigestRequest& request);
   void drop_removed_volumes(Batch& batch) const;
   void unpack_more();
+  void refuse_references(const Error& error);
   void acknowledge();
 
   env::Env env_;
@@ -50,13 +61,15 @@ class Receiver {
   Events events_;
   VolumeSizes bounds_;  // Of what a batch may write.
   std::shared_ptr<Decompressor> decompressor_ = std::make_shared<Decompressor>();
+  refer::Resolver resolver_;
   std::deque<Batch> arrived_;
+  std::size_t admitted_ = 0;  // The first so many that have arrived are in the resolver's hands.
   std::uint64_t arrived_bytes_ = 0;
   std::size_t unpacking_ = 0;
   std::deque<Batch> unpacked_;  // Waiting for room in the journal.
   std::unique_ptr<DigestScan> scan_;
-  // What the last ack said: batches taken, lowest live cut, committed cut, full.
-  std::optional<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, bool>> acknowledged_;
+  // What the last ack said: batches taken, lowest live cut, committed cut, full, sick.
+  std::optional<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, bool, bool>> acknowledged_;
   proto::Progress acknowledged_progress_;
   std::uint64_t appended_ = 0;
   Lifetime lifetime_;

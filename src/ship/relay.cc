@@ -2,29 +2,42 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
+#include "base/rules.h"
 #include "wire/pack.h"
+#include "wire/record.h"
 
 namespace tidemark::ship {
 namespace {
 
-constexpr Nanos kPatience = 1s;
+constexpr Nanos kPatience = 350ms;
+constexpr Nanos kPatienceWhileSick = 5s;  // The delay may then be this copy's own.
+constexpr Nanos kLendAfter = 500ms;
 constexpr std::uint64_t kCatchUpWindowBytes = 4 * kMiB;
 constexpr std::size_t kCatchUpWindowBatches = 256;
 // Past either of these the partner is let go.
 constexpr std::uint64_t kMaxPendingBytes = 56 * kMiB;
 constexpr std::size_t kMaxPendingBatches = 1536;
 
+// What changed since the committed cut stays listed, so that the cut can be lent.
+Lsn forgettable(const proto::Progress& held, const Inbox& inbox) {
+  const auto& image = inbox.commitment().image;
+  return Lsn{std::min(held.exact().lsn(), image ? image->source_position().lsn() : UINT64_MAX)};
+}
+
 }  // namespace
 
-Relay::Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Terms& terms,
-             const std::string& partner, Callback<> on_confirmed)
+Relay::Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Vitals& vitals,
+             const Terms& terms, const std::string& partner, Callback<> on_confirmed)
     : env_(env),
       inbox_(inbox),
       changes_(changes),
+      vitals_(vitals),
       terms_(terms),
       on_confirmed_(std::move(on_confirmed)),
       before_queue_(inbox.newest()),
-      patience_(env.loop.timer([this] { on_silence(); })),
+      patience_(env.loop.timer([this] { check_partner(); })),
+      lend_timer_(
+          env.loop.timer([this] { stage_ == Stage::kLending ? end_lending() : lend_if_wanted(); })),
       line_(env, terms,
             {[this] { partner_clock_ = {}; },
              [this](proto::ToSource message) { on_message(std::move(message)); },
@@ -38,6 +51,7 @@ const proto::Progress* Relay::confirmed() const {
 
 void Relay::forward(const Pieces& pieces, ByteView data, const proto::Batch& head) {
   if (stage_ == Stage::kWaiting) return begin_if_ahead();
+  if (stage_ == Stage::kLending) return;  // The catching up that follows sends it.
   if (pending_bytes_ > kMaxPendingBytes ||
       queue_.size() + unconfirmed_.size() > kMaxPendingBatches) {
     if (stage_ != Stage::kGreeting) return line_.hang_up({"it does not keep up"});
@@ -47,7 +61,6 @@ void Relay::forward(const Pieces& pieces, ByteView data, const proto::Batch& hea
   if (stage_ == Stage::kCatchingUp && pieces.list.empty()) return;
   Outgoing& outgoing = queue_.emplace_back(true, Content{pieces.list, Bytes(data)});
   if (stage_ != Stage::kCatchingUp) outgoing.after = head.after();
-  outgoing.may_wait = stage_ == Stage::kAttached && head.may_wait();
   pending_bytes_ += data.size();
   pump();
 }
@@ -65,17 +78,19 @@ void Relay::on_ack(const proto::Ack& ack) {
   partner_clock_.observe(ack.sent_at(), env_.clock.boot());
   if (stage_ == Stage::kGreeting) return on_first_ack();
   for (; confirmed_count_ < ack.batches_taken() && !unconfirmed_.empty(); ++confirmed_count_) {
-    pending_bytes_ -= unconfirmed_.front();
+    pending_bytes_ -= unconfirmed_.front().bytes;
     unconfirmed_.pop_front();
-    patience_->cancel();
   }
-  if (stage_ == Stage::kAttaching && confirmed_count_ >= attach_count_) {
+  if (stage_ == Stage::kAttaching && confirmed_count_ >= attach_count_ &&
+      patience_left() > kPatience / 2 && (!ack.is_sick() || vitals_.is_sick())) {
     stage_ = Stage::kAttached;
+    is_partner_late_ = false;
     outage_.end(fmt::format("{}: the copy on {} is in step again", terms_.shard, line_.node()));
   }
   pump();
   if (stage_ != Stage::kAttached) return;
-  if (is_exact(ack.durable())) changes_.forget_up_to(Lsn{ack.durable().exact().lsn()});
+  if (is_exact(ack.durable())) changes_.forget_up_to(forgettable(ack.durable(), inbox_));
+  if (ack.has_lacks() && !lend_timer_->is_set()) lend_timer_->set(kLendAfter);
   on_confirmed_();
 }
 
@@ -85,7 +100,7 @@ void Relay::on_first_ack() {
       google::protobuf::util::MessageDifferencer::Equals(*before_queue_, partner_.durable())) {
     stage_ = Stage::kAttaching;
     attach_count_ = queue_.size();
-    return pump();
+    return on_ack(proto::Ack(partner_));
   }
   queue_.clear();
   pending_bytes_ = 0;
@@ -112,16 +127,49 @@ void Relay::begin_if_ahead() {
   behind_.set_format(kVersion);
   behind_.clear_partial();
   stage_ = Stage::kCatchingUp;
+  begin_catch_up(Original(inbox_.store()), std::move(changes));
+}
+
+void Relay::lend_if_wanted() {
+  const auto& image = inbox_.commitment().image;
+  if (stage_ != Stage::kAttached || !partner_.has_lacks() || !inbox_.is_in_step()) return;
+  const bool stands_still = wire::cut_of(partner_.lacks()) == wire::cut_of(image->cut().name()) &&
+                            inbox_.store().imaged() == Lsn{image->lsn()} &&
+                            is_exact(inbox_.newest());
+  if (!stands_still) return lend_timer_->set(kLendAfter);
+  if (!rule_holds("lend-the-committed-cut")) return;
+  stage_ = Stage::kLending;
+  lent_ = image;
+  behind_.Clear();
+  behind_.set_format(kVersion);
+  behind_.set_epoch(terms_.epoch.number());
+  *behind_.mutable_exact() = image->source_position();
+  behind_.set_next_cut(image->cut().name().number() + 1);
+  on_confirmed_();
+  begin_catch_up(Original(inbox_.store(), Lsn{image->lsn()}),
+                 changes_.since(Lsn{image->source_position().lsn()}));
+}
+
+void Relay::end_lending() {
+  behind_.clear_newest();
+  proto::Progress at_cut = behind_;
+  *at_cut.mutable_cut() = lent_->cut();
+  send({.after = at_cut, .attaches = true});
+  stage_ = Stage::kCatchingUp;
+  begin_catch_up(Original(inbox_.store()), changes_.since(Lsn{behind_.exact().lsn()}));
+}
+
+void Relay::begin_catch_up(const Original& original, std::optional<backlog::ExtentSet> changes) {
   auto ask = [this](const proto::DigestRequest& request) {
-    proto::ToTarget message;
+    proto::ToStandby message;
     *message.mutable_digest_request() = request;
     line_.send(wire::pack(message));
   };
   auto on_compared = [this](const Status& compared) {
     compared ? pump() : line_.hang_up(compared.error());
   };
-  catch_up_ = std::make_unique<CatchUp>(env_.loop, inbox_.store(), terms_.volumes,
-                                        std::move(changes), CatchUp::Events{ask, on_compared});
+  catch_up_ = std::make_unique<CatchUp>(env_.loop, original, terms_.volumes, std::move(changes),
+                                        CatchUp::Events{ask, on_compared});
   pump();
 }
 
@@ -134,8 +182,10 @@ void Relay::pump() {
   if (stage_ == Stage::kAttached && !unconfirmed_.empty() && !patience_->is_set()) {
     patience_->set(kPatience);
   }
-  if (stage_ != Stage::kCatchingUp) return;
+  if (stage_ != Stage::kCatchingUp && stage_ != Stage::kLending) return;
   if (catch_up_->is_done()) {
+    // It must not be destroyed inside its own call.
+    if (stage_ == Stage::kLending) return lend_timer_->set(0ns);
     stage_ = Stage::kAttaching;
     first_shared_cut_ = inbox_.newest().next_cut();
     send({.after = inbox_.newest(), .attaches = true});
@@ -154,32 +204,49 @@ void Relay::pump() {
 }
 
 void Relay::send(Outgoing outgoing) {
-  proto::ToTarget message;
+  proto::ToStandby message;
   proto::Batch& batch = *message.mutable_batch();
   for (const backlog::Piece& piece : outgoing.content.pieces) add_piece(batch, piece);
   batch.set_is_catch_up(!outgoing.after || outgoing.attaches);
-  batch.set_may_wait(outgoing.may_wait);
   const proto::Progress& ours = inbox_.newest();
   if (!outgoing.after && behind_.has_exact() && reach_of(ours) > reach_of(behind_)) {
     *behind_.mutable_newest() = ours.has_newest() ? ours.newest() : ours.exact();
   }
   proto::Progress& after = *batch.mutable_after() = outgoing.after.value_or(behind_);
   if (after.has_cut()) {
-    proto::Moment& date = *after.mutable_cut()->mutable_at_target();
+    proto::Moment& date = *after.mutable_cut()->mutable_at_standby();
     date = date.boot_id() == env_.clock.boot_id() ? partner_clock_.at_least(Nanos{date.boot_ns()})
                                                   : proto::Moment{};
   }
-  if (is_exact(inbox_.durable())) batch.set_relay_exact(inbox_.durable().exact().lsn());
-  unconfirmed_.push_back(outgoing.content.data.size());
+  if (is_exact(inbox_.durable())) {
+    batch.set_relay_exact(std::to_underlying(forgettable(inbox_.durable(), inbox_)));
+  }
+  unconfirmed_.push_back({outgoing.content.data.size(), env_.clock.steady()});
   line_.send(wire::pack(message, std::move(outgoing.content.data)));
 }
 
-void Relay::on_silence() {
+Nanos Relay::patience_left() const {
+  const Nanos patience = vitals_.is_sick() ? kPatienceWhileSick : kPatience;
+  if (unconfirmed_.empty()) return patience;
+  return unconfirmed_.front().sent_at + patience - env_.clock.steady();
+}
+
+void Relay::check_partner() {
+  if (stage_ != Stage::kAttached || unconfirmed_.empty()) return;
   // A partner that is full of cuts which wait for other shards holds nobody back.
   const bool waits_for_commit =
       partner_.is_full() && partner_.durable().next_cut() > partner_.lowest_live_cut();
-  if (waits_for_commit) return patience_->set(kPatience);
-  line_.hang_up({"it has confirmed nothing for a second"});
+  if (waits_for_commit) return patience_->set(kPatience / 2);
+  if (patience_left() > 0ns) return patience_->set(std::min(patience_left(), kPatience));
+  is_partner_late_ = true;
+  stage_ = Stage::kAttaching;
+  go_on_alone("it does not keep up");
+}
+
+void Relay::go_on_alone(const std::string& why) {
+  outage_.begin(
+      fmt::format("{}: going on without the copy on {}: {}", terms_.shard, line_.node(), why));
+  on_confirmed_();
 }
 
 void Relay::end_session(const Error& error) {
@@ -190,10 +257,9 @@ void Relay::end_session(const Error& error) {
   unconfirmed_.clear();
   pending_bytes_ = confirmed_count_ = 0;
   patience_->cancel();
-  if (!was_attached) return;
-  outage_.begin(fmt::format("{}: going on without the copy on {}: {}", terms_.shard, line_.node(),
-                            error.message));
-  on_confirmed_();
+  lend_timer_->cancel();
+  is_partner_late_ = false;
+  if (was_attached) go_on_alone(error.message);
 }
 
 }  // namespace tidemark::ship

@@ -4,7 +4,10 @@
 // A partner that is behind first catches up: it is sent what it lacks along with the live batches,
 // but no cuts, so its old image stays whole. It is then attached, and holds each batch as this copy
 // does. While it is, only what it has confirmed is acknowledged or offered for commit, so either
-// copy can be promoted. One that fails or dawdles is let go, and catches up again.
+// copy can be promoted. One that dawdles is no longer waited for, until it keeps up again.
+//
+// A partner that has caught up holds the next cut. If none comes, as while the link is down, it is
+// lent the committed one: its content is taken back to that cut, and it then catches up again.
 #pragma once
 
 #include <deque>
@@ -15,45 +18,60 @@
 #include "ship/outage_log.h"
 #include "ship/peer_clock.h"
 #include "ship/recent_changes.h"
-#include "ship/target_line.h"
+#include "ship/standby_line.h"
+#include "ship/vitals.h"
 
 namespace tidemark::ship {
 
 class Relay {
  public:
   // `on_confirmed`: confirmed() changed. All references must outlive the relay.
-  Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Terms& terms,
-        const std::string& partner, Callback<> on_confirmed);
+  Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Vitals& vitals,
+        const Terms& terms, const std::string& partner, Callback<> on_confirmed);
 
   // Call right after the batch was appended to the inbox.
   void forward(const Pieces& pieces, ByteView data, const proto::Batch& head);
   // What the attached partner holds durably. Null if none is attached.
   const proto::Progress* confirmed() const;
+  // Its channel is open, and it has not said or shown that it is sick.
+  bool has_sound_partner() const {
+    return stage_ != Stage::kGreeting && !partner_.is_sick() && !is_partner_late_;
+  }
+  bool has_sick_partner() const { return stage_ != Stage::kGreeting && !has_sound_partner(); }
   // The partner may lack older cuts, which came while it was catching up.
   std::uint64_t first_shared_cut() const { return first_shared_cut_; }
 
  private:
-  enum class Stage { kGreeting, kWaiting, kCatchingUp, kAttaching, kAttached };
+  enum class Stage { kGreeting, kWaiting, kCatchingUp, kAttaching, kAttached, kLending };
   struct Outgoing {
     bool is_ready = true;  // False while its content is being read.
     Content content;
     std::optional<proto::Progress> after;  // None while catching up.
-    bool attaches = false;
-    bool may_wait = false;
+    bool attaches = false;                 // It ends a catching up.
+  };
+  struct Unconfirmed {
+    std::uint64_t bytes = 0;
+    Nanos sent_at{};
   };
 
   void on_message(proto::ToSource message);
   void on_ack(const proto::Ack& ack);
   void on_first_ack();
   void begin_if_ahead();
+  void begin_catch_up(const Original& original, std::optional<backlog::ExtentSet> changes);
+  void lend_if_wanted();
+  void end_lending();
   void pump();
   void send(Outgoing outgoing);
-  void on_silence();
+  Nanos patience_left() const;
+  void check_partner();
+  void go_on_alone(const std::string& why);
   void end_session(const Error& error);
 
   env::Env env_;
   Inbox& inbox_;
   RecentChanges& changes_;
+  const Vitals& vitals_;
   const Terms& terms_;
   Callback<> on_confirmed_;
   Stage stage_ = Stage::kGreeting;
@@ -64,14 +82,17 @@ class Relay {
   PeerClock partner_clock_;
   std::unique_ptr<CatchUp> catch_up_;
   std::deque<Outgoing> queue_;
-  std::deque<std::uint64_t> unconfirmed_;  // The size of each batch sent.
-  std::uint64_t pending_bytes_ = 0;        // Queued or unconfirmed.
+  std::deque<Unconfirmed> unconfirmed_;
+  std::uint64_t pending_bytes_ = 0;  // Queued or unconfirmed.
   std::uint64_t confirmed_count_ = 0;
   std::uint64_t attach_count_ = 0;  // The partner is attached once it has confirmed this many.
   std::uint64_t first_shared_cut_ = 0;
+  bool is_partner_late_ = false;
+  std::optional<proto::HeldCut> lent_;
   std::unique_ptr<env::Timer> patience_;
+  std::unique_ptr<env::Timer> lend_timer_;
   OutageLog outage_{env_};
-  TargetLine line_;
+  StandbyLine line_;
 };
 
 }  // namespace tidemark::ship

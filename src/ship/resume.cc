@@ -16,8 +16,8 @@ struct Plan {
 };
 
 struct Facts {
-  proto::Progress target;
-  std::uint64_t target_store = 0;
+  proto::Progress standby;
+  std::uint64_t standby_store = 0;
   bool is_this_epoch = false;
   bool may_list_changes = false;
   Lsn applied{};
@@ -40,20 +40,20 @@ bool comparison_stands(const proto::Comparison& memo, const backlog::Summary& su
                        const Facts& facts) {
   // After a restart the volumes may be older than the base, and what lies between is in no set.
   if (facts.applied < summary.base && rule_holds("compare-no-older-than-the-base")) return false;
-  return memo.round() != 0 && memo.peer_store() == facts.target_store &&
-         memo.peer_progress() == facts.target.SerializeAsString() &&
+  return memo.round() != 0 && memo.peer_store() == facts.standby_store &&
+         memo.peer_progress() == facts.standby.SerializeAsString() &&
          memo.first_batch() == summary.delivered.batches &&
          (Lsn{memo.base()} == summary.base || !rule_holds("comparison-needs-its-base")) &&
-         (!memo.has_parent() || (facts.may_list_changes && facts.target.diverged_epoch() != 0));
+         (!memo.has_parent() || (facts.may_list_changes && facts.standby.diverged_epoch() != 0));
 }
 
-// The chain leaves out what it has delivered. That is right only for a target that stands just
+// The chain leaves out what it has delivered. That is right only for a standby that stands just
 // there, or that the last channel, and nobody else, has moved on from there.
-bool holds_all_delivered(const proto::Progress& target, const backlog::Delivery& delivered,
+bool holds_all_delivered(const proto::Progress& standby, const backlog::Delivery& delivered,
                          std::uint64_t last_channel) {
-  const backlog::Delivery held = delivery_of(target);
+  const backlog::Delivery held = delivery_of(standby);
   if (held.exact == delivered.exact && held.partial == delivered.partial) return true;
-  if (target.channel() != last_channel && rule_holds("one-line-of-batches")) return false;
+  if (standby.channel() != last_channel && rule_holds("one-line-of-batches")) return false;
   // A channel never drops the cursor. A stand-in or a partner does, and may write older bytes.
   const bool lost_cursor = held.partial == backlog::Cursor{} && held.partial != delivered.partial;
   if (lost_cursor && rule_holds("resend-a-cycle-under-older-records")) return false;
@@ -76,11 +76,11 @@ Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& 
     TRY(chain.reset(facts.applied, {}));
   }
   const backlog::Summary summary = chain.summary();
-  const proto::Progress& target = facts.target;
+  const proto::Progress& standby = facts.standby;
   auto memo = wire::unpack<proto::Comparison>(summary.memo).value_or(proto::Comparison{});
-  const bool went_back = !holds_all_delivered(target, summary.delivered, memo.channel());
+  const bool went_back = !holds_all_delivered(standby, summary.delivered, memo.channel());
   const std::uint64_t generation =
-      next_generation({target.batches(), summary.delivered.batches, memo.session()});
+      next_generation({standby.batches(), summary.delivered.batches, memo.session()});
   memo.set_session(generation);
   memo.set_channel(facts.channel);
   if (comparison_stands(memo, summary, facts)) {
@@ -89,26 +89,26 @@ Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& 
   }
 
   const bool knows_what_is_owed =
-      target.round() == 0 || (target.round() == memo.round() && !went_back);
-  if (facts.is_this_epoch && knows_what_is_owed && Lsn{target.exact().lsn()} >= summary.base) {
-    if (!went_back || !rule_holds("resend-what-the-target-lost")) {
-      chain.deliver(delivery_of(target));
+      standby.round() == 0 || (standby.round() == memo.round() && !went_back);
+  if (facts.is_this_epoch && knows_what_is_owed && Lsn{standby.exact().lsn()} >= summary.base) {
+    if (!went_back || !rule_holds("resend-what-the-standby-lost")) {
+      chain.deliver(delivery_of(standby));
     } else {
-      TRY(chain.rewind({generation, Lsn{target.exact().lsn()}}));
+      TRY(chain.rewind({generation, Lsn{standby.exact().lsn()}}));
     }
-    memo.set_peer_store(facts.target_store);
+    memo.set_peer_store(facts.standby_store);
     TRY(save_memo(chain, memo));
     return Plan{generation};
   }
 
   // All that this site changed is still in the chain, so only the other's changes are missing.
   const bool can_list = memo.has_parent() && facts.may_list_changes &&
-                        target.diverged_epoch() == memo.parent_epoch() &&
+                        standby.diverged_epoch() == memo.parent_epoch() &&
                         summary.base == Lsn{memo.parent_base()};
   if (!can_list) memo.Clear();
   memo.set_round(facts.channel);  // Named after the channel that began it.
-  memo.set_peer_store(facts.target_store);
-  memo.set_peer_progress(target.SerializeAsString());
+  memo.set_peer_store(facts.standby_store);
+  memo.set_peer_progress(standby.SerializeAsString());
   memo.set_base(std::to_underlying(can_list ? summary.base : facts.applied));
   memo.set_session(generation);
   memo.set_channel(facts.channel);
@@ -134,7 +134,7 @@ Result<proto::Comparison> mark_differences(backlog::Chain& chain, const Differen
   comparison.set_is_done(!found.next);
   if (found.next) *comparison.mutable_next() = to_wire(*found.next);
   TRY(chain.mark(found.extents, comparison.SerializeAsString()));
-  // A batch of this round tells the target that the chain knows every difference.
+  // A batch of this round tells the standby that the chain knows every difference.
   if (comparison.is_done()) TRY(chain.sync());
   return comparison;
 }
@@ -159,18 +159,18 @@ Resume::Resume(env::Env env, Outbox& outbox, const VolumeSizes& volumes, std::ui
                const proto::Ack& first_ack, Events events)
     : outbox_(outbox),
       volumes_(volumes),
-      target_store_(first_ack.store_id()),
+      standby_store_(first_ack.store_id()),
       channel_(env.loop.random() | 1U),
-      target_(first_ack.durable()),
+      standby_(first_ack.durable()),
       epoch_(epoch),
       events_(std::move(events)) {
   plan(true);
 }
 
 void Resume::plan(bool may_list_changes) {
-  const Facts facts{.target = target_,
-                    .target_store = target_store_,
-                    .is_this_epoch = target_.epoch() == epoch_,
+  const Facts facts{.standby = standby_,
+                    .standby_store = standby_store_,
+                    .is_this_epoch = standby_.epoch() == epoch_,
                     .may_list_changes = may_list_changes,
                     .applied = outbox_.flush_limit(),
                     .channel = channel_};
@@ -179,8 +179,8 @@ void Resume::plan(bool may_list_changes) {
                      lifetime_.guard([this](Result<Plan> plan) {
                        if (!plan) return finish(std::unexpected(plan.error()));
                        if (plan->comparison) return compare(*plan->comparison);
-                       target_.set_batches(plan->batches);
-                       finish(target_);
+                       standby_.set_batches(plan->batches);
+                       finish(standby_);
                      }));
 }
 
@@ -201,7 +201,7 @@ void Resume::compare(proto::Comparison comparison) {
   start.set_batches(comparison_->session());
   start.set_round(comparison_->round());
   *start.mutable_exact() = to_wire(outbox_.store().position(outbox_.summary().base));
-  if (target_.epoch() == epoch_) start.set_next_cut(target_.next_cut());
+  if (standby_.epoch() == epoch_) start.set_next_cut(standby_.next_cut());
   finish(start);
 }
 

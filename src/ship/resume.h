@@ -1,6 +1,6 @@
 // Works out, on a new channel, where shipping goes on. Destroying it cancels it.
 //
-//   The target holds                                  | So
+//   The standby holds                                  | So
 //   --------------------------------------------------|--------------------------------------
 //   all that the chain has delivered, for certain     | go on from there
 //   maybe less, but nothing older than its base       | send again all that changed since base
@@ -24,10 +24,10 @@ class Resume {
  public:
   struct Events {
     Callback<proto::DigestRequest> ask_digests;
-    Callback<Result<proto::Progress>> done;  // What to take the target as holding.
+    Callback<Result<proto::Progress>> done;  // What to take the standby as holding.
   };
 
-  // The target's position, if it is of this epoch, must be in the store's history.
+  // The standby's position, if it is of this epoch, must be in the store's history.
   Resume(env::Env env, Outbox& outbox, const VolumeSizes& volumes, std::uint64_t epoch,
          const proto::Ack& first_ack, Events events);
 
@@ -42,9 +42,9 @@ class Resume {
 
   Outbox& outbox_;
   const VolumeSizes& volumes_;
-  std::uint64_t target_store_;
+  std::uint64_t standby_store_;
   std::uint64_t channel_;
-  proto::Progress target_;
+  proto::Progress standby_;
   std::uint64_t epoch_;
   std::optional<proto::Comparison> comparison_;
   std::optional<proto::DigestRequest> asked_;

@@ -1,13 +1,23 @@
 #include "ship/sender.h"
 
+#include <ranges>
+
 #include "base/rules.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {
+namespace {
 
-Sender::Sender(env::Env env, Outbox& outbox, pace::Client& pacing, Terms terms, Events events)
+// After a reference has failed, so that a standby with bad bytes still gets the link's full speed.
+constexpr Nanos kRestFromReferences = 30s;
+
+}  // namespace
+
+Sender::Sender(env::Env env, Outbox& outbox, refer::Finder& finder, pace::Client& pacing,
+               Terms terms, Events events)
     : env_(env),
       outbox_(outbox),
+      finder_(finder),
       terms_(std::move(terms)),
       events_(std::move(events)),
       allowance_(pacing, terms_.shard,
@@ -16,26 +26,30 @@ Sender::Sender(env::Env env, Outbox& outbox, pace::Client& pacing, Terms terms, 
                     if (transmitter_) transmitter_->pump();
                   }}),
       worker_(env.loop.worker("ship", env::Priority::kBackground)),
-      target_(env, terms_,
-              {[this] { on_dial(); },
-               [this](proto::ToSource message) { on_message(std::move(message)); },
-               [this](const Error& error) { end_session(error); },
-               [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); }}) {}
+      standby_(env, terms_,
+               {[this] { on_dial(); },
+                [this](proto::ToSource message) { on_message(std::move(message)); },
+                [this](const Error& error) { end_session(error); },
+                [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); }}) {}
 
 void Sender::on_progress() {
   if (transmitter_) transmitter_->pump();
   outbox_.make_room(transmitter_ ? std::optional(transmitter_->position()) : std::nullopt);
 }
 
-void Sender::on_dial() { target_clock_ = {}; }
+void Sender::on_dial() { standby_clock_ = {}; }
 
 void Sender::on_message(proto::ToSource message) {
   if (message.has_digests() && resume_) {
     return resume_->on_digests(std::move(*message.mutable_digests()));
   }
-  if (!message.has_ack()) return target_.hang_up({"the standby sent something unexpected"});
+  if (message.reference_failed()) {
+    sends_whole_until_ = env_.clock.steady() + kRestFromReferences;
+    return;
+  }
+  if (!message.has_ack()) return standby_.hang_up({"the standby sent something unexpected"});
   last_ack_ = std::move(*message.mutable_ack());
-  target_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
+  standby_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
   if (last_ack_->lowest_live_cut() > 0)
     outbox_.gate().raise_number(last_ack_->lowest_live_cut() - 1);
   outbox_.cuts().drop_below(last_ack_->lowest_live_cut());
@@ -51,19 +65,19 @@ void Sender::begin_resume(const proto::Ack& ack) {
                        (!held.has_newest() || store.has_in_history(from_wire(held.newest())));
   if (held.epoch() == terms_.epoch.number() && !is_ours && rule_holds("compare-histories")) {
     last_ack_.reset();
-    target_.hang_up({"the standby holds writes that this disk does not"});
+    standby_.hang_up({"the standby holds writes that this disk does not"});
     return events_.on_writes_lost();
   }
   if (held.epoch() == terms_.epoch.number() && held.next_cut() > 0) {
     outbox_.gate().raise_number(held.next_cut() - 1);
   }
   auto ask = [this](const proto::DigestRequest& request) {
-    proto::ToTarget message;
+    proto::ToStandby message;
     *message.mutable_digest_request() = request;
-    target_.send(wire::pack(message));
+    standby_.send(wire::pack(message));
   };
   auto done = [this](Result<proto::Progress> start) {
-    if (!start) return target_.hang_up(start.error());
+    if (!start) return standby_.hang_up(start.error());
     begin_shipping(std::move(*start));
   };
   resume_ = std::make_unique<Resume>(env_, outbox_, terms_.volumes, terms_.epoch.number(), ack,
@@ -71,7 +85,7 @@ void Sender::begin_resume(const proto::Ack& ack) {
 }
 
 void Sender::begin_shipping(proto::Progress start) {
-  outage_.end(fmt::format("{}: shipping to {} again", terms_.shard, target_.node()));
+  outage_.end(fmt::format("{}: shipping to {} again", terms_.shard, standby_.node()));
   problem_.clear();
   resume_.reset();
   delivered_ = start;
@@ -79,32 +93,42 @@ void Sender::begin_shipping(proto::Progress start) {
   auto send = [this](env::Message message, std::uint64_t plain_bytes) {
     shipped_bytes_ += plain_bytes;
     wire_bytes_ += message.head.size() + message.body.size();
-    target_.send(std::move(message));
+    standby_.send(std::move(message));
   };
+  const auto volumes = std::views::keys(terms_.volumes);
+  worker_->run([&finder = finder_, volumes = std::set(volumes.begin(), volumes.end()),
+                seed = start.channel()] { finder.begin_channel(volumes, seed); },
+               {});
   transmitter_ = std::make_unique<Transmitter>(
-      env_, outbox_, allowance_, *worker_, std::move(start), target_clock_,
-      Transmitter::Events{send, [this](const Error& error) { target_.hang_up(error); }});
+      env_, outbox_, allowance_, *worker_, finder_, std::move(start), standby_clock_,
+      Transmitter::Events{send, [this](const Error& error) { standby_.hang_up(error); },
+                          [this] { return reach(); }});
   on_ack(*last_ack_);
+}
+
+refer::Reach Sender::reach() const {
+  if (env_.clock.steady() < sends_whole_until_) return refer::Reach::kNothing;
+  return last_ack_->is_slow_to_read() ? refer::Reach::kWindow : refer::Reach::kVolumes;
 }
 
 void Sender::on_ack(const proto::Ack& ack) {
   if (ack.durable().batches() > first_batch_) {
     if (Lsn{ack.durable().exact().lsn()} > transmitter_->position()) {
-      return target_.hang_up({"the standby acknowledged more than it was sent"});
+      return standby_.hang_up({"the standby acknowledged more than it was sent"});
     }
     delivered_ = ack.durable();
     outbox_.on_delivered(delivery_of(*delivered_));
   }
   const Lsn committed{ack.committed().source_position().lsn()};
   if (delivered_->round() == 0 && committed <= Lsn{delivered_->exact().lsn()}) {
-    outbox_.on_committed(committed);
+    outbox_.on_committed(committed, !ack.has_whole());
   }
   transmitter_->on_ack(ack);
 }
 
 void Sender::end_session(const Error& error) {
   outage_.begin(
-      fmt::format("{}: not shipping to {}: {}", terms_.shard, target_.node(), error.message));
+      fmt::format("{}: not shipping to {}: {}", terms_.shard, standby_.node(), error.message));
   problem_ = error.message;
   resume_.reset();
   transmitter_.reset();
@@ -116,7 +140,7 @@ SenderStatus Sender::status() const {
   const bool owes_marked = resume_ || !delivered_ || delivered_->round() != 0;
   SenderStatus status{
       .is_connected = resume_ || transmitter_,
-      .is_target_full = transmitter_ && transmitter_->is_target_full(),
+      .is_standby_full = transmitter_ && transmitter_->is_standby_full(),
       .is_by_reference = exact < outbox_.limit() || (delivered_ && delivered_->round() != 0),
       .compared = resume_ ? resume_->compared() : std::nullopt,
       .problem = resume_ ? "" : problem_,
@@ -135,11 +159,16 @@ std::optional<Lsn> Sender::delivered() const {
 
 void SenderStatus::note(const proto::Ack& ack, const env::Clock& clock) {
   is_outsider = ack.is_outsider();
-  target_lacks_image = !ack.has_committed();
-  if (target_lacks_image) return;
-  committed_cut = ack.committed().cut().name().number();
-  committed_lsn = ack.committed().source_position().lsn();
-  lag = age_of(clock, ack.committed().cut().at_source());
+  if (ack.has_whole()) {
+    const proto::DatedCut& cut = ack.committed().cut();
+    newest = {ack.whole(), cut.name().number(), age_of(clock, cut.at_source())};
+  }
+  standby_lacks_image = ack.has_whole() ? !ack.has_held_whole() : !ack.has_committed();
+  if (standby_lacks_image) return;
+  const proto::HeldCut& image = ack.has_whole() ? ack.held_whole() : ack.committed();
+  committed_cut = image.cut().name().number();
+  committed_lsn = image.source_position().lsn();
+  lag = age_of(clock, image.cut().at_source());
 }
 
 }  // namespace tidemark::ship

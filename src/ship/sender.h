@@ -1,4 +1,4 @@
-// A source shard's connection to its target: greets it, resumes, and then ships. Loop thread only.
+// A source shard's connection to its standby: greets it, resumes, and then ships. Loop thread only.
 #pragma once
 
 #include <memory>
@@ -8,17 +8,17 @@
 #include "ship/outage_log.h"
 #include "ship/outbox.h"
 #include "ship/resume.h"
-#include "ship/target_line.h"
+#include "ship/standby_line.h"
 #include "ship/transmitter.h"
 
 namespace tidemark::ship {
 
 struct SenderStatus {
   bool is_connected = false;
-  bool is_target_full = false;
+  bool is_standby_full = false;
   bool is_by_reference = false;
-  bool target_lacks_image = false;  // As it last said.
-  bool is_outsider = false;         // Commits do not wait for this shard.
+  bool standby_lacks_image = false;  // As it last said.
+  bool is_outsider = false;          // Commits do not wait for this shard.
   std::optional<double> compared;
   std::string problem;
   std::uint64_t committed_cut = 0;
@@ -28,8 +28,15 @@ struct SenderStatus {
   std::uint64_t oldest_waiting_cut = 0;
   std::uint64_t shipped_bytes = 0;  // Before compression.
   std::uint64_t wire_bytes = 0;
+  // While there are two images, the fields above speak of the whole one.
+  struct Newest {
+    wire::Whole whole;
+    std::uint64_t cut = 0;  // Zero if the standby lacks it of this shard.
+    std::optional<Nanos> lag;
+  };
+  std::optional<Newest> newest;
 
-  // Takes what the target last said of its image.
+  // Takes what the standby last said of its image.
   void note(const proto::Ack& ack, const env::Clock& clock);
 };
 
@@ -38,19 +45,22 @@ class Sender {
   // Neither may destroy the sender before it returns.
   struct Events {
     Callback<wire::Epoch> on_higher_epoch;
-    // The target holds writes that this disk does not. Nothing has been sent, or will be.
+    // The standby holds writes that this disk does not. Nothing has been sent, or will be.
     Callback<> on_writes_lost;
   };
 
-  Sender(env::Env env, Outbox& outbox, pace::Client& pacing, Terms terms, Events events);
+  // Only this sender may use `finder` while it lives.
+  Sender(env::Env env, Outbox& outbox, refer::Finder& finder, pace::Client& pacing, Terms terms,
+         Events events);
 
   // The nodes that hold a copy of the shard. Whichever leads the copies takes the stream.
-  void aim_at(std::vector<std::string> nodes) { target_.aim_at(std::move(nodes)); }
+  void aim_at(std::vector<std::string> nodes) { standby_.aim_at(std::move(nodes)); }
   // Call when the journal has grown or a cut was decided.
   void on_progress();
   SenderStatus status() const;
-  // The target durably holds all up to here. None while that is not known.
+  // The standby durably holds all up to here. None while that is not known.
   std::optional<Lsn> delivered() const;
+  bool is_resuming() const { return resume_ != nullptr; }  // That needs the disk.
 
  private:
   void on_dial();
@@ -58,25 +68,28 @@ class Sender {
   void begin_resume(const proto::Ack& ack);
   void begin_shipping(proto::Progress start);
   void on_ack(const proto::Ack& ack);
+  refer::Reach reach() const;
   void end_session(const Error& error);
 
   env::Env env_;
   Outbox& outbox_;
+  refer::Finder& finder_;
   Terms terms_;
   Events events_;
   pace::Allowance allowance_;
   std::unique_ptr<env::Worker> worker_;
-  PeerClock target_clock_;
+  PeerClock standby_clock_;
   std::unique_ptr<Resume> resume_;
   std::unique_ptr<Transmitter> transmitter_;
   std::optional<proto::Ack> last_ack_;
   std::optional<proto::Progress> delivered_;  // Once it is known to be of this history.
   std::uint64_t first_batch_ = 0;             // Of this channel.
+  Nanos sends_whole_until_ = Nanos::min();
   std::string problem_;
   OutageLog outage_{env_};
   std::uint64_t shipped_bytes_ = 0;
   std::uint64_t wire_bytes_ = 0;
-  TargetLine target_;
+  StandbyLine standby_;
 };
 
 }  // namespace tidemark::ship

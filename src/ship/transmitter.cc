@@ -1,5 +1,6 @@
 #include "ship/transmitter.h"
 
+#include "wire/extents.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {
@@ -8,14 +9,30 @@ namespace {
 constexpr std::size_t kMaxEncoding = 4;  // Each pins its part of the journal.
 constexpr std::size_t kMaxBatchesInFlight = 1024;
 constexpr std::uint64_t kMaxBytesInFlight = 32 * kMiB;
+constexpr std::uint64_t kMaxPlainBytesInFlight = 48 * kMiB;  // A relay holds them unpacked.
 constexpr std::uint64_t kOutsiderLeadCuts = 1024;
 constexpr Nanos kTrickleDelay = 50ms;  // Usually a cut comes first.
 
-Result<env::Message> read_and_compress(Draft& draft, Compressor& compressor, int level) {
+Status take_out_references(Draft& draft, refer::Finder& finder, refer::Reach reach) {
+  std::vector<backlog::Piece> pieces;
+  pieces.reserve(wire::count_of(draft.head.pieces()));
+  TRY(wire::for_each_extent(draft.head.pieces(), [&](const Extent& extent, bool is_zero) {
+    pieces.push_back({extent, is_zero});
+    return Status{};
+  }));
+  if (auto references = finder.take_out(pieces, draft.data, reach)) {
+    *draft.head.mutable_references() = std::move(*references);
+  }
+  return {};
+}
+
+Result<env::Message> read_and_compress(Draft& draft, refer::Finder& finder, refer::Reach reach,
+                                       Compressor& compressor, int level) {
   TRY(draft.read_journal());
   draft.bytes = draft.data.size();
+  TRY(take_out_references(draft, finder, reach));
   draft.head.set_is_compressed(compressor.compress(draft.data, level));
-  proto::ToTarget head;
+  proto::ToStandby head;
   *head.mutable_batch() = std::move(draft.head);
   return wire::pack(head, std::move(draft.data));
 }
@@ -23,14 +40,15 @@ Result<env::Message> read_and_compress(Draft& draft, Compressor& compressor, int
 }  // namespace
 
 Transmitter::Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowance,
-                         env::Worker& worker, proto::Progress start, const PeerClock& target_clock,
-                         Events events)
+                         env::Worker& worker, refer::Finder& finder, proto::Progress start,
+                         const PeerClock& standby_clock, Events events)
     : env_(env),
       allowance_(allowance),
       worker_(worker),
+      finder_(finder),
       events_(std::move(events)),
       feed_(outbox, std::move(start)),
-      target_clock_(target_clock),
+      standby_clock_(standby_clock),
       effort_(env.clock.steady()),
       trickle_timer_(env.loop.timer([this] {
         is_trickle_due_ = true;
@@ -39,12 +57,11 @@ Transmitter::Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowanc
 
 void Transmitter::pump() {
   while (may_start_batch()) {
-    const bool is_trickle = std::exchange(is_trickle_due_, false);
+    is_trickle_due_ = false;
     trickle_timer_->cancel();
-    auto on_draft = [this, is_trickle](Result<std::optional<Draft>> draft) {
+    auto on_draft = [this](Result<std::optional<Draft>> draft) {
       if (!draft) return events_.on_error(draft.error());
       if (!*draft) return pump();
-      (*draft)->head.set_may_wait(!is_trickle && may_wait(**draft));
       encode(std::move(**draft));
     };
     const std::uint64_t room =
@@ -54,8 +71,8 @@ void Transmitter::pump() {
 }
 
 bool Transmitter::may_start_batch() {
-  if (is_target_full_ || encoding_ >= kMaxEncoding || in_flight_.size() >= kMaxBatchesInFlight ||
-      in_flight_bytes_ >= kMaxBytesInFlight) {
+  if (is_standby_full_ || encoding_ >= kMaxEncoding || in_flight_.size() >= kMaxBatchesInFlight ||
+      in_flight_bytes_ >= kMaxBytesInFlight || in_flight_plain_bytes_ >= kMaxPlainBytesInFlight) {
     return false;
   }
   const Feed::Supply supply = feed_.supply();
@@ -68,17 +85,9 @@ bool Transmitter::may_start_batch() {
   return allowance_.may_send(in_flight_bytes_);
 }
 
-// A commit waits only for the batch that names its cut. Other acks matter only to a window.
-bool Transmitter::may_wait(const Draft& draft) const {
-  return !draft.cut && draft.journal && allowance_.is_open() && !feed_.is_behind();
-}
-
 void Transmitter::encode(Draft draft) {
   if (draft.cut) {
-    proto::DatedCut& cut = *draft.head.mutable_after()->mutable_cut();
-    *cut.mutable_name() = wire::name_of(draft.cut->cut);
-    *cut.mutable_at_source() = moment_of(env_.clock, draft.cut->not_before);
-    *cut.mutable_at_target() = target_clock_.at_least(draft.cut->not_before);
+    *draft.head.mutable_after()->mutable_cut() = dated(*draft.cut, env_.clock, standby_clock_);
   }
   const std::uint64_t batches = draft.head.after().batches();
   const std::uint64_t reserved = draft.bytes;
@@ -87,9 +96,10 @@ void Transmitter::encode(Draft draft) {
   auto shared = std::make_shared<Draft>(std::move(draft));
   auto took = std::make_shared<Nanos>();
   worker_.compute(
-      [=, compressor = compressor_, level = effort_.zstd_level(), &clock = env_.clock] {
+      [=, &finder = finder_, reach = events_.reach(), compressor = compressor_,
+       level = effort_.zstd_level(), &clock = env_.clock] {
         const Nanos began = clock.steady();
-        auto message = read_and_compress(*shared, *compressor, level);
+        auto message = read_and_compress(*shared, finder, reach, *compressor, level);
         *took = clock.steady() - began;
         return message;
       },
@@ -106,8 +116,9 @@ void Transmitter::encode(Draft draft) {
 
 void Transmitter::send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes) {
   const std::uint64_t bytes = message.head.size() + message.body.size();
-  in_flight_.push_back({batches, bytes, env_.clock.steady()});
+  in_flight_.push_back({batches, bytes, plain_bytes, env_.clock.steady()});
   in_flight_bytes_ += bytes;
+  in_flight_plain_bytes_ += plain_bytes;
   allowance_.on_sent(bytes);
   message.is_backlog = feed_.is_behind();
   events_.send(std::move(message), plain_bytes);
@@ -116,12 +127,13 @@ void Transmitter::send(env::Message message, std::uint64_t batches, std::uint64_
 void Transmitter::on_ack(const proto::Ack& ack) {
   feed_.skip_cuts_below(ack.lowest_live_cut());
   feed_.on_delivered(ack.durable().batches());
-  if (ack.is_full() && !is_target_full_) allowance_.on_demand_gone();
-  is_target_full_ = ack.is_full();
+  if (ack.is_full() && !is_standby_full_) allowance_.on_demand_gone();
+  is_standby_full_ = ack.is_full();
   is_outsider_ = ack.is_outsider();
   while (!in_flight_.empty() && in_flight_.front().batches <= ack.durable().batches()) {
     const InFlight& done = in_flight_.front();
     in_flight_bytes_ -= done.bytes;
+    in_flight_plain_bytes_ -= done.plain_bytes;
     allowance_.on_delivered(done.bytes, env_.clock.steady() - done.sent_at);
     in_flight_.pop_front();
   }
@@ -129,8 +141,8 @@ void Transmitter::on_ack(const proto::Ack& ack) {
 }
 
 pace::Demand Transmitter::demand() const {
-  // What a full target has not acknowledged waits in its memory, not on the link.
-  if (is_target_full_) return {};
+  // What a full standby has not acknowledged waits in its memory, not on the link.
+  if (is_standby_full_) return {};
   // No commit waits for a shard that is still to join, so it takes what the others leave.
   const std::uint64_t lead = is_outsider_ ? kOutsiderLeadCuts : 0;
   return {feed_.next_cut_number() + lead, feed_.waiting_bytes(), in_flight_bytes_,

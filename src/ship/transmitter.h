@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "pace/client.h"
+#include "refer/finder.h"
 #include "ship/codec.h"
 #include "ship/effort.h"
 #include "ship/feed.h"
@@ -18,44 +19,48 @@ class Transmitter {
     // With the size of the data before compression.
     Callback<env::Message, std::uint64_t> send;
     Callback<Error> on_error;  // May destroy this object.
+    std::move_only_function<refer::Reach()> reach;
   };
 
-  // `worker` reads and compresses.
+  // `worker` reads, searches and compresses. `finder` must have begun this channel there.
   Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowance, env::Worker& worker,
-              proto::Progress start, const PeerClock& target_clock, Events events);
+              refer::Finder& finder, proto::Progress start, const PeerClock& standby_clock,
+              Events events);
 
   // Call whenever there may be something to send, or room to send it.
   void pump();
   void on_ack(const proto::Ack& ack);
 
   Lsn position() const { return feed_.position(); }
-  bool is_target_full() const { return is_target_full_; }
+  bool is_standby_full() const { return is_standby_full_; }
   pace::Demand demand() const;
 
  private:
   struct InFlight {
     std::uint64_t batches = 0;
     std::uint64_t bytes = 0;
+    std::uint64_t plain_bytes = 0;
     Nanos sent_at{};
   };
 
   bool may_start_batch();
-  bool may_wait(const Draft& draft) const;
   void encode(Draft draft);
   void send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes);
 
   env::Env env_;
   pace::Allowance& allowance_;
   env::Worker& worker_;
+  refer::Finder& finder_;
   Events events_;
   Feed feed_;
-  const PeerClock& target_clock_;
+  const PeerClock& standby_clock_;
   std::shared_ptr<Compressor> compressor_ = std::make_shared<Compressor>();
   Effort effort_;
   std::size_t encoding_ = 0;
   std::deque<InFlight> in_flight_;
   std::uint64_t in_flight_bytes_ = 0;  // With those being encoded.
-  bool is_target_full_ = false;
+  std::uint64_t in_flight_plain_bytes_ = 0;
+  bool is_standby_full_ = false;
   bool is_outsider_ = false;
   bool is_trickle_due_ = false;
   std::unique_ptr<env::Timer> trickle_timer_;

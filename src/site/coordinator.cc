@@ -43,8 +43,26 @@ void Coordinator::on_report(wire::CallerId caller, proto::Report report) {
 }
 
 void Coordinator::learn(const wire::SiteRecord& record) {
-  if (record.epoch().number() > record_.epoch().number()) dismissed_until_.clear();
+  if (record.epoch().number() > record_.epoch().number()) {
+    dismissed_until_.clear();
+    stragglers_ = {};
+  } else if (record.members().version() > record_.members().version()) {
+    note_changes(record);
+  }
   if (wire::raise(record_, record) && has_read_) callers_.broadcast(wire::pack(record_));
+}
+
+void Coordinator::note_changes(const wire::SiteRecord& next) {
+  for (const std::string& shard : members_.shards) {
+    const wire::ShardId id = wire::shard_id(shard);
+    const bool was_behind = wire::is_left_behind(record_, id);
+    if (!was_behind && wire::is_left_behind(next, id)) {
+      env_.log.warn("{} brings no cut, so commits leave it behind", shard);
+    } else if (was_behind && wire::is_member(next, shard)) {
+      env_.log.info("{} has caught up, and is part of the commits again", shard);
+      stragglers_.note_rejoined(id, env_.clock.steady());
+    }
+  }
 }
 
 void Coordinator::decide_soon() {
@@ -53,6 +71,12 @@ void Coordinator::decide_soon() {
     is_decision_posted_ = false;
     decide();
   }));
+}
+
+void Coordinator::beat() {
+  for (const auto& [caller, report] : reports_) {
+    if (report.wants_beats()) callers_.send(caller, {});
+  }
 }
 
 bool Coordinator::hears_from(const std::string& node) const {
@@ -81,7 +105,10 @@ wire::SiteRecord Coordinator::wanted_record() {
   }
   std::erase_if(dismissed_until_,
                 [now = env_.clock.steady()](const auto& entry) { return entry.second <= now; });
-  for (const auto& [shard, until] : dismissed_until_) remove_member(next, shard);
+  for (const auto& [shard, until] : dismissed_until_) {
+    remove_member(next, shard);
+    give_up_on(next, shard);
+  }
 
   auto counts = [this](const std::string& shard) {
     return members_.shards.contains(shard) && !dismissed_until_.contains(wire::shard_id(shard));
@@ -101,8 +128,41 @@ wire::SiteRecord Coordinator::wanted_record() {
       if (best == nullptr || offer.next_cut() > best->next_cut()) best = &offer;
     }
   }
-  if (role != wire::Role::kTarget) return next;
-  return next_record(std::move(next), offers, [this] { return may_wait_for_newcomers(); });
+  if (wire::feeds_second_copies(record_, members_.site)) {
+    return next_record_of_second_copies(std::move(next), offers);
+  }
+  if (role != wire::Role::kStandby) return next;
+  next = next_at_standby(next, offers);
+  wire::settle_images(record_, members_.databases, next);
+  return next;
+}
+
+wire::SiteRecord Coordinator::next_at_standby(const wire::SiteRecord& record,
+                                              const Offers& offers) {
+  auto may_wait = [this] { return may_wait_for_newcomers(); };
+  auto commits = [&](const wire::SiteRecord& one) {
+    return one.committed().number() > record.committed().number();
+  };
+  if (const auto late = stragglers_.to_gather(record, offers, env_.clock.steady()); !late.empty()) {
+    wire::SiteRecord gathered = record;
+    for (const wire::ShardId shard : late) add_member(gathered, shard);
+    gathered = next_record(std::move(gathered), offers, may_wait);
+    if (!commits(gathered)) *gathered.mutable_members() = record.members();
+    return gathered;
+  }
+  wire::SiteRecord next = next_record(record, offers, may_wait);
+  if (commits(next) || record.committed().number() == 0) return next;
+  // With every member removed, those left behind become members only with a cut that they hold.
+  if (wire::has_two_images(record) && record.members().shards().empty()) {
+    *next.mutable_members() = record.members();
+    return next;
+  }
+  const auto stragglers = stragglers_.find(record, offers, env_.clock.steady());
+  if (stragglers.empty() || std::ssize(stragglers) == record.members().shards_size()) return next;
+  wire::SiteRecord partial = record;
+  for (const wire::ShardId shard : stragglers) leave_behind(partial, shard);
+  partial = next_record(std::move(partial), offers, [] { return false; });
+  return commits(partial) ? partial : next;
 }
 
 // Further cuts need not end the wait: members whose journals are full receive none until a commit.
@@ -114,44 +174,37 @@ bool Coordinator::may_wait_for_newcomers() {
 }
 
 void Coordinator::decide() {
-  if (is_busy_ || !stored_) return;
+  if (is_busy_ || !stored_.is_known()) return;
   const wire::SiteRecord next = wanted_record();
-  if (wire::same(next, stored_->record)) return;
-
-  is_busy_ = true;
-  auto on_swapped = [this, next](Result<std::optional<env::Revision>> swapped) {
-    is_busy_ = false;
-    if (!swapped) return on_etcd_failure(swapped.error());
-    if (!*swapped) return read();
-    stored_ = {next, **swapped};
-    read_timer_->set(kReadInterval);
-    learn(next);
-    decide();
+  // Reads pass while etcd's space alarm refuses every write, so they alone prove nothing.
+  auto note_success = [this] {
+    if (std::exchange(has_failed_, false)) env_.log.info("etcd answers again");
   };
-  env_.etcd.compare_and_swap(kRecordKey, stored_->revision, next.SerializeAsString(),
-                             lifetime_.guard(on_swapped));
+  if (wire::same(next, stored_.value())) return note_success();
+  is_busy_ = true;
+  stored_.swap(next, [this, note_success](wire::Swap) {
+    if (stored_.is_known()) note_success();
+    on_etcd_answer();
+  });
 }
 
 void Coordinator::read() {
-  if (is_busy_) return;
-  is_busy_ = true;
-  read_record(env_.etcd, lifetime_.guard([this](const Result<StoredRecord>& stored) {
-    is_busy_ = false;
-    if (!stored) return on_etcd_failure(stored.error());
-    if (!std::exchange(etcd_problem_, {}).empty()) env_.log.info("etcd answers again");
-    stored_ = *stored;
-    read_timer_->set(kReadInterval);
-    learn(stored->record);
-    if (!std::exchange(has_read_, true)) callers_.broadcast(wire::pack(record_));
-    decide();
-  }));
+  if (std::exchange(is_busy_, true)) return;
+  stored_.read([this](const Status&) { on_etcd_answer(); });
 }
 
-void Coordinator::on_etcd_failure(const Error& error) {
-  if (etcd_problem_.empty()) env_.log.warn("cannot keep the site record: {}", error.message);
-  etcd_problem_ = error.message;
-  stored_.reset();
-  read_timer_->set(kRetryDelay);
+void Coordinator::on_etcd_answer() {
+  is_busy_ = false;
+  read_timer_->set(stored_.is_known() ? kReadInterval : kRetryDelay);
+  if (!stored_.is_known()) {
+    if (!std::exchange(has_failed_, true)) {
+      env_.log.warn("cannot keep the site record: {}", stored_.problem());
+    }
+    return;
+  }
+  learn(stored_.value());
+  if (!std::exchange(has_read_, true)) callers_.broadcast(wire::pack(record_));
+  decide();
 }
 
 void Coordinator::check_reach() {
@@ -159,8 +212,7 @@ void Coordinator::check_reach() {
   const Nanos now = env_.clock.steady();
   // A large site takes a while to call, and resigning would make it start again.
   const bool is_gaining = reports_.size() > std::exchange(reached_, reports_.size());
-  if (is_gaining || 2 * reached_ >= members_.nodes.size() || !etcd_problem_.empty())
-    reached_at_ = now;
+  if (is_gaining || 2 * reached_ >= members_.nodes.size() || has_failed_) reached_at_ = now;
   if (now - reached_at_ >= kIsolationLimit) on_isolated_();
 }
 

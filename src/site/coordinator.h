@@ -9,8 +9,11 @@
 #include <string>
 
 #include "site/stored_record.h"
+#include "site/stragglers.h"
 #include "site/tally.h"
 #include "wire/callers.h"
+#include "wire/images.h"
+#include "wire/register.h"
 
 namespace tidemark::site {
 
@@ -20,6 +23,7 @@ struct Members {
   std::string site;
   std::set<std::string> nodes;
   std::set<std::string> shards;  // That the config names. No other becomes a member.
+  std::vector<wire::Database> databases;
 };
 
 class Coordinator {
@@ -31,9 +35,11 @@ class Coordinator {
   // Takes a shard out of the members, and keeps it out for a few seconds.
   void dismiss(wire::ShardId shard);
 
+  void beat();
+
   bool hears_from(const std::string& node) const;
   // Why etcd could not be used, the last time. Empty if it could.
-  const std::string& etcd_problem() const { return etcd_problem_; }
+  const std::string& etcd_problem() const { return stored_.problem(); }
 
  private:
   struct Wait {
@@ -46,23 +52,26 @@ class Coordinator {
   void decide_soon();
   void decide();
   wire::SiteRecord wanted_record();
+  wire::SiteRecord next_at_standby(const wire::SiteRecord& record, const Offers& offers);
+  void note_changes(const wire::SiteRecord& next);
   bool may_wait_for_newcomers();
   void read();
-  void on_etcd_failure(const Error& error);
+  void on_etcd_answer();
   void check_reach();
 
   env::Env env_;
   Members members_;
   Callback<> on_isolated_;
   wire::SiteRecord record_;
-  std::optional<StoredRecord> stored_;  // As far as is known.
+  wire::Register<wire::SiteRecord> stored_{env_.etcd, kRecordKey, wire::kRecordFormat};
   std::map<wire::CallerId, proto::Report> reports_;
   std::map<wire::ShardId, Nanos> dismissed_until_;
+  Stragglers stragglers_;
   std::optional<Wait> wait_;  // The last, for a shard that is about to join.
   bool has_read_ = false;     // Until then, this node's record may be stale, and is not announced.
   bool is_busy_ = false;
   bool is_decision_posted_ = false;
-  std::string etcd_problem_;
+  bool has_failed_ = false;
   std::size_t reached_ = 0;
   Nanos reached_at_;
   std::unique_ptr<env::Timer> read_timer_;

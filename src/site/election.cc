@@ -6,7 +6,10 @@ namespace tidemark::site {
 namespace {
 
 constexpr const char* kKey = "leader";
-constexpr Nanos kHeartbeat = 400ms;
+constexpr Nanos kRewriteInterval = 100ms;
+constexpr Nanos kStarvedRewriteInterval = 600ms;
+constexpr Nanos kBeatInterval = 100ms;
+constexpr Nanos kBeatIntervalPerNode = 1ms;
 constexpr Nanos kTakeOverAfter = 1500ms;
 constexpr Nanos kWatchfulInterval = 250ms;
 constexpr Nanos kWatchfulIntervalPerNode = 3ms;
@@ -15,31 +18,54 @@ constexpr Nanos kCalmIntervalPerNode = 20ms;  // Bounds etcd's load, however man
 
 }  // namespace
 
-Election::Election(env::Env env, std::string node, std::size_t nodes_in_site,
-                   Callback<const std::string&> on_leader, Callback<> on_look)
+Election::Election(env::Env env, std::string node, std::size_t nodes_in_site, Events events)
     : env_(env),
       node_(std::move(node)),
-      on_leader_(std::move(on_leader)),
-      on_look_(std::move(on_look)),
+      events_(std::move(events)),
+      pulse_timer_(env.loop.timer([this] { pulse(); })),
       timer_(env.loop.timer([this] { step(); })) {
   set_site_size(nodes_in_site);
+  set_pulse(beat_interval_);
   look_soon();
 }
 
 void Election::set_site_size(std::size_t nodes) {
   const auto count = static_cast<std::int64_t>(nodes);
+  beat_interval_ = std::max<Nanos>(kBeatInterval, kBeatIntervalPerNode * count);
   calm_interval_ = std::max<Nanos>(1s, kCalmIntervalPerNode * count);
   watchful_interval_ = std::max<Nanos>(kWatchfulInterval, kWatchfulIntervalPerNode * count);
 }
 
-// The nodes of a large site look in turn, or the leader's own heartbeat would queue behind them.
+// The nodes of a large site look in turn, or the leader's own rewrites would queue behind them.
 void Election::look_soon() {
   timer_->set(Nanos(env_.loop.random() % (watchful_interval_ - kWatchfulInterval + 1ns).count()));
 }
 
 void Election::suspect_leader() {
-  if (std::exchange(is_suspicious_, true) || leader_ == node_) return;
+  silent_from_ = Nanos::min();
+  if (std::exchange(is_watchful_, true) || leader_ == node_) return;
   if (timer_->is_set()) look_soon();
+}
+
+void Election::set_pulse(Nanos delay) {
+  pulse_set_at_ = env_.clock.steady();
+  pulse_due_ = pulse_set_at_ + delay;
+  pulse_timer_->set(delay);
+}
+
+void Election::pulse() {
+  const Nanos now = env_.clock.steady();
+  const Nanos late = now - pulse_due_;
+  stalls_.note(now - pulse_set_at_, late, now);
+  if (leader_ == node_) {
+    set_pulse(beat_interval_);
+    if (!stalls_.is_starved(now)) events_.on_beat();
+    return;
+  }
+  if (now < silent_from_) return set_pulse(std::min(silent_from_ - now, longest_silence()));
+  set_pulse(beat_interval_);
+  // After a stall of its own, the beats may only be waiting to be read.
+  if (late <= Stalls::kStall) suspect_leader();
 }
 
 void Election::resign() {
@@ -50,12 +76,17 @@ void Election::resign() {
 void Election::leave(Callback<> done) {
   lifetime_.renew();
   timer_->cancel();
+  pulse_timer_->cancel();
   if (leader_ != node_) return done();
   env_.etcd.compare_and_swap(kKey, revision_, "",
                              lifetime_.guard([done = std::move(done)](auto) mutable { done(); }));
 }
 
-void Election::step() { leader_ == node_ ? write() : read(); }
+// A leader that has been away has probably lost the key, and a read tells it sooner to whom.
+void Election::step() {
+  const bool is_on_time = changed_at_ > env_.clock.steady() - 3 * beat_interval_;
+  leader_ == node_&& is_on_time ? write() : read();
+}
 
 void Election::read() {
   env_.etcd.get(kKey, lifetime_.guard([this](Result<env::Entry> entry) {
@@ -64,13 +95,16 @@ void Election::read() {
     const bool moved = !changed_at_ || entry->revision != revision_;
     if (moved) changed_at_ = now;
     revision_ = entry->revision;
-    const bool is_free =
-        entry->value.empty() || entry->value == node_ || now - *changed_at_ >= kTakeOverAfter;
+    const bool is_eager =
+        now >= silent_from_ && entry->value == leader_ && !stalls_.is_starved(now);
+    const Nanos free_at = *changed_at_ + (is_eager ? 2 * beat_interval_ : kTakeOverAfter);
+    const bool is_free = entry->value.empty() || entry->value == node_ || now >= free_at;
     if (is_free && now >= abstain_until_) return write();
-    on_look_();
+    events_.on_look();
     learn(entry->value == node_ ? "" : entry->value);
-    const bool is_calm = !std::exchange(is_suspicious_, false) && moved;
-    timer_->set(is_calm ? calm_interval_ : watchful_interval_);
+    is_watchful_ = now >= silent_from_;
+    const Nanos wait = is_watchful_ || !moved ? watchful_interval_ : calm_interval_;
+    timer_->set(is_eager && !is_free ? std::min(wait, free_at - now) : wait);
   }));
 }
 
@@ -81,14 +115,16 @@ void Election::write() {
     revision_ = **swapped;
     changed_at_ = env_.clock.steady();
     if (*changed_at_ >= abstain_until_) learn(node_);
-    timer_->set(kHeartbeat);
+    timer_->set(stalls_.is_starved(*changed_at_) ? kStarvedRewriteInterval : kRewriteInterval);
   }));
 }
 
 void Election::learn(const std::string& leader) {
   if (leader == leader_) return;
   leader_ = leader;
-  on_leader_(leader_);
+  hear_beat();
+  set_pulse(beat_interval_);
+  events_.on_leader(leader_);
 }
 
 }  // namespace tidemark::site

@@ -1,21 +1,31 @@
 // Elects the site's leader through one etcd key, which the leader keeps rewriting. A node takes
-// the key over when it has stood still for a while. Nothing that is safe depends on there being
-// only one leader, so a leader that cannot reach etcd carries on until it hears of another.
+// the key over when it has stood still for a while: a short one if the leader's beats have stopped
+// too. Nothing that is safe depends on there being only one leader, so a leader that cannot reach
+// etcd carries on until it hears of another.
+//
+// A starved leader stops its beats and rewrites the key seldom, and a starved follower waits the
+// long while. So the key passes to a sound node if there is one, and otherwise stays where it is.
 #pragma once
 
 #include <string>
 
 #include "env/env.h"
+#include "site/stalls.h"
 
 namespace tidemark::site {
 
 class Election {
  public:
-  // `on_look`: it has read the key as a follower, at a pace that etcd bears from the whole site.
-  Election(env::Env env, std::string node, std::size_t nodes_in_site,
-           Callback<const std::string&> on_leader, Callback<> on_look);
+  struct Events {
+    Callback<const std::string&> on_leader;
+    Callback<> on_look;  // It has read the key as a follower, at a pace that etcd bears from all.
+    Callback<> on_beat;  // It leads: tell the followers, for their hear_beat().
+  };
+
+  Election(env::Env env, std::string node, std::size_t nodes_in_site, Events events);
 
   void set_site_size(std::size_t nodes);
+  void hear_beat() { silent_from_ = env_.clock.steady() + longest_silence(); }
   // The leader does not answer: look at the key now, and often.
   void suspect_leader();
   // Lets another node lead, if one can.
@@ -24,6 +34,9 @@ class Election {
   void leave(Callback<> done);
 
  private:
+  Nanos longest_silence() const { return beat_interval_ * 5 / 2; }
+  void pulse();
+  void set_pulse(Nanos delay);
   void look_soon();
   void step();
   void read();
@@ -32,15 +45,20 @@ class Election {
 
   env::Env env_;
   std::string node_;
+  Nanos beat_interval_{};
   Nanos calm_interval_{};
   Nanos watchful_interval_{};
-  Callback<const std::string&> on_leader_;
-  Callback<> on_look_;
+  Events events_;
   std::string leader_;
   env::Revision revision_{};
   std::optional<Nanos> changed_at_;  // When `revision_` was first seen.
   Nanos abstain_until_ = Nanos::min();
-  bool is_suspicious_ = false;
+  Nanos silent_from_ = Nanos::max();
+  bool is_watchful_ = false;  // It has suspected the leader, and looks often.
+  Stalls stalls_;
+  Nanos pulse_set_at_{};
+  Nanos pulse_due_{};
+  std::unique_ptr<env::Timer> pulse_timer_;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;
 };

@@ -38,9 +38,13 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
           env, kService, channel_for(members_),
           {[this] { report(); }, [this](const env::Message& message) { on_announcement(message); },
            [this](const Error&) { election_.suspect_leader(); }}),
-      election_(
-          env, node_, members_.nodes.size(), [this](const std::string& leader) { follow(leader); },
-          [this] { keep_up_without_leader(); }) {}
+      election_(env, node_, members_.nodes.size(),
+                {[this](const std::string& leader) { follow(leader); },
+                 [this] { keep_up_without_leader(); },
+                 [this] {
+                   if (coordinator_) coordinator_->beat();
+                   if (events_.on_beat) events_.on_beat();
+                 }}) {}
 
 std::string Membership::problem() const {
   if (coordinator_ && !coordinator_->etcd_problem().empty()) return coordinator_->etcd_problem();
@@ -70,6 +74,7 @@ void Membership::follow(const std::string& leader) {
 }
 
 void Membership::on_announcement(const env::Message& message) {
+  if (message.head.empty()) return election_.hear_beat();
   const auto record = wire::parse_record(message.head);
   if (!record) return leader_.redial(1s);
   if (is_frozen_ && record->epoch().number() <= record_.epoch().number()) return;
@@ -110,7 +115,7 @@ void Membership::consult_etcd(Callback<> done) {
 // offers an image that a promotion would refuse.
 void Membership::keep_up_without_leader() {
   if (leader().empty() || leader_.has_answered()) return;
-  if (wire::role_of(record_, members_.site) == wire::Role::kTarget) consult_etcd([] {});
+  if (wire::role_of(record_, members_.site) == wire::Role::kStandby) consult_etcd([] {});
 }
 
 void Membership::freeze_commits() {
@@ -130,6 +135,7 @@ void Membership::offers_changed() {
 proto::Report Membership::make_report() {
   proto::Report report;
   *report.mutable_record() = record_;
+  report.set_wants_beats(true);
   if (!is_frozen_) events_.fill_report(report);
   return report;
 }

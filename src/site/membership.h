@@ -18,6 +18,7 @@ class Membership {
     Callback<> on_record;  // record() rose, or is_informed() became true.
     Callback<> on_leader;
     Callback<proto::Report&> fill_report;  // With the offers, and the shards that serve.
+    Callback<> on_beat;  // Optional. Several times a second, while this node leads.
   };
 
   // `record` is the highest that the node's own disk holds.
@@ -39,6 +40,7 @@ class Membership {
   // Learns etcd's record, if etcd answers, without waiting for a leader.
   void consult_etcd(Callback<> done);
   void offers_changed();
+  void resign() { election_.resign(); }
   void leave(Callback<> done) { election_.leave(std::move(done)); }
   // Takes a shard out of the site's cuts, if this node leads.
   void dismiss(wire::ShardId shard);

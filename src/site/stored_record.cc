@@ -5,7 +5,7 @@
 namespace tidemark::site {
 
 void read_record(env::Etcd& etcd, Callback<Result<StoredRecord>> done) {
-  etcd.get(kRecordKey, [done = std::move(done)](const Result<env::Entry>& entry) mutable {
+  etcd.get_latest(kRecordKey, [done = std::move(done)](const Result<env::Entry>& entry) mutable {
     if (!entry) return done(std::unexpected(entry.error()));
     if (entry->value.empty()) return done(StoredRecord{.revision = entry->revision});
     const auto record = wire::parse_record(entry->value);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "wire/images.h"
 #include "wire/pack.h"
 #include "wire/record.h"
 
@@ -10,6 +11,9 @@ namespace tidemark::site {
 namespace {
 
 constexpr std::uint64_t kJoinPatienceCuts = 16;
+// How many later cuts show that a shard's owner lives on, though its second copy lacks a cut.
+constexpr int kLeadOverAbsentCopy = 8;
+constexpr int kLeadOverCurrentCopy = 32;
 
 auto first_from(const proto::Offer& offer, std::uint64_t number) {
   return std::ranges::lower_bound(offer.cuts(), number, {}, &wire::CutName::number);
@@ -48,6 +52,23 @@ const wire::CutName* cut_with_newcomers(const wire::CutName& newest, Offers offe
   return common != nullptr || is_worth_waiting ? common : &newest;
 }
 
+void raise_floor(wire::SiteRecord& record, const Offers& offers, std::size_t members,
+                 std::uint64_t lowest) {
+  std::uint64_t floor = lowest;
+  std::size_t holding_lowest = 0;
+  for (const auto& [shard, offer] : offers) {
+    const auto held = first_from(*offer, lowest);
+    const bool holds_one = held != offer->cuts().end();
+    floor = std::max(floor, holds_one ? held->number() : offer->next_cut());
+    if (holds_one && held->number() == lowest) ++holding_lowest;
+  }
+  // All hold that number and it was not committed, so two leaders gave it to different cuts.
+  if (holding_lowest == members && members > 0) floor = lowest + 1;
+  if (floor > wire::lowest_live_number(record) && rule_holds("raise-the-floor")) {
+    record.set_floor(floor);
+  }
+}
+
 }  // namespace
 
 wire::SiteRecord next_record(wire::SiteRecord record, const Offers& all,
@@ -72,24 +93,49 @@ wire::SiteRecord next_record(wire::SiteRecord record, const Offers& all,
     if (shared != nullptr) cut = shared;
     *record.mutable_committed() = *cut;
     for (const auto& [shard, offer] : others) {
+      if (wire::is_left_behind(record, shard) && !rule_holds("rejoin-the-partial-cuts")) continue;
       if (holds(*offer, *cut) || !rule_holds("join-with-a-held-cut")) add_member(record, shard);
     }
     return record;
   }
 
-  std::uint64_t floor = lowest;
-  std::size_t holding_lowest = 0;
-  for (const auto& [shard, offer] : offers) {
-    const auto held = first_from(*offer, lowest);
-    const bool holds_one = held != offer->cuts().end();
-    floor = std::max(floor, holds_one ? held->number() : offer->next_cut());
-    if (holds_one && held->number() == lowest) ++holding_lowest;
+  raise_floor(record, offers, members, lowest);
+  for (const auto& [shard, offer] : others) {
+    const bool is_in_step = wire::cut_of(offer->committed()) == wire::cut_of(record.committed());
+    if (is_in_step && wire::is_left_behind(record, shard) &&
+        rule_holds("rejoin-the-partial-cuts")) {
+      add_member(record, shard);
+    }
   }
-  // All hold that number and it was not committed, so two leaders gave it to different cuts.
-  if (holding_lowest == members && members > 0) floor = lowest + 1;
-  if (floor > wire::lowest_live_number(record) && rule_holds("raise-the-floor")) {
-    record.set_floor(floor);
+  return record;
+}
+
+wire::SiteRecord next_record_of_second_copies(wire::SiteRecord record, const Offers& all) {
+  const std::uint64_t lowest = wire::lowest_live_number(record);
+  Offers offers = all;
+  std::erase_if(offers,
+                [&](const auto& one) { return !wire::is_member(record, one.second->shard()); });
+  if (offers.empty()) return record;
+  auto live_cuts = [&](const auto& one) {
+    return one.second->cuts().end() - first_from(*one.second, lowest);
+  };
+  const auto& cuts = std::ranges::max_element(offers, {}, live_cuts)->second->cuts();
+  const bool is_any_away = std::ssize(offers) < record.members().shards_size();
+  for (int lead = 0; lead < cuts.size(); ++lead) {
+    const wire::CutName& cut = cuts[cuts.size() - 1 - lead];
+    if (cut.number() < lowest) break;
+    const bool may_pass_absent =
+        lead >= kLeadOverAbsentCopy || !rule_holds("stay-with-an-absent-second-copy");
+    auto allows = [&](const auto& one) {
+      const bool is_current = one.second->last_cut() >= record.committed().number();
+      return holds(*one.second, cut) ||
+             (is_current ? lead >= kLeadOverCurrentCopy : may_pass_absent);
+    };
+    if ((is_any_away && !may_pass_absent) || !std::ranges::all_of(offers, allows)) continue;
+    *record.mutable_committed() = cut;
+    return record;
   }
+  raise_floor(record, offers, record.members().shards_size(), lowest);
   return record;
 }
 

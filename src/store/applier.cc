@@ -4,24 +4,47 @@
 #include <cerrno>
 
 #include "base/check.h"
+#include "base/rules.h"
+#include "store/displaced.h"
+#include "store/staged_image.h"
 
 namespace tidemark::store {
 namespace {
 
-constexpr std::uint64_t kBatchBytes = 2 * kMiB;
+constexpr std::ptrdiff_t kBatchRecords = 8192;  // Zeroes take little journal, and as much time.
+constexpr std::size_t kMostLayers = 16;  // Beyond these, records wait for the oldest to drain.
+// Ahead of the device. A checkpoint waits for them, and the journal's room for that.
+constexpr std::uint64_t kMostDirtyBytes = 8 * kMiB;
+constexpr Nanos kRush = 1s;
 constexpr Nanos kRetryPause = 100ms;
-
-// Any failure of an observer is worth another try.
-Status as_passing(Status status) {
-  if (!status && status.error().code != ENOSPC) status.error().code = EAGAIN;
-  return status;
-}
 
 // Removes each observer from the list once it has seen the records, so none sees them twice.
 Status show(std::vector<std::shared_ptr<ApplyObserver>>& observers, Image& image,
-            std::span<const Record> records) {
+            std::span<const Record> exact) {
+  if (observers.empty()) return {};
+  std::vector<Record> records(exact.begin(), exact.end());
+  for (Record& record : records) {
+    if (record.kind != RecordKind::kNote) record.extent = whole_cells(record.extent);
+  }
   for (; !observers.empty(); observers.erase(observers.begin())) {
-    TRY(as_passing(observers.front()->before_apply(image, records)));
+    ApplyObserver& observer = *observers.front();
+    TRY(as_passing(observer.before_apply(image, observer.wants_exact_extents() ? exact : records)));
+  }
+  return {};
+}
+
+// Older layers forget first, so that a reader never meets their content.
+Status apply_under(const Stagings& layers, Volumes& volumes, std::span<const Change> exact) {
+  if (layers.empty()) return volumes.apply(exact);
+  CutCells cut;
+  const std::shared_ptr<Image> staged = staged_over(nullptr, layers);
+  TRY(find_cut_cells(exact, cut, [&](const Extent& cell, std::span<char> out) {
+    return staged->read_marking(cell.volume, cell.offset, out);
+  }));
+  const std::vector<Change> changes = cut.lay_over(exact);
+  TRY(volumes.apply(changes));
+  for (const auto& layer : layers) {
+    for (const Change& change : changes) TRY(layer->forget(change.extent));
   }
   return {};
 }
@@ -29,21 +52,70 @@ Status show(std::vector<std::shared_ptr<ApplyObserver>>& observers, Image& image
 }  // namespace
 
 Applier::Applier(env::Env env, Host& host, Journal& journal, std::string folder,
-                 std::shared_ptr<Volumes> volumes, std::shared_ptr<Staging> staging,
+                 std::shared_ptr<Volumes> volumes, const Stagings& staging,
                  const pb::Superblock& superblock)
     : env_(env),
       host_(host),
       journal_(journal),
       folder_(std::move(folder)),
       volumes_(std::move(volumes)),
+      step_bytes_(std::clamp(journal.ring().capacity() / 16, 2 * kMiB, 4 * kMiB)),
       applied_(superblock.checkpoint()),
       scheduled_(applied()),
-      staging_(std::move(staging)),
-      manifest_(superblock.staging()),
-      staged_bytes_(staging_ ? staging_->index().data_bytes() : 0),
-      is_staging_empty_(!staging_ || staging_->index().extents().empty()),
       retry_(env.loop.timer([this] { host_.wake(); })),
-      worker_(env.loop.worker("applier", env::Priority::kLeisurely)) {}
+      rush_(env.loop.timer([this] { host_.wake(); })),
+      worker_(env.loop, "applier") {
+  for (const auto& layer : staging) {
+    layers_.push_back({layer,
+                       superblock.staging(static_cast<int>(layers_.size())),
+                       {layer->data_bytes(), layer->is_empty()}});
+  }
+  stack_images();
+}
+
+Stagings Applier::stagings() const {
+  Stagings all;
+  for (const Layer& layer : layers_) all.push_back(layer.staging);
+  return all;
+}
+
+std::shared_ptr<Staging> Applier::next_to_drain() const {
+  const auto oldest = std::ranges::find_if(layers_, [](const Layer& layer) {
+    return layer.manifest.is_draining() && !layer.content.is_empty;
+  });
+  return oldest == layers_.end() ? nullptr : oldest->staging;
+}
+
+void Applier::add_layer(bool is_draining) {
+  Layer& layer = layers_.emplace_back();
+  layer.manifest.set_id(env_.loop.random() | 1);
+  layer.manifest.set_is_draining(is_draining);
+  if (!is_draining) *layer.manifest.mutable_before() = applied_;
+  layer.staging = std::make_shared<Staging>(env_.disk, folder_, layer.manifest.id());
+  stack_images();
+}
+
+void Applier::stack_images() {
+  Stagings layers = stagings();
+  newest_ = staged_over(volumes_, layers);
+  if (is_filling()) layers.pop_back();
+  image_ = staged_over(volumes_, layers);
+}
+
+std::uint64_t Applier::staged_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const Layer& layer : layers_) {
+    if (!layer.content.is_empty) bytes += std::max<std::uint64_t>(layer.content.bytes, 1);
+  }
+  return bytes;
+}
+
+bool Applier::has_drained() const { return std::ranges::any_of(layers_, &Layer::has_drained); }
+
+bool Applier::is_pressed() const {
+  const Lsn may_leave = std::max({scheduled_, apply_limit_, spill_limit_});
+  return may_leave - journal_.tail() > journal_.ring().capacity() / 4;
+}
 
 void Applier::add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) {
   CHECK(from >= imaged());
@@ -59,6 +131,11 @@ void Applier::run_at(Lsn lsn, Callback<Image&> work, Callback<> done) {
   jobs_.emplace(lsn, Job{std::move(work), std::move(done)});
 }
 
+void Applier::run_between_steps(Callback<Image&> work, Callback<> done) {
+  worker_.run([work = std::move(work), image = image_]() mutable { work(*image); },
+              std::move(done));
+}
+
 Applier::Observers Applier::observers_before(Lsn end) const {
   Observers observers;
   for (const Watch& watch : watches_) {
@@ -69,24 +146,65 @@ Applier::Observers Applier::observers_before(Lsn end) const {
 
 void Applier::pump() {
   adopt_spill_limit();
+  worker_.hurry(is_pressed());
   if (is_running_) return;
   if (step_) {
     if (!retry_->is_set()) run_step();
     return;
   }
-  if (is_filling() && apply_limit_ >= scheduled_ && apply_limit_ > Lsn{manifest_.before().lsn()}) {
-    return start_commit();
+  const bool is_loaded = !has_staging() || layers_.back().staging->is_loaded();
+  if (is_filling() && apply_limit_ >= scheduled_ && apply_limit_ > filling_from()) {
+    return is_loaded ? start_commit() : start_load(true);
   }
   start_jobs();
+  if (!is_loaded) {
+    const bool is_needed = load_failed_at_ && journal_.head() > *load_failed_at_;
+    if (!load_failed_at_ || is_needed) return start_load(is_needed);
+  }
   const Lsn limit = std::min(apply_limit_, journal_.durable());
   const bool may_apply = !is_filling() && scheduled_ < limit;
-  if (staging_ && !is_filling() && !is_staging_empty_ && (is_drains_turn_ || !may_apply)) {
+  if (may_apply && should_divert(limit)) return start_apply(limit, true);
+  if (is_loaded && should_spill()) return start_spill();
+  if (volumes_->fullness() >= 1) return;  // A checkpoint is due.
+  if (is_disk_behind()) return;
+
+  const bool has_slack = limit - std::min(limit, scheduled_) <= journal_.ring().capacity() / 8;
+  const bool is_rushed = rush_->is_set() && layers_.size() < kMostLayers;
+  if (next_to_drain() && !is_rushed && (!may_apply || (is_drains_turn_ && has_slack))) {
     start_drain();
   } else if (may_apply) {
-    start_apply(limit);
-  } else if (should_spill()) {
-    start_spill();
+    start_apply(limit, false);
   }
+}
+
+// Only where records have somewhere else to go. Writeback brings a turn when it has caught up.
+bool Applier::is_disk_behind() const {
+  const std::uint64_t most = std::clamp(journal_.ring().capacity() / 8, kMiB, kMostDirtyBytes);
+  return may_divert_ && volumes_->tally().dirty_bytes >= most;
+}
+
+bool Applier::has_layer_to_divert_to() const {
+  return layers_.size() < kMostLayers || !layers_.back().has_drained();
+}
+
+// Freeing a fragmented range takes seconds, which the journal would have to last. Staged, it drains
+// in slices between later records.
+bool Applier::zeroes_too_much(Lsn from, Lsn to) const {
+  const auto is_large = [](const Record& record) {
+    return record.kind == RecordKind::kZero && record.extent.length > kMostZeroedInStep;
+  };
+  return std::any_of(journal_.record_after(from), journal_.record_after(to), is_large) &&
+         rule_holds("trim-in-slices");
+}
+
+bool Applier::should_divert(Lsn limit) {
+  if (!may_divert_ || env_.clock.steady() < diverts_from_) return false;
+  if (!has_layer_to_divert_to()) return false;
+  if (limit - scheduled_ > journal_.ring().capacity() / 4 &&
+      rule_holds("stage-what-the-volumes-cannot-take")) {
+    rush_->set(kRush);
+  }
+  return rush_->is_set();
 }
 
 void Applier::adopt_spill_limit() {
@@ -99,14 +217,14 @@ bool Applier::should_spill() const {
   if (spill_limit_ <= scheduled_ || apply_limit_ > scheduled_) return false;
   const std::uint64_t waiting = journal_.head() - scheduled_;
   const std::uint64_t capacity = journal_.ring().capacity();
-  return staging_ ? is_filling() && waiting > capacity / 4 : waiting > capacity / 2;
+  return is_filling() ? waiting > capacity / 4
+                      : waiting > capacity / 2 && layers_.size() < kMostLayers;
 }
 
 void Applier::start_jobs() {
   while (!jobs_.empty() && jobs_.begin()->first == scheduled_) {
     Job job = std::move(jobs_.extract(jobs_.begin()).mapped());
-    worker_->run([work = std::move(job.work), image = image()]() mutable { work(image); },
-                 std::move(job.done));
+    run_between_steps(std::move(job.work), std::move(job.done));
   }
 }
 
@@ -115,51 +233,75 @@ std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit) {
   for (const Watch& watch : watches_) {
     if (watch.from > scheduled_) limit = std::min(limit, watch.from);
   }
+  if (const auto first = journal_.record_after(scheduled_);
+      journal_.records().end() - first > kBatchRecords) {
+    limit = std::min(limit, first[kBatchRecords].begin);
+  }
   const auto from = journal_.boundary_at(scheduled_);
-  const auto to = journal_.boundary_at(journal_.boundary_within(scheduled_, limit, kBatchBytes));
+  const auto to = journal_.boundary_at(journal_.boundary_within(scheduled_, limit, step_bytes_));
   CHECK(from && to);
   scheduled_ = to->lsn;
   return std::make_shared<Batch>(*from, *to);
 }
 
-void Applier::start_apply(Lsn limit) {
+void Applier::start_apply(Lsn limit, bool diverts) {
+  const Lsn from = scheduled_;
   const std::shared_ptr<Batch> batch = schedule_batch(limit);
+  diverts = diverts || (has_layer_to_divert_to() && zeroes_too_much(from, scheduled_));
+  if (diverts && (!has_staging() || layers_.back().has_drained())) add_layer(true);
+  const auto is_staged = std::make_shared<bool>();
   is_drains_turn_ = true;
-  start({.work = [this, batch, staging = staging_, image = image()]() mutable -> Status {
+  // Staging that is not needed takes at most half of what the disk can spare.
+  const std::uint64_t least_free = 2 * journal_.ring().capacity() + staged_bytes() + step_bytes_;
+  start({.work = [=, this, displaced = DisplacedByBatch(env_.disk, folder_)](
+                     const Stagings& layers, Image& image) mutable -> Status {
+           // A layer that stayed empty may be gone by the time of another try.
+           const bool tries = std::exchange(diverts, false);
            TRY(batch->load(journal_.ring()));
            TRY(show(step_->observers, image, batch->records()));
-           TRY(volumes_->apply(batch->changes()));
-           if (staging) {
-             for (const Change& change : batch->changes()) TRY(staging->forget(change.extent));
-           }
+           TRY(displaced.keep(*batch, *volumes_, layers));
+           *is_staged = tries && env_.disk.free_bytes(folder_).value_or(0) >= least_free &&
+                        layers.back()->stage(batch->changes());
+           if (!*is_staged) TRY(apply_under(layers, *volumes_, batch->changes()));
            batch->shrink();
            return {};
          },
-         .on_success = [this, batch] { batch->advance(applied_); },
+         .on_success =
+             [=, this] {
+               batch->advance(applied_);
+               if (!diverts || *is_staged) return;
+               rush_->cancel();
+               diverts_from_ = env_.clock.steady() + kRush;
+             },
          .space_needed = scheduled_ - applied(),
          .observers = observers_before(scheduled_)});
 }
 
 void Applier::start_spill() {
-  if (!staging_) {
-    manifest_.Clear();
-    manifest_.set_id(env_.loop.random() | 1);
-    *manifest_.mutable_before() = applied_;
-    staging_ = std::make_shared<Staging>(env_.disk, folder_, manifest_.id());
-  }
+  if (!is_filling()) add_layer(false);
+  if (layers_.size() > 1) rush_->set(kRush);
   const std::shared_ptr<Batch> batch = schedule_batch(spill_limit_);
   const std::uint64_t bytes = scheduled_ - applied();
-  start({.work = [this, batch, bytes, staging = staging_]() -> Status {
+  start({.work = [this, batch, bytes, displaced = DisplacedByBatch(env_.disk, folder_)](
+                     const Stagings& layers, Image&) mutable -> Status {
            // The reserve lets all that the journal holds be applied after a promotion.
            const std::uint64_t needed = bytes + journal_.ring().capacity();
            const auto free = env_.disk.free_bytes(folder_);
            TRY(free);
            if (*free < needed) {
              step_->space_needed = needed - *free;
+             const auto filling = layers.end() - 1;
+             const auto older =
+                 std::find_if_not(layers.begin(), filling, std::mem_fn(&Staging::is_empty));
+             if (older != filling && volumes_->fullness() < 1 &&
+                 rule_holds("drain-for-a-spill-that-waits")) {
+               TRY((*older)->drain_some(*volumes_, step_bytes_));
+             }
              return std::unexpected(Error{"the disk has no room for staging", ENOSPC});
            }
            TRY(batch->load(journal_.ring()));
-           TRY(staging->stage(batch->changes()));
+           TRY(displaced.keep(*batch, *volumes_, layers));
+           TRY(layers.back()->stage(batch->changes()));
            batch->shrink();
            return {};
          },
@@ -167,28 +309,60 @@ void Applier::start_spill() {
          .space_needed = bytes});
 }
 
+// Staging that cannot be loaded stops the store only once a commit or new records need it. Until
+// then a promotion may drop it.
+void Applier::start_load(bool is_needed) {
+  const auto has_failed = std::make_shared<bool>();
+  start({.work = [staging = layers_.back().staging, is_needed, has_failed](const Stagings&,
+                                                                           Image&) -> Status {
+           Status loaded = staging->load_some();
+           *has_failed = !loaded && loaded.error().code != ENOSPC && !is_needed;
+           return *has_failed ? Status{} : loaded;
+         },
+         .on_success =
+             [this, has_failed] {
+               if (*has_failed) load_failed_at_ = journal_.head();
+             },
+         .space_needed = step_bytes_});
+}
+
 // The image takes all that is staged at once, so this is when observers see it.
 void Applier::start_commit() {
-  start({.work = [this, staging = staging_, image = image(), begin = Lsn{manifest_.before().lsn()},
-                  end = scheduled_]() mutable -> Status {
-           if (step_->observers.empty() || staging->index().extents().empty()) return {};
-           std::vector<Record> records;
-           for (const auto& entry : staging->index().extents()) {
-             const auto kind = entry.second.is_zero() ? RecordKind::kZero : RecordKind::kWrite;
-             records.push_back({begin, end, kind, extent_of(entry)});
+  start({.work = [this, staging = layers_.back().staging, begin = filling_from(), end = scheduled_,
+                  shown = VolumeOffset{}](const Stagings&, Image& image) mutable -> Status {
+           for (Observers& observers = step_->observers; !observers.empty();) {
+             const auto entries = staging->list(shown);
+             TRY(entries);
+             if (entries->empty()) break;
+             std::vector<Record> records;
+             for (const StagedEntry& entry : *entries) {
+               const auto kind = entry.staged.is_zero() ? RecordKind::kZero : RecordKind::kWrite;
+               records.push_back({begin, end, kind, entry.extent()});
+             }
+             // After a failure, those that come first see this slice again.
+             Observers waiting = observers;
+             TRY(show(waiting, image, records));
+             shown = entries->back().end();
            }
-           return show(step_->observers, image, records);
+           return {};
          },
-         .on_success = [this] { manifest_.set_is_draining(true); },
-         .space_needed = kBatchBytes,
+         .on_success =
+             [this] {
+               layers_.back().manifest.set_is_draining(true);
+               layers_.back().manifest.clear_before();
+               stack_images();
+             },
+         .space_needed = step_bytes_,
          .observers = observers_before(scheduled_)});
 }
 
 void Applier::start_drain() {
   is_drains_turn_ = false;
-  start({.work = [this, staging = staging_] { return staging->drain_some(*volumes_, kBatchBytes); },
-         .on_success = [] {},
-         .space_needed = kBatchBytes});
+  start(
+      {.work = [this, staging = next_to_drain()](
+                   const Stagings&, Image&) { return staging->drain_some(*volumes_, step_bytes_); },
+       .on_success = [] {},
+       .space_needed = step_bytes_});
 }
 
 void Applier::start(Step step) {
@@ -201,12 +375,11 @@ void Applier::run_step() {
     return std::ranges::count(watches_, observer, &Watch::observer) == 0;
   });
   is_running_ = true;
-  worker_->compute(
-      [&step = *step_, staging = staging_] {
-        Status status = step.work();
-        if (staging) {
-          step.staged_bytes = staging->index().data_bytes();
-          step.is_staging_empty = staging->index().extents().empty();
+  worker_.compute(
+      [&step = *step_, layers = stagings(), image = image_] {
+        Status status = step.work(layers, *image);
+        for (const auto& layer : layers) {
+          step.contents[layer.get()] = {layer->data_bytes(), layer->is_empty()};
         }
         return status;
       },
@@ -216,9 +389,13 @@ void Applier::run_step() {
 void Applier::finish_step(const Status& status) {
   if (host_.is_halted()) return;
   is_running_ = false;
-  if (!is_filling()) drained_bytes_ += staged_bytes_ - step_->staged_bytes;
-  staged_bytes_ = step_->staged_bytes;
-  is_staging_empty_ = step_->is_staging_empty;
+  for (Layer& layer : layers_) {
+    const Content now = step_->contents[layer.staging.get()];
+    if (layer.manifest.is_draining() && now.bytes < layer.content.bytes) {
+      drained_bytes_ += layer.content.bytes - now.bytes;
+    }
+    layer.content = now;
+  }
   const int code = status ? 0 : status.error().code;
   space_wanted_ = code == ENOSPC ? step_->space_needed : 0;
   if (status) {
@@ -232,47 +409,63 @@ void Applier::finish_step(const Status& status) {
   host_.wake();
 }
 
-void Applier::take_snapshot(Callback<Result<Snapshot>> done) {
+void Applier::take_snapshot(const pb::IntentPlace& durable, Callback<Result<Snapshot>> done) {
   CHECK(!is_running_);
   drained_bytes_ = 0;
   Observers observers;
   for (const Watch& watch : watches_) observers.push_back(watch.observer);
-  worker_->compute(
-      [this, observers = std::move(observers), has_content = staging_ && !has_drained(),
-       snapshot = Snapshot{applied_, {}, staging_, manifest_}]() mutable -> Result<Snapshot> {
+  Snapshot snapshot{applied_};
+  for (const Layer& layer : layers_) {
+    if (layer.has_drained()) {
+      snapshot.drained.push_back(layer.staging);
+    } else {
+      snapshot.layers.push_back({layer.staging, layer.manifest});
+    }
+  }
+  worker_.compute(
+      [this, durable, observers = std::move(observers),
+       snapshot = std::move(snapshot)]() mutable -> Result<Snapshot> {
         for (const auto& observer : observers) {
           TRY(as_passing(observer->before_checkpoint(Lsn{snapshot.point.lsn()})));
         }
-        if (has_content) {
-          auto staged = snapshot.staging->snapshot();
-          TRY(staged);
-          *snapshot.manifest.mutable_index() = staged->index;
-          snapshot.staged = std::move(*staged);
+        for (Snapshot::Layer& layer : snapshot.layers) {
+          auto taken = layer.staging->snapshot();
+          TRY(taken);
+          *layer.manifest.mutable_index() = taken->index;
+          layer.taken = std::move(*taken);
         }
-        snapshot.unsynced = volumes_->take_unsynced();
+        snapshot.volumes = volumes_->take_snapshot(durable);
         return std::move(snapshot);
       },
       std::move(done));
 }
 
-std::optional<pb::Point> Applier::droppable_from() const {
-  return is_filling() ? std::optional(manifest_.before()) : std::nullopt;
+void Applier::forget_drained(const Stagings& drained) {
+  std::erase_if(
+      layers_, [&](const Layer& layer) { return std::ranges::count(drained, layer.staging) != 0; });
+  stack_images();
 }
 
-std::shared_ptr<Staging> Applier::take_staging() {
-  if (is_filling()) {
-    CHECK(!is_running_);
-    step_.reset();
-    space_wanted_ = 0;
-    applied_ = manifest_.before();
-    scheduled_ = applied();
-  }
-  staged_bytes_ = 0;
-  is_staging_empty_ = true;
-  return std::exchange(staging_, nullptr);
+std::optional<pb::Point> Applier::droppable_from() const {
+  return is_filling() ? std::optional(layers_.back().manifest.before()) : std::nullopt;
+}
+
+std::shared_ptr<Staging> Applier::drop_filling() {
+  CHECK(is_filling() && !is_running_);
+  step_.reset();
+  space_wanted_ = 0;
+  applied_ = layers_.back().manifest.before();
+  scheduled_ = applied();
+  load_failed_at_.reset();
+  std::shared_ptr<Staging> dropped = std::move(layers_.back().staging);
+  layers_.pop_back();
+  stack_images();
+  return dropped;
 }
 
 void Applier::truncate(Lsn lsn) {
+  may_divert_ = false;
+  rush_->cancel();
   for (Lsn* mark : {&apply_limit_, &offered_spill_, &awaited_spill_, &spill_limit_}) {
     *mark = std::min(*mark, lsn);
   }

@@ -1,13 +1,17 @@
 // Moves durable records into the volumes or into staging, one step at a time on its own worker,
 // and runs the owner's jobs between steps. Loop thread only.
 //
-// There is at most one staging. While it fills, the volumes stand still at its beginning. Once
-// the apply limit passes it, it is part of the image and drains, in turns with later records.
+// Staging lies in layers over the volumes. The newest may be *filling*, with records beyond the
+// apply limit, and the image then stands still at its beginning. The others are part of the image,
+// and drain oldest first, in turns with later records. A store that may spill also stages what it
+// may apply, while that comes faster than its volumes take it: staging is written in sequence.
+// Any store stages a large trim.
 #pragma once
 
 #include <map>
 #include <optional>
 
+#include "env/hurried_worker.h"
 #include "store/batch.h"
 #include "store/journal.h"
 #include "store/staging.h"
@@ -18,50 +22,65 @@ class Applier {
  public:
   // All that must become durable before the journal may forget up to `point`.
   struct Snapshot {
+    struct Layer {
+      std::shared_ptr<Staging> staging;
+      pb::StagingManifest manifest;
+      Staging::Snapshot taken;
+    };
     pb::Point point;
-    std::vector<std::shared_ptr<env::File>> unsynced;
-    std::shared_ptr<Staging> staging;
-    pb::StagingManifest manifest;
-    std::optional<Staging::Snapshot> staged;  // None if staging has drained, or does not exist.
+    Volumes::Snapshot volumes;
+    std::vector<Layer> layers;
+    Stagings drained;  // Those that it no longer names.
   };
 
   Applier(env::Env env, Host& host, Journal& journal, std::string folder,
-          std::shared_ptr<Volumes> volumes, std::shared_ptr<Staging> staging,
+          std::shared_ptr<Volumes> volumes, const Stagings& staging,
           const pb::Superblock& superblock);
 
   Lsn scheduled() const { return scheduled_; }
   Lsn imaged() const {
-    return is_filling() && apply_limit_ < scheduled_ ? Lsn{manifest_.before().lsn()} : scheduled_;
+    return is_filling() && apply_limit_ < scheduled_ ? filling_from() : scheduled_;
   }
   Lsn applied() const { return Lsn{applied_.lsn()}; }
   std::uint64_t space_wanted() const { return space_wanted_; }
   // Staged zeroes take no space, but must not look as if they had drained.
-  std::uint64_t staged_bytes() const {
-    return is_staging_empty_ ? 0 : std::max<std::uint64_t>(staged_bytes_, 1);
-  }
-  const std::shared_ptr<Staging>& staging() const { return staging_; }
+  std::uint64_t staged_bytes() const;
+  bool has_staging() const { return !layers_.empty(); }
+  // All up to applied(), whether it is part of the image or not.
+  const std::shared_ptr<Image>& newest() const { return newest_; }
+  const Volumes& volumes() const { return *volumes_; }
   bool is_running() const { return is_running_; }
-  bool has_drained() const { return staging_ && manifest_.is_draining() && is_staging_empty_; }
+  bool has_drained() const;  // A layer has.
   // Bytes drained from staging since the last snapshot, whose space a checkpoint would free.
   std::uint64_t drained_bytes() const { return drained_bytes_; }
+  // The journal is filling up with records that may leave it.
+  bool is_pressed() const;
 
   void set_apply_limit(Lsn limit) { apply_limit_ = std::max(apply_limit_, limit); }
-  void set_spill_limit(Lsn limit) { offered_spill_ = std::max(offered_spill_, limit); }
+  void set_spill_limit(Lsn limit) {
+    offered_spill_ = std::max(offered_spill_, limit);
+    may_divert_ = true;
+  }
   void add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from);
   void remove_observer(const std::shared_ptr<ApplyObserver>& observer);
   void run_at(Lsn lsn, Callback<Image&> work, Callback<> done);
 
+  void run_between_steps(Callback<Image&> work, Callback<> done);
+
   // Starts the jobs and the step that are due.
   void pump();
   // Only while it is not running. If `done` gets an error, nothing was taken.
-  void take_snapshot(Callback<Result<Snapshot>> done);
+  void take_snapshot(const pb::IntentPlace& durable, Callback<Result<Snapshot>> done);
 
-  // Where staging began, if all of it may still be dropped.
+  // The superblock no longer names these. The caller removes their files.
+  void forget_drained(const Stagings& drained);
+
+  // Where the filling layer began, if there is one, and its id.
   std::optional<pb::Point> droppable_from() const;
-  // Forgets the staging, whose files the caller removes, and goes back to where it began unless
-  // it has drained.
-  std::shared_ptr<Staging> take_staging();
-  // Lowers whatever names a later lsn.
+  std::uint64_t top_id() const { return layers_.back().manifest.id(); }
+  // Goes back to where it began. The caller removes its files.
+  std::shared_ptr<Staging> drop_filling();
+  // Lowers whatever names a later lsn. Nothing more is diverted until a spill limit is set.
   void truncate(Lsn lsn);
 
  private:
@@ -74,26 +93,47 @@ class Applier {
     Callback<Image&> work;
     Callback<> done;
   };
+  struct Content {
+    std::uint64_t bytes = 0;
+    bool is_empty = true;
+  };
+  struct Layer {
+    std::shared_ptr<Staging> staging;
+    pb::StagingManifest manifest;
+    Content content;  // As of the last step.
+
+    // Nothing is ever staged in it again.
+    bool has_drained() const { return manifest.is_draining() && content.is_empty; }
+  };
   // Made again, after a pause, while it meets a full disk or a failing observer.
   struct Step {
-    std::move_only_function<Status()> work;
+    // Each try is given the layers and the image anew: one that it kept would keep its space.
+    std::move_only_function<Status(const Stagings& layers, Image& image)> work;
     Callback<> on_success;
     std::uint64_t space_needed = 0;  // `work` may change it.
     Observers observers;             // Those that have yet to see it.
-    std::uint64_t staged_bytes = 0;
-    bool is_staging_empty = true;
+    std::map<const Staging*, Content> contents;
   };
 
-  bool is_filling() const { return staging_ && !manifest_.is_draining(); }
-  StagedImage image() const { return {volumes_, is_filling() ? nullptr : staging_}; }
+  bool is_filling() const { return has_staging() && !layers_.back().manifest.is_draining(); }
+  Lsn filling_from() const { return Lsn{layers_.back().manifest.before().lsn()}; }
+  Stagings stagings() const;
+  std::shared_ptr<Staging> next_to_drain() const;
+  void add_layer(bool is_draining);
+  void stack_images();
   Observers observers_before(Lsn end) const;
   void adopt_spill_limit();
   bool should_spill() const;
+  bool has_layer_to_divert_to() const;
+  bool zeroes_too_much(Lsn from, Lsn to) const;
+  bool should_divert(Lsn limit);
+  bool is_disk_behind() const;
   std::shared_ptr<Batch> schedule_batch(Lsn limit);
 
   void start_jobs();
+  void start_load(bool is_needed);
   void start_commit();
-  void start_apply(Lsn limit);
+  void start_apply(Lsn limit, bool diverts);
   void start_spill();
   void start_drain();
   void start(Step step);
@@ -105,6 +145,7 @@ class Applier {
   Journal& journal_;
   std::string folder_;
   std::shared_ptr<Volumes> volumes_;
+  const std::uint64_t step_bytes_;  // A small journal must get its room back in small parts.
 
   pb::Point applied_;
   Lsn scheduled_;
@@ -113,13 +154,14 @@ class Applier {
   Lsn offered_spill_{};
   Lsn awaited_spill_{};
   Lsn spill_limit_{};
+  bool may_divert_ = false;  // Records that may be applied, to staging.
 
-  std::shared_ptr<Staging> staging_;
-  pb::StagingManifest manifest_;
-  std::uint64_t staged_bytes_ = 0;
+  std::vector<Layer> layers_;  // Oldest first.
+  std::shared_ptr<Image> image_;
+  std::shared_ptr<Image> newest_;
   std::uint64_t drained_bytes_ = 0;
-  bool is_staging_empty_ = true;
   bool is_drains_turn_ = false;
+  std::optional<Lsn> load_failed_at_;  // The journal's head then.
 
   std::vector<Watch> watches_;
   std::multimap<Lsn, Job> jobs_;
@@ -127,7 +169,9 @@ class Applier {
   bool is_running_ = false;
   std::uint64_t space_wanted_ = 0;
   std::unique_ptr<env::Timer> retry_;
-  std::unique_ptr<env::Worker> worker_;
+  std::unique_ptr<env::Timer> rush_;   // While it is set, the volumes are left alone.
+  Nanos diverts_from_ = Nanos::min();  // The disk lately had no room for that.
+  env::HurriedWorker worker_;
 };
 
 }  // namespace tidemark::store

@@ -24,9 +24,18 @@ Status Batch::load(const Ring& ring) {
     Change& change = changes_.emplace_back(piece.extent);
     if (piece.source == Piece::Source::kJournal) {
       change.data = ByteView(bytes_).substr(piece.at - from_.lsn, piece.extent.length);
+      const Record& record = *std::ranges::upper_bound(records_, piece.at, {}, &Record::end);
+      if (record.extent == piece.extent) continue;
+      cut_cells_.look(piece.extent, record.extent.offset, payload_of(record));
     }
   }
+  changes_ = cut_cells_.lay_over(changes_);
   return {};
+}
+
+ByteView Batch::payload_of(const Record& record) const {
+  if (record.kind == RecordKind::kZero) return {};
+  return ByteView(bytes_).substr(record.begin - from_.lsn + sizeof(Header), record.extent.length);
 }
 
 void Batch::advance(pb::Point& point) const {

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "store/cut_cells.h"
 #include "store/ring.h"
 #include "store/store.h"
 #include "store/volumes.h"
@@ -19,6 +20,7 @@ class Batch {
   Status load(const Ring& ring);
 
   std::span<const Record> records() const { return records_; }
+  ByteView payload_of(const Record& record) const;  // Empty for zeroes.
   // The net effect of the records: sorted and disjoint.
   std::span<const Change> changes() const { return changes_; }
   // Moves `point` from the batch's beginning to its end.
@@ -31,7 +33,8 @@ class Batch {
   Boundary to_;
   Bytes bytes_;
   std::vector<Record> records_;
-  std::vector<Change> changes_;  // Their data lies in bytes_.
+  CutCells cut_cells_;
+  std::vector<Change> changes_;  // Their data lies in those two.
   std::optional<Note> last_note_;
 };
 

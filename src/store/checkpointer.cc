@@ -9,9 +9,16 @@ constexpr Nanos kLongestWait = 2s;
 constexpr Nanos kRetryPause = 100ms;
 constexpr std::uint64_t kSpaceForRetry = 1 * kMiB;
 
-Status sync_files(const Applier::Snapshot& snapshot) {
-  for (const auto& file : snapshot.unsynced) TRY(file->sync());
-  return snapshot.staged ? snapshot.staging->sync(*snapshot.staged) : Status{};
+// Only writing the checksums may be tried again.
+Status sync_files(Applier::Snapshot& snapshot, bool is_hurried) {
+  for (auto& layer : snapshot.layers) TRY(as_final(layer.staging->sync(layer.taken)));
+  return Volumes::make_durable(snapshot.volumes, is_hurried);
+}
+
+Status free_space(Applier::Snapshot& snapshot) {
+  for (const auto& staging : std::exchange(snapshot.drained, {})) TRY(staging->remove_files());
+  for (auto& layer : snapshot.layers) TRY(layer.staging->release(std::move(layer.taken)));
+  return {};
 }
 
 }  // namespace
@@ -29,33 +36,38 @@ Checkpointer::Checkpointer(env::Env env, Host& host, Journal& journal, Applier& 
         host_.wake();
       })),
       pause_(env.loop.timer([this] { host_.wake(); })),
-      worker_(env.loop.worker("checkpoint", env::Priority::kLeisurely)) {}
+      writeback_(env.loop, host, applier.volumes()),
+      worker_(env.loop, "checkpoint") {}
 
 bool Checkpointer::is_due() {
   if (applier_.has_drained()) return true;
   const std::uint64_t gain = (applier_.applied() - checkpoint_) + applier_.drained_bytes();
-  if (gain == 0) return false;
+  if (gain == 0 && !is_overdue_ && !applier_.volumes().has_news()) return false;
   if (!is_overdue_ && !deadline_->is_set()) deadline_->set(kLongestWait);
   // A quarter of an empty journal, falling to nothing as it fills.
   const std::uint64_t room = journal_.ring().capacity() - (journal_.head() - checkpoint_);
-  return is_overdue_ || gain >= room / 3 || room < 2 * kMaxRecordPayload ||
-         applier_.space_wanted() != 0;
+  if (is_overdue_ || applier_.volumes().fullness() >= 0.25) return true;
+  return gain != 0 &&
+         (gain >= room / 3 || room < 2 * kMaxRecordPayload || applier_.space_wanted() != 0);
 }
 
 void Checkpointer::pump() {
+  writeback_.pump(applier_.is_pressed());
+  worker_.hurry(applier_.is_pressed());
   if (is_busy_ || pause_->is_set() || applier_.is_running() || !is_due()) return;
   is_busy_ = true;
   is_overdue_ = false;
   deadline_->cancel();
-  applier_.take_snapshot([this](Result<Applier::Snapshot> snapshot) {
-    if (host_.is_halted()) return;
-    space_wanted_ = 0;
-    if (snapshot) {
-      sync(std::move(*snapshot));
-    } else {
-      postpone(snapshot.error());
-    }
-  });
+  applier_.take_snapshot(superblock_.contents().intents(),
+                         [this](Result<Applier::Snapshot> snapshot) {
+                           if (host_.is_halted()) return;
+                           space_wanted_ = 0;
+                           if (snapshot) {
+                             sync(std::move(*snapshot));
+                           } else {
+                             postpone(snapshot.error());
+                           }
+                         });
 }
 
 void Checkpointer::postpone(const Error& error) {
@@ -70,29 +82,28 @@ void Checkpointer::postpone(const Error& error) {
 
 void Checkpointer::sync(Applier::Snapshot snapshot) {
   const auto shared = std::make_shared<Applier::Snapshot>(std::move(snapshot));
-  worker_->compute([shared] { return sync_files(*shared); },
-                   [this, shared](const Status& status) {
-                     if (!status) return host_.halt(status.error());
-                     save(shared);
-                   });
+  worker_.compute(
+      [shared, is_hurried = applier_.is_pressed()] { return sync_files(*shared, is_hurried); },
+      [this, shared](const Status& status) {
+        if (!status) return postpone(status.error());
+        save(shared);
+      });
 }
 
 void Checkpointer::save(const std::shared_ptr<Applier::Snapshot>& snapshot) {
   pb::Superblock& contents = superblock_.contents();
   *contents.mutable_checkpoint() = snapshot->point;
   contents.set_durable(std::to_underlying(journal_.lasting()));
+  Volumes::describe(snapshot->volumes, contents);
   contents.clear_staging();
-  if (snapshot->staged) *contents.mutable_staging() = snapshot->manifest;
+  for (const auto& layer : snapshot->layers) *contents.add_staging() = layer.manifest;
   superblock_.save([this, snapshot] {
     checkpoint_ = Lsn{snapshot->point.lsn()};
     host_.wake();
-    if (snapshot->staged) {
-      clean_up([snapshot] { return snapshot->staging->release(std::move(*snapshot->staged)); });
-    } else if (snapshot->staging) {
-      discard(applier_.take_staging(), checkpoint_);
-    } else {
-      is_busy_ = false;
-    }
+    is_busy_ = false;
+    if (snapshot->layers.empty() && snapshot->drained.empty()) return;
+    applier_.forget_drained(snapshot->drained);
+    clean_up([snapshot] { return free_space(*snapshot); });
   });
 }
 
@@ -107,7 +118,7 @@ void Checkpointer::discard(std::shared_ptr<Staging> staging, Lsn lsn) {
 // A failure here costs only space, and the next start tries again.
 void Checkpointer::clean_up(std::move_only_function<Status()> work) {
   is_busy_ = true;
-  worker_->compute(std::move(work), [this](const Status& status) {
+  worker_.compute(std::move(work), [this](const Status& status) {
     if (!status) env_.log.warn("cannot free staging space: {}", status.error().message);
     is_busy_ = false;
     host_.wake();

@@ -4,6 +4,7 @@
 
 #include "store/applier.h"
 #include "store/superblock.h"
+#include "store/writeback.h"
 
 namespace tidemark::store {
 
@@ -16,7 +17,7 @@ class Checkpointer {
   bool is_busy() const { return is_busy_; }
   std::uint64_t space_wanted() const { return space_wanted_; }
 
-  // Starts a checkpoint if one is due.
+  // Starts writeback, and a checkpoint, if they are due.
   void pump();
   // The durable superblock has dropped `staging`, and with it all after `lsn`.
   void discard(std::shared_ptr<Staging> staging, Lsn lsn);
@@ -39,7 +40,8 @@ class Checkpointer {
   std::uint64_t space_wanted_ = 0;
   std::unique_ptr<env::Timer> deadline_;
   std::unique_ptr<env::Timer> pause_;
-  std::unique_ptr<env::Worker> worker_;
+  Writeback writeback_;
+  env::HurriedWorker worker_;
 };
 
 }  // namespace tidemark::store

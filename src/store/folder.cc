@@ -1,20 +1,31 @@
 #include "store/folder.h"
 
 #include <algorithm>
+#include <bit>
 
-#include "store/latched_file.h"
 #include "store/lineage.h"
+#include "store/rebirth.h"
 
 namespace tidemark::store {
 namespace {
 
 constexpr std::uint64_t kMinJournalBytes = 1 * kMiB;
+constexpr std::uint64_t kLeastLogBytes = 128 * kKiB;
+constexpr std::uint64_t kMostLogBytes = 512 * kKiB;
 constexpr const char* kSuperblock = "superblock";
 constexpr const char* kUnfinished = "superblock.new";
 constexpr const char* kJournal = "journal";
 
 std::string path_of(const Options& options, const char* name) {
   return options.folder + "/" + name;
+}
+
+Status add_log(env::File& journal, pb::Superblock& superblock) {
+  const std::uint64_t ring_size = superblock.journal_size();
+  superblock.set_log_size(
+      std::bit_floor(std::clamp(ring_size / 16, kLeastLogBytes, kMostLogBytes)));
+  TRY(journal.allocate({ring_size, superblock.log_size()}));
+  return journal.sync();
 }
 
 // The superblock gets its name last, and has another until then: that tells a store that was
@@ -34,10 +45,12 @@ Status make_store(env::Env env, const Options& options) {
   superblock.set_owner(options.owner);
   superblock.set_journal_size(options.journal_size / kPageBytes * kPageBytes);
   superblock.mutable_checkpoint()->set_hash(superblock.id());
-  const auto journal = env.disk.open(path_of(options, kJournal), env::OpenMode::kCreate);
+  const auto reserved = env.disk.open(path_of(options, kJournal), env::OpenMode::kCreate);
+  TRY(reserved);
+  TRY((*reserved)->allocate({0, superblock.journal_size()}));
+  const auto journal = env.disk.open(path_of(options, kJournal), env::OpenMode::kDirect);
   TRY(journal);
-  TRY((*journal)->allocate({0, superblock.journal_size()}));
-  TRY((*journal)->sync());
+  TRY(add_log(**journal, superblock));
   TRY(env.disk.sync_folder(options.folder));
 
   SuperblockFile slots(*file, unfinished);
@@ -61,22 +74,16 @@ Status make_store_if_absent(env::Env env, const Options& options) {
   return env.disk.sync_folder(options.folder);
 }
 
-Result<Ring> open_ring(env::Disk& disk, const std::string& path, std::uint64_t expected_size) {
-  const auto file = open_latched(disk, path, env::OpenMode::kExisting);
+Result<Ring> open_ring(env::Disk& disk, const std::string& path, const pb::Superblock& superblock) {
+  const std::uint64_t expected_size = superblock.journal_size() + superblock.log_size();
+  const auto file = disk.open(path, env::OpenMode::kDirect);
   TRY(file);
   const auto size = (*file)->size();
   TRY(size);
   if (*size < std::max(expected_size, kMinJournalBytes)) {
     return fail("journal {} was cut from {} bytes to {}", path, expected_size, *size);
   }
-  return Ring(*file, path, expected_size);
-}
-
-bool has_staged(const Staging* staging, VolumeId volume) {
-  if (staging == nullptr) return false;
-  const auto& extents = staging->index().extents();
-  const auto first = extents.lower_bound({volume, 0});
-  return first != extents.end() && first->first.first == volume;
+  return Ring(*file, path, superblock.journal_size(), superblock.log_size());
 }
 
 }  // namespace
@@ -107,26 +114,42 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   // What was loaded may not have been durable, and recovery removes what it does not name.
   TRY(slots.write(superblock->SerializeAsString()));
 
-  auto ring = open_ring(env.disk, path_of(options, kJournal), superblock->journal_size());
+  auto ring = open_ring(env.disk, path_of(options, kJournal), *superblock);
   TRY(ring);
   auto journal = recover_journal(*ring, *superblock);
   TRY(journal);
-  for (const Lsn lsn : journal->mended) {
-    env.log.warn("journal {}: mended the record at position {}; if this recurs, replace the disk",
-                 ring->path(), std::to_underlying(lsn));
+  if (journal->was_mended) {
+    env.log.warn(
+        "journal {}: mended a sector of the last sync. A power cut can cause this; if "
+        "there was none, replace the disk",
+        ring->path());
+  }
+  if (superblock->log_size() == 0) {
+    TRY(add_log(ring->file(), *superblock));
+    ring = open_ring(env.disk, ring->path(), *superblock);
+    TRY(ring);
   }
   auto staging = Staging::recover(env.disk, options.folder, *superblock);
   TRY(staging);
   auto is_unfinished = [&](VolumeId volume) {
-    return has_record_of(journal->records, volume) || has_staged(staging->get(), volume);
+    return has_record_of(journal->records, volume) ||
+           std::ranges::any_of(*staging,
+                               [&](const auto& layer) { return layer->may_hold(volume); });
   };
-  auto volumes =
-      Volumes::open(env, with_unfinished_volumes(*superblock, options, is_unfinished), *superblock);
+  const auto present = note_births(env, options, *superblock, is_unfinished);
+  TRY(present);
+  auto volumes = Volumes::open(env, with_unfinished_volumes(*superblock, *present, is_unfinished),
+                               *superblock);
   TRY(volumes);
 
   superblock->set_durable(std::to_underlying(journal->head.lsn));
   TRY(begin_incarnation(*superblock, journal->head.lsn, env.loop.random()));
   TRY(slots.write(superblock->SerializeAsString()));
+  // In its first lap, the ring is written with zeroes ahead of the head.
+  const std::uint64_t used = round_up(std::to_underlying(journal->head.lsn), kPageBytes);
+  if (used < superblock->journal_size()) {
+    TRY(ring->file().allocate({used, superblock->journal_size() - used}));
+  }
   return OpenedFolder{std::move(slots),    std::move(*superblock), std::move(*ring),
                       std::move(*journal), std::move(*volumes),    std::move(*staging)};
 }

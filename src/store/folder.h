@@ -16,7 +16,7 @@ struct OpenedFolder {
   Ring ring;
   RecoveredJournal journal;
   std::shared_ptr<Volumes> volumes;
-  std::shared_ptr<Staging> staging;  // Null if there is none.
+  Stagings staging;
 };
 
 bool has_record_of(const auto& records, VolumeId volume) {

@@ -5,14 +5,13 @@
 #include <set>
 
 #include "base/check.h"
+#include "store/lineage.h"
 
 namespace tidemark::store {
 namespace {
 
-constexpr std::uint64_t kMaxBufferBytes = 128 * kKiB;  // Keeps one write short.
-// Unasked syncs, so that a flush never finds much to wait for.
-constexpr std::uint64_t kSyncAfterBytes = 1 * kMiB;
-constexpr Nanos kSyncAfter = 100ms;
+constexpr std::uint64_t kRecentBytes = 32 * kMiB;  // At most, besides what is unsynced.
+constexpr int kMostJobs = 2;  // One waits behind the running one, so the disk is never idle.
 constexpr std::uint64_t kMaxUnsyncedBytes = 64 * kMiB;  // Beyond it there is no room.
 constexpr std::ptrdiff_t kReleasedPerTurn = 4096;
 constexpr Nanos kPinPollPeriod = 1ms;
@@ -48,18 +47,25 @@ struct Journal::Pins {
 };
 
 Journal::Journal(env::Loop& loop, Host& host, Ring ring, RecoveredJournal found,
-                 std::uint64_t incarnation)
+                 const pb::Superblock& superblock)
     : host_(host),
       ring_(std::move(ring)),
-      writer_{incarnation, found.head, found.head.lsn},
       tail_(found.tail),
-      written_(found.head.lsn),
       records_(std::move(found.records)),
       pins_(std::make_shared<Pins>()),
       pin_poll_(loop.timer([this] { host_.wake(); })),
-      lazy_sync_(loop.timer([this] { request_sync(); })),
-      syncer_(loop.worker("journal-sync", env::Priority::kUrgent)) {
-  syncer_->allow_shortcut();
+      worker_(loop.worker("journal-sync", env::Priority::kUrgent)) {
+  begin(found.head, superblock);
+}
+
+void Journal::begin(Boundary head, const pb::Superblock& superblock) {
+  CHECK(jobs_ == 0);
+  incarnation_ = newest_incarnation(superblock.lineage());
+  head_ = head;
+  prepared_.clear();
+  flushed_ = durable_ = in_ring_ = warm_from_ = settled_ = asked_for_ = head.lsn;
+  ring_.recent().restart(head.lsn);
+  syncer_.emplace(ring_, superblock.log_key(), head.lsn);
 }
 
 bool Journal::has_room(std::uint64_t payload_bytes, std::uint64_t records) const {
@@ -67,60 +73,77 @@ bool Journal::has_room(std::uint64_t payload_bytes, std::uint64_t records) const
   return needed <= ring_.capacity() - (head() - tail()) && head() - durable() < kMaxUnsyncedBytes;
 }
 
-const Record& Journal::append(RecordKind kind, const Extent& extent, ByteView payload) {
-  CHECK(!truncating_to_);
-  const Record& record =
-      records_.emplace_back(encode_record(writer_, kind, extent, payload, buffer_));
-  writer_.head = {record.end, record.hash};
-  CHECK(head() - tail() <= ring_.capacity());
-  if (buffer_.size() >= kMaxBufferBytes) write_out();
-  host_.wake();
-  return record;
+const Record& Journal::append(RecordKind kind, const Extent& extent, Payload payload) {
+  drop_prepared();
+  prepare(kind, extent, payload);
+  append_prepared();
+  return records_.back();
 }
 
-void Journal::request_sync() {
-  if (std::exchange(sync_wanted_, head()) < head()) host_.wake();
+void Journal::prepare(RecordKind kind, const Extent& extent, Payload payload) {
+  const Boundary at =
+      prepared_.empty() ? head_ : Boundary{prepared_.back().end, prepared_.back().hash};
+  prepared_.push_back(encode_record(incarnation_, at, kind, extent, payload,
+                                    [this](ByteView bytes) { ring_.recent().append(bytes); }));
+  host_.wake();
+}
+
+void Journal::append_prepared() {
+  CHECK(!truncating_to_ && !prepared_.empty());
+  records_.insert(records_.end(), prepared_.begin(), prepared_.end());
+  prepared_.clear();
+  head_ = {records_.back().end, records_.back().hash};
+  CHECK(head() - tail() <= ring_.capacity());
+  host_.wake();
+}
+
+void Journal::drop_prepared() {
+  if (!prepared_.empty()) ring_.recent().forget_after(head());
+  prepared_.clear();
 }
 
 void Journal::flush() {
-  // Nothing behind a damaged record can be recovered, so nothing more may be called written.
+  // Nothing behind a damaged record can be recovered, so nothing more may be called durable.
   if (const Status intact = ring_.check_intact(); !intact) host_.halt(intact.error());
-  if (!buffer_.empty()) write_out();
-  sync_if_due();
+  if (host_.is_halted()) return;
+  flushed_.store(head(), std::memory_order_release);
+  if (jobs_ == kMostJobs || head() <= std::max(asked_for_, durable_)) return;
+  ++jobs_;
+  asked_for_ = head();
+  worker_->compute(
+      [this]() -> Result<std::pair<Lsn, Lsn>> {
+        TRY(syncer_->sync(flushed_.load(std::memory_order_acquire)));
+        return std::pair(syncer_->durable(), syncer_->in_ring());
+      },
+      [this](const Result<std::pair<Lsn, Lsn>>& marks) { on_synced(marks); });
 }
 
-void Journal::write_out() {
-  if (!host_.is_halted()) {
-    encode_end_mark(writer_, buffer_);
-    // Ending on a page boundary spares the kernel from first reading a page that left the cache.
-    const std::uint64_t start = std::to_underlying(written_);
-    buffer_.resize(round_up(start + buffer_.size(), kPageBytes) - start);
-    if (const Status status = ring_.write(written_, buffer_)) {
-      written_ = head();
-    } else {
-      host_.halt(status.error());
-    }
-  }
-  buffer_.clear();
+void Journal::on_synced(const Result<std::pair<Lsn, Lsn>>& marks) {
+  --jobs_;
+  if (!marks) host_.halt(marks.error());
+  if (host_.is_halted()) return;
+  std::tie(durable_, in_ring_) = *marks;
+  host_.wake();
 }
 
-void Journal::sync_if_due() {
-  if (is_syncing_ || written_ == durable() || host_.is_halted()) return;
-  if (sync_wanted_ <= durable() && written_ - durable() < kSyncAfterBytes) {
-    if (!lazy_sync_->is_set()) lazy_sync_->set(kSyncAfter);
-    return;
-  }
-  is_syncing_ = true;
-  syncer_->compute([this] { return ring_.sync(); },
-                   [this, covered = written_](const Status& status) {
-                     if (!status) host_.halt(status.error());
-                     if (host_.is_halted()) return;
-                     is_syncing_ = false;
-                     writer_.durable = covered;
-                     write_out();  // Even with no records: the end mark vouches for this sync.
-                     sync_if_due();
+void Journal::cool(Lsn lsn) {
+  const Lsn oldest{std::max(std::to_underlying(durable_), kRecentBytes) - kRecentBytes};
+  warm_from_ = std::max(warm_from_, std::min(in_ring_, std::max({oldest, tail(), lsn})));
+  ring_.recent().forget_before(warm_from_);
+}
+
+bool Journal::settle() {
+  if (jobs_ > 0 || durable_ < head()) return false;
+  if (settled_ == head()) return true;
+  ++jobs_;
+  worker_->compute([this] { return syncer_->settle(); },
+                   [this, lsn = head()](const Status& status) {
+                     --jobs_;
+                     if (!status) return host_.halt(status.error());
+                     settled_ = lsn;
                      host_.wake();
                    });
+  return false;
 }
 
 Journal::Records::const_iterator Journal::record_after(Lsn lsn) const {
@@ -157,7 +180,7 @@ Journal::Pin Journal::pin(Lsn from) {
 std::unique_ptr<JournalReader> Journal::reader(Lsn from, Lsn to) {
   const auto first = boundary_at(from);
   const auto last = boundary_at(to);
-  CHECK(first && last && from <= to && to <= written_);
+  CHECK(first && last && from <= to && to <= head());
   if (!ring_.check_intact()) host_.wake();
   return std::make_unique<PinnedReader>(ring_, pin(from), *first, *last);
 }
@@ -178,12 +201,10 @@ void Journal::release(Lsn lsn) {
   host_.wake();
 }
 
-void Journal::finish_truncation(Boundary head, std::uint64_t incarnation) {
-  CHECK(buffer_.empty() && !is_syncing_);
+void Journal::finish_truncation(Boundary head, const pb::Superblock& superblock) {
   records_.erase(record_after(head.lsn), records_.end());
   if (head.lsn < tail()) tail_ = head;
-  writer_ = {incarnation, head, head.lsn};
-  written_ = sync_wanted_ = head.lsn;
+  begin(head, superblock);
   truncating_to_.reset();
 }
 

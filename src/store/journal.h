@@ -1,7 +1,8 @@
 // The running journal: appending, group commit, and the index of the records that it holds.
-// Loop thread only. Its writes go to the page cache; syncs run on an urgent worker.
+// Loop thread only. Records are appended in memory, and only an urgent worker writes to the disk.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -9,7 +10,7 @@
 #include "env/loop.h"
 #include "store/host.h"
 #include "store/recovery.h"
-#include "store/ring.h"
+#include "store/syncer.h"
 
 namespace tidemark::store {
 
@@ -20,20 +21,23 @@ class Journal {
   using Pin = std::shared_ptr<const void>;
 
   Journal(env::Loop& loop, Host& host, Ring ring, RecoveredJournal found,
-          std::uint64_t incarnation);
+          const pb::Superblock& superblock);
 
   const Ring& ring() const { return ring_; }
-  Lsn head() const { return writer_.head.lsn; }
-  Lsn written() const { return written_; }
-  Lsn durable() const { return writer_.durable; }
+  Lsn head() const { return head_.lsn; }
+  Lsn durable() const { return durable_; }
   Lsn tail() const { return tail_.lsn; }
   // What the superblock may call durable: nothing that is being truncated.
   Lsn lasting() const { return std::min(durable(), truncating_to_.value_or(durable())); }
 
   bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const;
-  const Record& append(RecordKind kind, const Extent& extent, ByteView payload);
-  void request_sync();
-  // Writes what was appended, and starts a sync if one is due.
+  const Record& append(RecordKind kind, const Extent& extent, Payload payload);
+  // As in Store.
+  void prepare(RecordKind kind, const Extent& extent, Payload payload);
+  std::size_t prepared() const { return prepared_.size(); }
+  void append_prepared();
+  void drop_prepared();
+  // Has all that was appended synced.
   void flush();
 
   const Records& records() const { return records_; }
@@ -48,30 +52,42 @@ class Journal {
   // Moves the tail towards `lsn`, a bounded step at a time and as far as pins allow.
   void release(Lsn lsn);
 
+  // Nobody is likely to read what precedes `lsn`, so it may leave memory. Buffers that are used
+  // again soon cost no page faults.
+  void cool(Lsn lsn);
+  Lsn in_memory_from() const { return std::max(warm_from_, tail()); }
+
+  // Whether all is durable without the log of syncs. If not, that is brought about.
+  bool settle();
   // Between these two, while the superblock is written, records() must not change.
   void begin_truncation(Lsn lsn) { truncating_to_ = lsn; }
-  void finish_truncation(Boundary head, std::uint64_t incarnation);
+  void finish_truncation(Boundary head, const pb::Superblock& superblock);
 
  private:
   struct Pins;
 
-  void write_out();
-  void sync_if_due();
+  void begin(Boundary head, const pb::Superblock& superblock);
+  void on_synced(const Result<std::pair<Lsn, Lsn>>& marks);
 
   Host& host_;
   Ring ring_;
-  WriterState writer_;
+  std::uint64_t incarnation_ = 0;
+  Boundary head_;
   Boundary tail_;
-  Lsn written_;
-  Lsn sync_wanted_{};
-  bool is_syncing_ = false;
+  Lsn durable_{};
+  Lsn in_ring_{};    // The ring's file has all before this.
+  Lsn warm_from_{};  // Memory has all from here on.
+  Lsn settled_{};    // The head when the ring's file last had everything.
+  Lsn asked_for_{};  // The head when the last job was queued.
+  int jobs_ = 0;
+  std::atomic<Lsn> flushed_;  // A job syncs up to here, as it stands when the job starts.
   std::optional<Lsn> truncating_to_;
-  Bytes buffer_;  // From written_ to the head.
   Records records_;
+  std::vector<Record> prepared_;  // In memory, behind the head.
   std::shared_ptr<Pins> pins_;
   std::unique_ptr<env::Timer> pin_poll_;
-  std::unique_ptr<env::Timer> lazy_sync_;
-  std::unique_ptr<env::Worker> syncer_;
+  std::optional<Syncer> syncer_;  // The worker's, while it has jobs.
+  std::unique_ptr<env::Worker> worker_;
 };
 
 }  // namespace tidemark::store

@@ -36,6 +36,9 @@ class LatchedFile final : public env::File {
   Status resize(std::uint64_t size) override { return file_->resize(size); }
   Result<std::uint64_t> size() override { return file_->size(); }
   Result<std::string> identity() override { return file_->identity(); }
+  void prefetch(env::Range range) override { file_->prefetch(range); }
+  void evict(env::Range range) override { file_->evict(range); }
+  env::Standing standing() override { return file_->standing(); }
   void start_writeback() override { file_->start_writeback(); }
 
  private:

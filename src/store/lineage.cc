@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/rules.h"
+
 namespace tidemark::store {
 namespace {
 
@@ -26,6 +28,11 @@ std::uint64_t newest_incarnation(const pb::Lineage& lineage) {
   return lineage.incarnations().empty() ? 0 : *lineage.incarnations().rbegin();
 }
 
+bool is_in_lineage(const pb::Lineage& lineage, const Record& record, const Header& header) {
+  return !rule_holds("record-incarnation") ||
+         header.is_sealed_for(writer_up_to(lineage, record.end), record.begin);
+}
+
 Status begin_incarnation(pb::Superblock& superblock, Lsn lsn, std::uint64_t random) {
   auto& incarnations = *superblock.mutable_lineage()->mutable_incarnations();
   auto& firsts = *superblock.mutable_lineage()->mutable_first_lsns();
@@ -42,6 +49,9 @@ Status begin_incarnation(pb::Superblock& superblock, Lsn lsn, std::uint64_t rand
   incarnations.Add(random | 1);  // Zero means none.
   firsts.Add(std::to_underlying(lsn));
   superblock.set_durable(std::to_underlying(lsn));
+  // New also when an incarnation is resumed, so that no frame of the log counts any more.
+  const std::string seed = fmt::format("{} {}", superblock.log_key(), random);
+  superblock.set_log_key(std::to_underlying(checksum_of(seed)));
   return {};
 }
 

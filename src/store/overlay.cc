@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "store/cut_cells.h"
+
 namespace tidemark::store {
 namespace {
 
@@ -15,7 +17,9 @@ constexpr std::ptrdiff_t kAll = PTRDIFF_MAX;
 // Larger reads would keep the loop too long, even from the cache.
 constexpr std::uint64_t kMaxInlineBytes = 256 * kKiB;
 constexpr std::size_t kMaxInlinePieces = 32;
-constexpr std::size_t kMaxPiecesForRuns = 4096;  // What follows them counts as data.
+constexpr std::size_t kJobsOfAColdVolume = 4;
+constexpr std::uint64_t kLongestLastRun = 4 * kMiB;  // Or a full volume would be walked to its end.
+constexpr std::size_t kMaxPiecesForRuns = 4096;      // What follows them counts as data.
 
 // A piece of a read. If it lies in the journal, its whole record is read, to verify it.
 struct Fetch {
@@ -33,41 +37,58 @@ struct Fetch {
     record.copy(part.data(), part.size(), piece.at - record_begin.lsn);
     return true;
   }
+  void find_cut_cells(ByteView record, CutCells& cut) const {
+    const Header header = header_at(record);
+    cut.look(piece.extent, header.offset, record.substr(sizeof header, header.length));
+  }
 };
 
 std::optional<Bytes> read_cached(const Extent& extent, std::span<const Fetch> fetches,
                                  const Ring& ring, Volumes* volumes) {
   Bytes out(extent.length, '\0');
   Bytes record;
+  CutCells cut;
   for (const Fetch& fetch : fetches) {
     const std::span<char> part = fetch.part_of(out, extent);
     if (fetch.piece.source == kJournal) {
       record.resize(fetch.record_bytes());
       if (!ring.read_cached(fetch.record_begin.lsn, record)) return std::nullopt;
       if (!fetch.copy_if_intact(record, part)) return std::nullopt;
+      fetch.find_cut_cells(record, cut);
     } else if (fetch.piece.source == kBelow) {
       if (volumes == nullptr) return std::nullopt;
       if (!volumes->read_cached(extent.volume, fetch.piece.extent.offset, part))
         return std::nullopt;
     }
   }
+  if (!cut.finish(extent, out, OnBad::kFail)) return std::nullopt;
   return out;
 }
 
 Result<Bytes> read_blocking(const Extent& extent, std::span<const Fetch> fetches, const Ring& ring,
-                            Image& below) {
+                            Image& below, OnBad on_bad) {
   Bytes out(extent.length, '\0');
   Bytes record;
+  CutCells cut;
+  if (fetches.size() > 2) {
+    std::vector<Extent> parts;
+    for (const Fetch& fetch : fetches) {
+      if (fetch.piece.source == kBelow) parts.push_back(fetch.piece.extent);
+    }
+    below.prefetch(parts);
+  }
   for (const Fetch& fetch : fetches) {
     const std::span<char> part = fetch.part_of(out, extent);
     if (fetch.piece.source == kJournal) {
       record.resize(fetch.record_bytes());
       TRY(ring.read(fetch.record_begin.lsn, record));
       if (!fetch.copy_if_intact(record, part)) return ring.damaged_at(fetch.record_begin.lsn);
+      fetch.find_cut_cells(record, cut);
     } else if (fetch.piece.source == kBelow) {
-      TRY(below.read(extent.volume, fetch.piece.extent.offset, part));
+      TRY(cut.read(below, fetch.piece.extent, part, on_bad));
     }
   }
+  TRY(cut.finish(extent, out, on_bad));
   return out;
 }
 
@@ -89,6 +110,7 @@ Result<std::vector<Extent>> find_runs(std::span<const Piece> pieces, std::size_t
       } else {
         return runs;
       }
+      if (runs.size() == max_runs && runs.back().length >= kLongestLastRun) return runs;
       rest = {rest.volume, run.end(), rest.end() - run.end()};
     }
   }
@@ -126,10 +148,13 @@ void Overlay::compute(Work work, Done done) {
   Reader& reader = *std::ranges::min_element(readers_, {}, &Reader::jobs);
   if (!reader.worker) reader.worker = loop_.worker("store-read", env::Priority::kUrgent);
   ++reader.jobs;
-  reader.worker->compute(std::move(work), [&reader, done = std::move(done)](auto result) mutable {
-    --reader.jobs;
-    done(std::move(result));
-  });
+  ++jobs_;
+  reader.worker->compute(std::move(work),
+                         [this, &reader, done = std::move(done)](auto result) mutable {
+                           --reader.jobs;
+                           --jobs_;
+                           done(std::move(result));
+                         });
 }
 
 void Overlay::retire(Lsn applied) {
@@ -177,7 +202,7 @@ void Overlay::after_earlier_reads(std::size_t first_reader, Callback<> done) {
                                      });
 }
 
-void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
+void Overlay::read(const Extent& extent, std::shared_ptr<Image> below, OnBad on_bad,
                    Callback<Result<Bytes>> done) {
   map_records(kAll);
   std::vector<Fetch> fetches;
@@ -191,7 +216,6 @@ void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
     fetch.record_end = {record->end, record->hash};
     bytes += fetch.record_bytes();
     oldest = std::min(oldest, record->begin);
-    if (record->end > journal_.written()) journal_.flush();
     return true;
   });
   if (host_.is_halted()) {
@@ -200,25 +224,28 @@ void Overlay::read(const Extent& extent, std::shared_ptr<Staging> staging,
   }
 
   if (bytes <= kMaxInlineBytes && fetches.size() <= kMaxInlinePieces) {
-    // Only a worker may ask staging what it covers.
-    auto out = read_cached(extent, fetches, journal_.ring(), staging ? nullptr : volumes_.get());
+    // Only a worker may ask staging what it covers. A try that misses the cache has the loop start
+    // the device's read, so while reads are missing it idle workers do that side by side.
+    const bool tries_volumes =
+        below == volumes_ && (jobs_ < kJobsOfAColdVolume || jobs_ >= readers_.size());
+    auto out =
+        read_cached(extent, fetches, journal_.ring(), tries_volumes ? volumes_.get() : nullptr);
     if (out) return done(std::move(*out));
   }
   compute(
-      [extent, fetches = std::move(fetches), &ring = journal_.ring(), pin = journal_.pin(oldest),
-       below = StagedImage(volumes_, std::move(staging))]() mutable {
+      [extent, on_bad, fetches = std::move(fetches), &ring = journal_.ring(),
+       pin = journal_.pin(oldest), below = std::move(below)]() mutable {
         const Journal::Pin held = std::move(pin);
-        return read_blocking(extent, fetches, ring, below);
+        return read_blocking(extent, fetches, ring, *below, on_bad);
       },
       [this, done = std::move(done)](Result<Bytes> bytes) mutable {
         if (!bytes && bytes.error().code == EBADMSG) host_.halt(bytes.error());
-        if (!bytes) host_.wake();  // The journal may have latched damage.
+        if (!bytes) host_.wake();  // The journal may have latched damage, or a block be listed.
         done(std::move(bytes));
       });
 }
 
-void Overlay::data_runs(const Extent& extent, std::size_t max_runs,
-                        std::shared_ptr<Staging> staging,
+void Overlay::data_runs(const Extent& extent, std::size_t max_runs, std::shared_ptr<Image> below,
                         Callback<Result<std::vector<Extent>>> done) {
   map_records(kAll);
   std::vector<Piece> pieces;
@@ -231,12 +258,9 @@ void Overlay::data_runs(const Extent& extent, std::size_t max_runs,
     pieces.push_back({{extent.volume, offset, extent.end() - offset}, kJournal});
     return false;
   });
-  compute(
-      [pieces = std::move(pieces), max_runs,
-       below = StagedImage(volumes_, std::move(staging))]() mutable {
-        return find_runs(pieces, max_runs, below);
-      },
-      std::move(done));
+  compute([pieces = std::move(pieces), max_runs,
+           below = std::move(below)] { return find_runs(pieces, max_runs, *below); },
+          std::move(done));
 }
 
 }  // namespace tidemark::store

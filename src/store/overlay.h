@@ -10,7 +10,7 @@
 
 #include "store/extent_map.h"
 #include "store/journal.h"
-#include "store/staging.h"
+#include "store/volumes.h"
 
 namespace tidemark::store {
 
@@ -27,8 +27,10 @@ class Overlay {
   // records must not change, and retire() must not be called.
   void truncate(Lsn lsn, Callback<> done);
 
-  void read(const Extent& extent, std::shared_ptr<Staging> staging, Callback<Result<Bytes>> done);
-  void data_runs(const Extent& extent, std::size_t max_runs, std::shared_ptr<Staging> staging,
+  // `below` is all that has left the journal: the volumes, perhaps under staging.
+  void read(const Extent& extent, std::shared_ptr<Image> below, OnBad on_bad,
+            Callback<Result<Bytes>> done);
+  void data_runs(const Extent& extent, std::size_t max_runs, std::shared_ptr<Image> below,
                  Callback<Result<std::vector<Extent>>> done);
 
  private:
@@ -49,8 +51,9 @@ class Overlay {
   ExtentMap map_;
   Lsn retired_;
   Lsn mapped_;
-  std::ptrdiff_t unmapped_ = 0;  // About how many records follow `mapped_`.
-  std::array<Reader, 4> readers_;
+  std::ptrdiff_t unmapped_ = 0;     // About how many records follow `mapped_`.
+  std::size_t jobs_ = 0;            // Of all readers.
+  std::array<Reader, 32> readers_;  // As many reads as a device needs to be busy.
 };
 
 }  // namespace tidemark::store

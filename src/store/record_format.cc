@@ -5,17 +5,12 @@
 #include <xxh_x86dispatch.h>  // The same hashes, with the widest vectors that the processor has.
 #endif
 
-#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstring>
-#include <limits>
 
 namespace tidemark::store {
 namespace {
-
-constexpr std::uint8_t kEndMarkKind = 4;
-constexpr std::uint32_t kUnknownUnsynced = std::numeric_limits<std::uint32_t>::max();
 
 std::uint64_t seal_of(const Header& header, std::uint64_t incarnation, Lsn lsn) {
   std::array<std::uint64_t, 5> words{std::to_underlying(lsn)};
@@ -23,64 +18,46 @@ std::uint64_t seal_of(const Header& header, std::uint64_t incarnation, Lsn lsn) 
   return XXH3_64bits_withSeed(words.data(), sizeof words, incarnation);
 }
 
-Header sealed_header(const WriterState& writer, std::uint8_t kind, const Extent& extent,
-                     Locator locator) {
-  Header header;
-  header.offset = extent.offset;
-  header.length = extent.length;
-  header.kind = kind;
-  header.volume = std::to_underlying(extent.volume);
-  header.unsynced = static_cast<std::uint32_t>(
-      std::min<std::uint64_t>(writer.head.lsn - writer.durable, kUnknownUnsynced));
-  header.locator = locator;
-  header.seal = seal_of(header, writer.incarnation, writer.head.lsn);
-  return header;
-}
-
-void append_header(const Header& header, Bytes& out) {
-  out.append(reinterpret_cast<const char*>(&header), sizeof header);
-}
-
-std::uint64_t record_size(std::uint64_t payload_bytes) {
-  return sizeof(Header) + round_up(payload_bytes, kRecordAlignment);
+std::uint64_t running_hash(Header header, Checksum payload, std::uint64_t previous) {
+  header.hash = std::to_underlying(payload);
+  return XXH3_64bits_withSeed(&header, sizeof header, previous);
 }
 
 }  // namespace
 
+Checksum checksum_of(ByteView bytes) { return Checksum{XXH3_64bits(bytes.data(), bytes.size())}; }
+
+std::uint64_t fold_checksum(std::uint64_t folded, const Extent& extent, bool is_zero,
+                            Checksum checksum) {
+  const std::array<std::uint64_t, 4> words{std::to_underlying(extent.volume), extent.offset,
+                                           extent.length,
+                                           is_zero ? 0 : std::to_underlying(checksum)};
+  return XXH3_64bits_withSeed(words.data(), sizeof words, folded);
+}
+
 bool Header::is_sealed_for(std::uint64_t incarnation, Lsn lsn) const {
-  return kind != 0 && kind <= kEndMarkKind && seal == seal_of(*this, incarnation, lsn);
+  return kind != 0 && seal == seal_of(*this, incarnation, lsn);
 }
-
-Lsn Header::durable_mark(Lsn lsn) const {
-  const bool is_known = unsynced != kUnknownUnsynced && unsynced <= std::to_underlying(lsn);
-  return is_known ? Lsn{std::to_underlying(lsn) - unsynced} : Lsn{};
-}
-
-bool Header::is_of_record() const { return kind != 0 && kind < kEndMarkKind; }
 
 std::uint64_t Header::payload_bytes() const {
   return kind == std::to_underlying(RecordKind::kZero) ? 0 : length;
 }
 
-std::uint64_t Header::running_hash(ByteView payload, std::uint64_t previous) const {
-  Header hashed = *this;
-  hashed.hash = XXH3_64bits(payload.data(), payload.size());
-  return XXH3_64bits_withSeed(&hashed, sizeof hashed, previous);
-}
-
-Record encode_record(const WriterState& writer, RecordKind kind, const Extent& extent,
-                     ByteView payload, Bytes& out) {
-  Header header = sealed_header(writer, std::to_underlying(kind), extent, locator_of(payload));
-  header.hash = header.running_hash(payload, writer.head.hash);
-  const std::uint64_t size = record_size(payload.size());
-  append_header(header, out);
-  out.append(payload);
-  out.append(size - sizeof header - payload.size(), '\0');
-  return {writer.head.lsn, writer.head.lsn + size, kind, extent, header.hash};
-}
-
-void encode_end_mark(const WriterState& writer, Bytes& out) {
-  append_header(sealed_header(writer, kEndMarkKind, {}, {}), out);
+Record encode_record(std::uint64_t incarnation, Boundary at, RecordKind kind, const Extent& extent,
+                     Payload payload, absl::FunctionRef<void(ByteView)> out) {
+  Header header;
+  header.offset = extent.offset;
+  header.length = extent.length;
+  header.kind = std::to_underlying(kind);
+  header.volume = std::to_underlying(extent.volume);
+  header.seal = seal_of(header, incarnation, at.lsn);
+  header.hash = running_hash(header, payload.checksum, at.hash);
+  const std::uint64_t size = record_size(payload.bytes.size());
+  constexpr std::array<char, kRecordAlignment> kPadding{};
+  out(header.bytes());
+  out(payload.bytes);
+  out({kPadding.data(), size - sizeof header - payload.bytes.size()});
+  return {at.lsn, at.lsn + size, kind, extent, header.hash, payload.checksum};
 }
 
 Header header_at(ByteView bytes) {
@@ -93,15 +70,15 @@ Boundary decode_records(ByteView bytes, Boundary from,
                         absl::FunctionRef<bool(const Record&, const Header&, ByteView)> visit) {
   while (bytes.size() >= sizeof(Header)) {
     const Header header = header_at(bytes);
-    if (!header.is_of_record()) break;
     const auto kind = static_cast<RecordKind>(header.kind);
     const std::uint64_t size = record_size(header.payload_bytes());
-    if (size > bytes.size()) break;
-    const ByteView payload = bytes.substr(sizeof header, header.payload_bytes());
-    if (header.hash != header.running_hash(payload, from.hash)) break;
+    if (kind < RecordKind::kWrite || kind > RecordKind::kNote || size > bytes.size()) break;
+    const Payload payload(bytes.substr(sizeof header, header.payload_bytes()));
+    if (header.hash != running_hash(header, payload.checksum, from.hash)) break;
     const Extent extent{VolumeId{header.volume}, header.offset, header.length};
-    if (!visit({from.lsn, from.lsn + size, kind, extent, header.hash}, header, payload)) break;
-    from = {from.lsn + size, header.hash};
+    const Record record{from.lsn, from.lsn + size, kind, extent, header.hash, payload.checksum};
+    if (!visit(record, header, payload.bytes)) break;
+    from = {record.end, record.hash};
     bytes.remove_prefix(size);
   }
   return from;

@@ -4,9 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <bit>
-#include <optional>
 
-#include "store/locator.h"
 #include "store/record.h"
 
 namespace tidemark::store {
@@ -21,17 +19,15 @@ struct Header {
   std::uint64_t length : 56 = 0;
   std::uint64_t kind : 8 = 0;
   std::uint32_t volume = 0;
-  std::uint32_t unsynced = 0;  // How far before this header the durable mark was.
-  Locator locator;
+  std::uint32_t unsynced = 0;  // This and the next are zero, except in a journal of version 1.
+  std::uint64_t sums = 0;
   std::uint64_t seal = 0;  // Binds the fields above to one incarnation and one lsn.
   std::uint64_t hash = 0;
 
   // Needs no earlier record, so it also recognises a header that lies beyond a damaged one.
   bool is_sealed_for(std::uint64_t incarnation, Lsn lsn) const;
-  Lsn durable_mark(Lsn lsn) const;
-  bool is_of_record() const;
   std::uint64_t payload_bytes() const;
-  std::uint64_t running_hash(ByteView payload, std::uint64_t previous) const;
+  ByteView bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
 };
 static_assert(sizeof(Header) == 48);
 
@@ -42,21 +38,17 @@ struct Boundary {
   friend bool operator==(const Boundary&, const Boundary&) = default;
 };
 
-// What a writer knows when it adds to the journal.
-struct WriterState {
-  std::uint64_t incarnation = 0;
-  Boundary head;
-  Lsn durable{};
-};
-
 constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t unit) {
   return (value + unit - 1) / unit * unit;
 }
 
-Record encode_record(const WriterState& writer, RecordKind kind, const Extent& extent,
-                     ByteView payload, Bytes& out);
-// A header that is no record. It carries the durable mark until the next record replaces it.
-void encode_end_mark(const WriterState& writer, Bytes& out);
+constexpr std::uint64_t record_size(std::uint64_t payload_bytes) {
+  return sizeof(Header) + round_up(payload_bytes, kRecordAlignment);
+}
+
+// Passes the bytes of the record that begins `at` to `out`, in pieces.
+Record encode_record(std::uint64_t incarnation, Boundary at, RecordKind kind, const Extent& extent,
+                     Payload payload, absl::FunctionRef<void(ByteView)> out);
 
 Header header_at(ByteView bytes);
 

@@ -15,11 +15,11 @@ struct RecoveredJournal {
   Boundary head;
   std::deque<Record> records;
   std::vector<Note> notes;
-  std::vector<Lsn> mended;  // Where records begin that were slightly wrong.
+  bool was_mended = false;  // A sector was bad, or the only one that a torn sync lacked.
 };
 
-// Reads from the checkpoint to the first record that is not intact and cannot be mended, and makes
-// all before it durable. Fails if anything shows that the journal was durable beyond that point.
+// Reads from the checkpoint to the end of the last sync that is intact or can be mended, and leaves
+// all of it durable in the ring. Fails if anything is missing that is known to have been durable.
 Result<RecoveredJournal> recover_journal(const Ring& ring, const pb::Superblock& superblock);
 
 }  // namespace tidemark::store

@@ -9,22 +9,29 @@ constexpr std::uint64_t kScanChunkBytes = 2 * kMiB;  // Several of the largest r
 
 }  // namespace
 
+Ring::Ring(std::shared_ptr<env::File> file, std::string path, std::uint64_t size,
+           std::uint64_t log_size)
+    : file_(std::move(file)), path_(std::move(path)), size_(size), log_size_(log_size) {
+  recent_->restart(Lsn{UINT64_MAX});
+}
+
 Status Ring::read(Lsn at, std::span<char> out) const {
+  out = out.first(recent_->read(at, out));
   const std::uint64_t first = before_wrap(at, out.size());
-  TRY(file_->read(offset_of(at), out.first(first)));
+  if (first > 0) TRY(file_->read(offset_of(at), out.first(first)));
   return first == out.size() ? Status{} : file_->read(0, out.subspan(first));
 }
 
-bool Ring::read_cached(Lsn at, std::span<char> out) const {
-  const std::uint64_t first = before_wrap(at, out.size());
-  return file_->read_cached(offset_of(at), out.first(first)) &&
-         (first == out.size() || file_->read_cached(0, out.subspan(first)));
+Status Ring::write(Lsn at, ByteView sectors) const {
+  const std::uint64_t first = before_wrap(at, sectors.size());
+  if (first > 0) TRY(file_->write(offset_of(at), sectors.substr(0, first)));
+  return first == sectors.size() ? Status{} : file_->write(0, sectors.substr(first));
 }
 
-Status Ring::write(Lsn at, ByteView data) const {
-  const std::uint64_t first = before_wrap(at, data.size());
-  TRY(file_->write(offset_of(at), data.substr(0, first)));
-  return first == data.size() ? Status{} : file_->write(0, data.substr(first));
+Status Ring::store(Lsn at, Bytes bytes) const {
+  bytes.resize(round_up(bytes.size(), kPageBytes));
+  TRY(write(at, bytes));
+  return file_->sync();
 }
 
 Result<Boundary> Ring::scan(Boundary from, Lsn limit, Visitor visit) const {

@@ -1,4 +1,5 @@
-// Checks, as a store opens, that each volume still has the file or device that it had. Blocks.
+// Keeps a store from writing to a file or device that belongs to something else, as when device
+// names change places. Whether a file has the right content is for its checksums to say. Blocks.
 #pragma once
 
 #include <map>
@@ -6,28 +7,28 @@
 #include <string>
 
 #include "store/store.h"
-#include "store/superblock.pb.h"
+#include "store/volume.h"
 
 namespace tidemark::store {
 
 class RollCall {
  public:
-  // Reads the operator's marks in `folder`, each of which says that one volume has been moved.
+  // Reads the operator's marks in `folder`, each of which says to take one volume as it is.
   static Result<RollCall> begin(env::Env env, const std::string& folder,
                                 const pb::Superblock& superblock);
+  // Durably, and whether needed or not, so that none excuses a later mistake.
+  static Status remove_marks(env::Disk& disk, const std::string& folder);
 
   // Null for a new volume.
   const pb::Volume* known(const std::string& name) const;
-  // Gives the identity to store, or refuses the file.
+  bool is_trusted(const std::string& name) const;
+  // Gives the identity to store, or refuses the file. Writes nothing.
   Result<std::uint64_t> check(const VolumeSpec& spec, const std::string& path,
-                              env::File& file) const;
-  // Removes the marks, durably and whether needed or not, so that none excuses a later mistake.
-  Status end() const;
+                              Volume& volume) const;
 
  private:
-  RollCall(env::Env env, std::string folder) : env_(env), folder_(std::move(folder)) {}
+  explicit RollCall(std::string folder) : folder_(std::move(folder)) {}
 
-  env::Env env_;
   std::string folder_;
   std::map<std::string, pb::Volume> known_;
   std::map<std::uint64_t, std::string> owners_;  // By identity.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/rules.h"
 #include "store/latched_file.h"
 #include "store/ring.h"
 
@@ -12,7 +13,10 @@ namespace tidemark::store {
 namespace {
 
 constexpr const char* kDataFile = "data";
+constexpr std::size_t kMaxHoles = 65536;
+constexpr std::size_t kEntriesInSearch = 16;
 constexpr std::size_t kMaxDrainedExtents = 4096;
+constexpr std::uint64_t kZeroesForAByte = 4;  // In what they cost a step.
 
 std::string folder_name(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
@@ -27,6 +31,16 @@ StagedExtent part_of(const StagedExtent& whole, ByteView data, std::uint64_t ski
   return describe(data.substr(skip, length), whole.position + skip);
 }
 
+// Holes cost nothing to zero. But each extent of a file does, and a block may be one.
+void cut_to_one_step(Volumes& volumes, StagedEntry& zeroes) {
+  if (zeroes.staged.length <= kMostZeroedInStep) return;
+  const auto data = volumes.next_data(zeroes.extent());
+  if (data && !*data) return;
+  const std::uint64_t from = data ? (*data)->offset : zeroes.offset;
+  const std::uint64_t end = round_up(from, kBlockBytes) + kMostZeroedInStep;
+  zeroes.staged.length = std::min(zeroes.staged.length, end - zeroes.offset);
+}
+
 Status remove_all_but(env::Disk& disk, const std::string& folder,
                       const std::vector<std::string>& kept) {
   const auto names = disk.list(folder);
@@ -39,27 +53,84 @@ Status remove_all_but(env::Disk& disk, const std::string& folder,
 
 }  // namespace
 
-Staging::Staging(env::Disk& disk, const std::string& store_folder, std::uint64_t id)
-    : disk_(disk), folder_(store_folder + "/staging/" + folder_name(id)), index_(disk, folder_) {}
-
-Result<std::shared_ptr<Staging>> Staging::recover(env::Disk& disk, const std::string& store_folder,
-                                                  const pb::Superblock& superblock) {
-  const std::string root = store_folder + "/staging";
-  TRY(disk.make_folders(root));
-  TRY(remove_all_but(disk, root, {folder_name(superblock.staging().id())}));
-  if (!superblock.has_staging()) return nullptr;
-  auto staging = std::make_shared<Staging>(disk, store_folder, superblock.staging().id());
-  TRY(staging->load(superblock.staging().index()));
-  return staging;
+Status find_cut_cells(std::span<const Change> changes, CutCells& cut,
+                      absl::FunctionRef<Status(const Extent&, std::span<char>)> read) {
+  while (!changes.empty()) {
+    // Where one change ends and the next begins, nothing is cut.
+    const auto gap = std::ranges::adjacent_find(changes, [](const Change& a, const Change& b) {
+      return a.extent.volume != b.extent.volume || a.extent.end() != b.extent.offset;
+    });
+    const auto rest = gap == changes.end() ? gap : std::next(gap);
+    const Extent& first = changes.front().extent;
+    const std::uint64_t end = std::prev(rest)->extent.end();
+    changes = {rest, changes.end()};
+    for (const std::uint64_t edge : {first.offset, end}) {
+      if (edge % kMarkCellBytes == 0) continue;
+      const Extent cell = whole_cells({first.volume, edge, 1});
+      Bytes staged(cell.length, '\0');
+      TRY(read(cell, staged));
+      cut.look({cell.volume, edge, 0}, cell.offset, staged);
+    }
+  }
+  return {};
 }
 
-Status Staging::load(const pb::IndexFile& saved) {
-  const auto file = open_latched(disk_, folder_ + "/" + kDataFile, env::OpenMode::kExisting);
-  TRY(file);
-  data_ = *file;
-  TRY(index_.load(saved));
+Staging::Staging(env::Disk& disk, const std::string& store_folder, std::uint64_t id,
+                 const pb::IndexFile& saved)
+    : disk_(disk),
+      folder_(store_folder + "/staging/" + folder_name(id)),
+      index_(disk, folder_, saved),
+      is_loaded_(index_.is_loaded()) {}
+
+Result<Stagings> Staging::recover(env::Disk& disk, const std::string& store_folder,
+                                  const pb::Superblock& superblock) {
+  const std::string root = store_folder + "/staging";
+  TRY(disk.make_folders(root));
+  std::vector<std::string> names;
+  for (const auto& manifest : superblock.staging()) names.push_back(folder_name(manifest.id()));
+  TRY(remove_all_but(disk, root, names));
+  Stagings layers;
+  for (const pb::StagingManifest& manifest : superblock.staging()) {
+    auto staging = std::make_shared<Staging>(disk, store_folder, manifest.id(), manifest.index());
+    if (manifest.is_draining() || !rule_holds("promote-without-uncommitted-staging")) {
+      while (!staging->is_loaded()) TRY(staging->load_some());
+    }
+    layers.push_back(std::move(staging));
+  }
+  return layers;
+}
+
+Status Staging::load_some() {
+  const std::scoped_lock lock(mutex_);
+  return load_some_locked();
+}
+
+Status Staging::load_some_locked() {
+  if (is_loaded_) return {};
+  if (!data_) {
+    const auto file = open_latched(disk_, folder_ + "/" + kDataFile, env::OpenMode::kExisting);
+    TRY(file);
+    data_ = *file;
+  }
+  TRY(index_.load_some());
+  if (!index_.is_loaded()) return {};
+  TRY(find_holes());
+  is_loaded_ = true;
+  return {};
+}
+
+// With too many extents to sort, blocks that old and new holes share stay until the end.
+Status Staging::find_holes() {
+  if (index_.extents().count() > kMaxHoles) {
+    const auto size = data_->size();
+    TRY(size);
+    data_end_ = *size;
+    return {};
+  }
+  const auto entries = index_.extents().list({}, PagedExtents::kLast, kMaxHoles);
+  TRY(entries);
   std::vector<env::Range> used;
-  for (const auto& [key, staged] : index_.extents()) {
+  for (const auto& [volume, offset, staged] : *entries) {
     if (!staged.is_zero()) used.push_back({staged.position, staged.length});
   }
   std::ranges::sort(used, {}, &env::Range::offset);
@@ -68,6 +139,24 @@ Status Staging::load(const pb::IndexFile& saved) {
     data_end_ = range.offset + range.length;
   }
   return {};
+}
+
+bool Staging::may_hold(VolumeId volume) {
+  if (!is_loaded_) return true;
+  const auto first = index_.extents().list({volume, 0}, {volume, UINT64_MAX}, 1);
+  return !first || !first->empty();
+}
+
+Result<std::vector<StagedEntry>> Staging::list(VolumeOffset from) {
+  return index_.extents().list(from, PagedExtents::kLast, StagingIndex::kEntriesAtOnce);
+}
+
+// Called with the mutex held.
+Result<std::vector<StagedEntry>> Staging::overlapping(const Extent& extent, std::size_t most) {
+  TRY(load_some_locked());
+  if (!is_loaded_) return std::unexpected(Error{"its staged data is still being loaded", EAGAIN});
+  if (extent.length == 0) return {};
+  return index_.extents().list({extent.volume, extent.offset}, {extent.volume, extent.end()}, most);
 }
 
 Status Staging::create_files() {
@@ -79,9 +168,22 @@ Status Staging::create_files() {
   return {};
 }
 
-Status Staging::stage(std::span<const Change> changes) {
+Status Staging::find_cut_cells(std::span<const Change> changes, CutCells& cut) {
+  return store::find_cut_cells(changes, cut, [this](const Extent& cell, std::span<char> out) {
+    const auto others = read(cell, out);
+    return others ? Status{} : std::unexpected(others.error());
+  });
+}
+
+Status Staging::stage(std::span<const Change> exact) {
   TRY(create_files());
+  CutCells cut;
+  TRY(find_cut_cells(exact, cut));
+  const std::vector<Change> changes = cut.lay_over(exact);
+  std::size_t bytes = 0;
+  for (const Change& change : changes) bytes += change.data.size();
   Bytes joined;
+  joined.reserve(bytes);
   for (const Change& change : changes) joined.append(change.data);
   if (!joined.empty()) TRY(data_->write(data_end_, joined));
   data_->start_writeback();
@@ -89,8 +191,9 @@ Status Staging::stage(std::span<const Change> changes) {
   for (const auto& [extent, data] : changes) {
     const std::scoped_lock lock(mutex_);
     TRY(remove_overlap(extent));
-    index_.set({extent.volume, extent.offset},
-               data.empty() ? StagedExtent{.length = extent.length} : describe(data, position));
+    TRY(index_.set(
+        {std::to_underlying(extent.volume), extent.offset,
+         data.empty() ? StagedExtent{.length = extent.length} : describe(data, position)}));
     position += data.size();
   }
   return {};
@@ -103,20 +206,21 @@ Status Staging::forget(const Extent& extent) {
 
 Status Staging::remove_overlap(const Extent& extent) {
   while (true) {
-    const auto entry = first_reaching(index_.extents(), extent);
-    if (!starts_before_end(index_.extents(), entry, extent)) return {};
-    const Extent whole = extent_of(*entry);
-    const StagedExtent staged = entry->second;
+    const auto first = overlapping(extent, 1);
+    TRY(first);
+    if (first->empty()) return {};
+    const Extent whole = first->front().extent();
+    const auto& [volume, offset, staged] = first->front();
     const Extent gone = intersection(whole, extent);
     // What remains needs checksums of its own, which must come from bytes known to be good.
     const Result<Bytes> data = gone == whole ? Bytes() : verified_data(staged);
     TRY(data);
     const std::uint64_t front = gone.offset - whole.offset;
-    index_.set({whole.volume, whole.offset}, part_of(staged, *data, 0, front));
-    if (gone.end() < whole.end()) {
-      index_.set({whole.volume, gone.end()},
-                 part_of(staged, *data, front + gone.length, whole.end() - gone.end()));
+    if (gone.end() < whole.end()) {  // First, since only this can lack space.
+      TRY(index_.set({volume, gone.end(),
+                      part_of(staged, *data, front + gone.length, whole.end() - gone.end())}));
     }
+    TRY(index_.set({volume, offset, part_of(staged, *data, 0, front)}));
     if (!staged.is_zero()) freed_.push_back({staged.position + front, gone.length});
   }
 }
@@ -135,22 +239,43 @@ Result<Bytes> Staging::verified_data(const StagedExtent& staged) const {
   return data;
 }
 
-Status Staging::drain_some(Volumes& volumes, std::uint64_t max_bytes) {
-  std::uint64_t moved = 0;
-  for (std::size_t count = 0; count < kMaxDrainedExtents && moved < max_bytes; ++count) {
-    if (index_.extents().empty()) break;
-    const auto& first = *index_.extents().begin();
-    const Result<Bytes> data = verified_data(first.second);
-    TRY(data);
-    const Change change{extent_of(first), *data};
-    TRY(volumes.apply({&change, 1}));
-    TRY(forget(change.extent));
-    moved += data->size();
+// Each step's data lies sorted in the file, so neighbours in a volume come in runs.
+void Staging::start_reading(std::span<const StagedEntry> entries) const {
+  SumRuns pages;
+  for (const auto& [volume, offset, staged] : entries) {
+    if (staged.is_zero()) continue;
+    pages.set({staged.position / kBlockBytes, blocks_to_hold(staged.position + staged.length)});
   }
+  for (const SumRun& run : pages.all()) {
+    data_->prefetch({run.first * kBlockBytes, (run.end - run.first) * kBlockBytes});
+  }
+}
+
+Status Staging::drain_some(Volumes& volumes, std::uint64_t max_bytes) {
+  std::deque<Bytes> contents;
+  std::vector<Change> changes;
+  auto entries = index_.extents().list({}, PagedExtents::kLast, kMaxDrainedExtents);
+  TRY(entries);
+  std::size_t count = 0;
+  for (std::uint64_t cost = 0; count < entries->size() && cost < max_bytes; ++count) {
+    StagedEntry& entry = (*entries)[count];
+    if (entry.staged.is_zero()) cut_to_one_step(volumes, entry);
+    cost += entry.staged.length / (entry.staged.is_zero() ? kZeroesForAByte : 1);
+  }
+  entries->resize(count);
+  start_reading(*entries);
+  for (const StagedEntry& entry : *entries) {
+    Result<Bytes> data = verified_data(entry.staged);
+    TRY(data);
+    changes.push_back({entry.extent(), contents.emplace_back(std::move(*data))});
+  }
+  TRY(volumes.apply(changes));
+  for (const Change& change : changes) TRY(forget(change.extent));
   return {};
 }
 
 Result<Staging::Snapshot> Staging::snapshot() {
+  if (!is_loaded_) return Snapshot{index_.written()};
   TRY(create_files());
   const auto written = index_.write_out();
   TRY(written);
@@ -158,14 +283,17 @@ Result<Staging::Snapshot> Staging::snapshot() {
 }
 
 Status Staging::sync(const Snapshot& snapshot) {
+  if (!snapshot.index_file) return {};  // It is as the last run left it.
   TRY(data_->sync());
   TRY(snapshot.index_file->sync());
   return disk_.sync_folder(folder_);
 }
 
 Status Staging::release(Snapshot snapshot) {
+  if (!snapshot.index_file) return {};
   TRY(remove_all_but(disk_, folder_,
-                     {kDataFile, StagingIndex::file_name(snapshot.index.generation())}));
+                     {kDataFile, StagingIndex::kScratchFile,
+                      StagingIndex::file_name(snapshot.index.generation())}));
   std::map<std::uint64_t, std::uint64_t> grown;
   std::ranges::sort(snapshot.freed, {}, &env::Range::offset);
   for (const env::Range& range : snapshot.freed) {
@@ -189,23 +317,24 @@ env::Range Staging::add_hole(env::Range range) {
       next != holes_.begin() && std::prev(next)->second == begin) {
     begin = std::prev(next)->first;
   }
+  if (holes_.size() >= kMaxHoles) holes_.erase(holes_.begin());  // Its edges then stay.
   holes_[begin] = end;
   return {begin, end - begin};
 }
 
 Result<std::vector<Extent>> Staging::read(const Extent& extent, std::span<char> out) {
   const std::scoped_lock lock(mutex_);
-  const auto& extents = index_.extents();
+  const auto entries = overlapping(extent, SIZE_MAX);
+  TRY(entries);
   std::vector<Extent> others;
   std::uint64_t done = extent.offset;
-  for (auto entry = first_reaching(extents, extent); starts_before_end(extents, entry, extent);
-       ++entry) {
-    const Extent whole = extent_of(*entry);
+  for (const StagedEntry& entry : *entries) {
+    const Extent whole = entry.extent();
     const Extent part = intersection(whole, extent);
     if (done < part.offset) others.push_back({extent.volume, done, part.offset - done});
     done = part.end();
     const std::span<char> into = out.subspan(part.offset - extent.offset, part.length);
-    const Result<Bytes> data = verified_data(entry->second);
+    const Result<Bytes> data = verified_data(entry.staged);
     TRY(data);
     if (data->empty()) {
       std::ranges::fill(into, '\0');
@@ -217,39 +346,18 @@ Result<std::vector<Extent>> Staging::read(const Extent& extent, std::span<char> 
   return others;
 }
 
-std::optional<Extent> Staging::next_data(const Extent& extent) {
+Result<std::optional<Extent>> Staging::next_data(const Extent& extent) {
   const std::scoped_lock lock(mutex_);
-  const auto& extents = index_.extents();
-  for (auto entry = first_reaching(extents, extent); starts_before_end(extents, entry, extent);
-       ++entry) {
-    if (!entry->second.is_zero()) return intersection(extent_of(*entry), extent);
+  for (Extent rest = extent;;) {
+    const auto entries = overlapping(rest, kEntriesInSearch);
+    TRY(entries);
+    if (entries->empty()) return std::nullopt;
+    for (const StagedEntry& entry : *entries) {
+      if (!entry.staged.is_zero()) return intersection(entry.extent(), extent);
+    }
+    rest.offset = std::min(entries->back().extent().end(), extent.end());
+    rest.length = extent.end() - rest.offset;
   }
-  return std::nullopt;
-}
-
-// Both ask staging first: an extent leaves it only after it has reached the volume.
-
-Status StagedImage::read(VolumeId volume, std::uint64_t offset, std::span<char> out) {
-  if (!staging_) return volumes_->read(volume, offset, out);
-  const auto others = staging_->read({volume, offset, out.size()}, out);
-  TRY(others);
-  for (const Extent& other : *others) {
-    TRY(volumes_->read(volume, other.offset, out.subspan(other.offset - offset, other.length)));
-  }
-  return {};
-}
-
-Status StagedImage::mend(const Extent& extent, ByteView data) {
-  const Change change{extent, data};
-  return volumes_->apply({&change, 1});
-}
-
-Result<std::optional<Extent>> StagedImage::next_data(const Extent& extent) {
-  const auto staged = staging_ && extent.length != 0 ? staging_->next_data(extent) : std::nullopt;
-  auto stored = volumes_->next_data(extent);
-  TRY(stored);
-  if (staged && (!*stored || staged->offset < (*stored)->offset)) return staged;
-  return stored;
 }
 
 }  // namespace tidemark::store

@@ -1,17 +1,32 @@
-// Records that had to leave the journal before they could be applied, folded by extent.
+// One layer of records that had to leave the journal before they could be applied, folded by
+// extent.
 //
 // Data is appended to one sparse file and never overwritten, so every extent keeps its checksum
 // through a crash. Bytes that were superseded or drained are punched out, but only once a durable
 // index no longer names them. All but the constructor block, and run on workers.
+//
+// Its memory is bounded however much it holds. What is not yet committed is loaded after the store
+// has opened, a slice at a time, so that a promotion can drop it unread.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
+#include "store/cut_cells.h"
 #include "store/staging_index.h"
 #include "store/volumes.h"
 
 namespace tidemark::store {
+
+inline constexpr std::uint64_t kMostZeroedInStep = 16 * kMiB;  // Of data in a volume.
+
+class Staging;
+using Stagings = std::vector<std::shared_ptr<Staging>>;  // Oldest first.
+
+// Finds the cells of marks that `changes` cover only in part, in what `read` shows.
+Status find_cut_cells(std::span<const Change> changes, CutCells& cut,
+                      absl::FunctionRef<Status(const Extent&, std::span<char>)> read);
 
 class Staging {
  public:
@@ -22,18 +37,21 @@ class Staging {
     std::vector<env::Range> freed;
   };
 
-  Staging(env::Disk& disk, const std::string& store_folder, std::uint64_t id);
-  // Loads what the superblock names, if anything, and removes all other staging.
-  static Result<std::shared_ptr<Staging>> recover(env::Disk& disk, const std::string& store_folder,
-                                                  const pb::Superblock& superblock);
+  Staging(env::Disk& disk, const std::string& store_folder, std::uint64_t id,
+          const pb::IndexFile& saved = {});
+  // What the superblock names, loaded if it is draining. Removes all other staging.
+  static Result<Stagings> recover(env::Disk& disk, const std::string& store_folder,
+                                  const pb::Superblock& superblock);
 
   // --- On the applier's worker, which alone changes the index. After ENOSPC, call again.
-  Status stage(std::span<const Change> changes);
+  Status load_some();
+  Status stage(std::span<const Change> exact);
+  // Finds the cells of staged marks that `changes` cover only in part.
+  Status find_cut_cells(std::span<const Change> changes, CutCells& cut);
   // The volumes now hold newer content for `extent`.
   Status forget(const Extent& extent);
   Status drain_some(Volumes& volumes, std::uint64_t max_bytes);
   Result<Snapshot> snapshot();
-  const StagingIndex& index() const { return index_; }
 
   // --- On the checkpoint worker, before and after the superblock names the snapshot.
   Status sync(const Snapshot& snapshot);
@@ -41,13 +59,22 @@ class Staging {
   Status remove_files() { return disk_.remove(folder_); }
 
   // --- On any worker.
+  bool is_loaded() const { return is_loaded_; }  // Until then, reads may fail with EAGAIN.
+  bool is_empty() { return is_loaded_ && index_.extents().count() == 0; }
+  std::uint64_t data_bytes() { return is_loaded_ ? index_.extents().data_bytes() : 0; }
+  bool may_hold(VolumeId volume);
+  // The next few that end after `from`, in order.
+  Result<std::vector<StagedEntry>> list(VolumeOffset from);
   // Fills the staged parts of `out`, and returns the other parts.
   Result<std::vector<Extent>> read(const Extent& extent, std::span<char> out);
-  std::optional<Extent> next_data(const Extent& extent);
+  Result<std::optional<Extent>> next_data(const Extent& extent);
 
  private:
-  Status load(const pb::IndexFile& saved);
+  Status load_some_locked();
+  Status find_holes();
+  Result<std::vector<StagedEntry>> overlapping(const Extent& extent, std::size_t most);
   Status create_files();
+  void start_reading(std::span<const StagedEntry> entries) const;
   Result<Bytes> verified_data(const StagedExtent& staged) const;
   Status remove_overlap(const Extent& extent);
   env::Range add_hole(env::Range range);
@@ -58,24 +85,9 @@ class Staging {
   std::uint64_t data_end_ = 0;
   std::mutex mutex_;  // Held to change the index, and by other workers to read it.
   StagingIndex index_;
+  std::atomic<bool> is_loaded_;
   std::vector<env::Range> freed_;                 // Since the last snapshot.
   std::map<std::uint64_t, std::uint64_t> holes_;  // Begin to end. The checkpoint worker's.
-};
-
-// The volumes as they will be once `staging`, which may be null, has drained into them.
-class StagedImage final : public Image {
- public:
-  StagedImage(std::shared_ptr<Volumes> volumes, std::shared_ptr<Staging> staging)
-      : volumes_(std::move(volumes)), staging_(std::move(staging)) {}
-
-  Status read(VolumeId volume, std::uint64_t offset, std::span<char> out) override;
-  Result<std::optional<Extent>> next_data(const Extent& extent) override;
-  Status mend(const Extent& extent, ByteView data) override;
-  Status sync() override { return volumes_->sync(); }
-
- private:
-  std::shared_ptr<Volumes> volumes_;
-  std::shared_ptr<Staging> staging_;
 };
 
 }  // namespace tidemark::store

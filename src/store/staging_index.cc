@@ -7,10 +7,17 @@ namespace {
 
 constexpr std::uint64_t kMinObsoleteEntries = 256;
 
-template <typename Entry>
-std::uint64_t extend_hash(std::uint64_t hash, const std::vector<Entry>& entries) {
-  for (const Entry& entry : entries) hash = XXH3_64bits_withSeed(&entry, sizeof entry, hash);
-  return hash;
+void extend(pb::IndexFile& log, const StagedEntry& entry) {
+  log.set_bytes(log.bytes() + sizeof entry);
+  log.set_hash(XXH3_64bits_withSeed(&entry, sizeof entry, log.hash()));
+}
+
+Status append(env::File& file, pb::IndexFile& log, std::span<const StagedEntry> entries) {
+  if (entries.empty()) return {};
+  TRY(file.write(log.bytes(),
+                 {reinterpret_cast<const char*>(entries.data()), entries.size_bytes()}));
+  for (const StagedEntry& entry : entries) extend(log, entry);
+  return {};
 }
 
 }  // namespace
@@ -19,59 +26,68 @@ std::string StagingIndex::file_name(std::uint64_t generation) {
   return fmt::format("index-{}", generation);
 }
 
-Status StagingIndex::load(const pb::IndexFile& saved) {
-  const std::string path = folder_ + "/" + file_name(saved.generation());
-  const auto file = disk_.open(path, env::OpenMode::kExisting);
-  TRY(file);
-  std::vector<LogEntry> log(saved.bytes() / sizeof(LogEntry));
-  TRY((*file)->read(0, {reinterpret_cast<char*>(log.data()), log.size() * sizeof(LogEntry)}));
-  if (extend_hash(0, log) != saved.hash()) return fail("staging index {} is damaged", path);
-  for (const LogEntry& entry : log) replay(entry);
-  written_ = saved;
-  file_ = *file;
+StagingIndex::StagingIndex(env::Disk& disk, std::string folder, pb::IndexFile saved)
+    : disk_(disk),
+      folder_(std::move(folder)),
+      extents_(disk, folder_ + "/" + kScratchFile),
+      written_(std::move(saved)),
+      is_loaded_(written_.generation() == 0) {}
+
+Status StagingIndex::load_some() {
+  if (is_loaded_) return {};
+  const std::string path = folder_ + "/" + file_name(written_.generation());
+  if (!file_) {
+    auto file = disk_.open(path, env::OpenMode::kExisting);
+    TRY(file);
+    file_ = std::move(*file);
+  }
+  const std::uint64_t left = (written_.bytes() - loaded_.bytes()) / sizeof(StagedEntry);
+  std::vector<StagedEntry> log(std::min<std::uint64_t>(left, kEntriesAtOnce));
+  TRY(file_->read(loaded_.bytes(),
+                  {reinterpret_cast<char*>(log.data()), log.size() * sizeof(StagedEntry)}));
+  for (const StagedEntry& entry : log) {
+    TRY(extents_.set(entry));
+    extend(loaded_, entry);
+  }
+  if (log.size() < left) return {};
+  if (loaded_.hash() != written_.hash()) return fail("staging index {} is damaged", path);
+  is_loaded_ = true;
   return {};
 }
 
-void StagingIndex::set(VolumeOffset key, const StagedExtent& extent) {
-  replay(unwritten_.emplace_back(std::to_underlying(key.first), key.second, extent));
-}
-
-void StagingIndex::replay(const LogEntry& entry) {
-  const VolumeOffset key{static_cast<VolumeId>(entry.volume), entry.offset};
-  StagedExtent& slot = extents_[key];
-  if (!slot.is_zero()) data_bytes_ -= slot.length;
-  slot = entry.extent;
-  if (!slot.is_zero()) data_bytes_ += slot.length;
-  if (slot.length == 0) extents_.erase(key);
+Status StagingIndex::set(const StagedEntry& entry) {
+  TRY(extents_.set(entry));
+  unwritten_.push_back(entry);
+  return {};
 }
 
 Result<pb::IndexFile> StagingIndex::write_out() {
-  pb::IndexFile next = written_;
-  std::shared_ptr<env::File> file = file_;
-  std::vector<LogEntry> snapshot;
-  const std::uint64_t logged = written_.bytes() / sizeof(LogEntry) + unwritten_.size();
-  const bool starts_afresh = !file || logged > 2 * extents_.size() + kMinObsoleteEntries;
-  if (starts_afresh) {
-    next.Clear();
-    next.set_generation(written_.generation() + 1);
-    const auto created =
-        disk_.open(folder_ + "/" + file_name(next.generation()), env::OpenMode::kCreate);
-    TRY(created);
-    file = *created;
-    for (const auto& [key, extent] : extents_) {
-      snapshot.emplace_back(std::to_underlying(key.first), key.second, extent);
-    }
+  const std::uint64_t logged = written_.bytes() / sizeof(StagedEntry) + unwritten_.size();
+  if (!file_ || logged > 2 * extents_.count() + kMinObsoleteEntries) {
+    TRY(start_generation());
+  } else {
+    TRY(append(*file_, written_, unwritten_));
   }
-  const std::vector<LogEntry>& entries = starts_afresh ? snapshot : unwritten_;
-  const ByteView bytes(reinterpret_cast<const char*>(entries.data()),
-                       entries.size() * sizeof(LogEntry));
-  if (!bytes.empty()) TRY(file->write(next.bytes(), bytes));
-  next.set_bytes(next.bytes() + bytes.size());
-  next.set_hash(extend_hash(next.hash(), entries));
   unwritten_.clear();
-  file_ = file;
+  return written_;
+}
+
+Status StagingIndex::start_generation() {
+  pb::IndexFile next;
+  next.set_generation(written_.generation() + 1);
+  const auto file =
+      disk_.open(folder_ + "/" + file_name(next.generation()), env::OpenMode::kCreate);
+  TRY(file);
+  for (VolumeOffset from;;) {
+    const auto entries = extents_.list(from, PagedExtents::kLast, kEntriesAtOnce);
+    TRY(entries);
+    if (entries->empty()) break;
+    TRY(append(**file, next, *entries));
+    from = entries->back().end();
+  }
+  file_ = *file;
   written_ = next;
-  return next;
+  return {};
 }
 
 }  // namespace tidemark::store

@@ -2,8 +2,12 @@
 
 #include "base/check.h"
 #include "base/rules.h"
+#include "base/unfilled.h"
+#include "store/block_keeper.h"
 #include "store/folder.h"
 #include "store/lineage.h"
+#include "store/mending_reads.h"
+#include "store/rebirth.h"
 #include "store/truncator.h"
 
 namespace tidemark::store {
@@ -23,12 +27,17 @@ class JournaledStore final : public Store, private Host {
         superblock_(env_.loop, *this, std::move(opened.superblock_file),
                     std::move(opened.superblock)),
         journal_(env_.loop, *this, std::move(opened.ring), std::move(opened.journal),
-                 newest_incarnation(superblock_.contents().lineage())),
+                 superblock_.contents()),
         overlay_(env_.loop, *this, journal_, volumes_),
-        applier_(env, *this, journal_, options.folder, volumes_, std::move(opened.staging),
+        applier_(env, *this, journal_, options.folder, volumes_, opened.staging,
                  superblock_.contents()),
         checkpointer_(env, *this, journal_, applier_, superblock_),
         truncator_({env_.loop, *this, superblock_, journal_, overlay_, applier_, checkpointer_}),
+        blocks_(env, *this, options.folder, volumes_,
+                {[this, found = head()] { return applied() >= found && !applier_.has_staging(); },
+                 [this](const Extent& extent, Callback<Result<Bytes>> done) {
+                   read(extent, std::move(done), OnBad::kMark);
+                 }}),
         reported_(progress()) {
     wake();
   }
@@ -71,28 +80,31 @@ class JournaledStore final : public Store, private Host {
       if (std::ranges::count(options_.volumes, spec.name, &VolumeSpec::name) > 0) continue;
       returning.insert(volume_id(spec.name));
     }
-    auto is_unfinished = [this](VolumeId volume) {
-      return applier_.staging() || has_record_of(journal_.records(), volume);
-    };
+    std::set<VolumeId> unfinished;
     auto listed = std::make_shared<pb::Superblock>();
+    *listed->mutable_births() = superblock_.contents().births();
     for (const pb::Volume& volume : superblock_.contents().volumes()) {
       const VolumeId id = volume_id(volume.name());
-      if (!returning.contains(id) || is_unfinished(id)) *listed->add_volumes() = volume;
+      if (applier_.has_staging() || has_record_of(journal_.records(), id)) unfinished.insert(id);
+      if (!returning.contains(id) || unfinished.contains(id)) *listed->add_volumes() = volume;
     }
     Options next = options_;
     next.volumes = std::move(volumes);
     opener_ = env_.loop.worker("volumes", env::Priority::kBackground);
     opener_->compute(
-        [env = env_, all = with_unfinished_volumes(*listed, next, is_unfinished), listed,
-         present = volumes_->all_but(returning)] {
-          return Volumes::open(env, all, *listed, present);
+        [env = env_, next, listed, unfinished, volumes = volumes_]() -> Result<Volumes::Opened> {
+          auto is_unfinished = [&](VolumeId volume) { return unfinished.contains(volume); };
+          const auto present = note_births(env, next, *listed, is_unfinished);
+          TRY(present);
+          return volumes->open_more(env, with_unfinished_volumes(*listed, *present, is_unfinished),
+                                    *listed);
         },
         [this, next, listed,
-         done = std::move(done)](const Result<std::shared_ptr<Volumes>>& opened) mutable {
+         done = std::move(done)](const Result<Volumes::Opened>& opened) mutable {
           if (!opened) return done(std::unexpected(opened.error()));
           options_ = std::move(next);
-          volumes_->become(**opened);
-          *superblock_.contents().mutable_volumes() = listed->volumes();
+          *superblock_.contents().mutable_births() = listed->births();
+          volumes_->become(*opened, superblock_.contents());
           superblock_.save(deferred([done = std::move(done)]() mutable { done({}); }));
           opener_.reset();
         });
@@ -102,13 +114,13 @@ class JournaledStore final : public Store, private Host {
     return !is_halted_ && journal_.has_room(payload_bytes, records);
   }
 
-  Lsn append_write(VolumeId volume, std::uint64_t offset, ByteView data) override {
-    CHECK(data.size() <= kMaxRecordPayload);
-    return append_change(RecordKind::kWrite, {volume, offset, data.size()}, data);
+  Lsn append_write(VolumeId volume, std::uint64_t offset, Payload data) override {
+    CHECK(data.bytes.size() <= kMaxRecordPayload);
+    return append_change(RecordKind::kWrite, {volume, offset, data.bytes.size()}, data);
   }
 
   Lsn append_zero(const Extent& extent) override {
-    return append_change(RecordKind::kZero, extent, {});
+    return append_change(RecordKind::kZero, extent, ByteView());
   }
 
   Lsn append_note(ByteView note) override {
@@ -116,35 +128,81 @@ class JournaledStore final : public Store, private Host {
     return journal_.append(RecordKind::kNote, {.length = note.size()}, note).end;
   }
 
-  void request_sync() override { journal_.request_sync(); }
+  void prepare_write(VolumeId volume, std::uint64_t offset, Payload data) override {
+    const Extent extent{volume, offset, data.bytes.size()};
+    CHECK(extent.length <= kMaxRecordPayload && volumes_->check_holds(extent));
+    journal_.prepare(RecordKind::kWrite, extent, data);
+    reported_.reset();
+  }
+  std::size_t prepared_records() const override { return journal_.prepared(); }
+  Lsn append_prepared() override {
+    const std::size_t count = journal_.prepared();
+    journal_.append_prepared();
+    for (std::size_t record = 0; record < count; ++record) overlay_.on_append();
+    return head();
+  }
+  void drop_prepared() override { journal_.drop_prepared(); }
 
   Lsn head() const override { return journal_.head(); }
-  Lsn written() const override { return journal_.written(); }
   Lsn durable() const override { return journal_.durable(); }
   Lsn scheduled() const override { return applier_.scheduled(); }
   Lsn applied() const override { return applier_.applied(); }
   Lsn tail() const override { return journal_.tail(); }
   Lsn imaged() const override { return applier_.imaged(); }
-  bool is_at_rest() const override { return tail() == head() && !applier_.staging(); }
+  bool is_at_rest() const override { return tail() == head() && !applier_.has_staging(); }
   std::uint64_t capacity() const override { return journal_.ring().capacity(); }
 
   std::optional<std::uint64_t> volume_size(VolumeId volume) const override {
     return volumes_->size(volume);
   }
 
-  void read(const Extent& extent, Callback<Result<Bytes>> done) override {
+  void read(const Extent& extent, Callback<Result<Bytes>> done, OnBad on_bad) override {
     if (const Status valid = volumes_->check_holds(extent); !valid) {
       return done(std::unexpected(valid.error()));
     }
-    overlay_.read(extent, applier_.staging(), std::move(done));
+    if (on_bad == OnBad::kMark || !mender_.mend) {
+      return overlay_.read(extent, applier_.newest(), on_bad, std::move(done));
+    }
+    overlay_.read(extent, applier_.newest(), on_bad,
+                  [this, extent, done = std::move(done)](Result<Bytes> bytes) mutable {
+                    if (bytes || bytes.error().code != kBadBlock) return done(std::move(bytes));
+                    mending_reads_.add(extent, std::move(done));
+                  });
   }
+
+  void set_mender(Mender mender) override { mender_ = std::move(mender); }
+
+  void mend(const Extent& extent, Callback<> done) override {
+    mender_.mend ? mender_.mend(extent, std::move(done))
+                 : env_.loop.post(lifetime_.guard(std::move(done)));
+  }
+
+  std::vector<Extent> changed_since(const Extent& extent, Lsn lsn) const override {
+    if (lsn < tail() || lsn > head()) return {extent};
+    std::vector<Extent> changed;
+    for (auto record = journal_.record_after(lsn); record != journal_.records().end(); ++record) {
+      const Extent& its = record->extent;
+      if (record->kind != RecordKind::kNote && its.volume == extent.volume &&
+          its.offset < extent.end() && extent.offset < its.end()) {
+        changed.push_back(intersection(its, extent));
+      }
+    }
+    return changed;
+  }
+
+  std::uint64_t reborn_as(VolumeId volume) const override {
+    const auto birth = superblock_.contents().births().find(std::to_underlying(volume));
+    return birth == superblock_.contents().births().end() ? 0 : birth->second.reborn_as();
+  }
+
+  Blocks& blocks() override { return blocks_; }
 
   void data_runs(const Extent& extent, std::size_t max_runs,
                  Callback<Result<std::vector<Extent>>> done) override {
     if (const Status valid = volumes_->check_holds(extent); !valid) {
       return done(std::unexpected(valid.error()));
     }
-    overlay_.data_runs(extent, max_runs, applier_.staging(), std::move(done));
+    overlay_.data_runs(extent, max_runs, applier_.newest(), std::move(done));
   }
 
   Lsn boundary_within(Lsn from, Lsn limit, std::uint64_t max_bytes) const override {
@@ -155,9 +213,20 @@ class JournaledStore final : public Store, private Host {
     return journal_.reader(from, to);
   }
 
+  std::optional<Bytes> recent_records(Lsn from, Lsn to) const override {
+    CHECK(from <= to && to <= head());
+    Bytes bytes;
+    resize_unfilled(bytes, to - from);
+    if (!journal_.ring().read_cached(from, bytes)) return std::nullopt;
+    return bytes;
+  }
+
+  void keep_in_memory_from(Lsn lsn) override { kept_from_ = lsn; }
+  Lsn in_memory_from() const override { return journal_.in_memory_from(); }
+
   void set_apply_limit(Lsn limit) override {
     applier_.set_apply_limit(limit);
-    if (limit > scheduled() || applier_.staging()) wake();
+    if (limit > scheduled() || applier_.has_staging()) wake();
   }
 
   void set_spill_limit(Lsn limit) override {
@@ -193,18 +262,28 @@ class JournaledStore final : public Store, private Host {
     wake();
   }
 
+  void run_between_steps(Callback<Image&> work, Callback<> done) override {
+    applier_.run_between_steps(std::move(work), std::move(done));
+  }
+
  private:
   using Progress = std::tuple<Lsn, Lsn, Lsn, Lsn, Lsn, std::uint64_t, std::uint64_t>;
 
   Progress progress() const {
-    return {written(), durable(), scheduled(), applied(), tail(), space_wanted(), staged_bytes()};
+    return {head(), durable(), scheduled(), applied(), tail(), space_wanted(), staged_bytes()};
   }
 
-  Lsn append_change(RecordKind kind, const Extent& extent, ByteView payload) {
+  Lsn append_change(RecordKind kind, const Extent& extent, Payload payload) {
     CHECK(volumes_->check_holds(extent));
     const Lsn end = journal_.append(kind, extent, payload).end;
     overlay_.on_append();
     return end;
+  }
+
+  void read_once(const Extent& extent, Callback<Result<Bytes>> done) {
+    const Status valid = volumes_->check_holds(extent);
+    valid ? overlay_.read(extent, applier_.newest(), OnBad::kFail, std::move(done))
+          : done(std::unexpected(valid.error()));
   }
 
   // Makes a callback that may destroy the store safe to call from inside a part.
@@ -240,6 +319,7 @@ class JournaledStore final : public Store, private Host {
     is_turn_posted_ = false;
     journal_.flush();
     if (is_halted_) return;
+    blocks_.announce();
     if (truncator_.is_pending()) {
       truncator_.pump();
     } else {
@@ -247,6 +327,7 @@ class JournaledStore final : public Store, private Host {
       applier_.pump();
       overlay_.retire(applied());
       journal_.release(std::min(checkpointer_.checkpoint(), overlay_.retired()));
+      journal_.cool(std::min(overlay_.retired(), kept_from_));
     }
     if (const Progress now = progress(); now != std::exchange(reported_, now)) {
       if (const auto events = events_; events->on_progress) events->on_progress();
@@ -257,6 +338,7 @@ class JournaledStore final : public Store, private Host {
   Options options_;
   Nanos next_warning_ = Nanos::min();
   std::shared_ptr<Events> events_ = std::make_shared<Events>();
+  Lsn kept_from_{UINT64_MAX};
   bool is_turn_posted_ = false;
   bool is_halted_ = false;
   std::vector<Note> notes_;
@@ -268,17 +350,28 @@ class JournaledStore final : public Store, private Host {
   Applier applier_;
   Checkpointer checkpointer_;
   Truncator truncator_;
-  Progress reported_;
+  BlockKeeper blocks_;
+  std::optional<Progress> reported_;
   std::unique_ptr<env::Worker> opener_;  // While the volumes change.
+  Mender mender_;
+  MendingReads mending_reads_{env_, mender_, std::bind_front(&JournaledStore::read_once, this)};
   Lifetime lifetime_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<Store>> Store::open(env::Env env, const Options& options) {
+Result<Store::Recovered> Store::recover(env::Env env, const Options& options) {
   auto opened = open_folder(env, options);
   TRY(opened);
-  return std::make_unique<JournaledStore>(env, options, std::move(*opened));
+  return [env, options, opened = std::move(*opened)]() mutable -> std::unique_ptr<Store> {
+    return std::make_unique<JournaledStore>(env, options, std::move(opened));
+  };
+}
+
+Result<std::unique_ptr<Store>> Store::open(env::Env env, const Options& options) {
+  auto recovered = recover(env, options);
+  TRY(recovered);
+  return (*recovered)();
 }
 
 }  // namespace tidemark::store

@@ -1,7 +1,7 @@
 // One shard's data, in either site: a checksummed ring journal in front of sparse raw volume
 // files, an overlay that serves what is not yet applied, and an applier that stops at a limit.
 //
-//   tail <= applied <= scheduled <= durable <= written <= head
+//   tail <= applied <= scheduled <= durable <= head
 //
 // Invariant: no byte reaches a volume before its record is durable, or beyond the apply limit.
 // Staging takes records that must leave the journal before they may be applied; see
@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "env/env.h"
+#include "store/blocks.h"
 #include "store/image.h"
 #include "store/record.h"
 
@@ -26,6 +27,9 @@ struct VolumeSpec {
   std::string name;
   std::uint64_t size = 0;
   std::string path;  // Empty: FOLDER/volumes/NAME. A file that is already there keeps its data.
+  // When the name was last given to a new volume, if known. A greater one than the store knew is
+  // another volume.
+  std::uint64_t born = 0;
 };
 
 struct Options {
@@ -61,6 +65,9 @@ class Store {
   // Opens or makes the store, recovers it, makes all that it found durable, and starts a new
   // incarnation. Blocks. Nothing is applied until a limit is set.
   static Result<std::unique_ptr<Store>> open(env::Env env, const Options& options);
+  // The same in two steps. This one blocks, on any thread. Call its result on the loop.
+  using Recovered = std::move_only_function<std::unique_ptr<Store>()>;
+  static Result<Recovered> recover(env::Env env, const Options& options);
   virtual ~Store() = default;
   virtual void set_events(Events events) = 0;
 
@@ -82,17 +89,26 @@ class Store {
   // left out. One call at a time.
   virtual void set_volumes(std::vector<VolumeSpec> volumes, Callback<Status> done) = 0;
 
-  // --- Appending. Each needs has_room(), and returns the record's end. Records are written
-  // together at the end of the loop's turn. The store syncs by itself to bound unsynced bytes.
+  // The `born` at which the volume got a blank file in place of an earlier volume's, or else zero.
+  // The journal may still hold records of the earlier one.
+  virtual std::uint64_t reborn_as(VolumeId volume) const = 0;
+
+  // --- Appending. Each needs has_room(), and returns the record's end. The records of one turn of
+  // the loop become durable together, unasked and as soon as the disk allows.
   virtual bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const = 0;
-  virtual Lsn append_write(VolumeId volume, std::uint64_t offset, ByteView data) = 0;
+  virtual Lsn append_write(VolumeId volume, std::uint64_t offset, Payload data) = 0;
   virtual Lsn append_zero(const Extent& extent) = 0;
   virtual Lsn append_note(ByteView note) = 0;  // At most 4 KiB.
-  virtual void request_sync() = 0;             // durable() will reach the present head().
+  // Appending in steps, for a write that is too large for one turn of the loop. Prepared records
+  // show nowhere until they are appended, all at once; any other append drops them. Each step
+  // brings an on_progress.
+  virtual void prepare_write(VolumeId volume, std::uint64_t offset, Payload data) = 0;
+  virtual std::size_t prepared_records() const = 0;
+  virtual Lsn append_prepared() = 0;
+  virtual void drop_prepared() = 0;
 
   // --- Marks
   virtual Lsn head() const = 0;
-  virtual Lsn written() const = 0;    // Survives a kill.
   virtual Lsn durable() const = 0;    // Survives a power cut.
   virtual Lsn scheduled() const = 0;  // Handed to the applier, for the volumes or for staging.
   virtual Lsn applied() const = 0;    // In the volumes or in staging.
@@ -106,17 +122,44 @@ class Store {
   // --- Reading the newest content. A read shows all appended before the call, and may show what
   // is appended before `done`. `done` may run before the call returns.
   virtual std::optional<std::uint64_t> volume_size(VolumeId volume) const = 0;
-  virtual void read(const Extent& extent, Callback<Result<Bytes>> done) = 0;
+  // Every block is checked. The store goes on after one that is bad. A read that would fail for
+  // that first waits for mend().
+  void read(const Extent& extent, Callback<Result<Bytes>> done) {
+    read(extent, std::move(done), OnBad::kFail);
+  }
+  virtual void read(const Extent& extent, Callback<Result<Bytes>> done, OnBad on_bad) = 0;
+  virtual Blocks& blocks() = 0;
   // Sorted runs within `extent` that may hold data. At most `max_runs`: if that many come back,
   // nothing is said about what follows the last.
   virtual void data_runs(const Extent& extent, std::size_t max_runs,
                          Callback<Result<std::vector<Extent>>> done) = 0;
 
-  // --- Reading the journal, from tail() on.
+  // --- Mending from other copies
+  struct Mender {
+    struct Help {
+      Nanos given_at = Nanos::min();   // When another copy last gave any block.
+      Nanos missed_at = Nanos::min();  // When one last refused a request, or was silent.
+    };
+    std::function<void(const Extent&, Callback<>)> mend;
+    std::function<Help()> help;
+  };
+  virtual void set_mender(Mender mender) = 0;
+  // `done` runs later, once each copy that answers has been asked for the bad blocks of `extent`.
+  virtual void mend(const Extent& extent, Callback<> done) = 0;
+  // The parts of `extent` that records after `lsn` change. All of it if `lsn` is before tail().
+  virtual std::vector<Extent> changed_since(const Extent& extent, Lsn lsn) const = 0;
+
+  // --- Reading the journal, from tail() on. The last 32 MiB that this incarnation made durable,
+  // and all that follows, need no disk.
   // The last record boundary in (from, limit] within `max_bytes` of `from`, or else the first.
   // `from` if it equals `limit`. Both are boundaries.
   virtual Lsn boundary_within(Lsn from, Lsn limit, std::uint64_t max_bytes) const = 0;
-  virtual std::unique_ptr<JournalReader> read_journal(Lsn from, Lsn to) = 0;  // to <= written().
+  virtual std::unique_ptr<JournalReader> read_journal(Lsn from, Lsn to) = 0;  // to <= head().
+  // As store/record_format.h lays them out, and unchecked. None if they have left memory.
+  virtual std::optional<Bytes> recent_records(Lsn from, Lsn to) const = 0;
+  // Records leave memory once they are applied, but those from `lsn` on only when 32 MiB follow.
+  virtual void keep_in_memory_from(Lsn lsn) = 0;
+  virtual Lsn in_memory_from() const = 0;
 
   // --- The applier. Limits are record boundaries; a lower one than before is ignored. It works in
   // batches and checkpoints in the background, sooner as the journal fills.
@@ -124,7 +167,8 @@ class Store {
   // When the journal is over half full, records between the apply limit and this one may move to
   // staging, where they fold by extent. The caller promises that no later apply limit or
   // truncation falls strictly between the apply limit and this one, also after a restart. Once
-  // the apply limit passes staged records, they drain into the volumes.
+  // the apply limit passes staged records, they drain into the volumes. Until the next
+  // truncation, it also stages records that it may apply, while the volumes cannot keep up.
   virtual void set_spill_limit(Lsn limit) = 0;
   // Durably forgets all after `lsn`, staged or not, and starts a new incarnation there. `lsn` is
   // at least the apply limit. Does not wait for the applier to catch up. Append nothing until
@@ -132,7 +176,7 @@ class Store {
   virtual void truncate(Lsn lsn, Callback<> done) = 0;
   // Like truncate(head()), but what follows is written as `incarnation`, which wrote up to head().
   // Only for putting back the very records that it wrote there and a power cut took. Their hashes
-  // will differ. End it with truncate(head()).
+  // may differ. End it with truncate(head()).
   virtual void resume_incarnation(std::uint64_t incarnation, Callback<> done) = 0;
   // Bytes of disk that must be freed before the applier or staging can go on; it retries by itself.
   virtual std::uint64_t space_wanted() const = 0;
@@ -140,13 +184,15 @@ class Store {
 
   // --- Work on the applier's worker, in order with applying. Its Image shows staged records
   // once the apply limit has passed them, drained or not, and never before. An observer sees them
-  // at that moment, folded: one record for each extent, each spanning all the staged lsns.
+  // then, folded and in slices: one record for each extent, each spanning all the staged lsns.
   // The observer sees records from `from` on (at least imaged()), until it is removed.
   virtual void add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) = 0;
   virtual void remove_observer(const std::shared_ptr<ApplyObserver>& observer) = 0;
   // Runs `work` when the applier has taken all up to `lsn` and nothing after, then `done` on the
   // loop. `lsn` is a boundary, at least scheduled(). Jobs for one lsn run in the order given.
   virtual void run_at(Lsn lsn, Callback<Image&> work, Callback<> done) = 0;
+  // Runs `work` next, even while a step waits for space. The image may hold any part of that step.
+  virtual void run_between_steps(Callback<Image&> work, Callback<> done) = 0;
 };
 
 }  // namespace tidemark::store

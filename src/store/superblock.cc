@@ -10,7 +10,8 @@ namespace tidemark::store {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'T', 'M', 'S', 'T', 'O', 'R', 'E', '\n'};
-constexpr std::uint32_t kVersion = 1;
+constexpr std::uint32_t kVersion = 2;
+constexpr std::uint32_t kOldestVersion = 1;  // Opens as it is, and is saved as the newest.
 
 struct SlotHeader {
   std::uint64_t checksum = 0;  // Of the rest of the header, and the body.
@@ -47,9 +48,9 @@ Result<pb::Superblock> SuperblockFile::load() {
   const auto second = intact_slot(ByteView(bytes).substr(kSlotBytes));
   if (!first && !second) return fail("both copies of superblock {} are damaged", path_);
   const Slot& newest = first ? *first : *second;  // The first is always written first.
-  if (newest.header.version != kVersion) {
-    return fail("superblock {} has format version {}, and this program reads only version {}",
-                path_, newest.header.version, kVersion);
+  if (newest.header.version < kOldestVersion || newest.header.version > kVersion) {
+    return fail("superblock {} has format version {}, and this program reads versions {} to {}",
+                path_, newest.header.version, kOldestVersion, kVersion);
   }
   pb::Superblock contents;
   if (!contents.ParseFromString(Bytes(newest.bytes.substr(sizeof(SlotHeader)))) ||

@@ -7,8 +7,9 @@ namespace tidemark::store {
 void Truncator::pump() {
   if (has_started_) return;
   Journal& journal = parts_.journal;
-  // The new incarnation must not follow records that a power cut could still take.
-  if (journal.durable() < journal.head()) return journal.request_sync();
+  // The new incarnation must not follow records that a power cut could still take, and gives up
+  // the log of syncs.
+  if (!journal.settle()) return;
 
   const Lsn lsn = std::min(requests_.front().lsn, journal.head());
   const std::optional<pb::Point> staged_from = parts_.applier.droppable_from();
@@ -32,10 +33,11 @@ void Truncator::start(Boundary head, const std::optional<pb::Point>& dropped_fro
   has_started_ = true;
   parts_.journal.begin_truncation(head.lsn);
   pb::Superblock& contents = parts_.superblock.contents();
-  if (dropped_from && contents.has_staging()) {
-    // The checkpoint that first named the staging also synced the volumes up to its beginning.
+  if (dropped_from && !contents.staging().empty() &&
+      contents.staging().rbegin()->id() == parts_.applier.top_id()) {
+    // The checkpoint that first named the layer also synced the image up to its beginning.
     *contents.mutable_checkpoint() = *dropped_from;
-    contents.clear_staging();
+    contents.mutable_staging()->RemoveLast();
   }
   const Status begun = begin_incarnation(contents, head.lsn, requests_.front().next_incarnation);
   if (!begun) return parts_.host.halt(begun.error());
@@ -46,9 +48,8 @@ void Truncator::start(Boundary head, const std::optional<pb::Point>& dropped_fro
 
 void Truncator::finish(Boundary head, bool drops_staging) {
   if (parts_.host.is_halted()) return;
-  parts_.journal.finish_truncation(head,
-                                   newest_incarnation(parts_.superblock.contents().lineage()));
-  if (drops_staging) parts_.checkpointer.discard(parts_.applier.take_staging(), head.lsn);
+  parts_.journal.finish_truncation(head, parts_.superblock.contents());
+  if (drops_staging) parts_.checkpointer.discard(parts_.applier.drop_filling(), head.lsn);
   parts_.applier.truncate(head.lsn);
   has_started_ = false;
   Callback<> done = std::move(requests_.front().done);

@@ -2,218 +2,208 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <filesystem>
-#include <set>
 
-#include "store/extent_map.h"
-#include "store/latched_file.h"
-#include "store/roll_call.h"
+#include "base/rules.h"
+#include "store/displaced.h"
 
 namespace tidemark::store {
 namespace {
 
-// Writeback starts in steps of this size, so that a checkpoint leaves the device no long queue.
-constexpr std::uint64_t kWritebackBytes = 4 * kMiB;
-
-Result<std::shared_ptr<env::File>> open_file(env::Disk& disk, const VolumeSpec& spec,
-                                             const std::string& path, bool is_new) {
-  // A mistyped path or an absent device must not become an empty volume, and be replicated.
-  const bool may_create = is_new && spec.path.empty();
-  auto file =
-      open_latched(disk, path, may_create ? env::OpenMode::kCreate : env::OpenMode::kExisting);
-  if (!file && !is_new && file.error().code == ENOENT) {
-    return fail("the file of volume {}, {}, is missing; put it back or rebuild this copy",
-                spec.name, path);
-  }
-  return file;
-}
-
-Status fit_known(env::File& file, const VolumeSpec& spec, const std::string& path,
-                 std::uint64_t known_size) {
-  if (spec.size < known_size) {
-    return fail("volume {} has {} bytes and cannot shrink to {}", spec.name, known_size, spec.size);
-  }
-  const auto size = file.size();
-  TRY(size);
-  if (*size < known_size) {
-    return fail("the file of volume {}, {}, was cut from {} bytes to {}", spec.name, path,
-                known_size, *size);
-  }
-  if (*size < spec.size) TRY(file.resize(spec.size));
-  return known_size < spec.size ? file.sync() : Status{};
-}
-
-Status fit_new(env::File& file, const VolumeSpec& spec, const std::string& path) {
-  const auto size = file.size();
-  TRY(size);
-  if (*size > spec.size) {
-    return fail("{} already has {} bytes, more than the {} of volume {}", path, *size, spec.size,
-                spec.name);
-  }
-  TRY(file.resize(spec.size));
-  return file.sync();
-}
-
-bool continues(const Change& earlier, const Change& later) {
-  return !earlier.data.empty() && !later.data.empty() &&
-         earlier.extent.volume == later.extent.volume &&
-         earlier.extent.end() == later.extent.offset;
-}
+// These two bound memory, and what a start has to read.
+constexpr std::uint64_t kMostWaitingSums = 1U << 18;
+constexpr std::uint64_t kMostIntentBytes = 64 * kMiB;
+constexpr std::uint64_t kMendBatchBytes = 4 * kMiB;
+constexpr int kPlansBeforeABlockIsBad = 20;  // A read that fails may only be passing.
 
 }  // namespace
 
-Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& options,
-                                               pb::Superblock& superblock, const Table& present) {
-  env::Disk& disk = env.disk;
-  const auto roll_call = RollCall::begin(env, options.folder, superblock);
-  TRY(roll_call);
-  superblock.clear_volumes();
-
-  auto volumes = std::make_shared<Volumes>();
-  std::set<std::string> new_names_in;  // An adopted file may have been made a moment ago, too.
-  for (const VolumeSpec& spec : options.volumes) {
-    if (spec.path.empty() && spec.name.contains('/')) {
-      return fail("volume name {} cannot be a file name", spec.name);
-    }
-    const std::string path =
-        spec.path.empty() ? options.folder + "/volumes/" + spec.name : spec.path;
-    const pb::Volume* before = roll_call->known(spec.name);
-    if (before == nullptr) {
-      const std::string folder = std::filesystem::path(path).parent_path();
-      if (new_names_in.insert(folder).second && spec.path.empty()) TRY(disk.make_folders(folder));
-    }
-    const auto shared = present.find(volume_id(spec.name));
-    const bool is_shared = before != nullptr && shared != present.end();
-    const auto file =
-        is_shared ? shared->second.open->file : open_file(disk, spec, path, before == nullptr);
-    TRY(file);
-    const auto identity = roll_call->check(spec, path, **file);
-    TRY(identity);
-    TRY(before == nullptr ? fit_new(**file, spec, path)
-                          : fit_known(**file, spec, path, before->size()));
-    const auto open = is_shared ? shared->second.open : std::make_shared<OpenFile>(*file);
-    if (!volumes->volumes_.emplace(volume_id(spec.name), Volume{spec.size, open}).second) {
-      return fail("volume {} has the same id as another of its shard; rename it", spec.name);
-    }
-    pb::Volume& listed = *superblock.add_volumes();
-    listed.set_name(spec.name);
-    listed.set_size(spec.size);
-    listed.set_path(spec.path);
-    listed.set_identity(*identity);
-  }
-  for (const std::string& folder : new_names_in) {
-    // A folder that this user may only pass through cannot be synced, and is not its own.
-    const Status synced = disk.sync_folder(folder);
-    if (!synced && synced.error().code != EACCES) return std::unexpected(synced.error());
-  }
-  TRY(roll_call->end());
-  return volumes;
+Status as_passing(Status status) {
+  if (!status && status.error().code != ENOSPC) status.error().code = EAGAIN;
+  return status;
 }
 
-Volumes::Table Volumes::all_but(const std::set<VolumeId>& left_out) const {
-  const std::lock_guard lock(mutex_);
-  Table table = volumes_;
-  for (const VolumeId id : left_out) table.erase(id);
-  return table;
+Status as_final(Status status) {
+  if (!status) status.error().code = EIO;
+  return status;
 }
 
-void Volumes::become(Volumes& other) {
+Volume::Unreadable unreadable_after(int failed_tries) {
+  using enum Volume::Unreadable;
+  return failed_tries < kPlansBeforeABlockIsBad ? kFails : kIsBad;
+}
+
+Volumes::Table Volumes::table() const {
   const std::lock_guard lock(mutex_);
-  for (auto& [id, volume] : other.volumes_) {
-    // What was written through the old handle is synced through the new.
-    const auto old = volumes_.find(id);
-    if (old != volumes_.end() && old->second.open != volume.open) volume.open->is_unsynced = true;
-  }
-  std::swap(volumes_, other.volumes_);
+  return volumes_;
 }
 
 std::optional<std::uint64_t> Volumes::size(VolumeId volume) const {
   const std::lock_guard lock(mutex_);
   const auto found = volumes_.find(volume);
-  return found == volumes_.end() ? std::nullopt : std::optional(found->second.size);
+  return found == volumes_.end() ? std::nullopt : std::optional(found->second->size());
 }
 
-Result<std::shared_ptr<Volumes::OpenFile>> Volumes::file_of(const Extent& extent) const {
+Result<std::shared_ptr<Volume>> Volumes::holder_of(const Extent& extent) const {
   const std::lock_guard lock(mutex_);
   if (const auto found = volumes_.find(extent.volume); found != volumes_.end()) {
-    if (extent.lies_within(found->second.size)) return found->second.open;
+    if (extent.lies_within(found->second->size())) return found->second;
   }
   return fail("no volume with id {:08x} has {} bytes at offset {}",
               std::to_underlying(extent.volume), extent.length, extent.offset);
 }
 
 Status Volumes::check_holds(const Extent& extent) const {
-  TRY(file_of(extent));
+  TRY(holder_of(extent));
   return {};
 }
 
 Status Volumes::read(VolumeId volume, std::uint64_t offset, std::span<char> out) {
-  const auto open = file_of({volume, offset, out.size()});
-  TRY(open);
-  return (*open)->file->read(offset, out);
+  const auto holder = holder_of({volume, offset, out.size()});
+  TRY(holder);
+  return (*holder)->read(offset, out, OnBad::kFail);
+}
+
+Status Volumes::read_marking(VolumeId volume, std::uint64_t offset, std::span<char> out) {
+  const auto holder = holder_of({volume, offset, out.size()});
+  TRY(holder);
+  return (*holder)->read(offset, out, OnBad::kMark);
 }
 
 bool Volumes::read_cached(VolumeId volume, std::uint64_t offset, std::span<char> out) {
-  const auto open = file_of({volume, offset, out.size()});
-  return open && (*open)->file->read_cached(offset, out);
+  const auto holder = holder_of({volume, offset, out.size()});
+  return holder && (*holder)->read_cached(offset, out);
+}
+
+void Volumes::prefetch(std::span<const Extent> extents) {
+  std::map<VolumeId, SumRuns> wanted;
+  for (const Extent& extent : extents) {
+    if (extent.length == 0) continue;
+    wanted[extent.volume].set({extent.offset / kBlockBytes, blocks_to_hold(extent.end())});
+  }
+  for (const auto& [volume, runs] : wanted) {
+    if (const auto holder = holder_of({volume, 0, 0})) (*holder)->prefetch(runs.all());
+  }
 }
 
 Result<std::optional<Extent>> Volumes::next_data(const Extent& extent) {
-  const auto open = file_of({extent.volume, 0, 0});
-  TRY(open);
-  if (extent.length == 0) return std::nullopt;
-  const auto run = (*open)->file->next_data(extent.offset);
+  const auto holder = holder_of({extent.volume, 0, 0});
+  TRY(holder);
+  const std::uint64_t end = std::min(extent.end(), (*holder)->size());
+  if (extent.offset >= end) return std::nullopt;
+  const auto run = (*holder)->next_data({extent.offset, end - extent.offset});
   TRY(run);
-  if (!*run || (*run)->offset >= extent.end()) return std::nullopt;
-  return intersection({extent.volume, (*run)->offset, (*run)->length}, extent);
+  if (!*run) return std::nullopt;
+  return Extent{extent.volume, (*run)->offset, (*run)->length};
 }
 
-Status Volumes::apply(std::span<const Change> changes) {
-  Bytes joined;
+Status Volumes::write(std::span<const Change> changes, bool are_replayed) {
+  std::deque<WritePlan> plans;
   while (!changes.empty()) {
-    std::size_t count = 1;
-    while (count < changes.size() && continues(changes[count - 1], changes[count])) ++count;
-    Change run = changes.front();
-    if (count > 1) {
-      joined.clear();
-      for (const Change& change : changes.first(count)) joined.append(change.data);
-      run.data = joined;
-      run.extent.length = joined.size();
-    }
-    TRY(write(run));
-    changes = changes.subspan(count);
+    const auto others = std::ranges::find_if(changes, [&](const Change& change) {
+      return change.extent.volume != changes.front().extent.volume;
+    });
+    auto holder = holder_of(std::prev(others)->extent);
+    TRY(holder);
+    plans.emplace_back(std::move(*holder), std::span(changes.begin(), others));
+    changes = {others, changes.end()};
   }
+
+  const auto unreadable = unreadable_after(failed_plans_++);
+  Bytes intents;
+  for (WritePlan& plan : plans) {
+    TRY(as_passing(plan.complete(unreadable)));
+    TRY(as_passing(keep_displaced(disk_, folder_, plan, are_replayed, unreadable)));
+    for (const BlockWrite& write : plan.writes()) {
+      plan.volume().encode_intents(write, are_replayed, intents);
+    }
+  }
+  failed_plans_ = 0;
+  if (intents.empty()) return {};
+  if (rule_holds("log-intents-before-writing")) TRY(intents_.append(intents));
+  intent_bytes_ += std::max<std::uint64_t>(intents.size(), kBlockBytes);
+
+  for (const WritePlan& plan : plans) {
+    for (const BlockWrite& write : plan.writes()) TRY(plan.volume().carry_out(write));
+  }
+  measure_fullness();
   return {};
 }
 
-Status Volumes::write(const Change& change) {
-  const auto open = file_of(change.extent);
-  TRY(open);
-  OpenFile& volume = **open;
-  volume.is_unsynced = true;
-  if (change.data.empty()) return volume.file->zero({change.extent.offset, change.extent.length});
-  TRY(volume.file->write(change.extent.offset, change.data));
-  volume.dirty_bytes += change.data.size();
-  if (volume.dirty_bytes >= kWritebackBytes) {
-    volume.dirty_bytes = 0;
-    volume.file->start_writeback();
-  }
+Status Volumes::mend(const Extent& extent, ByteView data) {
+  TRY(check_holds(extent));
+  const auto after = mends_.lower_bound({extent.volume, extent.end()});
+  const bool overlaps = after != mends_.begin() &&
+                        std::prev(after)->first.volume == extent.volume &&
+                        std::prev(after)->first.end() > extent.offset;
+  if (overlaps || mend_bytes_ >= kMendBatchBytes) TRY(apply_mends());
+  if (extent.length != 0) mends_.emplace(extent, data);
+  mend_bytes_ += std::max<std::uint64_t>(data.size(), kBlockBytes);
   return {};
+}
+
+Status Volumes::apply_mends() {
+  const auto mends = std::exchange(mends_, {});
+  mend_bytes_ = 0;
+  std::vector<Change> changes;
+  changes.reserve(mends.size());
+  for (const auto& [extent, data] : mends) changes.push_back({extent, data});
+  return write(changes, false);
 }
 
 Status Volumes::sync() {
-  for (const auto& [id, volume] : all_but({})) {
-    if (volume.open->is_unsynced) TRY(volume.open->file->sync());
+  const Status applied = apply_mends();
+  for (const auto& [id, volume] : table()) TRY(volume->file().sync());
+  return applied;
+}
+
+void Volumes::measure_fullness() {
+  std::uint64_t runs = 0;
+  for (const auto& [id, volume] : table()) runs += volume->sums().unfrozen_runs();
+  fullness_ = std::max(static_cast<double>(runs) / kMostWaitingSums,
+                       static_cast<double>(intent_bytes_) / kMostIntentBytes);
+}
+
+Volumes::Snapshot Volumes::take_snapshot(const pb::IntentPlace& durable) {
+  Snapshot snapshot{.intents = intents_.turn(durable)};
+  intent_bytes_ = 0;
+  fullness_ = 0;
+  tally_->has_news = false;
+  for (const auto& [id, volume] : table()) {
+    if (auto frozen = volume->freeze()) snapshot.changed.emplace_back(volume, std::move(*frozen));
+  }
+  return snapshot;
+}
+
+Status Volumes::make_durable(Snapshot& snapshot, bool is_hurried) {
+  if (!is_hurried) {
+    for (const auto& [volume, frozen] : snapshot.changed) volume->write_back(false);
+  }
+  for (const auto& [volume, frozen] : snapshot.changed) {
+    if (frozen.is_file_unsynced) TRY(as_final(volume->file().sync()));
+  }
+  for (auto& [volume, frozen] : snapshot.changed) {
+    const auto root = volume->sums().write_frozen();
+    if (!root) return as_passing(std::unexpected(root.error()));
+    frozen.record.set_root(root->bits);
+    if (!is_hurried) volume->sums_file().start_writeback();
+  }
+  for (const auto& [volume, frozen] : snapshot.changed) {
+    if (frozen.has_sums || frozen.is_file_unsynced) TRY(as_final(volume->sums().sync()));
+  }
+  for (const auto& [volume, frozen] : snapshot.changed) {
+    volume->sums().take_root(Sum{frozen.record.root()});
   }
   return {};
 }
 
-std::vector<std::shared_ptr<env::File>> Volumes::take_unsynced() {
-  std::vector<std::shared_ptr<env::File>> files;
-  for (const auto& [id, volume] : all_but({})) {
-    if (std::exchange(volume.open->is_unsynced, false)) files.push_back(volume.open->file);
+void Volumes::describe(const Snapshot& snapshot, pb::Superblock& superblock) {
+  *superblock.mutable_intents() = snapshot.intents;
+  std::map<std::uint64_t, const pb::Checksums*> records;
+  for (const auto& [volume, frozen] : snapshot.changed) records[volume->serial()] = &frozen.record;
+  for (pb::Volume& listed : *superblock.mutable_volumes()) {
+    const auto record = records.find(listed.checksums().serial());
+    if (record != records.end()) *listed.mutable_checksums() = *record->second;
   }
-  return files;
 }
 
 }  // namespace tidemark::store

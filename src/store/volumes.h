@@ -1,64 +1,102 @@
-// A store's raw volume files. Any thread may read; only the applier's worker changes them.
+// A store's volumes. Any thread may read; only the applier's worker changes what they should hold.
+//
+// Invariant: an intent is durable before the bytes that it names are overwritten.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <vector>
 
-#include "env/disk.h"
 #include "store/image.h"
 #include "store/store.h"
-#include "store/superblock.pb.h"
+#include "store/write_plan.h"
 
 namespace tidemark::store {
 
-// New content for an extent.
-struct Change {
-  Extent extent;
-  ByteView data;  // Empty for zeroes.
-};
+// A failure that is worth another try has the code ENOSPC or EAGAIN. A failed sync never is.
+Status as_passing(Status status);
+Status as_final(Status status);
+// How a step that has failed this often takes a block that cannot be read.
+Volume::Unreadable unreadable_after(int failed_tries);
 
 class Volumes final : public Image {
  public:
-  struct OpenFile {
-    std::shared_ptr<env::File> file;
-    bool is_unsynced = false;
-    std::uint64_t dirty_bytes = 0;  // Since writeback was last started.
-  };
-  struct Volume {
-    std::uint64_t size = 0;
-    std::shared_ptr<OpenFile> open;
-  };
-  using Table = std::map<VolumeId, Volume>;
+  Volumes(env::Disk& disk, std::string folder) : disk_(disk), folder_(std::move(folder)) {}
 
-  // Opens, creates or grows each file, durably, and replaces the superblock's list. Refuses a
-  // file that is not its volume's. Those in `present` are shared, so that a failed sync is latched
-  // for both.
+  using Table = std::map<VolumeId, std::shared_ptr<Volume>>;
+  // Files that are open and durable, but not yet in use.
+  struct Opened {
+    struct Entry {
+      std::shared_ptr<Volume> volume;
+      pb::Volume listing;
+    };
+    std::vector<Entry> entries;
+  };
+  // What one checkpoint takes over.
+  struct Snapshot {
+    std::vector<std::pair<std::shared_ptr<Volume>, Volume::Frozen>> changed;
+    pb::IntentPlace intents;
+  };
+
+  // Opens, creates or grows each file, durably, settles what a crash left, and replaces the
+  // superblock's list. Refuses a file that belongs to something else.
   static Result<std::shared_ptr<Volumes>> open(env::Env env, const Options& options,
-                                               pb::Superblock& superblock,
-                                               const Table& present = {});
-  Table all_but(const std::set<VolumeId>& left_out) const;
-  // Takes the files and sizes of `other`, which no other thread uses.
-  void become(Volumes& other);
+                                               pb::Superblock& superblock);
+  // The same while these are in use. Those that `known` lists stay open.
+  Result<Opened> open_more(env::Env env, const Options& options, const pb::Superblock& known);
+  // On the loop. Replaces the volumes, and the superblock's list.
+  void become(const Opened& opened, pb::Superblock& superblock);
 
+  Table table() const;
+  const BlockTally& tally() const { return *tally_; }
   std::optional<std::uint64_t> size(VolumeId volume) const;
   Status check_holds(const Extent& extent) const;
+  Result<std::shared_ptr<Volume>> holder_of(const Extent& extent) const;
 
   Status read(VolumeId volume, std::uint64_t offset, std::span<char> out) override;
+  Status read_marking(VolumeId volume, std::uint64_t offset, std::span<char> out) override;
   bool read_cached(VolumeId volume, std::uint64_t offset, std::span<char> out);
+  void prefetch(std::span<const Extent> extents) override;
   Result<std::optional<Extent>> next_data(const Extent& extent) override;
+  Status mend(const Extent& extent, ByteView data) override;
   Status sync() override;
 
-  // Neighbours among the sorted, disjoint `changes` share one write.
-  Status apply(std::span<const Change> changes);
-  // The files changed since the last call.
-  std::vector<std::shared_ptr<env::File>> take_unsynced();
+  // `changes` are sorted and disjoint. Each call costs a sync. After ENOSPC or EAGAIN, call again.
+  // A crash may leave any of their bytes old, so they must be applied again after it.
+  Status apply(std::span<const Change> changes) { return write(changes, true); }
+
+  // --- Checkpoints
+  bool has_news() const { return tally_->has_news; }
+  // How near the checksums that wait in memory are to their bound. At 1, apply nothing more.
+  double fullness() const { return fullness_; }
+  // On the applier's worker.
+  Snapshot take_snapshot(const pb::IntentPlace& durable);
+  // On another. After ENOSPC or EAGAIN, take a new snapshot.
+  static Status make_durable(Snapshot& snapshot, bool is_hurried);
+  static void describe(const Snapshot& snapshot, pb::Superblock& superblock);
 
  private:
-  Result<std::shared_ptr<OpenFile>> file_of(const Extent& extent) const;
-  Status write(const Change& change);
+  Result<Opened::Entry> open_one(env::Env env, const Options& options, const VolumeSpec& spec,
+                                 const class RollCall& roll_call);
+  Status recover(env::Env env, const std::string& folder, const pb::Superblock& superblock);
+  Status write(std::span<const Change> changes, bool are_replayed);
+  Status apply_mends();
+  void measure_fullness();
+
+  env::Disk& disk_;
+  const std::string folder_;
+  std::shared_ptr<SumPageCache> cache_ = std::make_shared<SumPageCache>();
+  std::shared_ptr<BlockTally> tally_ = std::make_shared<BlockTally>();
+  std::atomic<std::uint64_t> last_serial_ = 0;
+  std::atomic<double> fullness_ = 0;
+
+  // The applier's worker's.
+  IntentLog intents_;
+  std::uint64_t intent_bytes_ = 0;  // Since the last snapshot.
+  int failed_plans_ = 0;            // In a row.
+  std::map<Extent, Bytes> mends_;   // Disjoint. They wait to share a sync.
+  std::uint64_t mend_bytes_ = 0;
 
   mutable std::mutex mutex_;  // For the table alone.
   Table volumes_;

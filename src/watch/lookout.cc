@@ -19,10 +19,17 @@ Lookout::Lookout(env::Env env, const config::Config& config, const config::Node&
       node_(node),
       describe_(std::move(describe)),
       is_permanent_(std::ranges::count(lookouts_of(config, node.site), node.name) > 0),
-      view_(std::make_shared<const View>(env.clock.boot(), describe_({}), env.clock.boot())),
+      view_(own_view()),
       tick_(env.loop.timer([this] { refresh(); })),
       worker_(env.loop.worker("watch", env::Priority::kBackground)) {
   tick_->set(kTick);
+}
+
+std::shared_ptr<View> Lookout::own_view() const {
+  auto view = std::make_shared<View>();
+  view->now = view->own_at = env_.clock.boot();
+  describe_(*view);
+  return view;
 }
 
 View Lookout::look(Viewer viewer) {
@@ -73,7 +80,7 @@ void Lookout::refresh() {
 void Lookout::on_answers() {
   const Nanos now = env_.clock.boot();
   const admin::Observation seen = observer_ ? observer_->observation() : admin::Observation{};
-  auto view = std::make_shared<View>(now, describe_({}), now);
+  auto view = own_view();
   auto publish = [this, view, seen] {
     if (seen.here.answers) {
       view->outlook = assess(config_, node_.site, seen);

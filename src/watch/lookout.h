@@ -25,6 +25,7 @@ class Lookout {
   void close();
 
  private:
+  std::shared_ptr<View> own_view() const;
   void refresh();
   bool should_survey();
   void on_answers();

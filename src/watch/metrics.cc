@@ -18,16 +18,8 @@ class Sheet {
 
   template <typename Value>
   void add(const std::string& name, const char* help, Value value, const Label& label = {}) {
-    const std::string full_name = "tidemark_" + name;
-    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
-    if (family == families_.end()) {
-      using enum prometheus::MetricType;
-      family = families_.insert(family,
-                                {full_name, help, name.ends_with("_total") ? Counter : Gauge, {}});
-    }
-    prometheus::ClientMetric& metric = family->metric.emplace_back();
-    metric.label = common_;
-    if (!label.name.empty()) metric.label.push_back(label);
+    using enum prometheus::MetricType;
+    auto& metric = add_series(name, help, name.ends_with("_total") ? Counter : Gauge, label);
     if constexpr (std::is_same_v<Value, Nanos>) {
       metric.gauge.value = to_seconds(value);
     } else {
@@ -41,9 +33,30 @@ class Sheet {
     if (value) add(name, help, *value);
   }
 
+  void add_histogram(const std::string& name, const char* help, const nbd::Latencies& times) {
+    auto& histogram = add_series(name, help, prometheus::MetricType::Histogram, {}).histogram;
+    histogram.sample_sum = to_seconds(times.sum);
+    for (std::size_t index = 0; index < times.counts.size(); ++index) {
+      histogram.sample_count += times.counts[index];
+      if (index == times.kBounds.size()) break;  // The serializer adds the last bucket.
+      histogram.bucket.push_back({histogram.sample_count, to_seconds(times.kBounds[index])});
+    }
+  }
+
   std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
 
  private:
+  prometheus::ClientMetric& add_series(const std::string& name, const char* help,
+                                       prometheus::MetricType type, const Label& label) {
+    const std::string full_name = "tidemark_" + name;
+    auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) family = families_.insert(family, {full_name, help, type, {}});
+    prometheus::ClientMetric& metric = family->metric.emplace_back();
+    metric.label = common_;
+    if (!label.name.empty()) metric.label.push_back(label);
+    return metric;
+  }
+
   std::vector<Label> common_;
   std::vector<prometheus::MetricFamily> families_;
 };
@@ -56,13 +69,26 @@ void add_shard(Sheet& sheet, const Shard& shard) {
   add("stopped", "Whether the shard needs an operator.", shard.phase() == Shard::STOPPED);
   add("connected", "Whether it has a stream to or from the other site.", shard.is_connected());
   add("in_step", "Whether the standby's copy holds the committed cut.", shard.is_in_step());
-  add("by_reference", "Whether its backlog is kept by reference.", shard.is_by_reference());
+  add("by_reference", "Whether its backlog has left the journal.", shard.is_by_reference());
   add("journal_used_bytes", "Journal space in use.", shard.journal_used_bytes());
   add("journal_capacity_bytes", "The journal's size.", shard.journal_capacity_bytes());
   add("staged_bytes", "Received data that waits outside the journal.", shard.staged_bytes());
+  add("spooled_bytes", "Disk that the log of its backlog takes.", shard.spooled_bytes());
   add("saved_bytes", "Old content kept for cycles held by reference.", shard.saved_bytes());
   add("space_wanted_bytes", "Disk space to free for it to go on.", shard.space_wanted_bytes());
   add("journaled_bytes_total", "Bytes written to the journal.", shard.journaled_bytes());
+  if (const admin::proto::BlockHealth& blocks = shard.blocks(); shard.has_blocks()) {
+    add("bad_blocks", "Blocks that cannot be read here, and are not mended yet.", blocks.bad());
+    add("bad_blocks_found_total", "Blocks that were found to be bad.", blocks.found());
+    add("bad_blocks_mended_total", "Bad blocks that were put back or overwritten.",
+        blocks.mended());
+    add("disputed_files", "Versions set aside where no checksum decided.", blocks.disputed_files());
+    add("without_checksums_bytes", "What has yet to gain checksums.", blocks.unknown_bytes());
+    if (blocks.has_scrub_age_ns()) {
+      add("scrub_age_seconds", "Every volume was scrubbed within this time. Absent until then.",
+          Nanos(blocks.scrub_age_ns()));
+    }
+  }
   if (shard.phase() != Shard::SERVING && shard.phase() != Shard::QUIESCED && !shard.is_stand_in()) {
     return;
   }
@@ -71,12 +97,34 @@ void add_shard(Sheet& sheet, const Shard& shard) {
   add("wire_bytes_total", "Data sent, after compression.", shard.wire_bytes());
 }
 
+void add_volumes(Sheet& sheet, const View& view) {
+  nbd::Usage total;
+  for (const auto& [volume, usage] : view.usage) {
+    const Label label{"volume", volume};
+    sheet.add("volume_reads_total", "Reads by clients.", usage.reads.count, label);
+    sheet.add("volume_read_bytes_total", "Data that clients read.", usage.reads.bytes, label);
+    sheet.add("volume_writes_total", "Writes, trims and zeroes.", usage.writes.count, label);
+    sheet.add("volume_written_bytes_total", "Data that clients wrote.", usage.writes.bytes, label);
+    sheet.add("volume_errors_total", "Requests that failed.", usage.errors, label);
+    sheet.add("volume_clients", "Open NBD connections.", usage.clients, label);
+    total.add(usage);
+  }
+  sheet.add_histogram("node_read_seconds", "From arrival to reply, of a sample of reads.",
+                      total.reads.latencies);
+  sheet.add_histogram("node_write_seconds", "From arrival to reply, of a sample of writes.",
+                      total.writes.latencies);
+}
+
 void add_node(Sheet& sheet, const View& view) {
   const admin::proto::NodeStatus& own = view.own;
   sheet.add("node_info", "Always 1.", 1, {"version", TIDEMARK_VERSION});
   sheet.add("node_sample_age_seconds", "Age of this node's figures. Grows if its loop hangs.",
             view.now - view.own_at);
   sheet.add("node_epoch", "The epoch that the node is in.", own.record().epoch().number());
+  if (own.fitness().has_certificate_seconds_left()) {
+    sheet.add("node_certificate_seconds_left", "Until the node's certificate expires.",
+              own.fitness().certificate_seconds_left());
+  }
   for (const Shard& shard : own.shards()) add_shard(sheet, shard);
   if (!own.has_cuts()) return;
   const admin::proto::CutStatus& cuts = own.cuts();
@@ -103,11 +151,28 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
   }
   if (site.state == admin::State::kUnreachable) return;
   sheet.add("site_source", "Whether the site is the source.", site.role == wire::Role::kSource);
-  if (site.role == wire::Role::kTarget) {
+  if (site.role == wire::Role::kStandby) {
     sheet.add("site_promotable", "Whether the standby can be promoted now.", site.is_promotable);
+  }
+  if (site.role == wire::Role::kSource) {
+    sheet.add("site_unserved_databases", "Databases that do not take writes on every volume.",
+              outlook.unserved_databases.size());
   }
   sheet.add("site_lag_seconds", "Upper bound on what a failover would lose. Absent if unknown.",
             site.lag);
+  sheet.add("site_newest_lag_seconds", "The same for the newest image, which may lack databases.",
+            outlook.newest_lag());
+  sheet.add("site_left_behind_databases", "Databases that only the whole image has.",
+            outlook.left_behind().size());
+  sheet.add("site_mirrored_shards", "Shards whose host can be stood in for.",
+            outlook.mirrored_shards);
+  if (outlook.keeping) {
+    sheet.add("site_kept_bytes", "Disk that the standby uses to keep the whole image.",
+              outlook.keeping->bytes);
+    sheet.add("site_whole_image_seconds_left",
+              "Until a disk has no room for that. Absent if none grows.",
+              outlook.keeping->time_left);
+  }
   sheet.add("site_unprotected_volumes", "Volumes that a promotion would withhold.",
             site.coverage.unprotected_volumes.size());
   sheet.add("site_committed_cut", "Number of the newest committed cut.", site.committed_cut);
@@ -122,6 +187,14 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
   }
   sheet.add("site_survives_one_loss", "Whether the group would survive the loss of any machine.",
             outlook.survives_one_loss);
+  sheet.add("site_certificate_seconds_left", "Until the first of a node or of etcd expires.",
+            site.fitness.certificate_time_left.transform([](auto left) { return left.count(); }));
+  sheet.add("site_silent_etcd_members", "Members of the site's etcd that do not answer.",
+            site.fitness.silent_etcd_members);
+  if (outlook.stall) {
+    sheet.add("site_held_up", "1 while the lag is over 5 s, by a node, etcd, link or backlog.", 1,
+              {"cause", outlook.stall->cause});
+  }
   sheet.add("site_problems", "How many problems `tidemark status` lists.", site.problems.size());
 }
 
@@ -130,6 +203,7 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
 std::string metrics_of(const config::Config& config, const config::Node& node, const View& view) {
   Sheet sheet({{"group", config.group}, {"site", node.site}, {"node", node.name}});
   add_node(sheet, view);
+  add_volumes(sheet, view);
   if (view.outlook) add_site(sheet, config, *view.outlook);
   return sheet.text();
 }

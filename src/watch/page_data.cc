@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/block_health.h"
+
 namespace tidemark::watch {
 namespace {
 
@@ -15,8 +17,8 @@ Json or_null(const std::optional<T>& value) {
 
 Json seconds(const std::optional<Nanos>& time) { return time ? Json(to_seconds(*time)) : Json(); }
 
-Json host_of(const std::string& name, const admin::SiteStatus& site,
-             const admin::Answers& answers) {
+Json host_of(const std::string& name, const admin::SiteStatus& site, const admin::Answers& answers,
+             bool has_no_standby) {
   const auto found = answers.nodes.find(name);
   if (found == answers.nodes.end()) {
     return {{"name", name}, {"condition", "silent"}, {"notes", {answers.silent.at(name)}}};
@@ -29,11 +31,16 @@ Json host_of(const std::string& name, const admin::SiteStatus& site,
   std::uint64_t backlog_bytes = 0;
   for (const Shard& shard : found->second.shards()) {
     // A stand-in's problem is that of the node which is away.
-    has_problem |=
-        (!shard.problem().empty() && !shard.is_stand_in()) || shard.space_wanted_bytes() > 0;
+    const bool is_only_alone = has_no_standby && shard.phase() == Shard::SERVING;
+    has_problem |= (!shard.problem().empty() && !shard.is_stand_in() && !is_only_alone) ||
+                   shard.space_wanted_bytes() > 0;
     if (is_source && shard.name() == site.slowest_shard) condition = "slowest";
     if (!shard.exposure().empty()) condition = "exposed";
     backlog_bytes += shard.backlog_bytes();
+    for (std::string& problem : admin::block_problems(shard)) {
+      has_problem = true;
+      notes.push_back(std::move(problem));
+    }
     for (const std::string& note :
          {shard.problem(), shard.exposure(),
           std::string(shard.space_wanted_bytes() > 0 ? "the disk is full" : "")}) {
@@ -49,10 +56,10 @@ Json host_of(const std::string& name, const admin::SiteStatus& site,
 }
 
 Json site_of(const config::Config& config, const admin::SiteStatus& site,
-             const admin::Answers& answers) {
+             const admin::Answers& answers, bool has_no_standby = false) {
   Json hosts = Json::array();
   for (const std::string& name : config.nodes_of(site.site)) {
-    hosts.push_back(host_of(name, site, answers));
+    hosts.push_back(host_of(name, site, answers, has_no_standby));
   }
   return {{"name", site.site},
           {"role", answers.nodes.empty() ? "does not answer" : to_string(site.role)},
@@ -60,7 +67,8 @@ Json site_of(const config::Config& config, const admin::SiteStatus& site,
 }
 
 Json outlook_of(const config::Config& config, const admin::Outlook& outlook) {
-  Json sites = Json::array({site_of(config, outlook.here, *outlook.seen.here.answers)});
+  Json sites = Json::array(
+      {site_of(config, outlook.here, *outlook.seen.here.answers, outlook.has_no_standby)});
   if (outlook.there) sites.push_back(site_of(config, *outlook.there, *outlook.seen.there.answers));
   return {{"headline", headline(outlook)},
           {"health", to_string(judge(outlook, admin::kPromisedLag).health)},
@@ -68,6 +76,10 @@ Json outlook_of(const config::Config& config, const admin::Outlook& outlook) {
           {"epoch", outlook.here.epoch.number()},
           {"cut", outlook.here.committed_cut},
           {"lag", seconds(outlook.here.lag)},
+          {"newest_lag", seconds(outlook.newest_lag())},
+          {"left_behind", outlook.left_behind()},
+          {"keeping", describe_keeping(outlook)},
+          {"mirrored", or_null(outlook.mirrored_shards)},
           {"slowest", outlook.here.slowest_shard},
           {"backlog", or_null(outlook.backlog_bytes)},
           {"progress", describe_progress(outlook)},

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "admin/outlook.h"
+#include "nbd/usage.h"
 
 namespace tidemark::watch {
 
@@ -15,6 +16,7 @@ struct View {
   admin::proto::NodeStatus own;
   Nanos own_at{};
   std::optional<admin::Outlook> outlook;
+  std::map<std::string, nbd::Usage> usage;  // By volume.
 
   // Moves `now` on. The lag grows by as much, since no cut may have been committed meanwhile, and
   // an outlook that is over 10 s old is dropped.

@@ -1,5 +1,7 @@
 #include "watch/watch.h"
 
+#include <mutex>
+
 #include "watch/http.h"
 #include "watch/lookout.h"
 #include "watch/metrics.h"
@@ -20,37 +22,58 @@ constexpr const char* kScript =
 
 class Service final : public Watch {
  public:
-  Service(env::Env env, const config::Config& config, const config::Node& node, Describe describe)
-      : config_(config), node_(node), lookout_(env, config, node, std::move(describe)) {}
-  ~Service() override { lookout_.close(); }
+  Service(env::Env env, const config::Config& config, std::string node, Describe describe)
+      : env_(env), config_(config), name_(std::move(node)), describe_(std::move(describe)) {
+    look_out();
+  }
+  ~Service() override { lookout_->close(); }
 
   Status listen() {
-    auto server = HttpServer::listen(*node_.http_address,
+    auto server = HttpServer::listen(*node().http_address,
                                      [this](std::string_view path) { return answer(path); });
     TRY(server);
     server_ = std::move(*server);
     return {};
   }
 
+  void pause() override {
+    lookout_->close();
+    answering_.lock();
+    lookout_.reset();
+  }
+
+  void resume() override {
+    look_out();
+    answering_.unlock();
+  }
+
  private:
+  const config::Node& node() const { return config_.nodes.at(name_); }
+  void look_out() { lookout_ = std::make_unique<Lookout>(env_, config_, node(), describe_); }
+
   std::optional<Document> answer(std::string_view path) {
     if (path == "/") return Document{"text/html", kHtml};
     if (path == "/page.css") return Document{"text/css", kCss};
     if (path == "/page.js") return Document{"text/javascript", kScript};
+    const std::scoped_lock lock(answering_);
     if (path == "/metrics") {
       return Document{"text/plain; version=0.0.4",
-                      metrics_of(config_, node_, lookout_.look(Lookout::Viewer::kScraper))};
+                      metrics_of(config_, node(), lookout_->look(Lookout::Viewer::kScraper))};
     }
     if (path == "/page.json") {
-      const View view = lookout_.look(Lookout::Viewer::kPage);
-      return Document{"application/json", page_data_of(config_, node_, view, lookout_.timeline())};
+      const View view = lookout_->look(Lookout::Viewer::kPage);
+      return Document{"application/json",
+                      page_data_of(config_, node(), view, lookout_->timeline())};
     }
     return std::nullopt;
   }
 
+  env::Env env_;
   const config::Config& config_;
-  const config::Node& node_;
-  Lookout lookout_;
+  const std::string name_;
+  Describe describe_;
+  std::mutex answering_;  // Held to read the config off the loop, and while it changes.
+  std::unique_ptr<Lookout> lookout_;
   std::unique_ptr<HttpServer> server_;  // Last: its thread uses the rest.
 };
 
@@ -58,9 +81,8 @@ class Service final : public Watch {
 
 Result<std::unique_ptr<Watch>> Watch::start(env::Env env, const config::Config& config,
                                             const std::string& node, Describe describe) {
-  const config::Node& self = config.nodes.at(node);
-  if (!self.http_address) return nullptr;
-  auto service = std::make_unique<Service>(env, config, self, std::move(describe));
+  if (!config.nodes.at(node).http_address) return nullptr;
+  auto service = std::make_unique<Service>(env, config, node, std::move(describe));
   TRY(service->listen());
   return service;
 }

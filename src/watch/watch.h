@@ -7,14 +7,14 @@
 #include <functional>
 #include <memory>
 
-#include "admin/admin.pb.h"
 #include "config/config.h"
 #include "env/env.h"
+#include "watch/view.h"
 
 namespace tidemark::watch {
 
-// The node's own answer, given the highest record known. Called on the loop.
-using Describe = std::function<admin::proto::NodeStatus(const wire::SiteRecord&)>;
+// Fills in `own` and `usage`. Called on the loop.
+using Describe = std::function<void(View&)>;
 
 // Make and destroy it on the loop thread.
 class Watch {
@@ -23,6 +23,11 @@ class Watch {
   static Result<std::unique_ptr<Watch>> start(env::Env env, const config::Config& config,
                                               const std::string& node, Describe describe);
   virtual ~Watch() = default;
+
+  // The config may change between these two, which one callback of the loop must both call.
+  // Connections stay open, and their requests wait.
+  virtual void pause() = 0;
+  virtual void resume() = 0;
 };
 
 }  // namespace tidemark::watch

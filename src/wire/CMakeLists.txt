@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_env TESTS_USE tm_sim)
+tidemark_subsystem(USES tm_env TESTS_USE tm_fake)

@@ -25,12 +25,14 @@ class Caller {
     std::string node;
     std::string service;
     std::uint32_t version = 0;
+    bool is_bulk = false;  // Its requests carry much data.
   };
 
   Caller(env::Env env, Callee callee)
       : callee_(std::move(callee)),
         failure_timer_(env.loop.timer([this] { fail_oldest(); })),
-        channel_(env.network.connect(callee_.node, callee_.service, {.silence_limit = 10s},
+        channel_(env.network.connect(callee_.node, callee_.service,
+                                     {.silence_limit = 10s, .bulk = callee_.is_bulk},
                                      {[this](env::Message reply) { take(std::move(reply)); },
                                       [this](const Error& error) { close(error); }})) {}
   Caller(const Caller&) = delete;
@@ -39,6 +41,7 @@ class Caller {
   const std::string& shard() const { return callee_.shard; }
   const std::string& node() const { return callee_.node; }
   bool is_closed() const { return !channel_; }
+  bool is_idle() const { return open_.empty(); }
 
   // A refusal and a closed channel are errors that name the shard and the node. `done` runs later,
   // and may destroy the caller.
@@ -47,7 +50,9 @@ class Caller {
     if (is_closed()) return failure_timer_->set(0ns);
     request.set_version(callee_.version);
     request.set_id(last_id_);
-    channel_->send(pack(request, std::move(body)));
+    env::Message message = pack(request, std::move(body));
+    message.is_backlog = callee_.is_bulk;
+    channel_->send(std::move(message));
   }
 
   void close(Error reason) {

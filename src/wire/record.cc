@@ -8,11 +8,13 @@
 namespace tidemark::wire {
 namespace {
 
-constexpr std::uint32_t kRecordFormat = 1;
-
 // A rejoin clears `deposed` within an epoch, so a record without it is the later one.
 auto stage(const SiteRecord& record) {
   return std::tuple(record.epoch().number(), !record.deposed(), record.epoch().ballot());
+}
+
+auto rejoin_of(const SiteRecord& record) {
+  return std::pair(record.has_standby(), record.is_protected());
 }
 
 // A cut and its members go together. Two leaders may give one version to different members.
@@ -22,7 +24,8 @@ std::strong_ordering compare_commits(const SiteRecord& a, const SiteRecord& b) {
   auto rank = [](const SiteRecord& record) {
     const CutName& cut = record.committed();
     const std::uint64_t term = rule_holds("one-cut-for-each-number") ? cut.term() : 0;
-    return std::tuple(cut.number(), term, record.members().version());
+    const Members& members = record.members();
+    return std::tuple(cut.number(), term, members.version(), members.whole().cut().number());
   };
   const auto order = rank(a) <=> rank(b);
   if (std::is_neq(order)) return order;
@@ -49,12 +52,12 @@ bool lacks_heirs_of(const Epoch& epoch, const Epoch& other) {
 
 Role role_of(const SiteRecord& record, const std::string& site) {
   if (record.epoch().source_site() == site) return Role::kSource;
-  return record.deposed() ? Role::kDeposed : Role::kTarget;
+  return record.deposed() ? Role::kDeposed : Role::kStandby;
 }
 
 std::string_view to_string(Role role) {
   if (role == Role::kSource) return "source";
-  return role == Role::kTarget ? "target" : "deposed";
+  return role == Role::kStandby ? "standby" : "fenced";
 }
 
 const std::string& owner_of(const Epoch& epoch, const std::string& shard, const std::string& home) {
@@ -80,6 +83,21 @@ SiteRecord first_record(const std::string& first_source) {
   return record_entering(epoch, first_source);
 }
 
+CutName end_of_epoch(std::uint64_t epoch) {
+  CutName name;
+  name.set_term(epoch);
+  return name;
+}
+
+bool feeds_second_copies(const SiteRecord& record, const std::string& site) {
+  return role_of(record, site) == Role::kSource && record.epoch().feeds_second_copies() &&
+         !record.is_protected();
+}
+
+bool awaits_rejoin(const SiteRecord& record, const std::string& site) {
+  return feeds_second_copies(record, site) && !record.has_standby();
+}
+
 bool raise(SiteRecord& record, const SiteRecord& other) {
   if (stage(other) < stage(record)) return false;
   if (stage(other) > stage(record)) {
@@ -93,18 +111,24 @@ bool raise(SiteRecord& record, const SiteRecord& other) {
     *record.mutable_members() = other.members();
   }
   if (higher_floor) record.set_floor(other.floor());
+  const bool new_standby = rejoin_of(other) > rejoin_of(record);
+  if (new_standby) {
+    record.set_has_standby(true);
+    record.set_is_protected(other.is_protected());
+  }
   bool new_heir = false;
   for (const auto& [shard, heir] : other.epoch().heirs()) {
     if (!lacks_heir(record.epoch(), shard, heir)) continue;
     (*record.mutable_epoch()->mutable_heirs())[shard] = heir;
     new_heir = true;
   }
-  return later_cut || higher_floor || new_heir;
+  return later_cut || higher_floor || new_standby || new_heir;
 }
 
 bool same(const SiteRecord& a, const SiteRecord& b) {
   return stage(a) == stage(b) && std::is_eq(compare_commits(a, b)) && a.floor() == b.floor() &&
-         !lacks_heirs_of(a.epoch(), b.epoch()) && !lacks_heirs_of(b.epoch(), a.epoch());
+         rejoin_of(a) == rejoin_of(b) && !lacks_heirs_of(a.epoch(), b.epoch()) &&
+         !lacks_heirs_of(b.epoch(), a.epoch());
 }
 
 std::uint64_t lowest_live_number(const SiteRecord& record) {

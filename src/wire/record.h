@@ -9,7 +9,9 @@
 
 namespace tidemark::wire {
 
-enum class Role { kSource, kTarget, kDeposed };
+inline constexpr std::uint32_t kRecordFormat = 1;
+
+enum class Role { kSource, kStandby, kDeposed };
 Role role_of(const SiteRecord& record, const std::string& site);
 std::string_view to_string(Role role);
 
@@ -19,6 +21,13 @@ const std::string& owner_of(const Epoch& epoch, const std::string& shard, const 
 // The record with which `site` enters `epoch`. A site that is not its source is deposed by it.
 SiteRecord record_entering(const Epoch& epoch, const std::string& site);
 SiteRecord first_record(const std::string& first_source);
+
+// Names an image that is no cut: what a copy held when that epoch ended for it. Its number is zero.
+CutName end_of_epoch(std::uint64_t epoch);
+// The site is a promoted source whose only other images are its own second copies.
+bool feeds_second_copies(const SiteRecord& record, const std::string& site);
+// And the other site has not even begun to rejoin.
+bool awaits_rejoin(const SiteRecord& record, const std::string& site);
 
 // Raises `record` to cover `other`. True if it changed.
 bool raise(SiteRecord& record, const SiteRecord& other);

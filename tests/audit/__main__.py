@@ -17,6 +17,7 @@ from .elsewhere import play_elsewhere
 from .group import Group
 from .rounds import play_round
 from .strikes import StrikeLog
+from .two_images import play_two_images
 
 
 def print_events(record: Path) -> None:
@@ -50,6 +51,7 @@ def main() -> int:
     mode = parser.add_mutually_exclusive_group()
     mode.add_argument("--single", nargs="?", const="", metavar="WORDS",
                       help="measure each single failure, or those named like 'kill east leader'")
+    mode.add_argument("--two-images", action="store_true", help="rounds that leave hosts behind")
     mode.add_argument("--config", type=Path, help="load a running group, fail over and back")
     parser.add_argument("--overwrite-volumes", action="store_true", help="needed with --config")
     parser.add_argument("--strikes", type=Path, metavar="FILE",
@@ -80,7 +82,8 @@ def main() -> int:
                                          seconds=options.seconds)
                  for case in single.CASES if options.single in " ".join(case)}
     else:
-        plays = {f"seed {seed}": partial(play_round, seed=seed, episodes=options.episodes)
+        play = play_two_images if options.two_images else play_round
+        plays = {f"seed {seed}": partial(play, seed=seed, episodes=options.episodes)
                  for seed in range(options.seed, options.seed + options.rounds)}
     if not plays:
         parser.error("that leaves nothing to run")

@@ -9,7 +9,7 @@ import bisect
 import math
 import zlib
 from collections import defaultdict
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Iterator, NamedTuple
 
 from .record import History, Image, Lane, Read, Report, Write
@@ -25,6 +25,7 @@ class Copy:
     chosen_at: float  # Earlier reports of lag bind it.
     is_whole: bool = False  # It must have every answered write.
     none_after: float = math.inf  # It may have no write that was sent later.
+    is_newest: bool = False  # The newest of two images, which reports of that lag bind.
 
 
 @dataclass
@@ -35,7 +36,8 @@ class Harm:
     volumes: set[str] = field(default_factory=set)  # Their requests may fail.
     costs_the_image: bool = False  # The standby need not be promotable.
     stalls: bool = False  # The recovery point need not move.
-    forgets: bool = False  # The volumes may lose writes that were not flushed.
+    leaves_behind: bool = False  # Only that of the newest image must.
+    nodes: set[str] = field(default_factory=set)  # That were struck.
 
     def overlaps(self, begin: float, end: float) -> bool:
         return self.begin <= end and begin <= self.end
@@ -62,9 +64,7 @@ class Verdict:
                  copies: list[Copy], harms: list[Harm]) -> None:
         self.breaches: list[str] = []
         self.lost_seconds: dict[str, float] = {}  # By copy.
-        self.forgotten = 0  # Writes that power cuts took, as they may.
-        self._histories = {lane: self._allow_for_power_cuts(
-            lane, base[lane], histories.get(lane, History()), harms) for lane in base}
+        self._histories = {lane: histories.get(lane, History()) for lane in base}
         matches = {lane: self._spans(lane, base[lane], copies, self._check_reads(lane, base[lane]))
                    for lane in base}
         for number, copy in enumerate(copies):
@@ -75,31 +75,12 @@ class Verdict:
         self._check_promotable(reports, harms)
         self._check_lag(reports, harms)
 
-    def _allow_for_power_cuts(self, lane: Lane, base: bytes, history: History,
-                              harms: list[Harm]) -> History:
-        """Each loss that is allowed becomes a write, which takes the lane back."""
-        history = replace(history, writes=list(history.writes))
-        for read in history.returns:
-            answered = [write.answered for write in history.writes]
-            owed = bisect.bisect(answered, read.sent)
-            cuts = [harm.begin for harm in harms if harm.forgets and lane.volume in harm.volumes
-                    and harm.overlaps(answered[owed - 1], read.sent)]
-            if not cuts:
-                continue
-            flushed = bisect.bisect(answered, max(
-                (at for at in history.flushes if at < read.sent), default=-math.inf))
-            found = {count: bytes(state) for count, state in enumerate(states(base, history))
-                     if flushed <= count <= owed + 1 and zlib.crc32(state) == read.crc}
-            if not found or max(found) >= owed:
-                continue
-            self.forgotten += owed - max(found)
-            repeated = [write for write in history.writes[owed:owed + 1] if write.sent < read.sent]
-            lost_at = max(max(cuts), history.writes[owed + len(repeated) - 1].sent)
-            history.writes[owed:owed + len(repeated)] = [
-                *(replace(write, answered=read.sent) for write in repeated),
-                Write(0, len(base), 0, lost_at, read.sent, given=found[max(found)]),
-                *(replace(write, sent=read.answered) for write in repeated)]
-        return history
+    def check_fence(self, fenced_at: float) -> None:
+        for lane, history in self._histories.items():
+            requests: list[Write | Read] = [*history.writes, *history.reads]
+            if late := [request for request in requests
+                        if fenced_at < request.sent and request.answered < math.inf]:
+                self.breaches.append(f"P6: {lane} answered after its fence, such as {late[0]}")
 
     def _check_reads(self, lane: Lane, base: bytes) -> list[float]:
         """Also gives the time at which each write was first known to a client."""
@@ -161,7 +142,8 @@ class Verdict:
         if copy.is_whole and point < math.inf:
             self.breaches.append(f"no loss: {copy.name} lacks a write answered at {point}")
         if false := [report for report in reports if report.at <= copy.chosen_at
-                     and report.lag is not None and report.at - report.lag > point]:
+                     and (lag := report.newest_lag if copy.is_newest else report.lag) is not None
+                     and report.at - lag > point]:
             self.breaches.append(f"P3: {copy.name} lacks a write answered at {point}, which "
                                  f"{len(false)} reports called safe, such as {false[0]}")
 
@@ -174,10 +156,15 @@ class Verdict:
                                      f"host was spared, such as {unfair[0]}")
 
     def _check_promotable(self, reports: list[Report], harms: list[Harm]) -> None:
-        # A node that is too busy to answer in time leaves the status in doubt, not the image.
+        def is_in_doubt(report: Report) -> bool:
+            """A node that nobody struck was too busy to answer, so it counts as away too."""
+            silent = {line.split(":")[0] for line in report.problems if "no answer in time" in line}
+            return bool(silent.difference(*(harm.nodes for harm in harms
+                                            if harm.overlaps(report.at, report.at))))
         if denials := [report for report in reports
                        if report.role == "target" and not report.promotable
-                       and not any("no answer in time" in line for line in report.problems)
+                       and report.older_image != "before-rejoin"
+                       and not is_in_doubt(report)
                        and not any(harm.costs_the_image and harm.overlaps(report.at, report.at)
                                    for harm in harms)]:
             self.breaches.append(f"P5: the standby was not promotable in {len(denials)} reports, "
@@ -185,14 +172,17 @@ class Verdict:
 
     def _check_lag(self, reports: list[Report], harms: list[Harm]) -> None:
         """P3 holds each report against the images, so a low lag is a recent recovery point."""
-        point = min((report.at - (report.lag or 0) for report in reports), default=0)
+        point = newest = min((report.at - (report.lag or 0) for report in reports), default=0)
         late = []
         for report in sorted(reports, key=lambda report: report.at):
             if report.lag is not None:
                 point = max(point, report.at - report.lag)
+            if report.newest_lag is not None:
+                newest = max(newest, report.at - report.newest_lag)
             owed = report.at - RECOVERY_POINT_SECONDS
-            if point < owed and not any(harm.stalls and harm.overlaps(owed, report.at)
-                                        for harm in harms):
+            excuses = [harm for harm in harms if harm.overlaps(owed, report.at)]
+            reached = max(point, newest) if any(harm.leaves_behind for harm in excuses) else point
+            if reached < owed and not any(harm.stalls for harm in excuses):
                 late.append(report)
         if late:
             self.breaches.append(f"P2: {len(late)} reports were too far behind, such as {late[0]}")

@@ -35,7 +35,8 @@ class Client:
         self._diary = Diary(path)
         self._dice = random.Random(seed)
         self._burst_flag = burst_flag
-        self._connections: dict[str, tuple[nbd.NBD, float]] = {}
+        self._connections: dict[tuple[str, bool], tuple[nbd.NBD, float]] = {}
+        self._watched: Lane | None = None
         self._written: set[Lane] = set()
 
     def write_chain(self, lanes: list[Lane]) -> None:
@@ -50,6 +51,7 @@ class Client:
 
     def watch_and_write(self, watched: Lane, own: Lane) -> None:
         """Reads another client's busiest sector, and writes on the strength of what it saw."""
+        self._watched = watched
         for turn in itertools.count():
             self._read(watched, -watched.start % SECTOR, SECTOR)
             if turn % 2:
@@ -75,10 +77,8 @@ class Client:
         self._insist(lane, lambda handle: getattr(handle, verb)(what, lane.start + offset, flags))
         self._diary.add("answer", lane, now())
         self._written.add(lane)
-        if is_flushed := dice.random() < 0.05:
+        if dice.random() < 0.05:
             self._insist(lane, nbd.NBD.flush)
-        if is_flushed or flags & nbd.CMD_FLAG_FUA:
-            self._diary.add("flush", lane, now())
 
     def _read(self, lane: Lane, offset: int, length: int) -> None:
         sent = now()
@@ -96,12 +96,14 @@ class Client:
         return handle
 
     def _insist(self, lane: Lane, request: Callable[[nbd.NBD], T]) -> T:
+        # Over TCP, reading another's lane on a connection that writes would end the other's.
+        key = lane.volume, lane == self._watched
         while True:
-            handle, connected = self._connections.pop(lane.volume, (None, now()))
+            handle, connected = self._connections.pop(key, (None, now()))
             try:
                 handle = handle or self._connect(lane.volume)
                 answer = request(handle)
-                self._connections[lane.volume] = handle, connected
+                self._connections[key] = handle, connected
                 return answer
             except nbd.Error as error:
                 self._diary.add("failure", lane, connected, now(), error.string)

@@ -41,8 +41,7 @@ def judge(stint: Stint, log: StrikeLog, since: float) -> None:
         stint.note(f"{strike.verb} {strike.name} from {strike.begin:.3f} for "
                    f"{strike.end - strike.begin:.1f} s: peak lag {peak}")
     verdict = stint.judge()
-    stint.note(f"power cuts took {verdict.forgotten} writes that were not flushed, and the last "
-               f"image lacks {verdict.lost_seconds[stint.copies[-1].name]:.3f} s")
+    stint.note(f"the last image lacks {verdict.lost_seconds[stint.copies[-1].name]:.3f} s")
 
 
 def play_elsewhere(group: Group, source: str, folder: Path, log: StrikeLog, seed: int,

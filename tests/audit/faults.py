@@ -1,17 +1,19 @@
 """What is done to a lab while the load runs. Each episode leaves the group whole again."""
 
 import json
+import os
 import random
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Callable
 
 from harness import Lab, run, wait_until
 
 from .checker import RECOVERY_POINT_SECONDS
 from .client import connect
-from .record import now
+from .record import LANE_BYTES, now
 from .stint import Stint
 
 REPAIRS = {"kill": "start", "stop": "start", "pause": "resume", "isolate": "reconnect",
@@ -144,6 +146,32 @@ class Saboteur:
             connect(uri).pwrite(b"drill" * 20_000, 50_000)
         self.group.order(self.standby, "drill", "stop", yes=True)
 
+    def any_copy(self, site: str) -> tuple[str, Path]:
+        """A node, and a volume's file on it."""
+        name, shard = self.dice.choice(list(self.group.settings["shards"].items()))
+        volume = self.dice.choice(shard["volumes"])["name"]
+        files = {node: self.lab.volume_file(node, name, volume) for node in self.group.nodes(site)}
+        return self.dice.choice([copy for copy in files.items() if copy[1].exists()])
+
+    def flip_bits(self, site: str) -> None:
+        """Where the clients are busy, in one copy. That excuses nothing."""
+        node, path = self.any_copy(site)
+        self.stint.note(f"rot {path.name} on {node}")
+        with open(path, "r+b", buffering=0) as file:
+            for offset in self.dice.sample(range(2 * LANE_BYTES), 20):
+                byte = os.pread(file.fileno(), 1, offset)[0]
+                os.pwrite(file.fileno(), bytes([byte ^ 1]), offset)
+
+    def await_mending(self, site: str) -> None:
+        wait_until(lambda: self.group.order(self.source, "verify"), "equal sites")
+        self.group.await_status(site, bad_blocks=0)
+
+    def rot(self) -> None:
+        site = self.dice.choice([self.source, self.standby])
+        self.flip_bits(site)
+        self.linger(1)
+        self.await_mending(site)
+
     def detach(self) -> set[str]:
         """Loses a node and its likely neighbour. Gives the volumes that then had to be detached."""
         nodes = sorted(self.group.nodes(self.source))
@@ -205,7 +233,7 @@ class Saboteur:
         weights: dict[Callable[[], None], int] = {
             self.strike_one: 6, self.blink_one: 2, self.strike_two: 4, self.lose_link: 1,
             self.lose_standby: 1, self.burst: 1, self.burst_and_restart: 2, self.drill: 2,
-            self.change_volumes: 1}
+            self.change_volumes: 1, self.rot: 3}
         if len(self.stint.volumes_of) > 4:
             weights[self.detach_and_return] = 2
         self.settle()

@@ -51,14 +51,15 @@ class Group:
             return True
         wait_until(matches, f"{site} to report {expected}", PATIENCE)
 
-    def await_recovery_point(self, standby: str, patience: float = PATIENCE) -> None:
+    def await_recovery_point(self, standby: str, patience: float = PATIENCE,
+                             key: str = "lag_seconds") -> None:
         """Until the standby says that it has all that was answered before this call."""
         called = now()
 
         def has_passed() -> bool:
             waited = now() - called
             status = self.status(standby)
-            lag = status["lag_seconds"]
+            lag = status[key]
             assert status["promotable"] and lag is not None and lag < waited, (
                 lag, status["problems"])
             return True

@@ -2,15 +2,17 @@
 
 import subprocess
 from contextlib import suppress
-from urllib.parse import quote
+from urllib.parse import quote, urlsplit
 
 import nbd
 
-from harness import BIN
+from harness import BIN, wait_until
 from harness.programs import words
 
+from .checker import RECOVERY_POINT_SECONDS
 from .client import connect
 from .faults import Saboteur
+from .record import now
 from .stint import Stint
 
 
@@ -19,15 +21,42 @@ def begin_failover(stint: Stint, manner: str) -> None:
     stint.harm(list(stint.volumes_of), costs_the_image=True)
 
 
+def promote(stint: Stint, **options: object) -> None:
+    """The command reaches every node of the old source that runs, also with the link down."""
+    stint.group.order(stint.standby, "promote", check=True, yes=True, **options)
+    stint.fenced_at = now()
+
+
 def fail_over(stint: Stint) -> None:
     begin_failover(stint, "at the committed cut")
-    stint.group.order(stint.standby, "promote", yes=True)
+    promote(stint)
     stint.keep_copy("the promoted image", stint.group.exports(stint.standby))
+
+
+def fail_over_without_a_host(saboteur: Saboteur, image: str) -> None:
+    """A host dies with its likely neighbour, so nobody can stand in. Later its site is lost."""
+    stint, group = saboteur.stint, saboteur.group
+    victim = saboteur.holder(stint.source, "follower")
+    nodes = sorted(group.nodes(stint.source))
+    victims = [victim, nodes[(nodes.index(victim) + 1) % len(nodes)]]
+    stint.harm(victims).leaves_behind = True
+    saboteur.do("pause", *victims)
+    saboteur.do("kill", *victims)
+    wait_until(lambda: group.status(stint.standby)["left_behind"], "a host to be left behind")
+    group.await_recovery_point(stint.standby, RECOVERY_POINT_SECONDS, "newest_lag_seconds")
+    begin_failover(stint, f"the {image} image")
+    saboteur.do("kill", stint.source)
+    left_behind = set(group.status(stint.standby)["left_behind"])
+    promote(stint, image=image)
+    if image == "newest":
+        stint.keep_newest_copy(group.exports(stint.standby), left_behind)
+    else:
+        stint.keep_copy("the whole image", group.exports(stint.standby))
 
 
 def fail_over_to_the_past(stint: Stint, point: str, listed_at: float) -> None:
     begin_failover(stint, f"at {point}")
-    stint.group.order(stint.standby, "promote", yes=True, at=point)
+    promote(stint, at=point)
     stint.keep_copy("the image of the past", stint.group.exports(stint.standby), chosen_at=0)
     stint.copies[-1].none_after = listed_at
 
@@ -49,7 +78,7 @@ def fail_over_without_etcd(saboteur: Saboteur) -> None:
         if is_struck:
             saboteur.do("start", victim)
     saboteur.do("start", site)
-    group.order(site, "promote", yes=True, without_etcd=True)
+    promote(stint, without_etcd=True)
     exports = group.exports(site)
     for export in exports:
         check_who_serves(stint, site, export)
@@ -60,10 +89,11 @@ def check_who_serves(stint: Stint, site: str, export: str) -> None:
     """One node has a volume under the listed name, and none has it under its other name."""
     volume = export.removesuffix("@stale")
     listed = ["read-only" if export != volume else "writable"]
-    for name in (volume, f"{volume}@stale"):
+    full_name = urlsplit(stint.group.exports(site)[export]).path[1:]
+    for name in (full_name, volume if export != volume else f"{volume}@stale"):
         found = {node: mode for node in stint.group.nodes(site)
                  if (mode := mode_of(stint, node, name))}
-        expected = listed if name == export else []
+        expected = listed if name == full_name else []
         assert list(found.values()) == expected, f"P6: {export} is listed, but {name} is {found}"
 
 

@@ -4,6 +4,7 @@ A lane is a stretch of one volume with a single writer, which repeats each write
 answered. So a lane goes through one known series of states, however the writes overlap.
 """
 
+import base64
 import json
 import math
 import random
@@ -14,6 +15,10 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 LANE_BYTES = (1 << 19) + 333  # Odd, so that neighbouring lanes share a sector.
+
+# What half the writes are cut from, so that they cross the link as references.
+_bytes = random.Random(0).randbytes
+STOCK = _bytes(200_000) + base64.encodebytes(_bytes(75_000)) + bytes(5_000) + _bytes(100_000)
 
 
 def now() -> float:
@@ -32,15 +37,17 @@ Image = dict[Lane, bytes]
 class Write:
     offset: int
     length: int
-    fill: int  # Seeds the content. 0 gives zeroes.
+    fill: int  # Seeds the content. 0 gives zeroes, and an odd one a piece of the stock.
     sent: float  # The first attempt.
     answered: float = math.inf
-    given: bytes = b""  # In place of `fill`.
 
     def content(self) -> bytes:
-        if self.given:
-            return self.given
-        return random.Random(self.fill).randbytes(self.length) if self.fill else bytes(self.length)
+        if not self.fill:
+            return bytes(self.length)
+        if self.fill % 2 and self.length > 100:
+            start = self.fill % (len(STOCK) - self.length)
+            return STOCK[start:start + self.length]
+        return random.Random(self.fill).randbytes(self.length)
 
 
 @dataclass
@@ -64,7 +71,6 @@ class History:
     writes: list[Write] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     failures: list[Failure] = field(default_factory=list)
-    flushes: list[float] = field(default_factory=list)  # When a flush or a FUA write was answered.
     returns: list[Read] = field(default_factory=list)  # The whole lane, on each reconnection.
 
 
@@ -76,6 +82,8 @@ class Report:
     lag: float | None
     promotable: bool
     problems: list[str]
+    older_image: str | None = None
+    newest_lag: float | None = None
 
 
 class Diary:
@@ -106,8 +114,6 @@ def load_histories(folder: Path) -> dict[Lane, History]:
                     history.reads.append(Read(*values))
                 case "return":
                     history.returns.append(Read(*values))
-                case "flush":
-                    history.flushes.append(values[0])
                 case "failure":
                     history.failures.append(Failure(*values))
     return dict(histories)
@@ -115,6 +121,7 @@ def load_histories(folder: Path) -> dict[Lane, History]:
 
 def load_reports(folder: Path, epoch: int) -> list[Report]:
     return [Report(line["answered_at_boot_ns"] / 1e9, line["role"], line["lag_seconds"],
-                   line["promotable"], line["problems"])
+                   line["promotable"], line["problems"], line.get("older_image"),
+                   line.get("newest_lag_seconds"))
             for path in sorted(folder.glob("*.status")) for line in whole_lines(path)
             if line["epoch"] == epoch]

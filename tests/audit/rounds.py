@@ -12,15 +12,18 @@ from harness import Lab
 from .client import connect
 from .faults import Saboteur
 from .group import Group
-from .promotions import fail_over, fail_over_to_the_past, fail_over_without_etcd
+from .hardware import Wrecker
+from .promotions import (fail_over, fail_over_to_the_past, fail_over_without_a_host,
+                         fail_over_without_etcd)
 from .record import now
 from .salvage import check_salvage
+from .second_copies import lose_an_owners_disk, strike_in_a_rejoin
 from .stint import Stint
-from .succession import lose_an_owners_disk
 
 DISASTERS = ["at once", "rolling", "in a resync", "after a lost disk", "after an old disk",
              "with a standby node", "cut off", "false alarm"]
 HISTORY = ["history.window=4min", "history.interval=500ms"]
+DISKS = {"disks": "ext4", "disk_size": "2GiB"}
 
 
 def bring_up(lab: Lab, *settings: str, **options: object) -> Group:
@@ -29,7 +32,7 @@ def bring_up(lab: Lab, *settings: str, **options: object) -> Group:
     return Group(lab.config)
 
 
-def strike_disaster(saboteur: Saboteur, kind: str) -> None:
+def strike_disaster(saboteur: Saboteur, kind: str, end: str = "kill") -> None:
     source, stint = saboteur.source, saboteur.stint
     stint.note(f"disaster: {kind}")
     nodes = saboteur.group.nodes(source)
@@ -61,9 +64,9 @@ def strike_disaster(saboteur: Saboteur, kind: str) -> None:
         return  # The source lives, and its clients write on through the promotion.
     stint.harm(nodes)
     for node in nodes if kind == "rolling" else []:
-        saboteur.do("kill", node)
+        saboteur.do(end, node)
         saboteur.linger(0.2)
-    saboteur.do("kill", source)
+    saboteur.do(end, source)
 
 
 def fail_over_somehow(saboteur: Saboteur) -> None:
@@ -105,7 +108,7 @@ def return_old_source(saboteur: Saboteur, old: str, exports: dict[str, str]) -> 
 def switch_back(stint: Stint) -> None:
     stint.note("switchover")
     stint.harm(list(stint.volumes_of), costs_the_image=True)
-    stint.group.order(stint.standby, "switchover")
+    stint.group.order(stint.standby, "switchover", yes=True)
     stint.keep_copy("the image after the switchover", stint.group.exports(stint.standby),
                     is_whole=True)
 
@@ -115,9 +118,12 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
     hosts = dice.choice([3, 4, 5, 5])
     extras = random.Random(f"extras {seed}")  # Apart, so that older seeds keep their faults.
     later = random.Random(f"later extras {seed}")
+    hardware = random.Random(f"hardware {seed}")
+    backlog = random.Random(f"backlog {seed}")
     goes_back = extras.random() < 0.25
     group = bring_up(lab, *HISTORY * goes_back, hosts=hosts, standby_nodes=dice.randint(3, 4),
-                     journal_size=dice.choice(["1MiB", "2MiB", "16MiB"]), bandwidth="10MB/s")
+                     journal_size=dice.choice(["1MiB", "2MiB", "16MiB"]), bandwidth="10MB/s",
+                     **DISKS)
     disaster = dice.choice(DISASTERS)
     last_disaster = dice.choice(DISASTERS + ["after a detach"] * 3 * (hosts > 4))
     old_exports = group.exports("east")
@@ -125,35 +131,47 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
     with Stint(group, "east", lab.record / "1", dice) as first:
         saboteur = Saboteur(lab, first, dice)
         saboteur.episodes(episodes)
+        Wrecker(lab, first, hardware).episodes(episodes)
+        if backlog.random() < 0.5:
+            Wrecker(lab, first, backlog).overrun_a_copy()
         if extras.random() < 0.3:
             Saboteur(lab, first, extras).lose_etcd()
         if later.random() < 0.5:
             Saboteur(lab, first, later).reload_with_a_fault()
         past = (next_point(lab), now()) if goes_back else None
-        strike_disaster(saboteur, disaster)
+        strike_disaster(saboteur, disaster, hardware.choice(["kill", "power-cut"]))
         if past:
             fail_over_to_the_past(first, *past)
         else:
             fail_over_somehow(Saboteur(lab, first, extras))
     first.judge()
-    has_heirs = (not (goes_back and has_its_disks) and later.random() < 0.3
-                 and disaster != "with a standby node")  # That node lacks the promoted cut.
-    if has_heirs:
+    loses_a_disk = (not (goes_back and has_its_disks) and later.random() < 0.3
+                    and disaster != "with a standby node")  # That node lacks the promoted cut.
+    if loses_a_disk:
         lose_an_owners_disk(lab, first, later)
-    if (goes_back or has_heirs) and has_its_disks:
+    compares = goes_back or loses_a_disk or disaster == "with a standby node"
+    if compares and has_its_disks:
         # This salvage compares the sites, so it is exact only while nothing is written.
         return_old_source(saboteur, "east", old_exports)
         check_salvage(first, old_exports)
 
     with Stint(group, "west", lab.record / "2", dice) as stint:
         saboteur = Saboteur(lab, stint, dice)
-        stint.harm([], costs_the_image=True)
+        stint.harm([]).stalls = True
         return_old_source(saboteur, "east", old_exports)
-        if has_its_disks and not (goes_back or has_heirs):
+        if has_its_disks and not compares:
             check_salvage(first, old_exports)
         stint.note("rejoin")
+        # Its nodes change roles one by one. From then on it has its old image, if it has its disks.
+        changing_roles = stint.harm([], costs_the_image=True)
+        group.order("east", "rejoin", yes=True, no_wait=True)
+        if has_its_disks:
+            changing_roles.end = now()
+        if backlog.random() < 0.6:
+            strike_in_a_rejoin(Saboteur(lab, stint, backlog))
         group.order("east", "rejoin", yes=True)
         saboteur.episodes(episodes // 2)
+        Wrecker(lab, stint, hardware).episodes(episodes // 2)
         switch_back(stint)
     stint.judge()
 
@@ -161,6 +179,12 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
         saboteur = Saboteur(lab, stint, dice)
         stint.harm([], costs_the_image=True)
         saboteur.episodes(episodes // 4)
-        strike_disaster(saboteur, last_disaster)
-        fail_over_somehow(Saboteur(lab, stint, extras))
+        images = random.Random(f"images {seed}")
+        if hosts > 4 and images.random() < 0.6:
+            fail_over_without_a_host(saboteur, images.choice(["whole", "newest", "newest"]))
+        else:
+            strike_disaster(saboteur, last_disaster, hardware.choice(["kill", "power-cut"]))
+            if last_disaster != "with a standby node" and hardware.random() < 0.5:
+                Saboteur(lab, stint, hardware).flip_bits("west")
+            fail_over_somehow(Saboteur(lab, stint, extras))
     stint.judge()

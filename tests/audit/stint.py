@@ -29,15 +29,16 @@ class Stint(ExitStack):
         self.harms: list[Harm] = []
         self.copies: list[Copy] = []
         self.detached: set[str] = set()  # Volumes whose databases a copy must withhold.
+        self.fenced_at = math.inf  # When `promote` returned.
         self._dice = dice
         self.epoch = group.status(source)["epoch"]
         self._exports = group.exports(source)
         self.volumes_of: dict[str, set[str]] = defaultdict(set)
         for volume, uri in self._exports.items():
             self.volumes_of[self.host(uri)].add(volume)
-        self._lanes: list[Lane] = []
+        self.lanes: list[Lane] = []
         self._jobs = self._deal_lanes()
-        self._base = read_image(self._exports, self._lanes)
+        self._base = read_image(self._exports, self.lanes)
         folder.mkdir(parents=True)
 
     def __enter__(self) -> "Stint":
@@ -60,7 +61,7 @@ class Stint(ExitStack):
     def harm(self, nodes: list[str], costs_the_image: bool = False) -> Harm:
         volumes = {volume for node in nodes for volume in self.volumes_of.get(node, ())}
         self.harms.append(Harm(now(), volumes=volumes, costs_the_image=costs_the_image,
-                               stalls=costs_the_image))
+                               stalls=costs_the_image, nodes=set(nodes)))
         return self.harms[-1]
 
     def keep_copy(self, name: str, exports: dict[str, str], chosen_at: float = math.inf,
@@ -69,15 +70,28 @@ class Stint(ExitStack):
         databases = {volume.split(".")[0] for volume in self.detached}
         assert withheld == {volume for volume in self._exports
                             if volume.split(".")[0] in databases}, f"{name} lacks {withheld}"
-        image = read_image(exports, [lane for lane in self._lanes if lane.volume in exports])
+        image = read_image(exports, [lane for lane in self.lanes if lane.volume in exports])
         self.copies.append(Copy(name, image, chosen_at, is_whole))
         (self.folder / f"{len(self.copies)}.image").write_bytes(b"".join(image.values()))
+
+    def keep_newest_copy(self, exports: dict[str, str], left_behind: set[str]) -> None:
+        """Each database that was left behind is a copy by itself, no older than the whole image."""
+        stale = {name.removesuffix("@stale"): uri for name, uri in exports.items()
+                 if name.endswith("@stale")}
+        assert {volume.split(".")[0] for volume in stale} == left_behind, f"{stale} are withheld"
+        for database in sorted(left_behind):
+            lanes = [lane for lane in self.lanes if lane.volume.split(".")[0] == database]
+            self.copies.append(Copy(f"withheld {database}", read_image(stale, lanes), math.inf))
+        self.detached = set(stale)
+        self.keep_copy("the newest image", exports)
+        self.copies[-1].is_newest = True
 
     def judge(self) -> Verdict:
         """Fails on any breach. Call it once the load has ended."""
         self.histories = load_histories(self.folder)
         self.reports = load_reports(self.folder, self.epoch)
         verdict = Verdict(self._base, self.histories, self.reports, self.copies, self.harms)
+        verdict.check_fence(self.fenced_at)
         assert not verdict.breaches, "\n".join(verdict.breaches)
         writes = sum(write.answered < math.inf
                      for history in self.histories.values() for write in history.writes)
@@ -104,9 +118,9 @@ class Stint(ExitStack):
 
         def lane_on(host: str) -> Lane:
             volume = min(sorted(self.volumes_of[host]), key=used.__getitem__)
-            self._lanes.append(Lane(volume, used[volume] * LANE_BYTES))
+            self.lanes.append(Lane(volume, used[volume] * LANE_BYTES))
             used[volume] += 1
-            return self._lanes[-1]
+            return self.lanes[-1]
 
         def several(count: int) -> list[str]:
             return self._dice.sample(hosts, min(count, len(hosts)))

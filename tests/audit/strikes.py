@@ -55,7 +55,7 @@ class StrikeLog:
 
 def harms_of(strikes: list[Strike], group: Group, standby: str,
              volumes_of: dict[str, set[str]]) -> list[Harm]:
-    """One machine may cost only its own volumes, unless it is a source that may be alone."""
+    """One machine may cost only its own volumes, and the whole image if it may be alone."""
     is_mirrored = group.settings.get("replication", {}).get("mirrors") == "on"
 
     def nodes_of(strike: Strike) -> set[str]:
@@ -74,8 +74,7 @@ def harms_of(strikes: list[Strike], group: Group, standby: str,
             harm.volumes = {volume for node in nodes_of(strike)
                             for volume in volumes_of.get(node, ())}
         harm.costs_the_image = len(struck & set(group.nodes(standby))) > 1
-        harm.stalls = (len(struck) > 1 or any(other.name == "link" for other in together)
-                       or bool(harm.volumes) and not is_mirrored)
-        harm.forgets = strike.verb == "power-cut" and harm.stalls
+        harm.stalls = len(struck) > 1 or any(other.name == "link" for other in together)
+        harm.leaves_behind = bool(harm.volumes) and not is_mirrored
         harms.append(harm)
     return harms

@@ -1,7 +1,6 @@
-"""Dovecot 2.3, with mail in /srv/mail and indexes in /srv/index, set up as docs/dovecot.md says."""
+"""Dovecot 2.3, with mail in /srv/mail and indexes in /srv/index, set up as in examples/dovecot."""
 
 import imaplib
-import re
 import smtplib
 import socket
 from pathlib import Path
@@ -10,7 +9,7 @@ from harness import wait_until
 
 from .machine import Machine
 
-GUIDE = Path(__file__).parents[2] / "docs" / "dovecot.md"
+EXAMPLE = Path(__file__).parents[2] / "examples" / "dovecot" / "database.conf"
 
 
 class UnixImap(imaplib.IMAP4):
@@ -23,9 +22,7 @@ class UnixImap(imaplib.IMAP4):
 class Dovecot:
     def __init__(self, machine: Machine) -> None:
         self._machine = machine
-        settings = re.search(r"```dovecot\n(.*?)```", GUIDE.read_text(), re.DOTALL)
-        assert settings
-        machine.path("/srv/dovecot.conf").write_text(settings[1])
+        machine.path("/srv/dovecot.conf").write_text(EXAMPLE.read_text().replace("/DATABASE", ""))
         machine.run("install", "-d", "-o", "nobody", "/srv/mail/users", "/srv/index/users")
         machine.run("sync", "--file-system", "/srv/mail", "/srv/index")
         machine.spawn("dovecot", "dovecot", "-F", "-c", "/srv/dovecot.conf")
@@ -34,10 +31,14 @@ class Dovecot:
     def lmtp(self) -> smtplib.LMTP:
         return smtplib.LMTP(str(self._machine.path("/srv/run/lmtp")))
 
+    def imap(self, user: str) -> imaplib.IMAP4:
+        imap = UnixImap(str(self._machine.path("/srv/run/login/imap-socket")))
+        imap.login(user, "example")
+        return imap
+
     def inbox(self, user: str) -> list[bytes]:
         """Every message, in order, by IMAP."""
-        with UnixImap(str(self._machine.path("/srv/run/login/imap-socket"))) as imap:
-            imap.login(user, "example")
+        with self.imap(user) as imap:
             assert imap.select("INBOX")[0] == "OK"
             outcome, parts = imap.uid("fetch", "1:*", "BODY.PEEK[]")
             assert outcome == "OK", parts

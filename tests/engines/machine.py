@@ -7,15 +7,20 @@ import os
 import signal
 import subprocess
 from pathlib import Path
+from typing import Protocol
 
-from harness import Lab, run, wait_until
+from harness import run, wait_until
 from harness.programs import Finished
 
 BOOT = "mount -t tmpfs -o mode=755 srv /srv && echo up && { sleep infinity & wait; }"
 
 
+class Spawner(Protocol):
+    def spawn(self, name: str, *arguments: object) -> subprocess.Popen[bytes]: ...
+
+
 class Machine:
-    def __init__(self, lab: Lab) -> None:
+    def __init__(self, lab: Spawner) -> None:
         self._lab = lab
         self._unshare = subprocess.Popen(
             ["unshare", "--mount-proc", "--pid", "--ipc", "--kill-child", "bash", "-c", BOOT],

@@ -12,11 +12,13 @@ PROGRAMS = "/usr/lib/postgresql/15/bin"
 AS_POSTGRES = ["runuser", "-u", "postgres", "--", "env", "PGHOST=/srv/run", "PGCTLTIMEOUT=300"]
 DATA = "/srv/data/pg"
 PAGE_BYTES = 8192
-# Pages leave for the disk at once, so that a WAL that is a little behind them shows.
 SETTINGS = """
 listen_addresses = ''
 unix_socket_directories = '/srv/run'
 dynamic_shared_memory_type = sysv
+"""
+# Pages leave for the disk at once, so that a WAL that is a little behind them shows.
+EAGER_SETTINGS = """
 shared_buffers = 512kB
 backend_flush_after = 8kB
 autovacuum = off
@@ -34,13 +36,17 @@ class PostgreSQL:
     def number(self, query: str) -> int:
         return int(self.run("psql", "-Atc", query).stdout)
 
-    def create(self) -> None:
-        """Starts a new cluster with pgbench's tables, all of it on disk."""
+    def initialize(self, more_settings: str) -> None:
+        """Starts a new, empty cluster."""
         self._machine.run("install", "-d", "-o", "postgres", "-m", "700", DATA, "/srv/wal/pg")
         self.run("initdb", "--no-sync", "-A", "trust", "-k", "-D", DATA, "-X", "/srv/wal/pg")
         with self._machine.path(f"{DATA}/postgresql.conf").open("a") as settings:
-            settings.write(SETTINGS)
+            settings.write(SETTINGS + more_settings)
         self.start()
+
+    def create(self) -> None:
+        """Starts a new cluster with pgbench's tables, all of it on disk."""
+        self.initialize(EAGER_SETTINGS)
         self.run("pgbench", "--initialize", "--quiet")
         self.run("psql", "-c", "checkpoint")
         self._machine.run("sync", "--file-system", "/srv/wal", "/srv/data")

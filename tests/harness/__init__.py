@@ -1,6 +1,6 @@
 """What end-to-end tests use to run Tidemark as an operator would. See docs/lab.md."""
 
 from .lab import Lab
-from .programs import BIN, run, wait_until
+from .programs import BIN, run, wait_until, xxh3
 
-__all__ = ["BIN", "Lab", "run", "wait_until"]
+__all__ = ["BIN", "Lab", "run", "wait_until", "xxh3"]

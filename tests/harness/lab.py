@@ -41,6 +41,8 @@ class Lab:
 
     link = partialmethod(command, "link")
     kill = partialmethod(command, "kill")
+    power_cut = partialmethod(command, "power-cut")
+    slow = partialmethod(command, "slow")
     stop = partialmethod(command, "stop")
     start = partialmethod(command, "start")
     pause = partialmethod(command, "pause")
@@ -70,17 +72,24 @@ class Lab:
             return status
         return wait_until(matching, f"{site} to report {expected}", timeout)
 
-    def wait_until_replicated(self, target: str = "west", timeout: float = 60) -> None:
-        """Until the target's lag shows that it holds all that was acknowledged before this call."""
+    def isolate_source(self) -> None:
+        """Takes the link down, and waits until no channel is left that could deliver later."""
+        self.link("down")
+        wait_until(lambda: not any(shard["is_connected"] for node in json.loads(self.tidemark(
+            "status", site="east", json=True, details=True, local=True).stdout)["nodes"].values()
+            for shard in node["shards"]), "the channels to close")
+
+    def wait_until_replicated(self, standby: str = "west", timeout: float = 60) -> None:
+        """Until the standby's lag shows that it holds all that was answered before this call."""
         called = time.monotonic()
 
         def caught_up() -> bool:
             waited = time.monotonic() - called
-            status = self.status(target)
+            status = self.status(standby)
             lag = status["lag_seconds"]
             assert status["promotable"] and lag is not None and lag < waited, status
             return True
-        wait_until(caught_up, f"{target} to catch up", timeout)
+        wait_until(caught_up, f"{standby} to catch up", timeout)
 
     def exports(self, site: str) -> dict[str, str]:
         """Each volume's NBD URI."""

@@ -1,5 +1,6 @@
 """Running programs, and waiting for what they bring about."""
 
+import ctypes
 import os
 import shlex
 import subprocess
@@ -49,3 +50,10 @@ def wait_until(condition: Callable[[], T], what: str, timeout: float = 60) -> T:
         if time.monotonic() > deadline:
             raise AssertionError(f"waited {timeout} s for {what}; last saw: {last}")
         time.sleep(0.1)
+
+
+def xxh3(content: bytes) -> int:
+    """The hash of Tidemark's stored formats."""
+    hash_ = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    hash_.restype, hash_.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
+    return hash_(content, len(content))

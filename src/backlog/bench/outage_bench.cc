@@ -7,8 +7,8 @@
 
 #include "backlog/chain.h"
 #include "base/check.h"
+#include "fake/random.h"
 #include "os/disk.h"
-#include "sim/random.h"
 
 namespace tidemark::backlog {
 namespace {
@@ -25,7 +25,7 @@ class FullImage final : public store::Image {
   Result<std::optional<Extent>> next_data(const Extent& extent) override { return extent; }
 };
 
-Extent draw(sim::Random& random, bool pages) {
+Extent draw(fake::Random& random, bool pages) {
   const auto offset = random.below(16 * kTiB - kMiB);
   const auto volume = static_cast<VolumeId>(random.below(14));
   return pages ? Extent{volume, offset / 4096 * 4096, 4096} : Extent{volume, offset, 2700};
@@ -36,7 +36,7 @@ double seconds_since(std::chrono::steady_clock::time_point start) {
 }
 
 void check_sample_is_covered(const Chain& chain, std::uint64_t writes, bool pages) {
-  sim::Random random(1);
+  fake::Random random(1);
   for (std::uint64_t i = 0; i < writes; ++i) {
     const Extent extent = draw(random, pages);
     if (i % 1000 != 0) continue;
@@ -49,7 +49,7 @@ void check_sample_is_covered(const Chain& chain, std::uint64_t writes, bool page
 void run(const std::string& folder, std::uint64_t writes, bool pages) {
   os::Disk disk;
   FullImage image;
-  sim::Random random(1);
+  fake::Random random(1);
   Options options{.folder = folder, .save_bytes = kGiB};
   auto chain = Chain::open(disk, options, {}).value();
   CHECK(chain->reset({}, ""));

@@ -2,12 +2,12 @@
 // checksums are right, and then uses it.
 #include "backlog/change_log.h"
 #include "base/check.h"
-#include "sim/disk.h"
+#include "fake/disk.h"
 
 namespace tidemark::backlog {
 namespace {
 
-void open_and_use(sim::Disk& disk) {
+void open_and_use(fake::Disk& disk) {
   const auto chain = Chain::open(disk, {.folder = "/chain", .memory_bytes = 4 * kKiB}, Lsn{5});
   if (!chain) return;
   (*chain)->changed({}, 100);
@@ -18,7 +18,7 @@ void open_and_use(sim::Disk& disk) {
 }
 
 void fuzz(ByteView input) {
-  sim::Disk disk;
+  fake::Disk disk;
   CHECK(disk.make_folders("/chain"));
   CHECK(disk.open("/chain/changes", env::OpenMode::kCreate).value()->write(0, input));
   open_and_use(disk);

@@ -1,5 +1,5 @@
 // Drives a chain as its caller does, under seeded faults and tiny bounds, and checks that whenever
-// the target finishes a cycle it holds exactly the source's image at that cycle's end.
+// the standby finishes a cycle it holds exactly the source's image at that cycle's end.
 #include <deque>
 
 #include "backlog/tests/rig.h"
@@ -39,14 +39,14 @@ class Model {
     } else if (dice < 982) {
       reconnect();
     } else if (dice < 988) {
-      damage_target();
+      damage_standby();
     } else if (dice < 991) {
-      target_ = committed_image_;
-      target_state_ = {.exact = committed_};
+      standby_ = committed_image_;
+      standby_state_ = {.exact = committed_};
       needs_rewind_ = true;
       reconnect();
     } else {
-      disk_.crash_after(random_.below(6), sim::Crash::kPowerCut);
+      disk_.crash_after(random_.below(6), fake::Crash::kPowerCut);
     }
     if (disk_.is_halted()) restart();
   }
@@ -56,8 +56,8 @@ class Model {
     while (applied_ < head()) apply();
     close();
     for (int i = 0; i < 5000; ++i) use_link();
-    EXPECT_EQ(target_state_.exact, head());
-    EXPECT_TRUE(target_.bytes == source_.bytes);
+    EXPECT_EQ(standby_state_.exact, head());
+    EXPECT_TRUE(standby_.bytes == source_.bytes);
   }
 
  private:
@@ -153,34 +153,34 @@ class Model {
     const Batch batch = std::move(in_flight_.front());
     in_flight_.pop_front();
     if (batch.chunk) {
-      target_.take(*batch.chunk);
+      standby_.take(*batch.chunk);
     } else {
-      replay(target_, target_state_.exact, batch.after.exact);
+      replay(standby_, standby_state_.exact, batch.after.exact);
     }
-    acknowledgements_.push_back(target_state_ = batch.after);
+    acknowledgements_.push_back(standby_state_ = batch.after);
     if (batch.chunk && !batch.chunk->ends_cycle) return;
     coverage_.cycles += batch.chunk ? 1 : 0;
-    ASSERT_TRUE(target_.bytes == image_at(target_state_.exact))
-        << "at " << target_state_.exact - Lsn{};
+    ASSERT_TRUE(standby_.bytes == image_at(standby_state_.exact))
+        << "at " << standby_state_.exact - Lsn{};
     if (random_.chance(0.3)) {
-      committed_ = target_state_.exact;
-      committed_image_ = target_;
+      committed_ = standby_state_.exact;
+      committed_image_ = standby_;
     }
   }
 
   void reconnect() {
     in_flight_.clear();
     acknowledgements_.clear();
-    sent_ = target_state_;
+    sent_ = standby_state_;
     if (needs_rewind_) needs_rewind_ = !chain_->rewind(sent_);
     chain_->deliver(sent_);
   }
 
   // The memo counts the marks made, so that those lost in a crash are made again.
-  void damage_target() {
+  void damage_standby() {
     reconnect();
     damage_.push_back(draw_extent());
-    target_.fill(damage_.back(), '!');
+    standby_.fill(damage_.back(), '!');
     committed_image_.fill(damage_.back(), '!');
     mark_damage();
   }
@@ -217,8 +217,8 @@ class Model {
     EXPECT_TRUE(known.bytes == before);
   }
 
-  sim::Random random_;
-  sim::Disk disk_;
+  fake::Random random_;
+  fake::Disk disk_;
   Coverage& coverage_;
   Options options_{.folder = "/chain"};
   std::uint64_t max_write_bytes_ = 0;
@@ -226,9 +226,9 @@ class Model {
   std::shared_ptr<Chain> chain_;
   std::vector<Write> journal_;
   std::vector<Extent> damage_;
-  MemoryImage source_, target_, committed_image_, expected_;
+  MemoryImage source_, standby_, committed_image_, expected_;
   Lsn applied_{}, checkpoint_{}, recovered_head_{}, committed_{}, expected_at_{};
-  Delivery sent_, target_state_;
+  Delivery sent_, standby_state_;
   std::deque<Batch> in_flight_;
   std::deque<Delivery> acknowledgements_;
   bool needs_rewind_ = false;

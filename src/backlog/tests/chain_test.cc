@@ -17,9 +17,9 @@ TEST_F(ChainTest, CycleNeverShipsALaterCyclesData) {
   const Bytes second = close();
   write(at(0, 8192), 'c');
   send_cycle();
-  EXPECT_TRUE(target_is(first));
+  EXPECT_TRUE(standby_is(first));
   send_cycle();
-  EXPECT_TRUE(target_is(second));
+  EXPECT_TRUE(standby_is(second));
 }
 
 TEST_F(ChainTest, CoarseningNeverShipsALaterCyclesData) {
@@ -32,13 +32,13 @@ TEST_F(ChainTest, CoarseningNeverShipsALaterCyclesData) {
   const Bytes image = close();
   send_cycle();
   EXPECT_EQ(sent.exact, applied);
-  EXPECT_TRUE(target_is(image));
+  EXPECT_TRUE(standby_is(image));
 }
 
 TEST_F(ChainTest, CoarseningGoesInStepWithWritesAndSurvivesAPowerCut) {
   options.memory_bytes = 64 * kKiB;
   reopen();
-  sim::Random random(1);
+  fake::Random random(1);
   std::uint64_t bytes = 0;
   int widening_writes = 0;
   while (widening_writes < 100) {
@@ -53,7 +53,7 @@ TEST_F(ChainTest, CoarseningGoesInStepWithWritesAndSurvivesAPowerCut) {
   cut_power_after_checkpoint();
   const Bytes image = close();
   send_cycle();
-  EXPECT_TRUE(target_is(image));
+  EXPECT_TRUE(standby_is(image));
 }
 
 // Six cycles that each hold the same 500 bytes and 500 of their own have just begun to merge.
@@ -75,7 +75,7 @@ struct LargeMergeTest : Rig {
   void expect_all_is_sent() {
     const Bytes image = close();
     EXPECT_EQ(send_cycle(), kDistinctBytes - 500);
-    EXPECT_TRUE(target_is(image));
+    EXPECT_TRUE(standby_is(image));
   }
 };
 
@@ -110,9 +110,9 @@ TEST_F(ChainTest, OldContentIsKeptUntilDeliveredNotUntilSent) {
   send_cycle();
   write(at(8192, 4096), 'b');
   sent = {};  // The link dropped, and nothing had arrived.
-  target = {};
+  standby = {};
   send_cycle();
-  EXPECT_TRUE(target_is(image));
+  EXPECT_TRUE(standby_is(image));
   EXPECT_EQ(chain->summary().saved_bytes, 8192);
   acknowledge();
   EXPECT_EQ(chain->summary().saved_bytes, 0);
@@ -126,7 +126,7 @@ TEST_F(ChainTest, DamagedOldContentIsNeverSent) {
   EXPECT_FALSE(send(kKiB * 8));
   const Bytes image = close();
   send_cycle();
-  EXPECT_TRUE(target_is(image));
+  EXPECT_TRUE(standby_is(image));
 }
 
 TEST_F(ChainTest, ShippingDoesNotStartAgainAfterAMerge) {
@@ -140,7 +140,7 @@ TEST_F(ChainTest, ShippingDoesNotStartAgainAfterAMerge) {
   const Bytes image = close();
   acknowledge();  // Late, and under the old id.
   EXPECT_EQ(send_cycle(), 110 * kKiB + 1);
-  EXPECT_TRUE(target_is(image));
+  EXPECT_TRUE(standby_is(image));
 }
 
 TEST_F(ChainTest, WritesTravelAsExactRanges) {
@@ -164,7 +164,7 @@ TEST_F(ChainTest, ShippedButUncommittedExtentsAreRemembered) {
   EXPECT_EQ(chain->summary().open_bytes, 10);
 }
 
-TEST_F(ChainTest, TargetsCursorSparesItsWorkAfterAPowerCut) {
+TEST_F(ChainTest, StandbysCursorSparesItsWorkAfterAPowerCut) {
   source.fill(at(0, 100 * kKiB), 'a');
   ASSERT_TRUE(chain->mark({{at(0, 100 * kKiB)}}, "copying"));
   close();
@@ -177,7 +177,7 @@ TEST_F(ChainTest, TargetsCursorSparesItsWorkAfterAPowerCut) {
   close();
   acknowledge();
   EXPECT_EQ(send_cycle(), 10 * kKiB);
-  EXPECT_TRUE(target_is(source.bytes));
+  EXPECT_TRUE(standby_is(source.bytes));
 }
 
 TEST_F(ChainTest, MarkedCycleAtTheReadersPositionLastsUntilTheCursorEndsIt) {
@@ -207,7 +207,7 @@ TEST_F(ChainTest, MarksThatTheReaderSkippedAreSentLater) {
 }
 
 TEST_F(ChainTest, HolesAndZeroesCrossAsZeroPieces) {
-  target.fill(at(0, kVolumeBytes), 'x');
+  standby.fill(at(0, kVolumeBytes), 'x');
   source.fill(at(80 * kKiB, 4096), 'a');
   source.fill(at(120 * kKiB, 4096), 'a');
   ASSERT_TRUE(chain->mark({{at(0, kVolumeBytes)}}, ""));
@@ -215,7 +215,7 @@ TEST_F(ChainTest, HolesAndZeroesCrossAsZeroPieces) {
   write(at(0, 100 * kKiB), 'b');
   EXPECT_EQ(chain->summary().saved_bytes, 4096);
   EXPECT_EQ(send_cycle(), 8192);
-  EXPECT_TRUE(target_is(image));
+  EXPECT_TRUE(standby_is(image));
 }
 
 TEST_F(ChainTest, ChunkHasABoundedNumberOfPieces) {
@@ -233,7 +233,7 @@ TEST_F(ChainTest, FullDiskMergesCyclesAndLetsTheApplierGoOn) {
   EXPECT_EQ(chain->summary().merges, 1);
   const Bytes image = close();
   send_cycle();
-  EXPECT_TRUE(target_is(image));
+  EXPECT_TRUE(standby_is(image));
 }
 
 TEST_F(ChainTest, FoldingKeepsTheRoundestCutsAndTheCycleBeingRead) {
@@ -338,8 +338,22 @@ TEST_F(ChainTest, MergeForcedByTheMemoryOfSavesSurvivesARestart) {
   EXPECT_EQ(send_cycle(), 600);
 }
 
+TEST_F(ChainTest, ManyReadsAreInFlightAndEachIsStartedOnce) {
+  constexpr std::size_t kExtents = 700;
+  for (std::size_t i = 0; i < kExtents; ++i) write(at(i * 200, 100), 'a');
+  close();
+  source.counts_reads = true;
+  send(1000);
+  EXPECT_TRUE(std::ranges::is_sorted(source.started));
+  send_cycle();
+  ASSERT_GE(source.in_flight_at_each_read.size(), kExtents);
+  EXPECT_THAT(std::span(source.in_flight_at_each_read).first(kExtents - 32),
+              testing::Each(testing::Ge(32)));
+  EXPECT_LT(source.started.size(), 10);  // Those that a chunk's end cut in two.
+}
+
 TEST_F(ChainTest, UnknownVersionIsRefusedByName) {
-  disk.flip_bit("/chain/changes", 8, 1);
+  disk.flip_bit("/chain/changes", 8, 0);
   EXPECT_THAT(Chain::open(disk, options, applied).error().message, HasSubstr("version 3"));
 }
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "backlog/extent_filter.h"
-#include "sim/random.h"
+#include "fake/random.h"
 
 namespace tidemark::backlog {
 namespace {
@@ -32,7 +32,7 @@ void expect_holds(const ExtentSet& set, const std::vector<Extent>& extents) {
   EXPECT_EQ(set.bytes(), bytes);
 }
 
-ExtentSet draw(sim::Random& random, std::uint64_t count, std::vector<Extent>& all) {
+ExtentSet draw(fake::Random& random, std::uint64_t count, std::vector<Extent>& all) {
   const std::uint64_t unit = std::array{1, 512, 4096}[random.below(3)];
   const auto span = std::uint64_t{1} << (10 + random.below(22));
   ExtentSet set;
@@ -48,7 +48,7 @@ ExtentSet draw(sim::Random& random, std::uint64_t count, std::vector<Extent>& al
 TEST(ExtentSet, AddsUnitesAndSplitsLikeASortedList) {
   for (std::uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    sim::Random random(seed);
+    fake::Random random(seed);
     std::vector<Extent> all;
     ExtentSet set = draw(random, 1 + random.below(5000), all);
     expect_holds(set, all);
@@ -71,7 +71,7 @@ TEST(ExtentSet, AddsUnitesAndSplitsLikeASortedList) {
 TEST(ExtentSet, CoarseningMeetsItsLimitAndLosesNothing) {
   for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    sim::Random random(seed);
+    fake::Random random(seed);
     std::vector<Extent> all;
     ExtentSet set = draw(random, 5000, all);
     const Place last = end_of(list(set).back());
@@ -92,14 +92,14 @@ TEST(ExtentSet, CoarseningBridgesOnlyTheSmallestGaps) {
 }
 
 TEST(ExtentSet, ScatteredPageTakesUnderSixBytes) {
-  sim::Random random(1);
+  fake::Random random(1);
   ExtentSet set;
   for (int i = 0; i < 100'000; ++i) set.add({{}, random.below(16 * kTiB / 4096) * 4096, 8192});
   EXPECT_LT(set.memory_bytes(), 6 * set.count());
 }
 
 TEST(ExtentFilter, NeverMissesAndRarelyErrs) {
-  sim::Random random(2);
+  fake::Random random(2);
   std::vector<Extent> all;
   ExtentFilter filter(draw(random, 5000, all));
   filter.add(draw(random, 100, all));

@@ -1,11 +1,11 @@
-// A chain on a simulated disk, between an in-memory source and an in-memory target.
+// A chain on a simulated disk, between an in-memory source and an in-memory standby.
 #pragma once
 
 #include <gtest/gtest.h>
 
 #include "backlog/chain.h"
 #include "base/check.h"
-#include "sim/disk.h"
+#include "fake/disk.h"
 
 namespace tidemark::backlog {
 
@@ -18,8 +18,14 @@ class MemoryImage final : public store::Image {
  public:
   Status read(VolumeId volume, std::uint64_t offset, std::span<char> out) override {
     CHECK(offset + out.size() <= kVolumeBytes);
+    const auto begun = std::ranges::find(started, Extent{volume, offset, out.size()});
+    if (begun != started.end()) started.erase(begun);
+    if (counts_reads) in_flight_at_each_read.push_back(started.size());
     bytes.copy(out.data(), out.size(), index({volume, offset}));
     return {};
+  }
+  void prefetch(std::span<const Extent> extents) override {
+    if (counts_reads) started.insert(started.end(), extents.begin(), extents.end());
   }
   Result<std::optional<Extent>> next_data(const Extent& extent) override {
     const auto view = ByteView(bytes).substr(index(extent), extent.length);
@@ -32,7 +38,7 @@ class MemoryImage final : public store::Image {
   }
   void take(const Chunk& chunk) {
     ByteView data = chunk.data;
-    for (const auto& [extent, is_zero] : chunk.pieces) {
+    for (const auto& [extent, is_zero, checksum] : chunk.pieces) {
       fill(extent, 0);
       if (is_zero) continue;
       bytes.replace(index(extent), extent.length, data.substr(0, extent.length));
@@ -45,6 +51,9 @@ class MemoryImage final : public store::Image {
   }
 
   Bytes bytes = Bytes(kVolumes * kVolumeBytes, '\0');
+  bool counts_reads = false;
+  std::vector<Extent> started;  // And not yet read.
+  std::vector<std::size_t> in_flight_at_each_read;
 };
 
 // Record n of the journal ends at Lsn n.
@@ -52,7 +61,7 @@ inline store::Record record_ending(Lsn end, const Extent& extent) {
   return {Lsn{std::to_underlying(end) - 1}, end, store::RecordKind::kWrite, extent};
 }
 
-// For scenarios. The target takes each chunk at once; the chain hears of it at acknowledge().
+// For scenarios. The standby takes each chunk at once; the chain hears of it at acknowledge().
 struct Rig : testing::Test {
   void SetUp() override { reopen(); }
   void reopen() {
@@ -79,7 +88,7 @@ struct Rig : testing::Test {
   std::optional<Chunk> send(std::uint64_t max_bytes) {
     auto chunk = chain->read(source, sent.exact, sent.partial, max_bytes).value();
     if (!chunk) return chunk;
-    target.take(*chunk);
+    standby.take(*chunk);
     sent = {sent.batches + 1, chunk->ends_cycle ? chunk->cycle.end : sent.exact, chunk->next};
     return chunk;
   }
@@ -94,12 +103,12 @@ struct Rig : testing::Test {
     return bytes;
   }
   void acknowledge() const { chain->deliver(sent); }
-  bool target_is(const Bytes& image) const { return target.bytes == image; }
+  bool standby_is(const Bytes& image) const { return standby.bytes == image; }
 
-  sim::Disk disk;
+  fake::Disk disk;
   Options options{.folder = "/chain", .save_bytes = 64 * kKiB};
   std::shared_ptr<Chain> chain;
-  MemoryImage source, target;
+  MemoryImage source, standby;
   Lsn applied{};
   Delivery sent;
 };

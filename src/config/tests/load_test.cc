@@ -15,7 +15,7 @@ using testing::StartsWith;
 constexpr const char* kText = R"(group = "mail"
 first_source = "east"
 replication = { enabled = false, cut_period = "50ms" }
-storage = { journal_size = 1048576, save_size = "1.5 GiB" }
+storage = { journal_size = 1048576, save_size = "1.5 GiB", spool_size = "2 GiB" }
 sites.east.etcd = ["192.0.2.1:2379"]
 sites.west.etcd = ["[2001:db8::1]:2379"]
 [nodes.e]
@@ -67,6 +67,7 @@ TEST(Config, EverySettingArrivesAlsoFromAWindowsEditor) {
   EXPECT_EQ(config.cut_period, 50ms);
   EXPECT_EQ(config.journal_size, kMiB);
   EXPECT_EQ(config.save_size, 1536 * kMiB);
+  EXPECT_EQ(config.spool_size, 2 * kGiB);
   EXPECT_EQ(config.sites.at("west").etcd.at(0).host, "2001:db8::1");
   EXPECT_EQ(config.nodes.at("e").nbd_socket, "/etc/tm/e/nbd.sock");
   EXPECT_EQ(config.nodes.at("e").clock_offset, -3s);
@@ -95,6 +96,7 @@ TEST(Config, AMistakeNamesItsLineAndTheWayOut) {
            {"source = \"east\"", "source = \"East\"", 2, "did you mean \"east\"?"},
            {"false", "\"no\"", 3, "true or false"},
            {"\"50ms\"", "50", 3, "write a duration"},
+           {"enabled = false", "cut_method = \"barrier\"", 3, "delete this line"},
            {"1048576", "\"17 GiB\"", 4, "use 1 MiB to 16 GiB"},
            {"1048576", "\"300 MB\"", 4, "multiple of 512"},
            {"[\"192.0.2.1:2379\"]", "[]", 5, "list the client addresses"},
@@ -113,13 +115,15 @@ TEST(Config, AMistakeNamesItsLineAndTheWayOut) {
            {", west = \"w\"", "", 19, "add west ="},
            {"west = \"w\"", "west = \"e\"", 19, "not a node of site west"},
            {"{ e = ", "{ f = ", 20, "unknown key"},
-           {"} }]", "} }, { name = \"b\", size = 512, paths.e = \"/dev/vg/wal\" }]", 20,
+           {"} }]", "} }, { name = \"b\", size = \"512 B\", paths.e = \"/dev/vg/wal\" }]", 20,
             "also used"},
            {"\"x\"", "\"db099\"", 21, "already defined"},
            {"db100", "db097", 21, "rising range"},
            {"db100", "dc100", 21, "rising range"},
            {"db100", "db4000000000", 21, "shorten the range"},
            {"databases", "#", 22, "applies only to"},
+           {"db098..db100", "db098-db100", 21, "write \"db098..db100\" for a range"},
+           {"\"1 MiB\"", "2048", 22, "add the unit"},
        }) {
     EXPECT_THAT(mistake_with(from, to),
                 AllOf(StartsWith(fmt::format("/etc/tm/c.toml:{}: ", line)), HasSubstr(advice)));
@@ -144,7 +148,7 @@ TEST(Config, TenTimesTheUsualGroupLoads) {
     text += fmt::format(
         "[nodes.n{0}]\nsite = 'east'\naddress = 'host{0}:7400'\ndata_dir = '/srv/w'\n"
         "[shards.s{0}]\nhome = {{ east = 'n{0}', west = 'w' }}\n"
-        "databases = ['m{1:04}..m{2:04}']\nlog_size = 512\ndata_size = 512\n",
+        "databases = ['m{1:04}..m{2:04}']\nlog_size = '1GiB'\ndata_size = '1GiB'\n",
         i, i * 7, i * 7 + 6);
   }
   EXPECT_EQ(parse(text).value().shards.at("s599").volumes.back().name, "m4199.data");

@@ -16,6 +16,9 @@ TEST(Quantity, ReadsWhatPeopleWrite) {
   for (const char* rate : {"300 MB/s", "300MB/s", "300 MB / s", "300000000", "2.4 Gbit/s"}) {
     EXPECT_EQ(parse_rate(rate).value(), 300'000'000) << rate;
   }
+  EXPECT_EQ(parse_rate("1Gbps").value(), 125'000'000);
+  EXPECT_EQ(parse_duration("7d").value(), 168h);
+  EXPECT_EQ(parse_duration("10 minutes").value(), 10min);
   EXPECT_EQ(parse_duration("35ms").value(), 35ms);
   EXPECT_EQ(parse_duration("-1.5 s").value(), -1500ms);
   EXPECT_EQ(parse_duration("0").value(), 0s);
@@ -27,7 +30,7 @@ TEST(Quantity, RefusesWhatIsAmbiguousOrTooLarge) {
         "18446744073709551616", "999999999999999999999 PiB"}) {
     EXPECT_FALSE(parse_size(size)) << size;
   }
-  for (const char* rate : {"300 Mb/s", "300 mb/s", "300 Mbps", "300 MB", "300 M/s", "/s"}) {
+  for (const char* rate : {"300 Mb/s", "300 mb/s", "300 MBps", "300 MB", "300 M/s", "/s"}) {
     EXPECT_FALSE(parse_rate(rate)) << rate;
   }
   for (const char* time : {"25", "5m", "--1s", "0.5ns", "9999999 h"}) {

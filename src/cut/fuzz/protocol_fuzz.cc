@@ -10,13 +10,16 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   using namespace tidemark;
   const Bytes bytes(reinterpret_cast<const char*>(data), size);
   if (const auto message = cut::parse_to_leader(bytes)) {
-    CHECK(message->verdict().highest_number() + 1 != 0);
+    CHECK(message->verdicts().highest_number() + 1 != 0);
   }
   if (const auto message = cut::parse_to_member(bytes)) {
     cut::ClockBound bound;
     bound.add({1h, Nanos{message->echo().time()}, 1h + 1ms, Nanos{message->echo().turnaround()}});
-    const auto window = bound.window(Nanos{message->announcement().time()}, 1h + 1ms, 2ms,
-                                     message->announcement().patient());
+    const cut::Grid grid = cut::from_wire(message->grid());
+    if (!grid.has_cuts()) return 0;
+    const Nanos time = grid.first_after(Nanos{message->echo().time()});
+    CHECK(time >= grid.from && time > Nanos{message->echo().time()});
+    const auto window = bound.window(time, 1h + 1ms, 2ms, grid.patient.has_value());
     CHECK(window->passed <= window->closes);
   }
   return 0;

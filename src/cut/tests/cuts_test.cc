@@ -108,6 +108,9 @@ TEST(Cuts, APausedNodeIsNamedAndCostsTheOthersNothing) {
   site.world.run_for(300ms);
   site.nodes[2].machine.pause();
   site.world.run_for(300ms);
+  const std::size_t decided = site.history.numbers("s1").size();
+  EXPECT_GE(decided, site.nodes[1].cuts->stats().marked - 1);
+  site.world.run_for(2s);
   EXPECT_EQ(site.nodes[1].gate->first_undecided(), std::nullopt);
   const auto marked = site.nodes[1].cuts->stats().marked;
   site.world.run_for(1s);
@@ -120,12 +123,12 @@ TEST(Cuts, APausedNodeIsNamedAndCostsTheOthersNothing) {
   site.expect_right();
 }
 
-TEST(Cuts, NodesThatWaitForAProcessorAreToldEarlier) {
+TEST(Cuts, NodesThatWaitForAProcessorLoseFewCuts) {
   Site site(8);
   site.start_load({});
   const auto starve = [&](int times) {
     for (; times > 0; --times) {
-      sim::Machine& machine = site.nodes[1 + site.world.random().below(7)].machine;
+      fake::Machine& machine = site.nodes[1 + site.world.random().below(7)].machine;
       machine.pause();
       site.world.run_for(50ms);
       machine.resume();
@@ -143,9 +146,12 @@ TEST(Cuts, ACutIsDecidedThoughTheLeaderFallsSilent) {
   site.start_load({});
   site.run_until_marked(site.nodes[1]);
   site.nodes[0].machine.pause();
-  ASSERT_NE(site.nodes[1].gate->first_undecided(), std::nullopt);
-  site.world.run_for(350ms);
+  const auto marked = site.nodes[1].gate->first_undecided();
+  ASSERT_NE(marked, std::nullopt);
+  site.world.run_for(1505ms);  // Until then it may still be vouched for late.
   EXPECT_GT(site.nodes[1].decisions, 0);
+  EXPECT_NE(site.nodes[1].gate->first_undecided(), marked);
+  site.world.run_for(495ms);  // So may those that it has marked since.
   EXPECT_EQ(site.nodes[1].gate->first_undecided(), std::nullopt);
 }
 
@@ -197,6 +203,30 @@ TEST(Cuts, AShardWithTwoClaimantsStopsCuts) {
   EXPECT_THAT(site.nodes[0].cuts->stats().blocking_shards, ElementsAre("s1"));
   spare.gate.reset();
   EXPECT_GE(site.whole_cuts_during(200ms), 5);
+}
+
+TEST(Cuts, ANewClaimantDoesNotWaitForASilentOnesChannelToClose) {
+  Site site(3);
+  site.start_load({});
+  site.world.run_for(300ms);
+  site.nodes[1].machine.pause();
+  site.world.run_for(500ms);
+  site.add_node("spare", "s1", site.nodes[1].options).cuts->set_leader("n0");
+  EXPECT_GE(site.whole_cuts_during(100ms), 2);
+}
+
+// mark-what-can-be-answered
+TEST(Cuts, ACutEndsWhereASlowDiskHasComeAndDoesNotWaitForIt) {
+  Site site(4);
+  site.start_load({.reads = 0, .disk = {300ms, 301ms}});
+  site.world.run_for(1s);
+  ASSERT_GE(site.history.whole_cuts(), 35);
+  for (const History::Report& report : site.history.reports) {
+    if (report.writes_inside == 0) continue;
+    const History::Write& last = site.history.journals[report.shard][report.writes_inside - 1];
+    ASSERT_LE(last.submitted + 300ms, report.reported);
+  }
+  site.expect_right();
 }
 
 TEST(Cuts, ANodeOfAnotherEpochIsRefusedWithOneLogLine) {

@@ -7,15 +7,15 @@ namespace tidemark::cut {
 namespace {
 
 void disturb_a_clock(Site& site) {
-  sim::Random& random = site.world.random();
-  sim::Clock& clock = random.pick(site.nodes).machine.clock();
+  fake::Random& random = site.world.random();
+  fake::Clock& clock = random.pick(site.nodes).machine.clock();
   const Nanos size = random.between(50us, random.chance(0.7) ? 3ms : 400ms);
   if (random.chance(0.5)) return clock.stall(size);
   clock.jump(size);
 }
 
 void disturb_a_node(Site& site, std::string& leader) {
-  sim::Random& random = site.world.random();
+  fake::Random& random = site.world.random();
   Site::Node& node = random.pick(site.nodes);
   const Nanos length = random.between(1ms, 300ms);
   switch (random.below(5)) {
@@ -43,12 +43,12 @@ void disturb_a_node(Site& site, std::string& leader) {
   }
 }
 
-class Faults : public testing::TestWithParam<std::tuple<std::uint64_t, Method>> {};
+class Faults : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Faults, CutsStayRightAndKeepCompleting) {
-  const auto [seed, method] = GetParam();
-  Site site(2 + seed % 7, seed, method);
-  sim::Random& random = site.world.random();
+  const std::uint64_t seed = GetParam();
+  Site site(2 + seed % 7, seed);
+  fake::Random& random = site.world.random();
   site.world.network().inside_sites().delay = {20us, random.between(30us, 700us)};
   site.start_load({.mean_gap = 150us});
   std::string leader = "n0";
@@ -64,16 +64,16 @@ TEST_P(Faults, CutsStayRightAndKeepCompleting) {
   site.expect_right();
 }
 
-class FaultsAroundAHandover : public testing::TestWithParam<std::uint64_t> {};
+class FaultsOnSlowMachines : public testing::TestWithParam<std::uint64_t> {};
 
-TEST_P(FaultsAroundAHandover, CutsStayRightAndFindOneLeader) {
+TEST_P(FaultsOnSlowMachines, CutsStayRightAndFindOneLeader) {
   Site site(4 + GetParam() % 5, GetParam());
-  sim::Random& random = site.world.random();
+  fake::Random& random = site.world.random();
   site.slow_down(/*leader_slowness=*/3);
   site.start_load({.mean_gap = 300us});
   std::string leader = "n0";
   site.world.after(random.between(2s, 3s), [&] { disturb_a_clock(site); });
-  site.world.run_for(random.between(2s, 2800ms));  // The trial begins at 2 s.
+  site.world.run_for(random.between(2s, 2800ms));
   for (int round = 0; round < 2; ++round) {
     for (int fault = 0; fault < 2; ++fault) {
       disturb_a_node(site, leader);
@@ -85,11 +85,9 @@ TEST_P(FaultsAroundAHandover, CutsStayRightAndFindOneLeader) {
   site.expect_right();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FaultsAroundAHandover, testing::Range<std::uint64_t>(1, 41));
+INSTANTIATE_TEST_SUITE_P(Seeds, FaultsOnSlowMachines, testing::Range<std::uint64_t>(1, 41));
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Faults,
-                         testing::Combine(testing::Range<std::uint64_t>(1, 41),
-                                          testing::Values(Method::kBoundedTime, Method::kBarrier)));
+INSTANTIATE_TEST_SUITE_P(Seeds, Faults, testing::Range<std::uint64_t>(1, 41));
 
 }  // namespace
 }  // namespace tidemark::cut

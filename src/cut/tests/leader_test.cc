@@ -9,7 +9,7 @@ TEST(CutLeader, ServesItsOwnLoopWhileItTellsALargeSite) {
   Site site(200);
   std::size_t in_this_turn = 0;
   std::size_t most_in_a_turn = 0;
-  site.world.network().tap([&](const sim::Network::Route& route, const env::Message&) {
+  site.world.network().tap([&](const fake::Network::Route& route, const env::Message&) {
     if (!route.is_reply) return;
     most_in_a_turn = std::max(most_in_a_turn, ++in_this_turn);
     if (in_this_turn == 1) site.nodes[0].machine.env().loop.post([&] { in_this_turn = 0; });

@@ -10,21 +10,20 @@
 namespace tidemark::cut {
 namespace {
 
-// marks-are-final
 TEST(CutRules, ARequestPastTheMarkIsHeldThoughLatestMovesBack) {
   Site site(0);
   const env::Env env = site.world.add_machine("alone", "east").env();
-  ClockBound bound;
-  Timeline timeline(env, bound, Options{}, {[] {}, [] {}, [](Nanos, bool) {}, [] {}});
+  Timeline timeline(env, Options{}, {[] {}, [] {}, [](const auto&) {}, [] {}});
   ShardGate gate(timeline, 0, {.head = [] { return Lsn{}; }});
-  const Nanos start = env.clock.steady();  // The leader's clock reads the same.
-  bound.add({start - 1ms, start, start});
-  timeline.announce({Term{1}, start + 10ms}, false);
+  const Nanos start = env.clock.steady();
+  timeline.add_exchange({start - 1ms, 1s, start}, {});
+  timeline.follow(Term{1}, {.from = 1s + 1ns, .stride = 10ms}, true);
   site.world.run_for(9200us);
+  gate.sequence();
   ASSERT_NE(gate.first_undecided(), std::nullopt);
 
   const Nanos now = env.clock.steady();
-  for (int i = 0; i < 8; ++i) bound.add({now - 10us, now, now});
+  for (int i = 0; i < 8; ++i) timeline.add_exchange({now - 10us, now - start + 1s, now}, {});
   EXPECT_FALSE(gate.may_reply(gate.sequence()));
 }
 
@@ -48,12 +47,25 @@ TEST(CutRules, AStallHiddenByASlowExchangeCostsTheCut) {
   site.world.network().inside_sites().delay = {1500us, 1500us};
   // Node 2 answers an outside write while node 1, running late, still takes inside ones.
   site.stop_load();
-  site.nodes[2].on_marked = [&] { site.submit(site.nodes[2], false); };
   for (Nanos delay = 0ms; delay < 7ms; delay += 20us) {
     site.world.after(delay, [&] { site.submit(site.nodes[1], false); });
+    site.world.after(delay, [&] { site.submit(site.nodes[2], false); });
   }
   EXPECT_EQ(site.whole_cuts_during(20ms), 0);
   site.expect_right();
+}
+
+// early-reply-spoils
+TEST(CutRules, AReplyBeforeTheWindowHadPassedCostsTheCutWhateverAStalledClockSaysLater) {
+  ClockBound bound;  // Both clocks read the same.
+  bound.add({1s, 1s + 100us, 1s + 200us});
+  OpenCut cut{.id = {Term{1}, 1025ms},
+              .window = bound.window(1025ms, 1001ms, 2ms, false).value_or(Window{}),
+              .last_inside = 1010ms};
+  cut.note_outside_reply(1025ms - 50us);
+  const Nanos stall = 1ms;
+  const bool is_confirmed = cut.check({1030ms - stall, 1030ms + 100us, 1030ms + 200us - stall});
+  EXPECT_FALSE(is_confirmed && !cut.spoiled);
 }
 
 // number-complete-cuts
@@ -115,7 +127,7 @@ TEST(CutRules, ASuccessorDoesNotReuseTheNumbersOfAPausedLeader) {
 }
 
 // cuts-only-rise
-TEST(CutRules, AGateDropsACutNumberedBelowWhatTheTargetKnows) {
+TEST(CutRules, AGateDropsACutNumberedBelowWhatTheStandbyKnows) {
   Site site(3);
   ASSERT_TRUE(site.world.run_until([&] { return !site.history.reports.empty(); }));
   Site::Node& late = site.nodes[site.history.reports[0].shard == "s1" ? 2 : 1];

@@ -9,11 +9,11 @@
 
 namespace tidemark::cut {
 
-Site::Site(std::size_t size, std::uint64_t seed, Method method) : world(seed) {
+Site::Site(std::size_t size, std::uint64_t seed) : world(seed) {
 #ifdef TIDEMARK_RULE_SWITCHES
   if (const char* rule = std::getenv("TIDEMARK_REMOVE_RULE")) removed_rule = rule;
 #endif
-  Options options{.epoch = 1, .site_nodes = {"spare"}, .method = method};
+  Options options{.epoch = 1, .site_nodes = {"spare"}};
   for (std::size_t i = 0; i < size; ++i) {
     options.site_nodes.push_back(fmt::format("n{}", i));
     options.shards.push_back(fmt::format("s{}", i));
@@ -75,12 +75,10 @@ void Site::join(Node& node) {
     history.reports.push_back({node.shard, complete.cut, std::to_underlying(complete.lsn),
                                world.now() - age, world.now()});
   };
-  auto on_marked = [&node] {
-    if (node.on_marked) node.on_marked();
-  };
   auto head = [&journal = history.journals[node.shard]] { return Lsn{journal.size()}; };
+  auto answerable = [this, &node] { return Lsn{ready_[node.shard]}; };
   node.gate =
-      node.cuts->join(node.shard, {head, on_marked, on_complete, [&node] { ++node.decisions; }});
+      node.cuts->join(node.shard, {head, answerable, on_complete, [&node] { ++node.decisions; }});
 }
 
 void Site::set_leader(const std::string& leader) {
@@ -119,6 +117,7 @@ void Site::serve(Node& node, bool is_read, Nanos submitted) {
 }
 
 void Site::reply(Node& node, Ticket ticket, std::size_t shown_write) {
+  ready_[node.shard] = std::max(ready_[node.shard], shown_write + 1);
   auto answer = node.life.guard([this, &node, shown_write, ready = world.now()] {
     Nanos& shown = history.journals[node.shard][shown_write].shown;
     shown = std::min(shown, world.now());
@@ -135,7 +134,12 @@ void Site::reply(Node& node, Ticket ticket, std::size_t shown_write) {
 
 void Site::run_until_marked(Node& node) {
   const auto marked = node.cuts->stats().marked;
-  ASSERT_TRUE(world.run_until([&] { return node.cuts->stats().marked > marked; }, 5s));
+  // Only a request marks a cut the moment that its window opens.
+  for (const Nanos end = world.now() + 5s; node.cuts->stats().marked == marked;) {
+    ASSERT_LT(world.now(), end);
+    world.run_for(10us);
+    node.gate->sequence();
+  }
 }
 
 std::size_t Site::whole_cuts_during(Nanos duration) {

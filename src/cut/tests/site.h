@@ -9,32 +9,31 @@
 #include "cut/cuts.h"
 #include "cut/tests/history.h"
 #include "cut/tests/tunnel.h"
-#include "sim/world.h"
+#include "fake/world.h"
 
 namespace tidemark::cut {
 
 class Site {
  public:
   struct Node {
-    sim::Machine& machine;
+    fake::Machine& machine;
     Options options;
     std::string shard;
     std::unique_ptr<Tunnel> tunnel;  // If its messages cost time.
     std::unique_ptr<Cuts> cuts;
     std::unique_ptr<Gate> gate;
     Lifetime life;
-    Callback<> on_marked;
     int decisions = 0;
   };
 
   struct Load {
     Nanos mean_gap = 100us;  // Between independent requests, over the whole site.
     double reads = 0.3;
-    double dependents = 0.5;     // The chance that an answer prompts a write at once.
-    sim::Delay disk{0us, 60us};  // From sequencing to the reply being ready.
+    double dependents = 0.5;      // The chance that an answer prompts a write at once.
+    fake::Delay disk{0us, 60us};  // From sequencing to the reply being ready.
   };
 
-  explicit Site(std::size_t size, std::uint64_t seed = 1, Method method = Method::kBoundedTime);
+  explicit Site(std::size_t size, std::uint64_t seed = 1);
   ~Site();
 
   Node& add_node(const std::string& name, const std::string& shard, Options options);
@@ -52,7 +51,7 @@ class Site {
   // Checks order, lag and rising numbers over all that happened.
   void expect_right() const;
 
-  sim::World world;
+  fake::World world;
   std::deque<Node> nodes;
   History history;
   Nanos longest_hold{};  // In true time.
@@ -65,6 +64,7 @@ class Site {
   void reply(Node& node, Ticket ticket, std::size_t shown_write);
 
   Load load_{.disk = {}};
+  std::map<std::string, std::size_t> ready_;  // By shard: no later write has been ready to show.
   bool is_loaded_ = false;
 };
 

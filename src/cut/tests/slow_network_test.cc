@@ -21,7 +21,7 @@ TEST(SlowNetwork, ATimerThatIsRarelyVeryLateDoesNotShortenEveryHold) {
       const Site::Node* unlucky = &site.world.random().pick(site.nodes);
       for (Site::Node& node : site.nodes) {
         node.machine.timing().timer_lateness =
-            &node == unlucky ? sim::Delay{2ms, 3ms} : sim::Delay{0us, 150us};
+            &node == unlucky ? fake::Delay{2ms, 3ms} : fake::Delay{0us, 150us};
       }
       site.world.run_for(2ms);
     }
@@ -42,7 +42,7 @@ TEST(SlowNetwork, SixtyNodesDoNotSwampTheLeaderWithProbes) {
   site.world.run_for(1s);
   site.replies = site.replies_held_over_1ms = 0;
   int probes = 0;
-  site.world.network().tap([&](const sim::Network::Route& route, const env::Message& message) {
+  site.world.network().tap([&](const fake::Network::Route& route, const env::Message& message) {
     if (!route.is_reply && parse_to_leader(message.head)->has_probe()) ++probes;
   });
   EXPECT_GT(site.whole_cuts_during(1s), 10);
@@ -52,28 +52,20 @@ TEST(SlowNetwork, SixtyNodesDoNotSwampTheLeaderWithProbes) {
   site.expect_right();
 }
 
-TEST(SlowNetwork, AFailedCutIsReplacedWithoutWaitingAPeriod) {
+TEST(SlowNetwork, CutsThatFailDoNotBringHoldsIntoTheP99) {
   Site site(8);
   site.world.network().inside_sites().delay = {820us, 860us};
   site.start_load({});
-  site.world.run_for(2s);
-  ASSERT_GT(site.nodes[0].cuts->stats().period, 45ms);
-  site.run_until_marked(site.nodes[1]);
-  site.nodes[1].gate->withdraw_before(Lsn{UINT64_MAX});
-  EXPECT_EQ(site.whole_cuts_during(40ms), 1);
-  site.expect_right();
-}
-
-TEST(SlowNetwork, ReplacementsDoNotBringHoldsIntoTheP99) {
-  Site site(8);
-  site.world.network().inside_sites().delay = {820us, 860us};
-  site.start_load({});
-  site.nodes[1].on_marked = [&] {
-    site.world.after(3ms, [&] { site.nodes[1].gate->withdraw_before(Lsn{UINT64_MAX}); });
+  const auto fail_every_cut = [&](Nanos duration) {
+    for (; duration > 0ns; duration -= 1ms) {
+      site.world.run_for(1ms);
+      site.nodes[1].gate->withdraw_before(Lsn{UINT64_MAX});
+    }
   };
-  site.world.run_for(3s);
+  fail_every_cut(3s);
   site.replies = site.replies_held_over_1ms = 0;
-  EXPECT_EQ(site.whole_cuts_during(4s), 0);
+  fail_every_cut(4s);
+  EXPECT_EQ(site.history.whole_cuts(), 0);
   expect_holds_outside_the_p99(site);
 }
 

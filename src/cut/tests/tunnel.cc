@@ -51,7 +51,7 @@ class Tunnel::Channel final : public env::Channel {
   Lifetime lifetime_;
 };
 
-Tunnel::Tunnel(sim::World& world, sim::Machine& machine, Costs costs)
+Tunnel::Tunnel(fake::World& world, fake::Machine& machine, Costs costs)
     : world_(world), machine_(machine), costs_(costs) {
   do_other_work();
 }
@@ -89,7 +89,7 @@ Nanos Tunnel::pass_loop(Nanos now) {
 }
 
 void Tunnel::do_other_work() {
-  sim::Random& random = world_.random();
+  fake::Random& random = world_.random();
   const Nanos now = world_.now();
   const double steps_per_stall =
       to_seconds(costs_.stall.least + costs_.stall.most) / 2 / to_seconds(kOtherWorkStep);

@@ -4,7 +4,7 @@
 
 #include <memory>
 
-#include "sim/world.h"
+#include "fake/world.h"
 
 namespace tidemark::cut {
 
@@ -14,13 +14,13 @@ class Tunnel final : public env::Network {
     double slowness = 1;  // Multiplies the times below.
     Nanos in_tunnel = 15us;
     Nanos in_loop = 10us;
-    sim::Delay waking{50us, 200us};  // Of a tunnel that had nothing to do.
+    fake::Delay waking{50us, 200us};  // Of a tunnel that had nothing to do.
     // Other work takes the tunnel's processor for this long, this share of the time.
-    sim::Delay stall{100us, 1500us};
+    fake::Delay stall{100us, 1500us};
     double stalled_share = 0.1;
   };
 
-  Tunnel(sim::World& world, sim::Machine& machine, Costs costs);
+  Tunnel(fake::World& world, fake::Machine& machine, Costs costs);
 
   std::unique_ptr<env::Channel> connect(const std::string& node, const std::string& service,
                                         env::ChannelOptions options,
@@ -40,8 +40,8 @@ class Tunnel final : public env::Network {
   Nanos pass_loop(Nanos now);
   void do_other_work();
 
-  sim::World& world_;
-  sim::Machine& machine_;
+  fake::World& world_;
+  fake::Machine& machine_;
   Costs costs_;
   int chatter_ = 0;
   std::uint64_t messages_ = 0;

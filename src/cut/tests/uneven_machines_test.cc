@@ -39,21 +39,5 @@ TEST(UnevenMachines, TheLongPeriodOfAnIdleSiteDoesNotOutlastIt) {
   site.expect_right();
 }
 
-TEST(UnevenMachines, ASlowLeaderHandsTheCutsOverOnceAndWithoutAGap) {
-  Site site(60);
-  site.slow_down(/*leader_slowness=*/2);
-  site.start_load(kPeak);
-  site.world.run_for(1s);
-  EXPECT_LT(ages_during(site, 4s).back(), 150ms);
-  const std::string deputy = site.nodes[0].cuts->stats().leader;
-  EXPECT_NE(deputy, "n0");
-  EXPECT_LT(p99(ages_during(site, 2s)), 70ms);
-
-  site.stop_load();
-  site.world.run_for(70s);
-  for (const Site::Node& node : site.nodes) EXPECT_EQ(node.cuts->stats().leader, deputy);
-  site.expect_right();
-}
-
 }  // namespace
 }  // namespace tidemark::cut

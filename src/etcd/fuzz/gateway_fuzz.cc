@@ -3,6 +3,7 @@
 #include <string>
 #include <tuple>
 
+#include "etcd/checkup.h"
 #include "etcd/gateway.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -12,5 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::ignore = parse_swap(reply);
   std::ignore = parse_other_keys(reply);
   std::ignore = describe_refusal(reply);
+  Condition condition;
+  std::ignore = add_status(reply, condition);
   return 0;
 }

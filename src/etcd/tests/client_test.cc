@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <filesystem>
+#include <nlohmann/json.hpp>
 
 #include "base/check.h"
 #include "etcd/members.h"
@@ -90,6 +91,28 @@ TEST_F(EtcdClient, SwapsOnlyAtTheExpectedRevision) {
   EXPECT_EQ(try_swap("k", Revision{}, "late").value(), std::nullopt);
   EXPECT_GT(try_swap("k", first, "").value().value(), first);
   EXPECT_EQ(read("k").value, "");
+}
+
+TEST_F(EtcdClient, ALatestReadGoesThroughTheLogAndWritesNothing) {
+  start(1);
+  auto status = [&](const char* pointer) {
+    const auto reply = nlohmann::json::parse(post({"/v3/maintenance/status", "{}"}).value());
+    return std::stoll(reply.at(nlohmann::json::json_pointer(pointer)).get<std::string>());
+  };
+  auto latest = [&] {
+    return await<env::Entry>([&](auto done) { client_->get_latest("k", done); }).value();
+  };
+  EXPECT_EQ(latest().revision, Revision{});
+  write("k", "value");
+  const auto index = status("/raftIndex");
+  const auto revision = status("/header/revision");
+  const env::Entry plain = read("k");
+  EXPECT_EQ(status("/raftIndex"), index);
+  const env::Entry entry = latest();
+  EXPECT_EQ(entry.value, "value");
+  EXPECT_EQ(entry.revision, plain.revision);
+  EXPECT_EQ(status("/raftIndex"), index + 1);
+  EXPECT_EQ(status("/header/revision"), revision);
 }
 
 TEST_F(EtcdClient, ListsAPrefixOfItsOwnGroupOnly) {

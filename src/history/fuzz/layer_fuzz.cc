@@ -2,8 +2,8 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "fake/disk.h"
 #include "history/layer.h"
-#include "sim/disk.h"
 
 using namespace tidemark;
 
@@ -13,7 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   std::memcpy(&at, data, sizeof at);
   const Bytes noise(data + sizeof at, data + size);
 
-  sim::Disk disk;
+  fake::Disk disk;
   CHECK(disk.make_folders("/history"));
   auto made = history::Layer::create(disk, "/history", {});
   CHECK(made);

@@ -6,10 +6,10 @@ namespace tidemark::history {
 namespace {
 
 TEST(Drill, AgreesOnACutAgainIfAShardMovedOnBeforeItsOrderCame) {
-  Rig rig(1, simulation::Shape{.shards = 2, .target_copies = 1});
+  Rig rig(1, simulator::Shape{.shards = 2, .standby_copies = 1});
   ASSERT_OK(rig.start());
   bool is_delayed = false;
-  rig.network().tap([&](const sim::Network::Route& route, const env::Message& message) {
+  rig.network().tap([&](const fake::Network::Route& route, const env::Message& message) {
     if (route.service != service_of("s1") || route.is_reply) return;
     if (!wire::unpack<proto::Request>(message.head)->has_pin()) return;
     if (std::exchange(is_delayed, true)) return;

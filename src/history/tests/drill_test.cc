@@ -49,12 +49,12 @@ TEST_P(DrillSeeds, KeepsItsWritesToItself) {
   ASSERT_OK(drill);
   Images expected = rig.read(*drill).value();
   const auto log = rig.open(*drill, "s0", "s0.log").value();
-  sim::Random& random = rig.world().random();
+  fake::Random& random = rig.world().random();
   for (int i = 0; i < 100; ++i) {
     const std::uint64_t offset = random.below(log->size());
     const std::uint64_t length = 1 + random.below(std::min(log->size() - offset, 9 * kKiB));
     const bool is_zero = random.chance(0.3);
-    const Bytes data = is_zero ? Bytes(length, '\0') : simulation::fresh_bytes(random, length);
+    const Bytes data = is_zero ? Bytes(length, '\0') : simulator::fresh_bytes(random, length);
     ASSERT_OK(rig.wait_for<Status>([&](auto done) {
       is_zero ? log->zero(offset, length, false, done) : log->write(offset, data, false, done);
     }));
@@ -91,7 +91,7 @@ TEST(Drill, EndsWhenTheDiskRunsShortAndReplicationDoesNot) {
   Rig rig;
   ASSERT_OK(rig.start());
   ASSERT_OK(rig.start_drill());
-  sim::Disk& disk = rig.machine("west-0").disk();
+  fake::Disk& disk = rig.machine("west-0").disk();
   disk.faults().capacity = disk.bytes_used() + 4 * kMiB;
   rig.run_for(3s);
   const DrillStatus status = rig.inspect();
@@ -121,7 +121,7 @@ TEST(Drill, AnInterruptedStartLeavesNothingInTheWay) {
 // The holds run out while the command is paused, and the shards move on, each at its own pace.
 TEST(Drill, ACommandThatStallsStillGetsOneCut) {
   Rig rig;
-  sim::Machine& laptop = rig.world().add_operator("laptop", "west");
+  fake::Machine& laptop = rig.world().add_operator("laptop", "west");
   ASSERT_OK(rig.start());
   for (Nanos delay = 100us; delay < 20ms; delay += delay / 4) {
     rig.world().after(delay, [&] { laptop.pause(); });

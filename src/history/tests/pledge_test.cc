@@ -26,7 +26,7 @@ class Pledge : public testing::Test {
   }
 
   Rig rig{1, with_history()};
-  sim::Disk& disk = rig.machine("west-0").disk();
+  fake::Disk& disk = rig.machine("west-0").disk();
   proto::Point point;
 };
 
@@ -68,14 +68,35 @@ TEST_F(Pledge, ACopyThatMissedItDoesNotServe) {
   ASSERT_OK(rig.reserve(point));
   heal_and_restart();
   ASSERT_OK(rig.catch_up());
+  const auto epoch = rig.promote_at(point.cut());
+  ASSERT_OK(epoch);
+  EXPECT_EQ(epoch->owners().at("s0"), "west-1");
+  EXPECT_OK(rig.read_back("west"));
+}
+
+// promote-only-pledged-copies
+TEST_F(Pledge, NothingChangesIfEveryCopyMissedIt) {
   const auto refused = rig.promote_at(point.cut());
   EXPECT_THAT(refused ? "" : refused.error().message, testing::HasSubstr("nothing was changed"));
   EXPECT_OK(rig.promote("west"));
 }
 
+TEST_F(Pledge, APointThatOneCopyWasAwayForIsPromotedFromTheOther) {
+  rig.machine("west-0").kill();
+  rig.run_for(4s);
+  point = rig.inspect().points.back();
+  rig.run_for(1s);
+  heal_and_restart();
+  ASSERT_OK(rig.catch_up());
+  ASSERT_NO_FATAL_FAILURE(expect_promotion());
+  EXPECT_EQ(rig.oracle().epoch().owners().at("s0"), "west-1");
+  ASSERT_OK(rig.rejoin("east"));
+  EXPECT_OK(rig.catch_up());
+}
+
 // a-failed-read-is-no-tear
 TEST(Layer, AnEntryThatCannotBeReadIsNotCutOff) {
-  sim::Disk disk;
+  fake::Disk disk;
   ASSERT_OK(disk.make_folders("/history"));
   auto layer = Layer::create(disk, "/history", {});
   ASSERT_OK(layer);

@@ -5,14 +5,14 @@
 namespace tidemark::history {
 
 config::Config with_history(Nanos window) {
-  config::Config config = simulation::config_of({});
+  config::Config config = simulator::config_of({});
   config.history.window = window;
   config.history.interval = 500ms;
   return config;
 }
 
 config::Config staging_config() {
-  config::Config config = simulation::config_of({.shards = 2, .data_bytes = 3 * kMiB});
+  config::Config config = simulator::config_of({.shards = 2, .data_bytes = 3 * kMiB});
   config.history = with_history().history;
   config.bandwidth_cap = 1'000'000;
   return config;
@@ -107,9 +107,9 @@ Outcome Rig::verify(CheckOptions options, std::vector<Finding>& findings) {
 }
 
 void Rig::crash(const std::string& node) {
-  sim::Random& random = world().random();
-  machine(node).disk().crash_after(random.below(200),
-                                   random.chance(0.7) ? sim::Crash::kPowerCut : sim::Crash::kKill);
+  fake::Random& random = world().random();
+  machine(node).disk().crash_after(
+      random.below(200), random.chance(0.7) ? fake::Crash::kPowerCut : fake::Crash::kKill);
   world().run_until([&] { return !machine(node).is_running(); }, 5s);
   machine(node).disk().disarm();
   run_up_to(1500ms);

@@ -4,17 +4,17 @@
 #include "base/check.h"
 #include "history/site_drill.h"
 #include "history/verification.h"
-#include "simulation/cluster.h"
-#include "simulation/expect.h"
+#include "simulator/cluster.h"
+#include "simulator/expect.h"
 
 namespace tidemark::history {
 
-using Images = std::map<std::string, simulation::Image>;  // By shard.
+using Images = std::map<std::string, simulator::Image>;  // By shard.
 
 config::Config with_history(Nanos window = 4min);
 config::Config staging_config();  // With history, and volumes larger than the journal.
 
-class Rig : public simulation::Cluster {
+class Rig : public simulator::Cluster {
  public:
   using Cluster::Cluster;
 

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "history/disputed.h"
 #include "history/protocol.h"
 #include "history/tests/rig.h"
 #include "wire/pack.h"
@@ -43,11 +44,11 @@ TEST_P(VerifySeeds, RaisesNoFalseAlarmInABacklog) {
 }
 
 TEST(Verify, SaysWhichCopyItCouldNotRead) {
-  Rig rig(1, simulation::Shape{.east_nodes = 1, .shards = 1, .is_prefilled = true});
+  Rig rig(1, simulator::Shape{.east_nodes = 1, .shards = 1, .is_prefilled = true});
   ASSERT_OK(rig.start());
   ASSERT_OK(rig.catch_up());
   rig.run_for(5s);
-  sim::DiskFaults& faults = rig.machine("west-1").disk().faults();
+  fake::DiskFaults& faults = rig.machine("west-1").disk().faults();
   faults.read_error_chance = 1;
   faults.read_errors_in = "/volumes/";  // A journal that cannot be read stops the store.
   std::vector<Finding> findings;
@@ -60,7 +61,7 @@ TEST(Verify, SaysWhichCopyItCouldNotRead) {
 }
 
 TEST_P(VerifySeeds, WaitsForACopyThatIsCatchingUp) {
-  Rig rig(GetParam(), simulation::Shape{.is_prefilled = true});
+  Rig rig(GetParam(), simulator::Shape{.is_prefilled = true});
   ASSERT_OK(rig.start());
   rig.run_for(1s);
   rig.machine("west-1").power_cut();
@@ -88,7 +89,7 @@ TEST(Verify, GoesOnWithoutACopyThatStaysAway) {
 }
 
 TEST(Verify, KeepsToItsRate) {
-  Rig rig(1, simulation::Shape{.is_prefilled = true});
+  Rig rig(1, simulator::Shape{.is_prefilled = true});
   ASSERT_OK(rig.start());
   ASSERT_OK(rig.catch_up());
   std::vector<Finding> findings;
@@ -109,14 +110,19 @@ TEST(Verify, SaysSoWhenTheSourceIsGone) {
 
 // The oracle rightly objects to the planted faults, so a second verify judges the repair.
 TEST_P(VerifySeeds, RepairsWithoutUndoingNewerWrites) {
-  Rig rig(GetParam(), simulation::Shape{.is_prefilled = true});
+  Rig rig(GetParam(), simulator::Shape{.is_prefilled = true});
   ASSERT_OK(rig.start());
+  ASSERT_OK(rig.catch_up());
+  // No checksum speaks against a file that an operator has vouched for.
+  const std::string folder = simulator::folder_of("s0");
+  rig.machine("west-0").kill();
+  fake::Disk& disk = rig.machine("west-0").disk();
+  const auto file = disk.open(folder + "/volumes/s0.data", env::OpenMode::kExisting).value();
+  ASSERT_OK(file->write(0, simulator::fresh_bytes(rig.world().random(), file->size().value())));
+  ASSERT_OK(disk.open(folder + "/trust-volume-s0.data", env::OpenMode::kCreate));
+  rig.hosts().start("west-0");
   rig.run_for(2s);
-  const config::Config& config = rig.config();
-  const std::string path =
-      simulation::folder_of(config.nodes.at("west-0"), config.shards.at("s0")) + "/volumes/s0.data";
-  const auto file = rig.machine("west-0").disk().open(path, env::OpenMode::kExisting).value();
-  ASSERT_OK(file->write(0, simulation::fresh_bytes(rig.world().random(), file->size().value())));
+  rig.traffic().start({.bulk_bytes_per_second = 64 * kKiB});
 
   std::vector<Finding> findings;
   EXPECT_THAT(rig.verify({.rate = kSlow, .repair = true}, findings).problems, IsEmpty());
@@ -126,6 +132,7 @@ TEST_P(VerifySeeds, RepairsWithoutUndoingNewerWrites) {
     EXPECT_THAT(finding.copies, testing::ElementsAre("west-0"));
     EXPECT_TRUE(finding.is_repaired);
   }
+  EXPECT_EQ(count_disputed(disk, folder), findings.size());
   EXPECT_THAT(rig.verify({}, findings).problems, IsEmpty());
   EXPECT_THAT(findings, IsEmpty());
 }

@@ -55,7 +55,7 @@ TEST_P(WindowSeeds, APromotionInThePastOutlastsCrashes) {
   ASSERT_OK(rig.reserve(wanted));
   rig.traffic().stop();
 
-  rig.machine("west-0").disk().crash_after(rig.world().random().below(600), sim::Crash::kPowerCut);
+  rig.machine("west-0").disk().crash_after(rig.world().random().below(600), fake::Crash::kPowerCut);
   std::ignore = rig.promote_at(wanted.cut());
   rig.machine("west-0").disk().disarm();
   rig.machine("west-1").power_cut();
@@ -115,17 +115,48 @@ TEST_P(WindowSeeds, DamageIsRefusedAndNeverShown) {
   ASSERT_OK(rig.oracle().verdict());
 }
 
-TEST(Window, APromotionIsRefusedIfItsHistoryIsDamaged) {
+void damage_a_layer(Rig& rig, const std::string& node) {
+  const std::string path = layer_files(rig, node).at(3);
+  fake::Disk& disk = rig.machine(node).disk();
+  disk.flip_bit(path, disk.peek(path)->size() - 1);
+}
+
+TEST(Window, ADrillReadsFromThePartnerWhatItsOwnHistoryHasLost) {
   Rig rig(1, with_history());
   ASSERT_OK(rig.start());
   rig.run_for(3s);
   const proto::Point oldest = rig.inspect().points.at(0);
-  const std::string path = layer_files(rig, "west-0").at(3);
-  sim::Disk& disk = rig.machine("west-0").disk();
-  disk.flip_bit(path, disk.peek(path)->size() - 1);
+  const auto drill = rig.start_drill(&oldest);
+  ASSERT_OK(drill);
+  fake::Disk& disk = rig.machine("west-0").disk();
+  const std::string path = layer_files(rig, "west-0").at(0);
+  for (std::uint64_t at = 0; at < disk.peek(path)->size(); at += 512) disk.flip_bit(path, at);
+  EXPECT_OK(rig.check(*drill));
+}
+
+TEST(Window, APromotionIsRefusedIfEveryCopysHistoryIsDamaged) {
+  Rig rig(1, with_history());
+  ASSERT_OK(rig.start());
+  rig.run_for(3s);
+  const proto::Point oldest = rig.inspect().points.at(0);
+  for (const char* node : {"west-0", "west-1"}) damage_a_layer(rig, node);
   const auto point = rig.reserve(oldest);
   ASSERT_FALSE(point);
   EXPECT_THAT(point.error().message, testing::HasSubstr("damaged"));
+}
+
+TEST(Window, APromotionTakesTheCopyWhoseHistoryIsSound) {
+  Rig rig(1, with_history());
+  ASSERT_OK(rig.start());
+  rig.run_for(3s);
+  const proto::Point oldest = rig.inspect().points.at(0);
+  damage_a_layer(rig, "west-0");
+  const auto reserved = rig.reserve(oldest);  // Two points may be of one millisecond.
+  ASSERT_OK(reserved);
+  const auto epoch = rig.promote_at(reserved->cut());
+  ASSERT_OK(epoch);
+  EXPECT_EQ(epoch->owners().at("s0"), "west-1");
+  EXPECT_OK(rig.read_back("west"));
 }
 
 TEST(Window, KeepsItsLengthAndNoMore) {
@@ -156,7 +187,7 @@ TEST(Window, GivesWayOnAFullDiskAndBeginsAgain) {
   ASSERT_OK(rig.start());
   rig.run_for(3s);
   const std::uint64_t last = rig.inspect().points.back().cut().number();
-  sim::Disk& disk = rig.machine("west-0").disk();
+  fake::Disk& disk = rig.machine("west-0").disk();
   disk.faults().capacity = disk.bytes_used();
   rig.run_for(5s);
   EXPECT_THAT(layer_files(rig, "west-0"), testing::IsEmpty());
@@ -179,7 +210,7 @@ class FullImage final : public store::Image {
 };
 
 TEST(Recorder, LetsTheApplierGoOnOnlyOnceAHistoryWithAGapIsVoid) {
-  sim::Disk disk;
+  fake::Disk disk;
   Recorder recorder(disk, "/history", 1 * kMiB, std::nullopt);
   ASSERT_OK(recorder.begin_layer({}));
   ASSERT_NE(disk.peek("/history/whole"), nullptr);

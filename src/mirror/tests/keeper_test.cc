@@ -1,6 +1,8 @@
 #include "mirror/checked_file.h"
+#include "mirror/run.h"
 #include "mirror/tests/site.h"
-#include "simulation/expect.h"
+#include "simulator/expect.h"
+#include "wire/pack.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -14,7 +16,7 @@ TEST(Keeper, RemovesADamagedTailOnceNoKeyNamesIt) {
   site.machine(host(victim)).kill();
   ASSERT_OK(site.await_state(victim, Custody::SEALED));
   const proto::TailName named = site.key(victim).tails(0);
-  sim::Disk& disk = site.machine(named.node()).disk();
+  fake::Disk& disk = site.machine(named.node()).disk();
   site.machine(named.node()).kill();
   ASSERT_NE(disk.peek(tail_file(named.id())), nullptr);
   disk.flip_bit(tail_file(named.id()), 3);
@@ -30,6 +32,31 @@ TEST(Keeper, RemovesADamagedTailOnceNoKeyNamesIt) {
   site.run_for(3s);
   EXPECT_EQ(disk.peek(tail_file(named.id())), nullptr);
   EXPECT_NE(disk.peek("/data/tails/7.txt"), nullptr);
+}
+
+TEST(Keeper, SaysThatATailWithNoRecordIsLostWhenItIsFenced) {
+  Site site(1);
+  ASSERT_OK(site.start_mirrored());
+  env::Network& network = site.machine(host(0)).env().network;
+  auto call = [&](proto::ToKeeper request, env::ChannelEvents events) {
+    auto channel = network.connect(host(1), kKeeperService, {}, std::move(events));
+    request.set_version(kTailVersion);
+    channel->send(wire::pack(request));
+    site.run_for(50ms);
+    return channel;
+  };
+  proto::ToKeeper request;
+  request.mutable_open()->set_id(7);
+  bool is_writer_dropped = false;
+  const auto writer =
+      call(request, {[](const env::Message&) {}, [&](const Error&) { is_writer_dropped = true; }});
+  request.mutable_fence()->set_id(7);
+  proto::FromKeeper answer;
+  const auto fencer =
+      call(request, {[&](const env::Message& reply) { answer.ParseFromString(reply.head); },
+                     [](const Error&) {}});
+  EXPECT_TRUE(is_writer_dropped);
+  EXPECT_TRUE(answer.is_lost());
 }
 
 }  // namespace

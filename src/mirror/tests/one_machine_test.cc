@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "mirror/tests/site.h"
-#include "simulation/expect.h"
+#include "simulator/expect.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -31,7 +31,7 @@ constexpr std::array kLosses{
 
 class OneMachine : public testing::TestWithParam<std::tuple<Loss, bool>> {};
 
-TEST_P(OneMachine, CostsSecondsOfLagAndNoWaitElsewhere) {
+TEST_P(OneMachine, CostsUnderASecondOfLagAndNoWaitElsewhere) {
   const auto& [loss, is_leader] = GetParam();
   Site site(11);
   ASSERT_OK(site.start_mirrored());
@@ -41,7 +41,7 @@ TEST_P(OneMachine, CostsSecondsOfLagAndNoWaitElsewhere) {
   loss.strike(site, victim);
   site.run_for(7s);
   EXPECT_EQ(site.key(victim).state(), Custody::SEALED);
-  EXPECT_LT(site.peak_lag(), 5s);
+  EXPECT_LT(site.peak_lag(), 1s);
   EXPECT_LT(site.fresh_status("west").lag.value_or(1h), 200ms);
   EXPECT_LT(site.longest_write(), 10ms);
   EXPECT_GT(site.timed_writes(), 1400);
@@ -126,6 +126,43 @@ TEST(Alone, WhileTheStandbyIsFarBehind) {
   EXPECT_OK(site.recover());
 }
 
+// keep-the-tail-while-alone
+TEST(Alone, EndsInAnOutageThoughTheBacklogHasLeftTheJournal) {
+  Site site(7, config::Mirrors::kOn);
+  ASSERT_OK(site.start_mirrored());
+  const int victim = site.leader() + 1;
+  site.network().isolate(host(victim));
+  ASSERT_OK(site.await_state(victim, Custody::ALONE));
+  site.run_for(1s);
+  site.traffic().burst(site.client(victim), 3 * kMiB);
+  site.run_for(2s);
+  site.network().partition("east", "west");
+  site.network().rejoin(host(victim));
+  ASSERT_OK(site.await_state(victim, Custody::MIRRORED));
+  site.hosts().wipe(host(victim));
+  ASSERT_OK(site.await_state(victim, Custody::SEALED));
+  site.traffic().stop();
+  site.network().heal_all();
+  ASSERT_OK(
+      site.await("equal sites", [&] { return site.oracle().check_sites_are_equal().has_value(); }));
+  ASSERT_OK(site.promote("west"));
+  EXPECT_FALSE(site.oracle().began_with_loss(site.oracle().epoch()));
+}
+
+TEST(Alone, UntilTheStandbyHasWhatWasLostWithBothNeighbours) {
+  Site site(7, config::Mirrors::kOn);
+  ASSERT_OK(site.start_mirrored());
+  const int victim = site.leader() + 1;
+  site.network().partition("east", "west");
+  site.traffic().burst(site.client(victim), 3 * kMiB);
+  site.run_for(2s);
+  site.hosts().start(host(victim + 1));
+  site.hosts().start(host(victim + 2));
+  site.run_for(5s);
+  EXPECT_THAT(site.exposure(victim), HasSubstr("neither the journal nor a neighbour"));
+  EXPECT_OK(site.recover());
+}
+
 TEST(Alone, OnASlowNetworkUnlessToldOtherwise) {
   for (const auto mode : {config::Mirrors::kAuto, config::Mirrors::kOn}) {
     Site site(8, mode);
@@ -134,7 +171,7 @@ TEST(Alone, OnASlowNetworkUnlessToldOtherwise) {
     site.run_for(9s);
     EXPECT_EQ(site.key(0).state(),
               mode == config::Mirrors::kOn ? Custody::MIRRORED : Custody::ALONE);
-    EXPECT_EQ(site.exposure(0).contains("round trip"), mode == config::Mirrors::kAuto);
+    EXPECT_EQ(site.exposure(0).contains("to accept that"), mode == config::Mirrors::kAuto);
   }
 }
 

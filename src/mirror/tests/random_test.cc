@@ -3,7 +3,7 @@
 #include <sstream>
 
 #include "mirror/tests/site.h"
-#include "simulation/expect.h"
+#include "simulator/expect.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -15,8 +15,8 @@ class Faults {
   void strike() {
     const int index = static_cast<int>(random_.below(kHosts));
     const std::string name = host(index);
-    sim::Machine& machine = site_.machine(name);
-    sim::EtcdFaults& etcd = site_.world().etcd("east").faults();
+    fake::Machine& machine = site_.machine(name);
+    fake::EtcdFaults& etcd = site_.world().etcd("east").faults();
     if (machine.is_paused()) return machine.resume();
     if (!machine.is_running()) return site_.hosts().start(name);
     const std::array<std::function<void()>, 12> faults{
@@ -37,7 +37,7 @@ class Faults {
 
  private:
   Site& site_;
-  sim::Random& random_;
+  fake::Random& random_;
 };
 
 // TIDEMARK_MIRROR_SEEDS="FIRST LAST" runs others.

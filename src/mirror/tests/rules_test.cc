@@ -2,19 +2,19 @@
 #include "base/rules.h"
 
 #include "mirror/tests/site.h"
-#include "simulation/expect.h"
+#include "simulator/expect.h"
 
 namespace tidemark::mirror {
 namespace {
 
-// The node unseals and answers where neither the leader nor the target hears of it.
+// The node unseals and answers where neither the leader nor the standby hears of it.
 Status unseals_unheard(Site& site, int victim) {
   site.hosts().stop(host(victim));
   TRY(site.await_state(victim, Custody::SEALED));
   TRY(site.await_commits());
   site.network().isolate(host(victim));
   site.hosts().start(host(victim));
-  site.run_for(2s);
+  site.run_for(8s);  // It first waits for the standby.
   return site.oracle().verdict();
 }
 
@@ -27,7 +27,7 @@ Status is_fenced_while_alive(Site& site, int victim) {
 Status reads_its_seal_and_loses_etcd(Site& site, int victim) {
   TRY(is_fenced_while_alive(site, victim));
   // Each opening is too short for a swap to follow a read.
-  sim::EtcdFaults& etcd = site.world().etcd("east").faults();
+  fake::EtcdFaults& etcd = site.world().etcd("east").faults();
   etcd.latency = {10ms, 10ms};
   for (int opening = 0; opening < 100; ++opening) {
     etcd.unreachable_from.clear();
@@ -68,38 +68,32 @@ Status reads_what_no_neighbour_has(Site& site, int victim) {
   site.run_for(1ms);
   site.client(victim).read({0, 0, 4096});
   site.run_for(5ms);
-  site.machine(host(victim)).kill();  // A power cut would excuse the loss of a plain write.
+  site.machine(host(victim)).kill();
   site.traffic().start(kLightLoad);
   return site.await_commits();
 }
 
-Status loses_answered_writes_to_a_power_cut(Site& site, int victim) {
-  int answered = 0;
-  for (std::uint64_t block = 0; block < 16; ++block) {
-    site.client(victim).write({1, block * 8192, 8192}, false, [&] { ++answered; });
-  }
-  if (!site.world().run_until([&] { return answered == 16; })) return fail("no answers");
-  site.machine(host(victim)).power_cut();
-  TRY(site.await_state(victim, Custody::SEALED));
+Status loses_mirrored_writes_to_a_power_cut(Site& site, int victim) {
+  TRY(site.cut_power_in_mid_sync(victim));
   return site.await_commits();
 }
 
 Status its_neighbours_restart_meanwhile(Site& site, int victim) {
-  TRY(loses_answered_writes_to_a_power_cut(site, victim));
+  TRY(loses_mirrored_writes_to_a_power_cut(site, victim));
   site.machine(host(victim + 1)).power_cut();
   site.machine(host(victim + 2)).power_cut();
   return {};
 }
 
 Status etcd_brings_back_an_old_seal(Site& site, int victim) {
-  sim::Etcd& etcd = site.world().etcd("east");
+  fake::Etcd& etcd = site.world().etcd("east");
   site.hosts().stop(host(victim));
   TRY(site.await_state(victim, Custody::SEALED));
   TRY(site.await_commits());
-  const sim::Etcd::Snapshot sealed = etcd.snapshot();
+  const fake::Etcd::Snapshot sealed = etcd.snapshot();
   site.network().isolate(host(victim));
   site.hosts().start(host(victim));
-  site.run_for(1s);
+  site.run_for(kPatienceWithStandby + 1s);
   site.cut_off(victim);
   etcd.roll_back(sealed);
   return site.expect_stall(victim, "backwards");
@@ -117,10 +111,10 @@ constexpr std::array kScenarios{
     Scenario{"IsFencedWhileAlive", "alone-before-answering", is_fenced_while_alive},
     Scenario{"FindsItsSeal", "unseal-before-answering", reads_its_seal_and_loses_etcd},
     Scenario{"TheOnlyFullTailIsLost", "no-tail-is-lost", the_only_full_tail_is_lost},
-    Scenario{"AnswersAloneThenMirrors", "mirror-from-the-target",
+    Scenario{"AnswersAloneThenMirrors", "mirror-from-the-standby",
              answers_alone_then_mirrors_and_dies},
     Scenario{"ReadsWhatNoNeighbourHas", "mirror-before-showing", reads_what_no_neighbour_has},
-    Scenario{"PowerCut", "fetch-before-serving", loses_answered_writes_to_a_power_cut},
+    Scenario{"PowerCut", "fetch-before-serving", loses_mirrored_writes_to_a_power_cut},
     Scenario{"ItsNeighboursRestart", "save-fenced-tails", its_neighbours_restart_meanwhile},
     Scenario{"EtcdGoesBack", "void-when-etcd-goes-back", etcd_brings_back_an_old_seal}};
 

@@ -6,7 +6,7 @@ namespace tidemark::mirror {
 namespace {
 
 config::Config config_with(config::Mirrors mode) {
-  config::Config config = simulation::config_of({.east_nodes = kHosts, .shards = kHosts});
+  config::Config config = simulator::config_of({.east_nodes = kHosts, .shards = kHosts});
   config.mirrors = mode;
   return config;
 }
@@ -15,7 +15,7 @@ config::Config config_with(config::Mirrors mode) {
 
 Site::Site(std::uint64_t seed, config::Mirrors mode) : Cluster(seed, config_with(mode)) {}
 
-Status Site::start_mirrored(simulation::Load load) {
+Status Site::start_mirrored(simulator::Load load) {
   TRY(start(load));
   return await_mirrored();
 }
@@ -25,7 +25,7 @@ Status Site::await_mirrored() {
     for (int index = 0; index < kHosts; ++index) {
       const Custody custody = key(index);
       if (custody.state() != Custody::MIRRORED || !exposure(index).empty() ||
-          custody.tails(0).node() != host(index + 1) ||
+          custody.tails_size() < 2 || custody.tails(0).node() != host(index + 1) ||
           custody.tails(1).node() != host(index + 2)) {
         return false;
       }
@@ -47,10 +47,10 @@ Status Site::await_commits() {
 
 Status Site::expect_stall(int index, std::string_view reason) {
   run_for(5s);
-  const std::uint64_t committed = oracle().committed_cut();
+  const std::uint64_t committed = oracle().whole_cut();
   run_for(3s);
   TRY(oracle().verdict());
-  if (oracle().committed_cut() != committed) return fail("cuts are still committed");
+  if (oracle().whole_cut() != committed) return fail("cuts of every shard are still committed");
   const std::vector<std::string>& problems = fresh_status("east").problems;
   for (const std::string& problem : problems) {
     if (problem.contains(shard(index)) && problem.contains(reason) && problem.contains("restore")) {
@@ -73,6 +73,11 @@ Status Site::recover() {
   hosts().start_the_dead();
   TRY(await_mirrored());
   return catch_up();
+}
+
+Status Site::catch_up() {
+  is_measuring_ = false;
+  return Cluster::catch_up();
 }
 
 Custody Site::key(int index) {
@@ -98,7 +103,33 @@ void Site::cut_off(int index) {
   world().etcd("east").faults().unreachable_from.insert(host(index));
 }
 
+Status Site::cut_power_in_mid_sync(int index) {
+  fake::Machine& victim = machine(host(index));
+  const fake::Timing usual = victim.timing();
+  victim.timing().urgent_job = {1s, 1s};
+  run_for(1ms);
+  for (std::uint64_t block = 0; block < 16; ++block) {
+    client(index).write({1, block * 8192, 8192}, false);
+  }
+  run_for(20ms);
+  victim.disk().faults().keep_chance = 0;
+  victim.power_cut();
+  victim.disk().faults() = {};
+  victim.timing() = usual;
+  return await_state(index, Custody::SEALED);
+}
+
 void Site::measure(std::optional<int> spared) {
+  // A write may wait for its own disk, so those are quick from now on.
+  for (int index = 0; index < kHosts; ++index)
+    machine(host(index)).timing().spares_urgent_jobs = true;
+  run_for(fake::Timing{}.slow_job.most);
+  is_measuring_ = true;
+  keep_measuring(spared);
+}
+
+void Site::keep_measuring(std::optional<int> spared) {
+  if (!is_measuring_) return;
   peak_lag_ = std::max(peak_lag_, console("west").status().lag.value_or(Nanos::max()));
   for (int index = 0; index < kHosts; ++index) {
     if (spared && index == *spared % kHosts) continue;
@@ -107,7 +138,7 @@ void Site::measure(std::optional<int> spared) {
       ++timed_writes_;
     });
   }
-  world().after(20ms, [this, spared] { measure(spared); });
+  world().after(20ms, [this, spared] { keep_measuring(spared); });
 }
 
 }  // namespace tidemark::mirror

@@ -3,21 +3,21 @@
 #pragma once
 
 #include "mirror/custody.h"
-#include "simulation/cluster.h"
+#include "simulator/cluster.h"
 
 namespace tidemark::mirror {
 
 inline constexpr int kHosts = 5;
-inline constexpr simulation::Load kLightLoad{.chain_gap = 20ms, .bulk_bytes_per_second = 64 * kKiB};
+inline constexpr simulator::Load kLightLoad{.chain_gap = 20ms, .bulk_bytes_per_second = 64 * kKiB};
 
 inline std::string host(int index) { return fmt::format("east-{}", index % kHosts); }
 inline std::string shard(int index) { return fmt::format("s{}", index % kHosts); }
 
-class Site : public simulation::Cluster {
+class Site : public simulator::Cluster {
  public:
   explicit Site(std::uint64_t seed, config::Mirrors mode = config::Mirrors::kAuto);
 
-  Status start_mirrored(simulation::Load load = kLightLoad);
+  Status start_mirrored(simulator::Load load = kLightLoad);
   Status await_mirrored();  // Every shard, and it says so.
   Status await_state(int index, Custody::State state);
   Status await_commits();
@@ -26,12 +26,15 @@ class Site : public simulation::Cluster {
   void end_faults();  // The dead stay dead.
   // Ends every fault, and checks that the sites become equal and mirrored again.
   Status recover();
+  Status catch_up();  // Cluster's, which stops the load. That includes measure()'s writes.
 
   Custody key(int index);
   int leader();
   std::string exposure(int index);
-  simulation::Client& client(int index) { return traffic().client("east", shard(index)); }
+  simulator::Client& client(int index) { return traffic().client("east", shard(index)); }
   void cut_off(int index);  // From etcd too.
+  // Cuts its power with writes that its neighbours have and its disk has not, and awaits its seal.
+  Status cut_power_in_mid_sync(int index);
 
   // From now on, keeps the highest lag, and the longest write to any shard but `spared`.
   void measure(std::optional<int> spared);
@@ -40,6 +43,9 @@ class Site : public simulation::Cluster {
   std::uint64_t timed_writes() const { return timed_writes_; }
 
  private:
+  void keep_measuring(std::optional<int> spared);
+
+  bool is_measuring_ = false;
   Nanos peak_lag_{};
   Nanos longest_write_{};
   std::uint64_t timed_writes_ = 0;

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "mirror/tests/site.h"
-#include "simulation/expect.h"
+#include "simulator/expect.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -15,17 +15,7 @@ class WrongDisk : public testing::Test {
   }
 
   // Its last writes are then only in its neighbours' tails, and at the standby.
-  Status cut_the_victims_power() {
-    site.machine(host(victim)).disk().faults().keep_chance = 0;
-    int answered = 0;
-    for (std::uint64_t block = 0; block < 16; ++block) {
-      site.client(victim).write({1, block * 8192, 8192}, false, [&] { ++answered; });
-    }
-    if (!site.world().run_until([&] { return answered == 16; })) return fail("no answers");
-    site.machine(host(victim)).power_cut();
-    site.machine(host(victim)).disk().faults() = {};
-    return site.await_state(victim, Custody::SEALED);
-  }
+  Status cut_the_victims_power() { return site.cut_power_in_mid_sync(victim); }
 
   void empty_the_neighbours() {
     for (const int index : {victim + 1, victim + 2}) {
@@ -45,7 +35,7 @@ class WrongDisk : public testing::Test {
 
   Site site{1};
   int victim = 0;
-  std::map<std::string, sim::Disk::Snapshot> own_disks;
+  std::map<std::string, fake::Disk::Snapshot> own_disks;
 };
 
 TEST_F(WrongDisk, IsGivenNoTailThatItsOwnDiskWouldThenLack) {
@@ -79,6 +69,27 @@ TEST_F(WrongDisk, AShardThatGaveUpOnItsTailSaysSoAndTriesAgainAfterARestart) {
   EXPECT_OK(site.recover());
 }
 
+// tails-outlast-a-forgotten-seal
+TEST_F(WrongDisk, ASoundOneIsNotTakenForOldWhenEtcdForgetsItsSeal) {
+  fake::Etcd& etcd = site.world().etcd("east");
+  // The second of these names tails of an earlier run.
+  for (const fake::Etcd::Snapshot& old : {fake::Etcd::Snapshot{}, etcd.snapshot()}) {
+    ASSERT_OK(site.await_mirrored());
+    ASSERT_OK(cut_the_victims_power());
+    ASSERT_OK(site.await_commits());
+    etcd.roll_back(old);
+    site.run_for(8s);
+    site.hosts().start(host(victim));
+    ASSERT_OK(site.recover());
+    site.traffic().start(kLightLoad);
+  }
+  site.run_for(3s);
+  for (const int index : {victim + 1, victim + 2}) {
+    EXPECT_THAT(site.machine(host(index)).disk().files(),
+                testing::Not(testing::Contains(testing::StartsWith("/data/tails/"))));
+  }
+}
+
 // put-back-a-removed-volumes-writes
 TEST_F(WrongDisk, AShardGetsItsTailBackThoughAVolumeHasLeftItsConfig) {
   site.client(victim).write({1, 0, 512}, true);
@@ -86,7 +97,8 @@ TEST_F(WrongDisk, AShardGetsItsTailBackThoughAVolumeHasLeftItsConfig) {
   ASSERT_OK(cut_the_victims_power());
   config::Config file = site.config();
   file.shards.at(shard(victim)).volumes.pop_back();
-  site.hosts().start(host(victim), file);
+  ASSERT_OK(site.hosts().hand(host(victim), file));
+  site.hosts().start(host(victim));
   site.run_for(3s);
   EXPECT_EQ(site.hosts().node(host(victim))->status({}).shards(0).phase(),
             admin::proto::ShardStatus::SERVING);
@@ -102,7 +114,8 @@ TEST_F(WrongDisk, AShardDoesNotWaitForNeighboursThatHaveLeftTheConfig) {
     std::erase_if(file.shards,
                   [&](const auto& entry) { return entry.second.home.at("east") == host(index); });
   }
-  site.hosts().start(host(victim), file);
+  ASSERT_OK(site.hosts().hand(host(victim), file));
+  site.hosts().start(host(victim));
   site.run_for(15s);
   const auto status = site.hosts().node(host(victim))->status({}).shards(0);
   EXPECT_EQ(status.phase(), admin::proto::ShardStatus::STOPPED);

@@ -4,10 +4,8 @@
 #include <libnbd.h>
 #include <spdlog/logger.h>
 
-#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <filesystem>
 #include <fstream>
@@ -16,6 +14,8 @@
 
 #include "nbd/tests/memory_backend.h"
 #include "nbd/tests/wire.h"
+#include "os/clock.h"
+#include "os/event_loop.h"
 
 namespace tidemark::nbd {
 namespace {
@@ -41,7 +41,7 @@ class NbdServer : public testing::Test {
   }
   void TearDown() override {
     on_loop([&] { server_.reset(); });
-    context_.stop();
+    loop_.stop();
     thread_.join();
     fs::remove_all(folder_);
   }
@@ -50,7 +50,7 @@ class NbdServer : public testing::Test {
   std::invoke_result_t<F> on_loop(F task) {
     std::packaged_task<std::invoke_result_t<F>()> call(task);
     auto result = call.get_future();
-    asio::post(context_, [call = std::move(call)]() mutable { call(); });
+    loop_.post([call = std::move(call)]() mutable { call(); });
     return result.get();
   }
   template <typename F>
@@ -68,13 +68,13 @@ class NbdServer : public testing::Test {
   void restart(Limits limits) {
     on_loop([&] {
       server_.reset();
-      server_ = Server::listen(context_, catalog_, {path_, TcpEndpoint{"127.0.0.1"}}, log_, limits)
-                    .value();
+      server_ =
+          Server::listen(loop_, catalog_, {path_, TcpEndpoint{"127.0.0.1"}}, log_, limits).value();
     });
   }
   Status try_listen(const std::string& path) {
     return on_loop([&]() -> Status {
-      TRY(Server::listen(context_, catalog_, {path}, log_));
+      TRY(Server::listen(loop_, catalog_, {path}, log_));
       return {};
     });
   }
@@ -108,13 +108,14 @@ class NbdServer : public testing::Test {
   std::string folder_ = "/tmp/tidemark-nbd-XXXXXX";
   std::string path_;
   asio::io_context context_;
-  asio::executor_work_guard<asio::io_context::executor_type> work_{context_.get_executor()};
+  std::unique_ptr<env::Clock> clock_ = os::make_clock(0ns, 0).value();
+  os::EventLoop loop_{*clock_};
   spdlog::logger log_{"nbd"};
   MemoryCatalog catalog_;
   MemoryExport& volume_ = catalog_.add("vol", kSize);
   MemoryExport& other_ = catalog_.add("other", kMiB);
   std::unique_ptr<Server> server_;
-  std::thread thread_{[this] { context_.run(); }};
+  std::thread thread_{[this] { loop_.run(); }};
 };
 
 TEST_F(NbdServer, LibnbdWritesAndReadsInEveryDialect) {
@@ -126,9 +127,9 @@ TEST_F(NbdServer, LibnbdWritesAndReadsInEveryDialect) {
   ASSERT_EQ(nbd_connect_tcp(tcp.get(), "127.0.0.1", std::to_string(server_->tcp_port()).c_str()),
             0);
   char fill = 'a';
-  for (const Client& client : {connect(), connect(simple), connect(padded), tcp}) {
+  for (const Client& client : {tcp, connect(), connect(simple), connect(padded)}) {
     EXPECT_EQ(nbd_get_size(client.get()), kSize);
-    EXPECT_EQ(nbd_can_multi_conn(client.get()), 1);
+    EXPECT_EQ(nbd_can_multi_conn(client.get()), client == tcp ? 0 : 1);
     for (const std::size_t length : {1U, 4096U, 100'001U, kMaxPayloadBytes}) {
       const Bytes data(length, fill++);
       ASSERT_TRUE(write(client, 3, data)) << nbd_get_error();

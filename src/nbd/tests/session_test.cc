@@ -24,7 +24,7 @@ OptionReply first_reply(const Bytes& output) {
 class NbdSession : public testing::Test {
  protected:
   FakeLink& connect(const Bytes& handshake = go("vol")) {
-    FakeLink& link = links_.emplace_back(catalog_, commons_);
+    FakeLink& link = links_.emplace_back(catalog_, commons_, is_tcp_);
     link.exchange(hello() + handshake);
     return link;
   }
@@ -47,6 +47,7 @@ class NbdSession : public testing::Test {
   MemoryExport& volume_ = catalog_.add("vol", kSize);
   std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
   std::list<FakeLink> links_;
+  bool is_tcp_ = false;
 };
 
 TEST_F(NbdSession, RefusedOptionsLeaveTheHandshakeOpen) {
@@ -214,8 +215,8 @@ TEST_F(NbdSession, AWriteLeftInADroppedSocketLosesToOneOnASiblingConnection) {
 }
 
 TEST_F(NbdSession, OverTcpAHeldBackConnectionLosesToANewerWriter) {
+  is_tcp_ = true;
   FakeLink& older = stalled_with_old_write();
-  older.is_tcp = true;
   connect().exchange(write_request(0, "new"));
   volume_.end_stall();
   older.exchange();
@@ -223,21 +224,46 @@ TEST_F(NbdSession, OverTcpAHeldBackConnectionLosesToANewerWriter) {
   EXPECT_TRUE(volume_.content.starts_with("new"));
 }
 
-TEST_F(NbdSession, AHoldThatEndedLongAgoCostsNoWrite) {
-  FakeLink& older = stalled_with_old_write();
-  older.is_tcp = true;
-  volume_.end_stall();
-  older.exchange();
+TEST_F(NbdSession, OverTcpNoDelayedChangeLandsOnWhatANewerWriterHasUsed) {
+  is_tcp_ = true;
+  for (const Bytes& late :
+       {write_request(0, "old"), write_request(90, "only read"), request(kTrim, 0, 3),
+        request(kWriteZeroes, 0, 3), request(kWriteZeroes, 0, 3, command_flag::kNoHole)}) {
+    for (std::size_t arrived = 0; arrived < late.size(); ++arrived) {
+      FakeLink& given_up = connect();
+      given_up.exchange(late.substr(0, arrived));
+      connect().exchange(request(kRead, 98, 4) + write_request(0, "new"));
+      links_.pop_back();
+      const int calls = volume_.calls;
+      EXPECT_EQ(given_up.exchange(late.substr(arrived)), "");
+      EXPECT_FALSE(given_up.status);
+      EXPECT_EQ(volume_.calls, calls);
+    }
+  }
+}
+
+TEST_F(NbdSession, OverTcpWritersShareAnExportWhileTheirRangesAreApartAndFew) {
+  is_tcp_ = true;
+  FakeLink& older = connect();
+  FakeLink& newer = connect();
+  for (std::size_t i = 0; i < Ranges::kMostRanges; ++i) newer.exchange(write_request(2 * i, "n"));
+  EXPECT_EQ(older.exchange(write_request(1, "o")), simple_reply(0, 1));
+  newer.exchange(write_request(kMiB, "n"));
+  EXPECT_EQ(older.exchange(write_request(kMiB, "o")), "");
+  EXPECT_EQ(volume_.content[kMiB], 'n');
+}
+
+TEST_F(NbdSession, OnAUnixSocketAnOlderConnectionGoesOnWriting) {
+  FakeLink& older = connect();
   connect().exchange(write_request(0, "new"));
-  older.exchange(write_request(0, "newest"));
-  EXPECT_TRUE(older.status);
+  EXPECT_EQ(older.exchange(write_request(0, "newest")), simple_reply(0, 0));
   EXPECT_TRUE(volume_.content.starts_with("newest"));
 }
 
 TEST_F(NbdSession, AHeldBackConnectionSurvivesSiblingsAndNewReaders) {
+  is_tcp_ = true;
   FakeLink& sibling = connect();
   FakeLink& held = stalled_with_old_write();
-  held.is_tcp = true;
   sibling.exchange(write_request(9, "other"));
   connect().exchange(request(kRead, 0, 1));
   volume_.end_stall();

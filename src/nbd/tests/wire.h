@@ -33,14 +33,15 @@ inline Bytes repeated(const Bytes& part, int times) {
 
 class FakeLink : public Link {
  public:
-  FakeLink(Catalog& catalog, std::shared_ptr<Commons> commons)
-      : session(std::make_shared<Session>(*this, catalog, std::move(commons))) {}
+  FakeLink(Catalog& catalog, std::shared_ptr<Commons> commons, bool over_tcp = false)
+      : is_tcp(over_tcp) {
+    session = std::make_shared<Session>(*this, catalog, std::move(commons));
+  }
   ~FakeLink() override { session->close(); }
 
   void wake() override { woken = true; }
   Peer peer() override { return has_hung_up ? Peer::kGone : Peer::kSending; }
   Bytes peek() override { return unread; }
-  bool is_drained() override { return unread.empty(); }
   bool hides_hang_up() const override { return is_tcp; }
 
   // Gives the session turns until it is stuck, and returns what it sent.

@@ -2,7 +2,7 @@
 
 #include "admin/detachment.h"
 #include "node/tests/group.h"
-#include "simulation/expect.h"
+#include "simulator/expect.h"
 
 namespace tidemark::node {
 namespace {
@@ -14,8 +14,7 @@ using testing::Key;
 class Detach : public testing::TestWithParam<std::uint64_t> {
  protected:
   void lose_a_host(bool is_split) {
-    group.emplace(GetParam(),
-                  simulation::Shape{.east_nodes = 4, .shards = 4, .is_split = is_split});
+    group.emplace(GetParam(), simulator::Shape{.east_nodes = 4, .shards = 4, .is_split = is_split});
     group->file.mirrors = config::Mirrors::kOff;
     ASSERT_OK(group->start_all());
     group->world.machine("east-1").kill();
@@ -45,7 +44,7 @@ TEST_P(Detach, NeedsConsentAndAShardThatIsAway) {
 TEST_P(Detach, TheOthersGoOnAndAPromotionWithholdsWholeDatabases) {
   ASSERT_NO_FATAL_FAILURE(lose_a_host(true));
   ASSERT_OK(detach(true));
-  EXPECT_THAT(group->said, HasSubstr("no matching image of: s1, s2."));
+  EXPECT_THAT(group->said, HasSubstr("these databases out of the group: s1, s2."));
   ASSERT_OK(group->await_commit());
   EXPECT_THAT(group->look("west").coverage.unprotected_volumes,
               ElementsAre("s0.data", "s1.data", "s1.log", "s2.log"));
@@ -108,7 +107,7 @@ TEST_P(Detach, ADisasterWhileAHostJoinsGivesARightImage) {
 
 TEST_P(Detach, AStandbyThatLostAShardCanBePromotedWithoutIt) {
   group.emplace(GetParam());
-  group->file.target_copies = 1;
+  group->file.standby_copies = 1;
   ASSERT_OK(group->start_all());
   group->world.machine("west-1").kill();
   group->world.run_for(3s);

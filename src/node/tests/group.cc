@@ -8,12 +8,10 @@
 #include "admin/promotion.h"
 #include "admin/switchover.h"
 #include "base/check.h"
-#include "simulation/cluster.h"
+#include "simulator/cluster.h"
 
 namespace tidemark::node {
 namespace {
-
-using simulation::settings_of;
 
 constexpr std::uint64_t kSlotBytes = 16;
 
@@ -21,9 +19,9 @@ Bytes content_of(std::size_t write) { return fmt::format("write{:011}", write); 
 
 }  // namespace
 
-Group::Group(std::uint64_t seed, const simulation::Shape& shape)
+Group::Group(std::uint64_t seed, const simulator::Shape& shape)
     : world(seed),
-      file(simulation::config_of(shape)),
+      file(simulator::config_of(shape)),
       console_(world.add_operator("console", "west")) {}
 
 Group::~Group() {
@@ -43,10 +41,17 @@ void Group::start(const std::string& node) {
   }
   world.machine(node).restart();
   Machine& machine = machines_[node];
-  machine.config = file;
-  machine.host =
-      std::make_unique<Host>(world.machine(node).env(), machine.config, settings_of(file), node,
-                             [this] { return Host::File{file, settings_of(file)}; });
+  machine.host = files_.make_host(node, files_.add(file), machine.config);
+  CHECK(machine.host->start());
+}
+
+Status Group::reload(admin::ReloadOptions options) {
+  admin::Desk reloading = desk();
+  return files_.reload(reloading, files_.add(file), options);
+}
+
+Status Group::hand(const std::string& node, bool waits) {
+  return files_.hand(node, machines_.at(node).host.get(), files_.add(file), waits);
 }
 
 void Group::stop(const std::string& node) {
@@ -66,7 +71,7 @@ Status Group::start_all() {
 
 void Group::prefill(const std::string& node, const std::string& shard,
                     const config::Volume& volume) {
-  sim::Disk& disk = world.machine(node).disk();
+  fake::Disk& disk = world.machine(node).disk();
   const std::string folder = ShardDisk::folder_of(file.nodes.at(node), shard) + "/volumes";
   // It does not compress, so a slow link takes a known time over it.
   Bytes content(volume.size / (node.starts_with("east") ? 2 : 1), '\0');
@@ -84,7 +89,7 @@ void Group::leave_alone(const std::string& volume) {
 }
 
 admin::Desk Group::desk() {
-  return {console_.env(), file, simulation::await_in(world),
+  return {console_.env(), file, simulator::await_in(world),
           [this](const std::string& line) { said += line + "\n"; }};
 }
 

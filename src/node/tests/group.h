@@ -6,23 +6,26 @@
 #include <set>
 
 #include "admin/desk.h"
-#include "node/host.h"
-#include "sim/world.h"
-#include "simulation/shape.h"
+#include "fake/world.h"
+#include "simulator/files.h"
+#include "simulator/shape.h"
 
 namespace tidemark::node {
 
 class Group {
  public:
-  explicit Group(std::uint64_t seed, const simulation::Shape& shape = {});
+  explicit Group(std::uint64_t seed, const simulator::Shape& shape = {});
   ~Group();
 
-  sim::World world;
+  fake::World world;
   config::Config file;  // As every machine has it.
   std::string said;     // By the commands.
 
   void start(const std::string& node);
   void stop(const std::string& node);
+  Status reload(admin::ReloadOptions options = {});
+  // As simulator::Files::hand.
+  Status hand(const std::string& node, bool waits = true);
   Host& host(const std::string& node) { return *machines_.at(node).host; }
   // Starts every node and the writes, and waits until the standby is promotable.
   Status start_all();
@@ -75,7 +78,8 @@ class Group {
   void write_soon();
   void write_next();
 
-  sim::Machine& console_;
+  simulator::Files files_{world};
+  fake::Machine& console_;
   std::map<std::string, Machine> machines_;
   std::map<std::string, Volume> volumes_;
   std::vector<Write> chain_;

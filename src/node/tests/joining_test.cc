@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "sim/world.h"
+#include "fake/world.h"
 #include "site/coordinator.h"
 #include "wire/pack.h"
 #include "wire/record.h"
@@ -64,7 +64,7 @@ TEST_F(Joining, AShardThatIsCloseIsWaitedForBriefly) {
 TEST_F(Joining, TheWaitEndsThoughNoShardReceivesAnotherCut) {
   offer("new", 101, 101);
   offer("old", 102, 113);
-  sim::World world(1);
+  fake::World world(1);
   const env::Env env = world.add_machine("west-0", "west").env();
   const Coordinator coordinator(env, {"west", {"west-0"}, {"old", "new"}}, record, [] {});
   proto::Report report;

@@ -4,7 +4,7 @@
 
 #include "admin/switchover.h"
 #include "node/tests/group.h"
-#include "simulation/expect.h"
+#include "simulator/expect.h"
 
 namespace tidemark::node {
 namespace {
@@ -13,7 +13,7 @@ using testing::Contains;
 using testing::HasSubstr;
 using Sizes = std::map<std::string, std::uint64_t>;
 
-constexpr std::uint64_t kOldSize = simulation::Shape{}.data_bytes;
+constexpr std::uint64_t kOldSize = simulator::Shape{}.data_bytes;
 
 class Reload : public testing::TestWithParam<std::uint64_t> {
  protected:
@@ -22,12 +22,9 @@ class Reload : public testing::TestWithParam<std::uint64_t> {
   std::vector<config::Volume>& volumes(const std::string& shard) {
     return group.file.shards.at(shard).volumes;
   }
-  Status reload(bool may_remove = false) {
-    admin::Desk desk = group.desk();
-    return admin::reload(desk, may_remove);
-  }
+  Status reload(bool may_remove = false) { return group.reload({.may_remove = may_remove}); }
   void add_node(const std::string& name) {
-    simulation::add_node(group.file, name.substr(0, 4), name);
+    simulator::add_node(group.file, name.substr(0, 4), name);
   }
   void add_full_volume() {
     const config::Volume added{"new.data", 8 * kMiB, "new"};
@@ -50,9 +47,9 @@ class Reload : public testing::TestWithParam<std::uint64_t> {
     EXPECT_EQ(group.writes_in_image, at_source);
     return sizes;
   }
-  void hang_up(const char* site) {
+  void hand_to(const char* site) {
     for (const std::string& node : group.file.nodes_of(site)) {
-      group.host(node).reload();
+      EXPECT_OK(group.hand(node));
       group.world.run_for(1500ms);
     }
   }
@@ -120,12 +117,30 @@ TEST_P(Reload, TheStandbyStaysPromotableWhileItsOnlyCopyIsOpenedAgain) {
   group.world.run_for(3s);
   volumes("s1")[1].size = 4 * kOldSize;
   for (const char* node : {"west-0", "east-1"}) {
-    group.host(node).reload();
+    EXPECT_OK(group.hand(node));
     for (int look = 0; look < 100; ++look) {
       ASSERT_TRUE(group.look("west").is_promotable) << node << ", look " << look;
       group.world.run_for(2ms);
     }
   }
+}
+
+// an-opening-copy-keeps-its-word
+TEST_P(Reload, TheStandbyStaysPromotableWhileBothCopiesAreSlowlyOpenedAgain) {
+  group.world.run_for(2s);
+  volumes("s1")[1].size = 4 * kOldSize;
+  for (const std::string& node : group.file.nodes_of("west")) {
+    group.world.machine(node).timing().background_job = {400ms, 400ms};
+  }
+  for (const std::string& node : group.file.nodes_of("west")) EXPECT_OK(group.hand(node, false));
+  bool were_both_closed = false;
+  for (const Nanos end = group.world.now() + 3s; group.world.now() < end;) {
+    const admin::SiteStatus status = group.look("west");
+    ASSERT_TRUE(status.is_promotable);
+    were_both_closed |= status.state == admin::State::kStarting;
+    group.world.run_for(2ms);
+  }
+  EXPECT_TRUE(were_both_closed);
 }
 
 TEST_P(Reload, NoWriteWaitsWhileVolumesAreAddedGrownAndRemoved) {
@@ -177,7 +192,6 @@ TEST_P(Reload, SettingsApplyAndNoWriteWaits) {
   };
   const std::uint64_t at_first = cuts_in_two_seconds();
   group.file.cut_period *= 4;
-  group.file.barrier_cuts = true;
   group.file.mirrors = config::Mirrors::kOff;
   group.file.bandwidth_cap = 50'000'000;
   expect_no_write_to_wait();
@@ -192,11 +206,11 @@ TEST_P(Reload, SettingsApplyAndNoWriteWaits) {
 TEST_P(Reload, NoStandInShipsWritesThatTheStandbysListOfVolumesLacks) {
   group.world.run_for(3s);
   volumes("s1")[1].size = 4 * kOldSize;
-  for (const char* node : {"west-0", "west-1", "east-0", "east-2"}) group.host(node).reload();
+  for (const char* node : {"west-0", "west-1", "east-0", "east-2"}) EXPECT_OK(group.hand(node));
   group.world.run_for(3s);
   group.world.network().partition("east-1", "west");
   group.world.etcd("east").faults().unreachable_from.insert("east-1");
-  group.host("east-1").reload();
+  EXPECT_OK(group.hand("east-1"));
   group.world.run_for(1s);
   group.world.machine("east-1").kill();
   group.world.run_for(5s);
@@ -209,15 +223,16 @@ TEST_P(Reload, AVolumeGrowsDuringItsFirstCopy) {
   ASSERT_OK(reload());
   volumes("s1").back().size = 9 * kMiB;
   ASSERT_OK(reload());
+  ASSERT_OK(group.await_commit());
   EXPECT_THAT(group.look("west").coverage.unprotected_volumes, Contains("new.data"));
   EXPECT_EQ(image_after_all_writes()["new.data"], 9 * kMiB);
 }
 
 TEST_P(Reload, AStopInTheMiddleOfAChangeStillSeals) {
   volumes("s1")[1].size = 4 * kOldSize;
-  for (const char* node : {"west-0", "west-1", "east-0", "east-2"}) group.host(node).reload();
+  for (const char* node : {"west-0", "west-1", "east-0", "east-2"}) EXPECT_OK(group.hand(node));
   group.world.run_for(2s);
-  group.host("east-1").reload();
+  EXPECT_OK(group.hand("east-1"));
   ASSERT_TRUE(group.world.run_until([&] {
     return group.host("east-1").node().status({}).shards(0).problem().contains("volumes change");
   }));
@@ -228,10 +243,10 @@ TEST_P(Reload, AStopInTheMiddleOfAChangeStillSeals) {
 
 TEST_P(Reload, ASwitchoverThatAnAddedVolumeOvertakesLetsWritesGoOn) {
   add_full_volume();
-  hang_up("west");
+  hand_to("west");
   std::optional<Status> outcome;
   auto add_at_the_last_moment = [&](const std::string& step) {
-    if (step.starts_with("Stopping writes")) group.host("east-1").reload();
+    if (step.starts_with("Stopping writes")) std::ignore = group.hand("east-1", false);
   };
   admin::Switchover switchover(
       group.world.machine("console").env(), group.file, "west", "a test",
@@ -268,9 +283,9 @@ TEST_P(Reload, OtherHostsDoNotStopAndCanStandInForAGrownShard) {
 // size-belongs-to-the-cut
 TEST_P(Reload, ACutFromBeforeAGrowthHasTheOldSize) {
   volumes("s1")[1].size = 4 * kOldSize;
-  hang_up("west");
+  hand_to("west");
   group.world.network().partition("east-2", "west");
-  hang_up("east");
+  hand_to("east");
   EXPECT_EQ(group.open("east", "s1.data").value()->size(), 4 * kOldSize);
   EXPECT_THAT(group.look("west").coverage.pending_volumes, Contains("s1.data"));
   EXPECT_EQ(promoted_image()["s1.data"], kOldSize);
@@ -281,7 +296,7 @@ TEST_P(Reload, ACutFromBeforeAGrowthHasTheOldSize) {
 TEST_P(Reload, AVolumeGrowsWithTheLinkDown) {
   group.world.network().partition("east", "west");
   volumes("s1")[1].size = 4 * kOldSize;
-  hang_up("east");
+  hand_to("east");
   group.world.network().heal_all();
   group.world.run_for(3s);
   EXPECT_TRUE(group.look("west").is_promotable);
@@ -311,9 +326,9 @@ TEST_P(Reload, AVolumeThatIsNotCopiedYetIsWithheld) {
 TEST_P(Reload, PowerCutsDuringAChangeLeaveARightImage) {
   add_full_volume();
   volumes("s1")[1].size = 4 * kOldSize;
-  sim::Random& random = group.world.random();
+  fake::Random& random = group.world.random();
   for (const char* node : {"west-0", "west-1", "east-1", "west-1", "east-1"}) {
-    group.host(node).reload();
+    EXPECT_OK(group.hand(node));
     group.world.run_for(random.between(0ms, random.one_of({10ms, 100ms, 400ms})));
     group.world.machine(node).power_cut();
     group.start(node);
@@ -332,7 +347,7 @@ TEST_P(Reload, RemovingAVolumeNeedsConsentAndKeepsItsFile) {
   EXPECT_THAT(reload(true).error().message, HasSubstr("still has volume s1.data open"));
   group.leave_alone("s1.data");
   EXPECT_THAT(reload().error().message, HasSubstr("add --yes"));
-  hang_up("east");
+  group.world.run_for(3s);
   EXPECT_OK(group.open("east", "s1.data"));
   ASSERT_OK(reload(true));
   EXPECT_EQ(image_after_all_writes().size(), 5);
@@ -352,11 +367,11 @@ TEST_P(Reload, ABadFileChangesNothing) {
   group.file.shards.at("s1").home["east"] = "east-0";
   EXPECT_THAT(refusal(), HasSubstr("has its data on east-1"));
   group.file.nodes.at("west-1").data_dir = "/other";
-  EXPECT_THAT(refusal(), HasSubstr("only when a node starts"));
+  EXPECT_THAT(refusal(), HasSubstr("from the file on its host"));
   group.prefill("west-1", "s1", {"big", 2 * kMiB});
   volumes("s1").push_back({"big", kMiB, "big"});
   EXPECT_THAT(refusal(), HasSubstr("more than its volume"));
-  EXPECT_THAT(group.said, testing::Not(HasSubstr("Reloading")));
+  EXPECT_THAT(group.said, testing::Not(HasSubstr("Handing")));
   EXPECT_EQ(image_after_all_writes().size(), 6);
 }
 
@@ -372,7 +387,7 @@ TEST_P(Reload, AMistypedPathDoesNotBecomeAnEmptyVolume) {
 TEST_P(Reload, ANodeKeepsServingIfEtcdIsAway) {
   group.world.etcd("east").faults().down = true;
   group.file.cut_period *= 2;
-  hang_up("east");
+  hand_to("east");
   group.world.run_for(3s);
   const std::size_t before = group.writes();
   group.world.run_for(1s);
@@ -398,9 +413,9 @@ TEST_P(Reload, ChangedVolumesSurviveASwitchoverAndBack) {
 
 TEST_P(Reload, AGrowthThatAPromotionLostReadsAsZeroesWhenItIsRepeated) {
   volumes("s1")[1].size = 4 * kOldSize;
-  hang_up("west");
+  hand_to("west");
   group.world.network().partition("east", "west");
-  hang_up("east");
+  hand_to("east");
   ASSERT_EQ(promoted_image()["s1.data"], kOldSize);
   const std::size_t promoted_writes = group.writes_in_image;
   ASSERT_OK(group.rejoin_east());
@@ -420,6 +435,7 @@ TEST_P(Reload, AShardThatAPromotionLeftWithNoVolumeStillShips) {
   group.stop_writes();
   for (const auto& [node, unused] : group.file.nodes) {
     group.stop(node);
+    ASSERT_OK(group.hand(node));
     group.start(node);
   }
   group.world.run_for(3s);
@@ -451,7 +467,7 @@ TEST_P(Reload, AHostIsAddedAfterAPromotion) {
       "s3", {{"east", "east-0"}, {"west", "west-2"}}, {{"s3.log", kMiB, "s3"}}};
   ASSERT_OK(reload());
   group.start("west-2");
-  group.world.run_for(3s);
+  group.world.run_for(mirror::kPatienceWithStandby + 1s);
   EXPECT_OK(group.open("west", "s3.log"));
 }
 
@@ -479,15 +495,15 @@ TEST_P(Reload, AFlushDoesNotSucceedOnAConnectionThatOutlivedAFailedSync) {
     return answer.value();
   };
   const auto client = group.open("east", "s1.data").value();
-  sim::DiskFaults& faults = group.world.machine("east-1").disk().faults();
+  fake::DiskFaults& faults = group.world.machine("east-1").disk().faults();
   faults.sync_error_chance = 1;
   client->write(0, "never flushed", false, [](const Status&) {});
   group.world.run_for(1s);
   faults.sync_error_chance = 0;
 
   volumes("s1")[1].size = 4 * kOldSize;
-  hang_up("west");
-  hang_up("east");
+  hand_to("west");
+  hand_to("east");
   group.world.run_for(5s);
   EXPECT_OK(flush(*group.open("east", "s1.data").value()));
   EXPECT_FALSE(flush(*client));

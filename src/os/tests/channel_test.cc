@@ -202,6 +202,27 @@ TEST_F(Channel, PausedLoopDoesNotBlameThePeer) {
   EXPECT_TRUE(passes_a_message());
 }
 
+TEST_F(Channel, AStreamThatMayGatherIsReadWholeAfterItsDelayOrAtItsEnd) {
+  for (const bool is_closed : {false, true}) {
+    dial("a", "b", {.silence_limit = 10min, .read_delay = 300ms});
+    ASSERT_TRUE(passes_a_message());
+    std::size_t sent = 1;
+    ASSERT_TRUE(run_until([&] {
+      caller_.channel->send({std::to_string(sent++)});
+      run_for(2ms);
+      return sent > callee_.received.size() + 3;
+    }));
+    if (is_closed) {
+      caller_.channel.reset();
+      EXPECT_THAT(why_closed(callee_), HasSubstr("closed by the peer"));
+    } else {
+      EXPECT_TRUE(run_until([&] { return callee_.received.size() >= sent; }));
+    }
+    ASSERT_EQ(callee_.received.size(), sent);
+    EXPECT_EQ(callee_.received.back().head, std::to_string(sent - 1));
+  }
+}
+
 TEST_F(Channel, AServiceOfAnotherVersionIsRefusedByName) {
   dial("a", "b");
   EXPECT_TRUE(passes_a_message());

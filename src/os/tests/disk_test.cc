@@ -87,6 +87,38 @@ TEST_P(RealDisk, FindsAndFreesDataInAHugeSparseFile) {
   EXPECT_EQ(file_->size(), 4 * kTiB);
 }
 
+// Pages that are written back one by one, backwards, become an extent each where extents exist.
+TEST_P(RealDisk, RunsOfAFragmentedFileJoinUpAndLeaveOutItsHole) {
+  constexpr std::uint64_t kPage = 4 * kKiB;
+  constexpr std::uint64_t kPages = 400;
+  for (std::uint64_t page = kPages; page-- > 0;) {
+    ASSERT_TRUE(file_->write(page * kPage, Bytes(kPage, 'x')));
+    file_->start_writeback();
+  }
+  ASSERT_TRUE(file_->sync());
+  const auto data_bytes = [&] {
+    std::uint64_t bytes = 0;
+    for (auto run = file_->next_data(0).value(); run;
+         run = file_->next_data(run->offset + run->length).value()) {
+      bytes += run->length;
+    }
+    return bytes;
+  };
+  EXPECT_EQ(data_bytes(), kPages * kPage);
+  ASSERT_TRUE(file_->zero({300 * kPage, 2 * kPage}));
+  EXPECT_EQ(data_bytes(), (kPages - 2) * kPage);
+}
+
+TEST_P(RealDisk, AnOpenFileKnowsThatItWasMovedOrDeleted) {
+  EXPECT_EQ(file_->standing(), env::Standing::kInPlace);
+  ASSERT_TRUE(disk_.rename(at("file"), at("aside")));
+  EXPECT_EQ(file_->standing(), env::Standing::kMoved);
+  ASSERT_TRUE(disk_.open(at("file"), OpenMode::kCreate));
+  EXPECT_EQ(file_->standing(), env::Standing::kMoved);
+  ASSERT_TRUE(disk_.remove(at("aside")));
+  EXPECT_EQ(file_->standing(), env::Standing::kDeleted);
+}
+
 TEST_P(RealDisk, AllocatingGrowsAFileAndKeepsItsData) {
   ASSERT_TRUE(file_->write(0, "abc"));
   ASSERT_TRUE(file_->allocate({0, kMiB}));

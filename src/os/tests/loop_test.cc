@@ -19,12 +19,14 @@ using WholeRuntime = NetworkTest;
 TEST(Clock, SkewDependsOnlyOnTheSettings) {
   const auto plain = make_clock(0ns, 0).value();
   const auto skewed = make_clock(1h, 500'000).value();
-  for (const auto read : {&env::Clock::steady, &env::Clock::boot}) {
+  constexpr Nanos kNoise = 200us;  // boot() is made of several readings.
+  for (const auto& [read, noise] :
+       {std::pair(&env::Clock::steady, Nanos{}), std::pair(&env::Clock::boot, kNoise)}) {
     const Nanos before = std::invoke(read, plain);
     const Nanos reading = std::invoke(read, skewed);
     const Nanos after = std::invoke(read, plain);
-    EXPECT_GE(reading, 1h + before + before / 2);
-    EXPECT_LE(reading, 1h + after + after / 2);
+    EXPECT_GE(reading, 1h + before + before / 2 - noise);
+    EXPECT_LE(reading, 1h + after + after / 2 + noise);
   }
   EXPECT_EQ(skewed->boot_id(), make_clock(1h, 500'000).value()->boot_id());
   EXPECT_NE(skewed->boot_id(), plain->boot_id());
@@ -126,27 +128,6 @@ TEST_F(Worker, ADoneMayDestroyIt) {
   EXPECT_EQ(dones, 1);
 }
 
-TEST_F(Worker, TakesTheShortcutOnlyWhileJobsAreBrief) {
-  const auto worker = reactor_->worker("test", Priority::kUrgent);
-  worker->allow_shortcut();
-  const auto runs_on_loop = [&](Nanos length) {
-    std::optional<std::thread::id> thread;
-    const auto work = [length] {
-      std::this_thread::sleep_for(length);
-      return std::this_thread::get_id();
-    };
-    worker->compute(work, [&](std::thread::id found) { thread = found; });
-    EXPECT_FALSE(thread);
-    EXPECT_TRUE(run_until([&] { return thread.has_value(); }));
-    return thread == std::this_thread::get_id();
-  };
-  EXPECT_FALSE(runs_on_loop(0ns));
-  for (int job = 0; !runs_on_loop(0ns); ++job) ASSERT_LT(job, 100'000);
-  runs_on_loop(1ms);
-  runs_on_loop(1ms);
-  for (int job = 0; job < 70; ++job) EXPECT_FALSE(runs_on_loop(100us));
-}
-
 TEST_F(Worker, OnlyABackgroundOneIsABatchThread) {
   const int own_policy = sched_getscheduler(0);
   for (const Priority priority : {Priority::kBackground, Priority::kUrgent}) {
@@ -156,6 +137,55 @@ TEST_F(Worker, OnlyABackgroundOneIsABatchThread) {
     ASSERT_TRUE(run_until([&] { return policy.has_value(); }));
     EXPECT_EQ(policy, priority == Priority::kBackground ? SCHED_BATCH : own_policy);
   }
+}
+
+// Whichever thread ends up with the job, the loop must go on without it.
+TEST_F(Worker, AnUrgentJobThatWaitsForTheLoopHoldsUpNothing) {
+  const auto worker = reactor_->worker("test", Priority::kUrgent);
+  std::counting_semaphore<> released(0);
+  const auto timer = reactor_->timer([&] { released.release(); });
+  int rounds = 0;
+  std::function<void()> round = [&] {
+    if (++rounds == 200) return reactor_->stop();
+    timer->set(rounds * 3us);
+    worker->run([&] { released.acquire(); }, round);
+  };
+  reactor_->post(round);
+  reactor_->run();
+  EXPECT_EQ(rounds, 200);
+}
+
+TEST_F(Worker, CallbacksNeverOverlapAndEachWorkerKeepsItsOrder) {
+  constexpr int kJobs = 20'000;
+  std::vector<std::unique_ptr<env::Worker>> workers;
+  for (const Priority priority : {Priority::kUrgent, Priority::kUrgent, Priority::kBackground}) {
+    workers.push_back(reactor_->worker("test", priority));
+  }
+  std::array<int, 3> given{};
+  std::array<int, 3> worked{};
+  std::array<int, 3> reported{};
+  std::atomic<int> inside = 0;
+  int all = 0;
+  std::unique_ptr<env::Timer> timer;
+  timer = reactor_->timer([&] {
+    EXPECT_EQ(inside++, 0);
+    const std::size_t one = reactor_->random() % workers.size();
+    workers[one]->run([&, one, number = given[one]] { EXPECT_EQ(worked[one]++, number); },
+                      [&, one, number = given[one]] {
+                        EXPECT_EQ(inside++, 0);
+                        EXPECT_EQ(reported[one]++, number);
+                        if (++all == kJobs) reactor_->stop();
+                        --inside;
+                      });
+    ++given[one];
+    if (std::reduce(given.begin(), given.end()) < kJobs) {
+      timer->set(Nanos(reactor_->random() % 30'000));
+    }
+    --inside;
+  });
+  timer->set(0ns);
+  reactor_->run();
+  EXPECT_EQ(reported, given);
 }
 
 TEST_F(WholeRuntime, HasItsNodesClockHearsSignalsAndRunsAgain) {

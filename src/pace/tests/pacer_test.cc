@@ -5,8 +5,8 @@
 
 #include <deque>
 
+#include "fake/world.h"
 #include "pace/client.h"
-#include "sim/world.h"
 
 namespace tidemark::pace {
 namespace {
@@ -22,7 +22,7 @@ struct Link {
 // Has a backlog of a million cycles of `cycle_bytes` each.
 class Shard {
  public:
-  Shard(sim::World& world, Link& link, const std::string& name, std::uint64_t cycle_bytes)
+  Shard(fake::World& world, Link& link, const std::string& name, std::uint64_t cycle_bytes)
       : world_(world),
         link_(link),
         cycle_bytes_(cycle_bytes),
@@ -58,7 +58,7 @@ class Shard {
     }
   }
 
-  sim::World& world_;
+  fake::World& world_;
   Link& link_;
   std::uint64_t cycle_bytes_;
   std::uint64_t sent_bytes_ = 0;
@@ -80,9 +80,9 @@ class Pacing : public testing::Test {
     world.run_for(3s);
   }
 
-  sim::World world;
+  fake::World world;
   Link link;
-  sim::Machine& leader = world.add_machine("leader", "east");
+  fake::Machine& leader = world.add_machine("leader", "east");
   std::optional<Pacer> pacer{std::in_place, leader.env(),
                              std::set<std::string>{"hot", "warm", "cold"},
                              std::set<std::string>{"hot", "warm", "cold"}, 0};
@@ -132,6 +132,20 @@ TEST_F(Pacing, CapOutlivesTheLeader) {
   EXPECT_NEAR(rate_over(10s), 6e6, 0.2e6);
 }
 
+// The samples are those of a new channel on the lab's link of 300 MB/s.
+TEST(LinkWindow, IsNotCutWhileTcpStartsSlowly) {
+  LinkWindow window;
+  const std::uint64_t first = window.bytes();
+  Nanos now{};
+  for (const auto& [bytes, round_trip] :
+       {std::pair(100, 36ms), {100, 36ms}, {700'000, 72ms}, {4'800'000, 96ms}}) {
+    window.add_delivered(bytes, round_trip, now += 100ms);
+  }
+  EXPECT_EQ(window.bytes(), first);
+  window.add_delivered(4'800'000, 96ms, now + 100ms);
+  EXPECT_LT(window.bytes(), first);
+}
+
 class Opening : public testing::Test {
  protected:
   Opening() { client.set_leader("leader"); }
@@ -144,7 +158,7 @@ class Opening : public testing::Test {
     return a.may_send(kGiB);
   }
 
-  sim::World world;
+  fake::World world;
   Pacer pacer{world.add_machine("leader", "east").env(), {"host"}, {"a", "b"}, 0};
   Client client{world.add_machine("host", "east").env(), 2, 0};
   Demand of_a{.waiting_bytes = 64 * kKiB};

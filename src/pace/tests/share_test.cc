@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "sim/random.h"
+#include "fake/random.h"
 
 namespace tidemark::pace {
 namespace {
@@ -35,7 +35,7 @@ TEST(Share, LinkWithRoomHoldsNobodyBack) {
 }
 
 TEST(Share, RatesAddUpToTheCapAndNoneIsUnlimited) {
-  sim::Random random(1);
+  fake::Random random(1);
   for (int round = 0; round < 500; ++round) {
     std::vector<Demand> demands(1 + random.below(40));
     for (Demand& demand : demands) {

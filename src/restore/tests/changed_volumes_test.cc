@@ -22,15 +22,17 @@ class ChangedVolumes : public testing::Test {
     change(file.shards.at("s0").volumes);
     cluster.edit(std::move(file));
     for (const char* node : {"west-0", "west-1"}) {
+      cluster.machine(node).kill();
+      ASSERT_OK(rig.hosts().hand(node));
       rig.hosts().start(node);
       rig.run_for(2s);
     }
   }
   // Every copy's file has other data.
   void add_volume(std::uint64_t size) {
-    const simulation::Part added{"new", "s0", {{"new", size, "new"}}};
+    const simulator::Part added{"new", "s0", {{"new", size, "new"}}};
     for (const char* node : {"east-0", "west-0", "west-1"}) {
-      cluster.prefill(node, added, simulation::fresh_bytes(cluster.world().random(), size));
+      cluster.prefill(node, added, simulator::fresh_bytes(cluster.world().random(), size));
     }
     edit([&](auto& volumes) { volumes.push_back(added.volumes.front()); });
     cluster.traffic().client("east", "new").stay_away();
@@ -38,9 +40,18 @@ class ChangedVolumes : public testing::Test {
   void begin_first_copy() {
     add_volume(16 * kMiB);
     cluster.network().between_sites().bytes_per_second = 1'000'000;
+    cluster.machine("east-0").kill();
+    ASSERT_OK(rig.hosts().hand("east-0"));
     rig.hosts().start("east-0");
     rig.run_for(2s);
     cluster.network().between_sites().bytes_per_second = 100'000'000;
+  }
+  // The node comes back with the edited config, as from the etcd that accepted it.
+  void lose_disk() {
+    rig.hosts().wipe("east-0");
+    rig.run_for(500ms);
+    ASSERT_OK(rig.hosts().hand("east-0"));
+    rig.hosts().start("east-0");
   }
   Status await_one_image() {
     TRY(rig.await("the first copy", [&] {
@@ -54,14 +65,14 @@ class ChangedVolumes : public testing::Test {
   }
 
   Rig rig{1, config::Mirrors::kOff};
-  simulation::Cluster& cluster = rig.cluster();
+  simulator::Cluster& cluster = rig.cluster();
 };
 
 TEST_F(ChangedVolumes, OneThatHasGrownSinceIsRestoredAndGrowsAgain) {
   const Bytes before = rig.served().value().at("s0.data");
   rig.hosts().stop("east-0");
   edit([](auto& volumes) { volumes[1].size *= 2; });
-  rig.lose_disk("east-0");
+  lose_disk();
   ASSERT_OK(rig.restore(false));
   ASSERT_OK(rig.await_equal_sites());
   EXPECT_TRUE(rig.served().value().at("s0.data") == before + Bytes(before.size(), '\0'));
@@ -76,12 +87,12 @@ TEST_P(LateCommit, AVolumeHasTheSizeOfTheCutThatIsPulled) {
   cluster.network().partition("east-3", "west");
   rig.run_for(200ms);
   const std::uint64_t old_cut = cluster.oracle().committed_cut();
-  rig.hosts().host("east-0")->reload();
+  ASSERT_OK(rig.hosts().hand("east-0"));
   rig.run_for(1s);
   const Bytes grown(before.size(), 'x');
   rig.open("s0.data").value()->write(before.size(), grown, true, [](const Status&) {});
   rig.run_for(1s);
-  rig.lose_disk("east-0");
+  lose_disk();
   rig.run_for(1s);
   cluster.network().between_sites().delay = {60ms, 60ms};
   cluster.network().heal_all();
@@ -98,7 +109,7 @@ TEST_F(ChangedVolumes, OneThatIsHalfCopiedIsGivenUpOnlyWithConsentAndCopiedAgain
   begin_first_copy();
   rig.hosts().stop("east-0");
   rig.run_for(4s);
-  rig.lose_disk("east-0");
+  lose_disk();
   EXPECT_FALSE(rig.restore(false));
   EXPECT_EQ(rig.plan().shards.at(0).loses_because, "");
   ASSERT_OK(rig.restore(true));
@@ -110,7 +121,7 @@ TEST_F(ChangedVolumes, OneThatTheStandbysConfigLacksIsNotTakenForSound) {
   file.shards.at("s0").volumes.push_back({"new", 64 * kKiB, "new"});
   cluster.machine("east-0").kill();
   cluster.edit(std::move(file));
-  rig.lose_disk("east-0");
+  lose_disk();
   EXPECT_FALSE(rig.restore(false));
   EXPECT_THAT(rig.plan().shards.at(0).withheld, ElementsAre("new"));
 }
@@ -118,9 +129,15 @@ TEST_F(ChangedVolumes, OneThatTheStandbysConfigLacksIsNotTakenForSound) {
 // compare-the-partner-too
 TEST_F(ChangedVolumes, OneThatNeverCameReachesTheSecondCopyAfterAComparison) {
   add_volume(64 * kKiB);
-  rig.lose_disk("east-0");
+  lose_disk();
+  rig.begin(true);
+  // The data needs the link, but the shard must ship nothing once it serves.
+  ASSERT_TRUE(cluster.world().run_until([&] {
+    const Progress& progress = rig.progress();
+    return progress.total_bytes != 0 && progress.passed_bytes == progress.total_bytes;
+  }));
   cluster.network().partition("east-0", "west");
-  ASSERT_OK(rig.restore(true));
+  ASSERT_OK(rig.await_outcome());
   rig.run_for(1s);
   // These push all earlier records out of the journal.
   for (int writes = 0; writes < 16; ++writes) {
@@ -147,7 +164,7 @@ TEST_F(ChangedVolumes, OneThatIsHalfCopiedIsWithheldAfterADetachToo) {
     ASSERT_OK(admin::dismiss(desk, site, {std::to_underlying(wire::shard_id("s0"))}));
   }
   rig.run_for(2s);
-  rig.lose_disk("east-0");
+  lose_disk();
   ASSERT_OK(rig.restore(true));
   EXPECT_THAT(rig.plan().shards.at(0).withheld, ElementsAre("new"));
 }
@@ -170,7 +187,7 @@ class NoImage : public testing::Test {
     rig.run_for(8s);
     const auto old = cluster.machine("east-0").disk().snapshot();
     rig.hosts().start("east-0");
-    rig.run_for(4s);
+    rig.run_for(mirror::kPatienceWithStandby + 4s);
     rig.open("s0.data").value()->write(0, Bytes(512, 'x'), true, [](const Status&) {});
     rig.run_for(3s);
     rig.lose_disk("east-0", &old);
@@ -178,7 +195,7 @@ class NoImage : public testing::Test {
   }
 
   Rig rig{1, config::Mirrors::kOff};
-  simulation::Cluster& cluster = rig.cluster();
+  simulator::Cluster& cluster = rig.cluster();
   Bytes kept;
 };
 

@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 
 #include "history/protocol.h"
+#include "mirror/etcd_note.h"
 #include "restore/tests/rig.h"
+#include "ship/protocol.h"
 
 namespace tidemark::restore {
 namespace {
@@ -44,10 +46,43 @@ TEST(Lossless, AnEmptyDiskIsRebuiltWhileCutsGoOn) {
   expect_nothing_is_lost(rig);
 }
 
+void put_note(Rig& rig, std::uint64_t incarnation, std::uint64_t era) {
+  mirror::proto::StoredNote note;
+  note.set_format(mirror::kStoredNoteFormat);
+  note.set_epoch(1);
+  *note.mutable_position() = ship::to_wire(store::Position{incarnation, ship::start_of_era(era)});
+  rig.cluster().world().etcd("east").put("shards/s1", note.SerializeAsString());
+}
+
+// As release 0.1.0 left it, if the owner died before it had named an heir.
+TEST(Lossless, IsNotBlockedByARevocationThatNoHeirFollowed) {
+  Rig rig(1, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  rig.lose_disk("east-1");
+  rig.cluster().run_for(3s);
+  put_note(rig, 0, 1);
+  ASSERT_OK(rig.restore(false));
+  expect_nothing_is_lost(rig);
+}
+
+TEST(Lossless, GivesWayToANewPlanIfSomeoneKnowsOfLaterWrites) {
+  Rig rig(1, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  rig.lose_disk("east-1");
+  rig.cluster().run_for(3s);
+  put_note(rig, 7, 2);
+  rig.stop_clients();
+  EXPECT_EQ(rig.restore(false).error().message, "not confirmed");
+  EXPECT_FALSE(rig.open("s1.log"));
+  ASSERT_OK(rig.restore(true));
+  EXPECT_TRUE(rig.plan().loses_writes());
+  EXPECT_TRUE(rig.open("s1.log"));
+}
+
 // go-on-past-what-was-shipped
 TEST(Lossless, IsNotClaimedIfUnansweredWritesWereShippedPastTheSeal) {
   Rig rig(1, Mirrors::kOn);
-  simulation::Cluster& cluster = rig.cluster();
+  simulator::Cluster& cluster = rig.cluster();
   ASSERT_OK(start_mirrored(rig));
   ASSERT_OK(cluster.catch_up());
   cluster.network().partition("east-0", "east");
@@ -79,6 +114,20 @@ TEST(Lossless, AnOldDiskGetsOnlyWhatDiffers) {
   ASSERT_OK(go_back_by_one_write(rig));
   ASSERT_OK(rig.restore(false));
   EXPECT_EQ(rig.moved_bytes(), 64 * kKiB);
+  expect_nothing_is_lost(rig);
+}
+
+TEST(Lossless, TheDataGoesFromNodeToNode) {
+  std::uint64_t by_the_operator = 0;
+  Rig rig(2, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  rig.lose_disk("east-1");
+  rig.cluster().network().tap([&](const fake::Network::Route& route, env::Message& message) {
+    if ((route.from + route.to).contains("operator")) by_the_operator += message.body.size();
+  });
+  ASSERT_OK(rig.restore(false));
+  EXPECT_GT(rig.moved_bytes(), 64 * kKiB);
+  EXPECT_EQ(by_the_operator, 0);
   expect_nothing_is_lost(rig);
 }
 
@@ -132,20 +181,17 @@ TEST(Lossless, BadOrdersAreRefusedAndTheDiskStaysLost) {
   {
     SourceLine line(rig.cluster().console("east").env(), "s1", "east-1");
     auto write = [&](const char* volume, std::uint64_t offset, std::uint64_t length) {
-      proto::Request request;
-      *request.mutable_write() = history::range_of({volume_id(volume), offset, length});
-      return rig.order(line, request, "junk");
+      return rig.send("west-0", "s1", {volume_id(volume), offset, length}, "junk");
     };
     EXPECT_FALSE(write("s1.log", 0, 4));
-    ASSERT_OK(rig.order(line, begin_of_s1()));
+    ASSERT_OK(rig.order(line, let_send(begin_of_s1(), "west-0")));
     EXPECT_OK(write("s1.log", 0, 4));
     EXPECT_FALSE(write("s1.log", 0, 5));
     EXPECT_FALSE(write("s1.log", 64 * kKiB - 2, 4));
     EXPECT_FALSE(write("s2.log", 0, 4));
+    EXPECT_FALSE(rig.send("west-1", "s1", {volume_id("s1.log"), 0, 4}, "junk"));
+    EXPECT_FALSE(rig.send("west-0", "s1", {volume_id("s1.log"), 0, 4}, "junk", kTicket + 1));
     proto::Request request;
-    *request.mutable_compare()->mutable_scan()->mutable_range() =
-        history::range_of({volume_id("s1.log"), 0, 4});
-    EXPECT_FALSE(rig.order(line, request));
     request.mutable_finish();
     EXPECT_FALSE(rig.order(line, request));
   }
@@ -233,8 +279,8 @@ TEST_P(LosslessFaults, APowerCutAtAnyLateDiskOperationLosesNothing) {
   ASSERT_OK(go_back_by_one_write(rig));
   rig.begin(false);
   ASSERT_TRUE(rig.cluster().world().run_until([&] { return rig.progress().moved_bytes > 0; }));
-  sim::Machine& machine = rig.cluster().machine("east-1");
-  machine.disk().crash_after(GetParam(), sim::Crash::kPowerCut);
+  fake::Machine& machine = rig.cluster().machine("east-1");
+  machine.disk().crash_after(GetParam(), fake::Crash::kPowerCut);
   rig.cluster().traffic().start();  // Gives the disk more to do once the shard serves.
   ASSERT_OK(rig.await("the power cut", [&] { return !machine.is_running(); }));
   rig.hosts().start("east-1");

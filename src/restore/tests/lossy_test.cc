@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "admin/detachment.h"
-#include "admin/reload.h"
 #include "restore/tests/rig.h"
 
 namespace tidemark::restore {
@@ -22,7 +21,7 @@ class Lossy : public testing::TestWithParam<int> {
     old = rig.cluster().machine("east-1").disk().snapshot();
     rig.run_for(2s);
   }
-  void lose(const sim::Disk::Snapshot* disk = nullptr) {
+  void lose(const fake::Disk::Snapshot* disk = nullptr) {
     rig.lose_disk("east-1", disk);
     rig.run_for(2s);
     rig.stop_clients();
@@ -30,7 +29,7 @@ class Lossy : public testing::TestWithParam<int> {
     ASSERT_OK(committed);
     at_cut = *committed;
   }
-  // Every committed cut on the way must hold those volumes as they were.
+  // Every whole cut on the way must hold those volumes as they were.
   Status run_checked(const std::function<bool()>& is_done) {
     Status verdict;
     TRY(rig.await("a step", [&] {
@@ -45,8 +44,18 @@ class Lossy : public testing::TestWithParam<int> {
     return verdict;
   }
   Status run_checked_for(Nanos time) {
-    sim::World& world = rig.cluster().world();
+    fake::World& world = rig.cluster().world();
     return run_checked([&, end = world.now() + time] { return world.now() >= end; });
+  }
+  // After a detach, the standby then has no matching image of the split database.
+  void lose_kept_cuts() {
+    for (const char* node : {"west-0", "west-1"}) {
+      rig.cluster().machine(node).kill();
+      ASSERT_OK(rig.cluster().machine(node).disk().remove(simulator::folder_of("s2") + "/kept"));
+      rig.hosts().restore(node, rig.cluster().machine(node).disk().snapshot());
+      rig.hosts().start(node);
+      rig.run_for(2s);
+    }
   }
   void expect_a_restore_to_the_cut() {
     rig.begin(true);
@@ -66,7 +75,7 @@ class Lossy : public testing::TestWithParam<int> {
               ? 200U + GetParam()
               : 1U,
           config::Mirrors::kOff};
-  sim::Disk::Snapshot old;
+  fake::Disk::Snapshot old;
   Contents at_cut;
 };
 
@@ -124,7 +133,7 @@ TEST_F(Lossy, AReloadDoesNotGiveAPartnersOldClientsTheirVolumeBack) {
   config::Config file = rig.cluster().config();
   file.cut_period *= 2;
   rig.cluster().edit(std::move(file));
-  rig.hosts().host("east-2")->reload();
+  ASSERT_OK(rig.hosts().hand("east-2"));
   rig.run_for(2s);
   std::optional<Status> written;
   stale->write(0, "a page from before", true,
@@ -195,11 +204,26 @@ TEST_F(Lossy, ACopyThatGotFurtherAndWasAwayLosesTheWritesThatWereGivenUp) {
   EXPECT_OK(rig.await_equal_sites());
 }
 
-TEST_F(Lossy, AfterADetachASplitDatabaseIsWithheldAndTheRestGoesBack) {
+TEST_F(Lossy, ASplitDatabaseGoesBackWholeLongAfterItsHostWasLeftBehindOrDetached) {
   lose();
+  rig.run_for(10s);
+  ASSERT_TRUE(rig.cluster().fresh_status("west").newest);
   admin::Desk desk = rig.cluster().desk();
   ASSERT_OK(admin::detach(desk, {"s1"}, true));
   rig.run_for(2s);
+  ASSERT_OK(rig.restore(true));
+  EXPECT_THAT(rig.plan().databases, ElementsAre("s1", "split"));
+  ASSERT_OK(rig.await_equal_sites());
+  const Contents served = rig.served().value();
+  for (const std::string& volume : kGoingBack) EXPECT_TRUE(served.at(volume) == at_cut.at(volume));
+}
+
+TEST_F(Lossy, WithNoMatchingImageASplitDatabaseIsWithheldAndTheRestGoesBack) {
+  lose();
+  admin::Desk desk = rig.cluster().desk();
+  ASSERT_OK(admin::detach(desk, {"s1"}, true));
+  rig.run_for(5s);
+  lose_kept_cuts();
   EXPECT_FALSE(rig.restore(false));
   ASSERT_OK(rig.restore(true));
   EXPECT_THAT(rig.plan().databases, ElementsAre("s1"));
@@ -226,7 +250,8 @@ class Interrupted : public Lossy {
   }
   void detach() {
     ASSERT_OK(admin::detach(desk, {"s1"}, true));
-    rig.run_for(2s);
+    rig.run_for(5s);
+    lose_kept_cuts();
   }
   // Nothing then says that s2.data had a partner.
   void remove_the_lost_host() {
@@ -237,14 +262,14 @@ class Interrupted : public Lossy {
     rig.run_for(10s);
     rig.cluster().edit(file);
     admin::Desk reloading = rig.cluster().desk();
-    ASSERT_OK(admin::reload(reloading, true));
+    ASSERT_OK(rig.hosts().reload(reloading));
     rig.run_for(2s);
   }
   void expect_a_promotion_to_withhold_the_partner() {
     for (const std::string& node : rig.cluster().config().nodes_of("east")) {
       rig.cluster().machine(node).kill();
     }
-    simulation::Console& console = rig.cluster().console("west");
+    simulator::Console& console = rig.cluster().console("west");
     rig.cluster().oracle().expect_handover(true);
     console.begin_promotion();
     ASSERT_OK(rig.await("the promotion", [&] { return !console.is_busy(); }));
@@ -330,7 +355,7 @@ TEST_P(Lossy, ASecondRunFinishesTheJob) {
   const std::array victims{"east-1", "east-1", "east-2", "west-0", "west-1"};
   if (const std::size_t fault = GetParam() % 6; fault == victims.size()) {
     rig.interrupt();
-  } else if (sim::Machine& victim = rig.cluster().machine(victims.at(fault)); fault == 0) {
+  } else if (fake::Machine& victim = rig.cluster().machine(victims.at(fault)); fault == 0) {
     victim.kill();
   } else {
     victim.power_cut();

@@ -1,13 +1,16 @@
 #include "restore/tests/rig.h"
 
-#include "simulation/held_copy.h"
+#include "ship/batch.h"
+#include "ship/transfer_protocol.h"
+#include "simulator/held_copy.h"
 #include "site/coordinator.h"
+#include "wire/images.h"
 
 namespace tidemark::restore {
 namespace {
 
 config::Config config_of(config::Mirrors mirrors, std::uint64_t data_bytes) {
-  config::Config config = simulation::config_of(
+  config::Config config = simulator::config_of(
       {.east_nodes = 4, .west_nodes = 2, .shards = 4, .data_bytes = data_bytes});
   config.mirrors = mirrors;
   config.shards.at("s1").volumes.at(0).database = "split";
@@ -41,10 +44,11 @@ Status Rig::await(std::string_view what, const std::function<bool()>& is_done) {
   return {};
 }
 
-void Rig::lose_disk(const std::string& node, const sim::Disk::Snapshot* old) {
+void Rig::lose_disk(const std::string& node, const fake::Disk::Snapshot* old) {
   old != nullptr ? hosts().restore(node, *old) : hosts().wipe(node);
   run_for(500ms);
   hosts().start(node);
+  std::ignore = await("its config", [&] { return hosts().node(node) != nullptr; });
 }
 
 void Rig::begin(bool yes, const std::string& machine) {
@@ -69,15 +73,36 @@ Status Rig::await_outcome() {
 }
 
 Status Rig::restore(bool yes) {
+  // A node on an empty disk answers once it has asked the group for its config.
+  TRY(await("the nodes to start", [this] {
+    return std::ranges::none_of(cluster_.config().nodes, [this](const auto& node) {
+      const fake::Machine& machine = cluster_.machine(node.first);
+      return machine.is_running() && !machine.is_paused() && hosts().node(node.first) == nullptr;
+    });
+  }));
   begin(yes);
   return await_outcome();
 }
 
-Status Rig::order(SourceLine& line, const proto::Request& request, const Bytes& body) {
+Status Rig::order(SourceLine& line, const proto::Request& request) {
   std::optional<Result<proto::Reply>> reply;
-  line.ask(request, body, [&](Result<proto::Reply> answer) { reply = std::move(answer); });
+  line.ask(request, {}, [&](Result<proto::Reply> answer) { reply = std::move(answer); });
   TRY(await("an answer", [&] { return reply.has_value(); }));
   TRY(*reply);
+  return {};
+}
+
+Status Rig::send(const std::string& from, const std::string& shard, const Extent& extent,
+                 const Bytes& data, std::uint64_t ticket) {
+  ship::TransferLine line(cluster_.machine(from).env(),
+                          ship::transfer_callee(shard, "east-" + shard.substr(1)));
+  ship::proto::TransferRequest request;
+  request.set_ticket(ticket);
+  ship::add_piece(*request.mutable_batch(), {extent, false, store::checksum_of(data)});
+  std::optional<Result<ship::TransferLine::Answer>> answer;
+  line.ask(request, data, [&](auto given) { answer = std::move(given); });
+  TRY(await("an answer", [&] { return answer.has_value(); }));
+  TRY(*answer);
   return {};
 }
 
@@ -109,17 +134,17 @@ Result<Contents> Rig::committed() {
   const config::Config& config = cluster_.config();
   Contents contents;
   for (const auto& [name, part] : hosts().parts()) {
-    std::set<simulation::Image> images;
+    std::set<simulator::Image> images;
     for (const std::string& node : config.copies_of(config.shards.at(part.shard), "west")) {
       const auto image =
-          simulation::read_held_cut(cluster_.machine(node).disk(),
-                                    simulation::folder_of(part.shard), part, record->committed());
+          simulator::read_held_cut(cluster_.machine(node).disk(), simulator::folder_of(part.shard),
+                                   part, wire::as_whole(*record).committed());
       if (image) images.insert(*image);
     }
     if (images.size() != 1) return fail("{} has {} images at its cut", name, images.size());
     if (images.begin()->empty()) continue;  // The cut lacks it.
     for (const config::Volume& volume : part.volumes) {
-      const auto place = simulation::place_of(part, volume_id(volume.name));
+      const auto place = simulator::place_of(part, volume_id(volume.name));
       contents[volume.name] = images.begin()->substr(place->offset, place->length);
     }
   }

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "restore/restoration.h"
-#include "simulation/cluster.h"
-#include "simulation/expect.h"
+#include "simulator/cluster.h"
+#include "simulator/expect.h"
 
 namespace tidemark::restore {
 
@@ -19,25 +19,36 @@ inline Nanos fault_time(int step) {
 proto::Request begin_of_s1();  // As a lost shard.
 
 // Shard sN is on east-N. Database "split" is s1.log and s2.data; s0 and s3 are whole databases.
+inline constexpr std::uint64_t kTicket = 7;
+
+inline proto::Request let_send(proto::Request begin, const std::string& sender) {
+  begin.mutable_begin()->add_senders(sender);
+  begin.mutable_begin()->set_ticket(kTicket);
+  return begin;
+}
+
 class Rig {
  public:
   explicit Rig(std::uint64_t seed, config::Mirrors mirrors, std::uint64_t data_bytes = 448 * kKiB);
 
-  simulation::Cluster& cluster() { return cluster_; }
-  simulation::Hosts& hosts() { return cluster_.hosts(); }
+  simulator::Cluster& cluster() { return cluster_; }
+  simulator::Hosts& hosts() { return cluster_.hosts(); }
   // Unlike the cluster's, these go on after the oracle has seen answered writes being given up.
   void run_for(Nanos time);
   Status await(std::string_view what, const std::function<bool()>& is_done);
 
   // Kills the node, and starts it again on an empty disk or on `old`.
-  void lose_disk(const std::string& node, const sim::Disk::Snapshot* old = nullptr);
+  void lose_disk(const std::string& node, const fake::Disk::Snapshot* old = nullptr);
   void begin(bool yes, const std::string& machine = "east-operator");
   void interrupt() { restoration_.reset(); }
   bool is_busy() const { return restoration_ != nullptr; }
   const Progress& progress() const { return restoration_->progress(); }  // While it is busy.
   Status await_outcome();
   Status restore(bool yes);
-  Status order(SourceLine& line, const proto::Request& request, const Bytes& body = {});
+  Status order(SourceLine& line, const proto::Request& request);
+  // As a copy on `from` would send it. The shard must have begun with let_send().
+  Status send(const std::string& from, const std::string& shard, const Extent& extent,
+              const Bytes& data, std::uint64_t ticket = kTicket);
   const Plan& plan() const { return plan_; }  // That the last run showed.
   std::uint64_t moved_bytes() const { return moved_bytes_; }
 
@@ -50,7 +61,7 @@ class Rig {
   Status await_equal_sites();
 
  private:
-  simulation::Cluster cluster_;
+  simulator::Cluster cluster_;
   std::unique_ptr<Restoration> restoration_;
   Plan plan_;
   std::uint64_t moved_bytes_ = 0;

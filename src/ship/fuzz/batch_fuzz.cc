@@ -1,4 +1,4 @@
-// A batch as a target takes it: a byte with the head's length, the head, and the body. The same
+// A batch as a standby takes it: a byte with the head's length, the head, and the body. The same
 // bytes also go through the compressor, and must come back.
 #include "base/check.h"
 #include "ship/batch.h"

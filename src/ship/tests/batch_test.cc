@@ -30,6 +30,23 @@ TEST(Batch, PiecesOutsideTheVolumesOrTheLimitAreRefused) {
   EXPECT_FALSE(parse({{{kVolume, 0, kMaxBatchBytes}}, {{kVolume, 0, 1}}}));
 }
 
+TEST(Batch, AnyOtherByteOrPlaceOrOrderFailsItsChecksum) {
+  std::vector<backlog::Piece> sent{{{kVolume, 0, 2}}, {{kVolume, 8, 4}, true}, {{kVolume, 1, 2}}};
+  set_checksums(sent, "abcd");
+  proto::Batch batch;
+  for (const backlog::Piece& piece : sent) add_piece(batch, piece);
+  const auto passes = [&](std::vector<backlog::Piece> list, ByteView data) {
+    Pieces pieces{std::move(list), 4};
+    return verify(batch, pieces, data).has_value();
+  };
+  EXPECT_TRUE(passes(sent, "abcd"));
+  EXPECT_FALSE(passes(sent, "abce"));
+  EXPECT_FALSE(passes(sent, "abc"));
+  EXPECT_FALSE(passes({sent[2], sent[1], sent[0]}, "cdab"));
+  EXPECT_FALSE(passes({sent[0], sent[2]}, "abcd"));
+  EXPECT_FALSE(passes({sent[0], sent[1], {{kVolume, 2, 2}}}, "abcd"));
+}
+
 TEST(CutList, ThinsToNumbersThatEveryShardKeeps) {
   CutList cuts;
   for (std::uint64_t number = 1; number <= 100'000; ++number) {

@@ -10,12 +10,24 @@ namespace {
 
 using store::pattern;
 
-// Like base64: no repeats, and six bits a byte.
+// Base64 of noise, in MIME's lines.
 Bytes encoded(std::uint64_t seed, std::uint64_t length) {
+  constexpr ByteView kDigits = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
+  Bytes bytes = pattern(seed, length);
+  for (std::size_t at = 0; at < length; ++at) {
+    bytes[at] = at % 78 < 76 ? kDigits[bytes[at] & 63] : "\r\n"[at % 2];
+  }
+  return bytes;
+}
+
+// As many values as base64, but not its digits.
+Bytes like_encoded(std::uint64_t seed, std::uint64_t length) {
   Bytes bytes = pattern(seed, length);
   for (char& byte : bytes) byte = static_cast<char>('0' + (byte & 63));
   return bytes;
 }
+
+Bytes zeroes(std::uint64_t /*seed*/, std::uint64_t length) { return Bytes(length, '\0'); }
 
 // No repeats, and four bits a byte.
 Bytes plain(std::uint64_t seed, std::uint64_t length) {
@@ -40,12 +52,13 @@ class Codec : public testing::Test {
 };
 
 TEST_F(Codec, AnyMixArrivesAtAnyChangeOfLevel) {
-  sim::Random random(1);
+  fake::Random random(1);
   for (int batch = 0; batch < 600; ++batch) {
     Bytes data;
     for (auto pieces = random.below(6); pieces > 0; --pieces) {
       const auto length = random.chance(0.5) ? random.below(50'000) : random.below(9) * 512;
-      data += random.one_of({pattern, encoded, plain})(random.below(200), length);
+      data +=
+          random.one_of({pattern, encoded, like_encoded, zeroes, plain})(random.below(200), length);
     }
     carry(data, random.one_of({-20, 1, 1, 1, 5}));
   }
@@ -69,16 +82,18 @@ TEST_F(Codec, NoiseCostsNextToNothing) {
   EXPECT_LT(sent, kKiB * 16 * 200 + 200);
 }
 
-TEST_F(Codec, PageRefersBackToItsLogRecord) {
-  carry(encoded(1, 8 * kKiB));
-  carry(encoded(2, 32 * kKiB));
-  EXPECT_LT(carry(encoded(1, 8 * kKiB)), kKiB);
+TEST_F(Codec, Base64TakesNoMoreThanWhatItEncodes) {
+  EXPECT_LT(carry(encoded(1, 156'000)), 114'000 * 1.01);  // 2,000 lines.
 }
 
-TEST_F(Codec, NoiseThatRepeatsIsCompressed) {
-  for (std::uint64_t i = 0; i < 20; ++i) {
-    EXPECT_LT(carry(pattern(i, 4 * kKiB) + pattern(i, 4 * kKiB)), 5 * kKiB);
-  }
+TEST_F(Codec, WhatOnlyLooksLikeBase64IsStillCompressed) {
+  EXPECT_LT(carry(like_encoded(1, 100'000)), 80'000);
+}
+
+TEST_F(Codec, TextRefersBackAcrossAnyAmountOfZeroesAndNoise) {
+  carry(plain(1, 8 * kKiB));
+  for (std::uint64_t i = 0; i < 30; ++i) carry(zeroes(0, 128 * kKiB) + pattern(i, 128 * kKiB));
+  EXPECT_LT(carry(plain(1, 8 * kKiB)), kKiB);
 }
 
 TEST_F(Codec, BodyOfAnotherSizeIsRefused) {

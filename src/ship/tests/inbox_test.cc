@@ -40,6 +40,7 @@ class InboxTest : public store::StoreTest {
     after.set_format(kVersion);
     after.set_epoch(stored.record.epoch().number());
     *after.mutable_cut()->mutable_name() = last_cut;
+    set_checksums(pieces.list, data);
     inbox->append(pieces, data, after);
     ASSERT_TRUE(wait_until([&] { return inbox->is_settled(); }));
   }
@@ -58,19 +59,6 @@ class InboxTest : public store::StoreTest {
   wire::CutName last_cut;
   std::unique_ptr<Inbox> inbox;
 };
-
-TEST_F(InboxTest, ABatchThatMayWaitSharesTheNextSyncOrGetsItsOwnInTheEnd) {
-  const auto take_one_that_may_wait = [&] {
-    inbox->append({{{{kData, 0, 3}}}, 3}, "old", inbox->newest(), true);
-    world.run_for(40ms);
-    EXPECT_EQ(inbox->unsynced_batches(), 1);
-  };
-  take_one_that_may_wait();
-  EXPECT_TRUE(world.run_until([&] { return inbox->is_settled(); }, 100ms));
-  take_one_that_may_wait();
-  take_cut("");
-  EXPECT_EQ(commit(), "old");
-}
 
 TEST_F(InboxTest, HalfABatchIsNoPartOfTheNextCut) {
   take_cut("old");

@@ -144,7 +144,8 @@ TEST_F(ResumeTest, ACopyThatIsFurtherInACycleDoesNotHideItsPartnersNewerContent)
 class Shuffle : public Rig {
  public:
   explicit Shuffle(std::uint64_t seed)
-      : Rig(kPages, sim::Random(seed).one_of({0, 16, 1024}) * kKiB, seed) {
+      : Rig(kPages, fake::Random(seed).one_of({0, 16, 1024}) * kKiB, seed,
+            fake::Random(~seed).one_of({0, 64, 65536}) * kKiB) {
     for (Copy& copy : copies_) copy = empty_copy();
     const std::vector<std::function<void()>> all{
         [this] { start(); },
@@ -204,7 +205,7 @@ class Shuffle : public Rig {
     if (random_.chance(0.5)) settle(random_.chance(checkpoint_chance_) ? 3s : 110ms);
   }
 
-  sim::Random& random_ = world.random();
+  fake::Random& random_ = world.random();
   double write_chance_ = random_.one_of({0.1, 0.4});
   double zero_chance_ = random_.one_of({0.1, 0.7});
   double drain_chance_ = random_.one_of({0.1, 0.4});
@@ -216,7 +217,7 @@ class Shuffle : public Rig {
 
 TEST(ResumeModel, EveryNamedCutIsRightWhateverBefallsTheCopies) {
   const char* asked = std::getenv("TIDEMARK_RESUME_SEEDS");
-  const std::uint64_t seeds = asked != nullptr ? std::stoull(asked) : 40;
+  const std::uint64_t seeds = asked != nullptr ? std::stoull(asked) : 80;
   for (std::uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Shuffle(seed).play();

@@ -37,11 +37,13 @@ proto::Digests digests_of(ByteView content, const proto::DigestRequest& request)
 
 }  // namespace
 
-Rig::Rig(std::uint64_t pages, std::uint64_t save_bytes, std::uint64_t seed)
+Rig::Rig(std::uint64_t pages, std::uint64_t save_bytes, std::uint64_t seed,
+         std::uint64_t spool_bytes)
     : store::Rig(seed, pages * kPage),
       source(pages * kPage, '\0'),
       volumes_{{kData, pages * kPage}},
-      save_bytes_(save_bytes) {
+      save_bytes_(save_bytes),
+      spool_bytes_(spool_bytes) {
   machine.on_death([this] {
     hang_up();
     outbox.reset();
@@ -52,8 +54,10 @@ Rig::Rig(std::uint64_t pages, std::uint64_t save_bytes, std::uint64_t seed)
 
 void Rig::start() {
   restart();
-  const backlog::Options chain{
-      .folder = "/chain", .save_bytes = save_bytes_, .random = world.random().next()};
+  const backlog::Options chain{.folder = "/chain",
+                               .save_bytes = save_bytes_,
+                               .spool_bytes = spool_bytes_,
+                               .random = world.random().next()};
   outbox = Outbox::open(machine.env(), *store, gate, chain, Lsn{}).value();
 }
 
@@ -98,7 +102,10 @@ void Rig::fall_behind() {
   ASSERT_EQ(outbox->limit(), store->head());
 }
 
-void Rig::make_room() { outbox->make_room(feed ? std::optional(feed->position()) : std::nullopt); }
+void Rig::make_room() {
+  outbox->make_room(feed ? std::optional(feed->position()) : std::nullopt);
+  CHECK(wait_until([&] { return !outbox->spool().is_appending(); }));
+}
 
 void Rig::settle(Nanos duration) {
   world.run_until([] { return false; }, duration);
@@ -141,9 +148,10 @@ void Rig::send_batch(std::uint64_t max_bytes) {
   }));
   if (!draft) return;
   ASSERT_TRUE(draft->read_journal());
-  const Pieces pieces = pieces_of(draft->head, volumes_).value();
+  Pieces pieces = pieces_of(draft->head, volumes_).value();
+  ASSERT_TRUE(verify(draft->head, pieces, draft->data));
   ByteView data = draft->data;
-  for (const auto& [extent, is_zero] : pieces.list) {
+  for (const auto& [extent, is_zero, checksum] : pieces.list) {
     if (is_zero) {
       copy_->content.replace(extent.offset, extent.length, extent.length, '\0');
       continue;

@@ -40,7 +40,8 @@ class HandGate final : public cut::Gate {
 
 class Rig : public store::Rig {
  public:
-  explicit Rig(std::uint64_t pages, std::uint64_t save_bytes = kMiB, std::uint64_t seed = 1);
+  explicit Rig(std::uint64_t pages, std::uint64_t save_bytes = kMiB, std::uint64_t seed = 1,
+               std::uint64_t spool_bytes = 0);
   Rig(const Rig&) = delete;
 
   // --- The source.
@@ -85,6 +86,7 @@ class Rig : public store::Rig {
 
   VolumeSizes volumes_;
   std::uint64_t save_bytes_;
+  std::uint64_t spool_bytes_;
   std::vector<Written> written_;
   std::vector<std::uint64_t> cut_hashes_;
   std::optional<std::uint64_t> source_hash_;

@@ -4,10 +4,10 @@
 #include <ctime>
 #include <deque>
 
+#include "fake/world.h"
 #include "os/clock.h"
 #include "os/disk.h"
 #include "os/reactor.h"
-#include "sim/world.h"
 #include "store/store.h"
 
 namespace tidemark::store {
@@ -40,7 +40,6 @@ class Writer {
                                           : random_.below(kVolumeBytes / kPageBytes) * kPageBytes;
       waiting_.emplace_back(store_.append_write(is_log ? log_ : data_, offset, payload_), now);
     }
-    store_.request_sync();
     store_.set_apply_limit(store_.durable());
   }
 
@@ -55,7 +54,7 @@ class Writer {
   const VolumeId log_ = volume_id("log");
   const VolumeId data_ = volume_id("data");
   const Bytes payload_ = Bytes(kWriteBytes, 'x');
-  sim::Random random_{1};
+  fake::Random random_{1};
   std::uint64_t count_ = 0;
   std::deque<std::pair<Lsn, Nanos>> waiting_;
 };
@@ -65,7 +64,7 @@ Status measure(const std::string& folder, std::size_t depth) {
   TRY(clock);
   const auto loop = os::Reactor::create(**clock);
   os::Disk disk;
-  sim::World world;  // Lends the network and etcd, which a store never uses.
+  fake::World world;  // Lends the network and etcd, which a store never uses.
   const env::Env unused = world.add_machine("host", "site").env();
   TRY(disk.remove(folder));
   const auto store =

@@ -1,14 +1,18 @@
 // Builds a journal and damages it, both as the input says. Recovery must refuse it, or else give
-// a prefix of what was written.
+// a prefix of what was written: all of it, if no more than one sector of the log is bad.
+#include <set>
+
 #include "base/check.h"
-#include "sim/disk.h"
+#include "fake/disk.h"
 #include "store/lineage.h"
 #include "store/recovery.h"
+#include "store/syncer.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tidemark;
   using namespace tidemark::store;
-  constexpr std::uint64_t kRingBytes = 32 * kKiB;
+  constexpr std::uint64_t kRingBytes = 64 * kKiB;
+  constexpr std::uint64_t kLogBytes = 48 * kKiB;
   ByteView input(reinterpret_cast<const char*>(data), size);
   const auto take = [&](std::size_t count) {
     const ByteView taken = input.substr(0, count);
@@ -20,35 +24,44 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     for (const char byte : take(2)) number = number << 8 | static_cast<std::uint8_t>(byte);
     return number % bound;
   };
-  sim::Disk disk;
-  const Ring ring(disk.open("/journal", env::OpenMode::kCreate).value(), "/journal", kRingBytes);
+  fake::Disk disk;
+  const auto file = disk.open("/journal", env::OpenMode::kCreate).value();
+  const Ring ring(file, "/journal", kRingBytes, kLogBytes);
 
   const Lsn tail{number_below(kRingBytes) * kRecordAlignment};
   pb::Superblock superblock;
+  superblock.set_log_size(kLogBytes);
   superblock.mutable_checkpoint()->set_lsn(std::to_underlying(tail));
   CHECK(begin_incarnation(superblock, tail, 1));
 
-  WriterState writer{newest_incarnation(superblock.lineage()), {tail, 0}, tail};
+  ring.recent().restart(tail);
+  Syncer syncer(ring, superblock.log_key(), tail);
+  Boundary head{tail, 0};
   std::vector<Record> written;
-  Bytes bytes;
   for (auto count = number_below(16); count > 0; --count) {
     const auto kind = static_cast<RecordKind>(1 + number_below(3));
-    const Bytes payload = kind == RecordKind::kZero ? "" : take(number_below(200));
-    written.push_back(encode_record(writer, kind, {.length = payload.size()}, payload, bytes));
-    writer.head = {written.back().end, written.back().hash};
-    if (number_below(2) == 0) writer.durable = writer.head.lsn;
+    const Bytes payload(kind == RecordKind::kZero ? 0 : number_below(3000), 'x');
+    written.push_back(encode_record(newest_incarnation(superblock.lineage()), head, kind,
+                                    {.length = payload.size()}, payload,
+                                    [&](ByteView bytes) { ring.recent().append(bytes); }));
+    head = {written.back().end, written.back().hash};
+    if (number_below(2) == 0) CHECK(syncer.sync(head.lsn));
   }
-  encode_end_mark(writer, bytes);
-  CHECK(ring.write(tail, bytes));
+  CHECK(syncer.sync(head.lsn));
 
-  const bool is_damaged = !input.empty();
+  std::set<std::uint64_t> bad_sectors;
   while (!input.empty()) {
-    const Lsn at = tail + number_below(bytes.size());
-    CHECK(ring.write(at, take(number_below(200)) + '!'));
+    const std::uint64_t sector = number_below((kRingBytes + kLogBytes) / kSectorBytes);
+    const std::uint64_t at = sector * kSectorBytes + number_below(kSectorBytes - 200);
+    CHECK(file->write(at, take(number_below(200)) + '!'));
+    bad_sectors.insert(sector);
   }
 
-  const Result<RecoveredJournal> found = recover_journal(ring, superblock);
-  CHECK(is_damaged || (found && found->head == writer.head));
+  const auto found = recover_journal(Ring(file, "/journal", kRingBytes, kLogBytes), superblock);
+  if (bad_sectors.empty() ||
+      (bad_sectors.size() == 1 && *bad_sectors.begin() >= kRingBytes / kSectorBytes)) {
+    CHECK(found && found->head == head);
+  }
   if (!found) return 0;
   CHECK(found->records.size() <= written.size());
   for (std::size_t index = 0; index < found->records.size(); ++index) {

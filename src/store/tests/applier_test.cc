@@ -37,6 +37,23 @@ TEST_F(Applying, NothingReachesAVolumeBeforeItIsDurable) {
   EXPECT_EQ(read_file("/shard/volumes/log", 0, 1), "x");
 }
 
+TEST_F(Applying, AppliedRecordsLeaveMemoryUnlessTheyAreWanted) {
+  std::vector<Lsn> ends;
+  ends.reserve(8);
+  for (int count = 0; count < 8; ++count) ends.push_back(write(kLog, 0, Bytes(16 * kKiB, 'x')));
+  store->keep_in_memory_from(ends[0]);
+  store->set_apply_limit(ends.back());
+  ASSERT_TRUE(world.run_until([&] { return store->applied() == ends.back(); }, 1s));
+  ASSERT_LT(store->tail(), ends[0]);
+  EXPECT_TRUE(store->recent_records(ends[0], ends.back()));
+
+  store->keep_in_memory_from(ends.back());
+  write(kLog, 0, "y");
+  world.run_for(1ms);
+  EXPECT_GT(store->in_memory_from(), ends[4]);
+  EXPECT_FALSE(store->recent_records(ends[0], ends[1]));
+}
+
 TEST_F(Applying, JobsRunInOrderAtExactlyTheirLsn) {
   Bytes seen;
   const auto look = [&](char label) {
@@ -74,7 +91,7 @@ TEST_F(Applying, ObserverSeesOldContentAndHoldsTheApplierBack) {
   EXPECT_EQ(store->tail(), Lsn{});
   witness->refuses = false;
   drain();
-  EXPECT_THAT(witness->overwritten, ElementsAre("old"));
+  EXPECT_THAT(witness->overwritten, ElementsAre(Bytes("old").append(kMarkCellBytes - 3, '\0')));
   EXPECT_EQ(witness->checkpoint, store->head());
 }
 
@@ -124,13 +141,14 @@ TEST_F(Applying, ReaderKeepsItsRecordsInTheJournal) {
   EXPECT_TRUE(wait_until([&] { return store->tail() == store->head(); }));
 }
 
-TEST_F(Applying, IdleStoreDoesNothing) {
+TEST_F(Applying, IdleStoreWritesNothingAndReadsOneBlockASecond) {
   write(kLog, 0, "x");
   drain();
   world.run_for(5s);
-  const std::uint64_t events = world.events_run();
+  const fake::DiskCounters before = disk.counters();
   world.run_for(1h);
-  EXPECT_EQ(world.events_run(), events);
+  EXPECT_EQ(disk.counters().operations, before.operations);
+  EXPECT_LE(disk.counters().bytes_read - before.bytes_read, 3600 * kBlockBytes);
 }
 
 TEST_F(Applying, DataRunsLeaveOutHolesAndZeroedRanges) {

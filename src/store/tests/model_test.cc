@@ -45,7 +45,6 @@ class Model : public Rig {
   void act() {
     const std::uint64_t choice = random_.below(100);
     if (choice < 42) return append_some();
-    if (choice < 48) return store->request_sync();
     if (choice < 58) return world.run_for(random_.between(0ms, random_.chance(0.1) ? 3s : 2ms));
     if (choice < 61) return raise_apply_limit();
     if (choice < 74) return raise_spill_limit();
@@ -163,7 +162,7 @@ class Model : public Rig {
   }
 
   void check_image() {
-    disk.faults().capacity = sim::DiskFaults{}.capacity;
+    disk.faults().capacity = fake::DiskFaults{}.capacity;
     if (!wait_until([&] { return store->scheduled() >= apply_limit_; })) return;
     for (const auto& [volume, expected] : content_at(apply_limit_)) {
       const Result<Bytes> bytes = read_image({volume, 0, kVolumeBytes});
@@ -191,7 +190,7 @@ class Model : public Rig {
 
   void check_journal() {
     auto entry = std::ranges::find_if(history_, [&](auto& e) { return e.end.lsn > store->tail(); });
-    const Lsn to = store->boundary_within(store->tail(), store->written(), random_.below(kMiB));
+    const Lsn to = store->boundary_within(store->tail(), store->head(), random_.below(kMiB));
     const auto reader = store->read_journal(store->tail(), to);
     world.run_for(2ms);
     if (!is_working()) return;
@@ -222,7 +221,7 @@ class Model : public Rig {
 
   void arm_crash() {
     disk.crash_after(random_.below(40),
-                     random_.chance(0.5) ? sim::Crash::kKill : sim::Crash::kPowerCut);
+                     random_.chance(0.5) ? fake::Crash::kKill : fake::Crash::kPowerCut);
   }
 
   void inject_fault() {
@@ -231,36 +230,32 @@ class Model : public Rig {
     if (choice == 5) disk.faults().sync_error_chance = 0.1;
     if (choice == 6) disk.faults().write_error_chance = 0.05;
     if (choice == 7) disk.faults().capacity = disk.bytes_used() + random_.below(64 * kKiB);
-    if (choice == 8) random_.chance(0.5) ? machine.power_cut() : cut_power_and_flip_a_bit();
+    if (choice == 8) random_.chance(0.5) ? machine.power_cut() : cut_power_and_spoil_a_sector();
     if (choice == 9) {
-      const Lsn written = store->written();
+      const Lsn durable = store->durable();
       const bool has_faults =
           disk.faults().sync_error_chance + disk.faults().write_error_chance > 0;
       machine.kill();
       if (has_faults) return;
       disk.faults() = {};
       restart();
-      EXPECT_GE(store->head(), written);
+      EXPECT_GE(store->head(), durable);
       machine.kill();
     }
   }
 
-  // In the last sync. The store may refuse to open, and then gets the bit back.
-  void cut_power_and_flip_a_bit() {
+  // Of the last sync.
+  void cut_power_and_spoil_a_sector() {
     disk.faults() = {};
     const Lsn from = store->durable();
     const Lsn to = store->head();
-    store->request_sync();
     if (from == to || !wait_until([&] { return store->durable() == to; })) return;
     durable_ = to;
     machine.power_cut();
-    const std::uint64_t at = (from - Lsn{} + random_.below(to - from)) % options.journal_size;
-    const auto bit = static_cast<unsigned>(random_.below(8));
-    disk.flip_bit("/shard/journal", at, bit);
-    if (const Status opened = open(); !opened) {
-      EXPECT_THAT(opened.error().message, testing::HasSubstr("is damaged at position"));
-      disk.flip_bit("/shard/journal", at, bit);
-    }
+    const auto pages = disk.peek("/shard/journal")->last_synced_pages();
+    if (!pages.empty())
+      disk.spoil_sector("/shard/journal", random_.pick(pages) * env::kSectorBytes);
+    restart();
     machine.kill();
   }
 
@@ -298,7 +293,7 @@ class Model : public Rig {
     machine.kill();
   }
 
-  sim::Random random_;
+  fake::Random random_;
   std::vector<Entry> history_;
   std::vector<Position> lost_;
   Content newest_;

@@ -15,10 +15,12 @@ const std::string kJournal = "/shard/journal";
 const std::string kSuperblock = "/shard/superblock";
 constexpr std::uint64_t kInPayload = sizeof(Header) + 5;
 
-TEST_F(Recovery, KillKeepsWhatWasWrittenAndMakesItDurable) {
+TEST_F(Recovery, WhatAKillLeftUnsyncedIsDurableOnceItIsFound) {
   const Lsn end = write(kLog, 10, "written");
-  ASSERT_TRUE(wait_until([&] { return store->written() == end; }));
+  disk.crash_after(1, fake::Crash::kKill);
+  ASSERT_TRUE(world.run_until([&] { return !machine.is_running(); }));
   restart();
+  ASSERT_EQ(store->head(), end);
   cut_power();
   restart();
   EXPECT_EQ(read({kLog, 10, 7}), "written");
@@ -28,7 +30,6 @@ TEST_F(Recovery, PowerCutKeepsWhatWasDurable) {
   write(kLog, 0, "kept");
   const Position kept = store->position(sync());
   const Position lost = store->position(write(kLog, 0, "lost"));
-  ASSERT_TRUE(wait_until([&] { return store->written() == lost.lsn; }));
   cut_power();
   restart();
   EXPECT_EQ(read({kLog, 0, 4}), "kept");
@@ -37,15 +38,15 @@ TEST_F(Recovery, PowerCutKeepsWhatWasDurable) {
   EXPECT_FALSE(store->has_in_history(lost));
 }
 
-TEST_F(Recovery, RecordsBeyondATornOneNeverComeBack) {
-  write(kLog, 0, "first...");
-  const Lsn end = write(kLog, 0, "second..");
-  ASSERT_TRUE(wait_until([&] { return store->written() == end; }));
-  const Bytes untorn = read_file(kJournal, 0, end - Lsn{});
-  write_file(kJournal, sizeof(Header), Bytes(8, '\0'));
+TEST_F(Recovery, ATornSyncNeverComesBack) {
+  write(kLog, 0, pattern(1, 10000));
+  sync();
+  machine.kill();
+  const Bytes untorn = read_file(kJournal, kMiB, 16 * kKiB);
+  write_file(kJournal, kMiB + 4 * kKiB, Bytes(8 * kKiB, '\0'));
   restart();
   EXPECT_EQ(store->head(), Lsn{});
-  write_file(kJournal, 0, untorn);
+  write_file(kJournal, kMiB, untorn);
   restart();
   EXPECT_EQ(store->head(), Lsn{});
 }
@@ -64,6 +65,7 @@ TEST_F(Recovery, AnyFlippedBitInADurableRecordIsRefused) {
   write(kLog, 0, "12345678");
   write(kLog, 8, "12345678");
   const Lsn end = sync();
+  restart();  // Now only the ring has them.
   machine.kill();
   for (std::uint64_t offset = 0; offset < end - Lsn{}; ++offset) {
     disk.flip_bit(kJournal, offset, offset % 8);
@@ -78,13 +80,14 @@ TEST_F(Recovery, WipedJournalIsRefusedIfTheSuperblockKnowsBetter) {
   write(kLog, 0, "durable");
   sync();
   ASSERT_TRUE(save_state("any"));
-  write_file(kJournal, 0, Bytes(kMiB, '\0'));
+  write_file(kJournal, 0, Bytes(disk.peek(kJournal)->size(), '\0'));
   EXPECT_THAT(open_error(), HasSubstr("is damaged at position 0"));
 }
 
 TEST_F(Recovery, DamageWhileRunningIsNeverServedShippedOrApplied) {
   write(kLog, 0, "12345678");
   const Lsn end = sync();
+  restart();  // Takes it out of memory.
   disk.flip_bit(kJournal, kInPayload);
   EXPECT_FALSE(read({kLog, 0, 1}));
   EXPECT_FALSE(store->read_journal({}, end)->for_each([](auto&&...) { ADD_FAILURE(); }));
@@ -97,20 +100,35 @@ TEST_F(Recovery, DamageWhileRunningIsNeverServedShippedOrApplied) {
 TEST_F(Recovery, NothingIsWrittenBehindDamageThatAReaderFound) {
   write(kLog, 0, "12345678");
   const Lsn end = sync();
+  restart();  // Takes it out of memory.
   disk.flip_bit(kJournal, kInPayload);
   EXPECT_FALSE(store->read_journal({}, end)->for_each([](auto&&...) {}));
   store->append_write(kLog, 8, "lost");
   ASSERT_TRUE(world.run_until([&] { return failure.has_value(); }));
-  EXPECT_EQ(store->written(), end);
+  EXPECT_EQ(store->durable(), end);
+}
+
+TEST_F(Recovery, RecentRecordsAreReadWithoutTheDisk) {
+  const Bytes data = pattern(1, kMaxRecordPayload);
+  write(kLog, 0, data);
+  sync();
+  const std::uint64_t read_before = disk.counters().bytes_read;
+  machine.timing().disk = fake::kHung;
+  const Lsn end = write(kLog, data.size(), "unsynced");
+  world.run_for(1s);
+  ASSERT_LT(store->durable(), end);
+  Bytes found;
+  EXPECT_TRUE(store->read_journal({}, end)->for_each([&](auto&, ByteView one) { found += one; }));
+  EXPECT_TRUE(found == data + "unsynced");
+  EXPECT_TRUE(read({kLog, 0, found.size()}) == found);
+  EXPECT_EQ(disk.counters().bytes_read, read_before);
 }
 
 TEST_F(Recovery, FailedSyncIsNeverRetriedIntoSuccess) {
   write(kLog, 0, "doubtful");
   disk.faults().sync_error_chance = 1;
-  store->request_sync();
   ASSERT_TRUE(world.run_until([&] { return failure.has_value(); }));
   disk.faults() = {};
-  store->request_sync();
   world.run_for(10s);
   EXPECT_EQ(store->durable(), Lsn{});
   EXPECT_FALSE(store->has_room(1, 1));
@@ -169,10 +187,10 @@ TEST_F(Recovery, AnotherOwnerIsRefused) {
   EXPECT_THAT(open_error(), HasSubstr("belongs to east/0"));
 }
 
-TEST_F(Recovery, MissingOrShortFilesAreRefused) {
+TEST_F(Recovery, AMissingOrShortJournalOrSuperblockIsRefused) {
   machine.kill();
   const auto intact = disk.snapshot();
-  for (const std::string& path : disk.files()) {
+  for (const std::string path : {"/shard/journal", "/shard/superblock"}) {
     ASSERT_TRUE(disk.remove(path));
     EXPECT_FALSE(open()) << path;
     disk.restore(intact);
@@ -186,7 +204,7 @@ TEST_F(Recovery, MissingOrShortFilesAreRefused) {
 TEST(Creation, StartsAgainAfterAPowerCutAtAnyStep) {
   for (std::uint64_t step = 0; step < 200; ++step) {
     Rig rig(step);
-    rig.disk.crash_after(step % 40, sim::Crash::kPowerCut);
+    rig.disk.crash_after(step % 40, fake::Crash::kPowerCut);
     std::ignore = Store::open(rig.machine.env(), rig.options);
     rig.machine.power_cut();
     rig.restart();

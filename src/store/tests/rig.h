@@ -6,7 +6,7 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "sim/world.h"
+#include "fake/world.h"
 #include "store/store.h"
 
 namespace tidemark::store {
@@ -15,7 +15,7 @@ inline const VolumeId kLog = volume_id("log");
 inline const VolumeId kData = volume_id("data");
 
 inline Bytes pattern(std::uint64_t seed, std::uint64_t length) {
-  sim::Random random(seed);
+  fake::Random random(seed);
   Bytes bytes(length + sizeof(std::uint64_t), '\0');
   for (std::uint64_t at = 0; at < length; at += sizeof(std::uint64_t)) {
     const std::uint64_t word = random.next();
@@ -77,7 +77,6 @@ class Rig {
     return store->append_write(volume, offset, data);
   }
   Lsn sync() {
-    store->request_sync();
     CHECK(wait_until([&] { return store->durable() == store->head(); }));
     return store->head();
   }
@@ -124,9 +123,9 @@ class Rig {
     CHECK(file->write(offset, bytes) && file->sync());
   }
 
-  sim::World world;
-  sim::Machine& machine;
-  sim::Disk& disk;
+  fake::World world;
+  fake::Machine& machine;
+  fake::Disk& disk;
   Options options;
   std::unique_ptr<Store> store;
   std::optional<Error> failure;

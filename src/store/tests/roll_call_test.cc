@@ -1,5 +1,4 @@
 // Volume files that change places, are replaced, or are moved on purpose.
-#include "store/superblock.h"
 #include "store/tests/rig.h"
 
 namespace tidemark::store {
@@ -58,16 +57,6 @@ TEST_F(Identity, StrangeFileIsRefusedAndLeftAsItIs) {
   EXPECT_EQ(disk.peek("/one")->size(), kMiB);
 }
 
-// The other may be a volume of another shard, which this store cannot know.
-TEST_F(Identity, DeviceWithoutASerialNumberIsNotTakenForOneThatHasOne) {
-  machine.kill();
-  SuperblockFile slots(disk.open("/shard/superblock", env::OpenMode::kExisting).value(), "");
-  pb::Superblock superblock = slots.load().value();
-  superblock.mutable_volumes(2)->clear_identity();
-  ASSERT_TRUE(slots.write(superblock.SerializeAsString()));
-  EXPECT_THAT(open_error(), HasSubstr("/one is not the file"));
-}
-
 TEST_F(Identity, RenamedFileAndCopiedFolderNeedNoStep) {
   ASSERT_TRUE(disk.rename("/one", "/renamed"));
   options.volumes[2].path = "/renamed";
@@ -77,14 +66,32 @@ TEST_F(Identity, RenamedFileAndCopiedFolderNeedNoStep) {
   expect_served();
 }
 
-TEST_F(Identity, MarkAdmitsOneCopyOfOneVolume) {
+TEST_F(Identity, ACopyIsKnownByItsChecksums) {
   replace_by_copy("/one");
-  replace_by_copy("/two");
+  expect_served();
+}
+
+TEST_F(Identity, ABlankFileIsTakenAndServesNothingStale) {
+  machine.restart();
+  make("/blank");
+  swap("/one", "/blank");
+  restart();
+  EXPECT_EQ(read({volume_id("one"), 0, 3}).error().code, kBadBlock);
+}
+
+TEST_F(Identity, MarkAdmitsOneFileOfOneVolumeAsItIs) {
+  machine.restart();
+  for (const std::string path : {"/one", "/two"}) {
+    write_file(path, 0, "new");
+    replace_by_copy(path);
+  }
   make(kMark);
   EXPECT_THAT(open_error(), HasSubstr("/two is not the file"));
   make("/shard/trust-volume-two");
-  expect_served();
-  expect_served();
+  restart();
+  EXPECT_EQ(read({volume_id("one"), 0, 3}), "new");
+  machine.restart();
+  write_file("/one", 0, "odd");
   replace_by_copy("/one");
   EXPECT_THAT(open_error(), HasSubstr("/one is not the file"));
 }
@@ -94,6 +101,7 @@ TEST_F(Identity, NeedlessMarkExcusesNothingLater) {
   ASSERT_TRUE(disk.sync_folder("/shard"));
   restart();
   cut_power();
+  write_file("/one", 0, "odd");
   replace_by_copy("/one");
   EXPECT_THAT(open_error(), HasSubstr("/one is not the file"));
 }

@@ -79,7 +79,7 @@ function drawHost(host, mostBacklog) {
   const hasBacklog = typeof host.backlog === 'number';
   const summary = {silent: 'does not answer', problem: 'has a problem'}[host.condition] ??
       (hasBacklog ? size(host.backlog) : `${host.shards} shard${host.shards === 1 ? '' : 's'}`) +
-      (host.condition === 'well' ? '' : `, ${host.condition}`);
+      ({exposed: ', at risk', slowest: ', slowest'}[host.condition] ?? '');
   return element('div', {class: `host ${host.condition}`, title: host.notes.join('\n')},
       element('b', {}, host.name), host.leads ? ' leads' : '', element('p', {}, summary),
       hasBacklog ? element('meter', {max: mostBacklog, value: host.backlog}) : '');
@@ -95,7 +95,8 @@ function drawSite(site) {
 function describeStanding(now) {
   const survival = now.survives === null ? 'The other site does not answer.' :
       `The group ${now.survives ? 'would' : 'might NOT'} survive the loss of one machine.`;
-  return `${now.health}: ${now.state}, epoch ${now.epoch}, cut ${now.cut}. ${survival}`;
+  const mirrored = now.mirrored === null ? '' : `, mirrored shards ${now.mirrored}`;
+  return `${now.health}: ${now.state}, epoch ${now.epoch}, cut ${now.cut}${mirrored}. ${survival}`;
 }
 
 function describeLink(now) {
@@ -104,11 +105,18 @@ function describeLink(now) {
       .filter(Boolean).join('; ');
 }
 
+function describeLag(now) {
+  if (now.left_behind.length === 0) return now.slowest ? `held back by ${now.slowest}` : '';
+  const newest = now.newest_lag === null ? 'unknown' : duration(now.newest_lag);
+  return [`${newest} without ${now.left_behind.join(', ')}`, now.keeping]
+      .filter(Boolean).join('; ');
+}
+
 // Without an outlook nothing is known, and no earlier figure stays on show.
 function draw(outlook, points, excuse) {
   const now = outlook ?? {
     health: 'UNKNOWN', headline: excuse, lag: null, backlog: null, wire: null, shipped: null,
-    cap: null, progress: '', problems: [], exposures: [], sites: []};
+    cap: null, progress: '', left_behind: [], problems: [], exposures: [], sites: []};
   document.title = `${now.health} · Tidemark`;
   find('#answer').className = now.health;
   find('#headline').textContent = now.headline;
@@ -116,8 +124,7 @@ function draw(outlook, points, excuse) {
   find('#problems').replaceChildren(
       ...[...now.problems, ...now.exposures].map((line) => element('li', {}, line)));
   const series = (column) => points.map((point) => [point[0], point[column]]);
-  drawChart('lag', now.lag, now.slowest ? `held back by ${now.slowest}` : '', series(1), duration,
-            0.1);
+  drawChart('lag', now.lag, describeLag(now), series(1), duration, 0.1);
   drawChart('backlog', now.backlog, now.progress, series(2), size, 1e6);
   drawChart('link', now.wire, describeLink(now), series(3), rate, 1e6);
   find('#sites').replaceChildren(...now.sites.map(drawSite));

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/block_health.h"
 #include "watch/metrics.h"
 #include "wire/record.h"
 
@@ -102,6 +103,26 @@ TEST_F(Watching, UnknownLagIsNeitherZeroNorHealthy) {
   EXPECT_EQ(judge(*view.outlook, 30s).health, admin::Health::kUnknown);
 }
 
+TEST_F(Watching, AnOldRecoveryPointHasItsCauseNamed) {
+  auto behind_by = [&](Nanos lag, const std::string& sickness) {
+    answer("a", 0, 1).set_lag_ns(lag.count());
+    Shard& shard = answer("b", kMiB, 1);
+    shard.set_lag_ns(lag.count());
+    shard.set_sickness(sickness);
+    return view_at(0s);
+  };
+  EXPECT_FALSE(behind_by(4s, "its disk hangs").outlook->stall);
+
+  const View busy = behind_by(6s, "");
+  EXPECT_THAT(metrics(busy), HasSubstr("cause=\"backlog\"} 1"));
+  EXPECT_THAT(busy.outlook->here.problems, testing::IsEmpty());
+
+  const View sick = behind_by(6s, "its disk hangs");
+  EXPECT_THAT(metrics(sick), HasSubstr("cause=\"b\"} 1"));
+  EXPECT_THAT(sick.outlook->here.problems.at(0), HasSubstr("machine b: its disk hangs"));
+  EXPECT_EQ(sick.outlook->survives_one_loss, false);
+}
+
 TEST_F(Watching, SmallLagDoesNotHideAnUnprotectedVolume) {
   answer("a", 0, 1).set_lag_ns(1);
   answer("b", 0, 1).set_lag_ns(1);
@@ -109,6 +130,20 @@ TEST_F(Watching, SmallLagDoesNotHideAnUnprotectedVolume) {
   outlook.here.coverage.unprotected_volumes = {"db7.log"};
   EXPECT_THAT(headline(outlook), HasSubstr("of writes, and ALL of db7.log"));
   EXPECT_EQ(judge(outlook, 30s).health, admin::Health::kCritical);
+}
+
+TEST_F(Watching, BadBlocksAreAProblemAndAScrubThatNeverEndedHasNoAge) {
+  Shard& rotten = answer("a", 0, 1);
+  rotten.mutable_blocks()->set_bad(3);
+  rotten.mutable_blocks()->set_first_bad("a at 4096");
+  answer("b", 0, 1).mutable_blocks()->set_scrub_age_ns(1);
+  const admin::proto::NodeStatus own = answers_.nodes.at("a");
+  EXPECT_FALSE(admin::total_blocks(answers_).scrub_age);
+  View view = view_at(0s);
+  view.own = own;
+  EXPECT_THAT(view.outlook->here.problems, testing::Contains(HasSubstr("3 bad blocks in a")));
+  EXPECT_THAT(metrics(view), testing::ContainsRegex("tidemark_shard_bad_blocks\\{.*\\} 3"));
+  EXPECT_THAT(metrics(view), Not(HasSubstr("scrub_age")));
 }
 
 TEST_F(Watching, NameCannotBreakOutOfItsLabel) {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "sim/world.h"
+#include "fake/world.h"
 #include "wire/callers.h"
 
 namespace tidemark::wire {
@@ -48,7 +48,7 @@ class Calling : public testing::Test {
     });
   }
 
-  sim::World world;
+  fake::World world;
   std::optional<Callers<Note>> service;
   std::optional<NoteCaller> caller;
   CallerId id{};

@@ -42,7 +42,7 @@ TEST(SiteRecord, LateNewsOfThePromotionDoesNotDeposeARejoinedSite) {
   SiteRecord rejoined = deposed;
   rejoined.set_deposed(false);
   EXPECT_FALSE(raise(rejoined, deposed));
-  EXPECT_EQ(role_of(rejoined, "east"), Role::kTarget);
+  EXPECT_EQ(role_of(rejoined, "east"), Role::kStandby);
 }
 
 TEST(SiteRecord, AnUnknownFormatIsRefusedByName) {

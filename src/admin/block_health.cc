@@ -1,0 +1,56 @@
+#include "admin/block_health.h"
+
+#include <algorithm>
+
+#include "config/quantity.h"
+
+namespace tidemark::admin {
+
+BlockTotals total_blocks(const Answers& answers) {
+  BlockTotals totals;
+  bool is_all_scrubbed = true;
+  for (const auto& [node, status] : answers.nodes) {
+    for (const proto::ShardStatus& shard : status.shards()) {
+      if (!shard.has_blocks()) continue;
+      const proto::BlockHealth& blocks = shard.blocks();
+      totals.bad += blocks.bad();
+      totals.found += blocks.found();
+      totals.mended += blocks.mended();
+      totals.unknown_bytes += blocks.unknown_bytes();
+      totals.disputed_files += blocks.disputed_files();
+      totals.scrub_age = std::max(totals.scrub_age.value_or(0ns), Nanos{blocks.scrub_age_ns()});
+      is_all_scrubbed &= blocks.has_scrub_age_ns();
+    }
+  }
+  if (!is_all_scrubbed) totals.scrub_age.reset();
+  return totals;
+}
+
+std::string describe(const BlockTotals& totals) {
+  std::string text =
+      fmt::format("{} bad, {} found, {} mended; ", totals.bad, totals.found, totals.mended);
+  if (totals.unknown_bytes > 0) {
+    return text + config::format_size(totals.unknown_bytes) + " have no checksums yet";
+  }
+  if (!totals.scrub_age) return text + "not yet scrubbed";
+  return text + "all scrubbed in the last " + config::format_duration(*totals.scrub_age);
+}
+
+std::vector<std::string> block_problems(const proto::ShardStatus& shard) {
+  const proto::BlockHealth& blocks = shard.blocks();
+  std::vector<std::string> problems;
+  if (blocks.bad() > 0) {
+    problems.push_back(fmt::format(
+        "has {} bad blocks in {} that are not mended yet, the first in {}", blocks.bad(),
+        shard.name(), blocks.first_bad().empty() ? "a removed volume" : blocks.first_bad()));
+  }
+  if (blocks.disputed_files() > 0) {
+    problems.push_back(
+        fmt::format("the copies of {0} differed where no checksum decides: see the {1} files in "
+                    "shards/{0}/disputed",
+                    shard.name(), blocks.disputed_files()));
+  }
+  return problems;
+}
+
+}  // namespace tidemark::admin

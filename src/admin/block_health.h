@@ -1,0 +1,27 @@
+// What the nodes of a site say of the blocks in their volumes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/survey.h"
+
+namespace tidemark::admin {
+
+// Over every copy whose node answers. Each counts from when it was last opened.
+struct BlockTotals {
+  std::uint64_t bad = 0;
+  std::uint64_t found = 0;
+  std::uint64_t mended = 0;
+  std::uint64_t unknown_bytes = 0;
+  std::uint64_t disputed_files = 0;
+  std::optional<Nanos> scrub_age;  // The greatest. None until every copy has been scrubbed.
+};
+
+BlockTotals total_blocks(const Answers& answers);
+std::string describe(const BlockTotals& totals);
+// What an operator should know of this copy, if anything.
+std::vector<std::string> block_problems(const proto::ShardStatus& shard);
+
+}  // namespace tidemark::admin

@@ -1,0 +1,96 @@
+#include "admin/fitness.h"
+
+#include "admin/site_status.h"
+#include "config/quantity.h"
+
+namespace tidemark::admin {
+namespace {
+
+using Names = std::vector<std::string>;
+
+void judge_certificates(const std::map<std::string, std::chrono::seconds>& left, Fitness& fitness) {
+  Names expired;
+  Names expiring;
+  for (const auto& [holder, time] : left) {
+    fitness.certificate_time_left = std::min(fitness.certificate_time_left.value_or(time), time);
+    if (time < kExpiryNotice) (time <= 0s ? expired : expiring).push_back(holder);
+  }
+  if (!expired.empty()) {
+    fitness.obstacle = fmt::format("the certificate of {} has expired", name_a_few(expired));
+    fitness.problems.push_back(fmt::format("{}: {}", fitness.obstacle, kRenewalAdvice));
+  } else if (!expiring.empty()) {
+    fitness.problems.push_back(
+        fmt::format("{}: certificates expire, the first in {}: {}", name_a_few(expiring),
+                    config::format_duration(*fitness.certificate_time_left), kRenewalAdvice));
+  }
+}
+
+// A node that is cut off finds fault with a sound etcd, so the most favourable account counts.
+const proto::Fitness::Etcd* best_account_of_etcd(const Answers& answers) {
+  auto faults = [](const proto::Fitness::Etcd& etcd) {
+    return std::pair(!etcd.obstacle().empty(), etcd.silent_members_size());
+  };
+  const proto::Fitness::Etcd* best = nullptr;
+  for (const auto& [node, answer] : answers.nodes) {
+    if (!answer.fitness().has_etcd()) continue;
+    const proto::Fitness::Etcd& etcd = answer.fitness().etcd();
+    if (best == nullptr || faults(etcd) < faults(*best)) best = &etcd;
+  }
+  return best;
+}
+
+void judge_etcd(const std::string& name, const proto::Fitness::Etcd& etcd, Fitness& fitness) {
+  const Names silent(etcd.silent_members().begin(), etcd.silent_members().end());
+  fitness.silent_etcd_members = silent.size();
+  if (!silent.empty()) {
+    fitness.problems.push_back(fmt::format("{}: no answer from {}", name, name_a_few(silent)));
+  }
+  if (etcd.obstacle().empty()) return;
+  fitness.problems.insert(fitness.problems.begin(), name + " " + etcd.obstacle());
+  fitness.is_etcd_the_only_obstacle = fitness.obstacle.empty();
+  if (fitness.obstacle.empty()) fitness.obstacle = name + " takes no writes";
+}
+
+}  // namespace
+
+Fitness fitness_of(const std::string& site, const Answers& answers) {
+  Fitness fitness;
+  std::map<std::string, std::chrono::seconds> certificates;
+  std::map<std::string, Names> config_problems;
+  Names full;
+  for (const auto& [node, answer] : answers.nodes) {
+    const proto::Fitness& own = answer.fitness();
+    for (const auto& [name, count] : own.clients()) fitness.exports_in_use[name] = node;
+    if (!own.config_problem().empty()) config_problems[own.config_problem()].push_back(node);
+    fitness.has_drill |= own.has_drill();
+    if (own.has_no_room_to_promote()) full.push_back(node);
+    if (own.has_certificate_seconds_left()) {
+      certificates[node] = std::chrono::seconds(own.certificate_seconds_left());
+    }
+  }
+  if (!full.empty()) {
+    fitness.obstacle = fmt::format("the disk of {} has no room for a promotion", name_a_few(full));
+    fitness.problems.push_back(fitness.obstacle + ": free a few MB");
+  }
+  const std::string etcd_name = "the etcd of " + site;
+  const proto::Fitness::Etcd* etcd = best_account_of_etcd(answers);
+  if (etcd != nullptr && etcd->has_certificate_seconds_left()) {
+    certificates[etcd_name] = std::chrono::seconds(etcd->certificate_seconds_left());
+  }
+  judge_certificates(certificates, fitness);
+  if (etcd != nullptr) judge_etcd(etcd_name, *etcd, fitness);
+  for (const auto& [problem, nodes] : config_problems) {
+    fitness.problems.push_back(name_a_few(nodes) + ": " + problem);
+  }
+  return fitness;
+}
+
+std::string list_exports(const std::map<std::string, std::string>& exports_in_use) {
+  std::map<std::string, std::string> on_node;
+  for (const auto& [name, node] : exports_in_use) on_node[node] += " " + name;
+  std::string text;
+  for (const auto& [node, names] : on_node) text += fmt::format("\n  {}:{}", node, names);
+  return text;
+}
+
+}  // namespace tidemark::admin

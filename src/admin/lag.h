@@ -1,0 +1,25 @@
+// The site's lag, from the figures of its shards. No I/O.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/units.h"
+
+namespace tidemark::admin {
+
+// Bounds the age of a cut that is committed for all shards, if the clocks of two hosts are sound.
+struct LagFigure {
+  std::string_view dated_by;  // The source host that shipped the cut.
+  std::string_view told_by;
+  std::uint64_t cut = 0;
+  Nanos lag{};
+};
+
+// The least figure that stands whichever one host is wrong. A figure that has fallen behind the
+// commits contradicts nobody, so with no other about as new, the least stands by itself.
+std::optional<Nanos> site_lag(std::span<const LagFigure> figures);
+
+}  // namespace tidemark::admin

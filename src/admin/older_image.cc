@@ -1,0 +1,79 @@
+#include "admin/older_image.h"
+
+#include <algorithm>
+#include <set>
+
+#include "wire/members.h"
+#include "wire/pack.h"
+#include "wire/record.h"
+
+namespace tidemark::admin {
+namespace {
+
+// A copy that is in step describes the volumes of the committed cut, and not those of its image.
+bool holds(const proto::ShardStatus& copy, const wire::CutName& image) {
+  return !copy.is_in_step() && copy.has_image() &&
+         wire::cut_of(copy.image()) == wire::cut_of(image);
+}
+
+std::set<std::string> shards_with(const Answers& answers, const wire::CutName& image) {
+  std::set<std::string> shards;
+  for (const auto& [node, answer] : answers.nodes) {
+    if (answer.record().epoch().number() != answers.highest.epoch().number()) continue;
+    for (const proto::ShardStatus& copy : answer.shards()) {
+      if (holds(copy, image)) shards.insert(copy.name());
+    }
+  }
+  return shards;
+}
+
+bool is_whole(const config::Config& config, const Answers& answers, const wire::CutName& image) {
+  const std::set<std::string> shards = shards_with(answers, image);
+  return !shards.empty() && std::ranges::all_of(config.shards, [&](const auto& entry) {
+    return shards.contains(entry.first) || !wire::is_member(answers.highest, entry.first);
+  });
+}
+
+}  // namespace
+
+std::optional<wire::CutName> older_image(const config::Config& config, const Answers& answers) {
+  const wire::CutName fork = wire::end_of_epoch(answers.highest.epoch().number() - 1);
+  std::map<std::pair<std::uint64_t, CutId>, wire::CutName, std::greater<>> newest_first;
+  for (const auto& [node, answer] : answers.nodes) {
+    for (const proto::ShardStatus& copy : answer.shards()) {
+      const wire::CutName& image = copy.image();
+      if (image.number() == 0 && wire::cut_of(image) != wire::cut_of(fork)) continue;
+      newest_first[{image.number(), wire::cut_of(image).id}] = image;
+    }
+  }
+  for (const auto& [rank, image] : newest_first) {
+    if (is_whole(config, answers, image)) return image;
+  }
+  return std::nullopt;
+}
+
+Answers as_of(const config::Config& config, Answers answers, const wire::CutName& image) {
+  // A shard that was detached since is part of this image all the same.
+  const std::set<std::string> shards = shards_with(answers, image);
+  wire::SiteRecord record = answers.highest;
+  record.clear_members();
+  for (const auto& [name, shard] : config.shards) {
+    if (shards.contains(name) || wire::is_member(answers.highest, name)) {
+      wire::add_member(record, wire::shard_id(name));
+    }
+  }
+  *record.mutable_committed() = image;
+  answers.highest = std::move(record);
+  for (auto& [node, answer] : answers.nodes) {
+    for (proto::ShardStatus& copy : *answer.mutable_shards()) {
+      copy.set_is_in_step(holds(copy, image));
+      copy.set_committed_cut(image.number());
+      copy.clear_live_cuts();
+      copy.clear_lag_ns();
+      if (copy.is_in_step() && copy.has_image_age_ns()) copy.set_lag_ns(copy.image_age_ns());
+    }
+  }
+  return answers;
+}
+
+}  // namespace tidemark::admin

@@ -1,0 +1,128 @@
+#include "admin/stall.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "config/quantity.h"
+
+namespace tidemark::admin {
+namespace {
+
+using Shard = proto::ShardStatus;
+using Found = std::optional<Stall>;
+
+Stall blame(const std::string& node, std::string_view what, bool stops_commits = true) {
+  return {node, fmt::format("machine {}: {}", node, what), stops_commits};
+}
+
+Found blame_etcd(const SiteView& site) {
+  if (!site.status.fitness.is_etcd_the_only_obstacle) return {};
+  return Stall{"etcd", site.status.fitness.obstacle};
+}
+
+const Shard* copy_at(const SiteView& site, const std::string& node, const std::string& shard) {
+  const auto answer = site.answers.nodes.find(node);
+  if (answer == site.answers.nodes.end()) return nullptr;
+  const auto copy = std::ranges::find(answer->second.shards(), shard, &Shard::name);
+  return copy == answer->second.shards().end() ? nullptr : &*copy;
+}
+
+// What keeps this node from doing its part for the shard, as far as it can tell.
+Found examine(const SiteView& site, const std::string& node, const std::string& shard) {
+  if (site.answers.silent.contains(node)) return blame(node, "it does not answer");
+  const Shard* copy = copy_at(site, node, shard);
+  if (copy == nullptr) return {};
+  if (copy->space_wanted_bytes() > 0) return blame(node, "its disk is full");
+  if (copy->phase() == Shard::STOPPED) return blame(node, shard + " has stopped");
+  if (!copy->sickness().empty()) return blame(node, copy->sickness(), false);
+  return {};
+}
+
+bool has_stand_in(const SiteView& site, const std::string& shard) {
+  return std::ranges::any_of(site.answers.nodes, [&](const auto& entry) {
+    const Shard* copy = copy_at(site, entry.first, shard);
+    return copy != nullptr && copy->is_stand_in() && copy->phase() != Shard::STOPPED;
+  });
+}
+
+// A shard holds the group back only if none of the nodes that could do its work is well.
+Found blame_machine(const config::Config& config, const SiteView& site) {
+  const SiteStatus& status = site.status;
+  for (const auto& [name, shard] : config.shards) {
+    if (std::ranges::binary_search(status.coverage.outside_shards, name)) continue;
+    if (status.role == wire::Role::kSource) {
+      if (has_stand_in(site, name)) continue;
+      if (Found found = examine(site, shard.home.at(status.site), name)) return found;
+      continue;
+    }
+    const auto nodes = config.copies_of(shard, status.site);
+    auto is_unwell = [&](const std::string& node) { return examine(site, node, name).has_value(); };
+    if (std::ranges::all_of(nodes, is_unwell)) return examine(site, nodes.front(), name);
+  }
+  for (const auto& [node, answer] : site.answers.nodes) {
+    for (const std::string& name : answer.cuts().blocking_shards()) {
+      if (!config.shards.contains(name)) continue;
+      return blame(config.shards.at(name).home.at(status.site),
+                   "it misses every cut, so its network or its processor is slow");
+    }
+  }
+  return {};
+}
+
+// Some shards get through, so the link itself works.
+Found blame_network(const SiteView& source) {
+  if (source.status.role != wire::Role::kSource) return {};
+  for (const auto& [node, answer] : source.answers.nodes) {
+    for (const Shard& shard : answer.shards()) {
+      if (shard.phase() != Shard::SERVING || shard.is_connected() || shard.is_outsider()) continue;
+      return blame(node, fmt::format("{} does not reach the other site", shard.name()));
+    }
+  }
+  return {};
+}
+
+bool is_stalled(const SiteStatus& status) {
+  using enum State;
+  const bool is_replicating = status.state == kCatchingUp || status.state == kStalled ||
+                              status.state == kDisconnected || status.state == kCopying;
+  // A source that has been promoted has no standby to commit to.
+  return is_replicating && (status.lag ? *status.lag >= kStallAfter
+                                       : status.committed_cut > 0 && status.state == kStalled);
+}
+
+}  // namespace
+
+Found find_stall(const config::Config& config, const SiteView& here, const SiteView* there) {
+  if (!is_stalled(here.status)) return {};
+  std::vector<const SiteView*> sites{&here};
+  if (there != nullptr && !there->answers.nodes.empty()) sites.push_back(there);
+  for (const SiteView* site : sites) {
+    if (site->status.role != wire::Role::kStandby) continue;
+    if (Found found = blame_etcd(*site)) return found;
+  }
+  for (const SiteView* site : sites) {
+    if (Found found = blame_machine(config, *site)) return found;
+  }
+  if (here.status.state == State::kDisconnected) {
+    const std::string& other = config.other_site(here.status.site);
+    return Stall{"link", fmt::format("the link to {} is down{}", other,
+                                     sites.size() == 1 ? ", or that site is" : "")};
+  }
+  for (const SiteView* site : sites) {
+    if (Found found = blame_network(*site)) return found;
+  }
+  for (const SiteView* site : sites) {
+    const SiteStatus& status = site->status;
+    if (status.state != State::kCatchingUp && status.state != State::kCopying) continue;
+    return Stall{"backlog",
+                 "the link has " + config::format_size(status.backlog_bytes) + " to carry", false};
+  }
+  for (const SiteView* site : sites) {
+    if (Found found = blame_etcd(*site)) return found;
+  }
+  return Stall{"unknown",
+               sites.size() == 1 ? "the cause is not in this site" : "no node knows of a cause"};
+}
+
+}  // namespace tidemark::admin

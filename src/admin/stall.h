@@ -1,0 +1,30 @@
+// Why the recovery point is old. It judges by the lag, which is at least as old as the last commit.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "admin/site_status.h"
+
+namespace tidemark::admin {
+
+inline constexpr Nanos kStallAfter = 5s;
+
+struct Stall {
+  std::string cause;  // A node's name, or "etcd", "link", "backlog" or "unknown".
+  std::string text;
+  bool stops_commits = true;  // Else they may only be slow.
+
+  bool is_fault() const { return cause != "backlog"; }
+};
+
+struct SiteView {
+  const SiteStatus& status;
+  const Answers& answers;
+};
+
+// `there` is null if the other site was not asked.
+std::optional<Stall> find_stall(const config::Config& config, const SiteView& here,
+                                const SiteView* there);
+
+}  // namespace tidemark::admin

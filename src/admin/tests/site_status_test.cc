@@ -1,0 +1,38 @@
+#include "admin/site_status.h"
+
+#include <gtest/gtest.h>
+
+#include "wire/record.h"
+
+namespace tidemark::admin {
+namespace {
+
+using Shard = proto::ShardStatus;
+
+TEST(SiteStatus, ALagThatOnlyTheStandInKnowsComesWithItsCut) {
+  config::Config config;
+  config.sites["east"] = config.sites["west"] = {};
+  config.shards["s0"] = {.name = "s0", .home = {{"east", "east-0"}, {"west", "west-0"}}};
+  Answers answers;
+  answers.highest = wire::first_record("east");
+  auto add_copy = [&](const std::string& node) -> Shard& {
+    *answers.nodes[node].mutable_record() = answers.highest;
+    Shard& shard = *answers.nodes[node].add_shards();
+    shard.set_name("s0");
+    shard.set_phase(Shard::STARTING);
+    shard.set_is_in_step(true);
+    return shard;
+  };
+  add_copy("east-0");
+  Shard& stand_in = add_copy("east-1");
+  stand_in.set_is_stand_in(true);
+  stand_in.set_committed_cut(27);
+  stand_in.set_lag_ns(1000);
+
+  const SiteStatus status = summarize(config, "east", answers);
+  EXPECT_TRUE(status.lag.has_value());
+  EXPECT_EQ(status.committed_cut, 27);
+}
+
+}  // namespace
+}  // namespace tidemark::admin

@@ -1,1 +1,0 @@
-tidemark_subsystem(USES tm_lab tm_workload)

@@ -1,0 +1,22 @@
+#include "cli/client_log.h"
+
+#include "admin/site_status.h"
+#include "map/desk.h"
+
+namespace tidemark::cli {
+
+void ClientLog::follow(const nbd::Server& server) {
+  std::map<std::string, nbd::Usage> now;
+  for (const auto& [name, usage] : server.usage()) now[map::device_of(name)].add(usage);
+  std::vector<std::string> came;
+  std::vector<std::string> went;
+  for (const auto& [volume, usage] : now) {
+    const bool had_clients = by_volume_.contains(volume) && by_volume_[volume].clients > 0;
+    if (had_clients != (usage.clients > 0)) (had_clients ? went : came).push_back(volume);
+  }
+  if (!came.empty()) log_.info("clients have opened {}", admin::name_a_few(came));
+  if (!went.empty()) log_.info("the last clients have left {}", admin::name_a_few(went));
+  by_volume_ = std::move(now);
+}
+
+}  // namespace tidemark::cli

@@ -1,0 +1,71 @@
+#include "etcd/checkup.h"
+
+#include <boost/asio/io_context.hpp>
+#include <nlohmann/json.hpp>
+
+#include "config/address.h"
+
+namespace tidemark::etcd {
+namespace {
+constexpr Nanos kPatience = 2s;  // As long as any call waits.
+}
+
+std::string Condition::obstacle() const {
+  if (!has_majority) return "has no majority: start its members";
+  if (!is_out_of_space) return "";
+  return "has its space alarm on, and takes no writes: compact and defragment it, then run "
+         "`etcdctl alarm disarm`";
+}
+
+Status add_status(const std::string& reply, Condition& condition) try {
+  const auto root = nlohmann::json::parse(reply);
+  std::ignore = root.at("header");
+  condition.has_majority |= root.value("leader", "0") != "0";
+  for (const std::string& error : root.value("errors", std::vector<std::string>{})) {
+    condition.is_out_of_space |= error.contains("NOSPACE");
+  }
+  return {};
+} catch (const nlohmann::json::exception& error) {
+  return fail("etcd's reply is not understood: {}", error.what());
+}
+
+Checkup::Checkup(boost::asio::io_context& io, const std::vector<config::Address>& members,
+                 Credentials credentials)
+    : io_(io), credentials_(std::move(credentials)), timer_(io) {
+  for (const config::Address& address : members) members_.push_back({address});
+}
+
+void Checkup::run(Callback<Condition> done) {
+  done_ = std::move(done);
+  awaited_ = members_.size();
+  timer_.expires_after(kPatience);
+  timer_.async_wait(round_.guard([this](boost::system::error_code) { finish(); }));
+  for (Member& member : members_) {
+    if (!std::exchange(member.has_answered, false)) {
+      member.connection = std::make_unique<Connection>(io_, member.address, credentials_);
+    }
+    member.connection->post(
+        {"/v3/maintenance/status", "{}"},
+        round_.guard([this, &member](const auto& reply) { on_reply(member, reply); }));
+  }
+}
+
+void Checkup::on_reply(Member& member, const Result<std::string>& reply) {
+  if (reply && add_status(*reply, found_)) {
+    member.has_answered = true;
+    const std::chrono::seconds left = member.connection->certificate_time_left();
+    found_.certificate_time_left = std::min(found_.certificate_time_left.value_or(left), left);
+  }
+  if (--awaited_ == 0) finish();
+}
+
+void Checkup::finish() {
+  round_.renew();
+  timer_.cancel();
+  for (const Member& member : members_) {
+    if (!member.has_answered) found_.silent_members.push_back(format_address(member.address));
+  }
+  std::exchange(done_, {})(std::exchange(found_, {}));
+}
+
+}  // namespace tidemark::etcd

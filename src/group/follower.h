@@ -1,0 +1,47 @@
+// What runs on the group's config: a node. The calls may block, as those that open its stores do.
+#pragma once
+
+#include "group/edition.h"
+#include "wire/record.h"
+
+namespace tidemark::group {
+
+// What a host's own file says.
+struct Seat {
+  std::string node;
+  // Valid for the group's name, its sites, tls_dir, replication.enabled and the node's own entry.
+  config::Config config;
+  Result<config::Document> file;  // The whole of it, which may have mistakes elsewhere.
+  config::Reader read;
+
+  const config::Node& self() const { return config.nodes.at(node); }
+};
+
+class Follower {
+ public:
+  struct Standing {
+    wire::SiteRecord record;
+    bool is_informed = false;  // The record is the site's, not only what the node's disks say.
+    bool leads = false;
+    bool is_busy = false;  // It is stopping, or still following the last config.
+  };
+
+  virtual ~Follower() = default;
+  // Before it runs. Fails unless its disks were last opened with these volumes. Gives the shards
+  // that are to be at home on this node, but that its disks lack.
+  virtual Result<std::vector<std::string>> check_disks(const config::Config& config) = 0;
+  // It starts on the first config, and takes each later one in place.
+  virtual void run_on(config::Document document) = 0;
+
+  // The rest is called only once it runs.
+  virtual Standing standing() const = 0;
+  virtual Result<proto::Changes> rehearse(config::Document next) = 0;
+  // Refuses what would harm its own volumes or their clients, and makes room for the rest.
+  virtual Status prepare(config::Document next) = 0;
+  // Called often: finishes what the config that it runs on still asks for.
+  virtual void retire(const Edition& edition) = 0;
+  // An operator has handed it the config that it runs on.
+  virtual void take_again() = 0;
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,267 @@
+#include "group/keeper.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <ranges>
+
+#include "base/rules.h"
+
+namespace tidemark::group {
+namespace {
+
+constexpr Nanos kPollInterval = 1s;
+constexpr Nanos kDraftPollInterval = 250ms;
+constexpr Lines::Patience kPatience{.in_all = 1s, .after_an_edition = 100ms};
+// A fixed choice could leave two nodes asking only each other.
+constexpr std::uint64_t kPollsForEachPeer = 10;
+
+}  // namespace
+
+Keeper::Keeper(env::Env env, Seat seat, Follower& follower)
+    : env_(env),
+      seat_(std::move(seat)),
+      follower_(follower),
+      timer_(env.loop.timer([this] { poll(); })),
+      worker_(env.loop.worker("config", env::Priority::kBackground)) {}
+
+Status Keeper::start() {
+  if (seat_.config.replicate) listen();
+  auto stored = load_edition(env_.disk, seat_.self().data_dir);
+  if (stored && rule_holds("restart-on-the-stored-config")) {
+    auto document = open_edition(*stored, seat_.read);
+    TRY(document);
+    if (!document->config.nodes.contains(seat_.node)) {
+      return fail("{} is another node's folder", seat_.self().data_dir);
+    }
+    run_on(std::move(*stored), std::move(*document));
+    return {};
+  }
+  if (!stored && stored.error().code == 0) return std::unexpected(stored.error());
+  if (!stored && stored.error().code != ENOENT) env_.log.warn("{}", stored.error().message);
+  TRY(seat_.file);
+  if (stored || !seat_.config.replicate || may_start_on_its_file(env_.disk, seat_, follower_)) {
+    begin(draft_of(*seat_.file));
+  } else {
+    search_.emplace(env_, seat_, follower_, [this](Edition found) { begin(std::move(found)); });
+  }
+  return {};
+}
+
+void Keeper::listen() {
+  callers_.emplace(env_.network, kService,
+                   wire::Callers<proto::Request>::Events{
+                       [](const env::Peer&) { return true; },
+                       [this](wire::CallerId caller, const proto::Request& request, const Bytes&) {
+                         on_request(caller, request);
+                       }});
+}
+
+void Keeper::begin(Edition edition) {
+  search_.reset();
+  auto document = open_edition(edition, seat_.read);
+  // On a full disk it runs as on a draft, and stores the config when it can.
+  if (is_accepted(edition.version()) && !store_edition(env_.disk, seat_.self().data_dir, edition)) {
+    edition.clear_version();
+  }
+  run_on(std::move(edition), std::move(*document));
+}
+
+void Keeper::run_on(Edition edition, config::Document document) {
+  const bool is_first = edition_.text().empty();
+  edition_ = std::move(edition);
+  config_ = document.config;
+  fingerprint_ = config::fingerprint(document);
+  problem_.clear();
+  if (is_accepted(edition_.version())) {
+    env_.log.info("runs on the group's config {}", edition_.version().serial());
+  }
+  follower_.run_on(std::move(document));
+  if (!is_first) return follower_.retire(edition_);
+  log_whether_the_file_differs();
+  if (seat_.config.replicate) timer_->set(0ns);
+}
+
+void Keeper::log_whether_the_file_differs() const {
+  const Result<config::Document>& file = seat_.file;
+  if (file && config::fingerprint(*file) == fingerprint_) return;
+  env_.log.warn("its file differs from the config that it runs on, and is not used for that{}",
+                file ? ": only `tidemark reload` changes the group" : ": " + file.error().message);
+}
+
+Status Keeper::offer(const Edition& edition) {
+  if (!is_later(edition, edition_) || is_storing_ || follower_.standing().is_busy) return {};
+  Status taken = take(edition);
+  if (!taken) {
+    taken = fail("cannot take the group's config {}: {}", edition.version().serial(),
+                 taken.error().message);
+    note(taken);
+  }
+  return taken;
+}
+
+Status Keeper::take(const Edition& edition) {
+  TRY(parse_edition(edition.SerializeAsString()));
+  auto document = open_edition(edition, seat_.read);
+  TRY(document);
+  TRY(check_removals(edition));
+  TRY(follower_.prepare(*document));
+  is_storing_ = true;
+  worker_->compute(
+      [this, edition] { return store_edition(env_.disk, seat_.self().data_dir, edition); },
+      [this, edition, document = std::move(*document)](const Status& stored) mutable {
+        is_storing_ = false;
+        if (!stored) return note(fail("cannot store the config: {}", stored.error().message));
+        if (!follower_.standing().is_busy) run_on(edition, std::move(document));
+      });
+  return {};
+}
+
+// A reload that did not hear from this node may not have known of all its volumes.
+Status Keeper::check_removals(const Edition& next) const {
+  if (!is_accepted(edition_.version()) || !rule_holds("drop-no-volume-unasked")) return {};
+  std::set<std::string_view> known;
+  for (const Edition::Birth& birth : next.births()) known.insert(birth.volume());
+  for (const auto& [name, shard] : config_.shards) {
+    if (!config_.has_copy_on(name, config_.nodes.at(seat_.node))) continue;
+    for (const config::Volume& volume : shard.volumes) {
+      if (known.contains(volume.name)) continue;
+      return fail("it lacks volume {}, which nobody has removed: run `tidemark reload` again",
+                  volume.name);
+    }
+  }
+  return {};
+}
+
+void Keeper::note(const Status& outcome) {
+  const std::string problem = outcome ? "" : outcome.error().message;
+  if (std::exchange(problem_, problem) != problem && !outcome) env_.log.error("{}", problem);
+}
+
+void Keeper::on_request(wire::CallerId caller, const proto::Request& request) {
+  proto::Reply reply;
+  reply.set_id(request.id());
+  const bool is_order = request.order_case() != proto::Request::ORDER_NOT_SET;
+  if (request.version() != kProtocolVersion) {
+    reply.set_refusal(fmt::format("it speaks version {} of {}", kProtocolVersion, kService));
+  } else if (search_) {
+    reply.set_is_searching(true);
+    reply.set_objection("it has no config to start on: see its log");
+  } else if (is_order && !callers_->peer(caller).is_operator) {
+    reply.set_objection("only an operator's certificate may give orders");
+  } else if (const Status obeyed = obey(request, reply); !obeyed) {
+    reply.set_objection(obeyed.error().message);
+  }
+  *reply.mutable_version() = edition_.version();
+  reply.set_fingerprint(fingerprint_);
+  if (!request.has_known() || std::is_gt(compare(edition_.version(), request.known()))) {
+    *reply.mutable_edition() = edition_;
+  }
+  callers_->send(caller, wire::pack(reply));
+}
+
+Status Keeper::obey(const proto::Request& request, proto::Reply& reply) {
+  if (request.has_rehearse()) {
+    auto document = seat_.read(request.rehearse());
+    TRY(document);
+    auto changes = follower_.rehearse(std::move(*document));
+    TRY(changes);
+    *reply.mutable_changes() = std::move(*changes);
+  } else if (request.has_take()) {
+    if (std::is_neq(compare(request.take().version(), edition_.version()))) {
+      TRY(offer(request.take()));
+    } else if (!is_storing_ && !follower_.standing().is_busy) {
+      follower_.take_again();
+    }
+  }
+  return {};
+}
+
+bool Keeper::is_source() const {
+  return wire::role_of(follower_.standing().record, seat_.self().site) == wire::Role::kSource;
+}
+
+void Keeper::poll() {
+  follower_.retire(edition_);
+  proto::Request request;
+  *request.mutable_known() = edition_.version();
+  lines_.ask(choose_peers(), request, kPatience, [this](const Replies& replies) {
+    timer_->set(is_accepted(edition_.version()) ? kPollInterval : kDraftPollInterval);
+    on_replies(replies);
+  });
+}
+
+std::vector<std::string> Keeper::choose_peers() {
+  if (!is_accepted(edition_.version()) && follower_.standing().leads && is_source()) {
+    const auto all = std::views::keys(config_.nodes);
+    return {all.begin(), all.end()};
+  }
+  if (++polls_ % kPollsForEachPeer == 0) peer_in_.clear();
+  std::vector<std::string> peers;
+  for (const auto& [site, unused] : config_.sites) {
+    std::vector<std::string> nodes = config_.nodes_of(site);
+    std::erase(nodes, seat_.node);
+    if (nodes.empty()) continue;
+    peers.push_back(
+        peer_in_.try_emplace(site, nodes[env_.loop.random() % nodes.size()]).first->second);
+  }
+  return peers;
+}
+
+void Keeper::on_replies(const Replies& replies) {
+  std::erase_if(peer_in_, [&](const auto& entry) { return !replies.contains(entry.second); });
+  Replies usable;
+  std::vector<std::string> unlike;
+  std::size_t running = 0;
+  Status outcome;
+  for (const auto& [node, reply] : replies) {
+    if (reply.is_searching()) continue;
+    ++running;
+    if (reply.fingerprint() != fingerprint_) unlike.push_back(node);
+    if (!is_later(reply.edition(), edition_) || !config_.nodes.contains(node)) continue;
+    const Status origin = check_origin(node, reply.edition());
+    if (origin) usable[node] = reply;
+    if (!origin && origin.error().code != EAGAIN) outcome = origin;
+  }
+  const bool leads = follower_.standing().leads && is_source();
+  if (const Edition* latest = latest_in(usable)) {
+    std::ignore = offer(*latest);
+  } else if (!outcome) {
+    note(outcome);
+  } else if (leads && !is_accepted(edition_.version()) && !unlike.empty()) {
+    note(
+        fail("the group holds no config yet, and the file of {} differs from this node's: run "
+             "`tidemark reload` with the right one",
+             unlike.front()));
+  }
+  if (leads) consult_etcd(unlike.empty() && running == config_.nodes.size());
+}
+
+// A site that does not know that it is deposed goes on accepting configs.
+Status Keeper::check_origin(const std::string& node, const Edition& edition) const {
+  const std::string& site = config_.nodes.at(node).site;
+  if (site == seat_.self().site || !rule_holds("take-no-config-from-a-deposed-site")) return {};
+  const Follower::Standing standing = follower_.standing();
+  if (!standing.is_informed) return std::unexpected(Error{"it may have missed an epoch", EAGAIN});
+  if (!is_source() || edition.version().epoch() >= standing.record.epoch().number()) return {};
+  return fail(
+      "site {} holds a config that this one did not get before it was promoted: run `tidemark "
+      "reload` with the file that both should have",
+      site);
+}
+
+// etcd may hold one that no node has, after a reload that was interrupted.
+void Keeper::consult_etcd(bool may_found) {
+  read_accepted(env_.etcd, lifetime_.guard([this, may_found](const Result<Accepted>& accepted) {
+    if (!accepted) return;
+    if (accepted->edition) return void(offer(*accepted->edition));
+    const auto file = seat_.read(edition_.text());
+    if (!may_found || !file || is_accepted(edition_.version()) || !is_source()) return;
+    const Edition first = make_edition(*file, follower_.standing().record.epoch().number(), 1);
+    env_.etcd.compare_and_swap(kKey, accepted->revision, first.SerializeAsString(),
+                               lifetime_.guard([this, first](const auto& swapped) {
+                                 if (swapped && *swapped) std::ignore = offer(first);
+                               }));
+  }));
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,63 @@
+// Keeps a node on the last config that the group accepted. Loop thread only.
+//
+// Invariant: a node runs on an accepted config only once its disk holds it, and only ever moves to
+// a later one. It hears of them from an operator, and by asking one node of each site every second.
+// While the group has none, the source's leader has etcd accept the file that every node runs on.
+#pragma once
+
+#include "group/search.h"
+#include "wire/callers.h"
+
+namespace tidemark::group {
+
+class Keeper {
+ public:
+  Keeper(env::Env env, Seat seat, Follower& follower);
+
+  // Has the follower run, at once if the disk holds a config. Blocks.
+  Status start();
+  // Begins to take an edition, unless it is busy or has a later one.
+  Status offer(const Edition& edition);
+
+  const Seat& seat() const { return seat_; }
+  const Edition& edition() const { return edition_; }  // That it runs on.
+  std::uint64_t fingerprint() const { return fingerprint_; }
+  const std::string& problem() const { return problem_; }
+
+ private:
+  void listen();
+  void begin(Edition edition);
+  void run_on(Edition edition, config::Document document);
+  void log_whether_the_file_differs() const;
+  Status take(const Edition& edition);
+  Status check_removals(const Edition& next) const;
+  void note(const Status& outcome);
+  void on_request(wire::CallerId caller, const proto::Request& request);
+  Status obey(const proto::Request& request, proto::Reply& reply);
+
+  void poll();
+  std::vector<std::string> choose_peers();
+  void on_replies(const Replies& replies);
+  Status check_origin(const std::string& node, const Edition& edition) const;
+  void consult_etcd(bool may_found);
+  bool is_source() const;
+
+  env::Env env_;
+  Seat seat_;
+  Follower& follower_;
+  Edition edition_;
+  config::Config config_;  // As that edition has it.
+  std::uint64_t fingerprint_ = 0;
+  bool is_storing_ = false;
+  std::string problem_;
+  std::map<std::string, std::string> peer_in_;  // By site.
+  std::uint64_t polls_ = 0;
+  std::optional<Search> search_;
+  std::optional<wire::Callers<proto::Request>> callers_;
+  Lines lines_{env_};
+  std::unique_ptr<env::Timer> timer_;
+  std::unique_ptr<env::Worker> worker_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,155 @@
+#include "group/search.h"
+
+#include <algorithm>
+
+#include "base/join.h"
+#include "base/rules.h"
+#include "site/stored_record.h"
+#include "wire/members.h"
+
+namespace tidemark::group {
+namespace {
+
+constexpr Lines::Patience kPatience{.in_all = 1s, .after_an_edition = 100ms};
+constexpr Nanos kRetryDelay = 200ms;
+constexpr std::size_t kPeersInEachSite = 4;
+
+bool has_shards(env::Disk& disk, const Seat& seat) {
+  const auto shards = disk.list(seat.self().data_dir + "/shards");
+  return shards && !shards->empty();
+}
+
+}  // namespace
+
+bool may_start_on_its_file(env::Disk& disk, const Seat& seat, Follower& follower) {
+  const auto lacking = follower.check_disks(seat.file->config);
+  return lacking && lacking->empty() && has_shards(disk, seat);
+}
+
+Search::Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done)
+    : env_(env),
+      seat_(seat),
+      follower_(follower),
+      done_(std::move(done)),
+      timer_(env.loop.timer([this] { ask(); })) {
+  ask();
+}
+
+void Search::ask() {
+  findings_ = {};
+  auto one_done = join(2, [this](const Status&) {
+    auto chosen = choose();
+    if (chosen) return std::exchange(done_, {})(std::move(*chosen));
+    if (std::exchange(logged_, chosen.error().message) != chosen.error().message) {
+      env_.log.error("waits for a config to start on: {}", logged_);
+    }
+    timer_->set(kRetryDelay);
+  });
+  ask_etcd(one_done);
+  lines_.ask(some_peers(), {}, kPatience, [this, one_done](const Replies& replies) {
+    for (const auto& [node, reply] : replies) {
+      if (reply.is_searching()) continue;
+      const bool is_here = seat_.config.nodes.at(node).site == seat_.self().site;
+      (is_here ? findings_.here : findings_.there).push_back(reply.edition());
+    }
+    one_done();
+  });
+}
+
+void Search::ask_etcd(Callback<> done) {
+  auto one_done = join(2, [done = std::move(done)](const Status&) mutable { done(); });
+  read_accepted(env_.etcd, round_.guard([this, one_done](const Result<Accepted>& accepted) {
+    if (accepted && accepted->edition) findings_.here.push_back(*accepted->edition);
+    one_done();
+  }));
+  site::read_record(env_.etcd,
+                    round_.guard([this, one_done](const Result<site::StoredRecord>& stored) {
+                      if (stored) findings_.record = stored->record;
+                      one_done();
+                    }));
+}
+
+std::vector<std::string> Search::some_peers() const {
+  std::vector<std::string> peers;
+  for (const auto& [site, unused] : seat_.config.sites) {
+    std::vector<std::string> nodes = seat_.config.nodes_of(site);
+    std::erase(nodes, seat_.node);
+    const std::size_t first = env_.loop.random();
+    for (std::size_t index = 0; index < std::min(nodes.size(), kPeersInEachSite); ++index) {
+      peers.push_back(nodes[(first % nodes.size() + index) % nodes.size()]);
+    }
+  }
+  return peers;
+}
+
+Result<Edition> Search::choose() {
+  // A site's etcd keeps what it accepted when that site was the source.
+  const bool is_source = findings_.record && !findings_.here.empty() &&
+                         findings_.record->epoch().source_site() == seat_.self().site;
+  std::vector<Edition> found = findings_.here;
+  if (!is_source || !is_accepted(std::ranges::min(found, is_later).version())) {
+    found.insert(found.end(), findings_.there.begin(), findings_.there.end());
+  }
+  std::ranges::stable_sort(found, is_later);
+  if (!found.empty() && is_accepted(found.front().version())) {
+    TRY(check_accepted(found.front()));
+    return found.front();
+  }
+  Edition own = draft_of(*seat_.file);
+  const Status fits = check_draft(own);
+  if (fits) return own;
+  for (const Edition& draft : found) {
+    if (check_draft(draft)) return draft;
+  }
+  return std::unexpected(fits.error());
+}
+
+Status Search::check_accepted(const Edition& edition) const {
+  const auto document = seat_.read(edition.text());
+  TRY(document);
+  const auto entry = document->config.nodes.find(seat_.node);
+  if (entry == document->config.nodes.end()) {
+    return fail("the group's config has no node {}: add it with `tidemark reload`", seat_.node);
+  }
+  // A mistyped folder must not pass for a lost disk.
+  if (entry->second.data_dir != seat_.self().data_dir) {
+    return fail(
+        "its file has data_dir {}, and the group's config {}: mend the file and restart it, or "
+        "change the group's with `tidemark reload`",
+        seat_.self().data_dir, entry->second.data_dir);
+  }
+  return {};
+}
+
+Status Search::check_draft(const Edition& draft) const {
+  TRY(check_accepted(draft));
+  if (!rule_holds("adopt-only-what-the-disks-hold")) return {};
+  const config::Config config = seat_.read(draft.text())->config;
+  const auto lacking = follower_.check_disks(config);
+  if (!lacking) {
+    return fail(
+        "its file cannot be the one that the group last ran on, as {}. Restart it with that one",
+        lacking.error().message);
+  }
+  if (!findings_.record) {
+    if (lacking->empty() && has_shards(env_.disk, seat_)) return {};
+    return fail("it lacks data, and neither its site's etcd nor a node with a config answers");
+  }
+  // It would serve the shard blank, and the volumes may be another host's.
+  const bool is_source = findings_.record->epoch().source_site() == seat_.self().site;
+  for (const std::string& shard : *lacking) {
+    if (!is_source || wire::is_member(*findings_.record, shard)) continue;
+    return fail("its file has a shard {} that the group lacks: add it with `tidemark reload`",
+                shard);
+  }
+  std::set<std::uint64_t> unknown(findings_.record->members().shards().begin(),
+                                  findings_.record->members().shards().end());
+  for (const auto& [name, shard] : config.shards) {
+    unknown.erase(std::to_underlying(wire::shard_id(name)));
+  }
+  if (unknown.empty()) return {};
+  return fail("its file lacks {} of the shards that the group has. Restart it with the right one",
+              unknown.size());
+}
+
+}  // namespace tidemark::group

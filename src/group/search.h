@@ -1,0 +1,46 @@
+// Finds the config to start on for a node that has stored none: one that is new, has lost its disk,
+// or was left by 0.1.0. It tries until it has one, and says in the log what it waits for.
+//
+// An accepted config comes first. Failing that, a host's file will do only if it changes nothing
+// that this node's disks or the site record hold.
+#pragma once
+
+#include "group/follower.h"
+#include "group/lines.h"
+
+namespace tidemark::group {
+
+// Its disks hold exactly what its file gives it, so it need not keep its clients waiting.
+bool may_start_on_its_file(env::Disk& disk, const Seat& seat, Follower& follower);
+
+class Search {
+ public:
+  // The seat's file is valid. `done` gets an accepted edition or a draft, and may destroy this.
+  Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done);
+
+ private:
+  struct Findings {
+    std::vector<Edition> here;   // From the node's own site.
+    std::vector<Edition> there;  // A deposed site may hold one that the source never had.
+    std::optional<wire::SiteRecord> record;  // None if etcd is silent.
+  };
+
+  void ask();
+  void ask_etcd(Callback<> done);
+  std::vector<std::string> some_peers() const;
+  Result<Edition> choose();
+  Status check_accepted(const Edition& edition) const;
+  Status check_draft(const Edition& draft) const;
+
+  env::Env env_;
+  const Seat& seat_;
+  Follower& follower_;
+  Callback<Edition> done_;
+  Findings findings_;
+  std::string logged_;
+  Lines lines_{env_};
+  std::unique_ptr<env::Timer> timer_;
+  Lifetime round_;
+};
+
+}  // namespace tidemark::group

@@ -1,0 +1,27 @@
+#include "history/disputed.h"
+
+#include "history/scan.h"
+#include "store/displaced.h"
+
+namespace tidemark::history {
+
+Status set_aside(env::Disk& disk, const std::string& shard_folder, const Disputed& version) {
+  const std::string folder = store::disputed_folder(shard_folder);
+  TRY(disk.make_folders(folder));
+  const auto file =
+      disk.open(fmt::format("{}/{}.{}.{}.{:016x}", folder, version.volume, version.offset,
+                            version.holder, checksum_of(version.content, 0)),
+                env::OpenMode::kCreate);
+  TRY(file);
+  TRY((*file)->write(0, version.content));
+  TRY((*file)->sync());
+  return disk.sync_folder(folder);
+}
+
+std::size_t count_disputed(env::Disk& disk, const std::string& shard_folder) {
+  return disk.list(store::disputed_folder(shard_folder))
+      .value_or(std::vector<std::string>())
+      .size();
+}
+
+}  // namespace tidemark::history

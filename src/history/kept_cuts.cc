@@ -1,0 +1,273 @@
+#include "history/kept_cuts.h"
+
+#include <algorithm>
+#include <atomic>
+#include <cerrno>
+#include <set>
+
+#include "wire/pack.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr std::size_t kExtentsSetAsideAtOnce = 16384;
+constexpr const char* kMarkedSuffix = ".marked";
+
+using VolumeIds = google::protobuf::RepeatedField<std::uint32_t>;
+
+bool selects(const VolumeIds& volumes, VolumeId volume) {
+  return volumes.empty() || std::ranges::binary_search(volumes, std::to_underlying(volume));
+}
+
+}  // namespace
+
+// Its calls block, and are made on the applier's worker, except where a declaration says otherwise.
+class KeptCuts::Saver final : public store::ApplyObserver {
+ public:
+  Saver(env::Disk& disk, std::string folder, proto::LayerHeader header, std::optional<Layer> layer,
+        Nanos now)
+      : disk_(disk),
+        folder_(std::move(folder)),
+        header_(std::move(header)),
+        layer_(std::move(layer)),
+        bytes_(layer_ ? layer_->length() : 0),
+        loaded_bytes_(bytes_),
+        began_at_(now) {}
+
+  Status before_apply(store::Image& image, std::span<const store::Record> records) override {
+    const auto volumes = volumes_.load();
+    std::vector<store::Record> selected;
+    std::ranges::copy_if(records, std::back_inserter(selected), [&](const store::Record& record) {
+      return record.kind != store::RecordKind::kNote && selects(*volumes, record.extent.volume);
+    });
+    if (selected.empty()) return {};
+    return on_layer([&]() -> Status {
+      std::uint64_t first_changes = 0;
+      auto add = [&](const Extent& piece, ByteView data) -> Status {
+        if (!has_marks_ && store::find_mark(piece.volume, piece.offset, data)) TRY(note_mark());
+        first_changes += piece.length;
+        return layer_->add(piece, data);
+      };
+      TRY(read_unsaved(image, selected, saved_, add));
+      TRY(layer_->sync());
+      std::uint64_t written = 0;
+      for (const store::Record& record : selected) {
+        if (record.kind == store::RecordKind::kWrite) written += record.extent.length;
+      }
+      changed_bytes_ += std::min(first_changes, written);
+      return {};
+    });
+  }
+
+  Status before_checkpoint(Lsn lsn) override {
+    if (!layer_ && lsn <= Lsn{header_.lsn()}) return {};
+    return on_layer([&] { return layer_->seal(lsn); });
+  }
+
+  LayerFiles files(const VolumeIds& volumes) const {
+    if (!layer_) return {};
+    return {{path(), layer_->length(),
+             [volumes](VolumeId volume) { return selects(volumes, volume); }}};
+  }
+
+  void look_for_marks() {
+    has_marks_ = disk_.open(path() + kMarkedSuffix, env::OpenMode::kExisting).has_value();
+  }
+
+  // Any thread.
+  const wire::CutName& cut() const { return header_.point().cut(); }
+  void set_volumes(const VolumeIds& volumes) { volumes_ = std::make_shared<VolumeIds>(volumes); }
+  void describe(Nanos now, admin::proto::Keeping& keeping) const {
+    keeping.set_bytes(keeping.bytes() + bytes_);
+    keeping.set_has_marks(keeping.has_marks() || has_marks_);
+    // What an earlier run saved is taken to have been replaced by as much.
+    keeping.set_changed_bytes(keeping.changed_bytes() + loaded_bytes_ + changed_bytes_);
+    const auto grown = static_cast<double>(bytes_ - loaded_bytes_ + changed_bytes_);
+    const double rate = grown / to_seconds(std::max<Nanos>(now - began_at_, 1s));
+    keeping.set_bytes_per_second(keeping.bytes_per_second() + static_cast<std::uint64_t>(rate));
+  }
+
+ private:
+  std::string path() const { return folder_ + "/" + Layer::name_of(cut().number()); }
+
+  // Only the other copy may still have that block, so a promotion should take that one.
+  Status note_mark() {
+    TRY(disk_.open(path() + kMarkedSuffix, env::OpenMode::kCreate));
+    TRY(disk_.sync_folder(folder_));
+    has_marks_ = true;
+    return {};
+  }
+
+  Status on_layer(absl::FunctionRef<Status()> write) {
+    if (!layer_) {
+      TRY(disk_.make_folders(folder_));
+      auto layer = Layer::create(disk_, folder_, header_);
+      TRY(layer);
+      layer_ = std::move(*layer);
+    }
+    Status written = is_torn_ ? layer_->drop_unsynced() : Status{};
+    if (written) written = write();
+    if (!written) saved_ = {};
+    is_torn_ = !written && !layer_->drop_unsynced();
+    bytes_ = layer_->length();
+    return written;
+  }
+
+  env::Disk& disk_;
+  const std::string folder_;
+  const proto::LayerHeader header_;
+  std::optional<Layer> layer_;
+  std::atomic<std::shared_ptr<const VolumeIds>> volumes_;
+  backlog::ExtentSet saved_;
+  bool is_torn_ = false;  // The layer may end in what a failed write left.
+  std::atomic<bool> has_marks_ = false;
+  std::atomic<std::uint64_t> bytes_;
+  std::atomic<std::uint64_t> changed_bytes_ = 0;
+  const std::uint64_t loaded_bytes_;
+  const Nanos began_at_;
+};
+
+struct KeptCuts::Return {
+  std::shared_ptr<Saver> saver;
+  VolumeIds volumes;
+
+  // Oldest first, from returns that are newest first.
+  static LayerFiles files_of(const std::vector<Return>& returns) {
+    LayerFiles files;
+    for (const auto& [saver, volumes] : returns) {
+      for (LayerFile& file : saver->files(volumes)) files.insert(files.begin(), std::move(file));
+    }
+    return files;
+  }
+};
+
+KeptCuts::KeptCuts(env::Env env, store::Store& store, std::string folder)
+    : env_(env), store_(store), folder_(std::move(folder)) {}
+
+KeptCuts::~KeptCuts() {
+  for (const auto& [number, saver] : savers_) store_.remove_observer(saver);
+}
+
+Status KeptCuts::open(ship::KeptCuts& stored) {
+  has_leftovers_ = env_.disk.list(folder_).has_value();
+  ship::KeptCuts sound;
+  for (const ship::proto::KeptCut& kept : stored) {
+    auto layer = load(kept.held());
+    if (is_disk_error(layer)) TRY(layer);
+    if (layer) {
+      add(kept, std::move(*layer));
+      savers_.at(kept.held().cut().name().number())->look_for_marks();
+      *sound.Add() = kept;
+    } else {
+      env_.log.error("{}: this copy can no longer go back to cut {}: {}", folder_,
+                     kept.held().cut().name().number(), layer.error().message);
+    }
+  }
+  stored = std::move(sound);
+  return {};
+}
+
+Result<std::optional<Layer>> KeptCuts::load(const ship::proto::HeldCut& held) const {
+  auto layer = Layer::open(env_.disk, folder_ + "/" + Layer::name_of(held.cut().name().number()));
+  if (!layer && layer.error().code == ENOENT) {
+    if (store_.tail() <= Lsn{held.lsn()}) return std::nullopt;
+    return fail("its file is gone");
+  }
+  TRY(layer);
+  const proto::LayerHeader& header = layer->header();
+  if (header.store_id() != store_.id() || header.lsn() != held.lsn()) {
+    return fail("its file is of another disk");
+  }
+  if (layer->covered() < store_.tail()) return fail("the volumes have changed without its file");
+  TRY(layer->recover_tail());
+  return std::move(*layer);
+}
+
+void KeptCuts::add(const ship::proto::KeptCut& kept, std::optional<Layer> layer) {
+  proto::LayerHeader header;
+  header.set_store_id(store_.id());
+  header.set_lsn(kept.held().lsn());
+  *header.mutable_point()->mutable_cut() = kept.held().cut().name();
+  const auto saver = std::make_shared<Saver>(env_.disk, folder_, std::move(header),
+                                             std::move(layer), env_.clock.steady());
+  saver->set_volumes(kept.volumes());
+  store_.add_observer(saver, std::max(store_.imaged(), Lsn{kept.held().lsn()}));
+  savers_[saver->cut().number()] = saver;
+}
+
+void KeptCuts::follow(const ship::KeptCuts& stored) {
+  has_leftovers_ |= std::erase_if(savers_, [&](const auto& entry) {
+                      if (ship::find_kept(stored, entry.second->cut()) != nullptr) return false;
+                      store_.remove_observer(entry.second);
+                      return true;
+                    }) > 0;
+  if (std::exchange(has_leftovers_, false)) {
+    std::set<std::string> wanted;
+    for (const auto& [number, saver] : savers_) {
+      wanted.insert({Layer::name_of(number), Layer::name_of(number) + kMarkedSuffix});
+    }
+    // In order with the savers' work. What is left after a failure goes at the next start.
+    auto remove = [&disk = env_.disk, folder = folder_, wanted](store::Image&) {
+      if (wanted.empty()) return void(std::ignore = disk.remove(folder));
+      for (const std::string& name : disk.list(folder).value_or(std::vector<std::string>{})) {
+        if (!wanted.contains(name)) std::ignore = disk.remove(fmt::format("{}/{}", folder, name));
+      }
+    };
+    store_.run_between_steps(std::move(remove), [] {});
+  }
+  for (const ship::proto::KeptCut& kept : stored) {
+    const auto saver = savers_.find(kept.held().cut().name().number());
+    if (saver != savers_.end()) {
+      saver->second->set_volumes(kept.volumes());
+    } else if (Lsn{kept.held().lsn()} >= store_.imaged()) {
+      add(kept, std::nullopt);
+    }
+  }
+}
+
+void KeptCuts::describe(admin::proto::Keeping& keeping) const {
+  for (const auto& [number, saver] : savers_) saver->describe(env_.clock.steady(), keeping);
+}
+
+Result<std::vector<KeptCuts::Return>> KeptCuts::find(const std::vector<wire::Parting>& cuts) const {
+  std::vector<Return> returns;
+  for (const wire::Parting& wanted : cuts) {
+    const auto saver = savers_.find(wanted.cut().number());
+    if (saver == savers_.end() ||
+        wire::cut_of(saver->second->cut()) != wire::cut_of(wanted.cut())) {
+      return fail("it has not kept cut {}", wanted.cut().number());
+    }
+    returns.push_back({saver->second, wanted.volumes()});
+  }
+  return returns;
+}
+
+std::function<Result<OlderContent>()> KeptCuts::indexer(const std::vector<wire::Parting>& cuts,
+                                                        std::uint64_t max_memory_bytes) const {
+  return [&disk = env_.disk, returns = find(cuts), max_memory_bytes]() -> Result<OlderContent> {
+    TRY(returns);
+    return index_layers(disk, Return::files_of(*returns), max_memory_bytes);
+  };
+}
+
+std::function<Status(store::Image&)> KeptCuts::rollback(const std::vector<wire::Parting>& cuts,
+                                                        SetAside set_aside) const {
+  return [&disk = env_.disk, returns = find(cuts),
+          set_aside = std::move(set_aside)](store::Image& image) -> Status {
+    TRY(returns);
+    const LayerFiles files = Return::files_of(*returns);
+    std::vector<Extent> extents;
+    auto gather = [&](const Extent& extent, ByteView) -> Status {
+      extents.push_back(extent);
+      if (extents.size() < kExtentsSetAsideAtOnce) return {};
+      return set_aside(image, std::exchange(extents, {}));
+    };
+    // This also checks all the old content, before any of the new is lost.
+    TRY(replay_backwards(disk, files, gather));
+    TRY(set_aside(image, extents));
+    return replay_backwards(
+        disk, files, [&](const Extent& extent, ByteView data) { return image.mend(extent, data); });
+  };
+}
+
+}  // namespace tidemark::history

@@ -1,0 +1,55 @@
+// The cuts that a standby's copy can go back to, though it applies later ones: the whole image, and
+// the last cut of each database that has parted. See wire/images.h.
+//
+// Each has one layer, made when the applier first passes it. Unlike the history, none is ever given
+// up: if old content cannot be saved, the applier waits. Loop thread only.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "admin/admin.pb.h"
+#include "history/layer.h"
+#include "history/rewind.h"
+#include "ship/inbox.h"
+
+namespace tidemark::history {
+
+class KeptCuts {
+ public:
+  // Sees, durably, what the rollback is about to overwrite. It may see an extent more than once.
+  using SetAside = std::function<Status(store::Image&, std::span<const Extent>)>;
+
+  KeptCuts(env::Env env, store::Store& store, std::string folder);
+  ~KeptCuts();
+
+  // Before the store applies anything. Takes out of `stored` each cut whose layer is lost. Blocks.
+  Status open(ship::KeptCuts& stored);
+  // Keeps just these from now on. Call it once they are stored, before the apply limit passes them.
+  void follow(const ship::KeptCuts& stored);
+  void describe(admin::proto::Keeping& keeping) const;
+
+  // These give work for the applier's worker, which lists or undoes all that was applied until it
+  // runs. It fails unless each of `cuts` is kept. They are newest first, and no volumes means all.
+  std::function<Result<OlderContent>()> indexer(const std::vector<wire::Parting>& cuts,
+                                                std::uint64_t max_memory_bytes) const;
+  // It may be repeated after a crash, and leaves the syncing to the caller.
+  std::function<Status(store::Image&)> rollback(const std::vector<wire::Parting>& cuts,
+                                                SetAside set_aside) const;
+
+ private:
+  class Saver;
+  struct Return;
+
+  Result<std::vector<Return>> find(const std::vector<wire::Parting>& cuts) const;
+  Result<std::optional<Layer>> load(const ship::proto::HeldCut& held) const;
+  void add(const ship::proto::KeptCut& kept, std::optional<Layer> layer);
+
+  env::Env env_;
+  store::Store& store_;
+  std::string folder_;
+  std::map<std::uint64_t, std::shared_ptr<Saver>> savers_;  // By cut number.
+  bool has_leftovers_ = false;
+};
+
+}  // namespace tidemark::history

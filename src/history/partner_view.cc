@@ -1,0 +1,77 @@
+#include "history/partner_view.h"
+
+#include "history/protocol.h"
+#include "store/block.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr Nanos kPatience = 20s;
+constexpr Nanos kIdleTime = 10s;
+
+}  // namespace
+
+PartnerView::PartnerView(env::Env env, const std::string& shard, const std::string& node,
+                         wire::CutName cut)
+    : line_(env, shard, node),
+      cut_(std::move(cut)),
+      step_timer_(env.loop.timer([this] { step(); })),
+      idle_timer_(env.loop.timer([this] {
+        line_.hang_up();
+        is_pinned_ = false;
+      })) {}
+
+void PartnerView::fill_in(const Extent& extent, Bytes content, Callback<Result<Bytes>> done) {
+  errands_.push_back({extent, std::move(content), std::move(done)});
+  idle_timer_->cancel();
+  if (errands_.size() == 1) step_timer_->set(0ns);
+}
+
+void PartnerView::step() {
+  const Errand& errand = errands_.front();
+  const std::uint64_t from = errand.extent.offset + errand.passed;
+  const auto marked =
+      store::find_mark(errand.extent.volume, from, ByteView(errand.content).substr(errand.passed));
+  if (!marked) return end_errand();
+  const std::uint64_t offset = std::max(*marked, from);
+  const Extent piece{errand.extent.volume, offset,
+                     std::min(errand.extent.end() - offset, kTurnBytes)};
+  if (is_pinned_) return read(piece);
+  proto::Request request;
+  *request.mutable_pin()->mutable_back_to() = cut_;
+  line_.ask(request, {}, kPatience, [this, piece](const Result<Answer>& answer) {
+    is_pinned_ = answer.has_value();
+    is_pinned_ ? read(piece) : end_errand();
+  });
+}
+
+void PartnerView::read(const Extent& piece) {
+  proto::Request request;
+  request.set_marks_lost_blocks(true);
+  *request.mutable_read() = range_of(piece);
+  line_.ask(request, {}, kPatience, [this, piece](const Result<Answer>& answer) {
+    is_pinned_ = answer && answer->body.size() == piece.length;
+    if (!is_pinned_) return end_errand();
+    Errand& errand = errands_.front();
+    const std::uint64_t begin = piece.offset - errand.extent.offset;
+    for (std::uint64_t at = 0; at < piece.length; at += store::kMarkCellBytes) {
+      const ByteView own = ByteView(errand.content).substr(begin + at, store::kMarkCellBytes);
+      if (!store::find_mark(piece.volume, piece.offset + at, own)) continue;
+      answer->body.copy(&errand.content[begin + at], store::kMarkCellBytes, at);
+    }
+    errand.passed = begin + piece.length;
+    step();
+  });
+}
+
+// `done` comes last, since it may destroy this.
+void PartnerView::end_errand() {
+  Errand errand = std::move(errands_.front());
+  errands_.pop_front();
+  errands_.empty() ? idle_timer_->set(kIdleTime) : step_timer_->set(0ns);
+  const Status whole =
+      store::check_unmarked(errand.extent.volume, errand.extent.offset, errand.content);
+  errand.done(whole ? Result<Bytes>(std::move(errand.content)) : std::unexpected(whole.error()));
+}
+
+}  // namespace tidemark::history

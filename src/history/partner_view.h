@@ -1,0 +1,38 @@
+// The same past cut, as the shard's other copy in this site holds it. Each copy writes its history
+// from its own disk, so what one saved of a bad block, the other has whole. Loop thread only.
+#pragma once
+
+#include <deque>
+
+#include "history/line.h"
+
+namespace tidemark::history {
+
+class PartnerView {
+ public:
+  PartnerView(env::Env env, const std::string& shard, const std::string& node, wire::CutName cut);
+
+  // Replaces the marks in `content`, which is whole cells. Fails with kBadBlock if any is left.
+  void fill_in(const Extent& extent, Bytes content, Callback<Result<Bytes>> done);
+
+ private:
+  struct Errand {
+    Extent extent;
+    Bytes content;
+    Callback<Result<Bytes>> done;
+    std::uint64_t passed = 0;
+  };
+
+  void step();
+  void read(const Extent& piece);
+  void end_errand();
+
+  Line line_;
+  wire::CutName cut_;
+  bool is_pinned_ = false;
+  std::deque<Errand> errands_;  // The first is under way.
+  std::unique_ptr<env::Timer> step_timer_;
+  std::unique_ptr<env::Timer> idle_timer_;  // A view costs the partner disk while it lasts.
+};
+
+}  // namespace tidemark::history

@@ -1,0 +1,62 @@
+#include "history/sending.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr Nanos kReportInterval = 250ms;
+
+ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnBad on_bad) {
+  ship::Original original;
+  original.read = original.read_mended = [=](const Extent& extent, Callback<Result<Bytes>> done) {
+    snapshot->read(extent, on_bad, std::move(done));
+  };
+  original.data_runs = [=](const Extent& extent, std::size_t max_runs,
+                           Callback<Result<std::vector<Extent>>> done) {
+    auto work = [=](View& view, store::Image& image) {
+      return ship::data_runs_of(extent, max_runs,
+                                [&](const Extent& rest) { return view.next_data(image, rest); });
+    };
+    snapshot->run(0, work, std::move(done));
+  };
+  return original;
+}
+
+ship::TransferSender::Order order_of(const std::string& shard, const proto::Send& order) {
+  ship::VolumeSizes volumes;
+  for (const auto& [id, size] : order.sizes()) volumes[VolumeId{id}] = size;
+  return {shard, order.node(), order.ticket(), std::move(volumes), order.skips_marks()};
+}
+
+}  // namespace
+
+Sending::Sending(env::Env env, const std::string& shard, const std::shared_ptr<Snapshot>& snapshot,
+                 const proto::Send& order, store::OnBad on_bad)
+    : timer_(env.loop.timer([this] { answer(); })),
+      sender_(env, original_of(snapshot, on_bad), order_of(shard, order), [this](Status outcome) {
+        outcome_ = std::move(outcome);
+        timer_->set(0ns);
+      }) {}
+
+void Sending::ask(const proto::Send& order, Callback<Result<proto::Sent>> done) {
+  sender_.set_rate(order.rate());
+  asker_ = std::move(done);
+  timer_->set(outcome_ ? 0ns : kReportInterval);
+}
+
+void Sending::answer() {
+  if (!asker_) return;
+  auto done = std::exchange(asker_, {});
+  proto::Sent sent;
+  if (outcome_ && !*outcome_) {
+    if (outcome_->error().code != store::kBadBlock) {
+      return done(std::unexpected(outcome_->error()));
+    }
+    sent.set_unreadable(outcome_->error().message);
+  }
+  sent.set_is_done(outcome_ && *outcome_);
+  sent.set_passed_bytes(sender_.passed_bytes());
+  sent.set_moved_bytes(sender_.moved_bytes());
+  done(std::move(sent));
+}
+
+}  // namespace tidemark::history

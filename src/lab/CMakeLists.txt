@@ -1,4 +1,0 @@
-tidemark_subsystem(USES tm_base tm_config tm_pki tm_workload CLI11::CLI11 PkgConfig::libnbd
-                        nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus)
-tidemark_program(tidemark-lab)
-target_link_libraries(tidemark-lab tm_bench)

@@ -1,0 +1,130 @@
+#include "map/desk.h"
+
+#include <cerrno>
+
+#include "admin/coverage.h"
+#include "base/rules.h"
+#include "history/protocol.h"
+#include "source/exports.h"
+
+namespace tidemark::map {
+namespace {
+
+constexpr std::string_view kKernelPrefix = "kernel:";
+
+std::string without_life(const std::string& name) { return name.substr(0, name.find('@')); }
+
+std::string without_date(const std::string& name) { return name.substr(name.rfind(':') + 1); }
+
+}  // namespace
+
+std::string device_of(const std::string& export_name) {
+  const std::string volume = history::volume_of_export(without_life(without_date(export_name)));
+  return history::is_drill_export(export_name) ? std::string(kDrillFolder) + volume : volume;
+}
+
+// Unlike other clients, the kernel can be told of a new size on the connection that it has.
+class Desk::Attachment : public source::ForwardingExport {
+ public:
+  using ForwardingExport::ForwardingExport;
+
+  void widen(std::shared_ptr<nbd::Export> now) {
+    if (now->size() > size()) forward_to(std::move(now));
+  }
+  // A flush has nothing to wait for, and fails at once when the export has been closed.
+  bool is_broken() {
+    auto has_failed = std::make_shared<bool>();
+    flush([has_failed](const Status& flushed) { *has_failed = !flushed; });
+    return *has_failed;
+  }
+};
+
+Desk::Desk(env::Env env, const config::Config& config, const std::string& node, node::Host& host,
+           nbd::Catalog& exports)
+    : config_(config),
+      node_(node),
+      host_(host),
+      exports_(exports),
+      callers_(env.network, kService,
+               {[this](const env::Peer& peer) { return peer.is_operator || peer.name == node_; },
+                [this](wire::CallerId caller, const proto::Request& request, const Bytes&) {
+                  answer(caller, request);
+                },
+                [this](wire::CallerId caller) { releasers_.erase(caller); }}) {}
+
+// A stopping node fails what it is asked, where a closed connection only makes the kernel wait.
+Status Desk::check_running() const {
+  if (host_.has_node() && !host_.node().is_stopping()) return {};
+  return std::unexpected(Error{"the node is starting or stopping", EAGAIN});
+}
+
+const config::Volume* Desk::volume_of(const std::string& name) const {
+  const std::string volume = history::volume_of_export(without_life(name));
+  for (const auto& [shard_name, shard] : config_.shards) {
+    const auto found = std::ranges::find(shard.volumes, volume, &config::Volume::name);
+    if (found != shard.volumes.end()) return &*found;
+  }
+  return nullptr;
+}
+
+std::string Desk::name_for_kernel(const std::string& name) const {
+  const config::Volume* volume = volume_of(name);
+  const bool is_dated = volume != nullptr && rule_holds("one-epoch-for-a-device");
+  return fmt::format("{}{}.{}:{}", kKernelPrefix,
+                     is_dated ? host_.node().record().epoch().number() : 0,
+                     is_dated ? std::max<std::uint64_t>(volume->born, 1) : 0, name);
+}
+
+Result<std::shared_ptr<nbd::Export>> Desk::open(const std::string& name) {
+  if (!name.starts_with(kKernelPrefix)) return exports_.open(name);
+  TRY(check_running());
+  const std::string plain = without_date(name);
+  if (name != name_for_kernel(plain)) {
+    return std::unexpected(Error{"the volume has changed since it was mapped", ENOENT});
+  }
+  auto opened = exports_.open(plain);
+  TRY(opened);
+  auto attachment = std::make_shared<Attachment>(std::move(*opened));
+  attachments_[device_of(plain)] = attachment;
+  return attachment;
+}
+
+std::optional<proto::Volume> Desk::describe(const std::string& name) {
+  if (name.ends_with(admin::kStaleSuffix)) return std::nullopt;
+  auto opened = host_.open(without_life(name));
+  const bool is_source =
+      wire::role_of(host_.node().record(), config_.nodes.at(node_).site) == wire::Role::kSource;
+  if (!opened && (!is_source || opened.error().code == EPERM)) return std::nullopt;
+
+  proto::Volume volume;
+  volume.set_name(device_of(name));
+  volume.set_database(volume_of(name)->database);
+  if (const auto attachment = attachments_[volume.name()].lock()) {
+    const bool is_broken = attachment->is_broken();
+    volume.set_connection(is_broken ? proto::Volume::BROKEN : proto::Volume::LIVE);
+    if (opened && !is_broken) attachment->widen(*opened);
+  }
+  if (!opened) return volume;
+  volume.set_export_name(name_for_kernel(name));
+  volume.set_size((*opened)->size());
+  return volume;
+}
+
+void Desk::answer(wire::CallerId caller, const proto::Request& request) {
+  proto::Report report;
+  report.set_id(request.id());
+  Status usable = wire::check_format("the caller's map protocol", request.version(), kVersion);
+  if (usable) usable = check_running();
+  if (usable) {
+    if (request.releases() && callers_.peer(caller).is_operator) releasers_.insert(caller);
+    report.set_is_released(!releasers_.empty());
+    for (const std::string& name : exports_.names()) {
+      if (auto volume = describe(name)) *report.add_volumes() = std::move(*volume);
+    }
+  } else {
+    report.set_refusal(usable.error().message);
+  }
+  callers_.send(caller, wire::pack(report));
+}
+
+}  // namespace tidemark::map

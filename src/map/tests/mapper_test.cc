@@ -1,0 +1,169 @@
+#include "map/mapper.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/logger.h>
+
+#include <ranges>
+
+namespace tidemark::map {
+namespace {
+
+using proto::Volume;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// A host that notes what is done to it. A target stops only when the test says so.
+class Mapping : public testing::Test, private Devices, private Targets {
+ protected:
+  void SetUp() override {
+    serve("a.data");
+    serve("a.log");
+    ASSERT_THAT(follow(), ElementsAre("add a.data", "add a.log", "start " + target));
+  }
+
+  void serve(const std::string& name, const std::string& database = "a") {
+    volumes[name].set_name(name);
+    volumes[name].set_database(database);
+    volumes[name].set_export_name("first:" + name);
+    volumes[name].set_size(kMiB);
+  }
+  std::vector<std::string> follow(bool is_released = false) {
+    proto::Report report;
+    report.set_is_released(is_released);
+    for (const auto& [name, volume] : volumes) *report.add_volumes() = volume;
+    EXPECT_EQ(mapper->follow(report).has_value(), refused.empty());
+    return std::exchange(steps_, {});
+  }
+  void restart_mapper() {
+    mapper.emplace(static_cast<Devices&>(*this), static_cast<Targets&>(*this), log_);
+  }
+
+  const std::string target = "tidemark-database@a.target";
+  std::map<std::string, Volume> volumes;
+  std::set<std::string> stopping;
+  std::string refused;  // The kernel cannot add this one.
+
+ private:
+  Result<std::vector<Device>> list() override {
+    const auto all = std::views::values(devices_);
+    return std::vector(all.begin(), all.end());
+  }
+  Status connect(const std::string& step, const Device& device) {
+    EXPECT_EQ(device.export_name, volumes.at(device.name).export_name());
+    volumes.at(device.name).set_connection(Volume::LIVE);
+    devices_[device.name] = device;
+    return note(step + device.name);
+  }
+  Status add(Device device) override {
+    return device.name == refused ? fail("refused") : connect("add ", device);
+  }
+  Status reconnect(const Device& device) override { return connect("reconnect ", device); }
+  Status resize(const Device& device, std::uint64_t size) override {
+    devices_.at(device.name).size = size;
+    return note("resize " + device.name);
+  }
+  Status remove(const Device& device) override {
+    devices_.erase(device.name);
+    if (volumes.contains(device.name)) volumes[device.name].set_connection(Volume::NONE);
+    return note("remove " + device.name);
+  }
+  Status start(const std::vector<std::string>& targets) override {
+    for (const std::string& one : targets) TRY(note("start " + one));
+    return {};
+  }
+  Status begin_stop(const std::string& one) override {
+    stopping.insert(one);
+    return note("stop " + one);
+  }
+  bool is_stopping(const std::string& one) override { return stopping.contains(one); }
+  Status note(std::string step) {
+    steps_.push_back(std::move(step));
+    return {};
+  }
+
+  spdlog::logger log_{"map"};
+  std::map<std::string, Device> devices_;
+  std::vector<std::string> steps_;
+
+ protected:
+  std::optional<Mapper> mapper{std::in_place, static_cast<Devices&>(*this),
+                               static_cast<Targets&>(*this), log_};
+};
+
+TEST_F(Mapping, ARestartOfTheNodeIsOnlyAPause) {
+  const auto served = volumes;
+  for (auto& [name, volume] : volumes) {
+    volume.clear_export_name();
+    volume.clear_connection();
+  }
+  EXPECT_THAT(follow(), IsEmpty());
+  for (auto& [name, volume] : volumes) volume.set_export_name(served.at(name).export_name());
+  EXPECT_THAT(follow(), ElementsAre("reconnect a.data", "reconnect a.log"));
+  EXPECT_THAT(follow(), IsEmpty());
+}
+
+TEST_F(Mapping, ANewProcessKeepsTheDevices) {
+  restart_mapper();
+  EXPECT_THAT(follow(), ElementsAre("start " + target));
+}
+
+TEST_F(Mapping, AVolumeThatWentBackFailsAndIsMappedAnewOnlyOnceItsEngineHasStopped) {
+  volumes["a.log"].set_export_name("second");
+  volumes["a.log"].clear_connection();
+  EXPECT_THAT(follow(), ElementsAre("stop " + target, "remove a.log"));
+  volumes["a.data"].clear_connection();
+  EXPECT_THAT(follow(), ElementsAre("reconnect a.data"));
+  stopping.clear();
+  EXPECT_THAT(follow(), ElementsAre("add a.log", "start " + target));
+}
+
+TEST_F(Mapping, AShardThatStoppedUnderItsDeviceRestartsTheDatabase) {
+  volumes["a.data"].set_connection(Volume::BROKEN);
+  EXPECT_THAT(follow(), ElementsAre("stop " + target, "remove a.data"));
+  stopping.clear();
+  EXPECT_THAT(follow(), ElementsAre("add a.data", "start " + target));
+}
+
+TEST_F(Mapping, AFencedDatabaseFailsAtOnceAndStaysStopped) {
+  volumes.clear();
+  EXPECT_THAT(follow(), ElementsAre("stop " + target, "remove a.data", "remove a.log"));
+  stopping.clear();
+  EXPECT_THAT(follow(), IsEmpty());
+}
+
+TEST_F(Mapping, ASwitchoverKeepsTheDevicesUntilTheEngineHasStopped) {
+  EXPECT_THAT(follow(true), ElementsAre("stop " + target));
+  EXPECT_THAT(follow(true), IsEmpty());
+  stopping.clear();
+  EXPECT_THAT(follow(true), ElementsAre("remove a.data", "remove a.log"));
+  EXPECT_THAT(follow(true), IsEmpty());
+  EXPECT_THAT(follow(), ElementsAre("add a.data", "add a.log", "start " + target));
+}
+
+TEST_F(Mapping, ADeviceGrowsOnlyWhileItIsConnected) {
+  volumes["a.data"].set_size(2 * kMiB);
+  volumes["a.data"].clear_connection();
+  EXPECT_THAT(follow(), ElementsAre("reconnect a.data"));
+  EXPECT_THAT(follow(), ElementsAre("resize a.data"));
+  EXPECT_THAT(follow(), IsEmpty());
+}
+
+TEST_F(Mapping, ADatabaseStartsOnlyWholeAndHoldsUpNoOther) {
+  serve("b.data", "b");
+  serve("b.log", "b");
+  serve("c.log", "c");
+  refused = "b.log";
+  EXPECT_THAT(follow(), ElementsAre("add b.data", "add c.log", "start tidemark-database@c.target"));
+  refused.clear();
+  EXPECT_THAT(follow(), ElementsAre("add b.log", "start tidemark-database@b.target"));
+}
+
+TEST_F(Mapping, ADrillHasATargetOfItsOwnAndIsNeverReconnected) {
+  serve("drill/a.log");
+  EXPECT_THAT(follow(), ElementsAre("add drill/a.log", "start tidemark-drill@a.target"));
+  volumes["drill/a.log"].clear_connection();
+  EXPECT_THAT(follow(), ElementsAre("stop tidemark-drill@a.target", "remove drill/a.log"));
+}
+
+}  // namespace
+}  // namespace tidemark::map

@@ -1,0 +1,210 @@
+#include "mend/first_comparison.h"
+
+#include <algorithm>
+
+#include "mirror/checked_file.h"
+#include "ship/layout.h"
+#include "store/blocks.h"
+
+namespace tidemark::mend {
+namespace {
+
+constexpr std::uint32_t kFormat = 1;
+constexpr const char* kFile = "/compared";
+constexpr Nanos kPause = 50ms;  // After each range.
+constexpr Nanos kRetryDelay = 3s;
+constexpr Nanos kPatience = 20s;
+constexpr Nanos kSaveInterval = 10s;
+constexpr Nanos kCountInterval = 5s;
+// It waits at this many, until the operator has dealt with them.
+constexpr std::size_t kMostDisputedFiles = 256;
+
+Status save(env::Disk& disk, const std::string& folder, proto::Compared compared) {
+  compared.set_format(kFormat);
+  return mirror::write_file(disk, folder + kFile,
+                            mirror::with_checksum(compared.SerializeAsString()));
+}
+
+// A file that cannot be read starts the comparison again.
+proto::Compared load_or_begin(env::Disk& disk, const std::string& folder, bool has_unknown_blocks) {
+  proto::Compared compared;
+  const auto file = mirror::read_file(disk, folder + kFile, kKiB);
+  if (!file && file.error().code == ENOENT) {
+    compared.set_is_done(true);
+  } else if (const auto content = file ? mirror::without_checksum(*file) : std::nullopt) {
+    if (!compared.ParseFromString(Bytes(*content)) || compared.format() != kFormat) return {};
+  }
+  if (compared.is_done() && has_unknown_blocks) {
+    compared.Clear();
+    std::ignore = save(disk, folder, compared);  // Or else its first step does.
+  }
+  return compared;
+}
+
+// The volume that `from` lies in, or else the next by id.
+const ship::proto::Volume* volume_at(const ship::proto::Layout& layout,
+                                     const proto::Compared& from) {
+  const ship::proto::Volume* first = nullptr;
+  for (const ship::proto::Volume& volume : layout.volumes()) {
+    const VolumeId id = volume_id(volume.name());
+    const bool is_left =
+        std::pair(id, ship::size_of(volume)) > std::pair(VolumeId{from.volume()}, from.offset());
+    if (is_left && (first == nullptr || id < volume_id(first->name()))) first = &volume;
+  }
+  return first;
+}
+
+}  // namespace
+
+FirstComparison::FirstComparison(const Copy& copy, Peers& peers)
+    : copy_(copy),
+      peers_(peers),
+      timer_(copy.env.loop.timer([this] { begin_step(); })),
+      count_timer_(copy.env.loop.timer([this] { count_disputed(); })),
+      worker_(copy.env.loop.worker("compare", env::Priority::kLeisurely)) {
+  worker_->compute([&disk = copy.env.disk, folder = copy.folder,
+                    has_unknown = copy.store.blocks().counts().unknown_bytes >
+                                  0] { return load_or_begin(disk, folder, has_unknown); },
+                   [this](proto::Compared compared) {
+                     compared_ = std::move(compared);
+                     if (!compared_.is_done()) try_later();
+                   });
+  count_disputed();
+}
+
+void FirstComparison::count_disputed() {
+  worker_->compute([&disk = copy_.env.disk,
+                    folder = copy_.folder] { return history::count_disputed(disk, folder); },
+                   [this](std::size_t count) {
+                     disputed_files_ = count;
+                     count_timer_->set(kCountInterval);
+                   });
+}
+
+void FirstComparison::try_later() {
+  step_lifetime_.renew();
+  timer_->set(kRetryDelay);
+}
+
+void FirstComparison::begin_step() {
+  step_lifetime_.renew();
+  const Standing standing = copy_.standing();
+  if (standing.serving == nullptr || !copy_.config.replicate ||
+      disputed_files_ >= kMostDisputedFiles) {
+    return try_later();
+  }
+  step_ = {.since = copy_.store.head(), .epoch = standing.epoch};
+  const ship::proto::Volume* volume = volume_at(*standing.serving, compared_);
+  compared_.set_is_done(volume == nullptr);
+  if (volume == nullptr) return end_step();
+
+  const VolumeId id = volume_id(volume->name());
+  const std::uint64_t offset = id == VolumeId{compared_.volume()} ? compared_.offset() : 0;
+  const std::uint64_t size = copy_.whole_size(id);
+  step_.volume = volume->name();
+  step_.range = {id, offset};
+  step_.next_data = UINT64_MAX;
+  if (offset >= size) return end_step();  // Its first copy makes all copies the same.
+  step_.range.length = std::min(kMostRangeBytes, size - offset);
+  const config::Config& config = copy_.config;
+  step_.unasked = config.copies_of(config.shards.at(copy_.shard),
+                                   config.other_site(config.nodes.at(copy_.node).site));
+  timer_->set(kPatience);
+  auto on_runs = step_lifetime_.guard([this](const Result<std::vector<Extent>>& runs) {
+    if (!runs) return try_later();
+    if (!runs->empty()) step_.next_data = runs->front().offset;
+    ask(true);
+  });
+  auto on_read = [this, size, on_runs](const Result<Bytes>& content) mutable {
+    if (!content) return try_later();
+    const Extent& range = step_.range;
+    step_.own = row_of(range, *content);
+    if (range.end() == size) return ask(true);
+    copy_.store.data_runs({range.volume, range.end(), size - range.end()}, 1, on_runs);
+  };
+  copy_.store.read(step_.range, step_lifetime_.guard(on_read), store::OnBad::kMark);
+}
+
+void FirstComparison::ask(bool only_sums) {
+  if (step_.unasked.empty()) return end_step();
+  proto::Request request;
+  request.mutable_fetch()->set_epoch(step_.epoch);
+  request.mutable_fetch()->set_lsn(std::to_underlying(step_.since));
+  request.mutable_fetch()->set_only_sums(only_sums);
+  auto on_answer = [this, only_sums](const Result<Line::Answer>& answer) {
+    if (!answer || copy_.standing().epoch != step_.epoch ||
+        !copy_.is_of_this_history(answer->reply, step_.since)) {
+      return try_later();
+    }
+    // By now the journal may have forgotten `since`, and so have every block count as changed.
+    if (step_.since < copy_.store.tail()) return timer_->set(kPause);
+    copy_.drop_changed(step_.range, step_.own, step_.since);
+    only_sums ? on_sums(*answer) : on_content(*answer);
+  };
+  peers_.ask(step_.unasked.back(), step_.range, std::move(request),
+             step_lifetime_.guard(on_answer));
+}
+
+void FirstComparison::on_sums(const Line::Answer& answer) {
+  const auto sums = unpack_sums(step_.range, answer.reply);
+  if (!sums) return try_later();
+  if (answer.reply.has_next_data()) {
+    step_.next_data = std::min(step_.next_data, answer.reply.next_data());
+  }
+  auto agrees = [](const Bytes& own, const std::optional<store::BlockSum>& theirs) {
+    return own.empty() || !theirs || store::block_sum(own) == *theirs;
+  };
+  if (!std::ranges::equal(step_.own, *sums, agrees)) return ask(false);
+  step_.unasked.pop_back();
+  ask(true);
+}
+
+void FirstComparison::on_content(const Line::Answer& answer) {
+  const auto theirs = unpack_row(step_.range, answer.reply, answer.body);
+  if (!theirs) return try_later();
+  bool continues = false;
+  for (std::size_t i = 0; i < theirs->size(); ++i) {
+    const Bytes& own = step_.own[i];
+    const bool differs = !own.empty() && !(*theirs)[i].empty() && own != (*theirs)[i];
+    if (!std::exchange(continues, differs) && differs) {
+      for (const std::string& holder : {copy_.node, step_.unasked.back()}) {
+        step_.disputed.push_back({step_.volume, block_of(step_.range, i).offset, holder});
+      }
+    }
+    if (!differs) continue;
+    step_.disputed.end()[-2].content += own;
+    step_.disputed.back().content += (*theirs)[i];
+  }
+  step_.unasked.pop_back();
+  ask(true);
+}
+
+void FirstComparison::end_step() {
+  timer_->cancel();
+  proto::Compared next = compared_;
+  next.set_volume(std::to_underlying(step_.range.volume));
+  next.set_offset(
+      std::max(step_.range.end(), step_.next_data - step_.next_data % store::kBlockBytes));
+  const Nanos now = copy_.env.clock.steady();
+  if (step_.disputed.empty() && !next.is_done() && now < next_save_) {
+    compared_ = next;
+    return timer_->set(kPause);
+  }
+  next_save_ = now + kSaveInterval;
+  auto store = [&disk = copy_.env.disk, folder = copy_.folder, next,
+                disputed = std::move(step_.disputed)]() -> Result<std::size_t> {
+    for (const history::Disputed& version : disputed)
+      TRY(history::set_aside(disk, folder, version));
+    TRY(save(disk, folder, next));
+    return history::count_disputed(disk, folder);
+  };
+  worker_->compute(std::move(store), [this, next](const Result<std::size_t>& files) {
+    if (!files) return try_later();
+    disputed_files_ = *files;
+    compared_ = next;
+    if (!next.is_done()) return timer_->set(kPause);
+    copy_.env.log.info("{}: has compared its volumes with the standby's", copy_.shard);
+  });
+}
+
+}  // namespace tidemark::mend

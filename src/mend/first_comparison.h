@@ -1,0 +1,50 @@
+// A checksum that was taken of what a file held vouches for nothing earlier. So a source whose
+// store began with such blocks compares its volumes once with the standby's copies, in the
+// background. Where they differ it changes nothing, and sets each version aside. Loop thread only.
+#pragma once
+
+#include "history/disputed.h"
+#include "mend/peers.h"
+
+namespace tidemark::mend {
+
+class FirstComparison {
+ public:
+  FirstComparison(const Copy& copy, Peers& peers);
+
+  // Also counts what a repair has set aside. A few seconds old.
+  std::size_t disputed_files() const { return disputed_files_; }
+
+ private:
+  struct Step {
+    std::string volume;
+    Extent range;
+    Lsn since{};
+    std::uint64_t epoch = 0;
+    Row own;
+    std::uint64_t next_data = 0;
+    std::vector<std::string> unasked;
+    std::vector<history::Disputed> disputed;
+  };
+
+  void count_disputed();
+  void begin_step();
+  void ask(bool only_sums);
+  void on_sums(const Line::Answer& answer);
+  void on_content(const Line::Answer& answer);
+  void end_step();
+  void try_later();
+
+  const Copy& copy_;
+  Peers& peers_;
+  proto::Compared compared_;
+  Step step_;
+  Nanos next_save_{};
+  std::size_t disputed_files_ = 0;
+  std::unique_ptr<env::Timer> timer_;
+  std::unique_ptr<env::Timer> count_timer_;
+  std::unique_ptr<env::Worker> worker_;
+  Lifetime step_lifetime_;
+};
+
+}  // namespace tidemark::mend

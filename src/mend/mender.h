@@ -1,0 +1,54 @@
+// Keeps one copy of a shard free of bad blocks, from the other copies, and helps those in turn. It
+// works through the store's list in the background, and at once for a reader. Loop thread only.
+#pragma once
+
+#include <list>
+
+#include "admin/admin.pb.h"
+#include "mend/attempt.h"
+#include "mend/donor.h"
+#include "mend/first_comparison.h"
+
+namespace tidemark::mend {
+
+class Mender {
+ public:
+  explicit Mender(Copy copy);
+  ~Mender();
+
+  void describe(admin::proto::BlockHealth& health) const;
+
+ private:
+  struct Errand {
+    Extent left;
+    Callback<> done;
+  };
+
+  void mend(const Extent& extent, Callback<> done);
+  void run_errands();
+  void attempt(const Extent& range, Callback<bool> done);
+  void on_bad();
+  void begin_pass();
+  void continue_pass();
+  void end_pass();
+
+  Copy copy_;
+  Peers peers_{copy_};
+  Donor donor_{copy_};
+  FirstComparison comparison_{copy_, peers_};
+  std::list<std::optional<Attempt>> attempts_;
+  std::deque<Errand> errands_;  // That wait for their turn.
+  std::size_t running_errands_ = 0;
+  std::uint64_t errand_bytes_ = 0;
+
+  bool is_in_pass_ = false;
+  std::optional<Extent> passed_;  // The last range that the pass began. None: it begins no more.
+  std::size_t lanes_ = 0;
+  store::BlockCounts before_pass_;
+  std::uint64_t logged_mends_ = 0;
+  Nanos pause_{};
+  std::unique_ptr<env::Timer> pass_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::mend

@@ -1,0 +1,163 @@
+#include "mirror/long_tail.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/rules.h"
+#include "mirror/checked_file.h"
+
+namespace tidemark::mirror {
+namespace {
+
+constexpr std::uint64_t kMaxFileBytes = 128 * kMiB;
+
+Result<Tail> read_tail(env::Disk& disk, const std::string& path) {
+  const auto content = read_file(disk, path, kMaxFileBytes);
+  TRY(content);
+  return Tail::decode(*content);
+}
+
+Status check_spare(env::Disk& disk, const LongTail::Place& place) {
+  const auto free = disk.free_bytes(place.pieces);
+  TRY(free);
+  if (*free >= place.spare_bytes || !rule_holds("tails-give-space-back")) return {};
+  return fail("its disk has no space to spare for tails");
+}
+
+Status write_piece(env::Disk& disk, const LongTail::Place& place, const std::string& path,
+                   const Tail& piece) {
+  TRY(disk.make_folders(place.pieces));
+  TRY(check_spare(disk, place));
+  const auto file = disk.open(path, env::OpenMode::kCreate);
+  TRY(file);
+  TRY((*file)->write(0, piece.encode()));
+  (*file)->start_writeback();
+  return {};
+}
+
+}  // namespace
+
+LongTail::LongTail(env::Disk& disk, env::Worker& worker, Place place, Tail newest)
+    : disk_(disk),
+      worker_(worker),
+      place_(std::move(place)),
+      newest_(std::make_shared<Tail>(std::move(newest))) {}
+
+Result<std::unique_ptr<LongTail>> LongTail::load(env::Disk& disk, env::Worker& worker,
+                                                 Place place) {
+  auto newest = read_tail(disk, place.file);
+  TRY(newest);
+  auto tail = std::make_unique<LongTail>(disk, worker, std::move(place), std::move(*newest));
+  for (const std::string& name :
+       disk.list(tail->place_.pieces).value_or(std::vector<std::string>{})) {
+    std::uint64_t begin = 0;
+    std::from_chars(name.data(), name.data() + name.size(), begin, 16);
+    if (tail->path_of(Lsn{begin}).ends_with("/" + name)) tail->pieces_.push_back({Lsn{begin}});
+  }
+  return tail;
+}
+
+std::string LongTail::path_of(Lsn begin) const {
+  return fmt::format("{}/{:016x}", place_.pieces, std::to_underlying(begin));
+}
+
+void LongTail::trim(Lsn lsn, Lsn durable) {
+  while (has_pieces() && (pieces_.size() > 1 ? pieces_[1].begin : newest_->begin()) <= lsn) {
+    const Piece& piece = pieces_.front();
+    if (piece.unwritten) unwritten_bytes_ -= piece.unwritten->memory_bytes();
+    worker_.run([&disk = disk_, path = path_of(piece.begin),
+                 last_read = std::move(last_read_)] { std::ignore = disk.remove(path); },
+                {});
+    pieces_.pop_front();
+  }
+  newest_->trim(lsn, durable);
+}
+
+void LongTail::put_away(std::uint64_t bytes) {
+  if (newest_->memory_bytes() < bytes || newest_->end() <= newest_->begin()) return;
+  auto piece = std::make_shared<const Tail>(newest_->split_off(bytes));
+  const Lsn begin = piece->begin();
+  unwritten_bytes_ += piece->memory_bytes();
+  pieces_.push_back({begin, piece});
+  auto on_written = [this, begin](const Status& written) {
+    if (!written) return void(disk_problem_ = written);
+    const auto kept = std::ranges::find(pieces_, begin, &Piece::begin);
+    if (kept == pieces_.end()) return;
+    unwritten_bytes_ -= kept->unwritten->memory_bytes();
+    // Freeing many runs takes long too.
+    worker_.run([freed = std::move(kept->unwritten)]() mutable { freed.reset(); }, {});
+  };
+  worker_.compute(
+      [&disk = disk_, place = place_, path = path_of(begin), piece]() mutable {
+        return write_piece(disk, place, path, *std::exchange(piece, {}));
+      },
+      lifetime_.guard(on_written));
+}
+
+void LongTail::check_space() {
+  if (!has_pieces()) return;
+  worker_.compute([&disk = disk_, place = place_] { return check_spare(disk, place); },
+                  lifetime_.guard([this](const Status& checked) {
+                    if (!checked) disk_problem_ = checked;
+                  }));
+}
+
+void LongTail::save(Callback<Status> done) {
+  std::vector<std::pair<std::string, std::shared_ptr<const Tail>>> pieces;
+  pieces.reserve(pieces_.size());
+  for (const Piece& piece : pieces_) pieces.emplace_back(path_of(piece.begin), piece.unwritten);
+  auto write = [&disk = disk_, place = place_, pieces, newest = newest_]() -> Status {
+    if (!rule_holds("save-fenced-tails")) return {};
+    for (const auto& [path, unwritten] : pieces) {
+      if (unwritten) TRY(write_file(disk, path, unwritten->encode()));
+      const auto file = disk.open(path, env::OpenMode::kExisting);
+      TRY(file);
+      if (rule_holds("sync-a-fenced-tails-pieces")) TRY((*file)->sync());
+    }
+    if (!pieces.empty()) TRY(disk.sync_folder(place.pieces));
+    return write_file(disk, place.file, newest->encode());
+  };
+  worker_.compute(write, lifetime_.guard(std::move(done)));
+}
+
+void LongTail::discard() {
+  worker_.run(
+      [&disk = disk_, place = place_,
+       memory =
+           std::tuple(std::move(newest_), std::move(pieces_), std::move(last_read_))]() mutable {
+        memory = {};
+        std::ignore = disk.remove(place.file);
+        std::ignore = disk.remove(place.pieces);
+      },
+      {});
+}
+
+proto::Tail LongTail::summary() const {
+  proto::Tail summary = newest_->part(Lsn{}, 0);
+  if (has_pieces()) summary.set_begin(std::to_underlying(pieces_.front().begin));
+  return summary;
+}
+
+void LongTail::fetch(Lsn from, std::uint64_t max_bytes, Callback<Result<proto::Tail>> done) {
+  if (!has_pieces() || from >= newest_->begin()) return done(newest_->part(from, max_bytes));
+  const auto next = std::ranges::upper_bound(pieces_, from, {}, &Piece::begin);
+  const Piece& piece = next == pieces_.begin() ? *next : *std::prev(next);
+  if (piece.unwritten) return done(piece.unwritten->part(from, max_bytes));
+  if (last_read_ && last_read_->begin() == piece.begin)
+    return done(last_read_->part(from, max_bytes));
+  worker_.compute(
+      [&disk = disk_, path = path_of(piece.begin),
+       former = std::move(last_read_)]() mutable -> Result<std::shared_ptr<const Tail>> {
+        former.reset();
+        auto read = read_tail(disk, path);
+        TRY(read);
+        return std::make_shared<const Tail>(std::move(*read));
+      },
+      lifetime_.guard([=, this, done = std::move(done)](auto read) mutable {
+        if (!read) return done(std::unexpected(read.error()));
+        last_read_ = std::move(*read);
+        done(last_read_->part(from, max_bytes));
+      }));
+}
+
+}  // namespace tidemark::mirror

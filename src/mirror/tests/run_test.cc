@@ -1,0 +1,76 @@
+#include "mirror/run.h"
+
+#include <gmock/gmock.h>
+
+#include "mirror/checked_file.h"
+#include "mirror/tail.h"
+#include "store/tests/rig.h"
+#include "wire/extents.h"
+
+namespace tidemark::mirror {
+namespace {
+
+using store::kLog;
+const ship::VolumeSizes kVolumes{{kLog, kMiB}};
+
+class Runs : public store::StoreTest {
+ protected:
+  void SetUp() override {
+    restart();
+    begin = store->append_note("");
+    store->append_write(kLog, 3, "eleven byte");
+    store->append_zero({kLog, 100, 5000});
+    store->append_note("note");
+  }
+
+  void expect_the_records(const proto::Tail& part) {
+    const auto records = records_of(part, begin, kVolumes);
+    ASSERT_TRUE(records) << records.error().message;
+    auto record = records->begin();
+    ASSERT_EQ(records->size(), 3);
+    const auto compare = [&](const store::Record& own, ByteView payload) {
+      EXPECT_EQ(std::tie(record->end, record->kind, record->extent, record->checksum),
+                std::tie(own.end, own.kind, own.extent, own.checksum));
+      EXPECT_EQ(record++->payload, payload);
+    };
+    EXPECT_TRUE(store->read_journal(begin, store->head())->for_each(compare));
+  }
+
+  Lsn begin{};
+};
+
+// check-each-run
+TEST_F(Runs, AFlippedBitIsNeitherKeptNorHandedOn) {
+  proto::Tail part;
+  *part.add_runs() = read_run(*store, begin).value();
+  expect_the_records(part);
+  Bytes& data = *part.mutable_runs(0)->mutable_data();
+  for (std::size_t at = 0; at < data.size(); ++at) {
+    data[at] ^= 4;
+    const bool is_padding = (at >= 59 && at < 64) || at >= data.size() - 4;
+    EXPECT_EQ(Tail("s", 1).append(part.runs(0)).has_value(), is_padding) << at;
+    EXPECT_EQ(records_of(part, begin, kVolumes).has_value(), is_padding) << at;
+    data[at] ^= 4;
+  }
+}
+
+TEST_F(Runs, ATailSavedInVersion1GivesTheSameRecords) {
+  proto::Tail saved;
+  saved.set_format(1);
+  saved.set_begin(std::to_underlying(begin));
+  saved.set_end(std::to_underlying(store->head()));
+  proto::Run& run = *saved.add_runs();
+  run.set_begin(saved.begin());
+  run.set_is_whole(true);
+  run.set_data("eleven bytenote");
+  wire::add_extent(*run.mutable_old_extents(), {kLog, 3, 11}, false);
+  wire::add_extent(*run.mutable_old_extents(), {kLog, 100, 5000}, true);
+  wire::add_extent(*run.mutable_old_extents(), {.length = 4}, false);
+  for (const bool is_note : {false, false, true}) run.add_old_is_note(is_note);
+  const auto tail = Tail::decode(with_checksum(saved.SerializeAsString()));
+  ASSERT_TRUE(tail) << tail.error().message;
+  expect_the_records(tail->part(begin, kMiB));
+}
+
+}  // namespace
+}  // namespace tidemark::mirror

@@ -1,0 +1,161 @@
+// One source machine is sick but not dead, and later well again.
+#include <gmock/gmock.h>
+
+#include "mirror/tests/site.h"
+#include "simulator/expect.h"
+
+namespace tidemark::mirror {
+namespace {
+
+struct Sickness {
+  const char* name;
+  void (*strike)(fake::Machine&);
+  Nanos most_lag;
+  friend void PrintTo(const Sickness& sickness, std::ostream* out) { *out << sickness.name; }
+};
+
+constexpr std::array kSicknesses{
+    Sickness{"SlowDisk", [](fake::Machine& sick) { sick.timing().disk = 450ms; }, 1s},
+    Sickness{"HungDisk", [](fake::Machine& sick) { sick.timing().disk = fake::kHung; }, 1s},
+    Sickness{"Runs2In200", [](fake::Machine& sick) { sick.starve(2ms, 200ms); }, 2s},
+    Sickness{"Runs2In500", [](fake::Machine& sick) { sick.starve(2ms, 500ms); }, 2s},
+    Sickness{"Runs10In500", [](fake::Machine& sick) { sick.starve(10ms, 500ms); }, 2s}};
+
+using Case = std::tuple<Sickness, bool /*is_leader*/, config::Mirrors>;
+class SickMachine : public testing::TestWithParam<Case> {};
+
+TEST_P(SickMachine, HoldsBackNoOtherAndIsNotTakenOver) {
+  const auto& [sickness, is_leader, mode] = GetParam();
+  Site site(12, mode);
+  ASSERT_OK(mode == config::Mirrors::kOff ? site.start(kLightLoad) : site.start_mirrored());
+  site.run_for(1s);
+  const int victim = site.leader() + (is_leader ? 0 : 3);
+  fake::Machine& sick = site.machine(host(victim));
+  site.measure(victim);
+  site.run_for(500ms);
+  sickness.strike(sick);
+  for (int look = 0; look < 1500; ++look) {
+    site.run_for(10ms);
+    ASSERT_LE(site.key(victim).state(), Custody::MIRRORED);
+  }
+  RecordProperty("peak_lag_ms", std::to_string(site.peak_lag() / 1ms));
+  EXPECT_LT(site.peak_lag(), sickness.most_lag);
+  EXPECT_LT(site.longest_write(), 10ms);
+  EXPECT_GT(site.timed_writes(), 3000);
+  EXPECT_EQ(site.leader() == victim, is_leader && sick.timing().disk > 0ns);
+
+  if (sick.timing().disk == fake::kHung) {
+    EXPECT_THAT(site.fresh_status("east").problems,
+                testing::Contains(host(victim) + ": its disk hangs"));
+  }
+  if (sick.timing().disk == 0ns && mode == config::Mirrors::kOn) {
+    for (int other = 1; other < kHosts; ++other) {
+      const Custody custody = site.key(victim + other);
+      EXPECT_EQ(custody.tails_size(), 2);
+      for (const auto& tail : custody.tails()) EXPECT_NE(tail.node(), host(victim));
+    }
+  }
+
+  sick.timing().disk = {};
+  sick.starve({}, {});
+  EXPECT_OK(site.catch_up());
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    , SickMachine,
+    testing::Combine(testing::ValuesIn(kSicknesses), testing::Bool(),
+                     testing::Values(config::Mirrors::kOn, config::Mirrors::kOff)),
+    [](const auto& info) {
+      return std::string(std::get<2>(info.param) == config::Mirrors::kOn ? "Mirrored" : "Lone") +
+             (std::get<1>(info.param) ? "Leader" : "Follower") + std::get<0>(info.param).name;
+    });
+
+class HungDisk : public testing::TestWithParam<std::tuple<config::Mirrors, bool /*loses_power*/>> {
+};
+
+// hung-disk-steps-aside
+TEST_P(HungDisk, HoldsBackNobodyThoughItsChannelToTheStandbyIsReset) {
+  const auto [mode, loses_power] = GetParam();
+  Site site(18, mode);
+  ASSERT_OK(mode == config::Mirrors::kOff ? site.start(kLightLoad) : site.start_mirrored());
+  site.run_for(1s);
+  const int victim = site.leader() + 1;
+  fake::Machine& sick = site.machine(host(victim));
+  site.measure(victim);
+  sick.timing().disk = fake::kHung;
+  site.run_for(3s);
+  site.network().reset(host(victim), "west");
+  site.run_for(4s);
+  EXPECT_LT(site.peak_lag(), 1s);
+
+  if (loses_power) sick.power_cut();
+  sick.timing().disk = {};
+  site.hosts().start_the_dead();
+  ASSERT_OK(site.catch_up());
+  EXPECT_LE(site.key(victim).state(), Custody::MIRRORED);
+}
+
+INSTANTIATE_TEST_SUITE_P(, HungDisk,
+                         testing::Combine(testing::Values(config::Mirrors::kOn,
+                                                          config::Mirrors::kOff),
+                                          testing::Bool()));
+
+class SeldomAwake : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(SeldomAwake, StaysTakenOverUntilItIsWell) {
+  Site site(GetParam(), config::Mirrors::kOn);
+  ASSERT_OK(site.start_mirrored());
+  const int victim = site.leader() + 3;
+  site.measure(victim);
+  site.machine(host(victim)).starve(2ms, 900ms);
+  site.run_for(10s);
+  EXPECT_EQ(site.key(victim).state(), Custody::SEALED);
+  EXPECT_LT(site.peak_lag(), 1s);
+  site.machine(host(victim)).starve({}, {});
+  EXPECT_OK(site.recover());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeldomAwake, testing::Values(14, 15, 16));
+
+// The idle round trip is fine. One message in twenty waits 3 ms, as on machines with busy cores.
+TEST(AutoMirrors, LeaveOnceAndKeepTheP99WhenNeighboursAreOftenLate) {
+  Site site(15);
+  ASSERT_OK(site.start_mirrored());
+  for (int index = 0; index < kHosts; ++index) {
+    site.machine(host(index)).timing().spares_urgent_jobs = true;
+  }
+  site.traffic().stop();
+  site.run_for(100ms);
+  site.network().inside_sites().stall = {2ms, 3ms};
+  site.network().inside_sites().stall_chance = 0.05;
+  int slow = 0;
+  int mirrored_again = 0;
+  constexpr int kWrites = 15'000;
+  for (int write = 0; write < kWrites; ++write) {
+    site.client(0).write({0, 0, 512}, false, [&, sent = site.world().now()] {
+      slow += site.world().now() - sent > 1300us;  // The disk takes up to 0.3 ms.
+    });
+    site.run_for(3ms);
+    mirrored_again += write > 2000 && site.key(0).state() == Custody::MIRRORED;
+  }
+  EXPECT_LT(slow, kWrites / 100);
+  EXPECT_EQ(mirrored_again, 0);
+  site.network().inside_sites().stall_chance = 0;
+  site.run_for(90s);
+  EXPECT_EQ(site.exposure(0), "");
+}
+
+TEST(Election, LeavesTheKeyWhereItIsWhileEveryNodeIsStarved) {
+  Site site(13, config::Mirrors::kOff);
+  ASSERT_OK(site.start(kLightLoad));
+  for (int index = 0; index < kHosts; ++index) site.machine(host(index)).starve(20ms, 400ms);
+  site.run_for(5s);
+  const int leader = site.leader();
+  for (int look = 0; look < 100; ++look) {
+    site.run_for(100ms);
+    ASSERT_EQ(site.leader(), leader);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::mirror

@@ -1,0 +1,142 @@
+#include "mirror/witnesses.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+#include "mirror/notebook.h"
+#include "ship/protocol.h"
+
+namespace tidemark::mirror {
+namespace {
+constexpr Nanos kRetryDelay = 50ms;
+constexpr Nanos kReadDelay = 100ms;  // Nobody asks for a note before its machine has started again.
+constexpr std::size_t kPeers = 2;
+}  // namespace
+
+std::vector<std::string> peers_of(const std::string& node, std::vector<std::string> site_nodes) {
+  std::ranges::rotate(site_nodes, std::ranges::find(site_nodes, node));
+  std::erase(site_nodes, node);
+  site_nodes.resize(std::min(site_nodes.size(), kPeers));
+  return site_nodes;
+}
+
+Word weigh(const proto::Note& note, const store::Store& store, std::uint64_t epoch) {
+  if (note.epoch() < epoch) return Word::kNothing;
+  const bool holds =
+      note.epoch() == epoch && store.has_in_history(ship::from_wire(note.position()));
+  // A beginning vouches for nothing since, and may not be saved yet.
+  if (holds && note.is_beginning()) return Word::kNothing;
+  return holds || !rule_holds("old-disk-does-not-serve") ? Word::kHolds : Word::kLacks;
+}
+
+Witnesses::Witnesses(env::Env env, Question question, const std::vector<std::string>& nodes,
+                     Events events)
+    : env_(env), question_(std::move(question)), events_(std::move(events)) {
+  aim_at(nodes);
+}
+
+void Witnesses::aim_at(const std::vector<std::string>& nodes) {
+  auto node_of = [](const Line& line) { return line.statement.who; };
+  lines_.remove_if([&](const Line& line) { return std::ranges::count(nodes, node_of(line)) == 0; });
+  for (const std::string& node : nodes) {
+    if (std::ranges::count(lines_, node, node_of) > 0) continue;
+    Line& line = lines_.emplace_back();
+    line.statement.who = node;
+    line.dialer = std::make_unique<env::Dialer>(
+        env_, kNotebookService, env::ChannelOptions{.read_delay = kReadDelay},
+        env::Dialer::Events{[this, &line] { send(line, std::nullopt); },
+                            [this, &line](const env::Message& reply) { on_answer(line, reply); },
+                            [this, &line](const Error&) {
+                              line.statement.word =
+                                  std::max(line.statement.word, Word::kUnreachable);
+                              line.is_listening = false;
+                              events_.on_change();
+                            }});
+    line.dialer->aim_at(node);
+  }
+}
+
+void Witnesses::ask_again() {
+  for (Line& line : lines_) {
+    if (std::exchange(line.is_listening, false)) send(line, std::nullopt);
+  }
+}
+
+void Witnesses::hang_up() {
+  for (Line& line : lines_) line.dialer->aim_at("");
+}
+
+void Witnesses::on_answer(Line& line, const env::Message& message) {
+  auto testimony = wire::unpack<proto::Testimony>(message.head);
+  if (testimony && testimony->is_receipt()) {
+    line.has_receipt = true;
+    return events_.on_change();
+  }
+  if (testimony && testimony->epoch().number() > question_.epoch &&
+      rule_holds("ask-peers-for-the-epoch")) {
+    return events_.on_higher_epoch(testimony->epoch());
+  }
+  if (!testimony || testimony->is_incomplete()) return line.dialer->redial(kRetryDelay);
+  line.testimony = std::move(testimony);
+  weigh_answer(line);
+  line.is_listening = line.statement.word != Word::kLacks;
+  if (line.is_listening && told_) send(line, told_);
+  events_.on_change();
+}
+
+void Witnesses::weigh_answer(Line& line) const {
+  if (!line.testimony) return;
+  line.statement.word = Word::kNothing;
+  line.statement.is_firsthand = line.testimony->is_firsthand();
+  for (const proto::Note& note : line.testimony->notes()) {
+    line.statement.word = std::max(line.statement.word, question_.weigh(note));
+  }
+}
+
+void Witnesses::weigh_again() {
+  for (Line& line : lines_) weigh_answer(line);
+}
+
+Statements Witnesses::statements() const {
+  Statements all;
+  for (const Line& line : lines_) all.push_back(line.statement);
+  return all;
+}
+
+void Witnesses::tell(proto::Note note) {
+  if (!note.is_beginning() && !rule_holds("tell-other-nodes")) return;
+  told_ = std::move(note);
+  for (Line& line : lines_) {
+    if (line.is_listening) send(line, told_);
+  }
+}
+
+std::vector<proto::Tail> Witnesses::fenced_tails() const {
+  std::vector<proto::Tail> all;
+  for (const Line& line : lines_) {
+    if (line.testimony) std::ranges::copy(line.testimony->fenced(), std::back_inserter(all));
+  }
+  return all;
+}
+
+bool Witnesses::has_a_receipt() const { return std::ranges::any_of(lines_, &Line::has_receipt); }
+
+bool Witnesses::has_all_receipts() const {
+  return std::ranges::all_of(lines_,
+                             [](const Line& one) { return one.has_receipt || !one.is_listening; });
+}
+
+void Witnesses::send(Line& line, const std::optional<proto::Note>& note) {
+  proto::ToNotebook request;
+  request.set_version(kNotebookVersion);
+  request.set_shard(question_.shard);
+  if (note) {
+    *request.mutable_note() = *note;
+  } else {
+    request.set_epoch(question_.epoch);
+    request.set_will_tell(question_.will_tell);
+  }
+  line.dialer->send(wire::pack(request));
+}
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,72 @@
+// Channels to the notebooks of some nodes, in either site. It keeps asking each what it knows of
+// one shard, until it has a complete answer. The shard's own disk also tells them how far it is.
+//
+// Invariant: a notebook's note is replaced only by a disk that has it in its history.
+#pragma once
+
+#include <list>
+
+#include "env/dialer.h"
+#include "mirror/judge.h"
+#include "mirror/notes.pb.h"
+#include "store/store.h"
+
+namespace tidemark::mirror {
+
+// The two nodes that keep the notes of `node`'s shards: the next by name.
+std::vector<std::string> peers_of(const std::string& node, std::vector<std::string> site_nodes);
+
+// What a note says of a disk that is to serve in `epoch`.
+Word weigh(const proto::Note& note, const store::Store& store, std::uint64_t epoch);
+
+class Witnesses {
+ public:
+  struct Question {
+    std::string shard;
+    std::uint64_t epoch = 0;
+    std::function<Word(const proto::Note&)> weigh;
+    bool will_tell = false;
+  };
+  // Neither may destroy this object.
+  struct Events {
+    Callback<> on_change;
+    Callback<wire::Epoch> on_higher_epoch;
+  };
+
+  Witnesses(env::Env env, Question question, const std::vector<std::string>& nodes, Events events);
+
+  // Keeps the lines to those of `nodes` that it has.
+  void aim_at(const std::vector<std::string>& nodes);
+  void ask_again();
+  void hang_up();      // Keeps the answers that it has.
+  void weigh_again();  // Those answers.
+  Statements statements() const;
+  std::vector<proto::Tail> fenced_tails() const;
+
+  // `note` is durable at the disk. No write waits for this.
+  void tell(proto::Note note);
+  // All who have answered have saved a note of this run.
+  bool has_all_receipts() const;
+  bool has_a_receipt() const;
+
+ private:
+  struct Line {
+    std::unique_ptr<env::Dialer> dialer;
+    Statement statement;
+    std::optional<proto::Testimony> testimony;  // The last.
+    bool is_listening = false;  // The present channel has answered, and not against the disk.
+    bool has_receipt = false;
+  };
+
+  void on_answer(Line& line, const env::Message& message);
+  void weigh_answer(Line& line) const;
+  void send(Line& line, const std::optional<proto::Note>& note);
+
+  env::Env env_;
+  Question question_;
+  Events events_;
+  std::list<Line> lines_;
+  std::optional<proto::Note> told_;
+};
+
+}  // namespace tidemark::mirror

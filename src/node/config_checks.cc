@@ -1,0 +1,201 @@
+#include "node/config_checks.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+
+#include "base/birth.h"
+#include "base/rules.h"
+#include "config/quantity.h"
+#include "node/shard_disk.h"
+#include "node/state.pb.h"
+#include "store/superblock.h"
+#include "wire/pack.h"
+#include "wire/record.h"
+
+namespace tidemark::node {
+namespace {
+
+using Sizes = std::map<std::string, std::uint64_t>;
+
+struct LastOpened {
+  std::uint64_t epoch = 0;
+  Sizes volumes;
+  std::set<VolumeId> ever_had;
+};
+
+// A store that cannot be read says so when it is opened.
+std::map<std::string, LastOpened> read_stores(env::Disk& disk, const config::Node& self) {
+  std::map<std::string, LastOpened> stores;
+  const auto names = disk.list(self.data_dir + "/shards");
+  for (const std::string& name : names.value_or(std::vector<std::string>{})) {
+    const std::string path = ShardDisk::folder_of(self, name) + "/superblock";
+    const auto file = disk.open(path, env::OpenMode::kExisting);
+    if (!file) continue;
+    const auto superblock = store::SuperblockFile(*file, path).load();
+    if (!superblock) continue;
+    const auto state = wire::unpack<proto::ShardState>(superblock->state());
+    if (!state || !state->has_record()) continue;  // It has never had a role.
+    stores[name].epoch = state->record().epoch().number();
+    for (const auto& volume : superblock->volumes()) {
+      stores[name].volumes[volume.name()] = volume.size();
+    }
+    for (const auto& [id, birth] : superblock->births()) stores[name].ever_had.insert(VolumeId{id});
+  }
+  return stores;
+}
+
+const config::Volume* find_volume(const config::Config& config, const std::string& shard,
+                                  const std::string& name) {
+  if (!config.shards.contains(shard)) return nullptr;
+  const std::vector<config::Volume>& volumes = config.shards.at(shard).volumes;
+  const auto found = std::ranges::find(volumes, name, &config::Volume::name);
+  return found == volumes.end() ? nullptr : &*found;
+}
+
+std::string path_on(const std::string& node, const config::Volume& volume) {
+  return volume.paths.contains(node) ? volume.paths.at(node) : "";
+}
+
+Status check_volumes(const config::Shard& shard, const config::Config& next,
+                     const std::string& node, const admin::proto::NodeStatus& status) {
+  const bool uses_files = std::ranges::any_of(status.shards(), [&](const auto& copy) {
+    return copy.name() == shard.name && !copy.is_stand_in() &&
+           copy.phase() != admin::proto::ShardStatus::STOPPED;
+  });
+  for (const config::Volume& volume : shard.volumes) {
+    const config::Volume* kept = find_volume(next, shard.name, volume.name);
+    if (kept == nullptr && status.fitness().clients().contains(volume.name)) {
+      return fail("a client still has volume {} open", volume.name);
+    }
+    if (kept == nullptr || !next.has_copy_on(shard.name, next.nodes.at(node))) continue;
+    if (kept->born > known_birth(volume.born)) continue;  // Another of that name.
+    if (kept->size < volume.size) {
+      return fail("volume {} has {} here and cannot shrink", volume.name,
+                  config::format_size(volume.size));
+    }
+    if (uses_files && path_on(node, *kept) != path_on(node, volume)) {
+      return fail("volume {} is in use at its old path: stop the node, and move the file first",
+                  volume.name);
+    }
+  }
+  return {};
+}
+
+Status make_room_in(env::Disk& disk, const std::string& path, std::uint64_t size, bool is_dry_run) {
+  if (!is_dry_run) TRY(disk.make_folders(std::filesystem::path(path).parent_path()));
+  const auto file = disk.open(path, is_dry_run ? env::OpenMode::kExisting : env::OpenMode::kCreate);
+  if (!file && is_dry_run && file.error().code == ENOENT) return {};
+  TRY(file);
+  const auto present = (*file)->size();
+  TRY(present);
+  if (*present > size) return fail("{} already has {} bytes, more than its volume", path, *present);
+  return *present < size && !is_dry_run ? (*file)->resize(size) : Status{};
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const config::Config& config,
+                                                    const config::Node& self) {
+  const auto stores = read_stores(disk, self);
+  std::uint64_t epoch = 0;
+  for (const auto& [name, store] : stores) epoch = std::max(epoch, store.epoch);
+  std::vector<std::string> lacking;
+  for (const auto& [name, shard] : config.shards) {
+    if (shard.home.at(self.site) == self.name && !stores.contains(name)) lacking.push_back(name);
+    for (const auto& [stored_name, store] : stores) {
+      // A copy that has no part in the epoch, or that has moved away, is not kept up to date.
+      const bool is_this = stored_name == name;
+      if (store.epoch != epoch || (is_this && !config.has_copy_on(name, self))) continue;
+      Sizes unnamed = store.volumes;
+      for (const config::Volume& volume : shard.volumes) {
+        const auto stored = unnamed.extract(volume.name);
+        if (!is_this && stored) {
+          return fail("volume {} is in shard {}, not {}", volume.name, stored_name, name);
+        }
+        if (is_this && !stored) return fail("shard {} has no volume {}", name, volume.name);
+        if (is_this && stored.mapped() != volume.size) {
+          return fail("volume {} has {}", volume.name, config::format_size(stored.mapped()));
+        }
+      }
+      if (is_this && !unnamed.empty()) {
+        return fail("shard {} also has volume {}", name, unnamed.begin()->first);
+      }
+    }
+  }
+  return lacking;
+}
+
+Status check_harmless(const config::Config& running, const config::Config& next,
+                      const std::string& node, const admin::proto::NodeStatus& status,
+                      bool is_accepted) {
+  const config::Node& self = running.nodes.at(node);
+  const wire::Epoch& epoch = status.record().epoch();
+  const bool is_standby = wire::role_of(status.record(), self.site) == wire::Role::kStandby;
+  for (const auto& [name, shard] : running.shards) {
+    if (running.has_copy_on(name, self)) TRY(check_volumes(shard, next, node, status));
+    if (is_standby || !next.shards.contains(name)) continue;
+    const std::string& owner = wire::owner_of(epoch, name, shard.home.at(self.site));
+    // It left while this site was the standby, and this node has missed that.
+    if (is_accepted && !next.nodes.contains(owner) && rule_holds("a-removed-node-owns-nothing")) {
+      continue;
+    }
+    const std::string& home = next.shards.at(name).home.at(self.site);
+    if (wire::owner_of(epoch, name, home) != owner ||
+        (owner == node && !next.has_copy_on(name, self))) {
+      return fail("shard {} has its data on {}, which the new config would not give it", name,
+                  owner);
+    }
+  }
+  return {};
+}
+
+void add_copies_given_up(const config::Config& running, const config::Config& next,
+                         const wire::SiteRecord& record, group::proto::Changes& changes) {
+  const std::string& standby = running.other_site(record.epoch().source_site());
+  for (const auto& [name, shard] : running.shards) {
+    if (!next.shards.contains(name)) continue;
+    for (const std::string& node : running.copies_of(shard, standby)) {
+      if (next.has_copy_on(name, running.nodes.at(node))) continue;
+      changes.add_removals(fmt::format("give up the copy of {} on {}", name, node));
+      if (!next.nodes.contains(node)) continue;
+      group::proto::Changes::Copy& moved = *changes.add_moved_copies();
+      moved.set_shard(name);
+      moved.set_node(node);
+    }
+  }
+}
+
+Status make_room(env::Disk& disk, const config::Config& running, const config::Config& next,
+                 const std::string& node, bool is_dry_run) {
+  const config::Node& self = running.nodes.at(node);
+  auto stores = read_stores(disk, self);
+  for (const auto& [name, shard] : next.shards) {
+    const std::string folder = ShardDisk::folder_of(self, name);
+    // The group has no record of a shard that 0.1.0 removed, so its volumes would not be new.
+    if (is_dry_run && !running.shards.contains(name) && next.has_copy_on(name, self) &&
+        stores.contains(name) && stores.at(name).ever_had.empty()) {
+      return fail("{} is left from a shard that 0.1.0 removed: give the new one another name",
+                  folder);
+    }
+    if (!running.has_copy_on(name, self) || !next.has_copy_on(name, self) || !disk.list(folder)) {
+      continue;
+    }
+    for (const config::Volume& volume : shard.volumes) {
+      const config::Volume* old = find_volume(running, name, volume.name);
+      if (old != nullptr && old->size == volume.size) continue;
+      const std::string adopted = path_on(node, volume);
+      // The file is a removed volume's, which the store will set aside.
+      const bool is_new = old == nullptr || volume.born > known_birth(old->born);
+      if (is_new && adopted.empty() && stores[name].ever_had.contains(volume_id(volume.name)))
+        continue;
+      // A mistyped path or an absent device must not become an empty volume.
+      if (!adopted.empty()) TRY(disk.open(adopted, env::OpenMode::kExisting));
+      TRY(make_room_in(disk, adopted.empty() ? folder + "/volumes/" + volume.name : adopted,
+                       volume.size, is_dry_run));
+    }
+  }
+  return {};
+}
+
+}  // namespace tidemark::node

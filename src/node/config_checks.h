@@ -1,0 +1,30 @@
+// What a node checks of a config before it runs on it. Those that take a disk block.
+#pragma once
+
+#include "admin/admin.pb.h"
+#include "config/config.h"
+#include "env/disk.h"
+#include "group/group.pb.h"
+
+namespace tidemark::node {
+
+// Refuses a config that adds, drops or resizes a volume of the shards that the node's disk holds.
+// Gives the shards that are at home on the node and not on its disk.
+Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const config::Config& config,
+                                                    const config::Node& self);
+
+// Refuses a step from `running` that would take a shard from its data, or a volume from its file
+// or its clients. A node that was away takes many changes in one step, so little else is refused.
+Status check_harmless(const config::Config& running, const config::Config& next,
+                      const std::string& node, const admin::proto::NodeStatus& status,
+                      bool is_accepted);
+
+// Notes each copy in the standby site that `next` no longer has.
+void add_copies_given_up(const config::Config& running, const config::Config& next,
+                         const wire::SiteRecord& record, group::proto::Changes& changes);
+
+// Makes the files of new and grown volumes. One that cannot be had would stop its whole shard.
+Status make_room(env::Disk& disk, const config::Config& running, const config::Config& next,
+                 const std::string& node, bool is_dry_run);
+
+}  // namespace tidemark::node

@@ -1,0 +1,128 @@
+#include "node/deposed.h"
+
+#include <cerrno>
+
+#include "base/rules.h"
+#include "source/exports.h"
+
+namespace tidemark::node {
+
+Status Deposed::follow() {
+  if (is_fenced() && !wire::same(state().record(), copy_.record) && rule_holds("fence-durably")) {
+    const Error why = copy_.why_not_serving();
+    copy_.env.log.warn("{}: {}", copy_.shard.name, why.message);
+    *state().mutable_record() = copy_.record;
+    state().clear_image();
+    copy_.change_role(why);
+    return {};
+  }
+  if (state().served_epoch() == 0) return {};
+  if (!remains_) return open_remains();
+  if (remains_->is_ready()) is_fenced() ? offer_salvage() : become_standby();
+  return {};
+}
+
+Status Deposed::open_remains() {
+  if (!copy_.take_store()) return {};
+  auto on_ready = [this](const Status& ready) {
+    if (ready) return copy_.settle_soon();
+    copy_.env.loop.post(lifetime_.guard([this, ready] { copy_.fail_with(ready.error()); }));
+  };
+  auto remains =
+      rejoin::Remains::open(copy_.env, store(),
+                            {.chain_folder = copy_.disk.backlog_folder(state().served_epoch()),
+                             .layout = copy_.layout(),
+                             .epoch_begin = Lsn{state().epoch_begin()}},
+                            on_ready);
+  TRY(remains);
+  remains_ = std::move(*remains);
+  served_until_ = store().head();
+  ask_etcd();
+  return {};
+}
+
+// An old disk that came back after the promotion has never been judged.
+void Deposed::ask_etcd() {
+  note_.read([this](const Status& read) {
+    if (read && note_.value().epoch() == state().served_epoch() &&
+        !store().has_in_history(ship::from_wire(note_.value().position()))) {
+      state().set_lacks_served_writes(rule_holds("no-fork-from-an-old-disk"));
+    }
+    has_asked_etcd_ = true;
+    copy_.settle_soon();
+  });
+}
+
+void Deposed::offer_salvage() {
+  if (salvage_) return;
+  salvage_ = std::make_unique<rejoin::Salvage>(copy_.env, store(), *remains_, copy_.terms());
+  frontend_ = std::make_shared<source::Frontend>(store(), nullptr, nullptr);
+  copy_.events.on_phase();
+}
+
+void Deposed::leave(const Error&) {
+  salvage_.reset();
+  if (!frontend_) return;
+  std::exchange(frontend_, nullptr)->close({"the site is rejoining, or its node is stopping", EIO});
+}
+
+// The mark must end the journal before the state says that the shard is a standby. The image stays
+// there until a cut commits.
+void Deposed::become_standby() {
+  leave({});
+  auto image = mark_end_of(state().served_epoch());
+  if (!image || !has_asked_etcd_) return;
+  copy_.env.log.info("{}: rejoins as a standby of epoch {}", copy_.shard.name, copy_.epoch());
+  *state().mutable_record() = copy_.record;
+  const std::uint64_t served = state().served_epoch();
+  if (!has_last_writes() || state().lacks_served_writes()) {
+    *image->mutable_cut()->mutable_name() = wire::end_of_epoch(UINT64_MAX);
+  }
+  image->mutable_source_position()->set_lsn(UINT64_MAX);
+  if (rule_holds("stage-a-rejoin")) *state().mutable_image() = *image;
+  const bool has_lost_nothing =
+      has_last_writes() && copy_.record.epoch().is_planned() && state().quiesced_epoch() == served;
+  state().clear_fork();
+  *state().mutable_fork()->mutable_layout() = copy_.layout();
+  state().mutable_fork()->set_salvaged_epoch(has_lost_nothing ? 0 : served);
+  state().mutable_fork()->set_begin(std::to_underlying(served_until_));
+  state().set_diverged_epoch(served);
+  state().clear_served_epoch();
+  state().clear_lacks_served_writes();
+  state().clear_lost();
+  copy_.change_role({});
+}
+
+void Deposed::on_store_progress() {
+  if (remains_ && !is_fenced()) copy_.settle_soon();
+}
+
+// A copy that slept through the deposed epoch has only an earlier one's writes.
+bool Deposed::has_last_writes() const {
+  return remains_ && state().served_epoch() + 1 == copy_.epoch() &&
+         state().ceded_epoch() + 1 != copy_.epoch();
+}
+
+Result<std::shared_ptr<nbd::Export>> Deposed::open(const std::string& name, bool takes_stale) {
+  if (!salvage_ || !takes_stale || !store().volume_size(volume_id(name))) {
+    return std::unexpected(copy_.why_not_serving());
+  }
+  const ship::proto::Volume* volume = ship::find_volume(state().layout(), name);
+  const auto all = source::read_only(frontend_->open(volume_id(name)), "the site is fenced");
+  return volume != nullptr ? source::cut_to(all, ship::size_of(*volume)) : all;
+}
+
+void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& status) const {
+  using admin::proto::ShardStatus;
+  if (!is_fenced()) return;
+  status.set_phase(remains_->is_ready() ? ShardStatus::FENCED : ShardStatus::STARTING);
+  status.set_wrote_until_fenced(state().quiesced_epoch() != state().served_epoch());
+  if (!has_asked_etcd_ || state().lacks_served_writes()) return;
+  for (const ship::proto::Volume& volume : state().layout().volumes()) {
+    if (!volume.is_withheld() && !ship::is_being_restored(volume)) {
+      status.add_returnable_volumes(volume.name());
+    }
+  }
+}
+
+}  // namespace tidemark::node

@@ -1,0 +1,41 @@
+// The role of a copy whose site was the source of an earlier epoch. It is fenced, and keeps its
+// writes for salvage. Once the site is told to rejoin, it makes the disk a standby's.
+#pragma once
+
+#include "mirror/etcd_note.h"
+#include "node/role.h"
+#include "rejoin/salvage.h"
+#include "source/frontend.h"
+
+namespace tidemark::node {
+
+class Deposed : public Role {
+ public:
+  using Role::Role;
+
+  Status follow() override;
+  bool is_settled() const override { return is_fenced() && (!remains_ || remains_->is_ready()); }
+  void on_store_progress() override;
+  void leave(const Error&) override;
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& name, bool takes_stale) override;
+  void describe(const wire::SiteRecord& known, admin::proto::ShardStatus& status) const override;
+
+  bool has_salvage() const { return salvage_ != nullptr; }
+  bool has_last_writes() const;  // Of the epoch before.
+
+ private:
+  bool is_fenced() const { return copy_.site() == wire::Role::kDeposed; }
+  Status open_remains();
+  void ask_etcd();
+  void offer_salvage();
+  void become_standby();
+
+  std::unique_ptr<rejoin::Remains> remains_;
+  std::unique_ptr<rejoin::Salvage> salvage_;
+  std::shared_ptr<source::Frontend> frontend_;  // For its last image, while it offers salvage.
+  Lsn served_until_{};
+  wire::Register<mirror::proto::StoredNote> note_ = mirror::note_key(copy_.env, copy_.shard.name);
+  bool has_asked_etcd_ = false;
+};
+
+}  // namespace tidemark::node

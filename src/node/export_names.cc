@@ -1,0 +1,44 @@
+#include "node/export_names.h"
+
+#include <cerrno>
+
+#include "admin/coverage.h"
+#include "base/rules.h"
+
+namespace tidemark::node {
+
+std::map<std::string, std::string> ExportNames::lives() const {
+  std::map<std::string, std::string> lives;
+  if (!host_.has_node()) return lives;
+  const admin::proto::NodeStatus status = host_.node().status({});
+  for (const auto& shard : status.shards())
+    lives.insert(shard.lives().begin(), shard.lives().end());
+  return lives;
+}
+
+std::vector<std::string> ExportNames::names() const {
+  std::vector<std::string> names = host_.names();
+  auto life_of = lives();
+  for (std::string& name : names) name = admin::export_name(name, life_of[name]);
+  return names;
+}
+
+Result<std::shared_ptr<nbd::Export>> ExportNames::open(const std::string& name) {
+  const std::string volume =
+      name.ends_with(admin::kStaleSuffix) ? name : name.substr(0, name.find('@'));
+  auto opened = host_.open(volume);
+  const std::string life = lives()[volume];
+  const std::string present = admin::export_name(volume, life);
+  // No client can have used this socket before the group's first promotion.
+  const bool is_first_here =
+      name == volume && life == "2" && host_.node().record().epoch().number() == 2 && !is_on_tcp_;
+  if (!opened || name == present || is_first_here || !rule_holds("rename-what-went-back")) {
+    return opened;
+  }
+  return std::unexpected(Error{
+      fmt::format("volume {} has gone back, and is now {}: stop what used it, and attach anew",
+                  volume, present),
+      ENOENT});
+}
+
+}  // namespace tidemark::node

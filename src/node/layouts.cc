@@ -1,0 +1,219 @@
+#include "node/layouts.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdlib>
+
+#include "admin/coverage.h"
+#include "base/rules.h"
+#include "history/protocol.h"
+#include "source/exports.h"
+#include "wire/members.h"
+
+namespace tidemark::node {
+namespace {
+
+using ship::proto::Layout;
+using ship::proto::Volume;
+
+// Moves the volumes that the config does not name to the removed ones, and no others stay there.
+Layout without_removed(const Layout& layout, const Copy& copy) {
+  const config::Shard& shard = copy.shard;
+  Layout kept;
+  std::set<std::uint32_t> removed(layout.removed().begin(), layout.removed().end());
+  for (const Volume& volume : layout.volumes()) {
+    if (!has_left(copy, volume)) {
+      *kept.add_volumes() = volume;
+    } else {
+      removed.insert(std::to_underlying(volume_id(volume.name())));
+    }
+  }
+  for (const config::Volume& volume : shard.volumes) {
+    removed.erase(std::to_underlying(volume_id(volume.name)));
+  }
+  kept.mutable_removed()->Assign(removed.begin(), removed.end());
+  return kept;
+}
+
+std::uint64_t cut_of_drill_export(const std::string& name) {
+  return std::strtoull(&name[name.find('-') + 1], nullptr, 10);
+}
+
+bool joined_after(const proto::ShardState& state, const std::string& volume, std::uint64_t cut) {
+  const auto since = state.whole_since_cut().find(volume);
+  return since != state.whole_since_cut().end() && cut < since->second;
+}
+
+}  // namespace
+
+Layout first_layout(const config::Shard& shard) {
+  Layout layout;
+  for (const config::Volume& configured : shard.volumes) {
+    Volume& volume = *layout.add_volumes();
+    volume.set_name(configured.name);
+    volume.set_born(configured.born);
+    volume.add_sizes()->set_bytes(configured.size);
+    volume.set_whole_from(0);
+  }
+  return layout;
+}
+
+const config::Volume* configured_as(const config::Shard& shard, const std::string& name) {
+  const auto found = std::ranges::find(shard.volumes, name, &config::Volume::name);
+  return found == shard.volumes.end() ? nullptr : &*found;
+}
+
+Volume& entry_of(Layout& layout, const std::string& name) {
+  for (Volume& volume : *layout.mutable_volumes()) {
+    if (volume.name() == name) return volume;
+  }
+  layout.add_volumes()->set_name(name);
+  return *layout.mutable_volumes()->rbegin();
+}
+
+bool has_left(const Copy& copy, const Volume& volume) {
+  return configured_as(copy.shard, volume.name()) == nullptr ||
+         copy.disk.store().reborn_as(volume_id(volume.name())) > volume.born();
+}
+
+bool may_show_a_removed_volume(const Copy& copy, const std::string& name) {
+  return copy.disk.store().reborn_as(volume_id(name)) != 0 && rule_holds("zero-a-reborn-volume");
+}
+
+bool was_always_whole(const proto::ShardState& state, const Volume& volume) {
+  return volume.has_whole_from() && volume.whole_from() == 0 &&
+         (volume.restores().empty() || !state.whole_since_cut().contains(volume.name()));
+}
+
+std::set<VolumeId> half_restored(const Layout& layout) {
+  std::set<VolumeId> volumes;
+  for (const Volume& volume : layout.volumes()) {
+    if (ship::is_being_restored(volume) && rule_holds("hold-half-restored-volumes")) {
+      volumes.insert(volume_id(volume.name()));
+    }
+  }
+  return volumes;
+}
+
+Layout layout_of(const Copy& copy, const ship::proto::HeldCut& held) {
+  if (is_a_cut(held) || copy.disk.state().diverged_epoch() == 0 || !copy.disk.state().has_fork()) {
+    return copy.layout();
+  }
+  Layout served = copy.disk.state().fork().layout();
+  // It has all of a volume whose first copy never reached the other site.
+  for (Volume& volume : *served.mutable_volumes()) volume.set_whole_from(0);
+  return served;
+}
+
+bool lacks_configured_volumes(const Copy& copy) {
+  const Layout present = copy.layout();
+  return std::ranges::any_of(copy.shard.volumes, [&](const config::Volume& configured) {
+    const Volume* volume = ship::find_volume(present, configured.name);
+    return volume == nullptr || has_left(copy, *volume) || ship::size_of(*volume) < configured.size;
+  });
+}
+
+std::string new_life(const Copy& copy) {
+  return fmt::format("{}.{:08x}", copy.epoch(), copy.env.loop.random() >> 32U);
+}
+
+// A power cut cannot take the journal back before durable(), so no later write lies before a step.
+bool follow_configured_volumes(Copy& copy) {
+  proto::ShardState& state = copy.disk.state();
+  Layout next = without_removed(copy.layout(), copy);
+  for (const config::Volume& configured : copy.shard.volumes) {
+    Volume& volume = entry_of(next, configured.name);
+    const std::uint64_t size = ship::size_of(volume);
+    if (size >= configured.size) continue;
+    if (size == 0) {
+      state.mutable_copied()->erase(configured.name);
+      state.mutable_unzeroed()->erase(configured.name);
+      volume.set_born(configured.born);
+      if (may_show_a_removed_volume(copy, configured.name)) {
+        state.mutable_unzeroed()->insert({configured.name, 0});
+      }
+      // It had clients before the promotion, who must not take this file for their volume.
+      volume.set_is_withheld(wire::withholds(state.record().epoch(), configured.name) &&
+                             rule_holds("withhold-stale-volumes"));
+      if (volume.is_withheld()) state.add_unattached(configured.name);
+      if (volume.is_withheld()) volume.set_life(new_life(copy));
+    } else {
+      state.mutable_unzeroed()->insert({configured.name, size});
+    }
+    Volume::Size& step = *volume.add_sizes();
+    step.set_from(std::to_underlying(copy.disk.store().durable()) + 1);
+    step.set_bytes(configured.size);
+  }
+  if (state.has_layout() && ship::same(next, state.layout())) return false;
+  *state.mutable_layout() = std::move(next);
+  return true;
+}
+
+void take_volumes_at(Copy& copy, Lsn source_lsn) {
+  proto::ShardState& state = copy.disk.state();
+  const wire::Epoch& epoch = state.record().epoch();
+  Layout next = without_removed(ship::layout_at(copy.layout(), source_lsn), copy);
+  const bool is_stale = !wire::began_with(epoch, copy.shard.name) && state.has_layout();
+  const auto named = admin::withheld_by(copy.config, epoch);
+  state.clear_unattached();
+  for (Volume& volume : *next.mutable_volumes()) {
+    if (epoch.number() > 1 && !epoch.is_planned()) {
+      volume.set_life(epoch.has_back_to() ? new_life(copy) : std::to_string(epoch.number()));
+    }
+    const bool is_named = std::ranges::binary_search(named, volume.name());
+    if ((is_stale || is_named || !volume.has_whole_from()) &&
+        rule_holds("withhold-stale-volumes")) {
+      volume.set_is_withheld(true);
+      state.add_unattached(volume.name());
+    }
+  }
+  state.clear_unzeroed();
+  // Where a volume has grown since, going back in time uncovers whatever its file held.
+  const auto point = copy.disk.history().source_lsn_of(epoch.back_to());
+  if (point && rule_holds("zero-a-later-growth-again")) {
+    const Layout then = ship::layout_at(copy.layout(), *point);
+    for (const Volume& old : then.volumes()) {
+      const Volume* volume = ship::find_volume(next, old.name());
+      if (volume == nullptr || ship::size_of(*volume) <= ship::size_of(old)) continue;
+      state.mutable_unzeroed()->insert({old.name(), ship::size_of(old)});
+    }
+  }
+  *state.mutable_layout() = std::move(next);
+  state.clear_copied();
+  state.clear_whole_since_cut();
+}
+
+Result<std::shared_ptr<nbd::Export>> open_drill_of(const Copy& copy, const std::string& name) {
+  auto opened = copy.disk.history().open(name);
+  TRY(opened);
+  const proto::ShardState& state = copy.disk.state();
+  const Layout then = ship::layout_at(copy.layout(), Lsn{state.image().source_position().lsn()});
+  const Volume* volume = ship::find_volume(then, history::volume_of_export(name));
+  if (volume == nullptr || volume->is_withheld() || !volume->has_whole_from() ||
+      joined_after(state, volume->name(), cut_of_drill_export(name))) {
+    return std::unexpected(Error{"the drill's cut lacks this volume", EPERM});
+  }
+  return source::cut_to(std::move(*opened), ship::size_of(*volume));
+}
+
+void describe_volumes(const Copy& copy, const Layout& all, Lsn source_lsn, const IsWhole& is_whole,
+                      admin::proto::ShardStatus& status) {
+  const Layout then = ship::layout_at(all, source_lsn);
+  for (const config::Volume& configured : copy.shard.volumes) {
+    const Volume* volume = ship::find_volume(then, configured.name);
+    if (volume != nullptr && has_left(copy, *volume)) volume = nullptr;
+    if (volume == nullptr || ship::size_of(*volume) < configured.size) {
+      status.add_pending_volumes(configured.name);
+    }
+    if (volume == nullptr) continue;
+    const Volume& stored = *ship::find_volume(all, configured.name);
+    if (!is_whole(*volume, stored)) status.add_incomplete_volumes(configured.name);
+    if (!was_always_whole(copy.disk.state(), stored) || !stored.restores().empty()) {
+      (*status.mutable_database_of())[configured.name] = configured.database;
+    }
+    if (!stored.life().empty()) (*status.mutable_lives())[configured.name] = stored.life();
+    if (volume->is_withheld()) status.add_withheld_volumes(configured.name);
+  }
+}
+
+}  // namespace tidemark::node

@@ -1,0 +1,41 @@
+#include "node/next_role.h"
+
+#include "base/rules.h"
+
+namespace tidemark::node {
+namespace {
+
+NextRole beside_the_owner(const Situation& now) {
+  const bool is_of_use =
+      now.epoch > 1 && now.replicates && (now.has_disk || now.feeds_second_copies);
+  // What it has from another owner of this epoch would pass for writes that this one has lost.
+  if (!is_of_use || now.is_overruled || now.served_epoch == now.epoch) return NextRole::kIdle;
+  if (now.served_epoch != 0) return NextRole::kDeposed;
+  return now.is_drained ? NextRole::kPromoting : NextRole::kReceiving;
+}
+
+NextRole at_source(const Situation& now) {
+  if (!now.is_owner && rule_holds("one-owner-for-each-shard")) return beside_the_owner(now);
+  if (now.served_epoch == now.epoch) return NextRole::kServing;
+  const bool has_image = now.stored_epoch != 0 && now.served_epoch == 0;
+  if (now.epoch == 1 || (!has_image && !now.is_covered)) return NextRole::kFounding;
+  if (!has_image) return NextRole::kLost;
+  return now.is_drained ? NextRole::kPromoting : NextRole::kReceiving;
+}
+
+}  // namespace
+
+NextRole next_role(const Situation& now) {
+  // What an old disk lacked matters only to the epoch that it was to serve.
+  if (now.stop && !(lacks_writes(*now.stop) && now.stored_epoch < now.epoch)) {
+    return NextRole::kStopped;
+  }
+  // The group may be in any epoch by now.
+  if (now.stored_epoch == 0 && !now.is_informed && now.replicates) return NextRole::kIdle;
+  if (now.site == wire::Role::kSource) return at_source(now);
+  if (now.site == wire::Role::kDeposed) return now.has_disk ? NextRole::kDeposed : NextRole::kIdle;
+  if (!now.replicates) return NextRole::kIdle;
+  return now.served_epoch != 0 ? NextRole::kDeposed : NextRole::kReceiving;
+}
+
+}  // namespace tidemark::node

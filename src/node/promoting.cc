@@ -1,0 +1,143 @@
+#include "node/promoting.h"
+
+#include <cerrno>
+
+#include "base/rules.h"
+#include "node/layouts.h"
+#include "ship/resume.h"
+#include "wire/images.h"
+
+namespace tidemark::node {
+
+bool Promoting::is_covered() const { return wire::began_with(epoch(), copy_.shard.name); }
+
+Status Promoting::follow() {
+  *state().mutable_record() = wire::record_entering(copy_.record.epoch(), copy_.node.site);
+  *state().mutable_image() = held_;
+  *state().mutable_layout() = layout_of(copy_, held_);
+  *state().mutable_kept() = kept_;
+  copy_.disk.save_state(lifetime_.guard([this] {
+    copy_.disk.history().kept().follow(kept_);
+    store().set_apply_limit(Lsn{held_.lsn()});
+    store().truncate(Lsn{held_.lsn()}, lifetime_.guard([this] { roll_back(); }));
+  }));
+  return {};
+}
+
+const ship::proto::HeldCut& Promoting::promoted() const {
+  const ship::proto::KeptCut* whole = ship::find_kept(kept_, epoch().parent_cut());
+  return whole != nullptr && epoch().has_newest_cut() && is_covered() ? whole->held() : held_;
+}
+
+// Each with just this shard's volumes. One that is newer than the cut goes back too, or its file
+// would bring later writes along when it is added again.
+std::vector<wire::Parting> Promoting::cuts_to_return_to() const {
+  const ship::proto::Layout now = copy_.layout();
+  const auto then = ship::layout_at(now, Lsn{promoted().source_position().lsn()});
+  std::vector<wire::Parting> cuts;
+  for (const wire::Parting& listed : wire::cuts_to_return_to(epoch())) {
+    const bool is_whole = listed.volumes().empty();
+    std::set<std::uint32_t> volumes;
+    for (const ship::proto::Volume& volume : now.volumes()) {
+      const std::uint32_t id = std::to_underlying(volume_id(volume.name()));
+      const bool had_another_file =
+          ship::find_volume(then, volume.name()) == nullptr && store().reborn_as(VolumeId{id}) != 0;
+      if (has_left(copy_, volume) || had_another_file) continue;
+      if (is_whole ? is_covered() : wire::lists(listed, VolumeId{id})) {
+        volumes.insert(id);
+      }
+    }
+    if (volumes.empty()) continue;
+    cuts.push_back(listed);
+    cuts.back().mutable_volumes()->Assign(volumes.begin(), volumes.end());
+  }
+  return cuts;
+}
+
+void Promoting::roll_back() {
+  history::Keeper& history = copy_.disk.history();
+  auto done = [this](const Status& outcome) { on_rolled_back(outcome); };
+  if (epoch().has_back_to()) {
+    return history.roll_back(is_covered() ? epoch().back_to() : wire::CutName{}, done);
+  }
+  const std::string folder =
+      rejoin::SetAside::folder_of(copy_.disk.folder(), epoch().number() - 1) + "-newest";
+  auto set_aside = [files = std::make_shared<rejoin::SetAside>(copy_.env.disk, folder, store(),
+                                                               copy_.layout(), copy_.layout())](
+                       store::Image& image, std::span<const Extent> extents) {
+    return rule_holds("set-aside-the-other-image") ? files->keep(image, extents) : Status{};
+  };
+  history.return_to_kept(cuts_to_return_to(), set_aside, done);
+}
+
+void Promoting::on_rolled_back(const Status& rolled_back) {
+  has_failed_to_roll_back_ = !rolled_back;
+  if (!rolled_back && rolled_back.error().code == ENOSPC) {
+    return copy_.fail_with(rolled_back.error());
+  }
+  const std::string& home = copy_.shard.home.at(copy_.node.site);
+  if (wire::owner_of(epoch(), copy_.shard.name, home) != copy_.node.name) {
+    if (rolled_back) return begin_as_second_copy();
+    state().clear_image();
+    return copy_.change_role({});
+  }
+  if (!rolled_back && copy_.epoch_without_rollback != epoch().number()) {
+    return copy_.stop(
+        {StopReason::kLostHistory,
+         fmt::format("cannot go back to cut {}: {}. `tidemark promote --yes` rebuilds it from its "
+                     "second copy, if that has gone back. Otherwise --without-history keeps its "
+                     "volumes as they are, withheld",
+                     epoch().has_back_to() ? epoch().back_to().number()
+                                           : cuts_to_return_to().back().cut().number(),
+                     rolled_back.error().message)});
+  }
+  const auto heir = epoch().heirs().find(copy_.shard.name);
+  if (heir != epoch().heirs().end() && heir->second.gives_up_writes()) {
+    return copy_.fail_with({"release 0.1.0 began to move it here, and must finish that"});
+  }
+  begin_epoch();
+}
+
+void Promoting::begin_epoch() {
+  Status begun = copy_.disk.remove_backlogs();
+  // Unless the volumes are at a cut of the other site's journal, a rejoin must compare.
+  const bool is_at_one_cut =
+      is_a_cut(held_) && !epoch().has_back_to() && !has_failed_to_roll_back_ &&
+      (std::ranges::all_of(cuts_to_return_to(),
+                           [this](const wire::Parting& one) {
+                             return one.cut().number() == promoted().cut().name().number();
+                           }) ||
+       !rule_holds("compare-a-shard-of-several-cuts"));
+  if (begun && is_at_one_cut) {
+    begun = ship::begin_chain(copy_.env, copy_.disk.backlog_folder(epoch().number()),
+                              Lsn{held_.lsn()}, epoch().number() - 1, promoted().source_position());
+  }
+  if (!begun) return copy_.fail_with(begun.error());
+  take_volumes_at(copy_, Lsn{promoted().source_position().lsn()});
+  for (ship::proto::Volume& volume : *state().mutable_layout()->mutable_volumes()) {
+    if (has_failed_to_roll_back_) volume.set_is_withheld(true);
+  }
+  state().set_served_epoch(epoch().number());
+  state().set_unnoted_epoch(epoch().number());
+  state().set_epoch_begin(held_.lsn());
+  state().clear_image();
+  copy_.disk.end_fork(Lsn{held_.lsn()});
+  copy_.disk.save_state(lifetime_.guard([this] { copy_.serve_promoted(); }));
+}
+
+void Promoting::on_store_progress() {
+  if (!is_marking_) return;
+  copy_.env.loop.post(lifetime_.guard([this] { begin_as_second_copy(); }));
+}
+
+void Promoting::begin_as_second_copy() {
+  is_marking_ = true;
+  const auto image = mark_end_of(epoch().number() - 1);
+  if (!image) return;
+  take_volumes_at(copy_, Lsn{promoted().source_position().lsn()});
+  *state().mutable_image() = *image;
+  copy_.disk.end_fork(Lsn{held_.lsn()});
+  copy_.change_role({});
+}
+
+}  // namespace tidemark::node

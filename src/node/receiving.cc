@@ -1,0 +1,316 @@
+#include "node/receiving.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "admin/coverage.h"
+#include "admin/two_images.h"
+#include "base/rules.h"
+#include "node/layouts.h"
+#include "wire/images.h"
+#include "wire/pack.h"
+
+namespace tidemark::node {
+namespace {
+
+using ship::proto::HeldCut;
+using ship::proto::Volume;
+
+constexpr Nanos kEnquiryInterval = 2s;
+constexpr std::size_t kMostCutsOnTheirWay = 16;
+
+}  // namespace
+
+Status Receiving::follow() {
+  if (copy_.site() == wire::Role::kSource && (copy_.is_owner() || is_of_last_epoch())) {
+    return drain();
+  }
+  if (is_current()) {
+    follow_commits();
+    return {};
+  }
+  if (replica_ || state().record().epoch().number() != copy_.epoch() ||
+      state().record().deposed()) {
+    *state().mutable_record() = copy_.record;
+    state().clear_image();
+    // A later config must not pass for what the stream held.
+    *state().mutable_layout() = copy_.layout();
+    copy_.change_role(copy_.why_not_serving());
+    return {};
+  }
+  if (!copy_.take_store()) return {};
+  TRY(start());
+  replica_->inbox().on_record(copy_.record);
+  enquiry_timer_->set(kEnquiryInterval);
+  copy_.events.on_phase();
+  return {};
+}
+
+// A promotion stores the new epoch with the old one's cut, before it has finished.
+bool Receiving::is_of_last_epoch() const {
+  const wire::SiteRecord& stored = state().record();
+  if (stored.epoch().number() != copy_.epoch())
+    return stored.epoch().number() + 1 == copy_.epoch() && state().has_record();
+  return is_a_cut(state().image()) && stored.committed().number() == 0;
+}
+
+void Receiving::follow_commits() {
+  ship::Inbox& inbox = replica_->inbox();
+  const std::uint64_t term = inbox.commitment().record.committed().term();
+  inbox.on_record(copy_.record);
+  // Its caller may be long dead, with cuts on their way that are older than the committed one.
+  if (inbox.commitment().record.committed().term() != term && !inbox.is_in_step() &&
+      rule_holds("hang-up-on-an-older-term")) {
+    copy_.hang_up();
+  }
+}
+
+Status Receiving::drain() {
+  if (!replica_ && !copy_.take_store()) return {};
+  if (!replica_) TRY(start());
+  copy_.hang_up();
+  is_draining_ = true;
+  if (is_drained()) copy_.settle_soon();
+  return {};
+}
+
+std::optional<Promoting::Cuts> Receiving::cut_to_promote() const {
+  const wire::Epoch& epoch = copy_.record.epoch();
+  const ship::Inbox& inbox = replica_->inbox();
+  const bool is_covered = wire::began_with(epoch, copy_.shard.name);
+  const ship::KeptCuts kept = inbox.find_all(wire::cuts_to_return_to(epoch));
+  auto held = inbox.find(epoch.parent_cut());
+  if (epoch.has_newest_cut() && ship::find_kept(kept, epoch.parent_cut()) != nullptr) {
+    if (const auto newest = inbox.find(epoch.newest_cut())) held = newest;
+    if (!held) held = inbox.commitment().image;
+  }
+  if (!copy_.is_owner() && !is_covered) return std::nullopt;
+  if (copy_.is_owner() && !held && (!is_covered || !rule_holds("serve-only-the-promoted-cut"))) {
+    held = inbox.commitment().image;
+  }
+  if (!held && !is_covered) {  // What it has of a first copy.
+    held.emplace().set_lsn(std::to_underlying(store().head()));
+    held->mutable_source_position()->set_lsn(UINT64_MAX);
+  }
+  return held.transform([&](const HeldCut& last) { return Promoting::Cuts{last, kept}; });
+}
+
+Status Receiving::start() {
+  ShardDisk& disk = copy_.disk;
+  ship::Commitment stored{state().record()};
+  if (state().has_image()) stored.image = state().image();
+  if (!is_a_cut(state().image())) state().clear_kept();
+  TRY(disk.history().kept().open(*state().mutable_kept()));
+  stored.kept = state().kept();
+
+  standby::Replica::Events events;
+  events.store = std::bind_front(&Receiving::store_commitment, this);
+  events.on_offer = [this] { copy_.events.on_offer(); };
+  events.on_settled = [this] {
+    if (is_draining_) copy_.settle_soon();
+  };
+  const bool is_second_copy = copy_.site() == wire::Role::kSource && !copy_.is_owner();
+  events.changes = [this, is_second_copy](const ship::proto::ChangesRequest& request,
+                                          Callback<ship::proto::Changes> done) {
+    if (remains_) return remains_->changes(request, std::move(done));
+    // At the image that was promoted, it has changed nothing.
+    ship::proto::Changes none;
+    none.set_is_known(is_second_copy && state().has_image() && !is_a_cut(state().image()));
+    done(none);
+  };
+  if (state().diverged_epoch() != 0) {
+    auto remains = rejoin::Remains::open(
+        copy_.env, store(),
+        {.chain_folder = disk.backlog_folder(state().diverged_epoch()),
+         .layout = state().fork().layout(),
+         .listed_until = state().has_fork() ? Lsn{state().fork().begin()} : store().head(),
+         .set_aside = disk.set_aside()},
+        {});
+    TRY(remains);
+    remains_ = std::move(*remains);
+  }
+
+  auto replica = standby::Replica::start(copy_.env, store(), copy_.terms(),
+                                         is_second_copy ? "" : copy_.other_copy(),
+                                         std::move(stored), std::move(events));
+  TRY(replica);
+  replica_ = std::move(*replica);
+  return disk.history().follow(replica_->inbox(), is_second_copy);
+}
+
+void Receiving::store_commitment(const ship::Commitment& commitment, Callback<> done) {
+  ShardDisk& disk = copy_.disk;
+  *state().mutable_record() = commitment.record;
+  *state().mutable_kept() = commitment.kept;
+  const bool has_cut = commitment.image && is_a_cut(*commitment.image);
+  if (has_cut) {
+    *state().mutable_image() = *commitment.image;
+    note_whole_volumes(*commitment.image);
+  }
+  if (has_cut && state().diverged_epoch() != 0) {
+    disk.end_fork(Lsn{commitment.image->lsn()});
+    remains_.reset();
+    std::ignore = disk.remove_backlogs();  // At worst it stays until the next promotion.
+  }
+  disk.save_state([&disk, commitment, done = std::move(done)]() mutable {
+    disk.history().on_stored(commitment, std::move(done));
+  });
+}
+
+void Receiving::on_store_progress() {
+  if (!replica_) return;
+  copy_.disk.history().on_store_progress();
+  replica_->inbox().on_store_progress();
+}
+
+// A site that has lost its etcd and its disks has forgotten that it was promoted. Both sites then
+// wait as standbys, and neither would ever call the other.
+void Receiving::ask_the_other_site() {
+  enquiry_.reset();
+  if (copy_.site() != wire::Role::kStandby) return;
+  enquiry_timer_->set(kEnquiryInterval);
+  if (replica_->is_connected() || !rule_holds("an-uncalled-standby-asks-for-the-epoch")) return;
+  const std::string& site = copy_.node.site;
+  auto on_higher_epoch = [this, site](const wire::Epoch& higher) {
+    // A disk with that very cut may be an old one, which must not serve on this news alone.
+    if (higher.source_site() != site || replica_->inbox().find(higher.parent_cut())) return;
+    copy_.learn_soon(higher);
+  };
+  enquiry_ = std::make_unique<mirror::Witnesses>(
+      copy_.env,
+      mirror::Witnesses::Question{copy_.shard.name, copy_.epoch(),
+                                  [](const auto&) { return mirror::Word::kNothing; }},
+      copy_.config.copies_of(copy_.shard, copy_.config.other_site(site)),
+      mirror::Witnesses::Events{[] {}, on_higher_epoch});
+}
+
+Status Receiving::take_layout(const ship::proto::Layout& theirs) {
+  for (const Volume& volume : theirs.volumes()) {
+    const config::Volume* configured = configured_as(copy_.shard, volume.name());
+    if (configured != nullptr && configured->size >= ship::size_of(volume)) continue;
+    return fail(
+        "{}, as that of {} lacks volume {} at its present size: "
+        "give both the same file, and run `tidemark reload`",
+        admin::kConfigsDiffer, copy_.node.name, volume.name());
+  }
+  const bool is_as_assumed = ship::same(theirs, copy_.layout());
+  const bool has_same_volumes = ship::same_but_for_restores(theirs, copy_.layout());
+  *state().mutable_layout() = theirs;
+  if (is_as_assumed && unstored_layouts_ == 0) return {};
+  if (!has_same_volumes) {
+    copy_.change_role({"the shard's volumes have changed"});
+  } else if (!is_as_assumed) {
+    // It keeps its role, and so the views that the restore reads from.
+    copy_.hang_up();
+    replica_->set_layout(theirs);
+    ++unstored_layouts_;
+    copy_.disk.save_state(lifetime_.guard([this] { --unstored_layouts_; }));
+  }
+  return std::unexpected(Error{"the standby is storing the list of volumes", EAGAIN});
+}
+
+void Receiving::note_whole_volumes(const HeldCut& image) {
+  auto& since = *state().mutable_whole_since_cut();
+  const std::uint64_t number = image.cut().name().number();
+  for (const Volume& volume : state().layout().volumes()) {
+    auto is_half_restored = [&](const HeldCut& held) {
+      return held.cut().name().number() <= number &&
+             ship::is_half_restored_at(volume, Lsn{held.source_position().lsn()});
+    };
+    // The history also keeps the cuts that lie between two images.
+    const bool has_passed_a_restore =
+        !volume.restores().empty() && replica_ &&
+        std::ranges::any_of(replica_->inbox().cuts(), is_half_restored);
+    if (!volume.has_whole_from() || volume.whole_from() > image.source_position().lsn() ||
+        is_half_restored(image)) {
+      since[volume.name()] = UINT64_MAX;
+    } else if (has_passed_a_restore) {
+      since[volume.name()] = number;
+    } else if (was_always_whole(state(), volume)) {
+      since.erase(volume.name());
+    } else {
+      std::uint64_t& cut = since.insert({volume.name(), UINT64_MAX}).first->second;
+      cut = std::min(cut, number);
+    }
+  }
+}
+
+std::optional<site::proto::Offer> Receiving::offer() const {
+  auto offer = is_settled() ? replica_->offer() : std::nullopt;
+  if (!offer) return offer;
+  const ship::Inbox& inbox = replica_->inbox();
+  const wire::SiteRecord& record = inbox.commitment().record;
+  offer->set_work(inbox.work());
+  offer->set_is_full(replica_->is_full());
+  if (wire::has_two_images(record) && !wire::is_member(record, copy_.shard.name) &&
+      inbox.is_in_step() && offer->next_cut() > record.committed().number()) {
+    *offer->mutable_committed() = record.committed();
+  }
+  return offer;
+}
+
+void Receiving::leave(const Error&) {
+  if (!is_settled() || copy_.site() != wire::Role::kStandby ||
+      !rule_holds("an-opening-copy-keeps-its-word")) {
+    return;
+  }
+  std::vector<wire::CutName> cuts = replica_->inbox().live_cuts(kMostCutsOnTheirWay);
+  cuts.push_back(copy_.record.committed());
+  copy_.last_words.emplace(copy_.env.clock.boot());
+  for (const wire::CutName& cut : cuts) {
+    wire::SiteRecord record = copy_.record;
+    *record.mutable_committed() = cut;
+    admin::proto::ShardStatus status;
+    describe(record, status);
+    if (status.has_image()) copy_.last_words->add(std::move(record), std::move(status));
+  }
+}
+
+void Receiving::describe(const wire::SiteRecord& known, admin::proto::ShardStatus& status) const {
+  if (!is_current()) return Role::describe(known, status);
+  status.set_pledged_cut(copy_.disk.history().pledged_cut());
+  const auto held = replica_->describe(known, status);
+  if (remains_ && !remains_->problem().empty()) status.set_problem(remains_->problem());
+  if (held) describe_image(*held, status);
+  wire::SiteRecord record = replica_->inbox().commitment().record;
+  if (known.epoch().number() == record.epoch().number()) wire::raise(record, known);
+  describe_kept(record, status);
+  copy_.disk.history().describe(status);
+}
+
+void Receiving::describe_kept(const wire::SiteRecord& record,
+                              admin::proto::ShardStatus& status) const {
+  const ship::KeptCuts kept = replica_->inbox().find_all(wire::cuts_to_keep(record));
+  for (const ship::proto::KeptCut& one : kept) {
+    wire::Parting& listed = *status.mutable_keeping()->add_cuts();
+    *listed.mutable_cut() = one.held().cut().name();
+    *listed.mutable_volumes() = one.volumes();
+  }
+  if (!wire::has_two_images(record)) return;
+  admin::set_newest_apart(status);
+  const ship::proto::KeptCut* whole = ship::find_kept(kept, record.members().whole().cut());
+  if (whole == nullptr || !whole->volumes().empty()) return;
+  status.set_is_in_step(true);
+  status.set_committed_cut(whole->held().cut().name().number());
+  if (const auto age = ship::age_of(copy_.env.clock, whole->held().cut().at_standby())) {
+    status.set_lag_ns(age->count());
+  }
+  describe_image(whole->held(), status);
+}
+
+void Receiving::describe_image(const HeldCut& held, admin::proto::ShardStatus& status) const {
+  auto is_whole = [&](const Volume& then, const Volume& stored) {
+    if (!then.has_whole_from() || was_always_whole(state(), stored)) return then.has_whole_from();
+    // The stored image may be older than the cut that this speaks of.
+    const auto since = state().whole_since_cut().find(then.name());
+    const std::uint64_t cut = since == state().whole_since_cut().end() ? UINT64_MAX : since->second;
+    if (cut != UINT64_MAX || rule_holds("date-a-volume-before-it-is-stored")) {
+      (*status.mutable_whole_since_cut())[then.name()] = std::min(cut, status.committed_cut());
+    }
+    return true;
+  };
+  describe_volumes(copy_, layout_of(copy_, held), Lsn{held.source_position().lsn()}, is_whole,
+                   status);
+}
+
+}  // namespace tidemark::node

@@ -1,0 +1,52 @@
+// The role of a standby's copy: runs a Replica on the disk, and stores what is committed. When its
+// site is promoted it takes no more, and drains. Unless it becomes the owner, it then goes on as
+// the second copy, to which the owner ships until the other site has rejoined.
+#pragma once
+
+#include "mirror/witnesses.h"
+#include "node/promoting.h"
+#include "node/role.h"
+#include "rejoin/remains.h"
+#include "standby/replica.h"
+
+namespace tidemark::node {
+
+class Receiving : public Role {
+ public:
+  using Role::Role;
+
+  Status follow() override;
+  bool is_settled() const override { return is_current() && !is_draining_; }
+  void on_store_progress() override;
+  void leave(const Error& reason) override;
+  void describe(const wire::SiteRecord& known, admin::proto::ShardStatus& status) const override;
+
+  standby::Replica& replica() const { return *replica_; }
+  std::optional<site::proto::Offer> offer() const;
+  Status take_layout(const ship::proto::Layout& theirs);  // As in Door.
+  bool is_drained() const { return is_draining_ && replica_->inbox().is_settled(); }
+  // None if it lacks the cut where the site's epoch begins.
+  std::optional<Promoting::Cuts> cut_to_promote() const;
+
+ private:
+  bool is_current() const { return replica_ && replica_->terms().epoch.number() == copy_.epoch(); }
+  Status start();  // On the stored record and image.
+  bool is_of_last_epoch() const;
+  Status drain();
+  void follow_commits();
+  void store_commitment(const ship::Commitment& commitment, Callback<> done);
+  void note_whole_volumes(const ship::proto::HeldCut& image);
+  void ask_the_other_site();
+  void describe_image(const ship::proto::HeldCut& held, admin::proto::ShardStatus& status) const;
+  void describe_kept(const wire::SiteRecord& record, admin::proto::ShardStatus& status) const;
+
+  std::unique_ptr<rejoin::Remains> remains_;  // From a rejoin until its first cut.
+  std::unique_ptr<standby::Replica> replica_;
+  bool is_draining_ = false;
+  int unstored_layouts_ = 0;
+  std::unique_ptr<mirror::Witnesses> enquiry_;
+  std::unique_ptr<env::Timer> enquiry_timer_ =
+      copy_.env.loop.timer([this] { ask_the_other_site(); });
+};
+
+}  // namespace tidemark::node

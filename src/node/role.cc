@@ -1,0 +1,106 @@
+#include "node/role.h"
+
+#include <cerrno>
+
+#include "base/rules.h"
+#include "node/layouts.h"
+
+namespace tidemark::node {
+
+Copy::Copy(env::Env world, const config::Config& group, const config::Node& self,
+           const config::Shard& configured, Events listeners)
+    : env(world),
+      config(group),
+      node(self),
+      shard(configured),
+      events(std::move(listeners)),
+      disk(
+          env, config, node, shard, [this] { on_store_progress(); },
+          [this](const Error& error) { fail_with(error); },
+          [this] { return standing_for_mending(); }),
+      record(wire::first_record(config.first_source)) {}
+
+bool Copy::is_owner() const {
+  return wire::owner_of(record.epoch(), shard.name, shard.home.at(node.site)) == node.name;
+}
+
+std::string Copy::other_copy() const {
+  auto copies = config.copies_of(shard, node.site);
+  std::erase(copies, node.name);
+  return copies.empty() ? "" : copies.front();
+}
+
+ship::proto::Layout Copy::layout() const {
+  return disk.state().has_layout() ? disk.state().layout() : first_layout(shard);
+}
+
+ship::Terms Copy::terms() const {
+  return ship::terms_of(shard.name, disk.state().record().epoch(), layout());
+}
+
+void Copy::learn_soon(const wire::Epoch& higher) {
+  env.loop.post(lifetime_.guard([this, higher] { events.on_higher_epoch(higher); }));
+}
+
+bool Copy::take_store() {
+  if (disk.take()) return true;
+  reopen();
+  return false;
+}
+
+void Copy::fail_with(const Error& error) {
+  stop({error.code == ENOSPC ? StopReason::kFullDisk : StopReason::kFault, error.message});
+}
+
+void Copy::give_up_as_lost(const std::string& who_knows) {
+  proto::ShardState& state = disk.state();
+  state.set_lost(fmt::format(
+      "its disk is old or empty: {} knows of writes that it lacks. It will not serve, and the "
+      "standby's image is left alone. Put the right disk back, {}",
+      who_knows,
+      wire::feeds_second_copies(record, node.site)
+          ? "or run `tidemark restore`"
+          : "run `tidemark restore`, or promote the standby"));
+  *state.mutable_record() = record;
+  state.clear_image();
+  disk.save_state([] {});
+  stop({StopReason::kLostDisk, state.lost()});
+  settle_soon();
+}
+
+std::optional<ship::proto::HeldCut> Role::mark_end_of(std::uint64_t epoch) {
+  if (!mark_) {
+    ship::proto::Progress progress;
+    progress.set_format(ship::kVersion);
+    progress.set_diverged_epoch(epoch);
+    // An older copy of this disk rejoins with other changes, and must not pass for this one.
+    if (rule_holds("each-rejoin-is-new")) progress.set_channel(copy_.env.loop.random());
+    if (!store().has_room(progress.ByteSizeLong(), 1)) return std::nullopt;
+    mark_ = store().append_note(progress.SerializeAsString());
+  }
+  if (store().durable() < *mark_) return std::nullopt;
+  ship::proto::HeldCut image;
+  *image.mutable_cut()->mutable_name() = wire::end_of_epoch(epoch);
+  image.set_lsn(std::to_underlying(*mark_));
+  return image;
+}
+
+void Role::describe(const wire::SiteRecord& known, admin::proto::ShardStatus& status) const {
+  if (!copy_.last_words) return;
+  wire::SiteRecord record = copy_.record;
+  if (known.epoch().number() == copy_.epoch()) wire::raise(record, known);
+  copy_.last_words->repeat(record, copy_.env.clock.boot(), status);
+}
+
+bool Idle::is_settled() const {
+  return copy_.site() == wire::Role::kSource ? !copy_.is_owner()
+                                             : copy_.site() == wire::Role::kDeposed;
+}
+
+void Switching::store_state(Callback<> done) {
+  copy_.disk.save_state(lifetime_.guard([this, done = std::move(done)]() mutable {
+    copy_.env.loop.post(lifetime_.guard(std::move(done)));
+  }));
+}
+
+}  // namespace tidemark::node

@@ -1,0 +1,242 @@
+#include "node/served_volumes.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/join.h"
+#include "node/layouts.h"
+#include "source/exports.h"
+
+namespace tidemark::node {
+namespace {
+
+using ship::proto::Volume;
+
+constexpr std::uint64_t kCopyBacklogBytes = 8 * kMiB;
+
+}  // namespace
+
+std::shared_ptr<nbd::Export> ServedVolumes::export_of(const Volume& volume) const {
+  return source::cut_to(primary_.frontend()->open(volume_id(volume.name())), ship::size_of(volume));
+}
+
+void ServedVolumes::cancel() {
+  lifetime_.renew();
+  copiers_.clear();
+}
+
+void ServedVolumes::on_serving() {
+  for (const Volume& volume : state().layout().volumes()) {
+    const std::string& name = volume.name();
+    const auto all = export_of(volume);
+    if (const auto old = state().unzeroed().find(name); old != state().unzeroed().end()) {
+      // The file of either site may hold anything there.
+      all->zero(old->second, all->size() - old->second, true,
+                lifetime_.guard([this, name](const Status& zeroed) {
+                  if (!zeroed) return;
+                  state().mutable_unzeroed()->erase(name);
+                  copy_.disk.save_state(lifetime_.guard([this, name] {
+                    growing_.erase(name);
+                    copy_.events.on_phase();
+                  }));
+                }));
+      growing_.insert(name);
+    }
+    if (!volume.has_whole_from()) start_copier(volume);
+  }
+}
+
+void ServedVolumes::start_copier(const Volume& volume) {
+  // It would not see the restore's writes, and could put older bytes over them.
+  if (ship::is_being_restored(volume)) return;
+  const std::string& name = volume.name();
+  auto all = export_of(volume);
+  if (copiers_.contains(name)) return copiers_[name]->widen(std::move(all));
+  auto may_go_on = [this] {
+    admin::proto::ShardStatus status;
+    primary_.describe(status);
+    return status.backlog_bytes() < std::min(kCopyBacklogBytes, copy_.disk.store().capacity() / 4);
+  };
+  auto on_copied = [this, name](std::uint64_t offset) { note_copied(name, offset); };
+  auto read_marking = [this, id = volume_id(name)](env::Range range, Callback<Result<Bytes>> done) {
+    copy_.disk.store().read({id, range.offset, range.length}, std::move(done), store::OnBad::kMark);
+  };
+  copiers_[name] =
+      std::make_unique<source::Copier>(copy_.env, all, (*state().mutable_copied())[name],
+                                       source::Copier::Events{may_go_on, on_copied, read_marking});
+}
+
+void ServedVolumes::note_copied(const std::string& name, std::uint64_t offset) {
+  Volume& volume = entry_of(*state().mutable_layout(), name);
+  (*state().mutable_copied())[name] = offset;
+  if (offset < ship::size_of(volume)) return copy_.disk.save_state([] {});
+  copy_.env.log.info("{}: all of volume {} is in the journal", copy_.shard.name, name);
+  volume.set_whole_from(std::to_underlying(copy_.disk.store().durable()));
+  state().mutable_copied()->erase(name);
+  announce_layout();
+}
+
+void ServedVolumes::attach(const std::vector<std::string>& names) {
+  bool has_changed = false;
+  for (Volume& volume : *state().mutable_layout()->mutable_volumes()) {
+    if (!volume.is_withheld() || std::ranges::count(names, volume.name()) == 0) continue;
+    volume.set_is_withheld(false);
+    auto& unattached = *state().mutable_unattached();
+    unattached.erase(std::remove(unattached.begin(), unattached.end(), volume.name()),
+                     unattached.end());
+    has_changed = true;
+  }
+  if (has_changed) announce_layout();
+}
+
+void ServedVolumes::announce_layout() {
+  ++unannounced_;
+  copy_.disk.save_state(lifetime_.guard([this] {
+    if (--unannounced_ > 0) return;
+    std::erase_if(copiers_, [this](const auto& entry) {
+      return ship::find_volume(state().layout(), entry.first)->has_whole_from();
+    });
+    primary_.set_terms(copy_.terms());
+    if (shown_layout_) end_change();
+    copy_.events.on_phase();
+  }));
+}
+
+Result<std::shared_ptr<nbd::Export>> ServedVolumes::open(const std::string& name,
+                                                         bool takes_stale) {
+  const Volume* volume = ship::find_volume(shown_layout_ ? *shown_layout_ : state().layout(), name);
+  if (volume != nullptr && has_left(copy_, *volume)) volume = nullptr;
+  auto refuse = [&](std::string_view why, int code) {
+    return std::unexpected(Error{fmt::format("volume {} {}", name, why), code});
+  };
+  if (volume == nullptr && is_changing_) return refuse("is being added", EAGAIN);
+  if (volume == nullptr) {
+    return refuse("is newer than the promoted cut: `tidemark reload` adds it again", EPERM);
+  }
+  if (half_restored(state().layout()).contains(volume_id(name)))
+    return refuse("is being restored", EAGAIN);
+  if (growing_.contains(name)) return refuse("is growing", EAGAIN);
+  if (takes_stale && !volume->is_withheld()) return refuse("is not stale", ENOENT);
+  if (volume->is_withheld() && !takes_stale) {
+    return refuse("was not part of the promoted cut: see `tidemark attach`", EPERM);
+  }
+  const auto copier = copiers_.find(name);
+  auto all = copier != copiers_.end() ? copier->second->watched() : export_of(*volume);
+  return takes_stale ? source::read_only(std::move(all), "the volume is stale") : all;
+}
+
+bool ServedVolumes::has_settled_files() const {
+  return !is_changing_ && std::ranges::all_of(copy_.shard.volumes, [&](const auto& volume) {
+    return copy_.disk.store().volume_size(volume_id(volume.name)) >= volume.size;
+  });
+}
+
+void ServedVolumes::withdraw_those_that_left() {
+  for (const Volume& volume : state().layout().volumes()) {
+    if (!has_left(copy_, volume)) continue;
+    copiers_.erase(volume.name());
+    growing_.erase(volume.name());
+    primary_.frontend()->withdraw(volume_id(volume.name()));
+  }
+}
+
+void ServedVolumes::change() {
+  is_changing_ = true;
+  withdraw_those_that_left();
+  auto on_opened = [this](const Status& opened) {
+    withdraw_those_that_left();
+    if (opened) return primary_.pause_shipping(lifetime_.guard([this] { zero_growth(); }));
+    copy_.env.log.error("{}: its volumes stay as they were: {}", copy_.shard.name,
+                        opened.error().message);
+    is_changing_ = false;
+  };
+  copy_.disk.store().set_volumes(copy_.disk.volumes(), lifetime_.guard(on_opened));
+}
+
+// The file of either site may hold anything there, so no cut has the new size without the zeroes.
+void ServedVolumes::zero_growth() {
+  if (copy_.is_quiesced()) return end_change();
+  auto on_zeroed = [this](const Status& zeroed) {
+    // A closed front end fails them, also while its primary is being taken apart.
+    copy_.env.loop.post(
+        lifetime_.guard([this, zeroed] { zeroed ? store_change() : end_change(); }));
+  };
+  const auto one_done = join(copy_.shard.volumes.size() + 1, lifetime_.guard(on_zeroed));
+  for (const config::Volume& configured : copy_.shard.volumes) {
+    const Volume* volume = ship::find_volume(state().layout(), configured.name);
+    const std::uint64_t size = volume != nullptr && !has_left(copy_, *volume)
+                                   ? std::min(configured.size, ship::size_of(*volume))
+                               : may_show_a_removed_volume(copy_, configured.name)
+                                   ? 0
+                                   : configured.size;
+    primary_.frontend()
+        ->open(volume_id(configured.name))
+        ->zero(size, configured.size - size, true, one_done);
+  }
+  one_done(Status{});
+}
+
+void ServedVolumes::store_change() {
+  shown_layout_ = state().layout();
+  const auto unzeroed = state().unzeroed();
+  follow_configured_volumes(copy_);
+  state().clear_unzeroed();
+  for (const auto& [name, from] : unzeroed) {
+    if (growing_.contains(name))
+      state().mutable_unzeroed()->insert({name, from});  // Since its start.
+  }
+  announce_layout();
+}
+
+void ServedVolumes::end_change() {
+  is_changing_ = false;
+  shown_layout_.reset();
+  primary_.resume_shipping();
+  if (copy_.is_quiesced()) return;  // It starts anew if it is to serve again.
+  for (const Volume& volume : state().layout().volumes()) {
+    if (!volume.has_whole_from()) start_copier(volume);
+  }
+}
+
+// As with a change of volumes, nothing that follows reaches the standby before the layout does.
+void ServedVolumes::hold_for_restore(const std::set<VolumeId>& volumes, Callback<> done) {
+  for (Volume& volume : *state().mutable_layout()->mutable_volumes()) {
+    if (!volumes.contains(volume_id(volume.name())) || ship::is_being_restored(volume)) continue;
+    copiers_.erase(volume.name());
+    volume.set_life(new_life(copy_));
+    volume.add_restores()->set_from(std::to_underlying(copy_.disk.store().durable()) + 1);
+  }
+  is_changing_ = true;
+  primary_.pause_shipping(lifetime_.guard([this, done = std::move(done)]() mutable {
+    shown_layout_ = state().layout();
+    announce_layout();
+    copy_.disk.save_state(std::move(done));
+  }));
+}
+
+void ServedVolumes::release_from_restore(const std::set<VolumeId>& volumes, bool withholds,
+                                         Callback<> done) {
+  for (Volume& volume : *state().mutable_layout()->mutable_volumes()) {
+    if (!volumes.contains(volume_id(volume.name())) || !ship::is_being_restored(volume)) continue;
+    volume.mutable_restores()->rbegin()->set_until(
+        std::to_underlying(copy_.disk.store().durable()));
+    if (withholds) volume.set_is_withheld(true);
+    if (!volume.has_whole_from()) start_copier(volume);
+  }
+  announce_layout();
+  copy_.disk.save_state(std::move(done));
+}
+
+void ServedVolumes::describe(admin::proto::ShardStatus& status) const {
+  auto is_committed = [&](const Volume&, const Volume& stored) {
+    if (!copy_.config.replicate) return stored.has_whole_from();
+    // Its copier stays until the standby is told that it is whole.
+    return stored.has_whole_from() && !copiers_.contains(stored.name()) &&
+           stored.whole_from() <= status.committed_lsn() &&
+           !ship::is_half_restored_at(stored, Lsn{status.committed_lsn()});
+  };
+  describe_volumes(copy_, copy_.layout(), Lsn{UINT64_MAX}, is_committed, status);
+  *status.mutable_returnable_volumes() = state().unattached();
+}
+
+}  // namespace tidemark::node

@@ -1,0 +1,149 @@
+#include "node/serving.h"
+
+#include "node/layouts.h"
+#include "wire/members.h"
+
+namespace tidemark::node {
+
+Status Serving::follow() {
+  if (primary_) {
+    follow_second_copies();
+    return {};
+  }
+  if (!copy_.take_store()) return {};
+  if (follow_configured_volumes(copy_)) {
+    copy_.change_role({});
+    return {};
+  }
+  return copy_.config.replicate ? start(false) : start_unreplicated();
+}
+
+Status Serving::start(bool is_just_promoted) {
+  ShardDisk& disk = copy_.disk;
+  disk.history().forget_history();
+  auto later = [this](auto act) {
+    return [this, act](const std::string& news) {
+      copy_.env.loop.post(lifetime_.guard([act, news] { act(news); }));
+    };
+  };
+  using Past = source::Clearance::Past;
+  const bool is_unnoted = state().unnoted_epoch() == copy_.epoch();
+  auto is_newcomer = [this] {
+    return copy_.is_informed && !wire::is_member(copy_.record, copy_.shard.name);
+  };
+  auto primary = source::Primary::start(
+      copy_.env, store(), copy_.events.source(),
+      {.shard = copy_.shard,
+       .folder = disk.folder(),
+       .backlog_folder = disk.backlog_folder(copy_.epoch()),
+       .epoch_begin = Lsn{state().epoch_begin()},
+       .past = is_just_promoted ? Past::kJustPromoted
+               : is_unnoted     ? Past::kNeverNoted
+                                : Past::kAny,
+       .has_run_all_along = copy_.served_in == copy_.epoch(),
+       .is_newcomer = is_newcomer},
+      {[this] { on_serving(); }, [this](const wire::Epoch& higher) { copy_.learn_soon(higher); },
+       later([this](const std::string& who) { copy_.give_up_as_lost(who); }),
+       later([this](const std::string& why) { give_up_as_stranded(why); }),
+       [this] { on_noted(); }});
+  TRY(primary);
+  primary_ = std::move(*primary);
+  volumes_.emplace(copy_, *primary_);
+  primary_->set_terms(copy_.terms());
+  primary_->watch_cuts([&disk](const cut::CompleteCut& cut) { disk.history().on_complete(cut); });
+  follow_second_copies();
+  return {};
+}
+
+void Serving::follow_second_copies() {
+  const bool feeds = wire::feeds_second_copies(copy_.record, copy_.node.site);
+  copy_.disk.history().follow_second_copies(feeds ? &copy_.record.committed() : nullptr,
+                                            [this](Lsn lsn) { primary_->apply_up_to(lsn); });
+  primary_->follow_standby();
+}
+
+Status Serving::start_unreplicated() {
+  // What changes from now on is not tracked, so the next replicated run must compare.
+  TRY(copy_.disk.remove_backlogs());
+  primary_ = source::Primary::start_unreplicated(copy_.env, store());
+  volumes_.emplace(copy_, *primary_);
+  on_serving();
+  return {};
+}
+
+void Serving::on_serving() {
+  copy_.served_in = copy_.epoch();
+  volumes_->on_serving();
+  copy_.events.on_offer();
+  copy_.events.on_phase();
+}
+
+void Serving::on_noted() {
+  if (state().unnoted_epoch() == 0) return;
+  state().clear_unnoted_epoch();
+  copy_.disk.save_state([] {});
+}
+
+// This is not stored unless a restore begins, since it does not blame the disk.
+void Serving::give_up_as_stranded(const std::string& why) {
+  state().set_lost(fmt::format(
+      "a power cut or a failed sync took writes that the standby may hold, and {}. Put that "
+      "neighbour's own disk back and restart this node, or run `tidemark restore`",
+      why));
+  copy_.stop({StopReason::kStranded, state().lost()});
+}
+
+void Serving::quiesce(bool quiesced) {
+  if (is_storing_quiesce_ || quiesced == copy_.is_quiesced()) return;
+  state().set_quiesced_epoch(quiesced ? copy_.epoch() : 0);
+  if (!quiesced) return copy_.change_role({});
+  if (is_serving()) frontend().close(copy_.why_not_serving());
+  is_storing_quiesce_ = true;
+  copy_.disk.save_state(lifetime_.guard([this] {
+    is_storing_quiesce_ = false;
+    copy_.events.on_phase();
+  }));
+}
+
+bool Serving::is_settled() const {
+  return !is_storing_quiesce_ && is_serving() && volumes_->is_settled();
+}
+
+void Serving::on_store_progress() {
+  if (!primary_) return;
+  copy_.disk.history().on_store_progress();
+  primary_->on_store_progress();
+}
+
+void Serving::note_the_end() {
+  if (primary_) primary_->note_the_end();
+}
+
+void Serving::shut_down(Callback<> done) {
+  volumes_->cancel();
+  primary_->shut_down(lifetime_.guard(std::move(done)));
+}
+
+void Serving::leave(const Error& reason) {
+  if (!primary_) return;
+  lifetime_.renew();
+  volumes_->cancel();
+  primary_->close(reason);
+}
+
+Result<std::shared_ptr<nbd::Export>> Serving::open(const std::string& name, bool takes_stale) {
+  if (!is_serving() || copy_.is_quiesced()) return std::unexpected(copy_.why_not_serving());
+  return volumes_->open(name, takes_stale);
+}
+
+void Serving::describe(const wire::SiteRecord&, admin::proto::ShardStatus& status) const {
+  using admin::proto::ShardStatus;
+  if (!primary_) return;
+  primary_->describe(status);
+  volumes_->describe(status);
+  if (copy_.is_quiesced() && !is_storing_quiesce_ && status.phase() == ShardStatus::SERVING) {
+    status.set_phase(ShardStatus::QUIESCED);
+  }
+}
+
+}  // namespace tidemark::node

@@ -1,0 +1,47 @@
+// The role of a shard's owner at the source: runs a Primary on the disk, and exports its volumes.
+#pragma once
+
+#include "node/role.h"
+#include "node/served_volumes.h"
+#include "source/primary.h"
+
+namespace tidemark::node {
+
+class Serving : public Role {
+ public:
+  using Role::Role;
+
+  Status follow() override;
+  // Starts on the store as it is open. follow() does it, except right after a promotion.
+  Status start(bool is_just_promoted);
+  bool is_settled() const override;
+  void on_store_progress() override;
+  void leave(const Error& reason) override;
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& name, bool takes_stale) override;
+  void describe(const wire::SiteRecord& known, admin::proto::ShardStatus& status) const override;
+
+  bool is_serving() const { return primary_ && primary_->frontend() != nullptr; }
+  bool is_paused() const { return primary_ && primary_->is_paused(); }
+  bool is_changing_volumes() const { return volumes_ && volumes_->is_changing(); }
+  source::Frontend& frontend() const { return *primary_->frontend(); }  // While it serves.
+  ServedVolumes& volumes() { return *volumes_; }
+
+  void follow_config() { primary_->follow_config(); }
+  void quiesce(bool quiesced);
+  // As in Primary.
+  void note_the_end();
+  void shut_down(Callback<> done);
+
+ private:
+  Status start_unreplicated();
+  void follow_second_copies();
+  void on_serving();
+  void on_noted();
+  void give_up_as_stranded(const std::string& why);
+
+  std::unique_ptr<source::Primary> primary_;
+  std::optional<ServedVolumes> volumes_;  // While there is a primary.
+  bool is_storing_quiesce_ = false;
+};
+
+}  // namespace tidemark::node

@@ -1,0 +1,81 @@
+// The real loop, on epoll. It is built to wake as few threads as it can: a host takes one write at
+// a time, so each write pays in full for every wake-up on its way.
+//
+// Two threads take turns at being *the loop*, and only one runs its callbacks at any time. With
+// nothing else to do, that thread runs an urgent worker's job itself. The other, the *spare*, wakes
+// only if an event comes meanwhile, and is the loop from then on. So a sync costs no hand-over, and
+// still holds up nothing however long it takes.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "env/poller.h"
+#include "os/descriptor.h"
+#include "os/worker.h"
+
+namespace tidemark::os {
+
+// post() and stop() may be called from any thread. A timer never fires early by the given clock.
+class EventLoop : public env::Poller {
+ public:
+  explicit EventLoop(const env::Clock& clock);
+  ~EventLoop() override { drop_tasks(); }
+
+  void post(Callback<> task) override;
+  std::unique_ptr<env::Timer> timer(Callback<> on_fire) override;
+  std::unique_ptr<env::Worker> worker(std::string_view name, env::Priority priority) override;
+  std::unique_ptr<env::Watch> watch(int descriptor) override;
+  std::uint64_t random() override;
+
+  // Until stop(), and until a job that either thread is running has ended.
+  void run();
+  void stop();
+
+ protected:
+  void drop_tasks();
+
+ private:
+  class Timer;
+  class Watch;
+  class Worker;
+  using Jobs = std::shared_ptr<JobQueue>;
+  using Timers = std::multimap<Nanos, Timer*>;
+
+  void take_part(bool is_loop);
+  bool wait_as_spare();
+  Jobs be_the_loop();
+  bool run_jobs(Jobs jobs);
+  void poll();
+  void fire_timers();
+  void run_tasks();
+  void take_posted();
+  Jobs take_offer();
+  void arm_alarm();
+  void let_events_wake_spare(bool wakes);
+
+  const env::Clock& clock_;
+  Descriptor events_;  // An epoll set: the next three, and what is watched.
+  Descriptor alarm_;
+  Descriptor bell_;  // Something was posted.
+  Descriptor end_;
+  Descriptor spare_events_;  // An epoll set of `end_` and `events_`.
+
+  std::mutex baton_;  // Held to run callbacks. Guards this group.
+  std::deque<Callback<>> tasks_;
+  Timers timers_;
+  std::optional<Nanos> alarm_at_;
+  std::vector<Watch*> watches_;  // By descriptor.
+  std::vector<Jobs> offers_;     // Urgent queues that the loop is in charge of.
+  std::thread second_thread_;
+
+  std::atomic<bool> is_stopping_ = false;
+  std::atomic<bool> has_spare_ = false;
+  std::atomic<bool> is_vacant_ = false;  // Whoever clears it is the loop.
+
+  std::mutex posted_mutex_;
+  std::vector<Callback<>> posted_;  // From other threads.
+};
+
+}  // namespace tidemark::os

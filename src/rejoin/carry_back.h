@@ -1,0 +1,20 @@
+// Before a rejoin: gives the promoted site the deposed one's content of each database that the
+// promotion withheld. The rejoin then cannot put a partial or stale volume over a whole one.
+#pragma once
+
+#include "admin/desk.h"
+
+namespace tidemark::rejoin {
+
+// Those that `promoted` has withheld ever since its promotion, and that `deposed` has whole.
+std::vector<std::string> databases_to_carry_back(const config::Config& config,
+                                                 const admin::Answers& deposed,
+                                                 const admin::Answers& promoted);
+
+// Moves only the blocks that differ, at up to `rate` bytes a second. The volumes stay withheld.
+// Safe to repeat. Blocks.
+Status carry_back(env::Env env, const admin::Desk::Await& await, const config::Config& config,
+                  const admin::SiteStatus& deposed, const admin::SiteStatus& promoted,
+                  const std::vector<std::string>& databases, std::uint64_t rate);
+
+}  // namespace tidemark::rejoin

@@ -1,0 +1,62 @@
+// Where one node of a source site has each shard shipped. After a promotion, that is the shard's
+// second copy in this site, until the other site has committed a cut.
+//
+//   the other site    | the outbox goes to | mirrors and stand-ins rest on
+//   ------------------|--------------------|------------------------------------------
+//   has not rejoined  | the second copy    | the second copy
+//   is rejoining      | the other site     | the second copy, which rejoin/tap.h feeds
+//   has committed     | the other site     | the other site
+//
+// Until the rejoin the node calls the other site with nothing but hellos, which fences it and shows
+// when it has become a standby.
+#pragma once
+
+#include <map>
+
+#include "admin/admin.pb.h"
+#include "config/config.h"
+#include "ship/sender.h"
+#include "wire/record.h"
+
+namespace tidemark::rejoin {
+
+class Interim {
+ public:
+  // `on_news` gets a later record than it knows, in a turn of its own.
+  Interim(env::Env env, const config::Config& config, const config::Node& node,
+          wire::SiteRecord record, Callback<const wire::SiteRecord&> on_news);
+
+  // Takes a record of the same epoch. True if standby_of() has changed.
+  bool follow(const wire::SiteRecord& record);
+  void follow_config();
+
+  bool feeds_second_copies() const { return wire::feeds_second_copies(record_, node_.site); }
+  bool awaits_rejoin() const { return wire::awaits_rejoin(record_, node_.site); }
+  std::vector<std::string> standby_of(const config::Shard& shard) const;  // For a stand-in.
+  std::vector<std::string> outbox_aim_of(const config::Shard& shard) const;
+  void note_commit_at_standby();
+  static void describe_second_copy(const ship::SenderStatus& feeding,
+                                   admin::proto::ShardStatus& status);
+  // Takes out of a shard's status what would pass a second copy off as the other site.
+  void correct(admin::proto::ShardStatus& status) const;
+
+ private:
+  struct Call {
+    std::string problem;
+    std::optional<ship::StandbyLine> line;
+  };
+
+  const std::string& owner_of(const config::Shard& shard) const;
+  std::vector<std::string> other_site_of(const config::Shard& shard) const;
+  void tell(const wire::SiteRecord& news);
+
+  env::Env env_;
+  const config::Config& config_;
+  const config::Node& node_;
+  wire::SiteRecord record_;
+  Callback<const wire::SiteRecord&> on_news_;
+  std::map<std::string, Call> calls_;  // By shard, of those that the node owns.
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::rejoin

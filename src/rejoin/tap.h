@@ -1,0 +1,48 @@
+// Keeps a promoted shard's second copy current while the shard's outbox belongs to the rejoin.
+//
+// It has no backlog of its own: it goes on from where the copy stands for as long as the journal
+// still holds that position, and holds up no write. Loop thread only.
+//
+// Invariant: a batch names a cut only if the copy's content after it is exactly that cut.
+#pragma once
+
+#include "ship/sender.h"
+
+namespace tidemark::rejoin {
+
+class Tap {
+ public:
+  Tap(env::Env env, ship::Outbox& outbox, ship::Terms terms, std::vector<std::string> copies);
+  ~Tap() { outbox_.spare_from(std::nullopt); }
+
+  void on_complete(const cut::CompleteCut& cut);
+  void pump();  // Call when the journal has grown or a cut was decided.
+
+  // As in ship::Sender.
+  std::optional<Lsn> delivered() const;
+  ship::SenderStatus status() const;
+
+ private:
+  void on_message(const ship::proto::ToSource& message);
+  bool can_follow_on(const ship::proto::Progress& held) const;
+  bool has_room() const;
+  void send_up_to(Lsn to, const cut::CompleteCut* cut);
+  Lsn position() const { return Lsn{sent_->exact().lsn()}; }
+
+  env::Env env_;
+  ship::Outbox& outbox_;
+  store::Store& store_ = outbox_.store();
+  ship::CutList cuts_;
+  ship::PeerClock copy_clock_;
+  std::optional<ship::proto::Ack> last_ack_;
+  std::optional<ship::proto::Progress> sent_;  // On this channel, once the copy can follow on.
+  bool is_reading_ = false;
+  bool is_trickle_due_ = false;
+  std::string problem_;
+  std::unique_ptr<env::Timer> trickle_timer_;
+  std::unique_ptr<env::Worker> reader_;
+  ship::StandbyLine line_;
+  Lifetime channel_;
+};
+
+}  // namespace tidemark::rejoin

@@ -1,0 +1,35 @@
+// Disk space that a standby's node sets aside, so that a promotion needs no other, whoever has
+// filled the disk. Loop thread only.
+#pragma once
+
+#include "env/env.h"
+
+namespace tidemark::setup {
+
+class Reserve {
+ public:
+  Reserve(env::Env env, const std::string& data_dir);
+
+  // Takes the space as soon as the disk has it, unless it is lent.
+  void keep();
+  // The space is free when this returns, and stays so for as long as a promotion takes.
+  void lend();
+  // The last try found no room even for the least that a promotion needs.
+  bool is_missing() const { return is_missing_; }
+
+ private:
+  void take();
+  void release();
+
+  env::Env env_;
+  std::string folder_;
+  std::string path_;
+  bool is_kept_ = false;
+  Nanos lent_until_ = Nanos::min();
+  bool may_exist_ = true;
+  bool is_missing_ = false;
+  std::unique_ptr<env::Timer> timer_;
+  std::unique_ptr<env::Worker> worker_;
+};
+
+}  // namespace tidemark::setup

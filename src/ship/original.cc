@@ -1,0 +1,64 @@
+#include "ship/original.h"
+
+namespace tidemark::ship {
+namespace {
+
+template <typename T, typename Work>
+void on_image(store::Store& store, Lsn lsn, Work work, Callback<Result<T>> done) {
+  const auto moved = [] { return fail("a later cut has been committed"); };
+  if (store.imaged() != lsn) return done(moved());
+  auto result = std::make_shared<Result<T>>();
+  store.run_at(
+      store.scheduled(), [result, work](store::Image& image) { *result = work(image); },
+      [=, &store, done = std::move(done)]() mutable {
+        done(store.imaged() == lsn ? std::move(*result) : moved());
+      });
+}
+
+}  // namespace
+
+Result<std::vector<Extent>> data_runs_of(
+    Extent extent, std::size_t max_runs,
+    const std::function<Result<std::optional<Extent>>(const Extent&)>& next_data) {
+  std::vector<Extent> runs;
+  while (extent.length != 0 && runs.size() < max_runs) {
+    const auto run = next_data(extent);
+    TRY(run);
+    if (!*run) break;
+    runs.push_back(**run);
+    extent = {extent.volume, (*run)->end(), extent.end() - (*run)->end()};
+  }
+  return runs;
+}
+
+Original::Original(store::Store& store, std::optional<Lsn> image) {
+  read = [&store, image](const Extent& extent, Callback<Result<Bytes>> done) {
+    if (!image) return store.read(extent, std::move(done), store::OnBad::kMark);
+    auto work = [extent](store::Image& volumes) -> Result<Bytes> {
+      Bytes data(extent.length, '\0');
+      TRY(volumes.read_marking(extent.volume, extent.offset, data));
+      return data;
+    };
+    on_image(store, *image, work, std::move(done));
+  };
+  read_mended = [&store, marking = read](const Extent& extent, Callback<Result<Bytes>> done) {
+    marking(extent, [=, &store, done = std::move(done)](Result<Bytes> data) mutable {
+      if (!data || !store::find_mark(extent.volume, extent.offset, *data)) {
+        return done(std::move(data));
+      }
+      store.mend(extent,
+                 [=, done = std::move(done)]() mutable { marking(extent, std::move(done)); });
+    });
+  };
+  data_runs = [&store, image](const Extent& extent, std::size_t max_runs,
+                              Callback<Result<std::vector<Extent>>> done) {
+    if (!image) return store.data_runs(extent, max_runs, std::move(done));
+    auto work = [=](store::Image& volumes) {
+      return data_runs_of(extent, max_runs,
+                          [&](const Extent& rest) { return volumes.next_data(rest); });
+    };
+    on_image(store, *image, work, std::move(done));
+  };
+}
+
+}  // namespace tidemark::ship

@@ -1,0 +1,113 @@
+#include "ship/standby_line.h"
+
+#include <algorithm>
+
+#include "wire/pack.h"
+
+namespace tidemark::ship {
+namespace {
+
+constexpr Nanos kRetryDelay = 1s;
+constexpr Nanos kOtherCopyDelay = 100ms;
+constexpr Nanos kLookAroundDelay = 10ms;
+constexpr int kMaxBriefRefusals = 50;
+constexpr int kUnusable = -1;
+constexpr int kSickButInStep = 3;
+constexpr int kInStep = 4;
+constexpr env::ChannelOptions kChannel{.silence_limit = 1500ms, .bulk = true};
+
+}  // namespace
+
+StandbyLine::StandbyLine(env::Env env, Terms terms, Events events)
+    : terms_(std::move(terms)),
+      events_(std::move(events)),
+      dialer_(env, service_of(terms_.shard), kChannel,
+              {[this] { greet(); }, [this](const env::Message& message) { on_message(message); },
+               [this](const Error& error) {
+                 events_.on_close(error);
+                 ++closes_;
+                 note_unusable();
+                 if (nodes_.size() > 1) try_next_copy(kOtherCopyDelay);
+               }}) {}
+
+void StandbyLine::aim_at(std::vector<std::string> nodes) {
+  nodes_ = std::move(nodes);
+  home_ = nodes_.front();
+  dialer_.aim_at(nodes_.front());
+}
+
+bool StandbyLine::is_best_copy(const proto::Ack& first_ack) {
+  const proto::Progress& held = first_ack.durable();
+  const bool is_this_epoch = held.epoch() == terms_.epoch.number();
+  int rank = is_this_epoch || held.diverged_epoch() != 0 ? 1 : 0;
+  if (is_this_epoch && is_exact(held)) rank = first_ack.has_committed() ? kInStep : 2;
+  if (rank == kInStep && first_ack.is_sick()) rank = kSickButInStep;
+  if (rank == kInStep || nodes_.size() == 1) return true;
+  ranks_[node()] = rank;
+  const auto other = ranks_.find(nodes_.back());
+  return other != ranks_.end() &&
+         (rank > other->second || (rank == other->second && node() == home_));
+}
+
+// Only a copy that fails while the other answers counts as unusable: else it may be the link.
+void StandbyLine::note_unusable() {
+  if (ranks_.empty() || ranks_.contains(node())) return ranks_.clear();
+  ranks_[node()] = kUnusable;
+}
+
+void StandbyLine::try_next_copy(Nanos delay) {
+  std::ranges::rotate(nodes_, nodes_.begin() + 1);
+  dialer_.aim_at(nodes_.front());
+  dialer_.redial(delay);
+}
+
+void StandbyLine::hang_up(const Error& reason) {
+  dialer_.redial(kRetryDelay);
+  events_.on_close(reason);
+}
+
+void StandbyLine::greet() {
+  has_chosen_ = false;
+  proto::ToStandby message;
+  proto::Hello& hello = *message.mutable_hello();
+  hello.set_version(kProtocolVersion);
+  *hello.mutable_epoch() = terms_.epoch;
+  if (terms_.layout) *hello.mutable_layout() = *terms_.layout;
+  hello.set_is_other_copy_sick(!sick_.empty() && sick_ != node());
+  dialer_.send(wire::pack(message));
+  events_.on_dial();
+}
+
+void StandbyLine::on_message(const env::Message& message) {
+  auto parsed = wire::unpack<proto::ToSource>(message.head);
+  if (!parsed) return hang_up({"the standby sent something that cannot be parsed"});
+  if (parsed->has_ack() && !has_chosen_) {
+    // If both were out of reach, it was the link. A change of copy resends a cycle by reference.
+    const bool was_link = std::exchange(closes_, 0) >= nodes_.size();
+    if (was_link && nodes_.size() > 1 && nodes_.back() == last_chosen_) {
+      return try_next_copy(kLookAroundDelay);
+    }
+    if (!is_best_copy(parsed->ack())) return try_next_copy(kLookAroundDelay);
+    has_chosen_ = true;
+    last_chosen_ = node();
+    sick_.clear();
+    ranks_.clear();
+    brief_refusals_ = 0;
+  }
+  if (!parsed->has_refusal()) return events_.on_message(std::move(*parsed));
+  const proto::Refusal& refusal = parsed->refusal();
+  events_.on_close(Error{refusal.reason()});
+  if (refusal.is_sick() && nodes_.size() > 1 && std::exchange(sick_, node()).empty()) {
+    closes_ = 0;
+    ranks_[node()] = kUnusable;
+    return try_next_copy(0ns);
+  }
+  const bool has_other_choice = !ranks_.empty();
+  if (!refusal.is_brief() || ++brief_refusals_ > kMaxBriefRefusals) note_unusable();
+  try_next_copy(refusal.is_brief() || has_other_choice || (node() == home_ && nodes_.size() > 1)
+                    ? kOtherCopyDelay
+                    : kRetryDelay);
+  if (refusal.epoch().number() > terms_.epoch.number()) events_.on_higher_epoch(refusal.epoch());
+}
+
+}  // namespace tidemark::ship

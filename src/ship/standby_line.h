@@ -1,0 +1,49 @@
+// The source's channel to a shard's standby: finds the copy that takes the stream, and greets it.
+// It takes a sound one that holds the committed cut at once, and else the better of the two.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "env/dialer.h"
+#include "ship/protocol.h"
+
+namespace tidemark::ship {
+
+class StandbyLine {
+ public:
+  struct Events {
+    Callback<> on_dial;
+    Callback<proto::ToSource> on_message;   // Never a refusal.
+    Callback<Error> on_close;               // Also after hang_up(). A redial follows.
+    Callback<wire::Epoch> on_higher_epoch;  // May not destroy the line.
+  };
+
+  StandbyLine(env::Env env, Terms terms, Events events);
+
+  void aim_at(std::vector<std::string> nodes);
+  void send(env::Message message) { dialer_.send(std::move(message)); }
+  void hang_up(const Error& reason);
+  const std::string& node() const { return dialer_.node(); }
+
+ private:
+  void greet();
+  void on_message(const env::Message& message);
+  bool is_best_copy(const proto::Ack& first_ack);
+  void note_unusable();
+  void try_next_copy(Nanos delay);
+
+  Terms terms_;
+  Events events_;
+  std::vector<std::string> nodes_;
+  std::string home_;
+  bool has_chosen_ = false;
+  std::map<std::string, int> ranks_;  // Of the copies seen since the last choice.
+  int brief_refusals_ = 0;
+  std::string sick_;  // The copy that last refused for that reason, until another is chosen.
+  std::string last_chosen_;
+  std::size_t closes_ = 0;  // Since a copy last answered.
+  env::Dialer dialer_;
+};
+
+}  // namespace tidemark::ship

@@ -1,0 +1,107 @@
+#include "ship/transfer_receiver.h"
+
+#include "base/join.h"
+#include "wire/record.h"
+
+namespace tidemark::ship {
+
+TransferReceiver::TransferReceiver(env::Env env, Terms terms, Original own, Write write)
+    : env_(env),
+      terms_(std::move(terms)),
+      own_(std::move(own)),
+      write_(std::move(write)),
+      worker_(env.loop.worker("transfer", env::Priority::kBackground)),
+      callers_(env.network, transfer_service_of(terms_.shard),
+               {[this](const env::Peer& peer) {
+                  return !peer.is_operator && terms_.senders.contains(peer.name);
+                },
+                [this](wire::CallerId caller, proto::TransferRequest request, Bytes body) {
+                  const Asker asker{caller, request.id()};
+                  const Status taken = obey(asker, std::move(request), std::move(body));
+                  if (!taken) reply(asker, taken);
+                }}) {}
+
+// Replies, now or later, unless it fails.
+Status TransferReceiver::obey(Asker asker, proto::TransferRequest request, Bytes body) {
+  TRY(wire::check_format("the transfer's protocol", request.version(), kTransferVersion));
+  if (request.ticket() != terms_.ticket) return fail("that restore has ended");
+  if (sender_ != asker.caller) {
+    if (sender_) callers_.drop(*sender_);
+    sender_ = asker.caller;
+    decompressor_ = std::make_shared<Decompressor>();
+  }
+  if (request.has_digests()) return scan(asker, request);
+  return take(asker, std::move(*request.mutable_batch()), std::move(body));
+}
+
+Status TransferReceiver::scan(Asker asker, const proto::TransferRequest& request) {
+  scan_.reset();
+  compared_.clear();
+  for (const auto& [id, size] : request.sizes()) {
+    if (!is_writable({VolumeId{id}, 0, size}, terms_.volumes)) {
+      return fail("it has no such range: give the command and the nodes the same config");
+    }
+    compared_[VolumeId{id}] = size;
+  }
+  scan_ = std::make_unique<DigestScan>(env_.loop, own_, compared_, request.digests(),
+                                       [this, asker](Result<proto::Digests> digests) {
+                                         if (!digests) {
+                                           return reply(asker, std::unexpected(digests.error()));
+                                         }
+                                         proto::TransferReply message;
+                                         *message.mutable_digests() = std::move(*digests);
+                                         reply(asker, {}, std::move(message));
+                                       });
+  return {};
+}
+
+Status TransferReceiver::take(Asker asker, proto::Batch head, Bytes body) {
+  auto pieces = pieces_of(head, terms_.volumes);
+  TRY(pieces);
+  const std::uint64_t bytes = pieces->data_bytes;
+  if (body.size() > 2 * kMaxBatchBytes || open_bytes_ + bytes > kMostTransferBytes ||
+      open_batches_ >= kMostTransferBatches) {
+    return fail("the sender sent more than was answered");
+  }
+  ++open_batches_;
+  open_bytes_ += bytes;
+  auto on_written = lifetime_.guard([this, asker, bytes](const Status& written) {
+    --open_batches_;
+    open_bytes_ -= bytes;
+    reply(asker, written);
+  });
+  worker_->compute(
+      [head = std::move(head), batch = Unpacked{std::move(*pieces), std::move(body)},
+       decompressor = decompressor_]() mutable -> Result<Unpacked> {
+        if (head.is_compressed()) {
+          auto plain = decompressor->decompress(batch.data, batch.pieces.data_bytes);
+          TRY(plain);
+          batch.data = std::move(*plain);
+        }
+        TRY(verify(head, batch.pieces, batch.data));
+        return std::move(batch);
+      },
+      [this, on_written](const Result<Unpacked>& batch) mutable {
+        batch ? write_all(*batch, on_written) : on_written(Status(std::unexpected(batch.error())));
+      });
+  return {};
+}
+
+void TransferReceiver::write_all(const Unpacked& batch, Callback<Status> done) {
+  if (batch.pieces.list.empty()) return done({});
+  const auto one_done = join(batch.pieces.list.size(), std::move(done));
+  ByteView rest = batch.data;
+  for (const backlog::Piece& piece : batch.pieces.list) {
+    const ByteView data = rest.substr(0, piece.is_zero ? 0 : piece.extent.length);
+    rest.remove_prefix(data.size());
+    write_(piece.extent, data, one_done);
+  }
+}
+
+void TransferReceiver::reply(Asker asker, const Status& outcome, proto::TransferReply message) {
+  message.set_id(asker.request);
+  if (!outcome) message.set_refusal(outcome.error().message);
+  callers_.send(asker.caller, wire::pack(message));
+}
+
+}  // namespace tidemark::ship

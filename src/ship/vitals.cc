@@ -1,0 +1,61 @@
+#include "ship/vitals.h"
+
+namespace tidemark::ship {
+namespace {
+
+constexpr Nanos kInterval = 50ms;
+constexpr Nanos kDiskPatience = 200ms;
+constexpr Nanos kReadPatience = 500ms;  // Long before, the source is asked to spare the reads.
+constexpr Nanos kConvalescence = 3s;
+
+}  // namespace
+
+Vitals::Vitals(env::Env env, const Inbox& inbox, Events events)
+    : env_(env),
+      inbox_(inbox),
+      events_(std::move(events)),
+      timer_(env.loop.timer([this] { examine(); })) {}
+
+void Vitals::watch() {
+  if (timer_->is_set()) return;
+  examined_at_ = had_room_at_ = env_.clock.steady();
+  timer_->set(kInterval);
+}
+
+bool Vitals::is_chronic() const { return is_sick() && last_symptom_at_ - first_symptom_at_ >= 1s; }
+
+const char* Vitals::symptom(Nanos now) {
+  stalls_.note(now - examined_at_, now - examined_at_ - kInterval, now);
+  if (stalls_.is_stalling()) return "its processor is starved";
+  if (inbox_.store().space_wanted() > 0) return "its disk is full";
+  if (now - std::min(had_room_at_, inbox_.unsynced_since().value_or(now)) < kDiskPatience &&
+      now - events_.reading_since().value_or(now) < kReadPatience) {
+    return nullptr;
+  }
+  return stuck_for_ >= 1s ? "its disk hangs" : "its disk is slow";
+}
+
+void Vitals::examine() {
+  const Nanos now = env_.clock.steady();
+  // A journal that is full of cuts waits for other shards, not for its disk.
+  const bool lacks_room = events_.is_full() && inbox_.live_cuts(1).empty();
+  if (!lacks_room) had_room_at_ = now;
+  const bool has_work = lacks_room || !inbox_.is_settled() || events_.reading_since();
+  const Lsn durable = inbox_.store().durable();
+  const bool has_moved = std::exchange(durable_, durable) != durable;
+  stuck_for_ = has_work && !has_moved ? stuck_for_ + kInterval : 0ns;
+
+  const bool was_sick = is_sick();
+  if (const char* found = symptom(now)) {
+    sickness_ = found;
+    if (!was_sick) first_symptom_at_ = now;
+    last_symptom_at_ = now;
+  } else if (now - last_symptom_at_ >= kConvalescence) {
+    sickness_.clear();
+  }
+  examined_at_ = now;
+  if (has_work || is_sick()) timer_->set(kInterval);
+  if (was_sick || is_sick()) events_.on_sick();
+}
+
+}  // namespace tidemark::ship

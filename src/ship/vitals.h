@@ -1,0 +1,49 @@
+// Judges a standby copy by its own progress. It is sick while its disk is late or full, or its
+// process is starved, and for a while after, so that a copy does not flap. Idle, it costs nothing.
+#pragma once
+
+#include <cerrno>
+
+#include "ship/inbox.h"
+#include "site/stalls.h"
+
+namespace tidemark::ship {
+
+inline constexpr int kSick = EOWNERDEAD;  // The code with which a sick copy refuses the stream.
+
+class Vitals {
+ public:
+  struct Events {
+    std::move_only_function<bool()> is_full;  // A batch waits for room in the journal.
+    std::move_only_function<std::optional<Nanos>()> reading_since;  // For what a batch refers to.
+    Callback<> on_sick;  // Again and again while it is, and once as that ends.
+  };
+
+  Vitals(env::Env env, const Inbox& inbox, Events events);
+
+  void watch();  // Call when work arrives.
+  bool is_sick() const { return !sickness_.empty(); }
+  const std::string& sickness() const { return sickness_; }
+  bool is_chronic() const;  // More than one late moment, so an operator should hear of it.
+  // For how long work has waited with none of it getting done.
+  Nanos stuck_for() const { return stuck_for_; }
+
+ private:
+  void examine();
+  const char* symptom(Nanos now);
+
+  env::Env env_;
+  const Inbox& inbox_;
+  Events events_;
+  std::string sickness_;
+  site::Stalls stalls_;
+  Nanos examined_at_{};
+  Nanos had_room_at_{};
+  Nanos first_symptom_at_{};
+  Nanos last_symptom_at_{};
+  Nanos stuck_for_{};
+  Lsn durable_{};
+  std::unique_ptr<env::Timer> timer_;
+};
+
+}  // namespace tidemark::ship

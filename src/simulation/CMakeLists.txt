@@ -1,4 +1,0 @@
-if(TIDEMARK_TESTS)
-  tidemark_subsystem(USES tm_admin tm_history tm_node tm_sim CLI11::CLI11)
-  tidemark_program(tidemark-sim)
-endif()

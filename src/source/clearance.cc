@@ -1,0 +1,207 @@
+#include "source/clearance.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/rules.h"
+
+namespace tidemark::source {
+namespace {
+
+using mirror::Awaited;
+using mirror::Verdict;
+
+constexpr Nanos kTick = 50ms;
+constexpr Nanos kQuietWait = 1s;  // For the standby. It is no problem until then.
+
+}  // namespace
+
+Clearance::Clearance(env::Env env, store::Store& store, Options options, Site site, Events events)
+    : env_(env),
+      store_(store),
+      options_(std::move(options)),
+      site_(std::move(site)),
+      events_(std::move(events)),
+      began_at_(env.clock.steady()),
+      etcd_(env, store, options_.terms.shard, options_.terms.epoch.number(), [this] { step(); }),
+      peers_(ask(mirror::peers_of(site_.self, site_.nodes), true)),
+      copies_(ask(options_.past == Past::kJustPromoted ? std::vector<std::string>{} : site_.copies,
+                  false)),
+      gap_timer_(env.loop.timer([this] { tell(gap_); })),
+      timer_(env.loop.timer([this] { step(); })) {
+  etcd_.set_interval(site_.note_interval);
+  timer_->set(kTick);
+}
+
+mirror::Witnesses Clearance::ask(const std::vector<std::string>& nodes, bool will_tell) {
+  const std::uint64_t epoch = options_.terms.epoch.number();
+  auto weigh = [this, epoch](const auto& note) { return mirror::weigh(note, store_, epoch); };
+  auto on_higher_epoch = [this](const wire::Epoch& higher) {
+    stage_ = Stage::kEnded;
+    events_.on_higher_epoch(higher);
+  };
+  return {env_,
+          {options_.terms.shard, epoch, weigh, will_tell},
+          nodes,
+          {[this] { step(); }, on_higher_epoch}};
+}
+
+void Clearance::set_site(Site site) {
+  site_ = std::move(site);
+  peers_.aim_at(mirror::peers_of(site_.self, site_.nodes));
+  etcd_.set_interval(site_.note_interval);
+}
+
+mirror::Ruling Clearance::ruling() const {
+  return mirror::judge({options_.past, options_.has_run_all_along, options_.is_newcomer(),
+                        took_operators_word_, is_home_},
+                       {etcd_.word(), peers_.statements(), copies_.statements(), accuser_,
+                        env_.clock.steady() - began_at_});
+}
+
+// Once it is past the hearing, only a loss can change its course.
+void Clearance::step() {
+  if (stage_ == Stage::kEnded) return;
+  if (stage_ != Stage::kServing) timer_->set(kTick);
+  if (stage_ == Stage::kHearing && ruling().awaited == Awaited::kAnyoneWhoKnowsIt) {
+    took_operators_word_ = take_operators_word();
+  }
+  const mirror::Ruling now = ruling();
+  if (now.verdict == Verdict::kLost) {
+    stage_ = Stage::kEnded;
+    return events_.on_lost(now.who_knows);
+  }
+  if (stage_ == Stage::kHearing && now.verdict == Verdict::kServe) come_home(now.is_new);
+  if (stage_ == Stage::kNew) introduce_itself();
+  if (!etcd_.knows_this_run()) return;
+  if (!noted_at_) {
+    noted_at_ = env_.clock.steady();
+    tell(0ns);
+    events_.on_noted();
+  }
+  // Else a power cut of the site, and an etcd that goes back, could bring the seal to life again.
+  const bool are_peers_told = peers_.has_all_receipts() ||
+                              env_.clock.steady() - *noted_at_ >= mirror::kPatienceWithPeers ||
+                              !rule_holds("peers-save-a-run-before-it-answers");
+  if (stage_ == Stage::kNoting && are_peers_told) serve();
+}
+
+// It counts once: a copy of the disk must not carry it.
+bool Clearance::take_operators_word() {
+  const auto names = env_.disk.list(options_.folder);
+  if (!names || std::ranges::count(*names, kOperatorsWord) == 0) return false;
+  return env_.disk.remove(options_.folder + "/" + kOperatorsWord) &&
+         env_.disk.sync_folder(options_.folder);
+}
+
+void Clearance::come_home(bool is_new) {
+  stage_ = Stage::kHome;
+  is_new_ = is_new && rule_holds("a-new-disk-tells-the-standby");
+  std::ignore = take_operators_word();
+  // A later answer could name what a stand-in ships after the homecoming has read the key.
+  if (!is_new_) copies_.hang_up();
+  if (options_.past == Past::kJustPromoted) {
+    on_home();
+    return serve();
+  }
+  homecoming_ = std::make_unique<mirror::Homecoming>(
+      env_, store_, options_.terms, site_.nodes,
+      mirror::Homecoming::Events{[this] { return peers_.fenced_tails(); },
+                                 [this] { return may_unseal(); }, [this] { on_home(); },
+                                 [this](const std::string& who) { accuse(who); },
+                                 [this](const std::string& why) { events_.on_stranded(why); }});
+}
+
+bool Clearance::may_unseal() {
+  is_home_ = true;
+  copies_.weigh_again();
+  step();
+  return stage_ == Stage::kHome;
+}
+
+void Clearance::on_home() {
+  if (stage_ != Stage::kHome) return;
+  stage_ = Stage::kNew;
+  events_.on_home();
+  is_new_ ? introduce_itself() : begin_noting();
+}
+
+// This comes before etcd's note, since a disk that etcd knows need not hear from the standby.
+void Clearance::introduce_itself() {
+  if (!beginning_ && store_.has_room(0, 1)) beginning_ = store_.append_note({});
+  if (!beginning_ || store_.durable() < *beginning_) return;
+  const Nanos now = env_.clock.steady();
+  if (!introduced_at_) {
+    introduced_at_ = now;
+    mirror::proto::Note note = note_of(*beginning_);
+    note.set_is_beginning(true);
+    copies_.tell(std::move(note));
+  }
+  const bool has_waited = now - *introduced_at_ >= mirror::kPatienceWithPeers;
+  if (!copies_.has_a_receipt() || !(copies_.has_all_receipts() || has_waited)) return;
+  copies_.hang_up();
+  begin_noting();
+}
+
+void Clearance::begin_noting() {
+  stage_ = Stage::kNoting;
+  etcd_.begin(events_.reached);
+}
+
+void Clearance::serve() {
+  stage_ = Stage::kServing;
+  events_.on_cleared();
+}
+
+void Clearance::accuse(const std::string& who) {
+  accuser_ = who;
+  step();
+}
+
+void Clearance::on_store_progress() {
+  if (homecoming_) homecoming_->on_store_progress();
+  if (stage_ == Stage::kNew) introduce_itself();
+}
+
+void Clearance::tell(Nanos gap) {
+  if (std::exchange(gap_, gap) > gap) gap_timer_->cancel();
+  const Lsn reached = events_.reached();
+  if (told_ == reached || gap_timer_->is_set() || site_.nodes.size() == 1) return;
+  told_ = reached;
+  gap_timer_->set(gap);
+  peers_.tell(note_of(reached));
+}
+
+mirror::proto::Note Clearance::note_of(Lsn lsn) const {
+  mirror::proto::Note note;
+  note.set_epoch(options_.terms.epoch.number());
+  *note.mutable_position() = ship::to_wire(store_.position(lsn));
+  return note;
+}
+
+std::string Clearance::problem() const {
+  const std::string& etcd_problem =
+      stage_ == Stage::kHome && homecoming_ ? homecoming_->etcd_problem() : etcd_.problem();
+  if (!etcd_problem.empty()) {
+    return "waits for etcd to confirm that its disk is current: " + etcd_problem;
+  }
+  if (stage_ == Stage::kNew && env_.clock.steady() - began_at_ >= kQuietWait) {
+    return fmt::format("waits for the standby ({}) to save that it has begun",
+                       fmt::join(site_.copies, ", "));
+  }
+  if (stage_ != Stage::kHearing) return homecoming_ ? homecoming_->problem() : "";
+  const Awaited awaited = ruling().awaited;
+  if (awaited == Awaited::kStandby && env_.clock.steady() - began_at_ >= kQuietWait) {
+    return fmt::format(
+        "waits for the standby ({}), for up to {} s, to confirm that its disk is current",
+        fmt::join(site_.copies, ", "), mirror::kPatienceWithStandby / 1s);
+  }
+  if (awaited != Awaited::kAnyoneWhoKnowsIt) return "";
+  return fmt::format(
+      "waits for the standby ({}) to confirm that its disk is new or current, as etcd does not "
+      "know it. If you are sure that it is, make the file {}/{} on its node",
+      fmt::join(site_.copies, ", "), options_.folder, kOperatorsWord);
+}
+
+}  // namespace tidemark::source

@@ -1,0 +1,97 @@
+// Takes a source shard's disk from its start to its first answer, and keeps its witnesses up to
+// date from then on. It gathers the evidence; mirror/judge.h alone says what follows from it.
+//
+//   stage   | until
+//   --------|-----------------------------------------------------------------------------------
+//   hearing | etcd, two peers and the standby's copies have said what they know, or had their time
+//   home    | it has got back what a power cut took, and unsealed its key (mirror/homecoming.h)
+//   new     | if it passed as new: a copy's node has saved that it has begun, so no other disk can
+//   noting  | etcd has this run's first record, and so have the disks of the peers that answer
+//   serving | anyone turns out to know of a position that it lacks
+#pragma once
+
+#include "mirror/etcd_note.h"
+#include "mirror/homecoming.h"
+
+namespace tidemark::source {
+
+// A file in the shard's folder.
+inline constexpr const char* kOperatorsWord = "trust-this-disk";
+
+class Clearance {
+ public:
+  using Past = mirror::Disk::Past;
+  struct Options {  // The last three are as in mirror::Disk.
+    const ship::Terms& terms;
+    std::string folder;
+    Past past = Past::kAny;
+    bool has_run_all_along = false;
+    std::function<bool()> is_newcomer;
+  };
+  struct Site {
+    std::string self;
+    std::vector<std::string> nodes;
+    std::vector<std::string> copies;  // In the other site.
+    Nanos note_interval{};
+  };
+  // None may destroy the clearance.
+  struct Events {
+    Callback<> on_home;            // The key is its own. Nothing has been appended yet.
+    std::function<Lsn()> reached;  // From then on: what is durable and may be answered.
+    Callback<> on_cleared;
+    Callback<> on_noted;                // etcd knows this run.
+    Callback<std::string> on_lost;      // Says who knows.
+    Callback<std::string> on_stranded;  // As in mirror::Homecoming.
+    Callback<wire::Epoch> on_higher_epoch;
+  };
+
+  Clearance(env::Env env, store::Store& store, Options options, Site site, Events events);
+
+  void set_site(Site site);
+  void on_store_progress();
+  // Tells the peers of reached() at once, unless it did less than `gap` ago.
+  void tell(Nanos gap);
+  void accuse(const std::string& who);  // They have met a position that the disk lacks.
+  void note_the_end() { etcd_.note_the_end(); }
+  std::string problem() const;
+
+ private:
+  enum class Stage { kHearing, kHome, kNew, kNoting, kServing, kEnded };
+
+  mirror::Witnesses ask(const std::vector<std::string>& nodes, bool will_tell);
+  mirror::Ruling ruling() const;
+  void step();
+  void come_home(bool is_new);
+  bool may_unseal();
+  void on_home();
+  void introduce_itself();
+  void begin_noting();
+  void serve();
+  bool take_operators_word();
+  mirror::proto::Note note_of(Lsn lsn) const;
+
+  env::Env env_;
+  store::Store& store_;
+  Options options_;
+  Site site_;
+  Events events_;
+  Stage stage_ = Stage::kHearing;
+  Nanos began_at_;
+  bool is_new_ = false;
+  bool is_home_ = false;
+  std::optional<Lsn> beginning_;  // The end of a new disk's first record.
+  std::optional<Nanos> introduced_at_;
+  bool took_operators_word_ = false;
+  std::optional<std::string> accuser_;
+  std::optional<Nanos> noted_at_;
+  mirror::EtcdNote etcd_;
+  mirror::Witnesses peers_;
+  mirror::Witnesses copies_;
+  std::unique_ptr<mirror::Homecoming> homecoming_;
+  std::optional<Lsn> told_;
+  Nanos gap_{};
+  std::unique_ptr<env::Timer> gap_timer_;
+  std::unique_ptr<env::Timer> timer_;
+};
+
+}  // namespace tidemark::source

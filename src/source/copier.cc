@@ -1,0 +1,132 @@
+#include "source/copier.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+#include "source/exports.h"
+#include "store/block.h"
+
+namespace tidemark::source {
+namespace {
+
+// Together these keep it under 64 MiB a second.
+constexpr std::uint64_t kStepBytes = 128 * kKiB;
+constexpr Nanos kStepDelay = 2ms;
+constexpr Nanos kBacklogDelay = 20ms;
+constexpr Nanos kRetryDelay = 1s;
+constexpr std::uint64_t kLookAheadBytes = 4 * kGiB;
+constexpr std::uint64_t kReportBytes = 256 * kMiB;
+
+}  // namespace
+
+class Copier::Watched : public ForwardingExport {
+ public:
+  Watched(std::shared_ptr<nbd::Export> inner, std::shared_ptr<Writes> writes)
+      : ForwardingExport(std::move(inner)), writes_(std::move(writes)) {}
+
+  void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
+    ForwardingExport::write(offset, data, fua, note({offset, data.size()}, std::move(done)));
+  }
+  void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
+    ForwardingExport::zero(offset, length, fua, note({offset, length}, std::move(done)));
+  }
+
+ private:
+  Callback<Status> note(env::Range range, Callback<Status> done) {
+    const std::uint64_t number = ++writes_->last_number;
+    writes_->open[number] = range;
+    if (writes_->noted) writes_->noted->push_back(range);
+    return [writes = writes_, number, done = std::move(done)](Status written) mutable {
+      if (written) writes->open.erase(number);
+      done(std::move(written));
+    };
+  }
+
+  std::shared_ptr<Writes> writes_;
+};
+
+Copier::Copier(env::Env env, std::shared_ptr<nbd::Export> volume, std::uint64_t from, Events events)
+    : volume_(std::move(volume)),
+      at_(from),
+      reported_(from),
+      events_(std::move(events)),
+      timer_(env.loop.timer([this] { step(); })) {
+  timer_->set(0ns);
+}
+
+std::shared_ptr<nbd::Export> Copier::watched() {
+  return std::make_shared<Watched>(volume_, writes_);
+}
+
+void Copier::widen(std::shared_ptr<nbd::Export> volume) {
+  volume_ = std::move(volume);
+  if (std::exchange(is_at_end_, false)) timer_->set(0ns);
+}
+
+void Copier::step() {
+  const bool is_journaled = writes_->open.empty() || writes_->open.begin()->first > relied_on_;
+  if (!is_journaled) return timer_->set(kStepDelay);
+  if (at_ >= volume_->size() || at_ - reported_ >= kReportBytes) {
+    return volume_->flush(lifetime_.guard([this](const Status& flushed) {
+      if (!flushed) return try_again();
+      is_at_end_ = at_ >= volume_->size();
+      if (!is_at_end_) timer_->set(0ns);
+      events_.on_copied(reported_ = at_);
+    }));
+  }
+  if (!events_.may_go_on()) return timer_->set(kBacklogDelay);
+  writes_->noted.emplace();
+  for (const auto& [number, range] : writes_->open) writes_->noted->push_back(range);
+  volume_->block_status(at_, std::min(kLookAheadBytes, volume_->size() - at_),
+                        lifetime_.guard([this](const Result<std::vector<nbd::Run>>& runs) {
+                          runs ? on_run(runs->front()) : try_again();
+                        }));
+}
+
+// A hole is sent too, since the standby's file may have held something else.
+void Copier::on_run(const nbd::Run& run) {
+  if (run.is_hole) return rewrite({at_, run.length}, {});
+  const auto length = static_cast<std::uint32_t>(std::min(run.length, kStepBytes));
+  const auto on_read = lifetime_.guard([this](const Result<Bytes>& data) {
+    data ? rewrite({at_, data->size()}, *data) : try_again();
+  });
+  volume_->read(at_, length, lifetime_.guard([=, this](const Result<Bytes>& data) {
+    auto then = on_read;
+    const bool is_lost = !data && data.error().code == store::kBadBlock;
+    is_lost ? events_.read_marking({at_, length}, then) : then(data);
+  }));
+}
+
+void Copier::rewrite(env::Range range, ByteView data) {
+  std::vector<env::Range> taken = *std::exchange(writes_->noted, std::nullopt);
+  if (!rule_holds("copy-around-new-writes")) taken.clear();
+  relied_on_ = writes_->last_number;
+  step_end_ = range.offset + range.length;
+  taken.push_back({step_end_, 0});
+  std::ranges::sort(taken, {}, &env::Range::offset);
+  unanswered_ = 1;
+  std::uint64_t from = range.offset;
+  for (const env::Range& next : taken) {
+    if (const std::uint64_t to = std::min(next.offset, step_end_); from < to) {
+      ++unanswered_;
+      auto done = lifetime_.guard([this](const Status& written) { on_rewritten(written); });
+      data.empty() ? volume_->zero(from, to - from, false, done)
+                   : volume_->write(from, data.substr(from - range.offset, to - from), false, done);
+    }
+    from = std::max(from, next.offset + next.length);
+  }
+  on_rewritten({});
+}
+
+void Copier::on_rewritten(const Status& written) {
+  if (!written) step_end_ = at_;
+  if (--unanswered_ > 0) return;
+  timer_->set(std::exchange(at_, step_end_) == step_end_ ? kRetryDelay : kStepDelay);
+}
+
+void Copier::try_again() {
+  writes_->noted.reset();
+  timer_->set(kRetryDelay);
+}
+
+}  // namespace tidemark::source

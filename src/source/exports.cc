@@ -1,0 +1,45 @@
+#include "source/exports.h"
+
+#include <cerrno>
+
+namespace tidemark::source {
+namespace {
+
+class ReadOnlyExport : public ForwardingExport {
+ public:
+  ReadOnlyExport(std::shared_ptr<nbd::Export> inner, std::string reason)
+      : ForwardingExport(std::move(inner)),
+        refusal_(std::unexpected(Error{std::move(reason), EPERM})) {}
+
+  bool read_only() const override { return true; }
+  void write(std::uint64_t, ByteView, bool, Callback<Status> done) override { done(refusal_); }
+  void zero(std::uint64_t, std::uint64_t, bool, Callback<Status> done) override { done(refusal_); }
+  void flush(Callback<Status> done) override { done({}); }
+
+ private:
+  Status refusal_;
+};
+
+class ShortExport : public ForwardingExport {
+ public:
+  ShortExport(std::shared_ptr<nbd::Export> inner, std::uint64_t size)
+      : ForwardingExport(std::move(inner)), size_(size) {}
+
+  std::uint64_t size() const override { return size_; }
+
+ private:
+  std::uint64_t size_;
+};
+
+}  // namespace
+
+std::shared_ptr<nbd::Export> read_only(std::shared_ptr<nbd::Export> inner, std::string reason) {
+  return std::make_shared<ReadOnlyExport>(std::move(inner), std::move(reason));
+}
+
+std::shared_ptr<nbd::Export> cut_to(std::shared_ptr<nbd::Export> inner, std::uint64_t size) {
+  if (inner->size() <= size) return inner;
+  return std::make_shared<ShortExport>(std::move(inner), size);
+}
+
+}  // namespace tidemark::source

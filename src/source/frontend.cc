@@ -1,0 +1,211 @@
+#include "source/frontend.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+#include "nbd/runs.h"
+
+namespace tidemark::source {
+namespace {
+
+constexpr std::size_t kMaxDataRuns = 1024;
+
+std::unexpected<Error> withdrawn() { return fail("a restore has replaced the volume's content"); }
+
+bool overlap(const Extent& a, const Extent& b) {
+  return a.volume == b.volume && a.offset < b.end() && b.offset < a.end();
+}
+
+}  // namespace
+
+template <typename T>
+Callback<Result<T>> Frontend::when_showable(const Extent& extent, Callback<Result<T>> done) {
+  // A store that is destroyed drops its callbacks, so close() must be able to answer instead.
+  auto shared = std::make_shared<Callback<Result<T>>>(std::move(done));
+  reading_[++last_read_] = [shared](const Error& error) { (*shared)(std::unexpected(error)); };
+  return [self = shared_from_this(), id = last_read_, extent, shared](Result<T> found) {
+    if (self->reading_.erase(id) == 0) return;
+    if (!found) return (*shared)(std::move(found));
+    self->await_showable(extent, [found = std::move(found), shared](const Status& shown) mutable {
+      (*shared)(shown ? std::move(found) : std::unexpected(shown.error()));
+    });
+  };
+}
+
+class Frontend::Volume : public nbd::Export {
+ public:
+  Volume(std::shared_ptr<Frontend> frontend, VolumeId id, std::uint64_t size)
+      : frontend_(std::move(frontend)),
+        id_(id),
+        size_(size),
+        withdrawals_(frontend_->withdrawals_[id]) {}
+
+  std::uint64_t size() const override { return size_; }
+  bool read_only() const override { return false; }
+
+  void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
+    if (is_withdrawn()) return done(withdrawn());
+    if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
+    const Extent extent{id_, offset, length};
+    frontend_->store_->read(extent, frontend_->when_showable<Bytes>(extent, std::move(done)));
+  }
+
+  void write(std::uint64_t offset, ByteView data, bool /*fua*/, Callback<Status> done) override {
+    if (is_withdrawn()) return done(withdrawn());
+    frontend_->change({{id_, offset, data.size()}, data, std::move(done)});
+  }
+
+  void write_lent(std::uint64_t offset, ByteView data, bool /*fua*/,
+                  Callback<Status> done) override {
+    if (is_withdrawn()) return done(withdrawn());
+    frontend_->change({{id_, offset, data.size()}, data, std::move(done), true});
+  }
+
+  void zero(std::uint64_t offset, std::uint64_t length, bool /*fua*/,
+            Callback<Status> done) override {
+    if (is_withdrawn()) return done(withdrawn());
+    frontend_->change({{id_, offset, length}, {}, std::move(done)});
+  }
+
+  // Whatever was answered is durable.
+  void flush(Callback<Status> done) override {
+    if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
+    done({});
+  }
+
+  void block_status(std::uint64_t offset, std::uint64_t length,
+                    Callback<Result<std::vector<nbd::Run>>> done) override {
+    if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
+    const Extent extent{id_, offset, length};
+    auto convert = [extent, done = std::move(done)](Result<std::vector<Extent>> data) mutable {
+      if (!data) return done(std::unexpected(data.error()));
+      done(nbd::runs_of(extent, *data, kMaxDataRuns));
+    };
+    frontend_->store_->data_runs(
+        extent, kMaxDataRuns,
+        frontend_->when_showable<std::vector<Extent>>(extent, std::move(convert)));
+  }
+
+ private:
+  bool is_withdrawn() const { return withdrawals_ != opened_after_; }
+
+  std::shared_ptr<Frontend> frontend_;
+  VolumeId id_;
+  std::uint64_t size_;
+  const std::uint64_t& withdrawals_;
+  std::uint64_t opened_after_ = withdrawals_;
+};
+
+std::shared_ptr<nbd::Export> Frontend::open(VolumeId volume) {
+  return std::make_shared<Volume>(shared_from_this(), volume, *store_->volume_size(volume));
+}
+
+void Frontend::withdraw(VolumeId volume) {
+  ++withdrawals_[volume];
+  std::vector<Callback<Status>> refused;
+  for (Blocked& blocked : std::exchange(blocked_, {})) {
+    if (blocked.change.extent.volume == volume) {
+      refused.push_back(std::move(blocked.change.done));
+    } else {
+      blocked_.push_back(std::move(blocked));
+    }
+  }
+  for (Callback<Status>& done : refused) done(withdrawn());
+}
+
+void Frontend::change(Change change) {
+  if (store_ == nullptr) return change.done(std::unexpected(closed_because_));
+  if (change.extent.length == 0) return change.done({});
+  if (blocked_.empty() && try_append(change)) return;
+  if (change.is_lent) return blocked_.push_back({std::move(change), nullptr});
+  auto copy = std::make_unique<Bytes>(change.data);
+  change.data = *copy;
+  blocked_.push_back({std::move(change), std::move(copy)});
+}
+
+bool Frontend::try_append(Change& change) {
+  // A write goes in whole, so that no cut tears it, unless it is too large for the journal.
+  const std::uint64_t most = store_->capacity() / 4;
+  const bool is_zero = change.data.empty();
+  do {
+    const ByteView part = change.data.substr(0, most);
+    if (!store_->has_room(part.size(), 1 + part.size() / store::kMaxRecordPayload)) return false;
+    if (!prepare(change, part)) return false;
+    change.data.remove_prefix(part.size());
+    const std::optional<cut::Ticket> ticket = sequence();
+    const Lsn begin = store_->head();
+    const bool has_several_records = part.size() > store::kMaxRecordPayload;
+    is_zero ? store_->append_zero(change.extent) : store_->append_prepared();
+    if (has_several_records && gate_ != nullptr) gate_->keep_whole(begin, store_->head());
+    if (guard_ != nullptr) guard_->time_write();
+    pending_.push_back({store_->head(), change.extent, ticket,
+                        change.data.empty() ? std::move(change.done) : nullptr});
+  } while (!change.data.empty());
+  return true;
+}
+
+// False if more of `part` is left for a later turn.
+bool Frontend::prepare(Change& change, ByteView part) {
+  if (!std::exchange(change.has_begun, true)) store_->drop_prepared();
+  const std::uint64_t offset = change.extent.end() - change.data.size();
+  std::uint64_t at = store_->prepared_records() * store::kMaxRecordPayload;
+  while (at < part.size()) {
+    store_->prepare_write(change.extent.volume, offset + at,
+                          part.substr(at, store::kMaxRecordPayload));
+    at += store::kMaxRecordPayload;
+    if (change.is_lent) break;
+  }
+  return at >= part.size();
+}
+
+// Whatever a read shows may be depended on, so it must be as safe as an answered write.
+void Frontend::await_showable(const Extent& extent, Callback<Status> done) {
+  if (store_ == nullptr) return done(std::unexpected(closed_because_));
+  const auto ticket = rule_holds("hold-reads") ? sequence() : std::nullopt;
+  const Lsn safe = rule_holds("mirror-before-showing") ? answerable() : store_->durable();
+  const auto shown = std::find_if(pending_.rbegin(), pending_.rend(), [&](const Pending& write) {
+    return overlap(write.extent, extent);
+  });
+  if (shown == pending_.rend() || shown->until <= safe) {
+    return answer({{}, {}, ticket, std::move(done)});
+  }
+  pending_.insert(shown.base(), {shown->until, {}, ticket, std::move(done)});
+}
+
+std::optional<cut::Ticket> Frontend::sequence() {
+  if (gate_ == nullptr) return std::nullopt;
+  return gate_->sequence();
+}
+
+Lsn Frontend::answerable() const {
+  return std::min(store_->durable(), guard_ != nullptr ? guard_->answerable() : store_->head());
+}
+
+void Frontend::on_store_progress() {
+  while (!pending_.empty() && pending_.front().until <= answerable()) {
+    Pending pending = std::move(pending_.front());
+    pending_.pop_front();
+    if (pending.done) answer(std::move(pending));
+  }
+  while (!blocked_.empty() && try_append(blocked_.front().change)) blocked_.pop_front();
+}
+
+void Frontend::answer(Pending pending) {
+  if (!pending.ticket || gate_->may_reply(*pending.ticket)) return pending.done({});
+  gate_->hold(*pending.ticket, [done = std::move(pending.done)]() mutable { done({}); });
+}
+
+void Frontend::close(const Error& reason) {
+  if (store_ == nullptr) return;
+  store_ = nullptr;
+  gate_ = nullptr;
+  guard_ = nullptr;
+  closed_because_ = reason;
+  for (auto& [id, refuse] : std::exchange(reading_, {})) refuse(reason);
+  for (Blocked& blocked : std::exchange(blocked_, {})) blocked.change.done(std::unexpected(reason));
+  for (Pending& pending : std::exchange(pending_, {})) {
+    if (pending.done) pending.done(std::unexpected(reason));
+  }
+}
+
+}  // namespace tidemark::source

@@ -1,0 +1,74 @@
+// A source shard's reads and writes: puts each in journal order, and answers it once it is
+// durable, a takeover would find it, and no cut holds it. Loop thread only.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+
+#include "mirror/guard.h"
+#include "mirror/switched_gate.h"
+#include "nbd/backend.h"
+#include "store/store.h"
+
+namespace tidemark::source {
+
+class Frontend : public std::enable_shared_from_this<Frontend> {
+ public:
+  // Without a gate and a guard, only the store is waited for.
+  Frontend(store::Store& store, mirror::SwitchedGate* gate, mirror::Guard* guard = nullptr)
+      : store_(&store), gate_(gate), guard_(guard) {}
+
+  // The export may outlive those three, if close() was called before they went.
+  std::shared_ptr<nbd::Export> open(VolumeId volume);
+  // The exports of `volume` that are open now read and change nothing more.
+  void withdraw(VolumeId volume);
+  // Call when the store's marks or the guard's have moved.
+  void on_store_progress();
+  // Fails every request that is not answered yet, and all later ones.
+  void close(const Error& reason);
+
+ private:
+  class Volume;
+
+  // A write, or zeroes if `data` is empty.
+  struct Change {
+    Extent extent;
+    ByteView data;
+    Callback<Status> done;
+    bool is_lent = false;    // `data` lasts as long as `done`, so it goes in a record at a time.
+    bool has_begun = false;  // The store's prepared records are this one's.
+  };
+  struct Blocked {
+    Change change;
+    std::unique_ptr<Bytes> copy;  // What change.data points into, unless that is lent.
+  };
+  struct Pending {
+    Lsn until{};
+    Extent extent;  // Of a write; else empty.
+    std::optional<cut::Ticket> ticket;
+    Callback<Status> done;  // Empty for a write of which more is to come.
+  };
+
+  void change(Change change);
+  bool try_append(Change& change);
+  bool prepare(Change& change, ByteView part);
+  template <typename T>
+  Callback<Result<T>> when_showable(const Extent& extent, Callback<Result<T>> done);
+  void await_showable(const Extent& extent, Callback<Status> done);
+  std::optional<cut::Ticket> sequence();
+  Lsn answerable() const;
+  void answer(Pending pending);
+
+  store::Store* store_;  // Null once closed.
+  mirror::SwitchedGate* gate_;
+  mirror::Guard* guard_;
+  Error closed_because_;
+  std::map<VolumeId, std::uint64_t> withdrawals_;            // How many there have been.
+  std::map<std::uint64_t, Callback<const Error&>> reading_;  // In the store.
+  std::uint64_t last_read_ = 0;
+  std::deque<Blocked> blocked_;  // Waiting for room, or for a turn. The NBD server bounds them.
+  std::deque<Pending> pending_;  // In journal order.
+};
+
+}  // namespace tidemark::source

@@ -1,0 +1,310 @@
+#include "source/primary.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/rules.h"
+#include "source/backlog_status.h"
+#include "wire/record.h"
+
+namespace tidemark::source {
+namespace {
+
+constexpr Nanos kEtcdIntervalPerShard = 15ms;       // Bounds etcd's load.
+constexpr std::uint64_t kTailJournalsPerNode = 64;  // At each of its neighbours.
+constexpr Nanos kShortestNoteInterval = 100ms;
+constexpr Nanos kNoteGapAlone = 5ms;
+constexpr Nanos kNoteGapMirrored = 250ms;  // The tails say more, unless etcd forgets them.
+
+Nanos etcd_interval(const config::Config& config, Nanos shortest) {
+  return std::max<Nanos>(shortest, kEtcdIntervalPerShard * std::ssize(config.shards));
+}
+
+// The site's other nodes, from the next by name on.
+// The nodes after this one, and last itself, as mirror/neighbours.cc expects.
+std::vector<std::string> keepers_of(const SourceSite& site) {
+  std::vector<std::string> nodes = site.config().nodes_of(site.node().site);
+  std::ranges::rotate(nodes, std::ranges::find(nodes, site.node().name));
+  nodes.erase(nodes.begin());
+  nodes.push_back(site.node().name);
+  return nodes;
+}
+
+}  // namespace
+
+Primary::Primary(env::Env env, store::Store& store, Events events)
+    : env_(env),
+      store_(store),
+      events_(std::move(events)),
+      gate_([this] { return guard_ ? guard_->answerable() : store_.durable(); }) {}
+
+Primary::~Primary() { close({"the node is stopping", ESHUTDOWN}); }
+
+Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& store, SourceSite& site,
+                                                const Options& options, Events events) {
+  auto primary = std::make_unique<Primary>(env, store, std::move(events));
+  Primary* self = primary.get();
+  const config::Config& config = site.config();
+  self->site_ = &site;
+  self->terms_ = terms_of(options.shard, site.epoch());
+  auto outbox = ship::Outbox::open(env, store, self->gate_,
+                                   {.folder = options.backlog_folder,
+                                    .save_bytes = config.save_size,
+                                    .spool_bytes = config.spool_size,
+                                    .random = env.loop.random()},
+                                   options.epoch_begin);
+  TRY(outbox);
+  self->outbox_ = std::move(*outbox);
+  self->follow_standby();
+  self->seek_clearance(options);
+  self->on_store_progress();
+  return primary;
+}
+
+std::unique_ptr<Primary> Primary::start_unreplicated(env::Env env, store::Store& store) {
+  auto primary = std::make_unique<Primary>(env, store, Events{});
+  primary->frontend_ = std::make_shared<Frontend>(store, nullptr);
+  primary->on_store_progress();
+  return primary;
+}
+
+void Primary::follow_config() {
+  if (site_ == nullptr) return;
+  const config::Config& config = site_->config();
+  clearance_->set_site(clearance_site());
+  if (guard_) guard_->set_options(guard_options());
+  outbox_->set_space(config.save_size, config.spool_size);
+  follow_standby();
+}
+
+void Primary::follow_standby() {
+  if (site_ == nullptr) return;
+  const rejoin::Interim& interim = site_->interim();
+  outbox_->set_keeps_changes(interim.awaits_rejoin());
+  const auto former_nodes =
+      std::exchange(standby_nodes_, interim.outbox_aim_of(site_->config().shards.at(terms_.shard)));
+  if (sender_) former_nodes != standby_nodes_ ? start_sender() : follow_rejoin();
+}
+
+void Primary::follow_rejoin() {
+  auto copies = site_->interim().standby_of(site_->config().shards.at(terms_.shard));
+  if (copies == standby_nodes_ || !rule_holds("feed-the-second-copies-through-the-rejoin")) {
+    tap_.reset();
+  } else if (!tap_) {
+    tap_ = std::make_unique<rejoin::Tap>(env_, *outbox_, terms_, std::move(copies));
+  }
+}
+
+Clearance::Site Primary::clearance_site() const {
+  const config::Config& config = site_->config();
+  return {site_->node().name, config.nodes_of(site_->node().site),
+          config.copies_of(config.shards.at(terms_.shard), config.other_site(site_->node().site)),
+          etcd_interval(config, kShortestNoteInterval)};
+}
+
+void Primary::seek_clearance(const Options& options) {
+  clearance_ = std::make_unique<Clearance>(
+      env_, store_,
+      Clearance::Options{terms_, options.folder, options.past, options.has_run_all_along,
+                         options.is_newcomer},
+      clearance_site(),
+      Clearance::Events{[this] { on_home(); }, [this] { return reached(); }, [this] { serve(); },
+                        std::move(events_.on_noted), std::move(events_.on_lost),
+                        std::move(events_.on_stranded),
+                        [this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); }});
+}
+
+// What was never answerable may lie past a seal, and a restore goes on from the seal.
+Lsn Primary::reached() const { return std::min(store_.durable(), guard_->answerable()); }
+
+void Primary::on_home() {
+  guard_ = std::make_unique<mirror::Guard>(
+      env_, store_, site_->cuts().budget(), guard_options(),
+      mirror::Guard::Events{
+          [this] {
+            if (tap_) return tap_->delivered();
+            return sender_ ? sender_->delivered() : std::nullopt;
+          },
+          [this] { on_answerable(); }, [this] { set_present(frontend_ && guard_->is_present()); },
+          [this](const mirror::Custody& key) { site_->station().note_key(terms_.shard, key); },
+          [this] {
+            return sender_ && sender_->is_resuming() ? std::optional(gate_.answerable())
+                                                     : std::nullopt;
+          }});
+}
+
+mirror::Guard::Options Primary::guard_options() const {
+  const config::Config& config = site_->config();
+  const config::Node& node = site_->node();
+  const std::uint64_t shards_here =
+      std::ranges::count(config.shards, node.name, [&](const auto& entry) {
+        return wire::owner_of(terms_.epoch, entry.first, entry.second.home.at(node.site));
+      });
+  return {.neighbours = {terms_.shard, keepers_of(*site_), config.mirrors},
+          .epoch = terms_.epoch.number(),
+          .tail_bytes =
+              kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
+          .read_interval = etcd_interval(config, 1s)};
+}
+
+cut::GateEvents Primary::gate_events() {
+  return {.head = [this] { return store_.head(); },
+          .answerable = [this] { return gate_.answerable(); },
+          .on_complete =
+              [this](const cut::CompleteCut& cut) {
+                if (on_cut_) on_cut_(cut);
+                outbox_->cuts().add(cut);
+                if (tap_) tap_->on_complete(cut);
+                const rejoin::Interim& interim = site_->interim();
+                if (sender_ && interim.feeds_second_copies() && !interim.awaits_rejoin() &&
+                    sender_->status().committed_cut != 0) {
+                  site_->note_commit_at_standby();
+                }
+                ship();
+              },
+          .on_decided = [this] { ship(); }};
+}
+
+void Primary::ship() {
+  if (tap_) tap_->pump();
+  if (sender_) sender_->on_progress();
+}
+
+void Primary::serve() {
+  if (frontend_ || is_sealing_) return;
+  frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get());
+  set_present(guard_->is_present());
+  on_answerable();
+  events_.on_serving();
+}
+
+void Primary::set_present(bool is_present) {
+  if (is_present == gate_.is_joined()) return;
+  if (!is_present) {
+    gate_.leave();
+    stop_sender();
+    return site_->station().set_present(terms_.shard, false);
+  }
+  site_->station().set_present(terms_.shard, true);
+  start_sender();
+  gate_.join(site_->cuts().join(terms_.shard, gate_events()));
+}
+
+void Primary::set_terms(ship::Terms terms) {
+  terms_ = std::move(terms);
+  if (sender_) start_sender();
+}
+
+void Primary::pause_shipping(Callback<> done) {
+  if (!guard_) return done();
+  auto pause = [this, done = std::move(done)]() mutable {
+    if (is_sealing_) return;
+    is_paused_ = true;
+    stop_sender();
+    guard_->mirror_after(store_.head());
+    done();
+  };
+  rule_holds("change-volumes-alone") ? guard_->go_alone(std::move(pause)) : pause();
+}
+
+void Primary::resume_shipping() {
+  is_paused_ = false;
+  owes_note_ = true;
+  append_owed_note();
+  if (gate_.is_joined()) start_sender();
+}
+
+// Also an idle shard's cuts must get past the change.
+void Primary::append_owed_note() {
+  if (!owes_note_ || is_sealing_ || !store_.has_room(0, 1)) return;
+  owes_note_ = false;
+  store_.append_note({});
+}
+
+void Primary::stop_sender() {
+  sender_.reset();
+  tap_.reset();
+}
+
+void Primary::start_sender() {
+  stop_sender();
+  if (is_paused_) return;
+  sender_ = std::make_unique<ship::Sender>(
+      env_, *outbox_, finder_, site_->pacing(), terms_,
+      ship::Sender::Events{[this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
+                           [this] { clearance_->accuse("the standby"); }});
+  sender_->aim_at(standby_nodes_);
+  follow_rejoin();
+}
+
+void Primary::on_store_progress() {
+  append_owed_note();
+  if (clearance_) clearance_->on_store_progress();
+  if (guard_) guard_->on_store_progress();
+  on_answerable();
+  if (!outbox_ && store_.durable() - store_.scheduled() >= std::min(store_.capacity() / 8, kMiB)) {
+    store_.set_apply_limit(store_.durable());
+  }
+}
+
+void Primary::on_answerable() {
+  // Before the replies, so that a kill right after one finds the note on its way.
+  if (guard_ && (frontend_ || is_sealing_)) {
+    clearance_->tell(guard_->is_mirrored() ? kNoteGapMirrored : kNoteGapAlone);
+  }
+  if (frontend_) frontend_->on_store_progress();
+  if (sender_) {
+    ship();
+  } else if (outbox_) {
+    outbox_->make_room(std::nullopt);
+  }
+}
+
+void Primary::shut_down(Callback<> done) {
+  const Error reason{"the node is stopping", ESHUTDOWN};
+  if (!sender_) {
+    close(reason);
+    return env_.loop.post(std::move(done));
+  }
+  is_sealing_ = true;
+  // The clearance goes on: a kill during the wait must find the last writes noted in etcd.
+  if (frontend_) std::exchange(frontend_, nullptr)->close(reason);
+  guard_->seal(std::move(done));
+}
+
+void Primary::note_the_end() {
+  if (clearance_) clearance_->note_the_end();
+}
+
+void Primary::close(const Error& reason) {
+  if (frontend_) std::exchange(frontend_, nullptr)->close(reason);
+  set_present(false);
+  clearance_.reset();
+  guard_.reset();
+}
+
+void Primary::describe(admin::proto::ShardStatus& status) const {
+  status.set_phase(frontend_ ? admin::proto::ShardStatus::SERVING
+                             : admin::proto::ShardStatus::STARTING);
+  if (!outbox_) return;
+  status.set_is_in_step(true);
+  describe_backlog(*outbox_, status);
+  if (frontend_) status.set_exposure(guard_->exposure());
+  if (frontend_) status.set_is_mirrored(guard_->is_mirrored());
+  if (frontend_) status.set_sickness(guard_->sickness());
+  if (sender_) {
+    describe_shipping(sender_->status(), status);
+    site_->interim().correct(status);
+    if (tap_) rejoin::Interim::describe_second_copy(tap_->status(), status);
+  } else if (is_paused_) {
+    status.set_problem("is not shipping while its volumes change");
+    status.set_backlog_bytes(store_.head() - outbox_->limit());
+  } else if (frontend_) {
+    if (!status.sickness().empty()) return;
+    status.set_problem("cannot answer writes until it reaches a neighbour or etcd");
+  } else if (clearance_) {
+    status.set_problem(clearance_->problem());
+  }
+}
+
+}  // namespace tidemark::source

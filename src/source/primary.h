@@ -1,0 +1,103 @@
+// A shard while its site is the source: serves its volumes, takes part in cuts, and ships.
+// It first has its disk cleared: see clearance.h.
+#pragma once
+
+#include <memory>
+
+#include "admin/admin.pb.h"
+#include "mirror/guard.h"
+#include "mirror/switched_gate.h"
+#include "rejoin/tap.h"
+#include "source/clearance.h"
+#include "source/frontend.h"
+#include "source/source_site.h"
+
+namespace tidemark::source {
+
+class Primary {
+ public:
+  struct Options {
+    const config::Shard& shard;
+    std::string folder;
+    std::string backlog_folder;
+    Lsn epoch_begin{};
+    Clearance::Past past = Clearance::Past::kAny;
+    bool has_run_all_along = false;
+    std::function<bool()> is_newcomer;
+  };
+  // None may destroy the primary before it returns.
+  struct Events {
+    Callback<> on_serving;
+    Callback<wire::Epoch> on_higher_epoch;
+    Callback<std::string> on_lost;      // This disk lacks acknowledged writes; says who knows.
+    Callback<std::string> on_stranded;  // As in mirror::Homecoming.
+    Callback<> on_noted;                // etcd knows this run.
+  };
+
+  static Result<std::unique_ptr<Primary>> start(env::Env env, store::Store& store, SourceSite& site,
+                                                const Options& options, Events events);
+  // Serves and applies, with no cuts and no shipping.
+  static std::unique_ptr<Primary> start_unreplicated(env::Env env, store::Store& store);
+  Primary(env::Env env, store::Store& store, Events events);
+  ~Primary();
+
+  Frontend* frontend() const { return frontend_.get(); }  // Null until it serves.
+  void on_store_progress();
+  // Tells of each complete cut, before the applier can pass it.
+  void watch_cuts(Callback<const cut::CompleteCut&> on_cut) { on_cut_ = std::move(on_cut); }
+  // Greets the standby anew, with these.
+  void set_terms(ship::Terms terms);
+  // Call when the config has changed. The volumes follow set_terms() alone.
+  void follow_config();
+  void apply_up_to(Lsn lsn) { outbox_->apply_up_to(lsn); }
+  void follow_standby();  // Call when the site record has changed.
+  // Goes on serving, but until resume_shipping() no record can reach the standby, also by way of a
+  // stand-in. Later ones reach it only after the terms that are set by then.
+  void pause_shipping(Callback<> done);
+  void resume_shipping();
+  bool is_paused() const { return is_paused_; }
+  // Stops serving, and seals the shard so that another node can stand in for it.
+  void shut_down(Callback<> done);
+  // Call before close(), unless the process is ending: etcd then learns of the last writes.
+  void note_the_end();
+  void close(const Error& reason);
+  void describe(admin::proto::ShardStatus& status) const;
+
+ private:
+  void seek_clearance(const Options& options);
+  Clearance::Site clearance_site() const;
+  void on_home();
+  Lsn reached() const;
+  mirror::Guard::Options guard_options() const;
+  void serve();
+  void set_present(bool is_present);
+  void start_sender();
+  void stop_sender();
+  void follow_rejoin();
+  void ship();
+  void append_owed_note();
+  void on_answerable();
+  cut::GateEvents gate_events();
+
+  env::Env env_;
+  store::Store& store_;
+  Events events_;
+  SourceSite* site_ = nullptr;  // Null without replication.
+  ship::Terms terms_;
+  Callback<const cut::CompleteCut&> on_cut_;
+  std::vector<std::string> standby_nodes_;
+  mirror::SwitchedGate gate_;
+  std::unique_ptr<ship::Outbox> outbox_;
+  std::unique_ptr<Clearance> clearance_;
+  std::unique_ptr<mirror::Guard> guard_;
+  // Outlasts each sender, since freeing it would hold up writes.
+  refer::Finder finder_{refer::window_bytes(store_.capacity())};
+  std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts, unless it is paused.
+  std::unique_ptr<rejoin::Tap> tap_;      // Beside it, during a rejoin.
+  bool is_paused_ = false;
+  bool owes_note_ = false;
+  bool is_sealing_ = false;
+  std::shared_ptr<Frontend> frontend_;
+};
+
+}  // namespace tidemark::source

@@ -1,0 +1,152 @@
+#include "source/source_site.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "wire/members.h"
+
+namespace tidemark::source {
+namespace {
+
+std::vector<std::string> shard_names(const config::Config& config) {
+  const auto names = std::views::keys(config.shards);
+  return {names.begin(), names.end()};
+}
+
+mirror::Group group_of(const config::Config& config, const std::string& site,
+                       const wire::Epoch& epoch, const rejoin::Interim& interim) {
+  const auto nodes = config.nodes_of(site);
+  mirror::Group group{epoch.number(), {nodes.begin(), nodes.end()}};
+  group.journal_bytes = config.journal_size;
+  for (const auto& [name, shard] : config.shards) {
+    group.shards[name] = {
+        terms_of(shard, epoch), interim.standby_of(shard),
+        mirror::peers_of(wire::owner_of(epoch, name, shard.home.at(site)), nodes)};
+  }
+  return group;
+}
+
+void describe_absent(const mirror::AbsentShard& shard, admin::proto::ShardStatus& status) {
+  status.set_name(shard.name);
+  status.set_is_stand_in(true);
+  status.set_is_in_step(true);
+  if (shard.shipping) describe_shipping(*shard.shipping, status);
+  status.set_phase(shard.obstacle.empty() ? admin::proto::ShardStatus::RECEIVING
+                                          : admin::proto::ShardStatus::STOPPED);
+  if (shard.obstacle.empty()) return;
+  status.set_problem(fmt::format(
+      "its node is away and cannot be stood in for, as {}. The whole image stalls until you "
+      "start that node again, rebuild it with `tidemark restore`, or give that image up with "
+      "`tidemark detach`",
+      shard.obstacle));
+}
+
+}  // namespace
+
+void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardStatus& status) {
+  if (!shipping.problem.empty()) status.set_problem("is not shipping: " + shipping.problem);
+  status.set_is_connected(shipping.is_connected);
+  status.set_is_in_step(!shipping.standby_lacks_image);
+  status.set_is_outsider(shipping.is_outsider);
+  status.set_committed_cut(shipping.committed_cut);
+  status.set_committed_lsn(shipping.committed_lsn);
+  if (shipping.lag) status.set_lag_ns(shipping.lag->count());
+  status.set_next_cut(shipping.oldest_waiting_cut);
+  status.set_backlog_bytes(shipping.backlog_bytes);
+  status.set_is_by_reference(shipping.is_by_reference);
+  status.set_is_standby_full(shipping.is_standby_full);
+  if (shipping.compared) status.set_compared(*shipping.compared);
+  status.set_shipped_bytes(shipping.shipped_bytes);
+  status.set_wire_bytes(shipping.wire_bytes);
+  if (!shipping.newest) return;
+  const auto& [whole, cut, lag] = *shipping.newest;
+  const std::uint64_t id = std::to_underlying(wire::shard_id(status.name()));
+  *status.mutable_left_behind() = whole.left_behind();
+  status.set_is_outsider(
+      std::ranges::binary_search(whole.newcomers(), id) ||
+      (shipping.is_outsider && !std::ranges::binary_search(whole.left_behind(), id)));
+  status.mutable_newest()->set_is_in_step(cut != 0);
+  status.mutable_newest()->set_committed_cut(cut);
+  if (lag) status.mutable_newest()->set_lag_ns(lag->count());
+}
+
+ship::Terms terms_of(const config::Shard& shard, const wire::Epoch& epoch) {
+  ship::Terms terms{.shard = shard.name, .epoch = epoch};
+  for (const config::Volume& volume : shard.volumes) {
+    terms.volumes[volume_id(volume.name)] = volume.size;
+  }
+  return terms;
+}
+
+SourceSite::SourceSite(env::Env env, const config::Config& config, const config::Node& node,
+                       const wire::SiteRecord& record, Callback<const wire::SiteRecord&> on_news)
+    : env_(env),
+      config_(config),
+      node_(node),
+      epoch_(record.epoch()),
+      interim_(env, config, node, record, std::move(on_news)),
+      cuts_(cut::Cuts::start(env, cut_options())),
+      pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
+      station_(env, *cuts_, node.name, node.data_dir,
+               group_of(config, node.site, epoch_, interim_)) {}
+
+cut::Options SourceSite::cut_options() const {
+  return {.node = node_.name,
+          .epoch = epoch_.number(),
+          .site_nodes = config_.nodes_of(node_.site),
+          .shards = shard_names(config_),
+          .period = config_.cut_period,
+          .hold_limit = config_.cut_hold_limit,
+          // Second copies have one image, and rely on cuts stopping when a shard's owner is lost.
+          .passes_laggards = !interim_.feeds_second_copies()};
+}
+
+void SourceSite::follow(const wire::SiteRecord& record) {
+  if (!interim_.follow(record)) return;
+  cuts_->retune(cut_options());
+  station_.set_group(group_of(config_, node_.site, epoch_, interim_));
+}
+
+void SourceSite::follow_config() {
+  interim_.follow_config();
+  cuts_->retune(cut_options());
+  pacing_.set_group(config_.shards.size(), config_.bandwidth_cap.value_or(0));
+  if (pacer_) start_pacer();
+  station_.set_group(group_of(config_, node_.site, epoch_, interim_));
+}
+
+void SourceSite::start_pacer() {
+  pacer_.reset();
+  const auto nodes = config_.nodes_of(node_.site);
+  const auto shards = shard_names(config_);
+  pacer_ = std::make_unique<pace::Pacer>(env_, std::set(nodes.begin(), nodes.end()),
+                                         std::set(shards.begin(), shards.end()),
+                                         config_.bandwidth_cap.value_or(0));
+}
+
+void SourceSite::set_leader(const std::string& leader) {
+  leader == node_.name ? start_pacer() : pacer_.reset();
+  cuts_->set_leader(leader);
+  pacing_.set_leader(leader);
+  station_.set_leader(leader);
+}
+
+void SourceSite::describe(admin::proto::NodeStatus& status) const {
+  for (const auto& shard : station_.absent_shards()) {
+    describe_absent(shard, *status.add_shards());
+    interim_.correct(*status.mutable_shards()->rbegin());
+  }
+  status.set_bandwidth_cap(pacing_.cap());
+  const cut::Stats stats = cuts_->stats();
+  admin::proto::CutStatus& cuts = *status.mutable_cuts();
+  if (stats.bound_width) cuts.set_bound_width_ns(stats.bound_width->count());
+  cuts.set_marked(stats.marked);
+  cuts.set_completed(stats.completed);
+  cuts.mutable_holds()->Assign(stats.holds.begin(), stats.holds.end());
+  cuts.set_longest_hold_ns(stats.longest_hold.count());
+  cuts.set_long_holds(stats.long_holds);
+  cuts.set_has_held_long_lately(stats.has_held_long_lately);
+  for (const std::string& shard : stats.blocking_shards) cuts.add_blocking_shards(shard);
+}
+
+}  // namespace tidemark::source

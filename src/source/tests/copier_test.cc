@@ -1,0 +1,79 @@
+#include "source/copier.h"
+
+#include <gtest/gtest.h>
+
+#include "fake/world.h"
+#include "simulator/image.h"
+
+namespace tidemark::source {
+namespace {
+
+constexpr std::uint64_t kSize = kMiB;
+
+// Slow, like a shard whose journal is full. Its second half starts as a hole.
+class SlowVolume : public nbd::Export {
+ public:
+  explicit SlowVolume(fake::World& world)
+      : content(simulator::fresh_bytes(world.random(), kSize / 2) + Bytes(kSize / 2, '\0')),
+        world_(world) {}
+
+  std::uint64_t size() const override { return kSize; }
+  bool read_only() const override { return false; }
+  void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
+    world_.after(3ms, [data = content.substr(offset, length), done = std::move(done)]() mutable {
+      done(data);
+    });
+  }
+  void write(std::uint64_t offset, ByteView data, bool, Callback<Status> done) override {
+    // The extra nanoseconds keep the writes in order.
+    world_.after(2ms + Nanos(++writes_),
+                 [this, offset, copy = Bytes(data), done = std::move(done)]() mutable {
+                   content.replace(offset, copy.size(), copy);
+                   standby.replace(offset, copy.size(), copy);
+                   done({});
+                 });
+  }
+  void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
+    write(offset, Bytes(length, '\0'), fua, std::move(done));
+  }
+  void flush(Callback<Status> done) override { done({}); }
+  void block_status(std::uint64_t offset, std::uint64_t length,
+                    Callback<Result<std::vector<nbd::Run>>> done) override {
+    const std::uint64_t zeroes =
+        std::min<std::uint64_t>(content.find_first_not_of('\0', offset) - offset, length);
+    const nbd::Run run = zeroes >= 512 ? nbd::Run{zeroes, true} : nbd::Run{length, false};
+    world_.after(1ms, [run, done = std::move(done)]() mutable { done(std::vector{run}); });
+  }
+
+  Bytes content;
+  Bytes standby = Bytes(kSize, 'x');
+
+ private:
+  fake::World& world_;
+  std::int64_t writes_ = 0;
+};
+
+// copy-around-new-writes
+TEST(Copier, SendsEveryByteAndUndoesNoWrite) {
+  fake::World world;
+  const auto volume = std::make_shared<SlowVolume>(world);
+  Bytes expected = volume->content;
+  bool is_copied = false;
+  Copier copier(world.add_machine("node", "east").env(), volume, 0,
+                {[] { return true; }, [&](std::uint64_t offset) { is_copied = offset == kSize; }});
+  const auto client = copier.watched();
+  while (!is_copied) {
+    ASSERT_LT(world.now(), 10s);
+    const Bytes data = simulator::fresh_bytes(world.random(), 100);
+    const std::uint64_t offset = world.random().below(kSize - data.size());
+    expected.replace(offset, data.size(), data);
+    client->write(offset, data, false, [](const Status&) {});
+    world.run_for(200us);
+  }
+  world.run_for(10ms);
+  EXPECT_TRUE(volume->content == expected);
+  EXPECT_TRUE(volume->standby == expected);
+}
+
+}  // namespace
+}  // namespace tidemark::source

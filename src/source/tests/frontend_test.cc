@@ -1,0 +1,80 @@
+#include "source/frontend.h"
+
+#include "store/tests/rig.h"
+
+namespace tidemark::source {
+namespace {
+
+using store::kData;
+using store::kLog;
+
+class FrontendTest : public testing::Test, public store::Rig {
+ protected:
+  void SetUp() override {
+    options.journal_size = 32 * kMiB;
+    restart();
+    frontend = std::make_shared<Frontend>(*store, nullptr);
+    store->set_events({.on_progress = [this] { frontend->on_store_progress(); }});
+  }
+
+  Callback<Status> noted(std::string name) {
+    return [this, name = std::move(name)](const Status& outcome) {
+      answers += name + (outcome ? " " : "-failed ");
+    };
+  }
+  void prepare_a_little() {
+    frontend->open(kData)->write_lent(0, large, false, noted("large"));
+    ASSERT_TRUE(wait_until([&] { return store->prepared_records() == 3; }));
+    ASSERT_EQ(store->head(), Lsn{});
+  }
+
+  const Bytes large = store::pattern(1, 4 * kMiB + 5);
+  std::shared_ptr<Frontend> frontend;
+  std::string answers;
+};
+
+TEST_F(FrontendTest, NeitherAPlainWriteNorAReadOfItIsAnsweredUntilItIsDurable) {
+  machine.timing().disk = fake::kHung;
+  const auto log = frontend->open(kLog);
+  log->write(0, "new", false, noted("write"));
+  log->read(0, 3, [this](const Result<Bytes>& data) { answers += data.value_or("?"); });
+  log->flush(noted("flush"));
+  world.run_for(1s);
+  EXPECT_EQ(answers, "flush ");
+  machine.timing().disk = {};
+  world.run_for(1s);
+  EXPECT_EQ(answers, "flush write new");
+}
+
+TEST_F(FrontendTest, ALargeWriteTakesManyTurnsAndAppearsWholeAndInOrder) {
+  prepare_a_little();
+  frontend->open(kData)->write(0, "later", false, noted("small"));
+  EXPECT_EQ(read({kData, kMiB, 8}), Bytes(8, '\0'));
+  ASSERT_TRUE(wait_until([&] { return store->head() != Lsn{}; }));
+  EXPECT_GT(store->head() - Lsn{}, large.size());
+  ASSERT_TRUE(wait_until([&] { return answers == "large small "; }));
+  cut_power();
+  restart();
+  EXPECT_TRUE(read({kData, 0, large.size()}) == "later" + large.substr(5));
+}
+
+TEST_F(FrontendTest, ANoteInTheMidstOfALargeWriteMakesItBeginAgain) {
+  prepare_a_little();
+  store->append_note("note");
+  ASSERT_TRUE(wait_until([&] { return answers == "large "; }));
+  restart();
+  EXPECT_TRUE(read({kData, 0, large.size()}) == large);
+}
+
+TEST_F(FrontendTest, NothingIsLeftOfALargeWriteThatIsWithdrawn) {
+  prepare_a_little();
+  frontend->withdraw(kData);
+  frontend->open(kLog)->write(0, "next", false, noted("next"));
+  ASSERT_TRUE(wait_until([&] { return answers == "large-failed next "; }));
+  restart();
+  EXPECT_EQ(read({kLog, 0, 4}), "next");
+  EXPECT_EQ(read({kData, 0, 4}), Bytes(4, '\0'));
+}
+
+}  // namespace
+}  // namespace tidemark::source

@@ -1,0 +1,141 @@
+#include "standby/door.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/rules.h"
+#include "wire/record.h"
+
+namespace tidemark::standby {
+namespace {
+
+// Several cuts, and less than the owner's own site takes to give it up.
+constexpr Nanos kOwnersSilence = 200ms;
+
+}  // namespace
+
+Door::Door(env::Env env, const config::Config& config, const config::Node& node,
+           const config::Shard& shard, Events events)
+    : env_(env),
+      config_(config),
+      node_(node),
+      shard_(shard),
+      events_(std::move(events)),
+      callers_(env.network, ship::service_of(shard.name),
+               {[this](const env::Peer& peer) { return may_call(peer); },
+                [this](wire::CallerId caller, ship::proto::ToStandby message, Bytes body) {
+                  on_request(caller, std::move(message), std::move(body));
+                },
+                [this](wire::CallerId caller) {
+                  if (caller == sender_) hang_up();
+                }}) {}
+
+bool Door::may_call(const env::Peer& peer) const {
+  if (peer.is_operator || !config_.nodes.contains(peer.name)) return false;
+  const config::Node& caller = config_.nodes.at(peer.name);
+  return caller.site != node_.site || is_at_source() || config_.has_copy_on(shard_.name, caller);
+}
+
+bool Door::is_partner(wire::CallerId caller) const {
+  const auto peer = config_.nodes.find(callers_.peer(caller).name);
+  return peer != config_.nodes.end() && peer->second.site == node_.site && !is_at_source();
+}
+
+Status Door::check_stand_in(const ship::proto::Hello& hello) const {
+  if (!rule_holds("ship-only-your-own")) return {};
+  if (hello.has_layout()) return fail("only {} may ship shard {}", owner(), shard_.name);
+  if (sender_ && !is_sender_a_stand_in_ && env_.clock.steady() - heard_at_ < kOwnersSilence) {
+    return std::unexpected(Error{fmt::format("{} still ships it", owner()), EAGAIN});
+  }
+  return {};
+}
+
+const std::string& Door::owner() const {
+  const wire::Epoch& epoch = events_.epoch();
+  return wire::owner_of(epoch, shard_.name, shard_.home.at(epoch.source_site()));
+}
+
+bool Door::is_stand_in(wire::CallerId caller) const {
+  return !is_partner(caller) && callers_.peer(caller).name != owner();
+}
+
+void Door::hang_up() {
+  if (!sender_) return;
+  callers_.drop(*std::exchange(sender_, std::nullopt));
+  std::exchange(replica_, nullptr)->disconnect();
+}
+
+void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Bytes body) {
+  // A reload may have ended its right since it called.
+  if (!may_call(callers_.peer(caller)))
+    return caller == sender_ ? hang_up() : callers_.drop(caller);
+  if (caller == sender_) {
+    heard_at_ = env_.clock.steady();
+    // A partner that is behind has an older layout, and sends nothing after its hello.
+    if (const auto layout = std::exchange(partner_layout_, std::nullopt)) {
+      if (!events_.take_layout(*layout)) return hang_up();
+    }
+    return replica_->on_message(std::move(message), std::move(body));
+  }
+  if (!message.has_hello()) return;  // The rest of a stream that was refused.
+  const auto replica = admit(caller, message.hello());
+  if (!replica) return refuse(caller, replica.error());
+  hang_up();
+  last_refusal_.clear();
+  sender_ = caller;
+  is_sender_a_stand_in_ = is_stand_in(caller);
+  heard_at_ = env_.clock.steady();
+  partner_layout_.reset();
+  if (is_partner(caller) && message.hello().has_layout())
+    partner_layout_ = message.hello().layout();
+  replica_ = *replica;
+  auto on_error = [this, caller](const Error& error) {
+    refuse(caller, error);
+    sender_.reset();
+    std::exchange(replica_, nullptr)->disconnect();
+  };
+  replica_->connect(
+      is_partner(caller), message.hello().is_other_copy_sick(),
+      [this, caller](env::Message reply) { callers_.send(caller, std::move(reply)); }, on_error);
+}
+
+Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& hello) {
+  // A partner's epoch comes by way of the site's leader, with the site's own standing in it.
+  if (hello.epoch().number() > events_.epoch().number() && !is_partner(caller)) {
+    events_.on_higher_epoch(hello.epoch());
+  }
+  const wire::Epoch& epoch = events_.epoch();
+  if (hello.epoch().number() < epoch.number()) {
+    return fail("site {} was promoted, and is the source of epoch {}", epoch.source_site(),
+                epoch.number());
+  }
+  auto replica = events_.replica();
+  TRY(replica);
+  if (hello.epoch().number() != (*replica)->terms().epoch.number()) {
+    return std::unexpected(Error{"the standby is entering the epoch", EAGAIN});
+  }
+  if (is_partner(caller) && sender_ && !is_partner(*sender_)) {
+    return std::unexpected(Error{"this copy takes the stream from the source itself", EBUSY});
+  }
+  TRY(wire::check_format("the source's shipping protocol", hello.version(),
+                         ship::kProtocolVersion));
+  if (is_stand_in(caller)) TRY(check_stand_in(hello));
+  if (hello.has_layout() && !is_partner(caller)) TRY(events_.take_layout(hello.layout()));
+  return replica;
+}
+
+// The caller hangs up when it has read this.
+void Door::refuse(wire::CallerId caller, const Error& reason) {
+  const bool is_routine = reason.code == EAGAIN || reason.code == EBUSY || is_partner(caller);
+  if (!is_routine && std::exchange(last_refusal_, reason.message) != reason.message) {
+    env_.log.warn("{}: refused {}: {}", shard_.name, callers_.peer(caller).name, reason.message);
+  }
+  ship::proto::ToSource message;
+  message.mutable_refusal()->set_reason(reason.message);
+  message.mutable_refusal()->set_is_brief(reason.code == EAGAIN);
+  message.mutable_refusal()->set_is_sick(reason.code == ship::kSick);
+  *message.mutable_refusal()->mutable_epoch() = events_.epoch();
+  callers_.send(caller, wire::pack(message));
+}
+
+}  // namespace tidemark::standby

@@ -1,0 +1,56 @@
+// Where a shard is called by the other site's source, or by its partner copy, whatever the shard's
+// role. This is the fence: a caller from an older epoch is told of the newer one, and nothing of
+// its is taken. Of the source's nodes only the shard's owner may name its volumes, and another may
+// stand in for it only while it is silent.
+#pragma once
+
+#include <string>
+
+#include "config/config.h"
+#include "standby/replica.h"
+#include "wire/callers.h"
+
+namespace tidemark::standby {
+
+class Door {
+ public:
+  struct Events {
+    std::move_only_function<const wire::Epoch&()> epoch;
+    std::move_only_function<Result<Replica*>()> replica;  // Or why there is none.
+    Callback<wire::Epoch> on_higher_epoch;
+    // Fails unless the replica stays, and has this layout.
+    std::move_only_function<Status(const ship::proto::Layout&)> take_layout;
+  };
+
+  Door(env::Env env, const config::Config& config, const config::Node& node,
+       const config::Shard& shard, Events events);
+  // Call before the replica goes.
+  void hang_up();
+
+ private:
+  bool may_call(const env::Peer& peer) const;
+  // There the owner, or any node that stands in for it, ships to the second copy.
+  bool is_at_source() const { return events_.epoch().source_site() == node_.site; }
+  bool is_partner(wire::CallerId caller) const;
+  const std::string& owner() const;
+  bool is_stand_in(wire::CallerId caller) const;
+  Status check_stand_in(const ship::proto::Hello& hello) const;
+  void on_request(wire::CallerId caller, ship::proto::ToStandby message, Bytes body);
+  Result<Replica*> admit(wire::CallerId caller, const ship::proto::Hello& hello);
+  void refuse(wire::CallerId caller, const Error& reason);
+
+  env::Env env_;
+  const config::Config& config_;
+  const config::Node& node_;
+  const config::Shard& shard_;
+  mutable Events events_;
+  std::optional<wire::CallerId> sender_;
+  bool is_sender_a_stand_in_ = false;
+  Nanos heard_at_{};                                   // From the sender.
+  Replica* replica_ = nullptr;                         // While there is a sender.
+  std::optional<ship::proto::Layout> partner_layout_;  // Until its first message.
+  std::string last_refusal_;
+  wire::Callers<ship::proto::ToStandby> callers_;
+};
+
+}  // namespace tidemark::standby

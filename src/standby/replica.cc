@@ -1,0 +1,237 @@
+#include "standby/replica.h"
+
+#include "base/rules.h"
+#include "wire/record.h"
+
+namespace tidemark::standby {
+namespace {
+constexpr int kOfferedCuts = 64;
+constexpr Nanos kPartnerGrace = 500ms;  // A reload or a restart has it away for less.
+constexpr Nanos kPartnerGraceWhileSick = 5s;
+constexpr Nanos kUncalledDelay = 2s;
+constexpr Nanos kMostGreetingDelay = 200ms;
+constexpr Nanos kMostStuck = 2s;
+// A full disk is asked once for all that is still to come, not for the applier's next step. That
+// includes the journal's size, which staging leaves free, and a share for indexes and checksums.
+std::uint64_t space_to_catch_up(const store::Store& store, std::uint64_t unjournaled_bytes) {
+  if (store.space_wanted() == 0) return 0;
+  const std::uint64_t bytes = unjournaled_bytes + (store.head() - store.applied());
+  return store.space_wanted() + store.capacity() + bytes + bytes / 8;
+}
+
+}  // namespace
+
+Replica::Replica(env::Env env, ship::Terms terms, std::string partner, Events events)
+    : env_(env),
+      terms_(std::move(terms)),
+      partner_(std::move(partner)),
+      events_(std::move(events)),
+      worker_(env.loop.worker("unpack", env::Priority::kBackground)),
+      uncalled_(env.loop.timer([this] { lead_if_uncalled(); })),
+      grace_(env.loop.timer([this] { events_.on_offer(); })) {}
+
+Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& store,
+                                                ship::Terms terms, std::string partner,
+                                                ship::Commitment stored, Events events) {
+  auto replica =
+      std::make_unique<Replica>(env, std::move(terms), std::move(partner), std::move(events));
+  Replica* self = replica.get();
+  auto on_change = [self] {
+    if (self->receiver_) self->receiver_->on_inbox_change();
+    if (self->inbox_->is_settled()) self->events_.on_settled();
+  };
+  auto on_cuts = [self] {
+    if (self->leads_) self->events_.on_offer();
+  };
+  auto inbox = ship::Inbox::open(env, store, std::move(stored),
+                                 {std::move(self->events_.store), on_change, on_cuts});
+  TRY(inbox);
+  self->inbox_ = std::move(*inbox);
+  self->vitals_.emplace(
+      env, *self->inbox_,
+      ship::Vitals::Events{
+          [self] { return self->receiver_ && self->receiver_->is_full(); },
+          [self] { return self->receiver_ ? self->receiver_->reading_since() : std::nullopt; },
+          [self] { self->on_sick(); }});
+  self->disconnect();
+  self->leads_ = self->partner_.empty();
+  if (!self->partner_.empty()) {
+    const bool is_this_epoch = self->inbox_->newest().epoch() == self->terms_.epoch.number();
+    self->was_exact_ = is_this_epoch && ship::is_exact(self->inbox_->newest());
+    self->changes_.emplace(is_this_epoch ? self->inbox_->newest() : ship::proto::Progress{});
+  }
+  return replica;
+}
+
+void Replica::disconnect() {
+  receiver_.reset();
+  // At random, so that two uncalled copies do not keep displacing each other.
+  uncalled_->set(kUncalledDelay + Nanos(env_.loop.random() % kUncalledDelay.count()) / 2);
+}
+
+// Copies bring each other in step without the source.
+void Replica::lead_if_uncalled() {
+  if (receiver_ || leads_) return;
+  inbox_->is_in_step() && !vitals_->is_sick() ? lead(true) : disconnect();
+}
+
+void Replica::on_sick() {
+  if (!receiver_) return;
+  const bool can_be_relieved =
+      relay_ && relay_->has_sound_partner() && (confirmed() || vitals_->stuck_for() >= kMostStuck);
+  const bool cannot_greet =
+      !partner_.empty() && !receiver_->has_greeted() && vitals_->stuck_for() >= kMostGreetingDelay;
+  if (!vitals_->is_sick() || is_from_partner_ || !(can_be_relieved || cannot_greet) ||
+      !rule_holds("a-sick-copy-gives-way")) {
+    return receiver_->on_inbox_change();
+  }
+  lead(false);
+  receiver_->refuse({vitals_->sickness(), ship::kSick});
+}
+
+void Replica::connect(bool is_partner, bool is_partner_sick, Callback<env::Message> send,
+                      Callback<Error> on_error) {
+  is_from_partner_ = is_partner;
+  is_relieving_ = is_partner_sick;
+  vitals_->watch();
+  if (is_partner) lead(false);
+  receiver_ = std::make_unique<ship::Receiver>(
+      env_, *inbox_, *worker_, terms_,
+      ship::Receiver::Events{
+          .send = std::move(send),
+          .on_error = std::move(on_error),
+          .on_batch = [this](auto&&... batch) { on_batch(batch...); },
+          .confirmed = [this] { return confirmed(); },
+          .changes = [this](const auto& request,
+                            auto done) { events_.changes(request, std::move(done)); },
+          .is_sick = [this] { return vitals_->is_sick(); }});
+  receiver_->on_inbox_change();
+}
+
+void Replica::set_layout(ship::proto::Layout layout) {
+  terms_.layout = std::move(layout);
+  if (!partner_.empty()) lead(false);  // The next relay greets the partner with it.
+}
+
+// A source that only calls to see what a copy holds does not make it lead.
+void Replica::lead(bool leads) {
+  if (std::exchange(leads_, leads) == leads) return;
+  relay_.reset();
+  if (leads) start_relay();
+  events_.on_offer();
+}
+
+void Replica::start_grace() {
+  grace_->set(vitals_->is_sick() ? kPartnerGraceWhileSick : kPartnerGrace);
+}
+
+void Replica::start_relay() {
+  relay_.reset();
+  confirmed_cut_.reset();
+  std::exchange(is_relieving_, false) ? grace_->cancel() : start_grace();
+  relay_ = std::make_unique<ship::Relay>(
+      env_, *inbox_, *changes_, *vitals_, terms_, partner_,
+      [this] { env_.loop.post(lifetime_.guard([this] { on_confirmed(); })); });
+}
+
+void Replica::on_message(ship::proto::ToStandby message, Bytes body) {
+  if (message.has_batch()) source_backlog_bytes_ = message.batch().backlog_bytes();
+  if (!is_from_partner_) lead(true);
+  vitals_->watch();
+  if (receiver_) receiver_->on_message(std::move(message), std::move(body));
+}
+
+void Replica::on_batch(const ship::Pieces& pieces, ByteView data, const ship::proto::Batch& head) {
+  if (!changes_) return;
+  if (head.is_catch_up()) {
+    changes_.emplace(head.after());
+  } else {
+    changes_->add(pieces, head.after());
+  }
+  changes_->forget_up_to(Lsn{head.relay_exact()});
+  const bool is_exact = ship::is_exact(head.after());
+  const bool was_compared = std::exchange(was_exact_, is_exact) && !is_exact;
+  if (!relay_) return;
+  // That vouches only for this copy: where a first copy has not come, the partner's file differs.
+  if (was_compared && rule_holds("compare-the-partner-too")) return start_relay();
+  relay_->forward(pieces, data, head);
+}
+
+void Replica::on_confirmed() {
+  if (receiver_) receiver_->on_inbox_change();
+  const auto cut = confirmed() == nullptr ? std::nullopt : std::optional(confirmed()->next_cut());
+  if (confirmed_cut_ && !cut) start_grace();
+  if (std::exchange(confirmed_cut_, cut) != cut) events_.on_offer();
+}
+
+bool Replica::waits_for_partner() const {
+  if (!relay_ || (relay_->has_sick_partner() && !vitals_->is_sick())) return false;
+  const bool has_just_lost_it = confirmed_cut_ && confirmed() == nullptr;
+  return (grace_->is_set() || has_just_lost_it) && rule_holds("wait-a-moment-for-the-partner");
+}
+
+std::optional<site::proto::Offer> Replica::offer() const {
+  if (!leads_) return std::nullopt;
+  site::proto::Offer offer;
+  offer.set_shard(terms_.shard);
+  if (inbox_->durable().epoch() != terms_.epoch.number()) return offer;
+  std::uint64_t next_cut = inbox_->durable().next_cut();
+  if (confirmed() != nullptr && rule_holds("commit-waits-for-both-copies")) {
+    next_cut = std::min(next_cut, confirmed()->next_cut());
+  }
+  std::uint64_t first_cut = 0;
+  if (waits_for_partner()) {
+    if (confirmed() == nullptr) next_cut = 0;
+    first_cut = relay_->first_shared_cut();
+  }
+  for (wire::CutName& cut : inbox_->live_cuts(kOfferedCuts + 1)) {
+    if (cut.number() >= next_cut || offer.cuts_size() == kOfferedCuts) {
+      next_cut = std::min(next_cut, cut.number());
+      break;
+    }
+    if (cut.number() >= first_cut) *offer.add_cuts() = std::move(cut);
+  }
+  offer.set_last_cut(inbox_->last_cut());
+  // Stale cuts keep the journal full until the floor has passed them.
+  offer.set_next_cut(std::max(next_cut, inbox_->stale_below()));
+  return offer;
+}
+
+std::optional<ship::proto::HeldCut> Replica::describe(const wire::SiteRecord& known,
+                                                      admin::proto::ShardStatus& status) const {
+  wire::SiteRecord record = inbox_->commitment().record;
+  if (known.epoch().number() == record.epoch().number()) wire::raise(record, known);
+  auto held = inbox_->find(record.committed());
+  status.set_phase(admin::proto::ShardStatus::RECEIVING);
+  status.set_is_connected(receiver_ && !is_from_partner_);
+  status.set_is_in_step(held.has_value());
+  if (held) {
+    status.set_committed_cut(record.committed().number());
+    if (const auto age = ship::age_of(env_.clock, held->cut().at_standby())) {
+      status.set_lag_ns(age->count());
+    }
+  }
+  // Until it has heard of the committed cut's term, it does not know which of its cuts are stale.
+  if (held || record.committed().term() == inbox_->commitment().record.committed().term()) {
+    for (wire::CutName& cut : inbox_->live_cuts(kOfferedCuts)) {
+      *status.add_live_cuts() = std::move(cut);
+    }
+  }
+  status.set_next_cut(inbox_->durable().next_cut());
+  status.set_backlog_bytes(source_backlog_bytes_);
+  status.set_space_wanted_bytes(space_to_catch_up(
+      inbox_->store(), source_backlog_bytes_ + (receiver_ ? receiver_->waiting_bytes() : 0)));
+  status.set_is_by_reference(inbox_->durable().has_newest() || inbox_->durable().round() != 0);
+  if (vitals_->is_chronic()) status.set_sickness(vitals_->sickness());
+  status.set_is_standby_full(receiver_ && receiver_->is_full());
+  if (const auto& image = inbox_->commitment().image) {
+    status.set_image_cut(image->cut().name().number());
+    *status.mutable_image() = image->cut().name();
+    if (const auto age = ship::age_of(env_.clock, image->cut().at_standby())) {
+      status.set_image_age_ns(age->count());
+    }
+  }
+  return held ? held : inbox_->commitment().image;
+}
+
+}  // namespace tidemark::standby

@@ -1,0 +1,82 @@
+// A copy of a shard while its site is the standby. The copy that the source calls leads: it takes
+// the stream, relays it to its partner, and offers cuts for commit. The other only follows.
+// A leading copy that is sick gives the stream up, if its partner is sound.
+#pragma once
+
+#include <memory>
+
+#include "admin/admin.pb.h"
+#include "ship/receiver.h"
+#include "ship/relay.h"
+#include "site/site.pb.h"
+
+namespace tidemark::standby {
+
+class Replica {
+ public:
+  struct Events {
+    Callback<const ship::Commitment&, Callback<>> store;
+    Callback<> on_offer;    // offer() changed.
+    Callback<> on_settled;  // Recovery is over, and all that was received is durable.
+    // What this copy changed while it was a source, if it can tell.
+    Callback<const ship::proto::ChangesRequest&, Callback<ship::proto::Changes>> changes;
+  };
+
+  // `partner` is the node of the other copy. Empty if there is none.
+  static Result<std::unique_ptr<Replica>> start(env::Env env, store::Store& store,
+                                                ship::Terms terms, std::string partner,
+                                                ship::Commitment stored, Events events);
+  Replica(env::Env env, ship::Terms terms, std::string partner, Events events);
+
+  ship::Inbox& inbox() const { return *inbox_; }
+  const ship::Terms& terms() const { return terms_; }
+  void set_layout(ship::proto::Layout layout);  // Of the same volumes.
+  // A sender whose hello was in order. It replaces any earlier one.
+  void connect(bool is_partner, bool is_partner_sick, Callback<env::Message> send,
+               Callback<Error> on_error);
+  void disconnect();
+  bool is_connected() const { return receiver_ != nullptr; }
+  bool is_full() const { return receiver_ && receiver_->is_full(); }
+  void on_message(ship::proto::ToStandby message, Bytes body);
+
+  std::optional<site::proto::Offer> offer() const;
+  // Judged by `known` if that is later than the copy's own record.
+  // Gives the cut that it was judged by, if it holds that, or else its older image.
+  std::optional<ship::proto::HeldCut> describe(const wire::SiteRecord& known,
+                                               admin::proto::ShardStatus& status) const;
+
+ private:
+  void lead(bool leads);
+  void lead_if_uncalled();
+  void start_relay();
+  void start_grace();
+  void on_sick();
+  void on_batch(const ship::Pieces& pieces, ByteView data, const ship::proto::Batch& head);
+  void on_confirmed();
+  // For a moment after the copies part, only cuts that both hold are offered. Else each short
+  // absence would leave the committed cut on one node.
+  bool waits_for_partner() const;
+  const ship::proto::Progress* confirmed() const { return relay_ ? relay_->confirmed() : nullptr; }
+
+  env::Env env_;
+  ship::Terms terms_;
+  std::string partner_;
+  Events events_;
+  std::unique_ptr<ship::Inbox> inbox_;
+  std::optional<ship::RecentChanges> changes_;  // If there is a partner.
+  std::optional<ship::Vitals> vitals_;
+  std::unique_ptr<env::Worker> worker_;
+  std::unique_ptr<env::Timer> uncalled_;
+  std::unique_ptr<env::Timer> grace_;
+  std::unique_ptr<ship::Relay> relay_;
+  std::unique_ptr<ship::Receiver> receiver_;
+  bool was_exact_ = false;  // After the last batch.
+  bool is_from_partner_ = false;
+  bool is_relieving_ = false;  // The source has come from a sick partner.
+  bool leads_ = false;
+  std::optional<std::uint64_t> confirmed_cut_;
+  std::uint64_t source_backlog_bytes_ = 0;  // As last heard.
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::standby

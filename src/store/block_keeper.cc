@@ -1,0 +1,162 @@
+#include "store/block_keeper.h"
+
+namespace tidemark::store {
+namespace {
+
+constexpr Nanos kWarningInterval = 1min;
+
+struct AtRest {
+  Bytes content;
+  std::vector<BlockFacts> facts;
+};
+
+Result<AtRest> read_at_rest(const Volumes& volumes, const Extent& extent) {
+  const auto volume = volumes.holder_of(extent);
+  TRY(volume);
+  if (whole_blocks(extent, (*volume)->size()) != extent) {
+    return fail("{} bytes at offset {} are not whole blocks", extent.length, extent.offset);
+  }
+  Bytes content(blocks_to_hold(extent.length) * kBlockBytes, '\0');
+  auto facts = (*volume)->read_blocks(extent.offset / kBlockBytes, content);
+  TRY(facts);
+  content.resize(extent.length);
+  return AtRest{std::move(content), std::move(*facts)};
+}
+
+// Fills those of `found` that are empty.
+void take_wanted(ByteView content, std::span<const BlockSum> wanted, std::vector<Bytes>& found) {
+  for (std::size_t index = 0; index < found.size(); ++index) {
+    const ByteView block = content.substr(index * kBlockBytes, kBlockBytes);
+    if (found[index].empty() && block_sum(block) == wanted[index]) found[index] = block;
+  }
+}
+
+}  // namespace
+
+BlockKeeper::BlockKeeper(env::Env env, Host& host, std::string folder,
+                         std::shared_ptr<Volumes> volumes, Hooks hooks)
+    : env_(env),
+      host_(host),
+      folder_(std::move(folder)),
+      volumes_(std::move(volumes)),
+      hooks_(std::move(hooks)),
+      scrubber_(env, volumes_, {hooks_.has_replayed, [this] { host_.wake(); }}),
+      worker_(env.loop.worker("blocks", env::Priority::kBackground)) {}
+
+void BlockKeeper::set_on_bad(Callback<> on_bad) {
+  on_bad_ = on_bad ? std::make_shared<Callback<>>(std::move(on_bad)) : nullptr;
+}
+
+void BlockKeeper::announce() {
+  const std::uint64_t found = volumes_->tally().found;
+  if (std::exchange(announced_, found) == found) return;
+  if (const Nanos now = env_.clock.steady(); now >= next_warning_) {
+    next_warning_ = now + kWarningInterval;
+    env_.log.warn(
+        "{}: {} bad blocks found since the start, {} mended; if this recurs, replace the disk",
+        folder_, found, volumes_->tally().mended.load());
+  }
+  env_.loop.post(lifetime_.guard([this] {
+    if (const auto on_bad = on_bad_) (*on_bad)();
+  }));
+}
+
+std::vector<Extent> BlockKeeper::bad(VolumeId from_volume, std::uint64_t from_offset,
+                                     std::size_t max_runs) const {
+  std::vector<Extent> runs;
+  for (const auto& [id, volume] : volumes_->table()) {
+    if (id < from_volume || (id == from_volume && from_offset >= volume->size())) continue;
+    const std::uint64_t first = id == from_volume ? from_offset / kBlockBytes : 0;
+    for (const SumRun& run : volume->bad_runs(first, max_runs - runs.size())) {
+      runs.push_back(whole_blocks(
+          {id, run.first * kBlockBytes, (run.end - run.first) * kBlockBytes}, volume->size()));
+    }
+  }
+  return runs;
+}
+
+BlockCounts BlockKeeper::counts() const {
+  BlockCounts counts{.found = volumes_->tally().found,
+                     .mended = volumes_->tally().mended,
+                     .scrubbed_bytes = scrubber_.scrubbed_bytes()};
+  Nanos oldest = env_.clock.wall();
+  bool has_unscrubbed = false;
+  for (const auto& [id, volume] : volumes_->table()) {
+    const pb::Checksums record = volume->record();
+    counts.bad += volume->bad_blocks();
+    if (record.has_unknown()) {
+      counts.unknown_bytes += volume->size() - record.scrub_next() * kBlockBytes;
+    }
+    has_unscrubbed |= !record.has_scrubbed_at();
+    oldest = std::min(oldest, Nanos(record.scrubbed_at()));
+  }
+  if (!has_unscrubbed) counts.last_scrub = oldest;
+  return counts;
+}
+
+void BlockKeeper::inspect(const Extent& extent, Callback<Result<std::vector<BlockFacts>>> done) {
+  worker_->compute(
+      [volumes = volumes_, extent]() -> Result<std::vector<BlockFacts>> {
+        auto at_rest = read_at_rest(*volumes, extent);
+        TRY(at_rest);
+        return std::move(at_rest->facts);
+      },
+      [this, done = std::move(done)](auto facts) mutable {
+        host_.wake();
+        done(std::move(facts));
+      });
+}
+
+void BlockKeeper::find(const Extent& extent, std::vector<BlockSum> wanted,
+                       Callback<Result<std::vector<Bytes>>> done) {
+  const auto look_at_rest = [volumes = volumes_, extent, wanted]() -> Result<std::vector<Bytes>> {
+    auto at_rest = read_at_rest(*volumes, extent);
+    TRY(at_rest);
+    if (wanted.size() != at_rest->facts.size()) return fail("each block needs one checksum");
+    std::vector<Bytes> found(wanted.size());
+    take_wanted(at_rest->content, wanted, found);
+    // This copy may have lost only its checksums, and the caller's decide just as well.
+    if (std::ranges::count(at_rest->facts, BlockState::kLost, &BlockFacts::state) > 0) {
+      const auto volume = volumes->holder_of(extent);
+      TRY(volume);
+      if ((*volume)->file().read(extent.offset, at_rest->content)) {
+        take_wanted(at_rest->content, wanted, found);
+      }
+    }
+    return found;
+  };
+  worker_->compute(look_at_rest, [this, extent, wanted, done = std::move(done)](
+                                     Result<std::vector<Bytes>> found) mutable {
+    host_.wake();
+    if (!found || std::ranges::none_of(*found, &Bytes::empty)) return done(std::move(found));
+    hooks_.read_newest(extent, [wanted = std::move(wanted), found = std::move(*found),
+                                done = std::move(done)](const Result<Bytes>& newest) mutable {
+      if (newest) take_wanted(*newest, wanted, found);
+      done(std::move(found));
+    });
+  });
+}
+
+void BlockKeeper::put_back(VolumeId volume, std::uint64_t offset, std::vector<Bytes> blocks,
+                           Callback<Result<std::size_t>> done) {
+  worker_->compute(
+      [volumes = volumes_, volume, offset, blocks = std::move(blocks)]() -> Result<std::size_t> {
+        if (offset % kBlockBytes != 0) return fail("no block begins at offset {}", offset);
+        std::size_t taken = 0;
+        for (std::size_t index = 0; index < blocks.size(); ++index) {
+          if (blocks[index].empty()) continue;
+          const auto holder = volumes->holder_of({volume, offset, index * kBlockBytes + 1});
+          TRY(holder);
+          const auto is_taken = (*holder)->put_back(offset / kBlockBytes + index, blocks[index]);
+          TRY(is_taken);
+          taken += *is_taken ? 1 : 0;
+        }
+        return taken;
+      },
+      [this, done = std::move(done)](auto taken) mutable {
+        host_.wake();
+        done(std::move(taken));
+      });
+}
+
+}  // namespace tidemark::store

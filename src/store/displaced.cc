@@ -1,0 +1,182 @@
+#include "store/displaced.h"
+
+#include <bitset>
+
+#include "base/rules.h"
+#include "base/zeroes.h"
+#include "store/extent_map.h"
+
+namespace tidemark::store {
+namespace {
+
+using Contents = std::map<std::uint64_t, Bytes>;  // By offset.
+
+// The offsets of the blocks in which `data` has a mark.
+std::vector<std::uint64_t> marked_blocks(VolumeId volume, std::uint64_t offset, ByteView data) {
+  std::vector<std::uint64_t> blocks;
+  for (std::uint64_t skipped = 0; skipped < data.size();) {
+    const auto marked = find_mark(volume, offset + skipped, data.substr(skipped));
+    if (!marked) break;
+    blocks.push_back(*marked);
+    skipped = *marked + kBlockBytes - offset;
+  }
+  return blocks;
+}
+
+// One block, followed from its volume through what lies over it.
+class Versions {
+ public:
+  static Result<Versions> read(Volume& volume, std::uint64_t offset,
+                               Volume::Unreadable unreadable) {
+    Versions versions(whole_blocks({volume.id(), offset, 1}, volume.size()));
+    const auto facts = volume.read_blocks(offset / kBlockBytes, versions.content_, unreadable);
+    TRY(facts);
+    const BlockState state = facts->front().state;
+    // In a volume that has its checksums, an unknown block is one that a crash may have torn.
+    const bool is_sound = state == BlockState::kKnown || state == BlockState::kAdopted ||
+                          (state == BlockState::kUnknown && volume.record().has_unknown());
+    versions.set_lost(versions.block_, !is_sound);
+    versions.look();
+    return versions;
+  }
+
+  Status lay(Staging& layer) {
+    const auto others = layer.read(block_, content_);
+    TRY(others);
+    const auto was_lost = std::exchange(lost_, {});
+    for (const Extent& other : *others) set_lost(other, true);
+    lost_ &= was_lost;
+    look();
+    return {};
+  }
+
+  void lay(const Change& change) {
+    const Extent part = intersection(change.extent, block_);
+    const ByteView data = change.slice(part.offset, part.end()).data;
+    content_.replace(part.offset - block_.offset, part.length,
+                     data.empty() ? ByteView(Bytes(part.length, '\0')) : data);
+    set_lost(part, false);
+    look();
+  }
+
+  bool is_worth_keeping() const { return !is_zeroes(last_sound_); }
+  const Bytes& last_sound() const { return last_sound_; }
+
+ private:
+  explicit Versions(const Extent& block) : block_(block) {}
+
+  void set_lost(const Extent& part, bool is_lost) {
+    for (auto at = part.offset; at < part.end(); ++at) lost_[at - block_.offset] = is_lost;
+  }
+
+  void look() {
+    for (std::uint64_t at = 0; at < block_.length; at += kMarkCellBytes) {
+      const Extent cell{block_.volume, block_.offset + at, kMarkCellBytes};
+      if (find_mark(cell.volume, cell.offset, ByteView(content_).substr(at, cell.length))) {
+        set_lost(cell, true);
+      }
+    }
+    if (lost_.none()) last_sound_ = content_;
+  }
+
+  Extent block_;
+  Bytes content_ = Bytes(kBlockBytes, '\0');
+  std::bitset<kBlockBytes> lost_;  // By byte, since the rest of a cut cell looks like data.
+  Bytes last_sound_;
+};
+
+Result<bool> has_block(env::File& file, std::uint64_t offset) {
+  const auto size = file.size();
+  TRY(size);
+  if (*size < offset + kBlockBytes) return false;
+  Bytes content(kBlockBytes, '\0');
+  TRY(file.read(offset, content));
+  return !is_zeroes(content);
+}
+
+Status store_blocks(env::Disk& disk, const std::string& shard_folder, const Volume& volume,
+                    const Contents& blocks, bool may_replace) {
+  if (blocks.empty()) return {};
+  TRY(disk.make_folders(disputed_folder(shard_folder)));
+  const auto file = disk.open(displaced_path(shard_folder, volume.name()), env::OpenMode::kCreate);
+  TRY(file);
+  for (const auto& [offset, content] : blocks) {
+    const Result<bool> is_taken = may_replace ? Result<bool>(false) : has_block(**file, offset);
+    TRY(is_taken);
+    if (!*is_taken) TRY((*file)->write(offset, content));
+  }
+  TRY((*file)->sync());
+  return disk.sync_folder(disputed_folder(shard_folder));
+}
+
+// Of one volume's blocks at these offsets, what was last sound by the end of the batch.
+Result<Contents> last_sound(Volume& volume, const std::vector<std::uint64_t>& offsets,
+                            const Stagings& layers, const Batch& batch,
+                            Volume::Unreadable unreadable) {
+  std::map<std::uint64_t, Versions> followed;
+  for (const std::uint64_t offset : offsets) {
+    auto versions = Versions::read(volume, offset, unreadable);
+    if (!versions) TRY(as_passing(std::unexpected(versions.error())));
+    for (const auto& layer : layers) TRY(versions->lay(*layer));
+    followed.emplace(offset, std::move(*versions));
+  }
+  for (const Record& record : batch.records()) {
+    const Extent& extent = record.extent;
+    if (record.kind == RecordKind::kNote || extent.volume != volume.id()) continue;
+    for (auto block = followed.lower_bound(extent.offset - extent.offset % kBlockBytes);
+         block != followed.end() && block->first < extent.end(); ++block) {
+      block->second.lay({extent, batch.payload_of(record)});
+    }
+  }
+  Contents blocks;
+  for (const auto& [offset, versions] : followed) {
+    if (versions.is_worth_keeping()) blocks.emplace(offset, versions.last_sound());
+  }
+  return blocks;
+}
+
+}  // namespace
+
+std::string disputed_folder(const std::string& shard_folder) { return shard_folder + "/disputed"; }
+
+std::string displaced_path(const std::string& shard_folder, const std::string& volume) {
+  return fmt::format("{}/{}.before-marks", disputed_folder(shard_folder), volume);
+}
+
+Status DisplacedByBatch::keep(const Batch& batch, const Volumes& volumes, const Stagings& layers) {
+  if (is_kept_ || !rule_holds("keep-what-a-mark-replaces")) return {};
+  const Volume::Unreadable unreadable = unreadable_after(tries_++);
+  std::map<VolumeId, std::vector<std::uint64_t>> marked;
+  for (const auto& [extent, data] : batch.changes()) {
+    for (const std::uint64_t offset : marked_blocks(extent.volume, extent.offset, data)) {
+      auto& offsets = marked[extent.volume];
+      if (offsets.empty() || offsets.back() != offset) offsets.push_back(offset);
+    }
+  }
+  for (const auto& [id, offsets] : marked) {
+    const auto volume = volumes.holder_of({id, offsets.back(), 1});
+    TRY(volume);
+    const auto blocks = last_sound(**volume, offsets, layers, batch, unreadable);
+    TRY(blocks);
+    TRY(as_passing(store_blocks(disk_, folder_, **volume, *blocks, true)));
+  }
+  is_kept_ = true;
+  return {};
+}
+
+Status keep_displaced(env::Disk& disk, const std::string& shard_folder, const WritePlan& plan,
+                      bool came_in_batch, Volume::Unreadable unreadable) {
+  if (!rule_holds("keep-what-a-mark-replaces")) return {};
+  Volume& volume = plan.volume();
+  Contents blocks;
+  for (const BlockWrite& write : plan.writes()) {
+    for (const std::uint64_t offset : marked_blocks(volume.id(), write.range.offset, write.data)) {
+      const auto versions = Versions::read(volume, offset, unreadable);
+      TRY(versions);
+      if (versions->is_worth_keeping()) blocks.emplace(offset, versions->last_sound());
+    }
+  }
+  return store_blocks(disk, shard_folder, volume, blocks, !came_in_batch);
+}
+
+}  // namespace tidemark::store

@@ -1,0 +1,200 @@
+#include "store/scrubber.h"
+
+#include "base/unfilled.h"
+
+namespace tidemark::store {
+namespace {
+
+constexpr Nanos kWatchInterval = 1s;
+constexpr Nanos kRestBetweenPasses = 24h;
+constexpr Nanos kPauseAfterFailure = 5s;
+constexpr std::size_t kMostUnwrittenSums = 1U << 19;
+constexpr std::uint64_t kStepBlocks = 256;
+constexpr std::uint64_t kBlocksBetweenSaves = 256 * kStepBlocks;
+
+// A pause is a multiple of what the step took, so a busy disk gets longer ones.
+struct Pace {
+  std::uint64_t bytes_per_second;
+  int pause_per_step;
+};
+constexpr Pace kSlow{8 * kMiB, 19};
+constexpr Pace kBrisk{64 * kMiB, 3};  // For blocks with no checksum, and near damage.
+constexpr Pace kAmidDamage{kGiB, 0};
+
+// By path, what is amiss with files. True if one is being put back.
+bool keep_up(const Volumes::Table& table, std::map<std::string, std::string>& troubles) {
+  bool is_copying = false;
+  for (const auto& [id, volume] : table) {
+    for (KeptFile* file : {&volume->file(), &volume->sums_file()}) {
+      const Result<bool> has_more = file->keep_up();
+      if (has_more && !*has_more) continue;
+      if (!has_more) volume->doubt_files();
+      is_copying |= has_more.has_value();
+      troubles[file->path()] =
+          has_more ? "it was deleted or replaced while in use, and is being put back"
+                   : has_more.error().message;
+    }
+  }
+  return is_copying;
+}
+
+// An older file nearly always lacks the newest write.
+Status look_at(Volume& volume) {
+  const auto size = volume.file().size();
+  TRY(size);
+  if (*size < volume.size()) {
+    volume.note_lost_from(*size);
+    TRY(volume.file().resize(volume.size()));
+  }
+  const pb::Checksums record = volume.record();
+  if (!record.has_watched_block()) return {};
+  Bytes content(kBlockBytes, '\0');
+  TRY(volume.read_blocks(record.watched_block(), content));
+  return {};
+}
+
+// Gives how many bytes of data there were.
+Result<std::uint64_t> check(Volume& volume, std::uint64_t first, std::uint64_t end,
+                            bool has_replayed) {
+  const env::Range range{first * kBlockBytes, (end - first) * kBlockBytes};
+  Bytes content;
+  resize_unfilled(content, range.length);
+  const bool was_cached = volume.file().read_cached(range.offset, content);
+  const auto all = volume.read_blocks(first, content);
+  TRY(all);
+  if (std::ranges::count(*all, BlockState::kUnknown, &BlockFacts::state) != 0) {
+    TRY(volume.adopt(first, end, has_replayed));
+  }
+  if (!was_cached) volume.file().evict(range);  // The cache is the engine's.
+  return kBlockBytes * std::ranges::count_if(*all, [](const BlockFacts& facts) {
+           return facts.sum != kSumOfZeroes || facts.state == BlockState::kUnknown;
+         });
+}
+
+}  // namespace
+
+Scrubber::Scrubber(env::Env env, std::shared_ptr<Volumes> volumes, Hooks hooks)
+    : env_(env),
+      volumes_(std::move(volumes)),
+      hooks_(std::move(hooks)),
+      watch_timer_(env.loop.timer([this] { watch(); })),
+      pause_(env.loop.timer([this] { start_step(); })),
+      worker_(env.loop.worker("scrub", env::Priority::kLeisurely)) {
+  watch_timer_->set(kWatchInterval);
+}
+
+void Scrubber::hurry() {
+  for (const auto& [id, volume] : volumes_->table()) volume->suspect();
+  if (!is_stepping_) pause_->set(0ns);
+}
+
+void Scrubber::watch() {
+  worker_->compute(
+      [table = volumes_->table()] {
+        Troubles troubles;
+        const bool is_copying = keep_up(table, troubles);
+        for (const auto& [id, volume] : table) std::ignore = look_at(*volume);
+        return std::pair(is_copying, std::move(troubles));
+      },
+      [this](std::pair<bool, Troubles> seen) {
+        auto& [is_copying, troubles] = seen;
+        for (const auto& [path, trouble] : troubles) {
+          if (troubles_[path] != trouble) env_.log.warn("{}: {}", path, trouble);
+        }
+        troubles_ = std::move(troubles);
+        watch_timer_->set(is_copying ? 1ms : kWatchInterval);
+        if (!is_stepping_ && !pause_->is_set()) start_step();
+        hooks_.on_step();
+      });
+}
+
+std::shared_ptr<Volume> Scrubber::choose() {
+  std::shared_ptr<Volume> chosen;
+  int highest = 0;
+  for (const auto& [id, volume] : volumes_->table()) {
+    if (volume->take_suspicion()) hurried_[volume->serial()] = blocks_to_hold(volume->size());
+    const pb::Checksums record = volume->record();
+    const Nanos rested = env_.clock.wall() - Nanos(record.scrubbed_at());
+    const bool is_due = record.scrub_next() != 0 || !record.has_scrubbed_at() ||
+                        std::chrono::abs(rested) > kRestBetweenPasses;
+    int urgency = is_due ? 1 : 0;
+    if (record.has_unknown()) urgency = 2;
+    // Those that are hurried take turns, as one of them may be for ever.
+    if (hurried_.contains(volume->serial())) urgency = id > last_chosen_ ? 4 : 3;
+    if (urgency > highest) std::tie(chosen, highest) = std::pair(volume, urgency);
+  }
+  if (chosen) last_chosen_ = chosen->id();
+  return chosen;
+}
+
+void Scrubber::start_step() {
+  const std::shared_ptr<Volume> volume = choose();
+  if (!volume) return;
+  is_stepping_ = true;
+  worker_->compute([volume, has_replayed = hooks_.has_replayed(),
+                    now = env_.clock.wall()] { return take_step(*volume, has_replayed, now); },
+                   [this, volume, began = env_.clock.steady()](const Result<Step>& step) {
+                     finish_step(*volume, step, env_.clock.steady() - began);
+                   });
+}
+
+Result<Scrubber::Step> Scrubber::take_step(Volume& volume, bool has_replayed, Nanos now) {
+  const std::uint64_t blocks = blocks_to_hold(volume.size());
+  const std::uint64_t first = std::min(volume.record().scrub_next(), blocks);
+  if (volume.record().has_unknown() && volume.sums().unwritten_runs() > kMostUnwrittenSums) {
+    return fail("its new checksums wait for a checkpoint");
+  }
+  Step step;
+  std::uint64_t end = first;
+  if (first < blocks) {
+    TRY(volume.heal_sums(first));
+    const auto passed = volume.pass_without_reading(first, blocks);
+    TRY(passed);
+    end = *passed;
+    if (end == first) {
+      // Within one leaf of checksums, so that each leaf is healed.
+      end = std::min((first / kStepBlocks + 1) * kStepBlocks, blocks);
+      const auto bytes = check(volume, first, end, has_replayed);
+      TRY(bytes);
+      step.read_bytes = *bytes;
+    }
+  }
+  step.blocks = end - first;
+  step.found_damage = volume.take_suspicion();
+  const auto advance = [&](pb::Checksums& record) {
+    record.set_scrub_next(end < blocks ? end : 0);
+    if (end < blocks) return;
+    record.set_scrubbed_at(now.count());
+    record.set_has_unknown(false);
+    record.set_had_bad_blocks(volume.bad_blocks() != 0);
+  };
+  volume.edit_record(advance,
+                     end == blocks || first / kBlocksBetweenSaves != end / kBlocksBetweenSaves);
+  return step;
+}
+
+void Scrubber::finish_step(Volume& volume, const Result<Step>& step, Nanos took) {
+  is_stepping_ = false;
+  if (!step) {
+    volume.doubt_files();
+    env_.log.warn("cannot scrub volume {}: {}", volume.name(), step.error().message);
+    return pause_->set(kPauseAfterFailure);
+  }
+  scrubbed_bytes_ += step->read_bytes;
+  const auto hurried = hurried_.find(volume.serial());
+  const bool is_hurried = hurried != hurried_.end();
+  if (step->found_damage && (!is_hurried || volume.is_list_full())) volume.suspect();
+  if (is_hurried && hurried->second <= step->blocks) {
+    hurried_.erase(hurried);
+  } else if (is_hurried) {
+    hurried->second -= step->blocks;
+  }
+  Pace pace = is_hurried || volume.record().has_unknown() ? kBrisk : kSlow;
+  if (step->found_damage && !volume.is_list_full()) pace = kAmidDamage;
+  pause_->set(std::max(Nanos(1s) * static_cast<std::int64_t>(step->read_bytes) /
+                           static_cast<std::int64_t>(pace.bytes_per_second),
+                       std::min(took * pace.pause_per_step, kPauseAfterFailure)));
+  hooks_.on_step();
+}
+
+}  // namespace tidemark::store

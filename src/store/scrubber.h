@@ -1,0 +1,49 @@
+// Reads every volume now and then, to find bad blocks while another copy still has them, and gives
+// checksums to blocks that have none. Also watches for a file that changes under the store.
+// Loop thread only.
+#pragma once
+
+#include "store/volumes.h"
+
+namespace tidemark::store {
+
+class Scrubber {
+ public:
+  struct Hooks {
+    std::function<bool()> has_replayed;  // All that the last crash interrupted is applied again.
+    Callback<> on_step;
+  };
+
+  Scrubber(env::Env env, std::shared_ptr<Volumes> volumes, Hooks hooks);
+
+  void hurry();
+  std::uint64_t scrubbed_bytes() const { return scrubbed_bytes_; }
+
+ private:
+  using Troubles = std::map<std::string, std::string>;  // By path.
+  struct Step {
+    std::uint64_t blocks = 0;      // Passed, holes too.
+    std::uint64_t read_bytes = 0;  // Of data.
+    bool found_damage = false;
+  };
+
+  static Result<Step> take_step(Volume& volume, bool has_replayed, Nanos now);
+  void watch();
+  std::shared_ptr<Volume> choose();
+  void start_step();
+  void finish_step(Volume& volume, const Result<Step>& step, Nanos took);
+
+  env::Env env_;
+  std::shared_ptr<Volumes> volumes_;
+  Hooks hooks_;
+  std::map<std::uint64_t, std::uint64_t> hurried_;  // By serial: blocks still to pass briskly.
+  std::uint64_t scrubbed_bytes_ = 0;
+  Troubles troubles_;
+  VolumeId last_chosen_{};
+  bool is_stepping_ = false;
+  std::unique_ptr<env::Timer> watch_timer_;
+  std::unique_ptr<env::Timer> pause_;
+  std::unique_ptr<env::Worker> worker_;
+};
+
+}  // namespace tidemark::store

@@ -1,0 +1,51 @@
+// A volume's checksums as they are now: recent changes in memory, over those that a checkpoint is
+// writing, over the tree. Any thread may call; all but set() and freeze() may block.
+#pragma once
+
+#include "store/sum_tree.h"
+
+namespace tidemark::store {
+
+class SumTable {
+ public:
+  SumTable(std::shared_ptr<env::File> file, std::shared_ptr<SumPageCache> cache, Sum root)
+      : file_(file), tree_(std::move(file), std::move(cache)), root_(root) {}
+
+  Status get(std::uint64_t first, std::span<Sum> out, SumTree::Wait wait = SumTree::Wait::kYes);
+  // Some blocks from `first` on, and before `end`, that have the same entry.
+  Result<SumRun> run_at(std::uint64_t first, std::uint64_t end);
+  void prefetch(std::span<const SumRun> sorted);
+  void set(const SumRun& run);
+  std::size_t unfrozen_runs();
+  std::size_t unwritten_runs();
+  // True if it wrote a damaged page above `block` again. `read` fills whole blocks from the volume.
+  Result<bool> heal(std::uint64_t block,
+                    const std::function<Status(std::uint64_t first, std::span<char>)>& read);
+
+  // --- A checkpoint's steps, in order. After a failed write, begin again with freeze().
+  // False if nothing differs from the tree.
+  bool freeze();
+  Result<Sum> write_frozen();
+  Status sync() { return file_->sync(); }
+  // The superblock must name `root` durably before the next write_frozen().
+  void take_root(Sum root);
+
+ private:
+  // What one moment's changes say of some blocks, oldest first, and the tree below them.
+  struct View {
+    Sum root;
+    std::vector<SumRun> changes;
+  };
+  View view(std::uint64_t first, std::uint64_t end, std::size_t max_runs = SIZE_MAX);
+  Sum root();
+
+  std::shared_ptr<env::File> file_;
+  SumTree tree_;
+  std::mutex merging_;  // Held to write to the tree.
+  std::mutex mutex_;    // For the rest.
+  Sum root_;
+  SumRuns frozen_;  // Changed only by a checkpoint's steps.
+  SumRuns recent_;
+};
+
+}  // namespace tidemark::store

@@ -1,0 +1,77 @@
+// A volume's checksums on disk: a hash tree whose root the superblock holds, so that no page
+// vouches for itself. An entry that is no page stands for all the blocks below it, so holes take no
+// space. Calls block, and may come from any thread.
+//
+// Invariant: each page has two slots, and merge() writes only those that its root does not name.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <mutex>
+
+#include "env/disk.h"
+#include "store/sum.h"
+
+namespace tidemark::store {
+
+inline constexpr std::uint64_t kSumsInPage = kBlockBytes / sizeof(Sum);
+inline constexpr int kSumTreeLevels = 4;
+inline constexpr std::uint64_t kMostBlocks = kSumsInPage * kSumsInPage * kSumsInPage * kSumsInPage;
+
+using SumPage = std::array<Sum, kSumsInPage>;
+
+// Pages that were verified, by the entry that names them. One serves a whole store.
+class SumPageCache {
+ public:
+  std::shared_ptr<const SumPage> find(Sum entry);
+  void keep(Sum entry, std::shared_ptr<const SumPage> page);
+
+ private:
+  static constexpr std::size_t kPages = 2048;
+
+  std::mutex mutex_;
+  std::array<std::pair<Sum, std::shared_ptr<const SumPage>>, kPages> pages_;
+};
+
+class SumTree {
+ public:
+  enum class Wait : std::uint8_t { kYes, kNo };
+
+  // The entries of blocks [first, end): those of `page`, or else `sum` for each.
+  struct Leaf {
+    std::uint64_t first = 0;
+    std::uint64_t end = 0;
+    Sum sum;
+    std::shared_ptr<const SumPage> page;
+
+    Sum at(std::uint64_t block) const { return page ? (*page)[block - first] : sum; }
+  };
+  // Guesses a damaged page, which comes as it was read, from the blocks that begin at `first`.
+  using Guess = std::function<Status(std::uint64_t first, SumPage& page)>;
+
+  SumTree(std::shared_ptr<env::File> file, std::shared_ptr<SumPageCache> cache)
+      : file_(std::move(file)), cache_(std::move(cache)) {}
+
+  // All below a damaged page is kSumLost. With kNo, it fails where it would wait for the device.
+  Result<Leaf> leaf_of(Sum root, std::uint64_t block, Wait wait = Wait::kYes) const;
+  // Starts reading the pages of these sorted runs, one level at a time.
+  void prefetch(Sum root, std::span<const SumRun> runs) const;
+  // Writes a tree that has the sorted `runs` laid over that of `root`. Does not sync.
+  Result<Sum> merge(Sum root, std::span<const SumRun> runs);
+  // Checks the pages above `block` on the disk, and writes a damaged one again if memory still has
+  // it or `guess` finds it. True if it did. Not during a merge().
+  Result<bool> heal(Sum root, std::uint64_t block, const Guess& guess);
+
+ private:
+  struct Node;
+
+  Result<std::shared_ptr<const SumPage>> load(const Node& node, Wait wait) const;
+  void prefetch_level(const Node& node, int level, std::span<const SumRun> runs) const;
+  Result<Sum> merge_below(const Node& node, std::span<const SumRun> runs);
+
+  std::shared_ptr<env::File> file_;
+  std::shared_ptr<SumPageCache> cache_;
+  Sum hopeless_;  // The last page that heal() could not find, which it does not try again.
+};
+
+}  // namespace tidemark::store

@@ -1,0 +1,168 @@
+// A bad sector in the last sync, and torn writes after it.
+#include "store/ring.h"
+#include "store/tests/rig.h"
+
+namespace tidemark::store {
+namespace {
+
+const std::string kJournal = "/shard/journal";
+
+class LastSync : public StoreTest {
+ protected:
+  // In one sync, behind all earlier data.
+  void append(std::uint64_t length) {
+    const Bytes more = pattern(data.size(), length);
+    for (std::uint64_t at = 0; at < length; at += kMaxRecordPayload) {
+      store->append_write(kLog, data.size() + at, more.substr(at, kMaxRecordPayload));
+    }
+    data += more;
+  }
+  bool keeps(std::uint64_t length) { return read({kLog, 0, length}) == data.substr(0, length); }
+
+  void expect_any_one_sector_is_mended() {
+    sync();
+    const auto pages = disk.peek(kJournal)->last_synced_pages();
+    expect_mended(pages);
+  }
+
+  void expect_mended(const std::vector<std::uint64_t>& pages) {
+    const Lsn end = store->head();
+    cut_power(1);
+    disk.faults() = {};
+    ASSERT_GE(pages.size(), 2);
+    const fake::Disk::Snapshot intact = disk.snapshot();
+    for (const std::uint64_t page : pages) {
+      machine.kill();
+      disk.restore(intact);
+      disk.spoil_sector(kJournal, page * kPageBytes);
+      restart();
+      cut_power();  // The repair must be durable.
+      restart();
+      ASSERT_EQ(store->head(), end) << "sector " << page;
+      ASSERT_TRUE(keeps(data.size())) << "sector " << page;
+    }
+  }
+
+  // Cuts the power after each write of the next sync, and leaves garbage in all that it wrote.
+  void expect_no_tear_hurts(std::uint64_t length) {
+    const std::uint64_t answered = data.size();
+    const fake::Disk::Snapshot before = disk.snapshot();
+    int tears = 0;
+    for (std::uint64_t operations = 1;; ++operations, ++tears) {
+      machine.kill();
+      disk.restore(before);
+      restart();
+      data.resize(answered);
+      disk.crash_after(operations, fake::Crash::kKill);
+      append(length);
+      if (wait_until([&] { return store->durable() == store->head(); })) break;
+      const auto pages = disk.peek(kJournal)->unsynced_pages();
+      cut_power();
+      for (const std::uint64_t page : pages) disk.spoil_sector(kJournal, page * kPageBytes);
+      restart();
+      ASSERT_TRUE(keeps(answered)) << operations;
+    }
+    disk.disarm();
+    EXPECT_GT(tears, 0);
+  }
+
+  Bytes data;
+};
+
+class LastSyncOfSize : public LastSync, public testing::WithParamInterface<std::uint64_t> {};
+
+// mend-the-last-sync
+TEST_P(LastSyncOfSize, SurvivesAnyBadSector) {
+  append(1000);
+  sync();
+  append(GetParam());
+  expect_any_one_sector_is_mended();
+}
+
+// log-the-shared-sector
+TEST_P(LastSyncOfSize, IsNotHurtByATornSyncThatSharesItsSector) {
+  append(1000);
+  sync();
+  expect_no_tear_hurts(GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(, LastSyncOfSize, testing::Values(1, 4096, 50'000, 300'000));
+
+TEST_F(LastSync, SurvivesAnyBadSectorAcrossTheRingsEnd) {
+  for (int record = 0; record < 3; ++record) write(kData, 0, pattern(1, kMaxRecordPayload));
+  drain();
+  append(300'000);
+  expect_any_one_sector_is_mended();
+}
+
+TEST_F(LastSync, SurvivesAnyBadSectorWhenItEmptiesTheLog) {
+  do {
+    append(2700);
+    sync();
+  } while (disk.peek(kJournal)->last_synced_pages().front() * kPageBytes >= kMiB);
+  expect_any_one_sector_is_mended();
+}
+
+// The next sync is whole on the disk, though nobody was told: it failed, or the power went first.
+TEST_P(LastSyncOfSize, SurvivesAnyBadSectorBehindASyncThatLandedUnanswered) {
+  append(300'000);
+  sync();
+  const auto pages = disk.peek(kJournal)->last_synced_pages();
+  disk.faults().keep_chance = 1;
+  disk.faults().garbage_chance = 0;
+  disk.faults().sync_error_chance = 1;
+  append(GetParam());
+  ASSERT_FALSE(wait_until([&] { return store->durable() == store->head(); }));
+  expect_mended(pages);
+}
+
+// To the older sync's parity, a sector that the next lap has taken looks like a bad one.
+TEST_F(LastSync, IsNotUndoneByTheParityOfTheLapBefore) {
+  append(20'000);
+  const Lsn applied = store->head();
+  append(200'000);
+  sync();
+  store->set_apply_limit(applied);
+  ASSERT_TRUE(wait_until([&] { return store->tail() == applied; }));
+  append(kMiB + kPageBytes - std::to_underlying(store->head()));
+  const Lsn end = sync();
+  ASSERT_EQ(sector_of(end), Lsn{kMiB + kPageBytes});
+  cut_power();
+  restart();
+  EXPECT_EQ(store->head(), end);
+  EXPECT_TRUE(keeps(data.size()));
+}
+
+TEST_F(LastSync, SurvivesASectorThatCannotBeRead) {
+  append(10'000);
+  const Lsn end = sync();
+  cut_power();
+  disk.faults().unreadable_offset = kMiB + kPageBytes;
+  restart();
+  EXPECT_EQ(store->head(), end);
+  disk.faults() = {};
+  EXPECT_TRUE(keeps(data.size()));
+}
+
+TEST_F(LastSync, VouchesForTheOneBeforeEvenIfItIsTorn) {
+  append(10'000);
+  sync();
+  append(10'000);
+  sync();
+  cut_power();
+  for (const int sector : {0, 1, 5, 6}) disk.spoil_sector(kJournal, kMiB + sector * kPageBytes);
+  EXPECT_THAT(open_error(), testing::HasSubstr("is damaged at position 0"));
+}
+
+TEST_F(LastSync, CostsOneFlushAndASmallOneOneWrite) {
+  for (const std::uint64_t length : {2700, 2700, 300'000}) {
+    const fake::DiskCounters before = disk.counters();
+    append(length);
+    sync();
+    EXPECT_EQ(disk.counters().syncs - before.syncs, 1);
+    EXPECT_EQ(disk.counters().operations - before.operations, length == 2700 ? 2 : 3);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::store

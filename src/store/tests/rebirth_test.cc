@@ -1,0 +1,50 @@
+// A volume that has an earlier one's name.
+#include "store/superblock.h"
+#include "store/tests/rig.h"
+
+namespace tidemark::store {
+namespace {
+
+using Rebirth = StoreTest;
+
+TEST_F(Rebirth, AFileFromBeforeTheFirstConfigIsKeptByItButNotByALaterBirth) {
+  const Bytes mail = pattern(1, 100);
+  for (const std::uint64_t born : {std::uint64_t{1}, std::uint64_t{1} << 32U | 3U}) {
+    store.reset();
+    disk.wipe();
+    for (VolumeSpec& volume : options.volumes) volume.born = 0;
+    restart();
+    write(kData, 0, mail);
+    drain();
+    for (VolumeSpec& volume : options.volumes) volume.born = born;
+    restart();
+    EXPECT_EQ(read({kData, 0, mail.size()}), born == 1 ? mail : Bytes(mail.size(), '\0'));
+  }
+}
+
+TEST_F(Rebirth, AFileThatTheFirstReleaseRemovedIsNotAdopted) {
+  const Bytes mail = pattern(1, 100);
+  restart();
+  write(kData, 0, mail);
+  drain();
+  machine.restart();
+  const std::string path = "/shard/superblock";
+  SuperblockFile slots(disk.open(path, env::OpenMode::kExisting).value(), path);
+  pb::Superblock superblock = slots.load().value();
+  superblock.clear_births();
+  superblock.mutable_volumes()->RemoveLast();
+  ASSERT_TRUE(slots.write(superblock.SerializeAsString()));
+  VolumeSpec removed = options.volumes.back();
+  ASSERT_EQ(volume_id(removed.name), kData);
+  options.volumes.pop_back();
+  restart();
+
+  removed.born = 1;
+  options.volumes.push_back(removed);
+  restart();
+  EXPECT_EQ(read({kData, 0, mail.size()}), Bytes(mail.size(), '\0'));
+  EXPECT_NE(disk.peek("/shard/removed/data.1"), nullptr);
+}
+
+}  // namespace
+}  // namespace tidemark::store

@@ -1,0 +1,464 @@
+#include "store/volume.h"
+
+#include "base/rules.h"
+#include "base/unfilled.h"
+
+namespace tidemark::store {
+namespace {
+
+constexpr std::size_t kMostBadRuns = 16384;
+constexpr std::uint64_t kLongestDataRun = 2 * kSumsInPage;  // In blocks, to bound next_data().
+
+std::span<char> block_in(std::span<char> blocks, std::uint64_t index) {
+  return blocks.subspan(index * kBlockBytes, kBlockBytes);
+}
+
+ByteView view_of(std::span<const char> bytes) { return {bytes.data(), bytes.size()}; }
+
+bool is_sound(const BlockFacts& facts) {
+  return facts.state != BlockState::kBad && facts.state != BlockState::kLost;
+}
+
+// Room for the blocks that a read touches: its own buffer, if that is whole blocks.
+class Aligned {
+ public:
+  Aligned(std::uint64_t offset, std::span<char> out) : skip_(offset % kBlockBytes), out_(out) {
+    if (skip_ == 0 && out.size() % kBlockBytes == 0) return;
+    resize_unfilled(own_, blocks_to_hold(skip_ + out.size()) * kBlockBytes);
+  }
+  std::span<char> blocks() { return own_.empty() ? out_ : std::span(own_); }
+  void deliver() const {
+    if (!own_.empty()) own_.copy(out_.data(), out_.size(), skip_);
+  }
+
+ private:
+  std::uint64_t skip_;
+  std::span<char> out_;
+  Bytes own_;
+};
+
+}  // namespace
+
+Volume::Volume(Parts parts)
+    : id_(parts.id),
+      name_(std::move(parts.name)),
+      serial_(parts.record.serial()),
+      size_(parts.size),
+      file_(std::move(parts.file)),
+      sums_file_(std::move(parts.sums_file)),
+      sums_(sums_file_, std::move(parts.cache), Sum{parts.record.root()}),
+      tally_(std::move(parts.tally)),
+      is_suspect_(parts.record.had_bad_blocks()),
+      record_(std::move(parts.record)) {}
+
+pb::Checksums Volume::record() const {
+  const std::scoped_lock lock(mutex_);
+  return record_;
+}
+
+void Volume::edit_record(absl::FunctionRef<void(pb::Checksums&)> edit, bool is_news) {
+  const std::scoped_lock lock(mutex_);
+  edit(record_);
+  if (is_news) note_news();
+}
+
+void Volume::note_news() {
+  has_news_ = true;
+  tally_->has_news = true;
+}
+
+void Volume::doubt_files() {
+  is_unsynced_ = true;
+  note_news();
+}
+
+void Volume::note_lost_from(std::uint64_t offset) {
+  edit_record([&](pb::Checksums& record) {
+    const std::uint64_t earlier = record.lost_end() == 0 ? UINT64_MAX : record.lost_first();
+    record.set_lost_first(std::min(earlier, offset / kBlockBytes));
+    record.set_lost_end(blocks_to_hold(size_));
+  });
+  is_suspect_ = true;
+}
+
+std::vector<SumRun> Volume::bad_runs(std::uint64_t from_block, std::size_t max_runs) const {
+  const std::scoped_lock lock(mutex_);
+  return bad_.within(from_block, UINT64_MAX, max_runs);
+}
+
+bool Volume::is_list_full() const {
+  const std::scoped_lock lock(mutex_);
+  return bad_.size() >= kMostBadRuns;
+}
+
+void Volume::list_as_bad(std::uint64_t first, std::uint64_t end, bool is_damage) {
+  const std::scoped_lock lock(mutex_);
+  if (bad_.size() >= kMostBadRuns && bad_.within(first, end).empty()) {
+    is_suspect_ = true;
+    return;
+  }
+  const std::uint64_t added = end - first - bad_.set({first, end});
+  if (added == 0) return;
+  bad_blocks_ += added;
+  tally_->found += added;
+  if (is_damage) is_suspect_ = true;
+  if (!record_.had_bad_blocks()) note_news();
+  record_.set_had_bad_blocks(true);
+}
+
+void Volume::unlist(std::uint64_t first, std::uint64_t end) {
+  if (bad_blocks_ == 0) return;
+  const std::scoped_lock lock(mutex_);
+  const std::uint64_t erased = bad_.erase(first, end);
+  bad_blocks_ -= erased;
+  tally_->mended += erased;
+}
+
+env::Range Volume::range_of(std::uint64_t block) const {
+  return {block * kBlockBytes, std::min(kBlockBytes, size_ - block * kBlockBytes)};
+}
+
+Status Volume::read_raw(std::uint64_t first, std::span<char> out) {
+  const std::uint64_t held = std::min<std::uint64_t>(out.size(), size_ - first * kBlockBytes);
+  std::ranges::fill(out.subspan(held), '\0');
+  return file_->read(first * kBlockBytes, out.first(held));
+}
+
+Status Volume::get_expected(std::uint64_t first, std::span<Sum> out, SumTree::Wait wait) {
+  TRY(sums_.get(first, out, wait));
+  if (std::ranges::count(out, kNoSumYet) == 0) return {};
+  const std::scoped_lock lock(mutex_);
+  for (Sum& sum : out) {
+    if (sum == kNoSumYet && first >= record_.lost_first() && first < record_.lost_end()) {
+      sum = kSumLost;
+    }
+    ++first;
+  }
+  return {};
+}
+
+Result<SumRun> Volume::expected_run(std::uint64_t first, std::uint64_t end) {
+  auto run = sums_.run_at(first, end);
+  if (!run || run->sum != kNoSumYet) return run;
+  const std::scoped_lock lock(mutex_);
+  if (first < record_.lost_first()) {
+    run->end = std::min(run->end, record_.lost_first());
+  } else if (first < record_.lost_end()) {
+    *run = {first, std::min(run->end, record_.lost_end()), kSumLost};
+  }
+  return run;
+}
+
+BlockFacts Volume::judge(std::uint64_t block, Sum expected, ByteView content) const {
+  using enum BlockState;
+  if (expected == kUnsettled) return {kUnknown};
+  if (expected != kNoSumYet) {
+    if (!expected.has_checksum()) return {kLost};
+    if (block_sum(content) != expected.checksum() && rule_holds("check-every-block")) {
+      return {kBad, expected.checksum()};
+    }
+  }
+  if (find_mark(id_, block * kBlockBytes, content)) return {kLost};
+  if (expected == kNoSumYet) return {kUnknown};
+  return {expected.is_adopted() ? kAdopted : kKnown, expected.checksum()};
+}
+
+Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
+                                      Unreadable unreadable) {
+  const std::scoped_lock lock(changing_);
+  Sum expected;
+  TRY(get_expected(block, {&expected, 1}));
+  const Status status = read_raw(block, out);
+  if (!status) {
+    TRY(unreadable == Unreadable::kFails ? status : file_->read(0, {}));  // The whole file failed.
+    if (!expected.has_checksum()) expected = kSumLost;
+  }
+  const BlockFacts facts = status || expected == kSumLost
+                               ? judge(block, expected, view_of(out))
+                               : BlockFacts{BlockState::kBad, expected.checksum()};
+  if (is_sound(facts)) {
+    unlist(block, block + 1);
+    return facts;
+  }
+  const bool is_damage = facts.state == BlockState::kBad || expected == kSumLost;
+  list_as_bad(block, block + 1, is_damage);
+  if (expected.is_zeroes() && write_raw(range_of(block), {})) {
+    std::ranges::fill(out, '\0');
+    unlist(block, block + 1);
+    return judge(block, expected, view_of(out));
+  }
+  if (is_damage) fill_with_mark(id_, block * kBlockBytes, out.first(range_of(block).length));
+  return facts;
+}
+
+Result<std::vector<BlockFacts>> Volume::read_blocks(std::uint64_t first, std::span<char> out,
+                                                    Unreadable unreadable) {
+  std::vector<Sum> expected(out.size() / kBlockBytes);
+  if (!get_expected(first, expected, SumTree::Wait::kNo)) {
+    file_->prefetch({first * kBlockBytes, out.size()});  // So that the two waits overlap.
+    TRY(get_expected(first, expected));
+  }
+  const bool is_read = read_raw(first, out).has_value();
+  std::vector<BlockFacts> all;
+  all.reserve(expected.size());
+  std::uint64_t healed_end = 0;
+  for (std::uint64_t index = 0; index < expected.size(); ++index) {
+    const std::uint64_t block = first + index;
+    const std::span<char> content = block_in(out, index);
+    Result<BlockFacts> facts = judge(block, expected[index], view_of(content));
+    if (expected[index] == kSumLost && block >= healed_end) {
+      TRY(heal_sums(block));
+      healed_end = (block / kSumsInPage + 1) * kSumsInPage;
+    }
+    if (!is_read || !is_sound(*facts) || is_listed(block)) {
+      facts = look_again(block, content, unreadable);
+    }
+    TRY(facts);
+    all.push_back(*facts);
+  }
+  return all;
+}
+
+bool Volume::is_listed(std::uint64_t block) const {
+  if (bad_blocks_ == 0) return false;
+  const std::scoped_lock lock(mutex_);
+  return !bad_.within(block, block + 1).empty();
+}
+
+Status Volume::read(std::uint64_t offset, std::span<char> out, OnBad on_bad) {
+  if (out.empty()) return {};
+  Aligned aligned(offset, out);
+  const auto all = read_blocks(offset / kBlockBytes, aligned.blocks());
+  TRY(all);
+  const auto bad = std::ranges::find_if_not(*all, is_sound);
+  if (bad != all->end() && on_bad == OnBad::kFail) {
+    const std::uint64_t block = offset / kBlockBytes + (bad - all->begin());
+    return std::unexpected(
+        Error{fmt::format("the block at offset {} of volume {} {}", block * kBlockBytes, name_,
+                          bad->state == BlockState::kBad ? "fails its checksum" : "is lost"),
+              kBadBlock});
+  }
+  aligned.deliver();
+  return {};
+}
+
+bool Volume::read_cached(std::uint64_t offset, std::span<char> out) {
+  if (out.empty()) return true;
+  Aligned aligned(offset, out);
+  const std::span<char> blocks = aligned.blocks();
+  const std::uint64_t first = offset / kBlockBytes;
+  std::vector<Sum> expected(blocks.size() / kBlockBytes);
+  if (!file_->read_cached(first * kBlockBytes, blocks) ||
+      !get_expected(first, expected, SumTree::Wait::kNo)) {
+    return false;
+  }
+  for (std::uint64_t index = 0; index < expected.size(); ++index) {
+    if (!is_sound(judge(first + index, expected[index], view_of(block_in(blocks, index))))) {
+      return false;
+    }
+  }
+  aligned.deliver();
+  return true;
+}
+
+void Volume::prefetch(std::span<const SumRun> runs) {
+  for (const SumRun& run : runs) {
+    file_->prefetch({run.first * kBlockBytes, (run.end - run.first) * kBlockBytes});
+  }
+  sums_.prefetch(runs);
+}
+
+Result<std::optional<env::Range>> Volume::next_data(env::Range range) {
+  const std::uint64_t range_end = range.offset + range.length;
+  const std::uint64_t end = blocks_to_hold(range_end);
+  const auto clipped = [&](std::uint64_t from, std::uint64_t to) {
+    from = std::max(from, range.offset);
+    return env::Range{from, std::min(to, range_end) - from};
+  };
+  for (std::uint64_t block = range.offset / kBlockBytes; range.length != 0 && block < end;) {
+    const auto run = expected_run(block, end);
+    TRY(run);
+    if (run->sum == kNoSumYet) {
+      const auto found = file_->next_data(std::max(block * kBlockBytes, range.offset));
+      TRY(found);
+      const std::uint64_t run_end = std::min(run->end * kBlockBytes, range_end);
+      if (*found && (*found)->offset < run_end) {
+        return clipped((*found)->offset, std::min((*found)->offset + (*found)->length, run_end));
+      }
+    } else if (!run->sum.is_zeroes()) {
+      std::vector<Sum> next(std::min(end - run->end, kLongestDataRun));
+      TRY(get_expected(run->end, next));
+      const auto stop =
+          std::ranges::find_if(next, [](Sum sum) { return sum.is_zeroes() || sum == kNoSumYet; });
+      return clipped(block * kBlockBytes, (run->end + (stop - next.begin())) * kBlockBytes);
+    }
+    block = run->end;
+  }
+  return std::nullopt;
+}
+
+void Volume::encode_intents(const BlockWrite& write, bool is_replayed, Bytes& out) const {
+  if (write.sum) return encode_intent({serial_, write.range, write.data, *write.sum}, out);
+  if (is_replayed || !rule_holds("log-the-checksums-of-a-repair")) {
+    return encode_intent({serial_, write.range}, out);
+  }
+  if (write.data.empty()) return encode_intent({serial_, write.range, {}, kKnownZeroes}, out);
+  for (std::uint64_t at = 0; at < write.data.size(); at += kBlockBytes) {
+    const ByteView block = write.data.substr(at, kBlockBytes);
+    encode_intent(
+        {serial_, {write.range.offset + at, block.size()}, {}, Sum::known(block_sum(block))}, out);
+  }
+}
+
+Status Volume::write_raw(env::Range range, ByteView data) {
+  const Status status = data.empty() ? file_->zero(range) : file_->write(range.offset, data);
+  tally_->dirty_bytes += data.size();
+  dirty_bytes_ += data.size();
+  is_unsynced_ = true;
+  note_news();
+  return status;
+}
+
+Status Volume::carry_out(const BlockWrite& write) {
+  const std::uint64_t first = write.range.offset / kBlockBytes;
+  const std::uint64_t end = blocks_to_hold(write.range.offset + write.range.length);
+  const std::scoped_lock lock(changing_);
+  const bool is_hole = write.sum && write.sum->is_zeroes();
+  if (Status status = write_raw(write.range, is_hole ? ByteView() : write.data); !status) {
+    if (!write.sum) sums_.set({first, end, kUnsettled});  // Some of it may have been written.
+    return status;
+  }
+  if (write.data.empty()) {
+    sums_.set({first, end, kKnownZeroes});
+    unlist(first, end);
+    return {};
+  }
+  for (std::uint64_t block = first; block < end; ++block) {
+    const ByteView data = write.data.substr((block - first) * kBlockBytes, kBlockBytes);
+    const Sum sum = write.sum ? *write.sum : Sum::known(block_sum(data));
+    sums_.set({block, block + 1, sum});
+    if (find_mark(id_, std::max(block * kBlockBytes, write.range.offset), data)) {
+      list_as_bad(block, block + 1, false);
+    } else {
+      unlist(block, block + 1);
+    }
+  }
+  if (!is_hole) edit_record([&](pb::Checksums& record) { record.set_watched_block(end - 1); });
+  return {};
+}
+
+Status Volume::redo(std::span<const Intent> intents) {
+  SumRuns replaced;
+  std::multimap<std::uint64_t, Intent> pieces;  // By block, in order.
+  for (const Intent& intent : intents) {
+    const auto [offset, length] = intent.range;
+    if (!Extent{id_, offset, length}.lies_within(size_)) continue;
+    const std::uint64_t first = offset / kBlockBytes;
+    const std::uint64_t end = blocks_to_hold(offset + length);
+    is_unsynced_ = true;
+    note_news();
+    if (intent.piece.empty()) {
+      replaced.set({first, end, intent.sum});
+      pieces.erase(pieces.lower_bound(first), pieces.lower_bound(end));
+    } else if (length == range_of(first).length ||
+               std::ranges::count(replaced.within(first, end), kUnsettled, &SumRun::sum) == 0) {
+      replaced.erase(first, end);
+      pieces.emplace(first, intent);
+    }
+  }
+  for (const SumRun& run : replaced.all()) sums_.set(run);
+  // The rest of each block is not written, so it must still match a checksum from before the crash.
+  for (const auto& [block, intent] : pieces) {
+    const Status status = write_raw(intent.range, intent.piece);
+    if (!status && status.error().code == ENOSPC) continue;  // Nor was it written then.
+    TRY(status);
+    sums_.set({block, block + 1, intent.sum});
+    if (!rule_holds("partial-write-blesses-nothing")) sums_.set({block, block + 1, kUnsettled});
+  }
+  return {};
+}
+
+void Volume::write_back(bool is_hurried) {
+  const std::uint64_t bytes = dirty_bytes_.exchange(0);
+  tally_->dirty_bytes -= bytes;
+  if (bytes == 0) return;
+  if (!is_hurried) return file_->start_writeback();
+  if (!file_->sync()) doubt_files();
+}
+
+Result<bool> Volume::put_back(std::uint64_t block, ByteView data) {
+  const std::scoped_lock lock(changing_);
+  Sum expected;
+  TRY(get_expected(block, {&expected, 1}));
+  if (data.size() != range_of(block).length || !expected.has_checksum() ||
+      (block_sum(data) != expected.checksum() && rule_holds("put-back-only-the-expected"))) {
+    return false;
+  }
+  TRY(write_raw(range_of(block), expected.is_zeroes() ? ByteView() : data));
+  if (!find_mark(id_, block * kBlockBytes, data)) unlist(block, block + 1);
+  return true;
+}
+
+Status Volume::adopt(std::uint64_t first, std::uint64_t end, bool also_unsettled) {
+  const std::scoped_lock lock(changing_);
+  std::vector<Sum> expected(end - first);
+  TRY(get_expected(first, expected));
+  Bytes content(expected.size() * kBlockBytes, '\0');
+  const bool is_read = read_raw(first, content).has_value();
+  for (std::uint64_t index = 0; index < expected.size(); ++index) {
+    if (expected[index] != kNoSumYet && (expected[index] != kUnsettled || !also_unsettled))
+      continue;
+    const std::uint64_t block = first + index;
+    if (!is_read && !read_raw(block, block_in(content, index))) continue;
+    const Sum sum = Sum::adopted(block_sum(view_of(block_in(content, index))));
+    is_unsynced_ = true;  // Whoever wrote it may not have synced.
+    sums_.set({block, block + 1, sum});
+    edit_record([&](pb::Checksums& record) {
+      if (!record.has_watched_block() && !sum.is_zeroes()) record.set_watched_block(block);
+    });
+  }
+  return {};
+}
+
+Result<std::uint64_t> Volume::pass_without_reading(std::uint64_t first, std::uint64_t end) {
+  const std::scoped_lock lock(changing_);
+  const auto run = expected_run(first, end);
+  TRY(run);
+  if (run->sum == kSumLost) {
+    list_as_bad(first, run->end, true);
+    return run->end;
+  }
+  if (run->sum != kNoSumYet && !run->sum.is_zeroes()) return first;
+  const auto data = file_->next_data(first * kBlockBytes);
+  TRY(data);
+  end = *data ? std::min(run->end, (*data)->offset / kBlockBytes) : run->end;
+  if (run->sum == kNoSumYet && first < end) {
+    sums_.set({first, end, Sum::adopted(kSumOfZeroes)});
+    is_unsynced_ = true;
+    note_news();
+  }
+  unlist(first, end);
+  return end;
+}
+
+Status Volume::heal_sums(std::uint64_t block) {
+  const auto healed = sums_.heal(
+      block, [this](std::uint64_t first, std::span<char> out) { return read_raw(first, out); });
+  TRY(healed);
+  if (!*healed) return {};
+  ++tally_->found;
+  ++tally_->mended;
+  return {};
+}
+
+std::optional<Volume::Frozen> Volume::freeze() {
+  // The record first: it must not claim progress whose checksums come later.
+  const bool had_news = has_news_.exchange(false);
+  Frozen frozen{record()};
+  frozen.has_sums = sums_.freeze();
+  frozen.is_file_unsynced = is_unsynced_.exchange(false);
+  if (!had_news && !frozen.has_sums && !frozen.is_file_unsynced) return std::nullopt;
+  return frozen;
+}
+
+}  // namespace tidemark::store

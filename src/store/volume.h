@@ -1,0 +1,157 @@
+// One raw volume file, with the checksums that every read of it is checked against.
+// Any thread may call. Calls block unless they say otherwise.
+//
+// Invariant: a block and its checksum change together under `changing_`. Reads take no lock, and
+// look again under it before they call a block bad.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <atomic>
+#include <map>
+
+#include "store/blocks.h"
+#include "store/intent_log.h"
+#include "store/kept_file.h"
+#include "store/sum_table.h"
+
+namespace tidemark::store {
+
+// What the volumes of one store count together, so that the loop need not ask each.
+struct BlockTally {
+  std::atomic<std::uint64_t> found = 0;
+  std::atomic<std::uint64_t> mended = 0;
+  std::atomic<std::uint64_t> dirty_bytes = 0;
+  std::atomic<bool> has_news = false;  // For a checkpoint to store.
+};
+
+// Whole blocks, or a part of one. Empty `data` stands for zeroes.
+struct BlockWrite {
+  env::Range range;
+  ByteView data;
+  std::optional<Sum> sum;  // Of the block, if it was put together with what it held.
+};
+
+// By offset, what was written into cells of a mark that are not yet wholly overwritten.
+using Scraps = std::map<std::uint64_t, std::array<std::optional<char>, kMarkCellBytes>>;
+
+class Volume {
+ public:
+  struct Parts {
+    VolumeId id{};
+    std::string name;
+    std::uint64_t size = 0;
+    std::shared_ptr<KeptFile> file;
+    std::shared_ptr<KeptFile> sums_file;
+    pb::Checksums record;
+    std::shared_ptr<SumPageCache> cache;
+    std::shared_ptr<BlockTally> tally;
+  };
+  enum class Unreadable : std::uint8_t { kIsBad, kFails };
+
+  explicit Volume(Parts parts);
+  ~Volume() { tally_->dirty_bytes -= dirty_bytes_; }
+
+  // --- These never block.
+  VolumeId id() const { return id_; }
+  const std::string& name() const { return name_; }
+  std::uint64_t serial() const { return serial_; }
+  std::uint64_t size() const { return size_; }
+  void grow(std::uint64_t size) { size_ = size; }
+  KeptFile& file() { return *file_; }
+  KeptFile& sums_file() { return *sums_file_; }
+  SumTable& sums() { return sums_; }
+  std::vector<SumRun> bad_runs(std::uint64_t from_block, std::size_t max_runs) const;
+  std::uint64_t bad_blocks() const { return bad_blocks_; }
+  // Whether damage has come to light, or been left off a full list, since the last call.
+  bool take_suspicion() { return is_suspect_.exchange(false); }
+  // Has a checkpoint sync both files, which stops the store if a sync of one has failed.
+  void doubt_files();
+  void suspect() { is_suspect_ = true; }
+  bool is_list_full() const;
+  pb::Checksums record() const;
+  // The next checkpoint stores the change. With `is_news`, that makes one due.
+  void edit_record(absl::FunctionRef<void(pb::Checksums&)> edit, bool is_news = true);
+  std::uint64_t dirty_bytes() const { return dirty_bytes_; }
+  // False if it would have to wait, or if anything is amiss.
+  bool read_cached(std::uint64_t offset, std::span<char> out);
+
+  // --- Reading
+  Status read(std::uint64_t offset, std::span<char> out, OnBad on_bad);
+  // `out` is whole blocks. It gets a mark in place of bytes that are bad or lost.
+  Result<std::vector<BlockFacts>> read_blocks(std::uint64_t first, std::span<char> out,
+                                              Unreadable unreadable = Unreadable::kIsBad);
+  // Starts reading these sorted runs of blocks, and their checksums.
+  void prefetch(std::span<const SumRun> runs);
+  // Comes from the checksums where there are any, so that lost data does not pass for a hole.
+  Result<std::optional<env::Range>> next_data(env::Range range);
+
+  // --- Writing, on the applier's worker, once the intent is durable.
+  // A write that is not `replayed` after a crash names its checksums, or rot would pass for it.
+  void encode_intents(const BlockWrite& write, bool is_replayed, Bytes& out) const;
+  Status carry_out(const BlockWrite& write);
+  // As the store opens, with all that the checkpoint lacks.
+  Status redo(std::span<const Intent> intents);
+  Scraps& scraps() { return scraps_; }
+  // The kernel lets only a sync keep a deep queue at the device, so in a hurry this is one.
+  void write_back(bool is_hurried);
+
+  // --- Mending
+  // False if that is not the content that is expected.
+  Result<bool> put_back(std::uint64_t block, ByteView data);
+  // Gives checksums to those of the blocks that have none.
+  Status adopt(std::uint64_t first, std::uint64_t end, bool also_unsettled);
+  // Checks or adopts the blocks from `first` on that lie in a hole, or lists those whose checksums
+  // are lost. Gives their end.
+  Result<std::uint64_t> pass_without_reading(std::uint64_t first, std::uint64_t end);
+  // Writes again the damaged checksum pages above `block`, if it can.
+  Status heal_sums(std::uint64_t block);
+  // The file no longer has what it held from `offset` on.
+  void note_lost_from(std::uint64_t offset);
+
+  // --- For a checkpoint, on the applier's worker. None if there is nothing to store.
+  struct Frozen {
+    pb::Checksums record;
+    bool is_file_unsynced = false;
+    bool has_sums = false;
+  };
+  std::optional<Frozen> freeze();
+
+ private:
+  Status read_raw(std::uint64_t first, std::span<char> out);
+  // These two give kSumLost for blocks that were lost before they had a checksum.
+  Result<SumRun> expected_run(std::uint64_t first, std::uint64_t end);
+  Status get_expected(std::uint64_t first, std::span<Sum> out,
+                      SumTree::Wait wait = SumTree::Wait::kYes);
+  BlockFacts judge(std::uint64_t block, Sum expected, ByteView content) const;
+  Result<BlockFacts> look_again(std::uint64_t block, std::span<char> out, Unreadable unreadable);
+  Status write_raw(env::Range range, ByteView data);
+  env::Range range_of(std::uint64_t block) const;
+  void list_as_bad(std::uint64_t first, std::uint64_t end, bool is_damage);
+  bool is_listed(std::uint64_t block) const;
+  void note_news();
+  void unlist(std::uint64_t first, std::uint64_t end);
+
+  const VolumeId id_;
+  const std::string name_;
+  const std::uint64_t serial_;
+  std::atomic<std::uint64_t> size_;
+  const std::shared_ptr<KeptFile> file_;
+  const std::shared_ptr<KeptFile> sums_file_;
+  SumTable sums_;
+  const std::shared_ptr<BlockTally> tally_;
+
+  Scraps scraps_;  // The applier's worker's.
+  std::mutex changing_;
+  std::atomic<bool> is_unsynced_ = false;
+  std::atomic<std::uint64_t> dirty_bytes_ = 0;  // Since writeback was last started.
+  std::atomic<bool> has_news_ = false;
+  std::atomic<bool> is_suspect_ = false;
+
+  mutable std::mutex mutex_;  // For the rest. Never held while blocking.
+  pb::Checksums record_;
+  SumRuns bad_;
+  std::atomic<std::uint64_t> bad_blocks_ = 0;
+};
+
+}  // namespace tidemark::store

@@ -1,0 +1,216 @@
+// How Volumes finds, makes and grows its files.
+#include <cerrno>
+#include <filesystem>
+#include <set>
+
+#include "store/roll_call.h"
+#include "store/volumes.h"
+
+namespace tidemark::store {
+namespace {
+
+std::string path_of(const Options& options, const VolumeSpec& spec) {
+  return spec.path.empty() ? options.folder + "/volumes/" + spec.name : spec.path;
+}
+
+std::string sums_folder(const std::string& folder) { return folder + "/checksums"; }
+
+Result<std::shared_ptr<KeptFile>> open_file(env::Disk& disk, const VolumeSpec& spec,
+                                            const std::string& path, bool is_new) {
+  // A mistyped path or an absent device must not become an empty volume, and be replicated.
+  auto file =
+      spec.path.empty()
+          ? KeptFile::open(disk, path, env::OpenMode::kCreate, KeptFile::Owner::kStore)
+          : KeptFile::open(disk, path, env::OpenMode::kExisting, KeptFile::Owner::kOperator);
+  if (!file && !is_new && file.error().code == ENOENT) {
+    return fail(
+        "the file of volume {}, {}, is missing; put it back, or make an empty file there to have "
+        "it rebuilt from another copy",
+        spec.name, path);
+  }
+  return file;
+}
+
+// Gives the size that the file had.
+Result<std::uint64_t> fit(env::File& file, const VolumeSpec& spec, const std::string& path,
+                          const pb::Volume* before) {
+  if (before != nullptr && spec.size < before->size()) {
+    return fail("volume {} has {} bytes and cannot shrink to {}", spec.name, before->size(),
+                spec.size);
+  }
+  const auto size = file.size();
+  TRY(size);
+  if (before == nullptr && *size > spec.size) {
+    return fail("{} already has {} bytes, more than the {} of volume {}", path, *size, spec.size,
+                spec.name);
+  }
+  if (*size < spec.size) TRY(file.resize(spec.size));
+  if (before == nullptr || std::min(*size, before->size()) < spec.size) TRY(file.sync());
+  return size;
+}
+
+// The scrub's first look comes too late for this: by then the replay, or any other write, has moved
+// the watch to a block that is right even in an older file.
+bool lacks_watched_block(Volume& volume) {
+  const pb::Checksums record = volume.record();
+  Sum expected;
+  if (!record.has_watched_block() || !volume.sums().get(record.watched_block(), {&expected, 1})) {
+    return false;
+  }
+  if (!expected.has_checksum()) return expected == kSumLost;
+  const std::uint64_t offset = record.watched_block() * kBlockBytes;
+  Bytes content(std::min(kBlockBytes, volume.size() - offset), '\0');
+  return volume.file().read(offset, content) && block_sum(content) != expected.checksum();
+}
+
+}  // namespace
+
+Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& options,
+                                                 const VolumeSpec& spec,
+                                                 const RollCall& roll_call) {
+  const std::string path = path_of(options, spec);
+  const pb::Volume* before = roll_call.known(spec.name);
+  Opened::Entry entry{holder_of({volume_id(spec.name), 0, 0}).value_or(nullptr)};
+  entry.listing.set_name(spec.name);
+  entry.listing.set_size(spec.size);
+  entry.listing.set_path(spec.path);
+  if (before != nullptr && entry.volume) {
+    entry.listing.set_identity(before->identity());
+    TRY(fit(entry.volume->file(), spec, path, before));
+    return entry;
+  }
+
+  const auto file = open_file(env.disk, spec, path, before == nullptr);
+  TRY(file);
+  const auto data = (*file)->next_data(0);
+  TRY(data);
+  pb::Checksums record;
+  if (before != nullptr && before->has_checksums() && !roll_call.is_trusted(spec.name)) {
+    record = before->checksums();
+  } else {
+    const bool is_blank = before == nullptr && !*data;
+    record.set_serial(++last_serial_);
+    record.set_root(is_blank ? kKnownZeroes.bits : kNoSumYet.bits);
+    record.set_has_unknown(!is_blank);
+    if (is_blank) record.set_scrubbed_at(env.clock.wall().count());
+  }
+  const auto sums_file =
+      KeptFile::open(env.disk, fmt::format("{}/{}", sums_folder(options.folder), record.serial()),
+                     env::OpenMode::kCreate, KeptFile::Owner::kStore);
+  TRY(sums_file);
+  entry.volume = std::make_shared<Volume>(Volume::Parts{volume_id(spec.name), spec.name, spec.size,
+                                                        *file, *sums_file, record, cache_, tally_});
+
+  const auto identity = roll_call.check(spec, path, *entry.volume);
+  TRY(identity);
+  entry.listing.set_identity(*identity);
+  const auto size = (*file)->size();
+  TRY(size);
+  if (before != nullptr && !roll_call.is_trusted(spec.name)) {
+    const std::uint64_t kept = !*data && *identity != before->identity() ? 0 : *size;
+    if (kept < before->size()) {
+      env.log.warn("{} has lost all from offset {} on, which must come from another copy", path,
+                   kept);
+      entry.volume->note_lost_from(kept);
+    } else if (*identity != before->identity()) {
+      entry.volume->suspect();
+    }
+  }
+  TRY(fit(**file, spec, path, before));
+  return entry;
+}
+
+Result<Volumes::Opened> Volumes::open_more(env::Env env, const Options& options,
+                                           const pb::Superblock& known) {
+  env::Disk& disk = env.disk;
+  const auto roll_call = RollCall::begin(env, options.folder, known);
+  TRY(roll_call);
+  // An adopted file may have been made a moment ago, too.
+  std::set<std::string> folders{sums_folder(options.folder)};
+  TRY(disk.make_folders(*folders.begin()));
+  std::set<VolumeId> ids;
+  Opened opened;
+  for (const VolumeSpec& spec : options.volumes) {
+    if (spec.path.empty() && spec.name.contains('/')) {
+      return fail("volume name {} cannot be a file name", spec.name);
+    }
+    if (spec.size > kMostBlocks * kBlockBytes) {
+      return fail("volume {} is larger than {} TiB", spec.name, kMostBlocks * kBlockBytes / kTiB);
+    }
+    if (!ids.insert(volume_id(spec.name)).second) {
+      return fail("volume {} has the same id as another of its shard; rename it", spec.name);
+    }
+    if (spec.path.empty() || roll_call->known(spec.name) == nullptr) {
+      const std::string folder = std::filesystem::path(path_of(options, spec)).parent_path();
+      if (folders.insert(folder).second && spec.path.empty()) TRY(disk.make_folders(folder));
+    }
+    auto entry = open_one(env, options, spec, *roll_call);
+    TRY(entry);
+    opened.entries.push_back(std::move(*entry));
+  }
+  for (const std::string& folder : folders) {
+    // A folder that this user may only pass through cannot be synced, and is not its own.
+    const Status synced = disk.sync_folder(folder);
+    if (!synced && synced.error().code != EACCES) return std::unexpected(synced.error());
+  }
+  return opened;
+}
+
+void Volumes::become(const Opened& opened, pb::Superblock& superblock) {
+  // For a volume that stays, only a checkpoint may change what is said of its checksums.
+  std::map<std::uint64_t, pb::Checksums> stored;
+  Table table = this->table();
+  for (const pb::Volume& listed : superblock.volumes()) {
+    if (table.contains(volume_id(listed.name()))) {
+      stored[listed.checksums().serial()] = listed.checksums();
+    }
+  }
+  table.clear();
+  superblock.clear_volumes();
+  superblock.set_last_serial(last_serial_);
+  for (const auto& [volume, listing] : opened.entries) {
+    volume->grow(listing.size());
+    table[volume->id()] = volume;
+    *(*superblock.add_volumes() = listing).mutable_checksums() =
+        stored.try_emplace(volume->serial(), volume->record()).first->second;
+  }
+  const std::lock_guard lock(mutex_);
+  std::swap(volumes_, table);
+}
+
+Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& options,
+                                               pb::Superblock& superblock) {
+  const std::string folder = sums_folder(options.folder);
+  std::set<std::string> listed{"intents-0", "intents-1"};
+  for (const pb::Volume& volume : superblock.volumes()) {
+    listed.insert(std::to_string(volume.checksums().serial()));
+  }
+  for (const std::string& name : env.disk.list(folder).value_or(std::vector<std::string>())) {
+    if (!listed.contains(name)) TRY(env.disk.remove(fmt::format("{}/{}", folder, name)));
+  }
+
+  auto volumes = std::make_shared<Volumes>(env.disk, options.folder);
+  volumes->last_serial_ = superblock.last_serial();
+  const auto opened = volumes->open_more(env, options, superblock);
+  TRY(opened);
+  volumes->become(*opened, superblock);
+  TRY(volumes->recover(env, folder, superblock));
+  TRY(RollCall::remove_marks(env.disk, options.folder));
+  return volumes;
+}
+
+Status Volumes::recover(env::Env env, const std::string& folder, const pb::Superblock& superblock) {
+  const auto bytes = intents_.recover(env.disk, folder, superblock.id(), superblock.intents());
+  TRY(bytes);
+  const auto intents = decode_intents(*bytes);
+  TRY(intents);
+  std::map<std::uint64_t, std::vector<Intent>> by_serial;
+  for (const Intent& intent : *intents) by_serial[intent.serial].push_back(intent);
+  for (const auto& [id, volume] : table()) {
+    TRY(volume->redo(by_serial[volume->serial()]));
+    if (lacks_watched_block(*volume)) volume->suspect();
+  }
+  return {};
+}
+
+}  // namespace tidemark::store

@@ -1,0 +1,128 @@
+#include "store/write_plan.h"
+
+#include "base/rules.h"
+
+namespace tidemark::store {
+namespace {
+
+constexpr std::size_t kMostScraps = 4096;  // Beyond these, a cut cell stays lost.
+
+bool continues(const Change& earlier, const Change& later) {
+  return earlier.data.empty() == later.data.empty() && earlier.extent.end() == later.extent.offset;
+}
+
+void forget(Scraps& scraps, std::uint64_t from, std::uint64_t to) {
+  scraps.erase(scraps.lower_bound(from), scraps.lower_bound(to));
+}
+
+// Lays `part` over its block. A cell of a mark stays whole until all of it has been written, or its
+// rest would pass for data.
+void lay_over(Bytes& content, std::uint64_t block_offset, const Change& part, Scraps& scraps) {
+  const auto [volume, begin, length] = part.extent;
+  const std::uint64_t end = begin + length;
+  const auto byte_at = [&](std::uint64_t at) {
+    return part.data.empty() ? '\0' : part.data[at - part.extent.offset];
+  };
+  if (!find_mark(volume, block_offset, content)) {
+    forget(scraps, block_offset, block_offset + kBlockBytes);
+    content.replace(begin - block_offset, length,
+                    part.data.empty() ? ByteView(Bytes(length, '\0')) : part.data);
+    return;
+  }
+  if (scraps.size() > kMostScraps) scraps.clear();
+  for (std::uint64_t cell = begin - begin % kMarkCellBytes; cell < end; cell += kMarkCellBytes) {
+    const std::span<char> bytes = std::span(content).subspan(cell - block_offset, kMarkCellBytes);
+    auto& scrap = scraps[cell];
+    if (!find_mark(volume, cell, {bytes.data(), bytes.size()})) {
+      std::ranges::copy(bytes, scrap.begin());
+    }
+    for (auto at = std::max(cell, begin); at < std::min(cell + kMarkCellBytes, end); ++at) {
+      scrap[at - cell] = byte_at(at);
+    }
+    if (!std::ranges::all_of(scrap, &std::optional<char>::has_value)) continue;
+    std::ranges::transform(scrap, bytes.begin(), [](std::optional<char> byte) { return *byte; });
+    scraps.erase(cell);
+  }
+}
+
+}  // namespace
+
+WritePlan::WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> changes)
+    : volume_(std::move(volume)), size_(volume_->size()) {
+  while (!changes.empty()) {
+    std::size_t count = 1;
+    while (count < changes.size() && continues(changes[count - 1], changes[count])) ++count;
+    Change run = changes.front();
+    run.extent.length = changes[count - 1].extent.end() - run.extent.offset;
+    if (count > 1) {
+      Bytes& joined = buffers_.emplace_back();
+      for (const Change& change : changes.first(count)) joined.append(change.data);
+      run.data = joined;
+    }
+    add(run);
+    changes = changes.subspan(count);
+  }
+  std::vector<SumRun> blocks;
+  blocks.reserve(parts_.size());
+  for (const auto& [block, parts] : parts_) blocks.push_back({block, block + 1});
+  volume_->prefetch(blocks);
+  // The next checkpoint needs these. Read now, they do not all come at once then.
+  blocks.clear();
+  for (const BlockWrite& write : writes_) {
+    const std::uint64_t first = write.range.offset / kBlockBytes;
+    blocks.push_back({first, first + 1});
+  }
+  volume_->sums().prefetch(blocks);
+}
+
+void WritePlan::add(const Change& change) {
+  const std::uint64_t begin = change.extent.offset;
+  const std::uint64_t end = change.extent.end();
+  const std::uint64_t whole_begin = std::min(blocks_to_hold(begin) * kBlockBytes, end);
+  const std::uint64_t whole_end =
+      std::max(end == size_ ? end : end - end % kBlockBytes, whole_begin);
+  if (begin < whole_begin) parts_[begin / kBlockBytes].push_back(change.slice(begin, whole_begin));
+  if (whole_begin < whole_end) {
+    forget(volume_->scraps(), whole_begin, whole_end);
+    writes_.push_back(
+        {{whole_begin, whole_end - whole_begin}, change.slice(whole_begin, whole_end).data});
+  }
+  if (whole_end < end) parts_[whole_end / kBlockBytes].push_back(change.slice(whole_end, end));
+}
+
+Status WritePlan::complete(Volume::Unreadable unreadable) {
+  for (const auto& [block, parts] : parts_) TRY(complete_block(block, parts, unreadable));
+  return {};
+}
+
+Status WritePlan::complete_block(std::uint64_t block, std::span<const Change> parts,
+                                 Volume::Unreadable unreadable) {
+  const std::uint64_t offset = block * kBlockBytes;
+  const std::uint64_t length = std::min(kBlockBytes, size_ - offset);
+  Bytes& content = buffers_.emplace_back(kBlockBytes, '\0');
+  std::uint64_t covered = 0;
+  for (const Change& part : parts) covered += part.extent.length;
+
+  BlockState state = BlockState::kKnown;
+  if (covered < length) {
+    const auto facts = volume_->read_blocks(block, content, unreadable);
+    TRY(facts);
+    state = facts->front().state;
+    if (!rule_holds("partial-write-blesses-nothing")) TRY(volume_->file().read(offset, content));
+  }
+  for (const Change& part : parts) lay_over(content, offset, part, volume_->scraps());
+
+  // Unless the rest is on the disk and has a checksum there, it is written too.
+  env::Range range{offset, length};
+  if (state == BlockState::kKnown || state == BlockState::kAdopted) {
+    range.offset = parts.front().extent.offset;
+    range.length = parts.back().extent.end() - range.offset;
+  }
+  const BlockSum sum = block_sum(content);
+  const bool is_vouched_for = state != BlockState::kAdopted && state != BlockState::kUnknown;
+  writes_.push_back({range, ByteView(content).substr(range.offset - offset, range.length),
+                     is_vouched_for ? Sum::known(sum) : Sum::adopted(sum)});
+  return {};
+}
+
+}  // namespace tidemark::store

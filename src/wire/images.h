@@ -1,0 +1,44 @@
+// What a standby's record says of its two images; see docs/two-images.md.
+//
+// While some shard is *left behind*, the committed cut is the *newest* image and covers the others.
+// The record then also names the *whole* image: the last cut that covered them all. A database with
+// volumes on several shards has *parted* while the committed cut lacks any of those, and the record
+// names the last cut that had them all.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "base/ids.h"
+#include "wire/members.h"
+
+namespace tidemark::wire {
+
+// One that spans shards.
+struct Database {
+  std::set<ShardId> shards;
+  std::vector<VolumeId> volumes;
+};
+
+inline bool has_two_images(const SiteRecord& record) { return record.members().has_whole(); }
+bool lists(const Parting& parting, VolumeId volume);
+bool is_left_behind(const SiteRecord& record, ShardId shard);
+// The record as if the whole image were the only one.
+SiteRecord as_whole(SiteRecord record);
+
+// The cuts before the committed one that a promotion may take, oldest first. That of the whole
+// image lists no volumes, which stands for all.
+std::vector<Parting> cuts_to_keep(const SiteRecord& record);
+// Those that the promotion which began `epoch` goes back to, newest first.
+std::vector<Parting> cuts_to_return_to(const Epoch& epoch);
+
+// These two raise the members' version if they change anything.
+// Call it just before the commit that lacks the shard.
+void leave_behind(SiteRecord& record, ShardId shard);
+// The whole image no longer waits for the shard.
+void give_up_on(SiteRecord& record, ShardId shard);
+// Brings the whole image and the partings of `next` in line with its members.
+void settle_images(const SiteRecord& before, const std::vector<Database>& databases,
+                   SiteRecord& next);
+
+}  // namespace tidemark::wire

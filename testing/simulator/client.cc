@@ -1,0 +1,275 @@
+#include "simulator/client.h"
+
+#include "base/join.h"
+#include "store/block.h"
+
+namespace tidemark::simulator {
+namespace {
+
+constexpr fake::Delay kPollInterval{1ms, 40ms};
+constexpr Nanos kLongestWait = 1s;
+constexpr Nanos kWaitForMending = 5s;  // Of a read of a bad block, while none is mended.
+constexpr Nanos kRecoveryTime = 4s;    // After a fault in the site, such as a lost neighbour.
+// A write that is too large for a quarter of the journal may be torn, at a multiple of the piece.
+constexpr std::uint64_t kMostUntornBytes = 254 * kKiB;
+constexpr std::uint64_t kTornPieceBytes = 2 * kKiB;
+
+Place block_at(const Part& part, std::uint64_t offset_in_image) {
+  const auto [volume, offset] = volume_at(part, offset_in_image);
+  return {static_cast<std::size_t>(volume - part.volumes.data()), offset,
+          std::min(store::kBlockBytes, volume->size - offset)};
+}
+
+}  // namespace
+
+Client::Client(Hosts& hosts, Oracle& oracle, std::string site, Part part)
+    : hosts_(hosts), oracle_(oracle), site_(std::move(site)), part_(std::move(part)) {
+  poll();
+}
+
+bool Client::is_connected() const {
+  return !node_.empty() && hosts_.machine(node_).is_running() &&
+         hosts_.starts(node_) == node_starts_;
+}
+
+bool Client::is_ready() const {
+  return history_ != nullptr && !is_broken_ && is_connected() && hosts_.node(node_) != nullptr;
+}
+
+void Client::poll() {
+  fake::World& world = hosts_.world();
+  world.after(world.random().draw(kPollInterval), [this] { poll(); });
+  if (!is_connected() || (is_broken_ && is_idle())) return connect();
+  check_nobody_else_serves();
+  if (hosts_.machine(node_).timing().disk > 0ns) own_disk_slow_at_ = world.now();
+  if (is_idle()) return;
+  for (const auto& [id, request] : outstanding_) {
+    const Nanos since =
+        std::max({request.sent, own_disk_slow_at_, hosts_.troubled_at(site_) + kRecoveryTime});
+    if (world.now() - since <= kLongestWait) continue;
+    if (!may_meet_bad_block(request) ||
+        world.now() - std::max(since, last_mended_at()) > kLongestWait + kWaitForMending) {
+      return oracle_.report(fmt::format("a request to {} on {} has stalled since {:.6f} s",
+                                        part_.name, node_, to_seconds(request.sent)));
+    }
+  }
+}
+
+Nanos Client::last_mended_at() {
+  const node::Node* node = hosts_.node(node_);
+  if (node == nullptr || looked_at_ == hosts_.world().now()) return mended_at_;
+  looked_at_ = hosts_.world().now();
+  const admin::proto::NodeStatus status = node->status({});
+  for (const admin::proto::ShardStatus& shard : status.shards()) {
+    if (shard.name() != part_.shard || shard.is_stand_in()) continue;
+    if (shard.blocks().mended() != mended_) mended_at_ = looked_at_;
+    mended_ = shard.blocks().mended();
+  }
+  return mended_at_;
+}
+
+std::optional<wire::Epoch> Client::epoch_served_by(const std::string& name) const {
+  node::Host* host = hosts_.host(name);
+  if (host == nullptr) return std::nullopt;
+  for (const config::Volume& volume : part_.volumes) {
+    const auto opened = host->open(volume.name);
+    if (!opened || (*opened)->read_only()) return std::nullopt;
+  }
+  return host->node().record().epoch();
+}
+
+void Client::check_nobody_else_serves() {
+  for (const std::string& name : hosts_.config().nodes_of(site_)) {
+    const auto its = name == node_ ? std::nullopt : epoch_served_by(name);
+    if (its && its->number() > epoch_) is_broken_ = true;
+    if (its && its->number() == epoch_) {
+      oracle_.report(fmt::format("{} and {} both serve {}", node_, name, part_.name));
+    }
+  }
+}
+
+void Client::connect() {
+  lifetime_.renew();
+  outstanding_.clear();
+  exports_.clear();
+  node_.clear();
+  history_ = nullptr;
+  is_broken_ = false;
+  if (stays_away_) return;
+  wire::Epoch epoch;
+  for (const std::string& name : hosts_.config().nodes_of(site_)) {
+    const auto its = epoch_served_by(name);
+    if (its && its->number() > epoch.number()) std::tie(node_, epoch) = std::pair(name, *its);
+  }
+  if (node_.empty()) return look_for_stale_export();
+  node_starts_ = hosts_.starts(node_);
+  epoch_ = epoch.number();
+  open_exports();
+  part_.volumes.back().size = exports_.back()->size();
+  std::exchange(has_met_bad_block_, false) && oracle_.may_overwrite_lost_blocks()
+      ? read_each_block(epoch)
+      : read_all(0, {}, epoch);
+}
+
+void Client::look_for_stale_export() {
+  const std::string stale = part_.volumes.front().name + std::string(admin::kStaleSuffix);
+  for (const std::string& name : hosts_.config().nodes_of(site_)) {
+    node::Node* node = hosts_.node(name);
+    if (node != nullptr && node->open(stale)) oracle_.note_withheld(node->record().epoch(), part_);
+  }
+}
+
+void Client::open_exports() {
+  exports_.clear();
+  for (const config::Volume& volume : part_.volumes) {
+    exports_.push_back(hosts_.host(node_)->open(volume.name).value());
+  }
+}
+
+template <typename T, typename Then>
+Callback<Result<T>> Client::expect(Then then, std::optional<Place> read) {
+  outstanding_[++requests_] = {hosts_.world().now(), read};
+  return lifetime_.guard([this, id = requests_, then = std::move(then)](Result<T> answer) mutable {
+    if (!is_connected()) return;
+    const auto request = outstanding_.extract(id);
+    if (!request) return oracle_.report("a request was answered twice");
+    if (!answer) return on_error(request.mapped(), answer.error());
+    ++answers_;
+    then(std::move(answer));
+  });
+}
+
+bool Client::may_meet_bad_block(const Request& request) const {
+  return request.read &&
+         hosts_.wounds().may_have_cost(part_.volumes[request.read->volume].name,
+                                       {request.read->offset, request.read->length});
+}
+
+void Client::on_error(const Request& request, const Error& error) {
+  is_broken_ = true;
+  has_met_bad_block_ |= error.code == store::kBadBlock;
+  if (oracle_.is_handover_expected() || oracle_.epoch().number() > epoch_) return;
+  if (hosts_.may_fail(node_)) return;
+  if (error.code == store::kBadBlock && may_meet_bad_block(request)) return;
+  oracle_.report(fmt::format("a request to {} on {} failed: {}", part_.name, node_, error.message));
+}
+
+void Client::read_all(std::size_t volume, Image so_far, wire::Epoch epoch) {
+  if (volume == exports_.size()) {
+    history_ = &oracle_.reopen(epoch, part_, node_, so_far);
+    return;
+  }
+  const auto length = static_cast<std::uint32_t>(part_.volumes[volume].size);
+  exports_[volume]->read(
+      0, length,
+      expect<Bytes>([this, volume, so_far = std::move(so_far), epoch = std::move(epoch)](
+                        const Result<Bytes>& data) { read_all(volume + 1, so_far + *data, epoch); },
+                    Place{volume, 0, length}));
+}
+
+void Client::read_each_block(const wire::Epoch& epoch) {
+  const auto image = std::make_shared<Image>(zeroed_image(part_));
+  const auto one_done = join(store::blocks_to_hold(image->size()), [=, this](const Status& all) {
+    if (all && is_connected()) overwrite_lost_blocks(epoch, *image);
+  });
+  for (std::uint64_t offset = 0; offset < image->size(); offset += store::kBlockBytes) {
+    const Place block = block_at(part_, offset);
+    const VolumeId id = volume_id(part_.volumes[block.volume].name);
+    auto lay = expect<Bytes>(
+        [=](const Result<Bytes>& data) {
+          data->copy(&(*image)[offset], data->size());
+          one_done(Status{});
+        },
+        block);
+    auto mark_if_lost = [=, lay = std::move(lay)](Result<Bytes> data) mutable {
+      const bool is_lost = !data && data.error().code == store::kBadBlock;
+      lay(is_lost ? store::bad_mark({id, block.offset, block.length}) : std::move(data));
+    };
+    exports_[block.volume]->read(block.offset, static_cast<std::uint32_t>(block.length),
+                                 std::move(mark_if_lost));
+  }
+}
+
+// As an operator does, from the engine's backup.
+void Client::overwrite_lost_blocks(const wire::Epoch& epoch, const Image& image) {
+  const Holes lost = marks_in(image, part_);
+  if (!hosts_.wounds().may_have_cost(part_, lost)) {
+    return oracle_.report(fmt::format("{} has lost a block that nothing struck", part_.name));
+  }
+  const bool has_standby = oracle_.committed_cut() != 0 || epoch.number() == 1;
+  if (!lost.empty() && !(has_standby ? oracle_.is_lost_everywhere(part_, lost)
+                                     : has_no_second_copy_of(hosts_, node_, part_, lost))) {
+    is_broken_ = has_met_bad_block_ = true;
+    return;
+  }
+  history_ = &oracle_.reopen(epoch, part_, node_, image);
+  for (const std::uint64_t offset : lost) write(block_at(part_, offset), false);
+}
+
+std::uint64_t Client::in_image(Place place) const {
+  return place_of(part_, volume_id(part_.volumes[place.volume].name))->offset + place.offset;
+}
+
+Callback<Status> Client::on_changed(History::Prefix prefix, Callback<> done) {
+  return expect<void>([this, prefix, done = std::move(done)](const Status&) mutable {
+    history_->show(prefix, oracle_.now());
+    if (done) done();
+  });
+}
+
+void Client::write(Place place, bool fua, Callback<> done) {
+  if (!is_ready()) return;
+  Bytes data = fresh_bytes(hosts_.world().random(), place.length);
+  echo_.mix_into(data, echo_chance_, hosts_.world().random());
+  write_bytes(place, data, fua, std::move(done));
+}
+
+void Client::write_bytes(Place place, const Bytes& data, bool fua, Callback<> done) {
+  if (!is_ready()) return;
+  const std::uint64_t piece = data.size() > kMostUntornBytes ? kTornPieceBytes : data.size();
+  const std::uint64_t offset = in_image(place);
+  for (std::uint64_t at = 0; at < data.size(); at += piece) {
+    history_->send(offset + at, ByteView(data).substr(at, piece), oracle_.now());
+  }
+  Callback<Status> answered = on_changed(history_->head(), std::move(done));
+  nbd::Export& volume = *exports_[place.volume];
+  if (data.size() <= kMostUntornBytes)
+    return volume.write(place.offset, data, fua, std::move(answered));
+  auto lent = std::make_unique<const Bytes>(data);
+  const ByteView view = *lent;
+  volume.write_lent(place.offset, view, fua,
+                    [lent = std::move(lent), answered = std::move(answered)](
+                        Status outcome) mutable { answered(std::move(outcome)); });
+}
+
+void Client::zero(Place place, bool fua, Callback<> done) {
+  if (!is_ready()) return;
+  history_->send(in_image(place), Bytes(place.length, '\0'), oracle_.now());
+  exports_[place.volume]->zero(place.offset, place.length, fua,
+                               on_changed(history_->head(), std::move(done)));
+}
+
+void Client::flush(Callback<> done) {
+  if (!is_ready()) return;
+  hosts_.world().random().pick(exports_)->flush(
+      expect<void>([done = std::move(done)](const Status&) mutable {
+        if (done) done();
+      }));
+}
+
+void Client::read(Place place, Callback<> done) {
+  if (!is_ready()) return;
+  auto check = [this, place, least = history_->shown(),
+                done = std::move(done)](const Result<Bytes>& data) mutable {
+    const Status right = data->size() == place.length
+                             ? history_->read(in_image(place), *data, least, oracle_.now())
+                             : fail("a read gave {} bytes for {}", data->size(), place.length);
+    if (!right)
+      oracle_.report(fmt::format("{} on {}: {}", part_.name, node_, right.error().message));
+    if (done) done();
+  };
+  exports_[place.volume]->read(place.offset, static_cast<std::uint32_t>(place.length),
+                               expect<Bytes>(std::move(check), place));
+}
+
+}  // namespace tidemark::simulator

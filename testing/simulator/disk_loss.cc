@@ -1,0 +1,229 @@
+// A source disk is lost for good, and an operator restores it. Only what a plan with --yes names
+// may lose anything, and it must then be exactly as at the plan's cut.
+#include "history/protocol.h"
+#include "restore/restoration.h"
+#include "simulator/commands.h"
+
+namespace tidemark::simulator {
+namespace {
+
+constexpr std::uint64_t kRate = 100'000'000;
+
+class Restorer {
+ public:
+  Restorer(Mayhem& m, Chore& chore) : m_(m), chore_(chore), oracle_(m.cluster.oracle()) {}
+
+  void run() {
+    chore_.insist("restore",
+                  [this](admin::Desk& desk) { return run_once(held_config(desk.config())); });
+    if (m_.has_lost_source()) return;
+    for (const std::string& part : going_back_) oracle_.note_gone_back(part);
+    for (const std::string& part : stopped_) {
+      if (m_.cluster.hosts().parts().contains(part)) chore_.start_clients(part);
+    }
+  }
+
+ private:
+  // As any command, it acts on what the site holds, and not on a file that awaits its reload.
+  config::Config held_config(const config::Config& file) const {
+    const group::Keeper* latest = nullptr;
+    for (const std::string& node : file.nodes_of(m_.cluster.source())) {
+      const node::Host* host = m_.cluster.hosts().host(node);
+      if (host == nullptr) continue;
+      if (latest == nullptr || group::is_later(host->keeper().edition(), latest->edition())) {
+        latest = &host->keeper();
+      }
+    }
+    return latest == nullptr ? file : latest->seat().read(latest->edition().text())->config;
+  }
+
+  // Succeeds once there is nothing left to restore.
+  Status run_once(const config::Config& config) {
+    for (const std::string& part : stopped_) chore_.stop_clients(part);
+    if (m_.has_lost_source()) return {};
+    bool had_work = false;
+    bool had_plan = false;
+    auto confirm = [&](const restore::Plan& plan) -> Status {
+      had_work = true;
+      TRY(check_has_images(plan));
+      had_plan = true;
+      const Parts parts = parts_of(config);
+      if (plan.loses_writes()) return consent_to(plan, parts);
+      supersede_earlier_plan(plan, parts);
+      return Status{};
+    };
+    std::optional<restore::Restoration> restoration;
+    const std::string site = m_.cluster.source();
+    const auto outcome = chore_.await<Status>([&](const auto& done) {
+      restoration.emplace(m_.cluster.console(site).env(), config, site, kRate,
+                          restore::Restoration::Events{confirm, done},
+                          oracle_.committed_cut() == 0);
+    });
+    restoration.reset();
+    for (const auto& [node, part] : std::exchange(unread_, {})) TRY(read_own_view(node, part));
+    if (!outcome && !had_plan && has_lost_both_copies()) m_.give_up_source();
+    TRY(outcome);
+    return had_work ? fail("another shard of that disk may be left") : Status{};
+  }
+
+  // No disk holds that cut of the part, so the oracle must be shown it.
+  Status read_own_view(const std::string& node, const Part& part) {
+    history::Line line(m_.cluster.console(m_.cluster.source()).env(), part.shard, node);
+    auto ask = [&](const history::proto::Request& request) {
+      return chore_.await<Result<history::Answer>>(
+          [&](const auto& done) { line.ask(request, {}, 5s, done); });
+    };
+    history::proto::Request request;
+    request.mutable_pin()->set_at_last_commit(true);
+    const auto pinned = ask(request);
+    TRY(pinned);
+    Image image;
+    for (const config::Volume& volume : part.volumes) {
+      const auto& sizes = pinned->reply.state().second_copy().whole_sizes();
+      const std::uint64_t size = sizes.contains(volume.name) ? sizes.at(volume.name) : 0;
+      for (std::uint64_t at = 0; at < size; at += history::kTurnBytes) {
+        *request.mutable_read() = history::range_of(
+            {volume_id(volume.name), at, std::min(history::kTurnBytes, size - at)});
+        const auto read = ask(request);
+        TRY(read);
+        image += read->body;
+      }
+    }
+    own_views_[{part.name, pinned->reply.pinned().cut().number()}] = std::move(image);
+    return {};
+  }
+
+  // A plan may go without an image only if there has never been one.
+  Status check_has_images(const restore::Plan& plan) const {
+    for (const restore::ShardPlan& shard : plan.shards) {
+      if (shard.has_image() || !oracle_.has_committed(shard.shard)) continue;
+      return fail("the plan has no image of {}", shard.shard);
+    }
+    return {};
+  }
+
+  // Until a later plan is agreed to, the last order of an earlier one may still take effect.
+  void supersede_earlier_plan(const restore::Plan& plan, const Parts& parts) {
+    if (first_agreed_.empty()) first_agreed_ = parts;
+    for (const auto& [name, part] : parts) {
+      const auto shard = std::ranges::find(plan.shards, part.shard, &restore::ShardPlan::shard);
+      if (shard == plan.shards.end()) continue;
+      if (!shard->is_lost && !plan.databases.contains(part.database())) continue;
+      if (withholding_.erase(name) > 0) oracle_.expect_any_content(part, false);
+    }
+  }
+
+  // A standby that has never had an image still lets a restore go on, with the volumes withheld.
+  bool has_lost_both_copies() const {
+    const bool has_lost_standby = m_.has_harmed_disk(m_.cluster.standby()) ||
+                                  (oracle_.epoch().number() > 1 && oracle_.committed_cut() == 0);
+    return m_.chores.is_calm() && has_lost_standby && m_.has_lost_every_image_of_a_shard();
+  }
+
+  wire::CutName cut_of(const Part& part, const restore::ShardPlan& shard) const {
+    const auto parted = shard.parted_at.find(part.volumes.front().name);
+    return parted == shard.parted_at.end() ? shard.point.cut()
+                                           : oracle_.name_of_cut(parted->second);
+  }
+
+  // The first time that a plan names a database, its engine is still to be stopped.
+  Status consent_to(const restore::Plan& plan, const Parts& parts) {
+    std::map<std::string, const restore::ShardPlan*> by_shard;
+    for (const restore::ShardPlan& shard : plan.shards) by_shard[shard.shard] = &shard;
+    std::set<std::string> withheld_volumes;
+    for (const auto& shard : plan.shards) withheld_volumes.merge(std::set(shard.withheld));
+    for (const auto& left : plan.abandoned) withheld_volumes.merge(std::set(left.volumes));
+    std::vector<const Part*> named;
+    std::vector<const Part*> withheld;
+    bool are_all_stopped = true;
+    for (const auto& [name, part] : parts) {
+      if (plan.databases.contains(part.database())) {
+        named.push_back(&part);
+      } else if (part.is_among(withheld_volumes)) {
+        withheld.push_back(&part);
+      } else {
+        continue;
+      }
+      are_all_stopped &= !stopped_.insert(name).second;
+    }
+    for (const Part* part : named) {
+      const restore::ShardPlan* shard = by_shard[part->shard];
+      if (shard == nullptr || shard->copy != shard->node ||
+          own_views_.contains({part->name, shard->point.cut().number()})) {
+        continue;
+      }
+      unread_.emplace_back(shard->node, *part);
+    }
+    if (!are_all_stopped || !unread_.empty()) return fail("nothing was changed: add --yes");
+
+    supersede_earlier_plan(plan, parts);
+    going_back_.clear();
+    std::map<std::string, std::uint64_t> cut_of_database;
+    for (const Part* part : named) {
+      const restore::ShardPlan* shard = by_shard[part->shard];
+      const wire::CutName name = shard == nullptr ? wire::CutName{} : cut_of(*part, *shard);
+      const std::uint64_t cut = name.number();
+      if (shard == nullptr || (cut == 0 && !shard->is_second_copy) ||
+          cut_of_database.try_emplace(part->database(), cut).first->second != cut) {
+        oracle_.report(fmt::format("a restore would part database {}", part->database()));
+        return oracle_.verdict();
+      }
+      if (shard->copy == shard->node) {
+        oracle_.expect_going_back_to(*part, own_views_.at({part->name, cut}), shard->point.cut());
+      } else if (!oracle_.expect_going_back(*part, shard->copy, name)) {
+        if (m_.cluster.hosts().is_damaged(shard->copy)) m_.give_up_source();
+        return fail("{} no longer holds the planned cut", shard->copy);
+      }
+      going_back_.insert(part->name);
+    }
+    for (const Part* part : withheld) {
+      if (!first_agreed_.contains(part->name)) oracle_.note_added_during_restore(*part);
+      oracle_.expect_any_content(*part, true);
+      withholding_.insert(part->name);
+    }
+    return {};
+  }
+
+  Mayhem& m_;
+  Chore& chore_;
+  Oracle& oracle_;
+  std::set<std::string> stopped_;  // Parts whose clients are away.
+  std::set<std::string> withholding_;
+  std::vector<std::pair<std::string, Part>> unread_;                  // With their nodes.
+  std::map<std::pair<std::string, std::uint64_t>, Image> own_views_;  // By part and cut.
+  Parts first_agreed_;                // As the file had them when a plan was first agreed to.
+  std::set<std::string> going_back_;  // By the last plan that was agreed to.
+};
+
+void lose_disk(Mayhem& m, const std::string& node, const fake::Disk::Snapshot& wrong) {
+  const admin::SiteStatus& standby = m.cluster.console(m.cluster.standby()).status();
+  if (!m.has_served || !m.may_hand_over() || !standby.coverage.outside_shards.empty()) return;
+  m.is_rebuilding = true;
+  m.chores.begin([&m, node, wrong](Chore& chore) {
+    Hosts& hosts = m.cluster.hosts();
+    if (m.random.chance(0.3)) {
+      hosts.stop(node);
+      chore.sleep(m.random.between(0ms, 500ms));
+    }
+    m.say(node + (wrong ? " is left with an old disk" : " is left with an empty disk"));
+    wrong ? hosts.restore(node, wrong) : hosts.wipe(node);
+    chore.sleep(m.any_duration());
+    hosts.start(node);
+    restore_source(m, chore);
+    m.is_rebuilding = false;
+  });
+}
+
+}  // namespace
+
+void restore_source(Mayhem& m, Chore& chore) {
+  chore.wait_until([&] { return !m.is_restoring; });
+  m.is_restoring = true;
+  Restorer(m, chore).run();
+  m.loans.note_restored();
+  m.is_restoring = false;
+}
+
+void lose_source_disk(Mayhem& m) { find_wrong_source_disk(m, lose_disk); }
+
+}  // namespace tidemark::simulator

@@ -1,0 +1,326 @@
+#include "simulator/held_copy.h"
+
+#include <xxhash.h>
+
+#include <array>
+#include <cstring>
+#include <ranges>
+
+#include "history/layer.h"
+#include "node/state.pb.h"
+#include "ship/inbox.h"
+#include "ship/layout.h"
+#include "store/frame.h"
+#include "store/lineage.h"
+#include "store/record_format.h"
+#include "store/staging_index.h"
+#include "store/store.h"
+#include "store/superblock.h"
+#include "wire/extents.h"
+#include "wire/pack.h"
+#include "wire/record.h"
+
+namespace tidemark::simulator {
+namespace {
+
+constexpr std::uint64_t kSlotHeaderBytes = 32;
+constexpr std::uint64_t kBodyLengthOffset = 20;
+constexpr std::uint64_t kFirstLayerEntry = 12288;
+
+Bytes synced_bytes(const fake::SparseFile& file, std::uint64_t offset, std::uint64_t length) {
+  Bytes bytes(length, '\0');
+  file.read_synced(offset, bytes);
+  return bytes;
+}
+
+// Cuts the image of the config's sizes down to what the layout says.
+Image as_laid_out(Image image, const Part& part, const ship::proto::Layout& layout) {
+  std::uint64_t size = 0;
+  for (const config::Volume& configured : part.volumes) {
+    const ship::proto::Volume* volume = ship::find_volume(layout, configured.name);
+    if (volume == nullptr || !volume->has_whole_from()) return {};
+    size += ship::size_of(*volume);
+  }
+  image.resize(size);
+  return image;
+}
+
+class Reader {
+ public:
+  Reader(const fake::Disk& disk, const std::string& folder, const Part& part,
+         const store::pb::Superblock& superblock)
+      : disk_(disk),
+        folder_(folder),
+        part_(part),
+        superblock_(superblock),
+        image_(zeroed_image(part)) {}
+
+  // `end` is where the cut lies in the journal, if the stored state says so.
+  std::optional<Image> read(const wire::CutName& cut, std::optional<std::uint64_t> end) {
+    const store::pb::Point& checkpoint = superblock_.checkpoint();
+    read_volumes();
+    for (const store::pb::StagingManifest& staging : superblock_.staging()) {
+      const store::pb::Point& before = staging.before();
+      if (!staging.is_draining() && is_at(before, cut, end)) return std::move(image_);
+      if (!lay_staging(staging)) return std::nullopt;
+    }
+    if (is_at(checkpoint, cut, end) || lay_journal(cut, end)) return std::move(image_);
+    return std::nullopt;
+  }
+
+  // As docs/formats/history.md has it: the image that the applier has reached, under the layer.
+  std::optional<Image> read_kept(const ship::proto::HeldCut& kept) {
+    std::uint64_t reached = superblock_.checkpoint().lsn();
+    for (const store::pb::StagingManifest& staging : superblock_.staging()) {
+      if (!staging.is_draining()) reached = staging.before().lsn();
+    }
+    auto image = read({}, std::max(reached, kept.lsn()));
+    const fake::SparseFile* layer =
+        disk_.peek(folder_ + "/kept/" + history::Layer::name_of(kept.cut().name().number()));
+    if (!image || layer == nullptr) return reached <= kept.lsn() ? image : std::nullopt;
+    image_ = std::move(*image);
+    lay_first_entries(*layer);
+    return std::move(image_);
+  }
+
+  Lsn source_lsn() const { return source_lsn_; }  // Of the cut, if a note named it.
+  bool has_every_file() const { return has_every_file_; }
+
+ private:
+  void lay_first_entries(const fake::SparseFile& layer) {
+    std::vector<std::pair<Extent, Bytes>> pieces;
+    for (std::uint64_t at = kFirstLayerEntry; at < layer.size();) {
+      std::array<std::uint64_t, 2> head{};  // Its length and its checksum.
+      layer.read_synced(at, {reinterpret_cast<char*>(head.data()), sizeof head});
+      const Bytes body = synced_bytes(layer, at + sizeof head, std::min(head[0], layer.size()));
+      const auto entry = wire::unpack<history::proto::LayerEntry>(body);
+      if (!entry || XXH3_64bits_withSeed(body.data(), body.size(), at) != head[1]) break;
+      at += sizeof head + body.size();
+      auto hash = entry->hashes().begin();
+      auto take = [&](const Extent& extent, bool is_zero) -> Status {
+        Bytes data = synced_bytes(layer, at, is_zero ? 0 : extent.length);
+        at += data.size();
+        if (XXH3_64bits(data.data(), data.size()) != *hash++) return fail("it is torn");
+        pieces.emplace_back(extent, std::move(data));
+        return {};
+      };
+      if (!wire::for_each_extent(entry->pieces(), take)) break;
+    }
+    for (const auto& [extent, data] : std::views::reverse(pieces)) {
+      const auto out = part(extent);
+      std::ranges::fill(out, '\0');
+      data.copy(out.data(), out.size());
+    }
+  }
+
+  bool note_names(const Bytes& note, const wire::CutName& cut) {
+    const auto progress = wire::unpack<ship::proto::Progress>(note);
+    if (progress) source_lsn_ = Lsn{progress->exact().lsn()};
+    return progress && wire::cut_of(progress->cut().name()) == wire::cut_of(cut);
+  }
+
+  bool is_at(const store::pb::Point& point, const wire::CutName& cut,
+             std::optional<std::uint64_t> end) {
+    if (end) return point.lsn() == *end;
+    return point.lsn() == point.note_end() && note_names(point.note(), cut);
+  }
+
+  // Empty if the extent is not within a volume.
+  std::span<char> part(const Extent& extent) {
+    const auto place = place_of(part_, extent.volume);
+    if (!place || extent.offset > place->length || extent.length > place->length - extent.offset) {
+      return {};
+    }
+    return std::span(image_).subspan(place->offset + extent.offset, extent.length);
+  }
+
+  // Zeroes the sorted extents for `fill`. The rest of a mark's cell would pass for data, so a cell
+  // that they cover only in part stays marked.
+  void lay_over(const std::vector<Extent>& extents, const std::function<void()>& fill) {
+    std::set<std::pair<VolumeId, std::uint64_t>> edges;
+    for (const Extent& extent : extents) {
+      if (edges.erase({extent.volume, extent.offset}) == 0)
+        edges.emplace(extent.volume, extent.offset);
+      edges.emplace(extent.volume, extent.end());
+    }
+    std::vector<Extent> cut;
+    for (const auto& [volume, edge] : edges) {
+      const Extent cell{volume, edge - edge % store::kMarkCellBytes, store::kMarkCellBytes};
+      const std::span<char> bytes = part(cell);
+      if (cell.offset != edge &&
+          store::find_mark(volume, cell.offset, {bytes.data(), bytes.size()})) {
+        cut.push_back(cell);
+      }
+    }
+    for (const Extent& extent : extents) std::ranges::fill(part(extent), '\0');
+    fill();
+    for (const Extent& cell : cut) store::fill_with_mark(cell.volume, cell.offset, part(cell));
+  }
+
+  void read_volumes() {
+    for (const config::Volume& volume : part_.volumes) {
+      const fake::SparseFile* file = disk_.peek(folder_ + "/volumes/" + volume.name);
+      has_every_file_ &= file != nullptr;
+      if (file == nullptr) continue;
+      file->read(0, part({volume_id(volume.name), 0, std::min(volume.size, file->size())}));
+    }
+  }
+
+  bool lay_staging(const store::pb::StagingManifest& staging) {
+    const std::string folder = fmt::format("{}/staging/{:016x}/", folder_, staging.id());
+    const fake::SparseFile* data = disk_.peek(folder + "data");
+    const fake::SparseFile* index =
+        disk_.peek(folder + store::StagingIndex::file_name(staging.index().generation()));
+    if (data == nullptr || index == nullptr) return false;
+    struct Entry {
+      std::uint64_t volume = 0;
+      std::uint64_t offset = 0;
+      store::StagedExtent staged;
+    };
+    std::vector<Entry> log(staging.index().bytes() / sizeof(Entry));
+    index->read_synced(0, {reinterpret_cast<char*>(log.data()), log.size() * sizeof(Entry)});
+    std::map<std::pair<std::uint64_t, std::uint64_t>, store::StagedExtent> extents;
+    for (const Entry& entry : log) extents[{entry.volume, entry.offset}] = entry.staged;
+    std::erase_if(extents, [](const auto& entry) { return entry.second.length == 0; });  // Removed.
+    std::vector<Extent> places;
+    places.reserve(extents.size());
+    for (const auto& [key, staged] : extents) {
+      places.push_back({static_cast<VolumeId>(key.first), key.second, staged.length});
+    }
+    lay_over(places, [&] {
+      for (auto place = places.begin(); const auto& [key, staged] : extents) {
+        const std::span<char> out = part(*place++);
+        if (!staged.is_zero()) data->read(staged.position, out);
+      }
+    });
+    return true;
+  }
+
+  Bytes ring_bytes(const fake::SparseFile& journal, Lsn at, std::uint64_t length) const {
+    const std::uint64_t offset = std::to_underlying(at) % superblock_.journal_size();
+    const std::uint64_t first = std::min(length, superblock_.journal_size() - offset);
+    Bytes bytes = synced_bytes(journal, offset, first);
+    if (first < length) bytes += synced_bytes(journal, 0, length - first);
+    return bytes;
+  }
+
+  // What the log of syncs holds, or can mend, by lsn.
+  std::vector<std::pair<Lsn, Bytes>> logged_runs(const fake::SparseFile& journal) const {
+    const auto frames = store::find_frames(
+        synced_bytes(journal, superblock_.journal_size(), superblock_.log_size()),
+        superblock_.log_key());
+    std::vector<std::pair<Lsn, Bytes>> runs;
+    for (const store::Frame& frame : frames) {
+      if (frame.state == store::Mending::kBroken) continue;
+      const store::FrameFacts& facts = frame.facts;
+      runs.emplace_back(facts.from, frame.bytes());
+      if (&frame != &frames.back() || frame.ring_parity().empty()) continue;
+      Bytes sectors = ring_bytes(journal, facts.ring_from, facts.ring_to - facts.ring_from);
+      if (store::mend_sectors(sectors, frame.ring_parity(), facts.ring_sum) ==
+          store::Mending::kMended) {
+        runs.emplace_back(facts.ring_from, std::move(sectors));
+      }
+    }
+    return runs;
+  }
+
+  bool lay_journal(const wire::CutName& cut, std::optional<std::uint64_t> end) {
+    const fake::SparseFile* journal = disk_.peek(folder_ + "/journal");
+    if (journal == nullptr) return false;
+    const auto journal_bytes = [&, runs = logged_runs(*journal)](Lsn at, std::uint64_t length) {
+      Bytes bytes = ring_bytes(*journal, at, length);
+      for (const auto& [begin, run] : runs) {
+        const Lsn first = std::max(at, begin);
+        const Lsn last = std::min(at + length, begin + run.size());
+        if (first < last) run.copy(&bytes[first - at], last - first, first - begin);
+      }
+      return bytes;
+    };
+    bool is_reached = false;
+    auto lay = [&](const store::Record& record, const store::Header& header, ByteView payload) {
+      if (!header.is_sealed_for(store::writer_up_to(superblock_.lineage(), record.end),
+                                record.begin)) {
+        return false;
+      }
+      if (record.kind == store::RecordKind::kNote) {
+        is_reached = end ? record.end == Lsn{*end} : note_names(Bytes(payload), cut);
+      } else {
+        const std::span<char> out = part(record.extent);
+        lay_over({record.extent}, [&] { payload.copy(out.data(), out.size()); });
+      }
+      return true;
+    };
+    store::Boundary at{Lsn{superblock_.checkpoint().lsn()}, superblock_.checkpoint().hash()};
+    while (!is_reached) {
+      const auto header = store::header_at(journal_bytes(at.lsn, sizeof(store::Header)));
+      const bool is_zero = header.kind == std::to_underlying(store::RecordKind::kZero);
+      const std::uint64_t payload = is_zero ? 0 : header.length;
+      if (payload > store::kMaxRecordPayload) return false;
+      const std::uint64_t size = sizeof header + store::round_up(payload, store::kRecordAlignment);
+      const store::Boundary next = store::decode_records(journal_bytes(at.lsn, size), at, lay);
+      if (std::exchange(at, next) == next) return false;
+    }
+    return true;
+  }
+
+  const fake::Disk& disk_;
+  const std::string& folder_;
+  const Part& part_;
+  const store::pb::Superblock& superblock_;
+  Image image_;
+  Lsn source_lsn_{};
+  bool has_every_file_ = true;
+};
+
+}  // namespace
+
+// A failed sync may have torn the first slot.
+std::optional<store::pb::Superblock> read_superblock(const fake::Disk& disk,
+                                                     const std::string& folder) {
+  const fake::SparseFile* file = disk.peek(folder + "/superblock");
+  if (file == nullptr) return std::nullopt;
+  for (const std::uint64_t at : {std::uint64_t{0}, store::SuperblockFile::kSlotBytes}) {
+    std::uint64_t checksum = 0;
+    std::uint32_t length = 0;
+    file->read_synced(at, {reinterpret_cast<char*>(&checksum), sizeof checksum});
+    file->read_synced(at + kBodyLengthOffset, {reinterpret_cast<char*>(&length), sizeof length});
+    if (length == 0 || length > file->size()) continue;
+    const Bytes slot = synced_bytes(*file, at, kSlotHeaderBytes + length);
+    if (XXH3_64bits(&slot[sizeof checksum], slot.size() - sizeof checksum) != checksum) continue;
+    return wire::unpack<store::pb::Superblock>(slot.substr(kSlotHeaderBytes));
+  }
+  return std::nullopt;
+}
+
+std::optional<Image> read_held_cut(const fake::Disk& disk, const std::string& folder,
+                                   const Part& part, const wire::CutName& cut) {
+  const auto superblock = read_superblock(disk, folder);
+  if (!superblock) return std::nullopt;
+  const auto state = wire::unpack<node::proto::ShardState>(superblock->state());
+  if (!state) return std::nullopt;
+  const ship::proto::KeptCut* kept = ship::find_kept(state->kept(), cut);
+  const bool is_kept =
+      kept != nullptr && state->image().cut().name().number() != 0 &&
+      (kept->volumes().empty() ||
+       std::ranges::count(kept->volumes(), std::to_underlying(volume_id(part.volumes[0].name))) >
+           0);
+  const ship::proto::HeldCut& stored = is_kept ? kept->held() : state->image();
+  const bool is_stored = wire::cut_of(stored.cut().name()) == wire::cut_of(cut);
+  // The committed cut may have come after its commit.
+  const bool is_live = cut.number() >= wire::lowest_live_number(state->record()) ||
+                       wire::cut_of(cut) == wire::cut_of(state->record().committed());
+  if (!is_stored && !is_live) return std::nullopt;
+  Reader reader(disk, folder, part, *superblock);
+  auto image = is_kept ? reader.read_kept(stored)
+                       : reader.read(cut, is_stored ? std::optional(stored.lsn()) : std::nullopt);
+  if (!image) return std::nullopt;
+  if (!reader.has_every_file()) return Image{};
+  if (!state->has_layout()) return image;
+  const Lsn at = is_stored ? Lsn{stored.source_position().lsn()} : reader.source_lsn();
+  // The oracle judges a half-restored image by its bytes, whatever the copy says of it.
+  ship::proto::Layout layout = state->layout();
+  for (ship::proto::Volume& volume : *layout.mutable_volumes()) volume.clear_restores();
+  return as_laid_out(std::move(*image), part, ship::layout_at(layout, at));
+}
+
+}  // namespace tidemark::simulator

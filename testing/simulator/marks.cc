@@ -1,0 +1,91 @@
+#include "simulator/marks.h"
+
+#include "base/zeroes.h"
+#include "simulator/shape.h"
+#include "store/displaced.h"
+
+namespace tidemark::simulator {
+
+namespace {
+
+using store::kBlockBytes;
+
+std::string volume_path(const Part& part, const config::Volume& volume) {
+  return folder_of(part.shard) + "/volumes/" + volume.name;
+}
+
+Bytes block_on(const Hosts& hosts, const std::string& node, const std::string& path,
+               std::uint64_t offset) {
+  Bytes content(kBlockBytes, '\0');
+  if (const fake::SparseFile* file = hosts.machine(node).disk().peek(path))
+    file->read(offset, content);
+  return content;
+}
+
+}  // namespace
+
+Holes marks_in(const Image& image, const Part& part) {
+  Holes marks;
+  for (std::uint64_t offset = 0; offset < image.size(); offset += kBlockBytes) {
+    const auto [volume, at] = volume_at(part, offset);
+    if (store::find_mark(volume_id(volume->name), at, ByteView(image).substr(offset, kBlockBytes)))
+      marks.insert(offset);
+  }
+  return marks;
+}
+
+bool has_no_second_copy_of(const Hosts& hosts, const std::string& source, const Part& part,
+                           const Holes& blocks) {
+  const config::Config& config = hosts.config();
+  if (!config.shards.contains(part.shard)) return false;
+  for (const std::string& node :
+       config.copies_of(config.shards.at(part.shard), config.nodes.at(source).site)) {
+    if (node == source) continue;
+    const Holes unverifiable = hosts.wounds().unverifiable(node, part);
+    for (const std::uint64_t offset : blocks) {
+      const auto [volume, at] = volume_at(part, offset);
+      const Bytes block = block_on(hosts, node, volume_path(part, *volume), at);
+      if (!unverifiable.contains(offset) && !store::find_mark(volume_id(volume->name), at, block))
+        return false;
+    }
+  }
+  return true;
+}
+
+Holes MarkWatch::holes_in(const std::string& node, const Part& part, const Image& held) const {
+  Holes holes = marks_in(held, part);
+  holes.merge(hosts_.wounds().unreliable(node, part));
+  return holes;
+}
+
+Status MarkWatch::check(std::uint64_t epoch, const std::string& node, const Part& part,
+                        const Image& held, const std::optional<Image>& right) {
+  const Look before = std::exchange(last_[{epoch, node, part.name}], {hosts_.world().now(), held});
+  const Holes unverifiable = hosts_.wounds().unverifiable(node, part);
+  for (const std::uint64_t offset : marks_in(held, part)) {
+    const auto [volume, at] = volume_at(part, offset);
+    if (!hosts_.wounds().may_have_cost(volume->name, {at, kBlockBytes})) {
+      return fail("{} has a mark in {} at {}, where nothing struck", node, volume->name, at);
+    }
+    if (!right || unverifiable.contains(offset) || hosts_.swapped_at(node) >= before.at ||
+        offset >= std::min(before.image.size(), right->size())) {
+      continue;
+    }
+    const ByteView block = ByteView(*right).substr(offset, kBlockBytes);
+    if (block != ByteView(before.image).substr(offset, kBlockBytes) || is_zeroes(block)) continue;
+    if (!is_on_disk(node, part, offset, block)) {
+      return fail("a mark has cost {} its good copy of {} at {}", node, volume->name, at);
+    }
+  }
+  return {};
+}
+
+bool MarkWatch::is_on_disk(const std::string& node, const Part& part, std::uint64_t offset,
+                           ByteView block) const {
+  const auto [volume, at] = volume_at(part, offset);
+  return block_on(hosts_, node, volume_path(part, *volume), at).starts_with(block) ||
+         block_on(hosts_, node, store::displaced_path(folder_of(part.shard), volume->name), at)
+             .starts_with(block);
+}
+
+}  // namespace tidemark::simulator

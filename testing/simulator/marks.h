@@ -1,0 +1,40 @@
+// Judges the marks for lost bytes that a copy holds. One may lie only where a strike can explain
+// it, and must never cost the copy a block that was right.
+#pragma once
+
+#include "simulator/history.h"
+#include "simulator/hosts.h"
+
+namespace tidemark::simulator {
+
+Holes marks_in(const Image& image, const Part& part);
+// For a source with no standby: whether the volume files of its second copy, if it has one, lack
+// those blocks too.
+bool has_no_second_copy_of(const Hosts& hosts, const std::string& source, const Part& part,
+                           const Holes& blocks);
+
+class MarkWatch {
+ public:
+  explicit MarkWatch(const Hosts& hosts) : hosts_(hosts) {}
+
+  // The blocks that say nothing of what the node's copy should hold: marked, or struck there.
+  Holes holes_in(const std::string& node, const Part& part, const Image& held) const;
+  // With each image that the copy commits, in turn. `right` is what it should be, if that is known.
+  Status check(std::uint64_t epoch, const std::string& node, const Part& part, const Image& held,
+               const std::optional<Image>& right);
+
+ private:
+  struct Look {
+    Nanos at{};
+    Image image;
+  };
+
+  bool is_on_disk(const std::string& node, const Part& part, std::uint64_t offset,
+                  ByteView block) const;
+
+  const Hosts& hosts_;
+  // By epoch, node and part.
+  std::map<std::tuple<std::uint64_t, std::string, std::string>, Look> last_;
+};
+
+}  // namespace tidemark::simulator

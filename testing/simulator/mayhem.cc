@@ -1,0 +1,135 @@
+#include "simulator/mayhem.h"
+
+#include "simulator/commands.h"
+
+namespace tidemark::simulator {
+
+void Mayhem::strike(const Strike& strike) {
+  say(strike.name);
+  strike.act(*this);
+}
+
+void Mayhem::say(std::string_view what) { cluster.console("east").env().log.info("*** {}", what); }
+
+std::string Mayhem::any_site() { return random.pick(cluster.config().sites).first; }
+
+std::string Mayhem::any_node(const std::string& site) {
+  const auto nodes = cluster.config().nodes_of(site);
+  return random.pick(nodes);
+}
+
+Nanos Mayhem::any_duration() {
+  return random.between(0ns, random.one_of<Nanos>({5ms, 100ms, 500ms, 2s, 6s}));
+}
+
+void Mayhem::later(Nanos delay, Callback<> act) {
+  cluster.world().after(delay, lifetime_.guard(std::move(act)));
+}
+
+void Mayhem::undo(Nanos delay, Callback<> revert) {
+  reverts_[++last_revert_] = std::move(revert);
+  later(delay, [this, id = last_revert_] { reverts_.extract(id).mapped()(); });
+}
+
+void Mayhem::start_later(const std::string& node) {
+  later(any_duration(), [this, node] {
+    if (cluster.machine(node).is_running()) return;
+    if (random.chance(0.15)) {
+      cluster.machine(node).disk().crash_after(
+          random.below(40), random.one_of({fake::Crash::kKill, fake::Crash::kPowerCut}));
+      start_later(node);
+    }
+    cluster.hosts().start(node);
+  });
+}
+
+bool Mayhem::has_harmed_disk(const std::string& site) {
+  return std::ranges::any_of(cluster.config().nodes_of(site),
+                             [&](const auto& node) { return cluster.hosts().is_harmed(node); });
+}
+
+bool Mayhem::may_hand_over() {
+  return handover.is_done() && !is_rebuilding &&
+         cluster.console(cluster.standby()).status().is_promotable;
+}
+
+void Mayhem::heal() {
+  say("heal");
+  chores.calm_down();
+  lifetime_.renew();
+  for (auto& [id, revert] : std::exchange(reverts_, {})) revert();
+  for (const auto& [name, node] : cluster.config().nodes) cluster.machine(name).disk().disarm();
+  cluster.hosts().start_the_dead();
+}
+
+bool Mayhem::has_lost_neighbour(const std::string& shard) const {
+  const auto key =
+      mirror::parse_key(shard, cluster.world().etcd(cluster.source()).get(mirror::key_of(shard)));
+  return key && std::ranges::any_of(key->custody.tails(), [&](const auto& tail) {
+           return tails_.is_lost(shard, tail.node());
+         });
+}
+
+// A promotion chooses no copy of a shard that its file lacks, so the home may not hold the cut.
+bool Mayhem::was_promoted_unasked(const std::string& shard, const wire::Epoch& epoch) const {
+  return epoch.number() > 1 && !cluster.config().shards.contains(shard) &&
+         !epoch.owners().contains(shard);
+}
+
+bool Mayhem::has_lost_every_image_of_a_shard() {
+  for (const std::string& name : cluster.config().nodes_of(cluster.source())) {
+    const node::Node* node = cluster.hosts().node(name);
+    if (node == nullptr) continue;
+    const admin::proto::NodeStatus status = node->status({});
+    for (const admin::proto::ShardStatus& shard : status.shards()) {
+      if (node->why_stopped(shard.name()) &&
+          !survivors_.has_image(shard.name(), cluster.oracle().epoch().number())) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+void Mayhem::mend() {
+  Hosts& hosts = cluster.hosts();
+  hosts.start_the_dead();
+  for (const auto& [name, configured] : cluster.config().nodes) {
+    const node::Node* node = hosts.node(name);
+    if (node == nullptr || hosts.is_stopping(name) || node->is_reloading()) continue;
+    const admin::proto::NodeStatus status = node->status({});
+    for (const admin::proto::ShardStatus& shard : status.shards()) {
+      if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_stand_in()) continue;
+      const node::StopReason reason = node->why_stopped(shard.name()).value().reason;
+      const bool is_old = reason == node::StopReason::kLostDisk;
+      if (is_old && was_promoted_unasked(shard.name(), status.record().epoch())) continue;
+      // It was swapped while its site was the standby, too late for the promotion to see that.
+      const bool is_promoted_disk_lost = !handover.is_done() && !is_rebuilding &&
+                                         configured.site == cluster.source() &&
+                                         hosts.swapped_at(name) != Nanos::min();
+      if ((reason == node::StopReason::kStranded && has_lost_neighbour(shard.name())) ||
+          (is_old && (is_promoted_disk_lost || loans.began_on_a_lent_disk(shard.name())))) {
+        if (!is_restoring) chores.begin([this](Chore& chore) { restore_source(*this, chore); });
+        continue;
+      }
+      if (!hosts.may_fail(name)) {
+        // A disk that missed a promotion is old, until its node hears of the epoch.
+        if (status.record().epoch().number() < cluster.oracle().epoch().number()) break;
+        return cluster.oracle().report(fmt::format("{} stopped {} for no fault of its disk: {}",
+                                                   name, shard.name(), shard.problem()));
+      }
+      const bool is_first_try = restarted_.insert(name).second;
+      if (!is_first_try && !hosts.is_damaged(name)) break;
+      if (!is_first_try && configured.site == cluster.source()) {
+        has_lost_source_ = true;
+        break;
+      }
+      if (!is_first_try) hosts.wipe(name);
+      hosts.start(name);
+      break;
+    }
+  }
+  later(300ms, [this] { mend(); });
+}
+
+}  // namespace tidemark::simulator

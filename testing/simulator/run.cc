@@ -1,0 +1,160 @@
+#include "simulator/run.h"
+
+#include "simulator/commands.h"
+#include "simulator/two_images.h"
+#include "simulator/way_back.h"
+
+namespace tidemark::simulator {
+namespace {
+
+constexpr int kMostHandoverSteps = 12;
+
+// Each run has its own few kinds, so that rare combinations get a run to themselves.
+std::vector<const Strike*> draw_strikes(fake::Random& random, const Forced& forced) {
+  const double share = random.one_of({0.1, 0.2, 0.3, 0.6});
+  std::vector<const Strike*> strikes;
+  while (strikes.empty()) {
+    for (const Strike& strike : all_strikes()) {
+      const bool is_used = std::ranges::count(forced, strike.name) > 0 ||
+                           (!strike.breaks_assumptions && random.chance(share));
+      if (is_used) strikes.insert(strikes.end(), strike.weight, &strike);
+    }
+  }
+  const double share_of_commands = random.one_of({0.0, 0.15, 0.3, 0.6});
+  const std::size_t stress = random.one_of({1, 3});  // Many find that they must wait their turn.
+  for (const Strike& command : all_commands()) {
+    if (std::ranges::count(forced, command.name) > 0 || random.chance(share_of_commands))
+      strikes.insert(strikes.end(), stress * command.weight, &command);
+  }
+  return strikes;
+}
+
+void draw_conditions(Cluster& cluster) {
+  fake::Random& random = cluster.world().random();
+  const Nanos one_way = random.one_of<Nanos>({1ms, 17ms, 17ms, 60ms});
+  cluster.network().between_sites().delay = {one_way, one_way + one_way / 10};
+  cluster.network().inside_sites().delay = {20us, random.one_of<Nanos>({60us, 250us, 700us})};
+  for (const auto& [name, node] : cluster.config().nodes) {
+    fake::Timing& timing = cluster.machine(name).timing();
+    timing.slow_job_chance = random.one_of({0.0, 0.002, 0.02});
+    timing.background_job.most = random.one_of<Nanos>({100us, 500us, 3ms});
+  }
+}
+
+class Run {
+ public:
+  explicit Run(Cluster& cluster) : cluster_(cluster), mayhem_(cluster), random_(mayhem_.random) {}
+
+  Status play(const Forced& forced, bool leaves_behind) {
+    draw_conditions(cluster_);
+    cluster_.hosts().start_the_dead();
+    cluster_.traffic().start(draw_load(random_));
+    if (random_.chance(0.8)) {
+      TRY(cluster_.read_back(cluster_.source()));
+      mayhem_.has_served = true;
+    }
+    if (leaves_behind && mayhem_.has_served) leave_hosts_behind(mayhem_);
+    auto strikes = draw_strikes(random_, forced);
+    if (leaves_behind) strikes.insert(strikes.end(), strikes.size() / 8 + 1, &kPromoteEitherImage);
+    wreak(strikes);
+    TRY(cluster_.oracle().verdict());
+    mayhem_.heal();
+    mayhem_.mend();
+    cluster_.oracle().allow_overwriting_lost_blocks();
+    const Status recovered = recover();
+    TRY(cluster_.oracle().verdict());
+    return mayhem_.has_lost_source() ? fail_over_if_possible() : recovered;
+  }
+
+ private:
+  void wreak(const std::vector<const Strike*>& strikes) {
+    const Nanos end = cluster_.world().now() + random_.between(2s, 8s);
+    const Nanos gap = random_.one_of<Nanos>({150ms, 300ms, 700ms, 1500ms});
+    while (cluster_.world().now() < end && cluster_.oracle().verdict()) {
+      // Faults come in clusters, to meet the recovery from the one before.
+      cluster_.run_for(random_.between(0ns, random_.chance(0.3) ? 50ms : gap));
+      mayhem_.strike(*random_.pick(strikes));
+    }
+    cluster_.run_for(random_.between(0ns, gap));
+  }
+
+  Status recover() {
+    TRY(finish_handover());
+    // An interrupted rejoin may have shown in the status before it was durable.
+    if (cluster_.oracle().epoch().number() > 1) std::ignore = cluster_.rejoin(cluster_.standby());
+    TRY(finish_chores());
+    tidy_up(mayhem_);
+    TRY(finish_chores());
+    TRY(cluster_.catch_up());
+    TRY(check_set_aside(cluster_));
+    cluster_.traffic().start(draw_load(random_));
+    cluster_.run_for(random_.between(0ms, 200ms));
+    if (random_.chance(0.7)) return cluster_.promote(cluster_.standby());
+    mayhem_.handover.begin(
+        random_.one_of({Handover::Kind::kPromotion, Handover::Kind::kSwitchover}));
+    TRY(finish_handover());
+    return cluster_.catch_up();
+  }
+
+  Status finish_chores() {
+    const Status awaited = cluster_.await(
+        "the operator",
+        [&] { return mayhem_.has_lost_source() || mayhem_.chores.check_all_done(); }, 90s);
+    if (const Status done = mayhem_.chores.check_all_done(); !done) {
+      return fail("{}\n  {}", done.error().message, awaited ? "" : awaited.error().message);
+    }
+    return awaited;
+  }
+
+  Status finish_handover() {
+    Handover& handover = mayhem_.handover;
+    for (int steps = 0; !handover.is_done(); ++steps) {
+      if (mayhem_.has_lost_source()) return fail("the source is lost");
+      const Console& console = handover.step();
+      TRY(cluster_.await("a command's end", [&] { return !console.is_busy(); }, 120s));
+      if (steps == kMostHandoverSteps) {
+        TRY(console.outcome());
+        return cluster_.await("the handover's end", [&] { return handover.is_done(); });
+      }
+      std::ignore =
+          cluster_.await("", [&] { return handover.is_done(); }, console.outcome() ? 500ms : 2s);
+      if (!console.outcome() && steps == kMostHandoverSteps / 2) handover.replace_lost_etcd();
+    }
+    return {};
+  }
+
+  // Both sites may be damaged, so nothing is owed here but a right answer.
+  Status fail_over_if_possible() {
+    cluster_.oracle().expect_handover(true);
+    std::ignore = cluster_.promote(cluster_.standby());
+    return cluster_.oracle().verdict();
+  }
+
+  Cluster& cluster_;
+  Mayhem mayhem_;
+  fake::Random& random_;
+};
+
+}  // namespace
+
+RunOutcome run_seed(std::uint64_t seed, const Forced& forced) {
+  fake::Random random(seed);
+  const Shape shape = draw_shape(random);
+  Cluster cluster(random.next(), shape);
+  cluster.console("east").env().log.info(
+      "{} + {} nodes, {} shards of {} KiB, {} KiB for saves{}{}", shape.east_nodes,
+      shape.west_nodes, shape.shards, (shape.log_bytes + shape.data_bytes) / kKiB,
+      shape.save_bytes / kKiB, shape.is_prefilled ? ", prefilled" : "",
+      shape.is_split ? ", split" : "");
+  Run run(cluster);
+  // That takes longer than a whole run of strikes, so only some runs begin so.
+  const bool leaves_behind = random.chance(0.15) || std::ranges::count(forced, kLeaveBehind) > 0;
+  return {.verdict = run.play(forced, leaves_behind),
+          .trace_hash = cluster.world().trace_hash(),
+          .cuts_checked = cluster.oracle().cuts_checked(),
+          .answers = cluster.traffic().answers(),
+          .promotions = cluster.oracle().epoch().number() - 1,
+          .simulated = cluster.world().now()};
+}
+
+}  // namespace tidemark::simulator

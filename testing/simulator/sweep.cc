@@ -1,0 +1,91 @@
+#include "simulator/sweep.h"
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cstring>
+#include <map>
+
+#include "base/check.h"
+#include "simulator/run.h"
+
+namespace tidemark::simulator {
+namespace {
+
+constexpr itimerval kCpuLimit{.it_value = {.tv_sec = 120}};  // For each seed.
+
+// Shared between the processes.
+struct Board {
+  static constexpr unsigned kMostJobs = 256;
+  std::atomic<std::uint64_t> next_seed;
+  std::atomic<std::uint64_t> seeds;
+  std::atomic<std::uint64_t> failures;
+  std::atomic<std::uint64_t> cuts;
+  std::atomic<std::uint64_t> answers;
+  std::atomic<std::uint64_t> promotions;
+  std::atomic<std::uint64_t> simulated_ms;
+  std::array<std::uint64_t, kMostJobs> running;  // Each job's seed.
+};
+
+void report(Board& board, std::uint64_t seed, std::string_view failure) {
+  ++board.failures;
+  fmt::print("seed {}: {}\n", seed, failure);
+  std::fflush(stdout);
+}
+
+[[noreturn]] void work(Board& board, const SweepOptions& options, unsigned job) {
+  while (board.failures < options.most_failures) {
+    const std::uint64_t seed = board.running.at(job) = board.next_seed++;
+    if (seed > options.last) break;
+    ++board.seeds;
+    setitimer(ITIMER_VIRTUAL, &kCpuLimit, nullptr);
+    const RunOutcome outcome = run_seed(seed, options.forced);
+    if (!outcome.verdict) report(board, seed, outcome.verdict.error().message);
+    board.cuts += outcome.cuts_checked;
+    board.answers += outcome.answers;
+    board.promotions += outcome.promotions;
+    board.simulated_ms += outcome.simulated / 1ms;
+  }
+  std::exit(0);
+}
+
+}  // namespace
+
+bool sweep(const SweepOptions& options) {
+  void* memory =
+      mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  CHECK(memory != MAP_FAILED);
+  Board& board = *new (memory) Board{options.first};
+  std::map<pid_t, unsigned> children;
+  auto spawn = [&](unsigned job) {
+    const pid_t child = fork();
+    CHECK(child >= 0);
+    if (child == 0) work(board, options, job);
+    children[child] = job;
+  };
+  for (unsigned job = 0; job < std::min(options.jobs, Board::kMostJobs); ++job) spawn(job);
+  while (!children.empty()) {
+    int status = 0;
+    const unsigned job = children.extract(wait(&status)).mapped();
+    if (status == 0) continue;
+    report(board, board.running.at(job),
+           WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "it exited");
+    spawn(job);
+  }
+  rusage usage{};
+  getrusage(RUSAGE_CHILDREN, &usage);
+  fmt::print(
+      "{} seeds, {} failed: {} cuts, {} answers and {} promotions checked in {} simulated s, "
+      "with {} s of CPU\n",
+      board.seeds.load(), board.failures.load(), board.cuts.load(), board.answers.load(),
+      board.promotions.load(), board.simulated_ms / 1000,
+      usage.ru_utime.tv_sec + usage.ru_stime.tv_sec);
+  return board.failures == 0;
+}
+
+}  // namespace tidemark::simulator

@@ -1,0 +1,30 @@
+#include "simulator/tails.h"
+
+#include "mirror/custody.h"
+#include "wire/pack.h"
+
+namespace tidemark::simulator {
+
+Tails::Tails(Hosts& hosts) : hosts_(hosts) {
+  for (const auto& [name, site] : hosts.config().sites) {
+    hosts.world().etcd(name).on_write(lifetime_.guard(
+        [this](const std::string& key, const env::Entry& entry) { on_write(key, entry); }));
+  }
+}
+
+void Tails::on_write(const std::string& key, const env::Entry& entry) {
+  if (!key.starts_with(mirror::kKeyPrefix)) return;
+  const auto custody = wire::unpack<mirror::Custody>(entry.value).value_or(mirror::Custody{});
+  for (const mirror::proto::TailName& tail : custody.tails()) {
+    if (known_.insert(tail.id()).second)
+      newest_named_at_[{key, tail.node()}] = hosts_.world().now();
+  }
+}
+
+bool Tails::is_lost(const std::string& shard, const std::string& node) const {
+  const auto named_at = newest_named_at_.find({mirror::key_of(shard), node});
+  return named_at != newest_named_at_.end() &&
+         (!hosts_.config().nodes.contains(node) || hosts_.swapped_at(node) >= named_at->second);
+}
+
+}  // namespace tidemark::simulator

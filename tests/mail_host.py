@@ -1,0 +1,69 @@
+"""The Dovecot example, installed in a guest."""
+
+import re
+
+from guest import ROOT, Guest
+from harness import Lab, run
+
+PROXY = "/lib/systemd/systemd-socket-proxyd"
+# Sends its arguments as lines to one of Dovecot's sockets, and prints the answers.
+TALK = r"""
+use IO::Socket::UNIX;
+my $socket = IO::Socket::UNIX->new("/srv/db000/run/" . shift) or exit 1;
+print scalar <$socket>;
+print $socket "$_\r\n" for @ARGV;
+print <$socket>;
+"""
+
+
+class MailHost:
+    """The guest as the host of both of a lab's nodes. They run outside it, at full speed, and
+    their sockets lead there."""
+
+    def __init__(self, lab: Lab, guest: Guest) -> None:
+        self.guest = guest
+        nodes = ["east-0", "west-0"]
+        lab.up(hosts=1, standby_nodes=1, databases=1, volume_size="64MiB", no_start=True,
+               set=[f"nodes.{node}.nbd_address={node}:10809" for node in nodes])
+        text = lab.config.read_text()
+        for node in nodes:
+            address = lab.members()[node]["address"] + ":10809"
+            text = text.replace(f"{node}:10809", address)
+            for name, settings in {
+                f"{node}.socket": f"[Socket]\nListenStream={lab.dir}/data/{node}/nbd.sock\n",
+                f"{node}.service": f"[Service]\nExecStart={PROXY} {address}\n",
+                f"map-{node}.service":
+                    f"[Service]\nExecStart=tidemark map --config {lab.config} --name {node}\n",
+            }.items():
+                guest.add_unit(name, settings, is_enabled=name != f"{node}.service")
+        lab.config.write_text(text)
+        lab.start("all")
+        lab.command("wait")
+        image = lab.scratch / "blank.img"
+        run("mkfs.ext4", "-q", "-b", 4096, image, "64M")
+        for uri in lab.exports("east").values():
+            run("nbdcopy", image, uri)
+
+        example = ROOT / "examples" / "dovecot"
+        for unit in example.glob("*.service"):
+            guest.add_unit(unit.name, unit.read_text())
+        guest.add_file("/etc/dovecot/database.conf", (example / "database.conf").read_text())
+        guest.add_file("/talk", TALK)
+        guest.enable("dovecot@db000.service", wanted_by="tidemark-database@db000.target")
+        guest.boot()
+
+    def await_mail_on(self, node: str, export: str = "db000.log") -> None:
+        self.guest.wait_for(f"""
+            device=$(readlink /dev/tidemark/db000.log)
+            grep ' {node} .*:{export}' /sys/block/$(basename $device)/backend
+            perl /talk login/imap-socket 'a LOGIN ann example' 'z LOGOUT' | grep '^a OK'""")
+
+    def deliver(self, subject: str) -> None:
+        assert "Saved" in self.guest.run(
+            "perl /talk lmtp 'LHLO test' 'MAIL FROM:<a@example.org>' 'RCPT TO:<ann>' DATA"
+            f" 'Subject: {subject}' '' Hello . QUIT")
+
+    def subjects(self) -> list[str]:
+        return re.findall(r"Subject: (\w+)", self.guest.run(
+            "perl /talk login/imap-socket 'a LOGIN ann example' 'b SELECT INBOX'"
+            " 'c FETCH 1:* BODY.PEEK[HEADER]' 'z LOGOUT'"))

@@ -1,0 +1,59 @@
+"""What an answer means and waits for: power cuts, a bad sector, and a log that nobody reads."""
+
+import fcntl
+import os
+import subprocess
+
+import pytest
+
+from harness import BIN, wait_until
+from harness.programs import words
+
+
+def read_back(lab, volume, length):
+    return wait_until(lambda: lab.connect("east", volume).pread(length, 0), "the east to serve")
+
+
+@pytest.mark.parametrize("file_system", ["ext4", "xfs"])
+def test_plain_writes_survive_a_power_cut(lab, file_system):
+    lab.up(hosts=1, no_replication=True, disks=file_system, disk_size="512MiB")
+    volume, written = lab.connect("east", "db000.log"), b""
+    for length in [2700] * 40 + [1 << 20, 1, 8192]:
+        volume.pwrite(data := os.urandom(length), len(written))
+        written += data
+    lab.power_cut("east-0")
+    lab.start("east-0")
+    assert read_back(lab, "db000.log", len(written)) == written
+
+
+@pytest.mark.parametrize("length", [2700, 1 << 19])
+def test_bad_sector_in_the_last_sync_is_mended(lab, length):
+    lab.up(hosts=1, no_replication=True, disks="ext4", disk_size="512MiB")
+    written = os.urandom(length)
+    lab.connect("east", "db000.log").pwrite(written, 0)
+    lab.power_cut("east-0")
+    with open(lab.dir / "data" / "east-0" / "shards" / "mbx000" / "journal", "r+b") as journal:
+        sector = journal.read().index(written[:16]) // 4096
+        os.pwrite(journal.fileno(), os.urandom(4096), sector * 4096)
+    lab.start("east-0")
+    assert read_back(lab, "db000.log", length) == written
+    wait_until(lambda: "mended a sector" in lab.log("east-0"), "the warning")
+
+
+def test_log_that_nobody_reads_delays_neither_a_write_nor_a_stop(group):
+    group.init()
+    group.start()
+    group.kill("east-0")
+    unread, log = os.pipe()
+    os.write(log, bytes(fcntl.fcntl(log, fcntl.F_GETPIPE_SZ)))
+    line = words(BIN / "tidemark", "node", config=group.etc("east-0") / "cluster.toml",
+                 name="east-0")
+    with open(unread), open(log, "w"), subprocess.Popen(line, stderr=log) as node:
+        try:
+            wait_until(lambda: group.status("east")["serving"], "the east to serve")
+            for volume in group.tidemark("exports", site="east").stdout.split()[::2]:
+                group.connect("east", volume).pwrite(b"mail", 0)
+            node.terminate()
+            assert node.wait(30) == 0
+        finally:
+            node.kill()

@@ -1,0 +1,115 @@
+"""What a client that loses its connection may and may not meet on the next one."""
+
+import socket
+import struct
+from urllib.parse import urlsplit
+
+import nbd
+import pytest
+
+from drills import connect, next_point, write_and_replicate
+from harness import run, wait_until
+
+VOLUME = "db000.data"
+BLOCK = 4096
+
+
+def raw_connection(uri):
+    """Through the handshake, by NBD_OPT_EXPORT_NAME."""
+    place = urlsplit(uri)
+    name = place.path[1:].encode()
+    raw = socket.create_connection((place.hostname, place.port), timeout=60)
+    raw.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, len(name)) + name)
+    assert len(raw.makefile("rb").read(18 + 10)) == 28
+    return raw
+
+
+def test_the_delayed_half_of_a_write_over_tcp_never_lands_on_newer_data(lab):
+    lab.up(hosts=1, set="nodes.east-0.nbd_address=0.0.0.0:10809")
+    with raw_connection(lab.exports("east")[VOLUME]) as given_up:
+        old = struct.pack(">IHHQQI", 0x25609513, 1, 1, 7, 0, BLOCK) + b"o" * BLOCK
+        given_up.sendall(old[:BLOCK // 2])
+        client = lab.connect("east", VOLUME)
+        for fill in b"o", b"n":
+            client.pwrite(fill * BLOCK, 0, nbd.CMD_FLAG_FUA)
+        given_up.sendall(old[BLOCK // 2:])
+        assert given_up.recv(16) == b""
+    assert client.pread(BLOCK, 0) == b"n" * BLOCK
+    lab.wait_until_replicated()
+    lab.promote()
+    assert lab.connect("west", VOLUME).pread(BLOCK, 0) == b"n" * BLOCK
+
+
+def attach_through_qemu(lab, uri):
+    """As docs/nbd.md advises: a client that waits for its node, and connects again by itself."""
+    place, relay = urlsplit(uri), lab.scratch / "relay.sock"
+    lab.spawn("relay", "qemu-nbd", "--persistent", f"--socket={relay}", "--image-opts",
+              f"driver=nbd,export={place.path[1:]},reconnect-delay=3,server.type=unix,"
+              f"server.path={place.query.removeprefix('socket=')}")
+    wait_until(lambda: run("nbdinfo", f"nbd+unix://?socket={relay}"), "the relay")
+    return connect(f"nbd+unix://?socket={relay}")
+
+
+def lose_the_disk_and_restore(lab, **options):
+    lab.wipe("east-0")
+    lab.start("east-0")
+    wait_until(lambda: "tidemark restore" in str(lab.status("east")["problems"]), "the loss")
+    lab.tidemark("restore", site="east", **options)
+
+
+def test_a_client_that_reconnects_never_reads_a_volume_that_a_restore_took_back(lab):
+    lab.up(hosts=1, set="replication.mirrors=off")
+    first = lab.exports("east")[VOLUME]
+    write_and_replicate(lab, b"old")
+    engine = attach_through_qemu(lab, first)
+    lab.isolate_source()
+    engine.pwrite(b"new", 0)
+    lab.kill("east-0")
+    lab.link("up")
+    lose_the_disk_and_restore(lab, yes=True)
+    with pytest.raises(nbd.Error):
+        engine.pread(3, 0)
+    second = lab.exports("east")[VOLUME]
+    assert connect(second).pread(3, 0) == b"old"
+    assert urlsplit(second).path[1:] in run("qemu-img", "info", first, check=False).stderr
+
+    lab.wait_until_replicated()
+    lab.tidemark("switchover", site="west", yes=True)
+    lab.tidemark("switchover", site="east", yes=True)
+    lab.kill("east-0")
+    lab.start("east-0")
+    lab.wait_for_status("east", serving=True)
+    assert lab.exports("east")[VOLUME] == second and connect(second).pread(3, 0) == b"old"
+
+
+def test_a_promotion_renames_the_exports_and_a_restore_that_loses_nothing_does_not(lab):
+    lab.up(hosts=3, set="replication.mirrors=on")
+    first, prepared = lab.exports("east")[VOLUME], lab.exports("west")[VOLUME]
+    write_and_replicate(lab, b"old")
+    lab.kill("east")
+    lab.promote()
+    assert connect(prepared).pread(3, 0) == b"old"
+    lab.start("east")
+    lab.wait_for_status("east", state="fenced", problems=[])
+    lab.tidemark("rejoin", site="east", yes=True)
+    lab.wait_until_replicated("east")
+    lab.tidemark("switchover", site="east", yes=True)
+    second = lab.exports("east")[VOLUME]
+    with pytest.raises(nbd.Error):
+        connect(first)
+    lab.wait_for_status("east", state="streaming", exposures=[])
+    lab.stop("east-0")
+    lose_the_disk_and_restore(lab)
+    assert connect(second).pread(3, 0) == b"old"
+
+
+def test_after_going_back_in_time_no_earlier_name_is_served(lab):
+    lab.up(set=["history.window=4min", "history.interval=500ms"])
+    prepared = lab.exports("west")[VOLUME]
+    write_and_replicate(lab, b"old")
+    before = next_point(lab)
+    write_and_replicate(lab, b"new")
+    lab.promote(at=before)
+    with pytest.raises(nbd.Error):
+        connect(prepared)
+    assert lab.connect("west", VOLUME).pread(3, 0) == b"old"

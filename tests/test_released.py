@@ -1,0 +1,223 @@
+"""Groups that release 0.1.0 itself ran, and that this build takes over."""
+
+import signal
+import subprocess
+from contextlib import suppress
+
+import nbd
+import pytest
+
+from drills import connect, next_point, start_drill
+from harness import BIN, run, wait_until
+
+RELEASED = BIN.parent / "release-0.1.0" / "bin" / "tidemark"
+NODES = [f"{site}-{index}" for site in ("west", "east") for index in range(3)]
+VOLUMES = [f"db00{number}.{kind}" for number in range(3) for kind in ("log", "data")]
+SIZE = 4 << 20
+
+
+@pytest.fixture
+def old(group):
+    assert RELEASED.exists(), "`make released` builds it, from the repository's history"
+    group.program = group.command_program = RELEASED
+    return group
+
+
+def upgrade(group, *nodes):
+    group.program = group.command_program = BIN / "tidemark"
+    for node in nodes:
+        group.processes[node].kill()
+        group.processes[node].wait()
+        group.start_node(node)
+
+
+def content(volume, round_):
+    return f"{volume} {round_};".rjust(32).encode() * (SIZE // 32)
+
+
+def fill(group, site, round_, volumes=VOLUMES):
+    wait_until(lambda: group.status(site)["serving"], f"{site} to serve")
+    for volume in volumes:
+        handle = group.connect(site, volume)
+        handle.pwrite(content(volume, round_), 0)
+        handle.flush()
+
+
+def assert_holds(group, site, round_):
+    wait_until(lambda: group.status(site)["serving"], f"{site} to serve")
+    assert [volume for volume in VOLUMES
+            if group.connect(site, volume).pread(SIZE, 0) != content(volume, round_)] == []
+
+
+def test_nodes_upgrade_one_at_a_time_under_load(old):
+    old.init()
+    old.start()
+    wait_until(lambda: old.status("east")["serving"], "the east to serve")
+    uris = dict(line.split(" ", 1)
+                for line in old.tidemark("exports", site="east").stdout.splitlines())
+
+    def serves(volume):
+        return run("nbdinfo", "--size", uris[volume], check=False).returncode == 0
+    with subprocess.Popen(old.workload("load", "east", rate=500, duration="10min")) as load:
+        try:
+            wait_until(lambda: list(old.scratch.glob("record/*")), "the load to start")
+            old.program = old.command_program = BIN / "tidemark"
+            for node in NODES:
+                old.processes[node].terminate()
+                assert old.processes[node].wait() == 0
+                old.start_node(node)
+                wait_until(lambda: all(map(serves, VOLUMES)), f"every volume, after {node}")
+                wait_until(lambda: old.status("west")["promotable"], f"an image, after {node}")
+        finally:
+            load.send_signal(signal.SIGINT)
+    assert load.returncode == 0
+    old.wait_until_replicated()
+    old.kill("east")
+    old.tidemark("promote", site="west", yes=True)
+    run(*old.workload("check", "west", expect_all=True))
+
+
+@pytest.mark.parametrize("link_returns", [False, True])
+def test_backlog_and_half_filled_staging_open_whole(old, link_returns):
+    old.init(log_size=SIZE, data_size=SIZE, journal_size="1MiB")
+    old.add_setting("replication", 'mirrors = "off"')
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+    old.processes["east-2"].kill()  # No cut completes, so what follows can only be staged.
+    for volume in VOLUMES[:4]:
+        old.connect("east", volume).pwrite(content(volume, 2), 0)
+    wait_until(lambda: any(int(shard["staged_bytes"]) for shard in old.shards("west")), "staging")
+    for node in NODES[:3]:
+        old.processes[node].kill()
+    old.start_node("east-2")
+    fill(old, "east", 3)
+    assert any(shard["is_by_reference"] for shard in old.shards("east"))
+    for node in NODES[3:]:
+        old.processes[node].kill()
+
+    upgrade(old, *NODES[:3])
+    wait_until(lambda: old.status("west")["promotable"], "the stored image")
+    if link_returns:
+        upgrade(old, *NODES[3:])
+        assert_holds(old, "east", 3)
+        old.wait_until_replicated()
+    old.kill("east")
+    old.tidemark("promote", site="west", yes=True)
+    assert_holds(old, "west", 3 if link_returns else 1)
+
+
+def test_history_still_goes_back(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.add_setting("history", 'window = "10min"\ninterval = "1s"')
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+    before = next_point(old)
+    fill(old, "east", 2)
+    old.wait_until_replicated()
+    next_point(old)
+    upgrade(old, *NODES)
+    fill(old, "east", 3)
+    old.wait_until_replicated()
+    drill = start_drill(old, at=before)
+    assert connect(drill["db001.data"]).pread(SIZE, 0) == content("db001.data", 1)
+    old.kill("east")
+    old.tidemark("promote", site="west", yes=True, at=before)
+    assert_holds(old, "west", 1)
+
+
+def test_promoted_site_serves_on_and_the_deposed_one_rejoins(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+    for node in NODES[:3]:
+        old.processes[node].kill()
+    fill(old, "east", 2, ["db000.log"])  # It never crosses.
+    for node in NODES[3:]:
+        old.processes[node].kill()
+    for node in NODES[:3]:
+        old.start_node(node)
+    wait_until(lambda: old.status("west")["promotable"], "the image")
+    old.tidemark("promote", site="west", yes=True)
+    fill(old, "west", 3)
+
+    upgrade(old, *NODES)
+    assert_holds(old, "west", 3)
+    wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")
+    wait_until(lambda: old.tidemark("salvage", site="east", out=old.scratch / "salvage",
+                                    check=False).returncode == 0, "the salvage")
+    saved = next((old.scratch / "salvage").rglob("db000.log.changes"))
+    assert saved.read_bytes() == content("db000.log", 2)
+    old.tidemark("rejoin", site="east", yes=True)
+    old.wait_until_replicated("east")
+    old.kill("west")
+    old.tidemark("promote", site="east", yes=True)
+    assert_holds(old, "east", 3)
+
+
+def test_standby_gains_checksums_in_the_background(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+    old.kill("east")
+    upgrade(old, *NODES[:3])
+
+    def is_scrubbed():
+        status = old.status("west")
+        assert status["promotable"] and status["scrub_age_seconds"] is not None, status
+        return status["bytes_without_checksums"] == 0
+    wait_until(is_scrubbed, "a checksum for every block")
+    old.tidemark("promote", site="west", yes=True)
+    assert_holds(old, "west", 1)
+
+
+def reload_with(group, addition, check=True):
+    """It takes the place of the last one, at the end of every file."""
+    for config in group.scratch.rglob("cluster.toml"):
+        config.write_text(config.read_text().split("# Added\n")[0] + "# Added\n" + addition)
+    return group.tidemark("reload", site="east", yes=True, check=check)
+
+
+def test_a_volume_that_it_removed_does_not_come_back_under_its_name(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    box = '[[shards.shard-0.volumes]]\nname = "box"\nsize = "4MiB"\n'
+    reload_with(old, box)
+    fill(old, "east", 1, ["box"])
+    old.wait_until_replicated()
+    reload_with(old, "")
+    upgrade(old, *NODES)
+    fill(old, "east", 2)
+    old.wait_until_replicated()
+    reload_with(old, box)
+    assert old.connect("east", "box").pread(SIZE, 0) == bytes(SIZE)
+    wait_until(lambda: not old.status("west")["problems"], "the new volume to be protected")
+    old.wait_until_replicated()
+    old.kill("east")
+    old.tidemark("promote", site="west", yes=True)
+    assert old.connect("west", "box").pread(SIZE, 0) == bytes(SIZE)
+
+
+def test_a_shard_is_not_added_over_the_folder_of_one_that_it_removed(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    shard = ('[shards.former]\nhome = { east = "east-0", west = "west-0" }\n'
+             'volumes = [{ name = "box", size = "4MiB" }]\n')
+    reload_with(old, shard)
+    fill(old, "east", 1, ["box"])
+    old.wait_until_replicated()
+    reload_with(old, "")
+    upgrade(old, *NODES)
+    fill(old, "east", 2)
+    old.wait_until_replicated()
+    refused = reload_with(old, shard, check=False)
+    assert refused.returncode == 1 and "0.1.0 removed" in refused.stderr, refused.stderr
+    reload_with(old, shard.replace("former", "later"))
+
+    def box():
+        with suppress(nbd.Error):  # It is refused while its shard starts.
+            return old.connect("east", "box")
+    assert wait_until(box, "the new shard to serve").pread(SIZE, 0) == bytes(SIZE)

@@ -1,0 +1,108 @@
+"""A host with no mirrors dies. The others go on, and the standby can give either image."""
+
+import json
+import time
+
+import pytest
+
+from engines import Machine
+from harness import Lab, wait_until
+from test_postgresql import IMBALANCE, TRANSACTIONS, await_transactions, postgresql_on
+from test_takeover import end_load, start_under_load
+
+
+def await_newest_image(lab: Lab) -> dict:
+    """Until one that leaves databases behind has all that was answered before this call."""
+    called = time.monotonic()
+
+    def has_passed() -> dict:
+        waited = time.monotonic() - called
+        status = lab.status("west")
+        assert status["left_behind"] and (status["newest_lag_seconds"] or waited) < waited, status
+        return status
+    return wait_until(has_passed, "the newest image to move")
+
+
+def fail_back(lab: Lab) -> None:
+    lab.start("east")
+    lab.wait_for_status("east", state="fenced")
+    lab.tidemark("rejoin", site="east", yes=True)
+    lab.tidemark("attach", site="west", yes=True)
+    lab.wait_until_replicated("east")
+    lab.wait_for_status("east", unprotected_volumes=[])
+    lab.tidemark("verify", site="west")
+
+
+def test_status_has_both_images_until_the_host_is_back(lab):
+    load = start_under_load(lab, mirrors="off")
+    lab.kill("east-3")
+    status = await_newest_image(lab)
+    assert status["promotable"] and status["lag_seconds"] > 4 + status["newest_lag_seconds"]
+    source = json.loads(lab.tidemark("status", site="east", json=True).stdout)
+    assert source["left_behind"] == status["left_behind"] == source["unserved_databases"]
+    assert source["lag_seconds"] > 4 and source["mirrored_shards"] == 0
+    wait_until(lambda: lab.status("west")["whole_image_seconds_left"], "a prediction")
+    for command in (["status", "--site=west"], ["doctor"]):
+        said = lab.tidemark(*command, check=False).stdout
+        assert "left behind" in said and status["left_behind"][0] in said, said
+
+    drill = lab.scratch / "drill"
+    drill.write_text(lab.tidemark("drill", "start", site="west").stdout)
+    assert f"drill-{status['committed_cut']}/" in drill.read_text()
+    lab.start("east-3")
+    lab.wait_for_status("west", left_behind=[], kept_bytes=0)
+    end_load(lab, load)
+    lab.wait_until_replicated()
+    lab.kill("east")
+    lab.promote()
+    lab.check(expect_all=True)
+
+
+@pytest.mark.parametrize("image", ["whole", "newest"])
+def test_either_image_is_right_and_a_failback_leaves_the_sites_equal(lab, image):
+    load = start_under_load(lab, mirrors="off", volume_size="32MiB")
+    lab.kill("east-3")
+    behind = await_newest_image(lab)["left_behind"]
+    end_load(lab, load)
+    lab.kill("east")
+    said = lab.promote(image=image).stdout
+    assert "salvage/epoch-1-newest" in said
+    report = json.loads(lab.check(json=True).stdout)
+    assert report["withheld_databases"] == (behind if image == "newest" else [])
+    assert (report["loss"]["seconds"] > 4) == (image == "whole"), report
+    assert list(lab.dir.glob("data/west-*/shards/*/salvage/epoch-1-newest/*.changes"))
+    fail_back(lab)
+
+
+@pytest.mark.parametrize("image", ["whole", "newest"])
+def test_postgresql_recovers_from_either_image(lab, image):
+    """Its WAL's host is cut off, so it goes on running while its database is left behind."""
+    lab.up(hosts=3, split=True, databases=3, set="replication.mirrors=off")
+    east = lab.exports("east")
+    databases = ["db000", "db001"]
+    with Machine(lab) as first, Machine(lab) as second:
+        engines = [postgresql_on(machine, east[f"{name}.log"], east[f"{name}.data"], fresh=True)
+                   for machine, name in zip((first, second), databases)]
+        for engine in engines:
+            engine.create()
+            engine.start_pgbench()
+        in_whole = [await_transactions(engine, 200) for engine in engines]
+        lab.wait_until_replicated()
+        lab.isolate("east-0")
+        assert await_newest_image(lab)["left_behind"] == ["db000", "db002"]
+        in_newest = await_transactions(engines[1], 200)
+        await_newest_image(lab)
+        lab.kill("east")
+
+    lab.promote(image=image)
+    lab.tidemark("attach", site="west", yes=True)
+    west = lab.exports("west")
+    recovered = []
+    for name in databases:
+        with Machine(lab) as machine:
+            engine = postgresql_on(machine, west[f"{name}.log"], west[f"{name}.data"])
+            assert engine.recover() == []
+            assert engine.number(IMBALANCE) == 0
+            recovered.append(engine.number(TRANSACTIONS))
+    assert recovered[0] >= in_whole[0] and recovered[1] >= in_whole[1]
+    assert (recovered[1] >= in_newest) == (image == "newest")
