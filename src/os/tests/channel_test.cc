@@ -175,8 +175,11 @@ TEST_F(Channel, CarriesTheLargestMessageAndClosesOnALargerOne) {
   EXPECT_EQ(callee_.received.size(), 1);
 }
 
+// The peer's half of the handshake runs in the background, and may wait longer for a processor.
+constexpr env::ChannelOptions kBriskOnceGreeted{.silence_limit = 200ms, .waits_its_turn = true};
+
 TEST_F(Channel, IdleChannelKeepsItselfAlive) {
-  dial("a", "b", {.silence_limit = 200ms});
+  dial("a", "b", kBriskOnceGreeted);
   ASSERT_TRUE(passes_a_message());
   run_for(1s);
   EXPECT_TRUE(passes_a_message());
@@ -185,7 +188,7 @@ TEST_F(Channel, IdleChannelKeepsItselfAlive) {
 TEST_F(Channel, EitherEndClosesOnSilence) {
   for (const bool is_caller_paused : {true, false}) {
     paused_.clear();
-    dial("a", "b", {.silence_limit = 200ms});
+    dial("a", "b", kBriskOnceGreeted);
     ASSERT_TRUE(passes_a_message());
     paused_ = is_caller_paused ? "a" : "b";
     EXPECT_THAT(why_closed(is_caller_paused ? callee_ : caller_), HasSubstr("silent for 0.2 s"));
@@ -195,7 +198,7 @@ TEST_F(Channel, EitherEndClosesOnSilence) {
 }
 
 TEST_F(Channel, PausedLoopDoesNotBlameThePeer) {
-  dial("a", "b", {.silence_limit = 200ms});
+  dial("a", "b", kBriskOnceGreeted);
   ASSERT_TRUE(passes_a_message());
   std::this_thread::sleep_for(600ms);
   run_for(100ms);
