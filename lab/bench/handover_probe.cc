@@ -36,8 +36,10 @@ HandoverProbe::HandoverProbe(const workload::Exports& from, const workload::Expo
   for (const workload::Export& volume : from) {
     if (!hosts.insert(volume.host).second) continue;
     Client& client = *clients_.emplace_back(std::make_unique<Client>());
+    workload::NbdHandle first = connect(volume.uri);
+    if (write(first)) client.last_at_old = boot_time();
     client.thread = std::jthread(
-        [&client, old = connect(volume.uri),
+        [&client, old = std::move(first),
          next = lab::uri_of(to, volume.volume).value_or("")](const std::stop_token& stop) {
           for (; !stop.stop_requested() && write(old); std::this_thread::sleep_for(kInterval)) {
             client.last_at_old = boot_time();

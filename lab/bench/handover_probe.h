@@ -13,6 +13,7 @@ namespace tidemark::bench {
 // One client a host. Each zeroes its volume's last sector, which the load must not reach.
 class HandoverProbe {
  public:
+  // Returns once each client's first write has been answered.
   HandoverProbe(const workload::Exports& from, const workload::Exports& to);
 
   // Waits until each has written to the new site. Gives the time from the first client's last

@@ -90,7 +90,9 @@ class Resync {
 
   Result<Reading> wait_for_share(double share) {
     return rig_.wait_until(limit_, [&](const Reading& reading) {
-      return reading.backlog_bytes <= (1 - share) * link_back_.backlog_bytes;
+      // A node that did not answer is missing from the backlog.
+      return std::ssize(reading.shards) == setup_.lab.hosts &&
+             reading.backlog_bytes <= (1 - share) * link_back_.backlog_bytes;
     });
   }
 

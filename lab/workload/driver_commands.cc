@@ -137,7 +137,8 @@ void Driver::complete(Command& command) {
   --volume.in_flight;
   volume.last_progress = now;
   pump(volume);
-  if (succeeded && !draining_) continue_chain(request, cause, now);
+  // Each write takes a slot of the schedule. After a pause, the overdue ones may have taken all.
+  if (succeeded && !draining_ && schedule_->due() != kNever) continue_chain(request, cause, now);
 }
 
 void Driver::count_failure(const Command& command) {
