@@ -3,11 +3,13 @@
 Each host has only its bundle, and its programs start as the systemd units start them.
 """
 
+import errno
 import json
 import os
 import random
 import shlex
 import shutil
+import socket
 import subprocess
 import tempfile
 import time
@@ -19,12 +21,25 @@ from harness import BIN, run, wait_until
 from harness.programs import Finished, words
 
 
+def claim_network(claim: socket.socket) -> str:
+    """A loopback /24 that no other deployment gets while `claim` is open."""
+    while True:
+        net = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+        try:
+            claim.bind((f"{net}.1", 7400))
+            return net
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+
+
 class Deployment:
     def __init__(self) -> None:
         self.scratch = Path(tempfile.mkdtemp(prefix="tidemark-"))
         self.dir = self.scratch / "group"
         self.config = self.scratch / "operator" / "cluster.toml"
-        net = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+        self._claim = socket.socket()
+        net = claim_network(self._claim)
         self.hosts = {site: [f"{net}.{first + i}" for i in range(3)]
                       for site, first in [("east", 10), ("west", 20)]}
         self.program = BIN / "tidemark"  # What a node runs at its next start.
@@ -124,6 +139,7 @@ class Deployment:
 
     def close(self) -> None:
         self.kill("")
+        self._claim.close()
         for log in sorted(self.scratch.glob("*.log")):  # pytest shows this after a failure.
             ends = log.read_text().splitlines()[-3 if "etcd" in log.name else -20:]
             print(f"==> {log.name}", *ends, sep="\n")

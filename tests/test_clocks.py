@@ -21,6 +21,7 @@ def test_the_lag_of_an_outage_is_true_in_both_sites(lab: Lab, east, west):
     lab.link("down")
     down = time.clock_gettime(time.CLOCK_BOOTTIME)
     time.sleep(5)
+    lab.wait_until_on_every_copy()
     lab.kill("west-0")
     lab.start("west-0")
     lab.kill("west-1")

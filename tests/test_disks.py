@@ -58,8 +58,12 @@ def lose_disk(lab: Lab, node: str, disk: str) -> None:
 def flip_bit_in_journal(lab: Lab, node: str, content: bytes) -> None:
     """In its ring, where a start puts the records, and where nothing can mend them."""
     path = lab.dir / "data" / node / "shards" / "mbx000" / "journal"
+    superblock = path.with_name("superblock")
+    before = superblock.read_bytes()
     lab.start(node)
-    wait_until(lambda: content in path.read_bytes()[:path.stat().st_size >> 20 << 20], "recovery")
+    # Until recovery has stored a new key, the log of syncs could still mend the ring.
+    wait_until(lambda: superblock.read_bytes() != before, "recovery")
+    assert content in path.read_bytes()[:path.stat().st_size >> 20 << 20]
     lab.stop(node)
     with open(path, "r+b") as journal:
         at = journal.read().index(content)
@@ -328,7 +332,8 @@ def test_second_copy_is_promoted_in_place_of_one_that_lost_its_disk(lab, disk):
     lab.snapshot("west-0")
     write_mail(lab, "2s")
     lab.wait_until_replicated()
-    lab.link("down")
+    lab.isolate_source()
+    lab.wait_until_on_every_copy()
     lose_disk(lab, "west-0", disk)
     lab.start("west-0")
     assert lab.status("west")["promotable"]

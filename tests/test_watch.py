@@ -1,11 +1,11 @@
 """Metrics, alerts and the status page, with a real Prometheus and a real browser."""
 
+import http.client
 import json
 import os
 import re
 import socket
 import subprocess
-import urllib.error
 import urllib.parse
 import urllib.request
 from contextlib import ExitStack
@@ -36,7 +36,7 @@ def get(address, path):
     try:
         with DIRECT.open(f"http://{address[0]}:{address[1]}{path}", timeout=30) as response:
             return response.read().decode()
-    except urllib.error.URLError as error:
+    except (OSError, http.client.HTTPException) as error:  # Also a reset during the answer.
         raise AssertionError(f"{path}: {error}") from error
 
 

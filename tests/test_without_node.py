@@ -5,7 +5,9 @@ def test_promotion_asks_before_it_does_without_a_node(lab):
     lab.up(standby_nodes=2, volume_size="32MiB")
     lab.load(rate=300, duration="1s")
     lab.wait_until_replicated()
-    for victim in ("east", "west-etcd", "west-0"):
+    lab.kill("east")
+    lab.wait_until_on_every_copy()
+    for victim in ("west-etcd", "west-0"):
         lab.kill(victim)
 
     refusal = lab.promote(check=False, without_etcd=True).stderr

@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import tempfile
 import time
+import tomllib
 from functools import partialmethod
 from pathlib import Path
 from typing import Any
@@ -38,6 +39,8 @@ class Lab:
         """Small unless told otherwise: 2 hosts, 4 databases and 2 standby nodes."""
         options = {"hosts": 2, "volume_size": "256MiB", **options}
         self.command("up", **options)
+        if not options.get("no_start") and not options.get("no_replication"):
+            self.wait_until_on_every_copy()  # The lab is ready as soon as one copy is.
 
     link = partialmethod(command, "link")
     kill = partialmethod(command, "kill")
@@ -90,6 +93,20 @@ class Lab:
             assert status["promotable"] and lag is not None and lag < waited, status
             return True
         wait_until(caught_up, f"{standby} to catch up", timeout)
+
+    def wait_until_on_every_copy(self, standby: str = "west") -> None:
+        """Until every copy holds the committed cut. One is enough to commit a cut, so a test that
+        loses a copy waits for this, after the last cut can have crossed."""
+        nodes = tomllib.loads(self.config.read_text())["nodes"]
+        expected = {name for name, node in nodes.items() if node["site"] == standby}
+
+        def in_step() -> bool:
+            said = self.tidemark("status", site=standby, json=True, local=True, details=True)
+            answers = json.loads(said.stdout)["nodes"]
+            assert answers.keys() == expected and all(
+                copy["is_in_step"] for node in answers.values() for copy in node["shards"]), answers
+            return True
+        wait_until(in_step, f"every copy in {standby} to be in step")
 
     def exports(self, site: str) -> dict[str, str]:
         """Each volume's NBD URI."""
