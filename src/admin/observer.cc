@@ -18,8 +18,14 @@ bool is_ahead_of_the_nodes(const Answers& answers) {
 
 }  // namespace
 
-Observer::Side::Side(env::Env env, const config::Config& config, std::string site, Nanos patience)
-    : env(env), config(config), site(std::move(site)), patience(patience), meter(config) {}
+Observer::Side::Side(env::Env env, const config::Config& config, std::string site, Nanos patience,
+                     Nanos stall_grace)
+    : env(env),
+      config(config),
+      site(std::move(site)),
+      patience(patience),
+      stall_grace(stall_grace),
+      meter(config) {}
 
 void Observer::Side::ask(Callback<> done) {
   is_asking = true;
@@ -34,7 +40,7 @@ void Observer::Side::ask_afresh(Callback<> done) {
   auto then = [this, done = std::move(done)](Answers answers) mutable {
     note(std::move(answers), std::move(done));
   };
-  survey.emplace(env, config, site).ask_afresh(std::move(then), patience);
+  survey.emplace(env, config, site, stall_grace).ask_afresh(std::move(then), patience);
 }
 
 void Observer::Side::note(Answers answers, Callback<> done) {
@@ -44,9 +50,10 @@ void Observer::Side::note(Answers answers, Callback<> done) {
   done();
 }
 
-Observer::Observer(env::Env env, const config::Config& config, const std::string& site)
-    : here_(env, config, site, kPatienceHere),
-      there_(env, config, config.other_site(site), kPatienceThere) {}
+Observer::Observer(env::Env env, const config::Config& config, const std::string& site,
+                   Nanos stall_grace)
+    : here_(env, config, site, kPatienceHere, stall_grace),
+      there_(env, config, config.other_site(site), kPatienceThere, 0ns) {}
 
 void Observer::ask_here(Callback<> done) { here_.ask(std::move(done)); }
 

@@ -23,7 +23,9 @@ struct Observation {
 
 class Observer {
  public:
-  Observer(env::Env env, const config::Config& config, const std::string& site);
+  // Only this site's nodes get `stall_grace`. Whoever asks again and again needs none.
+  Observer(env::Env env, const config::Config& config, const std::string& site,
+           Nanos stall_grace = {});
 
   // One call of each at a time. The first also connects.
   void ask_here(Callback<> done);
@@ -34,7 +36,8 @@ class Observer {
 
  private:
   struct Side {
-    Side(env::Env env, const config::Config& config, std::string site, Nanos patience);
+    Side(env::Env env, const config::Config& config, std::string site, Nanos patience,
+         Nanos stall_grace);
     void ask(Callback<> done);
     void ask_afresh(Callback<> done);
     void note(Answers answers, Callback<> done);
@@ -43,6 +46,7 @@ class Observer {
     const config::Config& config;
     std::string site;
     Nanos patience;
+    Nanos stall_grace;
     std::optional<Survey> survey;
     ProgressMeter meter;
     Observation::Side seen;

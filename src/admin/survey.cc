@@ -27,13 +27,15 @@ bool is_in_doubt(const proto::NodeStatus& node, const proto::ShardStatus& copy,
 }
 
 Survey::Survey(env::Env env, const std::vector<std::string>& nodes, wire::SiteRecord first_record)
-    : env_(env), highest_(std::move(first_record)), timer_(env.loop.timer([this] { finish(); })) {
+    : env_(env), highest_(std::move(first_record)), timer_(env.loop.timer([this] { on_timer(); })) {
   for (const std::string& node : nodes) lines_[node];
 }
 
-Survey::Survey(env::Env env, const config::Config& config, const std::string& site)
+Survey::Survey(env::Env env, const config::Config& config, const std::string& site,
+               Nanos stall_grace)
     : Survey(env, config.nodes_of(site), wire::first_record(config.first_source)) {
   site_ = site;
+  stall_grace_ = stall_grace;
 }
 
 void Survey::learn(const wire::SiteRecord& record) { wire::raise(highest_, record); }
@@ -47,18 +49,18 @@ void Survey::ask_afresh(Callback<Answers> done, Nanos patience) {
 }
 
 void Survey::ask(proto::Request request, Nanos patience, Callback<Answers> done) {
-  const bool is_order = request.order_case() != proto::Request::ORDER_NOT_SET;
+  is_order_ = request.order_case() != proto::Request::ORDER_NOT_SET;
   done_ = std::move(done);
-  may_ask_again_ = !is_order;
+  may_ask_again_ = !is_order_;
   patience_ = patience;
   answers_ = {.asked_at = env_.clock.boot()};
   request.set_id(++round_);
   *request.mutable_known() = highest_;
   for (auto& [node, line] : lines_) {
     const bool may_dial =
-        is_order || line.is_responsive || line.dialled_at + kRedialInterval <= answers_.asked_at;
+        is_order_ || line.is_responsive || line.dialled_at + kRedialInterval <= answers_.asked_at;
     if (!line.channel && may_dial) dial(node, line);
-    if (!line.channel || (line.owes_answer && !is_order)) continue;
+    if (!line.channel || (line.owes_answer && !is_order_)) continue;
     line.channel->send(wire::pack(request));
     line.owes_answer = true;
     line.is_awaited = line.is_responsive;
@@ -91,6 +93,7 @@ void Survey::on_answer(const std::string& node, const env::Message& message) {
   line.is_responsive = line.has_answered = true;
   line.owes_answer = false;
   line.problem.clear();
+  line.grace.on_answer();
   if (status->id() == round_ && done_) answers_.nodes[node] = std::move(*status);
   stop_awaiting(line);
 }
@@ -118,14 +121,29 @@ bool Survey::has_doubts() const {
   });
 }
 
-void Survey::finish() {
+void Survey::on_timer() {
+  Nanos wait = Nanos::max();
   for (auto& [node, line] : lines_) {
-    if (std::exchange(line.is_awaited, false)) line.is_responsive = false;
+    if (!line.is_awaited) continue;
+    const Nanos left = !is_order_ && line.channel->is_taken()
+                           ? line.grace.left(answers_.asked_at, env_.clock.boot(), stall_grace_)
+                           : 0ns;
+    if (left > 0ns) {
+      wait = std::min(wait, left);
+    } else {
+      line.is_awaited = line.is_responsive = false;
+      --awaited_;
+    }
+  }
+  awaited_ > 0 ? timer_->set(wait) : finish();
+}
+
+void Survey::finish() {
+  for (const auto& [node, line] : lines_) {
     if (answers_.nodes.contains(node)) continue;
     answers_.silent[node] =
         line.problem.empty() ? "no answer in time" : without_channel(line.problem, node);
   }
-  awaited_ = 0;
   forget_old_members();
   answers_.highest = highest_;
   if (may_ask_again_ && has_doubts()) {

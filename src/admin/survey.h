@@ -8,6 +8,7 @@
 #include "admin/admin.pb.h"
 #include "config/config.h"
 #include "env/env.h"
+#include "wire/stall_grace.h"
 
 namespace tidemark::admin {
 
@@ -36,9 +37,11 @@ inline bool receives(const proto::ShardStatus& copy) {
 class Survey {
  public:
   Survey(env::Env env, const std::vector<std::string>& nodes, wire::SiteRecord first_record);
-  Survey(env::Env env, const config::Config& config, const std::string& site);
+  Survey(env::Env env, const config::Config& config, const std::string& site,
+         Nanos stall_grace = wire::kStallGrace);
 
   // Waits up to `patience` for each node, but not for one that failed to answer the last time.
+  // Unless it is an order, a node whose machine has taken the call also gets the stall grace.
   // `done` may destroy the survey.
   void ask(proto::Request request, Nanos patience, Callback<Answers> done);
   // Asks twice: the first round connects, and learns the record that the second is judged by.
@@ -55,11 +58,13 @@ class Survey {
     bool owes_answer = false;
     bool is_awaited = false;
     std::string problem;
+    wire::StallGrace grace;
   };
 
   void dial(const std::string& node, Line& line);
   void on_answer(const std::string& node, const env::Message& message);
   void stop_awaiting(Line& line);
+  void on_timer();
   void finish();
   bool has_doubts() const;
   void forget_old_members();
@@ -71,7 +76,9 @@ class Survey {
   std::uint64_t round_ = 0;
   std::size_t awaited_ = 0;
   bool may_ask_again_ = false;
+  bool is_order_ = false;
   Nanos patience_{};
+  Nanos stall_grace_ = wire::kStallGrace;
   Answers answers_;
   Callback<Answers> done_;
   std::unique_ptr<env::Timer> timer_;

@@ -41,7 +41,7 @@ Result<std::unique_ptr<Session>> open_to_read(const Invocation& invocation) {
   auto session =
       open_beside_node(file->config, invocation.site, identity_for(invocation, file->config));
   TRY(session);
-  TRY((*session)->take_group_config(*file, invocation.config_path));
+  TRY((*session)->take_group_config(*file, invocation.config_path, kReadersGrace));
   return session;
 }
 

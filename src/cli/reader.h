@@ -5,6 +5,9 @@
 
 namespace tidemark::cli {
 
+// The stall grace of such a command: a monitor that runs it commonly waits 10 s in all.
+inline constexpr Nanos kReadersGrace = 3s;
+
 std::vector<std::string> nodes_with_keys(const config::Config& config);  // On this host.
 // It may have the identity of a node that is running.
 Result<std::unique_ptr<Session>> open_beside_node(config::Config config, const std::string& site,

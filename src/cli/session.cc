@@ -45,7 +45,7 @@ Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation) {
   const auto file = load_site_file(invocation);
   TRY(file);
   auto session = open(invocation, *file);
-  if (session) TRY((*session)->take_group_config(*file, invocation.config_path));
+  if (session) TRY((*session)->take_group_config(*file, invocation.config_path, wire::kStallGrace));
   return session;
 }
 
@@ -93,7 +93,8 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
   return session;
 }
 
-Status Session::take_group_config(const config::Document& file, const std::string& path) {
+Status Session::take_group_config(const config::Document& file, const std::string& path,
+                                  Nanos stall_grace) {
   group::Lines lines(env());
   group::proto::Request request;
   request.mutable_known();
@@ -101,7 +102,8 @@ Status Session::take_group_config(const config::Document& file, const std::strin
   // A node on an empty disk answers the command only once it has asked the group.
   for (const Nanos deadline = env().clock.steady() + 1500ms;; sleep(50ms)) {
     replies = await<group::Replies>([&](auto done) {
-      lines.ask(config_.nodes_of(site_), request, {.in_all = 1s, .after_an_edition = 50ms}, done);
+      lines.ask(config_.nodes_of(site_), request,
+                {.in_all = 1s, .after_an_edition = 50ms, .stall_grace = stall_grace}, done);
     });
     auto is_searching = [](const auto& entry) { return entry.second.is_searching(); };
     if (std::ranges::none_of(replies, is_searching) || env().clock.steady() >= deadline) break;

@@ -38,7 +38,8 @@ class Session {
   const config::Config& config() const { return config_; }
   config::Config& changing_config() { return config_; }  // For a node.
   // Replaces the config, which is that of `file`, with the latest that the site's nodes hold.
-  Status take_group_config(const config::Document& file, const std::string& path);
+  Status take_group_config(const config::Document& file, const std::string& path,
+                           Nanos stall_grace);
   // Of that config. Empty if no node that answered holds one.
   const std::string& group_text() const { return group_text_; }
   const std::string& site() const { return site_; }

@@ -34,7 +34,8 @@ class StatusRun {
         options_(options),
         max_lag_(max_lag),
         asks_there_(!options.local && session.config().replicate),
-        observer_(session.env(), session.config(), session.site()) {}
+        observer_(session.env(), session.config(), session.site(),
+                  options.watch ? 0ns : kReadersGrace) {}
 
   admin::Health once() {
     const bool is_text = !options_.json && !options_.check;

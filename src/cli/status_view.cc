@@ -219,6 +219,7 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
        {"asked_at_boot_ns", os::to_boottime(answers.asked_at).count()},
        {"answered_at_boot_ns", os::to_boottime(answers.answered_at).count()}});
   if (details) {
+    json["nodes"] = Json::object();
     for (const auto& [node, answer] : answers.nodes) json["nodes"][node] = json_of(answer);
   }
   return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";

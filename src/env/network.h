@@ -43,6 +43,8 @@ class Channel {
   // queue, by acknowledgements or by queued_bytes().
   virtual void send(Message message) = 0;
   virtual std::uint64_t queued_bytes() const = 0;
+  // Whether the peer's machine has taken the call. The peer itself may not have seen it yet.
+  virtual bool is_taken() const = 0;
   // For an accepted channel: set them before the accept callback returns.
   virtual void set_events(ChannelEvents events) = 0;
   virtual const Peer& peer() const = 0;

@@ -13,7 +13,7 @@ const Edition* latest_in(const Replies& replies) {
   return latest;
 }
 
-Lines::Lines(env::Env env) : env_(env), timer_(env.loop.timer([this] { finish(); })) {}
+Lines::Lines(env::Env env) : env_(env), timer_(env.loop.timer([this] { on_timer(); })) {}
 
 void Lines::ask(const std::vector<std::string>& nodes, const proto::Request& request,
                 Patience patience, Callback<Replies> done) {
@@ -28,6 +28,7 @@ void Lines::ask(const std::vector<std::string>& nodes, const proto::Request& req
   done_ = std::move(done);
   grace_ = patience.after_an_edition;
   deadline_ = env_.clock.steady() + patience.in_all;
+  stall_deadline_ = env_.clock.steady() + patience.stall_grace;
   timer_->set(nodes.empty() ? 0ns : patience.in_all);
   for (const std::string& node : awaited_) {
     const Caller::Callee callee{kService, node, kService, kProtocolVersion};
@@ -49,7 +50,13 @@ void Lines::on_answer(const std::string& node, Result<Caller::Answer> answer) {
   if (awaited_.empty()) timer_->set(0ns);
 }
 
-void Lines::finish() {
+void Lines::on_timer() {
+  const bool may_be_stalled = std::ranges::any_of(
+      awaited_, [this](const std::string& node) { return callers_.at(node).is_taken(); });
+  if (may_be_stalled && latest_in(replies_) == nullptr && deadline_ < stall_deadline_) {
+    deadline_ = stall_deadline_;
+    return timer_->set(std::max(deadline_ - env_.clock.steady(), 0ns));
+  }
   round_.renew();
   std::exchange(done_, {})(std::exchange(replies_, {}));
 }

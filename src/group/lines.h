@@ -21,6 +21,7 @@ class Lines {
   struct Patience {
     Nanos in_all{};
     Nanos after_an_edition = Nanos::max();  // For the rest, once a node has sent an accepted one.
+    Nanos stall_grace{};  // Until then, for a node whose machine has taken the call.
   };
 
   explicit Lines(env::Env env);
@@ -33,13 +34,14 @@ class Lines {
   using Caller = wire::Caller<proto::Request, proto::Reply>;
 
   void on_answer(const std::string& node, Result<Caller::Answer> answer);
-  void finish();
+  void on_timer();
 
   env::Env env_;
   std::map<std::string, Caller> callers_;
   std::set<std::string> awaited_;
   Replies replies_;
   Nanos deadline_{};
+  Nanos stall_deadline_{};
   Nanos grace_{};
   Callback<Replies> done_;
   std::unique_ptr<env::Timer> timer_;

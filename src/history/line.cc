@@ -12,18 +12,27 @@ constexpr Nanos kPatiencePerHandshake = 20ms;
 }  // namespace
 
 Line::Line(env::Env env, std::string shard, std::string node)
-    : env_(env), shard_(std::move(shard)), node_(std::move(node)), timer_(env.loop.timer([this] {
-        if (caller_) caller_->close({"no answer in time"});
-      })) {}
+    : env_(env),
+      shard_(std::move(shard)),
+      node_(std::move(node)),
+      timer_(env.loop.timer([this] { on_overdue(); })) {}
+
+void Line::on_overdue() {
+  if (!caller_) return;
+  const Nanos left = caller_->is_taken() ? grace_.left(asked_at_, env_.clock.steady()) : 0ns;
+  left > 0ns ? timer_->set(left) : caller_->close({"no answer in time"});
+}
 
 void Line::ask(proto::Request request, Bytes body, Nanos patience, Callback<Result<Answer>> done) {
   if (!caller_ || caller_->is_closed()) {
     caller_.emplace(env_, Caller::Callee{shard_, node_, service_of(shard_), kVersion});
   }
+  asked_at_ = env_.clock.steady();
   timer_->set(patience);
   caller_->ask(std::move(request), std::move(body),
                [this, done = std::move(done)](Result<Answer> answer) mutable {
                  timer_->cancel();
+                 if (answer) grace_.on_answer();
                  done(std::move(answer));
                });
 }

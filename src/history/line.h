@@ -8,6 +8,7 @@
 #include "config/config.h"
 #include "history/history.pb.h"
 #include "wire/caller.h"
+#include "wire/stall_grace.h"
 
 namespace tidemark::history {
 
@@ -21,15 +22,20 @@ class Line {
   const std::string& shard() const { return shard_; }
   const std::string& node() const { return node_; }
   // A refusal, a closed channel and the end of `patience` are errors that name the copy. After the
-  // last two, the next request dials again. `done` may destroy the line.
+  // last two, the next request dials again. `done` may destroy the line. A node whose machine has
+  // taken the call gets the stall grace, if that is longer than `patience`.
   void ask(proto::Request request, Bytes body, Nanos patience, Callback<Result<Answer>> done);
   void hang_up() { caller_.reset(); }  // The copy ends this line's view.
 
  private:
+  void on_overdue();
+
   env::Env env_;
   std::string shard_;
   std::string node_;
   std::optional<Caller> caller_;
+  Nanos asked_at_{};
+  wire::StallGrace grace_;
   std::unique_ptr<env::Timer> timer_;
 };
 

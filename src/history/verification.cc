@@ -9,12 +9,13 @@
 namespace tidemark::history {
 namespace {
 
-constexpr Nanos kNotice = 500ms;  // Doubles after each fruitless round.
+constexpr Nanos kNotice = 500ms;  // Doubles after each of the first fruitless rounds.
+constexpr unsigned kMostDoublings = 3;
 constexpr Nanos kPatience = 10s;
 constexpr Nanos kPause = 1s;
-constexpr Nanos kTimeToStart = 2s;     // For a copy that does not answer.
-constexpr Nanos kTimeToCatchUp = 60s;  // For one that does.
-constexpr int kMaxFruitlessRounds = 3;
+constexpr Nanos kTimeToStart = wire::kStallGrace;  // For a copy that does not answer.
+constexpr Nanos kTimeToCatchUp = 60s;              // For one that does.
+constexpr Nanos kTimeWithoutProgress = 30s;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ Verification::Verification(env::Env env, const config::Config& config,
                            Events events)
     : clock_(env.clock),
       began_at_(env.clock.steady()),
+      progressed_at_(began_at_),
       config_(config),
       events_(std::move(events)),
       lines_(env, config, {config.first_source, config.other_site(config.first_source)}),
@@ -120,7 +122,7 @@ void Verification::choose_cut(const Answers& sources) {
   }
   cut.set_number(cut.number() + 1);
   cut.set_time_ns(cut.time_ns() +
-                  (kNotice * (1U << static_cast<unsigned>(fruitless_rounds_))).count());
+                  (kNotice * (1U << std::min(fruitless_rounds_, kMostDoublings))).count());
   for (Job& job : std::views::values(jobs_)) {
     if (job.lines.empty()) continue;
     ++running_;
@@ -155,12 +157,17 @@ void Verification::end_job(Job& job, const Status& outcome) {
 
 void Verification::end_round() {
   const Progress now = progress();
-  if (!now.awaited.empty()) return pause_->set(kPause);
-  const double share = now.share;
-  fruitless_rounds_ = share > std::exchange(share_before_, share) ? 0 : fruitless_rounds_ + 1;
+  const bool has_progressed = now.share > std::exchange(share_before_, now.share);
+  if (has_progressed || !now.awaited.empty()) {
+    progressed_at_ = clock_.steady();
+    fruitless_rounds_ = 0;
+  } else {
+    ++fruitless_rounds_;
+  }
   auto unfinished = std::views::values(jobs_) |
                     std::views::filter([](const Job& job) { return !job.check->is_done(); });
-  if (!unfinished.empty() && fruitless_rounds_ < kMaxFruitlessRounds) return pause_->set(kPause);
+  if (!unfinished.empty() && clock_.steady() - progressed_at_ < kTimeWithoutProgress)
+    return pause_->set(kPause);
   for (const Job& job : unfinished) outcome_.problems.push_back(job.problem);
   std::exchange(events_.done, {})(std::move(outcome_));
 }

@@ -52,6 +52,7 @@ class Verification {
 
   env::Clock& clock_;
   Nanos began_at_;
+  Nanos progressed_at_;  // Waiting for a copy counts, since that has a limit of its own.
   const config::Config& config_;
   Events events_;
   SiteLines lines_;
@@ -59,7 +60,7 @@ class Verification {
   double total_bytes_ = 0;
   Outcome outcome_;
   std::size_t running_ = 0;
-  int fruitless_rounds_ = 0;
+  unsigned fruitless_rounds_ = 0;
   double share_before_ = 0;
   std::unique_ptr<env::Timer> pause_;
 };

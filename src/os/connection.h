@@ -69,6 +69,7 @@ class Connection {
   std::optional<Nanos> heard_at() const { return tls_ ? tls_->arrival() : std::nullopt; }
   // Whether a message has been queued since the last call.
   bool has_spoken() { return std::exchange(has_spoken_, false); }
+  bool is_established() const { return tls_ != nullptr; }  // As far as TCP goes.
   // TCP is connected, and the peer's first frame is still to come.
   bool awaits_greeting() const { return tls_ && greeting_timer_; }
 

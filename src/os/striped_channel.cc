@@ -108,6 +108,10 @@ std::uint64_t StripedChannel::queued_bytes() const {
   return bytes;
 }
 
+bool StripedChannel::is_taken() const {
+  return !stripes_.empty() && stripes_.front().connection->is_established();
+}
+
 // The first that is prompt, so that the later ones take only what the earlier cannot. A backlog
 // waits for any that is not blocked: spread thinly, it would leave in bursts and overflow the link.
 StripedChannel::Choice StripedChannel::choose_stripe(std::uint64_t bytes) {

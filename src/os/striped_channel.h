@@ -34,6 +34,7 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
 
   void send(env::Message message) override;
   std::uint64_t queued_bytes() const override;
+  bool is_taken() const override;
   void set_events(env::ChannelEvents events) override;
   const env::Peer& peer() const override { return peer_; }
 

@@ -41,6 +41,7 @@ class Caller {
   const std::string& shard() const { return callee_.shard; }
   const std::string& node() const { return callee_.node; }
   bool is_closed() const { return !channel_; }
+  bool is_taken() const { return channel_ && channel_->is_taken(); }
   bool is_idle() const { return open_.empty(); }
 
   // A refusal and a closed channel are errors that name the shard and the node. `done` runs later,

@@ -21,6 +21,11 @@ class Socket::Channel final : public env::Channel {
 
   void send(env::Message message) override { socket_->send(std::move(message)); }
   std::uint64_t queued_bytes() const override { return socket_->queued_bytes(); }
+  bool is_taken() const override {
+    const Socket& own = *socket_;
+    return own.is_open_ &&
+           (!own.accept_ || (own.peer_->is_open_ && !own.is_blocked_ && !own.peer_->is_blocked_));
+  }
   void set_events(env::ChannelEvents events) override {
     socket_->events_ = std::make_shared<env::ChannelEvents>(std::move(events));
   }

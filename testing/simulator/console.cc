@@ -19,7 +19,7 @@ void Console::ask() {
   fake::World& world = hosts_.world();
   if (auto nodes = hosts_.config().nodes_of(machine_.site()); nodes != surveyed_) {
     surveyed_ = std::move(nodes);
-    survey_.emplace(env(), hosts_.config(), machine_.site());
+    survey_.emplace(env(), hosts_.config(), machine_.site(), 0ns);
   }
   survey_->ask({}, kPatience, [this, &world, asked_at = world.now()](admin::Answers answers) {
     answers_ = std::move(answers);

@@ -18,6 +18,7 @@ class Tunnel::Channel final : public env::Channel {
     });
   }
   std::uint64_t queued_bytes() const override { return inner->queued_bytes(); }
+  bool is_taken() const override { return inner->is_taken(); }
   void set_events(env::ChannelEvents events) override {
     events_ = std::make_shared<env::ChannelEvents>(std::move(events));
   }
