@@ -1,4 +1,5 @@
-// What runs on the group's config: a node. The calls may block, as those that open its stores do.
+// What runs on the group's config: a node. Until it runs, the calls may block. After that none
+// does.
 #pragma once
 
 #include "group/edition.h"
@@ -26,6 +27,12 @@ class Follower {
     bool is_busy = false;  // It is stopping, or still following the last config.
   };
 
+  using DiskJob = std::function<Status()>;  // Blocks, and may run on any thread.
+  struct Rehearsal {
+    proto::Changes changes;
+    DiskJob check_room;
+  };
+
   virtual ~Follower() = default;
   // Before it runs. Fails unless its disks were last opened with these volumes. Gives the shards
   // that are to be at home on this node, but that its disks lack.
@@ -35,9 +42,9 @@ class Follower {
 
   // The rest is called only once it runs.
   virtual Standing standing() const = 0;
-  virtual Result<proto::Changes> rehearse(config::Document next) = 0;
-  // Refuses what would harm its own volumes or their clients, and makes room for the rest.
-  virtual Status prepare(config::Document next) = 0;
+  virtual Result<Rehearsal> rehearse(config::Document next) = 0;
+  // Refuses what would harm its own volumes or their clients, or gives the job that makes room.
+  virtual Result<DiskJob> prepare(config::Document next) = 0;
   // Called often: finishes what the config that it runs on still asks for.
   virtual void retire(const Edition& edition) = 0;
   // An operator has handed it the config that it runs on.

@@ -88,32 +88,46 @@ void Keeper::log_whether_the_file_differs() const {
                 file ? ": only `tidemark reload` changes the group" : ": " + file.error().message);
 }
 
-Status Keeper::offer(const Edition& edition) {
-  if (!is_later(edition, edition_) || is_storing_ || follower_.standing().is_busy) return {};
-  Status taken = take(edition);
-  if (!taken) {
-    taken = fail("cannot take the group's config {}: {}", edition.version().serial(),
-                 taken.error().message);
-    note(taken);
+void Keeper::offer(const Edition& edition, Callback<Status> judged) {
+  if (!is_later(edition, edition_) || is_storing_ || follower_.standing().is_busy) {
+    return judged(Status{});
   }
-  return taken;
+  config::Document document;
+  auto make_room = prepare(edition, document);
+  auto go_on = [this, edition, document = std::move(document),
+                judged = std::move(judged)](Status outcome) mutable {
+    is_storing_ = outcome.has_value();
+    if (outcome) {
+      store(edition, std::move(document));
+    } else {
+      outcome = fail("cannot take the group's config {}: {}", edition.version().serial(),
+                     outcome.error().message);
+      note(outcome);
+    }
+    judged(outcome);
+  };
+  if (!make_room) return go_on(std::unexpected(make_room.error()));
+  is_storing_ = true;
+  worker_->compute(std::move(*make_room), std::move(go_on));
 }
 
-Status Keeper::take(const Edition& edition) {
+Result<Follower::DiskJob> Keeper::prepare(const Edition& edition, config::Document& document) {
   TRY(parse_edition(edition.SerializeAsString()));
-  auto document = open_edition(edition, seat_.read);
-  TRY(document);
+  auto opened = open_edition(edition, seat_.read);
+  TRY(opened);
   TRY(check_removals(edition));
-  TRY(follower_.prepare(*document));
-  is_storing_ = true;
+  document = std::move(*opened);
+  return follower_.prepare(document);
+}
+
+void Keeper::store(const Edition& edition, config::Document document) {
   worker_->compute(
       [this, edition] { return store_edition(env_.disk, seat_.self().data_dir, edition); },
-      [this, edition, document = std::move(*document)](const Status& stored) mutable {
+      [this, edition, document = std::move(document)](const Status& stored) mutable {
         is_storing_ = false;
         if (!stored) return note(fail("cannot store the config: {}", stored.error().message));
         if (!follower_.standing().is_busy) run_on(edition, std::move(document));
       });
-  return {};
 }
 
 // A reload that did not hear from this node may not have known of all its volumes.
@@ -139,7 +153,6 @@ void Keeper::note(const Status& outcome) {
 
 void Keeper::on_request(wire::CallerId caller, const proto::Request& request) {
   proto::Reply reply;
-  reply.set_id(request.id());
   const bool is_order = request.order_case() != proto::Request::ORDER_NOT_SET;
   if (request.version() != kProtocolVersion) {
     reply.set_refusal(fmt::format("it speaks version {} of {}", kProtocolVersion, kService));
@@ -148,32 +161,39 @@ void Keeper::on_request(wire::CallerId caller, const proto::Request& request) {
     reply.set_objection("it has no config to start on: see its log");
   } else if (is_order && !callers_->peer(caller).is_operator) {
     reply.set_objection("only an operator's certificate may give orders");
-  } else if (const Status obeyed = obey(request, reply); !obeyed) {
-    reply.set_objection(obeyed.error().message);
+  } else if (request.has_rehearse()) {
+    return rehearse(caller, request);
+  } else if (request.has_take()) {
+    if (std::is_neq(compare(request.take().version(), edition_.version()))) {
+      return offer(request.take(),
+                   [=, this](const Status& outcome) { answer(caller, request, outcome); });
+    }
+    if (!is_storing_ && !follower_.standing().is_busy) follower_.take_again();
   }
+  answer(caller, request, {}, std::move(reply));
+}
+
+void Keeper::rehearse(wire::CallerId caller, const proto::Request& request) {
+  auto document = seat_.read(request.rehearse());
+  if (!document) return answer(caller, request, std::unexpected(document.error()));
+  auto rehearsal = follower_.rehearse(std::move(*document));
+  if (!rehearsal) return answer(caller, request, std::unexpected(rehearsal.error()));
+  proto::Reply reply;
+  *reply.mutable_changes() = std::move(rehearsal->changes);
+  worker_->compute(std::move(rehearsal->check_room),
+                   [=, this](const Status& outcome) { answer(caller, request, outcome, reply); });
+}
+
+void Keeper::answer(wire::CallerId caller, const proto::Request& request, const Status& outcome,
+                    proto::Reply reply) {
+  reply.set_id(request.id());
+  if (!outcome) reply.set_objection(outcome.error().message);
   *reply.mutable_version() = edition_.version();
   reply.set_fingerprint(fingerprint_);
   if (!request.has_known() || std::is_gt(compare(edition_.version(), request.known()))) {
     *reply.mutable_edition() = edition_;
   }
   callers_->send(caller, wire::pack(reply));
-}
-
-Status Keeper::obey(const proto::Request& request, proto::Reply& reply) {
-  if (request.has_rehearse()) {
-    auto document = seat_.read(request.rehearse());
-    TRY(document);
-    auto changes = follower_.rehearse(std::move(*document));
-    TRY(changes);
-    *reply.mutable_changes() = std::move(*changes);
-  } else if (request.has_take()) {
-    if (std::is_neq(compare(request.take().version(), edition_.version()))) {
-      TRY(offer(request.take()));
-    } else if (!is_storing_ && !follower_.standing().is_busy) {
-      follower_.take_again();
-    }
-  }
-  return {};
 }
 
 bool Keeper::is_source() const {
@@ -224,7 +244,7 @@ void Keeper::on_replies(const Replies& replies) {
   }
   const bool leads = follower_.standing().leads && is_source();
   if (const Edition* latest = latest_in(usable)) {
-    std::ignore = offer(*latest);
+    offer(*latest);
   } else if (!outcome) {
     note(outcome);
   } else if (leads && !is_accepted(edition_.version()) && !unlike.empty()) {
@@ -253,13 +273,13 @@ Status Keeper::check_origin(const std::string& node, const Edition& edition) con
 void Keeper::consult_etcd(bool may_found) {
   read_accepted(env_.etcd, lifetime_.guard([this, may_found](const Result<Accepted>& accepted) {
     if (!accepted) return;
-    if (accepted->edition) return void(offer(*accepted->edition));
+    if (accepted->edition) return offer(*accepted->edition);
     const auto file = seat_.read(edition_.text());
     if (!may_found || !file || is_accepted(edition_.version()) || !is_source()) return;
     const Edition first = make_edition(*file, follower_.standing().record.epoch().number(), 1);
     env_.etcd.compare_and_swap(kKey, accepted->revision, first.SerializeAsString(),
                                lifetime_.guard([this, first](const auto& swapped) {
-                                 if (swapped && *swapped) std::ignore = offer(first);
+                                 if (swapped && *swapped) offer(first);
                                }));
   }));
 }

@@ -16,8 +16,9 @@ class Keeper {
 
   // Has the follower run, at once if the disk holds a config. Blocks.
   Status start();
-  // Begins to take an edition, unless it is busy or has a later one.
-  Status offer(const Edition& edition);
+  // Begins to take an edition, unless it is busy or has a later one. `judged` is told of a refusal,
+  // or that there is none, perhaps before this returns.
+  void offer(const Edition& edition, Callback<Status> judged = [](const Status&) {});
 
   const Seat& seat() const { return seat_; }
   const Edition& edition() const { return edition_; }  // That it runs on.
@@ -29,11 +30,14 @@ class Keeper {
   void begin(Edition edition);
   void run_on(Edition edition, config::Document document);
   void log_whether_the_file_differs() const;
-  Status take(const Edition& edition);
+  Result<Follower::DiskJob> prepare(const Edition& edition, config::Document& document);
+  void store(const Edition& edition, config::Document document);
   Status check_removals(const Edition& next) const;
   void note(const Status& outcome);
   void on_request(wire::CallerId caller, const proto::Request& request);
-  Status obey(const proto::Request& request, proto::Reply& reply);
+  void rehearse(wire::CallerId caller, const proto::Request& request);
+  void answer(wire::CallerId caller, const proto::Request& request, const Status& outcome = {},
+              proto::Reply reply = {});
 
   void poll();
   std::vector<std::string> choose_peers();

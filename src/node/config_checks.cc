@@ -32,7 +32,7 @@ std::map<std::string, LastOpened> read_stores(env::Disk& disk, const config::Nod
     const std::string path = ShardDisk::folder_of(self, name) + "/superblock";
     const auto file = disk.open(path, env::OpenMode::kExisting);
     if (!file) continue;
-    const auto superblock = store::SuperblockFile(*file, path).load();
+    const auto superblock = store::SuperblockFile(*file, path).peek();
     if (!superblock) continue;
     const auto state = wire::unpack<proto::ShardState>(superblock->state());
     if (!state || !state->has_record()) continue;  // It has never had a role.

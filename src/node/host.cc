@@ -59,7 +59,7 @@ group::Follower::Standing Host::standing() const {
           .is_busy = node_->is_stopping() || node_->is_reloading()};
 }
 
-Result<group::proto::Changes> Host::rehearse(config::Document next) {
+Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   if (!node_ || node_->is_stopping()) return fail("it is stopping");
   auto change = config::find_change(document_, next);
   TRY(change);
@@ -74,7 +74,8 @@ Result<group::proto::Changes> Host::rehearse(config::Document next) {
         "it takes replication.enabled and its own addresses and folders from the file on its "
         "host, when it starts, and they differ: stop it, change them there too, and reload");
   }
-  TRY(check(next.config, true));
+  auto check_room = check(next.config, true);
+  TRY(check_room);
   group::proto::Changes changes;
   changes.mutable_changes()->Assign(change->changes.begin(), change->changes.end());
   changes.mutable_removals()->Assign(change->removals.begin(), change->removals.end());
@@ -84,19 +85,21 @@ Result<group::proto::Changes> Host::rehearse(config::Document next) {
                                             change->removed_volumes.end());
   changes.set_removes_from_a_shard(change->removes_from_a_shard);
   add_copies_given_up(config_, next.config, node_->record(), changes);
-  return changes;
+  return Rehearsal{std::move(changes), std::move(*check_room)};
 }
 
-Status Host::prepare(config::Document next) {
+Result<Host::DiskJob> Host::prepare(config::Document next) {
   if (!next.config.nodes.contains(name())) return fail("it has no node {}: stop it", name());
   return check(next.config, false);
 }
 
-Status Host::check(config::Config& next, bool is_dry_run) const {
+Result<Host::DiskJob> Host::check(config::Config& next, bool is_dry_run) const {
   config::keep_own_part(next, config_, name());
   TRY(check_harmless(config_, next, name(), node_->status({}), !is_dry_run));
   TRY(events_.check(next));
-  return make_room(env_.disk, config_, next, name(), is_dry_run);
+  return [&disk = env_.disk, running = config_, next, node = name(), is_dry_run] {
+    return make_room(disk, running, next, node, is_dry_run);
+  };
 }
 
 void Host::retire(const group::Edition& edition) {

@@ -38,13 +38,13 @@ class Host : public nbd::Catalog, private group::Follower {
   Result<std::vector<std::string>> check_disks(const config::Config& config) override;
   void run_on(config::Document document) override;
   Standing standing() const override;
-  Result<group::proto::Changes> rehearse(config::Document next) override;
-  Status prepare(config::Document next) override;
+  Result<Rehearsal> rehearse(config::Document next) override;
+  Result<DiskJob> prepare(config::Document next) override;
   void retire(const group::Edition& edition) override;
   void take_again() override;
 
   const std::string& name() const { return keeper_.seat().node; }
-  Status check(config::Config& next, bool is_dry_run) const;
+  Result<DiskJob> check(config::Config& next, bool is_dry_run) const;
 
   env::Env env_;
   config::Config& config_;

@@ -41,7 +41,7 @@ std::optional<Slot> intact_slot(ByteView bytes) {
 
 }  // namespace
 
-Result<pb::Superblock> SuperblockFile::load() {
+Result<pb::Superblock> SuperblockFile::read(bool will_write) {
   Bytes bytes(2 * kSlotBytes, '\0');
   TRY(file_->read(0, bytes));
   const auto first = intact_slot(ByteView(bytes).substr(0, kSlotBytes));
@@ -59,7 +59,7 @@ Result<pb::Superblock> SuperblockFile::load() {
   }
   // The next write overwrites the first slot, so the second must be on the disk. If it is older
   // than the first, it was synced before the first was written.
-  if (first && (!second || second->header.sequence >= first->header.sequence)) {
+  if (will_write && first && (!second || second->header.sequence >= first->header.sequence)) {
     TRY(write_slot(1, first->bytes));
   }
   sequence_ = newest.header.sequence;

@@ -23,10 +23,13 @@ class SuperblockFile {
 
   Status allocate() { return file_->allocate({0, 2 * kSlotBytes}); }
   // The newest intact slot. Must precede write() on an existing file.
-  Result<pb::Superblock> load();
+  Result<pb::Superblock> load() { return read(true); }
+  // The same for a file that another may be writing: it changes nothing.
+  Result<pb::Superblock> peek() { return read(false); }
   Status write(ByteView serialized);
 
  private:
+  Result<pb::Superblock> read(bool will_write);
   Status write_slot(int index, ByteView slot);
 
   std::shared_ptr<env::File> file_;

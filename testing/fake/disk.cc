@@ -4,6 +4,7 @@
 #include <array>
 #include <cerrno>
 #include <cstdlib>
+#include <utility>
 
 #include "base/check.h"
 #include "base/rules.h"
@@ -43,9 +44,11 @@ class Disk::File final : public env::File {
   }
 
   bool read_cached(std::uint64_t offset, std::span<char> out) override {
-    if (!disk_.random_.chance(disk_.faults_.uncached_chance) && read(offset, out)) return true;
-    std::ranges::fill(out, '?');
-    return false;
+    auto hook = std::exchange(disk_.on_call_, nullptr);
+    const bool is_read = !disk_.random_.chance(disk_.faults_.uncached_chance) && read(offset, out);
+    disk_.on_call_ = std::move(hook);
+    if (!is_read) std::ranges::fill(out, '?');
+    return is_read;
   }
 
   Status write(std::uint64_t offset, ByteView data) override {
@@ -165,6 +168,7 @@ class Disk::File final : public env::File {
 
 Status Disk::check_running(const std::string& path) const {
   if (halted_) return disk_error(EIO, path);
+  if (on_call_) on_call_(path);
   return {};
 }
 

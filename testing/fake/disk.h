@@ -9,6 +9,7 @@
 // Only "/" exists at first. On a Machine, crash it through the Machine.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -83,6 +84,9 @@ class Disk final : public env::Disk {
   bool is_halted() const { return halted_; }
   void on_crash(Callback<Crash> hook) { on_crash_ = std::move(hook); }
 
+  // For each call that could wait for a real device, with its path.
+  void on_call(std::function<void(const std::string&)> hook) { on_call_ = std::move(hook); }
+
   void flip_bit(const std::string& path, std::uint64_t offset, unsigned bit = 0);
   void spoil_sector(const std::string& path, std::uint64_t offset);  // 4 KiB of garbage.
   // Damages written data in a file whose path has `path_part` in it. Gives the path, if any.
@@ -116,6 +120,7 @@ class Disk final : public env::Disk {
   std::optional<Crash> crash_;
   std::uint64_t crash_at_ = 0;
   Callback<Crash> on_crash_;
+  std::function<void(const std::string&)> on_call_;
 };
 
 }  // namespace tidemark::fake

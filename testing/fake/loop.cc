@@ -45,7 +45,9 @@ class Loop::Worker final : public env::Worker {
                 draw(is_urgent_ ? loop_.timing_.urgent_job : loop_.timing_.background_job);
     schedule(last_job_, [this, work = std::move(work)]() mutable {
       const DiskCounters before = loop_.disk_.counters();
+      loop_.is_in_job_ = true;
       work();
+      loop_.is_in_job_ = false;
       if (loop_.timing_.disk > Nanos{} && loop_.disk_.counters() != before) {
         wait_for_disk(loop_.scheduler_.now());
       }

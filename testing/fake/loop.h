@@ -33,6 +33,8 @@ class Loop final : public env::Loop {
   std::unique_ptr<env::Worker> worker(std::string_view name, env::Priority priority) override;
   std::uint64_t random() override { return scheduler_.random().next(); }
 
+  bool is_in_job() const { return is_in_job_; }
+
  private:
   class Timer;
   class Worker;
@@ -45,6 +47,7 @@ class Loop final : public env::Loop {
   const Process& process_;
   const Timing& timing_;
   const Disk& disk_;
+  bool is_in_job_ = false;
 };
 
 }  // namespace tidemark::fake

@@ -39,6 +39,10 @@ Machine::Machine(World& world, Process identity)
   log_.set_level(logs ? spdlog::level::trace : spdlog::level::off);
   if (logs) log_.sinks().push_back(std::make_shared<TrueTimeSink>(world.scheduler_));
   disk_.on_crash([this](Crash crash) { die(crash); });
+  disk_.on_call([this](const std::string& path) {
+    if (world_.scheduler_.running() != &run().process || run().loop.is_in_job()) return;
+    paths_used_on_loop_.insert(path);
+  });
   start();
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,8 @@ class Machine {
   Clock& clock() { return clock_; }
   Disk& disk() { return disk_; }  // Also usable while no process runs. crash_after() kills it.
   Timing& timing() { return timing_; }
+  // What its loops have used outside any job. A real disk that hung then would have silenced them.
+  std::set<std::string>& paths_used_on_loop() { return paths_used_on_loop_; }
 
   // Runs after each death. Destroy the process's objects in it: none of them is on the stack, and
   // what their destructors do has no effect. It may not restart the machine, but may schedule that.
@@ -72,6 +75,7 @@ class Machine {
   Clock clock_;
   Disk disk_;
   spdlog::logger log_;
+  std::set<std::string> paths_used_on_loop_;
   Callback<> on_death_;
   Scheduler::EventId next_turn_;
   bool awaits_burial_ = false;

@@ -66,9 +66,12 @@ Status Files::hand(const std::string& node, node::Host* host, const config::Docu
   }
   handed.nodes.insert(node);
   if (host == nullptr) return group::store_edition(disk, folder, handed.edition);
-  TRY(host->keeper().offer(handed.edition));
-  auto has_it = [&] { return !group::is_later(handed.edition, host->keeper().edition()); };
-  return !waits || world_.run_until(has_it, 1s) ? Status{} : fail("{} has not taken it", node);
+  const auto outcome = std::make_shared<Status>();
+  host->keeper().offer(handed.edition, [outcome](const Status& judged) { *outcome = judged; });
+  auto is_over = [&] {
+    return !*outcome || !group::is_later(handed.edition, host->keeper().edition());
+  };
+  return !waits || world_.run_until(is_over, 1s) ? *outcome : fail("{} has not taken it", node);
 }
 
 }  // namespace tidemark::simulator
