@@ -70,7 +70,7 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
   DatabaseOf database_of;
   for (const proto::ShardStatus* shard : shards) {
     // It speaks of an older image, which no promotion takes for current.
-    if (receives(*shard) && !shard->is_in_step() && !shard->is_stand_in()) continue;
+    if (receives(*shard) && !shard->is_in_step() && !shard->is_absent()) continue;
     for (const auto& [volume, cut] : shard->whole_since_cut()) {
       whole_since_cut[volume] = std::max(whole_since_cut[volume], cut);
     }

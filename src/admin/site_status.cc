@@ -48,6 +48,16 @@ bool is_in_old_epoch(const proto::NodeStatus& node, const Answers& answers) {
   return node.record().epoch().number() != answers.highest.epoch().number();
 }
 
+// As its own node describes it.
+const Shard* find_starting(const Answers& answers, const std::string& name) {
+  for (const auto& [node, status] : answers.nodes) {
+    for (const Shard& shard : status.shards()) {
+      if (shard.name() == name && shard.phase() == Shard::STARTING) return &shard;
+    }
+  }
+  return nullptr;
+}
+
 std::vector<std::string> problems_of(const std::string& site, const Answers& answers) {
   Problems problems;
   for (const auto& [node, reason] : answers.silent) problems.add(node, reason);
@@ -66,7 +76,12 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
       problems.add(node, "has held writes for over 2 ms, as its clock bound was too wide");
     }
     for (const Shard& shard : status.shards()) {
-      if (shard.is_stand_in() && !wire::is_member(answers.highest, shard.name())) continue;
+      if (shard.is_absent() && !wire::is_member(answers.highest, shard.name())) continue;
+      const bool is_untended = shard.is_absent() && !shard.is_stand_in();
+      if (const Shard* own = is_untended ? find_starting(answers, shard.name()) : nullptr) {
+        if (own->problem().empty()) problems.add(shard.name(), "is still starting");
+        continue;
+      }
       problems.add(shard.name(), shard.problem());
       problems.add(shard.name(), shard.backlog_problem());
       problems.add(node, shard.sickness());
@@ -134,10 +149,10 @@ void locate_shards(const config::Config& config, const Copies& copies, SiteStatu
       exposures.add(node, shard->exposure());
       const bool counts = status.role == wire::Role::kStandby   ? shard->is_in_step()
                           : status.role == wire::Role::kDeposed ? shard->phase() == Shard::FENCED
-                                                                : !shard->is_stand_in();
+                                                                : !shard->is_absent();
       if (counts) nodes.push_back(node);
       if (shard->has_parent_position()) status.parent_positions[name] = shard->parent_position();
-      if (shard->phase() == Shard::SERVING && !shard->is_stand_in())
+      if (shard->phase() == Shard::SERVING && !shard->is_absent())
         status.serving_shards.insert(name);
     }
     if (nodes.empty()) continue;
@@ -155,7 +170,7 @@ void note_returns(const Copies& copies, const Shards& shards, SiteStatus& status
   Problems returning;
   for (const auto& [name, shard] : shards) {
     auto is_coming_back = [](const Copy& copy) {
-      return !copy.shard->is_stand_in() && copy.shard->phase() != Shard::STOPPED;
+      return !copy.shard->is_absent() && copy.shard->phase() != Shard::STOPPED;
     };
     if (!shard->is_stand_in() || std::ranges::none_of(copies.at(name), is_coming_back)) continue;
     returning.add(name, "its node is back, but the leader still stands in for it");

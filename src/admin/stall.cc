@@ -42,7 +42,7 @@ Found examine(const SiteView& site, const std::string& node, const std::string& 
 bool has_stand_in(const SiteView& site, const std::string& shard) {
   return std::ranges::any_of(site.answers.nodes, [&](const auto& entry) {
     const Shard* copy = copy_at(site, entry.first, shard);
-    return copy != nullptr && copy->is_stand_in() && copy->phase() != Shard::STOPPED;
+    return copy != nullptr && copy->is_absent() && copy->phase() != Shard::STOPPED;
   });
 }
 

@@ -25,7 +25,7 @@ std::vector<std::uint64_t> ids_left_behind(const Answers& answers) {
   const auto* ids = &answers.highest.members().whole().left_behind();
   std::uint64_t latest = 0;
   for_each_copy(answers, [&](const std::string& /*node*/, const Shard& copy) {
-    const bool is_of_source = !receives(copy) || copy.is_stand_in();
+    const bool is_of_source = !receives(copy) || copy.is_absent();
     const std::uint64_t cut = std::max(copy.committed_cut(), copy.newest().committed_cut());
     if (!is_of_source || cut <= latest) return;
     latest = cut;

@@ -44,7 +44,7 @@ Result<group::Seat> read_seat(const NodeOptions& options) {
 // A shard that has stopped will not serve by waiting, and must not hold up the others' clients.
 bool has_started(const node::Node& node) {
   return std::ranges::none_of(node.status({}).shards(), [](const auto& shard) {
-    return shard.phase() == admin::proto::ShardStatus::STARTING && !shard.is_stand_in();
+    return shard.phase() == admin::proto::ShardStatus::STARTING && !shard.is_absent();
   });
 }
 

@@ -60,7 +60,7 @@ std::string path_on(const std::string& node, const config::Volume& volume) {
 Status check_volumes(const config::Shard& shard, const config::Config& next,
                      const std::string& node, const admin::proto::NodeStatus& status) {
   const bool uses_files = std::ranges::any_of(status.shards(), [&](const auto& copy) {
-    return copy.name() == shard.name && !copy.is_stand_in() &&
+    return copy.name() == shard.name && !copy.is_absent() &&
            copy.phase() != admin::proto::ShardStatus::STOPPED;
   });
   for (const config::Volume& volume : shard.volumes) {

@@ -83,7 +83,7 @@ void Interim::describe_second_copy(const ship::SenderStatus& feeding,
 void Interim::correct(admin::proto::ShardStatus& status) const {
   const bool ships = status.phase() == admin::proto::ShardStatus::SERVING ||
                      status.phase() == admin::proto::ShardStatus::RECEIVING;
-  if (!(status.is_stand_in() ? feeds_second_copies() : awaits_rejoin())) return;
+  if (!(status.is_absent() ? feeds_second_copies() : awaits_rejoin())) return;
   if (ships) {
     describe_second_copy(
         {.standby_lacks_image = !status.is_in_step(),

@@ -35,7 +35,7 @@ void check_nodes(const config::Config& config, const Visit& visit, Report& repor
 }
 
 bool has_stopped(const admin::proto::ShardStatus& shard) {
-  return shard.phase() == admin::proto::ShardStatus::STOPPED && !shard.is_stand_in();
+  return shard.phase() == admin::proto::ShardStatus::STOPPED && !shard.is_absent();
 }
 
 void check_stopped_shards(const Visit& visit, Report& report) {

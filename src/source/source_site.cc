@@ -28,7 +28,8 @@ mirror::Group group_of(const config::Config& config, const std::string& site,
 
 void describe_absent(const mirror::AbsentShard& shard, admin::proto::ShardStatus& status) {
   status.set_name(shard.name);
-  status.set_is_stand_in(true);
+  status.set_is_absent(true);
+  status.set_is_stand_in(shard.shipping.has_value());
   status.set_is_in_step(true);
   if (shard.shipping) describe_shipping(*shard.shipping, status);
   status.set_phase(shard.obstacle.empty() ? admin::proto::ShardStatus::RECEIVING

@@ -89,7 +89,7 @@ void add_shard(Sheet& sheet, const Shard& shard) {
           Nanos(blocks.scrub_age_ns()));
     }
   }
-  if (shard.phase() != Shard::SERVING && shard.phase() != Shard::QUIESCED && !shard.is_stand_in()) {
+  if (shard.phase() != Shard::SERVING && shard.phase() != Shard::QUIESCED && !shard.is_absent()) {
     return;
   }
   add("backlog_bytes", "Data that the standby lacks.", shard.backlog_bytes());

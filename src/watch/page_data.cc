@@ -32,7 +32,7 @@ Json host_of(const std::string& name, const admin::SiteStatus& site, const admin
   for (const Shard& shard : found->second.shards()) {
     // A stand-in's problem is that of the node which is away.
     const bool is_only_alone = has_no_standby && shard.phase() == Shard::SERVING;
-    has_problem |= (!shard.problem().empty() && !shard.is_stand_in() && !is_only_alone) ||
+    has_problem |= (!shard.problem().empty() && !shard.is_absent() && !is_only_alone) ||
                    shard.space_wanted_bytes() > 0;
     if (is_source && shard.name() == site.slowest_shard) condition = "slowest";
     if (!shard.exposure().empty()) condition = "exposed";

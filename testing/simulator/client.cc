@@ -61,7 +61,7 @@ Nanos Client::last_mended_at() {
   looked_at_ = hosts_.world().now();
   const admin::proto::NodeStatus status = node->status({});
   for (const admin::proto::ShardStatus& shard : status.shards()) {
-    if (shard.name() != part_.shard || shard.is_stand_in()) continue;
+    if (shard.name() != part_.shard || shard.is_absent()) continue;
     if (shard.blocks().mended() != mended_) mended_at_ = looked_at_;
     mended_ = shard.blocks().mended();
   }

@@ -99,7 +99,7 @@ void Mayhem::mend() {
     if (node == nullptr || hosts.is_stopping(name) || node->is_reloading()) continue;
     const admin::proto::NodeStatus status = node->status({});
     for (const admin::proto::ShardStatus& shard : status.shards()) {
-      if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_stand_in()) continue;
+      if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_absent()) continue;
       const node::StopReason reason = node->why_stopped(shard.name()).value().reason;
       const bool is_old = reason == node::StopReason::kLostDisk;
       if (is_old && was_promoted_unasked(shard.name(), status.record().epoch())) continue;

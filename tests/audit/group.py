@@ -76,7 +76,7 @@ class Group:
             shards = [shard for node in status["nodes"].values() for shard in node["shards"]]
             safe = [shard for shard in shards if shard["is_in_step"] and not shard["exposure"]
                     and shard["phase"] in ("SERVING", "RECEIVING")]
-            assert not any(shard["is_stand_in"] for shard in shards), "a node is still taken over"
+            assert not any(shard["is_absent"] for shard in shards), "a node is still taken over"
             assert len(safe) == copies * len(self.settings["shards"]), (
                 status["problems"], [shard for shard in shards if shard not in safe])
             return True

@@ -25,7 +25,7 @@ TEST(SiteStatus, ALagThatOnlyTheStandInKnowsComesWithItsCut) {
   };
   add_copy("east-0");
   Shard& stand_in = add_copy("east-1");
-  stand_in.set_is_stand_in(true);
+  stand_in.set_is_absent(true);
   stand_in.set_committed_cut(27);
   stand_in.set_lag_ns(1000);
 

@@ -91,7 +91,7 @@ std::string Site::exposure(int index) {
   if (node == nullptr) return "it is down";
   const admin::proto::NodeStatus status = node->status({});
   for (const auto& one : status.shards()) {
-    if (!one.is_stand_in() && one.phase() == admin::proto::ShardStatus::SERVING) {
+    if (!one.is_absent() && one.phase() == admin::proto::ShardStatus::SERVING) {
       return one.exposure();
     }
   }

@@ -253,6 +253,7 @@ TEST(Status, SaysWhyAShardDoesNotServeWhileItsStandInLingers) {
   }
   admin::proto::ShardStatus& returned = *answers.nodes["east-1"].mutable_shards(0);
   admin::proto::ShardStatus& stand_in = *answers.nodes["east-0"].add_shards() = returned;
+  stand_in.set_is_absent(true);
   stand_in.set_is_stand_in(true);
   stand_in.set_phase(admin::proto::ShardStatus::RECEIVING);
   returned.set_is_connected(false);
