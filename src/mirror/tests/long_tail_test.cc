@@ -35,7 +35,9 @@ class LongOutage : public testing::TestWithParam<std::uint64_t> {
     return pieces;
   }
 
+  // Between two writes: one that was never answered may rightly be missing from the image.
   void lose_victim() {
+    ASSERT_OK(site.await("answers", [&] { return site.client(victim).is_idle(); }));
     site.hosts().wipe(host(victim));
     ASSERT_OK(site.await_state(victim, Custody::SEALED));
   }
