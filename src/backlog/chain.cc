@@ -165,7 +165,7 @@ class LoggedChain final : public Chain {
     const Place from = resumes ? place_of(partial) : Place{};
     read_ahead_.keep_ahead_of(image, cycle, from, max_bytes);
     auto chunk = read_chunk(image, save_file_, cycle, from, max_bytes);
-    if (!chunk && chunk.error().code == EBADMSG) {
+    if (!chunk && chunk.error().code == kSavesLost) {
       record({.kind = kWithdraw});  // The open cycle needs no old content.
       tidy();
       return std::nullopt;

@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <cerrno>
 
 namespace tidemark::backlog {
 namespace {
@@ -50,9 +49,9 @@ void SaveFile::shrink_if_unused() {
 
 Result<Bytes> Saves::Run::read(const SaveFile& file, std::uint64_t length) const {
   Bytes bytes(written.length, '\0');
-  TRY(file.file().read(written.offset, bytes));
-  if (XXH3_64bits(bytes.data(), bytes.size()) != checksum) {
-    return std::unexpected(Error{"old content that was saved for the standby is damaged", EBADMSG});
+  if (!file.file().read(written.offset, bytes) ||
+      XXH3_64bits(bytes.data(), bytes.size()) != checksum) {
+    return std::unexpected(Error{"old content that was saved for the standby is lost", kSavesLost});
   }
   return bytes.substr(file_offset - written.offset, length);
 }

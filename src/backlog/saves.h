@@ -12,6 +12,8 @@
 
 namespace tidemark::backlog {
 
+inline constexpr int kSavesLost = -1;  // No errno, so that no read of a volume can pass for it.
+
 // Must outlive its segments.
 class SaveFile {
  public:
@@ -45,7 +47,7 @@ class Saves {
     env::Range written;  // The part of the file that it was saved in, before it was cut.
     std::uint64_t checksum = 0;
 
-    // Its first `length` bytes. Damage gives code EBADMSG.
+    // Its first `length` bytes. Every failure has code kSavesLost.
     Result<Bytes> read(const SaveFile& file, std::uint64_t length) const;
   };
 

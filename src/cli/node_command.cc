@@ -6,6 +6,7 @@
 #include "cli/client_log.h"
 #include "cli/command.h"
 #include "config/load.h"
+#include "env/copied_folder.h"
 #include "history/protocol.h"
 #include "map/desk.h"
 #include "nbd/server.h"
@@ -63,6 +64,7 @@ Status run_node(const NodeOptions& options) {
   const auto opened = Session::open(seat->config, self.site, self.name);
   TRY(opened);
   Session& session = **opened;
+  TRY(env::sync_if_copied(session.env().disk, self.data_dir));
   os::Runtime& runtime = session.runtime();
   spdlog::logger& log = session.env().log;
 

@@ -34,6 +34,8 @@ class KeptCuts::Saver final : public store::ApplyObserver {
         loaded_bytes_(bytes_),
         began_at_(now) {}
 
+  Rounding rounding() const override { return Rounding::kBlocks; }
+
   Status before_apply(store::Image& image, std::span<const store::Record> records) override {
     const auto volumes = volumes_.load();
     std::vector<store::Record> selected;

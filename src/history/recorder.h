@@ -24,6 +24,7 @@ class Recorder final : public store::ApplyObserver {
   Recorder(env::Disk& disk, std::string folder, std::uint64_t max_layer_bytes,
            std::optional<Layer> newest);
 
+  Rounding rounding() const override { return Rounding::kBlocks; }
   Status before_apply(store::Image& image, std::span<const store::Record> records) override;
   Status before_checkpoint(Lsn lsn) override;
   // The image is exactly at the header's point. Gives the final length of the layer before, or

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <memory>
 
+#include "history/checked_scratch.h"
 #include "history/old_content.h"
 #include "history/patchwork.h"
 
@@ -28,9 +29,9 @@ struct OlderContent {
 class View final : public store::ApplyObserver {
  public:
   View(std::shared_ptr<env::File> scratch, ViewLimits limits)
-      : scratch_(std::move(scratch)), limits_(limits) {}
+      : scratch_(checked_scratch(std::move(scratch))), limits_(limits) {}
 
-  bool wants_exact_extents() const override { return true; }
+  Rounding rounding() const override { return Rounding::kExact; }
   Status before_apply(store::Image& image, std::span<const store::Record> records) override;
   Status before_checkpoint(Lsn /*lsn*/) override { return {}; }
 

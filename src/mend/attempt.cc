@@ -43,6 +43,7 @@ void Attempt::find(const std::vector<store::BlockFacts>& facts) {
         block.state == store::BlockState::kBad && block.sum != store::kSumOfZeroes;
     request.mutable_find()->add_sums(is_wanted ? std::to_underlying(block.sum) : 0);
     bad_ += is_wanted ? 1 : 0;
+    if (is_wanted) asked_for_.insert(block.sum);
   }
   if (bad_ == 0) return look_for_lost_blocks();
   canvass(std::move(request), std::bind_front(&Attempt::put_back, this),
@@ -69,11 +70,58 @@ void Attempt::look_for_lost_blocks() {
     if (lost.length == 0) return finish();
     const ByteView rest = ByteView(*content).substr(lost.offset - range_.offset, lost.length);
     range_ = lost;
-    if (copy_.whole_size(lost.volume) > lost.offset) return fetch(row_of(lost, rest), since);
+    if (copy_.whole_size(lost.volume) > lost.offset) return find_named(Bytes(rest), since);
     const auto received = copy_.received(epoch_);
     received ? have_resent(*received) : finish();
   };
   copy_.store.read(range_, lifetime_.guard(on_read), store::OnBad::kMark);
+}
+
+// This copy is asked first, since the mark may have displaced the block here.
+void Attempt::find_named(Bytes content, Lsn since) {
+  content_ = std::move(content);
+  filled_ = Row(block_count(range_));
+  std::vector<store::BlockSum> wanted;
+  proto::Request request;
+  for (std::size_t i = 0; i < filled_.size(); ++i) {
+    const Extent block = block_of(range_, i);
+    const store::BlockSum named =
+        store::named_by_mark(block.volume, block.offset,
+                             ByteView(content_).substr(i * store::kBlockBytes, block.length));
+    wanted.push_back(asked_for_.contains(named) ? store::kSumOfZeroes : named);
+    request.mutable_find()->add_sums(std::to_underlying(wanted.back()));
+  }
+  if (std::ranges::all_of(wanted, [](store::BlockSum sum) { return sum == store::kSumOfZeroes; })) {
+    return rewrite_named(since);
+  }
+  auto use = [this](const Line::Answer& answer, Callback<bool> then) {
+    const auto row = unpack_row(range_, answer.reply, answer.body);
+    then(row && fill_in(*row));
+  };
+  auto on_own = [this, since, use, request = std::move(request)](const Result<Row>& row) mutable {
+    if (row && fill_in(*row)) return rewrite_named(since);
+    canvass(std::move(request), use, [this, since] { rewrite_named(since); });
+  };
+  copy_.store.blocks().find(range_, std::move(wanted), lifetime_.guard(std::move(on_own)));
+}
+
+// True if no mark is left.
+bool Attempt::fill_in(const Row& versions) {
+  for (std::size_t i = 0; i < versions.size(); ++i) {
+    const auto [volume, offset, length] = block_of(range_, i);
+    const ByteView block = ByteView(content_).substr(offset - range_.offset, length);
+    if (!store::find_mark(volume, offset, block)) continue;
+    store::fill_in_mark(volume, offset, std::span(content_).subspan(offset - range_.offset, length),
+                        versions[i]);
+    if (!store::find_mark(volume, offset, block)) filled_[i] = block;
+  }
+  return !store::find_mark(range_.volume, range_.offset, content_);
+}
+
+void Attempt::rewrite_named(Lsn since) {
+  if (std::ranges::all_of(filled_, &Bytes::empty)) return fetch(row_of(range_, content_), since);
+  if (copy_.standing().epoch == epoch_ && copy_.rewrite(range_, filled_, since)) peers_.note_gift();
+  look_again_with_room();
 }
 
 void Attempt::fetch(Row readable, Lsn since) {

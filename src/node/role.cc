@@ -1,8 +1,7 @@
 #include "node/role.h"
 
-#include <cerrno>
-
 #include "base/rules.h"
+#include "env/faults.h"
 #include "node/layouts.h"
 
 namespace tidemark::node {
@@ -49,7 +48,7 @@ bool Copy::take_store() {
 }
 
 void Copy::fail_with(const Error& error) {
-  stop({error.code == ENOSPC ? StopReason::kFullDisk : StopReason::kFault, error.message});
+  stop({env::is_shortage(error) ? StopReason::kFullDisk : StopReason::kFault, error.message});
 }
 
 void Copy::give_up_as_lost(const std::string& who_knows) {

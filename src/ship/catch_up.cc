@@ -57,11 +57,38 @@ void CatchUp::on_digests(proto::Digests theirs) {
       loop_, original_, volumes_, *asked_,
       [this, theirs = std::move(theirs)](const Result<proto::Digests>& ours) {
         if (!ours) return events_.on_compared(std::unexpected(ours.error()));
-        note_differences(*ours, theirs);
-        asked_.reset();
-        ask_if_idle();
-        events_.on_compared({});
+        on_both_digests(*ours, theirs);
       });
+}
+
+void CatchUp::on_both_digests(proto::Digests ours, proto::Digests theirs) {
+  std::vector<Extent> contested;
+  if (events_.unvouched_in != nullptr && asked_->unvouched().empty()) {
+    const Place end = std::min(end_of(ours), end_of(theirs));
+    const Hashes our_hashes = hashes_before(ours, end);
+    for (const auto& [place, hash] : hashes_before(theirs, end)) {
+      const auto volume = volumes_.find(place.volume);
+      const auto own = our_hashes.find(place);
+      if (volume == volumes_.end() || place.offset >= volume->second) continue;
+      if (own != our_hashes.end() && own->second == hash) continue;
+      contested.push_back(digest_block_at(place.volume, volume->second, place.offset));
+    }
+  }
+  if (contested.empty()) return note_differences(ours, theirs);
+  auto on_listed = [this, ours = std::move(ours), theirs = std::move(theirs)](
+                       const Result<std::vector<store::FoundBlock>>& blocks) {
+    if (!blocks) return events_.on_compared(std::unexpected(blocks.error()));
+    if (!asked_) return;
+    if (blocks->empty()) return note_differences(ours, theirs);
+    for (const auto& [volume, offset, sum] : *blocks) {
+      proto::DigestRequest::Unvouched& block = *asked_->add_unvouched();
+      block.set_volume(std::to_underlying(volume));
+      block.set_offset(offset);
+      block.set_sum(std::to_underlying(sum));
+    }
+    events_.ask_digests(*asked_);
+  };
+  events_.unvouched_in->list_unvouched(std::move(contested), lifetime_.guard(std::move(on_listed)));
 }
 
 void CatchUp::note_differences(const proto::Digests& ours, const proto::Digests& theirs) {
@@ -81,6 +108,9 @@ void CatchUp::note_differences(const proto::Digests& ours, const proto::Digests&
   if (volumes_.empty() || end >= Place{volumes_.rbegin()->first, volumes_.rbegin()->second}) {
     compare_from_.reset();
   }
+  asked_.reset();
+  ask_if_idle();
+  events_.on_compared({});
 }
 
 std::uint64_t CatchUp::compared_bytes() const {

@@ -8,6 +8,7 @@
 
 #include "backlog/extent_set.h"
 #include "ship/digest.h"
+#include "store/blocks.h"
 
 namespace tidemark::ship {
 
@@ -21,6 +22,8 @@ class CatchUp {
   struct Events {
     Callback<proto::DigestRequest> ask_digests;
     Callback<Status> on_compared;  // There may be more to read, or nothing more to do.
+    // If given, the partner hears of these blocks first, so that it can keep its own version.
+    store::Blocks* unvouched_in = nullptr;
   };
 
   // Without `changes`, it compares. `volumes` must outlive it.
@@ -36,6 +39,7 @@ class CatchUp {
 
  private:
   void ask_if_idle();
+  void on_both_digests(proto::Digests ours, proto::Digests theirs);
   void note_differences(const proto::Digests& ours, const proto::Digests& theirs);
   void read_more();
   void read_run(const Extent& extent, const std::vector<Extent>& runs);

@@ -51,6 +51,9 @@ Result<backlog::Chunk> read_chain(backlog::Chain& chain, store::Image& image,
   }
   TRY(chunk);
   if (*chunk) return std::move(**chunk);
+  if (applied > sent.exact && chain.summary().open_bytes != 0) {
+    return fail("the backlog has changes that it cannot give yet");
+  }
   return backlog::Chunk{.cycle = {.end = applied}, .next = sent.partial, .ends_cycle = true};
 }
 

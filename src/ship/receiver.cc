@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/blocks.h"
 #include "wire/images.h"
 #include "wire/pack.h"
 #include "wire/record.h"
@@ -69,6 +70,17 @@ void Receiver::answer(const proto::DigestRequest& request) {
     *message.mutable_digests() = std::move(*digests);
     events_.send(wire::pack(message));
   };
+  if (!request.unvouched().empty()) {
+    std::vector<store::FoundBlock> theirs;
+    for (const auto& block : request.unvouched()) {
+      theirs.push_back({VolumeId{block.volume()}, block.offset(), store::BlockSum{block.sum()}});
+    }
+    auto on_kept = [this, rest = request](const Status& kept) mutable {
+      rest.clear_unvouched();
+      kept ? answer(rest) : events_.on_error(kept.error());
+    };
+    return inbox_.store().blocks().keep_rivals_of(std::move(theirs), lifetime_.guard(on_kept));
+  }
   if (!request.has_changes()) {
     scan_ = std::make_unique<DigestScan>(env_.loop, Original(inbox_.store()), terms_.volumes,
                                          request, reply);

@@ -168,8 +168,9 @@ void Relay::begin_catch_up(const Original& original, std::optional<backlog::Exte
   auto on_compared = [this](const Status& compared) {
     compared ? pump() : line_.hang_up(compared.error());
   };
-  catch_up_ = std::make_unique<CatchUp>(env_.loop, original, terms_.volumes, std::move(changes),
-                                        CatchUp::Events{ask, on_compared});
+  catch_up_ =
+      std::make_unique<CatchUp>(env_.loop, original, terms_.volumes, std::move(changes),
+                                CatchUp::Events{ask, on_compared, &inbox_.store().blocks()});
   pump();
 }
 

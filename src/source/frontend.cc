@@ -45,9 +45,12 @@ class Frontend::Volume : public nbd::Export {
 
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
     if (is_withdrawn()) return done(withdrawn());
-    if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
     const Extent extent{id_, offset, length};
-    frontend_->store_->read(extent, frontend_->when_showable<Bytes>(extent, std::move(done)));
+    frontend_->when_unblocked(extent, [&frontend = *frontend_, extent,
+                                       done = std::move(done)](const Status& open) mutable {
+      if (!open) return done(std::unexpected(open.error()));
+      frontend.store_->read(extent, frontend.when_showable<Bytes>(extent, std::move(done)));
+    });
   }
 
   void write(std::uint64_t offset, ByteView data, bool /*fua*/, Callback<Status> done) override {
@@ -75,15 +78,18 @@ class Frontend::Volume : public nbd::Export {
 
   void block_status(std::uint64_t offset, std::uint64_t length,
                     Callback<Result<std::vector<nbd::Run>>> done) override {
-    if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
     const Extent extent{id_, offset, length};
     auto convert = [extent, done = std::move(done)](Result<std::vector<Extent>> data) mutable {
       if (!data) return done(std::unexpected(data.error()));
       done(nbd::runs_of(extent, *data, kMaxDataRuns));
     };
-    frontend_->store_->data_runs(
-        extent, kMaxDataRuns,
-        frontend_->when_showable<std::vector<Extent>>(extent, std::move(convert)));
+    frontend_->when_unblocked(extent, [&frontend = *frontend_, extent,
+                                       convert = std::move(convert)](const Status& open) mutable {
+      if (!open) return convert(std::unexpected(open.error()));
+      frontend.store_->data_runs(
+          extent, kMaxDataRuns,
+          frontend.when_showable<std::vector<Extent>>(extent, std::move(convert)));
+    });
   }
 
  private:
@@ -106,11 +112,21 @@ void Frontend::withdraw(VolumeId volume) {
   for (Blocked& blocked : std::exchange(blocked_, {})) {
     if (blocked.change.extent.volume == volume) {
       refused.push_back(std::move(blocked.change.done));
+      std::ranges::move(blocked.readers, std::back_inserter(refused));
     } else {
       blocked_.push_back(std::move(blocked));
     }
   }
   for (Callback<Status>& done : refused) done(withdrawn());
+}
+
+// A write's client may have died, and its successor must not see the range change under it.
+void Frontend::when_unblocked(const Extent& extent, Callback<Status> read) {
+  if (store_ == nullptr) return read(std::unexpected(closed_because_));
+  const auto last = std::find_if(blocked_.rbegin(), blocked_.rend(), [&](const Blocked& blocked) {
+    return overlap(blocked.change.extent, extent);
+  });
+  last == blocked_.rend() ? read({}) : last->readers.push_back(std::move(read));
 }
 
 void Frontend::change(Change change) {
@@ -187,7 +203,13 @@ void Frontend::on_store_progress() {
     pending_.pop_front();
     if (pending.done) answer(std::move(pending));
   }
-  while (!blocked_.empty() && try_append(blocked_.front().change)) blocked_.pop_front();
+  while (!blocked_.empty() && try_append(blocked_.front().change)) {
+    auto readers = std::move(blocked_.front().readers);
+    blocked_.pop_front();
+    for (Callback<Status>& read : readers) {
+      read(store_ != nullptr ? Status{} : std::unexpected(closed_because_));
+    }
+  }
 }
 
 void Frontend::answer(Pending pending) {
@@ -202,7 +224,10 @@ void Frontend::close(const Error& reason) {
   guard_ = nullptr;
   closed_because_ = reason;
   for (auto& [id, refuse] : std::exchange(reading_, {})) refuse(reason);
-  for (Blocked& blocked : std::exchange(blocked_, {})) blocked.change.done(std::unexpected(reason));
+  for (Blocked& blocked : std::exchange(blocked_, {})) {
+    blocked.change.done(std::unexpected(reason));
+    for (Callback<Status>& read : blocked.readers) read(std::unexpected(reason));
+  }
   for (Pending& pending : std::exchange(pending_, {})) {
     if (pending.done) pending.done(std::unexpected(reason));
   }

@@ -41,7 +41,8 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   };
   struct Blocked {
     Change change;
-    std::unique_ptr<Bytes> copy;  // What change.data points into, unless that is lent.
+    std::unique_ptr<Bytes> copy;            // What change.data points into, unless that is lent.
+    std::vector<Callback<Status>> readers;  // Told when it is journaled, or refused.
   };
   struct Pending {
     Lsn until{};
@@ -50,6 +51,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
     Callback<Status> done;  // Empty for a write of which more is to come.
   };
 
+  void when_unblocked(const Extent& extent, Callback<Status> read);
   void change(Change change);
   bool try_append(Change& change);
   bool prepare(Change& change, ByteView part);

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/rules.h"
+#include "env/faults.h"
 #include "store/displaced.h"
 #include "store/staged_image.h"
 
@@ -18,17 +19,26 @@ constexpr std::uint64_t kMostDirtyBytes = 8 * kMiB;
 constexpr Nanos kRush = 1s;
 constexpr Nanos kRetryPause = 100ms;
 
-// Removes each observer from the list once it has seen the records, so none sees them twice.
-Status show(std::vector<std::shared_ptr<ApplyObserver>>& observers, Image& image,
-            std::span<const Record> exact) {
-  if (observers.empty()) return {};
+std::vector<Record> widened(std::span<const Record> exact, ApplyObserver::Rounding rounding,
+                            const Volumes& volumes) {
+  using enum ApplyObserver::Rounding;
   std::vector<Record> records(exact.begin(), exact.end());
   for (Record& record : records) {
-    if (record.kind != RecordKind::kNote) record.extent = whole_cells(record.extent);
+    Extent& extent = record.extent;
+    if (record.kind == RecordKind::kNote || extent.length == 0 || rounding == kExact) continue;
+    extent = whole_cells(extent);
+    if (rounding != kBlocks) continue;
+    extent = whole_blocks(extent, std::max(extent.end(), volumes.size(extent.volume).value_or(0)));
   }
+  return records;
+}
+
+// Removes each observer from the list once it has seen the records, so none sees them twice.
+Status show(std::vector<std::shared_ptr<ApplyObserver>>& observers, Image& image,
+            const Volumes& volumes, std::span<const Record> exact) {
   for (; !observers.empty(); observers.erase(observers.begin())) {
     ApplyObserver& observer = *observers.front();
-    TRY(as_passing(observer.before_apply(image, observer.wants_exact_extents() ? exact : records)));
+    TRY(as_passing(observer.before_apply(image, widened(exact, observer.rounding(), volumes))));
   }
   return {};
 }
@@ -258,7 +268,7 @@ void Applier::start_apply(Lsn limit, bool diverts) {
            // A layer that stayed empty may be gone by the time of another try.
            const bool tries = std::exchange(diverts, false);
            TRY(batch->load(journal_.ring()));
-           TRY(show(step_->observers, image, batch->records()));
+           TRY(show(step_->observers, image, *volumes_, batch->records()));
            TRY(displaced.keep(*batch, *volumes_, layers));
            *is_staged = tries && env_.disk.free_bytes(folder_).value_or(0) >= least_free &&
                         layers.back()->stage(batch->changes());
@@ -316,7 +326,7 @@ void Applier::start_load(bool is_needed) {
   start({.work = [staging = layers_.back().staging, is_needed, has_failed](const Stagings&,
                                                                            Image&) -> Status {
            Status loaded = staging->load_some();
-           *has_failed = !loaded && loaded.error().code != ENOSPC && !is_needed;
+           *has_failed = !loaded && !env::is_shortage(loaded.error()) && !is_needed;
            return *has_failed ? Status{} : loaded;
          },
          .on_success =
@@ -341,7 +351,7 @@ void Applier::start_commit() {
              }
              // After a failure, those that come first see this slice again.
              Observers waiting = observers;
-             TRY(show(waiting, image, records));
+             TRY(show(waiting, image, *volumes_, records));
              shown = entries->back().end();
            }
            return {};
@@ -400,7 +410,7 @@ void Applier::finish_step(const Status& status) {
   space_wanted_ = code == ENOSPC ? step_->space_needed : 0;
   if (status) {
     std::exchange(step_, nullptr)->on_success();
-  } else if (code == ENOSPC || code == EAGAIN) {
+  } else if (env::is_shortage(status.error()) || code == EAGAIN) {
     host_.note_delay(status.error());
     retry_->set(kRetryPause);
   } else {

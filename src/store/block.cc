@@ -15,16 +15,32 @@
 namespace tidemark::store {
 namespace {
 
-constexpr ByteView kMarkMagic = "TM-LOST\xb1";
+constexpr ByteView kMarkMagic = "TM-LOS";
+constexpr std::size_t kSignatureBytes = 12;  // The magic and the key. Half a checksum follows.
+constexpr int kHalfBits = 31;
+constexpr std::uint32_t kHasHalf = 1U << kHalfBits;
 
 using Cell = std::array<char, kMarkCellBytes>;
 
-Cell mark_cell(VolumeId volume, std::uint64_t block) {
+// Cells take turns with the checksum's low half and its high one.
+int shift_at(std::uint64_t offset) { return offset / kMarkCellBytes % 2 == 0 ? 0 : kHalfBits; }
+
+Cell mark_cell(VolumeId volume, std::uint64_t offset, BlockSum named = kSumOfZeroes) {
+  const std::uint64_t block = offset / kBlockBytes;
   const std::uint64_t key = XXH3_64bits_withSeed(&block, sizeof block, std::to_underlying(volume));
   Cell cell{};
   std::memcpy(cell.data(), kMarkMagic.data(), kMarkMagic.size());
-  std::memcpy(&cell[kMarkMagic.size()], &key, sizeof key);
+  std::memcpy(&cell[kMarkMagic.size()], &key, kSignatureBytes - kMarkMagic.size());
+  if (named == kSumOfZeroes) return cell;
+  const auto half =
+      static_cast<std::uint32_t>(std::to_underlying(named) >> shift_at(offset)) | kHasHalf;
+  std::memcpy(&cell[kSignatureBytes], &half, sizeof half);
   return cell;
+}
+
+bool is_mark_cell(VolumeId volume, std::uint64_t offset, const char* bytes) {
+  return std::memcmp(bytes, kMarkMagic.data(), kMarkMagic.size()) == 0 &&
+         std::memcmp(bytes, mark_cell(volume, offset).data(), kSignatureBytes) == 0;
 }
 
 }  // namespace
@@ -43,27 +59,53 @@ Extent whole_blocks(const Extent& extent, std::uint64_t volume_size) {
   return {extent.volume, begin, end - begin};
 }
 
-void fill_with_mark(VolumeId volume, std::uint64_t offset, std::span<char> out) {
-  Cell cell = mark_cell(volume, offset / kBlockBytes);
+void fill_with_mark(VolumeId volume, std::uint64_t offset, std::span<char> out, BlockSum named) {
+  Cell cell = mark_cell(volume, offset, named);
   for (char& byte : out) {
-    if (offset % kBlockBytes == 0) cell = mark_cell(volume, offset / kBlockBytes);
+    if (offset % kMarkCellBytes == 0) cell = mark_cell(volume, offset, named);
     byte = cell[offset++ % kMarkCellBytes];
   }
 }
 
-Bytes bad_mark(const Extent& extent) {
+Bytes bad_mark(const Extent& extent, BlockSum named) {
   Bytes mark(extent.length, '\0');
-  fill_with_mark(extent.volume, extent.offset, mark);
+  fill_with_mark(extent.volume, extent.offset, mark, named);
   return mark;
+}
+
+BlockSum named_by_mark(VolumeId volume, std::uint64_t offset, ByteView block) {
+  std::uint64_t earlier = 0;  // What the cell before gave.
+  for (std::uint64_t at = 0; at + kMarkCellBytes <= block.size(); at += kMarkCellBytes) {
+    std::uint32_t half = 0;
+    if (is_mark_cell(volume, offset + at, &block[at])) {
+      std::memcpy(&half, &block[at + kSignatureBytes], sizeof half);
+    }
+    const std::uint64_t bits =
+        half == 0 ? 0 : Sum::kDataBit | (std::uint64_t{half & ~kHasHalf} << shift_at(at));
+    if (bits != 0 && earlier != 0) return BlockSum{bits | earlier};
+    earlier = bits;
+  }
+  return kSumOfZeroes;
+}
+
+void fill_in_mark(VolumeId volume, std::uint64_t offset, std::span<char> block, ByteView version) {
+  if (!find_mark(volume, offset, {block.data(), block.size()})) return;
+  const BlockSum sum = block_sum(version);
+  if (sum == kSumOfZeroes) return;
+  const std::size_t length = std::min(block.size(), version.size());
+  for (std::uint64_t at = 0; at + kMarkCellBytes <= length; at += kMarkCellBytes) {
+    if (std::ranges::equal(block.subspan(at, kMarkCellBytes),
+                           mark_cell(volume, offset + at, sum))) {
+      version.copy(&block[at], kMarkCellBytes, at);
+    }
+  }
 }
 
 std::optional<std::uint64_t> find_mark(VolumeId volume, std::uint64_t offset, ByteView data) {
   for (std::uint64_t at = -offset % kMarkCellBytes; at + kMarkCellBytes <= data.size();
        at += kMarkCellBytes) {
-    if (std::memcmp(&data[at], kMarkMagic.data(), kMarkMagic.size()) != 0) continue;
-    const std::uint64_t block = (offset + at) / kBlockBytes;
-    if (std::memcmp(&data[at], mark_cell(volume, block).data(), kMarkCellBytes) == 0) {
-      return block * kBlockBytes;
+    if (is_mark_cell(volume, offset + at, &data[at])) {
+      return (offset + at) / kBlockBytes * kBlockBytes;
     }
   }
   return std::nullopt;

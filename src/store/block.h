@@ -34,9 +34,17 @@ enum class OnBad : std::uint8_t {
 // A mark is ordinary content, so journals, staging, the backlog, the link and the history all
 // carry it. It is made of 16-byte cells that depend on the volume and the block, so it means
 // nothing anywhere else.
+//
+// A cell may name the checksum of the block whose bytes it stands for. Any copy of that version can
+// then take its place, wherever the mark has gone. A cell that a write has cut names none.
 inline constexpr std::uint64_t kMarkCellBytes = 16;
-void fill_with_mark(VolumeId volume, std::uint64_t offset, std::span<char> out);
-Bytes bad_mark(const Extent& extent);
+void fill_with_mark(VolumeId volume, std::uint64_t offset, std::span<char> out,
+                    BlockSum named = kSumOfZeroes);
+Bytes bad_mark(const Extent& extent, BlockSum named = kSumOfZeroes);
+// These two take one block, which lies at `offset`. The first gives kSumOfZeroes for none.
+BlockSum named_by_mark(VolumeId volume, std::uint64_t offset, ByteView block);
+// Replaces the cells that name `version`, which is a whole block too, with its bytes.
+void fill_in_mark(VolumeId volume, std::uint64_t offset, std::span<char> block, ByteView version);
 // The offset of the first block in which `data`, lying at `offset`, has a whole cell of a mark.
 std::optional<std::uint64_t> find_mark(VolumeId volume, std::uint64_t offset, ByteView data);
 // Fails with kBadBlock if there is one.

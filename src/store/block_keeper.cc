@@ -1,5 +1,8 @@
 #include "store/block_keeper.h"
 
+#include "base/zeroes.h"
+#include "store/displaced.h"
+
 namespace tidemark::store {
 namespace {
 
@@ -21,6 +24,10 @@ Result<AtRest> read_at_rest(const Volumes& volumes, const Extent& extent) {
   TRY(facts);
   content.resize(extent.length);
   return AtRest{std::move(content), std::move(*facts)};
+}
+
+bool is_unvouched(const BlockFacts& facts) {
+  return facts.state == BlockState::kAdopted || facts.state == BlockState::kUnknown;
 }
 
 // Fills those of `found` that are empty.
@@ -109,20 +116,23 @@ void BlockKeeper::inspect(const Extent& extent, Callback<Result<std::vector<Bloc
 
 void BlockKeeper::find(const Extent& extent, std::vector<BlockSum> wanted,
                        Callback<Result<std::vector<Bytes>>> done) {
-  const auto look_at_rest = [volumes = volumes_, extent, wanted]() -> Result<std::vector<Bytes>> {
+  const auto look_at_rest = [&disk = env_.disk, folder = folder_, volumes = volumes_, extent,
+                             wanted]() -> Result<std::vector<Bytes>> {
+    const auto volume = volumes->holder_of(extent);
+    TRY(volume);
     auto at_rest = read_at_rest(*volumes, extent);
     TRY(at_rest);
     if (wanted.size() != at_rest->facts.size()) return fail("each block needs one checksum");
     std::vector<Bytes> found(wanted.size());
     take_wanted(at_rest->content, wanted, found);
     // This copy may have lost only its checksums, and the caller's decide just as well.
-    if (std::ranges::count(at_rest->facts, BlockState::kLost, &BlockFacts::state) > 0) {
-      const auto volume = volumes->holder_of(extent);
-      TRY(volume);
-      if ((*volume)->file().read(extent.offset, at_rest->content)) {
-        take_wanted(at_rest->content, wanted, found);
-      }
+    if (std::ranges::count(at_rest->facts, BlockState::kLost, &BlockFacts::state) > 0 &&
+        (*volume)->file().read(extent.offset, at_rest->content)) {
+      take_wanted(at_rest->content, wanted, found);
     }
+    const auto kept =
+        read_displaced(disk, folder, (*volume)->name(), {extent.offset, extent.length});
+    if (kept) take_wanted(*kept, wanted, found);
     return found;
   };
   worker_->compute(look_at_rest, [this, extent, wanted, done = std::move(done)](
@@ -157,6 +167,47 @@ void BlockKeeper::put_back(VolumeId volume, std::uint64_t offset, std::vector<By
         host_.wake();
         done(std::move(taken));
       });
+}
+
+void BlockKeeper::list_unvouched(std::vector<Extent> extents,
+                                 Callback<Result<std::vector<FoundBlock>>> done) {
+  auto list = [volumes = volumes_,
+               extents = std::move(extents)]() -> Result<std::vector<FoundBlock>> {
+    std::vector<FoundBlock> found;
+    for (const Extent& extent : extents) {
+      const auto at_rest =
+          read_at_rest(*volumes, whole_blocks(extent, volumes->size(extent.volume).value_or(0)));
+      TRY(at_rest);
+      for (std::uint64_t at = 0; at < at_rest->content.size(); at += kBlockBytes) {
+        if (!is_unvouched(at_rest->facts[at / kBlockBytes])) continue;
+        found.push_back({extent.volume, extent.offset + at,
+                         block_sum(ByteView(at_rest->content).substr(at, kBlockBytes))});
+      }
+    }
+    return found;
+  };
+  worker_->compute(std::move(list), std::move(done));
+}
+
+void BlockKeeper::keep_rivals_of(std::vector<FoundBlock> theirs, Callback<Status> done) {
+  auto keep = [&disk = env_.disk, folder = folder_, volumes = volumes_,
+               theirs = std::move(theirs)]() -> Status {
+    std::map<std::string, Contents> rivals;
+    for (const auto& [id, offset, sum] : theirs) {
+      const auto volume = volumes->holder_of({id, offset, 1});
+      TRY(volume);
+      const Extent block = whole_blocks({id, offset, 1}, (*volume)->size());
+      auto own = read_at_rest(*volumes, block);
+      TRY(own);
+      if (is_unvouched(own->facts.front()) && !is_zeroes(own->content) &&
+          block_sum(own->content) != sum) {
+        rivals[(*volume)->name()].emplace(block.offset, std::move(own->content));
+      }
+    }
+    for (const auto& [volume, blocks] : rivals) TRY(keep_replaced(disk, folder, volume, blocks));
+    return {};
+  };
+  worker_->compute(std::move(keep), std::move(done));
 }
 
 }  // namespace tidemark::store

@@ -29,6 +29,9 @@ class BlockKeeper final : public Blocks {
             Callback<Result<std::vector<Bytes>>> done) override;
   void put_back(VolumeId volume, std::uint64_t offset, std::vector<Bytes> blocks,
                 Callback<Result<std::size_t>> done) override;
+  void list_unvouched(std::vector<Extent> extents,
+                      Callback<Result<std::vector<FoundBlock>>> done) override;
+  void keep_rivals_of(std::vector<FoundBlock> theirs, Callback<Status> done) override;
   void scrub_now() override { scrubber_.hurry(); }
 
  private:

@@ -25,6 +25,13 @@ struct BlockFacts {
   friend bool operator==(const BlockFacts&, const BlockFacts&) = default;
 };
 
+// A block as it was found, which no write vouches for.
+struct FoundBlock {
+  VolumeId volume{};
+  std::uint64_t offset = 0;
+  BlockSum sum{};
+};
+
 struct BlockCounts {
   std::uint64_t bad = 0;             // Blocks that are listed as bad or lost now.
   std::uint64_t found = 0;           // Blocks that joined that list, since the store opened.
@@ -49,14 +56,20 @@ class Blocks {
 
   // Reads and checks each block at rest, and brings the list up to date.
   virtual void inspect(const Extent& extent, Callback<Result<std::vector<BlockFacts>>> done) = 0;
-  // For a peer. Gives content for each block of `extent` that has the `wanted` checksum, at rest or
-  // with the journal over it, and an empty string for each other.
+  // For a peer. Gives content for each block of `extent` that has the `wanted` checksum, at rest,
+  // with the journal over it, or kept from a mark, and an empty string for each other.
   virtual void find(const Extent& extent, std::vector<BlockSum> wanted,
                     Callback<Result<std::vector<Bytes>>> done) = 0;
   // Takes each of `blocks`, which lie in a row from `offset`, if it has the checksum that is
   // expected there now. Skips empty strings. Gives how many it took. Safe with any content.
   virtual void put_back(VolumeId volume, std::uint64_t offset, std::vector<Bytes> blocks,
                         Callback<Result<std::size_t>> done) = 0;
+  // Those of the extents' blocks that are adopted, or have no checksum yet.
+  virtual void list_unvouched(std::vector<Extent> extents,
+                              Callback<Result<std::vector<FoundBlock>>> done) = 0;
+  // Before another copy's blocks replace these: durably keeps each that no write vouches for here
+  // either, and that differs.
+  virtual void keep_rivals_of(std::vector<FoundBlock> theirs, Callback<Status> done) = 0;
   // Scrubs every volume once more, without the usual pauses.
   virtual void scrub_now() = 0;
 };

@@ -17,7 +17,7 @@ void CutCells::look(const Extent& used, std::uint64_t layer_offset, ByteView lay
     if (cell.offset == edge || cell.offset < layer_offset) continue;
     const ByteView bytes = layer.substr(cell.offset - layer_offset, kMarkCellBytes);
     if (find_mark(cell.volume, cell.offset, bytes) && rule_holds("keep-cells-of-marks-whole")) {
-      cells_.emplace(cell, bytes);
+      cells_.emplace(cell, bad_mark(cell));
     }
   }
 }

@@ -1,6 +1,7 @@
 #include "store/displaced.h"
 
 #include <bitset>
+#include <filesystem>
 
 #include "base/rules.h"
 #include "base/zeroes.h"
@@ -8,8 +9,6 @@
 
 namespace tidemark::store {
 namespace {
-
-using Contents = std::map<std::uint64_t, Bytes>;  // By offset.
 
 // The offsets of the blocks in which `data` has a mark.
 std::vector<std::uint64_t> marked_blocks(VolumeId volume, std::uint64_t offset, ByteView data) {
@@ -37,6 +36,7 @@ class Versions {
                           (state == BlockState::kUnknown && volume.record().has_unknown());
     versions.set_lost(versions.block_, !is_sound);
     versions.look();
+    versions.at_rest_ = versions.last_sound_;
     return versions;
   }
 
@@ -53,12 +53,16 @@ class Versions {
   void lay(const Change& change) {
     const Extent part = intersection(change.extent, block_);
     const ByteView data = change.slice(part.offset, part.end()).data;
+    const bool is_at_rest = content_ == at_rest_;
     content_.replace(part.offset - block_.offset, part.length,
                      data.empty() ? ByteView(Bytes(part.length, '\0')) : data);
+    if (is_at_rest)
+      fill_in_mark(block_.volume, block_.offset, content_, at_rest_);  // As a plan does.
     set_lost(part, false);
     look();
   }
 
+  bool has_been_lost() const { return has_been_lost_; }
   bool is_worth_keeping() const { return !is_zeroes(last_sound_); }
   const Bytes& last_sound() const { return last_sound_; }
 
@@ -77,12 +81,15 @@ class Versions {
       }
     }
     if (lost_.none()) last_sound_ = content_;
+    has_been_lost_ |= lost_.any();
   }
 
   Extent block_;
   Bytes content_ = Bytes(kBlockBytes, '\0');
   std::bitset<kBlockBytes> lost_;  // By byte, since the rest of a cut cell looks like data.
   Bytes last_sound_;
+  Bytes at_rest_;  // Empty unless it is sound.
+  bool has_been_lost_ = false;
 };
 
 Result<bool> has_block(env::File& file, std::uint64_t offset) {
@@ -94,11 +101,12 @@ Result<bool> has_block(env::File& file, std::uint64_t offset) {
   return !is_zeroes(content);
 }
 
-Status store_blocks(env::Disk& disk, const std::string& shard_folder, const Volume& volume,
-                    const Contents& blocks, bool may_replace) {
+Status store_blocks(env::Disk& disk, const std::string& path, const Contents& blocks,
+                    bool may_replace) {
   if (blocks.empty()) return {};
-  TRY(disk.make_folders(disputed_folder(shard_folder)));
-  const auto file = disk.open(displaced_path(shard_folder, volume.name()), env::OpenMode::kCreate);
+  const std::string folder = std::filesystem::path(path).parent_path();
+  TRY(disk.make_folders(folder));
+  const auto file = disk.open(path, env::OpenMode::kCreate);
   TRY(file);
   for (const auto& [offset, content] : blocks) {
     const Result<bool> is_taken = may_replace ? Result<bool>(false) : has_block(**file, offset);
@@ -106,7 +114,7 @@ Status store_blocks(env::Disk& disk, const std::string& shard_folder, const Volu
     if (!*is_taken) TRY((*file)->write(offset, content));
   }
   TRY((*file)->sync());
-  return disk.sync_folder(disputed_folder(shard_folder));
+  return disk.sync_folder(folder);
 }
 
 // Of one volume's blocks at these offsets, what was last sound by the end of the batch.
@@ -130,7 +138,9 @@ Result<Contents> last_sound(Volume& volume, const std::vector<std::uint64_t>& of
   }
   Contents blocks;
   for (const auto& [offset, versions] : followed) {
-    if (versions.is_worth_keeping()) blocks.emplace(offset, versions.last_sound());
+    if (versions.has_been_lost() && versions.is_worth_keeping()) {
+      blocks.emplace(offset, versions.last_sound());
+    }
   }
   return blocks;
 }
@@ -141,6 +151,24 @@ std::string disputed_folder(const std::string& shard_folder) { return shard_fold
 
 std::string displaced_path(const std::string& shard_folder, const std::string& volume) {
   return fmt::format("{}/{}.before-marks", disputed_folder(shard_folder), volume);
+}
+
+std::string replaced_path(const std::string& shard_folder, const std::string& volume) {
+  return fmt::format("{}/replaced/{}", shard_folder, volume);
+}
+
+Status keep_replaced(env::Disk& disk, const std::string& shard_folder, const std::string& volume,
+                     const Contents& blocks) {
+  return store_blocks(disk, replaced_path(shard_folder, volume), blocks, false);
+}
+
+Result<Bytes> read_displaced(env::Disk& disk, const std::string& shard_folder,
+                             const std::string& volume, env::Range range) {
+  const auto file = disk.open(displaced_path(shard_folder, volume), env::OpenMode::kExisting);
+  TRY(file);
+  Bytes content(range.length, '\0');
+  TRY((*file)->read(range.offset, content));
+  return content;
 }
 
 Status DisplacedByBatch::keep(const Batch& batch, const Volumes& volumes, const Stagings& layers) {
@@ -158,7 +186,7 @@ Status DisplacedByBatch::keep(const Batch& batch, const Volumes& volumes, const 
     TRY(volume);
     const auto blocks = last_sound(**volume, offsets, layers, batch, unreadable);
     TRY(blocks);
-    TRY(as_passing(store_blocks(disk_, folder_, **volume, *blocks, true)));
+    TRY(as_passing(store_blocks(disk_, displaced_path(folder_, (*volume)->name()), *blocks, true)));
   }
   is_kept_ = true;
   return {};
@@ -176,7 +204,7 @@ Status keep_displaced(env::Disk& disk, const std::string& shard_folder, const Wr
       if (versions->is_worth_keeping()) blocks.emplace(offset, versions->last_sound());
     }
   }
-  return store_blocks(disk, shard_folder, volume, blocks, !came_in_batch);
+  return store_blocks(disk, displaced_path(shard_folder, volume.name()), blocks, !came_in_batch);
 }
 
 }  // namespace tidemark::store

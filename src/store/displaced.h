@@ -12,6 +12,19 @@ std::string disputed_folder(const std::string& shard_folder);
 // A sparse image of the volume. It has the last sound data of each block that a mark replaced.
 std::string displaced_path(const std::string& shard_folder, const std::string& volume);
 
+// The range of that image. Blocks.
+Result<Bytes> read_displaced(env::Disk& disk, const std::string& shard_folder,
+                             const std::string& volume, env::Range range);
+
+using Contents = std::map<std::uint64_t, Bytes>;  // By offset.
+
+// Another such image, of the adopted blocks that a catch-up replaced. Most only lacked a write, so
+// it is no dispute.
+std::string replaced_path(const std::string& shard_folder, const std::string& volume);
+// Durably, where that image has none yet. Blocks.
+Status keep_replaced(env::Disk& disk, const std::string& shard_folder, const std::string& volume,
+                     const Contents& blocks);
+
 // Keeps what the marks of one batch land on, before the batch is applied or staged. Folding would
 // drop that wherever it has not reached the volume: in staging, or earlier in the batch.
 class DisplacedByBatch {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "env/copied_folder.h"
 #include "store/lineage.h"
 #include "store/rebirth.h"
 
@@ -101,6 +102,7 @@ Options with_unfinished_volumes(const pb::Superblock& superblock, Options option
 
 Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   TRY(make_store_if_absent(env, options));
+  TRY(env::sync_if_copied(env.disk, options.folder));
   const std::string path = path_of(options, kSuperblock);
   const auto file = env.disk.open(path, env::OpenMode::kExisting);
   TRY(file);

@@ -50,7 +50,9 @@ class ApplyObserver {
   // checkpoint come again, and the image may already hold any part of them.
   virtual Status before_apply(Image& image, std::span<const Record> records) = 0;
   // What it saves or sends of an extent may be a mark, so by default it sees each as whole cells.
-  virtual bool wants_exact_extents() const { return false; }
+  // A past is saved in whole blocks, so that a mark in it names the version of that moment.
+  enum class Rounding : std::uint8_t { kExact, kCells, kBlocks };
+  virtual Rounding rounding() const { return Rounding::kCells; }
   // The journal is about to forget all up to `lsn`: make durable what was learnt from it.
   virtual Status before_checkpoint(Lsn lsn) = 0;
 };

@@ -21,24 +21,40 @@ Result<std::set<std::string>> marks_in(env::Disk& disk, const std::string& folde
   return marks;
 }
 
-// Whether the file is blank, or most of a sample of its data is what the volume should hold.
-Result<bool> is_blank_or_a_copy(Volume& volume) {
-  const std::uint64_t blocks = blocks_to_hold(volume.size());
+std::uint64_t stride_of(const Volume& volume) {
+  return blocks_to_hold(volume.size()) / kSamples + 1;
+}
+
+// Of blocks spread over the file, how many compare how with what the volume should hold.
+struct Sample {
   std::uint64_t alike = 0;
   std::uint64_t unlike = 0;
+  std::uint64_t unknown = 0;  // They have data, and no checksum yet.
+  std::uint64_t blanked = 0;  // They should have data.
+};
+
+Result<Sample> sample_of(Volume& volume) {
+  const std::uint64_t blocks = blocks_to_hold(volume.size());
+  Sample sample;
   Bytes content(kBlockBytes, '\0');
-  for (std::uint64_t block = 0; block < blocks; block += blocks / kSamples + 1) {
+  for (std::uint64_t block = 0; block < blocks; block += stride_of(volume)) {
     const auto data = volume.file().next_data(block * kBlockBytes);
     TRY(data);
     if (!*data || (*data)->offset >= volume.size()) break;
     block = (*data)->offset / kBlockBytes;
     TRY(volume.file().read(block * kBlockBytes, content));
-    if (is_zeroes(content)) continue;
     Sum expected;
     TRY(volume.sums().get(block, {&expected, 1}));
-    ++(expected.has_checksum() && expected.checksum() == block_sum(content) ? alike : unlike);
+    if (is_zeroes(content)) {
+      sample.blanked += expected.has_checksum() && !expected.is_zeroes() ? 1 : 0;
+    } else if (expected == kNoSumYet) {
+      ++sample.unknown;
+    } else {
+      const bool is_alike = expected.has_checksum() && expected.checksum() == block_sum(content);
+      ++(is_alike ? sample.alike : sample.unlike);
+    }
   }
-  return unlike == 0 || alike > unlike;
+  return sample;
 }
 
 }  // namespace
@@ -72,28 +88,41 @@ bool RollCall::is_trusted(const std::string& name) const {
   return marks_.contains(kMarkPrefix + name);
 }
 
-Result<std::uint64_t> RollCall::check(const VolumeSpec& spec, const std::string& path,
-                                      Volume& volume) const {
+Status RollCall::adopt_sample(Volume& volume) {
+  const std::uint64_t blocks = blocks_to_hold(volume.size());
+  for (std::uint64_t block = 0; block < blocks; block += stride_of(volume)) {
+    TRY(volume.adopt(block, block + 1, false));
+  }
+  return {};
+}
+
+Result<RollCall::Found> RollCall::check(const VolumeSpec& spec, const std::string& path,
+                                        Volume& volume) const {
   const Result<std::string> words = volume.file().identity();
   TRY(words);
   const std::uint64_t identity = words->empty() ? 0 : XXH3_64bits(words->data(), words->size());
   const pb::Volume* before = known(spec.name);
   if (before == nullptr || is_trusted(spec.name) || !rule_holds("know-a-volume-by-its-file")) {
-    return identity;
+    return Found{identity};
   }
-  // A device with no serial number can be known only by its content, once that has checksums.
+  // A device with no serial number can be known only by its content.
   const bool is_same = before->identity() == identity;
-  if (is_same && (identity != 0 || volume.record().has_unknown())) return identity;
+  if (is_same && identity != 0) return Found{identity};
   if (const auto owner = owners_.find(identity); owner != owners_.end()) {
     return fail(
         "volume {} is to be {}, but that holds volume {}: give each its own path back, and restart "
         "the node",
         spec.name, path, owner->second);
   }
-  if (spec.path.empty() && before->path().empty()) return identity;
-  const auto fits = is_blank_or_a_copy(volume);
-  TRY(fits);
-  if (*fits) return identity;
+  if (spec.path.empty() && before->path().empty()) return Found{identity};
+  const auto sample = sample_of(volume);
+  TRY(sample);
+  const std::uint64_t unlike = sample->unlike + (is_same ? 0 : sample->unknown);
+  const bool is_blank =
+      sample->alike + sample->unlike + sample->unknown == 0 && (!is_same || sample->blanked != 0);
+  if (unlike == 0 || sample->alike > unlike) {
+    return Found{identity, is_blank && volume.record().has_unknown()};
+  }
   return fail(
       "{} is not the file or device that volume {} had (it is now {}), and its content is not "
       "known to be a copy: put the right one there, or a blank one to have it rebuilt, and restart "

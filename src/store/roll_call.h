@@ -22,9 +22,14 @@ class RollCall {
   // Null for a new volume.
   const pb::Volume* known(const std::string& name) const;
   bool is_trusted(const std::string& name) const;
-  // Gives the identity to store, or refuses the file. Writes nothing.
-  Result<std::uint64_t> check(const VolumeSpec& spec, const std::string& path,
-                              Volume& volume) const;
+  struct Found {
+    std::uint64_t identity = 0;
+    bool is_blank = false;  // In place of one with blocks that had no checksum yet.
+  };
+  // Or refuses the file. Writes nothing.
+  Result<Found> check(const VolumeSpec& spec, const std::string& path, Volume& volume) const;
+  // Gives checksums to the blocks that check() looks at, for a device that has no other identity.
+  static Status adopt_sample(Volume& volume);
 
  private:
   explicit RollCall(std::string folder) : folder_(std::move(folder)) {}

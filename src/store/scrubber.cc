@@ -40,12 +40,7 @@ bool keep_up(const Volumes::Table& table, std::map<std::string, std::string>& tr
 
 // An older file nearly always lacks the newest write.
 Status look_at(Volume& volume) {
-  const auto size = volume.file().size();
-  TRY(size);
-  if (*size < volume.size()) {
-    volume.note_lost_from(*size);
-    TRY(volume.file().resize(volume.size()));
-  }
+  TRY(volume.check_length());
   const pb::Checksums record = volume.record();
   if (!record.has_watched_block()) return {};
   Bytes content(kBlockBytes, '\0');

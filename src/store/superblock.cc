@@ -39,13 +39,24 @@ std::optional<Slot> intact_slot(ByteView bytes) {
   return Slot{header, bytes};
 }
 
+// Without its padding, where a bad sector does no harm.
+Result<Bytes> read_slot(env::File& file, std::uint64_t offset) {
+  SlotHeader header;
+  TRY(file.read(offset, {reinterpret_cast<char*>(&header), sizeof header}));
+  Bytes bytes(std::min(sizeof header + header.body_bytes, SuperblockFile::kSlotBytes), '\0');
+  TRY(file.read(offset, bytes));
+  return bytes;
+}
+
 }  // namespace
 
 Result<pb::Superblock> SuperblockFile::read(bool will_write) {
-  Bytes bytes(2 * kSlotBytes, '\0');
-  TRY(file_->read(0, bytes));
-  const auto first = intact_slot(ByteView(bytes).substr(0, kSlotBytes));
-  const auto second = intact_slot(ByteView(bytes).substr(kSlotBytes));
+  const Result<Bytes> first_bytes = read_slot(*file_, 0);
+  const Result<Bytes> second_bytes = read_slot(*file_, kSlotBytes);
+  const auto first = first_bytes ? intact_slot(*first_bytes) : std::nullopt;
+  const auto second = second_bytes ? intact_slot(*second_bytes) : std::nullopt;
+  if (!second) TRY(first_bytes);
+  if (!first) TRY(second_bytes);
   if (!first && !second) return fail("both copies of superblock {} are damaged", path_);
   const Slot& newest = first ? *first : *second;  // The first is always written first.
   if (newest.header.version < kOldestVersion || newest.header.version > kVersion) {
@@ -82,7 +93,9 @@ Status SuperblockFile::write(ByteView serialized) {
 }
 
 Status SuperblockFile::write_slot(int index, ByteView slot) {
-  TRY(file_->write(index * kSlotBytes, slot));
+  // In whole sectors, or the kernel would first read one, and it may be bad.
+  const Bytes padding(-slot.size() % env::kSectorBytes, '\0');
+  TRY(file_->write(index * kSlotBytes, Bytes(slot) + padding));
   return file_->sync();
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/rules.h"
 #include "base/unfilled.h"
+#include "env/faults.h"
 
 namespace tidemark::store {
 namespace {
@@ -79,6 +80,33 @@ void Volume::note_lost_from(std::uint64_t offset) {
     record.set_lost_end(blocks_to_hold(size_));
   });
   is_suspect_ = true;
+}
+
+Status Volume::check_length() {
+  const std::scoped_lock lock(measuring_);
+  const std::uint64_t wanted = size_;
+  const auto length = file_->size();
+  TRY(length);
+  if (*length >= wanted || !rule_holds("a-short-file-is-no-hole")) return {};
+  doubt_files();
+  if (const Status restored = file_->resize(wanted); !restored) {
+    return fail("volume {} has only {} of its {} bytes, as when a device dies: {}", name_, *length,
+                wanted, restored.error().message);
+  }
+  note_lost_from(*length);
+  return {};
+}
+
+// A disk that fails everywhere may come back. Marks for all of it would ruin the other copies.
+Status Volume::check_readable() {
+  const std::uint64_t quarter = size_ / kBlockBytes / 4;
+  Bytes content(kBlockBytes, '\0');
+  bool has_failed = false;
+  for (std::uint64_t part = 1; part < 4 && quarter > 0; ++part) {
+    const Status read = read_raw(part * quarter, content);
+    if (!read && std::exchange(has_failed, true)) return read;
+  }
+  return {};
 }
 
 std::vector<SumRun> Volume::bad_runs(std::uint64_t from_block, std::size_t max_runs) const {
@@ -166,10 +194,12 @@ BlockFacts Volume::judge(std::uint64_t block, Sum expected, ByteView content) co
 Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
                                       Unreadable unreadable) {
   const std::scoped_lock lock(changing_);
+  const Status status = read_raw(block, out);
+  TRY(check_length());
   Sum expected;
   TRY(get_expected(block, {&expected, 1}));
-  const Status status = read_raw(block, out);
   if (!status) {
+    if (!env::is_unreadable_place(status.error())) TRY(status);
     TRY(unreadable == Unreadable::kFails ? status : file_->read(0, {}));  // The whole file failed.
     if (!expected.has_checksum()) expected = kSumLost;
   }
@@ -187,7 +217,9 @@ Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
     unlist(block, block + 1);
     return judge(block, expected, view_of(out));
   }
-  if (is_damage) fill_with_mark(id_, block * kBlockBytes, out.first(range_of(block).length));
+  if (is_damage) {
+    fill_with_mark(id_, block * kBlockBytes, out.first(range_of(block).length), facts.sum);
+  }
   return facts;
 }
 
@@ -199,6 +231,10 @@ Result<std::vector<BlockFacts>> Volume::read_blocks(std::uint64_t first, std::sp
     TRY(get_expected(first, expected));
   }
   const bool is_read = read_raw(first, out).has_value();
+  if (std::ranges::count(expected, kNoSumYet) != 0) {
+    TRY(check_length());
+    TRY(get_expected(first, expected));
+  }
   std::vector<BlockFacts> all;
   all.reserve(expected.size());
   std::uint64_t healed_end = 0;
@@ -238,6 +274,7 @@ Status Volume::read(std::uint64_t offset, std::span<char> out, OnBad on_bad) {
                           bad->state == BlockState::kBad ? "fails its checksum" : "is lost"),
               kBadBlock});
   }
+  if (bad != all->end()) TRY(check_readable());
   aligned.deliver();
   return {};
 }
@@ -253,9 +290,9 @@ bool Volume::read_cached(std::uint64_t offset, std::span<char> out) {
     return false;
   }
   for (std::uint64_t index = 0; index < expected.size(); ++index) {
-    if (!is_sound(judge(first + index, expected[index], view_of(block_in(blocks, index))))) {
-      return false;
-    }
+    const ByteView content = view_of(block_in(blocks, index));
+    const bool may_be_cut_short = expected[index] == kNoSumYet && content.back() == '\0';
+    if (may_be_cut_short || !is_sound(judge(first + index, expected[index], content))) return false;
   }
   aligned.deliver();
   return true;
@@ -281,6 +318,10 @@ Result<std::optional<env::Range>> Volume::next_data(env::Range range) {
     if (run->sum == kNoSumYet) {
       const auto found = file_->next_data(std::max(block * kBlockBytes, range.offset));
       TRY(found);
+      TRY(check_length());
+      const auto still = expected_run(block, end);
+      TRY(still);
+      if (still->sum != kNoSumYet || still->end < run->end) continue;
       const std::uint64_t run_end = std::min(run->end * kBlockBytes, range_end);
       if (*found && (*found)->offset < run_end) {
         return clipped((*found)->offset, std::min((*found)->offset + (*found)->length, run_end));
@@ -311,6 +352,7 @@ void Volume::encode_intents(const BlockWrite& write, bool is_replayed, Bytes& ou
 }
 
 Status Volume::write_raw(env::Range range, ByteView data) {
+  TRY(check_length());  // A write would make the file long again, and a device would seem full.
   const Status status = data.empty() ? file_->zero(range) : file_->write(range.offset, data);
   tally_->dirty_bytes += data.size();
   dirty_bytes_ += data.size();
@@ -402,9 +444,10 @@ Result<bool> Volume::put_back(std::uint64_t block, ByteView data) {
 Status Volume::adopt(std::uint64_t first, std::uint64_t end, bool also_unsettled) {
   const std::scoped_lock lock(changing_);
   std::vector<Sum> expected(end - first);
-  TRY(get_expected(first, expected));
   Bytes content(expected.size() * kBlockBytes, '\0');
   const bool is_read = read_raw(first, content).has_value();
+  TRY(check_length());
+  TRY(get_expected(first, expected));
   for (std::uint64_t index = 0; index < expected.size(); ++index) {
     if (expected[index] != kNoSumYet && (expected[index] != kUnsettled || !also_unsettled))
       continue;
@@ -422,6 +465,8 @@ Status Volume::adopt(std::uint64_t first, std::uint64_t end, bool also_unsettled
 
 Result<std::uint64_t> Volume::pass_without_reading(std::uint64_t first, std::uint64_t end) {
   const std::scoped_lock lock(changing_);
+  const auto data = file_->next_data(first * kBlockBytes);
+  TRY(check_length());
   const auto run = expected_run(first, end);
   TRY(run);
   if (run->sum == kSumLost) {
@@ -429,7 +474,6 @@ Result<std::uint64_t> Volume::pass_without_reading(std::uint64_t first, std::uin
     return run->end;
   }
   if (run->sum != kNoSumYet && !run->sum.is_zeroes()) return first;
-  const auto data = file_->next_data(first * kBlockBytes);
   TRY(data);
   end = *data ? std::min(run->end, (*data)->offset / kBlockBytes) : run->end;
   if (run->sum == kNoSumYet && first < end) {

@@ -106,6 +106,9 @@ class Volume {
   Result<std::uint64_t> pass_without_reading(std::uint64_t first, std::uint64_t end);
   // Writes again the damaged checksum pages above `block`, if it can.
   Status heal_sums(std::uint64_t block);
+  // Past its end a file reads as zeroes, and so does a device that has died. A file that was cut
+  // short gets its length back, and what it held counts as lost. For a device this fails.
+  Status check_length();
   // The file no longer has what it held from `offset` on.
   void note_lost_from(std::uint64_t offset);
 
@@ -118,6 +121,7 @@ class Volume {
   std::optional<Frozen> freeze();
 
  private:
+  Status check_readable();
   Status read_raw(std::uint64_t first, std::span<char> out);
   // These two give kSumLost for blocks that were lost before they had a checksum.
   Result<SumRun> expected_run(std::uint64_t first, std::uint64_t end);
@@ -143,6 +147,7 @@ class Volume {
 
   Scraps scraps_;  // The applier's worker's.
   std::mutex changing_;
+  std::mutex measuring_;  // Nobody sees the length restored before the loss is noted.
   std::atomic<bool> is_unsynced_ = false;
   std::atomic<std::uint64_t> dirty_bytes_ = 0;  // Since writeback was last started.
   std::atomic<bool> has_news_ = false;

@@ -23,7 +23,9 @@ Status as_passing(Status status) {
 }
 
 Status as_final(Status status) {
-  if (!status) status.error().code = EIO;
+  if (!status && status.error().code != EMFILE && status.error().code != ENFILE) {
+    status.error().code = EIO;
+  }
   return status;
 }
 
@@ -179,7 +181,9 @@ Status Volumes::make_durable(Snapshot& snapshot, bool is_hurried) {
     for (const auto& [volume, frozen] : snapshot.changed) volume->write_back(false);
   }
   for (const auto& [volume, frozen] : snapshot.changed) {
-    if (frozen.is_file_unsynced) TRY(as_final(volume->file().sync()));
+    if (!frozen.is_file_unsynced) continue;
+    TRY(as_final(volume->check_length()));
+    TRY(as_final(volume->file().sync()));
   }
   for (auto& [volume, frozen] : snapshot.changed) {
     const auto root = volume->sums().write_frozen();

@@ -14,7 +14,8 @@
 
 namespace tidemark::store {
 
-// A failure that is worth another try has the code ENOSPC or EAGAIN. A failed sync never is.
+// A failure that is worth another try has the code ENOSPC or EAGAIN. A failed sync never is,
+// though after a shortage of descriptors the store may be opened again.
 Status as_passing(Status status);
 Status as_final(Status status);
 // How a step that has failed this often takes a block that cannot be read.

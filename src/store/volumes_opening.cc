@@ -33,7 +33,7 @@ Result<std::shared_ptr<KeptFile>> open_file(env::Disk& disk, const VolumeSpec& s
 
 // Gives the size that the file had.
 Result<std::uint64_t> fit(env::File& file, const VolumeSpec& spec, const std::string& path,
-                          const pb::Volume* before) {
+                          const pb::Volume* before, bool is_synced) {
   if (before != nullptr && spec.size < before->size()) {
     return fail("volume {} has {} bytes and cannot shrink to {}", spec.name, before->size(),
                 spec.size);
@@ -45,7 +45,7 @@ Result<std::uint64_t> fit(env::File& file, const VolumeSpec& spec, const std::st
                 spec.name);
   }
   if (*size < spec.size) TRY(file.resize(spec.size));
-  if (before == nullptr || std::min(*size, before->size()) < spec.size) TRY(file.sync());
+  if (!is_synced || *size < spec.size) TRY(file.sync());  // Whoever put it there may not have.
   return size;
 }
 
@@ -76,7 +76,8 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   entry.listing.set_path(spec.path);
   if (before != nullptr && entry.volume) {
     entry.listing.set_identity(before->identity());
-    TRY(fit(entry.volume->file(), spec, path, before));
+    TRY(entry.volume->check_length());
+    TRY(fit(entry.volume->file(), spec, path, before, spec.size == before->size()));
     return entry;
   }
 
@@ -101,22 +102,25 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   entry.volume = std::make_shared<Volume>(Volume::Parts{volume_id(spec.name), spec.name, spec.size,
                                                         *file, *sums_file, record, cache_, tally_});
 
-  const auto identity = roll_call.check(spec, path, *entry.volume);
-  TRY(identity);
-  entry.listing.set_identity(*identity);
+  const auto found = roll_call.check(spec, path, *entry.volume);
+  TRY(found);
+  const std::uint64_t identity = found->identity;
+  entry.listing.set_identity(identity);
   const auto size = (*file)->size();
   TRY(size);
   if (before != nullptr && !roll_call.is_trusted(spec.name)) {
-    const std::uint64_t kept = !*data && *identity != before->identity() ? 0 : *size;
+    const bool is_blank = found->is_blank || (!*data && identity != before->identity());
+    const std::uint64_t kept = is_blank ? 0 : *size;
     if (kept < before->size()) {
       env.log.warn("{} has lost all from offset {} on, which must come from another copy", path,
                    kept);
       entry.volume->note_lost_from(kept);
-    } else if (*identity != before->identity()) {
+    } else if (identity != before->identity()) {
       entry.volume->suspect();
     }
   }
-  TRY(fit(**file, spec, path, before));
+  TRY(fit(**file, spec, path, before, false));
+  if (identity == 0 && record.has_unknown()) TRY(RollCall::adopt_sample(*entry.volume));
   return entry;
 }
 
@@ -140,10 +144,8 @@ Result<Volumes::Opened> Volumes::open_more(env::Env env, const Options& options,
     if (!ids.insert(volume_id(spec.name)).second) {
       return fail("volume {} has the same id as another of its shard; rename it", spec.name);
     }
-    if (spec.path.empty() || roll_call->known(spec.name) == nullptr) {
-      const std::string folder = std::filesystem::path(path_of(options, spec)).parent_path();
-      if (folders.insert(folder).second && spec.path.empty()) TRY(disk.make_folders(folder));
-    }
+    const std::string folder = std::filesystem::path(path_of(options, spec)).parent_path();
+    if (folders.insert(folder).second && spec.path.empty()) TRY(disk.make_folders(folder));
     auto entry = open_one(env, options, spec, *roll_call);
     TRY(entry);
     opened.entries.push_back(std::move(*entry));

@@ -39,7 +39,10 @@ void lay_over(Bytes& content, std::uint64_t block_offset, const Change& part, Sc
     for (auto at = std::max(cell, begin); at < std::min(cell + kMarkCellBytes, end); ++at) {
       scrap[at - cell] = byte_at(at);
     }
-    if (!std::ranges::all_of(scrap, &std::optional<char>::has_value)) continue;
+    if (!std::ranges::all_of(scrap, &std::optional<char>::has_value)) {
+      fill_with_mark(volume, cell, bytes);
+      continue;
+    }
     std::ranges::transform(scrap, bytes.begin(), [](std::optional<char> byte) { return *byte; });
     scraps.erase(cell);
   }
@@ -91,7 +94,23 @@ void WritePlan::add(const Change& change) {
 }
 
 Status WritePlan::complete(Volume::Unreadable unreadable) {
+  for (BlockWrite& write : writes_) TRY(spare_named_blocks(write, unreadable));
   for (const auto& [block, parts] : parts_) TRY(complete_block(block, parts, unreadable));
+  return {};
+}
+
+Status WritePlan::spare_named_blocks(BlockWrite& write, Volume::Unreadable unreadable) {
+  if (!find_mark(volume_->id(), write.range.offset, write.data)) return {};
+  Bytes& data = buffers_.emplace_back(write.data);
+  write.data = data;
+  Bytes held(kBlockBytes, '\0');
+  for (std::uint64_t at = 0; at < data.size(); at += kBlockBytes) {
+    const std::uint64_t offset = write.range.offset + at;
+    const ByteView block = write.data.substr(at, kBlockBytes);
+    if (named_by_mark(volume_->id(), offset, block) == kSumOfZeroes) continue;
+    TRY(volume_->read_blocks(offset / kBlockBytes, held, unreadable));
+    fill_in_mark(volume_->id(), offset, std::span(data).subspan(at, block.size()), held);
+  }
   return {};
 }
 
@@ -110,7 +129,9 @@ Status WritePlan::complete_block(std::uint64_t block, std::span<const Change> pa
     state = facts->front().state;
     if (!rule_holds("partial-write-blesses-nothing")) TRY(volume_->file().read(offset, content));
   }
+  const Bytes held = content;
   for (const Change& part : parts) lay_over(content, offset, part, volume_->scraps());
+  fill_in_mark(volume_->id(), offset, content, held);
 
   // Unless the rest is on the disk and has a checksum there, it is written too.
   env::Range range{offset, length};

@@ -36,7 +36,7 @@ class Disk::File final : public env::File {
          (unreadable && *unreadable - offset < out.size())) &&
         path_.contains(disk_.faults_.read_errors_in)) {
       ++disk_.counters_.failed_reads;
-      return disk_error(EIO, path_);
+      return disk_error(disk_.faults_.read_error_code, path_);
     }
     content_.read(offset, out);
     disk_.counters_.bytes_read += out.size();
@@ -82,6 +82,7 @@ class Disk::File final : public env::File {
 
   Status resize(std::uint64_t size) override {
     TRY(begin_change());
+    if (is_device()) return disk_error(EINVAL, path_);
     TRY(check_room({size, 0}));
     content_.resize(size);
     return {};
@@ -94,7 +95,7 @@ class Disk::File final : public env::File {
 
   Result<std::string> identity() override {
     TRY(check_open());
-    return fmt::format("inode {}", inode_->number);
+    return is_device() ? "" : fmt::format("inode {}", inode_->number);
   }
 
   env::Standing standing() override {
@@ -107,6 +108,8 @@ class Disk::File final : public env::File {
 
   Result<std::optional<env::Range>> next_data(std::uint64_t offset) override {
     TRY(check_open());
+    if (is_device() && offset < content_.size())
+      return env::Range{offset, content_.size() - offset};
     return content_.next_data(offset);
   }
 
@@ -129,6 +132,8 @@ class Disk::File final : public env::File {
   }
 
  private:
+  bool is_device() const { return disk_.devices_.contains(inode_->number); }
+
   Status check_open() const {
     if (generation_ != disk_.generation_) return disk_error(EIO, path_);
     return disk_.check_running(path_);
@@ -172,6 +177,12 @@ Status Disk::check_running(const std::string& path) const {
   return {};
 }
 
+Status Disk::take_descriptor(const std::string& path) {
+  const double chance = faults_.descriptor_shortage_chance;
+  if (chance > 0 && random_.chance(chance)) return disk_error(EMFILE, path);
+  return {};
+}
+
 Status Disk::begin_change(const std::string& path) {
   if (!halted_ && is_about_to_crash()) {
     const Crash crash = *crash_;
@@ -187,6 +198,7 @@ Status Disk::begin_change(const std::string& path) {
 
 Result<std::shared_ptr<env::File>> Disk::open(const std::string& path, env::OpenMode mode) {
   TRY(check_running(path));
+  TRY(take_descriptor(path));
   auto inode = tree_.find(path);
   if (!inode && mode == env::OpenMode::kCreate) {
     TRY(begin_change(path));
@@ -206,6 +218,7 @@ Status Disk::make_folders(const std::string& path) {
 
 Result<std::vector<std::string>> Disk::list(const std::string& folder) {
   TRY(check_running(folder));
+  TRY(take_descriptor(folder));
   const auto inode = tree_.find_folder(folder);
   TRY(inode);
   std::vector<std::string> names;
@@ -225,6 +238,7 @@ Status Disk::remove(const std::string& path) {
 }
 
 Status Disk::sync_folder(const std::string& path) {
+  TRY(take_descriptor(path));
   TRY(begin_change(path));
   ++counters_.syncs;
   if (random_.chance(faults_.sync_error_chance)) return disk_error(EIO, path);

@@ -9,6 +9,7 @@
 // Only "/" exists at first. On a Machine, crash it through the Machine.
 #pragma once
 
+#include <cerrno>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -30,7 +31,9 @@ struct DiskFaults {
   double read_error_chance = 0;
   std::string read_errors_in;                      // Only in files whose path has this in it.
   std::optional<std::uint64_t> unreadable_offset;  // Always fails, in those files.
-  double write_error_chance = 0;                   // Part of the data may have been written.
+  int read_error_code = EIO;
+  double descriptor_shortage_chance = 0;  // Of EMFILE, from each call that opens something.
+  double write_error_chance = 0;          // Part of the data may have been written.
   // The dirty data is lost, at once or at the next power cut, whatever later syncs report.
   double sync_error_chance = 0;
   double uncached_chance = 0.2;  // Of read_cached() saying no.
@@ -93,6 +96,10 @@ class Disk final : public env::Disk {
   // A direct file gets one bad sector at a time: two in a journal's last sync are a torn write.
   std::optional<std::string> flip_random_bit(std::string_view path_part = "");
 
+  // The file becomes a device with no serial number: it has no holes, and keeps its size.
+  void make_device(const std::string& path) { devices_.insert(tree_.find(path).value()->number); }
+  void kill_device(const std::string& path) { tree_.find(path).value()->content.resize(0); }
+
   DiskFaults& faults() { return faults_; }
   const DiskCounters& counters() const { return counters_; }
   // For the test itself: no fault applies, and nothing is counted. Null if there is no such file.
@@ -104,6 +111,7 @@ class Disk final : public env::Disk {
   class File;
 
   Status check_running(const std::string& path) const;
+  Status take_descriptor(const std::string& path);
   Status begin_change(const std::string& path);
   bool is_about_to_crash() const { return crash_ && counters_.operations == crash_at_; }
   std::uint64_t room() const;
@@ -116,6 +124,7 @@ class Disk final : public env::Disk {
   std::uint64_t generation_ = 0;  // Files opened in an earlier one are dead.
   std::uint64_t files_made_ = 0;
   std::set<std::string> direct_paths_;
+  std::set<std::uint64_t> devices_;  // By inode number.
   bool halted_ = false;
   std::optional<Crash> crash_;
   std::uint64_t crash_at_ = 0;

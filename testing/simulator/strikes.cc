@@ -206,8 +206,10 @@ void fail_syncs(Mayhem& m) {
 }
 
 void fail_reads_and_writes(Mayhem& m) {
-  upset_disk(m, [](fake::Disk& disk) {
+  upset_disk(m, [&m](fake::Disk& disk) {
     disk.faults().read_error_chance = disk.faults().write_error_chance = 0.02;
+    disk.faults().read_error_code = m.random.one_of({EIO, EBADMSG});
+    disk.faults().descriptor_shortage_chance = m.random.one_of({0.0, 0.3, 1.0});
   });
 }
 

@@ -3,6 +3,7 @@
 #include "mend/protocol.h"
 #include "simulator/cluster.h"
 #include "simulator/expect.h"
+#include "store/displaced.h"
 
 namespace tidemark::mend {
 namespace {
@@ -156,6 +157,29 @@ TEST_P(Mending, WhereAdoptedCopiesDifferBothVersionsAreKeptAndNamed) {
   EXPECT_EQ(read_file("west-1", kVolume, kSpot), other);
   EXPECT_THAT(cluster().fresh_status("east").problems,
               testing::Contains(HasSubstr("no checksum decides")));
+}
+
+TEST_P(Mending, ACatchUpKeepsAnAdoptedVersionThatNoOtherCopyHas) {
+  begin({});
+  const Bytes good = read_file("west-0", kVolume, kSpot);
+  cluster().machine("west-1").kill();
+  cluster().traffic().client("east", "s0").write({0, 0, 512}, false);
+  cluster().run_for(5s);
+  cluster().machine("west-0").kill();  // It forgets what its partner has missed.
+  for (const std::string node : {"west-0", "west-1"}) {
+    ASSERT_OK(disk(node).open(kFolder + "/trust-volume-s0.data", env::OpenMode::kCreate));
+  }
+  rot("west-1", kSpot);
+  const Bytes other = read_file("west-1", kVolume, kSpot);
+  cluster().hosts().start("west-0");
+  cluster().run_for(5s);
+  cluster().hosts().start("west-1");
+  ASSERT_OK(
+      cluster().await("the catch-up", [&] { return read_file("west-1", kVolume, kSpot) == good; }));
+  const std::string kept = store::replaced_path(kFolder, "s0.data");
+  ASSERT_NE(disk("west-1").peek(kept), nullptr);
+  EXPECT_EQ(read_file("west-1", kept, kSpot), other);
+  EXPECT_EQ(disk("west-1").peek(kept)->bytes_used(), kBlockBytes);
 }
 
 TEST(MendProtocol, ARowCrossesWithItsGapsAndItsZeroesCostNothing) {

@@ -46,6 +46,24 @@ TEST_F(FrontendTest, NeitherAPlainWriteNorAReadOfItIsAnsweredUntilItIsDurable) {
   EXPECT_EQ(answers, "flush write new");
 }
 
+// The write's client may have died, and the reader be its successor.
+TEST_F(FrontendTest, AReadDoesNotPassAWriteThatWaitsForRoom) {
+  while (store->has_room(large.size(), 64)) {
+    frontend->open(kData)->write(0, large, false, [](const Status&) {});
+  }
+  frontend->open(kData)->write(0, large + large.substr(10), false, [](const Status&) {});
+  frontend->open(kLog)->write(0, "ghost", false, noted("write"));
+  const auto log = frontend->open(kLog);
+  const auto note = [this](const Result<Bytes>& data) { answers += data.value_or("?") + " "; };
+  log->read(1, 3, note);
+  log->read(kMiB, 1, [this](const Result<Bytes>&) { answers += "other "; });
+  world.run_for(1s);
+  EXPECT_EQ(answers, "other ");
+  store->set_apply_limit(store->head());
+  world.run_for(10s);
+  EXPECT_EQ(answers, "other write hos ");
+}
+
 TEST_F(FrontendTest, ALargeWriteTakesManyTurnsAndAppearsWholeAndInOrder) {
   prepare_a_little();
   frontend->open(kData)->write(0, "later", false, noted("small"));

@@ -344,7 +344,7 @@ TEST_F(Checksums, AReaderThatMustNotWaitGetsAMarkForABadBlock) {
   disk.flip_bit(kFile, kBlock);
   const auto bytes =
       await<Bytes>([&](auto done) { store->read({kData, 0, 3 * kBlock}, done, OnBad::kMark); });
-  EXPECT_EQ(bytes, block(0) + bad_mark({kData, kBlock, kBlock}) + block(2));
+  EXPECT_EQ(bytes, block(0) + bad_mark({kData, kBlock, kBlock}, block_sum(block(1))) + block(2));
 }
 
 TEST_F(Checksums, AnAdoptedVolumeIsUnknownAndNeverBecomesKnownByBeingRead) {

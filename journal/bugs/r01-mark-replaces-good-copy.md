@@ -1,0 +1,33 @@
+# R1: a mark replaced a good copy
+
+**How it showed.** Each standby copy had another rotten block when it was overwritten, so each history
+saved a mark. `promote --at` then gave `EIO` for the owner's block, and the owner's comparison marked the
+second copy, whose good bytes were left in `before-marks`.
+
+**Cause.** A mark said only "lost". Once it was content, the block's checksum was gone, so nobody could
+tell that another copy held the very version that it stood for.
+
+**Fix.**
+- A mark names the checksum of that version, half in each cell. A cell that a write has cut names none.
+- A store fills a mark in from the block that it lands on, if that is the version.
+- A source asks for the named checksum as for a bad block's, in its own `before-marks` too, and journals
+  what it gets. This covers rollbacks to a point and to a kept cut, restores, and saved old content.
+- The history and kept cuts save whole blocks. With cells, a small write, then rot, then another write left
+  a mark that named a version which no copy has after the rollback.
+- A disk that fails everywhere gives no marks; see `w03-short-reads.md`.
+- In a catch-up by checksums, the leading copy lists the differing blocks that no write vouches for, and its
+  partner keeps its own adopted version in `replaced/`.
+
+**Tests.** `tests/test_marks.py` (both failed with `EIO` before), `NamedMarks.*`, and
+`Mending.ACatchUpKeepsAnAdoptedVersionThatNoOtherCopyHas`.
+
+**Not built.** An exchange by position between the copies after their rollbacks: it fails when the second
+copy is away just then, and covers no other path. Counting `replaced/` as a dispute: a partner that missed a
+small write to an adopted block, or a write just before an upgrade, looks the same, and would raise a false alarm.
+
+**Left.** A mark for a block whose checksum is lost too names nothing, so what it lands on is only kept. A
+comparison from the source, unlike one between partners, does not keep adopted blocks.
+
+**Cost.** The mark's format changed; no release had it. A history of scattered 512-byte writes is up to eight
+times as large. `DigestRequest` has one more field, and a range with differing adopted blocks is hashed twice.
+Nothing was timed.

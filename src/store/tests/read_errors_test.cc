@@ -1,0 +1,208 @@
+// What a volume's file or device may do other than give its bytes.
+#include "store/blocks.h"
+#include "store/tests/rig.h"
+
+namespace tidemark::store {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::uint64_t kSize = 8 * kMiB;
+
+class ReadErrors : public testing::Test, public Rig {
+ protected:
+  void put(const std::string& path, ByteView content, bool syncs = true) {
+    ASSERT_TRUE(disk.remove(path));
+    const auto file = disk.open(path, env::OpenMode::kCreate).value();
+    ASSERT_TRUE(file->write(0, content));
+    ASSERT_TRUE(!syncs || (file->sync() && disk.sync_folder("/")));
+  }
+  void adopt(const std::string& log_path, const std::string& data_path) {
+    options.volumes = {{"log", kSize, log_path}, {"data", kSize, data_path}};
+  }
+  // They have no checksums yet when this returns.
+  void adopt_both() {
+    put("/a", log);
+    put("/b", data);
+    adopt("/a", "/b");
+    restart();
+  }
+  void adopt_devices() {
+    machine.restart();
+    put("/a", log);
+    put("/b", data);
+    for (const char* path : {"/a", "/b"}) disk.make_device(path);
+    adopt("/a", "/b");
+    restart();
+  }
+  void cut_short(const std::string& path, std::uint64_t size) {
+    ASSERT_TRUE(disk.open(path, env::OpenMode::kExisting).value()->resize(size));
+  }
+  Result<Bytes> read_marking(const Extent& extent) {
+    Result<Bytes> content = fail("no answer");
+    wait_for([&](Callback<> done) {
+      auto take = [&content, done = std::move(done)](Result<Bytes> bytes) mutable {
+        content = std::move(bytes);
+        done();
+      };
+      store->read(extent, std::move(take), OnBad::kMark);
+    });
+    return content;
+  }
+
+  const Bytes log = pattern(1, kSize);
+  const Bytes data = pattern(2, kSize);
+  const Extent last{kData, kSize - kBlockBytes, kBlockBytes};
+};
+
+TEST_F(ReadErrors, WhatIsCutFromAFileWithNoChecksumsYetIsNotZeroes) {
+  adopt_both();
+  cut_short("/b", kSize - 100);
+  EXPECT_FALSE(read(last));
+}
+
+TEST_F(ReadErrors, NorIsItAHole) {
+  adopt_both();
+  cut_short("/b", kMiB);
+  std::vector<Extent> runs;
+  wait_for([&](Callback<> done) {
+    store->data_runs(last, 1, [&runs, done = std::move(done)](auto found) mutable {
+      runs = found.value();
+      done();
+    });
+  });
+  EXPECT_EQ(runs, std::vector{last});
+}
+
+TEST_F(ReadErrors, AWriteThatMakesTheFileLongAgainHidesNothing) {
+  adopt_both();
+  cut_short("/b", kMiB);
+  write(kData, last.offset, pattern(3, kBlockBytes));
+  drain();
+  restart();
+  EXPECT_FALSE(read({kData, 7 * kMiB, kBlockBytes}));
+  EXPECT_TRUE(read(last) == pattern(3, kBlockBytes));
+}
+
+TEST_F(ReadErrors, ADiskThatFailsEverywhereGivesNoMarks) {
+  adopt_both();
+  disk.faults().read_errors_in = "/b";
+  disk.faults().unreadable_offset = last.offset;
+  EXPECT_TRUE(find_mark(kData, last.offset, read_marking(last).value()));
+  disk.faults().read_error_chance = 1;
+  EXPECT_FALSE(read_marking(last));
+}
+
+TEST_F(ReadErrors, ADeadDeviceGivesNeitherZeroesNorMarksAndStopsTheStore) {
+  for (const Nanos age : {0s, 60s}) {
+    machine.kill();
+    disk.wipe();
+    adopt_devices();
+    world.run_for(age);
+    disk.kill_device("/b");
+    EXPECT_FALSE(read_marking(last));
+    world.run_for(10s);
+    ASSERT_TRUE(failure);
+    EXPECT_THAT(failure->message, HasSubstr("volume data has only 0 of its"));
+  }
+}
+
+TEST_F(ReadErrors, OneUnreadableSlotOfTheSuperblockCostsNothing) {
+  restart();
+  for (const std::uint64_t offset : {0 * kKiB, 128 * kKiB, 256 * kKiB}) {
+    ASSERT_TRUE(save_state(std::to_string(offset)));
+    disk.faults().read_errors_in = "superblock";
+    disk.faults().unreadable_offset = offset;
+    ASSERT_TRUE(open());
+    EXPECT_EQ(store->state(), std::to_string(offset));
+  }
+}
+
+TEST_F(ReadErrors, ALackOfMemoryIsNoBadBlock) {
+  adopt_both();
+  disk.faults().read_errors_in = "/b";
+  disk.faults().unreadable_offset = last.offset;
+  disk.faults().read_error_code = ENOMEM;
+  EXPECT_FALSE(read_marking(last));
+  EXPECT_EQ(store->blocks().counts().found, 0);
+}
+
+TEST_F(ReadErrors, StagingGoesOnOnceThereAreDescriptorsAgain) {
+  restart();
+  disk.faults().descriptor_shortage_chance = 1;
+  for (int count = 0; count < 6; ++count) {
+    store->set_spill_limit(write(kData, 0, data.substr(0, 128 * kKiB)));
+  }
+  world.run_for(5s);
+  disk.faults() = {};
+  EXPECT_TRUE(wait_until([&] { return store->staged_bytes() != 0; }));
+}
+
+// Also in their first seconds, long before all their blocks have checksums.
+class DevicesWithNoSerialNumber : public ReadErrors, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    const Bytes other = pattern(3, kLarge);
+    put("/a", Bytes(kLarge, 'a'));
+    put("/b", other);
+    put("/blank", Bytes(kLarge, '\0'));
+    for (const char* path : {"/a", "/b", "/blank"}) disk.make_device(path);
+    open_as("/a", "/b");
+    ASSERT_TRUE(open());
+    if (GetParam() == 0) {
+      ASSERT_NE(store->blocks().counts().unknown_bytes, 0);
+    }
+    world.run_for(GetParam() * 1s);
+  }
+  void open_as(const std::string& log_path, const std::string& data_path) {
+    options.volumes = {{"log", kLarge, log_path}, {"data", kLarge, data_path}};
+  }
+
+  static constexpr std::uint64_t kLarge = 16 * kMiB;
+};
+INSTANTIATE_TEST_SUITE_P(AfterSeconds, DevicesWithNoSerialNumber, testing::Values(0, 60));
+
+TEST_P(DevicesWithNoSerialNumber, AreRefusedOnceTheyAreSwapped) {
+  open_as("/b", "/a");
+  EXPECT_THAT(open_error(), HasSubstr("is not the file or device that volume log had"));
+  open_as("/a", "/b");
+  restart();
+  EXPECT_EQ(read({kLog, kLarge - 3, 3}), "aaa");
+}
+
+TEST_P(DevicesWithNoSerialNumber, GiveNoZeroesFromABlankOne) {
+  open_as("/blank", "/b");
+  restart();
+  EXPECT_FALSE(read({kLog, kLarge - 3, 3}));
+}
+
+TEST_F(ReadErrors, ACopiedFolderIsSyncedBeforeItIsUsed) {
+  restart();
+  write(kData, 0, data.substr(0, 64 * kKiB));
+  drain();
+  put("/shard/other", "what another part keeps");
+  machine.kill();
+  for (const std::string& path : disk.files()) {
+    put(path, read_file(path, 0, disk.peek(path)->size()), false);
+  }
+  restart();
+  cut_power();
+  restart();
+  EXPECT_TRUE(read({kData, 0, 64 * kKiB}) == data.substr(0, 64 * kKiB));
+  EXPECT_EQ(read_file("/shard/other", 0, 4), "what");
+}
+
+TEST_F(ReadErrors, SoIsACopiedVolumeOutsideIt) {
+  adopt_both();
+  ASSERT_TRUE(wait_until([&] { return store->blocks().counts().unknown_bytes == 0; }));
+  world.run_for(10s);
+  machine.kill();
+  put("/b", data, false);
+  restart();
+  cut_power();
+  restart();
+  EXPECT_TRUE(read(last) == data.substr(last.offset));
+}
+
+}  // namespace
+}  // namespace tidemark::store
