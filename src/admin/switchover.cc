@@ -11,6 +11,23 @@ constexpr Nanos kBacklogPoll = 1s;
 constexpr Nanos kDrainPoll = 10ms;
 constexpr Nanos kDrainLimit = 20s;  // Writes resume if the last of them has not crossed by then.
 constexpr Nanos kPatience = 1s;
+constexpr const char* kCancellationKey = "switchover-cancelled";  // Only its revision counts.
+
+// A shard that the config lacks would go on writing.
+bool has_every_volume(const SiteStatus& site) {
+  return site.coverage.unprotected_volumes.empty() && site.coverage.unknown_members.empty();
+}
+
+std::map<std::string, std::uint64_t> ends_of_stopped_journals(const Answers& answers) {
+  std::map<std::string, std::uint64_t> ends;
+  for (const auto& [node, answer] : answers.nodes) {
+    for (const proto::ShardStatus& shard : answer.shards()) {
+      if (shard.phase() != proto::ShardStatus::QUIESCED) continue;
+      ends[shard.name()] = shard.journaled_bytes();
+    }
+  }
+  return ends;
+}
 
 }  // namespace
 
@@ -35,6 +52,8 @@ void Switchover::look(Callback<const SiteStatus&, const SiteStatus&> then) {
 }
 
 void Switchover::run() {
+  epoch_ = 0;
+  last_cut_.reset();
   give_up_at_ = env_.clock.steady() + kDrainLimit;
   await_small_backlog();
 }
@@ -60,8 +79,9 @@ void Switchover::await_small_backlog() {
     if (source.role != wire::Role::kSource || (!source.is_serving && source.quiesced_shards == 0)) {
       return finish(fail("not every shard of site {} is running{}", old_site_, causes_of(source)));
     }
+    epoch_ = source.epoch.number();
     for (const SiteStatus* site : {&source, &standby}) {
-      if (site->coverage.unprotected_volumes.empty()) continue;
+      if (has_every_volume(*site)) continue;
       // A first copy cannot end while an earlier run has the writes stopped.
       const Status refusal = lacks_volumes(*site);
       return source.quiesced_shards > 0 ? call_off(refusal) : finish(refusal);
@@ -95,12 +115,20 @@ Status Switchover::lacks_volumes(const SiteStatus& as_seen) const {
 void Switchover::stop_engines(const SiteStatus& source) {
   std::set<std::string> nodes;
   for (const auto& [name, node] : source.fitness.exports_in_use) nodes.insert(node);
-  if (nodes.empty() || !events_.stop_engines || source.quiesced_shards > 0) return quiesce();
+  if (nodes.empty() || !events_.stop_engines || source.quiesced_shards > 0)
+    return note_cancellations();
   events_.on_step(fmt::format("Stopping the mapped databases at {}", old_site_));
   events_.stop_engines(nodes, lifetime_.guard([this](const Status& stopped) {
-    if (stopped) return quiesce();
+    if (stopped) return note_cancellations();
     finish(fail("site {} stays the source, and starts its databases again: {}", old_site_,
                 stopped.error().message));
+  }));
+}
+
+void Switchover::note_cancellations() {
+  env_.etcd.get_latest(kCancellationKey, lifetime_.guard([this](const Result<env::Entry>& entry) {
+    if (entry) cancellations_ = entry->revision;
+    quiesce();
   }));
 }
 
@@ -111,11 +139,12 @@ void Switchover::quiesce() {
   give_order(source_, config_, old_site_, order, [this](const Result<SiteStatus>& source) {
     if (!source) return call_off(std::unexpected(source.error()));  // The others may have stopped.
     if (source->role != wire::Role::kSource) return run();
+    epoch_ = source->epoch.number();
     if (!source->is_quiesced) {
       return call_off(fail("not every shard of {} stopped{}", old_site_, causes_of(*source)));
     }
     // A reload may have added one since the last look.
-    if (!source->coverage.unprotected_volumes.empty()) return call_off(lacks_volumes(*source));
+    if (!has_every_volume(*source)) return call_off(lacks_volumes(*source));
     give_up_at_ = env_.clock.steady() + kDrainLimit;
     await_last_cut();
   });
@@ -124,8 +153,11 @@ void Switchover::quiesce() {
 void Switchover::await_last_cut() {
   source_.ask({}, kPatience, [this](const Answers& answers) {
     const SiteStatus source = summarize(config_, old_site_, answers);
-    if (source.role != wire::Role::kSource) return run();  // An earlier run's promotion landed.
-    if (!last_cut_) last_cut_ = source.drained_from_cut;
+    if (source.epoch.number() != epoch_) return run();  // An earlier run's promotion landed.
+    if (!last_cut_) {
+      last_cut_ = source.drained_from_cut;
+      stopped_at_ = ends_of_stopped_journals(answers);
+    }
     if ((last_cut_ && source.committed_cut >= *last_cut_) || !rule_holds("switchover-drains")) {
       return promote();
     }
@@ -138,13 +170,43 @@ void Switchover::await_last_cut() {
 void Switchover::promote() {
   auto done = [this](const Result<wire::Epoch>& epoch) {
     if (epoch) return hand_over(*epoch);
-    finish(fail("{}\nSite {} takes no writes now. Run this again, or with --cancel",
-                epoch.error().message, old_site_));
+    give_up(epoch.error().message);
+  };
+  // Not asked if the promotion is only being finished.
+  auto confirm = [this](const SiteStatus& standby) {
+    is_overtaken_ = standby.epoch.number() != epoch_;
+    return !is_overtaken_;
   };
   promotion_ = std::make_unique<Promotion>(
-      env_, config_,
+      env::Env{env_.clock, env_.loop, env_.disk, env_.network, checked_etcd_, env_.log}, config_,
       PromotionOptions{.site = site_, .by = by_, .planned_from_cut = last_cut_.value_or(0)},
-      Promotion::Events{[](const SiteStatus&) { return true; }, done});
+      Promotion::Events{confirm, done});
+}
+
+void Switchover::check_swap(Callback<Status> done) {
+  auto ask_source = [this, done = std::move(done)](const Result<env::Entry>& entry) mutable {
+    if (!entry) return done(std::unexpected(entry.error()));
+    if (entry->revision != cancellations_.value_or(entry->revision)) {
+      return give_up("the switchover was cancelled");
+    }
+    source_.ask_afresh([this, done = std::move(done)](const Answers& answers) mutable {
+      // An earlier run's swap may have landed.
+      if (answers.highest.epoch().number() != epoch_) {
+        promotion_.reset();
+        return run();
+      }
+      if (ends_of_stopped_journals(answers) == stopped_at_) return done({});
+      give_up(fmt::format("site {} cannot show that it has taken no write since it was drained{}",
+                          old_site_, causes_of(summarize(config_, old_site_, answers))));
+    });
+  };
+  env_.etcd.get_latest(kCancellationKey, lifetime_.guard(std::move(ask_source)));
+}
+
+void Switchover::give_up(const std::string& why) {
+  if (is_overtaken_) return finish(fail("the sites have changed roles since this command began"));
+  finish(
+      fail("{}\nIf site {} takes no writes now, run this again, or with --cancel", why, old_site_));
 }
 
 void Switchover::hand_over(const wire::Epoch& epoch) {
@@ -153,6 +215,10 @@ void Switchover::hand_over(const wire::Epoch& epoch) {
   *order.mutable_enter() = epoch;
   give_order(source_, config_, old_site_, order, [this, epoch](const Result<SiteStatus>& fenced) {
     if (!fenced) return finish(std::unexpected(fenced.error()));
+    if (!epoch.is_planned() && fenced->role != wire::Role::kStandby) {
+      return finish(
+          fail("site {} is the source by a promotion: salvage and rejoin {}", site_, old_site_));
+    }
     if (fenced->wrote_until_fenced) {
       return finish(
           fail("site {0} took writes again before it was fenced, and {1} lacks them: "
@@ -183,8 +249,20 @@ void Switchover::cancel(bool is_forced) {
   call_off({});
 }
 
-// An interrupted run's swap may still be on its way to etcd, so the key's revision must move first.
 void Switchover::call_off(const Status& outcome) {
+  // If the key had moved, another cancellation has just done the same.
+  auto on_said = [this, outcome](const auto& said) {
+    said ? outrun_swaps(outcome) : resume_unless_promoted(outcome, std::unexpected(said.error()));
+  };
+  auto say_so = [this, on_said](const Result<env::Entry>& entry) {
+    if (!entry) return on_said(entry);
+    env_.etcd.compare_and_swap(kCancellationKey, entry->revision, by_, lifetime_.guard(on_said));
+  };
+  env_.etcd.get_latest(kCancellationKey, lifetime_.guard(say_so));
+}
+
+// An interrupted run's swap may still be on its way to etcd, so the key's revision must move first.
+void Switchover::outrun_swaps(const Status& outcome) {
   auto judge = [this, outcome](const Result<site::StoredRecord>& stored) {
     resume_unless_promoted(outcome, stored);
   };

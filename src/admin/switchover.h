@@ -4,10 +4,15 @@
 //
 // Each step follows from what the sites say, so it can be interrupted and run again. Until then, or
 // until it is cancelled, the source takes no writes. Destroying this object interrupts it.
+//
+// It may also stall, so each swap of the standby's record is checked after that record was read: no
+// cancellation has begun, and the source stands stopped where it was drained. A cancellation first
+// says that it has begun, and then moves the record's revision, so no checked swap outlives it.
 #pragma once
 
 #include <set>
 
+#include "admin/checked_etcd.h"
 #include "admin/promotion.h"
 
 namespace tidemark::admin {
@@ -37,12 +42,16 @@ class Switchover {
   void await_small_backlog();
   Status lacks_volumes(const SiteStatus& as_seen) const;
   void stop_engines(const SiteStatus& source);
+  void note_cancellations();
   void quiesce();
   void await_last_cut();
   void promote();
+  void check_swap(Callback<Status> done);
+  void give_up(const std::string& why);
   void hand_over(const wire::Epoch& epoch);
   void await_standby();
   void call_off(const Status& outcome);
+  void outrun_swaps(const Status& outcome);
   void resume_unless_promoted(const Status& outcome, const Result<site::StoredRecord>& stored);
   void resume_writes(Status outcome);
   void again(Nanos delay, void (Switchover::*step)());
@@ -56,10 +65,15 @@ class Switchover {
   Events events_;
   Survey standby_;
   Survey source_;
-  std::optional<std::uint64_t> last_cut_;  // Any cut from this on holds every write.
+  std::uint64_t epoch_ = 0;  // That it ends. Zero if it only finishes another run.
+  std::optional<env::Revision> cancellations_;  // Before it stopped the writes, if etcd answered.
+  std::optional<std::uint64_t> last_cut_;       // Any cut from this on holds every write
+  std::map<std::string, std::uint64_t> stopped_at_;  // up to these ends of the shards' journals.
   Nanos give_up_at_{};
+  bool is_overtaken_ = false;
   bool is_forced_ = false;
   bool spares_clients_ = false;
+  CheckedEtcd checked_etcd_{env_.etcd, [this](auto done) { check_swap(std::move(done)); }};
   std::unique_ptr<Promotion> promotion_;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;

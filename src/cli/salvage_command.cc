@@ -4,60 +4,12 @@
 #include "base/zeroes.h"
 #include "cli/command.h"
 #include "cli/long_run.h"
+#include "cli/salvage_folder.h"
 #include "history/divergence.h"
-#include "rejoin/change_files.h"
 #include "rejoin/salvage_reader.h"
 
 namespace tidemark::cli {
 namespace {
-
-// A shard's folder gets its name only when it is whole, so a second run skips just those.
-class ShardOutput {
- public:
-  static Result<ShardOutput> create(env::Disk& disk, const std::string& root,
-                                    const config::Shard& shard) {
-    ShardOutput output(disk, root, shard.name);
-    TRY(disk.remove(output.draft()));
-    for (const config::Volume& volume : shard.volumes) {
-      auto files = rejoin::ChangeFiles::open(disk, output.draft(), volume.name, volume.size);
-      TRY(files);
-      output.volumes_.emplace(volume_id(volume.name), std::move(*files));
-    }
-    return output;
-  }
-
-  Status add(const backlog::Piece& piece, ByteView data) {
-    bytes_ += data.size();
-    return volumes_.at(piece.extent.volume).add(piece, data);
-  }
-
-  std::uint64_t bytes() const { return bytes_; }
-
-  Status finish() {
-    std::uint64_t lost = 0;
-    for (auto& [id, volume] : std::exchange(volumes_, {})) {
-      TRY(volume.sync());
-      lost += volume.lost_bytes();
-    }
-    TRY(disk_.rename(draft(), root_ + "/" + shard_));
-    TRY(disk_.sync_folder(root_));
-    fmt::print("{}: {}{}\n", shard_, config::format_size(bytes_),
-               lost == 0 ? "" : ", of which bad blocks have lost " + config::format_size(lost));
-    std::fflush(stdout);
-    return {};
-  }
-
- private:
-  ShardOutput(env::Disk& disk, std::string root, std::string shard)
-      : disk_(disk), root_(std::move(root)), shard_(std::move(shard)) {}
-  std::string draft() const { return fmt::format("{}/{}.partial", root_, shard_); }
-
-  env::Disk& disk_;
-  std::string root_;
-  std::string shard_;
-  std::map<VolumeId, rejoin::ChangeFiles> volumes_;
-  std::uint64_t bytes_ = 0;
-};
 
 using Outputs = std::map<std::string, ShardOutput>;  // By shard.
 
@@ -108,16 +60,23 @@ Status salvage(const Invocation& invocation, const std::string& out) {
   env::Disk& disk = session.env().disk;
   const std::string root =
       fmt::format("{}/{}-epoch-{}", out, invocation.site, status.epoch.number() - 1);
+  const auto lock = claim_salvage_folder(disk, root, session.config().group, status.epoch);
+  TRY(lock);
   const admin::SiteStatus promoted = session.look_at(status.epoch.source_site());
+  std::map<std::string, ShardFolder> folders;
   std::vector<std::string> missing;
   std::vector<std::string> unserved;
   Outputs to_compare;
   for (const auto& [name, shard] : session.config().shards) {
-    if (disk.list(fmt::format("{}/{}", root, name))) continue;
     if (!status.node_of_shard.contains(name)) {
       missing.push_back(name);
       continue;
     }
+    const std::string& node = status.node_of_shard.at(name);
+    const auto end = rejoin::read_journal_end(session.env(), session.waiter(), node, name);
+    TRY(end);
+    const ShardFolder& folder = folders.try_emplace(name, disk, root, shard, *end).first->second;
+    if (folder.is_done()) continue;
     // Until it serves, it may not have gone back to its cut yet.
     const bool is_served = promoted.serving_shards.contains(name);
     if (promoted.epoch.number() != status.epoch.number() ||
@@ -125,11 +84,10 @@ Status salvage(const Invocation& invocation, const std::string& out) {
       unserved.push_back(name);
       continue;
     }
-    auto output = ShardOutput::create(disk, root, shard);
+    auto output = ShardOutput::create(folder);
     TRY(output);
     if (!status.epoch.has_back_to()) {
-      const Status listed =
-          export_uncommitted(session, status.node_of_shard.at(name), promoted, shard, *output);
+      const Status listed = export_uncommitted(session, node, promoted, shard, *output);
       if (listed) continue;
       if (listed.error().code != rejoin::kWritesUnlisted) return listed;
       if (!is_served) {
@@ -151,6 +109,17 @@ Status salvage(const Invocation& invocation, const std::string& out) {
   if (!missing.empty()) {
     return fail("no node is ready to give the writes of {}: start them, and run this again{}",
                 admin::name_a_few(missing), causes_of(status));
+  }
+  TRY(session.check_nothing_is_left_out(invocation.site));
+  std::vector<std::string> damaged;
+  for (const auto& [name, folder] : folders) {
+    if (folder.has_lost_writes()) damaged.push_back(name);
+  }
+  if (!damaged.empty()) {
+    return fail(
+        "bad blocks have lost writes of {}: see the lines that end in \"lost\". All others that {} "
+        "lacks are in {}",
+        admin::name_a_few(damaged), promoted.site, root);
   }
   fmt::print("The writes that {} lacks are in {}.\n", status.epoch.source_site(), root);
   return {};

@@ -4,16 +4,31 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <set>
+
 #include "config/change.h"
 #include "config/quantity.h"
 #include "etcd/aside.h"
-#include "group/lines.h"
 #include "os/log_sink.h"
 #include "os/tls_context.h"
 #include "pki/expiry.h"
 #include "pki/subject.h"
 
 namespace tidemark::cli {
+namespace {
+
+// Until the group has accepted a config: the file that all who answer run on, if there is one.
+const group::Edition* draft_of_all(const group::Replies& replies) {
+  if (replies.empty()) return nullptr;
+  const group::proto::Reply& first = replies.begin()->second;
+  auto is_alike = [&](const auto& entry) {
+    return entry.second.fingerprint() == first.fingerprint();
+  };
+  return std::ranges::all_of(replies, is_alike) ? &first.edition() : nullptr;
+}
+
+}  // namespace
 
 std::string Invocation::person() const {
   const char* before_sudo = secure_getenv("SUDO_USER");
@@ -45,7 +60,10 @@ Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation) {
   const auto file = load_site_file(invocation);
   TRY(file);
   auto session = open(invocation, *file);
-  if (session) TRY((*session)->take_group_config(*file, invocation.config_path, wire::kStallGrace));
+  TRY(session);
+  Session& opened = **session;
+  TRY(opened.take_group_config(*file, invocation.config_path, wire::kStallGrace));
+  if (opened.has_unlike_drafts_) TRY(opened.check_nothing_is_left_out(invocation.site));
   return session;
 }
 
@@ -93,33 +111,78 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
   return session;
 }
 
-Status Session::take_group_config(const config::Document& file, const std::string& path,
-                                  Nanos stall_grace) {
+group::Replies Session::ask_for_configs(const std::string& site, Nanos stall_grace) {
   group::Lines lines(env());
   group::proto::Request request;
   request.mutable_known();
-  group::Replies replies;
   // A node on an empty disk answers the command only once it has asked the group.
   for (const Nanos deadline = env().clock.steady() + 1500ms;; sleep(50ms)) {
-    replies = await<group::Replies>([&](auto done) {
-      lines.ask(config_.nodes_of(site_), request,
-                {.in_all = 1s, .after_an_edition = 50ms, .stall_grace = stall_grace}, done);
+    auto replies = await<group::Replies>([&](auto done) {
+      lines.ask(config_.nodes_of(site), request,
+                {.in_all = 1s, .after_an_edition = 250ms, .stall_grace = stall_grace}, done);
     });
     auto is_searching = [](const auto& entry) { return entry.second.is_searching(); };
-    if (std::ranges::none_of(replies, is_searching) || env().clock.steady() >= deadline) break;
+    if (std::erase_if(replies, is_searching) == 0 || env().clock.steady() >= deadline)
+      return replies;
   }
-  const group::Edition* latest = group::latest_in(replies);
-  if (latest == nullptr) return {};
-  auto held = group::open_edition(
-      *latest, [&](const std::string& text) { return config::parse_document(text, path); });
-  if (!held) return fail("the group's config cannot be read here: {}", held.error().message);
-  if (config::fingerprint(*held) != config::fingerprint(file)) {
+}
+
+Status Session::take_group_config(const config::Document& file, const std::string& path,
+                                  Nanos stall_grace) {
+  path_ = path;
+  std::optional<group::Edition> held;
+  std::uint64_t fingerprint = config::fingerprint(file);
+  // A later config may name more nodes, and they may hold a later one still.
+  for (std::vector<std::string> asked; asked != config_.nodes_of(site_);) {
+    asked = config_.nodes_of(site_);
+    const group::Replies replies = ask_for_configs(site_, stall_grace);
+    const group::Edition* latest = group::latest_in(replies);
+    if (latest == nullptr) latest = draft_of_all(replies);
+    has_unlike_drafts_ = latest == nullptr && !replies.empty();
+    if (latest == nullptr || (held && !group::is_later(*latest, *held))) break;
+    held = *latest;
+    auto next = open_edition(*held);
+    TRY(next);
+    fingerprint = config::fingerprint(*next);
+    config::keep_own_part(next->config, file.config);
+    config::overwrite(config_, std::move(next->config));
+    if (group::is_accepted(held->version())) group_text_ = held->text();
+  }
+  if (fingerprint != config::fingerprint(file)) {
     fmt::print(stderr, "tidemark: {} differs from the group's config, which is used instead\n",
                path);
   }
-  config::keep_own_part(held->config, file.config);
-  config::overwrite(config_, std::move(held->config));
-  group_text_ = std::move(held->text);
+  return {};
+}
+
+Result<config::Document> Session::open_edition(const group::Edition& edition) const {
+  auto document = group::open_edition(
+      edition, [this](const std::string& text) { return config::parse_document(text, path_); });
+  if (!document)
+    return fail("the group's config cannot be read here: {}", document.error().message);
+  return document;
+}
+
+Status Session::check_nothing_is_left_out(const std::string& site) {
+  std::map<std::string, std::uint64_t> sizes;
+  for (const auto& [name, shard] : config_.shards) {
+    for (const config::Volume& volume : shard.volumes) sizes[volume.name] = volume.size;
+  }
+  std::set<std::uint64_t> seen;
+  for (const auto& [node, reply] : ask_for_configs(site, wire::kStallGrace)) {
+    if (!seen.insert(reply.fingerprint()).second) continue;
+    const auto theirs = open_edition(reply.edition());
+    TRY(theirs);
+    for (const auto& [name, shard] : theirs->config.shards) {
+      for (const config::Volume& volume : shard.volumes) {
+        if (sizes[volume.name] >= volume.size) continue;
+        return fail(
+            "{} has volume {} with {}, which the config that this command began on lacks. Run it "
+            "again. If that does not help, see `tidemark config` and `tidemark reload`",
+            node, volume.name, config::format_size(volume.size));
+      }
+    }
+  }
   return {};
 }
 

@@ -7,6 +7,7 @@
 
 #include "admin/desk.h"
 #include "config/document.h"
+#include "group/lines.h"
 #include "os/await.h"
 
 namespace tidemark::cli {
@@ -40,6 +41,9 @@ class Session {
   // Replaces the config, which is that of `file`, with the latest that the site's nodes hold.
   Status take_group_config(const config::Document& file, const std::string& path,
                            Nanos stall_grace);
+  // Fails if a node of `site` has a volume, or a part of one, that this config lacks: the sites may
+  // differ, and a reload may have come since. Call it before speaking for every volume.
+  Status check_nothing_is_left_out(const std::string& site);
   // Of that config. Empty if no node that answered holds one.
   const std::string& group_text() const { return group_text_; }
   const std::string& site() const { return site_; }
@@ -64,7 +68,12 @@ class Session {
   admin::Desk::Await waiter();
 
  private:
+  group::Replies ask_for_configs(const std::string& site, Nanos stall_grace);
+  Result<config::Document> open_edition(const group::Edition& edition) const;
+
   config::Config config_;
+  std::string path_;  // Of the file.
+  bool has_unlike_drafts_ = false;
   std::string group_text_;
   std::string site_;
   spdlog::logger log_;

@@ -115,6 +115,10 @@ Status verify(const Invocation& invocation, const VerifyOptions& options) {
   if (tally.ranges != 0) say_what_is_left(tally, options);
   if (tally.repaired_bytes < tally.bytes) throw CLI::RuntimeError(kSitesDiffer);
   if (!outcome.problems.empty()) return fail("not everything was compared");
+  if (options.volumes.empty()) {
+    for (const auto& [site, unused] : session.config().sites)
+      TRY(session.check_nothing_is_left_out(site));
+  }
   if (tally.ranges == 0) fmt::print("The sites are equal.\n");
   return {};
 }

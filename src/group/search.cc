@@ -135,6 +135,11 @@ Status Search::check_draft(const Edition& draft) const {
     if (lacking->empty() && has_shards(env_.disk, seat_)) return {};
     return fail("it lacks data, and neither its site's etcd nor a node with a config answers");
   }
+  if (const wire::Epoch& epoch = findings_.record->epoch();
+      epoch.number() == 1 && epoch.source_site() != config.first_source) {
+    return fail("first_source is {}, and never changes: restart it with the right file",
+                epoch.source_site());
+  }
   // It would serve the shard blank, and the volumes may be another host's.
   const bool is_source = findings_.record->epoch().source_site() == seat_.self().site;
   for (const std::string& shard : *lacking) {

@@ -20,6 +20,7 @@ using Sizes = std::map<std::string, std::uint64_t>;
 
 struct LastOpened {
   std::uint64_t epoch = 0;
+  std::string source_site;
   Sizes volumes;
   std::set<VolumeId> ever_had;
 };
@@ -37,6 +38,7 @@ std::map<std::string, LastOpened> read_stores(env::Disk& disk, const config::Nod
     const auto state = wire::unpack<proto::ShardState>(superblock->state());
     if (!state || !state->has_record()) continue;  // It has never had a role.
     stores[name].epoch = state->record().epoch().number();
+    stores[name].source_site = state->record().epoch().source_site();
     for (const auto& volume : superblock->volumes()) {
       stores[name].volumes[volume.name()] = volume.size();
     }
@@ -99,7 +101,12 @@ Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const confi
                                                     const config::Node& self) {
   const auto stores = read_stores(disk, self);
   std::uint64_t epoch = 0;
-  for (const auto& [name, store] : stores) epoch = std::max(epoch, store.epoch);
+  for (const auto& [name, store] : stores) {
+    epoch = std::max(epoch, store.epoch);
+    if (store.epoch == 1 && store.source_site != config.first_source) {
+      return fail("first_source is {}", store.source_site);
+    }
+  }
   std::vector<std::string> lacking;
   for (const auto& [name, shard] : config.shards) {
     if (shard.home.at(self.site) == self.name && !stores.contains(name)) lacking.push_back(name);

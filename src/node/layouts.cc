@@ -205,7 +205,11 @@ void describe_volumes(const Copy& copy, const Layout& all, Lsn source_lsn, const
     if (volume == nullptr || ship::size_of(*volume) < configured.size) {
       status.add_pending_volumes(configured.name);
     }
-    if (volume == nullptr) continue;
+    if (volume == nullptr) {
+      // Its first copy has not even begun here, so a promotion would serve it blank.
+      if (copy.site() == wire::Role::kStandby) status.add_incomplete_volumes(configured.name);
+      continue;
+    }
     const Volume& stored = *ship::find_volume(all, configured.name);
     if (!is_whole(*volume, stored)) status.add_incomplete_volumes(configured.name);
     if (!was_always_whole(copy.disk.state(), stored) || !stored.restores().empty()) {

@@ -1,5 +1,7 @@
 #include "node/serving.h"
 
+#include <cerrno>
+
 #include "node/layouts.h"
 #include "wire/members.h"
 
@@ -63,8 +65,15 @@ void Serving::follow_second_copies() {
 }
 
 Status Serving::start_unreplicated() {
-  // What changes from now on is not tracked, so the next replicated run must compare.
-  TRY(copy_.disk.remove_backlogs());
+  // Its seal would stand, so the others would commit cuts without its writes. Nor could it be
+  // fenced.
+  const auto backlog = copy_.env.disk.list(copy_.disk.backlog_folder(copy_.epoch()));
+  if (backlog || copy_.epoch() > 1) {
+    return fail(
+        "it has been replicated, so it cannot serve with replication.enabled = false: turn that on "
+        "again, and restart this node");
+  }
+  if (backlog.error().code != ENOENT) return std::unexpected(backlog.error());
   primary_ = source::Primary::start_unreplicated(copy_.env, store());
   volumes_.emplace(copy_, *primary_);
   on_serving();

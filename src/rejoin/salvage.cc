@@ -2,6 +2,7 @@
 
 #include "base/rules.h"
 #include "ship/batch.h"
+#include "ship/protocol.h"
 #include "wire/record.h"
 
 namespace tidemark::rejoin {
@@ -32,7 +33,9 @@ void Salvage::on_request(wire::CallerId caller, const proto::SalvageRequest& req
   const auto [stream, is_new] = streams_.try_emplace(caller);
   if (is_new) {
     stream->second.since = request.since();
-    if (ends_before(store_, request.since())) stream->second.next_page.reset();
+    if (request.asks_for_end() || ends_before(store_, request.since())) {
+      stream->second.next_page.reset();
+    }
   }
   stream->second.unanswered.push_back(request.id());
   if (stream->second.unanswered.size() > 1) return;
@@ -84,6 +87,7 @@ void Salvage::send_error(wire::CallerId caller, const Error& error) {
 void Salvage::send(wire::CallerId caller, proto::SalvageReply reply, Bytes body) {
   Stream& stream = streams_.at(caller);
   reply.set_id(stream.unanswered.front());
+  *reply.mutable_end() = ship::to_wire(store_.position(store_.head()));
   stream.unanswered.pop_front();
   callers_.send(caller, wire::pack(reply, std::move(body)));
   if (!reply.has_batch()) stream.last_word = reply;

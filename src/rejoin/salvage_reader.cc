@@ -5,6 +5,33 @@
 #include "wire/caller.h"
 
 namespace tidemark::rejoin {
+namespace {
+
+using Caller = wire::Caller<proto::SalvageRequest, proto::SalvageReply>;
+
+Result<Caller::Answer> ask(Caller& caller, const admin::Desk::Await& await,
+                           const proto::SalvageRequest& request) {
+  Result<Caller::Answer> answer;
+  await([&](const std::function<void()>& done) {
+    caller.ask(request, {}, [&answer, done](Result<Caller::Answer> given) {
+      answer = std::move(given);
+      done();
+    });
+  });
+  return answer;
+}
+
+}  // namespace
+
+Result<wire::Position> read_journal_end(env::Env env, const admin::Desk::Await& await,
+                                        const std::string& node, const std::string& shard) {
+  Caller caller(env, {shard, node, salvage_service_of(shard), kSalvageVersion});
+  proto::SalvageRequest request;
+  request.set_asks_for_end(true);
+  const auto answer = ask(caller, await, request);
+  TRY(answer);
+  return answer->reply.end();
+}
 
 Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::string& node,
                     const admin::SiteStatus& promoted, const config::Shard& shard,
@@ -20,16 +47,9 @@ Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::st
   *request.mutable_since() = since->second;
   ship::VolumeSizes sizes;
   for (const config::Volume& volume : shard.volumes) sizes[volume_id(volume.name)] = volume.size;
-  using Caller = wire::Caller<proto::SalvageRequest, proto::SalvageReply>;
   Caller caller(env, {shard.name, node, salvage_service_of(shard.name), kSalvageVersion});
   while (true) {
-    Result<Caller::Answer> answer;
-    await([&](const std::function<void()>& done) {
-      caller.ask(request, {}, [&answer, done](Result<Caller::Answer> given) {
-        answer = std::move(given);
-        done();
-      });
-    });
+    const auto answer = ask(caller, await, request);
     TRY(answer);
     const auto& [reply, body] = *answer;
     if (reply.is_unlisted()) {

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <regex>
 #include <set>
@@ -83,12 +84,28 @@ Result<Bytes> issuers_for(const std::string& site, const config::Config& config)
   return certificates;
 }
 
-Status add_to_bundle(const Holder& holder, const config::Config& config, const fs::path& dir) {
+// An unedited copy that differs is older than the folder's config, and the hosts' bundles have it
+// too.
+bool has_operator_edited(const std::vector<Holder>& holders, const fs::path& dir) {
+  const fs::path path = holders.front().bundle / kConfig;
+  const auto text = read_file(path);
+  if (!text) return text.error().code != ENOENT;
+  if (read_file(dir / kConfig) == *text) return false;
+  std::error_code ignored;
+  return fs::last_write_time(path, ignored) > fs::last_write_time(dir / kConfig, ignored) ||
+         std::none_of(holders.begin() + 1, holders.end(), [&](const Holder& host) {
+           return read_file(host.bundle / kConfig) == *text;
+         });
+}
+
+Status add_to_bundle(const Holder& holder, const config::Config& config, const fs::path& dir,
+                     bool with_config) {
   const std::string& name = holder.subject.name;
   for (const std::string& file : {std::string("ca.crt"), name + ".key", name + ".crt"}) {
     TRY(copy_into(holder.bundle / "tls", dir / "tls" / file));
   }
-  if (holder.etcd_settings.empty()) return copy_into(holder.bundle, dir / kConfig);
+  if (holder.etcd_settings.empty())
+    return with_config ? copy_into(holder.bundle, dir / kConfig) : Status{};
   const auto admitted = issuers_for(holder.issuer, config);
   TRY(admitted);
   TRY(replace_file(holder.bundle / kEtcdIssuers, *admitted));
@@ -147,11 +164,19 @@ Result<config::Config> renew_bundles(const std::string& dir, std::chrono::days l
   }
   const auto holders = holders_of(*config, folder);
   TRY(holders);
+  const bool is_edited = has_operator_edited(*holders, folder);
   for (const Holder& holder : *holders) {
     TRY(pki::make_issuer(config->tls_dir, config->group, holder.issuer));
     TRY(pki::issue(config->tls_dir, holder.subject, life, holder.issuer));
     TRY(pki::inspect(config->tls_dir, holder.subject.name));  // Never hand out a bad one.
-    TRY(add_to_bundle(holder, *config, folder));
+    TRY(add_to_bundle(holder, *config, folder, !is_edited));
+  }
+  if (is_edited) {
+    return fail(
+        "{0}/operator/{1} has edits that {0}/{1} lacks, so only the certificates of the latter's "
+        "hosts were renewed, and no config was copied. Make the two the same, and run this again. "
+        "`tidemark config` prints the group's",
+        dir, kConfig);
   }
   TRY(write_scrape_targets(*config, folder));
   return config;

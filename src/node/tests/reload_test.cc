@@ -243,16 +243,21 @@ TEST_P(Reload, AStopInTheMiddleOfAChangeStillSeals) {
 
 TEST_P(Reload, ASwitchoverThatAnAddedVolumeOvertakesLetsWritesGoOn) {
   add_full_volume();
-  hand_to("west");
   std::optional<Status> outcome;
+  bool has_overtaken = false;
   auto add_at_the_last_moment = [&](const std::string& step) {
-    if (step.starts_with("Stopping writes")) std::ignore = group.hand("east-1", false);
+    if (!step.starts_with("Stopping writes")) return;
+    has_overtaken = true;
+    for (const std::string& node : group.file.nodes_of("west"))
+      std::ignore = group.hand(node, false);
+    std::ignore = group.hand("east-1", false);
   };
   admin::Switchover switchover(
       group.world.machine("console").env(), group.file, "west", "a test",
       {add_at_the_last_moment, [&](Status status) { outcome = std::move(status); }});
   switchover.run();
   ASSERT_TRUE(group.world.run_until([&] { return outcome.has_value(); }));
+  EXPECT_TRUE(has_overtaken);
   EXPECT_THAT(*outcome ? "" : outcome->error().message, HasSubstr("not have every volume"));
   EXPECT_OK(group.await_protection());
 }

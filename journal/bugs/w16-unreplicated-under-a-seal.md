@@ -1,0 +1,16 @@
+# W16: a node with replication off writes under its seal
+
+**How it showed.** One source node was restarted with `replication.enabled = false`. The leader stood in for it, and the
+standby committed a page without its log record, at a lag of 0.1 s.
+
+**Cause.** A clean stop seals the shard in etcd, and the unreplicated start never unsealed it.
+
+**Fix.** A shard that has a backlog folder, or is past epoch 1, stops and names the setting. Its seal stays true.
+
+**Test.** `test_a_replicated_shard_does_not_serve_with_replication_off` in `tests/test_older_files.py`. It failed before.
+
+**Not chosen.** Unsealing first. The node would still neither have its disk judged nor hear of a promotion.
+
+**Cost.** Replication can be off only in a group that never had it on.
+
+**Left open.** A node that has both an empty disk and the setting off asks nobody, so it cannot know of its past.

@@ -1,0 +1,121 @@
+// Commands that stall, and go on when what they had decided on is no longer so.
+#include "simulator/tests/scenario.h"
+
+namespace tidemark::simulator {
+namespace {
+
+using testing::HasSubstr;
+
+// Passes calls on to etcd, but stalls the first read, or the first swap, once it is armed.
+class StallingEtcd : public env::Etcd {
+ public:
+  explicit StallingEtcd(env::Env env) : env_(env) {}
+
+  env::Env env() { return {env_.clock, env_.loop, env_.disk, env_.network, *this, env_.log}; }
+  bool is_stalled() const { return static_cast<bool>(wake_); }
+  void wake() { std::exchange(wake_, {})(); }
+
+  bool stalls_a_read = false;
+  bool stalls_a_swap = false;
+
+  void get(const std::string& key, Callback<Result<env::Entry>> done) override {
+    pass(stalls_a_read,
+         [this, key, done = std::move(done)]() mutable { env_.etcd.get(key, std::move(done)); });
+  }
+  void get_latest(const std::string& key, Callback<Result<env::Entry>> done) override {
+    get(key, std::move(done));
+  }
+  void get_prefix(const std::string& prefix,
+                  Callback<Result<std::map<std::string, env::Entry>>> done) override {
+    env_.etcd.get_prefix(prefix, std::move(done));
+  }
+  void compare_and_swap(const std::string& key, env::Revision expected, Bytes value,
+                        Callback<Result<std::optional<env::Revision>>> done) override {
+    pass(stalls_a_swap,
+         [this, key, expected, value = std::move(value), done = std::move(done)]() mutable {
+           env_.etcd.compare_and_swap(key, expected, value, std::move(done));
+         });
+  }
+
+ private:
+  void pass(bool& stalls, Callback<> call) {
+    if (!std::exchange(stalls, false)) return call();
+    wake_ = std::move(call);
+  }
+
+  env::Env env_;
+  Callback<> wake_;
+};
+
+class StalledSwitchover : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.start(kLight));
+    cluster.oracle().expect_handover(true);
+  }
+
+  admin::Switchover make(StallingEtcd& etcd, const std::string& site) {
+    return {etcd.env(), cluster.config(), site, "the test",
+            {[](const std::string&) {}, [this](Status status) { outcome = std::move(status); }}};
+  }
+  Status await_stall(StallingEtcd& etcd) {
+    return cluster.await("the stall", [&] { return etcd.is_stalled(); });
+  }
+  std::string error_after_waking(StallingEtcd& etcd) {
+    etcd.wake();
+    EXPECT_OK(cluster.await("its end", [&] { return outcome.has_value(); }));
+    return !outcome || *outcome ? "" : outcome->error().message;
+  }
+
+  Cluster cluster{1, kTwoShards};
+  StallingEtcd east{cluster.console("east").env()};
+  StallingEtcd west{cluster.console("west").env()};
+  std::optional<Status> outcome;
+};
+
+TEST_F(StalledSwitchover, DoesNotPromoteAfterItWasCancelled) {
+  west.stalls_a_swap = true;
+  admin::Switchover stalled = make(west, "west");
+  stalled.run();
+  ASSERT_OK(await_stall(west));
+  cluster.console("west").begin_switchover(true);
+  ASSERT_OK(cluster.await_command("west"));
+  ASSERT_OK(cluster.read_back("east"));
+  cluster.run_for(500ms);
+
+  EXPECT_THAT(error_after_waking(west), HasSubstr("was cancelled"));
+  EXPECT_EQ(cluster.oracle().epoch().number(), 1);
+  EXPECT_OK(cluster.switch_over("west"));
+}
+
+TEST_F(StalledSwitchover, ThatHadNothingToDoBeginsNoLaterEpoch) {
+  east.stalls_a_read = true;
+  admin::Switchover stalled = make(east, "east");
+  stalled.run();
+  ASSERT_OK(await_stall(east));
+  ASSERT_OK(cluster.switch_over("west"));
+
+  EXPECT_THAT(error_after_waking(east), HasSubstr("have changed roles"));
+  EXPECT_EQ(cluster.oracle().epoch().number(), 2);
+}
+
+TEST_F(StalledSwitchover, DoesNotPromoteOverWritesThatAnotherRunHasStoppedAgain) {
+  west.stalls_a_swap = true;
+  admin::Switchover stalled = make(west, "west");
+  stalled.run();
+  ASSERT_OK(await_stall(west));
+  // As a cancellation does that cannot reach etcd.
+  admin::proto::Request order;
+  order.set_quiesce(false);
+  ASSERT_OK(cluster.desk().order("east", order));
+  ASSERT_OK(cluster.read_back("east"));
+  cluster.run_for(12s);
+  order.set_quiesce(true);
+  ASSERT_OK(cluster.desk().order("east", order));
+
+  EXPECT_THAT(error_after_waking(west), HasSubstr("has taken no write since"));
+  EXPECT_EQ(cluster.oracle().epoch().number(), 1);
+}
+
+}  // namespace
+}  // namespace tidemark::simulator
