@@ -16,6 +16,8 @@ constexpr int kMaxEtcdFailures = 4;
 constexpr int kMaxChoices = 25;
 constexpr int kMostWaitsForHome = 5;
 constexpr Nanos kWaitForHome = 20ms;
+constexpr int kMostWaitsForHistory = 30;
+constexpr Nanos kWaitForHistory = 100ms;
 constexpr std::uint64_t kCutsInFlight = 4;
 constexpr Nanos kPatience = 2s;
 constexpr Nanos kVotePatience = 4s;  // It takes two syncs. Both rounds fit in one freeze.
@@ -40,7 +42,21 @@ bool is_a_home_about_to_hold(const config::Config& config, const SiteStatus& sta
   });
 }
 
+std::string plan_of(const wire::Epoch& epoch) {
+  if (epoch.has_back_to()) return fmt::format("goes back to cut {}", epoch.back_to().number());
+  return fmt::format("takes cut {} and withholds {} volumes", epoch.parent_cut().number(),
+                     epoch.withheld_size());
+}
+
 }  // namespace
+
+std::vector<std::string> withheld_by(const config::Config& config, const SiteStatus& status,
+                                     const PromotionOptions& options) {
+  const auto listed = status.coverage.lacking_at(config, options.back_to.number());
+  std::set<std::string> lacking = options.lacking_volumes;
+  lacking.insert(listed.begin(), listed.end());
+  return whole_databases(config, lacking, status.coverage.database_of);
+}
 
 Promotion::Promotion(env::Env env, const config::Config& config, PromotionOptions options,
                      Events events)
@@ -121,6 +137,7 @@ void Promotion::offer(const Answers& answers) {
     return finish(std::unexpected(possible.error()));
   }
   if (!is_confirmed_ && !events_.confirm(status)) return finish(fail(kAddYes));
+  shown_cut_ = status.committed_cut;
   freeze();
 }
 
@@ -210,23 +227,28 @@ Status Promotion::check(const SiteStatus& status) const {
 }
 
 // A copy that was away or behind at the point, or when it was reserved, leaves the shard to the
-// other.
+// other. Code EAGAIN if one that has the point is behind.
 Status Promotion::choose_copies_with_history(SiteStatus& status, const Answers& answers) const {
   const std::uint64_t point = options_.back_to.number();
   if (point == 0 || !rule_holds("promote-only-pledged-copies")) return {};
   std::map<std::string, std::set<std::string>> able;  // By shard.
   for (const auto& [node, answer] : answers.nodes) {
     for (const proto::ShardStatus& copy : answer.shards()) {
-      const bool is_whole = copy.is_in_step() && !is_in_doubt(answer, copy, answers);
-      if (is_whole && copy.pledged_cut() == point) able[copy.name()].insert(node);
+      if (copy.pledged_cut() != point) continue;
+      std::set<std::string>& nodes = able[copy.name()];
+      if (copy.is_in_step() && !is_in_doubt(answer, copy, answers)) nodes.insert(node);
     }
   }
   for (auto& [shard, node] : status.node_of_shard) {
+    if (options_.lacking_shards.contains(shard) || !wire::is_member(answers.highest, shard))
+      continue;
+    const bool is_pledged = able.contains(shard);
     if (able[shard].empty()) {
-      return fail(
-          "nothing was changed: no copy of {} that is in step has kept its history for cut {}: run "
-          "this again",
-          shard, point);
+      return std::unexpected(Error{fmt::format("nothing was changed: no copy of {} that is in step "
+                                               "has kept its history for cut {}: run "
+                                               "this again",
+                                               shard, point),
+                                   is_pledged ? EAGAIN : 0});
     }
     if (!able[shard].contains(node)) node = *able[shard].begin();
   }
@@ -267,7 +289,11 @@ void Promotion::choose() {
       return wait_timer_->set(kWaitForHome);
     }
     if (const Status kept = choose_copies_with_history(status, picked); !kept) {
-      return finish(std::unexpected(kept.error()));
+      if (kept.error().code != EAGAIN || ++waits_for_history_ > kMostWaitsForHistory) {
+        return finish(std::unexpected(kept.error()));
+      }
+      --choices_;
+      return wait_timer_->set(kWaitForHistory);
     }
     // The time orders runs that share no node, which only --without-node allows.
     ballot_ = std::max<std::uint64_t>(ballot_ + 1, std::max(env_.clock.wall(), 0ns) / 1us);
@@ -288,15 +314,50 @@ void Promotion::propose(const wire::Epoch& fresh) {
     for (const auto& [node, answer] : answers.nodes) wire::raise(record, answer.record());
     const auto earlier = ballot.binding_proposal(record);
     if (!earlier) return finish(std::unexpected(earlier.error()));
+    if (*earlier && !is_as_shown((*earlier)->epoch(), fresh)) return call_off(**earlier, fresh);
     proto::Proposal proposal = earlier->value_or(proto::Proposal{});
-    proposal.set_ballot(ballot_);
     if (!proposal.has_epoch()) *proposal.mutable_epoch() = fresh;
     // The source may have written again since an earlier switchover was cancelled.
     proposal.mutable_epoch()->set_is_planned(fresh.is_planned());
-    if (options_.without_etcd) proposal.set_is_without_etcd(true);
-    hold_ballot(proposal, [this, epoch = proposal.epoch()](const Ballot&, const Answers&) {
-      options_.without_etcd ? enter(epoch) : swap_record(epoch);
+    put_to_vote(std::move(proposal));
+  });
+}
+
+bool Promotion::is_as_shown(const wire::Epoch& earlier, const wire::Epoch& fresh) const {
+  const std::uint64_t least = std::min(shown_cut_.value_or(0), fresh.parent_cut().number());
+  return earlier.back_to().number() == fresh.back_to().number() &&
+         (fresh.has_back_to() || earlier.parent_cut().number() >= least) &&
+         std::ranges::includes(fresh.withheld(), earlier.withheld());
+}
+
+// Once the key's revision has moved, an earlier run's swap can never land.
+void Promotion::call_off(const proto::Proposal& earlier, const wire::Epoch& fresh) {
+  proto::Proposal proposal;
+  *proposal.mutable_epoch() = fresh;
+  if (!earlier.is_without_etcd() && !options_.without_etcd) {
+    const auto record = stored_.exists() ? stored_.record : survey_.highest();
+    return swap(record, [this, proposal](env::Revision moved) {
+      stored_.revision = moved;
+      put_to_vote(proposal);
     });
+  }
+  const bool goes_back = earlier.epoch().has_back_to();
+  if (goes_back && options_.without_history) return put_to_vote(proposal);
+  finish(
+      fail("nothing was changed: an earlier promotion, which {}, may have taken effect, and etcd "
+           "cannot rule that out. Run this again with that one's {}",
+           plan_of(earlier.epoch()),
+           goes_back ? "--at (see `tidemark drill status`). If that point is gone, end that run "
+                       "and add --without-history"
+                     : "--image, and no --at"));
+}
+
+void Promotion::put_to_vote(proto::Proposal proposal) {
+  proposal.set_ballot(ballot_);
+  if (options_.without_etcd) proposal.set_is_without_etcd(true);
+  hold_ballot(proposal, [this, epoch = proposal.epoch()](const Ballot&, const Answers&) {
+    if (options_.without_etcd) return enter(epoch);
+    swap(wire::record_entering(epoch, options_.site), [this, epoch](auto) { enter(epoch); });
   });
 }
 
@@ -324,18 +385,18 @@ void Promotion::hold_ballot(const proto::Proposal& proposal,
   survey_.ask(order, kVotePatience, std::move(count));
 }
 
-void Promotion::swap_record(const wire::Epoch& epoch) {
-  auto on_swapped = [this, epoch](Result<std::optional<env::Revision>> swapped) {
-    if (swapped && *swapped) return enter(epoch);
+void Promotion::swap(const wire::SiteRecord& record, Callback<env::Revision> then) {
+  auto on_swapped = [this,
+                     then = std::move(then)](Result<std::optional<env::Revision>> swapped) mutable {
+    if (swapped && *swapped) return then(**swapped);
     if (!swapped && ++etcd_failures_ > kMaxEtcdFailures) {
       return finish(
           fail("etcd did not confirm the promotion ({}): run this again", swapped.error().message));
     }
     freeze();
   };
-  env_.etcd.compare_and_swap(site::kRecordKey, stored_.revision,
-                             wire::record_entering(epoch, options_.site).SerializeAsString(),
-                             lifetime_.guard(on_swapped));
+  env_.etcd.compare_and_swap(site::kRecordKey, stored_.revision, record.SerializeAsString(),
+                             lifetime_.guard(std::move(on_swapped)));
 }
 
 wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) const {
@@ -353,8 +414,12 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
   epoch.set_feeds_second_copies(
       !epoch.is_planned() && rule_holds("feed-the-second-copies") &&
       config_.copies_of(config_.shards.begin()->second, options_.site).size() > 1);
-  *epoch.mutable_members() = record.members().shards();
-  const auto withheld = status.coverage.lacking_at(config_, options_.back_to.number());
+  wire::SiteRecord covered = record;
+  for (const std::string& shard : options_.lacking_shards) {
+    wire::remove_member(covered, wire::shard_id(shard));
+  }
+  *epoch.mutable_members() = covered.members().shards();
+  const auto withheld = withheld_by(config_, status, options_);
   wire::set_withheld(epoch, withheld);
   if (!epoch.has_back_to() && !older_image_) {
     const auto partings = choose_partings(config_, picked, withheld, status.node_of_shard);
@@ -368,6 +433,13 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
 }
 
 void Promotion::enter(const wire::Epoch& epoch) {
+  const bool has_plan = shown_cut_ || options_.back_to.number() != 0;
+  if (has_plan && epoch.back_to().number() != options_.back_to.number()) {
+    return finish(
+        fail("another promotion of site {} came first, which {}. `tidemark promote --yes` "
+             "finishes that one",
+             options_.site, plan_of(epoch)));
+  }
   if (fence_ == Fence::kNotBegun && rule_holds("promote-fences-what-it-reaches")) {
     fence_ = Fence::kBegun;
     other_site_.fence(epoch, [this](Answers answers) {

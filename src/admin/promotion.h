@@ -36,9 +36,16 @@ struct PromotionOptions {
   // For a switchover: any cut from this on holds all that the source acknowledged.
   std::uint64_t planned_from_cut = 0;
   wire::CutName back_to;  // If set: a point of the history, from history::SiteDrill::reserve().
-  // A shard that cannot go back after all keeps its volumes as they are, withheld.
+  // What that point lacks. Such a shard is promoted as if it were detached.
+  std::set<std::string> lacking_shards;
+  std::set<std::string> lacking_volumes;
+  // A shard that cannot go back after all keeps its volumes as they are, withheld. An earlier run
+  // that was to go back, and that no node has begun, is overruled.
   bool without_history = false;
 };
+
+std::vector<std::string> withheld_by(const config::Config& config, const SiteStatus& status,
+                                     const PromotionOptions& options);
 
 class Promotion {
  public:
@@ -71,8 +78,11 @@ class Promotion {
   void freeze();
   void choose();
   void propose(const wire::Epoch& fresh);
+  bool is_as_shown(const wire::Epoch& earlier, const wire::Epoch& fresh) const;
+  void call_off(const proto::Proposal& earlier, const wire::Epoch& fresh);
+  void put_to_vote(proto::Proposal proposal);
+  void swap(const wire::SiteRecord& record, Callback<env::Revision> then);
   void hold_ballot(const proto::Proposal& proposal, Callback<const Ballot&, const Answers&> then);
-  void swap_record(const wire::Epoch& epoch);
   wire::Epoch epoch_after(const Answers& picked, SiteStatus status) const;
   void enter(const wire::Epoch& epoch);
   void skip_rollback(const wire::Epoch& epoch);
@@ -86,6 +96,7 @@ class Promotion {
   Survey survey_;
   OtherSite other_site_;
   std::optional<wire::CutName> older_image_;  // That is promoted in place of the committed cut.
+  std::optional<std::uint64_t> shown_cut_;
   bool is_confirmed_ = false;
   bool has_entered_ = false;
   enum class Fence { kNotBegun, kBegun, kDone } fence_ = Fence::kNotBegun;
@@ -96,6 +107,7 @@ class Promotion {
   int etcd_failures_ = 0;
   int choices_ = 0;
   int waits_ = 0;
+  int waits_for_history_ = 0;
   std::unique_ptr<env::Timer> wait_timer_ = env_.loop.timer([this] { choose(); });
   Lifetime lifetime_;
 };

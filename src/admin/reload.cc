@@ -167,7 +167,7 @@ class Reload {
     for (const std::string& line : changes_) desk_.say("Will " + line + ".");
     for (const std::string& line : removals_) desk_.say("Will " + line + ".");
     if (!removals_.empty()) {
-      desk_.say("What is removed is no longer served or protected. No file is deleted.");
+      desk_.say("What is removed is no longer served or protected. No volume's file is deleted.");
     }
     if (changes_.empty() && removals_.empty()) desk_.say("The file changes nothing.");
   }

@@ -22,6 +22,12 @@ std::string describe(const history::proto::Point& point) {
                      history::format_moment(point.unix_ms() * 1ms));
 }
 
+// `promote --at` would take that time for an earlier point.
+std::string describe(const config::Config& config, const DrillStatus& drill) {
+  if (drill.is_listed || config.history.window == 0ns) return describe(drill.point);
+  return fmt::format("cut {}, which is not taken from the history", drill.point.cut().number());
+}
+
 DrillStatus inspect(Session& session, SiteDrill& drill) {
   const auto status = session.await<DrillStatus>([&](auto done) { drill.inspect(done); });
   for (const std::string& problem : status.problems) fmt::print(stderr, "{}\n", problem);
@@ -52,7 +58,10 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
     }
   }
   fmt::print(stderr, "A drill is running at {}. What is written to it will be thrown away.\n",
-             describe(status->point));
+             describe(session.config(), *status));
+  for (const auto& [name, shard] : session.config().shards) {
+    if (!status->node_of.contains(name)) fmt::print(stderr, "That cut lacks shard {}.\n", name);
+  }
   return {};
 }
 
@@ -76,8 +85,9 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
   const DrillStatus status = inspect(session, drill);
   if (!status.node_of.empty()) {
     fmt::print("A drill is running at {}, on {} of {} shards: {} written, {} of disk used.\n",
-               describe(status.point), status.node_of.size(), session.config().shards.size(),
-               config::format_size(status.written_bytes), config::format_size(status.used_bytes));
+               describe(session.config(), status), status.node_of.size(),
+               session.config().shards.size(), config::format_size(status.written_bytes),
+               config::format_size(status.used_bytes));
   } else {
     fmt::print("No drill is running{}.\n", status.silent_copies == 0 ? "" : " where nodes answer");
   }
@@ -91,7 +101,8 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
 
 }  // namespace
 
-Result<wire::CutName> reserve_point(Session& session, const std::string& at, bool is_pledge) {
+Result<history::Reservation> reserve_point(Session& session, const std::string& at,
+                                           bool is_pledge) {
   const auto moment = history::parse_moment(at, session.env().clock.wall());
   TRY(moment);
   const wire::SiteRecord record = session.desk().ask(session.site()).highest;
@@ -101,21 +112,21 @@ Result<wire::CutName> reserve_point(Session& session, const std::string& at, boo
     }
     fmt::print("Site {} was already promoted, at cut {}.\n", session.site(),
                record.epoch().back_to().number());
-    return wire::CutName{};
+    return history::Reservation{};
   }
   fmt::print(stderr, "Checking the history back to {}...\n", history::format_moment(*moment));
   SiteDrill drill(session.env(), session.config(), session.site());
-  const auto point = session.await<Result<history::proto::Point>>(
+  const auto past = session.await<Result<history::Reservation>>(
       [&](auto done) { drill.reserve(*moment, is_pledge, done); });
-  TRY(point);
+  TRY(past);
   fmt::print(
       "Site {} goes back to {}.\nPromoting it there discards its history, and every write since: "
       "those of the last {}.\nSite {} will be fenced, and refuse writes.\n",
-      session.site(), describe(*point),
-      config::format_duration(session.env().clock.wall() - point->unix_ms() * 1ms),
+      session.site(), describe(past->point),
+      config::format_duration(session.env().clock.wall() - past->point.unix_ms() * 1ms),
       record.epoch().source_site());
   std::fflush(stdout);
-  return point->cut();
+  return past;
 }
 
 void add_drill_commands(CLI::App& app) {

@@ -2,12 +2,12 @@
 #pragma once
 
 #include "cli/command.h"
-#include "wire/common.pb.h"
+#include "history/site_drill.h"
 
 namespace tidemark::cli {
 
 // For a promotion at a past time: finds its cut, has the nodes keep it, and says what is lost. No
 // cut if the site is already the source at such a cut, and the promotion only has to be finished.
-Result<wire::CutName> reserve_point(Session& session, const std::string& at, bool is_pledge);
+Result<history::Reservation> reserve_point(Session& session, const std::string& at, bool is_pledge);
 
 }  // namespace tidemark::cli

@@ -86,7 +86,8 @@ void add_group_commands(CLI::App& app) {
   CLI::App& reload = add_site_command(
       app, "reload", "Make this file the config of every node in both sites",
       [options](const Invocation& invocation) { return reload_file(invocation, *options); });
-  reload.add_flag("--yes", options->yes, "Allow removals. No file is deleted");
+  reload.add_flag("--yes", options->yes,
+                  "Allow removals, and a shorter history. No volume's file is deleted");
   reload.add_flag("--dry-run", options->dry_run, "Only check the file, and say what would change");
 
   add_site_command(app, "config", "Print the config that the site's nodes run on", print_config);

@@ -88,20 +88,32 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
       return fail("site {} has no node \"{}\"", invocation.site, node);
     }
   }
-  const auto back_to =
-      options.at ? reserve_point(session, *options.at, options.yes) : wire::CutName{};
-  TRY(back_to);
+  const auto past =
+      options.at ? reserve_point(session, *options.at, options.yes) : history::Reservation{};
+  TRY(past);
+  const admin::PromotionOptions wanted{.site = invocation.site,
+                                       .by = invocation.person(),
+                                       .image = options.image,
+                                       .without_etcd = options.without_etcd,
+                                       .without_nodes = options.without_nodes,
+                                       .back_to = past->point.cut(),
+                                       .lacking_shards = past->lacking_shards,
+                                       .lacking_volumes = past->lacking_volumes,
+                                       .without_history = options.without_history && options.yes};
   auto confirm = [&](const admin::SiteStatus& status) {
     if (options.image == admin::Image::kBeforeRejoin) {
       say_what_a_fork_loses(status, session.env().clock.wall());
     } else if (!options.at) {
       say_what_is_lost(status);
+      if (session.config().history.window != 0ns) {
+        fmt::print("It also discards the site's history. To go back in that, use --at.\n");
+      }
     }
     if (status.newest && status.newest->cut > status.committed_cut) {
       fmt::print("That is the whole image. The newest, cut {}, would withhold {}: see --image.\n",
                  status.newest->cut, admin::name_a_few(status.newest->left_behind));
     }
-    const auto lacking = status.coverage.lacking_at(session.config(), back_to->number());
+    const auto lacking = admin::withheld_by(session.config(), status, wanted);
     if (!lacking.empty()) {
       fmt::print("These volumes are not part of that cut, and will be withheld: {}.\n",
                  fmt::join(lacking, ", "));
@@ -109,13 +121,6 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
     std::fflush(stdout);
     return options.yes;
   };
-  const admin::PromotionOptions wanted{.site = invocation.site,
-                                       .by = invocation.person(),
-                                       .image = options.image,
-                                       .without_etcd = options.without_etcd,
-                                       .without_nodes = options.without_nodes,
-                                       .back_to = *back_to,
-                                       .without_history = options.without_history && options.yes};
   std::optional<admin::Promotion> promotion;
   auto run = [&] {
     return session.await<Result<wire::Epoch>>([&](auto done) {
@@ -135,6 +140,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
   TRY(epoch);
   fmt::print("Site {} is the source of epoch {}, and its exports take writes.\n", invocation.site,
              epoch->number());
+  if (epoch->has_back_to()) fmt::print("It went back to cut {}.\n", epoch->back_to().number());
   say_what_is_set_aside(session.config(), *epoch);
   say_what_is_fenced(session.config().other_site(invocation.site), promotion->fenced());
   return {};

@@ -76,6 +76,20 @@ void compare_homes(const Config& before, const Config& after, Change& change) {
   }
 }
 
+void compare_history(const History& before, const History& after, Change& change) {
+  if (before.window == 0ns) return;
+  if (after.window == 0ns) {
+    change.removals.emplace_back("delete the standby's history");
+  } else if (after.window < before.window) {
+    change.removals.push_back(fmt::format("delete the standby's history from before the last {}",
+                                          format_duration(after.window)));
+  }
+  if (after.window != 0ns && after.size < before.size) {
+    change.removals.push_back(fmt::format("delete the standby's history beyond {} for each shard",
+                                          format_size(after.size)));
+  }
+}
+
 // A node that comes or goes has one line, and not one for each of its keys.
 void compare_settings(const Document& before, const Document& after, Change& change) {
   auto is_of_one_node_only = [&](const std::string& key) {
@@ -140,6 +154,7 @@ Result<Change> find_change(const Document& before, const Document& after) {
   compare_names("shard", old.shards, next.shards, change);
   TRY(compare_volumes(old, next, change));
   compare_homes(old, next, change);
+  compare_history(old.history, next.history, change);
   compare_settings(before, after, change);
   return change;
 }

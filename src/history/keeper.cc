@@ -5,6 +5,7 @@
 
 #include "base/rules.h"
 #include "history/protocol.h"
+#include "ship/layout.h"
 
 namespace tidemark::history {
 namespace {
@@ -16,10 +17,23 @@ constexpr Nanos kRestInterval = 20ms;
 constexpr std::uint64_t kJournalsKeptFree = 4;
 // A cut is dated by a moment just before it. It came no later than this after that moment.
 constexpr Nanos kDatingSlack = 1s;
+// Its age is overstated by up to twice the drift on each of three clocks: the source's, that of the
+// copy which passed it on, and this one.
+constexpr std::int64_t kAgeErrorDivisor = ship::kDriftDivisor / 6;
+constexpr int kMostMembersInPoint = 400;  // A layer's header has one page.
 
 bool reaches(const wire::CutName& cut, const wire::CutName& wanted) {
   return cut.number() >= wanted.number() &&
          (cut.term() != wanted.term() || cut.time_ns() >= wanted.time_ns());
+}
+
+// A shard that is left behind is waited for, so a point without it is not whole.
+wire::Members members_of(const wire::SiteRecord& record) {
+  wire::Members members;
+  const bool is_recorded = record.members().version() != 0;
+  *members.mutable_shards() = is_recorded ? record.members().shards() : record.epoch().members();
+  members.mutable_shards()->MergeFrom(record.members().whole().left_behind());
+  return members.shards_size() <= kMostMembersInPoint ? members : wire::Members{};
 }
 
 }  // namespace
@@ -91,6 +105,10 @@ void Keeper::leave(const Error& reason) {
   role_.renew();
 }
 
+void Keeper::discard_history() {
+  if (window_ && window_->bytes() != 0) window_->discard("the site is promoted");
+}
+
 void Keeper::forget_history() {
   window_.reset();
   kept_.follow({});
@@ -116,10 +134,11 @@ void Keeper::on_stored(const ship::Commitment& stored, Callback<> apply) {
     };
     return;
   }
-  auto pass = [this](const ship::proto::HeldCut& held) {
+  auto pass = [this, members = members_of(stored.record)](const ship::proto::HeldCut& held) {
     // An earlier one has been folded into staging, or applied in a first copy.
     if (Lsn{held.lsn()} < store_.scheduled()) return;
-    const proto::Point point = point_of(held);
+    proto::Point point = point_of(held);
+    *point.mutable_members() = members;
     if (!is_second_copy_) window_->on_cut(point, Lsn{held.lsn()});
     offer(point, Lsn{held.lsn()});
   };
@@ -162,8 +181,22 @@ proto::Point Keeper::point_of(const ship::proto::HeldCut& held) const {
   proto::Point point;
   *point.mutable_cut() = held.cut().name();
   point.set_source_lsn(held.source_position().lsn());
-  point.set_unix_ms((env_.clock.wall() - std::max(age - kDatingSlack, 0ns)) / 1ms);
+  const Nanos least_age = std::max(age - age / kAgeErrorDivisor - kDatingSlack, 0ns);
+  point.set_unix_ms((env_.clock.wall() - least_age) / 1ms);
   return point;
+}
+
+ship::VolumeSizes Keeper::volumes_at(const proto::Point& point) const {
+  const Lsn lsn{point.has_source_lsn() ? point.source_lsn() : UINT64_MAX};
+  const ship::proto::Layout then = ship::layout_at(layout_(), lsn);
+  ship::VolumeSizes sizes;
+  for (const ship::proto::Volume& volume : then.volumes()) {
+    const VolumeId id = volume_id(volume.name());
+    const auto size = store_.volume_size(id);
+    if (!size || !volume.has_whole_from() || store_.reborn_as(id) > volume.born()) continue;
+    sizes[id] = std::min(*size, ship::size_of(volume));
+  }
+  return sizes;
 }
 
 void Keeper::offer(const proto::Point& point, Lsn lsn) {
@@ -195,10 +228,11 @@ Result<std::shared_ptr<Snapshot>> Keeper::take_snapshot(const proto::Point& poin
 
 Result<std::shared_ptr<nbd::Export>> Keeper::open(const std::string& name) {
   const std::string volume = volume_of_export(name);
-  const auto size = store_.volume_size(volume_id(volume));
-  if (drill_ && size &&
-      name == drill_export_name(drill_->snapshot().point().cut().number(), volume)) {
-    return drill_->open(volume_id(volume), *size);
+  if (drill_ && name == drill_export_name(drill_cut(), volume)) {
+    const ship::VolumeSizes sizes = volumes_at(drill_->snapshot().point());
+    const auto size = sizes.find(volume_id(volume));
+    if (size != sizes.end()) return drill_->open(size->first, size->second);
+    return std::unexpected(Error{"the drill's cut lacks this volume", EPERM});
   }
   const bool has_ended = !drill_ended_because_.empty();
   return std::unexpected(
@@ -233,7 +267,11 @@ void Keeper::watch() {
   if (inbox_ != nullptr) window_->expire();
   const bool has_history = inbox_ != nullptr && window_->bytes() != 0;
   const bool has_views = drill_ || !callers_.empty() || (last_commit_ && last_commit_->has_view());
-  if (has_views || has_history) yield_to_replication();
+  if (has_views || has_history) {
+    yield_to_replication();
+  } else {
+    checks_behind_ = 0;
+  }
   const bool keeps_history = inbox_ != nullptr && config_.history.window != 0ns;
   if (has_views || keeps_history) watch_timer_->set(kWatchInterval);
 }
@@ -241,7 +279,7 @@ void Keeper::watch() {
 void Keeper::yield_to_replication() {
   const bool has_history = inbox_ != nullptr && window_->bytes() != 0;
   const std::uint64_t capacity = store_.capacity();
-  const std::uint64_t free = env_.disk.free_bytes(folder_).value_or(0);
+  const std::uint64_t free = env_.disk.free_bytes(folder_).value_or(UINT64_MAX);
   if (store_.space_wanted() != 0 || free < kJournalsKeptFree * capacity) {
     const std::string reason = "the disk is nearly full, and replication comes first";
     if (!end_views({reason, ENOSPC}) && has_history) window_->give_up_oldest(reason);
@@ -251,21 +289,26 @@ void Keeper::yield_to_replication() {
   const Lsn limit = image_ ? Lsn{image_->lsn()} : store_.durable();
   const bool is_behind =
       store_.applied() < limit && store_.head() - store_.applied() > capacity / 4 * 3;
-  checks_behind_ = is_behind ? checks_behind_ + 1 : 0;
-  if (checks_behind_ < kMaxChecksBehind) return;
-  checks_behind_ = 0;
-  const std::string reason = "the disk is too slow for it, and replication comes first";
-  if (!end_views({reason, EIO}) && has_history) window_->give_up_all(reason);
+  checks_behind_ = is_behind ? std::min(checks_behind_ + 1, kMaxChecksBehind) : 0;
+  if (checks_behind_ == kMaxChecksBehind &&
+      end_views({"the disk is too slow for it, and replication comes first", EIO})) {
+    checks_behind_ = 0;
+  }
+}
+
+std::string Keeper::history_problem() const {
+  if (inbox_ == nullptr || is_second_copy_) return "";
+  if (const std::string loss = window_->loss(); !loss.empty()) {
+    return fmt::format("{} has lost history from inside the window: {}", node_, loss);
+  }
+  if (checks_behind_ < kMaxChecksBehind || window_->bytes() == 0) return "";
+  return node_ + " is slow to save old content for the history, and replication waits for that";
 }
 
 std::optional<Lsn> Keeper::source_lsn_of(const wire::CutName& cut) const {
-  if (!window_) return std::nullopt;
-  for (const proto::Point& point : window_->points()) {
-    if (wire::cut_of(point.cut()) == wire::cut_of(cut) && point.has_source_lsn()) {
-      return Lsn{point.source_lsn()};
-    }
-  }
-  return std::nullopt;
+  const auto point = window_ ? window_->point_at(cut) : std::nullopt;
+  if (!point || !point->has_source_lsn()) return std::nullopt;
+  return Lsn{point->source_lsn()};
 }
 
 std::uint64_t Keeper::pledged_cut() const {
@@ -275,17 +318,21 @@ std::uint64_t Keeper::pledged_cut() const {
 void Keeper::roll_back(const wire::CutName& cut, Callback<Status> done) {
   if (cut.number() == 0) return done({});
   if (!window_) return done(fail("it keeps no history"));
-  auto restore = [this, done = std::move(done)](Result<LayerFiles> layers) mutable {
+  auto restore = [this, cut, done = std::move(done)](Result<LayerFiles> layers) mutable {
     if (!layers) return done(std::unexpected(layers.error()));
-    std::set<VolumeId> present;
-    for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
-      present.insert(volume_id(volume.name));
-    }
+    const auto point = window_->point_at(cut);
+    if (!point) return done(fail("its history does not hold cut {}", cut.number()));
+    // The layers know a volume only by its name, which a later one may have taken.
+    ship::VolumeSizes present = volumes_at(*point);
+    for (auto& [id, size] : present) size = *store_.volume_size(id);
     rewrite(
         [present, &disk = env_.disk, layers = std::move(*layers)](store::Image& image) {
           auto mend = [&](const Extent& extent, ByteView data) {
-            // The history still has the volumes that a reload has removed since.
-            return present.contains(extent.volume) ? image.mend(extent, data) : Status{};
+            const auto size = present.find(extent.volume);
+            const bool counts = size != present.end() && extent.offset < size->second;
+            if (!counts) return Status{};
+            const std::uint64_t length = std::min(extent.length, size->second - extent.offset);
+            return image.mend({extent.volume, extent.offset, length}, data.substr(0, length));
           };
           return replay_backwards(disk, layers, mend);
         },
@@ -329,6 +376,14 @@ void Keeper::rewrite(std::function<Status(store::Image&)> work, Callback<Status>
 
 void Keeper::describe(admin::proto::ShardStatus& status) const {
   if (received_at_) status.set_silence_ns((env_.clock.boot() - *received_at_).count());
+  if (status.problem().empty()) status.set_problem(history_problem());
+  if (inbox_ != nullptr && config_.history.window != 0ns) {
+    // That is only since when this copy has had it. The layout tells better, unless it was
+    // restored.
+    for (const ship::proto::Volume& volume : layout_().volumes()) {
+      if (volume.restores().empty()) status.mutable_whole_since_cut()->erase(volume.name());
+    }
+  }
   if (!status.has_keeping()) return;
   kept_.describe(*status.mutable_keeping());
   status.mutable_keeping()->set_free_bytes(env_.disk.free_bytes(folder_).value_or(0));

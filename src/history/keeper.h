@@ -1,7 +1,7 @@
 // One copy of a shard's views, drill and history, in either role, and the service that orders them.
 //
-// None of them may cost replication anything that it needs: when the disk is short or the applier
-// cannot keep up, views end first and then the history, unless a promotion has been pledged that.
+// When the applier cannot keep up, views end, and replication waits for the history. When the disk
+// is short, views end first and then the oldest points, unless a promotion has been pledged those.
 // Kept cuts are never given up. Loop thread only.
 #pragma once
 
@@ -42,6 +42,8 @@ class Keeper {
   // The point that its history was checked back to, and is kept for. Zero if there is none.
   std::uint64_t pledged_cut() const;
 
+  // --- In a promotion that does not go back in it, once that is durable.
+  void discard_history();
   // --- In a promotion, once the journal ends at the apply limit. Returns the volumes to `cut`,
   // durably, or calls back at once if that is no cut. May be repeated after a crash.
   void roll_back(const wire::CutName& cut, Callback<Status> done);
@@ -91,11 +93,15 @@ class Keeper {
   Status pin_past(wire::CallerId id, const wire::CutName& cut);
   std::vector<wire::Parting> partings_before(const wire::CutName& cut) const;  // Newest first.
   void go_back_to_kept(wire::CallerId id, const std::vector<wire::Parting>& cuts);
+  void reply_reserved(wire::CallerId id, const wire::CutName& cut, const Status& outcome);
   void reserve(const wire::CutName& cut, store::OnBad on_bad, Callback<Status> done);
   void pledge(const wire::CutName& cut, store::OnBad on_bad, Callback<Status> done);
   void offer(const proto::Point& point, Lsn lsn);
   Result<std::shared_ptr<Snapshot>> take_snapshot(const proto::Point& point, Lsn lsn);
   proto::Point point_of(const ship::proto::HeldCut& held) const;
+  // The volumes that were whole at the point and still have the same file, with their sizes then.
+  ship::VolumeSizes volumes_at(const proto::Point& point) const;
+  std::string history_problem() const;
 
   void when_at_rest(Callback<> then);
   void rewrite(std::function<Status(store::Image&)> work, Callback<Status> done);

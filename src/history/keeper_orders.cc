@@ -42,8 +42,12 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
   const bool reads_the_past = request.pin().has_back_to() || request.has_read();
   proto::Reply answer;
   if (request.order_case() == proto::Request::ORDER_NOT_SET) {
+    Bytes members;
     for (proto::Point& point :
          inbox_ != nullptr ? window_->points() : std::vector<proto::Point>{}) {
+      const Bytes before = std::exchange(members, point.members().SerializeAsString());
+      point.mutable_members();
+      if (before == members) point.clear_members();
       *answer.mutable_state()->add_points() = std::move(point);
     }
   } else if (!service_.peer(id).is_operator &&
@@ -64,7 +68,9 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
   } else if (request.has_hold()) {
     hold();
   } else if (request.has_reserve()) {
-    auto done = [this, id](const Status& kept) { reply(id, kept); };
+    auto done = [this, id, cut = request.reserve()](const Status& kept) {
+      reply_reserved(id, cut, kept);
+    };
     const store::OnBad on_bad = on_bad_of(request);
     request.is_pledge() ? pledge(request.reserve(), on_bad, done)
                         : reserve(request.reserve(), on_bad, done);
@@ -223,10 +229,8 @@ Status Keeper::pin_past(wire::CallerId id, const wire::CutName& cut) {
     go_back_to_kept(id, back);
     return {};
   }
-  const std::vector<proto::Point> points = window_->points();
-  const auto point = std::ranges::find(points, wire::cut_of(cut),
-                                       [](const auto& held) { return wire::cut_of(held.cut()); });
-  if (point == points.end()) return fail("its history does not hold cut {}", cut.number());
+  const auto point = window_->point_at(cut);
+  if (!point) return fail("its history does not hold cut {}", cut.number());
   const auto snapshot = take_snapshot(*point, Lsn{image_->lsn()});
   TRY(snapshot);
   callers_.at(id).snapshot = *snapshot;
@@ -273,6 +277,18 @@ void Keeper::go_back_to_kept(wire::CallerId id, const std::vector<wire::Parting>
   };
   callers_.at(id).snapshot->run(kTurnBytes, std::move(go_back),
                                 [this, id](const Status& status) { reply(id, status); });
+}
+
+void Keeper::reply_reserved(wire::CallerId id, const wire::CutName& cut, const Status& outcome) {
+  if (!outcome) return reply(id, outcome);
+  const auto point = window_->point_at(cut);
+  if (!point) return reply(id, fail("its history does not hold cut {}", cut.number()));
+  const ship::VolumeSizes whole = volumes_at(*point);
+  proto::Reply answer;
+  for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
+    if (!whole.contains(volume_id(volume.name))) answer.add_lacking(volume.name);
+  }
+  send(id, std::move(answer));
 }
 
 void Keeper::reserve(const wire::CutName& cut, store::OnBad on_bad, Callback<Status> done) {
@@ -360,6 +376,7 @@ proto::State Keeper::state_of_standby() const {
   *state.mutable_newest() = inbox_->commitment().record.committed();
   state.set_received_lsn(std::to_underlying(ship::reach_of(inbox_->newest())));
   state.set_history_bytes(window_->bytes());
+  state.set_is_outsider(!wire::is_member(inbox_->commitment().record, shard_));
   if (!image_) return state;
   describe_volumes(Lsn{image_->source_position().lsn()}, state);
   describe_partings(state);

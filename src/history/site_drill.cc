@@ -1,11 +1,12 @@
 #include "history/site_drill.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <ranges>
 #include <set>
 
+#include "admin/coverage.h"
 #include "base/rules.h"
-#include "history/moment.h"
 #include "site/coordinator.h"
 #include "wire/pack.h"
 #include "wire/record.h"
@@ -16,6 +17,7 @@ namespace {
 constexpr Nanos kPatience = 5s;
 constexpr Nanos kWaitForPoint = 50ms;
 constexpr int kMostWaitsForPoint = 20;
+constexpr int kMostWaitsForHolder = 400;
 constexpr Nanos kHistoryPatience = 1h;  // A silent copy closes the channel long before.
 constexpr Nanos kEtcdPatience = 300ms;
 constexpr int kMaxAttempts = 4;
@@ -46,13 +48,25 @@ void SiteDrill::inspect(Callback<DrillStatus> done) {
   });
 }
 
+Timetable SiteDrill::timetable() const {
+  Timetable timetable;
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    states_[i] ? timetable.add(lines_.all()[i]->shard(), *state_of(i))
+               : timetable.add_silent(states_[i].error());
+  }
+  return timetable;
+}
+
+std::vector<std::string> SiteDrill::shards_of(const proto::Point* past) const {
+  std::vector<std::string> shards;
+  for (const std::string& shard : std::views::keys(config_.shards)) {
+    if (past == nullptr || has_shard(*past, shard)) shards.push_back(shard);
+  }
+  return shards;
+}
+
 DrillStatus SiteDrill::summarize() const {
-  struct Holders {
-    proto::Point point;
-    std::set<std::string> shards;
-  };
-  std::map<std::uint64_t, Holders> points;
-  DrillStatus status;
+  DrillStatus status{.points = timetable().points(config_)};
   std::size_t drills = 0;
   for (std::size_t i = 0; i < states_.size(); ++i) {
     const Line& line = *lines_.all()[i];
@@ -67,12 +81,6 @@ DrillStatus SiteDrill::summarize() const {
                                             line.node(), state->drill_ended_because()));
     }
     status.history_bytes += state->history_bytes();
-    for (const proto::Point& point : state->points()) {
-      Holders& holders = points[point.cut().number()];
-      if (holders.shards.empty() || point.unix_ms() > holders.point.unix_ms())
-        holders.point = point;
-      holders.shards.insert(line.shard());
-    }
     if (!state->has_drill()) continue;
     ++drills;
     const proto::Drill& drill = state->drill();
@@ -82,26 +90,16 @@ DrillStatus SiteDrill::summarize() const {
     status.written_bytes += drill.written_bytes();
     status.used_bytes += drill.used_bytes();
   }
+  const auto listed = std::ranges::find_if(status.points, [&](const proto::Point& point) {
+    return is_same(point.cut(), status.point.cut());
+  });
+  status.is_listed = listed != status.points.end();
+  if (status.is_listed) status.point = *listed;
+  // The drill's own point says which shards it needs also once the history has moved on.
+  auto has_it = [&](const std::string& shard) { return status.node_of.contains(shard); };
   status.is_whole =
-      status.node_of.size() == config_.shards.size() && drills == status.node_of.size();
-  for (const Holders& holders : std::views::values(points)) {
-    if (holders.shards.size() == config_.shards.size()) status.points.push_back(holders.point);
-  }
+      std::ranges::all_of(shards_of(&status.point), has_it) && drills == status.node_of.size();
   return status;
-}
-
-Result<proto::Point> SiteDrill::point_at(const DrillStatus& status, Nanos unix_time) const {
-  if (status.points.empty()) {
-    return fail("site {} has no point in time that every shard can go back to{}", site_,
-                config_.history.window == 0ns ? ": history.window is not set"
-                : status.problems.empty()     ? ""
-                                              : ": " + status.problems.front());
-  }
-  for (const proto::Point& point : std::views::reverse(status.points)) {
-    if (point.unix_ms() <= unix_time / 1ms) return point;
-  }
-  return fail("the history of site {} begins later, at {}", site_,
-              format_moment(status.points.front().unix_ms() * 1ms));
 }
 
 // For each shard its home, or else another copy. After a failure, the one with the latest news.
@@ -124,7 +122,7 @@ Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
     }
   }
   Lines lines;
-  for (const std::string& shard : std::views::keys(config_.shards)) {
+  for (const std::string& shard : shards_of(past)) {
     if (!chosen.contains(shard)) {
       return fail("site {} cannot start a drill: {}", site_, objections.at(shard));
     }
@@ -135,6 +133,7 @@ Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
 
 void SiteDrill::start(std::optional<Nanos> unix_time, Callback<Result<DrillStatus>> done) {
   unix_time_ = unix_time;
+  past_.reset();
   attempts_ = 0;
   on_started_ = std::move(done);
   // etcd may know of a commit that no node has heard of yet. A drill can do without it.
@@ -151,13 +150,15 @@ void SiteDrill::start(std::optional<Nanos> unix_time, Callback<Result<DrillStatu
 }
 
 void SiteDrill::begin(const DrillStatus& status) {
-  std::optional<proto::Point> past;
-  if (unix_time_) {
-    const auto point = point_at(status, *unix_time_);
+  if (unix_time_ && !past_) {
+    const auto point = timetable().point_at(config_, site_, *unix_time_);
     if (!point) return finish(std::unexpected(point.error()));
-    past = *point;
+    past_ = *point;
   }
-  if (status.is_whole && (!past || is_same(past->cut(), status.point.cut()))) return finish(status);
+  std::optional<proto::Point> past = past_;
+  const bool fits = past ? is_same(past->cut(), status.point.cut())
+                         : status.node_of.size() == config_.shards.size();
+  if (status.is_whole && fits) return finish(status);
   if (status.written_bytes != 0) {
     return finish(fail("{} drill is running at cut {}, and was written to: stop it first",
                        status.is_whole ? "another" : "part of a", status.point.cut().number()));
@@ -217,6 +218,8 @@ void SiteDrill::export_views(const Lines& lines) {
   ask_all(lines, request, kPatience, [this, lines](const Answers& answers) {
     if (const Status started = check_all(answers); !started) return retry(started.error());
     DrillStatus status{.point = answers.front()->reply.state().drill().point(), .is_whole = true};
+    status.is_listed = past_.has_value();
+    if (past_) status.point = *past_;
     for (const Line* line : lines) status.node_of[line->shard()] = line->node();
     finish(status);
   });
@@ -258,26 +261,72 @@ bool SiteDrill::is_still_to_come(const proto::Point& point) const {
   });
 }
 
-void SiteDrill::reserve(Nanos unix_time, bool is_pledge, Callback<Result<proto::Point>> done) {
-  inspect([this, unix_time, is_pledge, done = std::move(done)](const DrillStatus& status) mutable {
-    const auto point = point_at(status, unix_time);
-    if (!point) return done(point);
-    // One copy is enough to list a point, and the other's applier may be a moment behind.
-    if (is_still_to_come(*point) && ++attempts_ <= kMostWaitsForPoint) {
-      wait_timer_ = env_.loop.timer(
-          [this, at = point->unix_ms() * 1ms, is_pledge, done = std::move(done)]() mutable {
-            reserve(at, is_pledge, std::move(done));
-          });
-      return wait_timer_->set(kWaitForPoint);
+void SiteDrill::reserve(Nanos unix_time, bool is_pledge, Callback<Result<Reservation>> done) {
+  inspect([this, unix_time, is_pledge, done = std::move(done)](const DrillStatus&) mutable {
+    const auto point = timetable().point_at(config_, site_, unix_time);
+    if (!point) return done(std::unexpected(point.error()));
+    reservation_ = {*point};
+    for (const std::string& shard : std::views::keys(config_.shards)) {
+      if (has_shard(*point, shard)) continue;
+      reservation_.lacking_shards.insert(shard);
+      reservation_.lacking_volumes.merge(admin::volumes_of(config_, {shard}));
     }
-    proto::Request order;
-    *order.mutable_reserve() = point->cut();
-    order.set_is_pledge(is_pledge);
-    reserve_on(lines_where([&](const proto::State& state) { return holds(state, *point); }), order,
-               [point, done = std::move(done)](const Status& kept) mutable {
-                 done(kept ? point : std::unexpected(kept.error()));
-               });
+    attempts_ = 0;
+    held_in_step_.clear();
+    await_holders(is_pledge, [this, done = std::move(done)](const Status& kept) mutable {
+      kept ? done(reservation_) : done(std::unexpected(kept.error()));
+    });
   });
+}
+
+// Only a copy that has the committed cut can be promoted. Code EAGAIN if one may yet catch up.
+Status SiteDrill::check_holders() {
+  const proto::Point& point = reservation_.point;
+  std::map<std::string, std::string> holder_of;
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    const proto::State* state = state_of(i);
+    if (state == nullptr || !holds(*state, point)) continue;
+    const Line& line = *lines_.all()[i];
+    holder_of[line.shard()] = line.node();
+    if (state->is_in_step() || state->has_whole() || state->is_outsider()) {
+      held_in_step_.insert(line.shard());
+    }
+  }
+  for (const std::string& shard : shards_of(&point)) {
+    if (!holder_of.contains(shard)) {
+      return fail("no copy of {} that answers holds cut {} any more", shard, point.cut().number());
+    }
+    if (held_in_step_.contains(shard)) continue;
+    return std::unexpected(
+        Error{fmt::format("{} on {} holds cut {}, but has yet to catch up with the committed cut: "
+                          "run this again once it has",
+                          shard, holder_of.at(shard), point.cut().number()),
+              EAGAIN});
+  }
+  return {};
+}
+
+void SiteDrill::await_holders(bool is_pledge, Callback<Status> done) {
+  const proto::Point& point = reservation_.point;
+  const Status held = check_holders();
+  // One copy is enough to list a point, and the other's applier may be a moment behind.
+  const bool waits = held ? is_still_to_come(point) && attempts_ < kMostWaitsForPoint
+                          : held.error().code == EAGAIN && attempts_ < kMostWaitsForHolder;
+  if (waits) {
+    ++attempts_;
+    wait_timer_ = env_.loop.timer([this, is_pledge, done = std::move(done)]() mutable {
+      inspect([this, is_pledge, done = std::move(done)](const DrillStatus&) mutable {
+        await_holders(is_pledge, std::move(done));
+      });
+    });
+    return wait_timer_->set(kWaitForPoint);
+  }
+  if (!held) return done(held);
+  proto::Request order;
+  *order.mutable_reserve() = point.cut();
+  order.set_is_pledge(is_pledge);
+  reserve_on(lines_where([&](const proto::State& state) { return holds(state, point); }), order,
+             std::move(done));
 }
 
 // A copy that was away or behind at the point can never have it, and is not needed. One whose
@@ -286,7 +335,10 @@ void SiteDrill::reserve_on(const Lines& lines, proto::Request order, Callback<St
   auto count = [=, this, done = std::move(done)](const Answers& answers) mutable {
     std::set<std::string> kept;
     for (std::size_t i = 0; i < lines.size(); ++i) {
-      if (answers[i]) kept.insert(lines[i]->shard());
+      if (!answers[i]) continue;
+      kept.insert(lines[i]->shard());
+      const auto& lacking = answers[i]->reply.lacking();
+      reservation_.lacking_volumes.insert(lacking.begin(), lacking.end());
     }
     Lines left;
     for (std::size_t i = 0; i < lines.size(); ++i) {

@@ -7,19 +7,28 @@
 #include <optional>
 
 #include "history/line.h"
+#include "history/timetable.h"
 
 namespace tidemark::history {
 
 struct DrillStatus {
   proto::Point point;                          // Of the drill, unless node_of is empty.
   std::map<std::string, std::string> node_of;  // By shard: where it runs at that point.
-  bool is_whole = false;                       // Every shard has it, and no copy has another.
+  bool is_whole = false;   // Every shard of its cut has it, and no copy has another.
+  bool is_listed = false;  // Its cut is one of `points`, and has that date.
   std::uint64_t written_bytes = 0;
   std::uint64_t used_bytes = 0;
   std::size_t silent_copies = 0;
   std::vector<std::string> problems;  // Copies that are silent, or whose drill has ended.
-  std::vector<proto::Point> points;   // That every shard can go back to, oldest first.
+  std::vector<proto::Point> points;   // As Timetable lists them.
   std::uint64_t history_bytes = 0;
+};
+
+// A point that has been checked for a promotion, and what it lacks of today's group.
+struct Reservation {
+  proto::Point point;
+  std::set<std::string> lacking_shards;
+  std::set<std::string> lacking_volumes;  // Those of `lacking_shards` too.
 };
 
 class SiteDrill {
@@ -35,20 +44,23 @@ class SiteDrill {
   // On every copy that answered inspect(). Without `may_discard`, not where something was written.
   void stop(bool may_discard, Callback<Status> done);
   // Finds the last point no later than `unix_time`, has its layers checked and keeps them for some
-  // minutes, for a promotion. One copy of each shard is enough.
+  // minutes, for a promotion. One copy of each shard is enough, once it is in step.
   // A promotion needs `is_pledge`; see Window::pledge().
-  void reserve(Nanos unix_time, bool is_pledge, Callback<Result<proto::Point>> done);
+  void reserve(Nanos unix_time, bool is_pledge, Callback<Result<Reservation>> done);
 
  private:
   const proto::State* state_of(std::size_t line) const;
   DrillStatus summarize() const;
   Result<Lines> choose_copies(const proto::Point* past) const;
-  Result<proto::Point> point_at(const DrillStatus& status, Nanos unix_time) const;
+  Timetable timetable() const;
+  std::vector<std::string> shards_of(const proto::Point* past) const;
   bool is_still_to_come(const proto::Point& point) const;  // On some copy that is in step.
   void begin(const DrillStatus& status);
   void agree_on_cut(const Lines& lines);
   void pin(const Lines& lines, const proto::Pin& pin, const wire::CutName& cut);
   void export_views(const Lines& lines);
+  Status check_holders();
+  void await_holders(bool is_pledge, Callback<Status> done);
   Lines lines_where(absl::FunctionRef<bool(const proto::State&)> is_concerned) const;
   void reserve_on(const Lines& lines, proto::Request order, Callback<Status> done);
   void retry(const Error& error);
@@ -60,6 +72,9 @@ class SiteDrill {
   SiteLines lines_;
   Answers states_;
   std::optional<Nanos> unix_time_;
+  std::optional<proto::Point> past_;  // That `unix_time_` names.
+  Reservation reservation_;
+  std::set<std::string> held_in_step_;  // The shards that were seen so since reserve().
   std::optional<Error> refusal_;
   int attempts_ = 0;
   wire::CutName committed_in_etcd_;

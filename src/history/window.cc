@@ -16,8 +16,23 @@ constexpr Nanos kLongestCutPeriod = 250ms;
 constexpr std::uint64_t kMaxStride = 32;  // A source that is behind keeps such cuts longest.
 constexpr Nanos kPauseAfterDrop = 10s;
 constexpr const char* kPledgeName = "pledged";
+constexpr std::size_t kMostReasonBytes = 400;  // A layer's header has one page.
+
+Nanos interval_of(const config::History& settings) {
+  return std::max(settings.interval, settings.window / kMaxPoints);
+}
+
+std::uint64_t stride_of(Nanos interval) {
+  const auto cuts = static_cast<std::uint64_t>(interval / kLongestCutPeriod);
+  return std::clamp<std::uint64_t>(std::bit_floor(cuts), 1, kMaxStride);
+}
 
 }  // namespace
+
+Nanos longest_gap(const config::History& settings) {
+  const Nanos interval = interval_of(settings);
+  return interval + kLongestCutPeriod * static_cast<std::int64_t>(stride_of(interval));
+}
 
 Result<std::unique_ptr<Window>> Window::open(env::Env env, store::Store& store,
                                              env::Worker& cleaner, const config::History& settings,
@@ -41,7 +56,7 @@ Result<std::unique_ptr<Window>> Window::open(env::Env env, store::Store& store,
               newest.error().code});
   }
   TRY(remove_mark(env.disk, window->folder_));
-  window->drop_all(newest.error().message);
+  window->discard(newest.error().message);
   window->steps_.clear();
   return window;
 }
@@ -54,7 +69,7 @@ Window::Window(env::Env env, store::Store& store, env::Worker& cleaner,
       settings_(settings),
       folder_(std::move(folder)),
       epoch_(epoch) {
-  settings_.interval = std::max(settings.interval, settings.window / kMaxPoints);
+  settings_.interval = interval_of(settings);
 }
 
 Window::~Window() {
@@ -64,22 +79,30 @@ Window::~Window() {
 // Keeps the newest layers, as far back as they are sound and follow each other.
 Result<Layer> Window::load() {
   if (settings_.window == 0ns) return fail("history.window is not set");
+  auto lose = [this](Error error) {
+    note_loss(error.message);
+    return std::unexpected(std::move(error));
+  };
   auto names = env_.disk.list(folder_);
-  TRY(names);
-  if (std::erase(*names, kMarkName) == 0) return fail("it is not whole");
+  if (!names) return lose(names.error());
+  const bool is_whole = std::erase(*names, kMarkName) != 0;
   std::erase(*names, "new");
   std::erase(*names, kPledgeName);
-  if (names->empty()) return fail("it has no files");
+  // The first layer comes before the mark.
+  if (!is_whole && names->size() <= 1) return fail("it had not begun");
+  if (!is_whole) return lose({"it is not whole"});
+  if (names->empty()) return lose({"it has no files"});
   auto newest = Layer::open(env_.disk, folder_ + "/" + names->back());
-  TRY(newest);
+  if (!newest) return lose(newest.error());
   const proto::LayerHeader& header = newest->header();
   if (header.store_id() != store_.id() || header.epoch() != epoch_) {
     return fail("it is of another disk or epoch");
   }
   if (Lsn{header.lsn()} > store_.head() || newest->covered() < store_.tail()) {
-    return fail("the volumes have changed without it");
+    return lose({"the volumes have changed without it"});
   }
-  TRY(newest->recover_tail());
+  if (const Status recovered = newest->recover_tail(); !recovered) return lose(recovered.error());
+  loss_ = header.loss();
   steps_.push_back({header.point()});
   std::string wanted = Layer::name_of(header.previous_cut());
   for (const std::string& name : *names | std::views::reverse | std::views::drop(1)) {
@@ -88,9 +111,11 @@ Result<Layer> Window::load() {
     if (layer && name == wanted) {
       steps_.push_front({layer->header().point(), layer->length()});
       wanted = Layer::name_of(layer->header().previous_cut());
-    } else {
-      TRY(env_.disk.remove(folder_ + "/" + name));
+      continue;
     }
+    if (name == wanted) note_loss(layer.error().message);
+    const Status removed = env_.disk.remove(folder_ + "/" + name);
+    if (!removed) return lose(removed.error());
   }
   return newest;
 }
@@ -113,6 +138,17 @@ std::vector<proto::Point> Window::points() const {
   return {points.begin(), points.end()};
 }
 
+std::optional<proto::Point> Window::point_at(const wire::CutName& cut) const {
+  for (const proto::Point& point : points()) {
+    if (wire::cut_of(point.cut()) == wire::cut_of(cut)) return point;
+  }
+  return std::nullopt;
+}
+
+std::string Window::loss() const {
+  return loss_.unix_ms() * 1ms + settings_.window > env_.clock.wall() ? loss_.reason() : "";
+}
+
 std::uint64_t Window::bytes() const {
   std::uint64_t bytes = recorder_ ? recorder_->layer_bytes() : 0;
   for (const Step& step : steps_) bytes += step.bytes;
@@ -123,13 +159,11 @@ void Window::on_cut(const proto::Point& point, Lsn lsn) {
   if (settings_.window == 0ns || is_dropping_ || env_.clock.steady() < paused_until_) return;
   if (!end_pledge_if_due()) return;
   const wire::CutName& cut = point.cut();
-  const auto cuts = static_cast<std::uint64_t>(settings_.interval / kLongestCutPeriod);
-  const std::uint64_t stride = std::clamp<std::uint64_t>(std::bit_floor(cuts), 1, kMaxStride);
-  auto interval_of = [this](const wire::CutName& name) {
+  auto turn_of = [this](const wire::CutName& name) {
     return std::pair(name.term(), Nanos{name.time_ns()} / settings_.interval);
   };
-  if (cut.number() % stride != 0 || cut.number() <= last_chosen_.number() ||
-      interval_of(cut) == interval_of(last_chosen_)) {
+  if (cut.number() % stride_of(settings_.interval) != 0 || cut.number() <= last_chosen_.number() ||
+      turn_of(cut) == turn_of(last_chosen_)) {
     return;
   }
   last_chosen_ = cut;
@@ -139,6 +173,7 @@ void Window::on_cut(const proto::Point& point, Lsn lsn) {
   header.set_epoch(epoch_);
   header.set_lsn(std::to_underlying(lsn));
   *header.mutable_point() = point;
+  if (!loss().empty()) *header.mutable_loss() = loss_;
   auto closed = std::make_shared<Result<std::optional<std::uint64_t>>>();
   store_.run_at(
       lsn,
@@ -147,7 +182,7 @@ void Window::on_cut(const proto::Point& point, Lsn lsn) {
       },
       lifetime_.guard([this, closed, point, recorder = std::weak_ptr(recorder_)] {
         if (!recorder_ || recorder.lock() != recorder_) return;
-        if (!*closed) return drop_all(closed->error().message);
+        if (!*closed) return lose_all(closed->error().message);
         if (!**closed) return;
         if (!steps_.empty()) steps_.back().bytes = ***closed;
         steps_.push_back({point});
@@ -188,26 +223,34 @@ bool Window::end_pledge_if_due() {
 }
 
 void Window::give_up_oldest(const std::string& reason) {
-  if (end_pledge_if_due()) drop_oldest(reason);
+  if (!end_pledge_if_due()) return;
+  if (steps_.size() <= 1) return lose_all(reason);
+  note_loss(reason);
+  drop_oldest();
 }
 
-void Window::give_up_all(const std::string& reason) {
-  if (end_pledge_if_due()) drop_all(reason);
+void Window::note_loss(const std::string& reason) {
+  loss_.set_reason(reason.substr(0, kMostReasonBytes));
+  loss_.set_unix_ms(env_.clock.wall() / 1ms);
+}
+
+void Window::lose_all(const std::string& reason) {
+  if (!is_dropping_) note_loss(reason);
+  discard(reason);
 }
 
 void Window::expire() {
   if (!recorder_) return;
-  if (const Status health = recorder_->health(); !health) return drop_all(health.error().message);
+  if (const Status health = recorder_->health(); !health) return lose_all(health.error().message);
   if (pledged_until_ || env_.clock.steady() < reserved_until_) return;
   const std::int64_t oldest_ms = (env_.clock.wall() - settings_.window) / 1ms;
   while (steps_.size() > 1 && (steps_[1].point.unix_ms() <= oldest_ms || bytes() > settings_.size ||
                                std::ssize(steps_) > 2 * kMaxPoints)) {
-    drop_oldest("");
+    drop_oldest();
   }
 }
 
-void Window::drop_oldest(const std::string& reason) {
-  if (steps_.size() <= 1) return drop_all(reason);
+void Window::drop_oldest() {
   // If this fails or is lost, the next start finds the layer again or removes it.
   cleaner_.run([&disk = env_.disk, path = path_of(steps_[0])] { std::ignore = disk.remove(path); },
                {});
@@ -215,7 +258,7 @@ void Window::drop_oldest(const std::string& reason) {
 }
 
 // The recorder goes on until the mark is gone.
-void Window::drop_all(const std::string& reason) {
+void Window::discard(const std::string& reason) {
   if (std::exchange(is_dropping_, true)) return;
   pledged_until_.reset();
   env_.log.warn("{}: the history is dropped: {}", folder_, reason);

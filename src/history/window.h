@@ -15,6 +15,9 @@ namespace tidemark::history {
 
 inline constexpr Nanos kReserveTime = 10min;
 
+// Between two points of a copy that gets every cut.
+Nanos longest_gap(const config::History& settings);
+
 class Window {
  public:
   // Loads what the folder holds of `epoch`, or drops it unless it is whole. Blocks. The store must
@@ -28,7 +31,10 @@ class Window {
 
   std::uint64_t epoch() const { return epoch_; }
   std::vector<proto::Point> points() const;
+  std::optional<proto::Point> point_at(const wire::CutName& cut) const;
   std::uint64_t bytes() const;
+  // Why it has lost points that would still be inside the window. Empty if it has not.
+  std::string loss() const;
 
   // The apply limit is about to pass this cut, which the applier has not passed.
   void on_cut(const proto::Point& point, Lsn lsn);
@@ -39,9 +45,9 @@ class Window {
   // replication waits instead. It then lasts until a cut is applied or the history is in the way.
   void pledge(Nanos duration, Callback<Status> done);
   bool is_pledged_for(Nanos duration) const;
-  // These do nothing while it is pledged.
-  void give_up_oldest(const std::string& reason);
-  void give_up_all(const std::string& reason);
+  void give_up_oldest(const std::string& reason);  // Does nothing while it is pledged.
+  // Drops all, and frees the applier from the old content that it is saving.
+  void discard(const std::string& reason);
 
   // The layers from `cut` on, complete up to the applier's position when it reaches `lsn` or later.
   void find(const wire::CutName& cut, Lsn lsn, Callback<Result<LayerFiles>> done);
@@ -54,8 +60,9 @@ class Window {
 
   Result<Layer> load();
   bool end_pledge_if_due();  // False if one still stands.
-  void drop_oldest(const std::string& reason);
-  void drop_all(const std::string& reason);
+  void note_loss(const std::string& reason);
+  void lose_all(const std::string& reason);
+  void drop_oldest();
   void record(std::optional<Layer> newest);
   std::string path_of(const Step& step) const;
 
@@ -67,6 +74,7 @@ class Window {
   std::uint64_t epoch_;
   std::deque<Step> steps_;
   wire::CutName last_chosen_;
+  proto::Loss loss_;
   std::shared_ptr<Recorder> recorder_;  // Null while nothing is recorded.
   bool is_dropping_ = false;
   Nanos reserved_until_ = Nanos::min();

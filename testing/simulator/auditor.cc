@@ -23,6 +23,7 @@ void Auditor::begin_drill(Nanos age) {
 void Auditor::read_drill() {
   if (started_.node_of.empty()) return;
   for (const auto& [name, part] : *drill_parts_) {
+    if (!history::has_shard(started_.point, part.shard)) continue;
     read(part, started_.node_of.at(part.shard), started_.point.cut(), 0, {});
   }
 }

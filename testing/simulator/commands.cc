@@ -129,14 +129,18 @@ std::span<const Strike> all_commands() { return kCommands; }
 Status promote_at(Chore& chore, Console& console, const config::Config& config, Nanos moment) {
   const std::string site = console.status().site;
   history::SiteDrill drill(console.env(), config, site);
-  const auto point = chore.await<Result<history::proto::Point>>(
+  const auto past = chore.await<Result<history::Reservation>>(
       [&](const auto& done) { drill.reserve(moment, true, done); });
-  TRY(point);
+  TRY(past);
   std::optional<admin::Promotion> promotion;
   TRY(chore.await<Result<wire::Epoch>>([&](const auto& done) {
     promotion.emplace(
         console.env(), config,
-        admin::PromotionOptions{.site = site, .by = "the simulator", .back_to = point->cut()},
+        admin::PromotionOptions{.site = site,
+                                .by = "the simulator",
+                                .back_to = past->point.cut(),
+                                .lacking_shards = past->lacking_shards,
+                                .lacking_volumes = past->lacking_volumes},
         admin::Promotion::Events{[](const admin::SiteStatus&) { return true; }, done});
   }));
   return {};

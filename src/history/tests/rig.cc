@@ -84,8 +84,10 @@ Result<std::size_t> Rig::check_every_point() {
 
 Result<proto::Point> Rig::reserve(const proto::Point& point) {
   SiteDrill drill(env(), config(), "west");
-  return wait_for<Result<proto::Point>>(
+  const auto reserved = wait_for<Result<Reservation>>(
       [&](auto done) { drill.reserve(point.unix_ms() * 1ms, true, done); });
+  TRY(reserved);
+  return reserved->point;
 }
 
 Result<wire::Epoch> Rig::promote_at(const wire::CutName& cut) {

@@ -1,0 +1,9 @@
+# E4: a drill of the past showed a grown device's earlier content
+
+**Cause.** The export had the newest size, and the history had saved what the device held before the growth zeroed it.
+
+**Fix.** A drill gives each volume the size that it had at the drill's cut.
+
+**Test.** `Points.ADrillShowsAVolumeAtTheSizeThatItHadThen`, which failed before.
+
+**Cost.** None.

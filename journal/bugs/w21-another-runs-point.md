@@ -1,0 +1,14 @@
+# W21: a promotion took the point that an earlier run had named
+
+**How it showed.** `promote --at` failed after the votes. A plain `promote` then printed the newest cut, and went back. The other order did not go back.
+
+**Cause.** The accepted proposal was adopted whole, after the prompt. The same held for `--image`, and for a switchover.
+
+**Fix.** An accepted proposal is repeated only if it goes back to the same cut, is no older than what was shown, and withholds no more.
+Otherwise the key's revision is moved, so that the earlier swap cannot land, and the run proposes its own. If either run is without
+etcd, the command refuses and names the earlier plan. That alone could block a site for good once the point had expired, so
+`--without-history` overrules it. A run that finds the site promoted at another point than its own fails.
+
+**Tests.** `Plan.*` in `history`. All five failed before.
+
+**Cost.** One more write to etcd after an interrupted run.

@@ -1,0 +1,9 @@
+# W24: a reload or a switchover deleted the history unasked
+
+**Cause.** A shorter window was an ordinary setting, and a switchover did not look.
+
+**Fix.** A lower `window` or `size` is a removal. `switchover` needs `--yes` if the standby has any history. `promote` says that it discards it.
+
+**Tests.** `Ending.AReloadShortensItOnlyByOrder`, which failed before, and `test_history_changes.py`.
+
+**Cost.** Scripts that switch over with a history need `--yes`.

@@ -1,0 +1,50 @@
+// The points that a site can go back to, from what its copies say, and which one a time names.
+//
+// Each copy dates its points by itself. A point is listed at the latest of its dates, and no two at
+// the same one. A time that was listed, also while a copy was away, names the point that it stood
+// for.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/result.h"
+#include "config/config.h"
+#include "history/history.pb.h"
+
+namespace tidemark::history {
+
+class Timetable {
+ public:
+  void add(const std::string& shard, const proto::State& state);
+  void add_silent(const Error& silence) { silence_ = silence; }
+
+  // Those that are held of every shard that they need, oldest first. `members` has the holders.
+  std::vector<proto::Point> points(const config::Config& config) const;
+  // The last that is no later than `unix_time`. Fails rather than pass over one that a silent copy
+  // may hold.
+  Result<proto::Point> point_at(const config::Config& config, const std::string& site,
+                                Nanos unix_time) const;
+
+ private:
+  struct Entry {
+    wire::CutName cut;
+    std::set<std::int64_t> dates_ms;
+    std::set<std::uint64_t> holders;
+    std::set<std::uint64_t> needed;
+    bool needs_all = false;
+  };
+  using Key = std::pair<std::uint64_t, std::uint64_t>;  // A cut's number and term.
+
+  static Key key_of(const wire::CutName& cut) { return {cut.number(), cut.term()}; }
+  Nanos gap_after(const proto::Point& point, const proto::Point* next, Nanos unix_time) const;
+
+  std::map<Key, Entry> entries_;
+  wire::CutName committed_;
+  std::optional<Error> silence_;
+};
+
+// Whether a listed point has that shard. Otherwise the shard was new then, or detached.
+bool has_shard(const proto::Point& point, const std::string& shard);
+
+}  // namespace tidemark::history

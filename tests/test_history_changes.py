@@ -1,0 +1,82 @@
+"""The history across changes of the group: it ends only by order, and shows only the past."""
+
+import os
+from pathlib import Path
+
+import nbd
+import pytest
+
+from drills import connect, next_point, points, start_drill, write_and_replicate
+from harness import wait_until
+
+HISTORY = ["history.window=4min", "history.interval=500ms"]
+MIB = 1 << 20
+TRIMMED = 192 * MIB
+
+
+def test_a_later_and_smaller_volume_of_the_same_name_is_not_the_past(lab):
+    lab.up(set=HISTORY)
+    plain = lab.config.read_text()
+
+    def configure(size: int) -> None:
+        entry = f'\n[[shards.mbx000.volumes]]\nname = "tenant"\nsize = {size}\n'
+        lab.config.write_text(plain + (entry if size else ""))
+        lab.tidemark("reload", site="east", yes=True)
+        wait_until(lambda: "not protected" not in str(lab.status("west")["problems"]), "the copy")
+        lab.wait_until_replicated()
+
+    configure(64 * MIB)
+    write_and_replicate(lab, b"then")
+    write_and_replicate(lab, b"mail", volume="tenant")
+    before = next_point(lab)
+    write_and_replicate(lab, b"late")
+    write_and_replicate(lab, b"late", 48 * MIB, volume="tenant")
+    next_point(lab)
+    configure(0)
+    configure(16 * MIB)
+
+    drill = start_drill(lab, at=before)
+    assert connect(drill["db000.data"]).pread(4, 0) == b"then"
+    with pytest.raises(nbd.Error):
+        connect(drill["tenant"])
+    assert "will be withheld: tenant." in lab.promote(at=before).stdout
+    assert lab.connect("west", "db000.data").pread(4, 0) == b"then"
+    assert "tenant" in str(lab.status("west")["problems"])
+
+
+def test_a_switchover_discards_the_history_only_with_yes(lab):
+    lab.up(set=HISTORY)
+    point = next_point(lab)
+    refused = lab.tidemark("switchover", site="west", check=False)
+    assert refused.returncode == 1 and "discards the history" in refused.stdout
+    assert lab.status("west")["role"] == "target" and points(lab)[0] <= point
+    lab.tidemark("switchover", site="west", yes=True)
+
+
+def test_a_promoted_site_does_not_finish_saving_for_the_history(lab):
+    lab.up(hosts=1, databases=1, standby_nodes=1, disks="ext4", disk_size="1GiB",
+           journal_size="8MiB", set=HISTORY)
+    mail = os.urandom(MIB)
+    volume = lab.connect("east", "db000.data")
+    for at in range(TRIMMED // MIB):
+        volume.pwrite(mail, at * MIB)
+    next_point(lab)
+    with open(lab.volume_file("west-0", "mbx000", "db000.data"), "rb") as file:
+        os.fsync(file.fileno())
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    counters = Path(f"/proc/{lab.members()['west-0']['pid']}/io")
+
+    def bytes_read() -> int:
+        return int(counters.read_text().split("read_bytes:")[1].split()[0])
+
+    before = bytes_read()
+    lab.slow("west-0", disk="50ms")
+    volume.trim(TRIMMED, 0)
+    wait_until(lambda: bytes_read() > before + MIB, "the standby to save old content")
+    lab.kill("east")
+    lab.promote()
+    lab.slow("west-0")
+    log = lab.connect("west", "db000.log")
+    for _ in range(12):  # More than the journal holds.
+        log.pwrite(mail, 0)
+    assert bytes_read() < before + TRIMMED * 3 // 4
