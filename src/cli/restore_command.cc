@@ -28,8 +28,9 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
         "which replaces anything that the standby has of it. All else is gone for good.\n",
         shard.shard, shard.node);
   } else if (shard.loses_because.empty()) {
-    fmt::print("Shard {} on {} is rebuilt from {}. None of its writes is lost.\n", shard.shard,
-               shard.node, shard.copy);
+    fmt::print("Shard {} on {} is rebuilt from {}. None of its writes{} is lost.\n", shard.shard,
+               shard.node, shard.copy,
+               shard.withheld.empty() ? "" : " to the volumes that are not withheld");
   } else {
     fmt::print("Shard {} on {} is rebuilt from {}. It goes back to {}, since {}.\n", shard.shard,
                shard.node, shard.copy, describe_image(shard, now), shard.loses_because);
@@ -54,6 +55,9 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
       "The standby has no whole image of the database of these volumes, so they are withheld "
       "until `tidemark attach`: {}.\n",
       fmt::join(shard.withheld, ", "));
+  if (shard.kept.empty()) return;
+  fmt::print("These keep what their own files hold, which may lack the last writes: {}.\n",
+             fmt::join(shard.kept, ", "));
 }
 
 void describe(const restore::Plan& plan, Nanos now) {

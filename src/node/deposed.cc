@@ -6,6 +6,13 @@
 #include "source/exports.h"
 
 namespace tidemark::node {
+namespace {
+
+constexpr const char* kLostDisk =
+    "its disk is old or empty, so it exports nothing. Put the right disk back to salvage its "
+    "writes";
+
+}  // namespace
 
 Status Deposed::follow() {
   if (is_fenced() && !wire::same(state().record(), copy_.record) && rule_holds("fence-durably")) {
@@ -44,17 +51,30 @@ Status Deposed::open_remains() {
 // An old disk that came back after the promotion has never been judged.
 void Deposed::ask_etcd() {
   note_.read([this](const Status& read) {
-    if (read && note_.value().epoch() == state().served_epoch() &&
-        !store().has_in_history(ship::from_wire(note_.value().position()))) {
+    is_known_to_etcd_ = read && note_.value().epoch() == state().served_epoch();
+    if (is_known_to_etcd_ && !store().has_in_history(ship::from_wire(note_.value().position()))) {
       state().set_lacks_served_writes(rule_holds("no-fork-from-an-old-disk"));
+      state().set_lost_epoch(state().served_epoch());
+      copy_.disk.save_state([] {});
     }
     has_asked_etcd_ = true;
     copy_.settle_soon();
   });
 }
 
+bool Deposed::is_judged() const {
+  return has_asked_etcd_ || copy_.served_in == state().served_epoch();
+}
+
+// An empty disk takes the first epoch for its own before anyone has judged it.
+bool Deposed::is_lost_disk() const {
+  const bool may_be_new =
+      served_until_ == Lsn{} && !is_known_to_etcd_ && copy_.served_in != state().served_epoch();
+  return state().lost_epoch() == state().served_epoch() || may_be_new;
+}
+
 void Deposed::offer_salvage() {
-  if (salvage_) return;
+  if (salvage_ || !is_judged()) return;
   salvage_ = std::make_unique<rejoin::Salvage>(copy_.env, store(), *remains_, copy_.terms());
   frontend_ = std::make_shared<source::Frontend>(store(), nullptr, nullptr);
   copy_.events.on_phase();
@@ -75,7 +95,7 @@ void Deposed::become_standby() {
   copy_.env.log.info("{}: rejoins as a standby of epoch {}", copy_.shard.name, copy_.epoch());
   *state().mutable_record() = copy_.record;
   const std::uint64_t served = state().served_epoch();
-  if (!has_last_writes() || state().lacks_served_writes()) {
+  if (!has_last_writes() || state().lacks_served_writes() || is_lost_disk()) {
     *image->mutable_cut()->mutable_name() = wire::end_of_epoch(UINT64_MAX);
   }
   image->mutable_source_position()->set_lsn(UINT64_MAX);
@@ -107,6 +127,7 @@ Result<std::shared_ptr<nbd::Export>> Deposed::open(const std::string& name, bool
   if (!salvage_ || !takes_stale || !store().volume_size(volume_id(name))) {
     return std::unexpected(copy_.why_not_serving());
   }
+  if (is_lost_disk() || !has_last_writes()) return std::unexpected(Error{kLostDisk, EIO});
   const ship::proto::Volume* volume = ship::find_volume(state().layout(), name);
   const auto all = source::read_only(frontend_->open(volume_id(name)), "the site is fenced");
   return volume != nullptr ? source::cut_to(all, ship::size_of(*volume)) : all;
@@ -115,9 +136,11 @@ Result<std::shared_ptr<nbd::Export>> Deposed::open(const std::string& name, bool
 void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& status) const {
   using admin::proto::ShardStatus;
   if (!is_fenced()) return;
-  status.set_phase(remains_->is_ready() ? ShardStatus::FENCED : ShardStatus::STARTING);
+  status.set_phase(remains_->is_ready() && is_judged() ? ShardStatus::FENCED
+                                                       : ShardStatus::STARTING);
+  if (is_judged() && is_lost_disk()) status.set_problem(kLostDisk);
   status.set_wrote_until_fenced(state().quiesced_epoch() != state().served_epoch());
-  if (!has_asked_etcd_ || state().lacks_served_writes()) return;
+  if (!has_asked_etcd_ || state().lacks_served_writes() || is_lost_disk()) return;
   for (const ship::proto::Volume& volume : state().layout().volumes()) {
     if (!volume.is_withheld() && !ship::is_being_restored(volume)) {
       status.add_returnable_volumes(volume.name());

@@ -1,5 +1,6 @@
 // The role of a copy whose site was the source of an earlier epoch. It is fenced, and keeps its
-// writes for salvage. Once the site is told to rejoin, it makes the disk a standby's.
+// writes for salvage. A disk that is not the last that served exports nothing, and its salvage says
+// so. Once the site is told to rejoin, it makes the disk a standby's.
 #pragma once
 
 #include "mirror/etcd_note.h"
@@ -25,6 +26,8 @@ class Deposed : public Role {
 
  private:
   bool is_fenced() const { return copy_.site() == wire::Role::kDeposed; }
+  bool is_judged() const;
+  bool is_lost_disk() const;
   Status open_remains();
   void ask_etcd();
   void offer_salvage();
@@ -36,6 +39,7 @@ class Deposed : public Role {
   Lsn served_until_{};
   wire::Register<mirror::proto::StoredNote> note_ = mirror::note_key(copy_.env, copy_.shard.name);
   bool has_asked_etcd_ = false;
+  bool is_known_to_etcd_ = false;
 };
 
 }  // namespace tidemark::node

@@ -6,6 +6,7 @@
 #include "admin/coverage.h"
 #include "admin/two_images.h"
 #include "base/rules.h"
+#include "node/found_data.h"
 #include "node/layouts.h"
 #include "wire/images.h"
 #include "wire/pack.h"
@@ -31,6 +32,7 @@ Status Receiving::follow() {
   }
   if (replica_ || state().record().epoch().number() != copy_.epoch() ||
       state().record().deposed()) {
+    if (!state().has_layout()) TRY(take_new_files(copy_.layout()));
     *state().mutable_record() = copy_.record;
     state().clear_image();
     // A later config must not pass for what the stream held.
@@ -184,6 +186,31 @@ void Receiving::ask_the_other_site() {
       mirror::Witnesses::Events{[] {}, on_higher_epoch});
 }
 
+// A rejoin sets aside what the volumes of its fork hold.
+Status Receiving::take_new_files(const ship::proto::Layout& next) {
+  std::vector<const config::Volume*> fresh;
+  for (const Volume& volume : next.volumes()) {
+    auto is_in = [&](const ship::proto::Layout& layout) {
+      const Volume* had = ship::find_volume(layout, volume.name());
+      return had != nullptr && !(has_left(copy_, *had) && volume.born() > had->born());
+    };
+    const config::Volume* configured = configured_as(copy_.shard, volume.name());
+    if (configured == nullptr || !configured->paths.contains(copy_.node.name) ||
+        is_in(state().layout()) || is_in(state().fork().layout())) {
+      continue;
+    }
+    if (copy_.disk.occupied().contains(volume.name())) {
+      const Status allowed = check_may_overwrite(copy_.env.disk, copy_.node, *configured);
+      if (!allowed) return fail("{}. Then restart the node", allowed.error().message);
+    }
+    fresh.push_back(configured);
+  }
+  for (const config::Volume* volume : fresh) {
+    TRY(use_up_the_word(copy_.env.disk, copy_.node, *volume));
+  }
+  return {};
+}
+
 Status Receiving::take_layout(const ship::proto::Layout& theirs) {
   for (const Volume& volume : theirs.volumes()) {
     const config::Volume* configured = configured_as(copy_.shard, volume.name());
@@ -193,6 +220,7 @@ Status Receiving::take_layout(const ship::proto::Layout& theirs) {
         "give both the same file, and run `tidemark reload`",
         admin::kConfigsDiffer, copy_.node.name, volume.name());
   }
+  TRY(take_new_files(theirs));
   const bool is_as_assumed = ship::same(theirs, copy_.layout());
   const bool has_same_volumes = ship::same_but_for_restores(theirs, copy_.layout());
   *state().mutable_layout() = theirs;

@@ -87,6 +87,10 @@ void Shard::settle() {
   const Situation now = situation();
   const NextRole next = next_role(now);
   if (now.stop && next != NextRole::kStopped) {
+    if (now.stop == StopReason::kLostDisk || disk.is_half_rebuilt()) {
+      disk.state().set_lost_epoch(now.served_epoch);
+    }
+    disk.abandon_rebuild();
     disk.state().clear_lost();
     disk.state().set_lacks_served_writes(now.served_epoch != 0);
   }
@@ -421,6 +425,11 @@ Standing Shard::standing() const {
     const bool is_lost = disk.is_open() && stopped &&
                          (lacks_writes(stopped->reason) || standing.has_lost_only_history());
     standing.set_phase(is_lost ? Standing::LOST : Standing::NOT_SERVING);
+    if (disk.is_half_rebuilt()) {
+      *standing.mutable_occupied() = disk.state().rebuild().occupied();
+    } else {
+      standing.mutable_occupied()->Assign(disk.occupied().begin(), disk.occupied().end());
+    }
   }
   standing.set_problem(why_not_serving().message);
   return standing;

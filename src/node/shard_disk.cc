@@ -1,5 +1,7 @@
 #include "node/shard_disk.h"
 
+#include "node/found_data.h"
+#include "node/layouts.h"
 #include "wire/record.h"
 
 namespace tidemark::node {
@@ -39,9 +41,21 @@ env::Env ShardDisk::store_env() {
   return {env_.clock, workers_.emplace(env_.loop), env_.disk, env_.network, env_.etcd, env_.log};
 }
 
+Result<ShardDisk::Opened> ShardDisk::open_files(env::Env env, const store::Options& options) {
+  auto recovered = store::Store::recover(env, options);
+  TRY(recovered);
+  Opened opened{std::move(*recovered)};
+  for (const store::VolumeSpec& volume : options.volumes) {
+    if (!volume.path.empty() && holds_data(env.disk, volume.path)) {
+      opened.occupied.insert(volume.name);
+    }
+  }
+  return opened;
+}
+
 Status ShardDisk::open_now() {
   has_had_role_ = false;
-  return adopt(store::Store::recover(store_env(), options_));
+  return adopt(open_files(store_env(), options_));
 }
 
 void ShardDisk::open(Job meanwhile, Callback<Status> done) {
@@ -62,21 +76,22 @@ void ShardDisk::recover(Job meanwhile, Callback<Status> done) {
   opener_ = env_.loop.worker("open", env::Priority::kBackground);
   opener_->compute(
       [env = store_env(), options = options_,
-       meanwhile = std::move(meanwhile)]() -> Result<store::Store::Recovered> {
+       meanwhile = std::move(meanwhile)]() -> Result<Opened> {
         if (meanwhile) TRY(meanwhile());
-        return store::Store::recover(env, options);
+        return open_files(env, options);
       },
-      [this, done = std::move(done)](Result<store::Store::Recovered> recovered) mutable {
+      [this, done = std::move(done)](Result<Opened> opened) mutable {
         opener_.reset();
         is_opening_ = false;
-        const Status adopted = adopt(std::move(recovered));
+        const Status adopted = adopt(std::move(opened));
         has_had_role_&& adopted ? open({}, std::move(done)) : done(adopted);  // A new config.
       });
 }
 
-Status ShardDisk::adopt(Result<store::Store::Recovered> recovered) {
-  TRY(recovered);
-  auto store = (*recovered)();
+Status ShardDisk::adopt(Result<Opened> opened) {
+  TRY(opened);
+  auto store = opened->recovered();
+  occupied_ = std::move(opened->occupied);
   state_.Clear();
   if (!store->state().empty()) {
     if (!state_.ParseFromString(store->state())) return fail("its state cannot be parsed");
@@ -93,6 +108,7 @@ Status ShardDisk::adopt(Result<store::Store::Recovered> recovered) {
                         env_.loop.post(lifetime_.guard([this, error] { on_failure_(error); }));
                       }});
   watch_fork();
+  watch_rebuild();
   return {};
 }
 
@@ -107,6 +123,37 @@ void ShardDisk::watch_fork() {
   if (fork.has_end()) set_aside_->end_at(Lsn{fork.end()});
   // A replay of the shard's own writes would show it what they overwrote.
   store_->add_observer(set_aside_, std::max(store_->imaged(), Lsn{fork.begin()}));
+}
+
+// The judgement that the disk is lost may be wrong, and the disk may have writes of its own.
+void ShardDisk::watch_rebuild() {
+  if (state_.rebuild().has_end() && store_->imaged() >= Lsn{state_.rebuild().end()}) {
+    state_.clear_rebuild();
+  }
+  if (!state_.has_rebuild()) return;
+  const proto::Rebuild& rebuild = state_.rebuild();
+  const ship::proto::Layout all = first_layout(config_.shards.at(shard_));
+  auto set_aside = std::make_shared<rejoin::SetAside>(env_.disk, folder_ + "/" + rebuild.folder(),
+                                                      *store_, all, all);
+  if (rebuild.has_end()) set_aside->end_at(Lsn{rebuild.end()});
+  store_->add_observer(std::move(set_aside), std::max(store_->imaged(), Lsn{rebuild.begin()}));
+}
+
+bool ShardDisk::is_half_rebuilt() const {
+  return state_.has_rebuild() && !state_.rebuild().has_end();
+}
+
+void ShardDisk::begin_rebuild() {
+  if (is_half_rebuilt()) return;
+  proto::Rebuild& rebuild = *state_.mutable_rebuild();
+  rebuild.Clear();
+  rebuild.set_begin(std::to_underlying(store_->head()));
+  rebuild.set_folder(fmt::format("salvage/lost-disk-{}", env_.clock.wall() / 1ms));
+  rebuild.mutable_occupied()->Assign(occupied_.begin(), occupied_.end());
+}
+
+void ShardDisk::abandon_rebuild() {
+  if (is_half_rebuilt()) state_.mutable_rebuild()->set_end(std::to_underlying(store_->head()));
 }
 
 void ShardDisk::end_fork(Lsn lsn) {

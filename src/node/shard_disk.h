@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "config/config.h"
@@ -40,6 +41,9 @@ class ShardDisk {
   void follow_config(const config::Node& node);
   const std::vector<store::VolumeSpec>& volumes() const { return options_.volumes; }
 
+  // The adopted ones that held data when the store was opened; see node/found_data.h.
+  const std::set<std::string>& occupied() const { return occupied_; }
+
   store::Store& store() const { return *store_; }
   history::Keeper& history() const { return *history_; }
   const mend::Mender& mender() const { return *mender_; }
@@ -55,12 +59,23 @@ class ShardDisk {
   const std::shared_ptr<rejoin::SetAside>& set_aside() const { return set_aside_; }
   // Notes in the state that the copy's image is now at `lsn`, if it had been rejoining.
   void end_fork(Lsn lsn);
+  // These note a restore in the state. From the next opening, what it overwrites is set aside.
+  void begin_rebuild();
+  void abandon_rebuild();
+  bool is_half_rebuilt() const;
 
  private:
+  struct Opened {
+    store::Store::Recovered recovered;
+    std::set<std::string> occupied;
+  };
+
+  static Result<Opened> open_files(env::Env env, const store::Options& options);
   env::Env store_env();
   void recover(Job meanwhile, Callback<Status> done);
-  Status adopt(Result<store::Store::Recovered> recovered);
+  Status adopt(Result<Opened> opened);
   void watch_fork();
+  void watch_rebuild();
 
   env::Env env_;
   const config::Config& config_;
@@ -76,6 +91,7 @@ class ShardDisk {
   std::unique_ptr<mend::Mender> mender_;
   std::unique_ptr<history::Keeper> history_;  // While there is a store.
   std::shared_ptr<rejoin::SetAside> set_aside_;
+  std::set<std::string> occupied_;
   bool has_had_role_ = false;
   proto::ShardState state_;
   bool is_opening_ = false;

@@ -26,6 +26,7 @@ void Stopped::rebuild(Callback<Status> on_ready) {
   leave({});
   is_rebuilding_ = true;
   if (state().lost().empty()) state().set_lost("it is half rebuilt: run `tidemark restore`");
+  copy_.disk.begin_rebuild();
   auto on_opened = [this, on_ready = std::move(on_ready)](const Status& opened) mutable {
     if (opened && copy_.disk.take())
       primary_ = source::Primary::start_unreplicated(copy_.env, store());

@@ -1,8 +1,6 @@
 #include "pki/expiry.h"
 
-#include <openssl/pem.h>
-
-#include "pki/openssl.h"
+#include "pki/certificate_file.h"
 
 namespace tidemark::pki {
 
@@ -16,15 +14,9 @@ std::chrono::seconds time_left(const X509& certificate) {
 Result<std::chrono::seconds> time_left(const std::string& dir, const std::string& name) {
   auto least = std::chrono::seconds::max();
   for (const std::string& path : {fmt::format("{}/{}.crt", dir, name), dir + "/ca.crt"}) {
-    const Owned<BIO, BIO_free> stream(BIO_new_file(path.c_str(), "r"));
-    int count = 0;
-    for (; stream; ++count) {
-      const Owned<X509, X509_free> next(PEM_read_bio_X509(stream.get(), nullptr, nullptr, nullptr));
-      if (!next) break;
-      least = std::min(least, time_left(*next));
-    }
-    const std::string cause = take_openssl_error();  // The end of the file leaves one too.
-    if (count == 0) return fail("cannot read {}: {}", path, cause);
+    const auto certificates = read_certificates(path);
+    TRY(certificates);
+    for (const auto& certificate : *certificates) least = std::min(least, time_left(*certificate));
   }
   return least;
 }

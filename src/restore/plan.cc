@@ -15,10 +15,14 @@ bool holds_a_cut(const Copies::value_type& copy) {
   return copy.second && copy.second->image_cut().number() != 0;
 }
 
+// One that has stopped, or is starting, says nothing of the image on its disk.
+bool is_silent(const Copies::value_type& copy) {
+  return !copy.second || !copy.second->is_standby();
+}
+
 Result<bool> takes_second_copy(const std::string& shard, const ShardFacts& facts,
                                bool without_standby) {
   auto has_image = [](const auto& copy) { return copy.second && copy.second->has_image_cut(); };
-  auto is_silent = [](const auto& copy) { return !copy.second; };
   if (std::ranges::any_of(facts.copies, holds_a_cut) &&
       rule_holds("a-standby-comes-before-a-second-copy")) {
     return false;
@@ -30,7 +34,8 @@ Result<bool> takes_second_copy(const std::string& shard, const ShardFacts& facts
     return true;
   }
   return fail(
-      "the other site's copies of {} do not all answer, and may have a later image than its second "
+      "the other site's copies of {} do not all answer as standbys, and may have a later image "
+      "than its second "
       "copy here. Bring that site back, or if it is gone for good add --without-standby",
       shard);
 }
@@ -68,6 +73,13 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     best = &*state;
     plan.copy = node;
   }
+  const auto silent = std::ranges::find_if(facts.copies, is_silent);
+  if (have_all_answered && best != nullptr && !plan.is_second_copy &&
+      silent != facts.copies.end()) {
+    have_all_answered = fail(
+        "the copy of {} on {} is stopped or starting, and may have a later image: see to it first",
+        shard, silent->first);
+  }
   if (best == nullptr || !(best->is_in_step() || best->has_whole())) TRY(have_all_answered);
   plan.has_heard_every_copy = have_all_answered.has_value();
   for (const auto& [node, state] : plan.is_second_copy ? facts.second_copies : facts.copies) {
@@ -80,9 +92,8 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
   plan.volumes = configured.volumes;
   if (best == nullptr) {
     // A deposed site's disks may have all that is left of the shard.
-    auto is_standby = [](const auto& copy) { return copy.second && copy.second->is_standby(); };
     const bool is_needed = !plan.is_second_copy || facts.standing.phase() == Standing::LOST;
-    if (is_needed && !std::ranges::all_of(facts.copies, is_standby)) {
+    if (is_needed && silent != facts.copies.end()) {
       return fail("the other site holds no standby's image of {}{}", shard,
                   plan.is_second_copy ? ", nor does its second copy hold one" : "");
     }
@@ -98,6 +109,9 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     if (size == image.whole_sizes().end() ||
         std::ranges::count(image.withheld(), volume.name) > 0) {
       plan.unsound.insert(volume.name);
+      if (std::ranges::count(facts.standing.occupied(), volume.name) > 0) {
+        plan.kept.insert(volume.name);
+      }
     } else {
       volume.size = std::min(volume.size, size->second);
       const auto life = image.lives().find(volume.name);
@@ -222,6 +236,12 @@ void add_abandoned(const config::Config& config, const Facts& facts, Plan& plan)
 }
 
 }  // namespace
+
+std::vector<config::Volume> ShardPlan::volumes_to_pull() const {
+  std::vector<config::Volume> pulled = volumes;
+  std::erase_if(pulled, [&](const auto& one) { return !has_image() || kept.contains(one.name); });
+  return pulled;
+}
 
 bool Plan::withholds() const {
   return !abandoned.empty() ||

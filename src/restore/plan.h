@@ -51,9 +51,11 @@ struct ShardPlan {
   Lsn received{};  // The furthest that a copy has got, committed or not.
   Lsn goes_on_at{};
   std::set<std::string> withheld;  // Volumes that are restored, but cannot be vouched for.
+  std::set<std::string> kept;  // Unsound ones that are not pulled, as their own files hold data.
 
   // Without one, nothing is pulled: the volumes keep what the node's disk holds.
   bool has_image() const { return !copy.empty(); }
+  std::vector<config::Volume> volumes_to_pull() const;
   // Then it does not matter which cut the copy has reached.
   bool has_only_parted_volumes() const {
     return std::ranges::all_of(volumes,

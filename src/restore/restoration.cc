@@ -71,8 +71,8 @@ constexpr auto kFinish = [](auto& part, const auto& done) {
 Restoration::Part::Part(env::Env env, ShardPlan& planned, Meter& meter, bool uses_both_copies)
     : plan(planned),
       source(env, plan.shard, plan.node),
-      pull(env, source, plan.copy, plan.has_image() ? plan.volumes : std::vector<config::Volume>{},
-           meter, uses_both_copies ? plan.other_copy : ""),
+      pull(env, source, plan.copy, plan.volumes_to_pull(), meter,
+           uses_both_copies ? plan.other_copy : ""),
       incarnation(plan.goes_on_at == Lsn{plan.cut_position.lsn()} ? plan.cut_position.incarnation()
                                                                   : env.loop.random() | 1U),
       planned_cut(plan.point.cut().number()),
@@ -181,7 +181,7 @@ void Restoration::pin() {
     if (shard.is_in_step && shard.point.cut().number() > cut_.number()) cut_ = shard.point.cut();
   }
   auto pin_part = [this](Part& part, const auto& done) {
-    if (!part.plan.has_image()) return done(Status{});
+    if (part.pull.lines().empty()) return done(Status{});
     history::proto::Request request;
     history::proto::Pin& pin = *request.mutable_pin();
     pin.set_at_last_commit(part.plan.copy == part.plan.node);
@@ -213,7 +213,7 @@ void Restoration::pin() {
 
 void Restoration::check_pins() {
   for (const Part& part : parts_) {
-    if (part.plan.has_only_parted_volumes()) continue;
+    if (part.plan.has_only_parted_volumes() || part.plan.volumes_to_pull().empty()) continue;
     const std::uint64_t newest = part.plan.point.cut().number();
     const bool is_common = needs_common_cut(part.plan);
     const bool is_sealed = part.plan.is_lost && part.plan.loses_because.empty();

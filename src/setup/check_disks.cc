@@ -10,6 +10,8 @@
 #include "os/descriptor.h"
 #include "os/disk.h"
 #include "setup/checks.h"
+#include "setup/devices.h"
+#include "setup/stamp.h"
 
 namespace tidemark::setup {
 namespace {
@@ -148,6 +150,12 @@ void check_disks(const config::Config& config, const config::Node& node, Report&
     report.add(kFailure, "file modes", "any user can change {}: give it mode 700", node.data_dir);
   }
   while (!fs::exists(folder, error)) folder = folder.parent_path();  // The node makes the rest.
+  if (const Status own = check_stamp(config, node); !own) {
+    report.add(kFailure, "data folder", "{}", own.error().message);
+  }
+  if (const Status apart = check_own_files(config, node.name); !apart) {
+    report.add(kFailure, "adopted", "{}", apart.error().message);
+  }
   const Needs needs = survey_shards(config, node, report);
   check_space(folder, needs, report);
   check_largest_file(folder, needs.largest_file, report);

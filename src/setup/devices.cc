@@ -1,6 +1,8 @@
 #include "setup/devices.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <fstream>
@@ -10,7 +12,35 @@
 namespace tidemark::setup {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr Nanos kDevicePatience = 60s;
+
+// None unless it is a file or a block device.
+std::optional<Place> place_of(const fs::path& path) {
+  struct stat facts{};
+  if (stat(path.c_str(), &facts) != 0) return std::nullopt;
+  if (S_ISBLK(facts.st_mode)) return Place{facts.st_rdev, 0};
+  return S_ISREG(facts.st_mode) ? std::optional(Place{facts.st_dev, facts.st_ino}) : std::nullopt;
+}
+
+fs::path resolved(const fs::path& path) {
+  std::error_code error;
+  const fs::path real = fs::weakly_canonical(path, error);
+  return error ? path : real;
+}
+
+// This node's, which are in `shards`, or that of another node on the machine.
+bool is_in_a_store(const fs::path& path, const fs::path& shards) {
+  std::error_code ignored;
+  for (fs::path at = resolved(path); at.has_relative_path(); at = at.parent_path()) {
+    if (at == resolved(shards) ||
+        (fs::exists(at / "superblock", ignored) && fs::exists(at / "journal", ignored))) {
+      return true;
+    }
+  }
+  return false;
+}
 
 std::set<std::string> adopted_by(const config::Config& config, const std::string& node) {
   std::set<std::string> paths;
@@ -51,21 +81,45 @@ void wait_for_devices(const config::Config& config, const std::string& node) {
   }
 }
 
+Status check_own_files(const config::Config& config, const std::string& node) {
+  std::map<Place, std::string> volume_at;
+  for (const auto& [name, shard] : config.shards) {
+    if (!config.has_copy_on(name, config.nodes.at(node))) continue;
+    const fs::path shards = fs::path(config.nodes.at(node).data_dir) / "shards";
+    for (const config::Volume& volume : shard.volumes) {
+      const fs::path own = shards / name / "volumes" / volume.name;
+      const fs::path path = volume.paths.contains(node) ? fs::path(volume.paths.at(node)) : own;
+      if (path != own && resolved(path) != resolved(own) && is_in_a_store(path, shards)) {
+        return fail(
+            "volume {} is to be {}, which lies in a shard's folder: give it a file of its own",
+            volume.name, path.string());
+      }
+      const auto place = place_of(path);
+      if (!place || volume_at.emplace(*place, volume.name).second) continue;
+      return fail("volumes {} and {} would share {}: give each a file or device of its own",
+                  volume_at.at(*place), volume.name, path.string());
+    }
+  }
+  return {};
+}
+
 Result<DeviceClaims::Claims> DeviceClaims::claim_new(const config::Config& config) const {
+  TRY(check_own_files(config, node_));
   Claims claimed;
   for (const std::string& path : adopted_by(config, node_)) {
-    std::error_code ignored;
-    if (claims_.contains(path)) continue;
-    if (!std::filesystem::is_block_file(path, ignored)) {
-      TRY(check_no_loop_device(path));
-      continue;
-    }
-    os::Descriptor claim(open(path.c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
-    if (claim.is_open()) {
-      claimed.emplace(path, std::move(claim));
-    } else if (errno == EBUSY) {
+    const auto place = place_of(path);
+    if (!place || claims_.contains(*place)) continue;
+    const bool is_device = place->second == 0;
+    if (!is_device) TRY(check_no_loop_device(path));
+    os::Descriptor claim(open(path.c_str(), O_RDONLY | O_CLOEXEC | (is_device ? O_EXCL : 0)));
+    if (!claim.is_open()) {
+      if (errno != EBUSY) continue;
       return fail("{} is mounted or in use: stop its engine and unmount it", path);
     }
+    if (!is_device && flock(claim.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+      return fail("{} is in use by another node or program: stop that, or correct the path", path);
+    }
+    claimed.emplace(*place, std::move(claim));
   }
   return claimed;
 }
@@ -76,7 +130,8 @@ Status DeviceClaims::check(const config::Config& config) const {
 }
 
 Status DeviceClaims::claim(const config::Config& config) {
-  const std::set<std::string> kept = adopted_by(config, node_);
+  std::set<std::optional<Place>> kept;
+  for (const std::string& path : adopted_by(config, node_)) kept.insert(place_of(path));
   std::erase_if(claims_, [&](const auto& held) { return !kept.contains(held.first); });
   auto claimed = claim_new(config);
   TRY(claimed);

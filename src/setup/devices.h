@@ -1,4 +1,4 @@
-// The block devices that a node has adopted as volumes.
+// The files and block devices that a node has adopted as volumes.
 #pragma once
 
 #include <map>
@@ -14,18 +14,25 @@ namespace tidemark::setup {
 // while, so that the shard reports the cause.
 void wait_for_devices(const config::Config& config, const std::string& node);
 
-// Keeps the kernel from mounting the devices: a write that goes round the node is not replicated.
+// Refuses two volumes of the node in one file or device, whatever their paths, and a volume in any
+// other file of a store.
+Status check_own_files(const config::Config& config, const std::string& node);
+
+using Place = std::pair<dev_t, ino_t>;  // A block device has its own number, and no inode.
+
+// Keeps the kernel from mounting the devices, and other nodes from adopting them or the files: a
+// write that goes round the node is not replicated.
 class DeviceClaims {
  public:
   explicit DeviceClaims(std::string node) : node_(std::move(node)) {}
 
-  // Fails only if one is mounted or claimed already. The shard reports any other fault.
+  // Fails only if one is shared, mounted or claimed already. The shard reports any other fault.
   Status check(const config::Config& config) const;
   // The same, but keeps them, and lets go of all others.
   Status claim(const config::Config& config);
 
  private:
-  using Claims = std::map<std::string, os::Descriptor>;
+  using Claims = std::map<Place, os::Descriptor>;
   Result<Claims> claim_new(const config::Config& config) const;
 
   std::string node_;

@@ -36,7 +36,9 @@ Status salvage_by_comparing(Cluster& cluster, Chore& chore, admin::Desk& desk,
     return fail("{} does not serve {}", source.site, part.shard);
   }
   const std::string& node = deposed.node_of_shard.at(part.shard);
-  auto salvaged = read_fenced(cluster, chore, node, part);
+  // A disk that was swapped may be an old one, which is compared but exports nothing.
+  auto is_swapped = [&] { return cluster.hosts().swapped_at(node) != Nanos::min(); };
+  auto salvaged = is_swapped() ? zeroed_image(part) : read_fenced(cluster, chore, node, part);
   TRY(salvaged);
   Image promoted = cluster.oracle().promoted_image(deposed.epoch, part.name).value();
   promoted.resize(salvaged->size());
@@ -57,7 +59,7 @@ Status salvage_by_comparing(Cluster& cluster, Chore& chore, admin::Desk& desk,
         cluster.console(deposed.site).env(), desk.config(), pairs,
         history::Divergence::Events{save, [](const std::string&) { return Status{}; }, done});
   }));
-  if (cluster.hosts().swapped_at(node) != Nanos::min()) return {};
+  if (is_swapped()) return {};
   cluster.oracle().check_salvage(deposed.epoch, part.name, *salvaged);
   cluster.oracle().check_left_out(deposed.epoch, part.name, left_out);
   return {};

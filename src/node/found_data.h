@@ -1,0 +1,19 @@
+// Data that a node finds in an adopted file or device, which its store knows nothing of. It may be
+// the only copy, or the image of a store whose disk is not mounted. So a copy that receives takes
+// such a file only on the operator's word. Every call blocks.
+#pragma once
+
+#include "config/config.h"
+#include "env/disk.h"
+
+namespace tidemark::node {
+
+// By a sample of a few MiB, which has its beginning. What cannot be read counts as data.
+bool holds_data(env::Disk& disk, const std::string& path);
+
+// For a volume that holds data on that node.
+Status check_may_overwrite(env::Disk& disk, const config::Node& node, const config::Volume& volume);
+// The word counts once, whether it was needed or not, so that it excuses no later mistake.
+Status use_up_the_word(env::Disk& disk, const config::Node& node, const config::Volume& volume);
+
+}  // namespace tidemark::node

@@ -1,0 +1,50 @@
+// A copy that has stopped still answers, but says nothing of the image on its disk.
+#include <gmock/gmock.h>
+
+#include "restore/plan.h"
+
+namespace tidemark::restore {
+namespace {
+
+using history::proto::State;
+using testing::HasSubstr;
+
+class StoppedCopy : public testing::Test {
+ protected:
+  void SetUp() override {
+    config.shards["s"] = {.name = "s", .volumes = {{"v", kMiB, "v"}}};
+    lost.node = "east-0";
+    lost.standing.set_phase(Standing::LOST);
+  }
+  static State with_image(std::uint64_t cut) {
+    State state;
+    state.set_is_standby(true);
+    state.mutable_image_cut()->set_number(cut);
+    (*state.mutable_whole_sizes())["v"] = kMiB;
+    return state;
+  }
+  std::string copy_or_refusal(bool without_standby = false) {
+    const auto plan = make_plan(config, {{"s", lost}}, without_standby);
+    return plan ? plan->shards.front().copy : plan.error().message;
+  }
+
+  config::Config config;
+  ShardFacts lost;
+};
+
+TEST_F(StoppedCopy, MayHaveALaterImageThanOneThatIsBehind) {
+  lost.copies = {{"west-0", State{}}, {"west-1", with_image(5)}};
+  EXPECT_THAT(copy_or_refusal(), HasSubstr("west-0 is stopped or starting"));
+  lost.copies["west-1"]->set_is_in_step(true);
+  EXPECT_EQ(copy_or_refusal(), "west-1");
+}
+
+TEST_F(StoppedCopy, MayHaveALaterImageThanTheSecondCopy) {
+  lost.copies = {{"west-0", State{}}};
+  lost.second_copies = {{"east-1", with_image(5)}};
+  EXPECT_THAT(copy_or_refusal(), HasSubstr("--without-standby"));
+  EXPECT_EQ(copy_or_refusal(true), "east-1");
+}
+
+}  // namespace
+}  // namespace tidemark::restore

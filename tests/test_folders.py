@@ -1,0 +1,120 @@
+"""A data folder belongs to one group and one running node, and a file to one volume."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from harness import BIN, Lab, run, wait_until
+
+SIZE = 16 << 20
+
+
+def wait_until_refused(lab: Lab, node: str, text: str) -> None:
+    wait_until(lambda: text in lab.log(node), text, timeout=30)
+    wait_until(lambda: lab.members()[node]["state"] != "running", f"{node} to end")
+
+
+def start_refused(lab: Lab, node: str, text: str) -> None:
+    lab.start(node, check=False)
+    wait_until_refused(lab, node, text)
+
+
+def adopt(lab: Lab, shard: str, volume: str, node: str, path: Path) -> None:
+    with lab.config.open("a") as config:
+        config.write(f'\n[[shards.{shard}.volumes]]\nname = "{volume}"\nsize = "16 MiB"\n'
+                     f'paths = {{ {node} = "{path}" }}\n')
+
+
+def test_a_trials_folder_is_refused_though_all_its_names_fit(make_lab):
+    trial, lab = make_lab(), make_lab()
+    trial.up(hosts=1, standby_nodes=1, volume_size="16MiB")
+    trial.kill("all")
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
+    for node in "east-0", "west-0":
+        lab.kill(node)
+        folder = lab.dir / "data" / node
+        folder.rename(lab.scratch / node)
+        (trial.dir / "data" / node).rename(folder)
+        superblock = (folder / "shards/mbx000/superblock").read_bytes()
+        start_refused(lab, node, "with another authority")
+        assert (folder / "shards/mbx000/superblock").read_bytes() == superblock
+
+        # This is what the group's own folder looks like once its authority is replaced.
+        shutil.copy(folder / "owner", lab.scratch / node)
+        shutil.rmtree(folder)
+        (lab.scratch / node).rename(folder)
+        (folder / "owner").unlink()
+        lab.start(node)
+    lab.wait_until_replicated()
+
+
+def test_another_nodes_folder_is_refused(lab):
+    lab.up(hosts=1, volume_size="16MiB")
+    lab.kill("west")
+    shutil.rmtree(lab.dir / "data/west-1")
+    (lab.dir / "data/west-0").rename(lab.dir / "data/west-1")
+    start_refused(lab, "west-1", 'is the folder of "node west-0')
+
+
+def test_a_node_whose_folder_is_covered_ends_and_leaves_the_new_one_alone(lab):
+    lab.up(hosts=1, volume_size="16MiB")
+    folder, real = lab.dir / "data/west-0", lab.scratch / "real"
+    volume = real / "shards/mbx000/volumes/db000.log"
+    volume.parent.mkdir(parents=True)
+    volume.write_bytes(b"the real image")
+    before = sorted(real.rglob("*"))
+    lab.pause("west-0")
+    folder.rename(lab.scratch / "covered")
+    real.rename(folder)
+    lab.resume("west-0")
+    wait_until_refused(lab, "west-0", "no longer the folder")
+    folder.rename(real)
+    assert sorted(real.rglob("*")) == before and volume.read_bytes() == b"the real image"
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_clone_does_not_start_beside_its_original(lab, is_paused):
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
+    folder, copy = lab.dir / "data/east-0", lab.scratch / "clone"
+    wait_until((folder / "config").exists, "the group's config")
+    member = lab.members()["east-0"]
+    lab.pause("east-0")
+    run("cp", "-a", "--sparse=always", folder, copy)
+    if not is_paused:
+        lab.resume("east-0")
+    config = lab.dir / "clone.toml"
+    config.write_text(lab.config.read_text().replace(str(folder), str(copy)).replace(
+        f"{member['address']}:{member['port']}", f"{member['address']}:7500"))
+    clone = lab.spawn("clone", "nsenter", "-t", member["pid"], "-n", BIN / "tidemark", "node",
+                      "--config", config, "--name", "east-0")
+    assert clone.wait(30) != 0 and "still runs at" in lab.log("clone")
+    if is_paused:
+        lab.resume("east-0")
+    lab.connect("east", "db000.log").pwrite(b"mail", 0)
+    lab.wait_until_replicated()
+
+
+def test_no_file_is_given_to_two_volumes(lab):
+    lab.up(volume_size="16MiB")
+    file = lab.scratch / "mail.raw"
+    file.write_bytes(bytes(SIZE))
+    adopt(lab, "mbx000", "mail", "east-0", file)
+    lab.tidemark("reload", site="east")
+    accepted = lab.config.read_text()
+
+    (lab.scratch / "soft").symlink_to(file)
+    os.link(file, lab.scratch / "hard")
+    for shard, node, path, text in [
+            ("mbx000", "east-0", lab.scratch / "soft", "would share"),
+            ("mbx000", "east-0", lab.scratch / "hard", "would share"),
+            ("mbx001", "east-1", lab.scratch / "soft", "in use by another node"),
+            ("mbx001", "west-0", lab.volume_file("west-0", "mbx000", "db000.log"),
+             "lies in a shard's folder"),
+            ("mbx001", "east-1", lab.volume_file("east-0", "mbx000", "db000.log"),
+             "lies in a shard's folder")]:
+        lab.config.write_text(accepted)
+        adopt(lab, shard, "archive", node, path)
+        done = lab.tidemark("reload", site="east", yes=True, check=False)
+        assert done.returncode != 0 and text in done.stderr, done

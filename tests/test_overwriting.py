@@ -1,0 +1,81 @@
+"""A node checks for itself before it overwrites what may be the only copy."""
+
+import os
+
+from harness import wait_until
+from test_disks import wait_for_problem
+from test_folders import SIZE, adopt
+from test_snapshots import LATER, NEW, read, revert_the_source
+from test_takeover import east_shards
+
+
+def test_a_standby_that_was_away_does_not_overwrite_a_new_volumes_file(lab):
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
+    file, mail = lab.scratch / "archive.raw", os.urandom(SIZE)
+    lab.wait_until_replicated()
+    file.write_bytes(mail)
+    adopt(lab, "mbx000", "archive", "west-0", file)
+    lab.stop("west-0")
+    lab.tidemark("reload", site="east", yes=True, check=False)
+    lab.start("west-0")
+    wait_for_problem(lab, "east", "holds data")
+    assert file.read_bytes() == mail and lab.status("west")["promotable"]
+
+
+def test_a_standby_on_an_empty_folder_leaves_its_adopted_image_alone(lab):
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
+    file, folder = lab.scratch / "archive.raw", lab.dir / "data/west-0"
+    file.write_bytes(bytes(SIZE))
+    adopt(lab, "mbx000", "archive", "west-0", file)
+    lab.tidemark("reload", site="east")
+    client = lab.connect("east", "archive")
+    client.pwrite(NEW, 0)
+    wait_until(lambda: file.read_bytes().startswith(NEW), "the write to be applied")
+    lab.wipe("west-0")
+    client.pwrite(LATER, 0)
+    lab.start("west-0")
+    wait_for_problem(lab, "west", str(folder / "overwrite-archive"))
+    assert file.read_bytes().startswith(NEW)
+
+    lab.stop("west-0")
+    (folder / "overwrite-archive").touch()
+    lab.start("west-0")
+    wait_until(lambda: file.read_bytes().startswith(LATER), "the new copy")
+    assert not (folder / "overwrite-archive").exists()
+
+
+def test_a_restore_leaves_an_adopted_volume_that_the_standby_lacks(lab):
+    lab.up(hosts=1, volume_size="16MiB")
+    file, mail = lab.scratch / "archive.raw", os.urandom(SIZE)
+    file.write_bytes(mail)
+    lab.connect("east", "db000.log").pwrite(NEW, 0)
+    lab.wait_until_replicated()
+    adopt(lab, "mbx000", "archive", "east-0", file)
+    lab.link("up", bandwidth="500kB/s")
+    lab.tidemark("reload", site="east")
+    copied = lab.volume_file("west-0", "mbx000", "archive")
+    wait_until(lambda: copied.stat().st_blocks > 0, "a part to cross")
+    lab.wipe("east-0")
+    lab.link("up", bandwidth="300MB/s")
+    lab.start("east-0")
+    wait_for_problem(lab, "east", "old or empty")
+
+    said = lab.tidemark("restore", site="east", yes=True).stdout
+    assert read(lab, "east") == NEW and file.read_bytes() == mail
+    assert "keep what their own files hold" in said
+    lab.tidemark("attach", "archive", site="east", yes=True)
+    assert lab.connect("east", "archive").pread(SIZE, 0) == mail
+    wait_until(lambda: copied.read_bytes() == mail, "the standby to get the rest")
+
+
+def test_a_restore_sets_aside_what_only_the_old_disk_had(lab):
+    revert_the_source(lab, "down")
+    lab.wait_for_status("east", serving=True)
+    lab.connect("east", "db000.log").pwrite(LATER, 4096)
+    lab.link("up")
+    wait_until(lambda: [shard["phase"] for shard in east_shards(lab)].count("STOPPED") == 2,
+               "the old disks to stop")
+    lab.tidemark("restore", site="east", yes=True)
+    assert lab.connect("east", "db000.log").pread(512, 4096) == bytes(512)
+    [kept] = lab.dir.glob("data/east-0/shards/mbx000/salvage/lost-disk-*/db000.log.changes")
+    assert kept.read_bytes()[4096:4608] == LATER
