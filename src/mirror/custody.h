@@ -6,6 +6,7 @@
 #include "env/etcd.h"
 #include "env/network.h"
 #include "mirror/mirror.pb.h"
+#include "site/patience.h"
 
 namespace tidemark::mirror {
 
@@ -15,9 +16,8 @@ inline constexpr std::uint32_t kVersion = 1;
 inline constexpr const char* kKeyPrefix = "mirrors/";
 inline constexpr const char* kKeeperService = "mirror";
 inline constexpr const char* kWardenService = "warden";
-// The silence limit is how long a hung node takes to be noticed. It leaves time to stand in for one
-// within a second, and spares a starved one that runs twice a second.
-inline constexpr env::ChannelOptions kChannel{.silence_limit = 560ms};
+// The silence limit is how long a hung node takes to be noticed.
+inline constexpr env::ChannelOptions kChannel{.silence_limit = site::kLongestStall};
 
 inline std::string key_of(const std::string& shard) { return kKeyPrefix + shard; }
 

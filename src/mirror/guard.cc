@@ -14,7 +14,7 @@ constexpr Nanos kLongestWait = 250ms;    // For either neighbour. Then it goes a
 constexpr Nanos kAbsentAfter = 1s;       // Without answering. It may have been taken over.
 constexpr Nanos kShortHandedLimit = 1s;  // To find a new neighbour. Then it goes alone.
 constexpr Nanos kLeastTimeBehind = 2s;   // So that a load near the bound does not flap.
-constexpr Nanos kHungAfter = 2s;
+constexpr Nanos kLongestSleep = 560ms;   // A starved node that wakes less often misses its cuts.
 constexpr Nanos kLongestDrain = 3s;
 constexpr Nanos kLongestSealing = 5s;
 constexpr std::size_t kMostInDoubt = 16;  // Past it, no new neighbours are proposed.
@@ -142,6 +142,7 @@ void Guard::watch_waiting() {
   const Nanos now = pulse_.running_time();
   const bool has_synced = std::exchange(seen_durable_, store_.durable()) != store_.durable();
   lasted(syncing_since_, !has_synced && store_.durable() < store_.head(), now);
+  lasted(starved_since_, pulse_.is_starved(), env_.clock.steady());
   if (sealing_since_) return;
   const bool is_cut_off = !registered_.empty() && count_open(registered_) == 0;
   const Nanos waited = lasted(waiting_since_, is_cut_off || answerable_ < store_.durable(), now);
@@ -177,7 +178,7 @@ void Guard::change_key() {
   proposed_ = is_settled || is_busy_ || in_doubt_.size() >= kMostInDoubt ? Links{} : wanted;
 
   if (is_busy_ || now < next_call_) return;
-  if (!key_.is_known() || (is_settled && now >= next_read_)) return read();
+  if (!key_.is_known() || (is_settled && now >= next_read_ && !is_seldom_awake())) return read();
   if (is_settled) return step_aside_if_stuck();
   if (!proposed_.empty()) {
     if (end_of(proposed_) >= answerable_) write(Custody::MIRRORED, std::exchange(proposed_, {}));
@@ -193,10 +194,12 @@ void Guard::change_key() {
 }
 
 // A new channel to the standby needs the disk. A stand-in's does not, and the shard can answer no
-// write anyway, so it seals itself and stands aside as if it had been taken over.
+// write anyway, so it seals itself and stands aside as if it had been taken over. So does one
+// that wakes too seldom for its cuts, but too often to be taken for dead.
 void Guard::step_aside_if_stuck() {
-  const auto end =
+  auto end =
       disk_hangs() && rule_holds("hung-disk-steps-aside") ? events_.stuck_at() : std::nullopt;
+  if (!end && !registered_.empty() && is_seldom_awake()) end = answerable_;
   if (!end) return;
   is_displaced_ = true;
   write(Custody::SEALED, registered_, *end);
@@ -291,7 +294,12 @@ std::string Guard::sickness() const {
 }
 
 bool Guard::disk_hangs() const {
-  return syncing_since_ && pulse_.running_time() - *syncing_since_ >= kHungAfter;
+  return syncing_since_ && pulse_.running_time() - *syncing_since_ >= site::kLongestStall;
+}
+
+bool Guard::is_seldom_awake() const {
+  return starved_since_ && env_.clock.steady() - *starved_since_ >= site::kLongestStall &&
+         pulse_.last_gap() >= kLongestSleep;
 }
 
 std::string Guard::exposure() const {

@@ -64,6 +64,7 @@ class Guard {
   Links needed_links() const;
   bool was_just_away() const { return pulse_.last_gap() >= kChannel.silence_limit; }
   bool disk_hangs() const;
+  bool is_seldom_awake() const;
   void step_aside_if_stuck();
   Links wanted_links();
   void change_key();
@@ -98,6 +99,7 @@ class Guard {
   std::optional<Nanos> short_handed_since_;
   std::optional<Nanos> waiting_since_;
   std::optional<Nanos> syncing_since_;
+  std::optional<Nanos> starved_since_;
   Lsn seen_durable_{};
   bool is_present_ = true;
   Callback<> on_alone_;

@@ -11,6 +11,8 @@ constexpr std::uint64_t kRecentBytes = 24 * kMiB;   // The journal keeps more th
 constexpr Nanos kPingInterval = 1s;  // Also trims the tail of a shard that has gone idle.
 constexpr int kEagerPings = 8;
 constexpr int kMostSlowPings = 48;  // In a row. All but the eager ones are a tick apart.
+// Another neighbour costs little, and until there is one a takeover would need this silent one.
+constexpr int kMostUnansweredTicks = 6;
 
 }  // namespace
 
@@ -116,6 +118,8 @@ void Link::pump() {
 }
 
 void Link::tick() {
+  const bool is_owed_answer = pinged_at_ || received_ < sent_.value_or(Lsn{});
+  if (is_owed_answer && ++unanswered_ticks_ > kMostUnansweredTicks) close({"it does not answer"});
   if (is_open() && !pinged_at_ && env_.clock.steady() >= next_ping_) ping();
 }
 
@@ -133,6 +137,7 @@ void Link::report(const Status& outcome) {
 }
 
 Status Link::on_message(const env::Message& message) {
+  unanswered_ticks_ = 0;
   const auto ack = wire::unpack<proto::FromKeeper>(message.head);
   if (!ack || Lsn{std::max(ack->received(), ack->end())} > sent_.value_or(Lsn{})) {
     return fail("its answer makes no sense");

@@ -88,6 +88,7 @@ class Link {
   bool was_refused_ = false;
   bool is_fast_ = false;
   int slow_pings_ = 0;
+  int unanswered_ticks_ = 0;
 };
 
 using Links = std::vector<std::shared_ptr<Link>>;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "site/patience.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {
@@ -14,7 +15,7 @@ constexpr int kMaxBriefRefusals = 50;
 constexpr int kUnusable = -1;
 constexpr int kSickButInStep = 3;
 constexpr int kInStep = 4;
-constexpr env::ChannelOptions kChannel{.silence_limit = 1500ms, .bulk = true};
+constexpr env::ChannelOptions kChannel{.silence_limit = site::kLongestStall, .bulk = true};
 
 }  // namespace
 

@@ -10,7 +10,7 @@ constexpr Nanos kRewriteInterval = 100ms;
 constexpr Nanos kStarvedRewriteInterval = 600ms;
 constexpr Nanos kBeatInterval = 100ms;
 constexpr Nanos kBeatIntervalPerNode = 1ms;
-constexpr Nanos kTakeOverAfter = 1500ms;
+constexpr Nanos kTakeOverAfter = kLongestStall + 1s;  // etcd's own disks stall too.
 constexpr Nanos kWatchfulInterval = 250ms;
 constexpr Nanos kWatchfulIntervalPerNode = 3ms;
 constexpr Nanos kAbstention = 5s;
@@ -62,7 +62,7 @@ void Election::pulse() {
     if (!stalls_.is_starved(now)) events_.on_beat();
     return;
   }
-  if (now < silent_from_) return set_pulse(std::min(silent_from_ - now, longest_silence()));
+  if (now < silent_from_) return set_pulse(std::min(silent_from_ - now, beat_interval_ * 5 / 2));
   set_pulse(beat_interval_);
   // After a stall of its own, the beats may only be waiting to be read.
   if (late <= Stalls::kStall) suspect_leader();

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "env/env.h"
+#include "site/patience.h"
 #include "site/stalls.h"
 
 namespace tidemark::site {
@@ -25,7 +26,7 @@ class Election {
   Election(env::Env env, std::string node, std::size_t nodes_in_site, Events events);
 
   void set_site_size(std::size_t nodes);
-  void hear_beat() { silent_from_ = env_.clock.steady() + longest_silence(); }
+  void hear_beat() { silent_from_ = env_.clock.steady() + kLongestStall; }
   // The leader does not answer: look at the key now, and often.
   void suspect_leader();
   // Lets another node lead, if one can.
@@ -34,7 +35,6 @@ class Election {
   void leave(Callback<> done);
 
  private:
-  Nanos longest_silence() const { return beat_interval_ * 5 / 2; }
   void pulse();
   void set_pulse(Nanos delay);
   void look_soon();

@@ -10,7 +10,7 @@ constexpr Nanos kFreezeLength = 10s;
 constexpr Nanos kLongestReportDelay = 25ms;
 
 env::ChannelOptions channel_for(const Members& members) {
-  return {.silence_limit = std::max<Nanos>(1s, kSilencePerNode * std::ssize(members.nodes))};
+  return {.silence_limit = std::max(kLongestStall, kSilencePerNode * std::ssize(members.nodes))};
 }
 
 std::optional<std::uint64_t> slowest_next_cut(const proto::Report& report) {

@@ -12,26 +12,28 @@ using testing::HasSubstr;
 struct Loss {
   const char* name;
   void (*strike)(Site&, int);
+  Nanos most_lag = 1s;
   bool can_return = true;
   friend void PrintTo(const Loss& loss, std::ostream* out) { *out << loss.name; }
 };
 
+constexpr Nanos kIfSilent = site::kLongestStall + 1s;
 constexpr std::array kLosses{
     Loss{"Stopped", [](Site& site, int index) { site.hosts().stop(host(index)); }},
     Loss{"Killed", [](Site& site, int index) { site.machine(host(index)).kill(); }},
-    Loss{"PowerCut", [](Site& site, int index) { site.machine(host(index)).power_cut(); }},
-    Loss{"Paused", [](Site& site, int index) { site.machine(host(index)).pause(); }},
-    Loss{"CutOff", [](Site& site, int index) { site.cut_off(index); }},
+    Loss{"PowerCut", [](Site& site, int index) { site.machine(host(index)).power_cut(); }, kIfSilent},
+    Loss{"Paused", [](Site& site, int index) { site.machine(host(index)).pause(); }, kIfSilent},
+    Loss{"CutOff", [](Site& site, int index) { site.cut_off(index); }, kIfSilent},
     Loss{"Wiped",
          [](Site& site, int index) {
            site.hosts().wipe(host(index));
            site.hosts().start(host(index));
          },
-         false}};
+         1s, false}};
 
 class OneMachine : public testing::TestWithParam<std::tuple<Loss, bool>> {};
 
-TEST_P(OneMachine, CostsUnderASecondOfLagAndNoWaitElsewhere) {
+TEST_P(OneMachine, CostsLittleLagAndNoWaitElsewhere) {
   const auto& [loss, is_leader] = GetParam();
   Site site(11);
   ASSERT_OK(site.start_mirrored());
@@ -41,7 +43,7 @@ TEST_P(OneMachine, CostsUnderASecondOfLagAndNoWaitElsewhere) {
   loss.strike(site, victim);
   site.run_for(7s);
   EXPECT_EQ(site.key(victim).state(), Custody::SEALED);
-  EXPECT_LT(site.peak_lag(), 1s);
+  EXPECT_LT(site.peak_lag(), loss.most_lag);
   EXPECT_LT(site.fresh_status("west").lag.value_or(1h), 200ms);
   EXPECT_LT(site.longest_write(), 10ms);
   EXPECT_GT(site.timed_writes(), 1400);
