@@ -17,4 +17,5 @@ endforeach()
 
 if(TIDEMARK_TESTS)
   include(cmake/Fuzz.cmake)
+  add_subdirectory(tests/known_bugs)
 endif()

@@ -2,6 +2,7 @@
 # make demo      a rolling disaster under mail load, and what it lost
 # make package   build/tidemark_VERSION_ARCH.deb
 # make test      test-unit (the simulator too), then test-system (PYTEST_ARGS picks among those)
+# make test-known-bugs  a test of each open bug, expected to fail (PYTEST_ARGS picks among them)
 # make lint      formatting and static checks
 # make sanitize  the tests, under sanitize-address (with undefined behaviour) and sanitize-thread
 # make fuzz      every fuzzer, for FUZZ_SECONDS each
@@ -17,8 +18,8 @@ UNIT_SECONDS ?= 600
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env=ASAN_OPTIONS,UBSAN_OPTIONS,TSAN_OPTIONS)
 COMPILE = cmake --build $(BUILD) --parallel $(CORES)
 
-.PHONY: programs everything configured released demo package test test-unit test-system lint sanitize \
-        sanitize-address sanitize-thread fuzz clean
+.PHONY: programs everything configured released demo package test test-unit test-system \
+        test-known-bugs lint sanitize sanitize-address sanitize-thread fuzz clean
 .NOTPARALLEL:
 
 programs: configured
@@ -55,6 +56,13 @@ test-system: everything released
 	@tools/install-packages lab package test
 	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
 	  /usr/bin/python3 -B -m pytest --numprocesses $(LABS) $(PYTEST_ARGS)
+
+# These mostly wait, so twice as many run at once.
+test-known-bugs: everything
+	@tools/install-packages lab test
+	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin tests/known_bugs/contained 330 \
+	  /usr/bin/python3 -B -m pytest tests/known_bugs --numprocesses $$((2 * $(LABS))) -rxXs \
+	  $(PYTEST_ARGS)
 
 lint: everything
 	@tools/install-packages test lint

@@ -1,0 +1,105 @@
+// Open bugs as scenarios of the simulator. test_simulated.py says why each fails.
+#include "simulator/tests/scenario.h"
+
+namespace tidemark::simulator {
+namespace {
+
+Status start_and_rest(Cluster& cluster) {
+  TRY(cluster.start(kLight));
+  TRY(cluster.catch_up());
+  cluster.run_for(2s);
+  return {};
+}
+
+Status save(Cluster& cluster, const std::string& shard) {
+  Client& client = cluster.traffic().client("east", shard);
+  TRY(cluster.await("a client", [&] { return client.is_ready(); }));
+  client.write({0, 0, 512}, true);
+  return await_answers(cluster);
+}
+
+TEST(KnownBug, ASourceDiskFromTheLastMomentDoesNotPassAsCurrent) {
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
+  ASSERT_OK(start_and_rest(cluster));
+  cluster.network().partition("east", "west");
+  ASSERT_OK(save(cluster, "s0"));
+  const auto old = cluster.machine("east-0").disk().snapshot();
+  ASSERT_OK(save(cluster, "s0"));
+  cluster.machine("east-0").power_cut();
+  cluster.hosts().restore("east-0", old);
+  cluster.hosts().start("east-0");
+  cluster.run_for(10s);
+  EXPECT_OK(cluster.oracle().verdict());
+}
+
+TEST(KnownBug, ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken) {
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
+  ASSERT_OK(start_and_rest(cluster));
+  const std::string number = cluster.fresh_status("east").leader == "east-0" ? "1" : "0";
+  const std::string victim = "east-" + number;
+  cluster.hosts().stop(victim);
+  cluster.run_for(4s);
+  const auto sealed = cluster.world().etcd("east").snapshot();
+  cluster.network().isolate(victim);
+  cluster.hosts().start(victim);
+  ASSERT_OK(save(cluster, "s" + number));
+  ASSERT_OK(save(cluster, "s2"));
+  cut_power(cluster, "east");
+  cluster.world().etcd("east").roll_back(sealed);
+  for (const std::string& node : cluster.config().nodes_of("east")) {
+    if (node != victim) cluster.hosts().start(node);
+  }
+  cluster.run_for(15s);
+  EXPECT_OK(cluster.oracle().verdict());
+}
+
+TEST(KnownBug, AHostThatShipsSlowerThanItWritesHoldsNobodyBack) {
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOn});
+  ASSERT_OK(cluster.start());
+  cluster.machine("east-2").timing().background_job = {400ms, 400ms};
+  Nanos worst{};
+  for (int second = 0; second < 60; ++second) {
+    cluster.run_for(1s);
+    const admin::SiteStatus& status = cluster.fresh_status("west");
+    if (!status.newest) worst = std::max(worst, status.lag.value_or(0s));
+  }
+  EXPECT_LT(worst / 1s, 10) << "a host that holds the others back is left behind after 5 s";
+}
+
+// Nine flaps are enough if the source always comes back to the same copy.
+TEST(KnownBug, AResyncEndsThoughEachFlapMayChangeTheCopy) {
+  constexpr std::uint64_t kBytes = 8 * kMiB;
+  Cluster cluster(
+      1, {.east_nodes = 1, .shards = 1, .data_bytes = kBytes, .save_bytes = 0, .spool_bytes = 0});
+  ASSERT_OK(start_and_rest(cluster));
+  cluster.network().partition("east", "west");
+  for (std::uint64_t at = 0; at < kBytes; at += 16 * kKiB) {
+    cluster.traffic().client("east", "s0").write({1, at, 16 * kKiB}, false);
+  }
+  ASSERT_OK(await_answers(cluster));
+  cluster.run_for(15s);
+  cluster.network().between_sites().bytes_per_second = 80 * kKiB;
+  int flaps = 0;
+  for (; flaps < 12 && cluster.fresh_status("west").lag.value_or(1h) > 10s; ++flaps) {
+    cluster.network().heal_all();
+    cluster.network().partition("east", flaps % 2 == 0 ? "west-0" : "west-1");
+    cluster.run_for(7s);
+    cluster.network().partition("east", "west");
+    cluster.run_for(3s);
+  }
+  EXPECT_LT(flaps, 12);
+}
+
+TEST(KnownBug, WritesGoOnWithNoEtcdAndNoNeighbour) {
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOn});
+  ASSERT_OK(start_and_rest(cluster));
+  ASSERT_OK(cluster.await("mirrors",
+                          [&] { return first_shard_of(cluster, "east-0").exposure().empty(); }));
+  cluster.world().etcd("east").faults().down = true;
+  cluster.machine("east-1").kill();
+  cluster.machine("east-2").kill();
+  EXPECT_OK(save(cluster, "s0"));
+}
+
+}  // namespace
+}  // namespace tidemark::simulator

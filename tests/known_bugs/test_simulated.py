@@ -1,0 +1,31 @@
+"""Open bugs that the simulator shows."""
+
+import pytest
+
+from expected import shows
+from harness import BIN, run
+
+SCENARIOS = {
+    "ASourceDiskFromTheLastMomentDoesNotPassAsCurrent":
+        "W29: an unmirrored source disk from the last moment passes as current.",
+    "ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken":
+        "R4b: after a rollback of etcd, a cut passes a write that only etcd knew of.",
+    "AHostThatShipsSlowerThanItWritesHoldsNobodyBack":
+        "R4m: a host that ships slower than it writes is neither taken over nor left behind.",
+    "AResyncEndsThoughEachFlapMayChangeTheCopy":
+        "S21: on a flapping link, a change of copy loses a large cycle's progress.",
+    "WritesGoOnWithNoEtcdAndNoNeighbour":
+        "H14: writes wait for as long as etcd and both neighbours are away.",
+}
+
+
+@pytest.mark.parametrize("scenario", [pytest.param(name, marks=shows(reason))
+                                      for name, reason in SCENARIOS.items()])
+def test_scenario(scenario: str) -> None:
+    said = run(BIN / "known-bug-scenarios", gtest_filter=f"KnownBug.{scenario}").stdout
+    assert "[  PASSED  ] 1 test." in said
+
+
+@shows("W32: two clock faults that cancel give a wrong cut.")
+def test_clock_faults_that_cancel_give_no_wrong_cut() -> None:
+    run(BIN / "tidemark-sim", "--with=upset-clock-often", seeds="1..150", most_failures=1, jobs=2)

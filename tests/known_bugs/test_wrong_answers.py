@@ -1,0 +1,131 @@
+"""Open bugs that lose data or give a wrong answer, on real processes."""
+
+import os
+import time
+
+import nbd
+
+from drills import connect, next_point, start_drill, write_and_replicate
+from expected import shows
+from harness import Lab, wait_until
+from test_disks import wait_for_problem
+from test_two_images import await_newest_image
+
+BLOCK, MIB = 4096, 1 << 20
+OLD, NEW = b"old " * 1024, b"new " * 1024
+
+
+def read(lab: Lab, site: str, volume: str, offset: int = 0, length: int = BLOCK) -> bytes | None:
+    """None if the site refuses."""
+    try:
+        return bytes(lab.connect(site, volume).pread(length, offset))
+    except (KeyError, nbd.Error):
+        return None
+
+
+def start_and_let_serve(lab: Lab, member: str) -> None:
+    lab.start(member)
+    deadline = time.monotonic() + 15
+    while time.monotonic() < deadline and not lab.status("east")["serving"]:
+        time.sleep(0.1)
+
+
+@shows("W31: the lag stays small after the standby has lost both copies of a shard.")
+def test_the_lag_is_unknown_once_the_standby_has_lost_a_shard(lab: Lab) -> None:
+    lab.up(volume_size="32MiB", standby_nodes=3)
+    lab.connect("east", "db000.data").pwrite(os.urandom(16 * MIB), 0)
+    written = time.monotonic()
+    time.sleep(5)
+    lab.wait_until_replicated()
+    lab.link(bandwidth="1MB/s")
+    lab.wipe("west-0", "west-1")
+    lab.start("west-0", "west-1")
+    for site in ("west", "east") * 10:
+        age, lag = time.monotonic() - written, lab.status(site)["lag_seconds"]
+        assert lag is None or lag >= age, site
+
+
+@shows("W33: a deposed source that starts with the link down serves, and status has no doubt.")
+def test_a_source_that_starts_unheard_says_that_it_is_unconfirmed(lab: Lab) -> None:
+    lab.up(volume_size="32MiB")
+    lab.link("down")
+    lab.kill("east")
+    lab.promote()
+    start_and_let_serve(lab, "east")
+    status = lab.status("east")
+    assert not status["serving"] or "confirm" in str(status), status["problems"]
+
+
+@shows("W34: until they have checksums, adopted volumes whose content is swapped are served.")
+def test_volumes_that_swap_content_before_their_first_pass_are_not_served(lab: Lab) -> None:
+    lab.up(hosts=1, volume_size="256MiB", no_start=True)
+    log, data = (lab.volume_file("east-0", "mbx000", name) for name in ("db000.log", "db000.data"))
+    log.parent.mkdir(parents=True)
+    log.write_bytes(OLD * 65536)
+    data.write_bytes(NEW * 65536)
+    start_and_let_serve(lab, "all")
+    assert read(lab, "east", "db000.log", 255 * MIB) == OLD
+    lab.kill("east-0")
+    log.write_bytes(NEW * 65536)  # In place, as two devices with no serial number would seem.
+    data.write_bytes(OLD * 65536)
+    start_and_let_serve(lab, "east-0")
+    assert read(lab, "east", "db000.log", 255 * MIB) in (OLD, None)
+
+
+@shows("W35: `restore --yes` keeps a write that depended on a lost one, and does not say so.")
+def test_a_restore_drops_or_names_the_writes_that_depend_on_lost_ones(lab: Lab) -> None:
+    lab.up(volume_size="32MiB", set="replication.mirrors=off")
+    lab.isolate_source()
+    lab.connect("east", "db000.log").pwrite(NEW, 0)
+    lab.connect("east", "db001.data").pwrite(NEW, 0)
+    lab.wipe("east-0")
+    lab.link("up")
+    lab.start("east-0")
+    wait_for_problem(lab, "east", "knows of writes that it lacks")
+    said = lab.tidemark("restore", site="east", yes=True).stdout
+    is_torn = read(lab, "east", "db000.log") != NEW and read(lab, "east", "db001.data") == NEW
+    assert not is_torn or "depend" in said, said
+
+
+@shows("R4a: two bad sectors in a journal's last sync drop an answered write in silence.")
+def test_two_bad_sectors_in_the_last_sync_are_mended_or_refused(lab: Lab) -> None:
+    lab.up(hosts=1, no_replication=True, disks="ext4", disk_size="512MiB")
+    written = os.urandom(4 * BLOCK)
+    lab.connect("east", "db000.log").pwrite(written, 0)
+    lab.power_cut("east-0")
+    with open(lab.dir / "data/east-0/shards/mbx000/journal", "r+b") as journal:
+        sector = journal.read().index(written[BLOCK:BLOCK + 16]) // BLOCK
+        os.pwrite(journal.fileno(), os.urandom(2 * BLOCK), sector * BLOCK)
+    start_and_let_serve(lab, "east-0")
+    assert read(lab, "east", "db000.log", 0, len(written)) in (written, None)
+
+
+@shows("R4f: a kept file that is deleted goes unnoticed, and the whole image is gone with it.")
+def test_a_deleted_kept_file_is_noticed_or_does_no_harm(lab: Lab) -> None:
+    lab.up(volume_size="32MiB", set="replication.mirrors=off")
+    write_and_replicate(lab, OLD)
+    lab.kill("east-1")
+    await_newest_image(lab)
+    lab.connect("east", "db000.data").pwrite(NEW, 0)
+    wait_until(lambda: len(list(lab.dir.glob("data/west-*/shards/mbx000/kept/*"))) == 2, "layers")
+    time.sleep(3)
+    for kept in lab.dir.glob("data/west-*/shards/mbx000/kept/*"):
+        kept.unlink()
+    time.sleep(10)
+    lab.kill("east")
+    if lab.status("west")["promotable"]:
+        lab.promote(image="whole")
+        assert read(lab, "west", "db000.data") == OLD
+
+
+@shows("R4g: a drill of the past shows a volume at its present size.")
+def test_a_drill_of_the_past_shows_the_size_of_that_time(lab: Lab) -> None:
+    lab.up(hosts=1, volume_size="32MiB", set=["history.window=4min", "history.interval=500ms"])
+    write_and_replicate(lab, OLD)
+    before = next_point(lab)
+    entry = 'name = "db000.data"\nsize = '
+    head, tail = lab.config.read_text().split(entry)
+    lab.config.write_text(f'{head}{entry}"64MiB"\n{tail.partition(os.linesep)[2]}')
+    lab.tidemark("reload", site="east")
+    write_and_replicate(lab, NEW, 48 * MIB)
+    assert connect(start_drill(lab, at=before)["db000.data"]).get_size() == 32 * MIB
