@@ -18,11 +18,16 @@ TEST(Ending, ASlowDiskCostsLagAndNoPoint) {
   ASSERT_OK(rig.start());
   rig.run_for(3s);
   const proto::Point first = rig.inspect().points.at(0);
+  // The journal fills with cuts, which are then committed all at once.
+  rig.world().etcd("west").faults().down = true;
+  ASSERT_OK(rig.await("a full journal", [&] {
+    const auto copy = simulator::first_shard_of(rig, "west-0");
+    return copy.journal_used_bytes() > copy.journal_capacity_bytes() / 5 * 4;
+  }));
   fake::Timing& timing = rig.machine("west-0").timing();
   const fake::Timing usual = timing;
-  timing.background_job = {4s, 4s};
-  timing.urgent_job = {20ms, 20ms};
-  rig.traffic().burst(rig.traffic().client("east", "s0"), 4 * kMiB);
+  timing.background_job = {8s, 8s};
+  rig.world().etcd("west").faults().down = false;
   EXPECT_OK(rig.await("the cause", [&] {
     return testing::Value(rig.console("west").status().problems, Contains(HasSubstr("history")));
   }));
