@@ -113,8 +113,7 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
 
 group::Replies Session::ask_for_configs(const std::string& site, Nanos stall_grace) {
   group::Lines lines(env());
-  group::proto::Request request;
-  request.mutable_known();
+  const group::proto::Request request;  // It knows no version, so drafts are sent too.
   // A node on an empty disk answers the command only once it has asked the group.
   for (const Nanos deadline = env().clock.steady() + 1500ms;; sleep(50ms)) {
     auto replies = await<group::Replies>([&](auto done) {

@@ -30,6 +30,7 @@ Result<wire::Position> read_journal_end(env::Env env, const admin::Desk::Await& 
   request.set_asks_for_end(true);
   const auto answer = ask(caller, await, request);
   TRY(answer);
+  if (!answer->reply.has_end()) return fail("{} runs an older version: upgrade it first", node);
   return answer->reply.end();
 }
 
