@@ -4,6 +4,7 @@ import os
 import socket
 import ssl
 import struct
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -134,3 +135,29 @@ def test_data_sockets_and_keys_are_for_their_owner_only(lab):
              *lab.dir.glob("data/??st-?/**/*")]
     assert {"ca.key", "nbd.sock", "backlog", "db000.log"} <= {path.name for path in paths}
     assert [path for path in paths if path.stat().st_mode & 0o077] == []
+
+
+def test_a_data_folder_that_was_made_by_hand_is_closed_to_others(lab):
+    lab.up(hosts=1)
+    folder = lab.dir / "data" / "west-0"
+    lab.stop("west-0")
+    folder.chmod(0o755)
+    lab.start("west-0")
+    lab.wait_until_on_every_copy()
+    assert folder.stat().st_mode & 0o777 == 0o700
+
+
+def test_callers_that_send_nothing_take_little_memory(lab):
+    lab.up(hosts=1, volume_size="32MiB")
+    node, callers = lab.members()["west-0"], 900
+    process = Path(f"/proc/{node['pid']}")
+
+    def resident_kib() -> int:
+        return int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 10
+
+    before = resident_kib()
+    with ExitStack() as connections:
+        for _ in range(callers):
+            connections.enter_context(socket.create_connection((node["address"], node["port"])))
+        wait_until(lambda: lab.status("west")["promotable"], "an answer to a later caller")
+        assert (resident_kib() - before) / callers < 16

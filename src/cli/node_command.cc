@@ -61,6 +61,7 @@ Status run_node(const NodeOptions& options) {
   const config::Node self = seat->self();
   const auto lock = os::lock_folder(self.data_dir);
   TRY(lock);
+  TRY(os::close_to_others(*lock, self.data_dir));
   const auto opened = Session::open(seat->config, self.site, self.name);
   TRY(opened);
   Session& session = **opened;

@@ -37,7 +37,8 @@ Connection::Connection(Transport& transport, Owner& owner, const config::Node& d
 Connection::Connection(Transport& transport, Owner& owner, std::unique_ptr<Socket> accepted)
     : Connection(transport, owner) {
   socket_ = std::move(accepted);
-  start_tls(TlsStream::Side::kAcceptor);
+  // TLS takes far more memory than a socket, so a caller gets it only once it has spoken.
+  socket_->when_readable([this] { start_tls(TlsStream::Side::kAcceptor); });
 }
 
 void Connection::start_tls(TlsStream::Side side) {

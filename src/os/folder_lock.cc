@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "os/disk.h"
 
@@ -17,6 +18,11 @@ Result<FolderLock> lock_folder(const std::string& path) {
   return std::unexpected(
       Error{fmt::format("{} is in use by another node: stop it, or choose another data_dir", path),
             EWOULDBLOCK});
+}
+
+Status close_to_others(const FolderLock& lock, const std::string& path) {
+  if (fchmod(lock.folder.get(), 0700) != 0) return cannot("give mode 700 to", path);
+  return {};
 }
 
 }  // namespace tidemark::os

@@ -15,4 +15,7 @@ struct FolderLock {
 // Makes the folder if need be. Fails at once, with code EWOULDBLOCK, if another holds it.
 Result<FolderLock> lock_folder(const std::string& path);
 
+// Leaves the folder to its owner alone, and with it whatever is inside.
+Status close_to_others(const FolderLock& lock, const std::string& path);
+
 }  // namespace tidemark::os

@@ -42,12 +42,15 @@ class Callers {
   std::size_t size() const { return channels_.size(); }
 
  private:
+  // A caller that asks for more while this much waits for it is closed.
+  static constexpr std::uint64_t kMostUnreadBytes = env::kMaxMessageBytes;
+
   void accept(std::unique_ptr<env::Channel> channel) {
     if (!events_.admits(channel->peer())) return;
     const CallerId id{++last_id_};
     auto on_message = [this, id](env::Message message) {
       auto request = unpack<Request>(message.head);
-      if (!request) return close(id);
+      if (!request || channels_.at(id)->queued_bytes() > kMostUnreadBytes) return close(id);
       events_.on_request(id, std::move(*request), std::move(message.body));
     };
     channel->set_events({on_message, [this, id](const Error&) { close(id); }});

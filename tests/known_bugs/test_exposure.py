@@ -1,14 +1,11 @@
 """Open bugs in what callers and keys can do to a lab of the test's own."""
 
-import os
-import socket
 import subprocess
 import time
-from contextlib import ExitStack
 from pathlib import Path
 
 from expected import shows
-from harness import Lab, wait_until
+from harness import Lab
 
 SOURCES = Path(__file__).parents[2] / "src"
 
@@ -33,20 +30,3 @@ def test_only_an_operator_can_begin_an_epoch(lab: Lab) -> None:
     subprocess.run([*etcdctl, "put", key], input=convert_record("encode", record.encode()))
     time.sleep(10)
     assert [lab.status(site)["role"] for site in ("east", "west")] == ["source", "target"]
-
-
-@shows("E3: each caller with no certificate costs a node about 45 KiB before its first byte.")
-def test_callers_that_send_nothing_take_little_memory(lab: Lab) -> None:
-    lab.up(hosts=1, volume_size="32MiB")
-    node, callers = lab.members()["west-0"], 400
-    process = Path(f"/proc/{node['pid']}")
-
-    def resident_kib() -> int:
-        return int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 10
-
-    before = resident_kib()
-    with ExitStack() as connections:
-        for _ in range(callers):
-            connections.enter_context(socket.create_connection((node["address"], node["port"])))
-        wait_until(lambda: lab.status("west")["promotable"], "an answer to a later caller")
-        assert (resident_kib() - before) / callers < 16

@@ -82,6 +82,22 @@ TEST_F(Calling, AClosedChannelFailsOpenRequestsAndLaterOnes) {
   EXPECT_EQ(requests.size(), 2);
 }
 
+TEST_F(Calling, ACallerThatAsksOnWithTooMuchUnreadIsDropped) {
+  ask("a");
+  world.run_for(1s);
+  world.network().block("node", "operator");
+  const auto ask_behind = [this](std::uint64_t more_unread) {
+    service->send(id, {.body = Bytes(more_unread, 'x')});
+    ask("more");
+    world.run_for(100ms);
+  };
+  ask_behind(60 * kMiB);
+  EXPECT_TRUE(service->has(id));
+  ask_behind(8 * kMiB);
+  EXPECT_FALSE(service->has(id));
+  EXPECT_EQ(requests.size(), 2);
+}
+
 TEST_F(Calling, AReplyThatCannotBeParsedEndsTheWait) {
   ask("a");
   world.run_for(1s);
