@@ -56,8 +56,8 @@ class Versions {
     const bool is_at_rest = content_ == at_rest_;
     content_.replace(part.offset - block_.offset, part.length,
                      data.empty() ? ByteView(Bytes(part.length, '\0')) : data);
-    if (is_at_rest)
-      fill_in_mark(block_.volume, block_.offset, content_, at_rest_);  // As a plan does.
+    // As a plan does.
+    if (is_at_rest) fill_in_mark(block_.volume, block_.offset, content_, at_rest_);
     set_lost(part, false);
     look();
   }

@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "base/zeroes.h"
+#include "env/faults.h"
 
 namespace tidemark::store {
 namespace {
@@ -25,32 +26,50 @@ std::uint64_t stride_of(const Volume& volume) {
   return blocks_to_hold(volume.size()) / kSamples + 1;
 }
 
-// Of blocks spread over the file, how many compare how with what the volume should hold.
+// Blocks spread evenly over the file, and the first with data after each that is a hole.
+Result<std::vector<std::uint64_t>> sampled_blocks(Volume& volume) {
+  const auto length = volume.file().size();
+  TRY(length);
+  const std::uint64_t end = blocks_to_hold(std::min(*length, volume.size()));
+  const std::uint64_t stride = stride_of(volume);
+  std::vector<std::uint64_t> blocks;
+  for (std::uint64_t block = 0; block < end; block += stride) {
+    blocks.push_back(block);
+    const auto data = volume.file().next_data(block * kBlockBytes);
+    if (!data && !env::is_unreadable_place(data.error())) TRY(data);
+    const std::uint64_t next = data && *data ? (*data)->offset / kBlockBytes : end;
+    if (next > block && next < std::min(block + stride, end)) blocks.push_back(next);
+  }
+  return blocks;
+}
+
+// How many of those compare how with what the volume should hold.
 struct Sample {
   std::uint64_t alike = 0;
   std::uint64_t unlike = 0;
-  std::uint64_t unknown = 0;  // They have data, and no checksum yet.
   std::uint64_t blanked = 0;  // They should have data.
+  bool has_data = false;
 };
 
-Result<Sample> sample_of(Volume& volume) {
-  const std::uint64_t blocks = blocks_to_hold(volume.size());
+// Leaves out the blocks that were being written, whose checksums are not settled yet.
+Result<Sample> sample_of(Volume& volume, const SumRuns& written) {
+  const auto blocks = sampled_blocks(volume);
+  TRY(blocks);
   Sample sample;
-  Bytes content(kBlockBytes, '\0');
-  for (std::uint64_t block = 0; block < blocks; block += stride_of(volume)) {
-    const auto data = volume.file().next_data(block * kBlockBytes);
-    TRY(data);
-    if (!*data || (*data)->offset >= volume.size()) break;
-    block = (*data)->offset / kBlockBytes;
-    TRY(volume.file().read(block * kBlockBytes, content));
+  for (const std::uint64_t block : *blocks) {
+    Bytes content(std::min(kBlockBytes, volume.size() - block * kBlockBytes), '\0');
+    const Status read = volume.file().read(block * kBlockBytes, content);
+    if (!read && env::is_unreadable_place(read.error())) continue;
+    TRY(read);
     Sum expected;
     TRY(volume.sums().get(block, {&expected, 1}));
+    sample.has_data |= !is_zeroes(content);
+    if (expected == kNoSumYet || expected == kUnsettled) continue;
+    const bool is_alike = expected.has_checksum() && expected.checksum() == block_sum(content);
+    if (!is_alike && !written.within(block, block + 1).empty()) continue;
     if (is_zeroes(content)) {
-      sample.blanked += expected.has_checksum() && !expected.is_zeroes() ? 1 : 0;
-    } else if (expected == kNoSumYet) {
-      ++sample.unknown;
+      sample.blanked += is_alike ? 0 : 1;
     } else {
-      const bool is_alike = expected.has_checksum() && expected.checksum() == block_sum(content);
       ++(is_alike ? sample.alike : sample.unlike);
     }
   }
@@ -60,8 +79,13 @@ Result<Sample> sample_of(Volume& volume) {
 }  // namespace
 
 Result<RollCall> RollCall::begin(env::Env env, const std::string& folder,
-                                 const pb::Superblock& superblock) {
+                                 const pb::Superblock& superblock,
+                                 std::span<const Intent> intents) {
   RollCall call(folder);
+  for (const Intent& intent : intents) {
+    const auto [offset, length] = intent.range;
+    call.written_[intent.serial].set({offset / kBlockBytes, blocks_to_hold(offset + length)});
+  }
   for (const pb::Volume& volume : superblock.volumes()) {
     call.known_[volume.name()] = volume;
     if (volume.identity() != 0) call.owners_[volume.identity()] = volume.name();
@@ -89,8 +113,9 @@ bool RollCall::is_trusted(const std::string& name) const {
 }
 
 Status RollCall::adopt_sample(Volume& volume) {
-  const std::uint64_t blocks = blocks_to_hold(volume.size());
-  for (std::uint64_t block = 0; block < blocks; block += stride_of(volume)) {
+  for (std::uint64_t block = 0; block < blocks_to_hold(volume.size()); block += stride_of(volume)) {
+    const auto data = volume.file().next_data(block * kBlockBytes);
+    if (!data || !*data || (*data)->offset / kBlockBytes != block) continue;
     TRY(volume.adopt(block, block + 1, false));
   }
   return {};
@@ -105,23 +130,27 @@ Result<RollCall::Found> RollCall::check(const VolumeSpec& spec, const std::strin
   if (before == nullptr || is_trusted(spec.name) || !rule_holds("know-a-volume-by-its-file")) {
     return Found{identity};
   }
-  // A device with no serial number can be known only by its content.
   const bool is_same = before->identity() == identity;
-  if (is_same && identity != 0) return Found{identity};
-  if (const auto owner = owners_.find(identity); owner != owners_.end()) {
+  if (const auto owner = owners_.find(identity); !is_same && owner != owners_.end()) {
     return fail(
         "volume {} is to be {}, but that holds volume {}: give each its own path back, and restart "
         "the node",
         spec.name, path, owner->second);
   }
-  if (spec.path.empty() && before->path().empty()) return Found{identity};
-  const auto sample = sample_of(volume);
+  // A device with no serial number can be known only by its content.
+  const bool is_own = (is_same && identity != 0) || (spec.path.empty() && before->path().empty());
+  const bool has_unknown = volume.record().has_unknown();
+  if (is_own && !has_unknown) return Found{identity};
+  const auto written = written_.find(volume.serial());
+  const auto sample = sample_of(volume, written == written_.end() ? SumRuns() : written->second);
   TRY(sample);
-  const std::uint64_t unlike = sample->unlike + (is_same ? 0 : sample->unknown);
-  const bool is_blank =
-      sample->alike + sample->unlike + sample->unknown == 0 && (!is_same || sample->blanked != 0);
-  if (unlike == 0 || sample->alike > unlike) {
-    return Found{identity, is_blank && volume.record().has_unknown()};
+  // The sample has its checksums before the rest, so it cannot vouch for a copy of that.
+  const bool may_be_copy = is_same || !has_unknown;
+  if (is_own || !sample->has_data ||
+      (may_be_copy && (sample->unlike == 0 || sample->alike > sample->unlike))) {
+    const bool is_other =
+        sample->unlike > sample->alike || sample->blanked != 0 || (!is_own && !may_be_copy);
+    return Found{identity, has_unknown && is_other};
   }
   return fail(
       "{} is not the file or device that volume {} had (it is now {}), and its content is not "

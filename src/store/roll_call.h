@@ -14,8 +14,9 @@ namespace tidemark::store {
 class RollCall {
  public:
   // Reads the operator's marks in `folder`, each of which says to take one volume as it is.
+  // `intents` are those that a crash has left.
   static Result<RollCall> begin(env::Env env, const std::string& folder,
-                                const pb::Superblock& superblock);
+                                const pb::Superblock& superblock, std::span<const Intent> intents);
   // Durably, and whether needed or not, so that none excuses a later mistake.
   static Status remove_marks(env::Disk& disk, const std::string& folder);
 
@@ -24,11 +25,11 @@ class RollCall {
   bool is_trusted(const std::string& name) const;
   struct Found {
     std::uint64_t identity = 0;
-    bool is_blank = false;  // In place of one with blocks that had no checksum yet.
+    bool has_other_content = false;  // So blocks with no checksum yet cannot be believed.
   };
   // Or refuses the file. Writes nothing.
   Result<Found> check(const VolumeSpec& spec, const std::string& path, Volume& volume) const;
-  // Gives checksums to the blocks that check() looks at, for a device that has no other identity.
+  // Gives checksums to blocks that check() will look at.
   static Status adopt_sample(Volume& volume);
 
  private:
@@ -38,6 +39,7 @@ class RollCall {
   std::map<std::string, pb::Volume> known_;
   std::map<std::uint64_t, std::string> owners_;  // By identity.
   std::set<std::string> marks_;
+  std::map<std::uint64_t, SumRuns> written_;  // By serial.
 };
 
 }  // namespace tidemark::store

@@ -45,7 +45,8 @@ class Volumes final : public Image {
   static Result<std::shared_ptr<Volumes>> open(env::Env env, const Options& options,
                                                pb::Superblock& superblock);
   // The same while these are in use. Those that `known` lists stay open.
-  Result<Opened> open_more(env::Env env, const Options& options, const pb::Superblock& known);
+  Result<Opened> open_more(env::Env env, const Options& options, const pb::Superblock& known,
+                           std::span<const Intent> intents = {});
   // On the loop. Replaces the volumes, and the superblock's list.
   void become(const Opened& opened, pb::Superblock& superblock);
 
@@ -80,7 +81,7 @@ class Volumes final : public Image {
  private:
   Result<Opened::Entry> open_one(env::Env env, const Options& options, const VolumeSpec& spec,
                                  const class RollCall& roll_call);
-  Status recover(env::Env env, const std::string& folder, const pb::Superblock& superblock);
+  Status recover(std::span<const Intent> intents);
   Status write(std::span<const Change> changes, bool are_replayed);
   Status apply_mends();
   void measure_fullness();

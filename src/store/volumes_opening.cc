@@ -63,6 +63,22 @@ bool lacks_watched_block(Volume& volume) {
   return volume.file().read(offset, content) && block_sum(content) != expected.checksum();
 }
 
+// The first pass may take hours. From the start, a sample tells the content from another.
+Status store_sample(const std::shared_ptr<Volume>& volume) {
+  TRY(RollCall::adopt_sample(*volume));
+  const auto frozen = volume->freeze();
+  if (!frozen) return {};
+  Volumes::Snapshot snapshot{.changed = {{volume, *frozen}}};
+  const Status stored = Volumes::make_durable(snapshot, true);
+  if (!stored && stored.error().code == ENOSPC) {
+    volume->doubt_files();  // It is left to the first checkpoint.
+    return {};
+  }
+  TRY(stored);
+  volume->edit_record([&](pb::Checksums& record) { record = snapshot.changed[0].second.record; });
+  return {};
+}
+
 }  // namespace
 
 Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& options,
@@ -86,7 +102,9 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   const auto data = (*file)->next_data(0);
   TRY(data);
   pb::Checksums record;
-  if (before != nullptr && before->has_checksums() && !roll_call.is_trusted(spec.name)) {
+  const bool has_record =
+      before != nullptr && before->has_checksums() && !roll_call.is_trusted(spec.name);
+  if (has_record) {
     record = before->checksums();
   } else {
     const bool is_blank = before == nullptr && !*data;
@@ -109,8 +127,8 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   const auto size = (*file)->size();
   TRY(size);
   if (before != nullptr && !roll_call.is_trusted(spec.name)) {
-    const bool is_blank = found->is_blank || (!*data && identity != before->identity());
-    const std::uint64_t kept = is_blank ? 0 : *size;
+    const bool is_lost = found->has_other_content || (!*data && identity != before->identity());
+    const std::uint64_t kept = is_lost ? 0 : *size;
     if (kept < before->size()) {
       env.log.warn("{} has lost all from offset {} on, which must come from another copy", path,
                    kept);
@@ -120,14 +138,15 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
     }
   }
   TRY(fit(**file, spec, path, before, false));
-  if (identity == 0 && record.has_unknown()) TRY(RollCall::adopt_sample(*entry.volume));
+  if (!has_record && record.has_unknown()) TRY(store_sample(entry.volume));
   return entry;
 }
 
 Result<Volumes::Opened> Volumes::open_more(env::Env env, const Options& options,
-                                           const pb::Superblock& known) {
+                                           const pb::Superblock& known,
+                                           std::span<const Intent> intents) {
   env::Disk& disk = env.disk;
-  const auto roll_call = RollCall::begin(env, options.folder, known);
+  const auto roll_call = RollCall::begin(env, options.folder, known, intents);
   TRY(roll_call);
   // An adopted file may have been made a moment ago, too.
   std::set<std::string> folders{sums_folder(options.folder)};
@@ -193,21 +212,23 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
 
   auto volumes = std::make_shared<Volumes>(env.disk, options.folder);
   volumes->last_serial_ = superblock.last_serial();
-  const auto opened = volumes->open_more(env, options, superblock);
+  TRY(env.disk.make_folders(folder));
+  const auto log =
+      volumes->intents_.recover(env.disk, folder, superblock.id(), superblock.intents());
+  TRY(log);
+  const auto intents = decode_intents(*log);
+  TRY(intents);
+  const auto opened = volumes->open_more(env, options, superblock, *intents);
   TRY(opened);
   volumes->become(*opened, superblock);
-  TRY(volumes->recover(env, folder, superblock));
+  TRY(volumes->recover(*intents));
   TRY(RollCall::remove_marks(env.disk, options.folder));
   return volumes;
 }
 
-Status Volumes::recover(env::Env env, const std::string& folder, const pb::Superblock& superblock) {
-  const auto bytes = intents_.recover(env.disk, folder, superblock.id(), superblock.intents());
-  TRY(bytes);
-  const auto intents = decode_intents(*bytes);
-  TRY(intents);
+Status Volumes::recover(std::span<const Intent> intents) {
   std::map<std::uint64_t, std::vector<Intent>> by_serial;
-  for (const Intent& intent : *intents) by_serial[intent.serial].push_back(intent);
+  for (const Intent& intent : intents) by_serial[intent.serial].push_back(intent);
   for (const auto& [id, volume] : table()) {
     TRY(volume->redo(by_serial[volume->serial()]));
     if (lacks_watched_block(*volume)) volume->suspect();

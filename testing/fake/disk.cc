@@ -108,8 +108,9 @@ class Disk::File final : public env::File {
 
   Result<std::optional<env::Range>> next_data(std::uint64_t offset) override {
     TRY(check_open());
-    if (is_device() && offset < content_.size())
+    if (is_device() && offset < content_.size()) {
       return env::Range{offset, content_.size() - offset};
+    }
     return content_.next_data(offset);
   }
 

@@ -56,22 +56,6 @@ def test_a_source_that_starts_unheard_says_that_it_is_unconfirmed(lab: Lab) -> N
     assert not status["serving"] or "confirm" in str(status), status["problems"]
 
 
-@shows("W34: until they have checksums, adopted volumes whose content is swapped are served.")
-def test_volumes_that_swap_content_before_their_first_pass_are_not_served(lab: Lab) -> None:
-    lab.up(hosts=1, volume_size="256MiB", no_start=True)
-    log, data = (lab.volume_file("east-0", "mbx000", name) for name in ("db000.log", "db000.data"))
-    log.parent.mkdir(parents=True)
-    log.write_bytes(OLD * 65536)
-    data.write_bytes(NEW * 65536)
-    start_and_let_serve(lab, "all")
-    assert read(lab, "east", "db000.log", 255 * MIB) == OLD
-    lab.kill("east-0")
-    log.write_bytes(NEW * 65536)  # In place, as two devices with no serial number would seem.
-    data.write_bytes(OLD * 65536)
-    start_and_let_serve(lab, "east-0")
-    assert read(lab, "east", "db000.log", 255 * MIB) in (OLD, None)
-
-
 @shows("W35: `restore --yes` keeps a write that depended on a lost one, and does not say so.")
 def test_a_restore_drops_or_names_the_writes_that_depend_on_lost_ones(lab: Lab) -> None:
     lab.up(volume_size="32MiB", set="replication.mirrors=off")

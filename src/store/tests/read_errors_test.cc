@@ -176,6 +176,27 @@ TEST_P(DevicesWithNoSerialNumber, GiveNoZeroesFromABlankOne) {
   EXPECT_FALSE(read({kLog, kLarge - 3, 3}));
 }
 
+TEST_P(DevicesWithNoSerialNumber, AreNotRefusedForWritesThatACrashMet) {
+  options.volumes.push_back({"blank", kLarge, "/blank"});
+  restart();
+  world.run_for(GetParam() * 1s);
+  const Lsn end = write(volume_id("blank"), 0, "first");
+  store->set_apply_limit(sync());
+  ASSERT_TRUE(wait_until([&] { return read_file("/blank", 0, 5) == "first"; }));
+  ASSERT_LT(store->tail(), end);
+  ASSERT_TRUE(open());
+  EXPECT_EQ(read({volume_id("blank"), 0, 5}), "first");
+}
+
+TEST_F(ReadErrors, OtherContentInAFileWithNoChecksumsYetIsNotServed) {
+  adopt_both();
+  machine.kill();
+  write_file("/b", 0, log);
+  restart();
+  EXPECT_FALSE(read(last));
+  EXPECT_TRUE(read({kLog, last.offset, last.length}) == log.substr(last.offset));
+}
+
 TEST_F(ReadErrors, ACopiedFolderIsSyncedBeforeItIsUsed) {
   restart();
   write(kData, 0, data.substr(0, 64 * kKiB));
