@@ -102,6 +102,9 @@ TEST(Lossless, IsNotClaimedIfUnansweredWritesWereShippedPastTheSeal) {
 Status go_back_by_one_write(Rig& rig) {
   TRY(start_mirrored(rig));
   TRY(rig.cluster().catch_up());
+  // Holes do not count as moved, so the stretch that will differ must have none.
+  rig.cluster().traffic().client("east", "s1.data").write({0, 64 * kKiB, 64 * kKiB}, true);
+  TRY(rig.cluster().catch_up());
   const auto old = rig.cluster().machine("east-1").disk().snapshot();
   rig.cluster().traffic().client("east", "s1.data").write({0, 70'000, 100}, true);
   rig.cluster().run_for(3s);
