@@ -31,6 +31,14 @@ Result<std::shared_ptr<KeptFile>> open_file(env::Disk& disk, const VolumeSpec& s
   return file;
 }
 
+// A short last block's checksum takes the rest for zeroes. A device may gain anything there.
+Status clear_rest_of_block(env::File& file, std::uint64_t old_size, std::uint64_t size) {
+  const Bytes zeroes(std::min(-old_size % kBlockBytes, size - old_size), '\0');
+  Bytes rest = zeroes;
+  if (zeroes.empty() || (file.read(old_size, rest) && rest == zeroes)) return {};
+  return file.write(old_size, zeroes);
+}
+
 // Gives the size that the file had.
 Result<std::uint64_t> fit(env::File& file, const VolumeSpec& spec, const std::string& path,
                           const pb::Volume* before, bool is_synced) {
@@ -45,6 +53,7 @@ Result<std::uint64_t> fit(env::File& file, const VolumeSpec& spec, const std::st
                 spec.name);
   }
   if (*size < spec.size) TRY(file.resize(spec.size));
+  if (before != nullptr) TRY(clear_rest_of_block(file, before->size(), spec.size));
   if (!is_synced || *size < spec.size) TRY(file.sync());  // Whoever put it there may not have.
   return size;
 }

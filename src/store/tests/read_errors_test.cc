@@ -197,6 +197,33 @@ TEST_F(ReadErrors, OtherContentInAFileWithNoChecksumsYetIsNotServed) {
   EXPECT_TRUE(read({kLog, last.offset, last.length}) == log.substr(last.offset));
 }
 
+TEST_F(ReadErrors, WhatADeviceGainsDoesNotSpoilAShortLastBlock) {
+  std::uint64_t size = 5000;
+  put("/b", data.substr(0, size));
+  options.volumes = {{"data", size, "/b"}};
+  restart();
+  for (const bool restarts : {true, false}) {
+    write(kData, 0, data.substr(0, size));
+    drain();
+    write_file("/b", size, log.substr(0, 5000));
+    options.volumes[0].size = size + 5000;
+    if (restarts) {
+      restart();
+    } else {
+      wait_for([&](Callback<> done) {
+        store->set_volumes(options.volumes, [done = std::move(done)](const Status& set) mutable {
+          EXPECT_TRUE(set);
+          done();
+        });
+      });
+    }
+    store->append_zero({kData, size, 5000});
+    drain();
+    EXPECT_TRUE(read({kData, 0, size}) == data.substr(0, size)) << size;
+    size += 5000;
+  }
+}
+
 TEST_F(ReadErrors, ACopiedFolderIsSyncedBeforeItIsUsed) {
   restart();
   write(kData, 0, data.substr(0, 64 * kKiB));
