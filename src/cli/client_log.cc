@@ -1,13 +1,11 @@
 #include "cli/client_log.h"
 
 #include "admin/site_status.h"
-#include "map/desk.h"
 
 namespace tidemark::cli {
 
 void ClientLog::follow(const nbd::Server& server) {
-  std::map<std::string, nbd::Usage> now;
-  for (const auto& [name, usage] : server.usage()) now[map::device_of(name)].add(usage);
+  std::map<std::string, nbd::Usage> now = server.usage();
   std::vector<std::string> came;
   std::vector<std::string> went;
   for (const auto& [volume, usage] : now) {

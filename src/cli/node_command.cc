@@ -110,7 +110,7 @@ Status run_node(const NodeOptions& options) {
                                         host->names(), history::is_drill_export));
                                   },
                                   [&] { reserve.lend(); }});
-  nbd::Endpoints endpoints{.unix_path = self.nbd_socket};
+  nbd::Endpoints endpoints{.unix_path = self.nbd_socket, .volume_behind = map::device_of};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
   node::ExportNames exports(*host, self.nbd_address.has_value());
   map::Desk desk(session.env(), session.config(), self.name, *host, exports);

@@ -179,8 +179,10 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
 
 class SocketServer final : public Server {
  public:
-  SocketServer(env::Poller& loop, Catalog& catalog, spdlog::logger& log, Limits limits)
+  SocketServer(env::Poller& loop, Catalog& catalog, spdlog::logger& log, Limits limits,
+               const Endpoints& endpoints)
       : loop_(loop), catalog_(catalog), log_(log), limits_(limits) {
+    commons_->volume_behind = endpoints.volume_behind;
     sweep();
   }
 
@@ -241,7 +243,7 @@ class SocketServer final : public Server {
     for (const auto& [name, traffic] : commons_->traffic) all[name] = traffic.usage;
     for (const auto& connection : connections_) {
       const Session& session = connection->session();
-      if (!session.in_handshake()) ++all[session.export_name()].clients;
+      if (!session.in_handshake()) ++all[commons_->volume_behind(session.export_name())].clients;
     }
     return all;
   }
@@ -325,7 +327,7 @@ class SocketServer final : public Server {
 Result<std::unique_ptr<Server>> Server::listen(env::Poller& loop, Catalog& catalog,
                                                const Endpoints& endpoints, spdlog::logger& log,
                                                Limits limits) {
-  auto server = std::make_unique<SocketServer>(loop, catalog, log, limits);
+  auto server = std::make_unique<SocketServer>(loop, catalog, log, limits, endpoints);
   std::string place = endpoints.unix_path;
   const auto failure = [&](const std::error_code& error) {
     return fail("cannot listen for NBD on {}: {}{}", place, error.message(),

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -28,6 +29,8 @@ struct TcpEndpoint {
 struct Endpoints {
   std::string unix_path;  // In a folder that exists. Only its owner may connect.
   std::optional<TcpEndpoint> tcp;
+  // Gives the same for all names of one volume, whose connections must know of each other.
+  std::function<std::string(const std::string&)> volume_behind = std::identity();
 };
 
 struct Limits {
@@ -49,7 +52,7 @@ class Server {
   virtual void disconnect(const std::string& export_name) = 0;
   virtual void disconnect_all() = 0;
 
-  virtual std::map<std::string, Usage> usage() const = 0;  // Since it began, by export.
+  virtual std::map<std::string, Usage> usage() const = 0;  // Since it began, by volume.
   virtual std::size_t connection_count() const = 0;
   virtual std::uint16_t tcp_port() const = 0;  // Zero without TCP.
 };

@@ -115,7 +115,7 @@ Session::Step Session::step_handshake() {
   if (handshake_->terms().volume) {
     terms_ = std::move(handshake_->terms());
     handshake_.reset();
-    traffic_ = &commons_->traffic[terms_.name];
+    traffic_ = &commons_->traffic[commons_->volume_behind(terms_.name)];
     number_ = ++traffic_->sessions;
     others_requests_ = traffic_->requests;
     if (link_->hides_hang_up()) traffic_->overtaken[number_] = {};

@@ -6,6 +6,7 @@
 // Over TCP a dropped connection may look alive, so it never changes what a newer writer has used.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -49,7 +50,8 @@ struct Commons {
     Usage usage;
   };
   Budget budget;
-  std::map<std::string, Traffic> traffic;  // By export.
+  std::map<std::string, Traffic> traffic;                                          // By volume.
+  std::function<std::string(const std::string&)> volume_behind = std::identity();  // An export.
   std::vector<char> scratch = std::vector<char>(128 * kKiB);
 };
 

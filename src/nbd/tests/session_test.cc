@@ -214,6 +214,18 @@ TEST_F(NbdSession, AWriteLeftInADroppedSocketLosesToOneOnASiblingConnection) {
   EXPECT_TRUE(volume_.content.starts_with("new"));
 }
 
+TEST_F(NbdSession, ADroppedWriteLosesToOneUnderAnotherNameOfItsVolume) {
+  catalog_.add("vol@2", kSize);
+  commons_->volume_behind = [](const std::string& name) { return name.substr(0, 3); };
+  FakeLink& dropped = stalled_with_old_write();
+  dropped.has_hung_up = true;
+  connect(go("vol@2")).exchange(write_request(0, "new"));
+  volume_.end_stall();
+  dropped.exchange();
+  EXPECT_FALSE(dropped.status);
+  EXPECT_FALSE(volume_.content.starts_with("old"));
+}
+
 TEST_F(NbdSession, OverTcpAHeldBackConnectionLosesToANewerWriter) {
   is_tcp_ = true;
   FakeLink& older = stalled_with_old_write();
