@@ -53,6 +53,31 @@ def test_a_fenced_site_does_not_export_it(lab, fault, is_judged_before):
     assert_exports_nothing(lab, "east")
 
 
+def test_a_salvage_names_it_and_fails_until_the_right_disk_is_back(lab):
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
+    lab.connect("east", "db000.log").pwrite(NEW, 0)
+    lab.isolate_source()
+    lab.connect("east", "db000.log").pwrite(LATER, 0)
+    lab.stop("east-0")
+    lab.snapshot("east-0")
+    lab.wipe("east-0")
+    lab.link("up")
+    lab.start("east-0")
+    wait_for_problem(lab, "east", "old or empty")
+    lab.promote()
+    assert_exports_nothing(lab, "east")
+    refused = lab.tidemark("salvage", site="east", out=lab.scratch, check=False)
+    assert refused.returncode == 1 and "old or empty" in refused.stderr
+    saved = lab.scratch / "east-epoch-1"
+    assert (saved / "mbx000.lost-disk").is_dir() and not (saved / "mbx000").exists()
+
+    lab.roll_back("east-0")
+    lab.start("east-0")
+    lab.wait_for_status("east", state="fenced")
+    lab.tidemark("salvage", site="east", out=lab.scratch)
+    assert (saved / "mbx000/db000.log.changes").read_bytes().startswith(LATER)
+
+
 def test_backups_from_before_a_restore_change_neither_site(lab):
     promote_and_lose_a_disk(lab)
     lab.promote(without_node="west-0", without_standby=True)

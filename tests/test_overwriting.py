@@ -9,6 +9,21 @@ from test_snapshots import LATER, NEW, read, revert_the_source
 from test_takeover import east_shards
 
 
+def test_a_reload_does_not_let_a_standby_adopt_a_file_that_holds_data(lab):
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
+    file, mail = lab.scratch / "archive.raw", os.urandom(SIZE)
+    file.write_bytes(mail)
+    adopt(lab, "mbx000", "archive", "west-0", file)
+    refused = lab.tidemark("reload", site="east", yes=True, check=False)
+    assert refused.returncode != 0 and "holds data" in refused.stderr
+    lab.wait_until_replicated()
+    assert file.read_bytes() == mail
+
+    (lab.dir / "data/west-0/overwrite-archive").touch()
+    lab.tidemark("reload", site="east")
+    wait_until(lambda: file.read_bytes() == bytes(SIZE), "the source's blank volume to cross")
+
+
 def test_a_standby_that_was_away_does_not_overwrite_a_new_volumes_file(lab):
     lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
     file, mail = lab.scratch / "archive.raw", os.urandom(SIZE)

@@ -51,8 +51,9 @@ def test_what_a_reverted_site_answers_with_the_link_down_is_kept(lab):
     lab.promote()
     assert read(lab, "west") == NEW
     saved = lab.dir / "salvaged"
-    lab.tidemark("salvage", site="east", out=saved)
-    assert any(LATER in file.read_bytes() for file in saved.rglob("db000.log*"))
+    said = lab.tidemark("salvage", site="east", out=saved, check=False)
+    assert said.returncode == 1 and "old or empty" in said.stderr
+    assert LATER in (saved / "east-epoch-1/mbx000.lost-disk/db000.log.changes").read_bytes()
 
 
 def test_an_empty_disk_is_not_new_though_etcd_is_empty_and_the_standby_holds_nothing(lab):

@@ -8,9 +8,9 @@ went with them, and their cases are right. Backups of both the owner and the sec
 restore, are refused as well. The second half of W10 was still there: `promote` took a site to be serving if the
 members of its cuts were, so it never began the restore of a detached shard.
 
-**Fix.** A promotion is done only when no shard of the group is absent, member or not.
+**Fix.** A promotion is done only when no shard of a node named by `--without-node` is absent, member or not.
 
 **Tests.** `test_lost_disks.py`: `test_a_promotion_without_a_node_restores_its_detached_shards` failed without
 the fix. `test_backups_from_before_a_restore_change_neither_site` holds W4.
 
-**Cost.** `promote` exits 1, and names the cause, while a detached shard's node is away.
+**Cost.** `promote` exits 1, and names the cause, while a node that the option names is away with a detached shard.

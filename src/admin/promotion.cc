@@ -454,7 +454,14 @@ void Promotion::enter(const wire::Epoch& epoch) {
     if (!answers) return finish(std::unexpected(answers.error()));
     const SiteStatus status = summarize(config_, options_.site, *answers);
     has_entered_ = status.role == wire::Role::kSource;
-    if (status.is_serving) return finish(epoch);
+    // The cuts may not cover such a shard, but the option asks for it to be served again.
+    auto is_to_be_restored = [&](const std::string& shard) {
+      const std::string& home = config_.shards.at(shard).home.at(options_.site);
+      return options_.without_nodes.contains(wire::owner_of(status.epoch, shard, home));
+    };
+    if (status.is_serving && std::ranges::none_of(status.absent_shards, is_to_be_restored)) {
+      return finish(epoch);
+    }
     if (has_entered_ && std::exchange(options_.without_history, false)) return skip_rollback(epoch);
     finish(
         fail("site {} is the source of epoch {}, but not every export takes writes yet. Mend "

@@ -5,6 +5,7 @@
 
 #include "cli/client_log.h"
 #include "cli/command.h"
+#include "cli/twin.h"
 #include "config/load.h"
 #include "env/copied_folder.h"
 #include "history/protocol.h"
@@ -12,10 +13,12 @@
 #include "nbd/server.h"
 #include "node/export_names.h"
 #include "os/folder_lock.h"
+#include "os/held_disk.h"
 #include "setup/devices.h"
 #include "setup/reserve.h"
 #include "setup/sentry.h"
 #include "setup/service.h"
+#include "setup/stamp.h"
 #include "watch/watch.h"
 
 namespace tidemark::cli {
@@ -61,13 +64,21 @@ Status run_node(const NodeOptions& options) {
   const config::Node self = seat->self();
   const auto lock = os::lock_folder(self.data_dir);
   TRY(lock);
+  TRY(setup::check_stamp(seat->config, self));
+  TRY(check_no_twin(*seat));
   TRY(os::close_to_others(*lock, self.data_dir));
   const auto opened = Session::open(seat->config, self.site, self.name);
   TRY(opened);
   Session& session = **opened;
-  TRY(env::sync_if_copied(session.env().disk, self.data_dir));
   os::Runtime& runtime = session.runtime();
   spdlog::logger& log = session.env().log;
+  os::HeldDisk disk(runtime.disk(), *lock, self.data_dir);
+  const env::Env world{runtime.clock(),   runtime.loop(),     disk,
+                       runtime.network(), session.env().etcd, log};
+  // A full disk must not keep a standby from starting.
+  const Status stamped = setup::stamp(seat->config, self);
+  if (!stamped && stamped.error().code != ENOSPC) return stamped;
+  TRY(env::sync_if_copied(disk, self.data_dir));
 
   Status outcome;
   auto end_on_failure = [&](const Status& step) {
@@ -76,7 +87,7 @@ Status run_node(const NodeOptions& options) {
   };
   setup::DeviceClaims devices(self.name);
   setup::Sentry sentry(session.config(), self.name);
-  setup::Reserve reserve(session.env(), self.data_dir);
+  setup::Reserve reserve(world, self.data_dir);
   std::optional<node::Host> host;
   ClientLog clients(log);
   std::unique_ptr<watch::Watch> watch;
@@ -88,15 +99,14 @@ Status run_node(const NodeOptions& options) {
       log.error("{}", claimed.error().message);
     }
     if (watch) return watch->resume();
-    auto started =
-        watch::Watch::start(session.env(), session.config(), self.name, [&](watch::View& view) {
-          view.own = host->node().status({});
-          view.usage = clients.by_volume();
-        });
+    auto started = watch::Watch::start(world, session.config(), self.name, [&](watch::View& view) {
+      view.own = host->node().status({});
+      view.usage = clients.by_volume();
+    });
     if (started) watch = std::move(*started);
     if (!started) std::ignore = end_on_failure(std::unexpected(started.error()));
   };
-  host.emplace(session.env(), session.changing_config(), std::move(*seat),
+  host.emplace(world, session.changing_config(), std::move(*seat),
                node::Host::Events{[&](const config::Config& next) { return devices.check(next); },
                                   [&](const config::Config& first) {
                                     setup::wait_for_devices(first, self.name);
@@ -113,7 +123,7 @@ Status run_node(const NodeOptions& options) {
   nbd::Endpoints endpoints{.unix_path = self.nbd_socket, .volume_behind = map::device_of};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
   node::ExportNames exports(*host, self.nbd_address.has_value());
-  map::Desk desk(session.env(), session.config(), self.name, *host, exports);
+  map::Desk desk(world, session.config(), self.name, *host, exports);
   std::error_code ignored;
   const bool was_cut_short = std::filesystem::is_socket(self.nbd_socket, ignored);
   log.info("Tidemark {} starts{}", TIDEMARK_VERSION,
@@ -124,7 +134,8 @@ Status run_node(const NodeOptions& options) {
   TRY(outcome);
 
   bool is_ready = false;
-  std::unique_ptr<env::Timer> rounds = session.env().loop.timer([&] {
+  std::unique_ptr<env::Timer> rounds = world.loop.timer([&] {
+    if (!end_on_failure(disk.check_in_place())) return;
     clients.follow(**server);
     if (host->has_node()) {
       const site::Membership* membership = host->node().membership();

@@ -66,6 +66,7 @@ Status salvage(const Invocation& invocation, const std::string& out) {
   std::map<std::string, ShardFolder> folders;
   std::vector<std::string> missing;
   std::vector<std::string> unserved;
+  std::vector<std::string> on_lost_disks;
   Outputs to_compare;
   for (const auto& [name, shard] : session.config().shards) {
     if (!status.node_of_shard.contains(name)) {
@@ -73,9 +74,10 @@ Status salvage(const Invocation& invocation, const std::string& out) {
       continue;
     }
     const std::string& node = status.node_of_shard.at(name);
-    const auto end = rejoin::read_journal_end(session.env(), session.waiter(), node, name);
-    TRY(end);
-    const ShardFolder& folder = folders.try_emplace(name, disk, root, shard, *end).first->second;
+    const auto from = rejoin::ask_about_disk(session.env(), session.waiter(), node, name);
+    TRY(from);
+    if (from->is_lost) on_lost_disks.push_back(name);
+    const ShardFolder& folder = folders.try_emplace(name, disk, root, shard, *from).first->second;
     if (folder.is_done()) continue;
     // Until it serves, it may not have gone back to its cut yet.
     const bool is_served = promoted.serving_shards.contains(name);
@@ -111,6 +113,13 @@ Status salvage(const Invocation& invocation, const std::string& out) {
                 admin::name_a_few(missing), causes_of(status));
   }
   TRY(session.check_nothing_is_left_out(invocation.site));
+  if (!on_lost_disks.empty()) {
+    return fail(
+        "the disks of {} are old or empty, so writes may be missing. What they hold is in "
+        "{}/SHARD.lost-disk, beside the other shards' writes. If the right disks exist, put them "
+        "back and run this again",
+        admin::name_a_few(on_lost_disks), root);
+  }
   std::vector<std::string> damaged;
   for (const auto& [name, folder] : folders) {
     if (folder.has_lost_writes()) damaged.push_back(name);

@@ -30,12 +30,13 @@ Result<os::FolderLock> claim_salvage_folder(env::Disk& disk, const std::string& 
 }
 
 ShardFolder::ShardFolder(env::Disk& disk, std::string root, const config::Shard& shard,
-                         const wire::Position& end)
+                         const rejoin::DeposedDisk& from)
     : disk_(disk),
       root_(std::move(root)),
       shard_(shard),
-      origin_(
-          fmt::format("journal {:016x} {} {:016x}\n", end.incarnation(), end.lsn(), end.hash())) {
+      name_(shard.name + (from.is_lost ? ".lost-disk" : "")),
+      origin_(fmt::format("journal {:016x} {} {:016x}\n", from.end.incarnation(), from.end.lsn(),
+                          from.end.hash())) {
   for (const config::Volume& volume : shard.volumes) {
     origin_ += fmt::format("volume {} {}\n", volume.name, volume.size);
   }
@@ -52,8 +53,8 @@ Status ShardFolder::publish_draft(bool has_lost) const {
   TRY(env::replace_file(disk_, draft() + "/origin", origin(has_lost)));
   const auto names = disk_.list(root_);
   TRY(names);
-  if (std::ranges::binary_search(*names, shard_.name)) {
-    auto name_of = [&](int number) { return fmt::format("{}.earlier-{}", shard_.name, number); };
+  if (std::ranges::binary_search(*names, name_)) {
+    auto name_of = [&](int number) { return fmt::format("{}.earlier-{}", name_, number); };
     int number = 1;
     while (std::ranges::binary_search(*names, name_of(number))) ++number;
     TRY(disk_.rename(path(), root_ + "/" + name_of(number)));
@@ -87,7 +88,7 @@ Status ShardOutput::finish() {
     lost += volume.lost_bytes();
   }
   TRY(folder_.publish_draft(lost != 0));
-  fmt::print("{}: {}{}\n", folder_.shard_.name, config::format_size(bytes_),
+  fmt::print("{}: {}{}\n", folder_.name_, config::format_size(bytes_),
              lost == 0 ? "" : ", of which bad blocks have lost " + config::format_size(lost));
   std::fflush(stdout);
   return {};

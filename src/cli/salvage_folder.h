@@ -3,6 +3,7 @@
 //   promotion        names them
 //   SHARD/           gets this name only when it is whole
 //   SHARD/origin     names the disk that it came from
+//   SHARD.lost-disk  in place of SHARD, for a disk that was judged old or empty
 //   SHARD.earlier-N  what another disk of the shard gave. Only a draft is ever deleted
 #pragma once
 
@@ -11,6 +12,7 @@
 #include "config/config.h"
 #include "os/folder_lock.h"
 #include "rejoin/change_files.h"
+#include "rejoin/salvage_reader.h"
 #include "wire/record.h"
 
 namespace tidemark::cli {
@@ -18,11 +20,11 @@ namespace tidemark::cli {
 Result<os::FolderLock> claim_salvage_folder(env::Disk& disk, const std::string& root,
                                             const std::string& group, const wire::Epoch& epoch);
 
-// For the writes of the disk whose journal ends at `end`.
+// For the writes of one disk of a shard.
 class ShardFolder {
  public:
   ShardFolder(env::Disk& disk, std::string root, const config::Shard& shard,
-              const wire::Position& end);
+              const rejoin::DeposedDisk& from);
 
   bool is_done() const { return holds(false) || holds(true); }
   bool has_lost_writes() const { return holds(true); }
@@ -30,7 +32,7 @@ class ShardFolder {
  private:
   friend class ShardOutput;
 
-  std::string path() const { return root_ + "/" + shard_.name; }
+  std::string path() const { return root_ + "/" + name_; }
   std::string draft() const { return path() + ".partial"; }
   std::string origin(bool has_lost) const { return origin_ + (has_lost ? "has bad blocks\n" : ""); }
   bool holds(bool has_lost) const;
@@ -39,6 +41,7 @@ class ShardFolder {
   env::Disk& disk_;
   std::string root_;
   const config::Shard& shard_;
+  std::string name_;
   std::string origin_;
 };
 

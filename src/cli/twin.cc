@@ -23,7 +23,7 @@ Result<bool> runs_at(config::Config config, const config::Node& former) {
         kFormerSelf, admin::kService, {.waits_its_turn = true},
         {[done](const env::Message&) { done(true); }, [done](const Error&) { done(false); }});
     channel->send(wire::pack(admin::proto::Request{}));
-    timer = (*runtime)->loop().timer([&, done] { done(true /*TAKEN*/); });
+    timer = (*runtime)->loop().timer([&, done] { done(channel->is_taken()); });
     timer->set(kPatience);
   });
 }

@@ -7,6 +7,7 @@
 #include "base/birth.h"
 #include "base/rules.h"
 #include "config/quantity.h"
+#include "node/found_data.h"
 #include "node/shard_disk.h"
 #include "node/state.pb.h"
 #include "store/superblock.h"
@@ -171,6 +172,22 @@ void add_copies_given_up(const config::Config& running, const config::Config& ne
       moved.set_node(node);
     }
   }
+}
+
+Status check_new_files(env::Disk& disk, const config::Config& running, const config::Config& next,
+                       const std::string& node) {
+  const config::Node& self = running.nodes.at(node);
+  for (const auto& [name, shard] : next.shards) {
+    if (!next.has_copy_on(name, self)) continue;
+    for (const config::Volume& volume : shard.volumes) {
+      const bool is_new =
+          find_volume(running, name, volume.name) == nullptr || !running.has_copy_on(name, self);
+      if (is_new && volume.paths.contains(node) && holds_data(disk, volume.paths.at(node))) {
+        TRY(check_may_overwrite(disk, self, volume));
+      }
+    }
+  }
+  return {};
 }
 
 Status make_room(env::Disk& disk, const config::Config& running, const config::Config& next,

@@ -23,6 +23,10 @@ Status check_harmless(const config::Config& running, const config::Config& next,
 void add_copies_given_up(const config::Config& running, const config::Config& next,
                          const wire::SiteRecord& record, group::proto::Changes& changes);
 
+// For a node that receives: refuses to adopt a file whose data it would overwrite.
+Status check_new_files(env::Disk& disk, const config::Config& running, const config::Config& next,
+                       const std::string& node);
+
 // Makes the files of new and grown volumes. One that cannot be had would stop its whole shard.
 Status make_room(env::Disk& disk, const config::Config& running, const config::Config& next,
                  const std::string& node, bool is_dry_run);

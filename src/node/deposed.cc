@@ -75,7 +75,8 @@ bool Deposed::is_lost_disk() const {
 
 void Deposed::offer_salvage() {
   if (salvage_ || !is_judged()) return;
-  salvage_ = std::make_unique<rejoin::Salvage>(copy_.env, store(), *remains_, copy_.terms());
+  salvage_ = std::make_unique<rejoin::Salvage>(copy_.env, store(), *remains_, copy_.terms(),
+                                               [this] { return is_lost_disk(); });
   frontend_ = std::make_shared<source::Frontend>(store(), nullptr, nullptr);
   copy_.events.on_phase();
 }

@@ -97,7 +97,11 @@ Result<Host::DiskJob> Host::check(config::Config& next, bool is_dry_run) const {
   config::keep_own_part(next, config_, name());
   TRY(check_harmless(config_, next, name(), node_->status({}), !is_dry_run));
   TRY(events_.check(next));
-  return [&disk = env_.disk, running = config_, next, node = name(), is_dry_run] {
+  const bool receives =
+      wire::role_of(node_->record(), config_.nodes.at(name()).site) != wire::Role::kSource;
+  return [&disk = env_.disk, running = config_, next, node = name(), is_dry_run,
+          receives]() -> Status {
+    if (is_dry_run && receives) TRY(check_new_files(disk, running, next, node));
     return make_room(disk, running, next, node, is_dry_run);
   };
 }

@@ -17,11 +17,13 @@ bool ends_before(const store::Store& store, const wire::Position& cut) {
 
 }  // namespace
 
-Salvage::Salvage(env::Env env, store::Store& store, Remains& remains, ship::Terms terms)
+Salvage::Salvage(env::Env env, store::Store& store, Remains& remains, ship::Terms terms,
+                 std::function<bool()> is_lost_disk)
     : env_(env),
       store_(store),
       remains_(remains),
       terms_(std::move(terms)),
+      is_lost_disk_(std::move(is_lost_disk)),
       callers_(env.network, salvage_service_of(terms_.shard),
                {[](const env::Peer& peer) { return peer.is_operator; },
                 [this](wire::CallerId caller, const auto& request, const Bytes&) {
@@ -88,6 +90,7 @@ void Salvage::send(wire::CallerId caller, proto::SalvageReply reply, Bytes body)
   Stream& stream = streams_.at(caller);
   reply.set_id(stream.unanswered.front());
   *reply.mutable_end() = ship::to_wire(store_.position(store_.head()));
+  reply.set_is_lost_disk(is_lost_disk_());
   stream.unanswered.pop_front();
   callers_.send(caller, wire::pack(reply, std::move(body)));
   if (!reply.has_batch()) stream.last_word = reply;

@@ -19,7 +19,8 @@ inline std::string salvage_service_of(const std::string& shard) { return "salvag
 class Salvage {
  public:
   // Destroy it before the store and the remains.
-  Salvage(env::Env env, store::Store& store, Remains& remains, ship::Terms terms);
+  Salvage(env::Env env, store::Store& store, Remains& remains, ship::Terms terms,
+          std::function<bool()> is_lost_disk);
 
  private:
   // Requests are answered one at a time, in order.
@@ -41,6 +42,7 @@ class Salvage {
   store::Store& store_;
   Remains& remains_;
   ship::Terms terms_;
+  std::function<bool()> is_lost_disk_;
   std::map<wire::CallerId, Stream> streams_;
   wire::Callers<proto::SalvageRequest> callers_;
 };

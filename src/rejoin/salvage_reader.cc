@@ -23,15 +23,15 @@ Result<Caller::Answer> ask(Caller& caller, const admin::Desk::Await& await,
 
 }  // namespace
 
-Result<wire::Position> read_journal_end(env::Env env, const admin::Desk::Await& await,
-                                        const std::string& node, const std::string& shard) {
+Result<DeposedDisk> ask_about_disk(env::Env env, const admin::Desk::Await& await,
+                                   const std::string& node, const std::string& shard) {
   Caller caller(env, {shard, node, salvage_service_of(shard), kSalvageVersion});
   proto::SalvageRequest request;
   request.set_asks_for_end(true);
   const auto answer = ask(caller, await, request);
   TRY(answer);
   if (!answer->reply.has_end()) return fail("{} runs an older version: upgrade it first", node);
-  return answer->reply.end();
+  return DeposedDisk{answer->reply.end(), answer->reply.is_lost_disk()};
 }
 
 Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::string& node,

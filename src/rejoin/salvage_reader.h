@@ -19,9 +19,13 @@ Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::st
                     const admin::SiteStatus& promoted, const config::Shard& shard,
                     const std::function<Status(const backlog::Piece&, ByteView)>& take);
 
-// Blocks. Where the journal of the deposed `node` ends: disks that agree in this have the same
-// writes.
-Result<wire::Position> read_journal_end(env::Env env, const admin::Desk::Await& await,
-                                        const std::string& node, const std::string& shard);
+struct DeposedDisk {
+  wire::Position end;    // Of its journal: disks that agree in this have the same writes.
+  bool is_lost = false;  // It was judged old or empty.
+};
+
+// Blocks.
+Result<DeposedDisk> ask_about_disk(env::Env env, const admin::Desk::Await& await,
+                                   const std::string& node, const std::string& shard);
 
 }  // namespace tidemark::rejoin
