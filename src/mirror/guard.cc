@@ -11,7 +11,6 @@ namespace {
 constexpr Nanos kSealingTick = 10ms;
 constexpr Nanos kRetryDelay = 50ms;
 constexpr Nanos kLongestWait = 250ms;    // For either neighbour. Then it goes alone.
-constexpr Nanos kAbsentAfter = 1s;       // Without answering. It may have been taken over.
 constexpr Nanos kShortHandedLimit = 1s;  // To find a new neighbour. Then it goes alone.
 constexpr Nanos kLeastTimeBehind = 2s;   // So that a load near the bound does not flap.
 constexpr Nanos kLongestSleep = 560ms;   // A starved node that wakes less often misses its cuts.
@@ -146,9 +145,10 @@ void Guard::watch_waiting() {
   if (sealing_since_) return;
   const bool is_cut_off = !registered_.empty() && count_open(registered_) == 0;
   const Nanos waited = lasted(waiting_since_, is_cut_off || answerable_ < store_.durable(), now);
-  // If its own silence closed both links, a stand-in is probably at work already.
+  // After a long wait it may have been taken over. If its own silence closed both links, a
+  // stand-in is probably at work already.
   const bool was_missed = is_cut_off && (!is_present_ || was_just_away());
-  const bool is_present = !is_displaced_ && !was_missed && waited < kAbsentAfter;
+  const bool is_present = !is_displaced_ && !was_missed && waited < site::kLongestStall;
   if (std::exchange(is_present_, is_present) != is_present) events_.on_presence();
 }
 

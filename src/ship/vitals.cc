@@ -32,7 +32,6 @@ const char* Vitals::symptom(Nanos now) {
       now - events_.reading_since().value_or(now) < kReadPatience) {
     return nullptr;
   }
-  if (!lateness_.has_lasted(now) && !is_sick()) return nullptr;
   return stuck_for_ >= 1s ? "its disk hangs" : "its disk is slow";
 }
 

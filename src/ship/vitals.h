@@ -1,11 +1,10 @@
-// Judges a standby copy by its own progress. It is sick while its disk stays late or is full, or its
+// Judges a standby copy by its own progress. It is sick while its disk is late or full, or its
 // process is starved, and for a while after, so that a copy does not flap. Idle, it costs nothing.
 #pragma once
 
 #include <cerrno>
 
 #include "ship/inbox.h"
-#include "site/patience.h"
 #include "site/stalls.h"
 
 namespace tidemark::ship {
@@ -38,7 +37,6 @@ class Vitals {
   Events events_;
   std::string sickness_;
   site::Stalls stalls_;
-  site::Spell lateness_;
   Nanos examined_at_{};
   Nanos had_room_at_{};
   Nanos first_symptom_at_{};

@@ -73,9 +73,9 @@ void Coordinator::decide_soon() {
   }));
 }
 
-void Coordinator::beat() {
+void Coordinator::beat(bool is_starved) {
   for (const auto& [caller, report] : reports_) {
-    if (report.wants_beats()) callers_.send(caller, {});
+    if (report.wants_beats()) callers_.send(caller, {.body = is_starved ? "starved" : ""});
   }
 }
 

@@ -35,7 +35,7 @@ class Coordinator {
   // Takes a shard out of the members, and keeps it out for a few seconds.
   void dismiss(wire::ShardId shard);
 
-  void beat();
+  void beat(bool is_starved);
 
   bool hears_from(const std::string& node) const;
   // Why etcd could not be used, the last time. Empty if it could.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "site/patience.h"
+
 namespace tidemark::site {
 namespace {
 
@@ -41,6 +43,11 @@ void Election::look_soon() {
   timer_->set(Nanos(env_.loop.random() % (watchful_interval_ - kWatchfulInterval + 1ns).count()));
 }
 
+void Election::hear_beat(bool is_starved) {
+  if (is_starved) return suspect_leader();
+  silent_from_ = env_.clock.steady() + kLongestStall;
+}
+
 void Election::suspect_leader() {
   silent_from_ = Nanos::min();
   if (std::exchange(is_watchful_, true) || leader_ == node_) return;
@@ -59,8 +66,7 @@ void Election::pulse() {
   stalls_.note(now - pulse_set_at_, late, now);
   if (leader_ == node_) {
     set_pulse(beat_interval_);
-    if (!stalls_.is_starved(now)) events_.on_beat();
-    return;
+    return events_.on_beat(stalls_.is_starved(now));
   }
   if (now < silent_from_) return set_pulse(std::min(silent_from_ - now, beat_interval_ * 5 / 2));
   set_pulse(beat_interval_);
@@ -122,7 +128,7 @@ void Election::write() {
 void Election::learn(const std::string& leader) {
   if (leader == leader_) return;
   leader_ = leader;
-  hear_beat();
+  hear_beat(false);
   set_pulse(beat_interval_);
   events_.on_leader(leader_);
 }

@@ -3,14 +3,13 @@
 // too. Nothing that is safe depends on there being only one leader, so a leader that cannot reach
 // etcd carries on until it hears of another.
 //
-// A starved leader stops its beats and rewrites the key seldom, and a starved follower waits the
+// A starved leader says so in its beats and rewrites the key seldom, and a starved follower waits the
 // long while. So the key passes to a sound node if there is one, and otherwise stays where it is.
 #pragma once
 
 #include <string>
 
 #include "env/env.h"
-#include "site/patience.h"
 #include "site/stalls.h"
 
 namespace tidemark::site {
@@ -20,13 +19,13 @@ class Election {
   struct Events {
     Callback<const std::string&> on_leader;
     Callback<> on_look;  // It has read the key as a follower, at a pace that etcd bears from all.
-    Callback<> on_beat;  // It leads: tell the followers, for their hear_beat().
+    Callback<bool /*is_starved*/> on_beat;  // It leads: tell the followers, for their hear_beat().
   };
 
   Election(env::Env env, std::string node, std::size_t nodes_in_site, Events events);
 
   void set_site_size(std::size_t nodes);
-  void hear_beat() { silent_from_ = env_.clock.steady() + kLongestStall; }
+  void hear_beat(bool is_starved);
   // The leader does not answer: look at the key now, and often.
   void suspect_leader();
   // Lets another node lead, if one can.

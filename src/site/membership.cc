@@ -1,5 +1,6 @@
 #include "site/membership.h"
 
+#include "site/patience.h"
 #include "wire/record.h"
 
 namespace tidemark::site {
@@ -41,9 +42,9 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
       election_(env, node_, members_.nodes.size(),
                 {[this](const std::string& leader) { follow(leader); },
                  [this] { keep_up_without_leader(); },
-                 [this] {
-                   if (coordinator_) coordinator_->beat();
-                   if (events_.on_beat) events_.on_beat();
+                 [this](bool is_starved) {
+                   if (coordinator_) coordinator_->beat(is_starved);
+                   if (events_.on_beat && !is_starved) events_.on_beat();
                  }}) {}
 
 std::string Membership::problem() const {
@@ -74,7 +75,7 @@ void Membership::follow(const std::string& leader) {
 }
 
 void Membership::on_announcement(const env::Message& message) {
-  if (message.head.empty()) return election_.hear_beat();
+  if (message.head.empty()) return election_.hear_beat(!message.body.empty());
   const auto record = wire::parse_record(message.head);
   if (!record) return leader_.redial(1s);
   if (is_frozen_ && record->epoch().number() <= record_.epoch().number()) return;

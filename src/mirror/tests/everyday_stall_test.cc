@@ -28,18 +28,10 @@ class EverydayStall : public testing::Test {
       begins ? machine.pause() : machine.resume();
     };
   }
-  // A commit meanwhile would rest on the other copy alone.
-  void expect_commits_to_wait_for(const Fault& fault) {
-    for (int round = 0; round < 3; ++round) {
-      fault(true);
-      site.run_for(200ms);
-      const std::uint64_t committed = site.oracle().committed_cut();
-      site.run_for(1800ms);
-      EXPECT_EQ(site.oracle().committed_cut(), committed);
-      fault(false);
-      site.run_for(2s);
-      EXPECT_GT(site.oracle().committed_cut(), committed);
-    }
+  Fault etcd_stall_of(const std::string& node) {
+    return [node, &cut_off = site.world().etcd("east").faults().unreachable_from](bool begins) {
+      begins ? void(cut_off.insert(node)) : cut_off.clear();
+    };
   }
   void stall(const Fault& fault) {
     for (int round = 0; round < 3; ++round) {
@@ -59,19 +51,24 @@ TEST_F(EverydayStall, OfAFollowerIsNoTakeover) { stall(pause_of(host(leader + 2)
 TEST_F(EverydayStall, OfTheLeaderKeepsItsLead) { stall(pause_of(host(leader))); }
 
 TEST_F(EverydayStall, OfTheLeadersWritesToEtcdKeepsItsLead) {
+  stall(etcd_stall_of(host(leader)));
+}
+
+// The shard between them can neither be mirrored nor go alone meanwhile.
+TEST_F(EverydayStall, OfBothNeighboursAndOfItsCallsToEtcdIsNoTakeover) {
   stall([this](bool begins) {
-    auto& cut_off = site.world().etcd("east").faults().unreachable_from;
-    begins ? void(cut_off.insert(host(leader))) : cut_off.clear();
+    pause_of(host(leader + 2))(begins);
+    pause_of(host(leader + 3))(begins);
+    etcd_stall_of(host(leader + 1))(begins);
   });
 }
 
-TEST_F(EverydayStall, OfAStandbysDiskDropsNoCopy) {
-  expect_commits_to_wait_for(
-      [this](bool begins) { site.machine("west-0").timing().disk = begins ? fake::kHung : 0ns; });
-}
-
-TEST_F(EverydayStall, OfAStandbysProcessDropsNoCopy) {
-  expect_commits_to_wait_for(pause_of("west-0"));
+TEST_F(EverydayStall, OfEveryDiskAtOnceIsNoTakeover) {
+  stall([this](bool begins) {
+    for (int index = 0; index < kHosts; ++index) {
+      site.machine(host(index)).timing().disk = begins ? fake::kHung : 0ns;
+    }
+  });
 }
 
 }  // namespace

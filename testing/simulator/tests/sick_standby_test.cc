@@ -1,6 +1,5 @@
 // One standby node is sick, or was away. The sound copies carry on, and bring it in step.
 #include "simulator/tests/scenario.h"
-#include "site/patience.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -49,12 +48,12 @@ void start_with_two_copies(Cluster& cluster) {
 
 class SickStandby : public testing::TestWithParam<Sickness> {};
 
-TEST_P(SickStandby, CostsLittleLagAndIsNamed) {
+TEST_P(SickStandby, CostsUnderASecondAndIsNamed) {
   for (const std::string node : {"west-0", "west-1", "west-2"}) {
     Cluster cluster(1, kThreeByThree);
     start_with_two_copies(cluster);
     GetParam().begin(cluster.machine(node));
-    EXPECT_LT(highest_lag(cluster, 12s), site::kLongestStall + 1s) << node;
+    EXPECT_LT(highest_lag(cluster, 12s), 1s) << node;
     EXPECT_THAT(cluster.fresh_status("west").problems,
                 Contains(testing::AllOf(HasSubstr(node), HasSubstr(GetParam().complaint))));
     mend(cluster.machine(node));
