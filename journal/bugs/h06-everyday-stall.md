@@ -5,14 +5,16 @@
 **Cause.** The redesign took the journal's write and the log off the loop, but it also aimed at a lag of 1 s.
 So it took a node over after 560 ms of silence, and replaced a leader after 450 ms. That aim is withdrawn.
 
-**Fix.** One limit, `site::kLongestStall` = 3 s, now stands for the silence of a mirror, a warden, a leader or a
-standby, for a disk that hangs, and for a shard that can neither be mirrored nor go alone. Three things had
+**Fix.** One limit, `site::kLongestStall` = 3 s, now stands for the silence of a mirror, a warden or a
+standby, for a disk that hangs, and for a shard that can neither be mirrored nor go alone. A leader gets 2.4 s. Four things had
 leaned on the short limits, and now have signals of their own:
 
 - A shard hangs up on a neighbour that owes an answer for 0.6 s. Another neighbour costs little.
 - A node that wakes too seldom for its cuts, but too often to be silent, seals its own shards.
 - A starved leader says so in its beats. With only the longer limit, `SickMachine…LeaderRuns2In500` had a
   lag of 3.4 and 3.7 s against its limit of 2 s.
+- A new leader does not wait 2 s more for the shards of a silent one. That had delayed the newest image
+  past the 6 s that `TwoImages.*` allow.
 
 **Tests.** `EverydayStall.*`.
 

@@ -24,7 +24,7 @@ class BoundedTimeCuts final : public Cuts {
     if (node != options_.node) {
       leader_.reset();
     } else if (!leader_) {
-      leader_.emplace(env_, options_, own_bound_);
+      leader_.emplace(env_, options_, own_bound_, member_.silence());
     }
     member_.follow(node);
   }

@@ -13,6 +13,7 @@ constexpr std::size_t kMembersPerSlice = 8;
 constexpr Nanos kNameBlockersAfter = 1s;
 constexpr Nanos kHopelessBound = 15ms;  // Even a patient cut can hardly hold for that long.
 constexpr Nanos kLateMemory = 2s;
+constexpr Nanos kTimeToCall = 300ms;  // For running nodes to find a new leader.
 // After a patient cut, so that the standby has it of every shard before a later one of most.
 constexpr Nanos kGatheringTail = 200ms;
 constexpr Nanos kRivalSilence = 400ms;  // Longer than a member leaves between probes.
@@ -40,13 +41,18 @@ bool Leader::Session::is_excused(Nanos now) const {
          rule_holds("late-node-holds-up-nobody");
 }
 
-Leader::Leader(env::Env env, const Options& options, Nanos own_bound)
+Leader::Leader(env::Env env, const Options& options, Nanos own_bound, Nanos silence)
     : env_(env),
       options_(options),
       own_bound_(own_bound),
       term_(draw_term(env.loop)),
       schedule_(options, env.clock.steady()),
       timer_(env.loop.timer([this] { advance(); })) {
+  // The site has waited for that leader's shards already, and need not do so twice.
+  if (silence >= Laggards::kPatience) {
+    const Nanos since = env.clock.steady() + kTimeToCall - Laggards::kPatience;
+    for (const std::string& shard : options.shards) laggards_.note_missing(index_of(shard), since);
+  }
   on_shards_changed();
 }
 

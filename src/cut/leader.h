@@ -24,8 +24,9 @@ namespace tidemark::cut {
 
 class Leader {
  public:
-  // `options` outlives this. `own_bound` is this node's, on the clock of the leader before.
-  Leader(env::Env env, const Options& options, Nanos own_bound = {});
+  // `options` outlives this. `own_bound` is this node's, on the clock of the leader before,
+  // which has been silent for `silence`.
+  Leader(env::Env env, const Options& options, Nanos own_bound = {}, Nanos silence = {});
 
   void accept(std::unique_ptr<env::Channel> channel);
   void on_shards_changed();

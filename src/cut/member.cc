@@ -61,6 +61,7 @@ void Member::give_up(const std::string& reason) {
 
 void Member::on_message(const env::Message& message) {
   const Nanos received = message.arrived.value_or(env_.clock.steady());
+  heard_at_ = received;
   const auto news = parse_to_member(message.head);
   if (!news) return give_up(news.error().message);
   if (!news->refusal().empty()) return give_up(news->refusal());

@@ -18,6 +18,8 @@ class Member {
   Member(env::Env env, const Options& options);
 
   void follow(const std::string& leader);  // Empty: nobody.
+  // For how long no leader has been heard. Zero if none ever was.
+  Nanos silence() const { return heard_at_ ? env_.clock.steady() - *heard_at_ : 0ns; }
   Timeline& timeline() { return timeline_; }
   // What the timeline calls the shard.
   std::uint32_t index_of(const std::string& shard) { return index_in(names_, shard); }
@@ -42,6 +44,7 @@ class Member {
   Timeline timeline_;
   env::Dialer leader_;
   std::string logged_reason_;
+  std::optional<Nanos> heard_at_;
   std::unique_ptr<env::Timer> probe_timer_;
   std::unique_ptr<env::Timer> wake_timer_;
 

@@ -1,5 +1,7 @@
 #include "ship/vitals.h"
 
+#include "site/patience.h"
+
 namespace tidemark::ship {
 namespace {
 
@@ -32,7 +34,7 @@ const char* Vitals::symptom(Nanos now) {
       now - events_.reading_since().value_or(now) < kReadPatience) {
     return nullptr;
   }
-  return stuck_for_ >= 1s ? "its disk hangs" : "its disk is slow";
+  return stuck_for_ >= site::kLongestStall ? "its disk hangs" : "its disk is slow";
 }
 
 void Vitals::examine() {

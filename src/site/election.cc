@@ -45,7 +45,7 @@ void Election::look_soon() {
 
 void Election::hear_beat(bool is_starved) {
   if (is_starved) return suspect_leader();
-  silent_from_ = env_.clock.steady() + kLongestStall;
+  silent_from_ = env_.clock.steady() + kEverydayStall + 2 * beat_interval_;
 }
 
 void Election::suspect_leader() {

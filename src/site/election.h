@@ -3,8 +3,9 @@
 // too. Nothing that is safe depends on there being only one leader, so a leader that cannot reach
 // etcd carries on until it hears of another.
 //
-// A starved leader says so in its beats and rewrites the key seldom, and a starved follower waits the
-// long while. So the key passes to a sound node if there is one, and otherwise stays where it is.
+// A starved leader says so in its beats and rewrites the key seldom, and a starved follower waits
+// the long while. So the key passes to a sound node if there is one, and otherwise stays where it
+// is.
 #pragma once
 
 #include <string>

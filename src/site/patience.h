@@ -6,6 +6,8 @@
 
 namespace tidemark::site {
 
-inline constexpr Nanos kLongestStall = 3s;
+inline constexpr Nanos kEverydayStall = 2s;
+// With room for the time since the last keep-alive.
+inline constexpr Nanos kLongestStall = kEverydayStall + 1s;
 
 }  // namespace tidemark::site

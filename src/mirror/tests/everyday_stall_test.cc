@@ -50,9 +50,7 @@ TEST_F(EverydayStall, OfAFollowerIsNoTakeover) { stall(pause_of(host(leader + 2)
 
 TEST_F(EverydayStall, OfTheLeaderKeepsItsLead) { stall(pause_of(host(leader))); }
 
-TEST_F(EverydayStall, OfTheLeadersWritesToEtcdKeepsItsLead) {
-  stall(etcd_stall_of(host(leader)));
-}
+TEST_F(EverydayStall, OfTheLeadersWritesToEtcdKeepsItsLead) { stall(etcd_stall_of(host(leader))); }
 
 // The shard between them can neither be mirrored nor go alone meanwhile.
 TEST_F(EverydayStall, OfBothNeighboursAndOfItsCallsToEtcdIsNoTakeover) {

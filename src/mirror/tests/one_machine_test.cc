@@ -21,7 +21,8 @@ constexpr Nanos kIfSilent = site::kLongestStall + 1s;
 constexpr std::array kLosses{
     Loss{"Stopped", [](Site& site, int index) { site.hosts().stop(host(index)); }},
     Loss{"Killed", [](Site& site, int index) { site.machine(host(index)).kill(); }},
-    Loss{"PowerCut", [](Site& site, int index) { site.machine(host(index)).power_cut(); }, kIfSilent},
+    Loss{"PowerCut", [](Site& site, int index) { site.machine(host(index)).power_cut(); },
+         kIfSilent},
     Loss{"Paused", [](Site& site, int index) { site.machine(host(index)).pause(); }, kIfSilent},
     Loss{"CutOff", [](Site& site, int index) { site.cut_off(index); }, kIfSilent},
     Loss{"Wiped",
