@@ -19,12 +19,19 @@ struct RejoinOptions {
 Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std::uint64_t rate) {
   const wire::Epoch& epoch = status.epoch;
   const std::string& source = epoch.source_site();
+  const admin::Answers deposed = session.desk().ask(status.site);
+  const admin::Answers promoted = session.desk().ask(source);
+  const admin::SiteStatus live = summarize(session.config(), source, promoted);
+  if (live.epoch.number() < epoch.number() || live.serving_shards.empty()) {
+    return fail(
+        "nothing was changed: site {0} serves no shard, so {1} may have the only copy. Bring {0} "
+        "back, or if it is lost, run `tidemark promote --site {1} --image before-rejoin`{2}",
+        source, status.site, causes_of(live));
+  }
   fmt::print(
       "Rejoining gives site {0} the data of {1}. Each node first sets aside what {0} acknowledged "
       "after cut {2}, in DATA_DIR/shards/SHARD/salvage.\n",
       status.site, source, (epoch.has_back_to() ? epoch.back_to() : epoch.parent_cut()).number());
-  const admin::Answers deposed = session.desk().ask(status.site);
-  const admin::Answers promoted = session.desk().ask(source);
   const auto databases = rejoin::databases_to_carry_back(session.config(), deposed, promoted);
   if (!databases.empty()) {
     fmt::print(
@@ -35,8 +42,8 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
   std::fflush(stdout);
   if (!yes) return fail("nothing was changed: add --yes to rejoin");
   return rejoin::carry_back(session.env(), session.waiter(), session.config(),
-                            summarize(session.config(), status.site, deposed),
-                            summarize(session.config(), source, promoted), databases, rate);
+                            summarize(session.config(), status.site, deposed), live, databases,
+                            rate);
 }
 
 Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
