@@ -19,6 +19,14 @@ bool has_passed(const wire::SiteRecord& record, const wire::Epoch& epoch) {
 
 }  // namespace
 
+bool is_late(const proto::Request& order, const wire::SiteRecord& record, const std::string& site) {
+  const std::uint64_t now = record.epoch().number();
+  return order.enter().source_site() == site && order.enter().number() > now &&
+         order.known().epoch().number() == now &&
+         wire::lowest_live_number(record) > wire::lowest_live_number(order.known()) &&
+         has_passed(record, order.enter());
+}
+
 Ballot::Ballot(const config::Config& config, const std::string& site,
                const std::set<std::string>& excused, const Answers& answers)
     : config_(config), site_(site), excused_(excused), answers_(answers) {}

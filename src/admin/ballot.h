@@ -12,6 +12,9 @@
 
 namespace tidemark::admin {
 
+// It would promote `site` at a cut that commits have passed since its sender last looked.
+bool is_late(const proto::Request& order, const wire::SiteRecord& record, const std::string& site);
+
 // The nodes' answers to one proposal.
 class Ballot {
  public:

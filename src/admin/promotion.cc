@@ -206,8 +206,9 @@ Status Promotion::check(const SiteStatus& status) const {
   }
   if (status.role == wire::Role::kDeposed) {
     return fail(
-        "site {} was deposed by epoch {}, and its data is older than that of {}. It "
-        "cannot be promoted until it has rejoined, unless that site is lost: see --image",
+        "site {0} was deposed by epoch {1}, and its data is older than that of {2}. It cannot be "
+        "promoted until it has rejoined. If {2} is lost, --image before-rejoin promotes what {0} "
+        "holds",
         status.site, status.epoch.number(), status.epoch.source_site());
   }
   if (status.committed_cut == 0 && !older_image_) {
@@ -276,7 +277,10 @@ void Promotion::freeze() {
 void Promotion::choose() {
   if (++choices_ > kMaxChoices) return finish(fail("commits do not pause: run this again"));
   const wire::SiteRecord known = survey_.highest();
-  survey_.ask({}, kPatience, [this, known](const Answers& answers) {
+  survey_.ask({}, kPatience, [this, known](Answers answers) {
+    for (const auto& [node, why] : passed_over_) {
+      if (answers.nodes.erase(node) != 0) answers.silent[node] = why;
+    }
     const Answers picked = as_picked(answers);
     SiteStatus status = summarize(config_, options_.site, picked);
     if (status.role == wire::Role::kSource) return enter(status.epoch);
@@ -314,6 +318,7 @@ void Promotion::propose(const wire::Epoch& fresh) {
     for (const auto& [node, answer] : answers.nodes) wire::raise(record, answer.record());
     const auto earlier = ballot.binding_proposal(record);
     if (!earlier) return finish(std::unexpected(earlier.error()));
+    if (!*earlier && pass_over_owners_without_a_vote(fresh, answers)) return choose();
     if (*earlier && !is_as_shown((*earlier)->epoch(), fresh)) return call_off(**earlier, fresh);
     proto::Proposal proposal = earlier->value_or(proto::Proposal{});
     if (!proposal.has_epoch()) *proposal.mutable_epoch() = fresh;
@@ -321,6 +326,21 @@ void Promotion::propose(const wire::Epoch& fresh) {
     proposal.mutable_epoch()->set_is_planned(fresh.is_planned());
     put_to_vote(std::move(proposal));
   });
+}
+
+// A node that cannot store a promise could not store the epoch either. True if there is a new one.
+bool Promotion::pass_over_owners_without_a_vote(const wire::Epoch& epoch, const Answers& answers) {
+  const std::size_t before = passed_over_.size();
+  for (const auto& [shard, node] : epoch.owners()) {
+    if (!wire::began_with(epoch, shard)) continue;
+    const auto answer = answers.nodes.find(node);
+    if (answer == answers.nodes.end()) {
+      passed_over_.emplace(node, answers.silent.at(node));
+    } else if (!answer->second.vote().is_granted()) {
+      passed_over_.emplace(node, answer->second.vote().problem());
+    }
+  }
+  return passed_over_.size() > before;
 }
 
 bool Promotion::is_as_shown(const wire::Epoch& earlier, const wire::Epoch& fresh) const {
@@ -425,10 +445,11 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
     const auto partings = choose_partings(config_, picked, withheld, status.node_of_shard);
     epoch.mutable_partings()->Assign(partings.begin(), partings.end());
   }
-  for (const auto& [shard, node] : status.node_of_shard) {
-    if (node != config_.shards.at(shard).home.at(options_.site))
-      (*epoch.mutable_owners())[shard] = node;
+  // The homes too, since a node that has missed a reload may know other ones.
+  for (const auto& [name, shard] : config_.shards) {
+    (*epoch.mutable_owners())[name] = shard.home.at(options_.site);
   }
+  for (const auto& [shard, node] : status.node_of_shard) (*epoch.mutable_owners())[shard] = node;
   return epoch;
 }
 
@@ -440,17 +461,12 @@ void Promotion::enter(const wire::Epoch& epoch) {
              "finishes that one",
              options_.site, plan_of(epoch)));
   }
-  if (fence_ == Fence::kNotBegun && rule_holds("promote-fences-what-it-reaches")) {
-    fence_ = Fence::kBegun;
-    other_site_.fence(epoch, [this](Answers answers) {
-      fence_ = Fence::kDone;
-      fenced_ = std::move(answers);
-      finish_once_fenced();
-    });
-  }
+  // Without etcd this order decides, and the nodes may yet refuse it.
+  if (!options_.without_etcd) fence(epoch);
   proto::Request order;
   *order.mutable_enter() = epoch;
   collect_answers(survey_, order, [this, epoch](const Result<Answers>& answers) {
+    if (survey_.highest().epoch().number() >= epoch.number()) fence(epoch);
     if (!answers) return finish(std::unexpected(answers.error()));
     const SiteStatus status = summarize(config_, options_.site, *answers);
     has_entered_ = status.role == wire::Role::kSource;
@@ -467,6 +483,16 @@ void Promotion::enter(const wire::Epoch& epoch) {
         fail("site {} is the source of epoch {}, but not every export takes writes yet. Mend "
              "what follows and run this again:{}",
              options_.site, epoch.number(), causes_of(status)));
+  });
+}
+
+void Promotion::fence(const wire::Epoch& epoch) {
+  if (fence_ != Fence::kNotBegun || !rule_holds("promote-fences-what-it-reaches")) return;
+  fence_ = Fence::kBegun;
+  other_site_.fence(epoch, [this](Answers answers) {
+    fence_ = Fence::kDone;
+    fenced_ = std::move(answers);
+    finish_once_fenced();
   });
 }
 

@@ -78,6 +78,7 @@ class Promotion {
   void freeze();
   void choose();
   void propose(const wire::Epoch& fresh);
+  bool pass_over_owners_without_a_vote(const wire::Epoch& epoch, const Answers& answers);
   bool is_as_shown(const wire::Epoch& earlier, const wire::Epoch& fresh) const;
   void call_off(const proto::Proposal& earlier, const wire::Epoch& fresh);
   void put_to_vote(proto::Proposal proposal);
@@ -85,6 +86,7 @@ class Promotion {
   void hold_ballot(const proto::Proposal& proposal, Callback<const Ballot&, const Answers&> then);
   wire::Epoch epoch_after(const Answers& picked, SiteStatus status) const;
   void enter(const wire::Epoch& epoch);
+  void fence(const wire::Epoch& epoch);
   void skip_rollback(const wire::Epoch& epoch);
   void finish(Result<wire::Epoch> outcome);
   void finish_once_fenced();
@@ -97,6 +99,7 @@ class Promotion {
   OtherSite other_site_;
   std::optional<wire::CutName> older_image_;  // That is promoted in place of the committed cut.
   std::optional<std::uint64_t> shown_cut_;
+  std::map<std::string, std::string> passed_over_;  // Nodes that get no shard, with the reason.
   bool is_confirmed_ = false;
   bool has_entered_ = false;
   enum class Fence { kNotBegun, kBegun, kDone } fence_ = Fence::kNotBegun;

@@ -139,17 +139,28 @@ Status check_harmless(const config::Config& running, const config::Config& next,
                       bool is_accepted) {
   const config::Node& self = running.nodes.at(node);
   const wire::Epoch& epoch = status.record().epoch();
-  const bool is_standby = wire::role_of(status.record(), self.site) == wire::Role::kStandby;
+  const wire::Role role = wire::role_of(status.record(), self.site);
+  auto owner_of = [&](const std::string& name, const config::Shard& shard) -> const std::string& {
+    const std::string& home = shard.home.at(self.site);
+    return role == wire::Role::kSource ? wire::owner_of(epoch, name, home) : home;
+  };
+  for (const auto& [name, shard] : next.shards) {
+    const std::string& owner = owner_of(name, shard);
+    if (is_accepted || running.shards.contains(name) || owner == shard.home.at(self.site)) continue;
+    return fail("an earlier shard {} was on {}: give the new one that home, or another name", name,
+                owner);
+  }
   for (const auto& [name, shard] : running.shards) {
     if (running.has_copy_on(name, self)) TRY(check_volumes(shard, next, node, status));
-    if (is_standby || !next.shards.contains(name)) continue;
-    const std::string& owner = wire::owner_of(epoch, name, shard.home.at(self.site));
+    if (role == wire::Role::kStandby || !next.shards.contains(name)) continue;
+    const std::string& owner = owner_of(name, shard);
     // It left while this site was the standby, and this node has missed that.
     if (is_accepted && !next.nodes.contains(owner) && rule_holds("a-removed-node-owns-nothing")) {
       continue;
     }
-    const std::string& home = next.shards.at(name).home.at(self.site);
-    if (wire::owner_of(epoch, name, home) != owner ||
+    const config::Shard& then = next.shards.at(name);
+    const bool leaves_home = owner == shard.home.at(self.site) && owner != then.home.at(self.site);
+    if (owner_of(name, then) != owner || (leaves_home && !is_accepted) ||
         (owner == node && !next.has_copy_on(name, self))) {
       return fail("shard {} has its data on {}, which the new config would not give it", name,
                   owner);

@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <ranges>
 
+#include "admin/ballot.h"
 #include "admin/coverage.h"
 #include "admin/survey.h"
 #include "admin/two_images.h"
@@ -295,6 +296,8 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       refusal = "only an operator's certificate may give orders";
     } else if (!membership_) {
       refusal = "replication is off in its config";
+    } else if (admin::is_late(request, record(), self_.site)) {
+      refusal = "commits have passed the cut that was to be promoted: run this again";
     } else if (request.has_freeze()) {
       events_.make_room();
       membership_->freeze_commits();

@@ -19,8 +19,12 @@ void begin_edit(Mayhem& m, const Edit& edit) {
 
 // Other nodes move the second copies. That is refused while one of those serves.
 void begin_edit_of_nodes(Mayhem& m, const Edit& edit) {
-  if (m.is_editing || !m.handover.is_done() || !m.cluster.oracle().epoch().owners().empty() ||
-      m.is_rebuilding) {
+  auto is_away_from_home = [&](const auto& entry) {
+    const std::string& home = entry.second.home.at(m.cluster.source());
+    return wire::owner_of(m.cluster.oracle().epoch(), entry.first, home) != home;
+  };
+  if (m.is_editing || !m.handover.is_done() || m.is_rebuilding ||
+      std::ranges::any_of(m.cluster.config().shards, is_away_from_home)) {
     return;
   }
   m.is_rebuilding = true;
