@@ -2,7 +2,9 @@
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <boost/url/src.hpp>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
+#include "admin/orders.h"
 #include "cli/command.h"
 #include "cli/reader.h"
 #include "config/address.h"
@@ -26,6 +28,48 @@ struct Options {
   std::string node;
 };
 
+// Who can say under which name, and on which node, each shard is exported.
+class Witnesses {
+ public:
+  Witnesses(Session& session, const std::string& site) : config_(session.config()) {
+    const Nanos asked_at = session.desk().now();
+    answers_ = session.desk().ask(site);
+    own_ = summarize(config_, site, answers_);
+    // Only a node that has taken the call is awaited for this long.
+    const bool is_held_up = session.desk().now() - asked_at > wire::kStallGrace / 2;
+    is_down_ = own_.state == admin::State::kUnreachable && !is_held_up;
+    if (!std::ranges::all_of(std::views::keys(config_.shards),
+                             std::bind_front(&Witnesses::find, this))) {
+      standby_ = session.look_at(config_.other_site(site));
+    }
+  }
+
+  const admin::SiteStatus& site() const { return own_; }
+  bool is_down() const { return is_down_; }
+
+  // Null if a promotion or a restore may have renamed its exports, and nobody can tell.
+  const admin::SiteStatus* find(const std::string& shard) const {
+    if (is_down_ || !config_.replicate) return &own_;
+    if (own_.state == admin::State::kUnreachable) return nullptr;
+    const std::string& home = config_.shards.at(shard).home.at(own_.site);
+    if (own_.role != wire::Role::kSource ||
+        answers_.nodes.contains(wire::owner_of(own_.epoch, shard, home))) {
+      return &own_;
+    }
+    const bool knows = standby_.role == wire::Role::kStandby &&
+                       standby_.epoch.number() == own_.epoch.number() &&
+                       standby_.node_of_shard.contains(shard);
+    return knows ? &standby_ : nullptr;
+  }
+
+ private:
+  const config::Config& config_;
+  admin::Answers answers_;
+  admin::SiteStatus own_;
+  admin::SiteStatus standby_;  // Asked only if an owner is silent.
+  bool is_down_ = false;       // No node runs.
+};
+
 Status print_exports(const Invocation& invocation, const Options& options) {
   const auto opened = open_to_read(invocation);
   TRY(opened);
@@ -35,8 +79,10 @@ Status print_exports(const Invocation& invocation, const Options& options) {
     return fail("site {} has no node \"{}\"", invocation.site, options.node);
   }
   auto all = nlohmann::ordered_json::array();
-  const admin::SiteStatus status = session.look_at(invocation.site);
-  if (status.state == admin::State::kUnreachable) {
+  const Witnesses witnesses(session, invocation.site);
+  const admin::SiteStatus& status = witnesses.site();
+  std::vector<std::string> unknown;
+  if (witnesses.is_down()) {
     fmt::print(stderr, "tidemark: no node answers, so these are the shards' home nodes\n");
   }
   for (const auto& [name, shard] : session.config().shards) {
@@ -46,17 +92,23 @@ Status print_exports(const Invocation& invocation, const Options& options) {
       owner = status.node_of_shard.at(name);
     }
     if (!options.node.empty() && owner != options.node) continue;
+    const admin::SiteStatus* witness = witnesses.find(name);
+    if (witness == nullptr) {
+      unknown.push_back(name);
+      continue;
+    }
+    const admin::Coverage& coverage = witness->coverage;
     const config::Node& node = session.config().nodes.at(owner);
     for (const config::Volume& volume : shard.volumes) {
       std::string exported = volume.name;
       if (status.role == wire::Role::kDeposed ||
           (status.role == wire::Role::kSource &&
-           std::ranges::binary_search(status.coverage.withheld_volumes, volume.name))) {
+           std::ranges::binary_search(coverage.withheld_volumes, volume.name))) {
         exported += admin::kStaleSuffix;
       }
-      const auto life = status.coverage.lives.find(exported);
+      const auto life = coverage.lives.find(exported);
       const std::string full_name =
-          admin::export_name(exported, life == status.coverage.lives.end() ? "" : life->second);
+          admin::export_name(exported, life == coverage.lives.end() ? "" : life->second);
       if (!options.json) fmt::print("{} {}\n", exported, uri_of(node, full_name));
       all.push_back({{"export", full_name},
                      {"uri", uri_of(node, full_name)},
@@ -70,7 +122,9 @@ Status print_exports(const Invocation& invocation, const Options& options) {
     }
   }
   if (options.json) fmt::print("{}\n", all.dump());
-  return {};
+  if (unknown.empty()) return {};
+  return fail("the exports of {} are left out, as no node can tell their present names{}",
+              admin::name_a_few(unknown), causes_of(status));
 }
 
 }  // namespace
