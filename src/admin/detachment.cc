@@ -112,6 +112,10 @@ Status attach(Desk& desk, const std::string& site, const std::vector<std::string
     if (!its.empty() && (databases.empty() || has(databases, its.front()))) volumes.insert(volume);
   }
   const std::vector<std::string> found = databases_with(config, volumes);
+  if (found.empty() && !status.absent_shards.empty()) {
+    return fail("no shard that serves withholds that, but {} cannot tell{}",
+                name_a_few(status.absent_shards), causes_of(status));
+  }
   for (const std::string& database : databases) {
     if (!has(found, database)) return fail("no database {} is withheld", config::quote(database));
   }

@@ -80,6 +80,7 @@ void ServedVolumes::attach(const std::vector<std::string>& names) {
   bool has_changed = false;
   for (Volume& volume : *state().mutable_layout()->mutable_volumes()) {
     if (!volume.is_withheld() || std::ranges::count(names, volume.name()) == 0) continue;
+    if (ship::is_being_restored(volume)) continue;
     volume.set_is_withheld(false);
     auto& unattached = *state().mutable_unattached();
     unattached.erase(std::remove(unattached.begin(), unattached.end(), volume.name()),

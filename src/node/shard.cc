@@ -418,6 +418,7 @@ Standing Shard::standing() const {
     standing.set_phase(Standing::NOT_THE_SOURCE);
   } else if (is_serving() && !is_quiesced() && as<Serving>()->volumes().has_settled_files()) {
     standing.set_phase(Standing::SERVING);
+    *standing.mutable_unattached() = disk.state().unattached();
     return standing;
   } else {
     const auto stopped = why_stopped();

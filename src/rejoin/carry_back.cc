@@ -1,6 +1,7 @@
 #include "rejoin/carry_back.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "restore/pull.h"
 
@@ -10,6 +11,17 @@ namespace {
 using admin::proto::ShardStatus;
 
 constexpr Nanos kPinPatience = 20s;
+
+// The volumes of one shard that are carried back.
+struct Part {
+  Part(env::Env env, const std::string& shard, const std::string& to, const std::string& from,
+       std::vector<config::Volume> carried, restore::Meter& meter)
+      : volumes(std::move(carried)), line(env, shard, to), pull(env, line, from, volumes, meter) {}
+
+  std::vector<config::Volume> volumes;
+  restore::SourceLine line;
+  restore::Pull pull;
+};
 
 std::set<std::string> returnable_volumes(const admin::Answers& answers, ShardStatus::Phase phase) {
   std::set<std::string> volumes;
@@ -63,6 +75,7 @@ Status carry_back(env::Env env, const admin::Desk::Await& await, const config::C
                   const admin::SiteStatus& deposed, const admin::SiteStatus& promoted,
                   const std::vector<std::string>& databases, std::uint64_t rate) {
   restore::Meter meter{.rate = rate};
+  std::deque<Part> parts;
   for (const auto& [name, shard] : config.shards) {
     std::vector<config::Volume> volumes = shard.volumes;
     std::erase_if(volumes, [&](const config::Volume& volume) {
@@ -72,22 +85,30 @@ Status carry_back(env::Env env, const admin::Desk::Await& await, const config::C
     if (!promoted.node_of_shard.contains(name) || !deposed.node_of_shard.contains(name)) {
       return fail("shard {} is not ready in both sites: run this again", name);
     }
-    restore::SourceLine line(env, name, promoted.node_of_shard.at(name));
-    restore::Pull pull(env, line, deposed.node_of_shard.at(name), volumes, meter);
+    Part& part = parts.emplace_back(env, name, promoted.node_of_shard.at(name),
+                                    deposed.node_of_shard.at(name), volumes, meter);
     history::proto::Request pin;
     pin.mutable_pin()->set_as_applied(true);
     TRY(wait_for(await, [&](const auto& done) {
-      history::ask_all(pull.lines(), pin, kPinPatience,
+      history::ask_all(part.pull.lines(), pin, kPinPatience,
                        [done](const auto& answers) { done(history::check_all(answers)); });
     }));
+  }
+  // All are held before any changes, so `attach` finds no database half carried back.
+  for (Part& part : parts) {
     restore::proto::Request order;
-    order.mutable_begin()->set_epoch(promoted.epoch.number());
-    pull.announce_in(*order.mutable_begin());
-    for (const config::Volume& volume : volumes) order.mutable_begin()->add_volumes(volume.name);
-    TRY(wait_for(await, [&](const auto& done) { line.ask(order, {}, done); }));
-    TRY(wait_for(await, [&](const auto& done) { pull.run(done); }));
-    order.mutable_finish();
-    TRY(wait_for(await, [&](const auto& done) { line.ask(order, {}, done); }));
+    restore::proto::Begin& begin = *order.mutable_begin();
+    begin.set_epoch(promoted.epoch.number());
+    begin.set_only_if_unattached(true);
+    part.pull.announce_in(begin);
+    for (const config::Volume& volume : part.volumes) begin.add_volumes(volume.name);
+    TRY(wait_for(await, [&](const auto& done) { part.line.ask(order, {}, done); }));
+  }
+  for (Part& part : parts) TRY(wait_for(await, [&](const auto& done) { part.pull.run(done); }));
+  restore::proto::Request order;
+  order.mutable_finish();
+  for (Part& part : parts) {
+    TRY(wait_for(await, [&](const auto& done) { part.line.ask(order, {}, done); }));
   }
   return {};
 }

@@ -94,6 +94,12 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
       (order.is_lost() && volumes.size() != shard_.volumes.size())) {
     return fail("it has other volumes: give the command and the nodes the same config");
   }
+  const Standing standing = events_.standing();
+  for (const std::string& name : order.volumes()) {
+    if (!order.only_if_unattached() || std::ranges::count(standing.unattached(), name) > 0)
+      continue;
+    return fail("volume {} has been attached meanwhile, and stays as it is: run this again", name);
+  }
   env_.log.warn("{}: {} restores {} of its volumes from the standby", shard_.name,
                 callers_.peer(asker.caller).name, volumes.size());
   command_ = asker.caller;

@@ -256,6 +256,37 @@ TEST_F(HalfCopied, OnceAttachedItIsNotCarriedBackButSetAside) {
   EXPECT_TRUE(with_set_aside(cluster, "east-0", 1, part(), {}) == content);
 }
 
+TEST_F(HalfCopied, IsNotCarriedBackOnAPlanFromBeforeItWasAttached) {
+  cluster.oracle().note_attached("new");
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::attach(desk, "west", {"new"}, true));
+  EXPECT_FALSE(carry_back(desk.env(), await_in(cluster.world()), cluster.config(),
+                          desk.look("east"), desk.look("west"), {"new"}, 0));
+  cluster.run_for(3s);
+  EXPECT_FALSE(file_on("west-0") == content);
+  EXPECT_TRUE(cluster.hosts().node("west-0")->open("new"));
+}
+
+TEST_F(HalfCopied, IsNotAttachedWhileItIsCarriedBack) {
+  admin::Desk desk = cluster.desk();
+  int steps = 0;
+  auto attach_before_the_pull = [&](const auto& start) {
+    if (++steps == 3) {  // After the pin and the order to begin.
+      EXPECT_FALSE(admin::attach(desk, "west", {"new"}, true));
+    }
+    await_in(cluster.world())(start);
+  };
+  ASSERT_OK(carry_back(desk.env(), attach_before_the_pull, cluster.config(), desk.look("east"),
+                       desk.look("west"), {"new"}, 0));
+  EXPECT_FALSE(cluster.hosts().node("west-0")->open("new"));
+}
+
+TEST_F(HalfCopied, IsNotSaidToBeAttachedWhileItsNodeIsAway) {
+  cluster.machine("west-0").kill();
+  admin::Desk desk = cluster.desk();
+  EXPECT_FALSE(admin::attach(desk, "west", {}, true));
+}
+
 // an-opening-copy-keeps-its-word
 TEST_F(Rejoin, TheOldImageIsOfferedWhileItsCopyIsOpenedAgain) {
   ASSERT_NO_FATAL_FAILURE(diverge());
