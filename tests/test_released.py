@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 from contextlib import suppress
 
 import nbd
@@ -75,6 +76,31 @@ def test_nodes_upgrade_one_at_a_time_under_load(old):
     old.kill("east")
     old.tidemark("promote", site="west", yes=True)
     run(*old.workload("check", "west", expect_all=True))
+
+
+def test_a_half_upgraded_standby_keeps_its_whole_image(old):
+    old.init()
+    old.start()
+    wait_until(lambda: old.status("east")["serving"], "the east to serve")
+    with subprocess.Popen(old.workload("load", "east", rate=500, duration="10min")) as load:
+        try:
+            wait_until(lambda: list(old.scratch.glob("record/*")), "the load to start")
+            wait_until(lambda: old.status("west")["promotable"], "an image")
+            old.processes["west-2"].kill()
+            old.processes["west-2"].wait()
+            upgrade(old, "west-0", "west-1")
+            wait_until(lambda: old.status("west")["leader"] in NODES[:2], "an upgraded leader")
+            old.program = RELEASED
+            old.start_node("west-2")
+            time.sleep(10)  # Twice as long as a leader waits for a shard that brings no cut.
+        finally:
+            load.send_signal(signal.SIGINT)
+    old.kill("east")
+    upgrade(old, "west-2")
+    wait_until(lambda: old.status("west")["promotable"], "the whole image")
+    assert not old.status("west")["left_behind"]
+    old.tidemark("promote", site="west", yes=True, image="whole")
+    run(*old.workload("check", "west"))
 
 
 @pytest.mark.parametrize("link_returns", [False, True])
@@ -155,6 +181,33 @@ def test_promoted_site_serves_on_and_the_deposed_one_rejoins(old):
     old.kill("west")
     old.tidemark("promote", site="east", yes=True)
     assert_holds(old, "east", 3)
+
+
+def test_a_site_that_began_its_rejoin_before_the_upgrade_sets_its_writes_aside(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+    upgrade(old, *NODES[:3])
+    fill(old, "east", 2, ["db000.log"])  # It never crosses.
+    for node in NODES[3:]:
+        old.processes[node].kill()
+        old.processes[node].wait()
+    wait_until(lambda: old.status("west")["promotable"], "the image")
+    old.tidemark("promote", site="west", yes=True)
+    old.program = RELEASED
+    for node in NODES[3:]:
+        old.start_node(node)
+    wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")
+    wait_until(lambda: old.tidemark("rejoin", site="east", yes=True, no_wait=True,
+                                    check=False).returncode == 0, "the rejoin to begin")
+    wait_until(lambda: [shard["phase"] for shard in old.shards("east")].count("RECEIVING") == 6,
+               "every copy to be a standby")
+
+    upgrade(old, *NODES[3:])
+    old.wait_until_replicated("east")
+    saved = [path.read_bytes() for path in old.scratch.rglob("salvage/*/db000.log.changes")]
+    assert saved == [content("db000.log", 2)]
 
 
 def test_standby_gains_checksums_in_the_background(old):

@@ -41,6 +41,14 @@ Status Receiving::follow() {
     return {};
   }
   if (!copy_.take_store()) return {};
+  if (state().diverged_epoch() != 0 && !state().has_fork()) {  // 0.1.0 began this rejoin.
+    proto::Fork& fork = *state().mutable_fork();
+    *fork.mutable_layout() = copy_.layout();
+    fork.set_salvaged_epoch(state().diverged_epoch());
+    fork.set_begin(std::to_underlying(store().head()));
+    copy_.change_role(copy_.why_not_serving());
+    return {};
+  }
   TRY(start());
   replica_->inbox().on_record(copy_.record);
   enquiry_timer_->set(kEnquiryInterval);

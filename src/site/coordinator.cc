@@ -1,6 +1,7 @@
 #include "site/coordinator.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/rules.h"
 #include "wire/record.h"
@@ -121,6 +122,7 @@ wire::SiteRecord Coordinator::wanted_record() {
     }
     // It has yet to learn which of its cuts are older than the committed one.
     if (report.record().committed().term() != record_.committed().term()) continue;
+    if (wire::has_two_images(record_) && !report.keeps_cuts()) continue;
     for (const proto::Offer& offer : report.offers()) {
       if (!counts(offer.shard())) continue;
       // Of two copies that both think they lead, the one that the source feeds is further on.
@@ -157,6 +159,7 @@ wire::SiteRecord Coordinator::next_at_standby(const wire::SiteRecord& record,
     *next.mutable_members() = record.members();
     return next;
   }
+  if (!std::ranges::all_of(std::views::values(reports_), &proto::Report::keeps_cuts)) return next;
   const auto stragglers = stragglers_.find(record, offers, env_.clock.steady());
   if (stragglers.empty() || std::ssize(stragglers) == record.members().shards_size()) return next;
   wire::SiteRecord partial = record;

@@ -137,6 +137,7 @@ proto::Report Membership::make_report() {
   proto::Report report;
   *report.mutable_record() = record_;
   report.set_wants_beats(true);
+  report.set_keeps_cuts(true);
   if (!is_frozen_) events_.fill_report(report);
   return report;
 }
