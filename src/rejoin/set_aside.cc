@@ -50,8 +50,10 @@ SetAside::SetAside(env::Disk& disk, std::string folder, const store::Store& stor
     const VolumeId id = volume_id(volume.name());
     if (!store.volume_size(id)) continue;
     volumes_[id] = {volume.name(), ship::size_of(volume)};
-    if (ship::find_volume(present, volume.name()) == nullptr) {
-      unmatched_.push_back({id, 0, ship::size_of(volume)});
+    const ship::proto::Volume* theirs = ship::find_volume(present, volume.name());
+    const std::uint64_t matched = theirs != nullptr ? ship::size_of(*theirs) : 0;
+    if (matched < ship::size_of(volume)) {
+      unmatched_.push_back({id, matched, ship::size_of(volume) - matched});
     }
   }
 }

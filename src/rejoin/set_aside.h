@@ -50,7 +50,7 @@ class SetAside final : public store::ApplyObserver {
   env::Disk& disk_;
   std::string folder_;
   std::map<VolumeId, Volume> volumes_;
-  // Volumes that the promoted site lacks. It may add them at any later time, over these files.
+  // Volumes and grown parts that the promoted site lacks. It may add them later, over these files.
   std::vector<Extent> unmatched_;
   std::optional<bool> is_finished_;
   std::atomic<Lsn> end_{Lsn{UINT64_MAX}};

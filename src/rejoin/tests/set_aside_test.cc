@@ -70,6 +70,15 @@ TEST_F(SetAsideFiles, ABadBlockIsListedAsLostAndNotAsData) {
             Bytes(96, 'a') + Bytes(4096, '\0') + "bbbbbbbb");
 }
 
+TEST_F(SetAsideFiles, AllOfAGrownPartThatThePromotedSiteLacksIsKept) {
+  ship::proto::Layout smaller = layout;
+  smaller.mutable_volumes(0)->mutable_sizes(0)->set_bytes(kKiB);
+  Filled image('a');
+  ASSERT_OK(SetAside(env.disk, "/kept", *store, layout, smaller).before_apply(image, {}));
+  ASSERT_OK(env.disk.list("/kept"));
+  EXPECT_EQ(start_of("v.extents", kKiB), "1024 3072 data\n");
+}
+
 TEST_F(SetAsideFiles, ATornLineIsDropped) {
   ASSERT_OK(keep('a', 0, 2));
   ASSERT_OK(file("v.extents")->write(9, "2 4000 da"));
