@@ -141,7 +141,8 @@ void Frontend::change(Change change) {
 
 bool Frontend::try_append(Change& change) {
   // A write goes in whole, so that no cut tears it, unless it is too large for the journal.
-  const std::uint64_t most = store_->capacity() / 4;
+  // Its parts are then whole blocks.
+  const std::uint64_t most = store_->capacity() / 4 / store::kBlockBytes * store::kBlockBytes;
   const bool is_zero = change.data.empty();
   do {
     const ByteView part = change.data.substr(0, most);

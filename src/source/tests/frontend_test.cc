@@ -10,8 +10,10 @@ using store::kLog;
 
 class FrontendTest : public testing::Test, public store::Rig {
  protected:
-  void SetUp() override {
-    options.journal_size = 32 * kMiB;
+  void SetUp() override { start(32 * kMiB); }
+  void start(std::uint64_t journal_size) {
+    frontend.reset();
+    options.journal_size = journal_size;
     restart();
     frontend = std::make_shared<Frontend>(*store, nullptr);
     store->set_events({.on_progress = [this] { frontend->on_store_progress(); }});
@@ -74,6 +76,26 @@ TEST_F(FrontendTest, ALargeWriteTakesManyTurnsAndAppearsWholeAndInOrder) {
   cut_power();
   restart();
   EXPECT_TRUE(read({kData, 0, large.size()}) == "later" + large.substr(5));
+}
+
+TEST_F(FrontendTest, AWriteThatIsTooLargeForTheJournalIsPartedBetweenBlocks) {
+  start(kMiB);
+  frontend->open(kData)->write(0, Bytes(300 * kKiB, 'x'), false, noted("write"));
+  ASSERT_TRUE(wait_until([&] { return answers == "write "; }));
+  struct Lengths : store::ApplyObserver {
+    Status before_apply(store::Image&, std::span<const store::Record> records) override {
+      for (const store::Record& record : records) seen.push_back(record.extent.length);
+      return {};
+    }
+    Status before_checkpoint(Lsn) override { return {}; }
+    std::vector<std::uint64_t> seen;
+  };
+  const auto lengths = std::make_shared<Lengths>();
+  store->add_observer(lengths, Lsn{});
+  store->set_apply_limit(store->head());
+  ASSERT_TRUE(wait_until([&] { return store->imaged() == store->head(); }));
+  ASSERT_FALSE(lengths->seen.empty());
+  for (const std::uint64_t length : lengths->seen) EXPECT_EQ(length % (4 * kKiB), 0);
 }
 
 TEST_F(FrontendTest, ANoteInTheMidstOfALargeWriteMakesItBeginAgain) {
