@@ -7,14 +7,14 @@ import nbd
 import pytest
 
 from drills import connect, next_point, points, start_drill, write_and_replicate
-from harness import wait_until
+from harness import Lab, wait_until
 
 HISTORY = ["history.window=4min", "history.interval=500ms"]
 MIB = 1 << 20
-TRIMMED = 192 * MIB
+TRIMMED = 512 * MIB
 
 
-def test_a_later_and_smaller_volume_of_the_same_name_is_not_the_past(lab):
+def test_a_later_and_smaller_volume_of_the_same_name_is_not_the_past(lab: Lab) -> None:
     lab.up(set=HISTORY)
     plain = lab.config.read_text()
 
@@ -44,7 +44,7 @@ def test_a_later_and_smaller_volume_of_the_same_name_is_not_the_past(lab):
     assert "tenant" in str(lab.status("west")["problems"])
 
 
-def test_a_switchover_discards_the_history_only_with_yes(lab):
+def test_a_switchover_discards_the_history_only_with_yes(lab: Lab) -> None:
     lab.up(set=HISTORY)
     point = next_point(lab)
     refused = lab.tidemark("switchover", site="west", check=False)
@@ -53,9 +53,9 @@ def test_a_switchover_discards_the_history_only_with_yes(lab):
     lab.tidemark("switchover", site="west", yes=True)
 
 
-def test_a_promoted_site_does_not_finish_saving_for_the_history(lab):
-    lab.up(hosts=1, databases=1, standby_nodes=1, disks="ext4", disk_size="1GiB",
-           journal_size="8MiB", set=HISTORY)
+def test_a_promoted_site_does_not_finish_saving_for_the_history(lab: Lab) -> None:
+    lab.up(hosts=1, databases=1, standby_nodes=1, disks="ext4", disk_size="2GiB",
+           volume_size=TRIMMED, journal_size="8MiB", set=HISTORY)
     mail = os.urandom(MIB)
     volume = lab.connect("east", "db000.data")
     for at in range(TRIMMED // MIB):
@@ -66,17 +66,17 @@ def test_a_promoted_site_does_not_finish_saving_for_the_history(lab):
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
     counters = Path(f"/proc/{lab.members()['west-0']['pid']}/io")
 
-    def bytes_read() -> int:
-        return int(counters.read_text().split("read_bytes:")[1].split()[0])
+    def count(what: str) -> int:
+        return int(counters.read_text().split(f"{what}:")[1].split()[0])
 
-    before = bytes_read()
+    read, written = count("read_bytes"), count("wchar")
     lab.slow("west-0", disk="50ms")
     volume.trim(TRIMMED, 0)
-    wait_until(lambda: bytes_read() > before + MIB, "the standby to save old content")
+    wait_until(lambda: count("read_bytes") > read + MIB, "the standby to save old content")
     lab.kill("east")
     lab.promote()
     lab.slow("west-0")
     log = lab.connect("west", "db000.log")
     for _ in range(12):  # More than the journal holds.
         log.pwrite(mail, 0)
-    assert bytes_read() < before + TRIMMED * 3 // 4
+    assert count("wchar") < written + TRIMMED, "all the old content was saved"
