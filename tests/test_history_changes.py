@@ -80,3 +80,18 @@ def test_a_promoted_site_does_not_finish_saving_for_the_history(lab: Lab) -> Non
     for _ in range(12):  # More than the journal holds.
         log.pwrite(mail, 0)
     assert count("wchar") < written + TRIMMED, "all the old content was saved"
+
+
+def test_the_past_of_a_grown_volume_has_nothing_beyond_its_size_then(lab: Lab) -> None:
+    lab.up(hosts=1, volume_size="32MiB", set=HISTORY)
+    write_and_replicate(lab, b"then")
+    before = next_point(lab)
+    entry = 'name = "db000.data"\nsize = '
+    head, tail = lab.config.read_text().split(entry)
+    lab.config.write_text(f'{head}{entry}"64MiB"\n{tail.partition(os.linesep)[2]}')
+    lab.tidemark("reload", site="east")
+    write_and_replicate(lab, b"late", 48 * MIB)
+    assert connect(start_drill(lab, at=before)["db000.data"]).get_size() == 32 * MIB
+    lab.promote(at=before)
+    volume = lab.connect("west", "db000.data")
+    assert volume.pread(4, 0) == b"then" and volume.pread(4, 48 * MIB) == bytes(4)

@@ -9,6 +9,6 @@ Otherwise the key's revision is moved, so that the earlier swap cannot land, and
 etcd, the command refuses and names the earlier plan. That alone could block a site for good once the point had expired, so
 `--without-history` overrules it. A run that finds the site promoted at another point than its own fails.
 
-**Tests.** `Plan.*` in `history`. All five failed before.
+**Tests.** `Plan.*` in `history`. All five failed with the fix taken out.
 
 **Cost.** One more write to etcd after an interrupted run.

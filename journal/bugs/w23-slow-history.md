@@ -7,6 +7,6 @@
 **Fix.** Slowness ends only views, and `status` names the wait. Every loss inside the window is a problem in `status` until the window
 has passed. New layers carry it in their header, so it outlasts a restart, but for one in the seconds before the next layer.
 
-**Tests.** `Ending.ASlowDiskCostsLagAndNoPoint` and `Ending.ALossIsReported…`. Both failed before.
+**Tests.** `Ending.ASlowDiskCostsLagAndNoPoint` and `Ending.ALossIsReported…`. Both failed with the fix taken out.
 
 **Cost.** The lag grows for as long as the old content takes to save, past 30 s if need be.

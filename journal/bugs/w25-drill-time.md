@@ -10,6 +10,6 @@ A drill prints the listed date, or none if its cut is no point. A command choose
 point once the later-dating copy is away. That point still holds no write from after the time, and the command prints its cut.
 One date for all would have to come from the source's leader, in every cut.
 
-**Tests.** `Points.EachListedTime…` and `Points.ATimeThatWasListed…`. Both failed before.
+**Tests.** `Points.EachListedTime…` and `Points.ATimeThatWasListed…`. Both failed with the fix taken out.
 
 **Cost.** None.

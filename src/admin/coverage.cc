@@ -8,6 +8,19 @@
 #include "wire/members.h"
 
 namespace tidemark::admin {
+namespace {
+
+// At a source, the latest news of the standby's members speaks also for shards that have none.
+bool is_outside_at_standby(const std::string& name,
+                           const std::vector<const proto::ShardStatus*>& shards) {
+  const auto latest = std::ranges::max_element(shards, {}, &proto::ShardStatus::committed_cut);
+  if (latest == shards.end() || (*latest)->committed_cut() == 0) return false;
+  const auto& members = (*latest)->standby_members();
+  return !members.empty() &&
+         !std::ranges::binary_search(members, std::to_underlying(wire::shard_id(name)));
+}
+
+}  // namespace
 
 std::set<std::string> volumes_of(const config::Config& config,
                                  const std::vector<std::string>& shards) {
@@ -84,7 +97,7 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
                                   record.members().shards().end());
   for (const auto& [name, shard] : config.shards) {
     unknown.erase(std::to_underlying(wire::shard_id(name)));
-    if (!wire::is_member(record, name)) outside.insert(name);
+    if (!wire::is_member(record, name) || is_outside_at_standby(name, shards)) outside.insert(name);
   }
   Coverage coverage{.outside_shards = {outside.begin(), outside.end()},
                     .unknown_members = {unknown.begin(), unknown.end()},

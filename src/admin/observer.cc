@@ -1,5 +1,6 @@
 #include "admin/observer.h"
 
+#include "site/coordinator.h"
 #include "wire/record.h"
 
 namespace tidemark::admin {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr Nanos kPatienceHere = 1s;
 constexpr Nanos kPatienceThere = 500ms;
+constexpr Nanos kEtcdPatience = 800ms;  // Enough to pass over a silent member.
 
 // A survey keeps the highest record that it ever saw. A site that lost etcd and its disks starts
 // lower, and numbers its cuts again, so no copy would seem to hold the committed one.
@@ -32,15 +34,39 @@ void Observer::Side::ask(Callback<> done) {
   if (!survey) return ask_afresh(std::move(done));
   survey->ask({}, patience, [this, done = std::move(done)](Answers answers) mutable {
     if (is_ahead_of_the_nodes(answers)) return ask_afresh(std::move(done));
-    note(std::move(answers), std::move(done));
+    confirm(std::move(answers), std::move(done));
   });
 }
 
 void Observer::Side::ask_afresh(Callback<> done) {
   auto then = [this, done = std::move(done)](Answers answers) mutable {
-    note(std::move(answers), std::move(done));
+    confirm(std::move(answers), std::move(done));
   };
   survey.emplace(env, config, site, stall_grace).ask_afresh(std::move(then), patience);
+}
+
+// A silent node may have led, and committed cuts that no other has heard of. A promotion goes by
+// etcd, so the copies are asked again for the cut that it names.
+void Observer::Side::confirm(Answers answers, Callback<> done) {
+  if (!has_etcd || answers.silent.empty() || answers.nodes.empty() ||
+      wire::role_of(answers.highest, site) != wire::Role::kStandby) {
+    return note(std::move(answers), std::move(done));
+  }
+  etcd_timer = env.loop.timer([this, done = std::move(done)]() mutable {
+    etcd_read.renew();
+    survey->ask({}, patience, [this, done = std::move(done)](Answers again) mutable {
+      note(std::move(again), std::move(done));
+    });
+  });
+  etcd_timer->set(kEtcdPatience);
+  site::read_record(env.etcd, etcd_read.guard([this](const Result<site::StoredRecord>& stored) {
+    const wire::SiteRecord& known = survey->highest();
+    if (stored && stored->record.epoch().number() == known.epoch().number() &&
+        stored->record.committed().number() > known.committed().number()) {
+      survey->learn(stored->record);
+    }
+    etcd_timer->set(0ns);
+  }));
 }
 
 void Observer::Side::note(Answers answers, Callback<> done) {
@@ -53,7 +79,9 @@ void Observer::Side::note(Answers answers, Callback<> done) {
 Observer::Observer(env::Env env, const config::Config& config, const std::string& site,
                    Nanos stall_grace)
     : here_(env, config, site, kPatienceHere, stall_grace),
-      there_(env, config, config.other_site(site), kPatienceThere, 0ns) {}
+      there_(env, config, config.other_site(site), kPatienceThere, 0ns) {
+  here_.has_etcd = true;
+}
 
 void Observer::ask_here(Callback<> done) { here_.ask(std::move(done)); }
 

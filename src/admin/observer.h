@@ -40,6 +40,7 @@ class Observer {
          Nanos stall_grace);
     void ask(Callback<> done);
     void ask_afresh(Callback<> done);
+    void confirm(Answers answers, Callback<> done);
     void note(Answers answers, Callback<> done);
 
     env::Env env;
@@ -51,6 +52,9 @@ class Observer {
     ProgressMeter meter;
     Observation::Side seen;
     bool is_asking = false;
+    bool has_etcd = false;  // The environment's etcd is this site's.
+    std::unique_ptr<env::Timer> etcd_timer;
+    Lifetime etcd_read;
   };
 
   Side here_;

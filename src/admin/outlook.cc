@@ -62,6 +62,20 @@ void assess_stall(const config::Config& config, Outlook& outlook) {
   if (here.state == State::kCatchingUp) outlook.exposures.push_back(outlook.stall->text);
 }
 
+// A source's lag is the standby's last word, which may be that of disks that are gone since. While
+// cuts are committed, a node that is silent only to this command is no reason to doubt it.
+void doubt_last_word(Outlook& outlook) {
+  SiteStatus& here = outlook.here;
+  if (here.role != wire::Role::kSource || !here.lag || !outlook.there) return;
+  const SiteStatus& there = *outlook.there;
+  if (!answers(there) || there.role != wire::Role::kStandby || there.has_image) return;
+  const bool is_committing = here.state == State::kStreaming || here.state == State::kCatchingUp;
+  if (is_committing && !outlook.seen.there.answers->silent.empty()) return;
+  here.lag.reset();
+  here.shards_without_image = there.shards_without_image;
+  if (here.newest && !(there.newest && there.newest->has_image)) here.newest->lag.reset();
+}
+
 void assess_images(Outlook& outlook) {
   SiteStatus& here = outlook.here;
   for (const SiteStatus* site : {&here, outlook.there ? &*outlook.there : nullptr}) {
@@ -162,6 +176,7 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
     outlook.backlog_bytes = outlook.here.backlog_bytes;
   }
   assess_service(config, outlook);
+  doubt_last_word(outlook);
   assess_survival(config, outlook);
   return outlook;
 }

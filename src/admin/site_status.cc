@@ -22,7 +22,6 @@ using Shard = proto::ShardStatus;
 using Shards = std::map<std::string, const Shard*>;
 
 constexpr Nanos kStreamingLag = 1s;
-constexpr std::uint64_t kSmallBacklogBytes = 256 * kKiB;
 
 // Many shards or nodes usually share one cause, and are then listed on one line.
 class Problems {
@@ -152,8 +151,6 @@ void locate_shards(const config::Config& config, const Copies& copies, SiteStatu
                                                                 : !shard->is_absent();
       if (counts) nodes.push_back(node);
       if (shard->has_parent_position()) status.parent_positions[name] = shard->parent_position();
-      if (shard->phase() == Shard::SERVING && !shard->is_absent())
-        status.serving_shards.insert(name);
     }
     if (nodes.empty()) continue;
     const std::string& home = config.shards.at(name).home.at(status.site);
@@ -202,6 +199,15 @@ void doubt_unconfirmed_disks(const Answers& answers, SiteStatus& status) {
   status.is_promotable = false;
   status.problems.emplace_back(
       "no node has heard from etcd since it started, so the image may be an old one");
+}
+
+void note_serving(const Copies& copies, SiteStatus& status) {
+  for (const auto& [name, all] : copies) {
+    for (const auto& [node, shard] : all) {
+      if (shard->phase() == Shard::SERVING && !shard->is_absent())
+        status.serving_shards.insert(name);
+    }
+  }
 }
 
 bool keeps_cuts_going(const Copy& copy) {
@@ -354,6 +360,7 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
       copies[shard.name()].push_back({node, judged});
     }
   }
+  note_serving(copies, status);
   set_outsiders_aside(config, answers.highest, copies, status);
   const std::vector<std::string>& outside = status.coverage.outside_shards;
   const std::size_t members = config.shards.size() - outside.size();
@@ -388,6 +395,8 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
     }
   }
 
+  status.serves_every_shard =
+      status.is_serving && status.serving_shards.size() == config.shards.size();
   status.has_image = is_standby && members > 0 && status.shards_without_image.empty();
   if (is_standby && !status.has_image) status.older_image = older_image(config, answers);
   if (status.older_image) {

@@ -15,6 +15,8 @@
 
 namespace tidemark::admin {
 
+inline constexpr std::uint64_t kSmallBacklogBytes = 256 * kKiB;  // A shard with less keeps up.
+
 enum class State {
   kStreaming,     // Cuts are committed as they are made.
   kCatchingUp,    // A backlog is being sent.
@@ -37,7 +39,8 @@ struct SiteStatus {
   bool has_image = false;  // A standby with a copy of every shard at `committed_cut`.
   // And that cut is not only the word of disks that may be old, and `fitness` has no obstacle.
   bool is_promotable = false;
-  bool is_serving = false;  // Every shard takes writes.
+  bool is_serving = false;          // Every shard that the cuts cover takes writes.
+  bool serves_every_shard = false;  // So do those that are detached or new.
   // Deposed: every node that answers knows it, and each shard's last writes can be salvaged.
   bool is_wholly_fenced = false;
   std::uint64_t committed_cut = 0;

@@ -82,6 +82,23 @@ Found blame_network(const SiteView& source) {
   return {};
 }
 
+// Pacing may starve some shards, but never all that have something to send.
+Found blame_path(const SiteView& source) {
+  if (source.status.role != wire::Role::kSource) return {};
+  std::optional<Nanos> least;
+  for (const auto& [node, answer] : source.answers.nodes) {
+    for (const Shard& shard : answer.shards()) {
+      if (!shard.is_connected() || shard.backlog_bytes() <= kSmallBacklogBytes) continue;
+      const Nanos waited{shard.is_standby_full() ? 0 : shard.unacknowledged_ns()};
+      least = std::min(least.value_or(waited), waited);
+    }
+  }
+  if (least.value_or(0ns) < kStallAfter) return {};
+  return Stall{"link", fmt::format("the link connects, but has delivered no data for {}: see "
+                                   "whether it drops large packets (its MTU)",
+                                   config::format_duration(*least))};
+}
+
 bool is_stalled(const SiteStatus& status) {
   using enum State;
   const bool is_replicating = status.state == kCatchingUp || status.state == kStalled ||
@@ -110,6 +127,7 @@ Found find_stall(const config::Config& config, const SiteView& here, const SiteV
                                      sites.size() == 1 ? ", or that site is" : "")};
   }
   for (const SiteView* site : sites) {
+    if (Found found = blame_path(*site)) return found;
     if (Found found = blame_network(*site)) return found;
   }
   for (const SiteView* site : sites) {

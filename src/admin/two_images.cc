@@ -104,6 +104,7 @@ Answers as_newest(Answers answers) {
       if (copy.has_newest()) swap_images(copy);
       copy.clear_newest();
       copy.clear_left_behind();
+      copy.clear_standby_members();
     }
   }
   return answers;

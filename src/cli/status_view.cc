@@ -108,7 +108,7 @@ Json standing_of(const admin::SiteStatus& status) {
           {"state", to_string(status.state)},
           {"promotable", status.is_promotable},
           {"older_image", or_null(status.older_image.transform(admin::option_for))},
-          {"serving", status.is_serving}};
+          {"serving", status.serves_every_shard}};
 }
 
 }  // namespace

@@ -142,7 +142,7 @@ ship::SenderStatus StandIn::status() const {
   ship::SenderStatus status{.is_connected = sent_ && obstacle_.empty(), .problem = link_problem_};
   if (!last_ack_) return status;
   const ship::proto::Progress& held = last_ack_->durable();
-  status.note(*last_ack_, env_.clock);
+  status.note(*last_ack_, standby_, env_.clock);
   status.is_standby_full = last_ack_->is_full();
   status.backlog_bytes = end() - std::min(end(), Lsn{held.exact().lsn()});
   status.oldest_waiting_cut = held.next_cut();

@@ -125,7 +125,7 @@ std::optional<Lsn> Tap::delivered() const {
 
 ship::SenderStatus Tap::status() const {
   ship::SenderStatus status{.is_connected = sent_.has_value(), .problem = problem_};
-  if (last_ack_) status.note(*last_ack_, env_.clock);
+  if (last_ack_) status.note(*last_ack_, line_, env_.clock);
   return status;
 }
 

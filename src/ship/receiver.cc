@@ -17,6 +17,15 @@ constexpr std::uint64_t kMaxArrivedBytes = 64 * kMiB;
 constexpr std::size_t kMaxArrivedBatches = 2048;
 constexpr std::size_t kMaxProgressBytes = 400;
 
+std::vector<std::uint64_t> whole_members(const wire::SiteRecord& record) {
+  wire::SiteRecord bare;
+  *bare.mutable_members() = record.members();
+  bare = wire::as_whole(std::move(bare));
+  const auto& shards =
+      record.members().version() != 0 ? bare.members().shards() : record.epoch().members();
+  return {shards.begin(), shards.end()};
+}
+
 }  // namespace
 
 Receiver::Receiver(env::Env env, Inbox& inbox, env::Worker& worker, const Terms& terms,
@@ -224,6 +233,10 @@ void Receiver::acknowledge() {
   }
   ack.set_lowest_live_cut(lowest_live);
   ack.set_is_outsider(!wire::is_member(commitment.record, terms_.shard));
+  const std::vector<std::uint64_t> members = whole_members(commitment.record);
+  if (std::exchange(acknowledged_members_, members) != members) {
+    ack.mutable_members()->Assign(members.begin(), members.end());
+  }
   ack.set_is_full(is_full());
   ack.set_is_sick(events_.is_sick());
   ack.set_is_slow_to_read(resolver_.is_slow());

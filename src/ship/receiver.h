@@ -71,6 +71,7 @@ class Receiver {
   // What the last ack said: batches taken, lowest live cut, committed cut, full, sick.
   std::optional<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, bool, bool>> acknowledged_;
   proto::Progress acknowledged_progress_;
+  std::vector<std::uint64_t> acknowledged_members_;
   std::uint64_t appended_ = 0;
   Lifetime lifetime_;
 };

@@ -91,6 +91,7 @@ void Sender::begin_shipping(proto::Progress start) {
   delivered_ = start;
   first_batch_ = start.batches();
   auto send = [this](env::Message message, std::uint64_t plain_bytes) {
+    if (!unacknowledged_since_) unacknowledged_since_ = env_.clock.steady();
     shipped_bytes_ += plain_bytes;
     wire_bytes_ += message.head.size() + message.body.size();
     standby_.send(std::move(message));
@@ -116,6 +117,7 @@ void Sender::on_ack(const proto::Ack& ack) {
     if (Lsn{ack.durable().exact().lsn()} > transmitter_->position()) {
       return standby_.hang_up({"the standby acknowledged more than it was sent"});
     }
+    if (ack.durable().batches() > delivered_->batches()) unacknowledged_since_.reset();
     delivered_ = ack.durable();
     outbox_.on_delivered(delivery_of(*delivered_));
   }
@@ -130,6 +132,7 @@ void Sender::end_session(const Error& error) {
   outage_.begin(
       fmt::format("{}: not shipping to {}: {}", terms_.shard, standby_.node(), error.message));
   problem_ = error.message;
+  if (delivered_ && delivered_->batches() > first_batch_) unacknowledged_since_.reset();
   resume_.reset();
   transmitter_.reset();
   allowance_.on_demand_gone();
@@ -148,7 +151,10 @@ SenderStatus Sender::status() const {
       .oldest_waiting_cut = delivered_ ? delivered_->next_cut() : 0,
       .shipped_bytes = shipped_bytes_,
       .wire_bytes = wire_bytes_};
-  if (last_ack_) status.note(*last_ack_, env_.clock);
+  if (transmitter_ && unacknowledged_since_) {
+    status.unacknowledged_for = env_.clock.steady() - *unacknowledged_since_;
+  }
+  if (last_ack_) status.note(*last_ack_, standby_, env_.clock);
   return status;
 }
 
@@ -157,13 +163,16 @@ std::optional<Lsn> Sender::delivered() const {
   return Lsn{delivered_->exact().lsn()};
 }
 
-void SenderStatus::note(const proto::Ack& ack, const env::Clock& clock) {
+void SenderStatus::note(const proto::Ack& ack, const StandbyLine& line, const env::Clock& clock) {
   is_outsider = ack.is_outsider();
+  standby_members = line.members();
   if (ack.has_whole()) {
     const proto::DatedCut& cut = ack.committed().cut();
     newest = {ack.whole(), cut.name().number(), age_of(clock, cut.at_source())};
+    if (line.doubts_image()) newest = {ack.whole()};
   }
-  standby_lacks_image = ack.has_whole() ? !ack.has_held_whole() : !ack.has_committed();
+  standby_lacks_image =
+      line.doubts_image() || (ack.has_whole() ? !ack.has_held_whole() : !ack.has_committed());
   if (standby_lacks_image) return;
   const proto::HeldCut& image = ack.has_whole() ? ack.held_whole() : ack.committed();
   committed_cut = image.cut().name().number();

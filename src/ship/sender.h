@@ -19,6 +19,8 @@ struct SenderStatus {
   bool is_by_reference = false;
   bool standby_lacks_image = false;  // As it last said.
   bool is_outsider = false;          // Commits do not wait for this shard.
+  std::vector<std::uint64_t> standby_members;
+  Nanos unacknowledged_for{};
   std::optional<double> compared;
   std::string problem;
   std::uint64_t committed_cut = 0;
@@ -37,7 +39,7 @@ struct SenderStatus {
   std::optional<Newest> newest;
 
   // Takes what the standby last said of its image.
-  void note(const proto::Ack& ack, const env::Clock& clock);
+  void note(const proto::Ack& ack, const StandbyLine& line, const env::Clock& clock);
 };
 
 class Sender {
@@ -82,8 +84,9 @@ class Sender {
   std::unique_ptr<Resume> resume_;
   std::unique_ptr<Transmitter> transmitter_;
   std::optional<proto::Ack> last_ack_;
-  std::optional<proto::Progress> delivered_;  // Once it is known to be of this history.
-  std::uint64_t first_batch_ = 0;             // Of this channel.
+  std::optional<proto::Progress> delivered_;   // Once it is known to be of this history.
+  std::uint64_t first_batch_ = 0;              // Of this channel.
+  std::optional<Nanos> unacknowledged_since_;  // It outlasts a channel that delivered nothing.
   Nanos sends_whole_until_ = Nanos::min();
   std::string problem_;
   OutageLog outage_{env_};

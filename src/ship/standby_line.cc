@@ -27,6 +27,7 @@ StandbyLine::StandbyLine(env::Env env, Terms terms, Events events)
                [this](const Error& error) {
                  events_.on_close(error);
                  ++closes_;
+                 tried_in_vain_.insert(this->node());
                  note_unusable();
                  if (nodes_.size() > 1) try_next_copy(kOtherCopyDelay);
                }}) {}
@@ -54,6 +55,18 @@ bool StandbyLine::is_best_copy(const proto::Ack& first_ack) {
 void StandbyLine::note_unusable() {
   if (ranks_.empty() || ranks_.contains(node())) return ranks_.clear();
   ranks_[node()] = kUnusable;
+}
+
+void StandbyLine::note_image(const proto::ToSource& message) {
+  if (const auto& members = message.ack().members(); !members.empty()) {
+    members_.assign(members.begin(), members.end());
+  }
+  has_heard_doubt_ = message.refusal().may_lack_image();
+  if (has_heard_doubt_) {
+    tried_in_vain_.insert(node());
+  } else {
+    tried_in_vain_.clear();
+  }
 }
 
 void StandbyLine::try_next_copy(Nanos delay) {
@@ -94,7 +107,9 @@ void StandbyLine::on_message(const env::Message& message) {
     sick_.clear();
     ranks_.clear();
     brief_refusals_ = 0;
+    members_.clear();
   }
+  note_image(*parsed);
   if (!parsed->has_refusal()) return events_.on_message(std::move(*parsed));
   const proto::Refusal& refusal = parsed->refusal();
   events_.on_close(Error{refusal.reason()});

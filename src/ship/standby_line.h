@@ -2,6 +2,7 @@
 // It takes a sound one that holds the committed cut at once, and else the better of the two.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,12 +26,17 @@ class StandbyLine {
   void send(env::Message message) { dialer_.send(std::move(message)); }
   void hang_up(const Error& reason);
   const std::string& node() const { return dialer_.node(); }
+  // Since the last ack a copy has answered that cannot vouch for the image, and no other has.
+  bool doubts_image() const { return has_heard_doubt_ && tried_in_vain_.size() >= nodes_.size(); }
+  // The shards that the standby's whole image covers, as it last said. Empty if it has not.
+  const std::vector<std::uint64_t>& members() const { return members_; }
 
  private:
   void greet();
   void on_message(const env::Message& message);
   bool is_best_copy(const proto::Ack& first_ack);
   void note_unusable();
+  void note_image(const proto::ToSource& message);
   void try_next_copy(Nanos delay);
 
   Terms terms_;
@@ -43,6 +49,9 @@ class StandbyLine {
   std::string sick_;  // The copy that last refused for that reason, until another is chosen.
   std::string last_chosen_;
   std::size_t closes_ = 0;  // Since a copy last answered.
+  std::vector<std::uint64_t> members_;
+  std::set<std::string> tried_in_vain_;
+  bool has_heard_doubt_ = false;
   env::Dialer dialer_;
 };
 

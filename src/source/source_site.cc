@@ -49,6 +49,9 @@ void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardSt
   status.set_is_connected(shipping.is_connected);
   status.set_is_in_step(!shipping.standby_lacks_image);
   status.set_is_outsider(shipping.is_outsider);
+  status.mutable_standby_members()->Assign(shipping.standby_members.begin(),
+                                           shipping.standby_members.end());
+  status.set_unacknowledged_ns(shipping.unacknowledged_for.count());
   status.set_committed_cut(shipping.committed_cut);
   status.set_committed_lsn(shipping.committed_lsn);
   if (shipping.lag) status.set_lag_ns(shipping.lag->count());

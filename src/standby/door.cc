@@ -83,6 +83,7 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
   hang_up();
   last_refusal_.clear();
   sender_ = caller;
+  has_had_sender_ = true;
   is_sender_a_stand_in_ = is_stand_in(caller);
   heard_at_ = env_.clock.steady();
   partner_layout_.reset();
@@ -124,6 +125,13 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   return replica;
 }
 
+// A copy that is opened again keeps its image. One that is starting may have any disk.
+bool Door::vouches_for_image() const {
+  const auto replica = events_.replica();
+  if (replica) return (*replica)->inbox().is_in_step();
+  return has_had_sender_ && replica.error().code == EAGAIN;
+}
+
 // The caller hangs up when it has read this.
 void Door::refuse(wire::CallerId caller, const Error& reason) {
   const bool is_routine = reason.code == EAGAIN || reason.code == EBUSY || is_partner(caller);
@@ -134,6 +142,7 @@ void Door::refuse(wire::CallerId caller, const Error& reason) {
   message.mutable_refusal()->set_reason(reason.message);
   message.mutable_refusal()->set_is_brief(reason.code == EAGAIN);
   message.mutable_refusal()->set_is_sick(reason.code == ship::kSick);
+  message.mutable_refusal()->set_may_lack_image(!vouches_for_image());
   *message.mutable_refusal()->mutable_epoch() = events_.epoch();
   callers_.send(caller, wire::pack(message));
 }

@@ -37,6 +37,7 @@ class Door {
   Status check_stand_in(const ship::proto::Hello& hello) const;
   void on_request(wire::CallerId caller, ship::proto::ToStandby message, Bytes body);
   Result<Replica*> admit(wire::CallerId caller, const ship::proto::Hello& hello);
+  bool vouches_for_image() const;
   void refuse(wire::CallerId caller, const Error& reason);
 
   env::Env env_;
@@ -45,6 +46,7 @@ class Door {
   const config::Shard& shard_;
   mutable Events events_;
   std::optional<wire::CallerId> sender_;
+  bool has_had_sender_ = false;
   bool is_sender_a_stand_in_ = false;
   Nanos heard_at_{};                                   // From the sender.
   Replica* replica_ = nullptr;                         // While there is a sender.

@@ -42,6 +42,12 @@ class Clock final : public env::Clock {
     stall(duration);
     suspended_ += duration;
   }
+  // Every clock loses that much, as in a frozen virtual machine. Pause the machine for as long.
+  void freeze(Nanos duration) {
+    stall(duration);
+    boot_offset_ -= duration;
+    wall_offset_ -= duration;
+  }
   void set_slew_ppm(double ppm) {
     slewed_before_ = slewed_by();
     slews_from_ = scheduler_.now();

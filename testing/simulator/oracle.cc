@@ -641,8 +641,6 @@ bool Oracle::is_overtaken(const EpochLog& log) const {
 
 void Oracle::check_coverage(EpochLog& log, const admin::SiteStatus& status, CommittedCut cut) {
   for (const std::string& name : cut.lacks) {
-    // A source hears that a shard is no member only over that shard's own stream.
-    if (status.role == wire::Role::kSource && cut.outside.contains(name)) continue;
     const auto part = hosts_.parts().find(name);
     if (part == hosts_.parts().end() ||
         part->second.is_among(status.coverage.unprotected_volumes) ||

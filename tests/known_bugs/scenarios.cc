@@ -53,6 +53,19 @@ TEST(KnownBug, ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken) {
   EXPECT_OK(cluster.oracle().verdict());
 }
 
+TEST(KnownBug, ALoneHostThatWasFrozenDoesNotUnderstateTheLag) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(start_and_rest(cluster));
+  cluster.network().partition("east", "west");
+  ASSERT_OK(save(cluster, "s0"));
+  cluster.machine("west-0").pause();
+  cluster.machine("west-0").clock().freeze(1min);
+  cluster.run_for(1min);
+  cluster.machine("west-0").resume();
+  cluster.run_for(2s);
+  EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h) / 1s, 60);
+}
+
 TEST(KnownBug, AHostThatShipsSlowerThanItWritesHoldsNobodyBack) {
   Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOn});
   ASSERT_OK(cluster.start());

@@ -10,6 +10,8 @@ SCENARIOS = {
         "W29: an unmirrored source disk from the last moment passes as current.",
     "ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken":
         "R4b: after a rollback of etcd, a cut passes a write that only etcd knew of.",
+    "ALoneHostThatWasFrozenDoesNotUnderstateTheLag":
+        "R4c: a site of one host understates its lag by the time for which it was frozen.",
     "AHostThatShipsSlowerThanItWritesHoldsNobodyBack":
         "R4m: a host that ships slower than it writes is neither taken over nor left behind.",
     "AResyncEndsThoughEachFlapMayChangeTheCopy":

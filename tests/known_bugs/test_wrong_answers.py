@@ -5,7 +5,7 @@ import time
 
 import nbd
 
-from drills import connect, next_point, start_drill, write_and_replicate
+from drills import write_and_replicate
 from expected import shows
 from harness import Lab, wait_until
 from test_disks import wait_for_problem
@@ -30,19 +30,16 @@ def start_and_let_serve(lab: Lab, member: str) -> None:
         time.sleep(0.1)
 
 
-@shows("W31: the lag stays small after the standby has lost both copies of a shard.")
-def test_the_lag_is_unknown_once_the_standby_has_lost_a_shard(lab: Lab) -> None:
-    lab.up(volume_size="32MiB", standby_nodes=3)
-    lab.connect("east", "db000.data").pwrite(os.urandom(16 * MIB), 0)
+@shows("W31: a source that cannot hear its standby gives a lag for an image that is lost.")
+def test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard(lab: Lab) -> None:
+    lab.up(volume_size="32MiB")
+    write_and_replicate(lab, OLD)
     written = time.monotonic()
     time.sleep(5)
-    lab.wait_until_replicated()
-    lab.link(bandwidth="1MB/s")
+    lab.link("down")
     lab.wipe("west-0", "west-1")
-    lab.start("west-0", "west-1")
-    for site in ("west", "east") * 10:
-        age, lag = time.monotonic() - written, lab.status(site)["lag_seconds"]
-        assert lag is None or lag >= age, site
+    age, lag = time.monotonic() - written, lab.status("east")["lag_seconds"]
+    assert lag is None or lag >= age
 
 
 @shows("W33: a deposed source that starts with the link down serves, and status has no doubt.")
@@ -100,16 +97,3 @@ def test_a_deleted_kept_file_is_noticed_or_does_no_harm(lab: Lab) -> None:
     if lab.status("west")["promotable"]:
         lab.promote(image="whole")
         assert read(lab, "west", "db000.data") == OLD
-
-
-@shows("R4g: a drill of the past shows a volume at its present size.")
-def test_a_drill_of_the_past_shows_the_size_of_that_time(lab: Lab) -> None:
-    lab.up(hosts=1, volume_size="32MiB", set=["history.window=4min", "history.interval=500ms"])
-    write_and_replicate(lab, OLD)
-    before = next_point(lab)
-    entry = 'name = "db000.data"\nsize = '
-    head, tail = lab.config.read_text().split(entry)
-    lab.config.write_text(f'{head}{entry}"64MiB"\n{tail.partition(os.linesep)[2]}')
-    lab.tidemark("reload", site="east")
-    write_and_replicate(lab, NEW, 48 * MIB)
-    assert connect(start_drill(lab, at=before)["db000.data"]).get_size() == 32 * MIB

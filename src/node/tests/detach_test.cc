@@ -40,6 +40,15 @@ TEST_P(Detach, NeedsConsentAndAShardThatIsAway) {
   EXPECT_GT(group->look("west").lag, 4s);
 }
 
+TEST_P(Detach, TheSiteDoesNotServeEveryShardWhileTheHostIsDown) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_host(false));
+  ASSERT_OK(detach(true));
+  ASSERT_OK(group->await_commit());
+  EXPECT_FALSE(group->look("east").serves_every_shard);
+  group->start("east-1");
+  EXPECT_OK(group->await("east", [](const auto& status) { return status.serves_every_shard; }));
+}
+
 // withhold-stale-volumes, never-part-a-database
 TEST_P(Detach, TheOthersGoOnAndAPromotionWithholdsWholeDatabases) {
   ASSERT_NO_FATAL_FAILURE(lose_a_host(true));

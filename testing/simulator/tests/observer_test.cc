@@ -1,17 +1,24 @@
 #include "admin/observer.h"
 
 #include "admin/outlook.h"
+#include "ship/protocol.h"
 #include "simulator/tests/scenario.h"
+#include "wire/pack.h"
 
 namespace tidemark::simulator {
 namespace {
 
-admin::Outlook look(Cluster& cluster, admin::Observer& observer) {
+admin::Outlook look(Cluster& cluster, admin::Observer& observer, const std::string& site = "west") {
   int answered = 0;
   observer.ask_here([&] { ++answered; });
   observer.ask_there([&] { ++answered; });
   while (answered < 2) cluster.run_for(10ms);
-  return assess(cluster.config(), "west", observer.observation());
+  return assess(cluster.config(), site, observer.observation());
+}
+
+admin::Outlook look_at_source(Cluster& cluster) {
+  admin::Observer observer(cluster.console("east").env(), cluster.config(), "east");
+  return look(cluster, observer, "east");
 }
 
 TEST(Observer, AgreesWithANewOneAfterTheStandbyHasLostEverything) {
@@ -37,6 +44,100 @@ TEST(Observer, AgreesWithANewOneAfterTheStandbyHasLostEverything) {
   EXPECT_EQ(watched.state, fresh.state);
   EXPECT_TRUE(watched.is_promotable);
   EXPECT_LT(watched.committed_cut, old_cut);
+}
+
+TEST(Observer, DoesNotOfferAnImageThatASilentLeaderHasPassed) {
+  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 2, .shards = 1});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  const std::string leader = cluster.fresh_status("west").leader;
+  const std::string other = leader == "west-0" ? "west-1" : "west-0";
+  admin::Observer watcher(cluster.console("west").env(), cluster.config(), "west");
+  ASSERT_TRUE(look(cluster, watcher).here.is_promotable);
+  cluster.network().partition(other, leader);
+  cluster.network().partition(other, "east");
+  cluster.network().partition(leader, "west-operator");
+  cluster.run_for(300ms);
+  EXPECT_FALSE(look(cluster, watcher).here.is_promotable);
+  // So the node itself has not noticed yet.
+  EXPECT_TRUE(first_shard_of(cluster, other).is_in_step());
+  cluster.network().heal_all();
+  cluster.run_for(5s);
+  cluster.machine(other).kill();
+  EXPECT_TRUE(look(cluster, watcher).here.is_promotable);
+}
+
+TEST(SourceStatus, HasNoLagOnceEmptyCopiesTurnItAway) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  for (const char* node : {"west-0", "west-1"}) cluster.hosts().wipe(node);
+  for (const char* node : {"west-0", "west-1"}) {
+    cluster.machine(node).timing().disk = 1h;
+    cluster.hosts().start(node);
+  }
+  cluster.run_for(6s);
+  const admin::SiteStatus& status = cluster.fresh_status("east");
+  EXPECT_EQ(status.state, admin::State::kDisconnected);
+  EXPECT_FALSE(status.lag);
+}
+
+TEST(SourceStatus, HasNoLagIfTheStandbyTellsOnlyTheCommandThatItHasNoImage) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east-0", "west");
+  cluster.run_for(5s);
+  EXPECT_TRUE(look_at_source(cluster).here.lag);
+  cluster.hosts().wipe("west-0");
+  cluster.hosts().start("west-0");
+  cluster.run_for(1s);
+  EXPECT_FALSE(look_at_source(cluster).here.lag);
+}
+
+TEST(SourceStatus, CallsANewShardUnprotectedThatHasNotReachedTheStandby) {
+  Cluster cluster(1, {.east_nodes = 3, .shards = 2});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east-2", "west");
+  config::Config file = cluster.config();
+  add_shard(file, {}, "s9").home = {{"east", "east-2"}, {"west", "west-0"}};
+  cluster.edit(std::move(file));
+  admin::Desk desk = cluster.desk();
+  std::ignore = cluster.hosts().reload(desk);
+  ASSERT_OK(cluster.await("the new shard", [&] {
+    return cluster.hosts().node("east-2")->open("s9.data").has_value();
+  }));
+  cluster.run_for(3s);
+  const admin::Outlook outlook = look_at_source(cluster);
+  EXPECT_THAT(outlook.here.coverage.unprotected_volumes, testing::ElementsAre("s9.data", "s9.log"));
+  EXPECT_THAT(outlook.unserved_databases, testing::IsEmpty());
+  cluster.network().heal_all();
+  EXPECT_OK(cluster.await("protection", [&] {
+    return cluster.console("east").status().coverage.unprotected_volumes.empty();
+  }));
+}
+
+TEST(SourceStatus, BlamesALinkThatConnectsAndDeliversNothing) {
+  Cluster cluster(1, with_data_bytes(kOnePair, 4 * kMiB));
+  bool drops = false;
+  cluster.network().tap([&](const fake::Network::Route& route, env::Message& message) {
+    if (!drops || route.is_reply || route.service != ship::service_of("s0")) return;
+    if (!wire::unpack<ship::proto::ToStandby>(message.head).value().has_batch()) return;
+    // Like all that follows a lost packet, it never arrives, and the channel ends.
+    cluster.network().block("east-0", "west-0");
+  });
+  ASSERT_OK(cluster.start());
+  drops = true;
+  int blamed = 0;
+  for (int step = 0; step < 150; ++step) {
+    cluster.run_for(100ms);
+    if (!first_shard_of(cluster, "east-0").is_connected()) cluster.network().heal_all();
+    if (step < 100 || step % 5 != 0) continue;
+    const admin::Outlook outlook = look_at_source(cluster);
+    ASSERT_TRUE(outlook.stall);
+    EXPECT_EQ(outlook.stall->cause, "link");
+    blamed += outlook.stall->text.contains("MTU") ? 1 : 0;
+  }
+  EXPECT_GT(blamed, 0);
 }
 
 }  // namespace
