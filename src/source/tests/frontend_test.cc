@@ -80,8 +80,6 @@ TEST_F(FrontendTest, ALargeWriteTakesManyTurnsAndAppearsWholeAndInOrder) {
 
 TEST_F(FrontendTest, AWriteThatIsTooLargeForTheJournalIsPartedBetweenBlocks) {
   start(kMiB);
-  frontend->open(kData)->write(0, Bytes(300 * kKiB, 'x'), false, noted("write"));
-  ASSERT_TRUE(wait_until([&] { return answers == "write "; }));
   struct Lengths : store::ApplyObserver {
     Status before_apply(store::Image&, std::span<const store::Record> records) override {
       for (const store::Record& record : records) seen.push_back(record.extent.length);
@@ -91,9 +89,11 @@ TEST_F(FrontendTest, AWriteThatIsTooLargeForTheJournalIsPartedBetweenBlocks) {
     std::vector<std::uint64_t> seen;
   };
   const auto lengths = std::make_shared<Lengths>();
-  store->add_observer(lengths, Lsn{});
+  store->add_observer(lengths, store->head());
+  frontend->open(kData)->write(0, Bytes(300 * kKiB, 'x'), false, noted("write"));
+  ASSERT_TRUE(wait_until([&] { return answers == "write "; }));
   store->set_apply_limit(store->head());
-  ASSERT_TRUE(wait_until([&] { return store->imaged() == store->head(); }));
+  ASSERT_TRUE(wait_until([&] { return store->applied() == store->head(); }));
   ASSERT_FALSE(lengths->seen.empty());
   for (const std::uint64_t length : lengths->seen) EXPECT_EQ(length % (4 * kKiB), 0);
 }
