@@ -79,6 +79,7 @@ TEST_F(FrontendTest, ALargeWriteTakesManyTurnsAndAppearsWholeAndInOrder) {
 }
 
 TEST_F(FrontendTest, AWriteThatIsTooLargeForTheJournalIsPartedBetweenBlocks) {
+  options.folder = "/small";
   start(kMiB);
   struct Lengths : store::ApplyObserver {
     Status before_apply(store::Image&, std::span<const store::Record> records) override {
