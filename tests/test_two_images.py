@@ -1,6 +1,7 @@
 """A host with no mirrors dies. The others go on, and the standby can give either image."""
 
 import json
+import os
 import time
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from engines import Machine
 from harness import Lab, wait_until
 from test_postgresql import IMBALANCE, TRANSACTIONS, await_transactions, postgresql_on
+from test_return_trip import wire_bytes
 from test_takeover import end_load, start_under_load
 
 
@@ -72,6 +74,32 @@ def test_either_image_is_right_and_a_failback_leaves_the_sites_equal(lab, image)
     assert (report["loss"]["seconds"] > 4) == (image == "whole"), report
     assert list(lab.dir.glob("data/west-*/shards/*/salvage/epoch-1-newest/*.changes"))
     fail_back(lab)
+
+
+def test_a_rejoin_keeps_the_old_image_until_a_shard_that_was_left_behind_has_crossed_too(lab):
+    lab.up(hosts=3, databases=3, split=True, set="replication.mirrors=off", volume_size="32MiB")
+    volumes = lab.exports("east")
+
+    def write_to_all(site: str, byte: bytes) -> None:
+        for volume in volumes:
+            lab.connect(site, volume).pwrite(byte * 4096, 0)
+    write_to_all("east", b"E")
+    lab.wait_until_replicated()
+    lab.kill("east-2")
+    await_newest_image(lab)
+    lab.kill("east")
+    lab.promote(image="newest")
+    lab.tidemark("attach", site="west", yes=True)
+    write_to_all("west", b"W")
+    lab.connect("west", "db001.data").pwrite(os.urandom(30 << 20), 1 << 20)  # On the third host.
+    lab.tidemark("limit", "1MB/s", site="west")
+    lab.start("east")
+    lab.wait_for_status("east", state="fenced")
+    lab.tidemark("rejoin", site="east", yes=True, no_wait=True)
+    wait_until(lambda: wire_bytes(lab, "west") > 4 << 20, "the rejoin to be under way")
+    lab.kill("west")
+    lab.promote("east", image="before-rejoin")
+    assert [lab.connect("east", volume).pread(1, 0) for volume in volumes] == [b"E"] * len(volumes)
 
 
 @pytest.mark.parametrize("image", ["whole", "newest"])

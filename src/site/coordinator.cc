@@ -101,7 +101,10 @@ wire::SiteRecord Coordinator::wanted_record() {
   if (role == wire::Role::kDeposed) return next;
   if (next.members().version() == 0) {
     for (const std::string& shard : members_.shards) {
-      if (wire::is_member(record_, shard)) add_member(next, wire::shard_id(shard));
+      // A standby's first commit ends its image from before a rejoin, so it needs every shard.
+      if (role == wire::Role::kStandby || wire::is_member(record_, shard)) {
+        add_member(next, wire::shard_id(shard));
+      }
     }
   }
   std::erase_if(dismissed_until_,

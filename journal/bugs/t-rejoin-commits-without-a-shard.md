@@ -1,0 +1,16 @@
+# A rejoin ended the old image before the new one was whole
+
+**Found by** the tester of the operator's tools, on 1c67802, 2 of 2 times.
+
+**How it showed.** After `promote --image newest` and `attach`, `rejoin` returned at once and said that the site could be promoted.
+One shard's backlog had yet to cross. The promoted site was then lost: `--image before-rejoin` was refused, and two databases
+had no whole image anywhere.
+
+**Cause.** A rejoined site began with the members of the promoted cut, which lacked the shard that had been left behind.
+So its first commit went without that shard, and ended the others' images from before the rejoin.
+
+**Fix.** A standby's members begin as all shards of the config.
+
+**Test.** `test_a_rejoin_keeps_the_old_image_until_a_shard_that_was_left_behind_has_crossed_too` was refused that image without the fix.
+
+**Cost.** A shard that does not serve at the promoted site holds up the rejoin's first commit, until it is restored or detached.
