@@ -55,7 +55,7 @@ def fail_back(lab):
     lab.start("east")
     lab.wait_for_status("east", state="fenced")
     lab.tidemark("rejoin", site="east", yes=True)
-    lab.tidemark("switchover", site="east")
+    lab.tidemark("switchover", site="east", yes=True)
 
 
 def await_second_copies(lab):
