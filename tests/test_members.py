@@ -119,6 +119,24 @@ def test_volumes_are_added_grown_and_removed_under_load(lab):
     lab.check("west", expect_all=True)
 
 
+def test_a_volume_is_moved_out_of_the_data_folder_as_the_manual_says(lab):
+    lab.up()
+    mail, entry = os.urandom(MIB), 'name = "db000.data"\n'
+    lab.connect("east", "db000.data").pwrite(mail, 0)
+    lab.wait_until_replicated()
+    lab.link("down")
+    lab.stop("east-0")
+    old_path = lab.volume_file("east-0", "mbx000", "db000.data")
+    old_path.rename(lab.dir / "moved.raw")
+    lab.config.write_text(lab.config.read_text().replace(
+        entry, entry + 'paths = { east-0 = "moved.raw" }\n'))
+    lab.tidemark("reload", site="east")
+    lab.start("east-0")
+    lab.wait_for_status("east", serving=True)
+    assert not old_path.exists()
+    assert lab.connect("east", "db000.data").pread(MIB, 0) == mail
+
+
 def test_a_host_is_removed_and_added_again(lab):
     lab.up(hosts=3, standby_nodes=3)
     original = lab.config.read_text()

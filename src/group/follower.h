@@ -2,6 +2,8 @@
 // does.
 #pragma once
 
+#include <set>
+
 #include "group/edition.h"
 #include "wire/record.h"
 
@@ -37,6 +39,8 @@ class Follower {
   // Before it runs. Fails unless its disks were last opened with these volumes. Gives the shards
   // that are to be at home on this node, but that its disks lack.
   virtual Result<std::vector<std::string>> check_disks(const config::Config& config) = 0;
+  // Before it runs: the volumes whose files have gone from its data folder.
+  virtual std::set<std::string> missing_files(const config::Config& config) = 0;
   // It starts on the first config, and takes each later one in place.
   virtual void run_on(config::Document document) = 0;
 

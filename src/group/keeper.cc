@@ -33,7 +33,11 @@ Status Keeper::start() {
     if (!document->config.nodes.contains(seat_.node)) {
       return fail("{} is another node's folder", seat_.self().data_dir);
     }
-    run_on(std::move(*stored), std::move(*document));
+    if (auto missing = follower_.missing_files(document->config); !missing.empty()) {
+      ask_where_files_went(std::move(*stored), std::move(missing));
+    } else {
+      run_on(std::move(*stored), std::move(*document));
+    }
     return {};
   }
   if (!stored && stored.error().code == 0) return std::unexpected(stored.error());
@@ -45,6 +49,21 @@ Status Keeper::start() {
     search_.emplace(env_, seat_, follower_, [this](Edition found) { begin(std::move(found)); });
   }
   return {};
+}
+
+// On the stored config, the node would make the files anew and serve those.
+void Keeper::ask_where_files_went(Edition stored, std::set<std::string> missing) {
+  auto choose = [this, stored, missing = std::move(missing)](const Edition& latest) {
+    const config::Config config = open_edition(latest, seat_.read)->config;
+    auto has_moved = [&](const config::Volume& volume) {
+      return missing.contains(volume.name) && volume.paths.contains(seat_.node);
+    };
+    auto has_a_moved_volume = [&](const auto& shard) {
+      return std::ranges::any_of(shard.second.volumes, has_moved);
+    };
+    begin(std::ranges::any_of(config.shards, has_a_moved_volume) ? latest : stored);
+  };
+  search_.emplace(env_, seat_, follower_, std::move(choose), std::move(stored));
 }
 
 void Keeper::listen() {

@@ -26,17 +26,20 @@ bool may_start_on_its_file(env::Disk& disk, const Seat& seat, Follower& follower
   return lacking && lacking->empty() && has_shards(disk, seat);
 }
 
-Search::Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done)
+Search::Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done,
+               std::optional<Edition> stored)
     : env_(env),
       seat_(seat),
       follower_(follower),
       done_(std::move(done)),
+      stored_(std::move(stored)),
       timer_(env.loop.timer([this] { ask(); })) {
   ask();
 }
 
 void Search::ask() {
   findings_ = {};
+  if (stored_) findings_.here.push_back(*stored_);
   auto one_done = join(2, [this](const Status&) {
     auto chosen = choose();
     if (chosen) return std::exchange(done_, {})(std::move(*chosen));

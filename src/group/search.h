@@ -1,5 +1,6 @@
 // Finds the config to start on for a node that has stored none: one that is new, has lost its disk,
-// or was left by 0.1.0. It tries until it has one, and says in the log what it waits for.
+// or was left by 0.1.0. A node that misses a file looks for a later one. It tries until it has one,
+// and says in the log what it waits for.
 //
 // An accepted config comes first. Failing that, a host's file will do only if it changes nothing
 // that this node's disks or the site record hold.
@@ -15,8 +16,10 @@ bool may_start_on_its_file(env::Disk& disk, const Seat& seat, Follower& follower
 
 class Search {
  public:
-  // The seat's file is valid. `done` gets an accepted edition or a draft, and may destroy this.
-  Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done);
+  // The seat's file is valid, unless there is a `stored` edition, which counts as found. `done`
+  // gets an accepted edition or a draft, and may destroy this.
+  Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done,
+         std::optional<Edition> stored = {});
 
  private:
   struct Findings {
@@ -36,6 +39,7 @@ class Search {
   const Seat& seat_;
   Follower& follower_;
   Callback<Edition> done_;
+  std::optional<Edition> stored_;
   Findings findings_;
   std::string logged_;
   Lines lines_{env_};

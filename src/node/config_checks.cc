@@ -134,6 +134,22 @@ Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const confi
   return lacking;
 }
 
+std::set<std::string> find_missing_files(env::Disk& disk, const config::Config& config,
+                                         const config::Node& self) {
+  std::set<std::string> missing;
+  for (const auto& [name, shard] : config.shards) {
+    if (!config.has_copy_on(name, self)) continue;
+    const auto files = disk.list(ShardDisk::folder_of(self, name) + "/volumes");
+    for (const config::Volume& volume : shard.volumes) {
+      if (files && !volume.paths.contains(self.name) &&
+          std::ranges::count(*files, volume.name) == 0) {
+        missing.insert(volume.name);
+      }
+    }
+  }
+  return missing;
+}
+
 Status check_harmless(const config::Config& running, const config::Config& next,
                       const std::string& node, const admin::proto::NodeStatus& status,
                       bool is_accepted) {

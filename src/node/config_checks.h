@@ -1,6 +1,8 @@
 // What a node checks of a config before it runs on it. Those that take a disk block.
 #pragma once
 
+#include <set>
+
 #include "admin/admin.pb.h"
 #include "config/config.h"
 #include "env/disk.h"
@@ -12,6 +14,10 @@ namespace tidemark::node {
 // Gives the shards that are at home on the node and not on its disk.
 Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const config::Config& config,
                                                     const config::Node& self);
+
+// The volumes that belong in the folder of a shard that the node has, and are not there.
+std::set<std::string> find_missing_files(env::Disk& disk, const config::Config& config,
+                                         const config::Node& self);
 
 // Refuses a step from `running` that would take a shard from its data, or a volume from its file
 // or its clients. A node that was away takes many changes in one step, so little else is refused.

@@ -27,6 +27,10 @@ Result<std::vector<std::string>> Host::check_disks(const config::Config& config)
   return check_last_volumes(env_.disk, config, keeper_.seat().self());
 }
 
+std::set<std::string> Host::missing_files(const config::Config& config) {
+  return find_missing_files(env_.disk, config, keeper_.seat().self());
+}
+
 void Host::run_on(config::Document document) {
   document_ = std::move(document);
   config::Config next = document_.config;
