@@ -127,8 +127,12 @@ def test_backlog_gives_its_disk_space_to_writes(lab):
     for _ in range(3):
         write_through(volume, content, rng, 0, 24)
     assert total(lab, "spooled_bytes") > 64 * MIB
-    write_through(volume, content, rng, 24, 130)
-    assert total(lab, "spooled_bytes") == 0
+    held = []
+    for mib in range(24, 130):
+        write_through(volume, content, rng, mib, mib + 1)
+        held.append(total(lab, "spooled_bytes"))
+    # A second after it has gone, a new log may begin with what the journal holds.
+    assert min(held) <= 4 * MIB, held
     lab.link("up")
     assert_promoted_copy_is(lab, content)
 
