@@ -173,7 +173,7 @@ Result<Bytes> read_displaced(env::Disk& disk, const std::string& shard_folder,
 
 Status DisplacedByBatch::keep(const Batch& batch, const Volumes& volumes, const Stagings& layers) {
   if (is_kept_ || !rule_holds("keep-what-a-mark-replaces")) return {};
-  const Volume::Unreadable unreadable = unreadable_after(tries_++);
+  const int failed_tries = tries_++;
   std::map<VolumeId, std::vector<std::uint64_t>> marked;
   for (const auto& [extent, data] : batch.changes()) {
     for (const std::uint64_t offset : marked_blocks(extent.volume, extent.offset, data)) {
@@ -184,7 +184,9 @@ Status DisplacedByBatch::keep(const Batch& batch, const Volumes& volumes, const 
   for (const auto& [id, offsets] : marked) {
     const auto volume = volumes.holder_of({id, offsets.back(), 1});
     TRY(volume);
-    const auto blocks = last_sound(**volume, offsets, layers, batch, unreadable);
+    const auto unreadable = unreadable_after(failed_tries, **volume);
+    TRY(unreadable);
+    const auto blocks = last_sound(**volume, offsets, layers, batch, *unreadable);
     TRY(blocks);
     TRY(as_passing(store_blocks(disk_, displaced_path(folder_, (*volume)->name()), *blocks, true)));
   }

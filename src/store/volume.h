@@ -81,6 +81,8 @@ class Volume {
   // `out` is whole blocks. It gets a mark in place of bytes that are bad or lost.
   Result<std::vector<BlockFacts>> read_blocks(std::uint64_t first, std::span<char> out,
                                               Unreadable unreadable = Unreadable::kIsBad);
+  // Fails if two of three blocks that lie far apart cannot be read.
+  Status check_readable();
   // Starts reading these sorted runs of blocks, and their checksums.
   void prefetch(std::span<const SumRun> runs);
   // Comes from the checksums where there are any, so that lost data does not pass for a hole.
@@ -121,7 +123,6 @@ class Volume {
   std::optional<Frozen> freeze();
 
  private:
-  Status check_readable();
   Status read_raw(std::uint64_t first, std::span<char> out);
   // These two give kSumLost for blocks that were lost before they had a checksum.
   Result<SumRun> expected_run(std::uint64_t first, std::uint64_t end);

@@ -29,9 +29,11 @@ Status as_final(Status status) {
   return status;
 }
 
-Volume::Unreadable unreadable_after(int failed_tries) {
+Result<Volume::Unreadable> unreadable_after(int failed_tries, Volume& volume) {
   using enum Volume::Unreadable;
-  return failed_tries < kPlansBeforeABlockIsBad ? kFails : kIsBad;
+  if (failed_tries < kPlansBeforeABlockIsBad) return kFails;
+  TRY(as_passing(volume.check_readable()));
+  return kIsBad;
 }
 
 Volumes::Table Volumes::table() const {
@@ -110,11 +112,13 @@ Status Volumes::write(std::span<const Change> changes, bool are_replayed) {
     changes = {others, changes.end()};
   }
 
-  const auto unreadable = unreadable_after(failed_plans_++);
+  const int failed_tries = failed_plans_++;
   Bytes intents;
   for (WritePlan& plan : plans) {
-    TRY(as_passing(plan.complete(unreadable)));
-    TRY(as_passing(keep_displaced(disk_, folder_, plan, are_replayed, unreadable)));
+    const auto unreadable = unreadable_after(failed_tries, plan.volume());
+    TRY(unreadable);
+    TRY(as_passing(plan.complete(*unreadable)));
+    TRY(as_passing(keep_displaced(disk_, folder_, plan, are_replayed, *unreadable)));
     for (const BlockWrite& write : plan.writes()) {
       plan.volume().encode_intents(write, are_replayed, intents);
     }

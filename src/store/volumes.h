@@ -18,8 +18,9 @@ namespace tidemark::store {
 // though after a shortage of descriptors the store may be opened again.
 Status as_passing(Status status);
 Status as_final(Status status);
-// How a step that has failed this often takes a block that cannot be read.
-Volume::Unreadable unreadable_after(int failed_tries);
+// How a step that has failed this often takes a block that cannot be read. It fails while the
+// disk fails everywhere, which says nothing against that block.
+Result<Volume::Unreadable> unreadable_after(int failed_tries, Volume& volume);
 
 class Volumes final : public Image {
  public:

@@ -93,6 +93,18 @@ TEST_F(ReadErrors, ADiskThatFailsEverywhereGivesNoMarks) {
   EXPECT_FALSE(read_marking(last));
 }
 
+TEST_F(ReadErrors, APartialWriteWaitsForADiskThatFailsEverywhere) {
+  adopt_both();
+  disk.faults().read_errors_in = "/b";
+  disk.faults().read_error_chance = 1;
+  write(kData, last.offset, "new");
+  store->set_apply_limit(sync());
+  world.run_for(10s);
+  disk.faults() = {};
+  drain();
+  EXPECT_TRUE(read(last) == "new" + data.substr(last.offset + 3));
+}
+
 TEST_F(ReadErrors, ADeadDeviceGivesNeitherZeroesNorMarksAndStopsTheStore) {
   for (const Nanos age : {0s, 60s}) {
     machine.kill();
