@@ -3,7 +3,7 @@
 // It goes by the shortest round trip of any shard in each sample. A busy host delays some batches,
 // but only a standing queue on the link delays them all. The window shrinks while there is one, and
 // grows while there is none. A delay that outlasts a deep cut is not of our making (other traffic,
-// a new route, a slow disk), and becomes the new normal, so it cannot starve replication.
+// a new route), and becomes the new normal, so it cannot starve replication.
 #pragma once
 
 #include <cstdint>
@@ -18,7 +18,7 @@ class LinkWindow {
   // `round_trip` is the shortest that any of these bytes took.
   void add_delivered(std::uint64_t bytes, Nanos round_trip, Nanos now);
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(window_bytes_); }
-  // One late sample may be just a slow sync.
+  // One late sample may be just a busy host.
   bool has_standing_queue() const { return queued_samples_ > 1; }
 
  private:

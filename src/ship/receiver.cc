@@ -122,17 +122,20 @@ Status Receiver::take(proto::Batch head, Bytes body) {
 }
 
 void Receiver::on_inbox_change() {
+  proto::ToSource receipt;
   do {
     while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces)) {
       Batch& batch = unpacked_.front();
       drop_removed_volumes(batch);
       inbox_.append(batch.pieces, batch.data, batch.head.after());
       ++appended_;
+      if (batch.head.wants_receipt()) receipt.set_receipt(batch.head.after().batches());
       events_.on_batch(batch.pieces, batch.data, batch.head);
       unpacked_.pop_front();
     }
     unpack_more();
   } while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces));
+  if (receipt.has_receipt()) events_.send(wire::pack(receipt));
   acknowledge();
 }
 

@@ -47,6 +47,7 @@ void Sender::on_message(proto::ToSource message) {
     sends_whole_until_ = env_.clock.steady() + kRestFromReferences;
     return;
   }
+  if (message.has_receipt() && transmitter_) return transmitter_->on_receipt(message.receipt());
   if (!message.has_ack()) return standby_.hang_up({"the standby sent something unexpected"});
   last_ack_ = std::move(*message.mutable_ack());
   standby_clock_.observe(last_ack_->sent_at(), env_.clock.boot());

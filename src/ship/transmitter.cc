@@ -32,6 +32,7 @@ Result<env::Message> read_and_compress(Draft& draft, refer::Finder& finder, refe
   draft.bytes = draft.data.size();
   TRY(take_out_references(draft, finder, reach));
   draft.head.set_is_compressed(compressor.compress(draft.data, level));
+  draft.head.set_wants_receipt(true);
   proto::ToStandby head;
   *head.mutable_batch() = std::move(draft.head);
   return wire::pack(head, std::move(draft.data));
@@ -65,7 +66,7 @@ void Transmitter::pump() {
       encode(std::move(**draft));
     };
     const std::uint64_t room =
-        std::min(allowance_.room_bytes(in_flight_bytes_), kMaxBytesInFlight - in_flight_bytes_);
+        std::min(allowance_.room_bytes(on_link_bytes()), kMaxBytesInFlight - in_flight_bytes_);
     feed_.next(allowance_.step_bytes(), on_draft, room);
   }
 }
@@ -82,7 +83,7 @@ bool Transmitter::may_start_batch() {
     if (!trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);
     return false;
   }
-  return allowance_.may_send(in_flight_bytes_);
+  return allowance_.may_send(on_link_bytes());
 }
 
 void Transmitter::encode(Draft draft) {
@@ -124,17 +125,32 @@ void Transmitter::send(env::Message message, std::uint64_t batches, std::uint64_
   events_.send(std::move(message), plain_bytes);
 }
 
+void Transmitter::note_received(std::uint64_t batches) {
+  for (; received_ < in_flight_.size() && in_flight_[received_].batches <= batches; ++received_) {
+    const InFlight& batch = in_flight_[received_];
+    received_bytes_ += batch.bytes;
+    allowance_.on_delivered(batch.bytes, env_.clock.steady() - batch.sent_at);
+  }
+}
+
+void Transmitter::on_receipt(std::uint64_t batches) {
+  note_received(batches);
+  pump();
+}
+
 void Transmitter::on_ack(const proto::Ack& ack) {
   feed_.skip_cuts_below(ack.lowest_live_cut());
   feed_.on_delivered(ack.durable().batches());
   if (ack.is_full() && !is_standby_full_) allowance_.on_demand_gone();
   is_standby_full_ = ack.is_full();
   is_outsider_ = ack.is_outsider();
+  note_received(ack.durable().batches());
   while (!in_flight_.empty() && in_flight_.front().batches <= ack.durable().batches()) {
     const InFlight& done = in_flight_.front();
     in_flight_bytes_ -= done.bytes;
     in_flight_plain_bytes_ -= done.plain_bytes;
-    allowance_.on_delivered(done.bytes, env_.clock.steady() - done.sent_at);
+    received_bytes_ -= done.bytes;
+    --received_;
     in_flight_.pop_front();
   }
   pump();
@@ -145,7 +161,7 @@ pace::Demand Transmitter::demand() const {
   if (is_standby_full_) return {};
   // No commit waits for a shard that is still to join, so it takes what the others leave.
   const std::uint64_t lead = is_outsider_ ? kOutsiderLeadCuts : 0;
-  return {feed_.next_cut_number() + lead, feed_.waiting_bytes(), in_flight_bytes_,
+  return {feed_.next_cut_number() + lead, feed_.waiting_bytes(), on_link_bytes(),
           feed_.is_behind()};
 }
 

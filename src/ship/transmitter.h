@@ -1,5 +1,8 @@
 // Sends one channel's batches as fast as the pacer allows, and tracks them until acknowledged.
 // Destroying it cancels it.
+//
+// The pacer is told only of the link: for it a batch is over with its receipt, so that the
+// standby's syncs neither use up the window nor pass for a queue.
 #pragma once
 
 #include <deque>
@@ -29,6 +32,7 @@ class Transmitter {
 
   // Call whenever there may be something to send, or room to send it.
   void pump();
+  void on_receipt(std::uint64_t batches);
   void on_ack(const proto::Ack& ack);
 
   Lsn position() const { return feed_.position(); }
@@ -43,6 +47,8 @@ class Transmitter {
     Nanos sent_at{};
   };
 
+  std::uint64_t on_link_bytes() const { return in_flight_bytes_ - received_bytes_; }
+  void note_received(std::uint64_t batches);
   bool may_start_batch();
   void encode(Draft draft);
   void send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes);
@@ -60,6 +66,8 @@ class Transmitter {
   std::deque<InFlight> in_flight_;
   std::uint64_t in_flight_bytes_ = 0;  // With those being encoded.
   std::uint64_t in_flight_plain_bytes_ = 0;
+  std::size_t received_ = 0;  // The first so many in flight have their receipts.
+  std::uint64_t received_bytes_ = 0;
   bool is_standby_full_ = false;
   bool is_outsider_ = false;
   bool is_trickle_due_ = false;

@@ -1,0 +1,16 @@
+# S1: uneven syncs at the standby choked the link
+
+**Found by** the study of tests that fail now and then. With syncs of 0 to 0.1 s, a backlog of 3 s never drained.
+
+**Cause.** The pacer timed each batch to its durable ack. A sync that was later than the best one passed for a
+queue on the link, and the whole group's window fell to 256 KiB. The batches that waited for the disk used that up.
+
+**Fix.** The standby sends a receipt when a batch is in its journal. The pacer's window and round trip end there.
+The finding's idea, an ack that says how long the standby held the batch, was not built: the window would then
+have had to guess at the disk too. A batch that waits for room in the journal gets no receipt, so a lost channel
+resends no more than before.
+
+**Test.** `UnevenStandbyDisks.DoNotPassForAQueueOnTheLink` took 2.4 s without the fix, against 1.5 s. Three earlier forms of it
+did not show the bug: it needs a load that shrinks the window first, and an outage that closes the channels.
+
+**Cost.** One more small message for each batch. Shipping's version 3 is unreleased, and keeps its number.
