@@ -26,7 +26,10 @@ Allowance::Allowance(Client& client, std::string shard, Events events)
   client_.report_within(kHeldBackReport);
 }
 
-Allowance::~Allowance() { client_.allowances_.erase(shard_); }
+Allowance::~Allowance() {
+  client_.allowances_.erase(shard_);
+  client_.report_within(kHeldBackReport);
+}
 
 bool Allowance::may_send(std::uint64_t in_flight_bytes) {
   refill();

@@ -11,6 +11,8 @@ constexpr const char* kCapKey = "bandwidth-cap";
 constexpr std::uint32_t kCapFormat = 1;
 constexpr Nanos kGrantInterval = 10ms;
 constexpr Nanos kCapInterval = 1s;
+constexpr Nanos kStuckAfter = 3s;
+constexpr std::uint64_t kLeastUsefulRate = 64 * kKiB;  // A second. It pays for a batch in time.
 
 }  // namespace
 
@@ -44,11 +46,24 @@ Pacer::Pacer(env::Env env, std::set<std::string> site_nodes, std::set<std::strin
   read_cap();
 }
 
+void Pacer::Member::note_progress(bool has_delivered, Nanos now) {
+  const bool could_move =
+      demand.waiting_bytes + demand.in_flight_bytes > 0 && granted && granted->window_bytes > 0 &&
+      (granted->bytes_per_second == 0 || granted->bytes_per_second >= kLeastUsefulRate);
+  if (has_delivered || !could_move) moved_at = now;
+  is_stuck = !has_delivered && (is_stuck || now - moved_at >= kStuckAfter);
+}
+
 void Pacer::on_demands(wire::CallerId caller, const proto::Demands& demands) {
+  std::erase_if(members_, [&](const auto& entry) {
+    return entry.second.caller == caller &&
+           std::ranges::count(demands.demands(), entry.first, &proto::Demand::shard) == 0;
+  });
   for (const proto::Demand& demand : demands.demands()) {
     if (!shards_.contains(demand.shard())) continue;
     Member& member = members_[demand.shard()];
     if (member.caller != caller) member = {.caller = caller};
+    member.note_progress(demand.delivered_bytes() > 0, env_.clock.steady());
     member.demand = {demand.next_cut(), demand.waiting_bytes(), demand.in_flight_bytes(),
                      demand.is_behind()};
     const std::chrono::microseconds round_trip(demand.round_trip_us());
@@ -62,7 +77,10 @@ void Pacer::grant() {
   if (!has_asked_for_cap_ || members_.empty()) return;
   std::vector<Demand> demands;
   demands.reserve(members_.size());
-  for (const auto& [shard, member] : members_) demands.push_back(member.demand);
+  for (auto& [shard, member] : members_) {
+    member.note_progress(false, env_.clock.steady());
+    demands.push_back(member.is_stuck ? Demand{} : member.demand);
+  }
   auto shares = share_out(demands, link_.bytes(), cap_);
   // With no backlog there is nothing to put in order, and a window would only delay a rise in load.
   const bool is_open =

@@ -1,4 +1,5 @@
 // The leader's side of pacing: gathers the shards' demands and grants them shares of the link.
+// A shard that moves nothing with its share, as on a hung disk, counts as idle until it does.
 // Pacing affects only speed, never the image, so it needs no agreement on who leads.
 #pragma once
 
@@ -33,6 +34,10 @@ class Pacer {
     wire::CallerId caller{};
     Demand demand;
     std::optional<Share> granted;
+    Nanos moved_at{};  // Or had no use for the link, or no share to speak of.
+    bool is_stuck = false;
+
+    void note_progress(bool has_delivered, Nanos now);
   };
 
   void on_demands(wire::CallerId caller, const proto::Demands& demands);

@@ -27,10 +27,19 @@ class Shard {
         link_(link),
         cycle_bytes_(cycle_bytes),
         client_(world.add_machine(name, "east").env(), 3, 0),
-        allowance_(client_, name, {[this] { return demand(); }, [this] { pump(); }}) {
+        allowance_(std::in_place, client_, name, Allowance::Events{[this] { return demand(); }, [this] { pump(); }}) {
     client_.set_leader("leader");
   }
   std::uint64_t next_cut() const { return sent_bytes_ / cycle_bytes_; }
+  void hang() { is_hung_ = true; }
+  void stop() {
+    hang();
+    allowance_.reset();
+  }
+  void go_on() {
+    is_hung_ = false;
+    pump();
+  }
 
  private:
   Demand demand() const {
@@ -38,11 +47,11 @@ class Shard {
   }
 
   void pump() {
-    while (allowance_.may_send(in_flight_bytes_)) {
-      const std::uint64_t bytes = std::min(allowance_.step_bytes(), 256 * kKiB);
+    while (!is_hung_ && allowance_->may_send(in_flight_bytes_)) {
+      const std::uint64_t bytes = std::min(allowance_->step_bytes(), 256 * kKiB);
       sent_bytes_ += bytes;
       in_flight_bytes_ += bytes;
-      allowance_.on_sent(bytes);
+      allowance_->on_sent(bytes);
       const Nanos now = world_.now();
       link_.longest_wait = std::max(link_.longest_wait, link_.free_at - now);
       link_.free_at =
@@ -52,7 +61,7 @@ class Shard {
       world_.after(took, [=, this] {
         in_flight_bytes_ -= bytes;
         link_.delivered_bytes += static_cast<double>(bytes);
-        allowance_.on_delivered(bytes, took);
+        if (allowance_) allowance_->on_delivered(bytes, took);
         pump();
       });
     }
@@ -64,7 +73,8 @@ class Shard {
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t in_flight_bytes_ = 0;
   Client client_;
-  Allowance allowance_;
+  std::optional<Allowance> allowance_;
+  bool is_hung_ = false;
 };
 
 class Pacing : public testing::Test {
@@ -130,6 +140,31 @@ TEST_F(Pacing, CapOutlivesTheLeader) {
   pacer.reset();
   world.run_for(1s);
   EXPECT_NEAR(rate_over(10s), 6e6, 0.2e6);
+}
+
+// Its demand is the oldest for ever, and a slow link has no window to spare.
+TEST_F(Pacing, AShardThatStopsLeavesTheLinkToTheOthers) {
+  link.bytes_per_second = 1e6;
+  world.run_for(10s);
+  hot.stop();
+  world.run_for(1s);
+  EXPECT_GT(rate_over(1s), 0.8 * link.bytes_per_second);
+  EXPECT_GT(rate_over(30s), 0.95 * link.bytes_per_second);
+}
+
+TEST_F(Pacing, AShardThatHangsLeavesTheLinkToTheOthersUntilItMoves) {
+  link.bytes_per_second = 1e6;
+  for (const std::uint64_t cap : {0, 500'000}) {
+    limit(cap);
+    world.run_for(10s);
+    hot.hang();
+    world.run_for(5s);
+    EXPECT_GT(rate_over(20s), cap == 0 ? 0.95e6 : 0.45e6);
+    const std::uint64_t before = hot.next_cut();
+    hot.go_on();
+    world.run_for(20s);
+    EXPECT_GT(hot.next_cut(), before + 8);
+  }
 }
 
 // The samples are those of a new channel on the lab's link of 300 MB/s.
