@@ -31,7 +31,6 @@ def stood_in_for(lab: Lab) -> list[str]:
 
 
 def start_under_load(lab: Lab, mirrors: str = "on", **options):
-    """Mirrors are forced on, since a busy test machine can look like a slow network."""
     lab.up(hosts=HOSTS, split=True, set=f"replication.mirrors={mirrors}", **options)
     load = lab.start_load(rate=2000, duration="10min", watch_lag="west", json=True)
     wait_until(lambda: all(int(shard["journaled_bytes"]) > 50_000 for shard in east_shards(lab)),

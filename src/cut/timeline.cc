@@ -32,7 +32,6 @@ bool is_complete(const OpenCut& cut) {
 Timeline::Timeline(env::Env env, const Options& options, Events events)
     : env_(env),
       events_(std::move(events)),
-      budget_(env.loop.random()),
       holds_(env, options.hold_limit, budget_,
              [this](Ticket ticket) { note_reply(ticket, env_.clock.steady()); }),
       timer_(env.loop.timer([this] { advance(); })) {}

@@ -42,7 +42,9 @@ class Guard {
   std::string sickness() const;
 
   // Call after appending each write.
-  void time_write() { neighbours_.time_write(!registered_.empty()); }
+  void time_write() {
+    if (!registered_.empty()) neighbours_.time_write();
+  }
   // Moves answerable() without an event.
   void on_store_progress();
   void set_options(Options options);

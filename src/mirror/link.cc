@@ -9,8 +9,6 @@ namespace {
 constexpr std::uint64_t kWindowBytes = 768 * kKiB;  // Keeps each turn of the loop short.
 constexpr std::uint64_t kRecentBytes = 24 * kMiB;   // The journal keeps more than this in memory.
 constexpr Nanos kPingInterval = 1s;  // Also trims the tail of a shard that has gone idle.
-constexpr int kEagerPings = 8;
-constexpr int kMostSlowPings = 48;  // In a row. All but the eager ones are a tick apart.
 // Another neighbour costs little, and until there is one a takeover would need this silent one.
 constexpr int kMostUnansweredTicks = 6;
 
@@ -40,10 +38,9 @@ env::Message RunSource::pack(proto::ToKeeper& request, Bytes body) const {
 }
 
 Link::Link(env::Env env, RunSource& source, const std::string& shard, const std::string& node,
-           Nanos longest_round_trip, Callback<> on_change)
+           Callback<> on_change)
     : env_(env),
       source_(source),
-      longest_round_trip_(longest_round_trip),
       on_change_(std::move(on_change)),
       channel_(
           env.network.connect(node, kKeeperService, kChannel,
@@ -118,15 +115,15 @@ void Link::pump() {
 }
 
 void Link::tick() {
-  const bool is_owed_answer = pinged_at_ || received_ < sent_.value_or(Lsn{});
+  const bool is_owed_answer = awaits_pong_ || received_ < sent_.value_or(Lsn{});
   if (is_owed_answer && ++unanswered_ticks_ > kMostUnansweredTicks) close({"it does not answer"});
-  if (is_open() && !pinged_at_ && env_.clock.steady() >= next_ping_) ping();
+  if (is_open() && !awaits_pong_ && env_.clock.steady() >= next_ping_) ping();
 }
 
 void Link::ping() {
   proto::ToKeeper request;
   request.set_ping(true);
-  pinged_at_ = env_.clock.steady();
+  awaits_pong_ = true;
   channel_->send(source_.pack(request));
 }
 
@@ -152,21 +149,11 @@ Status Link::on_message(const env::Message& message) {
   }
   received_ = std::max(received_, Lsn{ack->received()});
   end_ = std::max(end_, Lsn{ack->end()});
-  if (ack->is_pong() && pinged_at_) on_pong();
+  if (ack->is_pong() && std::exchange(awaits_pong_, false)) {
+    has_answered_ = true;
+    next_ping_ = env_.clock.steady() + kPingInterval;
+  }
   return {};
 }
-
-void Link::on_pong() {
-  const Nanos now = env_.clock.steady();
-  if (now - *std::exchange(pinged_at_, std::nullopt) <= longest_round_trip_) {
-    is_fast_ = true;
-    slow_pings_ = 0;
-    next_ping_ = now + kPingInterval;
-  } else if (++slow_pings_ < kEagerPings) {
-    ping();
-  }
-}
-
-bool Link::is_too_slow() const { return slow_pings_ >= kMostSlowPings; }
 
 }  // namespace tidemark::mirror

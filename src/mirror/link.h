@@ -35,13 +35,12 @@ class RunSource {
 
 class Link {
  public:
-  // `longest_round_trip`: the link fails if it is never that fast for some seconds.
   // `on_change` follows an ack, or the end of the channel. It may destroy the link.
   Link(env::Env env, RunSource& source, const std::string& shard, const std::string& node,
-       Nanos longest_round_trip, Callback<> on_change);
+       Callback<> on_change);
 
-  // Once it has proved fast enough, it needs begin_at(), and then catches up with the journal.
-  bool awaits_begin() const { return is_open() && is_fast_ && !sent_; }
+  // Once the neighbour has answered, it needs begin_at(), and then catches up with the journal.
+  bool awaits_begin() const { return is_open() && has_answered_ && !sent_; }
   // What the journal no longer has must be given to forward(), from another link's fetch().
   void begin_at(Lsn lsn);
   std::optional<Lsn> wants_copy_from() const;
@@ -58,7 +57,6 @@ class Link {
   std::uint64_t unsent_bytes() const {
     return is_open() && sent_ && !is_copying_ ? source_.store().head() - *sent_ : 0;
   }
-  bool is_too_slow() const;
   bool was_refused() const { return was_refused_; }
   Lsn end() const { return end_; }  // The neighbour's tail reached this. It stays after a close.
   const std::string& problem() const { return problem_; }
@@ -67,11 +65,9 @@ class Link {
   void ping();
   void report(const Status& outcome);
   Status on_message(const env::Message& message);
-  void on_pong();
 
   env::Env env_;
   RunSource& source_;
-  Nanos longest_round_trip_;
   Callback<> on_change_;
   proto::TailName name_;
   std::unique_ptr<env::Channel> channel_;
@@ -80,14 +76,13 @@ class Link {
   Lsn received_{};
   Lsn end_{};
   Lsn live_from_{UINT64_MAX};  // Where sending first caught up.
-  std::optional<Nanos> pinged_at_;
+  bool awaits_pong_ = false;
   Nanos next_ping_{};
   bool is_copying_ = false;
   bool has_forwarded_ = false;
   Callback<const proto::Tail&> on_fetched_;
   bool was_refused_ = false;
-  bool is_fast_ = false;
-  int slow_pings_ = 0;
+  bool has_answered_ = false;
   int unanswered_ticks_ = 0;
 };
 

@@ -10,8 +10,6 @@ namespace tidemark::mirror {
 namespace {
 
 constexpr std::size_t kNeighbours = 2;
-// Of the 1 ms that replication may add to a write.
-constexpr Nanos kLongestRoundTrip = 700us;
 // One answer is enough, and messages cost more than their bytes. So the second neighbour gets
 // records in batches, and at once only if the first is much later than usual.
 constexpr int kPatienceFactor = 4;
@@ -20,7 +18,6 @@ constexpr Nanos kMostPatience = 8ms;
 constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
 constexpr Nanos kShunAfterFailure = 1s;
 constexpr Nanos kShunAfterRefusal = 5s;  // A starved node has no time for handshakes.
-constexpr Nanos kShunIfSlow = 10s;
 
 // The last candidate is the shard's own node. It keeps the tail while no neighbour does, so that
 // the next can copy what has left the journal. No key names that tail, and no write waits for it.
@@ -57,16 +54,7 @@ std::string Neighbours::obstacle() const {
   if (options_.mode == config::Mirrors::kAuto && other_nodes(options_).size() < kNeighbours) {
     return "the site has only one other node (set replication.mirrors to \"on\" to use it)";
   }
-  if (verdict() == cut::Budget::Mirrors::kResting) {
-    return "waiting for neighbours would add over 1 ms to the p99 of its writes (set "
-           "replication.mirrors to \"on\" to accept that)";
-  }
   return "";
-}
-
-cut::Budget::Mirrors Neighbours::verdict() const {
-  return options_.mode == config::Mirrors::kAuto ? budget_.mirrors(env_.clock.steady())
-                                                 : cut::Budget::Mirrors::kFit;
 }
 
 bool Neighbours::is_shunned(const std::string& node) const {
@@ -101,11 +89,6 @@ void Neighbours::note_failures() {
     const std::string& node = link->name().node();
     if (node == own_node(options_)) {
       if (!link->is_open()) shunned_until_[node] = env_.clock.steady() + kShunAfterRefusal;
-    } else if (link->is_too_slow()) {
-      shunned_until_[node] = env_.clock.steady() + kShunIfSlow;
-      last_failure_ = fmt::format(
-          "the round trip to {} is over {} us (set replication.mirrors to \"on\" to accept that)",
-          node, kLongestRoundTrip / 1us);
     } else if (!link->is_open()) {
       shunned_until_[node] =
           env_.clock.steady() + (link->was_refused() ? kShunAfterRefusal : kShunAfterFailure);
@@ -126,9 +109,7 @@ void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
   for (const std::string& node : wanted) {
     const auto link = link_to(node);
     if (!link) {
-      const bool may_be_slow = options_.mode == config::Mirrors::kOn || node == own_node(options_);
-      const Nanos longest = may_be_slow ? Nanos::max() : kLongestRoundTrip;
-      links_.push_back(std::make_shared<Link>(env_, source_, options_.shard, node, longest, [this] {
+      links_.push_back(std::make_shared<Link>(env_, source_, options_.shard, node, [this] {
         feed();
         copy_tail();
         on_change_();
@@ -168,8 +149,6 @@ void Neighbours::tick() {
     link->tick();
     link->pump();
   }
-  is_running_ = !live_links().empty();
-  if (is_running_) budget_.note_mirrors_running(env_.clock.steady());
   if (std::ranges::none_of(to_others(links_, options_), &Link::is_live)) stopwatch_.clear();
 }
 
@@ -179,11 +158,6 @@ void Neighbours::pump(Lsn trim) {
   for (const auto& link : links_) unsent = std::max(unsent, link->unsent_bytes());
   store_.keep_in_memory_from(std::min(trim, Lsn{std::to_underlying(store_.head()) - unsent}));
   feed();
-}
-
-void Neighbours::time_write(bool is_relied_on) {
-  is_relied_on_ = is_relied_on;
-  if (is_running_ || is_relied_on) stopwatch_.add_write(store_.head());
 }
 
 // One exchange at a time, so that messages grow instead of multiplying when the nodes are busy.
@@ -201,7 +175,7 @@ void Neighbours::feed() {
       others, {}, [](const auto& link) { return std::pair(link->is_live(), link->end()); });
   const Nanos now = env_.clock.steady();
   stopwatch_.advance(store_.durable(), first.end(), now,
-                     [&](Nanos wait) { budget_.note_mirror_wait(wait, is_relied_on_, now); });
+                     [&](Nanos wait) { budget_.note_mirror_wait(wait); });
   if (exchange_ && first.end() >= exchange_->until) {
     usual_exchange_ += (std::min(now - exchange_->began, kMostPatience) - usual_exchange_) / 16;
     exchange_.reset();
@@ -221,15 +195,11 @@ void Neighbours::feed() {
 }
 
 Links Neighbours::best() const {
-  return verdict() == cut::Budget::Mirrors::kFit ? live_links() : Links{};
-}
-
-Links Neighbours::live_links() const {
   if (!obstacle().empty()) return {};
   Links best;
   for (const std::string& node : other_nodes(options_)) {
     const auto link = link_to(node);
-    if (link && link->is_live() && !link->is_too_slow()) best.push_back(link);
+    if (link && link->is_live()) best.push_back(link);
     if (best.size() == kNeighbours) return best;
   }
   const bool is_site_small = other_nodes(options_).size() < kNeighbours;

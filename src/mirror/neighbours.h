@@ -24,7 +24,7 @@ class Neighbours {
              std::function<void()> on_change);
 
   void set_options(Options options) { options_ = std::move(options); }
-  // Why the config, the size of the site or their cost rules mirrors out. Empty if they do not.
+  // Why the config or the size of the site rules mirrors out. Empty if they do not.
   std::string obstacle() const;
   // Opens and closes links. New tails begin at `begin`; with none, no link is wanted. Links in
   // `needed` are never closed.
@@ -34,10 +34,10 @@ class Neighbours {
   // Sends what the journal has gained: promptly to the neighbour that is furthest ahead, and in
   // batches to the other. They may drop what precedes `trim`.
   void pump(Lsn trim);
-  // Times the write that ends at the journal's head. `is_relied_on`: writes wait for neighbours.
-  void time_write(bool is_relied_on);
+  // Times the write that ends at the journal's head.
+  void time_write() { stopwatch_.add_write(store_.head()); }
 
-  // The live links to mirror on. Empty if there are too few, or they are still on trial.
+  // The live links to mirror on. Empty if there are too few.
   Links best() const;
   bool has_records_from(Lsn lsn) const { return source_.has_records_from(lsn); }
   const Links& all() const { return links_; }
@@ -53,8 +53,6 @@ class Neighbours {
   void feed();
   Link* donor() const;
   void copy_tail();
-  Links live_links() const;
-  cut::Budget::Mirrors verdict() const;
   void note_failures();
   std::vector<std::string> wanted_nodes() const;
   std::shared_ptr<Link> link_to(const std::string& node) const;
@@ -72,8 +70,6 @@ class Neighbours {
   std::optional<Exchange> exchange_;
   Nanos usual_exchange_{};
   Stopwatch stopwatch_;
-  bool is_running_ = false;  // Enough links are live.
-  bool is_relied_on_ = false;
   std::unique_ptr<env::Timer> patience_timer_;
 };
 

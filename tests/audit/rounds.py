@@ -27,7 +27,6 @@ DISKS = {"disks": "ext4", "disk_size": "2GiB"}
 
 
 def bring_up(lab: Lab, *settings: str, **options: object) -> Group:
-    """Mirrors are forced on, since a busy test machine can look like a slow network."""
     lab.up(split=True, volume_size="16MiB", set=["replication.mirrors=on", *settings], **options)
     return Group(lab.config)
 

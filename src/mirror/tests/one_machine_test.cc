@@ -166,15 +166,14 @@ TEST(Alone, UntilTheStandbyHasWhatWasLostWithBothNeighbours) {
   EXPECT_OK(site.recover());
 }
 
-TEST(Alone, OnASlowNetworkUnlessToldOtherwise) {
+TEST(Mirrors, StayOnASlowNetwork) {
   for (const auto mode : {config::Mirrors::kAuto, config::Mirrors::kOn}) {
     Site site(8, mode);
     ASSERT_OK(site.start_mirrored());
     site.network().inside_sites().delay = {450us, 500us};
     site.run_for(9s);
-    EXPECT_EQ(site.key(0).state(),
-              mode == config::Mirrors::kOn ? Custody::MIRRORED : Custody::ALONE);
-    EXPECT_EQ(site.exposure(0).contains("to accept that"), mode == config::Mirrors::kAuto);
+    EXPECT_EQ(site.key(0).state(), Custody::MIRRORED);
+    EXPECT_EQ(site.exposure(0), "");
   }
 }
 

@@ -118,31 +118,20 @@ TEST_P(SeldomAwake, StaysTakenOverUntilItIsWell) {
 INSTANTIATE_TEST_SUITE_P(Seeds, SeldomAwake, testing::Values(14, 15, 16));
 
 // The idle round trip is fine. One message in twenty waits 3 ms, as on machines with busy cores.
-TEST(AutoMirrors, LeaveOnceAndKeepTheP99WhenNeighboursAreOftenLate) {
+TEST(AutoMirrors, StayWhenNeighboursAreOftenLateSoADeadHostIsStoodInFor) {
   Site site(15);
   ASSERT_OK(site.start_mirrored());
-  for (int index = 0; index < kHosts; ++index) {
-    site.machine(host(index)).timing().spares_urgent_jobs = true;
-  }
-  site.traffic().stop();
-  site.run_for(100ms);
   site.network().inside_sites().stall = {2ms, 3ms};
   site.network().inside_sites().stall_chance = 0.05;
-  int slow = 0;
-  int mirrored_again = 0;
-  constexpr int kWrites = 15'000;
-  for (int write = 0; write < kWrites; ++write) {
-    site.client(0).write({0, 0, 512}, false, [&, sent = site.world().now()] {
-      slow += site.world().now() - sent > 1300us;  // The disk takes up to 0.3 ms.
-    });
+  const int victim = site.leader() + 1;
+  for (int write = 0; write < 3000; ++write) {
+    site.client(victim).write({0, 0, 512}, false);
     site.run_for(3ms);
-    mirrored_again += write > 2000 && site.key(0).state() == Custody::MIRRORED;
+    ASSERT_EQ(site.key(victim).state(), Custody::MIRRORED);
   }
-  EXPECT_LT(slow, kWrites / 100);
-  EXPECT_EQ(mirrored_again, 0);
-  site.network().inside_sites().stall_chance = 0;
-  site.run_for(90s);
-  EXPECT_EQ(site.exposure(0), "");
+  site.machine(host(victim)).kill();
+  ASSERT_OK(site.await_state(victim, Custody::SEALED));
+  EXPECT_OK(site.await_commits());
 }
 
 TEST(Election, LeavesTheKeyWhereItIsWhileEveryNodeIsStarved) {
