@@ -28,6 +28,10 @@ std::size_t count_open(const Links& links) {
   return std::ranges::count_if(links, [](const auto& link) { return link->is_open(); });
 }
 
+std::size_t count_sound(const Links& links) {
+  return std::ranges::count_if(links, [](const auto& link) { return link->is_sound(); });
+}
+
 // How long `holds` has been true, which `since` remembers.
 Nanos lasted(std::optional<Nanos>& since, bool holds, Nanos now) {
   since = holds ? since.value_or(now) : std::optional<Nanos>();
@@ -94,7 +98,7 @@ bool Guard::advance() {
 
 void Guard::on_link_change() {
   const Links& links = neighbours_.all();
-  const bool is_steady = links.size() == registered_.size() && count_open(links) == links.size() &&
+  const bool is_steady = links.size() == registered_.size() && count_sound(links) == links.size() &&
                          count_open(registered_) == links.size() && proposed_.empty();
   if (!is_steady) return step();
   if (advance()) events_.on_answerable();
@@ -110,6 +114,7 @@ Links Guard::needed_links() const {
 void Guard::step() {
   pulse_.keep_going();
   if (on_sealed_ && !timer_->is_set()) timer_->set(kSealingTick);
+  close_unsound_links();
   watch_backlog();
   std::optional<Lsn> begin = events_.delivered();
   if (begin && !rule_holds("mirror-from-the-standby")) begin = store_.durable();
@@ -121,6 +126,18 @@ void Guard::step() {
   const bool has_advanced = advance();
   watch_waiting();
   if (has_advanced) events_.on_answerable();
+}
+
+// A link never reopens, so one that writes may rest on stays until the key has let it go.
+void Guard::close_unsound_links() {
+  for (const auto& link : neighbours_.all()) {
+    auto rests_on_it = [&](const Links& links) {
+      return std::ranges::count(links, link) > 0 && count_sound(links) == 0;
+    };
+    if (!rests_on_it(registered_) && std::ranges::none_of(in_doubt_, rests_on_it)) {
+      link->close_if_unsound();
+    }
+  }
 }
 
 void Guard::watch_backlog() {
@@ -166,7 +183,7 @@ Links Guard::wanted_links() {
       lasted(short_handed_since_, links.empty() && !registered_.empty() && is_replaceable, now);
   if (links.empty() && may_mirror && short_handed < kShortHandedLimit) {
     if (count_open(registered_) > 0 && !rule_holds("strike-out-a-lost-tail")) return registered_;
-    std::ranges::copy_if(registered_, std::back_inserter(links), &Link::is_open);
+    std::ranges::copy_if(registered_, std::back_inserter(links), &Link::is_sound);
   }
   return links;
 }
@@ -304,7 +321,7 @@ bool Guard::is_seldom_awake() const {
 
 std::string Guard::exposure() const {
   const Lsn delivered = events_.delivered().value_or(Lsn{});
-  if (!registered_.empty() && count_open(registered_) == registered_.size() && !behind_until_) {
+  if (!registered_.empty() && count_sound(registered_) == registered_.size() && !behind_until_) {
     const std::size_t site_nodes = options_.neighbours.candidates.size();
     const bool is_short_handed = registered_.size() == 1 && site_nodes > 2;
     return is_short_handed ? "has one neighbour only, as " + neighbours_.last_failure() : "";

@@ -60,6 +60,7 @@ class Guard {
  private:
   void on_link_change();
   void step();
+  void close_unsound_links();
   void watch_backlog();
   void watch_waiting();
   bool advance();

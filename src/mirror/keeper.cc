@@ -10,8 +10,14 @@
 namespace tidemark::mirror {
 namespace {
 
-// For all tails together. A writer that would pass it is refused, and finds another neighbour.
+// For all tails together. A writer that passes it is told to find another neighbour.
 constexpr std::uint64_t kMaxMemoryBytes = 96 * kMiB;
+// One that goes on cannot do without this one. Its tail loses the front, which a takeover notices.
+constexpr std::uint64_t kSheddingMemoryBytes = kMaxMemoryBytes + 4 * kMiB;
+// What its own disk lacks, and half a record, cannot be shed. Past this it is refused.
+constexpr std::uint64_t kRefusingMemoryBytes = 4 * kMaxMemoryBytes;
+constexpr const char* kStarved = "its processor is starved";
+constexpr const char* kMemoryIsFull = "its memory for tails is full";
 constexpr std::uint64_t kAmpleMemoryBytes = kMaxMemoryBytes / 2;  // Past it, runs go to files.
 constexpr std::uint64_t kPiecesPerAmpleMemory = 12;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
@@ -114,7 +120,6 @@ void Keeper::on_request(wire::CallerId caller, proto::ToKeeper request, Bytes bo
 Status Keeper::serve(wire::CallerId caller, proto::ToKeeper request, Bytes body) {
   const bool is_writing = !request.has_fence() && !request.has_fetch_from();
   if (is_writing && is_on_wrong_disk_) return fail("its disk is old or empty");
-  if (is_writing && pulse_.is_starved()) return fail("its processor is starved");
   if (is_writing) pulse_.keep_going();
   const auto known = tail_of_.find(caller);
   if (known == tail_of_.end()) {
@@ -123,6 +128,7 @@ Status Keeper::serve(wire::CallerId caller, proto::ToKeeper request, Bytes body)
       fence(caller, request.fence());
       return {};
     }
+    if (pulse_.is_starved()) return fail("{}", kStarved);
     const std::uint64_t id = request.open().id();
     if (!request.has_open() || tails_.contains(id)) return fail("a message came out of turn");
     tails_[id] = {std::make_unique<LongTail>(env_.disk, *worker_, place_of(id),
@@ -156,18 +162,26 @@ void Keeper::on_pulse() {
 }
 
 Status Keeper::extend(Kept& kept, proto::ToKeeper request, Bytes body) {
-  TRY(kept.tail->disk_problem());
+  proto::FromKeeper ack;
+  if (pulse_.is_starved()) ack.set_complaint(kStarved);
+  const Status on_disk = kept.tail->disk_problem();
+  if (!on_disk) ack.set_complaint(on_disk.error().message);
   kept.tail->trim(Lsn{request.trim()}, Lsn{request.durable()});
   if (request.has_run()) {
     std::uint64_t memory_bytes = body.size();
     for (const auto& [id, other] : tails_) memory_bytes += other.tail->memory_bytes();
-    if (memory_bytes > kMaxMemoryBytes) return fail("its memory for tails is full");
+    if (memory_bytes > kRefusingMemoryBytes) return fail("{}", kMemoryIsFull);
+    if (memory_bytes > kMaxMemoryBytes) ack.set_complaint(kMemoryIsFull);
+    if (const Lsn durable{request.durable()}; memory_bytes > kSheddingMemoryBytes) {
+      kept.tail->trim(durable, durable);
+    }
     request.mutable_run()->set_data(std::move(body));
     TRY(kept.tail->append(std::move(*request.mutable_run())));
     const std::uint64_t ample = std::min(journal_bytes_ / 4 * 3, kAmpleMemoryBytes);
-    if (memory_bytes > ample) kept.tail->put_away(ample / kPiecesPerAmpleMemory);
+    if (memory_bytes > ample && on_disk && memory_bytes <= kSheddingMemoryBytes) {
+      kept.tail->put_away(ample / kPiecesPerAmpleMemory);
+    }
   }
-  proto::FromKeeper ack;
   ack.set_received(std::to_underlying(kept.tail->newest().received()));
   ack.set_end(std::to_underlying(kept.tail->newest().end()));
   ack.set_is_pong(request.has_ping());

@@ -60,6 +60,16 @@ void Link::close(const Error& reason) {
   if (std::exchange(channel_, nullptr)) problem_ = reason.message;
 }
 
+bool Link::is_sound() const {
+  return is_open() && complaint_.empty() && unanswered_ticks_ <= kMostUnansweredTicks;
+}
+
+void Link::close_if_unsound() {
+  if (!is_open() || is_sound()) return;
+  was_refused_ = !complaint_.empty();
+  close({was_refused_ ? complaint_ : "it does not answer"});
+}
+
 void Link::begin_at(Lsn lsn) {
   sent_ = received_ = lsn;
   is_copying_ = !source_.has_records_from(lsn);
@@ -116,7 +126,7 @@ void Link::pump() {
 
 void Link::tick() {
   const bool is_owed_answer = awaits_pong_ || received_ < sent_.value_or(Lsn{});
-  if (is_owed_answer && ++unanswered_ticks_ > kMostUnansweredTicks) close({"it does not answer"});
+  if (is_owed_answer) ++unanswered_ticks_;
   if (is_open() && !awaits_pong_ && env_.clock.steady() >= next_ping_) ping();
 }
 
@@ -141,6 +151,7 @@ Status Link::on_message(const env::Message& message) {
   }
   was_refused_ = !ack->refusal().empty();
   if (was_refused_) return fail("{}", ack->refusal());
+  if (!ack->complaint().empty()) complaint_ = ack->complaint();
   if (ack->has_tail()) {
     const auto part = wire::unpack<proto::Tail>(message.body);
     if (!part || !on_fetched_) return fail("its answer makes no sense");

@@ -50,9 +50,12 @@ class Link {
   void pump();
   void tick();
   void close(const Error& reason);
+  void close_if_unsound();
 
   const proto::TailName& name() const { return name_; }
   bool is_open() const { return channel_ != nullptr; }
+  // It is open, and the neighbour neither complains nor leaves it unanswered.
+  bool is_sound() const;
   bool is_live() const { return is_open() && end_ >= live_from_; }
   std::uint64_t unsent_bytes() const {
     return is_open() && sent_ && !is_copying_ ? source_.store().head() - *sent_ : 0;
@@ -72,6 +75,7 @@ class Link {
   proto::TailName name_;
   std::unique_ptr<env::Channel> channel_;
   std::string problem_;
+  std::string complaint_;  // It stays, since the tail may have lost its front.
   std::optional<Lsn> sent_;
   Lsn received_{};
   Lsn end_{};

@@ -123,7 +123,8 @@ void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
 }
 
 Link* Neighbours::donor() const {
-  const auto live = std::ranges::find_if(links_, &Link::is_live);
+  const auto live = std::ranges::find_if(
+      links_, [](const auto& link) { return link->is_live() && link->is_sound(); });
   return live == links_.end() || !rule_holds("copy-a-long-tail") ? nullptr : live->get();
 }
 
@@ -199,7 +200,7 @@ Links Neighbours::best() const {
   Links best;
   for (const std::string& node : other_nodes(options_)) {
     const auto link = link_to(node);
-    if (link && link->is_live()) best.push_back(link);
+    if (link && link->is_live() && link->is_sound()) best.push_back(link);
     if (best.size() == kNeighbours) return best;
   }
   const bool is_site_small = other_nodes(options_).size() < kNeighbours;
