@@ -79,7 +79,8 @@ void Node::make_shards(bool may_block) {
                 if (membership_) membership_->offers_changed();
               },
               [this] { env_.loop.post(lifetime_.guard([this] { answer_settled_orders(); })); },
-              [this]() -> source::SourceSite& { return source(); }},
+              [this]() -> source::SourceSite& { return source(); },
+              [this] { return membership_ && membership_->is_cut_off(); }},
           may_block);
       wire::raise(stored_record_, shard->stored_record());
       shards_[name] = std::move(shard);

@@ -116,6 +116,7 @@ Status Receiving::start() {
   standby::Replica::Events events;
   events.store = std::bind_front(&Receiving::store_commitment, this);
   events.on_offer = [this] { copy_.events.on_offer(); };
+  events.is_cut_off = [this] { return copy_.events.is_cut_off(); };
   events.on_settled = [this] {
     if (is_draining_) copy_.settle_soon();
   };

@@ -32,6 +32,7 @@ class Copy {
     Callback<> on_offer;
     Callback<> on_phase;  // It may have become settled, or stopped.
     std::move_only_function<source::SourceSite&()> source;  // Of the record's epoch.
+    std::move_only_function<bool()> is_cut_off;             // The node, from the rest of its site.
   };
 
   wire::Role site() const { return wire::role_of(record, node.site); }

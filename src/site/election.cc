@@ -16,6 +16,7 @@ constexpr Nanos kTakeOverAfter = kLongestStall + 1s;  // etcd's own disks stall 
 constexpr Nanos kWatchfulInterval = 250ms;
 constexpr Nanos kWatchfulIntervalPerNode = 3ms;
 constexpr Nanos kAbstention = 5s;
+constexpr Nanos kLongestSeizing = 2s;
 constexpr Nanos kCalmIntervalPerNode = 20ms;  // Bounds etcd's load, however many nodes there are.
 
 }  // namespace
@@ -74,6 +75,25 @@ void Election::pulse() {
   if (late <= Stalls::kStall) suspect_leader();
 }
 
+void Election::hear_of(const std::string& leader) {
+  if (lacks_etcd() && leader != node_) learn(leader);
+}
+
+void Election::note_etcd(bool has_answered) {
+  etcd_fails_since_ =
+      has_answered ? std::optional<Nanos>() : etcd_fails_since_.value_or(env_.clock.steady());
+}
+
+bool Election::lacks_etcd() const {
+  return etcd_fails_since_ && env_.clock.steady() - *etcd_fails_since_ >= kEverydayStall;
+}
+
+void Election::seize() {
+  if (is_starved()) return;
+  seizes_until_ = env_.clock.steady() + kLongestSeizing;
+  if (timer_->is_set()) timer_->set(0ns);
+}
+
 void Election::resign() {
   abstain_until_ = env_.clock.steady() + kAbstention;
   learn("");
@@ -96,6 +116,7 @@ void Election::step() {
 
 void Election::read() {
   env_.etcd.get(kKey, lifetime_.guard([this](Result<env::Entry> entry) {
+    note_etcd(entry.has_value());
     if (!entry) return timer_->set(watchful_interval_);
     const Nanos now = env_.clock.steady();
     const bool moved = !changed_at_ || entry->revision != revision_;
@@ -104,7 +125,8 @@ void Election::read() {
     const bool is_eager =
         now >= silent_from_ && entry->value == leader_ && !stalls_.is_starved(now);
     const Nanos free_at = *changed_at_ + (is_eager ? 2 * beat_interval_ : kTakeOverAfter);
-    const bool is_free = entry->value.empty() || entry->value == node_ || now >= free_at;
+    const bool is_free =
+        entry->value.empty() || entry->value == node_ || now >= free_at || now < seizes_until_;
     if (is_free && now >= abstain_until_) return write();
     events_.on_look();
     learn(entry->value == node_ ? "" : entry->value);
@@ -116,6 +138,7 @@ void Election::read() {
 
 void Election::write() {
   env_.etcd.compare_and_swap(kKey, revision_, node_, lifetime_.guard([this](auto swapped) {
+    if (swapped) note_etcd(true);
     if (!swapped) return timer_->set(leader_ == node_ ? kWatchfulInterval : watchful_interval_);
     if (!*swapped) return read();
     revision_ = **swapped;
@@ -128,6 +151,7 @@ void Election::write() {
 void Election::learn(const std::string& leader) {
   if (leader == leader_) return;
   leader_ = leader;
+  seizes_until_ = Nanos::min();
   hear_beat(false);
   set_pulse(beat_interval_);
   events_.on_leader(leader_);

@@ -29,6 +29,12 @@ class Election {
   void hear_beat(bool is_starved);
   // The leader does not answer: look at the key now, and often.
   void suspect_leader();
+  // A peer that has etcd follows `leader`. That counts only while this node lacks etcd.
+  void hear_of(const std::string& leader);
+  bool lacks_etcd() const;  // For longer than a stall.
+  bool is_starved() const { return stalls_.is_starved(env_.clock.steady()); }
+  // Takes the key from a leader that still rewrites it, unless this node is unfit to lead.
+  void seize();
   // Lets another node lead, if one can.
   void resign();
   // Before the process ends: frees the key, so that no other node has to wait out its silence.
@@ -41,6 +47,7 @@ class Election {
   void step();
   void read();
   void write();
+  void note_etcd(bool has_answered);
   void learn(const std::string& leader);
 
   env::Env env_;
@@ -53,6 +60,8 @@ class Election {
   env::Revision revision_{};
   std::optional<Nanos> changed_at_;  // When `revision_` was first seen.
   Nanos abstain_until_ = Nanos::min();
+  Nanos seizes_until_ = Nanos::min();
+  std::optional<Nanos> etcd_fails_since_;
   Nanos silent_from_ = Nanos::max();
   bool is_watchful_ = false;  // It has suspected the leader, and looks often.
   Stalls stalls_;

@@ -1,5 +1,6 @@
 #include "site/membership.h"
 
+#include "site/hearsay.h"
 #include "site/patience.h"
 #include "wire/record.h"
 
@@ -45,7 +46,14 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
                  [this](bool is_starved) {
                    if (coordinator_) coordinator_->beat(is_starved);
                    if (events_.on_beat && !is_starved) events_.on_beat();
-                 }}) {}
+                 }}),
+      hearsay_(std::make_unique<Hearsay>(env, node_, members_.nodes, election_, leader_)) {}
+
+Membership::~Membership() = default;
+
+bool Membership::is_cut_off() const {
+  return election_.lacks_etcd() && (leader() == node_ || !leader_.has_answered());
+}
 
 std::string Membership::problem() const {
   if (coordinator_ && !coordinator_->etcd_problem().empty()) return coordinator_->etcd_problem();

@@ -12,6 +12,8 @@
 
 namespace tidemark::site {
 
+class Hearsay;
+
 class Membership {
  public:
   struct Events {
@@ -24,6 +26,7 @@ class Membership {
   // `record` is the highest that the node's own disk holds.
   Membership(env::Env env, std::string node, Members members, wire::SiteRecord record,
              Events events);
+  ~Membership();
 
   const wire::SiteRecord& record() const { return record_; }
   // It has heard from a leader, so its record is not only its own disk's opinion.
@@ -31,6 +34,8 @@ class Membership {
   bool has_only_its_disk() const { return !is_informed_ && !has_read_etcd_; }
   const std::string& leader() const { return leader_.node(); }
   std::string problem() const;
+  // It has neither etcd nor another node's lead, so nothing that it offers can be committed.
+  bool is_cut_off() const;
   // It leads, or reports to this node.
   bool knows_to_be_running(const std::string& node) const;
 
@@ -72,6 +77,7 @@ class Membership {
   std::unique_ptr<env::Timer> thaw_timer_;
   env::Dialer leader_;
   Election election_;
+  std::unique_ptr<Hearsay> hearsay_;
   Lifetime lifetime_;
 };
 

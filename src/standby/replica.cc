@@ -11,6 +11,8 @@ constexpr Nanos kPartnerGraceWhileSick = 5s;
 constexpr Nanos kUncalledDelay = 2s;
 constexpr Nanos kMostGreetingDelay = 200ms;
 constexpr Nanos kMostStuck = 2s;
+constexpr Nanos kReachInterval = 1s;
+constexpr Nanos kLeastTurn = 10s;  // The source comes back if the partner is no better.
 // A full disk is asked once for all that is still to come, not for the applier's next step. That
 // includes the journal's size, which staging leaves free, and a share for indexes and checksums.
 std::uint64_t space_to_catch_up(const store::Store& store, std::uint64_t unjournaled_bytes) {
@@ -28,7 +30,8 @@ Replica::Replica(env::Env env, ship::Terms terms, std::string partner, Events ev
       events_(std::move(events)),
       worker_(env.loop.worker("unpack", env::Priority::kBackground)),
       uncalled_(env.loop.timer([this] { lead_if_uncalled(); })),
-      grace_(env.loop.timer([this] { events_.on_offer(); })) {}
+      grace_(env.loop.timer([this] { events_.on_offer(); })),
+      reach_timer_(env.loop.timer([this] { check_reach(); })) {}
 
 Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& store,
                                                 ship::Terms terms, std::string partner,
@@ -85,8 +88,19 @@ void Replica::on_sick() {
       !rule_holds("a-sick-copy-gives-way")) {
     return receiver_->on_inbox_change();
   }
+  give_way(vitals_->sickness());
+}
+
+void Replica::check_reach() {
+  if (!receiver_ || is_from_partner_ || partner_.empty()) return;
+  reach_timer_->set(kReachInterval);
+  const bool hears_partner = relay_ && (relay_->has_sound_partner() || relay_->has_sick_partner());
+  if (!hears_partner && events_.is_cut_off()) give_way("it is cut off from its site");
+}
+
+void Replica::give_way(const std::string& reason) {
   lead(false);
-  receiver_->refuse({vitals_->sickness(), ship::kSick});
+  receiver_->refuse({reason, ship::kSick});
 }
 
 void Replica::connect(bool is_partner, bool is_partner_sick, Callback<env::Message> send,
@@ -94,6 +108,7 @@ void Replica::connect(bool is_partner, bool is_partner_sick, Callback<env::Messa
   is_from_partner_ = is_partner;
   is_relieving_ = is_partner_sick;
   vitals_->watch();
+  reach_timer_->set(kLeastTurn);
   if (is_partner) lead(false);
   receiver_ = std::make_unique<ship::Receiver>(
       env_, *inbox_, *worker_, terms_,

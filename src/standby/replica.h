@@ -1,6 +1,7 @@
 // A copy of a shard while its site is the standby. The copy that the source calls leads: it takes
 // the stream, relays it to its partner, and offers cuts for commit. The other only follows.
-// A leading copy that is sick gives the stream up, if its partner is sound.
+// A leading copy that is sick gives the stream up, if its partner is sound. So does one that is
+// cut off from its site, where only the source can tell whether the partner runs.
 #pragma once
 
 #include <memory>
@@ -20,6 +21,7 @@ class Replica {
     Callback<> on_settled;  // Recovery is over, and all that was received is durable.
     // What this copy changed while it was a source, if it can tell.
     Callback<const ship::proto::ChangesRequest&, Callback<ship::proto::Changes>> changes;
+    std::move_only_function<bool()> is_cut_off;  // Nothing that its node offers can be committed.
   };
 
   // `partner` is the node of the other copy. Empty if there is none.
@@ -51,6 +53,8 @@ class Replica {
   void start_relay();
   void start_grace();
   void on_sick();
+  void check_reach();
+  void give_way(const std::string& reason);
   void on_batch(const ship::Pieces& pieces, ByteView data, const ship::proto::Batch& head);
   void on_confirmed();
   // For a moment after the copies part, only cuts that both hold are offered. Else each short
@@ -68,6 +72,7 @@ class Replica {
   std::unique_ptr<env::Worker> worker_;
   std::unique_ptr<env::Timer> uncalled_;
   std::unique_ptr<env::Timer> grace_;
+  std::unique_ptr<env::Timer> reach_timer_;
   std::unique_ptr<ship::Relay> relay_;
   std::unique_ptr<ship::Receiver> receiver_;
   bool was_exact_ = false;  // After the last batch.

@@ -1,0 +1,93 @@
+#include "site/hearsay.h"
+
+#include <algorithm>
+
+#include "site/patience.h"
+
+namespace tidemark::site {
+namespace {
+
+constexpr const char* kService = "hearsay";
+constexpr Nanos kTick = 1s;
+constexpr Nanos kFirstPleaInterval = kLongestStall + 1s;
+// It doubles up to this, so a node that no leader suits does not keep the lead moving.
+constexpr Nanos kLongestPleaInterval = 5min;
+
+}  // namespace
+
+Hearsay::Hearsay(env::Env env, std::string node, const std::set<std::string>& site_nodes,
+                 Election& election, const env::Dialer& leader)
+    : env_(env),
+      node_(std::move(node)),
+      site_nodes_(site_nodes),
+      election_(election),
+      leader_(leader),
+      last_asked_(node_),
+      timer_(env.loop.timer([this] { tick(); })),
+      peer_(env, kService, {},
+            {[this] { ask(); }, [this](const env::Message& message) { on_answer(message); }}),
+      callers_(env.network, kService,
+               {[this](const env::Peer& peer) {
+                  return !peer.is_operator && site_nodes_.contains(peer.name);
+                },
+                [this](wire::CallerId caller, const proto::Question& question, const Bytes&) {
+                  on_question(caller, question);
+                }}) {
+  tick();
+}
+
+void Hearsay::tick() {
+  timer_->set(kTick);
+  const Nanos now = env_.clock.steady();
+  if (leader_.node().empty() || leader_.has_answered() || election_.is_starved()) {
+    plea_interval_ = kFirstPleaInterval;
+    next_plea_ = now + plea_interval_;
+  }
+  const bool pleads = now >= next_plea_;
+  if (!pleads && !election_.lacks_etcd()) return peer_.aim_at("");
+  if (std::exchange(was_told_, false) && !pleads) return ask();
+  last_asked_ = next_peer(pleads ? leader_.node() : node_);
+  peer_.aim_at(last_asked_);
+  if (peer_.has_answered()) ask();
+}
+
+std::string Hearsay::next_peer(const std::string& spared) const {
+  auto next = site_nodes_.upper_bound(last_asked_);
+  for (std::size_t tried = 0; tried < site_nodes_.size(); ++tried, ++next) {
+    if (next == site_nodes_.end()) next = site_nodes_.begin();
+    if (*next != node_ && *next != spared) return *next;
+  }
+  return "";
+}
+
+void Hearsay::ask() {
+  proto::Question question;
+  if (env_.clock.steady() >= next_plea_) question.set_unreachable_leader(leader_.node());
+  peer_.send(wire::pack(question));
+}
+
+void Hearsay::on_question(wire::CallerId caller, const proto::Question& question) {
+  proto::Hearsay answer;
+  if (!election_.lacks_etcd() && leader_.has_answered()) {
+    answer.set_leader(leader_.node());
+    if (question.unreachable_leader() == leader_.node() && leader_.node() != node_) {
+      env_.log.warn("{} cannot reach the leader, {}, and asks this node to lead",
+                    callers_.peer(caller).name, leader_.node());
+      election_.seize();
+    }
+  }
+  callers_.send(caller, wire::pack(answer));
+}
+
+void Hearsay::on_answer(const env::Message& message) {
+  const auto answer = wire::unpack<proto::Hearsay>(message.head);
+  if (!answer || answer->leader().empty()) return;
+  was_told_ = true;
+  if (const Nanos now = env_.clock.steady(); now >= next_plea_) {
+    plea_interval_ = std::min(2 * plea_interval_, kLongestPleaInterval);
+    next_plea_ = now + plea_interval_;
+  }
+  election_.hear_of(answer->leader());
+}
+
+}  // namespace tidemark::site

@@ -1,0 +1,42 @@
+// Keeps a node under its site's leader though one of its paths is cut, by asking its peers in turn.
+// Without etcd, it follows whom they follow. If it cannot reach a leader that keeps the key, it
+// asks one that can to lead instead. Like the election, this affects only progress.
+#pragma once
+
+#include <set>
+
+#include "env/dialer.h"
+#include "site/election.h"
+#include "site/hearsay.pb.h"
+#include "wire/callers.h"
+
+namespace tidemark::site {
+
+class Hearsay {
+ public:
+  // The references outlive it. `leader` is this node's channel to the leader.
+  Hearsay(env::Env env, std::string node, const std::set<std::string>& site_nodes,
+          Election& election, const env::Dialer& leader);
+
+ private:
+  void tick();
+  std::string next_peer(const std::string& spared) const;
+  void ask();
+  void on_question(wire::CallerId caller, const proto::Question& question);
+  void on_answer(const env::Message& message);
+
+  env::Env env_;
+  std::string node_;
+  const std::set<std::string>& site_nodes_;
+  Election& election_;
+  const env::Dialer& leader_;
+  std::string last_asked_;
+  bool was_told_ = false;  // Since the last tick.
+  Nanos next_plea_{};
+  Nanos plea_interval_{};
+  std::unique_ptr<env::Timer> timer_;
+  env::Dialer peer_;
+  wire::Callers<proto::Question> callers_;
+};
+
+}  // namespace tidemark::site
