@@ -22,7 +22,8 @@ TEST(Ending, ASlowDiskCostsLagAndNoPoint) {
   rig.world().etcd("west").faults().down = true;
   ASSERT_OK(rig.await("a full journal", [&] {
     const auto copy = simulator::first_shard_of(rig, "west-0");
-    return copy.journal_used_bytes() > copy.journal_capacity_bytes() / 5 * 4;
+    return copy.is_standby_full() ||
+           copy.journal_used_bytes() > copy.journal_capacity_bytes() / 5 * 4;
   }));
   fake::Timing& timing = rig.machine("west-0").timing();
   const fake::Timing usual = timing;

@@ -50,6 +50,7 @@ TEST_F(StalledNode, IsAskedForItsHistory) {
 }
 
 TEST_F(StalledNode, IsAskedForTheGroupsConfig) {
+  rig_.run_for(3s);  // The group has none until its nodes have compared their files.
   stall("west", 4s);
   group::Lines lines(rig_.env());
   group::proto::Request request;
