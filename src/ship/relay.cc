@@ -84,7 +84,7 @@ void Relay::on_ack(const proto::Ack& ack) {
   if (stage_ == Stage::kAttaching && confirmed_count_ >= attach_count_ &&
       patience_left() > kPatience / 2 && (!ack.is_sick() || vitals_.is_sick())) {
     stage_ = Stage::kAttached;
-    is_partner_late_ = false;
+    is_partner_late_ = was_turned_away_ = false;
     outage_.end(fmt::format("{}: the copy on {} is in step again", terms_.shard, line_.node()));
   }
   pump();
@@ -251,7 +251,8 @@ void Relay::go_on_alone(const std::string& why) {
 }
 
 void Relay::end_session(const Error& error) {
-  const bool was_attached = std::exchange(stage_, Stage::kGreeting) == Stage::kAttached;
+  const bool was_attached = stage_ == Stage::kAttached;
+  was_turned_away_ |= std::exchange(stage_, Stage::kGreeting) != Stage::kGreeting && !was_attached;
   catch_up_.reset();
   before_queue_ = inbox_.newest();
   queue_.clear();

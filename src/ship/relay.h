@@ -38,6 +38,8 @@ class Relay {
     return stage_ != Stage::kGreeting && !partner_.is_sick() && !is_partner_late_;
   }
   bool has_sick_partner() const { return stage_ != Stage::kGreeting && !has_sound_partner(); }
+  // The partner runs, but has hung up before it was attached, as when its config is behind.
+  bool was_turned_away() const { return was_turned_away_; }
   // The partner may lack older cuts, which came while it was catching up.
   std::uint64_t first_shared_cut() const { return first_shared_cut_; }
 
@@ -88,6 +90,7 @@ class Relay {
   std::uint64_t attach_count_ = 0;  // The partner is attached once it has confirmed this many.
   std::uint64_t first_shared_cut_ = 0;
   bool is_partner_late_ = false;
+  bool was_turned_away_ = false;
   std::optional<proto::HeldCut> lent_;
   std::unique_ptr<env::Timer> patience_;
   std::unique_ptr<env::Timer> lend_timer_;

@@ -7,6 +7,7 @@ namespace tidemark::standby {
 namespace {
 constexpr int kOfferedCuts = 64;
 constexpr Nanos kPartnerGrace = 500ms;  // A reload or a restart has it away for less.
+constexpr Nanos kTimeToGetAConfig = 1500ms;
 constexpr Nanos kPartnerGraceWhileSick = 5s;
 constexpr Nanos kUncalledDelay = 2s;
 constexpr Nanos kMostGreetingDelay = 200ms;
@@ -30,7 +31,7 @@ Replica::Replica(env::Env env, ship::Terms terms, std::string partner, Events ev
       events_(std::move(events)),
       worker_(env.loop.worker("unpack", env::Priority::kBackground)),
       uncalled_(env.loop.timer([this] { lead_if_uncalled(); })),
-      grace_(env.loop.timer([this] { events_.on_offer(); })),
+      grace_(env.loop.timer([this] { end_grace(); })),
       reach_timer_(env.loop.timer([this] { check_reach(); })) {}
 
 Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& store,
@@ -138,6 +139,13 @@ void Replica::lead(bool leads) {
 
 void Replica::start_grace() {
   grace_->set(vitals_->is_sick() ? kPartnerGraceWhileSick : kPartnerGrace);
+  may_extend_grace_ = !vitals_->is_sick();
+}
+
+void Replica::end_grace() {
+  const bool is_returning = relay_ && relay_->was_turned_away();
+  if (std::exchange(may_extend_grace_, false) && is_returning) grace_->set(kTimeToGetAConfig);
+  events_.on_offer();
 }
 
 void Replica::start_relay() {

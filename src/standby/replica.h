@@ -52,6 +52,7 @@ class Replica {
   void lead_if_uncalled();
   void start_relay();
   void start_grace();
+  void end_grace();
   void on_sick();
   void check_reach();
   void give_way(const std::string& reason);
@@ -79,6 +80,7 @@ class Replica {
   bool is_from_partner_ = false;
   bool is_relieving_ = false;  // The source has come from a sick partner.
   bool leads_ = false;
+  bool may_extend_grace_ = false;
   std::optional<std::uint64_t> confirmed_cut_;
   std::uint64_t source_backlog_bytes_ = 0;  // As last heard.
   Lifetime lifetime_;

@@ -27,7 +27,8 @@ class Shard {
         link_(link),
         cycle_bytes_(cycle_bytes),
         client_(world.add_machine(name, "east").env(), 3, 0),
-        allowance_(std::in_place, client_, name, Allowance::Events{[this] { return demand(); }, [this] { pump(); }}) {
+        allowance_(std::in_place, client_, name,
+                   Allowance::Events{[this] { return demand(); }, [this] { pump(); }}) {
     client_.set_leader("leader");
   }
   std::uint64_t next_cut() const { return sent_bytes_ / cycle_bytes_; }

@@ -1,4 +1,5 @@
-// The standby's disks take any load, but mostly sync 50 ms later than at their best. The link is healthy.
+// The standby's disks take any load, but mostly sync 50 ms later than at their best. The link is
+// healthy.
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::simulator {

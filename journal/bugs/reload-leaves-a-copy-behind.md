@@ -1,0 +1,10 @@
+# A reload could leave one standby copy out of step for a moment
+
+**Found by** `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain`, seed 1, when other changes moved its timing.
+
+**Cause.** One copy's node took the new config 0.8 s after the other's. Until then it hung up on the relay, and the
+leading copy waited only 0.5 s before it committed alone.
+
+**Fix.** A partner that answers and then hangs up gets 2 s. A dead one still gets 0.5 s. The test is unchanged.
+
+**Cost.** Up to 1.5 s more lag, once, when a partner cannot take the stream.
