@@ -9,8 +9,12 @@ stopped the shard until etcd returned: a keeper that refused for memory, disk sp
 a sound one, and otherwise tries to go alone first. A tail whose writer stays past the memory bound loses its front,
 up to what the writer's disk has. A takeover then stalls and says so, as it does for any tail without its front.
 
-**Tests.** `WithoutEtcd.*`; each of the three hung without the fix.
+That was my first guess, and the case still hung. Its own cause was a burst that ran more than 32 MiB ahead of both links, so
+that their records left memory. The store now pins what the leading neighbour has yet to be sent.
 
-**Cost.** One field in the mirror protocol. A keeper may pass its 96 MiB by what cannot be dropped.
+**Tests.** `WithoutEtcd.*`; each hung without its fix.
+
+**Cost.** One field in the mirror protocol. A keeper may pass its 96 MiB by what cannot be dropped. A shard keeps
+all its unanswered writes in memory.
 
 **Left.** Two neighbours that die, or are silent for 3 s, while etcd is down still stop the shard (H14).

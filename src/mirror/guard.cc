@@ -79,7 +79,21 @@ void Guard::on_store_progress() {
   advance();
 }
 
+// However large a burst is, one link of each value can follow it. Writes wait for that one anyway.
+void Guard::pin_unsent() {
+  Lsn pinned{UINT64_MAX};
+  auto pin_for = [&](const Links& links) {
+    std::optional<Lsn> furthest;
+    for (const auto& link : links) furthest = std::max(furthest, link->sent());
+    pinned = std::min(pinned, furthest.value_or(pinned));
+  };
+  pin_for(registered_);
+  std::ranges::for_each(in_doubt_, pin_for);
+  store_.pin_from(pinned);
+}
+
 bool Guard::advance() {
+  pin_unsent();
   if (is_displaced_ && rule_holds("unseal-before-answering")) return false;
   Lsn limit = store_.durable();
   auto wait_for = [&](const Links& links) {

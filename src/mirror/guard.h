@@ -31,6 +31,7 @@ class Guard {
 
   // The key must be ALONE or of an earlier epoch, and this run must have appended nothing yet.
   Guard(env::Env env, store::Store& store, cut::Budget& budget, Options options, Events events);
+  ~Guard() { store_.pin_from(Lsn{UINT64_MAX}); }
 
   Lsn answerable() const { return answerable_; }
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
@@ -63,6 +64,7 @@ class Guard {
   void close_unsound_links();
   void watch_backlog();
   void watch_waiting();
+  void pin_unsent();
   bool advance();
   Links needed_links() const;
   bool was_just_away() const { return pulse_.last_gap() >= kChannel.silence_limit; }

@@ -57,6 +57,7 @@ class Link {
   // It is open, and the neighbour neither complains nor leaves it unanswered.
   bool is_sound() const;
   bool is_live() const { return is_open() && end_ >= live_from_; }
+  std::optional<Lsn> sent() const { return is_open() && !is_copying_ ? sent_ : std::nullopt; }
   std::uint64_t unsent_bytes() const {
     return is_open() && sent_ && !is_copying_ ? source_.store().head() - *sent_ : 0;
   }

@@ -126,9 +126,9 @@ void Journal::on_synced(const Result<std::pair<Lsn, Lsn>>& marks) {
   host_.wake();
 }
 
-void Journal::cool(Lsn lsn) {
+void Journal::cool(Lsn lsn, Lsn pinned) {
   const Lsn oldest{std::max(std::to_underlying(durable_), kRecentBytes) - kRecentBytes};
-  warm_from_ = std::max(warm_from_, std::min(in_ring_, std::max({oldest, tail(), lsn})));
+  warm_from_ = std::max(warm_from_, std::min({in_ring_, pinned, std::max({oldest, tail(), lsn})}));
   ring_.recent().forget_before(warm_from_);
 }
 

@@ -53,8 +53,8 @@ class Journal {
   void release(Lsn lsn);
 
   // Nobody is likely to read what precedes `lsn`, so it may leave memory. Buffers that are used
-  // again soon cost no page faults.
-  void cool(Lsn lsn);
+  // again soon cost no page faults. Nothing leaves from `pinned` on.
+  void cool(Lsn lsn, Lsn pinned);
   Lsn in_memory_from() const { return std::max(warm_from_, tail()); }
 
   // Whether all is durable without the log of syncs. If not, that is brought about.

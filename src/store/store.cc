@@ -222,6 +222,9 @@ class JournaledStore final : public Store, private Host {
   }
 
   void keep_in_memory_from(Lsn lsn) override { kept_from_ = lsn; }
+  void pin_from(Lsn lsn) override {
+    if (std::exchange(pinned_from_, lsn) < std::min(lsn, checkpointer_.checkpoint())) wake();
+  }
   Lsn in_memory_from() const override { return journal_.in_memory_from(); }
 
   void set_apply_limit(Lsn limit) override {
@@ -326,8 +329,8 @@ class JournaledStore final : public Store, private Host {
       checkpointer_.pump();
       applier_.pump();
       overlay_.retire(applied());
-      journal_.release(std::min(checkpointer_.checkpoint(), overlay_.retired()));
-      journal_.cool(std::min(overlay_.retired(), kept_from_));
+      journal_.release(std::min({checkpointer_.checkpoint(), overlay_.retired(), pinned_from_}));
+      journal_.cool(std::min(overlay_.retired(), kept_from_), pinned_from_);
     }
     if (const Progress now = progress(); now != std::exchange(reported_, now)) {
       if (const auto events = events_; events->on_progress) events->on_progress();
@@ -339,6 +342,7 @@ class JournaledStore final : public Store, private Host {
   Nanos next_warning_ = Nanos::min();
   std::shared_ptr<Events> events_ = std::make_shared<Events>();
   Lsn kept_from_{UINT64_MAX};
+  Lsn pinned_from_{UINT64_MAX};
   bool is_turn_posted_ = false;
   bool is_halted_ = false;
   std::vector<Note> notes_;

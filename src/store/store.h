@@ -160,6 +160,8 @@ class Store {
   // Records leave memory once they are applied, but those from `lsn` on only when 32 MiB follow.
   virtual void keep_in_memory_from(Lsn lsn) = 0;
   virtual Lsn in_memory_from() const = 0;
+  // Records from `lsn` on leave neither memory nor the journal, though appends must wait for that.
+  virtual void pin_from(Lsn lsn) = 0;
 
   // --- The applier. Limits are record boundaries; a lower one than before is ignored. It works in
   // batches and checkpoints in the background, sooner as the journal fills.

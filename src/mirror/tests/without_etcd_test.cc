@@ -41,6 +41,14 @@ TEST_F(WithoutEtcd, WritesGoOnWhileBothNeighboursAreStarved) {
   for_both_neighbours([](fake::Machine& machine) { machine.starve({}, {}); });
 }
 
+// It is several times the journal, which takes it faster than the network.
+TEST_F(WithoutEtcd, WritesGoOnAfterABurstThatOutrunsBothNeighbours) {
+  site.network().inside_sites().bytes_per_second = 10 * kMiB;
+  for (int write = 0; write < 24; ++write) site.client(0).write({1, 0, 256 * kKiB}, false);
+  EXPECT_OK(save(0));
+  site.network().inside_sites().bytes_per_second = 0;
+}
+
 // Each gets two tails of 52 MiB that it cannot put on its disk. Its own shard writes first.
 TEST_F(WithoutEtcd, WritesGoOnThoughBothNeighboursRunOutOfMemory) {
   site.traffic().stop();
