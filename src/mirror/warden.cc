@@ -9,6 +9,9 @@ namespace {
 
 constexpr Nanos kLookDelay = 10ms;  // Gathers the reports of one event.
 constexpr Nanos kLookInterval = 500ms;
+// A node that steps aside reports so before its seal has reached etcd.
+constexpr Nanos kEagerLookInterval = 40ms;
+constexpr Nanos kEagerFor = 200ms;
 constexpr Nanos kCalmLookInterval = 5s;
 constexpr Nanos kNameAfter = 1500ms;  // A shard that has been absent for less may only be starting.
 
@@ -55,7 +58,9 @@ void Warden::on_reports() {
   }
   for (auto& [shard, state] : cases_) {
     if (!present.contains(shard)) {
-      state.absent_since = state.absent_since.value_or(env_.clock.steady());
+      if (state.absent_since) continue;
+      state.absent_since = env_.clock.steady();
+      eager_until_ = *state.absent_since + kEagerFor;
       continue;
     }
     state.absent_since.reset();
@@ -88,7 +93,8 @@ void Warden::look() {
     const bool is_calm = entries && std::ranges::none_of(cases_, [](const auto& entry) {
                            return entry.second.absent_since.has_value();
                          });
-    timer_->set(has_news_ ? kLookDelay : is_calm ? kCalmLookInterval : kLookInterval);
+    const Nanos interval = env_.clock.steady() < eager_until_ ? kEagerLookInterval : kLookInterval;
+    timer_->set(has_news_ ? kLookDelay : is_calm ? kCalmLookInterval : interval);
     etcd_problem_ = entries ? "" : entries.error().message;
     if (entries) on_keys(std::move(*entries));
   }));

@@ -65,6 +65,7 @@ class Warden {
   std::map<std::string, Case> cases_;  // One for each shard.
   bool is_looking_ = false;
   bool has_news_ = false;
+  Nanos eager_until_ = Nanos::min();
   std::string etcd_problem_;
   std::unique_ptr<env::Timer> timer_;
   wire::Callers<proto::Report> callers_;

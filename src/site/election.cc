@@ -15,7 +15,7 @@ constexpr Nanos kBeatIntervalPerNode = 1ms;
 constexpr Nanos kTakeOverAfter = kLongestStall + 1s;  // etcd's own disks stall too.
 constexpr Nanos kWatchfulInterval = 250ms;
 constexpr Nanos kWatchfulIntervalPerNode = 3ms;
-constexpr Nanos kAbstention = 5s;
+constexpr Nanos kAbstention = 2 * kTakeOverAfter;  // Starved followers wait all of that.
 constexpr Nanos kLongestSeizing = 2s;
 constexpr Nanos kCalmIntervalPerNode = 20ms;  // Bounds etcd's load, however many nodes there are.
 
