@@ -52,10 +52,11 @@ TEST(Observer, DoesNotOfferAnImageThatASilentLeaderHasPassed) {
   cluster.run_for(2s);
   const std::string leader = cluster.fresh_status("west").leader;
   const std::string other = leader == "west-0" ? "west-1" : "west-0";
+  cluster.network().partition(other, "east");
+  cluster.run_for(5s);  // So the leader takes the stream, whichever node that is.
   admin::Observer watcher(cluster.console("west").env(), cluster.config(), "west");
   ASSERT_TRUE(look(cluster, watcher).here.is_promotable);
   cluster.network().partition(other, leader);
-  cluster.network().partition(other, "east");
   cluster.network().partition(leader, "west-operator");
   cluster.run_for(300ms);
   EXPECT_FALSE(look(cluster, watcher).here.is_promotable);
