@@ -15,3 +15,5 @@ over the rest. Reads for shipping already asked whether the disk failed everywhe
 **Cost.** While a disk fails everywhere its journal fills, and then writes wait.
 
 **What is left.** One block that alone is unreadable for over 2 s, and then recovers, has been replaced by a mark by then.
+
+The finder's seed broke a promise in 3 of 3 runs before the fix, and in 0 of 1 after it.
