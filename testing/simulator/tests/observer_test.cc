@@ -12,7 +12,7 @@ admin::Outlook look(Cluster& cluster, admin::Observer& observer, const std::stri
   int answered = 0;
   observer.ask_here([&] { ++answered; });
   observer.ask_there([&] { ++answered; });
-  while (answered < 2) cluster.run_for(10ms);
+  EXPECT_TRUE(cluster.world().run_until([&] { return answered == 2; }, 1min));
   return assess(cluster.config(), site, observer.observation());
 }
 
