@@ -7,7 +7,7 @@ served was listed as not served.
 
 **Fix.** `serving` and `unserved_databases` go over every shard of the config.
 
-**Tests.** `Detach.TheSiteDoesNotServeEveryShardWhileTheHostIsDown` and `SourceStatus.CallsANewShardUnprotected…`. Both failed with
-the fix taken out.
+**Tests.** `Detach.TheSiteDoesNotServeEveryShardWhileTheHostIsDown`, which failed with the fix taken out.
+`SourceStatus.CallsANewShardUnprotected…` checks the new shard.
 
 **Cost.** A script that waits for `serving` after a detach now waits for the host.
