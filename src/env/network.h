@@ -73,6 +73,10 @@ class Network {
                                            ChannelOptions options, ChannelEvents events) = 0;
   // Replaces the service's acceptor. With an empty one, callers are closed.
   virtual void listen(const std::string& service, Callback<std::unique_ptr<Channel>> accept) = 0;
+
+  // By this process's key. Any member of the group can check it, at any later time.
+  virtual Result<Bytes> sign(ByteView statement) = 0;
+  virtual Result<Peer> signer_of(ByteView statement, ByteView signature) = 0;
 };
 
 }  // namespace tidemark::env

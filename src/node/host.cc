@@ -42,8 +42,9 @@ void Host::run_on(config::Document document) {
       fitness.set_config_problem(keeper_.problem());
       events_.describe(fitness);
     };
-    node_ =
-        std::make_unique<Node>(env_, config_, name(), Node::Events{describe, events_.make_room});
+    auto has_group_config = [this] { return group::is_accepted(keeper_.edition().version()); };
+    node_ = std::make_unique<Node>(env_, config_, name(),
+                                   Node::Events{describe, events_.make_room, has_group_config});
     return events_.after_change();
   }
   events_.before_change();

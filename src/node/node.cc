@@ -14,6 +14,7 @@
 #include "history/protocol.h"
 #include "wire/members.h"
 #include "wire/record.h"
+#include "wire/warrant.h"
 
 namespace tidemark::node {
 namespace {
@@ -30,6 +31,10 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
       self_(config.nodes.at(name)),
       events_(std::move(events)),
       stored_record_(wire::first_record(config.first_source)),
+      gate_(env, config, name,
+            {[this]() -> const wire::SiteRecord& { return record(); },
+             std::bind_front(&Node::needs_no_proof, this),
+             [this](const wire::SiteRecord& confirmed) { membership_->learn(confirmed); }}),
       admin_(env.network, admin::kService,
              {[](const env::Peer&) { return true; },
               [this](wire::CallerId caller, const admin::proto::Request& request, const Bytes&) {
@@ -54,7 +59,8 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
     membership_ = std::make_unique<site::Membership>(
         env, name, members(), stored_record_,
         site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, fill_report,
-                                 [this] { check_leading(); }});
+                                 [this] { check_leading(); },
+                                 std::bind_front(&EpochGate::judge, &gate_)});
     if (wire::role_of(stored_record_, self_.site) == wire::Role::kStandby) {
       early_timer_ = env.loop.timer([this] { take_early_requests(); });
       early_timer_->set(kLongestWaitForEtcd);
@@ -117,6 +123,18 @@ site::Members Node::members() const {
 
 const wire::SiteRecord& Node::record() const {
   return membership_ ? membership_->record() : stored_record_;
+}
+
+// An empty disk has nothing to lose, and no epoch to compare with.
+bool Node::needs_no_proof(const wire::Epoch& epoch) const {
+  if (!events_.has_group_config() || wire::has_same_terms(record().epoch(), epoch)) return true;
+  bool is_empty = !membership_ || !membership_->is_informed();
+  for (const auto& [name, shard] : shards_) {
+    if (!shard->stored_record().has_epoch()) continue;
+    if (wire::has_same_terms(shard->stored_record().epoch(), epoch)) return true;
+    is_empty = false;
+  }
+  return is_empty;
 }
 
 void Node::learn_epoch(const wire::Epoch& epoch) {
@@ -264,7 +282,8 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   }
   if (membership_) {
     status.set_leader(membership_->leader());
-    status.set_problem(membership_->problem());
+    const std::string doubt = gate_.problem();
+    status.set_problem(doubt.empty() ? membership_->problem() : doubt);
     status.set_has_only_its_disk(membership_->has_only_its_disk());
   }
   if (source_) source_->describe(status);
@@ -324,7 +343,10 @@ void Node::vote(wire::CallerId caller, const admin::proto::Request& request) {
 }
 
 void Node::obey(const admin::proto::Request& order, const std::string& from) {
-  if (order.has_enter()) return learn_epoch(order.enter());
+  if (order.has_enter()) {
+    gate_.vouch_for(order.enter());
+    return learn_epoch(order.enter());
+  }
   if (order.has_skip_rollback()) {
     if (order.skip_rollback() != record().epoch().number()) return;
     for (auto& [name, shard] : shards_) shard->skip_rollback();
@@ -351,6 +373,7 @@ void Node::obey(const admin::proto::Request& order, const std::string& from) {
   if (!rejoined.deposed() || rejoined.epoch().number() != order.rejoin()) return;
   env_.log.info("{} orders site {} to rejoin", from, self_.site);
   rejoined.set_deposed(false);
+  gate_.vouch_for(rejoined.epoch());
   membership_->learn(rejoined);
 }
 

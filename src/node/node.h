@@ -11,6 +11,7 @@
 #include "config/config.h"
 #include "mirror/notebook.h"
 #include "nbd/backend.h"
+#include "node/epoch_gate.h"
 #include "node/shard.h"
 #include "site/membership.h"
 
@@ -20,7 +21,8 @@ class Node : public nbd::Catalog {
  public:
   struct Events {
     std::function<void(admin::proto::Fitness&)> describe;  // Adds what only the host knows.
-    std::function<void()> make_room;  // Its site is about to be promoted, or is.
+    std::function<void()> make_room;         // Its site is about to be promoted, or is.
+    std::function<bool()> has_group_config;  // Until then, nodes may run 0.1.0.
   };
 
   // Opens the stores, which blocks. `config` must outlive it. Destroying it is like a kill.
@@ -56,6 +58,7 @@ class Node : public nbd::Catalog {
   Result<std::shared_ptr<nbd::Export>> open_in_shard(const std::string& name);
   bool is_worth_keeping(const std::string& name) const;  // The client of that export.
   site::Members members() const;
+  bool needs_no_proof(const wire::Epoch& epoch) const;
   void learn_epoch(const wire::Epoch& epoch);
   void on_record();
   void on_leader();
@@ -78,6 +81,7 @@ class Node : public nbd::Catalog {
   Events events_;
   bool is_stopping_ = false;
   wire::SiteRecord stored_record_;
+  EpochGate gate_;
   std::unique_ptr<site::Membership> membership_;   // Null without replication.
   std::optional<admin::Voter> voter_;              // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "os/descriptor.h"
+#include "os/signature.h"
 
 namespace tidemark::os {
 namespace {
@@ -83,6 +84,17 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
     } else {
       services_.erase(service);
     }
+  }
+
+  Result<Bytes> sign(ByteView statement) override {
+    return os::sign(*transport_.identity.context(), statement);
+  }
+
+  Result<env::Peer> signer_of(ByteView statement, ByteView signature) override {
+    const auto signer = os::signer_of(*transport_.identity.context(), statement, signature);
+    TRY(signer);
+    if (signer->group != transport_.group) return fail("it is signed in another group");
+    return env::Peer{signer->name, signer->role == pki::Role::kOperator};
   }
 
  private:

@@ -18,10 +18,11 @@ constexpr Nanos kJoinPatience = 2s;
 }  // namespace
 
 Coordinator::Coordinator(env::Env env, Members members, wire::SiteRecord record,
-                         Callback<> on_isolated)
+                         Callback<> on_isolated, Judge judge)
     : env_(env),
       members_(std::move(members)),
       on_isolated_(std::move(on_isolated)),
+      judge_(std::move(judge)),
       record_(std::move(record)),
       reached_at_(env.clock.steady()),
       read_timer_(env.loop.timer([this] { read(); })),
@@ -43,7 +44,8 @@ void Coordinator::on_report(wire::CallerId caller, proto::Report report) {
   decide_soon();
 }
 
-void Coordinator::learn(const wire::SiteRecord& record) {
+Verdict Coordinator::learn(const wire::SiteRecord& record) {
+  if (const Verdict verdict = judge_(record_, record); verdict != Verdict::kAllowed) return verdict;
   if (record.epoch().number() > record_.epoch().number()) {
     dismissed_until_.clear();
     stragglers_ = {};
@@ -51,6 +53,7 @@ void Coordinator::learn(const wire::SiteRecord& record) {
     note_changes(record);
   }
   if (wire::raise(record_, record) && has_read_) callers_.broadcast(wire::pack(record_));
+  return Verdict::kAllowed;
 }
 
 void Coordinator::note_changes(const wire::SiteRecord& next) {
@@ -180,7 +183,7 @@ bool Coordinator::may_wait_for_newcomers() {
 }
 
 void Coordinator::decide() {
-  if (is_busy_ || !stored_.is_known()) return;
+  if (is_busy_ || !stored_.is_known() || is_stored_in_doubt_) return;
   const wire::SiteRecord next = wanted_record();
   // Reads pass while etcd's space alarm refuses every write, so they alone prove nothing.
   auto note_success = [this] {
@@ -208,7 +211,8 @@ void Coordinator::on_etcd_answer() {
     }
     return;
   }
-  learn(stored_.value());
+  is_stored_in_doubt_ = learn(stored_.value()) == Verdict::kInDoubt;
+  if (is_stored_in_doubt_) return;
   if (!std::exchange(has_read_, true)) callers_.broadcast(wire::pack(record_));
   decide();
 }

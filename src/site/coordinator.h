@@ -26,10 +26,18 @@ struct Members {
   std::vector<wire::Database> databases;
 };
 
+// On a record from another node or from etcd, which may name an epoch that no operator began.
+enum class Verdict { kAllowed, kInDoubt, kRefuted };
+using Judge = std::function<Verdict(const wire::SiteRecord& known, const wire::SiteRecord& news)>;
+inline Verdict allow_all(const wire::SiteRecord&, const wire::SiteRecord&) {
+  return Verdict::kAllowed;
+}
+
 class Coordinator {
  public:
   // `on_isolated`: most nodes have not reached this one for a while. It may not destroy this.
-  Coordinator(env::Env env, Members members, wire::SiteRecord record, Callback<> on_isolated);
+  Coordinator(env::Env env, Members members, wire::SiteRecord record, Callback<> on_isolated,
+              Judge judge = allow_all);
 
   void set_members(Members members);
   // Takes a shard out of the members, and keeps it out for a few seconds.
@@ -48,7 +56,7 @@ class Coordinator {
   };
 
   void on_report(wire::CallerId caller, proto::Report report);
-  void learn(const wire::SiteRecord& record);
+  Verdict learn(const wire::SiteRecord& record);
   void decide_soon();
   void decide();
   wire::SiteRecord wanted_record();
@@ -62,6 +70,7 @@ class Coordinator {
   env::Env env_;
   Members members_;
   Callback<> on_isolated_;
+  Judge judge_;
   wire::SiteRecord record_;
   wire::Register<wire::SiteRecord> stored_{env_.etcd, kRecordKey, wire::kRecordFormat};
   std::map<wire::CallerId, proto::Report> reports_;
@@ -69,6 +78,7 @@ class Coordinator {
   Stragglers stragglers_;
   std::optional<Wait> wait_;  // The last, for a shard that is about to join.
   bool has_read_ = false;     // Until then, this node's record may be stale, and is not announced.
+  bool is_stored_in_doubt_ = false;  // It may be a true promotion, so it is not overwritten.
   bool is_busy_ = false;
   bool is_decision_posted_ = false;
   bool has_failed_ = false;

@@ -76,7 +76,7 @@ void Membership::follow(const std::string& leader) {
   if (leader == node_) {
     env_.log.info("leading site {}", members_.site);
     auto resign = [this] { env_.loop.post(lifetime_.guard([this] { election_.resign(); })); };
-    coordinator_ = std::make_unique<Coordinator>(env_, members_, record_, resign);
+    coordinator_ = std::make_unique<Coordinator>(env_, members_, record_, resign, events_.judge);
   }
   leader_.aim_at(members_.nodes.contains(leader) ? leader : "");
   events_.on_leader();
@@ -85,7 +85,7 @@ void Membership::follow(const std::string& leader) {
 void Membership::on_announcement(const env::Message& message) {
   if (message.head.empty()) return election_.hear_beat(!message.body.empty());
   const auto record = wire::parse_record(message.head);
-  if (!record) return leader_.redial(1s);
+  if (!record || events_.judge(record_, *record) != Verdict::kAllowed) return leader_.redial(1s);
   if (is_frozen_ && record->epoch().number() <= record_.epoch().number()) return;
   is_frozen_ = false;
   const bool is_news = !std::exchange(is_informed_, true);
@@ -93,6 +93,7 @@ void Membership::on_announcement(const env::Message& message) {
 }
 
 void Membership::learn(const wire::SiteRecord& record) {
+  if (events_.judge(record_, record) != Verdict::kAllowed) return;
   if (record.epoch().number() > record_.epoch().number()) is_frozen_ = false;
   if (!wire::raise(record_, record)) return;
   events_.on_record();

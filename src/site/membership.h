@@ -21,6 +21,7 @@ class Membership {
     Callback<> on_leader;
     Callback<proto::Report&> fill_report;  // With the offers, and the shards that serve.
     Callback<> on_beat;  // Optional. Several times a second, while this node leads.
+    Judge judge = allow_all;
   };
 
   // `record` is the highest that the node's own disk holds.

@@ -41,9 +41,11 @@ bool Door::is_partner(wire::CallerId caller) const {
   return peer != config_.nodes.end() && peer->second.site == node_.site && !is_at_source();
 }
 
-Status Door::check_stand_in(const ship::proto::Hello& hello) const {
+Status Door::check_stand_in(wire::CallerId caller, const ship::proto::Hello& hello) const {
   if (!rule_holds("ship-only-your-own")) return {};
-  if (hello.has_layout()) return fail("only {} may ship shard {}", owner(), shard_.name);
+  const std::string& site = config_.nodes.at(callers_.peer(caller).name).site;
+  if (hello.has_layout() || site != events_.epoch().source_site())
+    return fail("only {} may ship shard {}", owner(), shard_.name);
   if (sender_ && !is_sender_a_stand_in_ && env_.clock.steady() - heard_at_ < kOwnersSilence) {
     return std::unexpected(Error{fmt::format("{} still ships it", owner()), EAGAIN});
   }
@@ -120,7 +122,7 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   }
   TRY(wire::check_format("the source's shipping protocol", hello.version(),
                          ship::kProtocolVersion));
-  if (is_stand_in(caller)) TRY(check_stand_in(hello));
+  if (is_stand_in(caller)) TRY(check_stand_in(caller, hello));
   if (hello.has_layout() && !is_partner(caller)) TRY(events_.take_layout(hello.layout()));
   return replica;
 }

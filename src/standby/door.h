@@ -34,7 +34,7 @@ class Door {
   bool is_partner(wire::CallerId caller) const;
   const std::string& owner() const;
   bool is_stand_in(wire::CallerId caller) const;
-  Status check_stand_in(const ship::proto::Hello& hello) const;
+  Status check_stand_in(wire::CallerId caller, const ship::proto::Hello& hello) const;
   void on_request(wire::CallerId caller, ship::proto::ToStandby message, Bytes body);
   Result<Replica*> admit(wire::CallerId caller, const ship::proto::Hello& hello);
   bool vouches_for_image() const;

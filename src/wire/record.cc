@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "wire/pack.h"
+#include "wire/warrant.h"
 
 namespace tidemark::wire {
 namespace {
@@ -123,6 +124,11 @@ bool raise(SiteRecord& record, const SiteRecord& other) {
     new_heir = true;
   }
   return later_cut || higher_floor || new_standby || new_heir;
+}
+
+bool changes_epoch(const SiteRecord& record, const SiteRecord& other) {
+  if (stage(other) == stage(record)) return lacks_heirs_of(record.epoch(), other.epoch());
+  return stage(other) > stage(record) && !has_same_terms(record.epoch(), other.epoch());
 }
 
 bool same(const SiteRecord& a, const SiteRecord& b) {

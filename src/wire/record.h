@@ -31,6 +31,8 @@ bool awaits_rejoin(const SiteRecord& record, const std::string& site);
 
 // Raises `record` to cover `other`. True if it changed.
 bool raise(SiteRecord& record, const SiteRecord& other);
+// Whether that would give it another epoch, or other terms for its own.
+bool changes_epoch(const SiteRecord& record, const SiteRecord& other);
 bool same(const SiteRecord& a, const SiteRecord& b);
 
 // The lowest number of a cut that may still be committed.

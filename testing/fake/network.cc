@@ -48,6 +48,20 @@ void Network::Endpoint::listen(const std::string& service,
   acceptors[service] = std::make_shared<decltype(accept)>(std::move(accept));
 }
 
+Result<Bytes> Network::Endpoint::sign(ByteView statement) {
+  Bytes signature = std::to_string(network.signed_.size());
+  network.signed_[signature] = {Bytes(statement), {process.machine, process.is_operator}};
+  return signature;
+}
+
+Result<env::Peer> Network::Endpoint::signer_of(ByteView statement, ByteView signature) {
+  const auto found = network.signed_.find(Bytes(signature));
+  if (found == network.signed_.end() || found->second.first != statement) {
+    return fail("it is not signed");
+  }
+  return found->second.second;
+}
+
 env::Network& Network::attach(const Process& process) {
   endpoints_.push_back(std::make_unique<Endpoint>(*this, process));
   latest_endpoint_[process.machine] = endpoints_.back().get();

@@ -64,6 +64,8 @@ class Network {
                                           env::ChannelEvents events) override;
     void listen(const std::string& service,
                 Callback<std::unique_ptr<env::Channel>> accept) override;
+    Result<Bytes> sign(ByteView statement) override;
+    Result<env::Peer> signer_of(ByteView statement, ByteView signature) override;
 
     fake::Network& network;
     const Process& process;
@@ -88,7 +90,8 @@ class Network {
   std::set<std::pair<std::string, std::string>> blocks_;
   std::vector<Connection> connections_;
   std::vector<std::unique_ptr<Endpoint>> endpoints_;
-  std::map<std::string, Endpoint*> latest_endpoint_;  // By machine.
+  std::map<std::string, Endpoint*> latest_endpoint_;     // By machine.
+  std::map<Bytes, std::pair<Bytes, env::Peer>> signed_;  // By signature: what, and by whom.
   Process nobody_{.machine = "an unknown node", .site = "", .alive = false};
 };
 

@@ -6,6 +6,8 @@ from expected import shows
 from harness import BIN, run
 
 SCENARIOS = {
+    "AStandbyTakesNoStreamFromAStandInWithoutASeal":
+        "E1: any source node's key can ship the shard of a silent owner, with no seal.",
     "ASourceDiskFromTheLastMomentDoesNotPassAsCurrent":
         "W29: an unmirrored source disk from the last moment passes as current.",
     "ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken":

@@ -26,6 +26,8 @@ class Tunnel final : public env::Network {
                                         env::ChannelOptions options,
                                         env::ChannelEvents events) override;
   void listen(const std::string& service, Callback<std::unique_ptr<env::Channel>> accept) override;
+  Result<Bytes> sign(ByteView) override { return fail("cuts sign nothing"); }
+  Result<env::Peer> signer_of(ByteView, ByteView) override { return fail("cuts sign nothing"); }
 
   // Messages of other services, each second.
   void set_chatter(int messages) { chatter_ = messages; }

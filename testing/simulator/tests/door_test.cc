@@ -47,5 +47,16 @@ TEST(Door, AStandInIsTakenOnceTheOwnerIsSilentButCannotChangeTheVolumes) {
   EXPECT_OK(cluster.catch_up());
 }
 
+TEST(Door, NoNodeOfTheDeposedSiteStandsInAtASecondCopy) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start());
+  ASSERT_OK(cluster.catch_up());
+  ASSERT_OK(cluster.promote("west"));
+  cluster.run_for(2s);
+  cluster.machine("west-0").pause();
+  cluster.run_for(500ms);
+  EXPECT_THAT(refusal_of(cluster, "west-1", false), HasSubstr("only west-0 may ship shard s0"));
+}
+
 }  // namespace
 }  // namespace tidemark::simulator

@@ -1,0 +1,28 @@
+# E1: a node's key could begin an epoch
+
+**How it showed.** Found by reading. With a standby node's key, one `etcdctl put` of a record of epoch 2 promoted the
+standby and fenced the source. A hello or a report with that epoch did the same.
+
+**Cause.** A node took the highest epoch that it heard of, from anyone.
+
+**Fix.** `promote` signs the epoch once the votes are in, and the signature is part of the epoch. Every record that
+would change a node's epoch passes `node::EpochGate`, at the leader too. An epoch with no signature counts if two other
+nodes say that they are in it. A second copy also refuses a stand-in from the deposed site.
+
+**Tests.** `test_warrants.py`, `Warrants.*`, `Signature.*` and `Door.NoNodeOfTheDeposedSiteStandsInAtASecondCopy`.
+With the two checks switched off, the door's test failed, and so did the seven of `Warrants.*` that forge an epoch. The forgery in
+`test_warrants.py` promoted the standby on the build from before.
+
+**Not chosen.**
+- Demanding a signature above the epoch of the group's first config. A source that 0.1.0 deposed can adopt that config
+  just before it hears of the promotion, and would then never be fenced. A replaced authority would strand old disks too.
+- Witnesses alone: a site that is promoted with one node could not fence the source.
+- Always overwriting a doubtful record in etcd: it may be a true promotion that this leader's old disk has missed.
+
+**Cost.** After a promotion the record is about 1 KB larger, in every commit, report and superblock. That was not
+measured. An unsigned epoch that only one node of a larger site knows fences nobody until `promote` is run again.
+
+**Still open.** Any source node can ship the shard of an owner that has been silent for 200 ms. Showing the seal would
+not help, as any node can write one: the neighbours would have to sign the records that they hand over, and the owner
+name them to the standby. That was not built. A node's key can also change the config, and `promote` finishes an
+epoch that a node claims has begun. See docs/security.md.

@@ -1,0 +1,137 @@
+// Only an operator begins an epoch, and nodes pass that on.
+#include <gmock/gmock.h>
+
+#include "admin/orders.h"
+#include "node/tests/group.h"
+#include "ship/protocol.h"
+#include "simulator/expect.h"
+#include "wire/pack.h"
+#include "wire/warrant.h"
+
+namespace tidemark::node {
+namespace {
+
+using testing::HasSubstr;
+
+class Warrants : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(group.start_all());
+    group.world.run_for(2s);
+  }
+
+  wire::Epoch next_epoch() {
+    wire::Epoch epoch;
+    epoch.set_number(2);
+    epoch.set_source_site("west");
+    *epoch.mutable_parent_cut() = group.host("west-0").node().record().committed();
+    return epoch;
+  }
+  void put_in_etcd(const wire::Epoch& epoch) {
+    group.world.etcd("west").put(site::kRecordKey,
+                                 wire::record_entering(epoch, "west").SerializeAsString());
+  }
+  void send(const std::string& from, const std::string& to, const std::string& service,
+            env::Message message) {
+    const auto channel = group.world.machine(from).env().network.connect(
+        to, service, {}, {[](const auto&) {}, [](const auto&) {}});
+    channel->send(std::move(message));
+    group.world.run_for(200ms);
+  }
+  // As 0.1.0 did.
+  void order_unsigned(const std::vector<std::string>& nodes) {
+    admin::proto::Request order;
+    *order.mutable_enter() = next_epoch();
+    for (const std::string& node : nodes) send("console", node, admin::kService, wire::pack(order));
+  }
+  std::uint64_t epoch_of(const std::string& node) {
+    return group.host(node).node().record().epoch().number();
+  }
+  void expect_nothing_changes() {
+    group.world.run_for(10s);
+    for (const auto& [name, node] : group.file.nodes) EXPECT_EQ(epoch_of(name), 1) << name;
+    EXPECT_OK(group.await_commit());
+    EXPECT_EQ(group.failed_writes, 0);
+    EXPECT_THAT(group.look("west").problems, testing::IsEmpty());
+  }
+
+  Group group{1, {.east_nodes = 2, .west_nodes = 2, .shards = 2}};
+};
+
+TEST_F(Warrants, AnUnsignedEpochInEtcdIsOverwritten) {
+  put_in_etcd(next_epoch());
+  expect_nothing_changes();
+}
+
+TEST_F(Warrants, ANodesSignatureDoesNotCount) {
+  wire::Epoch epoch = next_epoch();
+  ASSERT_OK(wire::add_warrant(group.world.machine("west-1").env().network, epoch));
+  put_in_etcd(epoch);
+  expect_nothing_changes();
+}
+
+TEST_F(Warrants, AnOperatorsSignatureCountsOnlyForWhatWasSigned) {
+  wire::Epoch epoch = next_epoch();
+  ASSERT_OK(wire::add_warrant(group.world.machine("console").env().network, epoch));
+  (*epoch.mutable_owners())["s0"] = "west-1";
+  put_in_etcd(epoch);
+  expect_nothing_changes();
+}
+
+TEST_F(Warrants, AHelloBeginsNoEpoch) {
+  ship::proto::ToStandby message;
+  *message.mutable_hello()->mutable_epoch() = next_epoch();
+  send("west-1", "east-0", ship::service_of("s0"), wire::pack(message));
+  send("east-1", "west-0", ship::service_of("s0"), wire::pack(message));
+  expect_nothing_changes();
+}
+
+TEST_F(Warrants, AReportToTheLeaderBeginsNoEpoch) {
+  site::proto::Report report;
+  *report.mutable_record() = wire::record_entering(next_epoch(), "east");
+  send("east-1", group.look("east").leader, site::kService, wire::pack(report));
+  expect_nothing_changes();
+}
+
+TEST_F(Warrants, WhileANodeIsAwayEtcdIsLeftAloneAndStatusSaysWhy) {
+  group.world.machine("east-1").kill();
+  put_in_etcd(next_epoch());
+  group.world.run_for(20s);
+  EXPECT_EQ(wire::parse_record(group.world.etcd("west").get(site::kRecordKey).value)
+                ->epoch()
+                .number(),
+            2);
+  EXPECT_THAT(causes_of(group.look("west")), HasSubstr("does not enter epoch 2"));
+  EXPECT_TRUE(group.look("east").epoch.number() == 1 && epoch_of("west-0") == 1);
+}
+
+TEST_F(Warrants, OneNodePassesASignedEpochOn) {
+  group.world.machine("west-1").kill();
+  group.world.run_for(5s);
+  ASSERT_OK(group.fail_over());
+  group.start("east-0");
+  group.world.run_for(5s);
+  EXPECT_EQ(epoch_of("east-0"), 2);
+}
+
+TEST_F(Warrants, TwoNodesPassAnUnsignedEpochOn) {
+  group.stop_writes();
+  group.world.network().partition("east", "west");
+  group.world.run_for(1s);
+  order_unsigned({"west-0", "west-1"});
+  group.world.network().heal_all();
+  group.world.run_for(5s);
+  EXPECT_EQ(epoch_of("east-0"), 2);
+  EXPECT_EQ(epoch_of("east-1"), 2);
+}
+
+TEST_F(Warrants, OneNodeDoesNot) {
+  group.world.machine("west-1").kill();
+  order_unsigned({"west-0"});
+  group.world.run_for(10s);
+  EXPECT_EQ(epoch_of("east-0"), 1);
+  EXPECT_THAT(causes_of(group.look("east")), HasSubstr("does not enter epoch 2"));
+}
+
+}  // namespace
+}  // namespace tidemark::node

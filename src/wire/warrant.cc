@@ -1,0 +1,40 @@
+#include "wire/warrant.h"
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
+
+namespace tidemark::wire {
+namespace {
+
+Bytes terms_of(Epoch epoch) {
+  epoch.clear_warrant();
+  Bytes bytes;
+  {
+    google::protobuf::io::StringOutputStream stream(&bytes);
+    google::protobuf::io::CodedOutputStream coded(&stream);
+    coded.SetSerializationDeterministic(true);  // Sorts the maps.
+    epoch.SerializeToCodedStream(&coded);
+  }
+  return "epoch\n" + bytes;
+}
+
+}  // namespace
+
+bool has_same_terms(const Epoch& a, const Epoch& b) {
+  return a.number() == b.number() && terms_of(a) == terms_of(b);
+}
+
+Status add_warrant(env::Network& network, Epoch& epoch) {
+  auto signature = network.sign(terms_of(epoch));
+  TRY(signature);
+  epoch.set_warrant(std::move(*signature));
+  return {};
+}
+
+Status check_warrant(env::Network& network, const Epoch& epoch) {
+  const auto signer = network.signer_of(terms_of(epoch), epoch.warrant());
+  TRY(signer);
+  return signer->is_operator ? Status{} : fail("it is signed by {}, no operator", signer->name);
+}
+
+}  // namespace tidemark::wire

@@ -1,0 +1,16 @@
+// An epoch carries the signature of the operator who began it, so that nodes can pass it on.
+#pragma once
+
+#include "env/network.h"
+#include "wire/common.pb.h"
+
+namespace tidemark::wire {
+
+// Whatever their warrants.
+bool has_same_terms(const Epoch& a, const Epoch& b);
+
+Status add_warrant(env::Network& network, Epoch& epoch);
+// Fails unless an operator of the group has signed exactly these terms.
+Status check_warrant(env::Network& network, const Epoch& epoch);
+
+}  // namespace tidemark::wire
