@@ -20,6 +20,7 @@ class KeptFile final : public env::File {
       : disk_(disk), path_(std::move(path)), owner_(owner), file_(std::move(file)) {}
 
   const std::string& path() const { return path_; }
+  Owner owner() const { return owner_; }
   // Looks at the path, or copies one more piece. True while there is more to copy. One thread only.
   Result<bool> keep_up();
 

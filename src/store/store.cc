@@ -137,6 +137,7 @@ class JournaledStore final : public Store, private Host {
   std::size_t prepared_records() const override { return journal_.prepared(); }
   Lsn append_prepared() override {
     const std::size_t count = journal_.prepared();
+    volumes_->note_use();
     journal_.append_prepared();
     for (std::size_t record = 0; record < count; ++record) overlay_.on_append();
     return head();
@@ -278,6 +279,7 @@ class JournaledStore final : public Store, private Host {
 
   Lsn append_change(RecordKind kind, const Extent& extent, Payload payload) {
     CHECK(volumes_->check_holds(extent));
+    volumes_->note_use();
     const Lsn end = journal_.append(kind, extent, payload).end;
     overlay_.on_append();
     return end;

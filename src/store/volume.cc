@@ -211,8 +211,11 @@ Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
     return facts;
   }
   const bool is_damage = facts.state == BlockState::kBad || expected == kSumLost;
-  list_as_bad(block, block + 1, is_damage);
-  if (expected.is_zeroes() && write_raw(range_of(block), {})) {
+  // These checksums may be an old folder's, which is about to be refused, and the file current.
+  const bool spares_file =
+      expected.is_zeroes() && file_->owner() == KeptFile::Owner::kOperator && !tally_->is_in_use;
+  if (!spares_file) list_as_bad(block, block + 1, is_damage);
+  if (expected.is_zeroes() && (spares_file || write_raw(range_of(block), {}))) {
     std::ranges::fill(out, '\0');
     unlist(block, block + 1);
     return judge(block, expected, view_of(out));

@@ -22,7 +22,8 @@ struct BlockTally {
   std::atomic<std::uint64_t> found = 0;
   std::atomic<std::uint64_t> mended = 0;
   std::atomic<std::uint64_t> dirty_bytes = 0;
-  std::atomic<bool> has_news = false;  // For a checkpoint to store.
+  std::atomic<bool> has_news = false;   // For a checkpoint to store.
+  std::atomic<bool> is_in_use = false;  // The store has taken a change since it was opened.
 };
 
 // Whole blocks, or a part of one. Empty `data` stands for zeroes.

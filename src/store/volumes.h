@@ -53,6 +53,7 @@ class Volumes final : public Image {
 
   Table table() const;
   const BlockTally& tally() const { return *tally_; }
+  void note_use() { tally_->is_in_use.store(true, std::memory_order_relaxed); }
   std::optional<std::uint64_t> size(VolumeId volume) const;
   Status check_holds(const Extent& extent) const;
   Result<std::shared_ptr<Volume>> holder_of(const Extent& extent) const;

@@ -55,6 +55,24 @@ class ReadErrors : public testing::Test, public Rig {
   const Extent last{kData, kSize - kBlockBytes, kBlockBytes};
 };
 
+// As when the store's folder is an old one, and its node is about to find that out.
+TEST_F(ReadErrors, AnAdoptedFileKeepsWhatTheStoreKnowsNothingOfUntilThatTakesAWrite) {
+  put("/a", log);
+  put("/b", "");
+  adopt("/a", "/b");
+  restart();
+  ASSERT_TRUE(disk.open("/b", env::OpenMode::kExisting).value()->write(0, data));
+  restart();
+  store->blocks().scrub_now();
+  EXPECT_EQ(read(last), Bytes(kBlockBytes, '\0'));
+  world.run_for(60s);
+  EXPECT_TRUE(read_file("/b", 0, kSize) == data);
+
+  write(kLog, 0, "mail");
+  EXPECT_EQ(read(last), Bytes(kBlockBytes, '\0'));
+  EXPECT_EQ(read_file("/b", last.offset, kBlockBytes), Bytes(kBlockBytes, '\0'));
+}
+
 TEST_F(ReadErrors, WhatIsCutFromAFileWithNoChecksumsYetIsNotZeroes) {
   adopt_both();
   cut_short("/b", kSize - 100);
