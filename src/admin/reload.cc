@@ -119,6 +119,12 @@ class Reload {
       if (!rehearsed_.contains(node)) return fail("{} has stopped answering", node);
       const group::proto::Reply& reply = rehearsed_.at(node);
       if (!reply.objection().empty()) return fail("{} refuses: {}", node, reply.objection());
+      // It would start on its stored config, and write to a file that may have another use by then.
+      for (const std::string& adopter : reply.changes().adopters()) {
+        if (rehearsed_.contains(adopter)) continue;
+        return fail("{} must run to let go of the adopted volume that is removed: start it",
+                    adopter);
+      }
       changes_.insert(reply.changes().changes().begin(), reply.changes().changes().end());
       removals_.insert(reply.changes().removals().begin(), reply.changes().removals().end());
       removed_.volumes.insert(reply.changes().removed_volumes().begin(),

@@ -201,6 +201,18 @@ void add_copies_given_up(const config::Config& running, const config::Config& ne
   }
 }
 
+void add_adopters(const config::Config& running, const config::Config& next,
+                  group::proto::Changes& changes) {
+  for (const auto& [name, shard] : running.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (find_volume(next, name, volume.name) != nullptr) continue;
+      for (const auto& [node, path] : volume.paths) {
+        if (next.nodes.contains(node)) changes.add_adopters(node);
+      }
+    }
+  }
+}
+
 Status check_new_files(env::Disk& disk, const config::Config& running, const config::Config& next,
                        const std::string& node) {
   const config::Node& self = running.nodes.at(node);

@@ -29,6 +29,10 @@ Status check_harmless(const config::Config& running, const config::Config& next,
 void add_copies_given_up(const config::Config& running, const config::Config& next,
                          const wire::SiteRecord& record, group::proto::Changes& changes);
 
+// Notes each node that is to give a file or device back to the operator.
+void add_adopters(const config::Config& running, const config::Config& next,
+                  group::proto::Changes& changes);
+
 // For a node that receives: refuses to adopt a file whose data it would overwrite.
 Status check_new_files(env::Disk& disk, const config::Config& running, const config::Config& next,
                        const std::string& node);

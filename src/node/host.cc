@@ -90,6 +90,7 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
                                             change->removed_volumes.end());
   changes.set_removes_from_a_shard(change->removes_from_a_shard);
   add_copies_given_up(config_, next.config, node_->record(), changes);
+  add_adopters(config_, next.config, changes);
   return Rehearsal{std::move(changes), std::move(*check_room)};
 }
 

@@ -389,6 +389,28 @@ TEST_P(Reload, AMistypedPathDoesNotBecomeAnEmptyVolume) {
   EXPECT_EQ(group.world.machine("east-1").disk().peek("/dev/vg0/mial"), nullptr);
 }
 
+TEST_P(Reload, AnAdoptedVolumeIsNotRemovedWhileItsNodeIsAway) {
+  fake::Disk& disk = group.world.machine("east-1").disk();
+  ASSERT_TRUE(disk.open("/mail", env::OpenMode::kCreate) && disk.sync_folder("/"));
+  config::Volume volume{"mail", kMiB, "mail"};
+  volume.paths["east-1"] = "/mail";
+  volumes("s1").push_back(volume);
+  ASSERT_OK(reload());
+  ASSERT_OK(group.await_protection());
+  group.leave_alone("mail");
+  group.stop("east-1");
+  const config::Config with_it = group.file;
+  volumes("s1").pop_back();
+  const Status outcome = reload(true);
+  EXPECT_THAT(outcome ? "" : outcome.error().message, HasSubstr("east-1 must run"));
+
+  const config::Config without_it = std::exchange(group.file, with_it);
+  group.start("east-1");
+  group.world.run_for(3s);
+  group.file = without_it;
+  EXPECT_OK(reload(true));
+}
+
 TEST_P(Reload, ANodeKeepsServingIfEtcdIsAway) {
   group.world.etcd("east").faults().down = true;
   group.file.cut_period *= 2;
