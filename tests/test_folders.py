@@ -41,11 +41,14 @@ def test_a_trials_folder_is_refused_though_all_its_names_fit(make_lab):
         start_refused(lab, node, "with another authority")
         assert (folder / "shards/mbx000/superblock").read_bytes() == superblock
 
-        # This is what the group's own folder looks like once its authority is replaced.
-        shutil.copy(folder / "owner", lab.scratch / node)
+        (folder / "owner").unlink()  # As when only `shards` is the trial's disk.
+        start_refused(lab, node, "shards is the folder of another group")
+
+        # As after the authority is replaced.
         shutil.rmtree(folder)
         (lab.scratch / node).rename(folder)
         (folder / "owner").unlink()
+        (folder / "shards/.owner").unlink()
         lab.start(node)
     lab.wait_until_replicated()
 

@@ -16,7 +16,8 @@ constexpr std::size_t kPeersInEachSite = 4;
 
 bool has_shards(env::Disk& disk, const Seat& seat) {
   const auto shards = disk.list(seat.self().data_dir + "/shards");
-  return shards && !shards->empty();
+  return shards &&
+         std::ranges::any_of(*shards, [](const auto& name) { return !name.starts_with('.'); });
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "env/whole_file.h"
@@ -14,29 +15,31 @@ namespace {
 
 constexpr std::uint64_t kMostBytes = 64 * kKiB;
 
-std::string path_of(const config::Node& node) { return node.data_dir + "/owner"; }
+// The second is for shards that are on a disk of their own.
+std::array<std::string, 2> paths_of(const config::Node& node) {
+  return {node.data_dir + "/owner", node.data_dir + "/shards/.owner"};
+}
 
 std::string first_line(const config::Config& config, const config::Node& node) {
   return fmt::format("node {} of group {}", node.name, config.group);
 }
 
 // Empty if there is none.
-Result<Bytes> read_stamp(const config::Node& node) {
+Result<Bytes> read_stamp(const std::string& path) {
   os::Disk disk;
-  const auto text = env::read_file(disk, path_of(node), kMostBytes);
+  const auto text = env::read_file(disk, path, kMostBytes);
   return text || text.error().code != ENOENT ? text : Bytes{};
 }
 
-}  // namespace
-
-Status check_stamp(const config::Config& config, const config::Node& node) {
-  const auto text = read_stamp(node);
+Status check_one(const config::Config& config, const config::Node& node, const std::string& path) {
+  const auto text = read_stamp(path);
   TRY(text);
   if (text->empty()) return {};
+  const std::string folder = path.substr(0, path.rfind('/'));
   const std::string owner = text->substr(0, text->find('\n'));
   if (owner != first_line(config, node)) {
-    return fail("{} is the folder of {:?}: give {} its own folder, or an empty one", node.data_dir,
-                owner, node.name);
+    return fail("{} is the folder of {:?}: give {} its own folder, or an empty one", folder, owner,
+                node.name);
   }
   const auto keys = pki::authority_fingerprints(config.tls_dir);
   TRY(keys);
@@ -44,7 +47,14 @@ Status check_stamp(const config::Config& config, const config::Node& node) {
   return fail(
       "{} is the folder of another group of this name, with another authority: give {} its own "
       "folder, or an empty one. Only if you have replaced this group's authority, delete {}",
-      node.data_dir, node.name, path_of(node));
+      folder, node.name, fmt::join(paths_of(node), " and "));
+}
+
+}  // namespace
+
+Status check_stamp(const config::Config& config, const config::Node& node) {
+  for (const std::string& path : paths_of(node)) TRY(check_one(config, node, path));
+  return {};
 }
 
 Status stamp(const config::Config& config, const config::Node& node) {
@@ -52,9 +62,12 @@ Status stamp(const config::Config& config, const config::Node& node) {
   TRY(keys);
   const std::string text =
       fmt::format("{}\n{}\n", first_line(config, node), fmt::join(*keys, "\n"));
-  if (read_stamp(node).value_or("") == text) return {};
   os::Disk disk;
-  return env::replace_file(disk, path_of(node), text);
+  TRY(disk.make_folders(node.data_dir + "/shards"));
+  for (const std::string& path : paths_of(node)) {
+    if (read_stamp(path).value_or("") != text) TRY(env::replace_file(disk, path, text));
+  }
+  return {};
 }
 
 }  // namespace tidemark::setup
