@@ -177,6 +177,27 @@ def test_rejoin_sets_aside_by_itself_and_keeps_the_old_image_until_it_commits(la
     assert set_aside(lab, "west-0", 2, "db000.data") == wests
 
 
+def test_the_image_from_before_a_rejoin_needs_no_shard_that_was_added_since(lab):
+    lab.up(volume_size="16MiB")
+    lab.connect("east", "db000.data").pwrite(b"east", 0)
+    lab.wait_until_replicated()
+    lab.kill("east")
+    lab.promote()
+    lab.config.write_text(lab.config.read_text() + """
+[shards.later]
+home = { east = "east-0", west = "west-0" }
+volumes = [{ name = "box", size = "4MiB" }]
+""")
+    lab.tidemark("reload", site="west")
+    lab.start("east")
+    lab.wait_for_status("east", state="fenced")
+    wait_until(lambda: all("runs on the group's config 2" in lab.log(node)
+                           for node in ("east-0", "east-1")), "east to take the config")
+    lab.kill("west")
+    lab.promote("east", image="before-rejoin")
+    assert lab.connect("east", "db000.data").pread(4, 0) == b"east"
+
+
 def test_a_disaster_during_the_first_copy_of_an_adopted_volume_loses_none_of_it(lab):
     lab.up(volume_size="16MiB")
     content, adopted = os.urandom(64 * MIB), lab.dir / "mail.raw"

@@ -9,7 +9,10 @@ had no whole image anywhere.
 **Cause.** A rejoined site began with the members of the promoted cut, which lacked the shard that had been left behind.
 So its first commit went without that shard, and ended the others' images from before the rejoin.
 
-**Fix.** A standby's members begin as all shards of the config.
+**Fix.** A standby's members begin as all shards that there were at the promotion.
+
+**What failed.** The first fix took all shards of the config. The tester of that fix then added a shard at the promoted site, and
+`--image before-rejoin` was refused, since the new shard had no such image. `test_the_image_from_before_a_rejoin_needs_no_shard_that_was_added_since` shows it.
 
 **Test.** `test_a_rejoin_keeps_the_old_image_until_a_shard_that_was_left_behind_has_crossed_too` was refused that image without the fix.
 

@@ -104,8 +104,11 @@ wire::SiteRecord Coordinator::wanted_record() {
   if (role == wire::Role::kDeposed) return next;
   if (next.members().version() == 0) {
     for (const std::string& shard : members_.shards) {
-      // A standby's first commit ends its image from before a rejoin, so it needs every shard.
-      if (role == wire::Role::kStandby || wire::is_member(record_, shard)) {
+      // A standby's first commit ends its image from before a rejoin, so it needs every shard of
+      // that image, also one that the promoted cut left out.
+      const bool is_of_old_image =
+          role == wire::Role::kStandby && record_.epoch().owners().contains(shard);
+      if (is_of_old_image || wire::is_member(record_, shard)) {
         add_member(next, wire::shard_id(shard));
       }
     }
