@@ -58,11 +58,10 @@ def lose_disk(lab: Lab, node: str, disk: str) -> None:
 def flip_bit_in_journal(lab: Lab, node: str, content: bytes) -> None:
     """In its ring, where a start puts the records, and where nothing can mend them."""
     path = lab.dir / "data" / node / "shards" / "mbx000" / "journal"
-    superblock = path.with_name("superblock")
-    before = superblock.read_bytes()
+    before = lab.log(node).count("epoch 1: site")  # A node says this once its stores are open.
     lab.start(node)
     # Until recovery has stored a new key, the log of syncs could still mend the ring.
-    wait_until(lambda: superblock.read_bytes() != before, "recovery")
+    wait_until(lambda: lab.log(node).count("epoch 1: site") > before, "recovery")
     assert content in path.read_bytes()[:path.stat().st_size >> 20 << 20]
     lab.stop(node)
     with open(path, "r+b") as journal:
