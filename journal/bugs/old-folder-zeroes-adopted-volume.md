@@ -7,7 +7,7 @@ should. With the right folder back, 60 of 64 answered writes read as errors for 
 
 **Fix.** Until a store has taken a write, it reads such a block of an adopted volume as zeroes, and leaves the file alone.
 
-**Test.** `ReadErrors.AnAdoptedFileKeepsWhatTheStoreKnowsNothingOfUntilThatTakesAWrite`.
+**Test.** `ReadErrors.AnAdoptedFileKeepsWhatTheStoreKnowsNothingOfUntilThatTakesAWrite` failed without the fix.
 
 **Not chosen.** Holding the applier until the disk is cleared: a homecoming needs room in the journal before that.
 

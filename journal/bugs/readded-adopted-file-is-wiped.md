@@ -8,7 +8,7 @@ volume gone.
 
 **Fix.** `reload` does not remove an adopted volume while its node is away, unless the node is removed too.
 
-**Test.** `Reload.AnAdoptedVolumeIsNotRemovedWhileItsNodeIsAway`.
+**Test.** `Reload.AnAdoptedVolumeIsNotRemovedWhileItsNodeIsAway` failed without the fix.
 
 **Not chosen.** Fresh checksums for a name that comes back: the node writes to the file before it hears of either reload.
 

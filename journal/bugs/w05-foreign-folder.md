@@ -15,5 +15,6 @@ fenced the source with only a trial's `shards` folder, so that has a stamp as we
 whoever told it first.
 
 **Cost.** After the authority is replaced, both files must be deleted on each node. A folder of 0.1.0 has no stamp,
-so it is taken at its first start, whoever made it. Not caught: a trial with the same authority and names, and a
+so it is taken at its first start, whoever made it. If that was a promoted trial, the node serves the trial's data,
+though the other nodes no longer follow it: see `test_a_trials_folder_with_no_stamp_is_not_served`. Not caught: a trial with the same authority and names, and a
 single shard's folder that is copied into a stamped one.

@@ -13,6 +13,8 @@ overwrites, in `salvage/lost-disk-TIME`, by the observer that a rejoin uses.
 
 **Tests.** `test_overwriting.py`: `test_a_restore_leaves_an_adopted_volume_that_the_standby_lacks` and
 `test_a_restore_sets_aside_what_only_the_old_disk_had`. Both failed without the fix.
+The plan also took a stopped standby copy for one with no image. It now refuses, as for a silent one (`StoppedCopy.*`,
+which was not run without the fix).
 
 **Not chosen.** Never pulling an unsound volume: onto an empty disk, the standby's part is all there is.
 

@@ -13,7 +13,7 @@ lost too, as does one that slept through the last epoch. Such a disk exports not
 The verdict may be wrong, and the disk may have writes of its own, so `salvage` still gathers what it holds, as
 `SHARD.lost-disk`, and exits 1.
 
-**Tests.** `test_lost_disks.py`. Each failed without the fix.
+**Tests.** `test_lost_disks.py`. All failed without the fix, but for an emptied disk that starts only after the promotion.
 
 **Cost.** After a restart, a fenced node's exports wait for one answer or failure of etcd. One new field in the
 state, and one in the salvage's reply. An old disk that comes back only after the promotion, while its site's etcd
