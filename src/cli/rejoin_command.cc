@@ -28,21 +28,22 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
         "back, or if it is lost, run `tidemark promote --site {1} --image before-rejoin`{2}",
         source, status.site, causes_of(live));
   }
+  const auto databases = rejoin::databases_to_carry_back(session.config(), deposed, promoted);
+  TRY(databases);
   fmt::print(
       "Rejoining gives site {0} the data of {1}. Each node first sets aside what {0} acknowledged "
       "after cut {2}, in DATA_DIR/shards/SHARD/salvage.\n",
       status.site, source, (epoch.has_back_to() ? epoch.back_to() : epoch.parent_cut()).number());
-  const auto databases = rejoin::databases_to_carry_back(session.config(), deposed, promoted);
-  if (!databases.empty()) {
+  if (!databases->empty()) {
     fmt::print(
         "Site {} withholds these databases, and {} has them whole, so they are first carried "
         "back: {}. `tidemark attach` then serves them.\n",
-        source, status.site, fmt::join(databases, ", "));
+        source, status.site, fmt::join(*databases, ", "));
   }
   std::fflush(stdout);
   if (!yes) return fail("nothing was changed: add --yes to rejoin");
   return rejoin::carry_back(session.env(), session.waiter(), session.config(),
-                            summarize(session.config(), status.site, deposed), live, databases,
+                            summarize(session.config(), status.site, deposed), live, *databases,
                             rate);
 }
 

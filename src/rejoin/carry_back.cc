@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "restore/pull.h"
+#include "wire/members.h"
 
 namespace tidemark::rejoin {
 namespace {
@@ -23,16 +24,38 @@ struct Part {
   restore::Pull pull;
 };
 
-std::set<std::string> returnable_volumes(const admin::Answers& answers, ShardStatus::Phase phase) {
-  std::set<std::string> volumes;
+// What one site says of the volumes that may be carried back.
+struct Account {
+  std::set<std::string> returnable;
+  std::set<std::string> pending;
+  std::set<std::string> undecided;  // Those of shards that may yet have something to say.
+};
+
+Account account_of(const config::Config& config, const std::string& site,
+                   const admin::Answers& answers, ShardStatus::Phase phase) {
+  Account account;
+  std::set<std::string> heard_nodes;
+  std::set<std::string> ready;
+  std::set<std::string> starting;
   for (const auto& [node, answer] : answers.nodes) {
     if (answer.record().epoch().number() != answers.highest.epoch().number()) continue;
+    heard_nodes.insert(node);
     for (const ShardStatus& shard : answer.shards()) {
+      if (shard.phase() == ShardStatus::STARTING) starting.insert(shard.name());
       if (shard.phase() != phase) continue;
-      volumes.insert(shard.returnable_volumes().begin(), shard.returnable_volumes().end());
+      ready.insert(shard.name());
+      account.returnable.insert(shard.returnable_volumes().begin(),
+                                shard.returnable_volumes().end());
+      account.pending.insert(shard.pending_volumes().begin(), shard.pending_volumes().end());
     }
   }
-  return volumes;
+  for (const auto& [name, shard] : config.shards) {
+    auto is_heard = [&](const std::string& node) { return heard_nodes.contains(node); };
+    const bool are_all_heard = std::ranges::all_of(config.copies_of(shard, site), is_heard);
+    if (ready.contains(name) || (are_all_heard && !starting.contains(name))) continue;
+    account.undecided.merge(admin::volumes_of(config, {name}));
+  }
+  return account;
 }
 
 template <typename Start>
@@ -49,25 +72,52 @@ Status wait_for(const admin::Desk::Await& await, Start start) {
 
 }  // namespace
 
-std::vector<std::string> databases_to_carry_back(const config::Config& config,
-                                                 const admin::Answers& deposed,
-                                                 const admin::Answers& promoted) {
+Result<std::vector<std::string>> databases_to_carry_back(const config::Config& config,
+                                                         const admin::Answers& deposed,
+                                                         const admin::Answers& promoted) {
+  std::vector<std::string> databases;
   const wire::Epoch& epoch = promoted.highest.epoch();
   // After going back in time, the deposed site's later content is what was not wanted.
-  if (epoch.number() != deposed.highest.epoch().number() || epoch.has_back_to()) return {};
-  const std::set<std::string> whole = returnable_volumes(deposed, ShardStatus::FENCED);
-  const std::set<std::string> withheld = returnable_volumes(promoted, ShardStatus::SERVING);
-  std::set<std::string> others;
+  if (epoch.number() != deposed.highest.epoch().number() || epoch.has_back_to()) return databases;
+  const std::string& source = epoch.source_site();
+  const std::string& old_site = config.other_site(source);
+  const Account whole = account_of(config, old_site, deposed, ShardStatus::FENCED);
+  const Account withheld = account_of(config, source, promoted, ShardStatus::SERVING);
+  std::map<std::string, std::vector<std::string>> volumes_of;  // By database.
   for (const auto& [name, shard] : config.shards) {
     for (const config::Volume& volume : shard.volumes) {
-      if (!whole.contains(volume.name) || !withheld.contains(volume.name)) {
-        others.insert(volume.name);
-      }
+      volumes_of[volume.database].push_back(volume.name);
     }
   }
-  std::vector<std::string> databases;
-  std::ranges::set_difference(admin::databases_with(config, withheld),
-                              admin::databases_with(config, others), std::back_inserter(databases));
+  for (const auto& [database, volumes] : volumes_of) {
+    auto count_in = [&volumes](const std::set<std::string>& names) -> std::size_t {
+      return std::ranges::count_if(volumes, [&](const auto& one) { return names.contains(one); });
+    };
+    auto may_be_withheld = [&](const std::string& volume) {
+      return withheld.returnable.contains(volume) ||
+             (wire::withholds(epoch, volume) &&
+              (withheld.undecided.contains(volume) || withheld.pending.contains(volume)));
+    };
+    if (std::ranges::none_of(volumes, may_be_withheld) ||
+        count_in(whole.returnable) + count_in(whole.undecided) < volumes.size()) {
+      continue;
+    }
+    if (count_in(whole.undecided) + count_in(withheld.undecided) > 0) {
+      return fail(
+          "nothing was changed: database {} may have to be carried back, and a node of {} that has "
+          "it is away or starting. Start it, on an empty disk if need be, and run this again",
+          database, count_in(whole.undecided) > 0 ? old_site : source);
+    }
+    if (count_in(withheld.returnable) < volumes.size() || count_in(withheld.pending) > 0) {
+      return fail(
+          "nothing was changed: database {0} must be carried back, and {1} does not withhold all "
+          "of "
+          "it at its present size. Mend {1} and run `tidemark reload`, or give that up with "
+          "`tidemark attach`",
+          database, source);
+    }
+    databases.push_back(database);
+  }
   return databases;
 }
 
@@ -101,7 +151,10 @@ Status carry_back(env::Env env, const admin::Desk::Await& await, const config::C
     begin.set_epoch(promoted.epoch.number());
     begin.set_only_if_unattached(true);
     part.pull.announce_in(begin);
-    for (const config::Volume& volume : part.volumes) begin.add_volumes(volume.name);
+    for (const config::Volume& volume : part.volumes) {
+      begin.add_volumes(volume.name);
+      (*begin.mutable_sizes())[volume.name] = volume.size;
+    }
     TRY(wait_for(await, [&](const auto& done) { part.line.ask(order, {}, done); }));
   }
   for (Part& part : parts) TRY(wait_for(await, [&](const auto& done) { part.pull.run(done); }));

@@ -7,9 +7,10 @@
 namespace tidemark::rejoin {
 
 // Those that `promoted` has withheld ever since its promotion, and that `deposed` has whole.
-std::vector<std::string> databases_to_carry_back(const config::Config& config,
-                                                 const admin::Answers& deposed,
-                                                 const admin::Answers& promoted);
+// Fails if a node that is away could add one, or if the promoted site lacks room for one.
+Result<std::vector<std::string>> databases_to_carry_back(const config::Config& config,
+                                                         const admin::Answers& deposed,
+                                                         const admin::Answers& promoted);
 
 // Moves only the blocks that differ, at up to `rate` bytes a second. The volumes stay withheld.
 // Safe to repeat. Blocks.

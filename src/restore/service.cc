@@ -89,6 +89,10 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
   for (const config::Volume& volume : shard_.volumes) {
     if (std::ranges::count(order.volumes(), volume.name) > 0)
       volumes.insert(volume_id(volume.name));
+    const auto size = order.sizes().find(volume.name);
+    if (size != order.sizes().end() && size->second > volume.size) {
+      return fail("volume {} is smaller here: run `tidemark reload`, and this again", volume.name);
+    }
   }
   if (volumes.empty() || std::ssize(volumes) != order.volumes_size() ||
       (order.is_lost() && volumes.size() != shard_.volumes.size())) {

@@ -217,9 +217,11 @@ class HalfCopied : public Rejoin {
     cluster.run_for(3s);
   }
   const Part& part() { return cluster.hosts().parts().at("new"); }
-  std::vector<std::string> returnable() {
+  std::vector<std::string> returnable() {  // Or the refusal.
     admin::Desk desk = cluster.desk();
-    return databases_to_carry_back(cluster.config(), desk.ask("east"), desk.ask("west"));
+    const auto found =
+        databases_to_carry_back(cluster.config(), desk.ask("east"), desk.ask("west"));
+    return found ? *found : std::vector{found.error().message};
   }
   void rejoin() {
     ASSERT_OK(cluster.rejoin("east"));
@@ -285,6 +287,20 @@ TEST_F(HalfCopied, IsNotSaidToBeAttachedWhileItsNodeIsAway) {
   cluster.machine("west-0").kill();
   admin::Desk desk = cluster.desk();
   EXPECT_FALSE(admin::attach(desk, "west", {}, true));
+}
+
+TEST_F(HalfCopied, IsNotPassedOverWhileANodeThatHasItIsAway) {
+  for (const char* node : {"west-0", "east-0"}) {
+    cluster.machine(node).kill();
+    EXPECT_THAT(returnable(), ElementsAre(testing::HasSubstr("is away or starting"))) << node;
+    cluster.hosts().start(node);
+    cluster.run_for(8s);
+  }
+  EXPECT_THAT(returnable(), ElementsAre("new"));
+  cluster.hosts().wipe("east-0");
+  cluster.hosts().start("east-0");
+  cluster.run_for(8s);
+  EXPECT_THAT(returnable(), ElementsAre());
 }
 
 // an-opening-copy-keeps-its-word
