@@ -1,9 +1,22 @@
-"""What a rejoin carries back to the promoted site."""
+"""What a rejoin does with a volume that has grown since the promoted cut."""
 
 import nbd
 
+from drills import next_point
 from harness import Lab, wait_until
 from test_two_images import await_newest_image
+
+
+def grow(lab: Lab) -> None:
+    entry = 'name = "db001.data"\nsize = '
+    lab.config.write_text(lab.config.read_text().replace(f'{entry}"4MiB"', f'{entry}"8MiB"'))
+    lab.tidemark("reload", site="east")
+
+
+def return_east(lab: Lab) -> None:
+    lab.link("up")
+    lab.start("east")
+    lab.wait_for_status("east", state="fenced")
 
 
 def grown_volume(lab: Lab) -> nbd.NBD:
@@ -19,17 +32,13 @@ def test_a_database_that_has_grown_is_carried_back_whole(lab: Lab) -> None:
     lab.up(volume_size="4MiB", set="replication.mirrors=off")
     lab.kill("east-1")
     await_newest_image(lab)
-    entry = 'name = "db001.data"\nsize = '
-    lab.config.write_text(lab.config.read_text().replace(f'{entry}"4MiB"', f'{entry}"8MiB"'))
-    lab.tidemark("reload", site="east")
+    grow(lab)
     lab.isolate_source()
     lab.start("east-1")
     wait_until(lambda: grown_volume(lab), "the growth").pwrite(b"mail", 6 << 20)
     lab.kill("east")
     lab.promote(image="newest")
-    lab.link("up")
-    lab.start("east")
-    lab.wait_for_status("east", state="fenced")
+    return_east(lab)
 
     refused = lab.tidemark("rejoin", site="east", yes=True, no_wait=True, check=False)
     assert refused.returncode == 1 and "tidemark reload" in refused.stderr
@@ -37,3 +46,17 @@ def test_a_database_that_has_grown_is_carried_back_whole(lab: Lab) -> None:
     lab.tidemark("rejoin", site="east", yes=True, no_wait=True)
     lab.tidemark("attach", site="west", yes=True)
     assert lab.connect("west", "db001.data").pread(4, 6 << 20) == b"mail"
+
+
+def test_a_grown_part_that_the_promoted_site_lacks_is_set_aside(lab: Lab) -> None:
+    lab.up(volume_size="4MiB", set=["history.window=4min", "history.interval=500ms"])
+    before = next_point(lab)
+    lab.isolate_source()
+    grow(lab)
+    wait_until(lambda: grown_volume(lab), "the growth").pwrite(b"mail", 6 << 20)
+    lab.kill("east")
+    lab.promote(at=before)
+    return_east(lab)
+    lab.tidemark("rejoin", site="east", yes=True)
+    kept = lab.dir / "data/east-1/shards/mbx001/salvage/epoch-1/db001.data.changes"
+    wait_until(lambda: kept.exists() and kept.read_bytes()[6 << 20:].startswith(b"mail"), "it")
