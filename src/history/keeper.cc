@@ -247,13 +247,14 @@ void Keeper::end_drill(const Error& reason) {
   std::exchange(drill_, nullptr)->snapshot().end({"the drill has ended: " + reason.message, EIO});
 }
 
-// False if there were none.
-bool Keeper::end_views(const Error& reason) {
+// False if there were none. A command's view that takes less than `spared_below` goes on.
+bool Keeper::end_views(const Error& reason, std::uint64_t spared_below) {
   bool had_any = drill_ != nullptr || (last_commit_ && last_commit_->has_view());
   if (last_commit_) last_commit_->end_view(reason);
   end_drill(reason);
   for (auto& [id, caller] : callers_) {
     if (!caller.snapshot || !caller.snapshot->health()) continue;
+    if (caller.snapshot->used_bytes() < spared_below) continue;
     had_any = true;
     caller.snapshot->end(reason);
   }
@@ -282,7 +283,9 @@ void Keeper::yield_to_replication() {
   const std::uint64_t free = env_.disk.free_bytes(folder_).value_or(UINT64_MAX);
   if (store_.space_wanted() != 0 || free < kJournalsKeptFree * capacity) {
     const std::string reason = "the disk is nearly full, and replication comes first";
-    if (!end_views({reason, ENOSPC}) && has_history) window_->give_up_oldest(reason);
+    // A restore's view of a shard that stands still takes nothing, so ending it frees nothing.
+    const std::uint64_t spared = store_.space_wanted() != 0 ? 1 : std::max<std::uint64_t>(free, 1);
+    if (!end_views({reason, ENOSPC}, spared) && has_history) window_->give_up_oldest(reason);
     return;
   }
   // A source may apply whatever is durable; a standby, what is committed.

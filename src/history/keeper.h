@@ -107,7 +107,7 @@ class Keeper {
   void rewrite(std::function<Status(store::Image&)> work, Callback<Status> done);
 
   void end_drill(const Error& reason);
-  bool end_views(const Error& reason);
+  bool end_views(const Error& reason, std::uint64_t spared_below = 0);
   void watch();
   void yield_to_replication();
 

@@ -120,6 +120,19 @@ TEST(Lossless, AnOldDiskGetsOnlyWhatDiffers) {
   expect_nothing_is_lost(rig);
 }
 
+TEST(Lossless, NeedsNoRoomAtTheStandby) {
+  Rig rig(2, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  ASSERT_OK(rig.cluster().catch_up());
+  rig.lose_disk("east-1");
+  for (const std::string& node : rig.cluster().config().nodes_of("west")) {
+    fake::Disk& disk = rig.cluster().machine(node).disk();
+    disk.faults().capacity = disk.bytes_used() + 3 * rig.cluster().config().journal_size;
+  }
+  rig.cluster().network().between_sites().bytes_per_second = 100 * kKiB;
+  EXPECT_OK(rig.restore(false));
+}
+
 TEST(Lossless, TheDataGoesFromNodeToNode) {
   std::uint64_t by_the_operator = 0;
   Rig rig(2, Mirrors::kOn);
