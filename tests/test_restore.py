@@ -68,6 +68,8 @@ def test_without_a_takeover_whole_databases_go_back_and_only_with_yes(lab):
         assert refused.returncode == 1 and "add --yes" in refused.stderr, refused.stderr
         return refused.stdout
     assert f"These databases go back: {', '.join(databases)}." in wait_until(shown, "the plan")
+    (staying,) = {volume.split(".")[0] for volume in volumes} - set(databases)
+    assert f"keep any write that depended on a lost one: {staying}." in shown()
     assert clients[partner].pread(4096, 0) == b"n" * 4096
 
     restore(lab, yes=True)

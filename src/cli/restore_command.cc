@@ -34,6 +34,9 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
   } else {
     fmt::print("Shard {} on {} is rebuilt from {}. It goes back to {}, since {}.\n", shard.shard,
                shard.node, shard.copy, describe_image(shard, now), shard.loses_because);
+    if (!shard.is_in_step && !shard.has_heard_every_copy) {
+      fmt::print("Its other copy is silent, and may have a later image: start that if you can.\n");
+    }
     if (shard.last_lag) {
       fmt::print(
           "That loses at most the last {} of writes before {} last heard from it, and every write "
@@ -60,7 +63,23 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
              fmt::join(shard.kept, ", "));
 }
 
-void describe(const restore::Plan& plan, Nanos now) {
+void say_what_stays(const config::Config& config, const restore::Plan& plan) {
+  auto loses_writes = [](const auto& shard) { return !shard.loses_because.empty(); };
+  if (std::ranges::none_of(plan.shards, loses_writes)) return;
+  std::set<std::string> staying;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (!plan.databases.contains(volume.database)) staying.insert(volume.database);
+    }
+  }
+  if (staying.empty()) return;
+  fmt::print(
+      "These databases do not go back, and keep any write that depended on a lost one: {}. To have "
+      "all at one moment, promote the standby's whole image instead.\n",
+      admin::name_a_few({staying.begin(), staying.end()}));
+}
+
+void describe(const config::Config& config, const restore::Plan& plan, Nanos now) {
   for (const restore::ShardPlan& shard : plan.shards) describe(shard, now);
   for (const restore::Abandoned& left : plan.abandoned) {
     fmt::print(
@@ -74,6 +93,7 @@ void describe(const restore::Plan& plan, Nanos now) {
         "good. Stop their engines first.\n",
         fmt::join(plan.databases, ", "));
   }
+  say_what_stays(config, plan);
   std::fflush(stdout);
 }
 
@@ -103,7 +123,7 @@ Status restore_shards(Session& session, const RestoreOptions& options) {
                config::format_size(progress.moved_bytes));
   };
   auto confirm = [&](const restore::Plan& plan) -> Status {
-    describe(plan, session.env().clock.wall());
+    describe(session.config(), plan, session.env().clock.wall());
     if (!may_go_on(plan, options)) return fail("nothing was changed: add --yes to restore");
     has_begun = true;
     withholds = plan.withholds();

@@ -80,7 +80,12 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
         "the copy of {} on {} is stopped or starting, and may have a later image: see to it first",
         shard, silent->first);
   }
-  if (best == nullptr || !(best->is_in_step() || best->has_whole())) TRY(have_all_answered);
+  // The committed cut has a later image of a member than any copy that lacks it.
+  const bool is_surely_older =
+      best != nullptr && !best->is_outsider() && facts.standing.phase() == Standing::LOST;
+  if (best == nullptr || !(best->is_in_step() || (best->has_whole() && !is_surely_older))) {
+    TRY(have_all_answered);
+  }
   plan.has_heard_every_copy = have_all_answered.has_value();
   for (const auto& [node, state] : plan.is_second_copy ? facts.second_copies : facts.copies) {
     if (best == nullptr || !state || node == plan.copy) continue;

@@ -39,6 +39,14 @@ TEST_F(StoppedCopy, MayHaveALaterImageThanOneThatIsBehind) {
   EXPECT_EQ(copy_or_refusal(), "west-1");
 }
 
+TEST_F(StoppedCopy, HasALaterImageOfAMemberThanOneWithOnlyTheWholeImage) {
+  lost.copies = {{"west-0", State{}}, {"west-1", with_image(5)}};
+  lost.copies["west-1"]->mutable_whole()->mutable_cut()->set_number(5);
+  EXPECT_THAT(copy_or_refusal(), HasSubstr("west-0 is stopped or starting"));
+  lost.copies["west-1"]->set_is_outsider(true);
+  EXPECT_EQ(copy_or_refusal(), "west-1");
+}
+
 TEST_F(StoppedCopy, MayHaveALaterImageThanTheSecondCopy) {
   lost.copies = {{"west-0", State{}}};
   lost.second_copies = {{"east-1", with_image(5)}};
