@@ -180,6 +180,12 @@ mirror::proto::Note Clearance::note_of(Lsn lsn) const {
   return note;
 }
 
+bool Clearance::has_started_unheard() const {
+  auto has_answered = [](const auto& copy) { return copy.word >= mirror::Word::kNothing; };
+  return options_.past != Past::kJustPromoted && !options_.has_run_all_along &&
+         std::ranges::none_of(copies_.statements(), has_answered);
+}
+
 std::string Clearance::problem() const {
   const std::string& etcd_problem =
       stage_ == Stage::kHome && homecoming_ ? homecoming_->etcd_problem() : etcd_.problem();

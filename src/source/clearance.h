@@ -54,6 +54,7 @@ class Clearance {
   void accuse(const std::string& who);  // They have met a position that the disk lacks.
   void note_the_end() { etcd_.note_the_end(); }
   std::string problem() const;
+  bool has_started_unheard() const;  // By any node of the other site.
 
  private:
   enum class Stage { kHearing, kHome, kNew, kNoting, kServing, kEnded };

@@ -160,6 +160,10 @@ cut::GateEvents Primary::gate_events() {
                     sender_->status().committed_cut != 0) {
                   site_->note_commit_at_standby();
                 }
+                if (!site_->is_confirmed() && sender_ && !interim.awaits_rejoin() &&
+                    sender_->status().is_connected) {
+                  site_->note_confirmed();
+                }
                 ship();
               },
           .on_decided = [this] { ship(); }};
@@ -296,6 +300,13 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
     describe_shipping(sender_->status(), status);
     site_->interim().correct(status);
     if (tap_) rejoin::Interim::describe_second_copy(tap_->status(), status);
+    if (!status.is_connected() && !site_->is_confirmed() && !site_->interim().awaits_rejoin() &&
+        clearance_->has_started_unheard()) {
+      status.set_problem(fmt::format(
+          "{}{}is unconfirmed: the other site has not answered since it started, and may have been "
+          "promoted, or hold later writes",
+          status.problem(), status.problem().empty() ? "" : "; "));
+    }
   } else if (is_paused_) {
     status.set_problem("is not shipping while its volumes change");
     status.set_backlog_bytes(store_.head() - outbox_->limit());

@@ -35,6 +35,9 @@ class SourceSite {
   const wire::Epoch& epoch() const { return epoch_; }
   const rejoin::Interim& interim() const { return interim_; }
   void note_commit_at_standby() { interim_.note_commit_at_standby(); }
+  // The other site has answered this node, and so knew of no later epoch or write.
+  bool is_confirmed() const { return is_confirmed_; }
+  void note_confirmed() { is_confirmed_ = true; }
   cut::Cuts& cuts() const { return *cuts_; }
   pace::Client& pacing() { return pacing_; }
   mirror::Station& station() { return station_; }
@@ -48,6 +51,7 @@ class SourceSite {
   const config::Config& config_;
   const config::Node& node_;
   wire::Epoch epoch_;
+  bool is_confirmed_ = false;
   rejoin::Interim interim_;
   std::unique_ptr<cut::Cuts> cuts_;
   pace::Client pacing_;

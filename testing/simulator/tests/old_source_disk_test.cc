@@ -1,4 +1,5 @@
 // Who can tell that a source's disk is old, empty, current or new, when some of them are away.
+#include "admin/orders.h"
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::simulator {
@@ -62,6 +63,24 @@ TEST(OldSourceDisk, AShardThatStopsLeavesItsLastPositionInEtcd) {
   group.disk("east-0").faults() = {};
   group.start_on("east-0", old);
   EXPECT_FALSE(group.ever_serves("east-0"));
+}
+
+TEST(OldSourceDisk, OneThatStartsUnheardSaysThatItIsUnconfirmed) {
+  Group group(kOnePair);
+  ASSERT_OK(group.start_and_rest());
+  auto is_unconfirmed_after = [&](Nanos time) {
+    group.run_for(time);
+    EXPECT_TRUE(group.fresh_status("east").is_serving);
+    return admin::causes_of(group.fresh_status("east")).contains("is unconfirmed");
+  };
+  group.cut_link();
+  EXPECT_FALSE(is_unconfirmed_after(15s));
+  group.hosts().start("east-0");
+  EXPECT_TRUE(is_unconfirmed_after(15s));
+  group.network().heal_all();
+  group.run_for(15s);
+  group.cut_link();
+  EXPECT_FALSE(is_unconfirmed_after(15s));
 }
 
 TEST(OldSourceDisk, AnotherNodeKnowsOfAWriteThatEtcdAndTheStandbyMissed) {
