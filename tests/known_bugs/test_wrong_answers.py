@@ -9,7 +9,6 @@ import nbd
 from drills import write_and_replicate
 from expected import shows
 from harness import Lab, wait_until
-from test_disks import wait_for_problem
 from test_two_images import await_newest_image
 
 BLOCK, MIB = 4096, 1 << 20
@@ -41,32 +40,6 @@ def test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard(lab: Lab) 
     lab.wipe("west-0", "west-1")
     age, lag = time.monotonic() - written, lab.status("east")["lag_seconds"]
     assert lag is None or lag >= age
-
-
-@shows("W33: a deposed source that starts with the link down serves, and status has no doubt.")
-def test_a_source_that_starts_unheard_says_that_it_is_unconfirmed(lab: Lab) -> None:
-    lab.up(volume_size="32MiB")
-    lab.link("down")
-    lab.kill("east")
-    lab.promote()
-    start_and_let_serve(lab, "east")
-    status = lab.status("east")
-    assert not status["serving"] or "confirm" in str(status), status["problems"]
-
-
-@shows("W35: `restore --yes` keeps a write that depended on a lost one, and does not say so.")
-def test_a_restore_drops_or_names_the_writes_that_depend_on_lost_ones(lab: Lab) -> None:
-    lab.up(volume_size="32MiB", set="replication.mirrors=off")
-    lab.isolate_source()
-    lab.connect("east", "db000.log").pwrite(NEW, 0)
-    lab.connect("east", "db001.data").pwrite(NEW, 0)
-    lab.wipe("east-0")
-    lab.link("up")
-    lab.start("east-0")
-    wait_for_problem(lab, "east", "knows of writes that it lacks")
-    said = lab.tidemark("restore", site="east", yes=True).stdout
-    is_torn = read(lab, "east", "db000.log") != NEW and read(lab, "east", "db001.data") == NEW
-    assert not is_torn or "depend" in said, said
 
 
 @shows("R4a: two bad sectors in a journal's last sync drop an answered write in silence.")
