@@ -1,9 +1,11 @@
-"""What a rejoin does with a volume that has grown since the promoted cut."""
+"""What a rejoin does with a volume that has changed since the promoted cut."""
 
 import nbd
+import pytest
 
 from drills import next_point
 from harness import Lab, wait_until
+from test_disks import wait_for_problem
 from test_two_images import await_newest_image
 
 
@@ -28,21 +30,24 @@ def grown_volume(lab: Lab) -> nbd.NBD:
     return volume
 
 
-def test_a_database_that_has_grown_is_carried_back_whole(lab: Lab) -> None:
-    lab.up(volume_size="4MiB", set="replication.mirrors=off")
+@pytest.mark.parametrize("split", [False, True])
+def test_a_database_that_has_grown_is_carried_back_whole(lab: Lab, split: bool) -> None:
+    """If it is split, the volume that grows is on the host that stays in the cuts."""
+    lab.up(volume_size="4MiB", split=split, set="replication.mirrors=off")
     lab.kill("east-1")
     await_newest_image(lab)
-    grow(lab)
     lab.isolate_source()
+    grow(lab)
     lab.start("east-1")
     wait_until(lambda: grown_volume(lab), "the growth").pwrite(b"mail", 6 << 20)
     lab.kill("east")
     lab.promote(image="newest")
     return_east(lab)
 
-    refused = lab.tidemark("rejoin", site="east", yes=True, no_wait=True, check=False)
-    assert refused.returncode == 1 and "tidemark reload" in refused.stderr
-    lab.tidemark("reload", site="west")
+    if split:
+        refused = lab.tidemark("rejoin", site="east", yes=True, no_wait=True, check=False)
+        assert refused.returncode == 1 and "tidemark reload" in refused.stderr
+        lab.tidemark("reload", site="west")
     lab.tidemark("rejoin", site="east", yes=True, no_wait=True)
     lab.tidemark("attach", site="west", yes=True)
     assert lab.connect("west", "db001.data").pread(4, 6 << 20) == b"mail"
@@ -60,3 +65,23 @@ def test_a_grown_part_that_the_promoted_site_lacks_is_set_aside(lab: Lab) -> Non
     lab.tidemark("rejoin", site="east", yes=True)
     kept = lab.dir / "data/east-1/shards/mbx001/salvage/epoch-1/db001.data.changes"
     wait_until(lambda: kept.exists() and kept.read_bytes()[6 << 20:].startswith(b"mail"), "it")
+
+
+def test_a_withheld_database_that_was_restored_since_is_not_passed_over(lab: Lab) -> None:
+    lab.up(volume_size="4MiB", set="replication.mirrors=off")
+    lab.kill("east-1")
+    await_newest_image(lab)
+    lab.kill("east")
+    lab.promote(image="newest")
+    wait_until(lambda: lab.status("west")["second_copy_lag_seconds"] is not None, "second copies")
+    lab.stop("west-1")
+    lab.wipe("west-1")
+    lab.start("west-1")
+    wait_for_problem(lab, "west", "old or empty")
+    lab.tidemark("restore", site="west", yes=True)
+    return_east(lab)
+
+    refused = lab.tidemark("rejoin", site="east", yes=True, no_wait=True, check=False)
+    assert refused.returncode == 1 and "is not carried back" in refused.stderr
+    lab.tidemark("attach", site="west", yes=True)
+    lab.tidemark("rejoin", site="east", yes=True, no_wait=True)

@@ -157,12 +157,14 @@ void Shard::change_role(const Error& reason) {
 }
 
 void Shard::serve_promoted() {
-  if (disk.state().served_epoch() != epoch()) {
+  const bool is_current = disk.state().served_epoch() == epoch();
+  if (is_current) served_in = epoch();
+  // One that the promoted cut lacks has no layout to keep, so it starts on the configured one.
+  if (!is_current || !wire::began_with(record.epoch(), shard.name)) {
     become<Idle>({});
     return settle_soon();
   }
-  served_in = epoch();
-  const Status started = become<Serving>({}).start(wire::began_with(record.epoch(), shard.name));
+  const Status started = become<Serving>({}).start(true);
   if (!started) fail_with(started.error());
 }
 
@@ -247,6 +249,8 @@ void Shard::follow_config(const config::Config& before) {
     if (volumes_differ) as<Serving>()->volumes().change();
     return;
   }
+  // A salvage compares every volume of the config.
+  if (site() == wire::Role::kDeposed && as<Deposed>() != nullptr && volumes_differ) return reopen();
   const bool is_to_serve = site() == wire::Role::kSource && is_owner();
   // The others have only their next role to give the config to.
   if (!is_to_serve && as<Receiving>() == nullptr && !why_stopped()) return;

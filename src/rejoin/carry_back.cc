@@ -28,6 +28,7 @@ struct Part {
 struct Account {
   std::set<std::string> returnable;
   std::set<std::string> pending;
+  std::set<std::string> closed;     // Withheld now, even if they have been attached in between.
   std::set<std::string> undecided;  // Those of shards that may yet have something to say.
 };
 
@@ -46,6 +47,7 @@ Account account_of(const config::Config& config, const std::string& site,
       ready.insert(shard.name());
       account.returnable.insert(shard.returnable_volumes().begin(),
                                 shard.returnable_volumes().end());
+      account.closed.insert(shard.withheld_volumes().begin(), shard.withheld_volumes().end());
       account.pending.insert(shard.pending_volumes().begin(), shard.pending_volumes().end());
     }
   }
@@ -96,7 +98,8 @@ Result<std::vector<std::string>> databases_to_carry_back(const config::Config& c
     auto may_be_withheld = [&](const std::string& volume) {
       return withheld.returnable.contains(volume) ||
              (wire::withholds(epoch, volume) &&
-              (withheld.undecided.contains(volume) || withheld.pending.contains(volume)));
+              (withheld.undecided.contains(volume) || withheld.closed.contains(volume) ||
+               withheld.pending.contains(volume)));
     };
     if (std::ranges::none_of(volumes, may_be_withheld) ||
         count_in(whole.returnable) + count_in(whole.undecided) < volumes.size()) {
@@ -107,6 +110,14 @@ Result<std::vector<std::string>> databases_to_carry_back(const config::Config& c
           "nothing was changed: database {} may have to be carried back, and a node of {} that has "
           "it is away or starting. Start it, on an empty disk if need be, and run this again",
           database, count_in(whole.undecided) > 0 ? old_site : source);
+    }
+    if (count_in(withheld.returnable) < volumes.size() &&
+        count_in(withheld.closed) == volumes.size()) {
+      return fail(
+          "nothing was changed: {1} has database {0} whole, but {2} may have taken writes to it "
+          "since the promotion, so it is not carried back. Run `tidemark attach` there, copy the "
+          "exports VOLUME@stale of {1} over it if you want them, and run this again",
+          database, old_site, source);
     }
     if (count_in(withheld.returnable) < volumes.size() || count_in(withheld.pending) > 0) {
       return fail(
