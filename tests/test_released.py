@@ -1,5 +1,6 @@
 """Groups that release 0.1.0 itself ran, and that this build takes over."""
 
+import itertools
 import signal
 import subprocess
 import time
@@ -111,9 +112,20 @@ def test_backlog_and_half_filled_staging_open_whole(old, link_returns):
     fill(old, "east", 1)
     old.wait_until_replicated()
     old.processes["east-2"].kill()  # No cut completes, so what follows can only be staged.
+
+    def is_staging():
+        return any(int(shard["staged_bytes"]) for shard in old.shards("west"))
+
+    def has_shipped():
+        return not any(int(shard["backlog_bytes"]) for shard in old.shards("east"))
+    # What overflows the source's journal would wait there for a cut.
+    first, step = old.connect("east", VOLUMES[0]), SIZE // 32
+    for offset in itertools.takewhile(lambda _: not is_staging(), range(0, SIZE, step)):
+        first.pwrite(content(VOLUMES[0], 2)[:step], offset)
+        wait_until(lambda: has_shipped() or is_staging(), "the write to cross")
     for volume in VOLUMES[:4]:
         old.connect("east", volume).pwrite(content(volume, 2), 0)
-    wait_until(lambda: any(int(shard["staged_bytes"]) for shard in old.shards("west")), "staging")
+    wait_until(is_staging, "staging")
     for node in NODES[:3]:
         old.processes[node].kill()
     old.start_node("east-2")
