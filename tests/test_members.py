@@ -119,7 +119,8 @@ def test_volumes_are_added_grown_and_removed_under_load(lab):
     lab.check("west", expect_all=True)
 
 
-def test_a_volume_is_moved_out_of_the_data_folder_as_the_manual_says(lab):
+@pytest.mark.parametrize("with_its_folder", [False, True])
+def test_a_volume_is_moved_out_of_the_data_folder_as_the_manual_says(lab, with_its_folder):
     lab.up()
     mail, entry = os.urandom(MIB), 'name = "db000.data"\n'
     lab.connect("east", "db000.data").pwrite(mail, 0)
@@ -128,6 +129,8 @@ def test_a_volume_is_moved_out_of_the_data_folder_as_the_manual_says(lab):
     lab.stop("east-0")
     old_path = lab.volume_file("east-0", "mbx000", "db000.data")
     old_path.rename(lab.dir / "moved.raw")
+    if with_its_folder:
+        old_path.parent.rename(lab.dir / "others")
     lab.config.write_text(lab.config.read_text().replace(
         entry, entry + 'paths = { east-0 = "moved.raw" }\n'))
     lab.tidemark("reload", site="east")

@@ -10,6 +10,8 @@ old path and served that: `EIO` with the link down. It then refused the group's 
 **Fix.** A node that misses such a file asks etcd and its peers first. It starts on a later config only if that gives a missing volume
 a path, since that step passes by the checks of a running node.
 
+**What failed.** The first fix saw nothing missing if the whole `volumes` folder had been moved. The tester of the fix found that.
+
 **Test.** `test_a_volume_is_moved_out_of_the_data_folder_as_the_manual_says` found the new file without the fix.
 
 **What is left.** If neither etcd nor any peer answers at that start, the node cannot tell a move from a deletion, and rebuilds the file.

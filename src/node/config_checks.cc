@@ -151,11 +151,11 @@ std::set<std::string> find_missing_files(env::Disk& disk, const config::Config& 
                                          const config::Node& self) {
   std::set<std::string> missing;
   for (const auto& [name, shard] : config.shards) {
-    if (!config.has_copy_on(name, self)) continue;
-    const auto files = disk.list(ShardDisk::folder_of(self, name) + "/volumes");
+    const std::string folder = ShardDisk::folder_of(self, name);
+    if (!config.has_copy_on(name, self) || !disk.list(folder)) continue;
+    const auto files = disk.list(folder + "/volumes").value_or(std::vector<std::string>{});
     for (const config::Volume& volume : shard.volumes) {
-      if (files && !volume.paths.contains(self.name) &&
-          std::ranges::count(*files, volume.name) == 0) {
+      if (!volume.paths.contains(self.name) && std::ranges::count(files, volume.name) == 0) {
         missing.insert(volume.name);
       }
     }
