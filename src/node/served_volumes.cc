@@ -61,9 +61,9 @@ void ServedVolumes::start_copier(const Volume& volume) {
   auto read_marking = [this, id = volume_id(name)](env::Range range, Callback<Result<Bytes>> done) {
     copy_.disk.store().read({id, range.offset, range.length}, std::move(done), store::OnBad::kMark);
   };
-  copiers_[name] =
-      std::make_unique<source::Copier>(copy_.env, all, (*state().mutable_copied())[name],
-                                       source::Copier::Events{may_go_on, on_copied, read_marking});
+  copiers_[name] = std::make_unique<source::Copier>(
+      copy_.env, volume_id(name), all, (*state().mutable_copied())[name],
+      source::Copier::Events{may_go_on, on_copied, read_marking});
 }
 
 void ServedVolumes::note_copied(const std::string& name, std::uint64_t offset) {

@@ -16,6 +16,17 @@ constexpr Nanos kBacklogDelay = 20ms;
 constexpr Nanos kRetryDelay = 1s;
 constexpr std::uint64_t kLookAheadBytes = 4 * kGiB;
 constexpr std::uint64_t kReportBytes = 256 * kMiB;
+constexpr int kMostMarksInStep = 8;
+
+// A mark that is rewritten replaces the only copy of its block. So many in a row are likelier a
+// verdict on the whole file, which may be wrong, than bad sectors.
+bool is_condemned(VolumeId volume, std::uint64_t offset, ByteView data) {
+  int marks = 0;
+  for (std::uint64_t at = 0; at < data.size(); at += store::kBlockBytes) {
+    if (store::find_mark(volume, offset + at, data.substr(at, store::kBlockBytes))) ++marks;
+  }
+  return marks > kMostMarksInStep;
+}
 
 }  // namespace
 
@@ -45,8 +56,10 @@ class Copier::Watched : public ForwardingExport {
   std::shared_ptr<Writes> writes_;
 };
 
-Copier::Copier(env::Env env, std::shared_ptr<nbd::Export> volume, std::uint64_t from, Events events)
-    : volume_(std::move(volume)),
+Copier::Copier(env::Env env, VolumeId id, std::shared_ptr<nbd::Export> volume, std::uint64_t from,
+               Events events)
+    : id_(id),
+      volume_(std::move(volume)),
       at_(from),
       reported_(from),
       events_(std::move(events)),
@@ -88,7 +101,7 @@ void Copier::on_run(const nbd::Run& run) {
   if (run.is_hole) return rewrite({at_, run.length}, {});
   const auto length = static_cast<std::uint32_t>(std::min(run.length, kStepBytes));
   const auto on_read = lifetime_.guard([this](const Result<Bytes>& data) {
-    data ? rewrite({at_, data->size()}, *data) : try_again();
+    data && !is_condemned(id_, at_, *data) ? rewrite({at_, data->size()}, *data) : try_again();
   });
   volume_->read(at_, length, lifetime_.guard([=, this](const Result<Bytes>& data) {
     auto then = on_read;

@@ -9,6 +9,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/ids.h"
 #include "env/env.h"
 #include "nbd/backend.h"
 
@@ -22,7 +23,8 @@ class Copier {
     Callback<env::Range, Callback<Result<Bytes>>> read_marking;  // After a bad block failed a read.
   };
 
-  Copier(env::Env env, std::shared_ptr<nbd::Export> volume, std::uint64_t from, Events events);
+  Copier(env::Env env, VolumeId id, std::shared_ptr<nbd::Export> volume, std::uint64_t from,
+         Events events);
 
   // The export that clients must use while this lives. It may outlive it.
   std::shared_ptr<nbd::Export> watched();
@@ -44,6 +46,7 @@ class Copier {
   void on_rewritten(const Status& written);
   void try_again();
 
+  VolumeId id_;
   std::shared_ptr<nbd::Export> volume_;
   std::uint64_t at_;
   std::uint64_t reported_;

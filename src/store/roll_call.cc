@@ -148,8 +148,8 @@ Result<RollCall::Found> RollCall::check(const VolumeSpec& spec, const std::strin
   const bool may_be_copy = is_same || !has_unknown;
   if (is_own || !sample->has_data ||
       (may_be_copy && (sample->unlike == 0 || sample->alike > sample->unlike))) {
-    const bool is_other =
-        sample->unlike > sample->alike || sample->blanked != 0 || (!is_own && !may_be_copy);
+    const bool is_blanked = sample->blanked > (sample->alike != 0 ? 1 : 0);  // One is only damage.
+    const bool is_other = sample->unlike > sample->alike || is_blanked || (!is_own && !may_be_copy);
     return Found{identity, has_unknown && is_other};
   }
   return fail(

@@ -4,11 +4,13 @@
 
 #include "fake/world.h"
 #include "simulator/image.h"
+#include "store/block.h"
 
 namespace tidemark::source {
 namespace {
 
 constexpr std::uint64_t kSize = kMiB;
+constexpr VolumeId kVolume{7};
 
 // Slow, like a shard whose journal is full. Its second half starts as a hole.
 class SlowVolume : public nbd::Export {
@@ -20,6 +22,7 @@ class SlowVolume : public nbd::Export {
   std::uint64_t size() const override { return kSize; }
   bool read_only() const override { return false; }
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
+    if (offset < lost_bytes) return done(std::unexpected(Error{"lost", store::kBadBlock}));
     world_.after(3ms, [data = content.substr(offset, length), done = std::move(done)]() mutable {
       done(data);
     });
@@ -45,6 +48,7 @@ class SlowVolume : public nbd::Export {
     world_.after(1ms, [run, done = std::move(done)]() mutable { done(std::vector{run}); });
   }
 
+  std::uint64_t lost_bytes = 0;  // The first ones count as lost, whatever they hold.
   Bytes content;
   Bytes standby = Bytes(kSize, 'x');
 
@@ -53,13 +57,34 @@ class SlowVolume : public nbd::Export {
   std::int64_t writes_ = 0;
 };
 
+TEST(Copier, PassesABadBlockButWaitsAtAStretchThatCountsAsLost) {
+  for (const std::uint64_t lost_bytes : {store::kBlockBytes, kSize}) {
+    fake::World world;
+    const auto volume = std::make_shared<SlowVolume>(world);
+    volume->lost_bytes = lost_bytes;
+    const Bytes before = volume->content;
+    bool is_copied = false;
+    auto read_marking = [&](env::Range range, Callback<Result<Bytes>> done) {
+      const Bytes marks =
+          store::bad_mark({kVolume, range.offset, std::min(range.length, lost_bytes)});
+      done(before.substr(range.offset, range.length).replace(0, marks.size(), marks));
+    };
+    const Copier copier(world.add_machine("node", "east").env(), kVolume, volume, 0,
+                        {[] { return true; },
+                         [&](std::uint64_t offset) { is_copied = offset == kSize; }, read_marking});
+    world.run_for(5s);
+    EXPECT_EQ(is_copied, lost_bytes != kSize);
+    EXPECT_EQ(volume->content == before, lost_bytes == kSize);
+  }
+}
+
 // copy-around-new-writes
 TEST(Copier, SendsEveryByteAndUndoesNoWrite) {
   fake::World world;
   const auto volume = std::make_shared<SlowVolume>(world);
   Bytes expected = volume->content;
   bool is_copied = false;
-  Copier copier(world.add_machine("node", "east").env(), volume, 0,
+  Copier copier(world.add_machine("node", "east").env(), kVolume, volume, 0,
                 {[] { return true; }, [&](std::uint64_t offset) { is_copied = offset == kSize; }});
   const auto client = copier.watched();
   while (!is_copied) {

@@ -227,6 +227,15 @@ TEST_F(ReadErrors, OtherContentInAFileWithNoChecksumsYetIsNotServed) {
   EXPECT_TRUE(read({kLog, last.offset, last.length}) == log.substr(last.offset));
 }
 
+TEST_F(ReadErrors, OneBlockOfTheSampleThatTurnsToZeroesCondemnsNoOther) {
+  adopt_both();
+  machine.kill();
+  write_file("/b", 0, Bytes(kBlockBytes, '\0'));
+  restart();
+  EXPECT_FALSE(read({kData, 0, kBlockBytes}));
+  EXPECT_TRUE(read(last) == data.substr(last.offset));
+}
+
 TEST_F(ReadErrors, WhatADeviceGainsDoesNotSpoilAShortLastBlock) {
   std::uint64_t size = 5000;
   put("/b", data.substr(0, size));

@@ -1,0 +1,17 @@
+# One zeroed block made a first copy write marks over an adopted volume
+
+**Found by** the tester of the store's fixes, on 1209bf8, 3 of 3 times. The fix of W34 had brought it about.
+
+**How it showed.** A node was stopped during a volume's first pass, and one of its 64 sampled blocks turned to zeroes. At the start the
+whole volume counted as lost, and the first copy wrote marks over about 30,000 intact blocks of the only copy in 20 s.
+
+**Cause.** One blanked block of the sample condemned the file. And the copier writes what it reads back through the journal, marks too.
+
+**Fix.** One blanked block beside matching ones is damage to that block. The copier waits at a step of 32 blocks with over 8 marks,
+so a wrong verdict can still be undone with `trust-volume-`. Waiting at any mark was not chosen: one bad sector would leave the volume
+unprotected for good.
+
+**Tests.** `ReadErrors.OneBlockOfTheSampleThatTurnsToZeroesCondemnsNoOther` and `Copier.PassesABadBlockButWaitsAtAStretchThatCountsAsLost`
+failed without the fix. In the finder's script one block now differs, and no read fails.
+
+**Cost.** A long run of bad sectors holds up a first copy until it is overwritten.
