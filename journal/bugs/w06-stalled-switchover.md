@@ -10,7 +10,7 @@ run that had only to finish an epoch could begin any later one.
 moved, and every shard must stand stopped at the journal end at which it was drained. A cancellation moves that key before
 the record. A run begins only the epoch after the one that it stopped, and never rejoins a site that a plain promotion deposed.
 
-**Tests.** `testing/simulator/tests/stalled_orders_test.cc`.
+**Tests.** `testing/simulator/tests/stalled_orders_test.cc`. All three failed with the two checks taken out.
 
 **Not built.** The command checks, and the nodes do not. A cancellation that began before a switchover, stalls, and lets
 writes go on between that one's check and its swap is still noticed only when the source is fenced. The switchover then

@@ -37,7 +37,9 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
   if (!databases->empty()) {
     fmt::print(
         "Site {} withholds these databases, and {} has them whole, so they are first carried "
-        "back: {}. `tidemark attach` then serves them.\n",
+        "back: {}. `tidemark attach` then serves them.\n"
+        "That overwrites their older image in place: if the old source is lost meanwhile, no whole "
+        "one is left. To keep one, first copy their exports VOLUME@stale.\n",
         source, status.site, fmt::join(*databases, ", "));
   }
   std::fflush(stdout);
