@@ -8,13 +8,16 @@ import pytest
 
 from drills import connect, next_point, points, start_drill, write_and_replicate
 from harness import Lab, wait_until
+from test_disks import wait_for_problem
 
 HISTORY = ["history.window=4min", "history.interval=500ms"]
 MIB = 1 << 20
 TRIMMED = 512 * MIB
 
 
-def test_a_later_and_smaller_volume_of_the_same_name_is_not_the_past(lab: Lab) -> None:
+@pytest.mark.parametrize("restores", [False, True])
+def test_a_later_and_smaller_volume_of_the_same_name_is_not_the_past(lab: Lab,
+                                                                     restores: bool) -> None:
     lab.up(set=HISTORY)
     plain = lab.config.read_text()
 
@@ -34,6 +37,14 @@ def test_a_later_and_smaller_volume_of_the_same_name_is_not_the_past(lab: Lab) -
     next_point(lab)
     configure(0)
     configure(16 * MIB)
+    if restores:  # The source then no longer knows when its volumes came.
+        lab.stop("east-0")
+        lab.wipe("east-0")
+        lab.start("east-0")
+        wait_for_problem(lab, "east", "old or empty")
+        lab.tidemark("restore", site="east", yes=True)
+        lab.wait_for_status("east", serving=True)
+        write_and_replicate(lab, b"anew")
 
     drill = start_drill(lab, at=before)
     assert connect(drill["db000.data"]).pread(4, 0) == b"then"

@@ -44,7 +44,50 @@ bool joined_after(const proto::ShardState& state, const std::string& volume, std
   return since != state.whole_since_cut().end() && cut < since->second;
 }
 
+void put_back_sizes(Volume& told, const Volume& known, std::uint64_t held) {
+  if (told.sizes().empty() || known.sizes().empty() || told.sizes(0).from() != 0) return;
+  Volume::Size first = told.sizes(0);
+  std::vector<Volume::Size> steps;
+  first.set_from(held);
+  for (const Volume::Size& step : known.sizes()) {
+    if (step.bytes() >= first.bytes()) {
+      first.set_from(std::min(step.from(), held));
+      break;
+    }
+    if (step.from() < held) steps.push_back(step);
+  }
+  steps.push_back(first);
+  steps.insert(steps.end(), told.sizes().begin() + 1, told.sizes().end());
+  told.mutable_sizes()->Assign(steps.begin(), steps.end());
+}
+
+void put_back_restores(Volume& told, const Volume& known, std::uint64_t held) {
+  const std::uint64_t end =
+      told.restores().empty() ? held : std::min(held, told.restores(0).from());
+  std::vector<Volume::Restore> restores;
+  for (Volume::Restore restore : known.restores()) {
+    if (restore.from() >= end) break;
+    restore.set_until(restore.has_until() ? std::min(restore.until(), end) : end);
+    restores.push_back(restore);
+  }
+  restores.insert(restores.end(), told.restores().begin(), told.restores().end());
+  told.mutable_restores()->Assign(restores.begin(), restores.end());
+}
+
 }  // namespace
+
+Layout with_past(Layout told, const Layout& known, std::uint64_t held) {
+  for (Volume& volume : *told.mutable_volumes()) {
+    const Volume* had = ship::find_volume(known, volume.name());
+    if (had == nullptr || had->born() != volume.born()) continue;
+    put_back_sizes(volume, *had, held);
+    put_back_restores(volume, *had, held);
+    if (volume.has_whole_from() && volume.whole_from() == 0) {
+      volume.set_whole_from(had->has_whole_from() ? std::min(had->whole_from(), held) : held);
+    }
+  }
+  return told;
+}
 
 Layout first_layout(const config::Shard& shard) {
   Layout layout;

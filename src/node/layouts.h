@@ -38,4 +38,9 @@ using IsWhole = std::function<bool(const ship::proto::Volume&, const ship::proto
 void describe_volumes(const Copy& copy, const ship::proto::Layout& all, Lsn source_lsn,
                       const IsWhole& is_whole, admin::proto::ShardStatus& status);
 
+// A source whose disk was restored tells of its volumes as if they had always been so. This puts
+// back what a standby that holds its journal up to `held` knows of them, for the cuts before that.
+ship::proto::Layout with_past(ship::proto::Layout told, const ship::proto::Layout& known,
+                              std::uint64_t held);
+
 }  // namespace tidemark::node

@@ -230,16 +230,20 @@ Status Receiving::take_layout(const ship::proto::Layout& theirs) {
         admin::kConfigsDiffer, copy_.node.name, volume.name());
   }
   TRY(take_new_files(theirs));
-  const bool is_as_assumed = ship::same(theirs, copy_.layout());
-  const bool has_same_volumes = ship::same_but_for_restores(theirs, copy_.layout());
-  *state().mutable_layout() = theirs;
+  const ship::proto::Progress& held = replica_->inbox().durable();
+  const ship::proto::Layout next = held.epoch() == copy_.epoch()
+                                       ? with_past(theirs, state().layout(), held.exact().lsn())
+                                       : theirs;
+  const bool is_as_assumed = ship::same(next, copy_.layout());
+  const bool has_same_volumes = ship::same_but_for_restores(next, copy_.layout());
+  *state().mutable_layout() = next;
   if (is_as_assumed && unstored_layouts_ == 0) return {};
   if (!has_same_volumes) {
     copy_.change_role({"the shard's volumes have changed"});
   } else if (!is_as_assumed) {
     // It keeps its role, and so the views that the restore reads from.
     copy_.hang_up();
-    replica_->set_layout(theirs);
+    replica_->set_layout(next);
     ++unstored_layouts_;
     copy_.disk.save_state(lifetime_.guard([this] { --unstored_layouts_; }));
   }
