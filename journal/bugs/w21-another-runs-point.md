@@ -9,6 +9,10 @@ Otherwise the key's revision is moved, so that the earlier swap cannot land, and
 etcd, the command refuses and names the earlier plan. That alone could block a site for good once the point had expired, so
 `--without-history` overrules it. A run that finds the site promoted at another point than its own fails.
 
-**Tests.** `Plan.*` in `history`. All five failed with the fix taken out.
+**What failed.** Seed 700 of the simulator then blocked a site for good: volumes changed between two like runs without etcd, so the second
+withheld less, and no option could bring the first one's list back. A proposal that cannot be called off now stands if it has the same
+point and every shard.
+
+**Tests.** `Plan.*` in `history`. The first five failed with the fix taken out.
 
 **Cost.** One more write to etcd after an interrupted run.

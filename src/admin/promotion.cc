@@ -320,7 +320,7 @@ void Promotion::propose(const wire::Epoch& fresh) {
     const auto earlier = ballot.binding_proposal(record);
     if (!earlier) return finish(std::unexpected(earlier.error()));
     if (!*earlier && pass_over_owners_without_a_vote(fresh, answers)) return choose();
-    if (*earlier && !is_as_shown((*earlier)->epoch(), fresh)) return call_off(**earlier, fresh);
+    if (*earlier && !is_as_shown(**earlier, fresh)) return call_off(**earlier, fresh);
     proto::Proposal proposal = earlier->value_or(proto::Proposal{});
     if (!proposal.has_epoch()) *proposal.mutable_epoch() = fresh;
     // The source may have written again since an earlier switchover was cancelled.
@@ -344,11 +344,18 @@ bool Promotion::pass_over_owners_without_a_vote(const wire::Epoch& epoch, const 
   return passed_over_.size() > before;
 }
 
-bool Promotion::is_as_shown(const wire::Epoch& earlier, const wire::Epoch& fresh) const {
+// Where it cannot be called off, the same image must do: a reload or a first copy may since have
+// changed what is withheld, and no option would bring the earlier list back.
+bool Promotion::is_as_shown(const proto::Proposal& proposal, const wire::Epoch& fresh) const {
+  const wire::Epoch& earlier = proposal.epoch();
+  const bool must_stand = proposal.is_without_etcd() || options_.without_etcd;
+  const bool has_every_shard =
+      earlier.members().empty() || std::ranges::includes(earlier.members(), fresh.members());
   const std::uint64_t least = std::min(shown_cut_.value_or(0), fresh.parent_cut().number());
   return earlier.back_to().number() == fresh.back_to().number() &&
          (fresh.has_back_to() || earlier.parent_cut().number() >= least) &&
-         std::ranges::includes(fresh.withheld(), earlier.withheld());
+         (std::ranges::includes(fresh.withheld(), earlier.withheld()) ||
+          (must_stand && has_every_shard));
 }
 
 // Once the key's revision has moved, an earlier run's swap can never land.

@@ -79,7 +79,7 @@ class Promotion {
   void choose();
   void propose(const wire::Epoch& fresh);
   bool pass_over_owners_without_a_vote(const wire::Epoch& epoch, const Answers& answers);
-  bool is_as_shown(const wire::Epoch& earlier, const wire::Epoch& fresh) const;
+  bool is_as_shown(const proto::Proposal& proposal, const wire::Epoch& fresh) const;
   void call_off(const proto::Proposal& earlier, const wire::Epoch& fresh);
   void put_to_vote(proto::Proposal proposal);
   void swap(const wire::SiteRecord& record, Callback<env::Revision> then);

@@ -100,6 +100,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
                                        .lacking_shards = past->lacking_shards,
                                        .lacking_volumes = past->lacking_volumes,
                                        .without_history = options.without_history && options.yes};
+  std::vector<std::string> lacking;
   auto confirm = [&](const admin::SiteStatus& status) {
     if (options.image == admin::Image::kBeforeRejoin) {
       say_what_a_fork_loses(status, session.env().clock.wall());
@@ -113,7 +114,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
       fmt::print("That is the whole image. The newest, cut {}, would withhold {}: see --image.\n",
                  status.newest->cut, admin::name_a_few(status.newest->left_behind));
     }
-    const auto lacking = admin::withheld_by(session.config(), status, wanted);
+    lacking = admin::withheld_by(session.config(), status, wanted);
     if (!lacking.empty()) {
       fmt::print("These volumes are not part of that cut, and will be withheld: {}.\n",
                  fmt::join(lacking, ", "));
@@ -141,6 +142,10 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
   fmt::print("Site {} is the source of epoch {}, and its exports take writes.\n", invocation.site,
              epoch->number());
   if (epoch->has_back_to()) fmt::print("It went back to cut {}.\n", epoch->back_to().number());
+  if (const auto withheld = admin::withheld_by(session.config(), *epoch);
+      !std::ranges::includes(lacking, withheld)) {
+    fmt::print("These volumes are withheld: {}.\n", fmt::join(withheld, ", "));
+  }
   say_what_is_set_aside(session.config(), *epoch);
   say_what_is_fenced(session.config().other_site(invocation.site), promotion->fenced());
   return {};

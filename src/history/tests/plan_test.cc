@@ -3,6 +3,7 @@
 
 #include "history/tests/rig.h"
 #include "simulator/tests/scenario.h"
+#include "wire/members.h"
 
 namespace tidemark::history {
 namespace {
@@ -24,7 +25,8 @@ class Plan : public testing::Test {
   }
 
   // As a run that is interrupted after the nodes' votes.
-  void leave_votes(const wire::CutName& back_to, bool without_etcd) {
+  void leave_votes(const wire::CutName& back_to, bool without_etcd,
+                   const std::vector<std::string>& withheld = {}) {
     admin::Survey survey(rig.env(), rig.config(), "west");
     rig.wait_for<admin::Answers>([&](auto done) { survey.ask_afresh(done); });
     admin::proto::Request order;
@@ -36,6 +38,7 @@ class Plan : public testing::Test {
     epoch.set_source_site("west");
     *epoch.mutable_parent_cut() = survey.highest().committed();
     if (back_to.number() != 0) *epoch.mutable_back_to() = back_to;
+    wire::set_withheld(epoch, withheld);
     const auto votes =
         rig.wait_for<admin::Answers>([&](auto done) { survey.ask(order, 2s, done); });
     for (const auto& [node, answer] : votes.nodes) ASSERT_TRUE(answer.vote().is_granted());
@@ -80,6 +83,11 @@ TEST_F(Plan, AnotherThatEtcdCannotRuleOutIsNamedAndCanBeFinished) {
   expect_refusal({.without_etcd = true}, "nothing was changed");
   EXPECT_EQ(rig.fresh_status("west").role, wire::Role::kStandby);
   expect_promotion({.back_to = past});
+}
+
+TEST_F(Plan, TheSameImageCanBeFinishedThoughAWithheldVolumeHasLeftSince) {
+  leave_votes({}, true, {"removed"});
+  expect_promotion({});
 }
 
 TEST_F(Plan, AnotherWhoseHistoryIsGoneCanBeOverruled) {
