@@ -81,6 +81,15 @@ TEST(KnownBug, AHostThatShipsSlowerThanItWritesHoldsNobodyBack) {
   EXPECT_LT(worst / 1s, 10) << "a host that holds the others back is left behind after 5 s";
 }
 
+TEST(KnownBug, AHostWithNoRouteToTheStandbyHoldsNobodyBack) {
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOn});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  cluster.network().partition("east-2", "west");
+  cluster.run_for(35s);
+  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
+}
+
 // Nine flaps are enough if the source always comes back to the same copy.
 TEST(KnownBug, AResyncEndsThoughEachFlapMayChangeTheCopy) {
   constexpr std::uint64_t kBytes = 8 * kMiB;

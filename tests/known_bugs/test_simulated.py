@@ -16,6 +16,8 @@ SCENARIOS = {
         "R4c: a site of one host understates its lag by the time for which it was frozen.",
     "AHostThatShipsSlowerThanItWritesHoldsNobodyBack":
         "R4m: a host that ships slower than it writes is neither taken over nor left behind.",
+    "AHostWithNoRouteToTheStandbyHoldsNobodyBack":
+        "S23: a host that loses only its route to the other site stalls the whole image.",
     "AResyncEndsThoughEachFlapMayChangeTheCopy":
         "S21: on a flapping link, a change of copy loses a large cycle's progress.",
     "WritesGoOnWithNoEtcdAndNoNeighbour":
