@@ -11,6 +11,7 @@ namespace {
 
 constexpr Nanos kPatience = 350ms;
 constexpr Nanos kPatienceWhileSick = 5s;  // The delay may then be this copy's own.
+constexpr Nanos kPrompt = 100ms;
 constexpr Nanos kLendAfter = 500ms;
 constexpr std::uint64_t kCatchUpWindowBytes = 4 * kMiB;
 constexpr std::size_t kCatchUpWindowBatches = 256;
@@ -224,6 +225,11 @@ void Relay::send(Outgoing outgoing) {
   }
   unconfirmed_.push_back({outgoing.content.data.size(), env_.clock.steady()});
   line_.send(wire::pack(message, std::move(outgoing.content.data)));
+}
+
+bool Relay::has_prompt_partner() const {
+  return stage_ == Stage::kAttached &&
+         (unconfirmed_.empty() || env_.clock.steady() - unconfirmed_.front().sent_at < kPrompt);
 }
 
 Nanos Relay::patience_left() const {

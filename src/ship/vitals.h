@@ -24,6 +24,7 @@ class Vitals {
   void watch();  // Call when work arrives.
   bool is_sick() const { return !sickness_.empty(); }
   const std::string& sickness() const { return sickness_; }
+  bool is_convalescent() const { return is_sick() && last_symptom_at_ < examined_at_; }
   bool is_chronic() const;  // More than one late moment, so an operator should hear of it.
   // For how long work has waited with none of it getting done.
   Nanos stuck_for() const { return stuck_for_; }

@@ -81,8 +81,9 @@ void Replica::lead_if_uncalled() {
 
 void Replica::on_sick() {
   if (!receiver_) return;
-  const bool can_be_relieved =
-      relay_ && relay_->has_sound_partner() && (confirmed() || vitals_->stuck_for() >= kMostStuck);
+  const bool can_be_relieved = relay_ && relay_->has_sound_partner() &&
+                               ((relay_->has_prompt_partner() && !vitals_->is_convalescent()) ||
+                                vitals_->stuck_for() >= kMostStuck);
   const bool cannot_greet =
       !partner_.empty() && !receiver_->has_greeted() && vitals_->stuck_for() >= kMostGreetingDelay;
   if (!vitals_->is_sick() || is_from_partner_ || !(can_be_relieved || cannot_greet) ||

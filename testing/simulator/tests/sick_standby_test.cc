@@ -86,6 +86,26 @@ INSTANTIATE_TEST_SUITE_P(
         Sickness{"Starved", "starved", [](fake::Machine& m) { m.starve(2ms, 200ms); }}),
     [](const auto& each) { return each.param.name; });
 
+// A new channel needs the source's disk, and may send a backlog again.
+TEST(StalledStandby, KeepsItsChannelsIfEveryDiskStallsAtOnce) {
+  Cluster cluster(1, kThreeByThree);
+  start_with_two_copies(cluster);
+  int on_new_channels = 0;
+  cluster.network().tap([&](const fake::Network::Route& route, env::Message&) {
+    on_new_channels += route.service.starts_with("ship/") && route.from.starts_with("east");
+  });
+  for (const Nanos stall : {300ms, 1200ms, 1900ms}) {
+    for (const Nanos disk : {fake::kHung, 0ns}) {
+      for (const std::string& node : cluster.config().nodes_of("west")) {
+        cluster.machine(node).timing().disk = disk;
+      }
+      cluster.run_for(disk == 0ns ? 5s : stall);
+    }
+  }
+  EXPECT_EQ(on_new_channels, 0);
+  EXPECT_OK(cluster.catch_up());
+}
+
 TEST(ReturningStandby, GetsTheCommittedCutWhileTheLinkIsDown) {
   for (int seed = 0; seed < 24; ++seed) {
     Cluster cluster(seed, kTwoShards);
