@@ -10,7 +10,9 @@ standby, for a disk that hangs, and for a shard that can neither be mirrored nor
 leaned on the short limits, and now have signals of their own:
 
 - A shard hangs up on a neighbour that owes an answer for 0.6 s. Another neighbour costs little.
-- A node that wakes too seldom for its cuts, but too often to be silent, seals its own shards.
+- A node that wakes too seldom for its cuts, but too often to be silent, seals its own shards. At 1% of a core that took 5 to 10 s
+  in three runs, and on a machine at a load of 150 it twice did not happen in 30 s. I could not repeat that. The shard had been
+  left behind, so that now makes a starved node step aside too (`Starved.StepsAside…`).
 - A starved leader says so in its beats. With only the longer limit, `SickMachine…LeaderRuns2In500` had a
   lag of 3.4 and 3.7 s against its limit of 2 s.
 - A new leader does not wait 2 s more for the shards of a silent one. That had delayed the newest image
@@ -21,6 +23,8 @@ leaned on the short limits, and now have signals of their own:
 **Tried and taken out.** Letting a standby copy be late for 2.5 s before it calls itself sick. It needed the limit
 of `SickStandby` raised from 1 s to 4 s. And by reading, when both copies' disks stall together, it is being sick
 that makes the leading copy wait for its partner. A change of copy loses nothing, so it stays quick.
+But under stalls of 1.2 s the two copies then refused the stream in turn, each before it heard that the other was sick. So a copy now
+gives way only to a partner that confirms promptly (`StalledStandby.KeepsItsChannels…`).
 
 **Cost.** A machine that falls silent (power cut, hang, cut cable) holds the recovery point for 3 to 4 s, where it was
 under 1 s. A process that dies closes its channels, and costs what it did. `OneMachine` has the new limit for the

@@ -11,5 +11,8 @@ that only etcd can tell, and answers a write. Another host then answers a depend
 **Result.** The guard holds, and nothing was changed. The leader still sees the old seal and starts a stand-in, but
 no cut passes it. The standby leaves the shard behind, and the whole image has neither write.
 
+With plain reads in place of every read through the log, the test fails, but earlier than at the image: the returning node
+never serves, since it too reads the old seal. So only the simulator has shown the wrong image that the guard prevents.
+
 **The other plain reads,** by reading only: the election, the warden, the group's config and `restore` act on theirs
 by a compare-and-swap, which a stale value fails.

@@ -13,4 +13,6 @@ resends no more than before.
 **Test.** `UnevenStandbyDisks.DoNotPassForAQueueOnTheLink` took 2.4 s without the fix, against 1.5 s. Three earlier forms of it
 did not show the bug: it needs a load that shrinks the window first, and an outage that closes the channels.
 
+The case lost 0 s in one run. In another, at a load average over 100, it lost 20 s, and the standby's syncs stood still for seconds.
+
 **Cost.** One more small message for each batch. Shipping's version 3 is unreleased, and keeps its number.

@@ -209,7 +209,7 @@ void Guard::change_key() {
   proposed_ = is_settled || is_busy_ || in_doubt_.size() >= kMostInDoubt ? Links{} : wanted;
 
   if (is_busy_ || now < next_call_) return;
-  if (!key_.is_known() || (is_settled && now >= next_read_ && !is_seldom_awake())) return read();
+  if (!key_.is_known() || (is_settled && now >= next_read_ && !is_too_starved())) return read();
   if (is_settled) return step_aside_if_stuck();
   if (!proposed_.empty()) {
     if (end_of(proposed_) >= answerable_) write(Custody::MIRRORED, std::exchange(proposed_, {}));
@@ -226,11 +226,11 @@ void Guard::change_key() {
 
 // A new channel to the standby needs the disk. A stand-in's does not, and the shard can answer no
 // write anyway, so it seals itself and stands aside as if it had been taken over. So does one
-// that wakes too seldom for its cuts, but too often to be taken for dead.
+// that is too starved for its cuts, but wakes too often to be taken for dead.
 void Guard::step_aside_if_stuck() {
   auto end =
       disk_hangs() && rule_holds("hung-disk-steps-aside") ? events_.stuck_at() : std::nullopt;
-  if (!end && !registered_.empty() && is_seldom_awake()) end = answerable_;
+  if (!end && !registered_.empty() && is_too_starved()) end = answerable_;
   if (!end) return;
   is_displaced_ = true;
   write(Custody::SEALED, registered_, *end);
@@ -328,9 +328,9 @@ bool Guard::disk_hangs() const {
   return syncing_since_ && pulse_.running_time() - *syncing_since_ >= site::kLongestStall;
 }
 
-bool Guard::is_seldom_awake() const {
+bool Guard::is_too_starved() const {
   return starved_since_ && env_.clock.steady() - *starved_since_ >= site::kLongestStall &&
-         pulse_.last_gap() >= kLongestSleep;
+         (pulse_.last_gap() >= kLongestSleep || events_.is_left_behind());
 }
 
 std::string Guard::exposure() const {

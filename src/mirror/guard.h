@@ -27,6 +27,7 @@ class Guard {
     Callback<const Custody&> on_key;
     // While shipping waits for the disk: where the answered writes end.
     std::function<std::optional<Lsn>()> stuck_at;
+    std::function<bool()> is_left_behind;  // The standby commits without it.
   };
 
   // The key must be ALONE or of an earlier epoch, and this run must have appended nothing yet.
@@ -69,7 +70,7 @@ class Guard {
   Links needed_links() const;
   bool was_just_away() const { return pulse_.last_gap() >= kChannel.silence_limit; }
   bool disk_hangs() const;
-  bool is_seldom_awake() const;
+  bool is_too_starved() const;
   void step_aside_if_stuck();
   Links wanted_links();
   void change_key();

@@ -59,6 +59,10 @@ class Sender {
   void aim_at(std::vector<std::string> nodes) { standby_.aim_at(std::move(nodes)); }
   // Call when the journal has grown or a cut was decided.
   void on_progress();
+  // Commits go on without this shard, as the standby says on the present channel.
+  bool is_left_behind() const {
+    return transmitter_ && last_ack_->is_outsider() && last_ack_->has_whole();
+  }
   SenderStatus status() const;
   // The standby durably holds all up to here. None while that is not known.
   std::optional<Lsn> delivered() const;

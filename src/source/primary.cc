@@ -130,7 +130,8 @@ void Primary::on_home() {
           [this] {
             return sender_ && sender_->is_resuming() ? std::optional(gate_.answerable())
                                                      : std::nullopt;
-          }});
+          },
+          [this] { return sender_ && sender_->is_left_behind(); }});
 }
 
 mirror::Guard::Options Primary::guard_options() const {

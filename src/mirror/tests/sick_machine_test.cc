@@ -117,6 +117,21 @@ TEST_P(SeldomAwake, StaysTakenOverUntilItIsWell) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SeldomAwake, testing::Values(14, 15, 16));
 
+// It wakes often enough, but gets nothing shipped.
+TEST(Starved, StepsAsideOnceTheCommitsLeaveItBehind) {
+  Site site(14, config::Mirrors::kOn);
+  ASSERT_OK(site.start_mirrored());
+  const int victim = site.leader() + 3;
+  fake::Machine& sick = site.machine(host(victim));
+  sick.starve(2ms, 200ms);
+  sick.timing().background_job = {12s, 12s};
+  site.run_for(11s);
+  EXPECT_EQ(site.key(victim).state(), Custody::SEALED);
+  EXPECT_LT(site.fresh_status("west").lag.value_or(1h), 1s);
+  sick.power_cut();
+  EXPECT_OK(site.promote("west"));
+}
+
 // The idle round trip is fine. One message in twenty waits 3 ms, as on machines with busy cores.
 TEST(AutoMirrors, StayWhenNeighboursAreOftenLateSoADeadHostIsStoodInFor) {
   Site site(15);
