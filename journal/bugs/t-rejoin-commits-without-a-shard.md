@@ -17,3 +17,6 @@ So its first commit went without that shard, and ended the others' images from b
 **Test.** `test_a_rejoin_keeps_the_old_image_until_a_shard_that_was_left_behind_has_crossed_too` was refused that image without the fix.
 
 **Cost.** A shard that does not serve at the promoted site holds up the rejoin's first commit, until it is restored or detached.
+
+The second fix went by the epoch's owners, and the same tester found that 0.1.0 listed none that were at home. For such an epoch all
+shards of the config count: `Joining.ARejoinWaitsForAShardThatAnEpochOfTheFirstReleaseLeftOut` failed without that.

@@ -103,11 +103,16 @@ wire::SiteRecord Coordinator::wanted_record() {
   const wire::Role role = wire::role_of(record_, members_.site);
   if (role == wire::Role::kDeposed) return next;
   if (next.members().version() == 0) {
+    const wire::Epoch& epoch = record_.epoch();
+    auto is_named = [&](const std::string& shard) { return epoch.owners().contains(shard); };
+    // An epoch of 0.1.0 does not say which shards there were.
+    const bool names_all = std::ranges::all_of(members_.shards, [&](const std::string& shard) {
+      return is_named(shard) || !wire::began_with(epoch, shard);
+    });
     for (const std::string& shard : members_.shards) {
       // A standby's first commit ends its image from before a rejoin, so it needs every shard of
       // that image, also one that the promoted cut left out.
-      const bool is_of_old_image =
-          role == wire::Role::kStandby && record_.epoch().owners().contains(shard);
+      const bool is_of_old_image = role == wire::Role::kStandby && (is_named(shard) || !names_all);
       if (is_of_old_image || wire::is_member(record_, shard)) {
         add_member(next, wire::shard_id(shard));
       }

@@ -90,6 +90,19 @@ TEST_F(Joining, AShardThatOffersOnlyCutsThatNoMemberHasIsNotWaitedFor) {
   EXPECT_EQ(commit(), 243);
 }
 
+TEST_F(Joining, ARejoinWaitsForAShardThatAnEpochOfTheFirstReleaseLeftOut) {
+  record.clear_members();
+  record.clear_committed();
+  record.mutable_epoch()->add_members(std::to_underlying(wire::shard_id("old")));  // And no owners.
+  fake::World world(1);
+  const env::Env env = world.add_machine("west-0", "west").env();
+  const Coordinator coordinator(env, {"west", {"west-0"}, {"old", "left"}}, record, [] {});
+  world.run_for(1s);
+  const auto stored = wire::parse_record(world.etcd("west").get(kRecordKey).value);
+  ASSERT_TRUE(stored);
+  EXPECT_TRUE(wire::is_member(*stored, "left"));
+}
+
 TEST_F(Joining, AShardThatIsAheadVoidsNoCut) {
   offer("old", 101, 100);
   offer("new", 500, 501);
