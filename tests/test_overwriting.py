@@ -1,6 +1,7 @@
 """A node checks for itself before it overwrites what may be the only copy."""
 
 import os
+import time
 
 from harness import wait_until
 from test_disks import wait_for_problem
@@ -81,6 +82,33 @@ def test_a_restore_leaves_an_adopted_volume_that_the_standby_lacks(lab):
     lab.tidemark("attach", "archive", site="east", yes=True)
     assert lab.connect("east", "archive").pread(SIZE, 0) == mail
     wait_until(lambda: copied.read_bytes() == mail, "the standby to get the rest")
+
+
+def test_a_refused_start_on_an_old_folder_leaves_an_adopted_volume_as_it_is(lab):
+    lab.up(hosts=1, volume_size="16MiB", journal_size="4MiB")
+    file, mail = lab.scratch / "archive.raw", os.urandom(SIZE)
+    file.touch()
+    adopt(lab, "mbx000", "archive", "east-0", file)
+    lab.tidemark("reload", site="east")
+    lab.connect("east", "archive").pwrite(os.urandom(SIZE), 0)
+    lab.wait_until_replicated()
+    lab.stop("east-0")
+    lab.snapshot("east-0")
+    lab.start("east-0")
+    lab.wait_for_status("east", serving=True)
+    lab.connect("east", "db000.log").pwrite(NEW, 0)  # By this the standby knows the old folder.
+    lab.wait_until_replicated()
+    lab.isolate_source()
+    lab.connect("east", "archive").pwrite(mail, 0)
+    wait_until(lambda: file.read_bytes() == mail, "the mail to reach its file")
+    lab.stop("east-0")
+
+    lab.link("up")
+    lab.roll_back("east-0")
+    lab.start("east-0")
+    wait_for_problem(lab, "east", "old or empty")
+    time.sleep(8)  # The scrub sees the difference at once, and mending would follow.
+    assert file.read_bytes() == mail
 
 
 def test_a_restore_sets_aside_what_only_the_old_disk_had(lab):

@@ -53,6 +53,7 @@ void Attempt::find(const std::vector<store::BlockFacts>& facts) {
 void Attempt::put_back(const Line::Answer& answer, Callback<bool> then) {
   auto row = unpack_row(range_, answer.reply, answer.body);
   if (!row || std::ranges::all_of(*row, &Bytes::empty)) return then(false);
+  if (copy_.standing().may_be_old_folder && copy_.is_adopted(range_.volume)) return then(false);
   auto count = [this, then = std::move(then)](const Result<std::size_t>& taken) mutable {
     if (taken.value_or(0) > 0) peers_.note_gift();
     bad_ -= std::min(bad_, taken.value_or(0));

@@ -43,6 +43,14 @@ void Copy::drop_changed(const Extent& range, Row& row, Lsn since) const {
 }
 
 // Clients have the journal's room first.
+bool Copy::is_adopted(VolumeId volume) const {
+  const auto found = config.shards.find(shard);
+  return found != config.shards.end() &&
+         std::ranges::any_of(found->second.volumes, [&](const config::Volume& one) {
+           return volume_id(one.name) == volume && one.paths.contains(node);
+         });
+}
+
 bool Copy::has_room_for(std::uint64_t bytes) const {
   return store.has_room(store.capacity() / 8 + bytes, 1);
 }

@@ -14,6 +14,7 @@ struct Standing {
   std::uint64_t epoch = 0;
   const ship::proto::Layout* serving = nullptr;     // If it takes writes.
   const ship::proto::Progress* received = nullptr;  // If it takes the source's stream.
+  bool may_be_old_folder = false;  // Its checksums may then be older than an adopted file.
 };
 
 // All that it refers to must outlive it.
@@ -32,6 +33,7 @@ struct Copy {
   std::optional<Lsn> received(std::uint64_t epoch) const;
   // At a source: whether a fetch's reply has every change up to `since`, and none of another disk.
   bool is_of_this_history(const proto::Reply& reply, Lsn since) const;
+  bool is_adopted(VolumeId volume) const;
   bool has_room_for(std::uint64_t bytes) const;
   // Empties the blocks of `row` that the journal has changed since then.
   void drop_changed(const Extent& range, Row& row, Lsn since) const;

@@ -351,6 +351,8 @@ std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
 
 mend::Standing Shard::standing_for_mending() const {
   mend::Standing standing{.epoch = epoch()};
+  standing.may_be_old_folder =
+      !is_serving() && as<Receiving>() == nullptr && as<Promoting>() == nullptr;
   if (is_serving() && !is_quiesced() && !is_changing_volumes()) {
     standing.serving = &disk.state().layout();
   }
