@@ -97,10 +97,9 @@ TEST_F(Warrants, WhileANodeIsAwayEtcdIsLeftAloneAndStatusSaysWhy) {
   group.world.machine("east-1").kill();
   put_in_etcd(next_epoch());
   group.world.run_for(20s);
-  EXPECT_EQ(wire::parse_record(group.world.etcd("west").get(site::kRecordKey).value)
-                ->epoch()
-                .number(),
-            2);
+  EXPECT_EQ(
+      wire::parse_record(group.world.etcd("west").get(site::kRecordKey).value)->epoch().number(),
+      2);
   EXPECT_THAT(causes_of(group.look("west")), HasSubstr("does not enter epoch 2"));
   EXPECT_TRUE(group.look("east").epoch.number() == 1 && epoch_of("west-0") == 1);
 }

@@ -55,7 +55,10 @@ class StalledSwitchover : public testing::Test {
   }
 
   admin::Switchover make(StallingEtcd& etcd, const std::string& site) {
-    return {etcd.env(), cluster.config(), site, "the test",
+    return {etcd.env(),
+            cluster.config(),
+            site,
+            "the test",
             {[](const std::string&) {}, [this](Status status) { outcome = std::move(status); }}};
   }
   Status await_stall(StallingEtcd& etcd) {
