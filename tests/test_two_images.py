@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from drills import write_and_replicate
 from engines import Machine
 from harness import Lab, wait_until
 from test_postgresql import IMBALANCE, TRANSACTIONS, await_transactions, postgresql_on
@@ -135,3 +136,21 @@ def test_postgresql_recovers_from_either_image(lab, image):
             recovered.append(engine.number(TRANSACTIONS))
     assert recovered[0] >= in_whole[0] and recovered[1] >= in_whole[1]
     assert (recovered[1] >= in_newest) == (image == "newest")
+
+
+def test_the_whole_image_is_promoted_on_a_full_disk(lab: Lab) -> None:
+    lab.up(volume_size="64MiB", journal_size="8MiB", disk_size="512MiB",
+           set="replication.mirrors=off")
+    old = os.urandom(32 << 20)
+    write_and_replicate(lab, old)
+    lab.kill("east-1")
+    await_newest_image(lab)
+    lab.connect("east", "db000.data").pwrite(os.urandom(len(old)), 0)
+    await_newest_image(lab)
+    lab.kill("east")
+    for node in ("west-0", "west-1"):
+        room = lab.dir / "data" / node / "reserve-for-whole-image"
+        wait_until(lambda: room.exists() and room.stat().st_size > 2 * len(old), "the reserve")
+    lab.fill("west-0", "west-1")
+    lab.promote(image="whole")
+    assert lab.connect("west", "db000.data").pread(len(old), 0) == old

@@ -9,5 +9,4 @@ other two.
 **Fix.** Nodes keep [a floor of free space and a reserve](../promotable.md), ask each etcd member for its status, and
 watch their certificates' dates.
 
-**Test.** `test_promotable.py`, with a test for each. A full disk while there are two images is [still open](open.md)
-(R4k).
+**Test.** `test_promotable.py`, with a test for each. A full disk while there are two images has [a file of its own](r04k-whole-image-on-a-full-disk.md).

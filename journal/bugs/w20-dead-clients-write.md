@@ -10,4 +10,8 @@ writes was not built: over TCP the node may not know that the client is dead.
 
 **Test.** `FrontendTest.AReadDoesNotPassAWriteThatWaitsForRoom`.
 
+**Left.** Over TCP, a tester saw it in 3 runs of 3: the dead client's close waits behind its unsent data, so its connection
+looks alive. A successor that has only read cannot be told from a backup, which must not end the engine's connection.
+`tests/known_bugs` has a test.
+
 **Cost.** On a full disk, reads of those ranges wait too.

@@ -70,7 +70,7 @@ Fitness fitness_of(const std::string& site, const Answers& answers) {
   }
   if (!full.empty()) {
     fitness.obstacle = fmt::format("the disk of {} has no room for a promotion", name_a_few(full));
-    fitness.problems.push_back(fitness.obstacle + ": free a few MB");
+    fitness.problems.push_back(fitness.obstacle + ": free space there");
   }
   const std::string etcd_name = "the etcd of " + site;
   const proto::Fitness::Etcd* etcd = best_account_of_etcd(answers);

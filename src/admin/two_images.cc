@@ -135,19 +135,16 @@ Keeping keeping_of(const Answers& answers) {
   Keeping all;
   for (const auto& [node, answer] : answers.nodes) {
     double rate = 0;
-    double promised = 0;
     std::uint64_t free = UINT64_MAX;
     for (const Shard& copy : answer.shards()) {
       if (!copy.has_keeping()) continue;
       all.bytes += copy.keeping().bytes();
       rate += static_cast<double>(copy.keeping().bytes_per_second());
-      promised += static_cast<double>(copy.keeping().changed_bytes());
       free = std::min(free, copy.keeping().free_bytes());
     }
     if (rate == 0) continue;
     constexpr double kLongestSeconds = 1e9;
-    const double seconds =
-        std::clamp((static_cast<double>(free) - promised) / rate, 0.0, kLongestSeconds);
+    const double seconds = std::min(static_cast<double>(free) / rate, kLongestSeconds);
     const auto left = duration_cast<Nanos>(seconds * 1s);
     if (all.time_left && *all.time_left <= left) continue;
     all.time_left = left;

@@ -52,6 +52,13 @@ bool has_started(const node::Node& node) {
   });
 }
 
+std::uint64_t bytes_to_set_aside(const node::Node& node) {
+  const admin::proto::NodeStatus status = node.status({});
+  std::uint64_t bytes = 0;
+  for (const auto& shard : status.shards()) bytes += shard.keeping().changed_bytes();
+  return bytes;
+}
+
 Status run_node(const NodeOptions& options) {
   // Batches and large requests come and go many times a second; mapping each anew costs more.
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
@@ -141,7 +148,9 @@ Status run_node(const NodeOptions& options) {
       const site::Membership* membership = host->node().membership();
       sentry.watch_etcd(membership != nullptr &&
                         (membership->leader() == self.name || !membership->problem().empty()));
-      if (wire::role_of(host->node().record(), self.site) == wire::Role::kStandby) reserve.keep();
+      if (wire::role_of(host->node().record(), self.site) == wire::Role::kStandby) {
+        reserve.keep(bytes_to_set_aside(host->node()));
+      }
       if (!is_ready && has_started(host->node())) {
         is_ready = true;
         setup::announce_ready();

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kExtentsSetAsideAtOnce = 16384;
 constexpr const char* kMarkedSuffix = ".marked";
+constexpr Nanos kWatchInterval = 1s;
 
 using VolumeIds = google::protobuf::RepeatedField<std::uint32_t>;
 
@@ -45,14 +46,15 @@ class KeptCuts::Saver final : public store::ApplyObserver {
     if (selected.empty()) return {};
     return on_layer([&]() -> Status {
       std::uint64_t first_changes = 0;
+      std::uint64_t written = 0;  // By a rollback: where it sets aside, or where it fills a hole.
       auto add = [&](const Extent& piece, ByteView data) -> Status {
         if (!has_marks_ && store::find_mark(piece.volume, piece.offset, data)) TRY(note_mark());
         first_changes += piece.length;
+        written += data.size();
         return layer_->add(piece, data);
       };
       TRY(read_unsaved(image, selected, saved_, add));
       TRY(layer_->sync());
-      std::uint64_t written = 0;
       for (const store::Record& record : selected) {
         if (record.kind == store::RecordKind::kWrite) written += record.extent.length;
       }
@@ -72,12 +74,25 @@ class KeptCuts::Saver final : public store::ApplyObserver {
              [volumes](VolumeId volume) { return selects(volumes, volume); }}};
   }
 
+  // The open file is the only one that has the old content, whatever lies at its path now.
+  Status put_back_if_gone() {
+    if (!layer_) return {};
+    is_gone_ = is_gone_ || layer_->is_gone_from(disk_, path());
+    if (!is_gone_) return {};
+    TRY(disk_.make_folders(folder_));
+    if (has_marks_) TRY(note_mark());
+    TRY(layer_->put_back(disk_, folder_));
+    is_gone_ = is_torn_ = false;
+    return {};
+  }
+
   void look_for_marks() {
     has_marks_ = disk_.open(path() + kMarkedSuffix, env::OpenMode::kExisting).has_value();
   }
 
   // Any thread.
   const wire::CutName& cut() const { return header_.point().cut(); }
+  bool is_gone() const { return is_gone_; }
   void set_volumes(const VolumeIds& volumes) { volumes_ = std::make_shared<VolumeIds>(volumes); }
   void describe(Nanos now, admin::proto::Keeping& keeping) const {
     keeping.set_bytes(keeping.bytes() + bytes_);
@@ -123,6 +138,7 @@ class KeptCuts::Saver final : public store::ApplyObserver {
   backlog::ExtentSet saved_;
   bool is_torn_ = false;  // The layer may end in what a failed write left.
   std::atomic<bool> has_marks_ = false;
+  std::atomic<bool> is_gone_ = false;
   std::atomic<std::uint64_t> bytes_;
   std::atomic<std::uint64_t> changed_bytes_ = 0;
   const std::uint64_t loaded_bytes_;
@@ -134,9 +150,10 @@ struct KeptCuts::Return {
   VolumeIds volumes;
 
   // Oldest first, from returns that are newest first.
-  static LayerFiles files_of(const std::vector<Return>& returns) {
+  static Result<LayerFiles> files_of(const std::vector<Return>& returns) {
     LayerFiles files;
     for (const auto& [saver, volumes] : returns) {
+      TRY(saver->put_back_if_gone());
       for (LayerFile& file : saver->files(volumes)) files.insert(files.begin(), std::move(file));
     }
     return files;
@@ -144,7 +161,10 @@ struct KeptCuts::Return {
 };
 
 KeptCuts::KeptCuts(env::Env env, store::Store& store, std::string folder)
-    : env_(env), store_(store), folder_(std::move(folder)) {}
+    : env_(env),
+      store_(store),
+      folder_(std::move(folder)),
+      watch_timer_(env.loop.timer([this] { watch(); })) {}
 
 KeptCuts::~KeptCuts() {
   for (const auto& [number, saver] : savers_) store_.remove_observer(saver);
@@ -195,6 +215,20 @@ void KeptCuts::add(const ship::proto::KeptCut& kept, std::optional<Layer> layer)
   saver->set_volumes(kept.volumes());
   store_.add_observer(saver, std::max(store_.imaged(), Lsn{kept.held().lsn()}));
   savers_[saver->cut().number()] = saver;
+  if (!std::exchange(is_watching_, true)) watch_timer_->set(kWatchInterval);
+}
+
+void KeptCuts::watch() {
+  is_watching_ = !savers_.empty();
+  if (!is_watching_) return;
+  auto look = [savers = savers_](store::Image&) {
+    for (const auto& [number, saver] : savers) std::ignore = saver->put_back_if_gone();
+  };
+  store_.run_between_steps(look, lifetime_.guard([this] { watch_timer_->set(kWatchInterval); }));
+}
+
+bool KeptCuts::lacks_a_file() const {
+  return std::ranges::any_of(savers_, [](const auto& entry) { return entry.second->is_gone(); });
 }
 
 void KeptCuts::follow(const ship::KeptCuts& stored) {
@@ -248,7 +282,9 @@ std::function<Result<OlderContent>()> KeptCuts::indexer(const std::vector<wire::
                                                         std::uint64_t max_memory_bytes) const {
   return [&disk = env_.disk, returns = find(cuts), max_memory_bytes]() -> Result<OlderContent> {
     TRY(returns);
-    return index_layers(disk, Return::files_of(*returns), max_memory_bytes);
+    const auto files = Return::files_of(*returns);
+    TRY(files);
+    return index_layers(disk, *files, max_memory_bytes);
   };
 }
 
@@ -257,7 +293,8 @@ std::function<Status(store::Image&)> KeptCuts::rollback(const std::vector<wire::
   return [&disk = env_.disk, returns = find(cuts),
           set_aside = std::move(set_aside)](store::Image& image) -> Status {
     TRY(returns);
-    const LayerFiles files = Return::files_of(*returns);
+    const auto files = Return::files_of(*returns);
+    TRY(files);
     std::vector<Extent> extents;
     auto gather = [&](const Extent& extent, ByteView) -> Status {
       extents.push_back(extent);
@@ -265,10 +302,11 @@ std::function<Status(store::Image&)> KeptCuts::rollback(const std::vector<wire::
       return set_aside(image, std::exchange(extents, {}));
     };
     // This also checks all the old content, before any of the new is lost.
-    TRY(replay_backwards(disk, files, gather));
+    TRY(replay_backwards(disk, *files, gather));
     TRY(set_aside(image, extents));
-    return replay_backwards(
-        disk, files, [&](const Extent& extent, ByteView data) { return image.mend(extent, data); });
+    return replay_backwards(disk, *files, [&](const Extent& extent, ByteView data) {
+      return image.mend(extent, data);
+    });
   };
 }
 

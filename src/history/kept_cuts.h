@@ -27,6 +27,8 @@ class KeptCuts {
   Status open(ship::KeptCuts& stored);
   // Keeps just these from now on. Call it once they are stored, before the apply limit passes them.
   void follow(const ship::KeptCuts& stored);
+  // A layer's file was deleted or replaced, and could not be put back yet.
+  bool lacks_a_file() const;
   void describe(admin::proto::Keeping& keeping) const;
 
   // These give work for the applier's worker, which lists or undoes all that was applied until it
@@ -44,12 +46,16 @@ class KeptCuts {
   Result<std::vector<Return>> find(const std::vector<wire::Parting>& cuts) const;
   Result<std::optional<Layer>> load(const ship::proto::HeldCut& held) const;
   void add(const ship::proto::KeptCut& kept, std::optional<Layer> layer);
+  void watch();
 
   env::Env env_;
   store::Store& store_;
   std::string folder_;
   std::map<std::uint64_t, std::shared_ptr<Saver>> savers_;  // By cut number.
   bool has_leftovers_ = false;
+  bool is_watching_ = false;
+  std::unique_ptr<env::Timer> watch_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::history

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <bit>
+#include <cerrno>
 
 #include "base/rules.h"
 #include "history/protocol.h"
@@ -68,9 +69,41 @@ Result<Layer> Layer::create(env::Disk& disk, const std::string& folder, proto::L
   TRY(layer.file_->resize(kFirstEntry));
   TRY(layer.file_->write(0, frame(layer.header_, 0)));
   TRY(layer.seal(Lsn{layer.header_.lsn()}));
-  TRY(disk.rename(folder + "/new", folder + "/" + name_of(layer.header_.point().cut().number())));
-  TRY(disk.sync_folder(folder));
+  TRY(layer.take_name(disk, folder));
   return layer;
+}
+
+Status Layer::take_name(env::Disk& disk, const std::string& folder) const {
+  TRY(disk.rename(folder + "/new", folder + "/" + name_of(header_.point().cut().number())));
+  return disk.sync_folder(folder);
+}
+
+bool Layer::is_gone_from(env::Disk& disk, const std::string& path) const {
+  const auto found = disk.open(path, env::OpenMode::kExisting);
+  if (!found) return found.error().code == ENOENT;
+  const auto theirs = (*found)->identity();
+  const auto own = file_->identity();
+  return theirs && own && *theirs != *own;
+}
+
+Status Layer::put_back(env::Disk& disk, const std::string& folder) {
+  TRY(drop_unsynced());
+  const auto free = disk.free_bytes(folder);
+  TRY(free);
+  if (*free < length()) return std::unexpected(Error{"no room to put old content back", ENOSPC});
+  const auto copy = disk.open(folder + "/new", env::OpenMode::kCreate);
+  TRY(copy);
+  TRY((*copy)->resize(0));
+  Bytes piece;
+  for (std::uint64_t at = 0; at < length(); at += piece.size()) {
+    piece.resize(std::min(kMiB, length() - at));
+    TRY(file_->read(at, piece));
+    TRY((*copy)->write(at, piece));
+  }
+  TRY((*copy)->sync());
+  TRY(take_name(disk, folder));
+  file_ = *copy;
+  return {};
 }
 
 Result<Layer> Layer::open(env::Disk& disk, const std::string& path) {

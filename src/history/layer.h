@@ -40,6 +40,10 @@ class Layer {
   Status sync();                                    // All that was added is durable.
   Status seal(Lsn covered);                         // The same, and so is the seal.
   Status drop_unsynced();  // After one of those has failed, it can go on once this succeeds.
+  // Whether its file is no longer the one at `path`, as far as can be told now.
+  bool is_gone_from(env::Disk& disk, const std::string& path) const;
+  // Goes on in a copy of its file, which appears whole and durably. Drops what is unsynced.
+  Status put_back(env::Disk& disk, const std::string& folder);
 
   // Visits the entries up to `end`, oldest first, and gives where each begins. Reads no content.
   Result<std::vector<std::uint64_t>> list(std::uint64_t end, EntryVisitor visit) const;
@@ -53,6 +57,7 @@ class Layer {
   };
 
   Result<Entry> entry_at(std::uint64_t at) const;
+  Status take_name(env::Disk& disk, const std::string& folder) const;
   Status flush();
   Status write_seal();
 

@@ -96,10 +96,12 @@ void Session::close() {
 
 void Session::settle() { account_.hold(front_cost_ + in_flight_ + outbox_.held()); }
 
-bool Session::reserve(std::size_t cost) {
+bool Session::reserve(const Request& request, std::size_t cost) {
   if (front_cost_ > 0) return true;
   settle();
-  if (!account_.admits(cost)) return false;
+  if (!account_.admits(cost, request.changes_data() ? traffic_->writes : traffic_->reads)) {
+    return false;
+  }
   front_cost_ = cost;
   return true;
 }
@@ -135,7 +137,7 @@ Session::Step Session::step_request() {
     account_.stop_waiting();
     return Wants::kRoom;
   }
-  if (!reserve(cost_of(*request))) return Wants::kRoom;
+  if (!reserve(*request, cost_of(*request))) return Wants::kRoom;
   front_need_ = kRequestHeaderBytes + request->payload_bytes();
   if (input.size() < front_need_) return Wants::kInput;
   const ByteView message = input.substr(0, std::exchange(front_need_, 0));
@@ -173,7 +175,7 @@ Session::Step Session::step_fill(const Request& request) {
     inbox_.consume(kRequestHeaderBytes);
     return std::nullopt;
   }
-  if (!reserve(kRequestOverheadBytes + length)) return Wants::kRoom;
+  if (!reserve(request, kRequestOverheadBytes + length)) return Wants::kRoom;
   TRY(take_place_in_order(request));
   static const Bytes kZeroes(kFillBytes, '\0');
   const std::uint64_t offset = request.offset + fill_->passed_on;

@@ -47,6 +47,8 @@ struct Commons {
     std::uint64_t requests = 0;
     // By number, for each open session that hides a hang-up: what newer writers have used.
     std::map<std::uint64_t, Ranges> overtaken;
+    Lane writes;
+    Lane reads;
     Usage usage;
   };
   Budget budget;
@@ -108,7 +110,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Step step_request();
   Step step_fill(const Request& request);
 
-  bool reserve(std::size_t cost);
+  bool reserve(const Request& request, std::size_t cost);
   bool is_abandoned();
   Status take_place_in_order(const Request& request);
   void overtake_older_sessions(const Request& request);

@@ -321,7 +321,8 @@ void Receiving::describe(const wire::SiteRecord& known, admin::proto::ShardStatu
 
 void Receiving::describe_kept(const wire::SiteRecord& record,
                               admin::proto::ShardStatus& status) const {
-  const ship::KeptCuts kept = replica_->inbox().find_all(wire::cuts_to_keep(record));
+  ship::KeptCuts kept = replica_->inbox().find_all(wire::cuts_to_keep(record));
+  if (copy_.disk.history().kept().lacks_a_file()) kept.Clear();
   for (const ship::proto::KeptCut& one : kept) {
     wire::Parting& listed = *status.mutable_keeping()->add_cuts();
     *listed.mutable_cut() = one.held().cut().name();

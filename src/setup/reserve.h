@@ -2,6 +2,8 @@
 // filled the disk. Loop thread only.
 #pragma once
 
+#include <optional>
+
 #include "env/env.h"
 
 namespace tidemark::setup {
@@ -10,12 +12,13 @@ class Reserve {
  public:
   Reserve(env::Env env, const std::string& data_dir);
 
-  // Takes the space as soon as the disk has it, unless it is lent.
-  void keep();
+  // Takes the space as soon as the disk has it, unless it is lent. `set_aside_bytes` is what a
+  // promotion to the whole image would write.
+  void keep(std::uint64_t set_aside_bytes);
   // The space is free when this returns, and stays so for as long as a promotion takes.
   void lend();
   // The last try found no room even for the least that a promotion needs.
-  bool is_missing() const { return is_missing_; }
+  bool is_missing() const { return is_missing_ || lacks_room_to_go_back_; }
 
  private:
   void take();
@@ -25,6 +28,9 @@ class Reserve {
   std::string folder_;
   std::string path_;
   bool is_kept_ = false;
+  bool is_fitting_ = false;
+  std::optional<std::uint64_t> fitted_bytes_;
+  bool lacks_room_to_go_back_ = false;
   Nanos lent_until_ = Nanos::min();
   bool may_exist_ = true;
   bool is_missing_ = false;

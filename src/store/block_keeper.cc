@@ -88,7 +88,7 @@ BlockCounts BlockKeeper::counts() const {
                      .scrubbed_bytes = scrubber_.scrubbed_bytes()};
   Nanos oldest = env_.clock.wall();
   bool has_unscrubbed = false;
-  for (const auto& [id, volume] : volumes_->table()) {
+  for (const auto& [id, volume] : volumes_->present()) {
     const pb::Checksums record = volume->record();
     counts.bad += volume->bad_blocks();
     if (record.has_unknown()) {

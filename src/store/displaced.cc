@@ -92,29 +92,27 @@ class Versions {
   bool has_been_lost_ = false;
 };
 
-Result<bool> has_block(env::File& file, std::uint64_t offset) {
-  const auto size = file.size();
-  TRY(size);
-  if (*size < offset + kBlockBytes) return false;
-  Bytes content(kBlockBytes, '\0');
-  TRY(file.read(offset, content));
-  return !is_zeroes(content);
-}
-
-Status store_blocks(env::Disk& disk, const std::string& path, const Contents& blocks,
-                    bool may_replace) {
-  if (blocks.empty()) return {};
+// Gives those that it left out, because the image has other data there.
+Result<Contents> store_blocks(env::Disk& disk, const std::string& path, const Contents& blocks,
+                              bool may_replace) {
+  Contents left_out;
+  if (blocks.empty()) return left_out;
   const std::string folder = std::filesystem::path(path).parent_path();
   TRY(disk.make_folders(folder));
   const auto file = disk.open(path, env::OpenMode::kCreate);
   TRY(file);
   for (const auto& [offset, content] : blocks) {
-    const Result<bool> is_taken = may_replace ? Result<bool>(false) : has_block(**file, offset);
-    TRY(is_taken);
-    if (!*is_taken) TRY((*file)->write(offset, content));
+    Bytes held(content.size(), '\0');
+    if (!may_replace) TRY((*file)->read(offset, held));
+    if (is_zeroes(held)) {
+      TRY((*file)->write(offset, content));
+    } else if (held != content) {
+      left_out.emplace(offset, content);
+    }
   }
   TRY((*file)->sync());
-  return disk.sync_folder(folder);
+  TRY(disk.sync_folder(folder));
+  return left_out;
 }
 
 // Of one volume's blocks at these offsets, what was last sound by the end of the batch.
@@ -159,7 +157,8 @@ std::string replaced_path(const std::string& shard_folder, const std::string& vo
 
 Status keep_replaced(env::Disk& disk, const std::string& shard_folder, const std::string& volume,
                      const Contents& blocks) {
-  return store_blocks(disk, replaced_path(shard_folder, volume), blocks, false);
+  TRY(store_blocks(disk, replaced_path(shard_folder, volume), blocks, false));
+  return {};
 }
 
 Result<Bytes> read_displaced(env::Disk& disk, const std::string& shard_folder,
@@ -188,7 +187,9 @@ Status DisplacedByBatch::keep(const Batch& batch, const Volumes& volumes, const 
     TRY(unreadable);
     const auto blocks = last_sound(**volume, offsets, layers, batch, *unreadable);
     TRY(blocks);
-    TRY(as_passing(store_blocks(disk_, displaced_path(folder_, (*volume)->name()), *blocks, true)));
+    const auto stored =
+        store_blocks(disk_, displaced_path(folder_, (*volume)->name()), *blocks, true);
+    if (!stored) return as_passing(std::unexpected(stored.error()));
   }
   is_kept_ = true;
   return {};
@@ -206,7 +207,11 @@ Status keep_displaced(env::Disk& disk, const std::string& shard_folder, const Wr
       if (versions->is_worth_keeping()) blocks.emplace(offset, versions->last_sound());
     }
   }
-  return store_blocks(disk, displaced_path(shard_folder, volume.name()), blocks, !came_in_batch);
+  const std::string path = displaced_path(shard_folder, volume.name());
+  const auto left_out = store_blocks(disk, path, blocks, !came_in_batch);
+  TRY(left_out);
+  TRY(store_blocks(disk, path + ".second", *left_out, true));
+  return {};
 }
 
 }  // namespace tidemark::store

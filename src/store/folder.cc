@@ -143,6 +143,7 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   auto volumes = Volumes::open(env, with_unfinished_volumes(*superblock, *present, is_unfinished),
                                *superblock);
   TRY(volumes);
+  (*volumes)->note_present(options.volumes);
 
   superblock->set_durable(std::to_underlying(journal->head.lsn));
   TRY(begin_incarnation(*superblock, journal->head.lsn, env.loop.random()));

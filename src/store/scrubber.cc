@@ -79,13 +79,13 @@ Scrubber::Scrubber(env::Env env, std::shared_ptr<Volumes> volumes, Hooks hooks)
 }
 
 void Scrubber::hurry() {
-  for (const auto& [id, volume] : volumes_->table()) volume->suspect();
+  for (const auto& [id, volume] : volumes_->present()) volume->suspect();
   if (!is_stepping_) pause_->set(0ns);
 }
 
 void Scrubber::watch() {
   worker_->compute(
-      [table = volumes_->table()] {
+      [table = volumes_->present()] {
         Troubles troubles;
         const bool is_copying = keep_up(table, troubles);
         for (const auto& [id, volume] : table) std::ignore = look_at(*volume);
@@ -106,7 +106,7 @@ void Scrubber::watch() {
 std::shared_ptr<Volume> Scrubber::choose() {
   std::shared_ptr<Volume> chosen;
   int highest = 0;
-  for (const auto& [id, volume] : volumes_->table()) {
+  for (const auto& [id, volume] : volumes_->present()) {
     if (volume->take_suspicion()) hurried_[volume->serial()] = blocks_to_hold(volume->size());
     const pb::Checksums record = volume->record();
     const Nanos rested = env_.clock.wall() - Nanos(record.scrubbed_at());

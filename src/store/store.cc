@@ -105,6 +105,7 @@ class JournaledStore final : public Store, private Host {
           options_ = std::move(next);
           *superblock_.contents().mutable_births() = listed->births();
           volumes_->become(*opened, superblock_.contents());
+          volumes_->note_present(options_.volumes);
           superblock_.save(deferred([done = std::move(done)]() mutable { done({}); }));
           opener_.reset();
         });

@@ -213,7 +213,8 @@ Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
   const bool is_damage = facts.state == BlockState::kBad || expected == kSumLost;
   // These checksums may be an old folder's, which is about to be refused, and the file current.
   const bool spares_file =
-      expected.is_zeroes() && file_->owner() == KeptFile::Owner::kOperator && !tally_->is_in_use;
+      expected.is_zeroes() &&
+      (has_left_ || (file_->owner() == KeptFile::Owner::kOperator && !tally_->is_in_use));
   if (!spares_file) list_as_bad(block, block + 1, is_damage);
   if (expected.is_zeroes() && (spares_file || write_raw(range_of(block), {}))) {
     std::ranges::fill(out, '\0');
@@ -435,7 +436,7 @@ Result<bool> Volume::put_back(std::uint64_t block, ByteView data) {
   const std::scoped_lock lock(changing_);
   Sum expected;
   TRY(get_expected(block, {&expected, 1}));
-  if (data.size() != range_of(block).length || !expected.has_checksum() ||
+  if (has_left_ || data.size() != range_of(block).length || !expected.has_checksum() ||
       (block_sum(data) != expected.checksum() && rule_holds("put-back-only-the-expected"))) {
     return false;
   }

@@ -59,6 +59,9 @@ class Volume {
   std::uint64_t serial() const { return serial_; }
   std::uint64_t size() const { return size_; }
   void grow(std::uint64_t size) { size_ = size; }
+  // It is open only for its last records. Its file may be put to other use, so nothing mends it.
+  bool has_left() const { return has_left_; }
+  void set_has_left(bool has_left) { has_left_ = has_left; }
   KeptFile& file() { return *file_; }
   KeptFile& sums_file() { return *sums_file_; }
   SumTable& sums() { return sums_; }
@@ -154,6 +157,7 @@ class Volume {
   std::atomic<std::uint64_t> dirty_bytes_ = 0;  // Since writeback was last started.
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> is_suspect_ = false;
+  std::atomic<bool> has_left_ = false;
 
   mutable std::mutex mutex_;  // For the rest. Never held while blocking.
   pb::Checksums record_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <set>
 
 #include "base/rules.h"
 #include "store/displaced.h"
@@ -39,6 +40,18 @@ Result<Volume::Unreadable> unreadable_after(int failed_tries, Volume& volume) {
 Volumes::Table Volumes::table() const {
   const std::lock_guard lock(mutex_);
   return volumes_;
+}
+
+Volumes::Table Volumes::present() const {
+  Table present = table();
+  std::erase_if(present, [](const auto& entry) { return entry.second->has_left(); });
+  return present;
+}
+
+void Volumes::note_present(std::span<const VolumeSpec> present) {
+  std::set<std::string> names;
+  for (const VolumeSpec& spec : present) names.insert(spec.name);
+  for (const auto& [id, volume] : table()) volume->set_has_left(!names.contains(volume->name()));
 }
 
 std::optional<std::uint64_t> Volumes::size(VolumeId volume) const {

@@ -51,7 +51,11 @@ class Volumes final : public Image {
   // On the loop. Replaces the volumes, and the superblock's list.
   void become(const Opened& opened, pb::Superblock& superblock);
 
+  // The others have left.
+  void note_present(std::span<const VolumeSpec> present);
+
   Table table() const;
+  Table present() const;
   const BlockTally& tally() const { return *tally_; }
   void note_use() { tally_->is_in_use.store(true, std::memory_order_relaxed); }
   std::optional<std::uint64_t> size(VolumeId volume) const;

@@ -34,7 +34,7 @@ class Disk::File final : public env::File {
     const auto& unreadable = disk_.faults_.unreadable_offset;
     if ((disk_.random_.chance(disk_.faults_.read_error_chance) ||
          (unreadable && *unreadable - offset < out.size())) &&
-        path_.contains(disk_.faults_.read_errors_in)) {
+        !out.empty() && path_.contains(disk_.faults_.read_errors_in)) {
       ++disk_.counters_.failed_reads;
       return disk_error(disk_.faults_.read_error_code, path_);
     }

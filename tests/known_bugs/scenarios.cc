@@ -1,6 +1,8 @@
 // Open bugs as scenarios of the simulator. test_simulated.py says why each fails.
 #include "ship/protocol.h"
 #include "simulator/tests/scenario.h"
+#include "store/blocks.h"
+#include "store/tests/rig.h"
 #include "wire/pack.h"
 
 namespace tidemark::simulator {
@@ -29,6 +31,27 @@ TEST(KnownBug, ASourceDiskFromTheLastMomentDoesNotPassAsCurrent) {
   ASSERT_OK(save(cluster, "s0"));
   cluster.machine("east-0").power_cut();
   cluster.hosts().restore("east-0", old);
+  cluster.hosts().start("east-0");
+  cluster.run_for(10s);
+  EXPECT_OK(cluster.oracle().verdict());
+}
+
+TEST(KnownBug, WideDamageInTheLastSyncIsNoticed) {
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
+  ASSERT_OK(start_and_rest(cluster));
+  cluster.network().isolate("east-0");
+  cluster.world().etcd("east").faults().unreachable_from.insert("east-0");
+  Client& client = cluster.traffic().client("east", "s0");
+  client.write({0, 0, 512}, true);
+  ASSERT_TRUE(cluster.world().run_until([&] { return client.is_idle(); }));
+  fake::Disk& disk = cluster.machine("east-0").disk();
+  const std::string journal = folder_of("s0") + "/journal";
+  const auto pages = disk.peek(journal)->last_synced_pages();
+  disk.faults().keep_chance = 0;
+  cluster.machine("east-0").power_cut();
+  for (const std::uint64_t page : pages) disk.spoil_sector(journal, page * env::kSectorBytes);
+  cluster.network().heal_all();
+  cluster.world().etcd("east").faults() = {};
   cluster.hosts().start("east-0");
   cluster.run_for(10s);
   EXPECT_OK(cluster.oracle().verdict());
@@ -142,6 +165,40 @@ TEST(KnownBug, AStandbyTakesNoStreamFromAStandInWithoutASeal) {
   channel->send(wire::pack(message));
   ASSERT_OK(cluster.await("an answer", [&] { return answer.has_value(); }));
   EXPECT_TRUE(answer->has_refusal());
+}
+
+TEST(KnownBug, ABadSectorInWhatARecoveryCopiedIsMended) {
+  store::Rig rig;
+  rig.restart();
+  rig.write(store::kLog, 0, "mail");
+  rig.sync();
+  rig.restart();
+  rig.machine.kill();
+  rig.disk.spoil_sector("/shard/journal", 0);
+  EXPECT_OK(rig.open());
+}
+
+TEST(KnownBug, AWriteThatLooksLikeAMarkCanBeRead) {
+  store::Rig rig;
+  rig.restart();
+  const Extent cell{store::kLog, 0, store::kMarkCellBytes};
+  rig.write(store::kLog, 0, store::bad_mark(cell));
+  rig.sync();
+  EXPECT_TRUE(rig.read(cell));
+}
+
+TEST(KnownBug, ABadBlockCanBeMendedAfterAWriteThatIsNotAligned) {
+  store::Rig rig;
+  rig.restart();
+  const Bytes version = store::pattern(1, store::kBlockBytes);
+  rig.write(store::kLog, 0, version);
+  rig.drain();
+  rig.disk.flip_bit("/shard/volumes/log", 100);
+  rig.write(store::kLog, 1001, Bytes(100, 'n'));
+  rig.drain();
+  Bytes held = rig.read_file("/shard/volumes/log", 0, version.size());
+  store::fill_in_mark(store::kLog, 0, held, version);
+  EXPECT_TRUE(held == Bytes(version).replace(1001, 100, 100, 'n'));
 }
 
 }  // namespace

@@ -8,8 +8,16 @@ from harness import BIN, run
 SCENARIOS = {
     "AStandbyTakesNoStreamFromAStandInWithoutASeal":
         "E1: any source node's key can ship the shard of a silent owner, with no seal.",
+    "ABadSectorInWhatARecoveryCopiedIsMended":
+        "R4n: one bad sector in what a recovery copied into the journal stops the shard.",
+    "AWriteThatLooksLikeAMarkCanBeRead":
+        "A write with 12 chosen bytes is taken for a mark, and reads as an error.",
+    "ABadBlockCanBeMendedAfterAWriteThatIsNotAligned":
+        "A write that is not aligned to 16 bytes leaves a bad block that no copy can mend.",
     "ASourceDiskFromTheLastMomentDoesNotPassAsCurrent":
         "W29: an unmirrored source disk from the last moment passes as current.",
+    "WideDamageInTheLastSyncIsNoticed":
+        "R4a: two bad sectors in a journal's last sync drop an answered write in silence.",
     "ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken":
         "R4b: after a rollback of etcd, a cut passes a write that only etcd knew of.",
     "ALoneHostThatWasFrozenDoesNotUnderstateTheLag":

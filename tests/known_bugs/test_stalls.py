@@ -1,6 +1,5 @@
 """Open bugs that leave no image, or make a command or a write wait, on real processes."""
 
-import os
 import statistics
 import subprocess
 import sys
@@ -8,7 +7,7 @@ import time
 
 from drills import write_and_replicate
 from expected import shows
-from harness import BIN, Lab, run
+from harness import Lab
 from test_two_images import await_newest_image
 
 MIB = 1 << 20
@@ -25,25 +24,6 @@ def test_a_rebuilt_copy_regains_the_whole_image(lab: Lab) -> None:
     time.sleep(20)
     lab.kill("east", "west-0")
     lab.promote(image="whole")
-
-
-@shows("R4k: `promote --image whole` waits for space, though status says promotable.")
-def test_the_whole_image_is_promoted_on_a_full_disk(lab: Lab) -> None:
-    lab.up(volume_size="64MiB", journal_size="8MiB", disk_size="512MiB",
-           set="replication.mirrors=off")
-    old = os.urandom(32 * MIB)
-    write_and_replicate(lab, old)
-    lab.kill("east-1")
-    await_newest_image(lab)
-    lab.connect("east", "db000.data").pwrite(os.urandom(len(old)), 0)
-    await_newest_image(lab)
-    time.sleep(3)
-    lab.kill("east")
-    lab.fill("west-0", "west-1")
-    if lab.status("west")["promotable"]:
-        run("timeout", 30, BIN / "tidemark", "promote", config=lab.config, site="west", yes=True,
-            image="whole")
-        assert lab.connect("west", "db000.data").pread(len(old), 0) == old
 
 
 @shows("H12: a write of 32 MiB holds the node's other replies for over 2 ms.")

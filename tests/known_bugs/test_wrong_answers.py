@@ -1,6 +1,6 @@
 """Open bugs that lose data or give a wrong answer, on real processes."""
 
-import os
+import struct
 import time
 from collections.abc import Callable
 
@@ -8,8 +8,8 @@ import nbd
 
 from drills import write_and_replicate
 from expected import shows
-from harness import Lab, wait_until
-from test_two_images import await_newest_image
+from harness import Lab
+from test_reconnect import raw_connection
 
 BLOCK, MIB = 4096, 1 << 20
 OLD, NEW = b"old " * 1024, b"new " * 1024
@@ -23,13 +23,6 @@ def read(lab: Lab, site: str, volume: str, offset: int = 0, length: int = BLOCK)
         return None
 
 
-def start_and_let_serve(lab: Lab, member: str) -> None:
-    lab.start(member)
-    deadline = time.monotonic() + 15
-    while time.monotonic() < deadline and not lab.status("east")["serving"]:
-        time.sleep(0.1)
-
-
 @shows("W31: a source that cannot hear its standby gives a lag for an image that is lost.")
 def test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard(lab: Lab) -> None:
     lab.up(volume_size="32MiB")
@@ -40,37 +33,6 @@ def test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard(lab: Lab) 
     lab.wipe("west-0", "west-1")
     age, lag = time.monotonic() - written, lab.status("east")["lag_seconds"]
     assert lag is None or lag >= age
-
-
-@shows("R4a: two bad sectors in a journal's last sync drop an answered write in silence.")
-def test_two_bad_sectors_in_the_last_sync_are_mended_or_refused(lab: Lab) -> None:
-    lab.up(hosts=1, no_replication=True, disks="ext4", disk_size="512MiB")
-    written = os.urandom(4 * BLOCK)
-    lab.connect("east", "db000.log").pwrite(written, 0)
-    lab.power_cut("east-0")
-    with open(lab.dir / "data/east-0/shards/mbx000/journal", "r+b") as journal:
-        sector = journal.read().index(written[BLOCK:BLOCK + 16]) // BLOCK
-        os.pwrite(journal.fileno(), os.urandom(2 * BLOCK), sector * BLOCK)
-    start_and_let_serve(lab, "east-0")
-    assert read(lab, "east", "db000.log", 0, len(written)) in (written, None)
-
-
-@shows("R4f: a kept file that is deleted goes unnoticed, and the whole image is gone with it.")
-def test_a_deleted_kept_file_is_noticed_or_does_no_harm(lab: Lab) -> None:
-    lab.up(volume_size="32MiB", set="replication.mirrors=off")
-    write_and_replicate(lab, OLD)
-    lab.kill("east-1")
-    await_newest_image(lab)
-    lab.connect("east", "db000.data").pwrite(NEW, 0)
-    wait_until(lambda: len(list(lab.dir.glob("data/west-*/shards/mbx000/kept/*"))) == 2, "layers")
-    time.sleep(3)
-    for kept in lab.dir.glob("data/west-*/shards/mbx000/kept/*"):
-        kept.unlink()
-    time.sleep(10)
-    lab.kill("east")
-    if lab.status("west")["promotable"]:
-        lab.promote(image="whole")
-        assert read(lab, "west", "db000.data") == OLD
 
 
 @shows("W5: a standby node serves a promoted trial's folder that has no stamp, as one of 0.1.0.")
@@ -91,3 +53,15 @@ def test_a_trials_folder_with_no_stamp_is_not_served(make_lab: Callable[[], Lab]
     lab.start("west-0", check=False)
     time.sleep(10)
     assert read(lab, "west", "db000.data") != OLD
+
+
+@shows("W20: over TCP, the write of a client that has died can land after its successor has read.")
+def test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read(lab: Lab) -> None:
+    lab.up(hosts=1, set="nodes.east-0.nbd_address=0.0.0.0:10809")
+    with raw_connection(lab.exports("east")["db000.data"]) as dead:
+        write = struct.pack(">IHHQQI", 0x25609513, 1, 1, 7, 0, BLOCK) + OLD
+        dead.sendall(write[:BLOCK // 2])
+        first = read(lab, "east", "db000.data")
+        dead.sendall(write[BLOCK // 2:])
+        dead.recv(16)
+    assert read(lab, "east", "db000.data") == first

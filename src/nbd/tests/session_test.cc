@@ -203,6 +203,39 @@ TEST_F(NbdSession, AFullServerQueuesLargeRequestsButNotSmallOnes) {
   EXPECT_EQ(medium.exchange().size(), 16 + kMiB);
 }
 
+TEST_F(NbdSession, ReadersThatFillTheServerHoldUpNoWriteAndNoModestRead) {
+  for (int i = 0; i < 3; ++i) {
+    connect().reads_replies = false;
+    links_.back().exchange(request(kRead, 0, kMaxPayloadBytes));
+  }
+  ASSERT_TRUE(commons_->budget.has_waiters());
+  FakeLink& engine = connect();
+  EXPECT_EQ(engine.exchange(write_request(0, Bytes(kMaxPayloadBytes, 'x'))), simple_reply(0, 0));
+  EXPECT_EQ(engine.exchange(request(kRead, 0, 128 * kKiB)).size(), 16 + 128 * kKiB);
+}
+
+TEST_F(NbdSession, AStuckVolumeHoldsUpNoOtherWhoseClientsTakeTurns) {
+  MemoryExport& other = catalog_.add("other", kSize);
+  volume_.stalled = true;
+  const Bytes large = write_request(0, Bytes(4 * kMiB, 'x'));
+  while (!commons_->budget.has_waiters()) connect().exchange(large);
+  other.stalled = true;
+  FakeLink& first = connect(go("other"));
+  FakeLink& second = connect(go("other"));
+  first.exchange(large + large);
+  second.exchange(large);
+  EXPECT_EQ(other.calls, 1);
+  second.woken = false;
+  other.end_stall();
+  other.stalled = true;
+  EXPECT_EQ(first.exchange(), simple_reply(0, 0));
+  EXPECT_EQ(other.calls, 1);
+  EXPECT_TRUE(second.woken);
+  other.end_stall();
+  EXPECT_EQ(second.exchange(), simple_reply(0, 0));
+  EXPECT_EQ(first.exchange(), simple_reply(0, 0));
+}
+
 TEST_F(NbdSession, AWriteLeftInADroppedSocketLosesToOneOnASiblingConnection) {
   FakeLink& sibling = connect();
   FakeLink& dropped = stalled_with_old_write();

@@ -67,6 +67,23 @@ TEST_F(NamedMarks, AMarkNeverReplacesTheVersionThatItNames) {
   EXPECT_EQ(disk.peek(displaced_path("/shard", "data")), nullptr);
 }
 
+TEST_F(NamedMarks, ABlockThatIsMendedWhileAMarkForItIsStagedIsKeptToo) {
+  const Bytes earlier = pattern(2, kBlockBytes);
+  write(kData, 0, earlier);
+  drain();
+  write(kData, 0, bad_mark(block));
+  drain();
+  rot();
+  const Lsn marked = write(kData, 0, bad_mark(block));
+  while (store->applied() < marked) store->set_spill_limit(write(kLog, 0, pattern(3, 128 * kKiB)));
+  disk.flip_bit("/shard/volumes/data", 77);
+  drain();
+  const std::string kept = displaced_path("/shard", "data");
+  EXPECT_TRUE(read_file(kept, 0, kBlockBytes) == earlier);
+  ASSERT_NE(disk.peek(kept + ".second"), nullptr);
+  EXPECT_TRUE(read_file(kept + ".second", 0, kBlockBytes) == version);
+}
+
 TEST_F(NamedMarks, AnotherVersionDoesNotPassForItButCanStillBeFound) {
   const Bytes other = pattern(2, kBlockBytes);
   write(kData, 0, other);

@@ -48,6 +48,29 @@ TEST_F(SetVolumes, ARemovedVolumeStillGetsItsLastWrites) {
   EXPECT_EQ(read_file("/shard/volumes/data", 0, 4), "last");
 }
 
+TEST_F(SetVolumes, ARemovedVolumesFileIsThenLeftAlone) {
+  const fake::Disk::Snapshot empty = disk.snapshot();
+  const std::vector<VolumeSpec> both = options.volumes;
+  for (const bool restarts : {false, true}) {
+    machine.kill();
+    disk.restore(empty);
+    options.volumes = both;
+    restart();
+    write(kData, 0, "last");
+    sync();
+    options.volumes.pop_back();
+    ASSERT_TRUE(restarts ? open() : set_volumes());
+    drain();
+    const Bytes other = pattern(1, 64 * kKiB);
+    write_file("/shard/volumes/data", 0, other);
+    world.run_for(10s);
+    EXPECT_TRUE(read_file("/shard/volumes/data", 0, other.size()) == other);
+    ASSERT_TRUE(disk.remove("/shard/volumes/data"));
+    world.run_for(10s);
+    EXPECT_EQ(disk.peek("/shard/volumes/data"), nullptr);
+  }
+}
+
 TEST_F(SetVolumes, AVolumeThatComesBackDoesNotUseItsDeletedFile) {
   write(kData, 0, "last");
   options.volumes.pop_back();

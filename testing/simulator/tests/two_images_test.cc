@@ -327,6 +327,29 @@ TEST_F(TwoImages, ACopyThatHasLostItsFileDoesNotOfferTheWholeImage) {
   EXPECT_OK(fail_back());
 }
 
+TEST_F(TwoImages, FilesThatAreDeletedWhileOpenArePutBackOrNotOffered) {
+  const Images whole = lose("east-1");
+  cluster.run_for(10s);
+  lose_the_source();
+  cluster.traffic().stop();
+  for (const std::string node : {"west-0", "west-1"}) {
+    fake::Disk& disk = cluster.machine(node).disk();
+    ASSERT_OK(disk.remove(folder_of("s0") + "/kept"));
+    disk.faults().capacity = disk.bytes_used();
+  }
+  cluster.run_for(3s);
+  EXPECT_FALSE(west().is_promotable);
+  for (const std::string node : {"west-0", "west-1"}) {
+    cluster.machine(node).disk().faults() = {};
+    cluster.run_for(3s);
+    cluster.machine(node).power_cut();
+    cluster.hosts().start(node);
+  }
+  cluster.run_for(3s);
+  ASSERT_OK(promote(admin::Image::kWhole));
+  EXPECT_TRUE(exported("s0") == whole.at("s0"));
+}
+
 TEST_F(TwoImages, APromotionTakesTheCopyThatKeptNoBadBlock) {
   cluster.traffic().stop();
   Client& client = cluster.traffic().client("east", "s3");
