@@ -29,10 +29,19 @@ struct Node {
   std::string site;
   Address address;  // Where peers and the command line reach it, and where it listens.
   std::string data_dir;
-  std::string nbd_socket;               // Default: DATA_DIR/nbd.sock.
-  std::optional<Address> nbd_address;   // NBD over TCP as well. Off by default.
-  std::optional<Address> http_address;  // Metrics and the status page. Off by default.
-  // For tests on one machine, which would otherwise hide a wrong clock bound.
+  std::string nbd_socket;  // Default: DATA_DIR/nbd.sock.
+  // NBD over TCP as well, so that an engine can run on another machine; that gain has no figure.
+  // Off, since it has no authentication or encryption, and connections that write must keep to
+  // ranges of their own. Set it only on a network that you trust. See journal/nbd-server.md.
+  std::optional<Address> nbd_address;
+  // Metrics and the status page, which let a monitor see the lag without the operator's key; that
+  // gain has no figure. Off, since anyone who reaches the port can read them. Scraped 97 to 99
+  // times a second, they took about 7% of a core. Set it if you monitor the group. See
+  // journal/watch.md.
+  std::optional<Address> http_address;
+  // These skew the node's clock, which shows a wrong clock bound that one machine's shared clock
+  // would hide; that gain was not measured. Zero, since they falsify the time. Set them only in
+  // tests on one machine. See journal/lag.md.
   Nanos clock_offset{};
   double clock_drift_ppm = 0;
 };
@@ -58,7 +67,11 @@ struct Shard {
 enum class Mirrors { kAuto, kOn, kOff };
 // Going back in time at the standby. Sizes are for each copy of a shard.
 struct History {
-  Nanos window{};  // Zero: keep none.
+  // Lets a drill or a promotion go back this far: at 800 volumes, going back 40 s took 3.0 s. Zero
+  // keeps none, since it takes up to `size` of disk for each copy, and the lag grows if that disk
+  // is slow. At 5,000 writes a second the median lag did not move. Set it if a mistake or
+  // corruption that was replicated must be undone. See journal/history.md.
+  Nanos window{};
   Nanos interval = 1min;
   std::uint64_t size = 64 * kGiB;
   // For each drill or verify.
@@ -75,7 +88,10 @@ struct Config {
   std::string tls_dir;
 
   bool replicate = true;  // False: serve and journal only, to measure what replication adds.
-  std::optional<std::uint64_t> bandwidth_cap;  // Bytes a second, for the whole group.
+  // Bytes a second, for the whole group. It leaves the rest of the link to others; their gain was
+  // not measured. None, since a backlog then drains no faster than the cap. Set it if the link is
+  // shared or metered, well above the mean rate of writes. See journal/pacing.md.
+  std::optional<std::uint64_t> bandwidth_cap;
   Nanos cut_period = 25ms;
   int standby_copies = 2;  // One or two. A site of one node keeps one.
   Nanos cut_hold_limit = 2ms;
@@ -83,8 +99,11 @@ struct Config {
 
   // Each is per shard.
   std::uint64_t journal_size = 256 * kMiB;
-  std::uint64_t save_size = 4 * kGiB;     // Most old content kept for cycles held by reference.
-  std::uint64_t spool_size = UINT64_MAX;  // Also bounded by what the disk can spare.
+  std::uint64_t save_size = 4 * kGiB;  // Most old content kept for cycles held by reference.
+  // A bound keeps more of the disk free in an outage; that gain was not measured. None, since the
+  // spool takes only what the disk can spare, and a backlog beyond it must be read from the
+  // volumes. Set it if other programs share the disk. See journal/spool.md.
+  std::uint64_t spool_size = UINT64_MAX;
   History history;
 
   std::map<std::string, Site> sites;  // Exactly two.

@@ -33,6 +33,8 @@ struct Plan {
   std::vector<Adoption> adoptions;
   std::string data_dir = "/var/lib/tidemark";  // Each node and etcd member has a folder in it.
   std::uint16_t port = 7400;  // The next three are for etcd's clients, etcd's peers and HTTP.
+  // Gives every node an http_address and writes Prometheus' targets, which were otherwise typed: 80
+  // in journal/setup.md. config::Node says why it is off, and when to turn it on.
   bool serves_http = false;
   // Empty for the config's default.
   std::string journal_size;

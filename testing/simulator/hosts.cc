@@ -21,6 +21,8 @@ std::string text_of(const env::Message& message) {
 Hosts::Hosts(fake::World& world, config::Config config) : world_(world) {
   edit(std::move(config));
   for (auto& [name, host] : hosts_) host.is_installed = true;
+  // Logs what that shard ships; the gain was not measured. Off, since it floods the log. Set it to
+  // trace a seed that fails in shipping. See journal/simulator.md.
   if (const char* shard = std::getenv("TIDEMARK_SIM_SHIPPING")) {
     world.network().tap([this, service = ship::service_of(shard)](const fake::Network::Route& route,
                                                                   const env::Message& message) {
