@@ -74,7 +74,7 @@ class Round {
       return examiner_.wait_for_every_copy(other(source));
     });
     TRY(load);
-    if (act.spares(source)) TRY(examiner_.check_unharmed(*load));
+    if (act.spares(source)) TRY(check_unharmed(*load));
     TRY(examiner_.check(source, true));
     return {};
   }
@@ -187,7 +187,7 @@ class Round {
       return Status();
     });
     TRY(load);
-    TRY(examiner_.check_unharmed(*load));
+    TRY(check_unharmed(*load));
     TRY(examiner_.check(site, true));
     TRY(check_new_volume(examiner_.exports_of(site)));
     return lab_.check_running(members_of(site));

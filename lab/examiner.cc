@@ -5,7 +5,6 @@
 #include <fstream>
 #include <future>
 
-#include "lab/disk_witness.h"
 #include "lab/disks.h"
 #include "workload/lag_watch.h"
 #include "workload/report.h"
@@ -25,14 +24,10 @@ bool has_passed(const nlohmann::json& status, Nanos moment) {
   return status.at("promotable") && recovery_point(status) > moment;
 }
 
-Status Examiner::check_unharmed(const workload::LoadReport& load) const {
+Status check_unharmed(const workload::LoadReport& load) {
   const auto failures = load.errors + load.unanswered + load.unsent + load.disconnects;
-  // A write may wait for the sync that is under way, and then for its own.
-  if (failures == 0 && load.service.max < kLongestWrite + 2 * disk_stall_) return {};
-  return fail(
-      "writes failed or stalled, though no fault struck their site, and a plain sync took at most "
-      "{} ms:\n{}",
-      disk_stall_ / 1ms, to_text(load));
+  if (failures == 0 && load.service.max < kLongestWrite) return {};
+  return fail("writes failed or stalled, though no fault struck their site:\n{}", to_text(load));
 }
 
 Examiner::Examiner(const Lab& lab, workload::LoadOptions load, Nanos patience)
@@ -86,14 +81,12 @@ Result<workload::LoadReport> Examiner::under_load(Site site,
   options.stop = &over;
   options.on_started = [&] { started = true; };
   options.relocate = [&] { return exports_of(site); };
-  DiskWitness witness(lab_.layout().dir);
   auto load = std::async(std::launch::async, workload::run_load, options);
   while (!started && load.wait_for(1ms) != std::future_status::ready) {
   }
   const Status done = started ? without_exceptions(meanwhile) : Status();
   over = true;
   auto report = load.get();
-  disk_stall_ = witness.finish();
   TRY(done);
   TRY(report);
   note(to_text(*report));

@@ -13,6 +13,8 @@ namespace tidemark::lab {
 // The time before which a status promises every acknowledged write.
 Nanos recovery_point(const nlohmann::json& status);
 bool has_passed(const nlohmann::json& status, Nanos moment);  // And can be promoted.
+// For a load during which no fault struck its site.
+Status check_unharmed(const workload::LoadReport& load);
 
 class Examiner {
  public:
@@ -30,8 +32,6 @@ class Examiner {
   // The load runs from before `meanwhile` until after it, on the volumes that the first load found.
   Result<workload::LoadReport> under_load(Site site, const std::vector<workload::Phase>& phases,
                                           const std::function<Status()>& meanwhile);
-  // For the last load, if no fault struck its site.
-  Status check_unharmed(const workload::LoadReport& load) const;
   std::uint64_t acknowledged() const { return acknowledged_; }
 
   Result<workload::CheckReport> check(Site site, bool expect_all) const;
@@ -66,7 +66,6 @@ class Examiner {
   Nanos patience_;
   std::set<std::string> loaded_;
   std::uint64_t acknowledged_ = 0;
-  Nanos disk_stall_{};  // The longest of the lab's own disk, during the last load.
 };
 
 }  // namespace tidemark::lab
