@@ -4,6 +4,7 @@ import json
 import os
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.programs import BIN, run, wait_until
@@ -128,9 +129,12 @@ def test_backlog_gives_its_disk_space_to_writes(lab):
         write_through(volume, content, rng, 0, 24)
     assert total(lab, "spooled_bytes") > 64 * MIB
     held = []
-    for mib in range(24, 130):
-        write_through(volume, content, rng, mib, mib + 1)
-        held.append(total(lab, "spooled_bytes"))
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(write_through, volume, content, rng, 24, 130)
+        while not writing.done():
+            held.append(total(lab, "spooled_bytes"))
+    writing.result()
+    held.append(total(lab, "spooled_bytes"))
     # A second after it has gone, a new log may begin with what the journal holds.
     assert min(held) <= 4 * MIB, held
     lab.link("up")

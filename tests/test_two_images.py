@@ -39,7 +39,8 @@ def fail_back(lab: Lab) -> None:
 def test_status_has_both_images_until_the_host_is_back(lab):
     load = start_under_load(lab, mirrors="off")
     lab.kill("east-3")
-    await_newest_image(lab)  # The first commits take the oldest of the cuts that have waited.
+    # The first commits take the oldest of the cuts that have waited.
+    assert await_newest_image(lab)["lag_seconds"] > 4
     status = await_newest_image(lab)
     assert status["promotable"] and status["lag_seconds"] > 4 + status["newest_lag_seconds"]
     source = json.loads(lab.tidemark("status", site="east", json=True).stdout)

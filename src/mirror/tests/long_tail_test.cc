@@ -68,6 +68,19 @@ TEST_P(LongOutage, TheHostMayDieJustAfterANeighbourRestarted) {
   expect_no_write_lost();
 }
 
+TEST_P(LongOutage, TheHostMayDieInTheMidstOfAWriteAndOfThatRestart) {
+  site.hosts().start(host(victim + 1));
+  site.run_for(20ms);
+  site.hosts().wipe(host(victim));
+  ASSERT_OK(site.await_state(victim, Custody::SEALED));
+  site.traffic().stop();
+  site.network().heal_all();
+  ASSERT_OK(site.await_commits());
+  site.run_for(10s);
+  ASSERT_OK(site.promote("west"));
+  EXPECT_FALSE(site.oracle().began_with_loss(site.oracle().epoch()));
+}
+
 // copy-a-long-tail
 TEST_P(LongOutage, BothNeighboursMayLosePowerInTurn) {
   for (const int neighbour : {victim + 1, victim + 2}) {

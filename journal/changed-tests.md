@@ -1,0 +1,82 @@
+# Review of changed tests
+
+By a helper who wrote none of them, under the rule for fault tests. It covers each change to a test, harness, oracle,
+simulator or lab checker that existed at `2950733`, up to `fbd07f7` on `next`. It is by reading only: nothing was built
+or run, so no test was seen to fail without its fix. Tests that were only added to an old file are not listed.
+
+## Looser without cause
+
+| Test | What changed | Why it is looser | What would make it as strict |
+|---|---|---|---|
+| Chaos rounds, `Examiner::check_unharmed` (e593c98) | The slowest write's limit was 1 s. It is 1 s plus twice the slowest sync of a witness. | Issue 22 forbids a longer limit. It has no cap, the sync need not overlap the write, and the product's own load slows the witness. After one sync of 1 s, a write that waited out a standby fault of 3 s passes. | Restore 1 s, and only print the witness. A second best is to take off only the stall that overlapped that write. |
+| `test_backlog_gives_its_disk_space_to_writes` (3951137) | 106 MiB in one run, then an empty log. Now a `status` after each MiB, and the smallest sample must be at most 4 MiB. | Demanding zero was wrong. But the pauses give the product time to free space, and the log may grow back to any size. | Write without pauses, sample from a thread, and demand at most 4 MiB at the end too. The failures had at most 1.8 MB. |
+| `LongOutage.*`, `lose_victim` (8604b07) | The host is wiped only once its client is idle. | Demanding an unanswered write was wrong. But these tests now never lose a host in the midst of a write, and `TheHostMayDieJustAfterANeighbourRestarted` can slip past its 20 ms. | Wipe at the old moment, and demand every answered write in the promoted image. Keep the idle form for equal sites. |
+| Simulator, `Auditor::read_drill` (823cd10) | It skips a shard that the product's point does not list. | Older points do need a skip, but it takes the product's word. A point that wrongly drops a shard passes. | Report a skipped part unless the oracle has it outside that cut. |
+| `test_status_has_both_images_until_the_host_is_back` (1209bf8) | It discards the first status that leaves a host behind. | Slightly: the gap of 4 s is read later, so a host that is left behind too early could pass. | Also demand `lag_seconds > 4` of the first status. |
+
+## Looser, and ordered by an issue
+
+| Test | What changed | Order |
+|---|---|---|
+| `OneMachine.CostsLittleLag…` (294d777) | The lag may be 4 s, not 1 s, for PowerCut, Paused and CutOff. The other three keep 1 s. | 24 withdraws the 1 s, and 22 forbids a takeover for a stall of 2 s. |
+| `Mirrors.StayOnASlowNetwork`, `AutoMirrors.Stay…`; four `Budget.*` deleted (48de0da) | The verdict is reversed, and the check of the p99 is gone. | 24, S2 |
+| `Lab.up`, `test_the_lag_of_an_outage…`, `test_second_copy_is_promoted_in_place…`, `test_promotion_asks_before…` (2bf3034) | They wait for every copy. So no test that uses `up` strikes while a second copy still starts. | 22, step 3. See below. |
+| `get` in `test_watch.py` (2bf3034) | A reset is tried again inside `wait_until`. A direct call still fails. | 22, step 3 |
+
+**S6 and H11.** Issue 22 says that such waits would hide these, so each needs its own test. They have them:
+`SickStandby.NeverHoldsTheOnlyImage`, `ReturningStandby.*` and `StalledNode.*`. But the two `s06_*` cases are still marked as
+expected to fail, with no row in `journal/bugs/open.md` or the README. So are those of S3, S5, S13, S16 to S19, H1 and H3.
+Each should be listed if it is open, and unmarked if it is mended.
+
+## As strict
+
+| Test | What changed |
+|---|---|
+| `ported-older-image-is-refused` | It also tries `promote --image whole`, before `detach`. Fault, timing and the check of data are the same, and the case asks only for "some command". |
+| `Channel.*`, three tests (6b2ac39) | The first handshake waits its turn, as the product's dialer does. The 200 ms stay, and silence in a handshake keeps its check. |
+| `Reload.ASwitchoverThatAnAddedVolumeOvertakes…` (574dbc8) | The standby gets the config later, since W19's fix would refuse at once. It now demands that the race was reached. |
+| `Reload.ABadFileChangesNothing`, `test_without_a_takeover_whole_databases_go_back…` | One more check each. |
+| `Lossless.AnOldDiskGetsOnlyWhatDiffers` (65bdd98) | The set-up fills the stretch. Exactly 64 KiB is still demanded. |
+| `test_what_a_reverted_site_answers…` (0527d3b) | It demands W18's exit code, and the write in one exact file. |
+| `test_backlog_and_half_filled_staging_open_whole` (265831d) | The set-up on 0.1.0 reaches staging first. Later writes and checks are the same. |
+| `flip_bit_in_journal` (2bf3034, 4be31f9) | It waits for the end of recovery, and still demands the content. |
+| `fail_back` in `test_second_copies.py` (1225314) | It passes `--yes`. The refusal has its own test. |
+| `Checksums.AReaderThatMustNotWait…` | The mark must also have the block's checksum. |
+| `HalfCopied.returnable`, history's `Rig::reserve`, `Copier.SendsEveryByte…`, `Budget.HoldsGet…`, `promote_at`, `Tunnel` | They follow new signatures. A refusal still fails. |
+| Set-ups of `Pacing` and `FrontendTest` | Hooks for new tests. The old ones run as before. |
+| `is_stand_in` to `is_absent`: `SiteStatus`, `Status.SaysWhy…`, mirror's `Site`, the simulator's client and mayhem, the audit (9776ef2) | The new name has the old meaning. |
+| `look` in `observer_test.cc` (b4adeb0) | An endless wait now fails. |
+| Oracle, `check_coverage` | One excuse is gone. Stricter. |
+| `fail_reads_and_writes` | It adds `EBADMSG` and a shortage of descriptors. Its two new draws change what an old seed does. |
+| Simulator's console (97fbcc1) | It asks with no grace, as before. |
+| `begin_edit_of_nodes` (9aa95f0) | The same condition, now that an epoch names every owner. |
+| `salvage_by_comparing` (a8d2f1e) | It does not read a swapped disk, whose content it never judged. |
+| Fake clock, disk, loop, machine, network and socket | New faults and hooks only. |
+| Load driver, `HandoverProbe`, resync benchmark (26a4101) | No writes beyond the schedule; the probe's first write comes first; a silent node is not taken for drained. |
+| `Deployment`; two docstrings | It claims its addresses. |
+| Simulator, `Files::hand` (cbdd131) | A refusal comes by callback. The one test that checks it without waiting also demands its effect. |
+| Fake disk (fbd07f7) | A read of no bytes no longer fails, as on a real disk. |
+| `Recovery.ATornSyncNeverComesBack`, `LastSync.CostsOneFlush…` (9d99389, on `marks`, not on `next`) | The tear is now in a sync that was never answered. One more write is counted, for the witness, and still one flush. |
+
+## Tests that are newer than `2950733`, and were changed again
+
+Those that `changed-tests.md` names, and one more. Others were not searched for.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `Ending.ASlowDiskCostsLagAndNoPoint`, `StalledNode.IsAskedForTheGroupsConfig`, `Observer.DoesNotOfferAnImage…` | Set-ups that reach the state which the checks assume. | As strict |
+| `test_a_promoted_site_does_not_finish_saving…` | It counts bytes written, on a larger trim. | As strict, on its author's word that the old one passed without the fix |
+| W31's expected failure | It shows the half that stays open. `SourceStatus.HasNoLag…` has the other. | As strict |
+| `test_the_whole_image_is_promoted_on_a_full_disk` (R4k, fbd07f7) | As an ordinary test it always demands the promotion, but it waits for the reserve before it fills the disks. The old one waited 3 s. | Looser in that: a disk that fills before the reserve exists is not tried. Keep the old form beside it. |
+
+## What was done about those
+
+These were made after the reading above, by the author of some of the changes, and have had no second reader.
+
+| Test | Outcome |
+|---|---|
+| Chaos, `check_unharmed` | The change is undone. The limit is 1 s again. |
+| `test_backlog_gives_its_disk_space_to_writes` | It writes without pauses, and samples beside that. It demands no size at the end: the log may rightly use what the disk can spare again. |
+| `LongOutage.*` | `TheHostMayDieInTheMidstOfAWriteAndOfThatRestart` wipes at the old moment, and demands every answered write. |
+| `test_status_has_both_images_until_the_host_is_back` | The first status must show over 4 s too. |
+| `Auditor::read_drill`, `test_the_whole_image_is_promoted_on_a_full_disk` | Not mended. |
