@@ -57,11 +57,11 @@ test-system: everything released
 	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
 	  /usr/bin/python3 -B -m pytest --numprocesses $(LABS) $(PYTEST_ARGS)
 
-# These mostly wait, so twice as many run at once.
+# These mostly wait, so the disk sets how many run at once: a lab takes about 1 GB.
 test-known-bugs: everything
 	@tools/install-packages lab test
 	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin tests/known_bugs/contained 330 \
-	  /usr/bin/python3 -B -m pytest tests/known_bugs --numprocesses $$((2 * $(LABS))) -rxXs \
+	  /usr/bin/python3 -B -m pytest tests/known_bugs --numprocesses 6 -rxXs \
 	  $(PYTEST_ARGS)
 
 lint: everything

@@ -9,4 +9,4 @@ that was deleted under a running standby went unnoticed.
 go back unseen, even with its checksums. Its blocks are mended. A file that is deleted while open is put back.
 
 **Test.** `test_checksums.py`; `test_mending.py::test_a_swapped_volume_is_rebuilt_and_never_served`. Volumes that have
-no checksums yet are [still open](open.md) (W34).
+no checksums yet have [a file of their own](w34-swapped-content.md).

@@ -1,13 +1,18 @@
 """Open bugs that leave no image, or make a command or a write wait, on real processes."""
 
+import os
 import statistics
 import subprocess
 import sys
 import time
 
+import nbd
+
+from deployment import Deployment
 from drills import write_and_replicate
 from expected import shows
-from harness import Lab
+from harness import BIN, Lab, run, wait_until
+from test_released import NODES, RELEASED
 from test_two_images import await_newest_image
 
 MIB = 1 << 20
@@ -41,3 +46,99 @@ def test_a_large_write_holds_no_other_reply(lab: Lab) -> None:
                 longest[-1] = max(longest[-1], time.perf_counter() - began)
         assert writer.returncode == 0
     assert statistics.median(longest) < 0.002, longest
+
+
+@shows("H7: an adopted file is given a size that ext4 cannot hold, and the group accepts that.")
+def test_an_adopted_file_that_the_file_system_cannot_hold_is_refused(lab: Lab) -> None:
+    lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB")
+    files = {node: lab.dir / "data" / node / "large.raw" for node in ("east-0", "west-0", "west-1")}
+    for file in files.values():
+        file.touch()
+    paths = ", ".join(f'{node} = "{file}"' for node, file in files.items())
+    with lab.config.open("a") as config:
+        config.write('\n[[shards.mbx000.volumes]]\nname = "large"\nsize = "16TiB"\n'
+                     f"paths = {{ {paths} }}\n")
+    said = run("timeout", 20, BIN / "tidemark", "reload", config=lab.config, site="east",
+               check=False)
+    assert "has accepted the config, but" not in said.stderr
+
+
+@shows("H16: with etcd down, a short stall uses up a neighbour, and a sound host later hangs.")
+def test_a_neighbour_that_once_stalled_still_serves_without_etcd(lab: Lab) -> None:
+    lab.up(hosts=3, databases=3, volume_size="4MiB", journal_size="16MiB")
+    lab.wait_for_status("east", survives_one_loss=True)
+    uri = lab.exports("east")["db000.data"]
+
+    def takes_a_write() -> bool:
+        return run("timeout", 10, sys.executable, "-m", "nbd", "--uri", uri, "--command",
+                   "h.pwrite(b'mail' * 1024, 0)", check=False).returncode == 0
+    lab.start_load(rate=100, duration="5min")
+    time.sleep(2)
+    lab.kill("east-etcd")
+    time.sleep(2)
+    lab.pause("east-1")
+    time.sleep(1.2)
+    lab.resume("east-1")
+    time.sleep(5)
+    assert takes_a_write(), "it hangs too early"
+    lab.kill("east-2")
+    time.sleep(1)
+    lab.start("east-2")
+    assert takes_a_write(), "east-0 answers no write, though both neighbours are well"
+
+
+@shows("S24: 64 KiB of bad blocks in an adopted volume stop its first copy for good.")
+def test_a_first_copy_goes_past_a_run_of_bad_blocks(lab: Lab) -> None:
+    lab.up(hosts=1, databases=1, volume_size="4MiB", journal_size="8MiB")
+    lab.isolate_source()
+    lab.connect("east", "db000.data").pwrite(os.urandom(4 * MIB), 0)
+    file = lab.scratch / "adopted"
+    file.write_bytes(os.urandom(32 * MIB))
+    with lab.config.open("a") as config:
+        config.write('\n[[shards.mbx000.volumes]]\nname = "db000.more"\nsize = "32MiB"\n'
+                     f'paths = {{ east-0 = "{file}" }}\n')
+    lab.tidemark("reload", site="east")
+    time.sleep(12)  # The first pass gives it checksums.
+    with file.open("r+b") as volume:
+        os.pwrite(volume.fileno(), os.urandom(MIB // 16), 24 * MIB + MIB // 8)
+    lab.link("up")
+    wait_until(lambda: "all of volume db000.more" in lab.log("east-0"), "the first copy", 25)
+
+
+@shows("W37: if every folder of 0.1.0 is copied at the upgrade, a blank volume cannot be read.")
+def test_a_blank_volume_of_0_1_0_is_read_from_copied_folders(group: Deployment) -> None:
+    group.program = group.command_program = RELEASED
+    group.init(log_size="4MiB", data_size="4MiB")
+    group.start()
+    wait_until(lambda: group.status("east")["serving"], "the east to serve")
+    group.connect("east", "db000.log").pwrite(b"mail", 0, nbd.CMD_FLAG_FUA)
+    group.wait_until_replicated()
+    group.program = group.command_program = BIN / "tidemark"
+    for node in NODES:
+        group.processes[node].terminate()
+        group.processes[node].wait()
+        folder = group.scratch / "data" / node
+        run("cp", "-a", folder.rename(group.scratch / f"{node}.old"), folder)
+        group.start_node(node)
+        time.sleep(2)
+    time.sleep(5)
+    assert group.connect("east", "db000.data").pread(4096, 0) == bytes(4096)
+
+
+@shows("S25: the room that a standby holds for the whole image keeps a returned host out.")
+def test_a_returned_host_catches_up_on_a_nearly_full_standby(lab: Lab) -> None:
+    lab.up(databases=2, volume_size="32MiB", journal_size="8MiB", disk_size="256MiB",
+           set="replication.mirrors=off")
+    write_and_replicate(lab, os.urandom(32 * MIB))
+    time.sleep(1)
+    lab.kill("east-1")
+    wait_until(lambda: lab.status("west")["left_behind"], "east-1 to be left behind")
+    for volume in "db000.data", "db000.log":
+        lab.connect("east", volume).pwrite(os.urandom(32 * MIB), 0)
+        time.sleep(4)
+    lab.link("down")
+    lab.start("east-1")
+    lab.wait_for_status("east", serving=True)
+    lab.connect("east", "db001.data").pwrite(os.urandom(32 * MIB), 0)
+    lab.link("up")
+    lab.wait_until_replicated(timeout=35)

@@ -1,14 +1,17 @@
 """Open bugs that lose data or give a wrong answer, on real processes."""
 
+import os
 import struct
 import time
 from collections.abc import Callable
 
 import nbd
 
-from drills import write_and_replicate
+from drills import connect, next_point, start_drill, write_and_replicate
 from expected import shows
-from harness import Lab
+from harness import Lab, wait_until
+from test_disks import wait_for_problem
+from test_folders import adopt
 from test_reconnect import raw_connection
 
 BLOCK, MIB = 4096, 1 << 20
@@ -65,3 +68,61 @@ def test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read(lab:
         dead.sendall(write[BLOCK // 2:])
         dead.recv(16)
     assert read(lab, "east", "db000.data") == first
+
+
+@shows("W33: a deposed source that starts with the link down takes writes.")
+def test_a_deposed_source_that_starts_unheard_does_not_serve(lab: Lab) -> None:
+    lab.up(volume_size="32MiB")
+    lab.link("down")
+    lab.kill("east")
+    lab.promote()
+    lab.start("east")
+    time.sleep(10)
+    assert not lab.status("east")["serving"]
+
+
+@shows("W35: `restore --yes` keeps a write that depended on a lost one.")
+def test_a_restore_keeps_no_write_that_depends_on_a_lost_one(lab: Lab) -> None:
+    lab.up(volume_size="32MiB", set="replication.mirrors=off")
+    lab.isolate_source()
+    lab.connect("east", "db000.log").pwrite(NEW, 0)
+    lab.connect("east", "db001.data").pwrite(NEW, 0)
+    lab.wipe("east-0")
+    lab.link("up")
+    lab.start("east-0")
+    wait_for_problem(lab, "east", "knows of writes that it lacks")
+    lab.tidemark("restore", site="east", yes=True)
+    has_first, has_second = (read(lab, "east", name) == NEW for name in ("db000.log", "db001.data"))
+    assert has_first or not has_second
+
+
+@shows("W36: after a `restore`, a drill of the past shows a grown volume at its later size.")
+def test_a_drill_of_the_past_shows_the_size_of_that_time_after_a_restore(lab: Lab) -> None:
+    lab.up(hosts=3, databases=3, volume_size="4MiB", journal_size="16MiB",
+           set=["history.window=4min", "history.interval=500ms"])
+    write_and_replicate(lab, OLD)
+    point = next_point(lab)
+    volume = 'name = "db000.data"\nsize = '
+    lab.config.write_text(lab.config.read_text().replace(f'{volume}"4MiB"', f'{volume}"8MiB"'))
+    lab.tidemark("reload", site="east")
+    write_and_replicate(lab, NEW, 6 * MIB)
+    time.sleep(1)
+    lab.stop("east-0")
+    lab.wipe("east-0")
+    lab.start("east-0")
+    wait_until(lambda: lab.tidemark("restore", site="east", yes=True), "a restore", 30)
+    lab.wait_until_replicated()
+    time.sleep(1)
+    assert connect(start_drill(lab, at=point)["db000.data"]).get_size() == 4 * MIB
+
+
+@shows("H15: a second copy that refuses an occupied file stays out of step, and nothing says why.")
+def test_a_second_copy_that_refuses_a_file_says_why(lab: Lab) -> None:
+    lab.up(hosts=1, volume_size="16MiB")
+    file = lab.scratch / "archive.raw"
+    file.write_bytes(os.urandom(16 * MIB))
+    lab.stop("west-1")
+    adopt(lab, "mbx000", "archive", "west-1", file)
+    lab.tidemark("reload", site="east")
+    lab.start("west-1")
+    wait_until(lambda: "holds data" in str(lab.status("west")["problems"]), "the cause", 20)
