@@ -11,7 +11,10 @@ whole volume counted as lost, and the first copy wrote marks over about 30,000 i
 so a wrong verdict can still be undone with `trust-volume-`. Waiting at any mark was not chosen: one bad sector would leave the volume
 unprotected for good.
 
-**Tests.** `ReadErrors.OneBlockOfTheSampleThatTurnsToZeroesCondemnsNoOther` and `Copier.PassesABadBlockButWaitsAtAStretchThatCountsAsLost`
+**Tests.** `ReadErrors.OneBlockOfTheSampleThatTurnsToZeroesCondemnsNoOther` and `Copier.PassesBadBlocksButWaitsAtAStretchThatCountsAsLost`
 failed without the fix. In the finder's script one block now differs, and no read fails.
 
-**Cost.** A long run of bad sectors holds up a first copy until it is overwritten.
+**What failed.** The first fix counted every mark, so 64 KiB of rot stopped a first copy for good, as the tester of that fix found.
+Marks that name a checksum stand for real damage, and no longer count.
+
+**Cost.** A long run of unreadable blocks that have no checksum yet holds up a first copy until it is overwritten.

@@ -57,8 +57,13 @@ class SlowVolume : public nbd::Export {
   std::int64_t writes_ = 0;
 };
 
-TEST(Copier, PassesABadBlockButWaitsAtAStretchThatCountsAsLost) {
-  for (const std::uint64_t lost_bytes : {store::kBlockBytes, kSize}) {
+TEST(Copier, PassesBadBlocksButWaitsAtAStretchThatCountsAsLost) {
+  const store::BlockSum none = store::kSumOfZeroes;
+  for (const auto& [bytes, sum] : {std::pair(store::kBlockBytes, none), std::pair(kSize, none),
+                                   std::pair(kSize, store::block_sum("failed"))}) {
+    const std::uint64_t lost_bytes = bytes;
+    const store::BlockSum named = sum;
+    const bool waits = lost_bytes == kSize && named == none;
     fake::World world;
     const auto volume = std::make_shared<SlowVolume>(world);
     volume->lost_bytes = lost_bytes;
@@ -66,15 +71,15 @@ TEST(Copier, PassesABadBlockButWaitsAtAStretchThatCountsAsLost) {
     bool is_copied = false;
     auto read_marking = [&](env::Range range, Callback<Result<Bytes>> done) {
       const Bytes marks =
-          store::bad_mark({kVolume, range.offset, std::min(range.length, lost_bytes)});
+          store::bad_mark({kVolume, range.offset, std::min(range.length, lost_bytes)}, named);
       done(before.substr(range.offset, range.length).replace(0, marks.size(), marks));
     };
     const Copier copier(world.add_machine("node", "east").env(), kVolume, volume, 0,
                         {[] { return true; },
                          [&](std::uint64_t offset) { is_copied = offset == kSize; }, read_marking});
     world.run_for(5s);
-    EXPECT_EQ(is_copied, lost_bytes != kSize);
-    EXPECT_EQ(volume->content == before, lost_bytes == kSize);
+    EXPECT_EQ(is_copied, !waits);
+    EXPECT_EQ(volume->content == before, waits);
   }
 }
 
