@@ -1,5 +1,7 @@
 """What a rejoin does with a volume that has changed since the promoted cut."""
 
+from contextlib import suppress
+
 import nbd
 import pytest
 
@@ -83,5 +85,49 @@ def test_a_withheld_database_that_was_restored_since_is_not_passed_over(lab: Lab
 
     refused = lab.tidemark("rejoin", site="east", yes=True, no_wait=True, check=False)
     assert refused.returncode == 1 and "is not carried back" in refused.stderr
+    lab.tidemark("attach", site="west", yes=True)
+    lab.tidemark("rejoin", site="east", yes=True, no_wait=True)
+
+
+def withhold_a_database_with_mail(lab: Lab) -> None:
+    lab.up(volume_size="4MiB", set="replication.mirrors=off")
+    lab.kill("east-1")
+    await_newest_image(lab)
+    lab.isolate_source()
+    lab.start("east-1")
+    lab.wait_for_status("east", serving=True)
+    lab.connect("east", "db001.data").pwrite(b"mail" * 2048, 0)
+    lab.stop("east-1")
+    lab.kill("east")
+    lab.promote(image="newest")
+
+
+def test_a_bad_block_does_not_end_a_carry_back(lab: Lab) -> None:
+    withhold_a_database_with_mail(lab)
+    return_east(lab)
+    file = lab.volume_file("east-1", "mbx001", "db001.data")
+    wait_until(lambda: file.read_bytes().startswith(b"mail" * 2048), "the mail to be in its file")
+    with file.open("r+b") as opened:
+        opened.write(b"rot")
+    lab.tidemark("rejoin", site="east", yes=True, no_wait=True)
+    lab.tidemark("attach", site="west", yes=True)
+    volume = lab.connect("west", "db001.data")
+    assert volume.pread(4096, 4096) == b"mail" * 1024
+    with suppress(nbd.Error):  # Unless the journal still had it.
+        assert volume.pread(4096, 0) == b"mail" * 1024
+
+
+def test_a_database_that_has_gained_a_volume_is_not_passed_over(lab: Lab) -> None:
+    withhold_a_database_with_mail(lab)
+    lab.config.write_text(
+        lab.config.read_text()
+        + '[[shards.mbx001.volumes]]\nname = "db001.more"\nsize = "4MiB"\n')
+    lab.tidemark("reload", site="west")
+    return_east(lab)
+    wait_until(lambda: all("runs on the group's config 2" in lab.log(node)
+                           for node in ("east-0", "east-1")), "east to take the config")
+    refused = lab.tidemark("rejoin", site="east", yes=True, no_wait=True, check=False)
+    assert refused.returncode == 1 and "db001" in refused.stderr
+    assert lab.connect("east", "db001.data").pread(4, 0) == b"mail"
     lab.tidemark("attach", site="west", yes=True)
     lab.tidemark("rejoin", site="east", yes=True, no_wait=True)

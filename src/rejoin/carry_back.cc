@@ -27,6 +27,7 @@ struct Part {
 // What one site says of the volumes that may be carried back.
 struct Account {
   std::set<std::string> returnable;
+  std::set<std::string> of_sound_shards;  // Also those that such a shard has never had.
   std::set<std::string> pending;
   std::set<std::string> closed;     // Withheld now, even if they have been attached in between.
   std::set<std::string> undecided;  // Those of shards that may yet have something to say.
@@ -47,6 +48,9 @@ Account account_of(const config::Config& config, const std::string& site,
       ready.insert(shard.name());
       account.returnable.insert(shard.returnable_volumes().begin(),
                                 shard.returnable_volumes().end());
+      if (!shard.returnable_volumes().empty() && config.shards.contains(shard.name())) {
+        account.of_sound_shards.merge(admin::volumes_of(config, {shard.name()}));
+      }
       account.closed.insert(shard.withheld_volumes().begin(), shard.withheld_volumes().end());
       account.pending.insert(shard.pending_volumes().begin(), shard.pending_volumes().end());
     }
@@ -101,9 +105,17 @@ Result<std::vector<std::string>> databases_to_carry_back(const config::Config& c
               (withheld.undecided.contains(volume) || withheld.closed.contains(volume) ||
                withheld.pending.contains(volume)));
     };
-    if (std::ranges::none_of(volumes, may_be_withheld) ||
-        count_in(whole.returnable) + count_in(whole.undecided) < volumes.size()) {
-      continue;
+    if (std::ranges::none_of(volumes, may_be_withheld)) continue;
+    if (count_in(whole.returnable) + count_in(whole.undecided) < volumes.size()) {
+      if (count_in(whole.returnable) == 0 || count_in(whole.of_sound_shards) < volumes.size())
+        continue;
+      return fail(
+          "nothing was changed: {1} has the last writes to database {0}, but not all of its "
+          "volumes, "
+          "so it is not carried back. Run `tidemark attach` at {2}, copy the exports VOLUME@stale "
+          "of "
+          "{1} over it if you want them, and run this again",
+          database, old_site, source);
     }
     if (count_in(whole.undecided) + count_in(withheld.undecided) > 0) {
       return fail(
@@ -168,7 +180,10 @@ Status carry_back(env::Env env, const admin::Desk::Await& await, const config::C
     }
     TRY(wait_for(await, [&](const auto& done) { part.line.ask(order, {}, done); }));
   }
-  for (Part& part : parts) TRY(wait_for(await, [&](const auto& done) { part.pull.run(done); }));
+  // A bad block comes as a mark. To stop at it would leave a mix of two images for good.
+  for (Part& part : parts) {
+    TRY(wait_for(await, [&](const auto& done) { part.pull.run(done, true); }));
+  }
   restore::proto::Request order;
   order.mutable_finish();
   for (Part& part : parts) {
