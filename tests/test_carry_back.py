@@ -128,6 +128,6 @@ def test_a_database_that_has_gained_a_volume_is_not_passed_over(lab: Lab) -> Non
                            for node in ("east-0", "east-1")), "east to take the config")
     refused = lab.tidemark("rejoin", site="east", yes=True, no_wait=True, check=False)
     assert refused.returncode == 1 and "db001" in refused.stderr
-    assert lab.connect("east", "db001.data").pread(4, 0) == b"mail"
+    assert lab.connect("east", "db001.data@stale").pread(4, 0) == b"mail"
     lab.tidemark("attach", site="west", yes=True)
     lab.tidemark("rejoin", site="east", yes=True, no_wait=True)
