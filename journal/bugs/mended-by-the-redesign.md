@@ -29,6 +29,7 @@ machine's load or a later fix such as [S1's](s01-uneven-standby-syncs.md) made t
 |---|---|---|---|
 | S4 | `slow_standby_disk` | The worst lag was 0.4 s, and status named the node. | `test_cuts_commit_past_a_sick_node_which_status_names` |
 | S5 | `source_disk_stalls_group` | A disaster lost 0.0 s. | `test_cuts_commit_past_a_sick_node` |
+| S6 | `slow_standby_no_image` | The site was always promotable, with a lag of at most 18 s. It depends on scheduling. | `SickStandby.NeverHoldsTheOnlyImage` |
 | S12 | `cold_volumes` * | The lag was 0.1 s, 2.9 s after the outage. | `SpoolTest.DrainsWithoutReadingAVolumeOrSavingOldContent` |
 | S12 | `full_volume_drains_slowly` | With 204,800 extents the lag came back to 0.1 s, though one write took 3.7 s. The script then ran out of time while it deleted that file. | None found |
 | S18 | `dead_name_server` | Replication resumed in 1.0 s. | `LookingUp.NothingWaitsBehindASlowName` |

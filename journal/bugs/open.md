@@ -8,9 +8,8 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 
 | Id | Bug | Test |
 |---|---|---|
-| C1 | A carry-back overwrites the promoted site's older image in place. If the old source loses its disk meanwhile, or has one bad block, it cannot end, and `restore --yes` and `attach` then serve a mix of two moments. | `test_a_carry_back_that_loses_its_source_leaves_a_whole_image`, `test_a_carry_back_that_meets_a_bad_block_ends_or_changes_nothing` |
-| C2 | `rejoin` passes over a withheld database that has gained a volume, exits 0, and does not name it. Its last writes are then only set aside. | `test_a_database_that_gained_a_volume_is_carried_back_or_named` |
-| C3 | So it does if the database's shard [has stopped at the promoted site](r07-carry-back-passes-over.md). | `test_a_database_of_a_stopped_shard_is_not_passed_over` |
+| C1 | A carry-back overwrites the promoted site's older image in place. If the old source loses its disk meanwhile, it cannot end, and `restore --yes` and `attach` then serve a mix of two moments. | `test_a_carry_back_that_loses_its_source_leaves_a_whole_image` |
+| C3 | `rejoin` passes over a withheld database whose shard [has stopped at the promoted site](r07-carry-back-passes-over.md), and does not name it. Its last writes are then only set aside. | `test_a_database_of_a_stopped_shard_is_not_passed_over` |
 | W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves. `status` calls it unconfirmed, and its writes can be salvaged. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
 | W29 | An unmirrored source disk [from the last 5 ms](w29-disk-from-the-last-moment.md) passes as current. | `ASourceDiskFromTheLastMomentDoesNotPassAsCurrent` |
 | R4a | [Two bad sectors](r04a-wide-damage-in-the-last-sync.md) in a journal's last sync pass for a torn write, so an answered write is dropped in silence. | `WideDamageInTheLastSyncIsNoticed` |
@@ -39,16 +38,17 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 
 | Id | Bug | Test |
 |---|---|---|
+| R4k | If a burst fills the standby's disks while there are [two images](r04k-whole-image-on-a-full-disk.md), status can say promotable, and `promote --image whole` then begins the epoch and does not serve. What lies in staging is not counted. | **Not seen to fail**: `test_the_whole_image_is_promoted_on_a_disk_that_it_filled` passed 7 runs, on disks of 290 to 365 MiB. It follows a script that failed 4 runs of 5 for its finder, and passed 2 of 2 later. |
 | S23 | A host that [loses only its route to the other site](s23-host-without-link.md) stalls the whole image. | `AHostWithNoRouteToTheStandbyHoldsNobodyBack` |
-| S24 | Over eight bad blocks in 128 KiB stop a new volume's first copy for good. Its whole database stays unprotected, and nothing says that the copy has stopped. | `test_a_first_copy_goes_past_a_run_of_bad_blocks` |
 | R4j | A standby copy that is rebuilt while a host is left behind never regains the whole image. | `test_a_rebuilt_copy_regains_the_whole_image` |
 | S25 | The room that a standby holds for the whole image can be what a returned host needs to catch up. Status says how much to free. | `test_a_returned_host_catches_up_on_a_nearly_full_standby` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. No safe fix is known. | `s20_standby_etcd_stalls_group` |
+| S5 | A mirrored host that runs 2 ms in every 500 held back every database: a lag of 46 s, in one run on 7ae0cfc. | `s05_slow_source_stalls_group` |
 | R4m | A host that ships slower than it writes is neither taken over nor left behind. | `AHostThatShipsSlowerThanItWritesHoldsNobodyBack` |
 | S21 | On a flapping link, a change of copy loses a large cycle's progress. | **Not confirmed**: `AResyncEndsThoughEachFlapMayChangeTheCopy` failed on 3951137 and passes on fbd07f7, though no fix aimed at it. It takes 9 flaps there, and 17 if one copy is never reachable. |
 | C7 | `promote --image before-rejoin` is refused until a dead host that was detached is detached again, and nothing says so. | `test_the_image_from_before_a_rejoin_needs_no_second_detach` |
 | C6 | It withholds a database that it has whole, if the promoted site has added a volume to it. It names the volumes only afterwards. | `test_the_image_from_before_a_rejoin_serves_a_database_that_gained_a_volume` |
-| C4 | `rejoin` [refuses to carry back](r08-carry-back-forgets-withheld.md) a database that 0.1.0 withheld, or whose node was restored since. It must be copied by hand. | `test_a_withheld_database_is_carried_back_after_a_restore` |
+| C4 | `rejoin` [refuses to carry back](r08-carry-back-forgets-withheld.md) a database that 0.1.0 withheld, whose node was restored since, or that has gained a volume. It must be copied by hand. | `test_a_withheld_database_is_carried_back_after_a_restore` |
 | R4l | During a rejoin, a second copy that falls half a journal behind stands still. Status says so. | **None** that fails; `SecondCopy.OneThatTheJournalHasPassed…` asserts today's behaviour |
 | R4n | A journal with a bad sector in what a recovery copied stops its shard. A sound disk is stopped if etcd has forgotten its seal and both peers are silent. A tail with a removed volume's writes needs that volume back for one start. | `ABadSectorInWhatARecoveryCopiedIsMended`, for the first; **none** for the others |
 | S8 | A `promote --without-etcd` that arrives [within one commit's spread](s08-late-order.md) may be taken by one node and refused by another, whose shards then need `restore`. | **None**: read, not run |
@@ -67,7 +67,7 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 
 ## What fixes left
 
-These are narrower, and have no test. Each file says more, under "Left".
+These are narrower, and have no test.
 
 - [W3](w03-short-reads.md): a node that dies just after it restored a file's length adopts zeroes for blocks with no checksum.
 - [W34](w34-swapped-content.md): two devices that agree in the whole sample pass for each other until the scrub.
@@ -75,7 +75,9 @@ These are narrower, and have no test. Each file says more, under "Left".
 - [One block](t-passing-read-errors.md) that is unreadable for over 2 s is marked, though it would recover.
 - [W14](w14-two-owners.md), [W16](w16-unreplicated-under-a-seal.md), [W19](w19-uncopied-volume.md): a config that lacks a shard or a volume, or turns replication off on an empty disk.
 - [W25](w25-drill-time.md): two copies' dates of a point can differ by 1 s.
-- [R4f](r04f-deleted-kept-file.md), [R4k](r04k-whole-image-on-a-full-disk.md): damage inside a `kept` file shows late, and the room for going back can fall short.
+- [R4f](r04f-deleted-kept-file.md): damage inside a `kept` file is found only by a start or by its use.
+- [A first copy](t-first-copy-marks-the-only-copy.md) waits at a long run of unreadable blocks that have no checksum yet.
+- [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 - [S11](s11-s04-partly-cut-off.md): in a site of two, a node that loses only its leader has no third node to turn to.
 - [H4](h04-stuck-clients-fill-the-budget.md): a large read waits behind slow readers of its own volume.
 

@@ -86,25 +86,6 @@ def test_a_carry_back_that_loses_its_source_leaves_a_whole_image(lab: Lab) -> No
     assert attached_image(lab, images) != "a mix"
 
 
-@shows("C1: one bad block at the old source stops a carry-back half way, for good.")
-def test_a_carry_back_that_meets_a_bad_block_ends_or_changes_nothing(lab: Lab) -> None:
-    promote_with_db002_withheld(lab)
-    with lab.volume_file("east-2", "mbx002", "db002.data").open("r+b") as volume:
-        os.pwrite(volume.fileno(), b"rot", SIZE // 2 + 5)
-    start_old_source(lab)
-    said = rejoin(lab)
-    assert said.returncode == 0 or "nothing was changed" in said.stderr, said.stderr
-
-
-@shows("C2: `rejoin` passes over a withheld database that has gained a volume, without a word.")
-def test_a_database_that_gained_a_volume_is_carried_back_or_named(lab: Lab) -> None:
-    images = promote_with_db002_withheld(lab)
-    add_volume(lab, "mbx002", "db002.more")
-    start_old_source(lab)
-    said = rejoin(lab)
-    assert "db002" in said.stderr if said.returncode else attached_image(lab, images) == "last"
-
-
 @shows("C3: `rejoin` passes over a withheld database whose shard has stopped at the promoted site.")
 def test_a_database_of_a_stopped_shard_is_not_passed_over(lab: Lab) -> None:
     promote_with_db002_withheld(lab)

@@ -87,24 +87,6 @@ def test_a_neighbour_that_once_stalled_still_serves_without_etcd(lab: Lab) -> No
     assert takes_a_write(), "east-0 answers no write, though both neighbours are well"
 
 
-@shows("S24: 64 KiB of bad blocks in an adopted volume stop its first copy for good.")
-def test_a_first_copy_goes_past_a_run_of_bad_blocks(lab: Lab) -> None:
-    lab.up(hosts=1, databases=1, volume_size="4MiB", journal_size="8MiB")
-    lab.isolate_source()
-    lab.connect("east", "db000.data").pwrite(os.urandom(4 * MIB), 0)
-    file = lab.scratch / "adopted"
-    file.write_bytes(os.urandom(32 * MIB))
-    with lab.config.open("a") as config:
-        config.write('\n[[shards.mbx000.volumes]]\nname = "db000.more"\nsize = "32MiB"\n'
-                     f'paths = {{ east-0 = "{file}" }}\n')
-    lab.tidemark("reload", site="east")
-    time.sleep(12)  # The first pass gives it checksums.
-    with file.open("r+b") as volume:
-        os.pwrite(volume.fileno(), os.urandom(MIB // 16), 24 * MIB + MIB // 8)
-    lab.link("up")
-    wait_until(lambda: "all of volume db000.more" in lab.log("east-0"), "the first copy", 25)
-
-
 @shows("W37: if every folder of 0.1.0 is copied at the upgrade, a blank volume cannot be read.")
 def test_a_blank_volume_of_0_1_0_is_read_from_copied_folders(group: Deployment) -> None:
     group.program = group.command_program = RELEASED
@@ -142,3 +124,26 @@ def test_a_returned_host_catches_up_on_a_nearly_full_standby(lab: Lab) -> None:
     lab.connect("east", "db001.data").pwrite(os.urandom(32 * MIB), 0)
     lab.link("up")
     lab.wait_until_replicated(timeout=35)
+
+
+@shows("R4k: once two images have filled the disk, the whole one cannot be promoted.")
+def test_the_whole_image_is_promoted_on_a_disk_that_it_filled(lab: Lab) -> None:
+    """It depends on how far the applier has got."""
+    def overwrite() -> None:
+        volume = lab.connect("east", "db000.data")
+        for offset in range(0, 128 * MIB, 16 * MIB):
+            volume.pwrite(os.urandom(16 * MIB), offset)
+    lab.up(databases=2, volume_size="128MiB", journal_size="8MiB", disk_size="330MiB", rtt="2ms",
+           set="replication.mirrors=off")
+    overwrite()
+    lab.wait_until_replicated()
+    time.sleep(2)
+    lab.kill("east-1")
+    wait_until(lambda: lab.status("west")["left_behind"], "east-1 to be left behind")
+    overwrite()
+    time.sleep(10)
+    lab.kill("east")
+    time.sleep(2)
+    print("promotable:", lab.status("west")["promotable"])
+    run("timeout", 35, BIN / "tidemark", "promote", config=lab.config, site="west", yes=True,
+        image="whole")
