@@ -7,6 +7,8 @@ namespace tidemark::ship {
 namespace {
 
 constexpr std::size_t kMaxEncoding = 4;  // Each pins its part of the journal.
+// A channel outlasts a stall of the standby. If the link has died, all that it takes is sent again.
+constexpr Nanos kLongestWithoutReceipt = 1s;
 constexpr std::size_t kMaxBatchesInFlight = 1024;
 constexpr std::uint64_t kMaxBytesInFlight = 32 * kMiB;
 constexpr std::uint64_t kMaxPlainBytesInFlight = 48 * kMiB;  // A relay holds them unpacked.
@@ -72,6 +74,10 @@ void Transmitter::pump() {
 }
 
 bool Transmitter::may_start_batch() {
+  if (received_ < in_flight_.size() &&
+      env_.clock.steady() - in_flight_[received_].sent_at > kLongestWithoutReceipt) {
+    return false;
+  }
   if (is_standby_full_ || encoding_ >= kMaxEncoding || in_flight_.size() >= kMaxBatchesInFlight ||
       in_flight_bytes_ >= kMaxBytesInFlight || in_flight_plain_bytes_ >= kMaxPlainBytesInFlight) {
     return false;
