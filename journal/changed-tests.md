@@ -80,3 +80,6 @@ These were made after the reading above, by the author of some of the changes, a
 | `LongOutage.*` | `TheHostMayDieInTheMidstOfAWriteAndOfThatRestart` wipes at the old moment, and demands every answered write. |
 | `test_status_has_both_images_until_the_host_is_back` | The first status must show over 4 s too. |
 | `Auditor::read_drill`, `test_the_whole_image_is_promoted_on_a_full_disk` | Not mended. |
+
+`test_a_volume_whose_first_copy_is_incomplete_raises_no_alarm` now runs its two commands in the other order. The one over all volumes
+took 31 to 36 s, and the copy 32 s, so the other could find the volume whole and rightly say "equal". The assertions are unchanged.

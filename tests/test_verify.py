@@ -96,6 +96,7 @@ def test_a_volume_whose_first_copy_is_incomplete_raises_no_alarm(lab):
     lab.config.write_text(lab.config.read_text() + '\n[[shards.mbx000.volumes]]\nname = "new"\n'
                           'paths = { east-0 = "new.raw" }\nsize = "64 MiB"\n')
     lab.tidemark("reload", site="east")
-    for done in verify(lab), verify(lab, volume="new"):
+    # The run over all volumes waits for a cut, which may take as long as the copy.
+    for done in verify(lab, volume="new"), verify(lab):
         assert done.returncode == 1 and "differs" not in done.stdout, done
         assert "Not compared: new: it is not protected yet" in done.stdout
