@@ -1,0 +1,133 @@
+# The promise check, 6 January 2027
+
+**Method.** Every node ran as its own process on its own ext4, under a load that recorded each request and answer, while nodes were killed, paused,
+cut off, robbed of power and given sick, old or foreign disks. Every read was held against the writes. Every image had to fit one moment of the source's
+history, no earlier than any lag had vouched for. The checker's author wrote none of the product. It found 8 of 8 planted faults in each of 3 runs.
+
+**Size.** 104 runs of 62 scenarios, on fresh seeds but for repeats of one find: 3.4 million writes, 1.3 million reads, 859 images and 315 power cuts.
+
+**Commits.** The programs changed during the check: 697458f (28 runs), 1fd1836 (16 runs), f7bc7be (16 runs), ddb93d5 (8 runs), 1c67802 (15 runs), 762c9ac (21 runs).
+No commit had every scenario. "Runs" counts those in which a check of that id passed: on any of these, and on the last. "Held" speaks of these runs only;
+other testers' finds and the open bugs break some such rows.
+
+| Find | | State |
+|---|---|---|
+| 1 | Another group's shards with no `owner` file fence the real source, and are served. | Last seen on f7bc7be |
+| 2 | A cut tears a 4 KiB block of a write of over a quarter of the journal. | Mended by e4ff49e; passes on 762c9ac |
+| 3 | A mirrored host that loses only its route to the other site stalls the whole image. | Last seen on ddb93d5 |
+| 4 | Read errors for 4 s at a source node, while a backlog drains, destroy blocks in all copies. | Seen on 762c9ac |
+
+| Id | Promise | Verdict | Runs | Method and evidence |
+|---|---|---|---|---|
+| B1 | Every promotable copy is a prefix | **broken** | 93; 18 | `restore --yes` keeps dependent writes (W35; 4 runs, last on 762c9ac). Find 2, since mended. Every other image fitted one moment. |
+| B2 | That copy passes recovery | **broken** | 79; 14 | Find 4 leaves unreadable blocks in both standby copies (762c9ac); W35. No real engine was run. |
+| B3 | A cycle applies whole or not at all | held | 89; 16 | Images after kills and power cuts of the standby. |
+| B4 | A write of 30 s ago survives | **broken** | 45; 7 | The whole image stood still for over 30 s: find 3 (ddb93d5); S4 and S11's lost leader (762c9ac); a host that dies alone (f7bc7be). The newest image went on. |
+| B5 | A burst raises the lag by a quarter, and drains | not checked | 4; 0 | Short bursts and a 60 s outage drained. The quarter was not measured. |
+| B6 | The lag is never too small | held | 83; 15 | Every image against every sample. The open W31 and R4c were not tried. |
+| B7 | No write fails for the link or the standby | **broken** | 104; 21 | Find 1 (f7bc7be). Otherwise no spared host had an error; see the set-aside waits below. |
+| B8 | At most 1 ms at p99 | not checked |  | The machine was overloaded. H13 is open. |
+| B9 | An image stays promotable in a resync | held | 74; 17 | Bursts, outages, and a disaster in a rejoin. |
+| B10 | A promoted copy takes writes | held | 81; 14 | Load on every export after each promotion. The open S7 was not tried. |
+| B11 | The old primary cannot overwrite it | held | 41; 11 | Clients kept writing to the old site; every read at the new one was checked. |
+| B12 | A burst never costs consistency | held | 10; 2 | Bursts of 6 s that fill the journals, and a 60 s outage. |
+| B13 | 800 volumes, 60 hosts, 2 ms | not checked |  | At most 6 hosts. H12 and H13 are open. |
+| B14 | A rolling disaster does no harm | held | 16; 3 | The link fell 1 or 8 s before the site. |
+| B15 | Mail runs from the remote copy | held | 85; 15 | Promotions with the source dead, apart from databases withheld by order. |
+| D1 | A read sees every answered write | **broken** | 104; 21 | Find 4 (errors, 762c9ac); W33 (old data, ddb93d5). Otherwise every read was right. |
+| D2 | An answered write survives a restart | **broken** | 104; 21 | Find 4. With sound disks, it held. |
+| D3 | A flushed write survives a power cut | held | 104; 21 | All answered writes, flushed or not. The open R4a was not tried. |
+| D4 | Trimmed ranges read as zeroes | held | 104; 21 | Reads and images. |
+| D5 | No partial or late write lands | held | 104; 21 | One probe each on a Unix socket and over TCP. |
+| D6 | Bad requests get the listed error | held | 1; 0 | Ten bad requests; not the memory limits. |
+| D7 | Damage is never served or shipped | held | 5; 2 | Damaged standby files, and failing reads, gave no wrong bytes. |
+| D8 | No crash | held | 101; 20 | No node or command died by itself. |
+| D9 | No write fails for another host | **broken** | 104; 21 | Find 1. |
+| D10 | B4 holds with one machine away | **broken** | 11; 1 | As B4. Stopped, dead, paused, isolated, hung and full machines were survived. |
+| D11 | The group catches up by itself | **broken** | 101; 20 | Find 4: volumes stay unreadable. Otherwise whole within 60 s. |
+| D12 | A full disk loses nothing | held | 2; 0 | Full disks in storms, and a promotion on one. The open R4k was not tried. |
+| D13 | etcd's loss has no lasting effect | held | 2; 0 | Killed and paused members; an emptied etcd. |
+| D14 | Commands can be run again | held | 88; 17 | About one in three was killed, amid faults. |
+| D15 | Discarding needs `--yes` | held | 8; 2 | For `restore` and `reload`. |
+| D16 | No figure understates the lag | held | 87; 15 | Both sites, `promote`, the newest image, second copies and metrics. As B6. |
+| D17 | `promotable` is true | held | 85; 15 | A promotion after the claim. The open W30, R4f and R4k were not tried. |
+| D18 | Status names what is withheld | held | 80; 14 | The standby's status against each promotion. The open R4h was not tried. |
+| D19 | `serving` and `fenced` are true | **broken** | 97; 19 | H9, on 697458f and 1fd1836. One run of the same scenario passed on 762c9ac. |
+| D20 | `survives_one_loss` is true | held | 27; 4 | Kills and power cuts on the claim. Partial cuts are counted under D10. |
+| D21 | Status names each fault | held | 99; 19 | Dead nodes, old disks and stalls. The open H8 was not tried. |
+| D22 | `promote` needs no source, and one node less | held | 88; 18 | Also with a node missing. After `--image whole`, `exports` lists a too-new volume that is refused. |
+| D23 | An epoch begins once | held | 81; 15 | Killed and repeated promotions, with and without etcd. |
+| D24 | Standby refuses, fenced is read-only | held | 42; 11 | Writes, reads and the last image. Find 2 tore one block there. |
+| D25 | No two nodes serve a shard | held | 104; 21 | Clients tried every node; a node missed two epochs. |
+| D26 | A promoted shard is rebuilt from its second copy | held | 5; 1 | Lost disks at a site with no standby. |
+| D27 | The lost disk never serves again | held | 5; 1 | It was put back. The refusal beside a later image was not tried. |
+| D28 | `salvage` exports all, or refuses | held | 32; 9 | The export was laid over the promoted cut. |
+| D29 | `rejoin` makes a promotable standby | held | 49; 14 | Later images were checked. |
+| D30 | A switchover loses nothing | held | 8; 3 | Under load; killed, struck and cancelled. |
+| D31 | An old source disk never serves | **broken** | 15; 3 | W33 (ddb93d5); find 1. With the link up, old and empty disks were refused. |
+| D32 | An old standby disk never counts | **broken** | 9; 3 | Find 1. The group's own old and empty disks were right. |
+| D33 | A volume is never served as another | **broken** | 3; 0 | Find 1. Swapped and blank files were right. |
+| D34 | `restore` without `--yes` loses nothing | held | 8; 2 | The restored site against the record. |
+| D35 | `restore --yes` takes databases back whole | held | 3; 1 | Each database, and all others. |
+| D36 | A half-restored volume never serves | held | 4; 1 | Disasters in a restore; drills. |
+| D37 | `detach` never parts a database | held | 82; 15 | Also databases that were left behind. |
+| D38 | Withheld volumes refuse clients | held | 82; 15 | Through restarts, a rejoin and a second promotion. |
+| D39 | A reload stops nothing | held | 20; 4 | Calm and struck reloads. |
+| D40 | Added and grown volumes | held | 11; 2 | Images after each change; sizes in whole MiB only. |
+| D41 | Removal needs an order | held | 5; 0 | Refused reloads, SIGHUP, and restarts on an old file. |
+| D42 | A first copy or seed ends exact | held | 6; 2 | `verify` and images. |
+| D43 | A drill shows one committed cut | held | 31; 7 | Drills all through storms. Find 2 showed here. |
+| D44 | An ended drill gives errors | held | 3; 2 | Read again after faults. |
+| D45 | `--at` gives the right point | held | 5; 1 | Drills, listed points and promotions. |
+| D46 | `promote --at` is atomic | held | 3; 1 | Killed and struck; not with a damaged history. |
+| D47 | `verify` is right | held | 57; 15 | Planted rot, and sound groups under load. It rightly reported find 4's blocks. |
+| D48 | `verify --repair` mends | held | 2; 0 | Rot in one copy, under load. |
+| D49 | Mutual TLS | held | 1; 0 | No certificate and a foreign one, at a node. |
+| D50 | Only an operator gives orders | held | 1; 0 | Seven commands with a node's key. etcd was not tried, where E1 is open. |
+| D51 | Files are for their owner | held | 1; 0 | Modes of a node's own files only. |
+| D52 | Renewal needs no restart | held | 1; 0 | One renewal under load. |
+| D53 | Old data opens; nodes upgrade singly | held | 2; 0 | From 0.1.0 under load. No disaster in mid-upgrade, and no unknown version. |
+| D54 | Clock faults give no wrong image | not checked |  | Slews of up to 8% gave right images and lags. No step or stall was made. W32 is open. |
+| D55 | Resources stay bounded | not checked | 1; 0 | Memory and descriptors were level over a 60 s outage. That is too short, and disk was not measured. |
+
+## Alarms that were set aside
+
+| Runs | Alarm | Why |
+|---|---|---|
+| 2 | A torn 509-byte "sector" | It lay exactly where a long, unfinished request was parted. The checker now allows just that. |
+| 2 | Not promotable | The check had itself wiped the standby's etcd before it asked. |
+| 2 | `--image before-rejoin` refused: "still answers" | Asked right after the kill, on a link of 1 MB/s. It passes once status says `disconnected`. |
+| 1 | A refused volume after `--image whole` | It was newer than the cut, and `promote` had named it. |
+| 2 | A write waited over 5 s; in one, a backlog did not drain in 60 s | The machine's load was about 250. Both scenarios then passed these checks on tmpfs, with other seeds. |
+| 1 | A standby node that lost its link stalled the whole image | All standby disks were slow then. It did not repeat on tmpfs. Two faults at once, so a lead only. |
+
+## The repeat on 6b0070d, 6 January 2027
+
+**What ran.** By a checker who wrote neither product nor rig. The rig found 8 of 8 planted faults. Then all 62 scenarios ran once, on seed 219608000,
+12 at once, at a machine load of 70 to 290: 1.7 million writes, 640,000 reads, 370 images and 172 power cuts. 53 passed, 5 broke as expected,
+and 4 raised other alarms. Those four were repeated on their seed. `bad-reads` also ran on find 4's seed, 23922239.
+**No lost data or wrong answer was seen beyond W33 and W35.**
+
+**What did not.** The seed is even, so only that `bad-reads` run had unaligned requests. No real engine or block device, and at most 6 hosts.
+"Held" speaks of these runs only: the open bugs break several such rows, and the first check's limits on each id still apply.
+
+| Verdict | Ids |
+|---|---|
+| **Broken**: `restore --yes` keeps dependent writes (W35; `old-heir`, `lossy-restore`) | B1, and so B2, as in the first check. Every other image was a prefix. |
+| **Broken**: the whole image stood still for over 30 s, while the newest went on. A host lost its route to the other site (S23; `no-link-host`), or died alone in a backlog (X10; `known-alone`). | B4, D10 |
+| **Broken**: a source on old disks that starts with the link down serves (W33; `known-unheard`) | D1, D31 |
+| Held, with the number of runs | B3 55, B6 53, B9 53, B10 55, B11 27, B12 4, B14 8, B15 55, D2 61, D3 61, D4 61, D5 61, D6 1, D8 60, D11 60, D12 3, D13 4, D15 6, D16 54, D17 55, D18 54, D19 58, D20 11, D21 58, D22 56, D23 54, D24 28, D25 61, D26 3, D27 3, D28 23, D30 5, D32 3, D33 2, D34 8, D35 2, D36 3, D37 55, D38 55, D39 12, D40 8, D41 3, D42 2, D43 13, D44 1, D45 4, D46 2, D47 32, D48 1, D49 1, D50 1, D51 1, D52 1, D53 1 |
+| Held in the runs counted. The alarms below are not counted as held. | B7 60, D9 60, D14 53, D29 27, D7 1 (failing reads; see below for damaged files) |
+| Not checked | B5 (bursts drained in 3 runs; the quarter was not measured), B8, B13, D54 (slews only), D55 (level for 60 s only) |
+
+**Broken before, and not now.** `bad-reads` passed on both seeds (find 4). `known-pairs` and `pairs` passed (S4, S11). `foreign` passed, but find 1 showed on some seeds only, and W5 is open.
+
+| Alarm | Cause | Repeats |
+|---|---|---|
+| `ancient-disks`: B7, D9 | The rig's fault. After `switchover --cancel` it kept using connections that were cut off, which give `ESHUTDOWN`, as the runbook says. | Not seen again unchanged, where the switchover was killed sooner and a later restore showed W35. Passed with a rig that reconnects. |
+| `behind-whole`: D14, D29 | The rig's fault. `rejoin` now refuses, and asks for a `reload`, which the rig never runs. | The same unchanged. With the `reload`, `rejoin` succeeded in 3 of 3 runs that met the refusal. One then failed for want of `attach`; two attached, and the carried-back volume had every write. |
+| `damage`: the run ended early | The rig's fault: it damages the new `shards/.owner`, and the node then refuses to start. The refusal is safe, but calls the folder another's and advises an empty one. The damage showed only at the next start, once after a promotion. | The same unchanged. With that file spared, 4 of 5 passed, as did one more that spared the checksums too. The passing runs gave each `verify` after damage 12 s at most. |
+| That fifth run: D7 | **Unexplained.** After each of two rounds of damage, `verify` exited 2: a few ranges of 0.5 to 4 KiB that the damaged standby copy "cannot read". These were errors, not wrong bytes. The likely cause is damaged checksums, not yet mended. | The load was over 200. The rig wiped that copy, so whether it mends itself is unknown. |
+| `large`: D14, D29 | **Not confirmed.** A rejoin under 4 to 10 MB/s of writes on a 30 MB/s link still had 123 MB to go after 98 s. Nodes reported slow disks and a starved processor, at a load of up to 290. | Passed once, unchanged. No control was run. |
+
+One change to the product came after this check: a shard starts no batch while a receipt is over 1 s late.
