@@ -21,7 +21,7 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
 | W39 | After a write that is [not aligned to 16 bytes](r01-mark-replaces-good-copy.md), no copy can mend a bad block. | `ABadBlockCanBeMendedAfterAWriteThatIsNotAligned` |
 | W40 | A write with [12 chosen bytes](r01-mark-replaces-good-copy.md) is taken for a mark, and reads as an error in both sites. | `AWriteThatLooksLikeAMarkCanBeRead` |
-| W20 | Over TCP, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
+| W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | W37 | If every folder of 0.1.0 is copied at the upgrade, a volume that was never written reads as an error in both sites. | `test_a_blank_volume_of_0_1_0_is_read_from_copied_folders` |
 | W31 | A source that cannot hear its standby gives [a lag for an image that may be lost](w31-lag-of-a-lost-image.md). | `test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard` |
 | R4c | A site of one host [understates its lag](r04c-frozen-lone-host.md) by the time for which its virtual machine was frozen. | `ALoneHostThatWasFrozenDoesNotUnderstateTheLag` |

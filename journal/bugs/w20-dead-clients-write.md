@@ -10,8 +10,26 @@ writes was not built: over TCP the node may not know that the client is dead.
 
 **Test.** `FrontendTest.AReadDoesNotPassAWriteThatWaitsForRoom`.
 
-**Left.** Over TCP, a tester saw it in 3 runs of 3: the dead client's close waits behind its unsent data, so its connection
-looks alive. A successor that has only read cannot be told from a backup, which must not end the engine's connection.
-`tests/known_bugs` has a test.
-
 **Cost.** On a full disk, reads of those ranges wait too.
+
+## Over TCP
+
+**Found** by a tester, in 3 runs of 3. The dead client's close waits behind its unsent data, so its connection looks alive. A successor
+that has only read cannot be told from a backup, which must not end the engine's connection.
+
+**Fix.** A write to what a newer connection has read waits until the client's kernel confirms a byte that was sent afterwards. A closed
+socket answers with a reset, and a dead machine not at all. NBD has no ping, so the byte is the first of the next reply's magic number.
+With structured replies, that next reply is structured too, since the two magic numbers differ in their first byte.
+
+**Tests.** `NbdServer.OverTcpADeadClientsWriteDoesNotChangeWhatItsSuccessorHasRead`, on real sockets, and
+`NbdSession.OverTcpAChangeToWhatANewerClientHasReadWaitsForASignOfLife`. Both failed with the wait switched off.
+
+**Not chosen.** TCP's keep-alive carries no data, and a closed socket answers it. Closing the older connection would let any backup cut
+off an engine. Holding the reader until older connections are drained would hang it behind a busy engine, and miss what is still on its way.
+
+**Cost.** Such a write, and what follows it on its connection, waits for a round trip and a delayed acknowledgement. Only over TCP, and
+only beside a newer reader of the same bytes.
+
+**Left.** A proxy that lives on confirms for its dead client. The node then sees, byte for byte, what it sees of a live engine that writes
+just after a backup has read, and that write must succeed; so no fix is possible. A client is also asked only once during one
+`WRITE_ZEROES` with `NO_HOLE`, and one that dies within a round trip of confirming passes for alive.

@@ -50,7 +50,7 @@ void put_simple(Outbox& outbox, const Request& request, std::uint32_t error) {
 template <typename... Fields>
 void put_chunk(Outbox& outbox, const Request& request, Chunk type, std::size_t tail_bytes,
                Fields... fields) {
-  const auto length = static_cast<std::uint32_t>((sizeof fields + ...) + tail_bytes);
+  const auto length = static_cast<std::uint32_t>((sizeof fields + ... + tail_bytes));
   outbox.append(
       Packed(kStructuredReplyMagic, kLastChunk, type, request.cookie, length, fields...).view());
 }
@@ -109,8 +109,13 @@ Status check_request(const Request& request, const Terms& terms) {
   return {};
 }
 
+void begin_next_reply(Outbox& outbox, const Terms& terms) {
+  outbox.lead_with(Packed(terms.structured ? kStructuredReplyMagic : kSimpleReplyMagic).view()[0]);
+}
+
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, const Status& status) {
   if (!status) return put_error(outbox, terms, request, status.error());
+  if (terms.structured && outbox.has_led()) return put_chunk(outbox, request, Chunk::kNone, 0);
   put_simple(outbox, request, 0);
 }
 

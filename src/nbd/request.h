@@ -29,6 +29,8 @@ Result<Request> parse_request(ByteView input);
 // An error is the request's reply.
 Status check_request(const Request& request, const Terms& terms);
 
+// Sends one byte of the next reply, whichever request that will answer.
+void begin_next_reply(Outbox& outbox, const Terms& terms);
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, const Status& status);
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, Result<Bytes> data);
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request,

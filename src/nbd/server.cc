@@ -1,7 +1,9 @@
 #include "nbd/server.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
 #include <spdlog/logger.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -13,6 +15,7 @@
 #include <filesystem>
 #include <list>
 
+#include "base/check.h"
 #include "nbd/session.h"
 
 namespace tidemark::nbd {
@@ -60,6 +63,8 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     });
   }
 
+  void wake_after(Nanos delay) override { alarm_->set(delay); }
+
   Peer peer() override {
     pollfd state{.fd = socket_.native_handle(), .events = POLLRDHUP};
     while (::poll(&state, 1, 0) < 0 && errno == EINTR) {
@@ -75,6 +80,12 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
         ::recv(socket_.native_handle(), unread.data(), unread.size(), MSG_DONTWAIT | MSG_PEEK);
     unread.resize(std::max<ssize_t>(count, 0));
     return unread;
+  }
+
+  std::size_t unconfirmed_bytes() override {
+    int count = 0;
+    CHECK(::ioctl(socket_.native_handle(), SIOCOUTQ, &count) == 0);
+    return count;
   }
 
   bool hides_hang_up() const override { return is_tcp_; }
@@ -167,6 +178,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   env::Poller& loop_;
   Socket socket_;
   std::unique_ptr<env::Watch> watch_;
+  std::unique_ptr<env::Timer> alarm_ = loop_.timer([this] { wake(); });
   bool is_tcp_;
   std::shared_ptr<Session> session_;
   Callback<const Status&> on_closed_;

@@ -10,6 +10,8 @@ constexpr std::size_t kMostBytesInOneGo = 1 * kMiB;  // More than the scratch bu
 
 constexpr std::uint32_t kFillBytes = 128 * kKiB;
 
+constexpr Nanos kConfirmationPoll = 1ms;  // The kernel has no event for it.
+
 std::size_t cost_of(const Request& request) {
   if (request.command == Command::kRead && request.length <= kMaxPayloadBytes) {
     return kRequestOverheadBytes + request.length;
@@ -75,6 +77,7 @@ Status Session::resume() {
 }
 
 void Session::sent(std::size_t count) {
+  sent_bytes_ += count;
   outbox_.drop_sent(count);
   settle();
 }
@@ -140,6 +143,7 @@ Session::Step Session::step_request() {
   if (!reserve(*request, cost_of(*request))) return Wants::kRoom;
   front_need_ = kRequestHeaderBytes + request->payload_bytes();
   if (input.size() < front_need_) return Wants::kInput;
+  if (awaits_sign_of_life(*request)) return Wants::kRoom;
   const ByteView message = input.substr(0, std::exchange(front_need_, 0));
 
   const Status valid = check_request(*request, terms_);
@@ -176,6 +180,7 @@ Session::Step Session::step_fill(const Request& request) {
     return std::nullopt;
   }
   if (!reserve(request, kRequestOverheadBytes + length)) return Wants::kRoom;
+  if (awaits_sign_of_life(request)) return Wants::kRoom;
   TRY(take_place_in_order(request));
   static const Bytes kZeroes(kFillBytes, '\0');
   const std::uint64_t offset = request.offset + fill_->passed_on;
@@ -200,16 +205,41 @@ bool Session::is_abandoned() {
   return !said_goodbye_;
 }
 
+// A newer reader may be a backup or a dead client's successor, and a dead client's close can wait
+// behind its unsent data. Sending it something tells them apart. NBD has no such message, so if no
+// reply is ready, the first byte of the next one goes ahead.
+bool Session::awaits_sign_of_life(const Request& request) {
+  const auto overtaken = traffic_->overtaken.find(number_);
+  if (!request.changes_data() || overtaken == traffic_->overtaken.end()) return false;
+  if (!asked_at_) {
+    auto& [written, read] = overtaken->second;
+    const bool is_in_doubt = read.overlaps(request.offset, request.length) &&
+                             !written.overlaps(request.offset, request.length);
+    const bool has_nothing_to_send = fill_ && outbox_.has_led();
+    if (!is_in_doubt || has_nothing_to_send) return false;
+    read = {};
+    asked_at_ = sent_bytes_;
+    if (outbox_.empty() && !outbox_.has_led()) begin_next_reply(outbox_, terms_);
+  }
+  if (is_abandoned()) return false;
+  if (sent_bytes_ - *asked_at_ > link_->unconfirmed_bytes()) {
+    asked_at_.reset();
+    return false;
+  }
+  link_->wake_after(kConfirmationPoll);
+  return true;
+}
+
 // The socket is asked only if another connection has used the export since it was last asked.
 Status Session::take_place_in_order(const Request& request) {
   if (request.changes_data()) {
     const std::uint64_t others = traffic_->requests - own_requests_;
-    if (std::exchange(others_requests_, others) != others && is_abandoned()) {
+    if (asked_at_ || (std::exchange(others_requests_, others) != others && is_abandoned())) {
       return fail("the client hung up and another connection went on: its last writes are dropped");
     }
     const auto overtaken = traffic_->overtaken.find(number_);
     if (overtaken != traffic_->overtaken.end() &&
-        overtaken->second.overlaps(request.offset, request.length)) {
+        overtaken->second.by_writers.overlaps(request.offset, request.length)) {
       return fail("a newer connection has used the range that this one writes: it is dropped");
     }
     has_written_ = true;
@@ -225,9 +255,14 @@ void Session::overtake_older_sessions(const Request& request) {
                                     traffic_->overtaken.lower_bound(number_));
   if (older.empty() || request.command == Command::kFlush) return;
   used_.add(request.offset, request.length);
-  if (!has_written_) return;
-  for (auto& [number, ranges] : older) ranges.add(used_);
-  used_ = {};
+  for (auto& [number, overtaken] : older) {
+    if (has_written_) {
+      overtaken.by_writers.add(used_);
+    } else {
+      overtaken.by_readers.add(request.offset, request.length);
+    }
+  }
+  if (has_written_) used_ = {};
 }
 
 std::uint32_t Session::occupy_slot(const Request& request) {

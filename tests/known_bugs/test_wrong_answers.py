@@ -58,15 +58,15 @@ def test_a_trials_folder_with_no_stamp_is_not_served(make_lab: Callable[[], Lab]
     assert read(lab, "west", "db000.data") != OLD
 
 
-@shows("W20: over TCP, the write of a client that has died can land after its successor has read.")
+@shows("W20: a proxy can deliver the write of a dead client after its successor has read.")
 def test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read(lab: Lab) -> None:
     lab.up(hosts=1, set="nodes.east-0.nbd_address=0.0.0.0:10809")
-    with raw_connection(lab.exports("east")["db000.data"]) as dead:
+    with raw_connection(lab.exports("east")["db000.data"]) as proxy:
         write = struct.pack(">IHHQQI", 0x25609513, 1, 1, 7, 0, BLOCK) + OLD
-        dead.sendall(write[:BLOCK // 2])
+        proxy.sendall(write[:BLOCK // 2])
         first = read(lab, "east", "db000.data")
-        dead.sendall(write[BLOCK // 2:])
-        dead.recv(16)
+        proxy.sendall(write[BLOCK // 2:])
+        proxy.makefile("rb").read(16)
     assert read(lab, "east", "db000.data") == first
 
 

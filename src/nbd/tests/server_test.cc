@@ -5,7 +5,9 @@
 #include <spdlog/logger.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <filesystem>
 #include <fstream>
@@ -89,6 +91,11 @@ class NbdServer : public testing::Test {
     EXPECT_EQ(nbd_connect_unix(client.get(), path_.c_str()), 0) << nbd_get_error();
     return client;
   }
+  Client connect_over_tcp(Client client = client_for("vol")) {
+    const std::string port = std::to_string(server_->tcp_port());
+    EXPECT_EQ(nbd_connect_tcp(client.get(), "127.0.0.1", port.c_str()), 0) << nbd_get_error();
+    return client;
+  }
   RawSocket connect_raw(const Bytes& first_bytes) {
     RawSocket socket(context_);
     socket.connect(path_);
@@ -118,14 +125,53 @@ class NbdServer : public testing::Test {
   std::thread thread_{[this] { loop_.run(); }};
 };
 
+TEST_F(NbdServer, OverTcpADeadClientsWriteDoesNotChangeWhatItsSuccessorHasRead) {
+  on_loop([&] { volume_.stalled = true; });
+  asio::ip::tcp::socket dead(context_);
+  dead.connect({asio::ip::address_v4::loopback(), server_->tcp_port()});
+  asio::write(dead, asio::buffer(hello() + option(Option::kExportName, "vol")));
+  Bytes handshake(18 + 10, '\0');  // Unread bytes would make its close a reset.
+  asio::read(dead, asio::buffer(handshake));
+  asio::write(dead,
+              asio::buffer(repeated(request(Command::kTrim, kMiB, 1), kTrimsThatFillAConnection) +
+                           write_request(0, "old")));
+  await([&] { return volume_.calls == kTrimsThatFillAConnection; });
+  dead.non_blocking(true);
+  const Bytes more = write_request(kMiB, Bytes(kMaxPayloadBytes, 'x'));
+  boost::system::error_code full;
+  asio::write(dead, asio::buffer(more), full);
+  ASSERT_EQ(full, asio::error::would_block);
+  dead.close();
+
+  const Client successor = connect_over_tcp();
+  auto first = std::async([&] { return read(successor, 0, 3); });
+  await([&] { return volume_.calls > kTrimsThatFillAConnection; });
+  on_loop([&] { volume_.end_stall(); });
+  const Bytes before = first.get();
+  await_connections(1);
+  EXPECT_EQ(read(successor, 0, 3), before);
+}
+
+TEST_F(NbdServer, OverTcpALiveClientOverwritesWhatABackupHasRead) {
+  for (const bool structured : {false, true}) {
+    const Client engine = client_for("vol");
+    nbd_set_request_structured_replies(engine.get(), structured);
+    connect_over_tcp(engine);
+    const Client backup = connect_over_tcp();
+    for (const char* data : {"one", "two", "six"}) {
+      EXPECT_NE(read(backup, 0, 3), data);
+      ASSERT_TRUE(write(engine, 0, data)) << nbd_get_error();
+      EXPECT_EQ(read(engine, 0, 3), data);
+    }
+  }
+}
+
 TEST_F(NbdServer, LibnbdWritesAndReadsInEveryDialect) {
   const Client simple = client_for("vol");
   nbd_set_request_structured_replies(simple.get(), false);
   const Client padded = client_for("vol");
   nbd_set_handshake_flags(padded.get(), 0);  // Forces NBD_OPT_EXPORT_NAME.
-  const Client tcp = client_for("vol");
-  ASSERT_EQ(nbd_connect_tcp(tcp.get(), "127.0.0.1", std::to_string(server_->tcp_port()).c_str()),
-            0);
+  const Client tcp = connect_over_tcp();
   char fill = 'a';
   for (const Client& client : {tcp, connect(), connect(simple), connect(padded)}) {
     EXPECT_EQ(nbd_get_size(client.get()), kSize);

@@ -287,6 +287,42 @@ TEST_F(NbdSession, OverTcpNoDelayedChangeLandsOnWhatANewerWriterHasUsed) {
   }
 }
 
+TEST_F(NbdSession, OverTcpAChangeToWhatANewerClientHasReadWaitsForASignOfLife) {
+  is_tcp_ = true;
+  for (const Bytes& late : {write_request(0, "old"), request(kTrim, 0, 3),
+                            request(kWriteZeroes, 0, 3, command_flag::kNoHole)}) {
+    for (const bool lives : {false, true}) {
+      FakeLink& older = connect();
+      older.is_silent = true;
+      connect().exchange(request(kRead, 2, 4));
+      links_.pop_back();
+      const int calls = volume_.calls;
+      const Bytes probe = older.exchange(late);
+      EXPECT_EQ(probe.size(), 1);
+      EXPECT_EQ(volume_.calls, calls);
+      older.has_hung_up = !lives;
+      older.unconfirmed = 0;
+      EXPECT_EQ(probe + older.exchange(), lives ? simple_reply(0, 0) : probe);
+      EXPECT_EQ(volume_.calls, calls + (lives ? 1 : 0));
+    }
+  }
+}
+
+TEST_F(NbdSession, OverTcpALongZeroingEndsThoughAReaderKeepsReadingItsRange) {
+  is_tcp_ = true;
+  FakeLink& older = connect();
+  FakeLink& reader = connect();
+  older.unread = request(kWriteZeroes, 0, kSize, command_flag::kNoHole);
+  Bytes replies;
+  for (std::size_t step = 0; step < kSize / kMiB; ++step) {
+    reader.exchange(request(kRead, 0, 1));
+    volume_.stalled = true;
+    replies += older.exchange();
+    volume_.end_stall();
+  }
+  EXPECT_EQ(replies, simple_reply(0, 0));
+}
+
 TEST_F(NbdSession, OverTcpWritersShareAnExportWhileTheirRangesAreApartAndFew) {
   is_tcp_ = true;
   FakeLink& older = connect();
