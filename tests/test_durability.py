@@ -40,6 +40,20 @@ def test_bad_sector_in_the_last_sync_is_mended(lab, length):
     wait_until(lambda: "mended a sector" in lab.log("east-0"), "the warning")
 
 
+@pytest.mark.parametrize("length", [16384, 1 << 18])
+def test_wide_damage_in_the_last_sync_stops_the_shard(lab, length):
+    lab.up(hosts=1, no_replication=True, disks="ext4", disk_size="512MiB")
+    written = os.urandom(length)
+    lab.connect("east", "db000.log").pwrite(written, 0)
+    lab.power_cut("east-0")
+    with open(lab.dir / "data" / "east-0" / "shards" / "mbx000" / "journal", "r+b") as journal:
+        sector = journal.read().index(written[:16]) // 4096
+        os.pwrite(journal.fileno(), os.urandom(8192), sector * 4096)
+    lab.start("east-0")
+    wait_until(lambda: "is damaged" in str(lab.status("east")["problems"]), "the refusal")
+    assert not lab.status("east")["serving"]
+
+
 def test_log_that_nobody_reads_delays_neither_a_write_nor_a_stop(group):
     group.init()
     group.start()

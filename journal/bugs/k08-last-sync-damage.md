@@ -7,5 +7,5 @@ with FUA.
 
 **Fix.** Each sync has [a parity sector](../durable-answers.md), from which one bad sector is mended.
 
-**Test.** `test_durability.py::test_bad_sector_in_the_last_sync_is_mended`; `LastSync.*`. Two bad sectors are [still
-open](open.md) (R4a).
+**Test.** `test_durability.py::test_bad_sector_in_the_last_sync_is_mended`; `LastSync.*`. Two bad sectors are
+[R4a](r04a-wide-damage-in-the-last-sync.md).

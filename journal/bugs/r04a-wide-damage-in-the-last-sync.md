@@ -1,27 +1,29 @@
-# R4a: two bad sectors in the last sync drop an answered write (open)
+# R4a: two bad sectors in the last sync dropped an answered write
 
 **Found** in the redesign's own notes. After a power cut, the node served without the write, and said nothing.
 
 **Cause.** Parity mends one sector. More look like a torn write, and only a later write can tell the two apart.
 
-**Built, and not taken in:** `experiments/journal/witness.patch`. Before a sync's changes are answered, its end is written to the file `witness`, past the page cache. The next sync
-vouches for it too, so the witness is flushed only if none follows in 20 ms. Damage that it contradicts stops the shard.
+**Fix.** After each sync, and before it counts, `Syncer` writes its end to the file `witness` and flushes that. A journal
+that ends earlier is refused. The witness has two places of two sectors, so damage to the last sync *and* its word is refused
+too, while a torn word or any one bad sector costs nothing.
 
-Its own tests pass, and fail without it. But with it one seed of `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain`
-failed, and so did the two tests of a flipped bit in `test_disks.py`, on a very busy machine. The causes were not traced.
-Also, a volatile cache can still lose the witness of the last 20 ms.
+**Tests.** `test_wide_damage_in_the_last_sync_stops_the_shard` failed on 637f221. `LastSync*` tries every width, and a power cut at
+each step of the next start. `Recovery.ATornSyncNeverComesBack` had torn a sync that was already answered, which was this bug.
 
-**Test.** `WideDamageInTheLastSyncIsNoticed` in `tests/known_bugs`.
+**What failed.** `experiments/journal/witness.patch` flushed the witness only after 20 ms of quiet, so a volatile cache could still lose
+it. With it one seed of `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` and the two tests of a flipped bit in
+`test_disks.py` had failed. All three pass unchanged with this fix. Why they failed with the patch was not traced.
 
-**Another way.** Flushing the witness before each answer (`write_durably` in `Witness::vouch_for`) closes that too.
-It doubles the flushes of every copy. `experiments/journal/compare --only fio --seconds 2`, in turn, on ext4 on a virtio disk with
-a volatile cache, one unreplicated shard, and 32 cores at a load average over 100:
+**Cost.** Two flushes in a row for each sync of every copy. A mirrored shard with such damage now stops, too.
+`experiments/journal/compare --rounds 3 --only fio --seconds 2`, in turn, on ext4 on a virtio disk, one unreplicated shard, and 32 cores
+at a load average near 280. The noise is as large as the effect.
 
-| Writes of 4 KiB a second | Before | Two flushes |
+| Writes a second | Before | After |
 |---|---|---|
-| With a flush | 720, 298, 451 | 355, 295, 108 |
-| Plain | 482, 404, 822 | 576, 176, 213 |
+| 4 KiB | 400, 579, 1874 | 165, 703, 194 |
+| 4 KiB and a flush | 334, 528, 1525 | 231, 801, 246 |
+| 4 KiB, 32 at once | 5092, 5453, 12749 | 3242, 6084, 4732 |
+| 1 MiB and a flush | 97, 152, 100 | 138, 140, 189 |
 
-Where the cache outlasts a power cut, the patch gives as much.
-
-**Its cost.** One more write of 4 KiB for each sync that holds a change, and one flush after each pause.
+**Left.** If the file `witness` is lost together with the last sync, that sync still passes for torn.

@@ -16,6 +16,7 @@ constexpr std::uint64_t kMostLogBytes = 512 * kKiB;
 constexpr const char* kSuperblock = "superblock";
 constexpr const char* kUnfinished = "superblock.new";
 constexpr const char* kJournal = "journal";
+constexpr const char* kWitness = "witness";
 
 std::string path_of(const Options& options, const char* name) {
   return options.folder + "/" + name;
@@ -39,6 +40,7 @@ Status make_store(env::Env env, const Options& options) {
   const std::string unfinished = path_of(options, kUnfinished);
   const auto file = env.disk.open(unfinished, env::OpenMode::kCreate);
   TRY(file);
+  TRY(env.disk.remove(path_of(options, kWitness)));
   TRY(env.disk.sync_folder(options.folder));
 
   pb::Superblock superblock;
@@ -118,7 +120,9 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
 
   auto ring = open_ring(env.disk, path_of(options, kJournal), *superblock);
   TRY(ring);
-  auto journal = recover_journal(*ring, *superblock);
+  auto witness = Witness::open(env.disk, path_of(options, kWitness));
+  TRY(witness);
+  auto journal = recover_journal(*ring, *witness, *superblock);
   TRY(journal);
   if (journal->was_mended) {
     env.log.warn(
@@ -154,7 +158,8 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
     TRY(ring->file().allocate({used, superblock->journal_size() - used}));
   }
   return OpenedFolder{std::move(slots),    std::move(*superblock), std::move(*ring),
-                      std::move(*journal), std::move(*volumes),    std::move(*staging)};
+                      std::move(*witness), std::move(*journal),    std::move(*volumes),
+                      std::move(*staging)};
 }
 
 }  // namespace tidemark::store

@@ -46,10 +46,11 @@ struct Journal::Pins {
   std::multiset<Lsn> held;
 };
 
-Journal::Journal(env::Loop& loop, Host& host, Ring ring, RecoveredJournal found,
+Journal::Journal(env::Loop& loop, Host& host, Ring ring, Witness witness, RecoveredJournal found,
                  const pb::Superblock& superblock)
     : host_(host),
       ring_(std::move(ring)),
+      witness_(std::move(witness)),
       tail_(found.tail),
       records_(std::move(found.records)),
       pins_(std::make_shared<Pins>()),
@@ -65,7 +66,7 @@ void Journal::begin(Boundary head, const pb::Superblock& superblock) {
   prepared_.clear();
   flushed_ = durable_ = in_ring_ = warm_from_ = settled_ = asked_for_ = head.lsn;
   ring_.recent().restart(head.lsn);
-  syncer_.emplace(ring_, superblock.log_key(), head.lsn);
+  syncer_.emplace(ring_, witness_, superblock.log_key(), head.lsn);
 }
 
 bool Journal::has_room(std::uint64_t payload_bytes, std::uint64_t records) const {

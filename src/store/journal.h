@@ -20,7 +20,7 @@ class Journal {
   // The ring is not reused from a pinned lsn on. Any thread may drop one.
   using Pin = std::shared_ptr<const void>;
 
-  Journal(env::Loop& loop, Host& host, Ring ring, RecoveredJournal found,
+  Journal(env::Loop& loop, Host& host, Ring ring, Witness witness, RecoveredJournal found,
           const pb::Superblock& superblock);
 
   const Ring& ring() const { return ring_; }
@@ -71,6 +71,7 @@ class Journal {
 
   Host& host_;
   Ring ring_;
+  Witness witness_;
   std::uint64_t incarnation_ = 0;
   Boundary head_;
   Boundary tail_;

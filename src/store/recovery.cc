@@ -98,15 +98,24 @@ Result<Lsn> replay_log(const Ring& ring, std::uint64_t key, Lsn tail, Lsn durabl
   return durable;
 }
 
+// A word that was torn follows a whole sync of this incarnation, which no other word speaks of.
+bool may_be_torn(const Witness::Testimony& testimony, const pb::Lineage& lineage, Lsn end) {
+  const Lsn begun{lineage.first_lsns().empty() ? 0 : *lineage.first_lsns().rbegin()};
+  return testimony.gaps == 1 && end > std::max(begun, testimony.durable);
+}
+
 }  // namespace
 
-Result<RecoveredJournal> recover_journal(const Ring& ring, const pb::Superblock& superblock) {
+Result<RecoveredJournal> recover_journal(const Ring& ring, Witness& witness,
+                                         const pb::Superblock& superblock) {
   const pb::Point& checkpoint = superblock.checkpoint();
   RecoveredJournal found{.tail = {Lsn{checkpoint.lsn()}, checkpoint.hash()}};
   if (checkpoint.note_end() != 0) {
     found.notes.push_back({Lsn{checkpoint.note_end()}, checkpoint.note()});
   }
-  const Lsn durable = std::max(Lsn{superblock.durable()}, found.tail.lsn);
+  const auto testimony = witness.read(superblock.log_key());
+  TRY(testimony);
+  const Lsn durable = std::max({Lsn{superblock.durable()}, found.tail.lsn, testimony->durable});
   const Result<Lsn> end =
       superblock.log_size() == 0
           ? end_of_first_format(ring, superblock, found.tail, durable)
@@ -123,6 +132,13 @@ Result<RecoveredJournal> recover_journal(const Ring& ring, const pb::Superblock&
       ring.scan(found.tail, std::min(*end, found.tail.lsn + ring.capacity()), take);
   TRY(head);
   if (head->lsn != *end) return ring.damaged_at(head->lsn);
+  if (testimony->gaps > 0 && !may_be_torn(*testimony, superblock.lineage(), *end)) {
+    return fail(
+        "{} is damaged, so the journal may have lost its last sync; this copy of the shard must be "
+        "rebuilt from another. To take the journal as it is, delete that file",
+        witness.path());
+  }
+  TRY(witness.renew(superblock.log_key(), *testimony));
   found.head = *head;
   return found;
 }

@@ -12,15 +12,18 @@ constexpr std::uint64_t kRingWriteBytes = 1 * kMiB;
 
 }  // namespace
 
-Syncer::Syncer(Ring ring, std::uint64_t key, Lsn head)
+Syncer::Syncer(Ring ring, Witness witness, std::uint64_t key, Lsn head)
     : ring_(std::move(ring)),
+      witness_(std::move(witness)),
       key_(key),
       durable_(head),
       in_ring_(sector_of(head)),
       half_end_(ring_.log_size() / 2) {}
 
 Status Syncer::sync(Lsn head) {
-  if (health_ && head > durable_) health_ = try_sync(head);
+  if (!health_ || head <= durable_) return health_;
+  health_ = try_sync(head);
+  if (health_ && rule_holds("witness-each-sync")) health_ = witness_.vouch_for(key_, head);
   return health_;
 }
 

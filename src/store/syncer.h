@@ -1,4 +1,5 @@
-// Makes a journal's bytes durable, with one flush of the disk for each sync. Every call blocks.
+// Makes a journal's bytes durable, with two flushes of the disk for each sync: one for the bytes,
+// and then one for their witness. Every call blocks.
 //
 // A small sync is one frame in the log. When a half of the log is full, or a sync is large, the
 // whole sectors that the ring lacks go there too, and the frame begins the other half.
@@ -8,13 +9,14 @@
 #include "base/aligned_buffer.h"
 #include "store/frame.h"
 #include "store/ring.h"
+#include "store/witness.h"
 
 namespace tidemark::store {
 
 class Syncer {
  public:
   // The ring's file has all up to `head`, and the log has no frame with `key`.
-  Syncer(Ring ring, std::uint64_t key, Lsn head);
+  Syncer(Ring ring, Witness witness, std::uint64_t key, Lsn head);
 
   // Both fail for good after the first failure.
   Status sync(Lsn head);
@@ -30,6 +32,7 @@ class Syncer {
   Status write_frame(const FrameFacts& facts, ByteView ring_parity);
 
   Ring ring_;
+  Witness witness_;
   std::uint64_t key_;
   Lsn durable_;
   Lsn in_ring_;

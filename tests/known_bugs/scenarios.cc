@@ -36,27 +36,6 @@ TEST(KnownBug, ASourceDiskFromTheLastMomentDoesNotPassAsCurrent) {
   EXPECT_OK(cluster.oracle().verdict());
 }
 
-TEST(KnownBug, WideDamageInTheLastSyncIsNoticed) {
-  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
-  ASSERT_OK(start_and_rest(cluster));
-  cluster.network().isolate("east-0");
-  cluster.world().etcd("east").faults().unreachable_from.insert("east-0");
-  Client& client = cluster.traffic().client("east", "s0");
-  client.write({0, 0, 512}, true);
-  ASSERT_TRUE(cluster.world().run_until([&] { return client.is_idle(); }));
-  fake::Disk& disk = cluster.machine("east-0").disk();
-  const std::string journal = folder_of("s0") + "/journal";
-  const auto pages = disk.peek(journal)->last_synced_pages();
-  disk.faults().keep_chance = 0;
-  cluster.machine("east-0").power_cut();
-  for (const std::uint64_t page : pages) disk.spoil_sector(journal, page * env::kSectorBytes);
-  cluster.network().heal_all();
-  cluster.world().etcd("east").faults() = {};
-  cluster.hosts().start("east-0");
-  cluster.run_for(10s);
-  EXPECT_OK(cluster.oracle().verdict());
-}
-
 TEST(KnownBug, ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken) {
   Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
   ASSERT_OK(start_and_rest(cluster));

@@ -16,8 +16,6 @@ SCENARIOS = {
         "A write that is not aligned to 16 bytes leaves a bad block that no copy can mend.",
     "ASourceDiskFromTheLastMomentDoesNotPassAsCurrent":
         "W29: an unmirrored source disk from the last moment passes as current.",
-    "WideDamageInTheLastSyncIsNoticed":
-        "R4a: two bad sectors in a journal's last sync drop an answered write in silence.",
     "ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken":
         "R4b: after a rollback of etcd, a cut passes a write that only etcd knew of.",
     "ALoneHostThatWasFrozenDoesNotUnderstateTheLag":

@@ -1,5 +1,5 @@
 // Builds a journal and damages it, both as the input says. Recovery must refuse it, or else give
-// a prefix of what was written: all of it, if no more than one sector of the log is bad.
+// all that was written. It must not refuse if no more than one sector of the log is bad.
 #include <set>
 
 #include "base/check.h"
@@ -27,6 +27,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   fake::Disk disk;
   const auto file = disk.open("/journal", env::OpenMode::kCreate).value();
   const Ring ring(file, "/journal", kRingBytes, kLogBytes);
+  Witness witness = Witness::open(disk, "/witness").value();
 
   const Lsn tail{number_below(kRingBytes) * kRecordAlignment};
   pb::Superblock superblock;
@@ -35,7 +36,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   CHECK(begin_incarnation(superblock, tail, 1));
 
   ring.recent().restart(tail);
-  Syncer syncer(ring, superblock.log_key(), tail);
+  Syncer syncer(ring, witness, superblock.log_key(), tail);
   Boundary head{tail, 0};
   std::vector<Record> written;
   for (auto count = number_below(16); count > 0; --count) {
@@ -57,13 +58,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     bad_sectors.insert(sector);
   }
 
-  const auto found = recover_journal(Ring(file, "/journal", kRingBytes, kLogBytes), superblock);
+  const auto found =
+      recover_journal(Ring(file, "/journal", kRingBytes, kLogBytes), witness, superblock);
   if (bad_sectors.empty() ||
       (bad_sectors.size() == 1 && *bad_sectors.begin() >= kRingBytes / kSectorBytes)) {
     CHECK(found && found->head == head);
   }
   if (!found) return 0;
-  CHECK(found->records.size() <= written.size());
+  CHECK(found->records.size() == written.size());
   for (std::size_t index = 0; index < found->records.size(); ++index) {
     CHECK(found->records[index].hash == written[index].hash);
   }

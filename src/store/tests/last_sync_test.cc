@@ -1,4 +1,4 @@
-// A bad sector in the last sync, and torn writes after it.
+// Bad sectors in the last sync, and torn writes after it.
 #include "store/ring.h"
 #include "store/tests/rig.h"
 
@@ -6,6 +6,7 @@ namespace tidemark::store {
 namespace {
 
 const std::string kJournal = "/shard/journal";
+const std::string kWitness = "/shard/witness";
 
 class LastSync : public StoreTest {
  protected:
@@ -18,6 +19,10 @@ class LastSync : public StoreTest {
     data += more;
   }
   bool keeps(std::uint64_t length) { return read({kLog, 0, length}) == data.substr(0, length); }
+
+  void spoil(const std::string& path, const std::vector<std::uint64_t>& pages) {
+    for (const std::uint64_t page : pages) disk.spoil_sector(path, page * kPageBytes);
+  }
 
   void expect_any_one_sector_is_mended() {
     sync();
@@ -57,8 +62,12 @@ class LastSync : public StoreTest {
       append(length);
       if (wait_until([&] { return store->durable() == store->head(); })) break;
       const auto pages = disk.peek(kJournal)->unsynced_pages();
+      const auto words = disk.peek(kWitness)->unsynced_pages();
       cut_power();
-      for (const std::uint64_t page : pages) disk.spoil_sector(kJournal, page * kPageBytes);
+      spoil(kJournal, pages);
+      spoil(kWitness, words);
+      restart();
+      cut_power();
       restart();
       ASSERT_TRUE(keeps(answered)) << operations;
     }
@@ -84,6 +93,43 @@ TEST_P(LastSyncOfSize, IsNotHurtByATornSyncThatSharesItsSector) {
   append(1000);
   sync();
   expect_no_tear_hurts(GetParam());
+}
+
+// witness-each-sync
+TEST_P(LastSyncOfSize, IsNotDroppedForWideDamage) {
+  append(GetParam());
+  const Lsn end = sync();
+  const auto pages = disk.peek(kJournal)->last_synced_pages();
+  cut_power();
+  for (const std::uint64_t page : pages) {
+    spoil(kJournal, {page});
+    const fake::Disk::Snapshot spoiled = disk.snapshot();
+    if (const Status opened = open(); opened) {
+      ASSERT_EQ(store->head(), end) << "up to sector " << page;
+    } else {
+      ASSERT_THAT(opened.error().message, testing::HasSubstr("is damaged at position"));
+    }
+    machine.kill();
+    disk.restore(spoiled);
+  }
+}
+
+TEST_P(LastSyncOfSize, IsNotDroppedWhenItsWitnessIsDamagedToo) {
+  append(1000);
+  sync();
+  append(GetParam());
+  sync();
+  const auto pages = disk.peek(kJournal)->last_synced_pages();
+  const auto words = disk.peek(kWitness)->last_synced_pages();
+  cut_power();
+  spoil(kJournal, pages);
+  spoil(kWitness, words);
+  EXPECT_THAT(open_error(), testing::HasSubstr("witness is damaged"));
+  spoil(kWitness, {0, 1, 2, 3});
+  EXPECT_THAT(open_error(), testing::HasSubstr("witness is damaged"));
+  ASSERT_TRUE(disk.remove(kWitness));
+  restart();
+  EXPECT_TRUE(keeps(1000));
 }
 
 INSTANTIATE_TEST_SUITE_P(, LastSyncOfSize, testing::Values(1, 4096, 50'000, 300'000));
@@ -154,13 +200,51 @@ TEST_F(LastSync, VouchesForTheOneBeforeEvenIfItIsTorn) {
   EXPECT_THAT(open_error(), testing::HasSubstr("is damaged at position 0"));
 }
 
-TEST_F(LastSync, CostsOneFlushAndASmallOneOneWrite) {
+TEST_F(LastSync, SurvivesAnyBadSectorOfItsWitnessAndTheLossOfThat) {
+  const auto survives = [&](auto mishap) {
+    append(1000);
+    sync();
+    machine.restart();
+    mishap();
+    restart();
+    return keeps(data.size());
+  };
+  for (std::uint64_t page = 0; page < 4; ++page) {
+    EXPECT_TRUE(survives([&] { spoil(kWitness, {page}); }));
+  }
+  EXPECT_TRUE(survives([&] { CHECK(disk.remove(kWitness)); }));
+  EXPECT_TRUE(survives([&] {
+    disk.faults().read_errors_in = kWitness;
+    disk.faults().unreadable_offset = 0;
+  }));
+}
+
+TEST_F(LastSync, SurvivesATornWitnessAndAPowerCutAnywhereInTheNextStart) {
+  append(1000);
+  sync();
+  const auto words = disk.peek(kWitness)->last_synced_pages();
+  cut_power();
+  spoil(kWitness, words);
+  const fake::Disk::Snapshot torn = disk.snapshot();
+  disk.faults().garbage_chance = 1;
+  for (std::uint64_t operations = 0; operations < 60; ++operations) {
+    machine.restart();
+    disk.restore(torn);
+    disk.crash_after(operations, fake::Crash::kPowerCut);
+    std::ignore = Store::open(machine.env(), options);
+    cut_power();
+    restart();
+    ASSERT_TRUE(keeps(data.size())) << operations;
+  }
+}
+
+TEST_F(LastSync, CostsOneFlushAndASmallOneOneWriteBesidesThoseOfItsWitness) {
   for (const std::uint64_t length : {2700, 2700, 300'000}) {
     const fake::DiskCounters before = disk.counters();
     append(length);
     sync();
-    EXPECT_EQ(disk.counters().syncs - before.syncs, 1);
-    EXPECT_EQ(disk.counters().operations - before.operations, length == 2700 ? 2 : 3);
+    EXPECT_EQ(disk.counters().syncs - before.syncs, 2);
+    EXPECT_EQ(disk.counters().operations - before.operations, length == 2700 ? 4 : 5);
   }
 }
 

@@ -40,9 +40,11 @@ TEST_F(Recovery, PowerCutKeepsWhatWasDurable) {
 
 TEST_F(Recovery, ATornSyncNeverComesBack) {
   write(kLog, 0, pattern(1, 10000));
-  sync();
-  machine.kill();
+  disk.crash_after(1, fake::Crash::kKill);  // Between the write and its flush.
+  ASSERT_FALSE(wait_until([&] { return store->durable() == store->head(); }));
+  machine.restart();
   const Bytes untorn = read_file(kJournal, kMiB, 16 * kKiB);
+  ASSERT_THAT(untorn, HasSubstr(pattern(1, 10000)));
   write_file(kJournal, kMiB + 4 * kKiB, Bytes(8 * kKiB, '\0'));
   restart();
   EXPECT_EQ(store->head(), Lsn{});
