@@ -34,9 +34,6 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
   } else {
     fmt::print("Shard {} on {} is rebuilt from {}. It goes back to {}, since {}.\n", shard.shard,
                shard.node, shard.copy, describe_image(shard, now), shard.loses_because);
-    if (!shard.is_in_step && !shard.has_heard_every_copy) {
-      fmt::print("Its other copy is silent, and may have a later image: start that if you can.\n");
-    }
     if (shard.last_lag) {
       fmt::print(
           "That loses at most the last {} of writes before {} last heard from it, and every write "

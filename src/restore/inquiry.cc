@@ -1,12 +1,17 @@
 #include "restore/inquiry.h"
 
 #include "base/join.h"
+#include "wire/images.h"
 
 namespace tidemark::restore {
+namespace {
+constexpr Nanos kPatience = 1s;
+}
 
 Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& site,
                  Callback<Result<Facts>> done)
-    : copies_(env, config, {config.other_site(site), site}) {
+    : standby_(env, config, config.other_site(site), 0ns),
+      copies_(env, config, {config.other_site(site), site}) {
   for (const auto& [name, shard] : config.shards) {
     facts_.try_emplace(name);
     for (const std::string& node : config.copies_of(shard, site)) {
@@ -28,20 +33,40 @@ Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& 
       one_done(Status{});
     });
   }
-  copies_.describe([this, &config, site, one_done](const history::Answers& answers) {
-    for (std::size_t i = 0; const history::Line* line : copies_.all()) {
-      const auto& answer = answers[i++];
-      ShardFacts& shard = facts_.at(line->shard());
-      const bool is_local = config.nodes.at(line->node()).site == site;
-      Copies& copies = is_local ? shard.second_copies : shard.copies;
-      if (!answer) {
-        copies[line->node()] = std::unexpected(answer.error());
-      } else if (const auto& state = answer->reply.state(); !is_local || state.has_second_copy()) {
-        copies[line->node()] = is_local ? state.second_copy() : state;
-      }
-    }
-    one_done(Status{});
+  // The record comes first, so a copy that keeps up has reached its cut.
+  standby_.ask({}, kPatience, [this, &config, site, one_done](const admin::Answers& standby) {
+    note(standby);
+    copies_.describe([this, &config, site, one_done](const history::Answers& answers) {
+      note(config, site, answers);
+      one_done(Status{});
+    });
   });
+}
+
+// A node that is out of touch may not know of the last commits.
+void Inquiry::note(const admin::Answers& standby) {
+  auto is_in_touch = [](const auto& node) {
+    return node.second.problem().empty() && !node.second.has_only_its_disk();
+  };
+  if (std::ranges::none_of(standby.nodes, is_in_touch)) return;
+  for (auto& [name, shard] : facts_) {
+    shard.last_cut = wire::last_cut_of(standby.highest, wire::shard_id(name));
+  }
+}
+
+void Inquiry::note(const config::Config& config, const std::string& site,
+                   const history::Answers& answers) {
+  for (std::size_t i = 0; const history::Line* line : copies_.all()) {
+    const auto& answer = answers[i++];
+    ShardFacts& shard = facts_.at(line->shard());
+    const bool is_local = config.nodes.at(line->node()).site == site;
+    Copies& copies = is_local ? shard.second_copies : shard.copies;
+    if (!answer) {
+      copies[line->node()] = std::unexpected(answer.error());
+    } else if (const auto& state = answer->reply.state(); !is_local || state.has_second_copy()) {
+      copies[line->node()] = is_local ? state.second_copy() : state;
+    }
+  }
 }
 
 void Inquiry::note(const SourceLine& line, const Result<proto::Reply>& reply) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "admin/survey.h"
 #include "history/line.h"
 #include "restore/plan.h"
 #include "restore/source_line.h"
@@ -16,11 +17,14 @@ class Inquiry {
           Callback<Result<Facts>> done);
 
  private:
+  void note(const admin::Answers& standby);
+  void note(const config::Config& config, const std::string& site, const history::Answers& answers);
   void note(const SourceLine& line, const Result<proto::Reply>& reply);
   Status note(Result<std::map<std::string, env::Entry>> keys);
 
   Facts facts_;
   std::deque<SourceLine> sources_;
+  admin::Survey standby_;
   history::SiteLines copies_;
   Lifetime lifetime_;
 };

@@ -1,6 +1,7 @@
 #include "restore/plan.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/rules.h"
 #include "ship/protocol.h"
@@ -80,13 +81,12 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
         "the copy of {} on {} is stopped or starting, and may have a later image: see to it first",
         shard, silent->first);
   }
-  // The committed cut has a later image of a member than any copy that lacks it.
-  const bool is_surely_older =
-      best != nullptr && !best->is_outsider() && facts.standing.phase() == Standing::LOST;
-  if (best == nullptr || !(best->is_in_step() || (best->has_whole() && !is_surely_older))) {
-    TRY(have_all_answered);
+  if (best == nullptr || !(best->is_in_step() || best->has_whole())) TRY(have_all_answered);
+  if (!have_all_answered) {
+    plan.silence = have_all_answered.error().message;
+    plan.may_be_older =
+        !plan.is_second_copy && best->image_cut().number() < facts.last_cut.value_or(UINT64_MAX);
   }
-  plan.has_heard_every_copy = have_all_answered.has_value();
   for (const auto& [node, state] : plan.is_second_copy ? facts.second_copies : facts.copies) {
     if (best == nullptr || !state || node == plan.copy) continue;
     const bool is_alike = best->is_in_step() ? state->is_in_step() && std::get<1>(rank(*state)) ==
@@ -159,6 +159,14 @@ void judge_loss(ShardPlan& plan, bool has_served) {
   plan.goes_on_at = ship::beyond_lost_writes(known);
 }
 
+Status wait_for_silent_copy(const ShardPlan& plan, const std::string& what) {
+  return std::unexpected(
+      Error{fmt::format("a silent copy of {} may have {}. Start its node, on an empty disk if its "
+                        "own is gone, and the standby's etcd if that is down: {}",
+                        plan.shard, what, plan.silence),
+            EAGAIN});
+}
+
 using Pulls = std::map<std::string, Result<ShardPlan>>;  // By shard.
 
 // Whether the standby holds all of the database at one cut.
@@ -194,6 +202,21 @@ bool is_parting(const config::Config& config, const Pulls& pulls, const std::str
   return has_parted.size() > 1;
 }
 
+// The other copy may have kept the cut that this one lacks.
+Status check_heard_all_of(const config::Config& config, const Pulls& pulls,
+                          const std::string& database) {
+  for (const auto& [name, shard] : config.shards) {
+    const Result<ShardPlan>& pull = pulls.at(name);
+    for (const config::Volume& volume : shard.volumes) {
+      if (volume.database != database || !pull || pull->has_heard_every_copy()) continue;
+      const auto parted = pull->parted_at.find(volume.name);
+      if (parted != pull->parted_at.end() ? parted->second != 0 : pull->is_in_step) continue;
+      return wait_for_silent_copy(*pull, "the only image that matches the rest of " + database);
+    }
+  }
+  return {};
+}
+
 // `lost` is planned for its last image, which will do unless its databases must go back.
 Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost, bool has_served,
                 Plan& plan) {
@@ -201,6 +224,7 @@ Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost
   if (!lost.loses_because.empty()) {
     lost = *pulls.at(lost.shard);
     judge_loss(lost, has_served);
+    if (lost.may_be_older) return wait_for_silent_copy(lost, "a later image than " + lost.copy);
   }
   lost.is_lost = true;
   lost.withheld = lost.unsound;
@@ -208,6 +232,7 @@ Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost
     if (lost.loses_because.empty()) break;
     const auto matches = has_matching_images(config, pulls, volume.database);
     TRY(matches);
+    if (!*matches) TRY(check_heard_all_of(config, pulls, volume.database));
     lost.may_get_better |= is_parting(config, pulls, volume.database);
     *matches ? plan.databases.insert(volume.database) : lost.withheld.insert(volume.name);
   }

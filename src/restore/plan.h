@@ -21,6 +21,9 @@ struct ShardFacts {
   Copies copies;         // In the other site.
   Copies second_copies;  // In a promoted source itself.
   mirror::KeyState key;
+  // The last commit of the other site that covered it. Unknown unless a node there follows a leader
+  // that has etcd.
+  std::optional<std::uint64_t> last_cut;
 };
 using Facts = std::map<std::string, ShardFacts>;  // By shard.
 
@@ -39,9 +42,10 @@ struct ShardPlan {
   std::set<std::string> unsound;  // Volumes that its image lacks, wholly or in part, or withholds.
   std::vector<config::Volume> volumes;       // With their sizes in that image.
   std::map<std::string, std::string> lives;  // Of the sound ones.
-  bool has_heard_every_copy = false;
-  std::string other_copy;  // With the same image, for blocks that `copy` has lost. May be empty.
-  bool is_lost = false;    // Or else it serves, and holds part of a database that goes back.
+  std::string silence;        // Why some copy has said nothing of its image. Empty if all have.
+  bool may_be_older = false;  // Than the image of that copy.
+  std::string other_copy;     // With the same image, for blocks that `copy` has lost. May be empty.
+  bool is_lost = false;       // Or else it serves, and holds part of a database that goes back.
 
   // Of a lost shard.
   std::string loses_because;  // Empty if the cut holds every write that it answered.
@@ -55,6 +59,7 @@ struct ShardPlan {
 
   // Without one, nothing is pulled: the volumes keep what the node's disk holds.
   bool has_image() const { return !copy.empty(); }
+  bool has_heard_every_copy() const { return silence.empty(); }
   std::vector<config::Volume> volumes_to_pull() const;
   // Then it does not matter which cut the copy has reached.
   bool has_only_parted_volumes() const {
@@ -82,7 +87,7 @@ struct Plan {
 };
 
 // A shard's second copy is used if the other site has no cut of it. If that site is silent and may
-// have one, this takes `without_standby`.
+// have one, this takes `without_standby`. Code EAGAIN if a refusal may end by itself.
 Result<Plan> make_plan(const config::Config& config, const Facts& facts,
                        bool without_standby = false);
 

@@ -110,7 +110,8 @@ Status Restoration::on_facts(Facts facts) {
   const bool is_any_starting = std::ranges::any_of(facts, [](const auto& entry) {
     return entry.second.standing.phase() == Standing::NOT_SERVING || entry.second.node.empty();
   });
-  const bool may_change = (plan && is_worth_waiting(*plan)) || is_any_starting;
+  const bool may_change =
+      (plan ? is_worth_waiting(*plan) : plan.error().code == kPlanAgain) || is_any_starting;
   const Nanos more = is_any_starting ? mirror::kPatienceWithStandby : 0ns;
   if (may_change && env_.clock.steady() < patient_until_ + more) {
     timer_->set(kPollInterval);
@@ -296,7 +297,7 @@ void Restoration::pull() {
       }
       done(pulled);
     };
-    part.pull.run(on_pulled, part.plan.has_heard_every_copy && !has_another);
+    part.pull.run(on_pulled, part.plan.has_heard_every_copy() && !has_another);
   };
   for_each(Which::kAll, run, &Restoration::finish_partners);
 }

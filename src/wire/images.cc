@@ -47,6 +47,10 @@ void settle_whole(const SiteRecord& before, Members& members) {
     }
   }
   erase_if(*whole.mutable_left_behind(), [&](auto shard) { return has(members.shards(), shard); });
+  auto& last_cuts = *whole.mutable_last_cuts();
+  for (auto one = last_cuts.begin(); one != last_cuts.end();) {
+    one = has(whole.left_behind(), one->first) ? std::next(one) : last_cuts.erase(one);
+  }
   if (whole.left_behind().empty()) members.clear_whole();
 }
 
@@ -81,6 +85,13 @@ bool lists(const Parting& parting, VolumeId volume) {
 
 bool is_left_behind(const SiteRecord& record, ShardId shard) {
   return has(record.members().whole().left_behind(), std::to_underlying(shard));
+}
+
+std::uint64_t last_cut_of(const SiteRecord& record, ShardId shard) {
+  const auto& last_cuts = record.members().whole().last_cuts();
+  const auto found = last_cuts.find(std::to_underlying(shard));
+  return found != last_cuts.end() && is_left_behind(record, shard) ? found->second
+                                                                   : record.committed().number();
 }
 
 SiteRecord as_whole(SiteRecord record) {
@@ -120,6 +131,7 @@ void leave_behind(SiteRecord& record, ShardId shard) {
   Whole& whole = *record.mutable_members()->mutable_whole();
   if (!whole.has_cut()) *whole.mutable_cut() = record.committed();
   insert(*whole.mutable_left_behind(), std::to_underlying(shard));
+  (*whole.mutable_last_cuts())[std::to_underlying(shard)] = record.committed().number();
   remove_member(record, shard);
 }
 

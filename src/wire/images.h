@@ -23,6 +23,8 @@ struct Database {
 inline bool has_two_images(const SiteRecord& record) { return record.members().has_whole(); }
 bool lists(const Parting& parting, VolumeId volume);
 bool is_left_behind(const SiteRecord& record, ShardId shard);
+// No later commit has covered the shard.
+std::uint64_t last_cut_of(const SiteRecord& record, ShardId shard);
 // The record as if the whole image were the only one.
 SiteRecord as_whole(SiteRecord record);
 

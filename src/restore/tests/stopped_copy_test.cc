@@ -15,6 +15,7 @@ class StoppedCopy : public testing::Test {
     config.shards["s"] = {.name = "s", .volumes = {{"v", kMiB, "v"}}};
     lost.node = "east-0";
     lost.standing.set_phase(Standing::LOST);
+    lost.last_cut = 5;
   }
   static State with_image(std::uint64_t cut) {
     State state;
@@ -39,12 +40,19 @@ TEST_F(StoppedCopy, MayHaveALaterImageThanOneThatIsBehind) {
   EXPECT_EQ(copy_or_refusal(), "west-1");
 }
 
-TEST_F(StoppedCopy, HasALaterImageOfAMemberThanOneWithOnlyTheWholeImage) {
+TEST_F(StoppedCopy, HasALaterImageThanOneThatLacksTheShardsLastCut) {
   lost.copies = {{"west-0", State{}}, {"west-1", with_image(5)}};
   lost.copies["west-1"]->mutable_whole()->mutable_cut()->set_number(5);
-  EXPECT_THAT(copy_or_refusal(), HasSubstr("west-0 is stopped or starting"));
-  lost.copies["west-1"]->set_is_outsider(true);
   EXPECT_EQ(copy_or_refusal(), "west-1");
+  lost.last_cut = 6;
+  EXPECT_THAT(copy_or_refusal(), HasSubstr("west-0 is stopped or starting"));
+}
+
+TEST_F(StoppedCopy, MayHaveALaterImageThanOneThatIsInStepWithAnOldRecord) {
+  lost.copies = {{"west-0", State{}}, {"west-1", with_image(5)}};
+  lost.copies["west-1"]->set_is_in_step(true);
+  lost.last_cut.reset();
+  EXPECT_THAT(copy_or_refusal(), HasSubstr("west-0 is stopped or starting"));
 }
 
 TEST_F(StoppedCopy, MayHaveALaterImageThanTheSecondCopy) {
