@@ -19,8 +19,12 @@ std::string describe_image(const restore::ShardPlan& shard, Nanos now) {
 void describe(const restore::ShardPlan& shard, Nanos now) {
   if (!shard.is_lost) {
     for (const config::Volume& volume : shard.volumes) {
-      fmt::print("Volume {} on {} goes back with its database, and its clients are cut off.\n",
-                 volume.name, shard.node);
+      const auto parted = shard.parted_at.find(volume.name);
+      fmt::print(
+          "Volume {} on {} goes back with its database, and its clients are cut off. It loses what "
+          "was written to it after cut {}.\n",
+          volume.name, shard.node,
+          parted != shard.parted_at.end() ? parted->second : shard.point.cut().number());
     }
   } else if (!shard.has_image()) {
     fmt::print(
@@ -67,6 +71,11 @@ void say_what_stays(const config::Config& config, const restore::Plan& plan) {
   for (const auto& [name, shard] : config.shards) {
     for (const config::Volume& volume : shard.volumes) {
       if (!plan.databases.contains(volume.database)) staying.insert(volume.database);
+    }
+  }
+  for (const restore::ShardPlan& shard : plan.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (shard.withheld.contains(volume.name)) staying.erase(volume.database);
     }
   }
   if (staying.empty()) return;

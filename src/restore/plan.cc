@@ -217,12 +217,27 @@ Status check_heard_all_of(const config::Config& config, const Pulls& pulls,
   return {};
 }
 
+// A volume that has parted holds later writes than the rest of its database. Empty if none of the
+// shard's is among those that go back.
+std::string parted_database(const ShardPlan& pull, const std::set<std::string>& going_back) {
+  for (const config::Volume& volume : pull.volumes) {
+    if (pull.parted_at.contains(volume.name) && going_back.contains(volume.database)) {
+      return volume.database;
+    }
+  }
+  return "";
+}
+
 // `lost` is planned for its last image, which will do unless its databases must go back.
 Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost, bool has_served,
                 Plan& plan) {
+  const std::string parted = parted_database(*pulls.at(lost.shard), plan.databases);
+  const std::string cause = parted.empty() ? "" : "its database " + parted + " goes back";
+  lost.loses_because = cause;
   judge_loss(lost, has_served);
   if (!lost.loses_because.empty()) {
     lost = *pulls.at(lost.shard);
+    lost.loses_because = cause;
     judge_loss(lost, has_served);
     if (lost.may_be_older) return wait_for_silent_copy(lost, "a later image than " + lost.copy);
   }
@@ -289,12 +304,17 @@ Result<Plan> make_plan(const config::Config& config, const Facts& facts, bool wi
     pulls[name] = plan_pull(config.shards.at(name), shard, without_standby, true);
   }
   Plan plan;
-  for (const auto& [name, shard] : facts) {
-    if (shard.standing.phase() != Standing::LOST) continue;
-    TRY(pulls.at(name));
-    const auto last = plan_pull(config.shards.at(name), shard, without_standby, false);
-    TRY(last);
-    TRY(add_lost(config, pulls, *last, !shard.standing.has_lost_only_history(), plan));
+  // A database that goes back may take another lost shard with it, and that one further databases.
+  for (std::size_t known = SIZE_MAX;
+       std::exchange(known, plan.databases.size()) != plan.databases.size();) {
+    plan.shards.clear();
+    for (const auto& [name, shard] : facts) {
+      if (shard.standing.phase() != Standing::LOST) continue;
+      TRY(pulls.at(name));
+      const auto last = plan_pull(config.shards.at(name), shard, without_standby, false);
+      TRY(last);
+      TRY(add_lost(config, pulls, *last, !shard.standing.has_lost_only_history(), plan));
+    }
   }
   add_abandoned(config, facts, plan);
   if (!rule_holds("restore-whole-databases")) return plan;

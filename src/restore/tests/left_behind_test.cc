@@ -90,5 +90,24 @@ TEST_F(LeftBehind, OneCopyWithTheShardsLastCutWillDo) {
   EXPECT_TRUE(read("s3.data") == last);
 }
 
+// The standby holds every write of s2, but "split" must go back to before east-1 was left behind.
+TEST_F(LeftBehind, ALostShardThatCouldLoseNothingGoesBackWithItsDatabase) {
+  kill("east-1");
+  await_left_behind(1);
+  rig.stop_clients();
+  const Contents at_cut = rig.committed().value();
+  ASSERT_FALSE(read("s2.data") == at_cut.at("s2.data"));
+  const Bytes log = read("s2.log").value();
+  rig.hosts().stop("east-2");
+  rig.run_for(3s);
+  rig.lose_disk("east-2");
+  rig.lose_disk("east-1");
+  ASSERT_OK(rig.restore(true));
+  EXPECT_TRUE(read("s1.log") == at_cut.at("s1.log"));
+  EXPECT_TRUE(read("s2.data") == at_cut.at("s2.data"));
+  EXPECT_TRUE(read("s2.log") == log);
+  EXPECT_OK(rig.await_equal_sites());
+}
+
 }  // namespace
 }  // namespace tidemark::restore
