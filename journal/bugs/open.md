@@ -8,7 +8,6 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 
 | Id | Bug | Test |
 |---|---|---|
-| C1 | A carry-back overwrites the promoted site's older image in place. If the old source loses its disk meanwhile, it cannot end, and `restore --yes` and `attach` then serve a mix of two moments. | `test_a_carry_back_that_loses_its_source_leaves_a_whole_image` |
 | C3 | `rejoin` passes over a withheld database whose shard [has stopped at the promoted site](r07-carry-back-passes-over.md), and does not name it. Its last writes are then only set aside. | `test_a_database_of_a_stopped_shard_is_not_passed_over` |
 | W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves. `status` calls it unconfirmed, and its writes can be salvaged. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
 | W29 | An unmirrored source disk [from the last 5 ms](w29-disk-from-the-last-moment.md) passes as current. | `ASourceDiskFromTheLastMomentDoesNotPassAsCurrent` |
@@ -67,6 +66,7 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 
 These are narrower, and have no test.
 
+- [C1](c01-carry-back-in-place.md): a promoted node that loses its disk in a carry-back's last, local step may be restored half old and half new, and withheld.
 - [W3](w03-short-reads.md): a node that dies just after it restored a file's length adopts zeroes for blocks with no checksum.
 - [W34](w34-swapped-content.md): two devices that agree in the whole sample pass for each other until the scrub.
 - [A moved volume](t-moved-volume-served-blank.md) is rebuilt if neither etcd nor a peer answers at that start.

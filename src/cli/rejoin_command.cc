@@ -36,10 +36,9 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
       status.site, source, (epoch.has_back_to() ? epoch.back_to() : epoch.parent_cut()).number());
   if (!databases->empty()) {
     fmt::print(
-        "Site {} withholds these databases, and {} has them whole, so they are first carried "
-        "back: {}. `tidemark attach` then serves them.\n"
-        "That overwrites their older image in place: if the old source is lost meanwhile, no whole "
-        "one is left. To keep one, first copy their exports VOLUME@stale.\n",
+        "Site {0} withholds these databases, and {1} has them whole, so they are first carried "
+        "back: {2}. `tidemark attach` then serves them.\n"
+        "Their older image stays until all has crossed, so {0} needs room for all that differs.\n",
         source, status.site, fmt::join(*databases, ", "));
   }
   std::fflush(stdout);

@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/long_run.h"
 #include "config/quantity.h"
+#include "rejoin/carry_back.h"
 #include "restore/restoration.h"
 
 namespace tidemark::cli {
@@ -89,8 +90,9 @@ void describe(const config::Config& config, const restore::Plan& plan, Nanos now
   for (const restore::ShardPlan& shard : plan.shards) describe(shard, now);
   for (const restore::Abandoned& left : plan.abandoned) {
     fmt::print(
-        "An interrupted restore began on these volumes on {}, and the standby has no matching "
-        "image left to finish them from. They are withheld until `tidemark attach`: {}.\n",
+        "An interrupted restore or carry-back began on these volumes on {}, and the standby has no "
+        "matching image to finish them from. They are withheld until `tidemark attach`: {}. A "
+        "carry-back leaves them their older image.\n",
         left.node, fmt::join(left.volumes, ", "));
   }
   if (!plan.databases.empty()) {
@@ -108,6 +110,16 @@ bool may_go_on(const restore::Plan& plan, const RestoreOptions& options) {
   return !options.may_lose_on.empty() && std::ranges::all_of(plan.shards, [&](const auto& shard) {
     return !shard.is_lost || options.may_lose_on.contains(shard.node);
   });
+}
+
+Status finish_carry_backs(Session& session) {
+  const auto finished = rejoin::finish_carry_backs(
+      session.env(), session.waiter(), session.config(), session.look_at(session.site()));
+  TRY(finished);
+  if (finished->empty()) return {};
+  fmt::print("These databases are now carried back whole, and wait for `tidemark attach`: {}.\n",
+             fmt::join(*finished, ", "));
+  return {};
 }
 
 }  // namespace
@@ -161,7 +173,10 @@ void add_restore_command(CLI::App& app) {
                        [options](const Invocation& invocation) -> Status {
                          const auto session = Session::open(invocation);
                          TRY(session);
-                         return restore_shards(**session, *options);
+                         // A carry-back may have to wait for a shard that is lost.
+                         const Status carried = finish_carry_backs(**session);
+                         TRY(restore_shards(**session, *options));
+                         return carried ? carried : finish_carry_backs(**session);
                        });
   command.add_option("--rate", options->rate, "A limit to how fast the standby is read")
       ->capture_default_str();

@@ -413,7 +413,9 @@ restore::Service::Events Shard::restore_events() {
               [this](const restore::proto::Finish& order, Callback<Status> done) {
                 logged_stop_.clear();
                 as<Stopped>()->revive(order, std::move(done));
-              }};
+              },
+          .committed = [this]() -> auto& { return *disk.state().mutable_carried(); },
+          .save = [this](Callback<> done) { disk.save_state(std::move(done)); }};
 }
 
 Standing Shard::standing() const {

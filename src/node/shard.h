@@ -104,7 +104,7 @@ class Shard final : private Copy {
   Callback<> on_stopped_;
 
   // Its services, which answer in every role.
-  restore::Service restore_{env, shard, restore_events()};
+  restore::Service restore_{env, shard, disk.folder(), restore_events()};
   standby::Door door_;
 };
 

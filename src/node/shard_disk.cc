@@ -2,6 +2,7 @@
 
 #include "node/found_data.h"
 #include "node/layouts.h"
+#include "restore/waiting_room.h"
 #include "wire/record.h"
 
 namespace tidemark::node {
@@ -174,6 +175,7 @@ std::string ShardDisk::backlog_folder(std::uint64_t epoch) const {
 ShardDisk::Job ShardDisk::backlog_removal() const {
   return [&disk = env_.disk, folder = folder_]() -> Status {
     TRY(disk.remove(folder + "/backlog"));
+    TRY(disk.remove(restore::WaitingRoom::folder_of(folder)));
     return disk.sync_folder(folder);
   };
 }

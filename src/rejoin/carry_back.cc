@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <ranges>
 
 #include "restore/pull.h"
 #include "wire/members.h"
@@ -10,6 +11,7 @@ namespace tidemark::rejoin {
 namespace {
 
 using admin::proto::ShardStatus;
+using restore::proto::Carry;
 
 constexpr Nanos kPinPatience = 20s;
 
@@ -22,6 +24,7 @@ struct Part {
   std::vector<config::Volume> volumes;
   restore::SourceLine line;
   restore::Pull pull;
+  bool is_committed = false;  // By an earlier run.
 };
 
 // What one site says of the volumes that may be carried back.
@@ -74,6 +77,68 @@ Status wait_for(const admin::Desk::Await& await, Start start) {
     });
   });
   return outcome;
+}
+
+Result<restore::proto::Reply> ask(const admin::Desk::Await& await, restore::SourceLine& line,
+                                  const restore::proto::Request& request) {
+  Result<restore::proto::Reply> reply;
+  await([&](const std::function<void()>& done) {
+    line.ask(request, {}, [&reply, done](Result<restore::proto::Reply> given) {
+      reply = std::move(given);
+      done();
+    });
+  });
+  return reply;
+}
+
+// Volumes that a shard holds for a carry-back.
+struct Held {
+  restore::SourceLine* line = nullptr;
+  std::vector<std::string> volumes;
+};
+
+Status install(const admin::Desk::Await& await, std::uint64_t epoch, const std::vector<Held>& all) {
+  for (const Carry::Step step : {Carry::CHECK, Carry::COMMIT, Carry::INSTALL}) {
+    for (const Held& held : all) {
+      restore::proto::Request order;
+      order.mutable_carry()->set_epoch(epoch);
+      order.mutable_carry()->set_step(step);
+      order.mutable_carry()->mutable_volumes()->Add(held.volumes.begin(), held.volumes.end());
+      TRY(ask(await, *held.line, order));
+    }
+  }
+  return {};
+}
+
+struct Source {
+  std::optional<restore::SourceLine> line;
+  restore::Standing standing;
+};
+using Sources = std::map<std::string, Source>;  // By shard.
+
+// One volume that is committed shows that all of its database has crossed.
+Status finish_one(const admin::Desk::Await& await, const config::Config& config, Sources& sources,
+                  const std::string& database) {
+  std::vector<Held> all;
+  std::uint64_t epoch = 0;
+  for (auto& [name, source] : sources) {
+    const restore::Standing& standing = source.standing;
+    Held held;
+    for (const config::Volume& volume : config.shards.at(name).volumes) {
+      if (volume.database != database) continue;
+      if (standing.phase() != restore::Standing::SERVING) return fail("{} does not serve", name);
+      const auto mark = standing.committed().find(volume.name);
+      if (mark != standing.committed().end() && !mark->second) {
+        return fail("not all of volume {} has crossed again", volume.name);
+      }
+      if (std::ranges::count(standing.half_restored(), volume.name) == 0) continue;
+      held.line = &*source.line;
+      held.volumes.push_back(volume.name);
+      epoch = standing.epoch();
+    }
+    if (held.line != nullptr) all.push_back(std::move(held));
+  }
+  return install(await, epoch, all);
 }
 
 }  // namespace
@@ -147,6 +212,9 @@ Result<std::vector<std::string>> databases_to_carry_back(const config::Config& c
 Status carry_back(env::Env env, const admin::Desk::Await& await, const config::Config& config,
                   const admin::SiteStatus& deposed, const admin::SiteStatus& promoted,
                   const std::vector<std::string>& databases, std::uint64_t rate) {
+  if (databases.empty()) return {};
+  // What cannot be finished is begun again below.
+  std::ignore = finish_carry_backs(env, await, config, promoted);
   restore::Meter meter{.rate = rate};
   std::deque<Part> parts;
   for (const auto& [name, shard] : config.shards) {
@@ -160,6 +228,13 @@ Status carry_back(env::Env env, const admin::Desk::Await& await, const config::C
     }
     Part& part = parts.emplace_back(env, name, promoted.node_of_shard.at(name),
                                     deposed.node_of_shard.at(name), volumes, meter);
+    const auto reply = ask(await, part.line, {});
+    TRY(reply);
+    if (reply->standing().phase() == restore::Standing::SERVING &&
+        !reply->standing().knows_carry()) {
+      return fail("{} runs an older version: upgrade it first", part.line.node());
+    }
+    part.is_committed = !reply->standing().committed().empty();
     history::proto::Request pin;
     pin.mutable_pin()->set_as_applied(true);
     TRY(wait_for(await, [&](const auto& done) {
@@ -167,29 +242,56 @@ Status carry_back(env::Env env, const admin::Desk::Await& await, const config::C
                        [done](const auto& answers) { done(history::check_all(answers)); });
     }));
   }
-  // All are held before any changes, so `attach` finds no database half carried back.
-  for (Part& part : parts) {
-    restore::proto::Request order;
-    restore::proto::Begin& begin = *order.mutable_begin();
-    begin.set_epoch(promoted.epoch.number());
-    begin.set_only_if_unattached(true);
-    part.pull.announce_in(begin);
-    for (const config::Volume& volume : part.volumes) {
-      begin.add_volumes(volume.name);
-      (*begin.mutable_sizes())[volume.name] = volume.size;
+  // All are held before any changes, so `attach` finds no database half carried back. An earlier
+  // run's commitment ends first, since it would vouch for what this run has yet to send.
+  std::vector<Held> all;
+  for (const bool is_committed : {true, false}) {
+    for (Part& part : parts) {
+      if (part.is_committed != is_committed) continue;
+      restore::proto::Request order;
+      restore::proto::Begin& begin = *order.mutable_begin();
+      begin.set_epoch(promoted.epoch.number());
+      begin.set_is_carry_back(true);
+      part.pull.announce_in(begin);
+      for (const config::Volume& volume : part.volumes) {
+        begin.add_volumes(volume.name);
+        (*begin.mutable_sizes())[volume.name] = volume.size;
+      }
+      TRY(ask(await, part.line, order));
+      all.push_back({&part.line, {begin.volumes().begin(), begin.volumes().end()}});
     }
-    TRY(wait_for(await, [&](const auto& done) { part.line.ask(order, {}, done); }));
   }
-  // A bad block comes as a mark. To stop at it would leave a mix of two images for good.
+  // A bad block comes as a mark, since the deposed site has no other copy of it.
   for (Part& part : parts) {
     TRY(wait_for(await, [&](const auto& done) { part.pull.run(done, true); }));
   }
-  restore::proto::Request order;
-  order.mutable_finish();
-  for (Part& part : parts) {
-    TRY(wait_for(await, [&](const auto& done) { part.line.ask(order, {}, done); }));
+  return install(await, promoted.epoch.number(), all);
+}
+
+Result<std::vector<std::string>> finish_carry_backs(env::Env env, const admin::Desk::Await& await,
+                                                    const config::Config& config,
+                                                    const admin::SiteStatus& promoted) {
+  Sources sources;
+  std::set<std::string> committed;
+  for (const std::string& name : std::views::keys(config.shards)) {
+    Source& source = sources[name];
+    if (!promoted.serving_shards.contains(name) || !promoted.node_of_shard.contains(name)) continue;
+    source.line.emplace(env, name, promoted.node_of_shard.at(name));
+    if (const auto reply = ask(await, *source.line, {})) source.standing = reply->standing();
+    for (const auto& [volume, is_whole] : source.standing.committed()) committed.insert(volume);
   }
-  return {};
+  std::vector<std::string> databases = admin::databases_with(config, committed);
+  Status outcome;
+  for (const std::string& database : databases) {
+    const Status finished = finish_one(await, config, sources, database);
+    if (finished) continue;
+    outcome = fail(
+        "database {} is part old and part new, and its carry-back cannot be finished: {}. Mend "
+        "that and run this again, or run `tidemark rejoin` at the other site",
+        database, finished.error().message);
+  }
+  TRY(outcome);
+  return databases;
 }
 
 }  // namespace tidemark::rejoin

@@ -12,10 +12,16 @@ Result<std::vector<std::string>> databases_to_carry_back(const config::Config& c
                                                          const admin::Answers& deposed,
                                                          const admin::Answers& promoted);
 
-// Moves only the blocks that differ, at up to `rate` bytes a second. The volumes stay withheld.
-// Safe to repeat. Blocks.
+// Moves only the blocks that differ, at up to `rate` bytes a second. No volume changes until all
+// have crossed, and they stay withheld. Safe to repeat. Blocks.
 Status carry_back(env::Env env, const admin::Desk::Await& await, const config::Config& config,
                   const admin::SiteStatus& deposed, const admin::SiteStatus& promoted,
                   const std::vector<std::string>& databases, std::uint64_t rate);
+
+// Ends each carry-back that was interrupted after all of it had crossed, and gives its databases.
+// It needs nothing of the deposed site. Blocks.
+Result<std::vector<std::string>> finish_carry_backs(env::Env env, const admin::Desk::Await& await,
+                                                    const config::Config& config,
+                                                    const admin::SiteStatus& promoted);
 
 }  // namespace tidemark::rejoin

@@ -255,14 +255,17 @@ Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost
   return {};
 }
 
-// Otherwise a later run may yet take the database back whole.
-bool has_heard_from_all(const config::Config& config, const Facts& facts,
-                        const std::string& database) {
+// Otherwise a later run may yet take the database back whole, or finish its carry-back.
+bool may_be_abandoned(const config::Config& config, const Facts& facts,
+                      const std::string& database) {
   return std::ranges::all_of(facts, [&](const auto& entry) {
-    const Standing::Phase phase = entry.second.standing.phase();
-    return phase == Standing::SERVING || phase == Standing::LOST ||
-           std::ranges::count(config.shards.at(entry.first).volumes, database,
-                              &config::Volume::database) == 0;
+    const Standing& standing = entry.second.standing;
+    const bool is_heard =
+        standing.phase() == Standing::SERVING || standing.phase() == Standing::LOST;
+    return std::ranges::all_of(config.shards.at(entry.first).volumes, [&](const auto& volume) {
+      return volume.database != database ||
+             (is_heard && !standing.committed().contains(volume.name));
+    });
   });
 }
 
@@ -272,7 +275,7 @@ void add_abandoned(const config::Config& config, const Facts& facts, Plan& plan)
     for (const config::Volume& volume : config.shards.at(name).volumes) {
       if (std::ranges::count(shard.standing.half_restored(), volume.name) > 0 &&
           !plan.databases.contains(volume.database) &&
-          has_heard_from_all(config, facts, volume.database)) {
+          may_be_abandoned(config, facts, volume.database)) {
         abandoned.volumes.insert(volume.name);
       }
     }

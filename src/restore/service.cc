@@ -15,10 +15,11 @@ std::unexpected<Error> changed() { return fail("it has changed since the command
 
 }  // namespace
 
-Service::Service(env::Env env, const config::Shard& shard, Events events)
+Service::Service(env::Env env, const config::Shard& shard, const std::string& folder, Events events)
     : env_(env),
       shard_(shard),
       events_(std::move(events)),
+      waiting_(env, WaitingRoom::folder_of(folder)),
       callers_(env.network, service_of(shard.name),
                {[](const env::Peer&) { return true; },
                 [this](wire::CallerId caller, const proto::Request& request, const Bytes&) {
@@ -58,6 +59,7 @@ void Service::end_session() {
   command_.reset();
   exports_.clear();
   receiver_.reset();
+  waiting_.close();
 }
 
 // Replies, now or later, unless it fails.
@@ -72,7 +74,9 @@ Status Service::obey(Asker asker, const proto::Request& request) {
   }
   if (request.has_begin()) return begin(asker, request.begin());
   if (request.has_abandon()) return abandon(asker, request.abandon());
-  if (asker.caller != command_ || exports_.empty()) return fail("no restore has begun here");
+  if (request.has_carry()) return carry(asker, request.carry());
+  if (asker.caller != command_ || !receiver_) return fail("no restore has begun here");
+  if (is_carrying_) return fail("the command is older than this node: upgrade it");
   return finish(asker, request.finish());
 }
 
@@ -100,22 +104,29 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
   }
   const Standing standing = events_.standing();
   for (const std::string& name : order.volumes()) {
-    if (!order.only_if_unattached() || std::ranges::count(standing.unattached(), name) > 0)
-      continue;
+    if (!order.is_carry_back() || std::ranges::count(standing.unattached(), name) > 0) continue;
     return fail("volume {} has been attached meanwhile, and stays as it is: run this again", name);
   }
   env_.log.warn("{}: {} restores {} of its volumes from the standby", shard_.name,
                 callers_.peer(asker.caller).name, volumes.size());
   command_ = asker.caller;
   is_lost_ = order.is_lost();
+  is_carrying_ = order.is_carry_back();
+  for (const std::string& name : order.volumes()) {
+    if (!holds(volume_id(name))) events_.committed().erase(name);
+    if (events_.committed().contains(name)) events_.committed()[name] = false;
+  }
   auto take = session_.guard([this, asker, volumes, order](const Status& prepared) {
     if (!prepared) return reply(asker, prepared);
     std::map<VolumeId, std::shared_ptr<nbd::Export>> taken;
     for (const VolumeId volume : volumes) taken[volume] = events_.take(volume);
     auto accept = [this, asker, taken, order] {
       exports_ = taken;
-      receive(order);
-      reply(asker, {});
+      auto on_ready = [this, asker, order](const Status& ready) {
+        if (ready) receive(order);
+        reply(asker, ready);
+      };
+      is_carrying_ ? waiting_.open(sizes(), on_ready) : on_ready({});
     };
     // A lost shard serves nobody anyway, and may revive after its command has gone.
     if (is_lost_) return accept();
@@ -125,16 +136,28 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
   return {};
 }
 
+ship::VolumeSizes Service::sizes() const {
+  ship::VolumeSizes sizes;
+  for (const auto& [id, volume] : exports_) sizes[id] = volume->size();
+  return sizes;
+}
+
+void Service::write(const Extent& extent, ByteView data, Callback<Status> done) {
+  nbd::Export& volume = *exports_.at(extent.volume);
+  data.empty() ? volume.zero(extent.offset, extent.length, false, std::move(done))
+               : volume.write(extent.offset, data, false, std::move(done));
+}
+
 void Service::receive(const proto::Begin& order) {
-  ship::TransferReceiver::Terms terms{
-      shard_.name, {order.senders().begin(), order.senders().end()}, order.ticket()};
-  for (const auto& [id, volume] : exports_) terms.volumes[id] = volume->size();
+  const ship::Original own(events_.store());
   receiver_ = std::make_unique<ship::TransferReceiver>(
-      env_, std::move(terms), ship::Original(events_.store()),
+      env_,
+      ship::TransferReceiver::Terms{
+          shard_.name, {order.senders().begin(), order.senders().end()}, order.ticket(), sizes()},
+      is_carrying_ ? waiting_.over(own) : own,
       [this](const Extent& extent, ByteView data, Callback<Status> done) {
-        nbd::Export& volume = *exports_.at(extent.volume);
-        data.empty() ? volume.zero(extent.offset, extent.length, false, std::move(done))
-                     : volume.write(extent.offset, data, false, std::move(done));
+        is_carrying_ ? waiting_.add(extent, data, std::move(done))
+                     : write(extent, data, std::move(done));
       });
 }
 
@@ -151,7 +174,7 @@ Status Service::finish(Asker asker, const proto::Finish& order) {
                      whole = Volumes(ids.begin(), ids.end())](const Status& flushed) {
     if (!flushed) return on_finished(flushed);
     if (is_lost_) return events_.revive(order, session_.guard(on_finished));
-    events_.release(whole, false, session_.guard([on_finished] { on_finished({}); }));
+    release(whole, false, session_.guard([on_finished] { on_finished({}); }));
   };
   const auto one_done =
       join(volumes.size(),
@@ -173,27 +196,93 @@ Status Service::abandon(Asker asker, const proto::Abandon& order) {
   Volumes held = events_.held();
   Volumes abandoned;
   for (const std::string& name : order.volumes()) {
-    if (held.erase(volume_id(name)) == 0) return changed();
+    if (held.erase(volume_id(name)) == 0 || events_.committed().contains(name)) return changed();
     abandoned.insert(volume_id(name));
   }
   env_.log.warn("{}: {} withholds {} of its volumes, which are half restored", shard_.name,
                 callers_.peer(asker.caller).name, abandoned.size());
   command_ = asker.caller;
-  events_.release(abandoned, true, session_.guard([this, asker] {
+  release(abandoned, true, session_.guard([this, asker] {
     end_session();
     reply(asker, {});
   }));
   return {};
 }
 
-void Service::reply(Asker asker, const Status& outcome) {
-  proto::Reply message;
+// The command that began the carry-back may be gone, so any other may end it.
+Status Service::carry(Asker asker, const proto::Carry& order) {
+  if (asker.caller != command_) TRY(check_may_begin(order.epoch(), Standing::SERVING));
+  if (receiver_ && receiver_->is_writing()) return fail("some changes are still under way");
+  ship::VolumeSizes volumes;
+  for (const std::string& name : order.volumes()) {
+    const auto size = events_.store().volume_size(volume_id(name));
+    if (!size || !holds(volume_id(name))) return changed();
+    const auto mark = events_.committed().find(name);
+    const bool is_committed = mark != events_.committed().end() && mark->second;
+    if (order.step() == proto::Carry::INSTALL && !is_committed) return changed();
+    volumes[volume_id(name)] = *size;
+  }
+  if (volumes.empty()) return fail("no volume was named");
+  command_ = asker.caller;
+  receiver_.reset();
+  auto answer = [this, asker](const Status& outcome) { reply(asker, outcome); };
+  if (order.step() == proto::Carry::INSTALL) {
+    install(volumes, [this, answer](const Status& installed) {
+      end_session();
+      answer(installed);
+    });
+    return {};
+  }
+  waiting_.seal(volumes, [this, order, volumes, answer](const Status& sealed) {
+    if (!sealed) return answer(sealed);
+    if (order.step() == proto::Carry::CHECK) {
+      return waiting_.replay(
+          volumes, [](const Extent&, ByteView, Callback<Status> done) { done({}); }, answer);
+    }
+    for (const std::string& name : order.volumes()) events_.committed()[name] = true;
+    events_.save(session_.guard([answer] { answer({}); }));
+  });
+  return {};
+}
+
+void Service::install(const ship::VolumeSizes& volumes, Callback<Status> done) {
+  const auto ids = std::views::keys(volumes);
+  for (const VolumeId id : ids) exports_[id] = events_.take(id);
+  auto on_flushed = [this, whole = Volumes(ids.begin(), ids.end()),
+                     done = std::move(done)](const Status& flushed) mutable {
+    if (!flushed) return done(flushed);
+    release(whole, false, session_.guard([done = std::move(done)]() mutable { done({}); }));
+  };
+  waiting_.replay(
+      volumes, std::bind_front(&Service::write, this),
+      [any = exports_.at(ids.front()),
+       on_flushed = session_.guard(std::move(on_flushed))](const Status& written) mutable {
+        written ? any->flush(std::move(on_flushed)) : on_flushed(written);
+      });
+}
+
+void Service::release(const Volumes& volumes, bool withholds, Callback<> done) {
+  for (const config::Volume& volume : shard_.volumes) {
+    if (volumes.contains(volume_id(volume.name))) events_.committed().erase(volume.name);
+  }
+  events_.release(volumes, withholds,
+                  session_.guard([this, volumes, done = std::move(done)]() mutable {
+                    waiting_.remove({volumes.begin(), volumes.end()}, std::move(done));
+                  }));
+}
+
+void Service::reply(Asker asker, const Status& outcome, proto::Reply message) {
   message.set_id(asker.request);
   if (!outcome) message.set_refusal(outcome.error().message);
   *message.mutable_standing() = events_.standing();
   if (message.standing().phase() == Standing::SERVING) {
-    for (const std::string& name : held_names())
-      message.mutable_standing()->add_half_restored(name);
+    Standing& standing = *message.mutable_standing();
+    standing.set_knows_carry(true);
+    for (const std::string& name : held_names()) {
+      standing.add_half_restored(name);
+      const auto mark = events_.committed().find(name);
+      if (mark != events_.committed().end()) standing.mutable_committed()->insert(*mark);
+    }
   }
   callers_.send(asker.caller, wire::pack(message));
 }

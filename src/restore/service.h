@@ -2,7 +2,7 @@
 //
 // Volumes are held, durably, from a command's Begin until a Finish or an Abandon, which may be a
 // later command's. So neither an interruption nor a restart hands a half-restored volume back to
-// the clients. Loop thread only.
+// the clients. A carry-back changes no volume until its Carry orders. Loop thread only.
 #pragma once
 
 #include <map>
@@ -12,6 +12,7 @@
 #include "config/config.h"
 #include "nbd/backend.h"
 #include "restore/protocol.h"
+#include "restore/waiting_room.h"
 #include "ship/transfer_receiver.h"
 #include "wire/callers.h"
 
@@ -32,9 +33,13 @@ class Service {
     std::move_only_function<store::Store&()> store;  // The same.
     // Of a lost shard, whose volumes are now whole and durable.
     Callback<const proto::Finish&, Callback<Status>> revive;
+    // Part of the state that `hold`, `release` and `save` store. As in Standing, but for stale
+    // ones.
+    std::function<google::protobuf::Map<std::string, bool>&()> committed;
+    Callback<Callback<>> save;
   };
 
-  Service(env::Env env, const config::Shard& shard, Events events);
+  Service(env::Env env, const config::Shard& shard, const std::string& folder, Events events);
 
   bool holds(VolumeId volume) const { return events_.held().contains(volume); }
   // Appends a sentence for the status, if it holds any volume.
@@ -53,16 +58,23 @@ class Service {
   void receive(const proto::Begin& order);
   Status finish(Asker asker, const proto::Finish& order);
   Status abandon(Asker asker, const proto::Abandon& order);
+  Status carry(Asker asker, const proto::Carry& order);
+  void install(const ship::VolumeSizes& volumes, Callback<Status> done);
+  void release(const Volumes& volumes, bool withholds, Callback<> done);
+  void write(const Extent& extent, ByteView data, Callback<Status> done);
+  ship::VolumeSizes sizes() const;
   Status check_may_begin(std::uint64_t epoch, Standing::Phase phase);
   std::vector<std::string> held_names() const;
   void end_session();
-  void reply(Asker asker, const Status& outcome);
+  void reply(Asker asker, const Status& outcome, proto::Reply message = {});
 
   env::Env env_;
   const config::Shard& shard_;
   Events events_;
   std::optional<wire::CallerId> command_;
   bool is_lost_ = false;
+  bool is_carrying_ = false;
+  WaitingRoom waiting_;
   std::map<VolumeId, std::shared_ptr<nbd::Export>> exports_;  // Between its Begin and its Finish.
   std::unique_ptr<ship::TransferReceiver> receiver_;
   wire::Callers<proto::Request> callers_;

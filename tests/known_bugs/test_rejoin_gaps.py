@@ -1,7 +1,6 @@
 """Open bugs of the rejoin and its carry-back, on real processes."""
 
 import os
-import threading
 import time
 
 from expected import shows
@@ -72,18 +71,6 @@ def fail_over(lab: Lab) -> None:
     lab.up(databases=2, volume_size="4MiB")
     lab.kill("east-0", "east-1")
     lab.promote()
-
-
-@shows("C1: a carry-back that loses its source leaves no whole image of the database.")
-def test_a_carry_back_that_loses_its_source_leaves_a_whole_image(lab: Lab) -> None:
-    images = promote_with_db002_withheld(lab)
-    start_old_source(lab)
-    loss = threading.Timer(3, lab.wipe, ["east-2"])
-    loss.start()
-    rejoin(lab, 10, rate="2MB/s")
-    loss.join()
-    lab.tidemark("restore", site="west", yes=True, check=False)
-    assert attached_image(lab, images) != "a mix"
 
 
 @shows("C3: `rejoin` passes over a withheld database whose shard has stopped at the promoted site.")

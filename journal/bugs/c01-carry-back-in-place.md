@@ -1,0 +1,22 @@
+# A carry-back overwrote the promoted site's older image in place
+
+**Found by** a tester of the rejoin, 2 of 2 times.
+
+**How it showed.** The old source lost its disk amid a carry-back. `restore --yes` and `attach` then served a mix of two moments.
+
+**Cause.** What crossed went straight into the volumes, and from there to the second copies.
+
+**Fix.** It waits in checksummed files (`restore/waiting_room.cc`). Once all has crossed, every shard checks its files, then every
+shard commits, then each writes them to its volumes. One committed volume shows that the whole database has crossed, so `restore`
+and `rejoin` finish it without the old source. With none, no volume has changed, and `restore` gives it up.
+
+**Not chosen.** Setting the former bytes aside, and putting them back. The second copy would hold the mix for as long as the
+link takes, and the former bytes would be on one disk only: losing that disk alone would have left a mix.
+
+**Tests.** `test_a_carry_back_that_loses_its_source_leaves_the_older_image` served a mix without the fix.
+`src/rejoin/tests/carry_back_test.cc` interrupts a database of two shards after each step; it cannot be built without the fix.
+
+**Cost.** Disk for all that differs, which is written once more and read twice. Not timed. One order in the restore protocol, and one field in a shard's state.
+
+**Left.** If a promoted node loses its disk while the shards write their files to the volumes, its second copy may hold a part.
+`restore` withholds that, and `attach` would serve it with its usual warning. The old source still has the database then.
