@@ -54,7 +54,6 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 
 | Id | Bug | Test |
 |---|---|---|
-| H16 | With etcd down, a stall of about a second uses up a neighbour for good. A sound host can then answer no write until etcd returns, while status says `serving`. One stall of 4 s of the host itself does it too. | `test_a_neighbour_that_once_stalled_still_serves_without_etcd` |
 | H14 | Writes wait for as long as etcd and both neighbours are away. Seen once each on 0.1.0, and not tried again: 4,095 clients that read nothing held the cuts for 41 s; a source with no inodes hung for 50 s. | `WritesGoOnWithNoEtcdAndNoNeighbour`, for the first |
 | H15 | A second copy that refuses an adopted file with data in it stays out of step, and neither status nor a log says why. | `test_a_second_copy_that_refuses_a_file_says_why` |
 | H7 | [A volume that ext4 cannot hold](h07-volume-too-large.md) is accepted by `init`, in an adopted file, or while its node is away. | `test_an_adopted_file_that_the_file_system_cannot_hold_is_refused`; **none** for the other two |

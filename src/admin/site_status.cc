@@ -201,11 +201,14 @@ void doubt_unconfirmed_disks(const Answers& answers, SiteStatus& status) {
       "no node has heard from etcd since it started, so the image may be an old one");
 }
 
+bool takes_writes(const Shard& shard) {
+  return shard.phase() == Shard::SERVING && !shard.holds_writes();
+}
+
 void note_serving(const Copies& copies, SiteStatus& status) {
   for (const auto& [name, all] : copies) {
     for (const auto& [node, shard] : all) {
-      if (shard->phase() == Shard::SERVING && !shard->is_absent())
-        status.serving_shards.insert(name);
+      if (takes_writes(*shard) && !shard->is_absent()) status.serving_shards.insert(name);
     }
   }
 }
@@ -378,7 +381,7 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
   for (const auto& [name, configured] : config.shards) {
     if (std::ranges::binary_search(outside, name)) continue;
     const Shard* shard = shards.contains(name) ? shards.at(name) : nullptr;
-    if (shard == nullptr || shard->phase() != Shard::SERVING) status.is_serving = false;
+    if (shard == nullptr || !takes_writes(*shard)) status.is_serving = false;
     if (shard == nullptr ? is_standby : !shard->is_in_step()) {
       status.shards_without_image.push_back(name);
     }

@@ -32,6 +32,11 @@ std::size_t count_sound(const Links& links) {
   return std::ranges::count_if(links, [](const auto& link) { return link->is_sound(); });
 }
 
+// Whether a key that names these could be taken over, so that writes must wait for them.
+bool binds(const Links& links) {
+  return !links.empty() && std::ranges::none_of(links, &Link::is_released);
+}
+
 // How long `holds` has been true, which `since` remembers.
 Nanos lasted(std::optional<Nanos>& since, bool holds, Nanos now) {
   since = holds ? since.value_or(now) : std::optional<Nanos>();
@@ -97,9 +102,9 @@ bool Guard::advance() {
   if (is_displaced_ && rule_holds("unseal-before-answering")) return false;
   Lsn limit = store_.durable();
   auto wait_for = [&](const Links& links) {
-    const bool binds =
-        rule_holds("alone-before-answering") ? !links.empty() : count_open(links) > 0;
-    if (binds) limit = std::min(limit, end_of(links));
+    if (binds(links) && (rule_holds("alone-before-answering") || count_open(links) > 0)) {
+      limit = std::min(limit, end_of(links));
+    }
   };
   wait_for(registered_);
   wait_for(proposed_);
@@ -129,6 +134,7 @@ void Guard::step() {
   pulse_.keep_going();
   if (on_sealed_ && !timer_->is_set()) timer_->set(kSealingTick);
   close_unsound_links();
+  release_if_etcd_fails();
   watch_backlog();
   std::optional<Lsn> begin = events_.delivered();
   if (begin && !rule_holds("mirror-from-the-standby")) begin = store_.durable();
@@ -144,14 +150,32 @@ void Guard::step() {
 
 // A link never reopens, so one that writes may rest on stays until the key has let it go.
 void Guard::close_unsound_links() {
+  const Links needed = needed_links();
   for (const auto& link : neighbours_.all()) {
-    auto rests_on_it = [&](const Links& links) {
-      return std::ranges::count(links, link) > 0 && count_sound(links) == 0;
-    };
-    if (!rests_on_it(registered_) && std::ranges::none_of(in_doubt_, rests_on_it)) {
-      link->close_if_unsound();
-    }
+    if (std::ranges::count(needed, link) == 0) link->close_if_unsound();
   }
+}
+
+// The key cannot be changed, so the next failure would stop the writes. A neighbour's word that its
+// tail is gone unfenced rules a takeover out, just as ALONE would.
+void Guard::release_if_etcd_fails() {
+  const bool fails = !key_.problem().empty();
+  const Nanos failed_for = lasted(etcd_fails_since_, fails, pulse_.running_time());
+  if (!fails || is_displaced_ || sealing_since_ || pulse_.is_starved()) return;
+  auto release = [&](const Links& links) {
+    const auto lost = std::ranges::count_if(links, &Link::is_beyond_recovery);
+    if (!binds(links) || (lost == 0 && links.size() > 1)) return;
+    // An everyday stall of etcd must not cost a tail that is of use, or cannot be made again.
+    const bool is_cheap = lost > 0 && (is_replaceable() || count_open(links) == 0);
+    if (is_cheap || failed_for >= site::kLongestStall) std::ranges::for_each(links, &Link::release);
+  };
+  release(registered_);
+  std::ranges::for_each(in_doubt_, release);
+}
+
+// Without the last tail of a backlog there would be no mirrors until the standby has caught up.
+bool Guard::is_replaceable() const {
+  return neighbours_.has_records_from(events_.delivered().value_or(Lsn{}));
 }
 
 void Guard::watch_backlog() {
@@ -174,7 +198,7 @@ void Guard::watch_waiting() {
   lasted(syncing_since_, !has_synced && store_.durable() < store_.head(), now);
   lasted(starved_since_, pulse_.is_starved(), env_.clock.steady());
   if (sealing_since_) return;
-  const bool is_cut_off = !registered_.empty() && count_open(registered_) == 0;
+  const bool is_cut_off = binds(registered_) && count_open(registered_) == 0;
   const Nanos waited = lasted(waiting_since_, is_cut_off || answerable_ < store_.durable(), now);
   // After a long wait it may have been taken over. If its own silence closed both links, a
   // stand-in is probably at work already.
@@ -191,10 +215,8 @@ Links Guard::wanted_links() {
   const bool may_mirror = !behind_until_ && !is_displaced_ && !is_stuck && key_.problem().empty() &&
                           neighbours_.obstacle().empty();
   Links links = may_mirror ? neighbours_.best() : Links{};
-  // Without the last tail of a backlog there would be no mirrors until the standby has caught up.
-  const bool is_replaceable = neighbours_.has_records_from(events_.delivered().value_or(Lsn{}));
   const Nanos short_handed =
-      lasted(short_handed_since_, links.empty() && !registered_.empty() && is_replaceable, now);
+      lasted(short_handed_since_, links.empty() && !registered_.empty() && is_replaceable(), now);
   if (links.empty() && may_mirror && short_handed < kShortHandedLimit) {
     if (count_open(registered_) > 0 && !rule_holds("strike-out-a-lost-tail")) return registered_;
     std::ranges::copy_if(registered_, std::back_inserter(links), &Link::is_sound);
@@ -318,6 +340,8 @@ void Guard::on_etcd_answer() {
   if (!key_.is_known()) next_call_ = now + kRetryDelay;
   step();
 }
+
+bool Guard::is_mirrored() const { return binds(registered_) && in_doubt_.empty(); }
 
 std::string Guard::sickness() const {
   if (pulse_.is_starved()) return "its processor is starved";

@@ -2,7 +2,8 @@
 //
 // Invariant: for every value that the key has, or may yet get from a swap whose outcome is not
 // known, each record up to answerable() is in one of the tails that the value names. A value that
-// names none is ALONE. While a value of somebody else's stands, answerable() does not move.
+// names none is ALONE. So, in effect, is one that names a released tail: a takeover must fence them
+// all. While a value of somebody else's stands, answerable() does not move.
 #pragma once
 
 #include "mirror/neighbours.h"
@@ -37,7 +38,8 @@ class Guard {
   Lsn answerable() const { return answerable_; }
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
   bool is_present() const { return is_present_; }
-  bool is_mirrored() const { return !registered_.empty() && in_doubt_.empty(); }
+  bool is_mirrored() const;
+  bool takes_writes() const { return is_present_ && !disk_hangs(); }
   // Why a crash would now stall the recovery point. Empty if it would not.
   std::string exposure() const;
   // What is wrong with this machine, for the status. Empty if nothing is.
@@ -63,6 +65,8 @@ class Guard {
   void on_link_change();
   void step();
   void close_unsound_links();
+  void release_if_etcd_fails();
+  bool is_replaceable() const;
   void watch_backlog();
   void watch_waiting();
   void pin_unsent();
@@ -101,7 +105,8 @@ class Guard {
   Nanos next_call_{};
 
   std::optional<Nanos> behind_until_;
-  // These three are running times.
+  // These four are running times.
+  std::optional<Nanos> etcd_fails_since_;
   std::optional<Nanos> short_handed_since_;
   std::optional<Nanos> waiting_since_;
   std::optional<Nanos> syncing_since_;

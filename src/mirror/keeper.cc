@@ -23,6 +23,7 @@ constexpr std::uint64_t kPiecesPerAmpleMemory = 12;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
 constexpr Nanos kSweepInterval = 1s;
 constexpr std::uint64_t kPulsesPerSpaceCheck = 5;
+constexpr std::size_t kMostReleased = 4096;  // Past it, the oldest counts as lost.
 
 std::uint64_t id_of(const std::string& name) {
   std::uint64_t id = 0;
@@ -118,7 +119,8 @@ void Keeper::on_request(wire::CallerId caller, proto::ToKeeper request, Bytes bo
 }
 
 Status Keeper::serve(wire::CallerId caller, proto::ToKeeper request, Bytes body) {
-  const bool is_writing = !request.has_fence() && !request.has_fetch_from();
+  const bool is_writing =
+      !request.has_fence() && !request.has_fetch_from() && !request.has_release();
   if (is_writing && is_on_wrong_disk_) return fail("its disk is old or empty");
   if (is_writing) pulse_.keep_going();
   const auto known = tail_of_.find(caller);
@@ -126,6 +128,10 @@ Status Keeper::serve(wire::CallerId caller, proto::ToKeeper request, Bytes body)
     TRY(wire::check_format("the caller's mirror protocol", request.version(), kTailVersion));
     if (request.has_fence()) {
       fence(caller, request.fence());
+      return {};
+    }
+    if (request.has_release()) {
+      release(caller, request.release());
       return {};
     }
     if (pulse_.is_starved()) return fail("{}", kStarved);
@@ -189,13 +195,33 @@ Status Keeper::extend(Kept& kept, proto::ToKeeper request, Bytes body) {
   return {};
 }
 
+void Keeper::hang_up_on_writer(std::uint64_t id) {
+  const auto open = tails_.find(id);
+  if (open == tails_.end() || !open->second.writer) return;
+  const wire::CallerId writer = *open->second.writer;
+  callers_.drop(writer);
+  part_from(writer);  // Drops a tail that has no record yet.
+}
+
+// A tail that is not here proves nothing: it may have been fenced on a disk that has gone since.
+void Keeper::release(wire::CallerId caller, std::uint64_t id) {
+  const auto found = tails_.find(id);
+  const bool is_unfenced = found != tails_.end() && found->second.place == Kept::kInMemory &&
+                           !found->second.tail->summary().has_fenced_under();
+  if (is_unfenced || !rule_holds("release-only-an-unfenced-tail")) {
+    hang_up_on_writer(id);
+    drop(id);
+    if (released_.size() == kMostReleased) released_.pop_front();
+    released_.push_back(id);
+  }
+  proto::FromKeeper answer;
+  answer.set_is_released(std::ranges::count(released_, id) > 0);
+  callers_.send(caller, wire::pack(answer));
+}
+
 void Keeper::fence(wire::CallerId caller, const proto::Tail& order) {
   const std::uint64_t id = order.id();
-  if (const auto open = tails_.find(id); open != tails_.end() && open->second.writer) {
-    const wire::CallerId writer = *open->second.writer;
-    callers_.drop(writer);
-    part_from(writer);  // Drops a tail that has no record yet.
-  }
+  hang_up_on_writer(id);
   const auto found = tails_.find(id);
   if (found == tails_.end()) {
     proto::FromKeeper answer;

@@ -4,10 +4,12 @@
 //  - A tail has one writer, the channel that opened it, and no hole.
 //  - A tail is on disk, and takes no more records, before anyone is told where it ends.
 //  - A tail whose writer has gone is kept for as long as its shard's key names it, or may
-//    have forgotten it.
+//    have forgotten it, unless the shard releases it.
+//  - No tail is both fenced and released.
 //  - A file that cannot be used is kept for as long as any key names it: a restart may yet read it.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -49,6 +51,8 @@ class Keeper {
   Status serve(wire::CallerId caller, proto::ToKeeper request, Bytes body);
   Status extend(Kept& kept, proto::ToKeeper request, Bytes body);
   void fence(wire::CallerId caller, const proto::Tail& order);
+  void release(wire::CallerId caller, std::uint64_t id);
+  void hang_up_on_writer(std::uint64_t id);
   void on_saved(std::uint64_t id, const Status& saved);
   void send_part(wire::CallerId caller, const proto::Tail& part);
   void on_pulse();
@@ -68,6 +72,7 @@ class Keeper {
   bool is_on_wrong_disk_ = false;
   std::map<std::uint64_t, Kept> tails_;
   std::set<std::uint64_t> unusable_;
+  std::deque<std::uint64_t> released_;  // The latest, for a shard that missed the answer.
   std::map<wire::CallerId, std::uint64_t> tail_of_;
   Pulse pulse_;
   std::uint64_t pulses_ = 0;

@@ -61,13 +61,32 @@ void Link::close(const Error& reason) {
 }
 
 bool Link::is_sound() const {
-  return is_open() && complaint_.empty() && unanswered_ticks_ <= kMostUnansweredTicks;
+  return !is_beyond_recovery() && !releaser_ && unanswered_ticks_ <= kMostUnansweredTicks;
 }
 
 void Link::close_if_unsound() {
   if (!is_open() || is_sound()) return;
   was_refused_ = !complaint_.empty();
   close({was_refused_ ? complaint_ : "it does not answer"});
+}
+
+void Link::release() {
+  if (releaser_) return;
+  auto ask = [this] {
+    proto::ToKeeper request;
+    request.set_version(kTailVersion);
+    request.set_release(name_.id());
+    releaser_->send(wire::pack(request));
+  };
+  auto on_answer = [this](const env::Message& message) {
+    const auto answer = wire::unpack<proto::FromKeeper>(message.head);
+    releaser_->aim_at("");
+    is_released_ = answer && answer->is_released();
+    if (is_released_) report(fail("its copy was given up"));
+  };
+  releaser_ = std::make_unique<env::Dialer>(env_, kKeeperService, kChannel,
+                                            env::Dialer::Events{ask, on_answer});
+  releaser_->aim_at(name_.node());
 }
 
 void Link::begin_at(Lsn lsn) {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "env/env.h"
+#include "env/dialer.h"
 #include "mirror/custody.h"
 #include "store/store.h"
 
@@ -51,11 +51,16 @@ class Link {
   void tick();
   void close(const Error& reason);
   void close_if_unsound();
+  // Asks the neighbour to destroy the tail, until it answers. That works on a closed link too.
+  void release();
 
   const proto::TailName& name() const { return name_; }
   bool is_open() const { return channel_ != nullptr; }
   // It is open, and the neighbour neither complains nor leaves it unanswered.
   bool is_sound() const;
+  bool is_beyond_recovery() const { return !is_open() || !complaint_.empty(); }
+  // Nobody has fenced the tail, and nobody can.
+  bool is_released() const { return is_released_; }
   bool is_live() const { return is_open() && end_ >= live_from_; }
   std::optional<Lsn> sent() const { return is_open() && !is_copying_ ? sent_ : std::nullopt; }
   std::uint64_t unsent_bytes() const {
@@ -89,6 +94,8 @@ class Link {
   bool was_refused_ = false;
   bool has_answered_ = false;
   int unanswered_ticks_ = 0;
+  std::unique_ptr<env::Dialer> releaser_;
+  bool is_released_ = false;
 };
 
 using Links = std::vector<std::shared_ptr<Link>>;

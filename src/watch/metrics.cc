@@ -65,7 +65,8 @@ void add_shard(Sheet& sheet, const Shard& shard) {
   auto add = [&](const std::string& name, const char* help, auto value) {
     sheet.add("shard_" + name, help, value, {"shard", shard.name()});
   };
-  add("serving", "Whether the shard takes writes here.", shard.phase() == Shard::SERVING);
+  add("serving", "Whether the shard takes writes here.",
+      shard.phase() == Shard::SERVING && !shard.holds_writes());
   add("stopped", "Whether the shard needs an operator.", shard.phase() == Shard::STOPPED);
   add("connected", "Whether it has a stream to or from the other site.", shard.is_connected());
   add("in_step", "Whether the standby's copy holds the committed cut.", shard.is_in_step());

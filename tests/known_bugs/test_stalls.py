@@ -63,30 +63,6 @@ def test_an_adopted_file_that_the_file_system_cannot_hold_is_refused(lab: Lab) -
     assert "has accepted the config, but" not in said.stderr
 
 
-@shows("H16: with etcd down, a short stall uses up a neighbour, and a sound host later hangs.")
-def test_a_neighbour_that_once_stalled_still_serves_without_etcd(lab: Lab) -> None:
-    lab.up(hosts=3, databases=3, volume_size="4MiB", journal_size="16MiB")
-    lab.wait_for_status("east", survives_one_loss=True)
-    uri = lab.exports("east")["db000.data"]
-
-    def takes_a_write() -> bool:
-        return run("timeout", 10, sys.executable, "-m", "nbd", "--uri", uri, "--command",
-                   "h.pwrite(b'mail' * 1024, 0)", check=False).returncode == 0
-    lab.start_load(rate=100, duration="5min")
-    time.sleep(2)
-    lab.kill("east-etcd")
-    time.sleep(2)
-    lab.pause("east-1")
-    time.sleep(1.2)
-    lab.resume("east-1")
-    time.sleep(5)
-    assert takes_a_write(), "it hangs too early"
-    lab.kill("east-2")
-    time.sleep(1)
-    lab.start("east-2")
-    assert takes_a_write(), "east-0 answers no write, though both neighbours are well"
-
-
 @shows("W37: if every folder of 0.1.0 is copied at the upgrade, a blank volume cannot be read.")
 def test_a_blank_volume_of_0_1_0_is_read_from_copied_folders(group: Deployment) -> None:
     group.program = group.command_program = RELEASED

@@ -1,4 +1,4 @@
-// Without etcd a shard can neither go alone nor name new neighbours, so it must keep those it has.
+// Without etcd a shard cannot change its key. It keeps its neighbours, or has one release it.
 #include <gmock/gmock.h>
 
 #include "mirror/tests/site.h"
@@ -24,6 +24,15 @@ class WithoutEtcd : public testing::Test {
     for (const int index : {1, 2}) act(site.machine(host(index)));
   }
 
+  void stall(int index, Nanos length) {
+    site.machine(host(index)).pause();
+    site.run_for(length);
+    site.machine(host(index)).resume();
+  }
+  bool is_mirrored(int index) {
+    return site.hosts().node(host(index))->status({}).shards(0).is_mirrored();
+  }
+
   Site site{4};
 };
 
@@ -32,6 +41,69 @@ TEST_F(WithoutEtcd, WritesGoOnAfterBothNeighboursHaveStalled) {
   site.run_for(2s);
   for_both_neighbours(&fake::Machine::resume);
   EXPECT_OK(save(0));
+}
+
+TEST_F(WithoutEtcd, AnEverydayStallCostsNoNeighbour) {
+  site.run_for(5s);
+  stall(1, 2s);
+  site.run_for(3s);
+  EXPECT_EQ(site.exposure(0), "");
+  site.machine(host(2)).kill();
+  EXPECT_OK(save(0));
+}
+
+// It has not yet noticed that etcd is down, so the key may come to name only the other.
+TEST_F(WithoutEtcd, WritesGoOnAfterANeighbourWasStruckOutInDoubt) {
+  stall(1, 2s);
+  site.run_for(5s);
+  site.machine(host(2)).kill();
+  EXPECT_OK(save(0));
+}
+
+TEST_F(WithoutEtcd, WritesGoOnAfterTheHostItselfHasStalledForLong) {
+  stall(0, 5s);
+  EXPECT_OK(save(0));
+  EXPECT_FALSE(is_mirrored(0));
+}
+
+TEST_F(WithoutEtcd, WritesGoOnAfterBothNeighboursWereAwayForLong) {
+  for_both_neighbours(&fake::Machine::pause);
+  site.run_for(5s);
+  EXPECT_FALSE(site.fresh_status("east").serving_shards.contains(shard(0)));
+  site.machine(host(1)).resume();
+  EXPECT_OK(save(0));
+  EXPECT_TRUE(site.fresh_status("east").serving_shards.contains(shard(0)));
+}
+
+TEST_F(WithoutEtcd, WritesGoOnAsTheNeighboursDieInTurn) {
+  for (const int index : {1, 2}) {
+    site.machine(host(index)).kill();
+    site.run_for(3s);
+    EXPECT_OK(save(0));
+  }
+}
+
+// The key still says MIRRORED, and the other neighbour's tail lacks the last write.
+TEST_F(WithoutEtcd, AHostThatWasReleasedIsNotTakenOver) {
+  site.network().block(host(0), host(2));
+  site.run_for(5s);
+  site.network().block(host(0), host(1));
+  ASSERT_OK(save(0));
+  site.machine(host(0)).kill();
+  site.end_faults();
+  site.run_for(5s);
+  EXPECT_OK(site.expect_stall(0, "its neighbour"));
+}
+
+// release-only-an-unfenced-tail
+TEST_F(WithoutEtcd, AHostThatWasTakenOverIsNotReleased) {
+  const int victim = site.leader() + 1;
+  site.end_faults();
+  site.cut_off(victim);
+  ASSERT_OK(site.await_state(victim, Custody::SEALED));
+  site.network().heal_all();
+  EXPECT_FALSE(save(victim));
+  EXPECT_FALSE(site.fresh_status("east").is_serving);
 }
 
 TEST_F(WithoutEtcd, WritesGoOnWhileBothNeighboursAreStarved) {
