@@ -24,11 +24,15 @@ With structured replies, that next reply is structured too, since the two magic 
 **Tests.** `NbdServer.OverTcpADeadClientsWriteDoesNotChangeWhatItsSuccessorHasRead`, on real sockets, and
 `NbdSession.OverTcpAChangeToWhatANewerClientHasReadWaitsForASignOfLife`. Both failed with the wait switched off.
 
+**What it missed at first.** The tester `clients` showed, 3 times of 3, that a dead client's write still replaced an answered one if the
+successor had connected first. Any other connection's use now asks for the sign:
+`NbdSession.OverTcpADeadClientLosesToASuccessorThatWasConnectedBeforeIt`.
+
 **Not chosen.** TCP's keep-alive carries no data, and a closed socket answers it. Closing the older connection would let any backup cut
 off an engine. Holding the reader until older connections are drained would hang it behind a busy engine, and miss what is still on its way.
 
 **Cost.** Such a write, and what follows it on its connection, waits for a round trip and a delayed acknowledgement. Only over TCP, and
-only beside a newer reader of the same bytes.
+only beside another user of the same bytes.
 
 **Left.** A proxy that lives on confirms for its dead client. The node then sees, byte for byte, what it sees of a live engine that writes
 just after a backup has read, and that write must succeed; so no fix is possible. A client is also asked only once during one

@@ -205,19 +205,19 @@ bool Session::is_abandoned() {
   return !said_goodbye_;
 }
 
-// A newer reader may be a backup or a dead client's successor, and a dead client's close can wait
+// Another connection may be a backup's or a dead client's successor's, and a dead client's close can wait
 // behind its unsent data. Sending it something tells them apart. NBD has no such message, so if no
 // reply is ready, the first byte of the next one goes ahead.
 bool Session::awaits_sign_of_life(const Request& request) {
   const auto overtaken = traffic_->overtaken.find(number_);
   if (!request.changes_data() || overtaken == traffic_->overtaken.end()) return false;
   if (!asked_at_) {
-    auto& [written, read] = overtaken->second;
-    const bool is_in_doubt = read.overlaps(request.offset, request.length) &&
+    auto& [written, used] = overtaken->second;
+    const bool is_in_doubt = used.overlaps(request.offset, request.length) &&
                              !written.overlaps(request.offset, request.length);
     const bool has_nothing_to_send = fill_ && outbox_.has_led();
     if (!is_in_doubt || has_nothing_to_send) return false;
-    read = {};
+    used = {};
     asked_at_ = sent_bytes_;
     if (outbox_.empty() && !outbox_.has_led()) begin_next_reply(outbox_, terms_);
   }
@@ -239,27 +239,26 @@ Status Session::take_place_in_order(const Request& request) {
     }
     const auto overtaken = traffic_->overtaken.find(number_);
     if (overtaken != traffic_->overtaken.end() &&
-        overtaken->second.by_writers.overlaps(request.offset, request.length)) {
+        overtaken->second.by_newer_writers.overlaps(request.offset, request.length)) {
       return fail("a newer connection has used the range that this one writes: it is dropped");
     }
     has_written_ = true;
   }
-  overtake_older_sessions(request);
+  overtake_others(request);
   ++own_requests_;
   ++traffic_->requests;
   return {};
 }
 
-void Session::overtake_older_sessions(const Request& request) {
-  const std::ranges::subrange older(traffic_->overtaken.begin(),
-                                    traffic_->overtaken.lower_bound(number_));
-  if (older.empty() || request.command == Command::kFlush) return;
-  used_.add(request.offset, request.length);
-  for (auto& [number, overtaken] : older) {
-    if (has_written_) {
-      overtaken.by_writers.add(used_);
-    } else {
-      overtaken.by_readers.add(request.offset, request.length);
+void Session::overtake_others(const Request& request) {
+  if (traffic_->overtaken.empty() || request.command == Command::kFlush) return;
+  const bool has_older = traffic_->overtaken.begin()->first < number_;
+  if (has_older) used_.add(request.offset, request.length);
+  for (auto& [number, overtaken] : traffic_->overtaken) {
+    if (number < number_ && has_written_) {
+      overtaken.by_newer_writers.add(used_);
+    } else if (number != number_) {
+      overtaken.by_others.add(request.offset, request.length);
     }
   }
   if (has_written_) used_ = {};

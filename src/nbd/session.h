@@ -4,7 +4,7 @@
 // A client that loses a connection resends on another and then writes newer data, so no write of a
 // dropped connection is passed on after a request that another connection sent since the drop.
 // Over TCP a dropped connection may look alive, so it never changes what a newer writer has used,
-// and changes what a newer reader has read only once its client has shown that it is still there.
+// and changes what any other has used only once its client has shown that it is still there.
 #pragma once
 
 #include <functional>
@@ -48,13 +48,13 @@ class Link {
 // What the sessions of one server share.
 struct Commons {
   struct Overtaken {
-    Ranges by_writers;
-    Ranges by_readers;  // Since the client was last asked for a sign of life.
+    Ranges by_newer_writers;
+    Ranges by_others;  // Since the client was last asked for a sign of life.
   };
   struct Traffic {
     std::uint64_t sessions = 0;  // Ever opened. Each is numbered by this count.
     std::uint64_t requests = 0;
-    // By number, for each open session that hides a hang-up: what newer sessions have used.
+    // By number, for each open session that hides a hang-up: what the others have used.
     std::map<std::uint64_t, Overtaken> overtaken;
     Lane writes;
     Lane reads;
@@ -123,7 +123,7 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_abandoned();
   bool awaits_sign_of_life(const Request& request);
   Status take_place_in_order(const Request& request);
-  void overtake_older_sessions(const Request& request);
+  void overtake_others(const Request& request);
   void pass_on(const Request& request, ByteView payload);
   std::uint32_t occupy_slot(const Request& request);
   Request free_slot(std::uint32_t slot);

@@ -308,6 +308,19 @@ TEST_F(NbdSession, OverTcpAChangeToWhatANewerClientHasReadWaitsForASignOfLife) {
   }
 }
 
+TEST_F(NbdSession, OverTcpADeadClientLosesToASuccessorThatWasConnectedBeforeIt) {
+  is_tcp_ = true;
+  FakeLink& spare = connect();
+  FakeLink& dead = connect();
+  dead.is_silent = true;
+  spare.exchange(write_request(0, "new"));
+  dead.exchange(write_request(0, "old"));
+  dead.has_hung_up = true;
+  dead.exchange();
+  EXPECT_FALSE(dead.status);
+  EXPECT_TRUE(volume_.content.starts_with("new"));
+}
+
 TEST_F(NbdSession, OverTcpALongZeroingEndsThoughAReaderKeepsReadingItsRange) {
   is_tcp_ = true;
   FakeLink& older = connect();
