@@ -266,6 +266,21 @@ def test_a_volume_that_it_removed_does_not_come_back_under_its_name(old):
     assert old.connect("west", "box").pread(SIZE, 0) == bytes(SIZE)
 
 
+def test_it_is_upgraded_after_it_removed_a_volume_that_its_journals_still_had(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    reload_with(old, '[[shards.shard-0.volumes]]\nname = "box"\nsize = "4MiB"\n')
+    wait_until(lambda: old.status("east")["serving"], "the east to serve")
+    client = old.connect("east", "box")
+    client.pwrite(b"mail", 0)
+    client.shutdown()
+    reload_with(old, "")
+    old.wait_until_replicated()
+    upgrade(old, *NODES)
+    fill(old, "east", 2)
+    old.wait_until_replicated()
+
+
 def test_a_shard_is_not_added_over_the_folder_of_one_that_it_removed(old):
     old.init(log_size=SIZE, data_size=SIZE)
     old.start()

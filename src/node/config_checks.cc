@@ -23,6 +23,7 @@ struct LastOpened {
   std::uint64_t epoch = 0;
   std::string source_site;
   Sizes volumes;
+  std::set<std::string> removed;  // Of those. A store lists one until it is opened again.
   std::set<VolumeId> ever_had;
 };
 
@@ -42,6 +43,10 @@ std::map<std::string, LastOpened> read_stores(env::Disk& disk, const config::Nod
     stores[name].source_site = state->record().epoch().source_site();
     for (const auto& volume : superblock->volumes()) {
       stores[name].volumes[volume.name()] = volume.size();
+      const std::uint32_t id = std::to_underlying(volume_id(volume.name()));
+      if (std::ranges::count(state->layout().removed(), id) > 0) {
+        stores[name].removed.insert(volume.name());
+      }
     }
     for (const auto& [id, birth] : superblock->births()) stores[name].ever_had.insert(VolumeId{id});
   }
@@ -131,7 +136,7 @@ Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const confi
       Sizes unnamed = store.volumes;
       for (const config::Volume& volume : shard.volumes) {
         const auto stored = unnamed.extract(volume.name);
-        if (!is_this && stored) {
+        if (!is_this && stored && !store.removed.contains(volume.name)) {
           return fail("volume {} is in shard {}, not {}", volume.name, stored_name, name);
         }
         if (is_this && !stored) return fail("shard {} has no volume {}", name, volume.name);
@@ -139,6 +144,7 @@ Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const confi
           return fail("volume {} has {}", volume.name, config::format_size(stored.mapped()));
         }
       }
+      for (const std::string& removed : store.removed) unnamed.erase(removed);
       if (is_this && !unnamed.empty()) {
         return fail("shard {} also has volume {}", name, unnamed.begin()->first);
       }
