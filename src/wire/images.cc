@@ -1,7 +1,6 @@
 #include "wire/images.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "base/rules.h"
@@ -11,6 +10,9 @@ namespace tidemark::wire {
 namespace {
 
 using Ids = google::protobuf::RepeatedField<std::uint64_t>;
+using Partings = google::protobuf::RepeatedPtrField<Parting>;
+
+std::uint64_t number_of(const Parting& parting) { return parting.cut().number(); }
 
 bool has(const Ids& ids, std::uint64_t id) { return std::ranges::binary_search(ids, id); }
 
@@ -54,23 +56,31 @@ void settle_whole(const SiteRecord& before, Members& members) {
   if (whole.left_behind().empty()) members.clear_whole();
 }
 
-void settle_partings(const SiteRecord& before, const std::vector<Database>& databases,
-                     SiteRecord& next) {
-  std::map<std::uint64_t, Parting> partings;
+// Keeps them oldest first, with one for each cut.
+void add(Partings& partings, const Parting& more) {
+  auto same = std::ranges::find(partings, more.cut().number(), number_of);
+  Parting& parting = same == partings.end() ? *partings.Add() : *same;
+  *parting.mutable_cut() = more.cut();
+  std::set<std::uint32_t> volumes(parting.volumes().begin(), parting.volumes().end());
+  volumes.insert(more.volumes().begin(), more.volumes().end());
+  parting.mutable_volumes()->Assign(volumes.begin(), volumes.end());
+  std::ranges::sort(partings, {}, number_of);
+}
+
+Partings partings_of(const SiteRecord& before, const std::vector<Database>& databases,
+                     const SiteRecord& next) {
+  Partings partings;
   for (const Database& database : databases) {
     if (covers(next, database)) continue;
     const CutName* cut = parted_at(before, database);
     if (cut == nullptr && covers(before, database)) cut = &before.committed();
     if (cut == nullptr || cut->number() == 0) continue;
-    Parting& parting = partings[cut->number()];
+    Parting parting;
     *parting.mutable_cut() = *cut;
     for (const VolumeId volume : database.volumes) parting.add_volumes(std::to_underlying(volume));
+    add(partings, parting);
   }
-  next.mutable_members()->clear_partings();
-  for (auto& [number, parting] : partings) {
-    std::sort(parting.mutable_volumes()->begin(), parting.mutable_volumes()->end());
-    *next.mutable_members()->add_partings() = std::move(parting);
-  }
+  return partings;
 }
 
 void raise_version(SiteRecord& record) {
@@ -106,17 +116,20 @@ SiteRecord as_whole(SiteRecord record) {
   while (!partings.empty() && partings.rbegin()->cut().number() > whole.cut().number()) {
     partings.RemoveLast();
   }
+  for (const Parting& parting : whole.partings()) add(partings, parting);
   return record;
 }
 
 std::vector<Parting> cuts_to_keep(const SiteRecord& record) {
   const Members& members = record.members();
-  std::vector<Parting> cuts(members.partings().begin(), members.partings().end());
+  Partings partings = members.partings();
+  for (const Parting& parting : members.whole().partings()) add(partings, parting);
+  std::vector<Parting> cuts(partings.begin(), partings.end());
   if (!members.has_whole() || !rule_holds("keep-the-whole-image")) return cuts;
   const CutName& whole = members.whole().cut();
   std::erase_if(cuts, [&](const Parting& one) { return cut_of(one.cut()) == cut_of(whole); });
   *cuts.emplace_back().mutable_cut() = whole;
-  std::ranges::sort(cuts, {}, [](const Parting& one) { return one.cut().number(); });
+  std::ranges::sort(cuts, {}, number_of);
   return cuts;
 }
 
@@ -146,11 +159,18 @@ void settle_images(const SiteRecord& before, const std::vector<Database>& databa
                    SiteRecord& next) {
   const bool has_same_members = next.members().version() == before.members().version();
   // With a later cut, the partings forget a database that has left the config.
+  const bool has_partings =
+      !next.members().partings().empty() || !next.members().whole().partings().empty();
   const bool may_be_outdated =
-      !next.members().partings().empty() && next.committed().number() > before.committed().number();
+      has_partings && next.committed().number() > before.committed().number();
   if (has_same_members && !may_be_outdated) return;
   settle_whole(before, *next.mutable_members());
-  if (rule_holds("keep-each-parted-database")) settle_partings(before, databases, next);
+  if (!rule_holds("keep-each-parted-database")) return;
+  Members& members = *next.mutable_members();
+  *members.mutable_partings() = partings_of(before, databases, next);
+  if (!members.has_whole()) return;
+  *members.mutable_whole()->mutable_partings() =
+      partings_of(as_whole(before), databases, as_whole(next));
 }
 
 }  // namespace tidemark::wire

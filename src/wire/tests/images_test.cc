@@ -81,6 +81,30 @@ TEST_F(Images, TheWholeImageHasThoseLeftBehindButNoNewcomer) {
   EXPECT_EQ(whole.members().partings_size(), 1);
 }
 
+TEST_F(Images, TheWholeImageKeepsThePartingOfADatabaseThatOnlyTheNewestHasAgain) {
+  commit(500, "h1");
+  change([&] { give_up_on(record_, shard_id("h1")); });
+  commit(900, "h2");
+  join("h1");
+  EXPECT_THAT(kept(), ElementsAre(Pair(100, 2), Pair(500, 0)));
+  commit(1000);
+  commit(1300, "h1");
+  EXPECT_THAT(kept(), ElementsAre(Pair(100, 2), Pair(500, 0), Pair(1000, 2)));
+  const Parting first = as_whole(record_).members().partings(0);
+  EXPECT_EQ(first.cut().number(), 100);
+  EXPECT_THAT(first.volumes(), ElementsAre(11, 12));
+}
+
+TEST_F(Images, ADatabaseThatIsDetachedFromTheWholeImagePartsAtThatCut) {
+  commit(500, "h1");
+  commit(900, "h2");
+  change([&] { give_up_on(record_, shard_id("h2")); });
+  const Members whole = as_whole(record_).members();
+  ASSERT_EQ(whole.partings_size(), 1);
+  EXPECT_EQ(whole.partings(0).cut().number(), 100);
+  EXPECT_THAT(whole.partings(0).volumes(), testing::IsSupersetOf({21, 22}));
+}
+
 TEST_F(Images, ADetachGivesUpTheWholeImageButNoDatabase) {
   commit(500, "h1");
   const SiteRecord before = record_;

@@ -387,6 +387,35 @@ TEST_F(TwoImages, ADetachGivesUpTheWholeImageButKeepsEachDatabaseWhole) {
   EXPECT_OK(fail_back());
 }
 
+TEST_F(TwoImages, TheWholeImageHasADatabaseOfOneMomentThoughItsDetachedHostIsBack) {
+  const Images parted = lose("east-1");
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::detach(desk, {}, true));
+  cluster.run_for(1s);
+  lose("east-4");
+  cluster.hosts().start("east-1");
+  cluster.run_for(10s);
+  ASSERT_TRUE(wire::is_member(record(), "s1"));
+  lose_the_source();
+  cluster.traffic().stop();
+  ASSERT_OK(promote(admin::Image::kWhole));
+  for (const char* part : {"s1.data", "s3"}) EXPECT_TRUE(stale(part) == parted.at(part)) << part;
+  EXPECT_OK(fail_back());
+}
+
+TEST_F(TwoImages, TheWholeImageHasADatabaseOfOneMomentThoughItsHostWasDetachedLater) {
+  const Images whole = lose("east-4");
+  lose("east-1");
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::detach(desk, {"s1"}, true));
+  cluster.run_for(1s);
+  lose_the_source();
+  cluster.traffic().stop();
+  ASSERT_OK(promote(admin::Image::kWhole));
+  for (const char* part : {"s1.data", "s3"}) EXPECT_TRUE(stale(part) == whole.at(part)) << part;
+  EXPECT_OK(fail_back());
+}
+
 TEST_F(TwoImages, TheWholeImageOutlastsTheRemovalOfEveryOtherShard) {
   const Images whole = lose("east-4");
   lose_the_source();
