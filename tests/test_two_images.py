@@ -4,6 +4,7 @@ import json
 import os
 import time
 
+import nbd
 import pytest
 
 from drills import write_and_replicate
@@ -155,3 +156,55 @@ def test_the_whole_image_is_promoted_on_a_full_disk(lab: Lab) -> None:
     lab.fill("west-0", "west-1")
     lab.promote(image="whole")
     assert lab.connect("west", "db000.data").pread(len(old), 0) == old
+
+
+def test_a_new_volume_of_a_parted_database_costs_no_database_its_last_cut(lab: Lab) -> None:
+    """db000 and db003 have their logs on the first host, and their data on the second."""
+    lab.up(hosts=3, databases=6, split=True, volume_size="16MiB", set="replication.mirrors=off")
+    for name in "db000.data", "db003.data":
+        write_and_replicate(lab, b"old", volume=name)
+    lab.kill("east-0")
+    await_newest_image(lab)
+    lab.tidemark("detach", "mbx000", site="east", yes=True)
+    added = '\n[[shards.mbx001.volumes]]\nname = "db003.more"\nsize = "2MiB"\n'
+    lab.config.write_text(lab.config.read_text() + added)
+    lab.tidemark("reload", site="east")
+    names = ["db000.data", "db003.data", "db003.more"]
+    for name in names:
+        write_and_replicate(lab, b"new", volume=name)
+    lab.kill("east")
+    lab.promote()
+    lab.tidemark("attach", site="west", yes=True)
+    assert [lab.connect("west", name).pread(3, 0) for name in names] == [b"old", b"old", bytes(3)]
+
+
+@pytest.mark.parametrize("volume", ["db001.data", "db000.log"])
+def test_a_damaged_owner_does_not_mark_the_sound_copy_of_a_parted_shard(lab: Lab,
+                                                                        volume: str) -> None:
+    """The first is on a shard that the promotion leaves at two cuts, the second on the detached."""
+    lab.up(hosts=3, databases=3, split=True, volume_size="16MiB", set="replication.mirrors=off")
+    mail = os.urandom(1 << 20)
+    write_and_replicate(lab, mail, volume=volume)
+    lab.wait_until_on_every_copy()
+    lab.kill("east-0")
+    await_newest_image(lab)
+    lab.tidemark("detach", "mbx000", site="east", yes=True)
+    lab.kill("east")
+    shard = "mbx000" if volume == "db000.log" else "mbx002"
+    lab.stop("west-0")
+    for file in lab.dir.glob(f"data/west-0/shards/{shard}/checksums/[0-9]*"):
+        with open(file, "r+b") as sums:
+            for slot in 0, 4096:
+                os.pwrite(sums.fileno(), bytes(512), slot)
+    lab.start("west-0")
+    wait_until(lambda: "bad blocks" in str(lab.status("west")["problems"]), "the damage")
+    lab.wait_until_on_every_copy(detached="mbx000")
+    lab.promote()
+    lab.tidemark("attach", site="west", yes=True)
+
+    def read() -> bytes:
+        try:
+            return lab.connect("west", volume).pread(len(mail), 0)
+        except nbd.Error:
+            return b""
+    assert wait_until(read, "the bad blocks to be mended") == mail

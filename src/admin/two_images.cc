@@ -160,7 +160,10 @@ std::vector<wire::Parting> choose_partings(const config::Config& config, const A
   std::map<std::string, std::map<std::string, std::set<std::string>>> lacks;  // By shard and node.
   std::set<std::pair<std::string, std::string>> marked;
   for_each_copy(answers, [&](const std::string& node, const Shard& copy) {
-    if (copy.keeping().has_marks() && rule_holds("promote-the-copy-with-no-bad-old-block")) {
+    // The owner of a shard that the cut lacks overwrites the other copy wherever they differ.
+    const bool spreads_bad = !wire::is_member(record, copy.name()) && copy.blocks().bad() > 0;
+    if ((copy.keeping().has_marks() || spreads_bad) &&
+        rule_holds("promote-the-copy-with-no-bad-old-block")) {
       marked.emplace(copy.name(), node);
     }
     const auto chosen = node_of_shard.find(copy.name());

@@ -101,17 +101,20 @@ void Promoting::on_rolled_back(const Status& rolled_back) {
 
 void Promoting::begin_epoch() {
   Status begun = copy_.disk.remove_backlogs();
-  // Unless the volumes are at a cut of the other site's journal, a rejoin must compare.
+  // Unless the volumes are at a cut of the other site's journal, a rejoin must compare. A second
+  // copy that went the same way need not, and a comparison would give it the owner's bad blocks.
   const bool is_at_one_cut =
-      is_a_cut(held_) && !epoch().has_back_to() && !has_failed_to_roll_back_ &&
+      !epoch().has_back_to() &&
       (std::ranges::all_of(cuts_to_return_to(),
                            [this](const wire::Parting& one) {
                              return one.cut().number() == promoted().cut().name().number();
                            }) ||
        !rule_holds("compare-a-shard-of-several-cuts"));
-  if (begun && is_at_one_cut) {
+  if (begun && is_a_cut(held_) && !has_failed_to_roll_back_) {
+    wire::Position parent = promoted().source_position();
+    if (!is_at_one_cut) parent.set_lsn(ship::kNoParentLsn);
     begun = ship::begin_chain(copy_.env, copy_.disk.backlog_folder(epoch().number()),
-                              Lsn{held_.lsn()}, epoch().number() - 1, promoted().source_position());
+                              Lsn{held_.lsn()}, epoch().number() - 1, parent);
   }
   if (!begun) return copy_.fail_with(begun.error());
   take_volumes_at(copy_, Lsn{promoted().source_position().lsn()});

@@ -183,20 +183,25 @@ KeptCuts Inbox::find_all(const std::vector<wire::Parting>& wanted) const {
   KeptCuts found;
   for (const wire::Parting& parting : wanted) {
     proto::KeptCut kept;
+    auto& volumes = *kept.mutable_volumes();
     for (const std::uint32_t volume : parting.volumes()) {
-      if (store_.volume_size(VolumeId{volume})) kept.add_volumes(volume);
+      if (store_.volume_size(VolumeId{volume})) volumes.Add(volume);
     }
-    if (kept.volumes().empty() && !parting.volumes().empty()) continue;
+    if (volumes.empty() && !parting.volumes().empty()) continue;
     const proto::KeptCut* earlier = find_kept(known_.kept, parting.cut());
     if (const auto held = find(parting.cut())) {
       *kept.mutable_held() = *held;
     } else if (earlier != nullptr) {
       *kept.mutable_held() = earlier->held();
-      // The applier may have passed it, so it can gain no volume.
-      const bool has_all =
-          earlier->volumes().empty() ||
-          (!kept.volumes().empty() && std::ranges::includes(earlier->volumes(), kept.volumes()));
-      if (!has_all) continue;
+      // The applier may have passed it, so it can gain only a volume that is newer than the image.
+      auto is_too_late = [&](std::uint32_t id) {
+        return !std::ranges::binary_search(earlier->volumes(), id) &&
+               (!known_.image || events_.has_volume(*known_.image, VolumeId{id}));
+      };
+      if (!earlier->volumes().empty()) {
+        volumes.erase(std::remove_if(volumes.begin(), volumes.end(), is_too_late), volumes.end());
+        if (volumes.empty()) continue;
+      }
     } else {
       continue;
     }

@@ -34,6 +34,9 @@ class Inbox {
     Callback<const Commitment&, Callback<>> store;  // Makes it durable, then calls back.
     Callback<> on_change;                           // Anything below may have changed.
     Callback<> on_cuts;                             // live_cuts(), next_cut() or work() changed.
+    std::function<bool(const proto::HeldCut&, VolumeId)> has_volume = [](const auto&, VolumeId) {
+      return true;
+    };
   };
 
   // Drops a half-journaled batch; it is not settled until then.

@@ -15,6 +15,9 @@
 
 namespace tidemark::ship {
 
+// In no journal. Only a second copy at the promoted image then lists its changes, which are none.
+inline constexpr std::uint64_t kNoParentLsn = UINT64_MAX;
+
 // Starts the chain of a shard that was just promoted at `base`, which was `parent` in the journal
 // of the source of `parent_epoch`. Blocks.
 Status begin_chain(env::Env env, const std::string& folder, Lsn base, std::uint64_t parent_epoch,

@@ -2,7 +2,7 @@
 
 #include <cerrno>
 
-#include "ship/ship.pb.h"
+#include "ship/resume.h"
 #include "wire/pack.h"
 
 namespace tidemark::source {
@@ -18,7 +18,9 @@ void describe_backlog(const ship::Outbox& outbox, admin::proto::ShardStatus& sta
             : "writes wait once its journal is full. Mend that folder or its disk"));
   }
   const auto memo = wire::unpack<ship::proto::Comparison>(outbox.summary().memo);
-  if (memo && memo->has_parent()) *status.mutable_parent_position() = memo->parent();
+  if (memo && memo->has_parent() && memo->parent().lsn() != ship::kNoParentLsn) {
+    *status.mutable_parent_position() = memo->parent();
+  }
 }
 
 }  // namespace tidemark::source

@@ -1,6 +1,7 @@
 #include "standby/replica.h"
 
 #include "base/rules.h"
+#include "ship/layout.h"
 #include "wire/record.h"
 
 namespace tidemark::standby {
@@ -47,8 +48,14 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
   auto on_cuts = [self] {
     if (self->leads_) self->events_.on_offer();
   };
+  auto has_volume = [self](const ship::proto::HeldCut& cut, VolumeId id) {
+    if (!self->terms_.layout) return true;
+    const auto then = ship::layout_at(*self->terms_.layout, Lsn{cut.source_position().lsn()});
+    return std::ranges::any_of(then.volumes(),
+                               [id](const auto& volume) { return volume_id(volume.name()) == id; });
+  };
   auto inbox = ship::Inbox::open(env, store, std::move(stored),
-                                 {std::move(self->events_.store), on_change, on_cuts});
+                                 {std::move(self->events_.store), on_change, on_cuts, has_volume});
   TRY(inbox);
   self->inbox_ = std::move(*inbox);
   self->vitals_.emplace(

@@ -94,7 +94,7 @@ class Lab:
             return True
         wait_until(caught_up, f"{standby} to catch up", timeout)
 
-    def wait_until_on_every_copy(self, standby: str = "west") -> None:
+    def wait_until_on_every_copy(self, standby: str = "west", detached: str = "") -> None:
         """Until every copy holds the committed cut. One is enough to commit a cut, so a test that
         loses a copy waits for this, after the last cut can have crossed."""
         nodes = tomllib.loads(self.config.read_text())["nodes"]
@@ -104,7 +104,8 @@ class Lab:
             said = self.tidemark("status", site=standby, json=True, local=True, details=True)
             answers = json.loads(said.stdout)["nodes"]
             assert answers.keys() == expected and all(
-                copy["is_in_step"] for node in answers.values() for copy in node["shards"]), answers
+                copy["is_in_step"] or copy["name"] == detached
+                for node in answers.values() for copy in node["shards"]), answers
             return True
         wait_until(in_step, f"every copy in {standby} to be in step")
 

@@ -1,0 +1,14 @@
+# A new volume in a parted database cost its neighbours their last whole cut
+
+**Found** by the tester `core`. With a host detached, a `reload` added a volume to one database that spans that host. Another such database,
+which nobody had touched, was then promoted with a page but not its log record.
+
+**Cause.** A copy cannot begin to keep a volume that its applier has passed. Asked to, it dropped the whole kept cut, with every other volume.
+
+**Fix.** It keeps the rest. It also takes on a volume that is newer than its image, since none of that has been applied, so the database
+that gained it goes back whole too.
+
+**Test.** `test_a_new_volume_of_a_parted_database_costs_no_database_its_last_cut`, which failed without it.
+
+**What failed.** At first a volume counted as new if the store lacked it. That saved the neighbours, but not the database itself: a copy's store can have
+the volume before the leader lists it.
