@@ -11,8 +11,7 @@ def start_on_the_groups_config(lab: Lab) -> None:
         wait_until(lambda: "runs on the group's config" in lab.log(node), "the group's config")
 
 
-def test_a_nodes_key_begins_no_epoch_through_etcd(lab):
-    start_on_the_groups_config(lab)
+def forge_an_epoch(lab: Lab) -> None:
     etcd, tls = lab.members()["west-etcd-0"], lab.dir / "tls"
 
     def etcdctl(*words: str) -> str:
@@ -24,10 +23,24 @@ def test_a_nodes_key_begins_no_epoch_through_etcd(lab):
              if key.endswith("/record")]
     etcdctl("put", key, EPOCH_2_AT_WEST)
     wait_until(lambda: "epoch 2" in lab.log("west-0") + lab.log("west-1"), "a node to read it")
+
+
+def test_a_nodes_key_begins_no_epoch_through_etcd(lab):
+    start_on_the_groups_config(lab)
+    forge_an_epoch(lab)
     assert [lab.status(site)["epoch"] for site in ("east", "west")] == [1, 1]
     lab.connect("east", "db000.log").pwrite(b"mail", 0)
     lab.wait_until_replicated()
     assert [lab.status(site)["epoch"] for site in ("east", "west")] == [1, 1]
+
+
+def test_promote_finishes_no_unsigned_epoch_unasked(lab):
+    start_on_the_groups_config(lab)
+    lab.kill("east-1")  # Until every node denies it, the record stays in etcd.
+    forge_an_epoch(lab)
+    refused = lab.tidemark("promote", site="west", check=False)
+    assert refused.returncode != 0 and "no two nodes are in it" in refused.stderr
+    lab.connect("east", "db000.log").pwrite(b"mail", 0)
 
 
 def test_one_node_fences_the_old_source_with_the_operators_signature(lab):

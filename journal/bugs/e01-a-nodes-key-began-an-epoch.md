@@ -24,5 +24,18 @@ measured. An unsigned epoch that only one node of a larger site knows fences nob
 
 **Still open.** Any source node can ship the shard of an owner that has been silent for 200 ms. Showing the seal would
 not help, as any node can write one: the neighbours would have to sign the records that they hand over, and the owner
-name them to the standby. That was not built. A node's key can also change the config, and `promote` finishes an
-epoch that a node claims has begun. See docs/security.md.
+name them to the standby. That was not built. Asking for the leader's word
+would not help either, as any node may lead. See docs/security.md.
+
+## The config, and `promote`
+
+**Cause.** Nodes took any later config from each other and from etcd, where a node's key can put one; one with a raised birth stamp makes a
+volume blank. `promote`, even without `--yes`, gave the operator's order for any epoch that etcd or one node named.
+
+**Fix.** `reload` signs the edition, and a node that holds one takes no unsigned change by hearsay. `reload` neither hands out nor builds on an
+edition unless it is signed or two nodes hold it. `promote` asks the same of an epoch, or `--yes`.
+
+**Tests.** `Warrants.AConfigThatNoOperatorSignedIsNotTakenAndAReloadReplacesIt` and `test_promote_finishes_no_unsigned_epoch_unasked`.
+
+**Cost.** An edition is about 1 KB larger. A node that missed a reload whose signature no longer counts, because the authority was replaced,
+needs another `reload`.

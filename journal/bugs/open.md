@@ -29,7 +29,7 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 
 | Id | Bug | Test |
 |---|---|---|
-| E1 | [A node's key](e01-a-nodes-key-began-an-epoch.md) can change the config, and a source node's can ship a silent owner's shard. `promote` finishes an epoch that a node claims has begun. | `AStandbyTakesNoStreamFromAStandInWithoutASeal`, for the shipping; **none** for the other two |
+| E1 | [A source node's key](e01-a-nodes-key-began-an-epoch.md) can ship a silent owner's shard. | `AStandbyTakesNoStreamFromAStandInWithoutASeal` |
 
 ## The recovery point stands still, or there is no image
 

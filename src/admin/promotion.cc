@@ -104,7 +104,10 @@ void Promotion::give_up_on_etcd(const Error& error) {
 void Promotion::inspect() {
   survey_.ask_afresh([this](const Answers& answers) {
     const SiteStatus status = summarize(config_, options_.site, answers);
-    if (!answers.nodes.empty() && status.role == wire::Role::kSource) return enter(status.epoch);
+    if (!answers.nodes.empty() && status.role == wire::Role::kSource) {
+      const Status begun = check_begun(status.epoch, answers);
+      return begun ? enter(status.epoch) : finish(std::unexpected(begun.error()));
+    }
     if (options_.image != Image::kBeforeRejoin || answers.nodes.empty()) return offer(answers);
     other_site_.look([this, answers, status](const Answers& live) {
       const bool is_called = status.role == wire::Role::kStandby && is_any_connected(answers);
@@ -117,6 +120,22 @@ void Promotion::inspect() {
       status.role == wire::Role::kDeposed ? inspect_fork(status) : offer(answers);
     });
   });
+}
+
+// To finish it would put the operator's authority behind what any node's key can claim.
+Status Promotion::check_begun(const wire::Epoch& epoch, const Answers& answers) const {
+  const Status warranted = wire::check_warrant(env_.network, epoch);
+  if (warranted || epoch.number() == 1 || options_.takes_one_nodes_word) return {};
+  const auto witnesses = std::ranges::count_if(answers.nodes, [&](const auto& entry) {
+    return wire::has_same_terms(entry.second.record().epoch(), epoch);
+  });
+  if (witnesses >= std::min<std::ptrdiff_t>(2, std::ssize(config_.nodes_of(options_.site)))) {
+    return {};
+  }
+  return fail(
+      "nothing was changed: epoch {}, which {}, is said to have begun, but {} and no two nodes "
+      "are in it. If you began it, add --yes. If not, a node's key has been misused",
+      epoch.number(), plan_of(epoch), warranted.error().message);
 }
 
 // A deposed site's image is promoted as that of a rejoin which has received nothing.

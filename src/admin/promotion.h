@@ -42,6 +42,8 @@ struct PromotionOptions {
   // A shard that cannot go back after all keeps its volumes as they are, withheld. An earlier run
   // that was to go back, and that no node has begun, is overruled.
   bool without_history = false;
+  // Finish an epoch that no operator has signed, though no two nodes are in it.
+  bool takes_one_nodes_word = false;
 };
 
 std::vector<std::string> withheld_by(const config::Config& config, const SiteStatus& status,
@@ -68,6 +70,7 @@ class Promotion {
   void read_record(void (Promotion::*then)());
   void give_up_on_etcd(const Error& error);
   void inspect();
+  Status check_begun(const wire::Epoch& epoch, const Answers& answers) const;
   void inspect_fork(const SiteStatus& status);
   Status pick_image(const Answers& answers);
   Status check_choice(const SiteStatus& status) const;

@@ -104,10 +104,19 @@ class Reload {
           "replication off",
           node);
     }
-    if (!accepted_.edition || options_.is_dry_run) return {};
+    if (!accepted_.edition || !is_genuine(*accepted_.edition) || options_.is_dry_run) return {};
     std::ignore = hand(nodes_, *accepted_.edition);  // This file may be the cure for an objection.
     held_ = ask(nodes_, {});
     return {};
+  }
+
+  // Any node's key could have put it in etcd, and one node can claim anything.
+  bool is_genuine(const Edition& edition) const {
+    const auto holders = std::ranges::count_if(held_, [&](const auto& entry) {
+      return entry.second.edition().SerializeAsString() == edition.SerializeAsString();
+    });
+    return holders >= std::min<std::ptrdiff_t>(2, std::ssize(held_)) ||
+           group::check_warrant(desk_.env().network, edition).has_value();
   }
 
   Status rehearse() {
@@ -187,6 +196,7 @@ class Reload {
 
   bool is_present() const {
     return accepted_.edition && !group::is_later(*latest(), *accepted_.edition) &&
+           is_genuine(*accepted_.edition) &&
            accepted_.edition->version().epoch() == epoch_ &&
            accepted_.edition->text() == file_.text && changes_.empty() && removals_.empty();
   }
@@ -224,7 +234,9 @@ class Reload {
       serial = std::max(serial, reply.version().serial());
       if (site_of(node) == source_) earlier.push_back(reply.edition());
     }
+    std::erase_if(earlier, [this](const Edition& edition) { return !is_genuine(edition); });
     Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
+    TRY(unchanged(group::add_warrant(desk_.env().network, edition)));
     const auto swapped = desk_.await<Result<std::optional<env::Revision>>>([&](auto done) {
       etcd.compare_and_swap(group::kKey, accepted_.revision, edition.SerializeAsString(),
                             std::move(done));

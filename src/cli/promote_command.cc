@@ -99,7 +99,8 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
                                        .back_to = past->point.cut(),
                                        .lacking_shards = past->lacking_shards,
                                        .lacking_volumes = past->lacking_volumes,
-                                       .without_history = options.without_history && options.yes};
+                                       .without_history = options.without_history && options.yes,
+                                       .takes_one_nodes_word = options.yes};
   std::vector<std::string> lacking;
   auto confirm = [&](const admin::SiteStatus& status) {
     if (options.image == admin::Image::kBeforeRejoin) {

@@ -11,6 +11,7 @@
 #include "env/whole_file.h"
 #include "wire/members.h"
 #include "wire/record.h"
+#include "wire/warrant.h"
 
 namespace tidemark::group {
 namespace {
@@ -22,6 +23,12 @@ std::uint64_t checksum_of(Edition edition) {
   edition.mutable_version()->clear_checksum();
   const Bytes bytes = edition.SerializeAsString();
   return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+Bytes terms_of(Edition edition) {
+  edition.mutable_version()->clear_checksum();
+  edition.clear_warrant();
+  return "config\n" + edition.SerializeAsString();
 }
 
 std::string path_in(const std::string& data_dir) { return data_dir + "/config"; }
@@ -80,6 +87,22 @@ Edition make_edition(const config::Document& file, std::uint64_t epoch, std::uin
   edition.mutable_version()->set_serial(serial);
   edition.mutable_version()->set_checksum(checksum_of(edition));
   return edition;
+}
+
+bool is_first_of(const config::Document& file, const Edition& edition) {
+  return terms_of(edition) == terms_of(make_edition(file, edition.version().epoch(), 1));
+}
+
+Status add_warrant(env::Network& network, Edition& edition) {
+  auto signature = network.sign(terms_of(edition));
+  TRY(signature);
+  edition.set_warrant(std::move(*signature));
+  edition.mutable_version()->set_checksum(checksum_of(edition));
+  return {};
+}
+
+Status check_warrant(env::Network& network, const Edition& edition) {
+  return wire::check_warrant(network, terms_of(edition), edition.warrant());
 }
 
 Result<config::Document> open_edition(const Edition& edition, const config::Reader& read) {

@@ -32,6 +32,11 @@ struct Removals {
 // the same name a new one: a node that is away may have volumes that those editions lack.
 Edition make_edition(const config::Document& file, std::uint64_t epoch, std::uint64_t serial,
                      std::vector<Edition> earlier = {}, Removals removals = {});
+// Whether it is what a group that runs on `file` makes its first edition, with no operator.
+bool is_first_of(const config::Document& file, const Edition& edition);
+Status add_warrant(env::Network& network, Edition& edition);
+// Fails unless an operator of the group has signed it.
+Status check_warrant(env::Network& network, const Edition& edition);
 Result<config::Document> open_edition(const Edition& edition, const config::Reader& read);
 
 // A damaged one gives code EBADMSG, and one of an unknown format another.

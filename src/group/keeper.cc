@@ -257,7 +257,8 @@ void Keeper::on_replies(const Replies& replies) {
     ++running;
     if (reply.fingerprint() != fingerprint_) unlike.push_back(node);
     if (!is_later(reply.edition(), edition_) || !config_.nodes.contains(node)) continue;
-    const Status origin = check_origin(node, reply.edition());
+    Status origin = check_origin(node, reply.edition());
+    if (origin) origin = check_hearsay(reply.edition());
     if (origin) usable[node] = reply;
     if (!origin && origin.error().code != EAGAIN) outcome = origin;
   }
@@ -288,11 +289,27 @@ Status Keeper::check_origin(const std::string& node, const Edition& edition) con
       site);
 }
 
+Status Keeper::check_hearsay(const Edition& edition) const {
+  if (!is_accepted(edition_.version()) || !is_later(edition, edition_)) return {};
+  const Status warranted = check_warrant(env_.network, edition);
+  if (warranted) return {};
+  // Each site's leader may have made a first one.
+  const auto file = seat_.read(edition.text());
+  if (file && config::fingerprint(*file) == fingerprint_ && is_first_of(*file, edition)) return {};
+  return fail(
+      "does not take config {}, as {}: run `tidemark reload` with the right file. Unless the "
+      "authority was replaced, a node's key may have been misused",
+      edition.version().serial(), warranted.error().message);
+}
+
 // etcd may hold one that no node has, after a reload that was interrupted.
 void Keeper::consult_etcd(bool may_found) {
   read_accepted(env_.etcd, lifetime_.guard([this, may_found](const Result<Accepted>& accepted) {
     if (!accepted) return;
-    if (accepted->edition) return offer(*accepted->edition);
+    if (accepted->edition) {
+      const Status believed = check_hearsay(*accepted->edition);
+      return believed ? offer(*accepted->edition) : note(believed);
+    }
     const auto file = seat_.read(edition_.text());
     if (!may_found || !file || is_accepted(edition_.version()) || !is_source()) return;
     const Edition first = make_edition(*file, follower_.standing().record.epoch().number(), 1);

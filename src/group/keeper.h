@@ -2,6 +2,7 @@
 //
 // Invariant: a node runs on an accepted config only once its disk holds it, and only ever moves to
 // a later one. It hears of them from an operator, and by asking one node of each site every second.
+// Once it has one, it takes no change from a node or from etcd that an operator has not signed.
 // While the group has none, the source's leader has etcd accept the file that every node runs on.
 #pragma once
 
@@ -44,6 +45,7 @@ class Keeper {
   std::vector<std::string> choose_peers();
   void on_replies(const Replies& replies);
   Status check_origin(const std::string& node, const Edition& edition) const;
+  Status check_hearsay(const Edition& edition) const;
   void consult_etcd(bool may_found);
   bool is_source() const;
 

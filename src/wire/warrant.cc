@@ -32,7 +32,11 @@ Status add_warrant(env::Network& network, Epoch& epoch) {
 }
 
 Status check_warrant(env::Network& network, const Epoch& epoch) {
-  const auto signer = network.signer_of(terms_of(epoch), epoch.warrant());
+  return check_warrant(network, terms_of(epoch), epoch.warrant());
+}
+
+Status check_warrant(env::Network& network, ByteView statement, ByteView warrant) {
+  const auto signer = network.signer_of(statement, warrant);
   TRY(signer);
   return signer->is_operator ? Status{} : fail("it is signed by {}, no operator", signer->name);
 }

@@ -9,8 +9,10 @@ namespace tidemark::wire {
 // Whatever their warrants.
 bool has_same_terms(const Epoch& a, const Epoch& b);
 
+// Fails unless an operator of the group has signed exactly this.
+Status check_warrant(env::Network& network, ByteView statement, ByteView warrant);
+
 Status add_warrant(env::Network& network, Epoch& epoch);
-// Fails unless an operator of the group has signed exactly these terms.
 Status check_warrant(env::Network& network, const Epoch& epoch);
 
 }  // namespace tidemark::wire

@@ -6,6 +6,7 @@ namespace tidemark::simulator {
 namespace {
 
 constexpr std::string_view kByHand = " by hand";
+const fake::Process kOperator{.machine = "an operator", .is_operator = true};
 
 std::map<std::string, std::string> settings_of(const config::Config& config) {
   std::map<std::string, std::string> settings{
@@ -43,7 +44,6 @@ std::unique_ptr<node::Host> Files::make_host(const std::string& node, const conf
 // An operator's machine reaches the etcd of either site.
 Status Files::reload(admin::Desk& desk, const config::Document& file,
                      admin::ReloadOptions options) {
-  static const fake::Process kOperator{.machine = "an operator", .is_operator = true};
   auto etcd_of = [&](const std::string& site) -> env::Etcd& {
     if (!etcds_[site]) etcds_[site] = world_.etcd(site).client(kOperator);
     return *etcds_[site];
@@ -63,6 +63,7 @@ Status Files::hand(const std::string& node, node::Host* host, const config::Docu
     handed.edition =
         group::make_edition(marked, std::max<std::uint64_t>(held.version().epoch(), 1),
                             std::max<std::uint64_t>(held.version().serial(), 1) + 1, {held});
+    TRY(group::add_warrant(world_.network().attach(kOperator), handed.edition));
   }
   handed.nodes.insert(node);
   if (host == nullptr) return group::store_edition(disk, folder, handed.edition);

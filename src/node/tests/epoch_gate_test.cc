@@ -104,6 +104,25 @@ TEST_F(Warrants, WhileANodeIsAwayEtcdIsLeftAloneAndStatusSaysWhy) {
   EXPECT_TRUE(group.look("east").epoch.number() == 1 && epoch_of("west-0") == 1);
 }
 
+TEST_F(Warrants, AConfigThatNoOperatorSignedIsNotTakenAndAReloadReplacesIt) {
+  const group::Keeper& keeper = group.host("west-0").keeper();
+  const config::Document file = *keeper.seat().read(keeper.edition().text());
+  group::Edition forged = group::make_edition(file, 1, 2, {keeper.edition()});
+  forged.mutable_births(0)->set_stamp(77);  // That volume would be made anew, blank.
+  ASSERT_OK(group::add_warrant(group.world.machine("east-1").env().network, forged));
+  group.world.etcd("east").put(group::kKey, forged.SerializeAsString());
+  group.world.run_for(10s);
+  for (const auto& [name, node] : group.file.nodes) {
+    EXPECT_EQ(group.host(name).keeper().edition().version().serial(), 1) << name;
+  }
+  EXPECT_THAT(causes_of(group.look("east")), HasSubstr("does not take config 2"));
+  ASSERT_OK(group.reload());
+  EXPECT_EQ(keeper.edition().version().serial(), 3);
+  EXPECT_EQ(keeper.edition().births(0).stamp(), 1);
+  EXPECT_THAT(group.look("east").problems, testing::IsEmpty());
+  expect_nothing_changes();
+}
+
 TEST_F(Warrants, OneNodePassesASignedEpochOn) {
   group.world.machine("west-1").kill();
   group.world.run_for(5s);
