@@ -106,3 +106,21 @@ def test_the_past_of_a_grown_volume_has_nothing_beyond_its_size_then(lab: Lab) -
     lab.promote(at=before)
     volume = lab.connect("west", "db000.data")
     assert volume.pread(4, 0) == b"then" and volume.pread(4, 48 * MIB) == bytes(4)
+
+
+def test_a_drill_of_the_past_shows_the_size_of_that_time_after_a_restore(lab: Lab) -> None:
+    lab.up(volume_size="4MiB", set=HISTORY)
+    write_and_replicate(lab, b"then")
+    before = next_point(lab)
+    entry = 'name = "db000.data"\nsize = '
+    lab.config.write_text(lab.config.read_text().replace(f'{entry}"4MiB"', f'{entry}"8MiB"'))
+    lab.tidemark("reload", site="east")
+    write_and_replicate(lab, b"late", 6 * MIB)
+    lab.wait_until_on_every_copy()
+    lab.stop("east-0")
+    lab.wipe("east-0")
+    lab.start("east-0")
+    wait_for_problem(lab, "east", "old or empty")
+    lab.tidemark("restore", site="east", yes=True)
+    write_and_replicate(lab, b"last")
+    assert connect(start_drill(lab, at=before)["db000.data"]).get_size() == 4 * MIB

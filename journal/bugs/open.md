@@ -23,7 +23,6 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 | W31 | A source that cannot hear its standby gives [a lag for an image that may be lost](w31-lag-of-a-lost-image.md). | `test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard` |
 | R4c | A site of one host [understates its lag](r04c-frozen-lone-host.md) by the time for which its virtual machine was frozen. | `ALoneHostThatWasFrozenDoesNotUnderstateTheLag` |
 | W30 | The source's status can [say promotable for about 3 s](w30-promotable-behind-a-silent-leader.md) after the standby's leader falls silent with the only good copy. A reload of over 5 s shows "not promotable". | **None** |
-| W36 | [After a `restore`](restore-forgets-when-volumes-came.md), a drill of the past shows a grown volume at its later size. | `test_a_drill_of_the_past_shows_the_size_of_that_time_after_a_restore` |
 
 ## Exposure
 

@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "admin/coverage.h"
+#include "base/birth.h"
 #include "base/rules.h"
 #include "history/protocol.h"
 #include "source/exports.h"
@@ -79,7 +80,7 @@ void put_back_restores(Volume& told, const Volume& known, std::uint64_t held) {
 Layout with_past(Layout told, const Layout& known, std::uint64_t held) {
   for (Volume& volume : *told.mutable_volumes()) {
     const Volume* had = ship::find_volume(known, volume.name());
-    if (had == nullptr || had->born() != volume.born()) continue;
+    if (had == nullptr || known_birth(had->born()) != known_birth(volume.born())) continue;
     put_back_sizes(volume, *had, held);
     put_back_restores(volume, *had, held);
     if (volume.has_whole_from() && volume.whole_from() == 0) {

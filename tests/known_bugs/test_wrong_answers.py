@@ -96,26 +96,6 @@ def test_a_restore_keeps_no_write_that_depends_on_a_lost_one(lab: Lab) -> None:
     assert has_first or not has_second
 
 
-@shows("W36: after a `restore`, a drill of the past shows a grown volume at its later size.")
-def test_a_drill_of_the_past_shows_the_size_of_that_time_after_a_restore(lab: Lab) -> None:
-    lab.up(hosts=3, databases=3, volume_size="4MiB", journal_size="16MiB",
-           set=["history.window=4min", "history.interval=500ms"])
-    write_and_replicate(lab, OLD)
-    point = next_point(lab)
-    volume = 'name = "db000.data"\nsize = '
-    lab.config.write_text(lab.config.read_text().replace(f'{volume}"4MiB"', f'{volume}"8MiB"'))
-    lab.tidemark("reload", site="east")
-    write_and_replicate(lab, NEW, 6 * MIB)
-    time.sleep(1)
-    lab.stop("east-0")
-    lab.wipe("east-0")
-    lab.start("east-0")
-    wait_until(lambda: lab.tidemark("restore", site="east", yes=True), "a restore", 30)
-    lab.wait_until_replicated()
-    time.sleep(1)
-    assert connect(start_drill(lab, at=point)["db000.data"]).get_size() == 4 * MIB
-
-
 @shows("H15: a second copy that refuses an occupied file stays out of step, and nothing says why.")
 def test_a_second_copy_that_refuses_a_file_says_why(lab: Lab) -> None:
     lab.up(hosts=1, volume_size="16MiB")
