@@ -42,8 +42,6 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 | S5 | A mirrored host that runs 2 ms in every 500 held back every database: a lag of 46 s, in one run on 7ae0cfc. | `s05_slow_source_stalls_group` |
 | R4m | A host that ships slower than it writes is neither taken over nor left behind. | `AHostThatShipsSlowerThanItWritesHoldsNobodyBack` |
 | S21 | On a flapping link, a change of copy loses a large cycle's progress. | **Not confirmed**: `AResyncEndsThoughEachFlapMayChangeTheCopy` failed on 3951137 and passes on fbd07f7, though no fix aimed at it. It takes 9 flaps there, and 17 if one copy is never reachable. |
-| C7 | `promote --image before-rejoin` is refused until a dead host that was detached is detached again, and nothing says so. | `test_the_image_from_before_a_rejoin_needs_no_second_detach` |
-| C6 | It withholds a database that it has whole, if the promoted site has added a volume to it. It names the volumes only afterwards. | `test_the_image_from_before_a_rejoin_serves_a_database_that_gained_a_volume` |
 | C4 | `rejoin` [refuses to carry back](r08-carry-back-forgets-withheld.md) a database that 0.1.0 withheld, whose node was restored since, or that has gained a volume. It must be copied by hand. | `test_a_withheld_database_is_carried_back_after_a_restore` |
 | R4l | During a rejoin, a second copy that falls half a journal behind stands still. Status says so. | **None** that fails; `SecondCopy.OneThatTheJournalHasPassed…` asserts today's behaviour |
 | R4n | A journal with a bad sector in what a recovery copied stops its shard. A sound disk is stopped if etcd has forgotten its seal and both peers are silent. A tail with a removed volume's writes needs that volume back for one start. | `ABadSectorInWhatARecoveryCopiedIsMended`, for the first; **none** for the others |
@@ -56,7 +54,6 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 | H14 | Writes wait for as long as etcd and both neighbours are away. Seen once each on 0.1.0, and not tried again: 4,095 clients that read nothing held the cuts for 41 s; a source with no inodes hung for 50 s. | `WritesGoOnWithNoEtcdAndNoNeighbour`, for the first |
 | H15 | A second copy that refuses an adopted file with data in it stays out of step, and neither status nor a log says why. | `test_a_second_copy_that_refuses_a_file_says_why` |
 | H7 | [A volume that ext4 cannot hold](h07-volume-too-large.md) is accepted by `init`, in an adopted file, or while its node is away. | `test_an_adopted_file_that_the_file_system_cannot_hold_is_refused`; **none** for the other two |
-| C5 | `salvage` exits 1 for good once the promoted site has added a shard. The other shards' output is whole. | `test_salvage_needs_no_shard_that_was_added_since` |
 | H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). Not measured since mirrors stay by default. | **None**: it needs a whole quiet machine (`tidemark-lab bench steady`) |
 | H12 | A write of 32 MiB holds other replies for over 2 ms: 2.1 to 4.7 ms on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 

@@ -27,10 +27,50 @@ std::set<std::string> shards_with(const Answers& answers, const wire::CutName& i
   return shards;
 }
 
+// A rejoin also waits for shards that the promoted cut lacked. The image from before it can do
+// without one as that cut did, unless a node may be about to offer it.
+bool is_needed(const Answers& answers, const wire::CutName& image, const std::string& shard) {
+  if (!wire::is_member(answers.highest, shard)) return false;
+  if (image.number() != 0 || wire::began_with(answers.highest.epoch(), shard)) return true;
+  return std::ranges::any_of(answers.nodes, [&](const auto& node) {
+    return std::ranges::any_of(node.second.shards(), [&](const proto::ShardStatus& copy) {
+      return copy.name() == shard && copy.phase() == proto::ShardStatus::STARTING;
+    });
+  });
+}
+
+// A volume that the site never served has no write that the image from before a rejoin could lack,
+// so it is no reason to withhold the rest of its database.
+void overlook_new_volumes(const config::Config& config, const wire::CutName& image,
+                          Answers& answers) {
+  std::set<std::string> served;
+  std::vector<proto::ShardStatus*> holders;
+  auto is_new = [](const proto::ShardStatus& copy, const std::string& volume) {
+    return std::ranges::count(copy.incomplete_volumes(), volume) > 0 &&
+           !copy.database_of().contains(volume);
+  };
+  for (auto& [node, answer] : answers.nodes) {
+    for (proto::ShardStatus& copy : *answer.mutable_shards()) {
+      if (!holds(copy, image) || !config.shards.contains(copy.name())) continue;
+      holders.push_back(&copy);
+      for (const config::Volume& volume : config.shards.at(copy.name()).volumes) {
+        if (!is_new(copy, volume.name)) served.insert(volume.database);
+      }
+    }
+  }
+  for (proto::ShardStatus* copy : holders) {
+    auto& incomplete = *copy->mutable_incomplete_volumes();
+    for (const config::Volume& volume : config.shards.at(copy->name()).volumes) {
+      if (!is_new(*copy, volume.name) || !served.contains(volume.database)) continue;
+      incomplete.erase(std::ranges::find(incomplete, volume.name));
+    }
+  }
+}
+
 bool is_whole(const config::Config& config, const Answers& answers, const wire::CutName& image) {
   const std::set<std::string> shards = shards_with(answers, image);
   return !shards.empty() && std::ranges::all_of(config.shards, [&](const auto& entry) {
-    return shards.contains(entry.first) || !wire::is_member(answers.highest, entry.first);
+    return shards.contains(entry.first) || !is_needed(answers, image, entry.first);
   });
 }
 
@@ -58,10 +98,11 @@ Answers as_of(const config::Config& config, Answers answers, const wire::CutName
   wire::SiteRecord record = answers.highest;
   record.clear_members();
   for (const auto& [name, shard] : config.shards) {
-    if (shards.contains(name) || wire::is_member(answers.highest, name)) {
+    if (shards.contains(name) || is_needed(answers, image, name)) {
       wire::add_member(record, wire::shard_id(name));
     }
   }
+  if (image.number() == 0) overlook_new_volumes(config, image, answers);
   *record.mutable_committed() = image;
   answers.highest = std::move(record);
   for (auto& [node, answer] : answers.nodes) {

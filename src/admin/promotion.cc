@@ -43,6 +43,42 @@ bool is_a_home_about_to_hold(const config::Config& config, const SiteStatus& sta
   });
 }
 
+// What a deposed site that rejoins now would withhold.
+std::vector<std::string> lacking_in_fork(const config::Config& config, const SiteStatus& status,
+                                         const Answers& answers) {
+  std::set<std::string> whole;
+  std::set<std::string> lacking;
+  for (const auto& [node, answer] : answers.nodes) {
+    for (const proto::ShardStatus& copy : answer.shards()) {
+      whole.insert(copy.returnable_volumes().begin(), copy.returnable_volumes().end());
+      lacking.insert(copy.incomplete_volumes().begin(), copy.incomplete_volumes().end());
+    }
+  }
+  const std::vector<std::string> served = databases_with(config, whole);
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (!status.node_of_shard.contains(name) ||
+          !std::ranges::binary_search(served, volume.database)) {
+        lacking.insert(volume.name);
+      }
+    }
+  }
+  return whole_databases(config, lacking);
+}
+
+// If no node that answers has a shard's image from before the rejoin, a silent one may.
+void leave_to_silent_nodes(const config::Config& config, const Answers& answers,
+                           wire::Epoch& epoch) {
+  for (const auto& [name, shard] : config.shards) {
+    if (wire::began_with(epoch, name)) continue;
+    for (const std::string& node : config.copies_of(shard, epoch.source_site())) {
+      if (answers.nodes.contains(node)) continue;
+      (*epoch.mutable_owners())[name] = node;
+      if (node == shard.home.at(epoch.source_site())) break;
+    }
+  }
+}
+
 std::string plan_of(const wire::Epoch& epoch) {
   if (epoch.has_back_to()) return fmt::format("goes back to cut {}", epoch.back_to().number());
   return fmt::format("takes cut {} and withholds {} volumes", epoch.parent_cut().number(),
@@ -117,7 +153,10 @@ void Promotion::inspect() {
                  "be given up all the same, stop its nodes first",
                  status.epoch.source_site()));
       }
-      status.role == wire::Role::kDeposed ? inspect_fork(status) : offer(answers);
+      if (status.role != wire::Role::kDeposed) return offer(answers);
+      SiteStatus fork = status;
+      fork.coverage.unprotected_volumes = lacking_in_fork(config_, status, answers);
+      inspect_fork(fork);
     });
   });
 }
@@ -481,6 +520,7 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
     (*epoch.mutable_owners())[name] = shard.home.at(options_.site);
   }
   for (const auto& [shard, node] : status.node_of_shard) (*epoch.mutable_owners())[shard] = node;
+  if (older_image_ && older_image_->number() == 0) leave_to_silent_nodes(config_, picked, epoch);
   return epoch;
 }
 

@@ -8,6 +8,7 @@
 #include <ranges>
 #include <set>
 
+#include "admin/added_since.h"
 #include "admin/block_health.h"
 #include "admin/lag.h"
 #include "admin/older_image.h"
@@ -176,9 +177,10 @@ void note_returns(const Copies& copies, const Shards& shards, SiteStatus& status
 }
 
 void note_fencing(const config::Config& config, const Answers& answers, SiteStatus& status) {
+  const std::set<std::string> added = shards_added_since(config, status.site, answers);
   std::vector<std::string> unready;
   for (const auto& [name, shard] : config.shards) {
-    if (!status.node_of_shard.contains(name)) unready.push_back(name);
+    if (!status.node_of_shard.contains(name) && !added.contains(name)) unready.push_back(name);
   }
   if (!unready.empty()) {
     status.problems.push_back(name_a_few(unready) + ": no fenced node has its last writes ready");

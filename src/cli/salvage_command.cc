@@ -1,5 +1,6 @@
 #include <ranges>
 
+#include "admin/added_since.h"
 #include "admin/orders.h"
 #include "base/zeroes.h"
 #include "cli/command.h"
@@ -63,6 +64,8 @@ Status salvage(const Invocation& invocation, const std::string& out) {
   const auto lock = claim_salvage_folder(disk, root, session.config().group, status.epoch);
   TRY(lock);
   const admin::SiteStatus promoted = session.look_at(status.epoch.source_site());
+  const std::set<std::string> added = admin::shards_added_since(
+      session.config(), invocation.site, session.desk().ask(invocation.site));
   std::map<std::string, ShardFolder> folders;
   std::vector<std::string> missing;
   std::vector<std::string> unserved;
@@ -70,7 +73,7 @@ Status salvage(const Invocation& invocation, const std::string& out) {
   Outputs to_compare;
   for (const auto& [name, shard] : session.config().shards) {
     if (!status.node_of_shard.contains(name)) {
-      missing.push_back(name);
+      if (!added.contains(name) || !promoted.serving_shards.contains(name)) missing.push_back(name);
       continue;
     }
     const std::string& node = status.node_of_shard.at(name);

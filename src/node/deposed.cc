@@ -57,8 +57,8 @@ void Deposed::ask_etcd() {
       state().set_lost_epoch(state().served_epoch());
       copy_.disk.save_state([] {});
     }
-    has_asked_etcd_ = true;
-    copy_.settle_soon();
+    if (!read) etcd_timer_->set(1s);
+    if (!std::exchange(has_asked_etcd_, true) || read) copy_.settle_soon();
   });
 }
 
@@ -145,6 +145,8 @@ void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
   for (const ship::proto::Volume& volume : state().layout().volumes()) {
     if (!volume.is_withheld() && !ship::is_being_restored(volume)) {
       status.add_returnable_volumes(volume.name());
+    } else {
+      status.add_incomplete_volumes(volume.name());
     }
   }
 }

@@ -38,6 +38,7 @@ class Deposed : public Role {
   std::shared_ptr<source::Frontend> frontend_;  // For its last image, while it offers salvage.
   Lsn served_until_{};
   wire::Register<mirror::proto::StoredNote> note_ = mirror::note_key(copy_.env, copy_.shard.name);
+  std::unique_ptr<env::Timer> etcd_timer_ = copy_.env.loop.timer([this] { ask_etcd(); });
   bool has_asked_etcd_ = false;
   bool is_known_to_etcd_ = false;
 };

@@ -1,0 +1,28 @@
+#include "admin/added_since.h"
+
+#include <algorithm>
+
+#include "wire/members.h"
+
+namespace tidemark::admin {
+
+std::set<std::string> shards_added_since(const config::Config& config, const std::string& site,
+                                         const Answers& answers) {
+  const wire::Epoch& epoch = answers.highest.epoch();
+  std::set<std::string> added;
+  for (const auto& [name, shard] : config.shards) {
+    if (epoch.owners().contains(name)) continue;
+    // An epoch of 0.1.0 does not say which shards there were.
+    if (wire::began_with(epoch, name)) return {};
+    auto has_none_of_it = [&](const std::string& node) {
+      const auto answer = answers.nodes.find(node);
+      return answer != answers.nodes.end() &&
+             answer->second.record().epoch().number() == epoch.number() &&
+             std::ranges::count(answer->second.shards(), name, &proto::ShardStatus::name) == 0;
+    };
+    if (std::ranges::all_of(config.copies_of(shard, site), has_none_of_it)) added.insert(name);
+  }
+  return added;
+}
+
+}  // namespace tidemark::admin
