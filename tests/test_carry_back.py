@@ -7,7 +7,6 @@ import pytest
 
 from drills import next_point
 from harness import Lab, wait_until
-from test_disks import wait_for_problem
 from test_two_images import await_newest_image
 
 
@@ -69,26 +68,6 @@ def test_a_grown_part_that_the_promoted_site_lacks_is_set_aside(lab: Lab) -> Non
     wait_until(lambda: kept.exists() and kept.read_bytes()[6 << 20:].startswith(b"mail"), "it")
 
 
-def test_a_withheld_database_that_was_restored_since_is_not_passed_over(lab: Lab) -> None:
-    lab.up(volume_size="4MiB", set="replication.mirrors=off")
-    lab.kill("east-1")
-    await_newest_image(lab)
-    lab.kill("east")
-    lab.promote(image="newest")
-    wait_until(lambda: lab.status("west")["second_copy_lag_seconds"] is not None, "second copies")
-    lab.stop("west-1")
-    lab.wipe("west-1")
-    lab.start("west-1")
-    wait_for_problem(lab, "west", "old or empty")
-    lab.tidemark("restore", site="west", yes=True)
-    return_east(lab)
-
-    refused = lab.tidemark("rejoin", site="east", yes=True, no_wait=True, check=False)
-    assert refused.returncode == 1 and "is not carried back" in refused.stderr
-    lab.tidemark("attach", site="west", yes=True)
-    lab.tidemark("rejoin", site="east", yes=True, no_wait=True)
-
-
 def withhold_a_database_with_mail(lab: Lab) -> None:
     lab.up(volume_size="4MiB", set="replication.mirrors=off")
     lab.kill("east-1")
@@ -117,7 +96,7 @@ def test_a_bad_block_does_not_end_a_carry_back(lab: Lab) -> None:
         assert volume.pread(4096, 0) == b"mail" * 1024
 
 
-def test_a_database_that_has_gained_a_volume_is_not_passed_over(lab: Lab) -> None:
+def test_a_database_that_has_gained_a_volume_is_carried_back(lab: Lab) -> None:
     withhold_a_database_with_mail(lab)
     lab.config.write_text(
         lab.config.read_text()
@@ -126,8 +105,8 @@ def test_a_database_that_has_gained_a_volume_is_not_passed_over(lab: Lab) -> Non
     return_east(lab)
     wait_until(lambda: all("runs on the group's config 2" in lab.log(node)
                            for node in ("east-0", "east-1")), "east to take the config")
-    refused = lab.tidemark("rejoin", site="east", yes=True, no_wait=True, check=False)
-    assert refused.returncode == 1 and "db001" in refused.stderr
-    assert lab.connect("east", "db001.data@stale").pread(4, 0) == b"mail"
+    lab.connect("west", "db001.more").pwrite(b"west", 0)
+    wait_until(lambda: lab.tidemark("rejoin", site="east", yes=True, no_wait=True), "a rejoin")
     lab.tidemark("attach", site="west", yes=True)
-    lab.tidemark("rejoin", site="east", yes=True, no_wait=True)
+    assert lab.connect("west", "db001.data").pread(4, 0) == b"mail"
+    assert lab.connect("west", "db001.more").pread(4, 0) == b"west"

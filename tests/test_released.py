@@ -239,11 +239,11 @@ def test_standby_gains_checksums_in_the_background(old):
     assert_holds(old, "west", 1)
 
 
-def reload_with(group, addition, check=True):
+def reload_with(group, addition, check=True, site="east"):
     """It takes the place of the last one, at the end of every file."""
     for config in group.scratch.rglob("cluster.toml"):
         config.write_text(config.read_text().split("# Added\n")[0] + "# Added\n" + addition)
-    return group.tidemark("reload", site="east", yes=True, check=check)
+    return group.tidemark("reload", site=site, yes=True, check=check)
 
 
 def test_a_volume_that_it_removed_does_not_come_back_under_its_name(old):
@@ -301,3 +301,54 @@ def test_a_shard_is_not_added_over_the_folder_of_one_that_it_removed(old):
         with suppress(nbd.Error):  # It is refused while its shard starts.
             return old.connect("east", "box")
     assert wait_until(box, "the new shard to serve").pread(SIZE, 0) == bytes(SIZE)
+
+
+def promote_without_the_last_host(old):
+    """Its database has round 1 in the west, and round 2 on its own disk."""
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.add_setting("replication", 'mirrors = "off"')
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+    for node in NODES[:3]:
+        old.processes[node].kill()
+    fill(old, "east", 2, VOLUMES[4:])
+    old.processes["east-2"].kill()
+    for node in NODES[:3]:
+        old.start_node(node)
+    wait_until(lambda: old.status("west")["promotable"], "the image")
+    wait_until(lambda: old.tidemark("detach", "shard-2", site="east", yes=True), "the detachment")
+    old.wait_until_replicated()
+    for node in NODES[3:]:
+        old.processes[node].kill()
+    old.tidemark("promote", site="west", yes=True)
+
+
+def test_a_database_that_it_withheld_is_carried_back(old):
+    promote_without_the_last_host(old)
+    upgrade(old, *NODES)
+    wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")
+    wait_until(lambda: old.tidemark("rejoin", site="east", yes=True, no_wait=True), "a rejoin", 30)
+    old.tidemark("attach", site="west", yes=True)
+    for volume in VOLUMES[4:]:
+        assert old.connect("west", volume).pread(SIZE, 0) == content(volume, 2)
+
+
+def test_a_shard_that_was_added_after_its_promotion_does_not_bar_the_old_image(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+    for node in NODES[3:]:
+        old.processes[node].kill()
+    old.tidemark("promote", site="west", yes=True)
+    upgrade(old, *NODES)
+    wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")
+    wait_until(lambda: reload_with(
+        old, '[shards.later]\nhome = { east = "east-0", west = "west-0" }\n'
+        'volumes = [{ name = "box", size = "4MiB" }]\n', site="west"), "a reload", 30)
+    wait_until(lambda: "later" in str(old.status("east")["problems"]), "east to take the config")
+    old.kill("west")
+    wait_until(lambda: old.tidemark("promote", site="east", image="before-rejoin", yes=True),
+               "a promotion", 30)
+    assert_holds(old, "east", 1)

@@ -1,29 +1,40 @@
 """A database that a promotion withheld, and whose last writes the old source has."""
 
 import os
+import shutil
+import time
 
-from harness import BIN, Lab, run, wait_until
+import nbd
+import pytest
+
+from harness import BIN, Lab, wait_until
 from harness.programs import Finished
+from test_disks import wait_for_problem
 
 MIB = 1 << 20
-SIZE = 16 * MIB
+SIZE = 4 * MIB
 VOLUMES = "db002.data", "db002.log"
 Image = dict[str, bytes]
 
 
 def fill(lab: Lab) -> Image:
-    image = {volume: os.urandom(SIZE) for volume in VOLUMES}
+    image = {volume: b"same" * 1024 + os.urandom(SIZE - 4096) for volume in VOLUMES}
     for volume, content in image.items():
         lab.connect("east", volume).pwrite(content, 0)
     return image
 
 
-def promote_with_db002_withheld(lab: Lab) -> dict[str, Image]:
-    """The west has the older image of db002, and the east, which is down, has the last."""
-    lab.up(hosts=3, databases=3, volume_size=SIZE, journal_size="16MiB",
+def start(lab: Lab) -> None:
+    lab.up(hosts=3, databases=3, volume_size=SIZE, journal_size="4MiB",
            set="replication.mirrors=off")
+
+
+def promote_with_db002_withheld(lab: Lab) -> dict[str, Image]:
+    """The west has the older image of db002, and the east, which is down, has the last. They
+    agree in the first block of each volume."""
     older = fill(lab)
     lab.wait_until_replicated()
+    lab.wait_until_on_every_copy()
     lab.isolate_source()
     last = fill(lab)
     for _ in range(2):  # Pushes the data volume's writes out of the journal.
@@ -41,9 +52,8 @@ def start_old_source(lab: Lab) -> None:
     lab.wait_for_status("east", state="fenced")
 
 
-def rejoin(lab: Lab, seconds: int = 30, **options: object) -> Finished:
-    return run("timeout", seconds, BIN / "tidemark", "rejoin", config=lab.config, site="east",
-               yes=True, check=False, **options)
+def rejoin(lab: Lab) -> Finished:
+    return lab.tidemark("rejoin", site="east", yes=True, no_wait=True, check=False)
 
 
 def attached_image(lab: Lab, images: dict[str, Image]) -> str:
@@ -55,6 +65,7 @@ def attached_image(lab: Lab, images: dict[str, Image]) -> str:
 
 
 def test_a_carry_back_that_loses_its_source_leaves_the_older_image(lab: Lab) -> None:
+    start(lab)
     images = promote_with_db002_withheld(lab)
     start_old_source(lab)
     wait_until(lambda: "carried back: db002" in lab.tidemark("rejoin", site="east",
@@ -62,14 +73,119 @@ def test_a_carry_back_that_loses_its_source_leaves_the_older_image(lab: Lab) -> 
 
     def has_crossed_in_part() -> bool:
         shard = "data/west-*/shards/mbx002"
-        return (any(file.stat().st_size > MIB for file in lab.dir.glob(f"{shard}/carried/*/0*"))
+        return (any(file.stat().st_size > MIB // 2 for file in lab.dir.glob(f"{shard}/carried/*/0*"))
                 or any(file.read_bytes() != images["older"][file.name]
                        for file in lab.dir.glob(f"{shard}/volumes/db002.data")))
     wait_until(lambda: not has_crossed_in_part(), "the older image to be in its files")
     command = lab.spawn("rejoin", BIN / "tidemark", "rejoin", f"--config={lab.config}",
-                        "--site=east", "--yes", "--rate=500kB/s")
+                        "--site=east", "--yes", "--rate=300kB/s")
     wait_until(has_crossed_in_part, "a part to cross")
     lab.wipe("east-2")
     assert command.wait() == 1
     wait_until(lambda: lab.tidemark("restore", site="west", yes=True), "a restore")
+    assert attached_image(lab, images) == "older"
+
+
+def replace_the_disk_of_db002(lab: Lab) -> None:
+    lab.wipe("west-0")
+    lab.start("west-0")
+    wait_for_problem(lab, "west", "old or empty")
+
+
+def wait_for_second_copies(lab: Lab) -> None:
+    def are_current() -> bool:
+        status = lab.status("west")
+        assert "detached or new" not in str(status["problems"]), status
+        assert status["second_copy_lag_seconds"] is not None, status
+        return True
+    wait_until(are_current, "second copies")
+
+
+def test_a_database_whose_shard_has_stopped_is_carried_back_once_that_is_restored(lab: Lab) -> None:
+    start(lab)
+    images = promote_with_db002_withheld(lab)
+    wait_for_second_copies(lab)
+    replace_the_disk_of_db002(lab)
+    start_old_source(lab)
+    refused = rejoin(lab)
+    assert refused.returncode == 1 and "db002" in refused.stderr, refused.stderr
+    assert "old or empty" in refused.stderr
+    lab.tidemark("restore", site="west", yes=True)
+    said = rejoin(lab)
+    assert said.returncode == 0, said.stderr
+    assert attached_image(lab, images) == "last"
+
+
+def test_a_database_is_carried_back_to_a_site_that_has_lost_both_its_copies(lab: Lab) -> None:
+    start(lab)
+    images = promote_with_db002_withheld(lab)
+    lab.kill("west-0", "west-1")
+    for node in "west-0", "west-1":
+        for folder in lab.dir.glob(f"data/{node}/shards/mbx002"):
+            shutil.rmtree(folder)
+    lab.start("west-0", "west-1")
+    wait_for_problem(lab, "west", "old or empty")
+    start_old_source(lab)
+    wait_until(lambda: lab.tidemark("restore", site="west", yes=True), "a restore")
+    said = rejoin(lab)
+    assert said.returncode == 0, said.stderr
+    assert attached_image(lab, images) == "last"
+
+
+def test_a_database_that_was_attached_and_then_restored_is_not_carried_back(lab: Lab) -> None:
+    start(lab)
+    promote_with_db002_withheld(lab)
+    lab.tidemark("attach", site="west", yes=True)
+    lab.connect("west", "db002.data").pwrite(b"west", 0)
+    written = time.monotonic()
+    wait_for_second_copies(lab)
+    wait_until(lambda: time.monotonic() - written > (
+        lab.status("west")["second_copy_lag_seconds"] or float("inf")) + 1, "a cut with the write")
+    replace_the_disk_of_db002(lab)
+    lab.tidemark("restore", site="west", yes=True)
+    start_old_source(lab)
+    assert rejoin(lab).returncode == 0
+    assert lab.connect("west", "db002.data").pread(4, 0) == b"west"
+
+
+def test_bad_blocks_are_listed_unless_the_older_image_has_them(lab: Lab) -> None:
+    start(lab)
+    promote_with_db002_withheld(lab)
+    start_old_source(lab)
+    with lab.volume_file("east-2", "mbx002", "db002.data").open("r+b") as file:
+        for offset in 0, MIB:
+            file.seek(offset)
+            file.write(b"rot" * 9)
+    said = rejoin(lab)
+    assert said.returncode == 0, said.stderr
+    assert [line for line in said.stdout.splitlines() if line.startswith("  ")] == [
+        f"  db002.data {MIB} 4096"]
+    lab.tidemark("attach", site="west", yes=True)
+    volume = lab.connect("west", "db002.data")
+    assert volume.pread(4096, 0) == b"same" * 1024
+    with pytest.raises(nbd.Error):
+        volume.pread(4096, MIB)
+
+
+def test_a_damaged_volume_does_not_replace_the_older_image(lab: Lab) -> None:
+    start(lab)
+    images = promote_with_db002_withheld(lab)
+    start_old_source(lab)
+    with lab.volume_file("east-2", "mbx002", "db002.data").open("r+b") as file:
+        file.write(os.urandom(MIB))
+    refused = rejoin(lab)
+    assert refused.returncode == 1 and "of volume db002.data" in refused.stderr, refused.stderr
+    wait_until(lambda: lab.tidemark("restore", site="west", yes=True), "a restore")
+    assert attached_image(lab, images) == "older"
+
+
+def test_a_backup_of_the_old_source_is_not_carried_over_later_writes(lab: Lab) -> None:
+    start(lab)
+    fill(lab)
+    lab.command("snapshot", "east")
+    images = promote_with_db002_withheld(lab)
+    lab.command("roll-back", "east")
+    start_old_source(lab)
+    refused = rejoin(lab)
+    assert refused.returncode == 1 and "east-2 is old" in refused.stderr, refused.stderr
     assert attached_image(lab, images) == "older"

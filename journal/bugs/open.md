@@ -2,13 +2,12 @@
 
 Tests are in [tests/known_bugs](../../tests/known_bugs/README.md), and each was seen to fail for its reason unless its row
 says otherwise. A name that begins with an id is a script in `cases/`, one in CamelCase is in `scenarios.cc`, and the others
-are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows come from the redesign's own notes.
+are pytest's. The R4 rows come from the redesign's own notes.
 
 ## Lost data and wrong answers
 
 | Id | Bug | Test |
 |---|---|---|
-| C3 | `rejoin` passes over a withheld database whose shard [has stopped at the promoted site](r07-carry-back-passes-over.md), and does not name it. Its last writes are then only set aside. | `test_a_database_of_a_stopped_shard_is_not_passed_over` |
 | W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves. `status` calls it unconfirmed, and its writes can be salvaged. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
 | W29 | An unmirrored source disk [from the last 5 ms](w29-disk-from-the-last-moment.md) passes as current. | `ASourceDiskFromTheLastMomentDoesNotPassAsCurrent` |
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
@@ -42,7 +41,6 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 | S5 | A mirrored host that runs 2 ms in every 500 held back every database: a lag of 46 s, in one run on 7ae0cfc. | `s05_slow_source_stalls_group` |
 | R4m | A host that ships slower than it writes is neither taken over nor left behind. | `AHostThatShipsSlowerThanItWritesHoldsNobodyBack` |
 | S21 | On a flapping link, a change of copy loses a large cycle's progress. | **Not confirmed**: `AResyncEndsThoughEachFlapMayChangeTheCopy` failed on 3951137 and passes on fbd07f7, though no fix aimed at it. It takes 9 flaps there, and 17 if one copy is never reachable. |
-| C4 | `rejoin` [refuses to carry back](r08-carry-back-forgets-withheld.md) a database that 0.1.0 withheld, whose node was restored since, or that has gained a volume. It must be copied by hand. | `test_a_withheld_database_is_carried_back_after_a_restore` |
 | R4l | During a rejoin, a second copy that falls half a journal behind stands still. Status says so. | **None** that fails; `SecondCopy.OneThatTheJournalHasPassed…` asserts today's behaviour |
 | R4n | A journal with a bad sector in what a recovery copied stops its shard. A sound disk is stopped if etcd has forgotten its seal and both peers are silent. A tail with a removed volume's writes needs that volume back for one start. | `ABadSectorInWhatARecoveryCopiedIsMended`, for the first; **none** for the others |
 | S8 | A `promote --without-etcd` that arrives [within one commit's spread](s08-late-order.md) may be taken by one node and refused by another, whose shards then need `restore`. | **None**: read, not run |
@@ -62,6 +60,8 @@ are pytest's. The C rows are of the rejoin and its carry-back, and the R4 rows c
 These are narrower, and have no test.
 
 - [C1](c01-carry-back-in-place.md): a promoted node that loses its disk in a carry-back's last, local step may be restored half old and half new, and withheld.
+- [An old disk at a deposed site](t-carry-back-from-a-bad-disk.md) passes for `salvage`, `@stale` and `--image before-rejoin` if its etcd is old or empty too.
+- [C5](c05-group-changed-while-deposed.md): in an epoch that 0.1.0 began, `salvage` exits 1 for a shard that was added since.
 - [W3](w03-short-reads.md): a node that dies just after it restored a file's length adopts zeroes for blocks with no checksum.
 - [W34](w34-swapped-content.md): two devices that agree in the whole sample pass for each other until the scrub.
 - [A moved volume](t-moved-volume-served-blank.md) is rebuilt if neither etcd nor a peer answers at that start.

@@ -28,24 +28,30 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
         "back, or if it is lost, run `tidemark promote --site {1} --image before-rejoin`{2}",
         source, status.site, causes_of(live));
   }
-  const auto databases = rejoin::databases_to_carry_back(session.config(), deposed, promoted);
-  TRY(databases);
+  const auto volumes = rejoin::volumes_to_carry_back(session.config(), deposed, promoted);
+  TRY(volumes);
   fmt::print(
       "Rejoining gives site {0} the data of {1}. Each node first sets aside what {0} acknowledged "
       "after cut {2}, in DATA_DIR/shards/SHARD/salvage.\n",
       status.site, source, (epoch.has_back_to() ? epoch.back_to() : epoch.parent_cut()).number());
-  if (!databases->empty()) {
+  if (!volumes->empty()) {
     fmt::print(
         "Site {0} withholds these databases, and {1} has them whole, so they are first carried "
         "back: {2}. `tidemark attach` then serves them.\n"
-        "Their older image stays until all has crossed, so {0} needs room for all that differs.\n",
-        source, status.site, fmt::join(*databases, ", "));
+        "Their older image stays until all has crossed, and what is replaced is set aside. "
+        "So {0} needs room for all that differs, twice.\n",
+        source, status.site,
+        fmt::join(admin::databases_with(session.config(), {volumes->begin(), volumes->end()}),
+                  ", "));
   }
   std::fflush(stdout);
   if (!yes) return fail("nothing was changed: add --yes to rejoin");
-  return rejoin::carry_back(session.env(), session.waiter(), session.config(),
-                            summarize(session.config(), status.site, deposed), live, *databases,
-                            rate);
+  const auto losses =
+      rejoin::carry_back(session.env(), session.waiter(), session.config(),
+                         summarize(session.config(), status.site, deposed), live, *volumes, rate);
+  TRY(losses);
+  fmt::print("{}", rejoin::describe(*losses));
+  return {};
 }
 
 Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {

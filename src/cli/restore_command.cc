@@ -116,9 +116,10 @@ Status finish_carry_backs(Session& session) {
   const auto finished = rejoin::finish_carry_backs(
       session.env(), session.waiter(), session.config(), session.look_at(session.site()));
   TRY(finished);
-  if (finished->empty()) return {};
-  fmt::print("These databases are now carried back whole, and wait for `tidemark attach`: {}.\n",
-             fmt::join(*finished, ", "));
+  for (const auto& [database, losses] : *finished) {
+    fmt::print("Database {} is now carried back, and waits for `tidemark attach`.\n{}", database,
+               rejoin::describe(losses));
+  }
   return {};
 }
 

@@ -362,10 +362,11 @@ void Keeper::describe_partings(proto::State& state) const {
 void Keeper::describe_volumes(Lsn source_lsn, proto::State& state, const std::string& only) const {
   const ship::proto::Layout then = ship::layout_at(layout_(), source_lsn);
   for (const ship::proto::Volume& volume : then.volumes()) {
-    if (!volume.has_whole_from() || (!only.empty() && volume.name() != only)) continue;
+    if (!only.empty() && volume.name() != only) continue;
+    if (volume.is_withheld()) state.add_withheld(volume.name());
+    if (!volume.has_whole_from()) continue;
     (*state.mutable_whole_sizes())[volume.name()] = ship::size_of(volume);
     (*state.mutable_lives())[volume.name()] = volume.life();
-    if (volume.is_withheld()) state.add_withheld(volume.name());
   }
 }
 

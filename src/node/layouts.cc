@@ -139,6 +139,21 @@ std::set<VolumeId> half_restored(const Layout& layout) {
   return volumes;
 }
 
+std::vector<std::string> unattached_of(const Copy& copy) {
+  const wire::Epoch& epoch = copy.record.epoch();
+  const proto::ShardState& state = copy.disk.state();
+  std::vector<std::string> names;
+  for (const Volume& volume : state.layout().volumes()) {
+    // 0.1.0 kept no list. But without second copies, no restore can have withheld it anew.
+    if (std::ranges::count(state.unattached(), volume.name()) > 0 ||
+        (!epoch.feeds_second_copies() && volume.is_withheld() &&
+         wire::withholds(epoch, volume.name()))) {
+      names.push_back(volume.name());
+    }
+  }
+  return names;
+}
+
 Layout layout_of(const Copy& copy, const ship::proto::HeldCut& held) {
   if (is_a_cut(held) || copy.disk.state().diverged_epoch() == 0 || !copy.disk.state().has_fork()) {
     return copy.layout();
@@ -200,6 +215,7 @@ void take_volumes_at(Copy& copy, Lsn source_lsn) {
   const bool is_stale = !wire::began_with(epoch, copy.shard.name) && state.has_layout();
   const auto named = admin::withheld_by(copy.config, epoch);
   state.clear_unattached();
+  state.clear_promoted_lsn();
   for (Volume& volume : *next.mutable_volumes()) {
     if (epoch.number() > 1 && !epoch.is_planned()) {
       volume.set_life(epoch.has_back_to() ? new_life(copy) : std::to_string(epoch.number()));

@@ -12,6 +12,8 @@ ship::proto::Layout first_layout(const config::Shard& shard);
 const config::Volume* configured_as(const config::Shard& shard, const std::string& name);
 ship::proto::Volume& entry_of(ship::proto::Layout& layout, const std::string& name);
 std::set<VolumeId> half_restored(const ship::proto::Layout& layout);
+// The volumes that have been withheld ever since the promotion.
+std::vector<std::string> unattached_of(const Copy& copy);
 // It was removed, though a new volume may have its name. The disk must be open.
 bool has_left(const Copy& copy, const ship::proto::Volume& volume);
 // Through writes that are still in a journal, in either site. So a new one begins with zeroes.

@@ -237,7 +237,7 @@ void ServedVolumes::describe(admin::proto::ShardStatus& status) const {
            !ship::is_half_restored_at(stored, Lsn{status.committed_lsn()});
   };
   describe_volumes(copy_, copy_.layout(), Lsn{UINT64_MAX}, is_committed, status);
-  *status.mutable_returnable_volumes() = state().unattached();
+  for (const std::string& name : unattached_of(copy_)) status.add_returnable_volumes(name);
 }
 
 }  // namespace tidemark::node

@@ -415,7 +415,8 @@ restore::Service::Events Shard::restore_events() {
                 as<Stopped>()->revive(order, std::move(done));
               },
           .committed = [this]() -> auto& { return *disk.state().mutable_carried(); },
-          .save = [this](Callback<> done) { disk.save_state(std::move(done)); }};
+          .save = [this](Callback<> done) { disk.save_state(std::move(done)); },
+          .keeper = [this] { return disk.keep_for_carry_back(); }};
 }
 
 Standing Shard::standing() const {
@@ -426,7 +427,8 @@ Standing Shard::standing() const {
     standing.set_phase(Standing::NOT_THE_SOURCE);
   } else if (is_serving() && !is_quiesced() && as<Serving>()->volumes().has_settled_files()) {
     standing.set_phase(Standing::SERVING);
-    *standing.mutable_unattached() = disk.state().unattached();
+    for (const std::string& name : unattached_of(*this)) standing.add_unattached(name);
+    standing.set_promoted_lsn(disk.state().promoted_lsn());
     return standing;
   } else {
     const auto stopped = why_stopped();
@@ -434,6 +436,9 @@ Standing Shard::standing() const {
     const bool is_lost = disk.is_open() && stopped &&
                          (lacks_writes(stopped->reason) || standing.has_lost_only_history());
     standing.set_phase(is_lost ? Standing::LOST : Standing::NOT_SERVING);
+    for (const config::Volume& volume : shard.volumes) {
+      if (wire::withholds(record.epoch(), volume.name)) standing.set_may_be_carried_back(true);
+    }
     if (disk.is_half_rebuilt()) {
       *standing.mutable_occupied() = disk.state().rebuild().occupied();
     } else {

@@ -157,6 +157,21 @@ void ShardDisk::abandon_rebuild() {
   if (is_half_rebuilt()) state_.mutable_rebuild()->set_end(std::to_underlying(store_->head()));
 }
 
+ShardDisk::Keep ShardDisk::keep_for_carry_back() {
+  auto files = std::make_shared<rejoin::SetAside>(
+      env_.disk, rejoin::SetAside::folder_of(folder_, state_.served_epoch()) + "-carried-over",
+      *store_, state_.layout(), state_.layout());
+  return [this, files](std::vector<Extent> extents, Callback<Status> done) {
+    const auto kept = std::make_shared<Status>();
+    store_->run_at(
+        std::max(store_->scheduled(), Lsn{state_.epoch_begin()}),
+        [files, extents = std::move(extents), kept](store::Image& image) {
+          *kept = files->keep(image, extents);
+        },
+        [kept, done = std::move(done)]() mutable { done(*kept); });
+  };
+}
+
 void ShardDisk::end_fork(Lsn lsn) {
   state_.clear_diverged_epoch();
   if (!state_.has_fork() || state_.fork().has_end()) return;

@@ -63,6 +63,10 @@ class ShardDisk {
   void begin_rebuild();
   void abandon_rebuild();
   bool is_half_rebuilt() const;
+  // Sets extents of withheld volumes aside, durably, while this store is open. What was set aside
+  // of a place earlier in the epoch stays.
+  using Keep = Callback<std::vector<Extent>, Callback<Status>>;
+  Keep keep_for_carry_back();
 
  private:
   struct Opened {

@@ -4,6 +4,7 @@
 
 #include "node/layouts.h"
 #include "store/graft.h"
+#include "wire/members.h"
 
 namespace tidemark::node {
 
@@ -70,6 +71,10 @@ void Stopped::graft(const restore::proto::Finish& order, Callback<Status> done) 
     }
     if (std::ranges::count(order.withheld(), volume.name()) == 0) continue;
     volume.set_is_withheld(true);
+    if (std::ranges::count(order.unserved(), volume.name()) > 0 &&
+        wire::withholds(copy_.record.epoch(), volume.name())) {
+      revived.add_unattached(volume.name());
+    }
     // The standby's two copies may differ where a first copy had not come.
     volume.clear_whole_from();
   }

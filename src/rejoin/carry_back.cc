@@ -4,6 +4,9 @@
 #include <deque>
 #include <ranges>
 
+#include "admin/added_since.h"
+#include "config/quantity.h"
+#include "rejoin/salvage_reader.h"
 #include "restore/pull.h"
 #include "wire/members.h"
 
@@ -14,6 +17,8 @@ using admin::proto::ShardStatus;
 using restore::proto::Carry;
 
 constexpr Nanos kPinPatience = 20s;
+// Of a volume. With more, its last writes are not plainly worth more than an image that is whole.
+constexpr std::uint64_t kMostLostBytes = 64 * kKiB;
 
 // The volumes of one shard that are carried back.
 struct Part {
@@ -30,39 +35,57 @@ struct Part {
 // What one site says of the volumes that may be carried back.
 struct Account {
   std::set<std::string> returnable;
-  std::set<std::string> of_sound_shards;  // Also those that such a shard has never had.
+  std::set<std::string> never_served;
+  std::set<std::string> of_sound_shards;
   std::set<std::string> pending;
   std::set<std::string> closed;     // Withheld now, even if they have been attached in between.
   std::set<std::string> undecided;  // Those of shards that may yet have something to say.
+  std::map<std::string, std::string> stopped;  // Of those, with a node and its problem.
 };
+
+void note_ready(const config::Config& config, const ShardStatus& shard, Account& account) {
+  const auto& returnable = shard.returnable_volumes();
+  account.returnable.insert(returnable.begin(), returnable.end());
+  account.closed.insert(shard.withheld_volumes().begin(), shard.withheld_volumes().end());
+  account.pending.insert(shard.pending_volumes().begin(), shard.pending_volumes().end());
+  if (returnable.empty() && shard.incomplete_volumes().empty()) return;
+  for (const std::string& volume : admin::volumes_of(config, {shard.name()})) {
+    account.of_sound_shards.insert(volume);
+    if (!account.returnable.contains(volume) &&
+        std::ranges::count(shard.incomplete_volumes(), volume) == 0) {
+      account.never_served.insert(volume);
+    }
+  }
+}
 
 Account account_of(const config::Config& config, const std::string& site,
                    const admin::Answers& answers, ShardStatus::Phase phase) {
   Account account;
   std::set<std::string> heard_nodes;
   std::set<std::string> ready;
-  std::set<std::string> starting;
+  std::set<std::string> unready;
+  std::map<std::string, std::string> stopped;  // By shard.
   for (const auto& [node, answer] : answers.nodes) {
     if (answer.record().epoch().number() != answers.highest.epoch().number()) continue;
     heard_nodes.insert(node);
     for (const ShardStatus& shard : answer.shards()) {
-      if (shard.phase() == ShardStatus::STARTING) starting.insert(shard.name());
-      if (shard.phase() != phase) continue;
-      ready.insert(shard.name());
-      account.returnable.insert(shard.returnable_volumes().begin(),
-                                shard.returnable_volumes().end());
-      if (!shard.returnable_volumes().empty() && config.shards.contains(shard.name())) {
-        account.of_sound_shards.merge(admin::volumes_of(config, {shard.name()}));
+      if (!config.shards.contains(shard.name())) continue;
+      const bool is_ready = shard.phase() == phase && !shard.is_absent();
+      (is_ready ? ready : unready).insert(shard.name());
+      if (is_ready) note_ready(config, shard, account);
+      if (shard.phase() == ShardStatus::STOPPED && !shard.is_absent()) {
+        stopped[shard.name()] = fmt::format("{} on {}: {}", shard.name(), node, shard.problem());
       }
-      account.closed.insert(shard.withheld_volumes().begin(), shard.withheld_volumes().end());
-      account.pending.insert(shard.pending_volumes().begin(), shard.pending_volumes().end());
     }
   }
   for (const auto& [name, shard] : config.shards) {
     auto is_heard = [&](const std::string& node) { return heard_nodes.contains(node); };
     const bool are_all_heard = std::ranges::all_of(config.copies_of(shard, site), is_heard);
-    if (ready.contains(name) || (are_all_heard && !starting.contains(name))) continue;
-    account.undecided.merge(admin::volumes_of(config, {name}));
+    if (ready.contains(name) || (are_all_heard && !unready.contains(name))) continue;
+    for (const config::Volume& volume : shard.volumes) {
+      account.undecided.insert(volume.name);
+      if (stopped.contains(name)) account.stopped[volume.name] = stopped.at(name);
+    }
   }
   return account;
 }
@@ -97,15 +120,39 @@ struct Held {
   std::vector<std::string> volumes;
 };
 
-Status install(const admin::Desk::Await& await, std::uint64_t epoch, const std::vector<Held>& all) {
-  for (const Carry::Step step : {Carry::CHECK, Carry::COMMIT, Carry::INSTALL}) {
-    for (const Held& held : all) {
-      restore::proto::Request order;
-      order.mutable_carry()->set_epoch(epoch);
-      order.mutable_carry()->set_step(step);
-      order.mutable_carry()->mutable_volumes()->Add(held.volumes.begin(), held.volumes.end());
-      TRY(ask(await, *held.line, order));
+Result<Losses> take_step(const admin::Desk::Await& await, std::uint64_t epoch,
+                         const std::vector<Held>& all, Carry::Step step) {
+  Losses losses;
+  for (const Held& held : all) {
+    restore::proto::Request order;
+    order.mutable_carry()->set_epoch(epoch);
+    order.mutable_carry()->set_step(step);
+    order.mutable_carry()->mutable_volumes()->Add(held.volumes.begin(), held.volumes.end());
+    const auto reply = ask(await, *held.line, order);
+    TRY(reply);
+    for (const auto& lost : reply->lost()) {
+      losses.push_back({lost.volume(), lost.offset(), lost.length()});
     }
+  }
+  return losses;
+}
+
+Status install(const admin::Desk::Await& await, std::uint64_t epoch, const std::vector<Held>& all) {
+  TRY(take_step(await, epoch, all, Carry::COMMIT));
+  TRY(take_step(await, epoch, all, Carry::INSTALL));
+  return {};
+}
+
+Status check_is_worth_having(const Losses& losses, const std::string& promoted_site) {
+  std::map<std::string, std::uint64_t> lost_bytes;  // By volume.
+  for (const Loss& loss : losses) lost_bytes[loss.volume] += loss.length;
+  for (const auto& [volume, bytes] : lost_bytes) {
+    if (bytes <= kMostLostBytes) continue;
+    return fail(
+        "no volume was changed: the old source has lost {} of volume {} to bad blocks. Mend its "
+        "disk, or keep the older image with `tidemark restore --yes` and `tidemark attach` at {}, "
+        "and run this again",
+        config::format_size(bytes), volume, promoted_site);
   }
   return {};
 }
@@ -117,8 +164,8 @@ struct Source {
 using Sources = std::map<std::string, Source>;  // By shard.
 
 // One volume that is committed shows that all of its database has crossed.
-Status finish_one(const admin::Desk::Await& await, const config::Config& config, Sources& sources,
-                  const std::string& database) {
+Result<Losses> finish_one(const admin::Desk::Await& await, const config::Config& config,
+                          Sources& sources, const std::string& database) {
   std::vector<Held> all;
   std::uint64_t epoch = 0;
   for (auto& [name, source] : sources) {
@@ -138,25 +185,31 @@ Status finish_one(const admin::Desk::Await& await, const config::Config& config,
     }
     if (held.line != nullptr) all.push_back(std::move(held));
   }
-  return install(await, epoch, all);
+  auto losses = take_step(await, epoch, all, Carry::CHECK);
+  TRY(losses);
+  TRY(install(await, epoch, all));
+  return losses;
 }
 
 }  // namespace
 
-Result<std::vector<std::string>> databases_to_carry_back(const config::Config& config,
-                                                         const admin::Answers& deposed,
-                                                         const admin::Answers& promoted) {
-  std::vector<std::string> databases;
+Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& config,
+                                                       const admin::Answers& deposed,
+                                                       const admin::Answers& promoted) {
+  std::vector<std::string> carried;
   const wire::Epoch& epoch = promoted.highest.epoch();
   // After going back in time, the deposed site's later content is what was not wanted.
-  if (epoch.number() != deposed.highest.epoch().number() || epoch.has_back_to()) return databases;
+  if (epoch.number() != deposed.highest.epoch().number() || epoch.has_back_to()) return carried;
   const std::string& source = epoch.source_site();
   const std::string& old_site = config.other_site(source);
   const Account whole = account_of(config, old_site, deposed, ShardStatus::FENCED);
   const Account withheld = account_of(config, source, promoted, ShardStatus::SERVING);
   std::map<std::string, std::vector<std::string>> volumes_of;  // By database.
+  const std::set<std::string> added = admin::shards_added_since(config, old_site, deposed);
   for (const auto& [name, shard] : config.shards) {
     for (const config::Volume& volume : shard.volumes) {
+      // The old source has no write to it, so its database is whole without it.
+      if (added.contains(name) || whole.never_served.contains(volume.name)) continue;
       volumes_of[volume.database].push_back(volume.name);
     }
   }
@@ -182,6 +235,15 @@ Result<std::vector<std::string>> databases_to_carry_back(const config::Config& c
           "{1} over it if you want them, and run this again",
           database, old_site, source);
     }
+    for (const Account* account : {&whole, &withheld}) {
+      for (const std::string& volume : volumes) {
+        if (!account->stopped.contains(volume)) continue;
+        return fail(
+            "nothing was changed: database {} may have to be carried back, and its shard has "
+            "stopped. See to that, and run this again:\n  {}",
+            database, account->stopped.at(volume));
+      }
+    }
     if (count_in(whole.undecided) + count_in(withheld.undecided) > 0) {
       return fail(
           "nothing was changed: database {} may have to be carried back, and a node of {} that has "
@@ -204,23 +266,24 @@ Result<std::vector<std::string>> databases_to_carry_back(const config::Config& c
           "`tidemark attach`",
           database, source);
     }
-    databases.push_back(database);
+    carried.insert(carried.end(), volumes.begin(), volumes.end());
   }
-  return databases;
+  return carried;
 }
 
-Status carry_back(env::Env env, const admin::Desk::Await& await, const config::Config& config,
-                  const admin::SiteStatus& deposed, const admin::SiteStatus& promoted,
-                  const std::vector<std::string>& databases, std::uint64_t rate) {
-  if (databases.empty()) return {};
+Result<Losses> carry_back(env::Env env, const admin::Desk::Await& await,
+                          const config::Config& config, const admin::SiteStatus& deposed,
+                          const admin::SiteStatus& promoted,
+                          const std::vector<std::string>& carried, std::uint64_t rate) {
+  if (carried.empty()) return {};
   // What cannot be finished is begun again below.
-  std::ignore = finish_carry_backs(env, await, config, promoted);
+  const auto earlier = finish_carry_backs(env, await, config, promoted);
   restore::Meter meter{.rate = rate};
   std::deque<Part> parts;
   for (const auto& [name, shard] : config.shards) {
     std::vector<config::Volume> volumes = shard.volumes;
     std::erase_if(volumes, [&](const config::Volume& volume) {
-      return std::ranges::count(databases, volume.database) == 0;
+      return std::ranges::count(carried, volume.name) == 0;
     });
     if (volumes.empty()) continue;
     if (!promoted.node_of_shard.contains(name) || !deposed.node_of_shard.contains(name)) {
@@ -233,6 +296,15 @@ Status carry_back(env::Env env, const admin::Desk::Await& await, const config::C
     if (reply->standing().phase() == restore::Standing::SERVING &&
         !reply->standing().knows_carry()) {
       return fail("{} runs an older version: upgrade it first", part.line.node());
+    }
+    const auto disk = ask_about_disk(env, await, deposed.node_of_shard.at(name), name);
+    TRY(disk);
+    if (disk->end.lsn() < reply->standing().promoted_lsn()) {
+      return fail(
+          "nothing was carried back: the disk of {0} on {1} is old, since {2} has later writes to "
+          "it. Put the right disk back, or keep what {2} has with `tidemark attach`, and run this "
+          "again",
+          name, deposed.node_of_shard.at(name), promoted.site);
     }
     part.is_committed = !reply->standing().committed().empty();
     history::proto::Request pin;
@@ -265,12 +337,31 @@ Status carry_back(env::Env env, const admin::Desk::Await& await, const config::C
   for (Part& part : parts) {
     TRY(wait_for(await, [&](const auto& done) { part.pull.run(done, true); }));
   }
-  return install(await, promoted.epoch.number(), all);
+  auto losses = take_step(await, promoted.epoch.number(), all, Carry::CHECK);
+  TRY(losses);
+  TRY(check_is_worth_having(*losses, promoted.site));
+  TRY(install(await, promoted.epoch.number(), all));
+  if (!earlier) return losses;
+  for (const auto& [database, its] : *earlier)
+    losses->insert(losses->end(), its.begin(), its.end());
+  return losses;
 }
 
-Result<std::vector<std::string>> finish_carry_backs(env::Env env, const admin::Desk::Await& await,
-                                                    const config::Config& config,
-                                                    const admin::SiteStatus& promoted) {
+std::string describe(const Losses& losses) {
+  if (losses.empty()) return "";
+  std::string text =
+      "These blocks were bad at the old source, and read as errors until they are overwritten "
+      "(VOLUME OFFSET LENGTH):\n";
+  for (const Loss& loss : losses) {
+    text += fmt::format("  {} {} {}\n", loss.volume, loss.offset, loss.length);
+  }
+  return text;
+}
+
+Result<std::map<std::string, Losses>> finish_carry_backs(env::Env env,
+                                                         const admin::Desk::Await& await,
+                                                         const config::Config& config,
+                                                         const admin::SiteStatus& promoted) {
   Sources sources;
   std::set<std::string> committed;
   for (const std::string& name : std::views::keys(config.shards)) {
@@ -280,11 +371,14 @@ Result<std::vector<std::string>> finish_carry_backs(env::Env env, const admin::D
     if (const auto reply = ask(await, *source.line, {})) source.standing = reply->standing();
     for (const auto& [volume, is_whole] : source.standing.committed()) committed.insert(volume);
   }
-  std::vector<std::string> databases = admin::databases_with(config, committed);
+  std::map<std::string, Losses> databases;
   Status outcome;
-  for (const std::string& database : databases) {
-    const Status finished = finish_one(await, config, sources, database);
-    if (finished) continue;
+  for (const std::string& database : admin::databases_with(config, committed)) {
+    const auto finished = finish_one(await, config, sources, database);
+    if (finished) {
+      databases[database] = *finished;
+      continue;
+    }
     outcome = fail(
         "database {} is part old and part new, and its carry-back cannot be finished: {}. Mend "
         "that and run this again, or run `tidemark rejoin` at the other site",

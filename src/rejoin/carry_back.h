@@ -6,22 +6,34 @@
 
 namespace tidemark::rejoin {
 
-// Those that `promoted` has withheld ever since its promotion, and that `deposed` has whole.
-// Fails if a node that is away could add one, or if the promoted site lacks room for one.
-Result<std::vector<std::string>> databases_to_carry_back(const config::Config& config,
-                                                         const admin::Answers& deposed,
-                                                         const admin::Answers& promoted);
+// Blocks that have crossed as marks.
+struct Loss {
+  std::string volume;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+using Losses = std::vector<Loss>;
+std::string describe(const Losses& losses);  // As lines.
+
+// Of the databases that `promoted` has withheld ever since its promotion, and that `deposed` has
+// whole. Fails if a shard that is away or stopped could add one, or if the promoted site lacks room
+// for one.
+Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& config,
+                                                       const admin::Answers& deposed,
+                                                       const admin::Answers& promoted);
 
 // Moves only the blocks that differ, at up to `rate` bytes a second. No volume changes until all
 // have crossed, and they stay withheld. Safe to repeat. Blocks.
-Status carry_back(env::Env env, const admin::Desk::Await& await, const config::Config& config,
-                  const admin::SiteStatus& deposed, const admin::SiteStatus& promoted,
-                  const std::vector<std::string>& databases, std::uint64_t rate);
+Result<Losses> carry_back(env::Env env, const admin::Desk::Await& await,
+                          const config::Config& config, const admin::SiteStatus& deposed,
+                          const admin::SiteStatus& promoted,
+                          const std::vector<std::string>& carried, std::uint64_t rate);
 
 // Ends each carry-back that was interrupted after all of it had crossed, and gives its databases.
 // It needs nothing of the deposed site. Blocks.
-Result<std::vector<std::string>> finish_carry_backs(env::Env env, const admin::Desk::Await& await,
-                                                    const config::Config& config,
-                                                    const admin::SiteStatus& promoted);
+Result<std::map<std::string, Losses>> finish_carry_backs(env::Env env,
+                                                         const admin::Desk::Await& await,
+                                                         const config::Config& config,
+                                                         const admin::SiteStatus& promoted);
 
 }  // namespace tidemark::rejoin

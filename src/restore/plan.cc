@@ -98,11 +98,15 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
   if (best == nullptr) {
     // A deposed site's disks may have all that is left of the shard.
     const bool is_needed = !plan.is_second_copy || facts.standing.phase() == Standing::LOST;
-    if (is_needed && silent != facts.copies.end()) {
+    // But a rejoin waits until the shard serves, if it may have to carry a volume back to it.
+    const bool is_awaited =
+        facts.standing.feeds_second_copies() && facts.standing.may_be_carried_back();
+    if (is_needed && !is_awaited && silent != facts.copies.end()) {
       return fail("the other site holds no standby's image of {}{}", shard,
                   plan.is_second_copy ? ", nor does its second copy hold one" : "");
     }
     for (const config::Volume& volume : plan.volumes) plan.unsound.insert(volume.name);
+    plan.unserved = plan.unsound;
     return plan;
   }
   for (config::Volume& volume : plan.volumes) {
@@ -111,8 +115,8 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     if (has_parted) plan.parted_at.insert(*parted);
     const history::proto::State& image = has_parted ? best->parted() : *best;
     const auto size = image.whole_sizes().find(volume.name);
-    if (size == image.whole_sizes().end() ||
-        std::ranges::count(image.withheld(), volume.name) > 0) {
+    if (std::ranges::count(image.withheld(), volume.name) > 0) plan.unserved.insert(volume.name);
+    if (size == image.whole_sizes().end() || plan.unserved.contains(volume.name)) {
       plan.unsound.insert(volume.name);
       if (std::ranges::count(facts.standing.occupied(), volume.name) > 0) {
         plan.kept.insert(volume.name);

@@ -55,6 +55,8 @@ struct ShardPlan {
   Lsn received{};  // The furthest that a copy has got, committed or not.
   Lsn goes_on_at{};
   std::set<std::string> withheld;  // Volumes that are restored, but cannot be vouched for.
+  std::set<std::string>
+      unserved;                // Unsound ones that the image withholds, or all if there is none.
   std::set<std::string> kept;  // Unsound ones that are not pulled, as their own files hold data.
 
   // Without one, nothing is pulled: the volumes keep what the node's disk holds.

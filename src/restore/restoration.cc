@@ -60,6 +60,8 @@ constexpr auto kFinish = [](auto& part, const auto& done) {
       position_of(part.incarnation, part.plan.goes_on_at);
   request.mutable_finish()->mutable_withheld()->Add(part.plan.withheld.begin(),
                                                     part.plan.withheld.end());
+  request.mutable_finish()->mutable_unserved()->Add(part.plan.unserved.begin(),
+                                                    part.plan.unserved.end());
   for (const config::Volume& volume : part.plan.volumes) {
     (*request.mutable_finish()->mutable_sizes())[volume.name] = volume.size;
   }

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/join.h"
+#include "restore/carry_check.h"
 #include "wire/record.h"
 
 namespace tidemark::restore {
@@ -156,7 +157,7 @@ void Service::receive(const proto::Begin& order) {
           shard_.name, {order.senders().begin(), order.senders().end()}, order.ticket(), sizes()},
       is_carrying_ ? waiting_.over(own) : own,
       [this](const Extent& extent, ByteView data, Callback<Status> done) {
-        is_carrying_ ? waiting_.add(extent, data, std::move(done))
+        is_carrying_ ? let_wait(extent, data, std::move(done))
                      : write(extent, data, std::move(done));
       });
 }
@@ -233,16 +234,39 @@ Status Service::carry(Asker asker, const proto::Carry& order) {
     });
     return {};
   }
-  waiting_.seal(volumes, [this, order, volumes, answer](const Status& sealed) {
+  waiting_.seal(volumes, [this, asker, order, volumes, answer](const Status& sealed) {
     if (!sealed) return answer(sealed);
-    if (order.step() == proto::Carry::CHECK) {
-      return waiting_.replay(
-          volumes, [](const Extent&, ByteView, Callback<Status> done) { done({}); }, answer);
-    }
+    if (order.step() == proto::Carry::CHECK) return check(asker, volumes);
     for (const std::string& name : order.volumes()) events_.committed()[name] = true;
     events_.save(session_.guard([answer] { answer({}); }));
   });
   return {};
+}
+
+// A block that the other site has lost may not have changed since the older image.
+void Service::let_wait(const Extent& extent, ByteView data, Callback<Status> done) {
+  if (!store::find_mark(extent.volume, extent.offset, data)) {
+    return waiting_.add(extent, data, std::move(done));
+  }
+  auto on_read = [this, extent, data = Bytes(data),
+                  done = std::move(done)](const Result<Bytes>& own) mutable {
+    if (!own) return done(std::unexpected(own.error()));
+    fill_in_marks(extent, data, *own);
+    waiting_.add(extent, data, std::move(done));
+  };
+  waiting_.over(ship::Original(events_.store())).read(extent, std::move(on_read));
+}
+
+void Service::check(Asker asker, const ship::VolumeSizes& volumes) {
+  const auto check = std::make_shared<CarryCheck>(events_.keeper());
+  auto answer = session_.guard([this, asker, check](const Status& checked) {
+    proto::Reply message;
+    check->list_lost(shard_, message);
+    reply(asker, checked, std::move(message));
+  });
+  waiting_.replay(
+      volumes, std::bind_front(&CarryCheck::take, check),
+      [check, answer](const Status& read) mutable { read ? check->finish(answer) : answer(read); });
 }
 
 void Service::install(const ship::VolumeSizes& volumes, Callback<Status> done) {

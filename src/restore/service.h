@@ -37,6 +37,8 @@ class Service {
     // ones.
     std::function<google::protobuf::Map<std::string, bool>&()> committed;
     Callback<Callback<>> save;
+    // What it gives sets the present content of extents aside.
+    std::function<Callback<std::vector<Extent>, Callback<Status>>()> keeper;
   };
 
   Service(env::Env env, const config::Shard& shard, const std::string& folder, Events events);
@@ -59,6 +61,8 @@ class Service {
   Status finish(Asker asker, const proto::Finish& order);
   Status abandon(Asker asker, const proto::Abandon& order);
   Status carry(Asker asker, const proto::Carry& order);
+  void let_wait(const Extent& extent, ByteView data, Callback<Status> done);
+  void check(Asker asker, const ship::VolumeSizes& volumes);
   void install(const ship::VolumeSizes& volumes, Callback<Status> done);
   void release(const Volumes& volumes, bool withholds, Callback<> done);
   void write(const Extent& extent, ByteView data, Callback<Status> done);

@@ -4,6 +4,7 @@
 #include "admin/detachment.h"
 #include "restore/restoration.h"
 #include "simulator/tests/scenario.h"
+#include "simulator/way_back.h"
 
 namespace tidemark::rejoin {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 using namespace simulator;  // NOLINT(google-build-using-namespace)
 
 constexpr std::uint64_t kSize = 8 * kMiB;
-constexpr int kStepsBeforePull = 8;  // For each shard: two questions, the pin and the beginning.
+constexpr int kStepsBeforePull = 10;  // For each shard: three questions, the pin and the beginning.
 constexpr int kSteps = kStepsBeforePull + 8;  // And the pull, the check, the commit and the rest.
 
 Bytes incompressible(std::uint64_t seed) {
@@ -63,7 +64,8 @@ class CarryBack : public testing::Test {
     Contents contents;
     admin::Desk desk = cluster.desk();
     for (const auto& [shard, content] : last) {
-      const auto volume = cluster.hosts().node(home(shard, "west"))->open(fmt::format("{}.new{}", shard, suffix));
+      const auto volume =
+          cluster.hosts().node(home(shard, "west"))->open(fmt::format("{}.new{}", shard, suffix));
       contents[shard] = volume ? "" : volume.error().message;
       for (std::uint64_t at = 0; volume && at < kSize; at += kMiB) {
         contents[shard] +=
@@ -86,9 +88,11 @@ class CarryBack : public testing::Test {
       while (!*is_done && cluster.world().now() < end) cluster.run_for(1ms);
       if (!*is_done) steps = 0;
     };
-    const Status carried = carry_back(desk.env(), await, cluster.config(), east, west, {"new"}, 0);
+    const auto carried =
+        carry_back(desk.env(), await, cluster.config(), east, west, {"s0.new", "s1.new"}, 0);
     cluster.run_for(1s);
-    return steps < 0 && carried ? fail("it was interrupted") : carried;
+    TRY(carried);
+    return steps < 0 ? fail("it was interrupted") : Status{};
   }
   Status carry_a_part() {
     const std::uint64_t fast = std::exchange(link_rate(), 2 * kMiB);
@@ -159,6 +163,16 @@ TEST_F(CarryBack, LeavesTheOlderImageInTheSecondCopy) {
   cluster.run_for(8s);
   ASSERT_OK(restore());
   EXPECT_EQ(attached(), "older");
+}
+
+TEST_F(CarryBack, SetsAsideWhatItReplaces) {
+  ASSERT_OK(carry());
+  for (const auto& [shard, content] : last) {
+    EXPECT_TRUE(with_changes(cluster.machine(home(shard, "west")).disk(),
+                             folder_of(shard) + "/salvage/epoch-2-carried-over",
+                             cluster.hosts().parts().at(shard + ".new"),
+                             content) == older.at(shard));
+  }
 }
 
 TEST_F(CarryBack, GoesOnFromWhatHasCrossed) {

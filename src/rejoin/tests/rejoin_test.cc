@@ -219,8 +219,7 @@ class HalfCopied : public Rejoin {
   const Part& part() { return cluster.hosts().parts().at("new"); }
   std::vector<std::string> returnable() {  // Or the refusal.
     admin::Desk desk = cluster.desk();
-    const auto found =
-        databases_to_carry_back(cluster.config(), desk.ask("east"), desk.ask("west"));
+    const auto found = volumes_to_carry_back(cluster.config(), desk.ask("east"), desk.ask("west"));
     return found ? *found : std::vector{found.error().message};
   }
   void rejoin() {
@@ -271,15 +270,17 @@ TEST_F(HalfCopied, IsNotCarriedBackOnAPlanFromBeforeItWasAttached) {
 
 TEST_F(HalfCopied, IsNotAttachedWhileItIsCarriedBack) {
   admin::Desk desk = cluster.desk();
-  int steps = 0;
+  bool has_tried = false;
   auto attach_before_the_pull = [&](const auto& start) {
-    if (++steps == 3) {  // After the pin and the order to begin.
+    if (first_shard_of(cluster, "west-0").problem().contains("while a restore runs") &&
+        !std::exchange(has_tried, true)) {
       EXPECT_FALSE(admin::attach(desk, "west", {"new"}, true));
     }
     await_in(cluster.world())(start);
   };
   ASSERT_OK(carry_back(desk.env(), attach_before_the_pull, cluster.config(), desk.look("east"),
                        desk.look("west"), {"new"}, 0));
+  EXPECT_TRUE(has_tried);
   EXPECT_FALSE(cluster.hosts().node("west-0")->open("new"));
 }
 
