@@ -196,8 +196,7 @@ class Reload {
 
   bool is_present() const {
     return accepted_.edition && !group::is_later(*latest(), *accepted_.edition) &&
-           is_genuine(*accepted_.edition) &&
-           accepted_.edition->version().epoch() == epoch_ &&
+           is_genuine(*accepted_.edition) && accepted_.edition->version().epoch() == epoch_ &&
            accepted_.edition->text() == file_.text && changes_.empty() && removals_.empty();
   }
 

@@ -205,9 +205,9 @@ bool Session::is_abandoned() {
   return !said_goodbye_;
 }
 
-// Another connection may be a backup's or a dead client's successor's, and a dead client's close can wait
-// behind its unsent data. Sending it something tells them apart. NBD has no such message, so if no
-// reply is ready, the first byte of the next one goes ahead.
+// Another connection may be a backup's or a dead client's successor's, and a dead client's close
+// can wait behind its unsent data. Sending it something tells them apart. NBD has no such message,
+// so if no reply is ready, the first byte of the next one goes ahead.
 bool Session::awaits_sign_of_life(const Request& request) {
   const auto overtaken = traffic_->overtaken.find(number_);
   if (!request.changes_data() || overtaken == traffic_->overtaken.end()) return false;
