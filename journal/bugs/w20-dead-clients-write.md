@@ -32,7 +32,8 @@ successor had connected first. Any other connection's use now asks for the sign:
 off an engine. Holding the reader until older connections are drained would hang it behind a busy engine, and miss what is still on its way.
 
 **Cost.** Such a write, and what follows it on its connection, waits for a round trip and a delayed acknowledgement. Only over TCP, and
-only beside another user of the same bytes.
+only beside another user of the same bytes. At first a writer with one request in flight fell to 46 writes a second beside a continuous reader, as the same
+tester saw. Since then any confirmed reply counts as the sign.
 
 **Left.** A proxy that lives on confirms for its dead client. The node then sees, byte for byte, what it sees of a live engine that writes
 just after a backup has read, and that write must succeed; so no fix is possible. A client is also asked only once during one

@@ -18,6 +18,7 @@ class Ranges {
     set_ += other.set_;
     bound();
   }
+  bool empty() const { return set_.empty(); }
   bool overlaps(std::uint64_t offset, std::uint64_t length) const {
     return intersects(set_, Set::interval_type::right_open(offset, offset + length));
   }

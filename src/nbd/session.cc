@@ -211,21 +211,26 @@ bool Session::is_abandoned() {
 bool Session::awaits_sign_of_life(const Request& request) {
   const auto overtaken = traffic_->overtaken.find(number_);
   if (!request.changes_data() || overtaken == traffic_->overtaken.end()) return false;
-  if (!asked_at_) {
+  if (asked_at_ && sent_bytes_ - *asked_at_ > link_->unconfirmed_bytes()) {
+    asked_at_.reset();
+    asked_about_ = {};
+    if (std::exchange(is_in_doubt_, false)) return false;
+  }
+  if (!is_in_doubt_) {
     auto& [written, used] = overtaken->second;
-    const bool is_in_doubt = used.overlaps(request.offset, request.length) &&
-                             !written.overlaps(request.offset, request.length);
+    auto touches = [&](const Ranges& set) { return set.overlaps(request.offset, request.length); };
     const bool has_nothing_to_send = fill_ && outbox_.has_led();
-    if (!is_in_doubt || has_nothing_to_send) return false;
-    used = {};
-    asked_at_ = sent_bytes_;
+    is_in_doubt_ =
+        (touches(used) || touches(asked_about_)) && !touches(written) && !has_nothing_to_send;
+    // Ordinary replies settle most doubts before a write has to wait.
+    if (is_in_doubt_ || (!asked_at_ && !used.empty())) {
+      asked_about_.add(std::exchange(used, {}));
+      asked_at_ = sent_bytes_;
+    }
+    if (!is_in_doubt_) return false;
     if (outbox_.empty() && !outbox_.has_led()) begin_next_reply(outbox_, terms_);
   }
   if (is_abandoned()) return false;
-  if (sent_bytes_ - *asked_at_ > link_->unconfirmed_bytes()) {
-    asked_at_.reset();
-    return false;
-  }
   link_->wake_after(kConfirmationPoll);
   return true;
 }
@@ -234,7 +239,7 @@ bool Session::awaits_sign_of_life(const Request& request) {
 Status Session::take_place_in_order(const Request& request) {
   if (request.changes_data()) {
     const std::uint64_t others = traffic_->requests - own_requests_;
-    if (asked_at_ || (std::exchange(others_requests_, others) != others && is_abandoned())) {
+    if (is_in_doubt_ || (std::exchange(others_requests_, others) != others && is_abandoned())) {
       return fail("the client hung up and another connection went on: its last writes are dropped");
     }
     const auto overtaken = traffic_->overtaken.find(number_);

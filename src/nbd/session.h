@@ -157,8 +157,9 @@ class Session : public std::enable_shared_from_this<Session> {
   bool said_goodbye_ = false;
   bool has_written_ = false;
   std::uint64_t sent_bytes_ = 0;
-  // The client lives if it confirms more bytes than this. It stays set if the client is gone.
-  std::optional<std::uint64_t> asked_at_;
+  std::optional<std::uint64_t> asked_at_;  // If the client confirms more bytes than this,
+  Ranges asked_about_;                     // it has outlived the others' use of these.
+  bool is_in_doubt_ = false;               // The front request waits for that, or is to be dropped.
   Ranges used_;  // And not yet told to older sessions, as a mere reader overtakes nobody.
 };
 

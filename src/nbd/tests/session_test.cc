@@ -321,6 +321,16 @@ TEST_F(NbdSession, OverTcpADeadClientLosesToASuccessorThatWasConnectedBeforeIt) 
   EXPECT_TRUE(volume_.content.starts_with("new"));
 }
 
+TEST_F(NbdSession, OverTcpAConfirmedReplyIsASignOfLife) {
+  is_tcp_ = true;
+  FakeLink& engine = connect();
+  connect().exchange(request(kRead, 0, 3));
+  engine.exchange(write_request(9, "any"));
+  engine.reads_replies = false;
+  engine.exchange(write_request(0, "new"));
+  EXPECT_TRUE(volume_.content.starts_with("new"));
+}
+
 TEST_F(NbdSession, OverTcpALongZeroingEndsThoughAReaderKeepsReadingItsRange) {
   is_tcp_ = true;
   FakeLink& older = connect();
