@@ -6,6 +6,7 @@ import re
 import nbd
 import pytest
 
+from drills import connect, start_drill
 from harness import wait_until
 
 
@@ -100,3 +101,13 @@ def test_a_shard_that_cannot_open_a_volume_is_named_with_that_cause_alone(lab):
             f"mbx000: cannot open {file}: Is a directory"]
         return True
     wait_until(has_only_its_cause, "the cause")
+
+
+def test_a_volume_is_not_removed_under_a_client_of_its_drill(lab):
+    lab.up(volume_size="16MiB")
+    client = connect(start_drill(lab)["db000.data"])
+    entry = '[[shards.mbx000.volumes]]\nname = "db000.data"\nsize = "16MiB"\n'
+    lab.config.write_text(lab.config.read_text().replace(entry, ""))
+    refused = lab.tidemark("reload", site="east", yes=True, check=False)
+    assert refused.returncode == 1 and "still has volume db000.data open" in refused.stderr
+    assert client.pread(1, 0) == bytes(1)

@@ -113,3 +113,19 @@ def test_after_going_back_in_time_no_earlier_name_is_served(lab):
     with pytest.raises(nbd.Error):
         connect(prepared)
     assert lab.connect("west", VOLUME).pread(3, 0) == b"old"
+
+
+def test_a_volume_that_a_promotion_lost_does_not_come_back_under_its_name(lab):
+    lab.up(hosts=1, volume_size="16MiB")
+    lab.wait_for_status("west", promotable=True)
+    lab.isolate("west-0", "west-1")
+    added = '\n[[shards.mbx000.volumes]]\nname = "new.data"\nsize = "2MiB"\n'
+    lab.config.write_text(lab.config.read_text() + added)
+    lab.tidemark("reload", site="east")
+    lost = urlsplit(lab.exports("east")["new.data"]).path
+    lab.kill("east")
+    lab.reconnect("west-0", "west-1")
+    lab.wait_for_status("west", promotable=True)
+    lab.promote()
+    lab.tidemark("reload", site="west")
+    assert urlsplit(lab.exports("west")["new.data"]).path != lost

@@ -1,9 +1,11 @@
 """Groups that release 0.1.0 itself ran, and that this build takes over."""
 
 import itertools
+import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from contextlib import suppress
 
 import nbd
@@ -305,6 +307,9 @@ def test_a_shard_is_not_added_over_the_folder_of_one_that_it_removed(old):
 
 def promote_without_the_last_host(old):
     """Its database has round 1 in the west, and round 2 on its own disk."""
+
+
+def test_restore_does_not_call_a_cut_recent_whose_age_it_cannot_know(old):
     old.init(log_size=SIZE, data_size=SIZE)
     old.add_setting("replication", 'mirrors = "off"')
     old.start()
@@ -352,3 +357,11 @@ def test_a_shard_that_was_added_after_its_promotion_does_not_bar_the_old_image(o
     wait_until(lambda: old.tidemark("promote", site="east", image="before-rejoin", yes=True),
                "a promotion", 30)
     assert_holds(old, "east", 1)
+
+
+    old.processes["east-0"].kill()
+    old.processes["east-0"].wait()
+    shutil.rmtree(tomllib.loads(old.config.read_text())["nodes"]["east-0"]["data_dir"])
+    upgrade(old, *NODES)
+    wait_until(lambda: "tidemark restore" in str(old.status("east")["problems"]), "the loss")
+    assert "whose age is not known" in old.tidemark("restore", site="east", check=False).stdout

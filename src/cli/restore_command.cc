@@ -13,8 +13,10 @@ namespace {
 
 std::string describe_image(const restore::ShardPlan& shard, Nanos now) {
   if (shard.point.cut().number() == 0) return "the image that was promoted";
-  return fmt::format("cut {}, of about {} ago", shard.point.cut().number(),
-                     config::format_duration(std::max(now - shard.point.unix_ms() * 1ms, 0ns)));
+  const auto age = config::format_duration(std::max(now - shard.point.unix_ms() * 1ms, 0ns));
+  // A copy that cannot date its cut gives it the latest time that it can have.
+  return fmt::format("cut {}, {}", shard.point.cut().number(),
+                     shard.last_lag ? "of about " + age + " ago" : "whose age is not known");
 }
 
 void describe(const restore::ShardPlan& shard, Nanos now) {

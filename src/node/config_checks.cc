@@ -7,6 +7,7 @@
 #include "base/birth.h"
 #include "base/rules.h"
 #include "config/quantity.h"
+#include "history/protocol.h"
 #include "node/found_data.h"
 #include "node/shard_disk.h"
 #include "node/state.pb.h"
@@ -73,7 +74,11 @@ Status check_volumes(const config::Shard& shard, const config::Config& next,
   });
   for (const config::Volume& volume : shard.volumes) {
     const config::Volume* kept = find_volume(next, shard.name, volume.name);
-    if (kept == nullptr && status.fitness().clients().contains(volume.name)) {
+    auto is_its_client = [&](const auto& entry) {
+      const std::string name = history::volume_of_export(entry.first);
+      return name.substr(0, name.find('@')) == volume.name;
+    };
+    if (kept == nullptr && std::ranges::any_of(status.fitness().clients(), is_its_client)) {
       return fail("a client still has volume {} open", volume.name);
     }
     if (kept == nullptr || !next.has_copy_on(shard.name, next.nodes.at(node))) continue;

@@ -172,6 +172,15 @@ bool lacks_configured_volumes(const Copy& copy) {
   });
 }
 
+bool drop_removed_volumes(Copy& copy) {
+  auto is_removed = [&](const Volume& volume) {
+    return configured_as(copy.shard, volume.name()) == nullptr;
+  };
+  if (std::ranges::none_of(copy.layout().volumes(), is_removed)) return false;
+  *copy.disk.state().mutable_layout() = without_removed(copy.layout(), copy);
+  return true;
+}
+
 std::string new_life(const Copy& copy) {
   return fmt::format("{}.{:08x}", copy.epoch(), copy.env.loop.random() >> 32U);
 }
@@ -180,9 +189,17 @@ std::string new_life(const Copy& copy) {
 bool follow_configured_volumes(Copy& copy) {
   proto::ShardState& state = copy.disk.state();
   Layout next = without_removed(copy.layout(), copy);
+  // A promotion may have lost a volume that never crossed, whose clients still ask for that name.
+  const wire::Epoch& epoch = state.record().epoch();
+  auto has_life = [](const Volume& volume) { return !volume.life().empty(); };
+  const bool follows_a_loss =
+      epoch.number() > 1 && (!epoch.is_planned() || std::ranges::any_of(next.volumes(), has_life));
   for (const config::Volume& configured : copy.shard.volumes) {
     Volume& volume = entry_of(next, configured.name);
     const std::uint64_t size = ship::size_of(volume);
+    if (follows_a_loss && (size == 0 || !state.has_layout())) {
+      volume.set_life(std::to_string(epoch.number()));
+    }
     if (size >= configured.size) continue;
     if (size == 0) {
       state.mutable_copied()->erase(configured.name);
@@ -192,7 +209,7 @@ bool follow_configured_volumes(Copy& copy) {
         state.mutable_unzeroed()->insert({configured.name, 0});
       }
       // It had clients before the promotion, who must not take this file for their volume.
-      volume.set_is_withheld(wire::withholds(state.record().epoch(), configured.name) &&
+      volume.set_is_withheld(wire::withholds(epoch, configured.name) &&
                              rule_holds("withhold-stale-volumes"));
       if (volume.is_withheld()) state.add_unattached(configured.name);
       if (volume.is_withheld()) volume.set_life(new_life(copy));

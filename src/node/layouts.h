@@ -28,8 +28,9 @@ bool lacks_configured_volumes(const Copy& copy);
 // For a volume that may lose answered writes.
 std::string new_life(const Copy& copy);
 
-// True if it changed the state.
+// Each gives true if it changed the state.
 bool follow_configured_volumes(Copy& copy);
+bool drop_removed_volumes(Copy& copy);
 // For an epoch that begins where the last one's source was at `source_lsn`.
 void take_volumes_at(Copy& copy, Lsn source_lsn);
 

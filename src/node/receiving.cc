@@ -49,6 +49,10 @@ Status Receiving::follow() {
     copy_.change_role(copy_.why_not_serving());
     return {};
   }
+  if (drop_removed_volumes(copy_)) {  // A stand-in sends no layout that would.
+    copy_.change_role(copy_.why_not_serving());
+    return {};
+  }
   TRY(start());
   replica_->inbox().on_record(copy_.record);
   enquiry_timer_->set(kEnquiryInterval);

@@ -58,17 +58,20 @@ Result<Options> note_births(env::Env env, Options options, pb::Superblock& super
     const std::uint64_t born = is_listed ? known_birth(birth.born()) : birth.born();
     const bool is_reborn =
         (born != 0 && spec.born > born) || (birth.has_left() && spec.born > birth.born());
-    if (is_reborn && spec.path.empty() && rule_holds("set-a-removed-volume-aside")) {
+    const bool gets_new_file =
+        is_reborn && spec.path.empty() && rule_holds("set-a-removed-volume-aside");
+    if (gets_new_file) {
       TRY(set_aside(env, options.folder, spec.name));
       birth.set_reborn_as(spec.born);
-      birth.clear_least_size();
-      if (const auto old = std::ranges::find(listed, spec.name, &pb::Volume::name);
-          old != listed.end()) {
-        if (is_unfinished(id) && old->size() > spec.size) birth.set_least_size(old->size());
-        listed.erase(old);
-      }
     } else if (is_reborn) {
       birth.clear_reborn_as();
+    }
+    if (is_reborn) birth.clear_least_size();
+    const auto old = std::ranges::find(listed, spec.name, &pb::Volume::name);
+    const bool is_smaller = old != listed.end() && old->size() > spec.size;
+    if (is_reborn && old != listed.end() && (gets_new_file || is_smaller)) {
+      if (is_unfinished(id) && is_smaller) birth.set_least_size(old->size());
+      listed.erase(old);
     }
     birth.set_born(std::max(birth.born(), spec.born));
     birth.clear_has_left();

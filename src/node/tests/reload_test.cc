@@ -360,6 +360,22 @@ TEST_P(Reload, RemovingAVolumeNeedsConsentAndKeepsItsFile) {
   EXPECT_EQ(group.failed_writes, 0);
 }
 
+TEST_P(Reload, BothCopiesFollowTheRemovalOfAVolumeWhoseHostIsStoodInFor) {
+  for (const char* volume : {"s1.log", "s1.data"}) group.leave_alone(volume);
+  group.stop("east-1");
+  group.world.run_for(3s);
+  volumes("s1").pop_back();
+  ASSERT_OK(reload(true));
+  group.world.run_for(10s);
+  for (const std::string& node : group.file.nodes_of("west")) {
+    const admin::proto::NodeStatus status = group.host(node).node().status({});
+    for (const auto& copy : status.shards()) {
+      const auto committed = status.record().committed().number();
+      EXPECT_GT(copy.next_cut() + 20, committed) << copy.name() << " on " << node;
+    }
+  }
+}
+
 TEST_P(Reload, ABadFileChangesNothing) {
   const config::Config good = group.file;
   auto refusal = [&] {

@@ -22,6 +22,24 @@ TEST_F(Rebirth, AFileFromBeforeTheFirstConfigIsKeptByItButNotByALaterBirth) {
   }
 }
 
+TEST_F(Rebirth, ASmallerAdoptedFileTakesTheNameOfAVolumeThatIsStillListed) {
+  restart();
+  write(kData, 0, pattern(1, 100));
+  sync();
+  VolumeSpec again = options.volumes.back();
+  options.volumes.pop_back();
+  restart();
+  drain();
+  again = {again.name, again.size / 2, "/adopted", std::uint64_t{1} << 32U | 3U};
+  ASSERT_TRUE(disk.open(again.path, env::OpenMode::kCreate) && disk.sync_folder("/"));
+  options.volumes.push_back(again);
+  restart();
+  const Bytes mail = pattern(2, 100);
+  write(kData, 0, mail);
+  drain();
+  EXPECT_EQ(read({kData, 0, mail.size()}), mail);
+}
+
 TEST_F(Rebirth, AFileThatTheFirstReleaseRemovedIsNotAdopted) {
   const Bytes mail = pattern(1, 100);
   restart();
