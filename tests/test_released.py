@@ -220,8 +220,10 @@ def test_a_site_that_began_its_rejoin_before_the_upgrade_sets_its_writes_aside(o
 
     upgrade(old, *NODES[3:])
     old.wait_until_replicated("east")
-    saved = [path.read_bytes() for path in old.scratch.rglob("salvage/*/db000.log.changes")]
-    assert saved == [content("db000.log", 2)]
+    # Each block is set aside just before it is overwritten, which comes after the commit.
+    wait_until(lambda: [content("db000.log", 2)] == [
+        path.read_bytes() for path in old.scratch.rglob("salvage/*/db000.log.changes")],
+        "the old writes to be set aside")
 
 
 def test_standby_gains_checksums_in_the_background(old):
@@ -307,9 +309,6 @@ def test_a_shard_is_not_added_over_the_folder_of_one_that_it_removed(old):
 
 def promote_without_the_last_host(old):
     """Its database has round 1 in the west, and round 2 on its own disk."""
-
-
-def test_restore_does_not_call_a_cut_recent_whose_age_it_cannot_know(old):
     old.init(log_size=SIZE, data_size=SIZE)
     old.add_setting("replication", 'mirrors = "off"')
     old.start()
@@ -359,6 +358,12 @@ def test_a_shard_that_was_added_after_its_promotion_does_not_bar_the_old_image(o
     assert_holds(old, "east", 1)
 
 
+def test_restore_does_not_call_a_cut_recent_whose_age_it_cannot_know(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.add_setting("replication", 'mirrors = "off"')
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
     old.processes["east-0"].kill()
     old.processes["east-0"].wait()
     shutil.rmtree(tomllib.loads(old.config.read_text())["nodes"]["east-0"]["data_dir"])

@@ -178,6 +178,36 @@ def test_a_new_volume_of_a_parted_database_costs_no_database_its_last_cut(lab: L
     assert [lab.connect("west", name).pread(3, 0) for name in names] == [b"old", b"old", bytes(3)]
 
 
+def test_a_kept_cut_gives_a_volume_nothing_of_a_removed_one_of_its_name(lab: Lab) -> None:
+    lab.up(hosts=3, databases=3, split=True, volume_size="16MiB", set="replication.mirrors=off")
+    first = lab.config.read_text()
+    added = '\n[[shards.mbx001.volumes]]\nname = "db000.more"\nsize = "2MiB"\n'
+
+    def reload(text: str) -> None:
+        lab.config.write_text(text)
+        lab.tidemark("reload", site="east", yes=True)
+
+    def write(data: bytes) -> None:
+        client = lab.connect("east", "db000.more")
+        client.pwrite(data, 0)
+        client.shutdown()
+        lab.wait_until_replicated()
+    reload(first + added)
+    lab.wait_for_status("west", unprotected_volumes=[])
+    write(b"old")
+    lab.kill("east-0")
+    await_newest_image(lab)
+    lab.tidemark("detach", "mbx000", site="east", yes=True)
+    write(b"new")
+    reload(first)
+    reload(first + added)
+    lab.wait_until_replicated()
+    lab.kill("east")
+    lab.promote()
+    lab.tidemark("attach", site="west", yes=True)
+    assert lab.connect("west", "db000.more").pread(3, 0) == bytes(3)
+
+
 @pytest.mark.parametrize("volume", ["db001.data", "db000.log"])
 def test_a_damaged_owner_does_not_mark_the_sound_copy_of_a_parted_shard(lab: Lab,
                                                                         volume: str) -> None:

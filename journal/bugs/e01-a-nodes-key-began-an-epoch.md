@@ -37,5 +37,8 @@ edition unless it is signed or two nodes hold it. `promote` asks the same of an 
 
 **Tests.** `Warrants.AConfigThatNoOperatorSignedIsNotTakenAndAReloadReplacesIt` and `test_promote_finishes_no_unsigned_epoch_unasked`.
 
+The tester `break2` found that a `reload` of an unchanged file then signed nothing, so a node that had been away never caught up. It does now:
+`Warrants.AReloadOfTheSameFileSignsAConfigWhoseSignatureDoesNotCount`.
+
 **Cost.** An edition is about 1 KB larger. A node that missed a reload whose signature no longer counts, because the authority was replaced,
 needs another `reload`.

@@ -12,3 +12,6 @@ that gained it goes back whole too.
 
 **What failed.** At first a volume counted as new if the store lacked it. That saved the neighbours, but not the database itself: a copy's store can have
 the volume before the leader lists it.
+
+The tester `break1` then broke the fix: a volume that was removed and added again got the removed one's old content from the layer, or, if smaller, failed the
+promotion of its shard. A kept cut now takes on no volume whose name had an earlier one. `test_a_kept_cut_gives_a_volume_nothing_of_a_removed_one_of_its_name` shows it.

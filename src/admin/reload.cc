@@ -196,7 +196,9 @@ class Reload {
 
   bool is_present() const {
     return accepted_.edition && !group::is_later(*latest(), *accepted_.edition) &&
-           is_genuine(*accepted_.edition) && accepted_.edition->version().epoch() == epoch_ &&
+           (group::is_first_of(file_, *accepted_.edition) ||
+            group::check_warrant(desk_.env().network, *accepted_.edition)) &&
+           accepted_.edition->version().epoch() == epoch_ &&
            accepted_.edition->text() == file_.text && changes_.empty() && removals_.empty();
   }
 

@@ -1,5 +1,6 @@
 #include "standby/replica.h"
 
+#include "base/birth.h"
 #include "base/rules.h"
 #include "ship/layout.h"
 #include "wire/record.h"
@@ -48,11 +49,16 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
   auto on_cuts = [self] {
     if (self->leads_) self->events_.on_offer();
   };
+  // Or an earlier one of its name, since a kept cut knows a volume only by that.
   auto has_volume = [self](const ship::proto::HeldCut& cut, VolumeId id) {
     if (!self->terms_.layout) return true;
-    const auto then = ship::layout_at(*self->terms_.layout, Lsn{cut.source_position().lsn()});
-    return std::ranges::any_of(then.volumes(),
-                               [id](const auto& volume) { return volume_id(volume.name()) == id; });
+    const ship::proto::Layout& now = *self->terms_.layout;
+    const auto then = ship::layout_at(now, Lsn{cut.source_position().lsn()});
+    return std::ranges::any_of(now.volumes(), [&](const ship::proto::Volume& volume) {
+      const bool had_a_namesake = volume.born() > known_birth(0);
+      return volume_id(volume.name()) == id &&
+             (had_a_namesake || ship::find_volume(then, volume.name()) != nullptr);
+    });
   };
   auto inbox = ship::Inbox::open(env, store, std::move(stored),
                                  {std::move(self->events_.store), on_change, on_cuts, has_volume});

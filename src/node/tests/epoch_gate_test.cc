@@ -123,6 +123,20 @@ TEST_F(Warrants, AConfigThatNoOperatorSignedIsNotTakenAndAReloadReplacesIt) {
   expect_nothing_changes();
 }
 
+TEST_F(Warrants, AReloadOfTheSameFileSignsAConfigWhoseSignatureDoesNotCount) {
+  const group::Keeper& keeper = group.host("west-0").keeper();
+  const group::Edition bare =
+      group::make_edition(*keeper.seat().read(keeper.edition().text()), 1, 2, {keeper.edition()});
+  group.world.etcd("east").put(group::kKey, bare.SerializeAsString());
+  for (const char* node : {"east-0", "east-1", "west-0"}) group.host(node).keeper().offer(bare);
+  group.stop("west-1");
+  group.world.run_for(3s);
+  ASSERT_OK(group.reload());
+  group.start("west-1");
+  group.world.run_for(5s);
+  EXPECT_EQ(group.host("west-1").keeper().edition().version().serial(), 3);
+}
+
 TEST_F(Warrants, OneNodePassesASignedEpochOn) {
   group.world.machine("west-1").kill();
   group.world.run_for(5s);
