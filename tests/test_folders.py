@@ -53,6 +53,92 @@ def test_a_trials_folder_is_refused_though_all_its_names_fit(make_lab):
     lab.wait_until_replicated()
 
 
+def strip_stamps(folder: Path) -> None:
+    """As 0.1.0 left it."""
+    for name in "owner", "shards/.owner", "config":
+        (folder / name).unlink(missing_ok=True)
+
+
+def assert_replicates(lab: Lab) -> None:
+    for index in range(3):
+        lab.connect("east", f"db00{index}.log").pwrite(b"mail", 0)
+    lab.wait_until_replicated()
+
+
+@pytest.mark.parametrize("node, is_promoted, is_link_down, reason", [
+    ("west-0", True, False, "of a promotion of site west"),
+    ("east-0", True, False, "of a promotion of site west"),
+    ("west-0", False, False, "may be another group's folder"),
+    ("west-0", False, True, "may be another group's folder"),
+    ("east-0", False, False, "by writes that it lacks")])
+def test_a_trials_folder_with_no_stamp_is_not_taken(make_lab, node, is_promoted, is_link_down,
+                                                    reason):
+    trial, lab = make_lab(), make_lab()
+    trial.up(hosts=3, databases=3, volume_size="4MiB")
+    assert_replicates(trial)
+    trial.wait_until_on_every_copy()
+    if is_promoted:
+        trial.promote()
+        wait_until(lambda: trial.status("east")["state"] == "fenced", "the trial's fence")
+    trial.stop(node)
+    trial.kill("all")
+    lab.up(hosts=3, databases=3, volume_size="4MiB")
+    folder = lab.dir / "data" / node
+    wait_until((lab.dir / "data/west-1/config").exists, "the group's config")
+    assert_replicates(lab)
+    lab.kill(node)
+    if is_link_down:
+        lab.link("down")
+    folder.rename(lab.scratch / "own")
+    (trial.dir / "data" / node).rename(folder)
+    strip_stamps(folder)
+    superblock = (folder / "shards/mbx000/superblock").read_bytes()
+    lab.start(node, check=False)
+    wait_until(lambda: reason in lab.log(node), reason, timeout=30)
+    lab.kill(node)
+    assert (folder / "shards/mbx000/superblock").read_bytes() == superblock
+    assert not (folder / "owner").exists()
+
+    lab.link("up")
+    shutil.rmtree(folder)
+    (lab.scratch / "own").rename(folder)
+    strip_stamps(folder)
+    lab.start(node)
+    wait_until((folder / "owner").exists, "its own folder to be stamped")
+    wait_until(lambda: lab.status("east")["serving"], "the source to serve")
+    assert_replicates(lab)
+
+
+def test_the_operator_vouches_for_a_folder_that_nobody_knows(lab):
+    lab.up(hosts=1, volume_size="4MiB")
+    wait_until((lab.dir / "data/west-1/config").exists, "the group's config")
+    lab.kill("west-0")
+    lab.link("down")
+    folder = lab.dir / "data/west-0"
+    strip_stamps(folder)
+    (folder / "trust-this-folder").touch()
+    lab.start("west-0")
+    wait_until(lambda: not (folder / "trust-this-folder").exists(), "its word to be taken")
+    assert (folder / "owner").exists()
+
+
+def test_a_damaged_stamp_is_written_anew(lab):
+    lab.up(hosts=1, standby_nodes=1, volume_size="4MiB")
+    lab.wait_until_replicated()
+    for node, name in ("east-0", "shards/.owner"), ("west-0", "shards/.owner"), ("east-0", "owner"):
+        path = lab.dir / "data" / node / name
+        sound = path.read_bytes()
+        first_form = sound[:sound.rindex(b"sum ")]
+        digit = b"1" if first_form.endswith(b"0\n") else b"0"
+        for content in (bytes(len(sound)), sound.replace(b"-0", b"-1"), sound[:9], first_form,
+                        first_form[:-2] + digit + b"\n"):
+            lab.kill(node)
+            path.write_bytes(content)
+            lab.start(node)
+            wait_until(lambda: path.read_bytes() == sound, "a sound stamp")
+    lab.wait_until_replicated()
+
+
 def test_another_nodes_folder_is_refused(lab):
     lab.up(hosts=1, volume_size="16MiB")
     lab.kill("west")

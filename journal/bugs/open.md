@@ -11,7 +11,6 @@ are pytest's. The R4 rows come from the redesign's own notes.
 | W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves. `status` calls it unconfirmed, and its writes can be salvaged. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
 | W29 | An unmirrored source disk [from the last 5 ms](w29-disk-from-the-last-moment.md) passes as current. | `ASourceDiskFromTheLastMomentDoesNotPassAsCurrent` |
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
-| W5 | A standby node that starts on [a promoted 0.1.0 trial's folder](w05-foreign-folder.md) serves it, and fences the real source. | `test_a_trials_folder_with_no_stamp_is_not_served` |
 | W38 | [An old folder's journal](t-old-folder-mends-adopted-volume.md) can be replayed into an adopted volume. | **None**: read, not run |
 | R4b | A node [unseals while cut off](r04b-seal-broken-unseen.md) from its peers and the leader, and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |

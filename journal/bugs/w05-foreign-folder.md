@@ -14,7 +14,19 @@ fenced the source with only a trial's `shards` folder, so that has a stamp as we
 **Not chosen.** A random id from `init`: groups of 0.1.0 have none, and an empty disk would have to trust
 whoever told it first.
 
-**Cost.** After the authority is replaced, both files must be deleted on each node. A folder of 0.1.0 has no stamp,
-so it is taken at its first start, whoever made it. If that was a promoted trial, the node serves the trial's data,
-though the other nodes no longer follow it: see `test_a_trials_folder_with_no_stamp_is_not_served`. Not caught: a trial with the same authority and names, and a
-single shard's folder that is copied into a stamped one.
+**A folder with no stamp.** 0.1.0 left none, so the first fix took such a folder from anybody. A promoted trial's was served.
+Now `node::Provenance` holds the start back until the folder's epoch, the term of its committed cut or one of its runs is known to
+etcd or another node. The last two are random ids. A source that serves also says whether it wrote a standby's image. The table is in
+`provenance.h`. `test_a_trials_folder_with_no_stamp_is_not_taken` tries five kinds of folder, and the node's own after each.
+
+**A damaged stamp** was called another node's, with the advice to use an empty folder. A stamp now ends in a checksum, and one
+without it is judged by its shape. A damaged one counts as none. `test_a_damaged_stamp_is_written_anew`.
+
+**Not chosen.** Refusing every folder with no stamp once the group holds a config: a node that was away for the upgrade has one.
+
+**Cost.** After the authority is replaced, both files must be deleted on each node. A start with no stamp takes up to 3 s longer if nobody
+vouches. A source's or a promoted site's folder then waits for etcd or a peer, and an old copy of 0.1.0 may need the operator's word.
+The stamp gained a line, which the build before ignores, and the service `notes` a field.
+
+**Not caught.** A trial with the same authority and names; a single shard's folder that is copied into a stamped one; and, during the
+upgrade itself, a trial's standby folder that is behind the group while no upgraded source answers. That one is an old copy to its site.

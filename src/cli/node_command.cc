@@ -12,6 +12,7 @@
 #include "map/desk.h"
 #include "nbd/server.h"
 #include "node/export_names.h"
+#include "node/provenance.h"
 #include "os/folder_lock.h"
 #include "os/held_disk.h"
 #include "setup/devices.h"
@@ -59,6 +60,30 @@ std::uint64_t bytes_to_set_aside(const node::Node& node) {
   return bytes;
 }
 
+// Waits until shards with no sound stamp are known to be the group's.
+Status claim_folder(Session& session, const group::Seat& seat, const setup::Stamps& stamps) {
+  using setup::Stamp;
+  const env::Env world = session.env();
+  const config::Node& self = seat.self();
+  if (stamps.of_shards != Stamp::kOwn && seat.config.replicate) {
+    // An operator deletes both when the authority is replaced.
+    const bool had_stamp =
+        stamps.of_shards == Stamp::kDamaged ||
+        (stamps.of_folder == Stamp::kMissing && group::load_edition(world.disk, self.data_dir));
+    std::optional<node::Provenance> provenance;
+    session.await<bool>([&](auto done) {
+      provenance.emplace(world, seat.config, self, had_stamp, [done] { done(true); });
+    });
+  }
+  if (stamps.of_folder == Stamp::kDamaged || stamps.of_shards == Stamp::kDamaged) {
+    world.log.warn("a stamp of {} was damaged, and is written anew", self.data_dir);
+  }
+  const Status stamped = setup::stamp(seat.config, self);
+  // A full disk must not keep a standby from starting.
+  if (!stamped) return stamped.error().code == ENOSPC ? Status{} : stamped;
+  return world.disk.remove(self.data_dir + "/" + node::kTrustedFolder);
+}
+
 Status run_node(const NodeOptions& options) {
   // Batches and large requests come and go many times a second; mapping each anew costs more.
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
@@ -71,7 +96,8 @@ Status run_node(const NodeOptions& options) {
   const config::Node self = seat->self();
   const auto lock = os::lock_folder(self.data_dir);
   TRY(lock);
-  TRY(setup::check_stamp(seat->config, self));
+  const auto stamps = setup::check_stamp(seat->config, self);
+  TRY(stamps);
   TRY(check_no_twin(*seat));
   TRY(os::close_to_others(*lock, self.data_dir));
   const auto opened = Session::open(seat->config, self.site, self.name);
@@ -82,9 +108,7 @@ Status run_node(const NodeOptions& options) {
   os::HeldDisk disk(runtime.disk(), *lock, self.data_dir);
   const env::Env world{runtime.clock(),   runtime.loop(),     disk,
                        runtime.network(), session.env().etcd, log};
-  // A full disk must not keep a standby from starting.
-  const Status stamped = setup::stamp(seat->config, self);
-  if (!stamped && stamped.error().code != ENOSPC) return stamped;
+  TRY(claim_folder(session, *seat, *stamps));
   TRY(env::sync_if_copied(disk, self.data_dir));
 
   Status outcome;

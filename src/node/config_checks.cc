@@ -10,9 +10,7 @@
 #include "history/protocol.h"
 #include "node/found_data.h"
 #include "node/shard_disk.h"
-#include "node/state.pb.h"
-#include "store/superblock.h"
-#include "wire/pack.h"
+#include "node/stored_shards.h"
 #include "wire/record.h"
 
 namespace tidemark::node {
@@ -28,28 +26,20 @@ struct LastOpened {
   std::set<VolumeId> ever_had;
 };
 
-// A store that cannot be read says so when it is opened.
 std::map<std::string, LastOpened> read_stores(env::Disk& disk, const config::Node& self) {
   std::map<std::string, LastOpened> stores;
-  const auto names = disk.list(self.data_dir + "/shards");
-  for (const std::string& name : names.value_or(std::vector<std::string>{})) {
-    const std::string path = ShardDisk::folder_of(self, name) + "/superblock";
-    const auto file = disk.open(path, env::OpenMode::kExisting);
-    if (!file) continue;
-    const auto superblock = store::SuperblockFile(*file, path).peek();
-    if (!superblock) continue;
-    const auto state = wire::unpack<proto::ShardState>(superblock->state());
-    if (!state || !state->has_record()) continue;  // It has never had a role.
-    stores[name].epoch = state->record().epoch().number();
-    stores[name].source_site = state->record().epoch().source_site();
-    for (const auto& volume : superblock->volumes()) {
+  for (const auto& [name, shard] : read_stored_shards(disk, self)) {
+    const auto& [superblock, state] = shard;
+    stores[name].epoch = state.record().epoch().number();
+    stores[name].source_site = state.record().epoch().source_site();
+    for (const auto& volume : superblock.volumes()) {
       stores[name].volumes[volume.name()] = volume.size();
       const std::uint32_t id = std::to_underlying(volume_id(volume.name()));
-      if (std::ranges::count(state->layout().removed(), id) > 0) {
+      if (std::ranges::count(state.layout().removed(), id) > 0) {
         stores[name].removed.insert(volume.name());
       }
     }
-    for (const auto& [id, birth] : superblock->births()) stores[name].ever_had.insert(VolumeId{id});
+    for (const auto& [id, birth] : superblock.births()) stores[name].ever_had.insert(VolumeId{id});
   }
   return stores;
 }

@@ -101,7 +101,7 @@ mirror::proto::Testimony Node::testify(const mirror::proto::ToNotebook& question
   mirror::proto::Testimony testimony;
   *testimony.mutable_epoch() = record().epoch();
   if (const auto shard = shards_.find(question.shard()); shard != shards_.end()) {
-    shard->second->testify(question.epoch(), testimony);
+    shard->second->testify(question, testimony);
   } else {  // Its disk may hold a copy that its config has yet to name.
     testimony.set_is_incomplete(wire::role_of(record(), self_.site) != wire::Role::kSource);
   }

@@ -362,7 +362,12 @@ mend::Standing Shard::standing_for_mending() const {
   return standing;
 }
 
-void Shard::testify(std::uint64_t asked_epoch, mirror::proto::Testimony& testimony) const {
+void Shard::testify(const mirror::proto::ToNotebook& question,
+                    mirror::proto::Testimony& testimony) const {
+  const std::uint64_t asked_epoch = question.epoch();
+  if (question.has_sample() && is_serving() && epoch() == asked_epoch) {
+    testimony.set_holds_sample(disk.store().has_in_history(ship::from_wire(question.sample())));
+  }
   const bool receives = site() == wire::Role::kStandby && epoch() == asked_epoch;
   const standby::Replica* replica =
       as<Receiving>() != nullptr ? &as<Receiving>()->replica() : nullptr;

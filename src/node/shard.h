@@ -57,7 +57,8 @@ class Shard final : private Copy {
   std::uint64_t drill_cut() const { return disk.is_open() ? disk.history().drill_cut() : 0; }
   std::optional<site::proto::Offer> offer() const;
   // Adds how far it has received in that epoch, or that it cannot tell yet.
-  void testify(std::uint64_t asked_epoch, mirror::proto::Testimony& testimony) const;
+  void testify(const mirror::proto::ToNotebook& question,
+               mirror::proto::Testimony& testimony) const;
   // None if this copy has no part in the epoch.
   std::optional<admin::proto::ShardStatus> status(const wire::SiteRecord& known) const;
 

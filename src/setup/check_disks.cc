@@ -150,7 +150,7 @@ void check_disks(const config::Config& config, const config::Node& node, Report&
     report.add(kFailure, "file modes", "any user can change {}: give it mode 700", node.data_dir);
   }
   while (!fs::exists(folder, error)) folder = folder.parent_path();  // The node makes the rest.
-  if (const Status own = check_stamp(config, node); !own) {
+  if (const auto own = check_stamp(config, node); !own) {
     report.add(kFailure, "data folder", "{}", own.error().message);
   }
   if (const Status apart = check_own_files(config, node.name); !apart) {

@@ -7,8 +7,14 @@
 
 namespace tidemark::setup {
 
-// Refuses another's folder. One with no stamp passes. Both calls block.
-Status check_stamp(const config::Config& config, const config::Node& node);
+enum class Stamp { kOwn, kMissing, kDamaged };
+struct Stamps {
+  Stamp of_folder = Stamp::kMissing;
+  Stamp of_shards = Stamp::kMissing;  // They may be on a disk of their own.
+};
+
+// Refuses another's folder. A stamp that is missing or damaged says nothing. Both calls block.
+Result<Stamps> check_stamp(const config::Config& config, const config::Node& node);
 // Durably makes the folder this node's.
 Status stamp(const config::Config& config, const config::Node& node);
 

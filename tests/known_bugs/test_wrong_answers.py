@@ -3,7 +3,6 @@
 import os
 import struct
 import time
-from collections.abc import Callable
 
 import nbd
 
@@ -36,26 +35,6 @@ def test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard(lab: Lab) 
     lab.wipe("west-0", "west-1")
     age, lag = time.monotonic() - written, lab.status("east")["lag_seconds"]
     assert lag is None or lag >= age
-
-
-@shows("W5: a standby node serves a promoted trial's folder that has no stamp, as one of 0.1.0.")
-def test_a_trials_folder_with_no_stamp_is_not_served(make_lab: Callable[[], Lab]) -> None:
-    trial, lab = make_lab(), make_lab()
-    trial.up(volume_size="4MiB")
-    write_and_replicate(trial, OLD)
-    trial.wait_until_on_every_copy()
-    trial.promote()
-    trial.kill("all")
-    lab.up(volume_size="4MiB")
-    lab.kill("west-0")
-    folder = lab.dir / "data/west-0"
-    folder.rename(lab.scratch / "own")
-    (trial.dir / "data/west-0").rename(folder)
-    for stamp in "owner", "shards/.owner", "config":
-        (folder / stamp).unlink()
-    lab.start("west-0", check=False)
-    time.sleep(10)
-    assert read(lab, "west", "db000.data") != OLD
 
 
 @shows("W20: a proxy can deliver the write of a dead client after its successor has read.")

@@ -1,0 +1,195 @@
+#include "node/provenance.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/join.h"
+#include "mirror/etcd_note.h"
+#include "mirror/notebook.h"
+#include "site/stored_record.h"
+#include "wire/warrant.h"
+
+namespace tidemark::node {
+namespace {
+
+constexpr Nanos kPatience = 1s;
+constexpr Nanos kRetryDelay = 500ms;
+
+bool is_same_promotion(wire::Epoch a, wire::Epoch b) {
+  a.clear_heirs();
+  b.clear_heirs();
+  return a.number() > 1 && wire::has_same_terms(a, b);
+}
+
+auto rank(const wire::Epoch& epoch) { return std::pair(epoch.number(), epoch.ballot()); }
+
+}  // namespace
+
+Provenance::Provenance(env::Env env, const config::Config& config, const config::Node& self,
+                       bool had_stamp, Callback<> done)
+    : env_(env),
+      config_(config),
+      self_(self),
+      had_stamp_(had_stamp),
+      done_(std::move(done)),
+      shards_(read_stored_shards(env.disk, self)),
+      ask_timer_(env.loop.timer([this] { ask(); })),
+      end_timer_(env.loop.timer([this] { conclude(); })) {
+  for (const auto& [name, shard] : shards_) wire::raise(record_, shard.state.record());
+  ask();
+}
+
+void Provenance::ask() {
+  findings_ = {};
+  const auto files = env_.disk.list(self_.data_dir).value_or(std::vector<std::string>{});
+  if (shards_.empty() || std::ranges::count(files, kTrustedFolder) > 0 ||
+      wire::check_warrant(env_.network, record_.epoch())) {
+    return vouch();
+  }
+
+  std::vector<std::pair<std::string, std::string>> questions;  // Of a node, about a shard.
+  const std::string& source = record_.epoch().source_site();
+  for (const auto& [name, shard] : config_.shards) {
+    if (!shards_.contains(name) || !shard.home.contains(source)) continue;
+    const std::string& owner = wire::owner_of(record_.epoch(), name, shard.home.at(source));
+    std::vector<std::string> nodes = mirror::peers_of(owner, config_.nodes_of(source));
+    std::ranges::copy(config_.copies_of(shard, config_.other_site(source)),
+                      std::back_inserter(nodes));
+    nodes.push_back(owner);
+    for (const std::string& node : nodes) {
+      if (node != self_.name && config_.nodes.contains(node)) questions.emplace_back(node, name);
+    }
+  }
+  std::vector<std::string> others;
+  std::ranges::remove_copy(std::views::keys(config_.nodes), std::back_inserter(others), self_.name);
+
+  auto one_done = join(questions.size() + 3, [this](const Status&) { end_timer_->set(0ns); });
+  end_timer_->set(3 * kPatience);
+  for (const auto& [node, shard] : questions) ask_notebook(node, shard, one_done);
+  ask_etcd(one_done);
+  survey_.emplace(env_, others, wire::SiteRecord{});
+  survey_->ask({}, kPatience, [this, one_done](const admin::Answers& answers) {
+    for (const auto& [node, status] : answers.nodes) {
+      weigh_record(node, status.record(), config_.nodes.at(node).site == self_.site);
+    }
+    one_done();
+  });
+  lines_.ask(others, {}, {kPatience}, round_.guard([this, one_done](const group::Replies& replies) {
+    findings_.is_group_upgraded = group::latest_in(replies) != nullptr;
+    one_done();
+  }));
+}
+
+void Provenance::ask_etcd(Callback<> done) {
+  auto one_done =
+      join(shards_.size() + 1, [done = std::move(done)](const Status&) mutable { done(); });
+  site::read_record(env_.etcd, round_.guard([this, one_done](const auto& stored) {
+    findings_.has_answer |= stored.has_value();
+    if (stored && stored->exists()) weigh_record("etcd", stored->record, true);
+    one_done();
+  }));
+  for (const std::string& shard : std::views::keys(shards_)) {
+    const std::string key = mirror::note_key_of(shard);
+    env_.etcd.get(key, round_.guard([=, this](const Result<env::Entry>& entry) {
+      const auto note =
+          entry ? wire::unpack<mirror::proto::StoredNote>(entry->value) : std::nullopt;
+      if (note) weigh_note("etcd", shard, note->epoch(), note->position());
+      one_done();
+    }));
+  }
+}
+
+void Provenance::ask_notebook(const std::string& node, const std::string& shard, Callback<> done) {
+  const proto::ShardState& state = shards_.at(shard).state;
+  mirror::proto::ToNotebook question;
+  question.set_version(mirror::kNotebookVersion);
+  question.set_shard(shard);
+  question.set_epoch(state.record().epoch().number());
+  if (state.served_epoch() == 0 && state.image().source_position().incarnation() != 0) {
+    *question.mutable_sample() = state.image().source_position();
+  }
+  auto once = join(1, [done = std::move(done)](const Status&) mutable { done(); });
+  auto on_answer = [=, this](const env::Message& message) {
+    using mirror::proto::Testimony;
+    const Testimony testimony = wire::unpack<Testimony>(message.head).value_or(Testimony{});
+    for (const auto& note : testimony.notes()) {
+      weigh_note(node, shard, note.epoch(), note.position());
+    }
+    if (testimony.holds_sample()) {
+      vouch();
+    } else if (testimony.has_holds_sample()) {
+      findings_.objection = fmt::format("{} never wrote what it holds of shard {}", node, shard);
+    }
+    once();
+  };
+  channels_.push_back(env_.network.connect(node, mirror::kNotebookService,
+                                           {.silence_limit = kPatience},
+                                           {on_answer, [once](const Error&) { once(); }}));
+  channels_.back()->send(wire::pack(question));
+}
+
+void Provenance::weigh_record(const std::string& who, const wire::SiteRecord& theirs,
+                              bool is_of_this_site) {
+  const wire::CutName& cut = record_.committed();
+  findings_.has_answer = true;
+  if (is_same_promotion(theirs.epoch(), record_.epoch()) ||
+      (cut.number() != 0 && cut.term() == theirs.committed().term())) {
+    return vouch();
+  }
+  if (rank(theirs.epoch()) > rank(record_.epoch())) {
+    findings_.is_outdated = true;
+  } else if (record_.epoch().number() > 1) {
+    findings_.objection =
+        fmt::format("it is in epoch {}, of a promotion of site {} that {} does not know",
+                    record_.epoch().number(), record_.epoch().source_site(), who);
+  } else if (is_of_this_site && theirs.committed().number() != 0 &&
+             theirs.committed().number() < cut.number()) {
+    findings_.objection =
+        fmt::format("it holds cut {} as committed, which {} does not know", cut.number(), who);
+  }
+}
+
+void Provenance::weigh_note(const std::string& who, const std::string& shard, std::uint64_t epoch,
+                            const wire::Position& position) {
+  if (position.incarnation() == 0 || position.lsn() == 0) return;
+  const auto& [superblock, state] = shards_.at(shard);
+  if (std::ranges::count(superblock.lineage().incarnations(), position.incarnation()) > 0 ||
+      position.incarnation() == state.image().source_position().incarnation()) {
+    return vouch();
+  }
+  if (epoch != 0 && epoch == state.served_epoch()) {
+    findings_.objection = fmt::format("{} knows shard {} by writes that it lacks", who, shard);
+  }
+}
+
+void Provenance::vouch() {
+  findings_.is_vouched_for = true;
+  end_timer_->set(0ns);
+}
+
+std::string Provenance::reason_to_wait() const {
+  if (findings_.is_vouched_for || findings_.is_outdated) return "";
+  if (!findings_.objection.empty()) return findings_.objection;
+  if (findings_.is_group_upgraded && !had_stamp_) return "nobody who answers knows its shards";
+  const bool is_first_standby =
+      record_.epoch().number() == 1 && record_.epoch().source_site() != self_.site;
+  return findings_.has_answer || is_first_standby ? "" : "neither etcd nor another node answers";
+}
+
+void Provenance::conclude() {
+  round_.renew();
+  survey_.reset();
+  channels_.clear();
+  const std::string reason = reason_to_wait();
+  if (reason.empty()) return std::exchange(done_, {})();
+  if (std::exchange(logged_, reason) != reason) {
+    env_.log.error(
+        "waits, as {0} has no sound stamp and may be another group's folder or an old copy: {1}. "
+        "Give {2} its own folder, or an empty one. If you are sure of this one, make the file "
+        "{0}/{3}",
+        self_.data_dir, reason, self_.name, kTrustedFolder);
+  }
+  ask_timer_->set(kRetryDelay);
+}
+
+}  // namespace tidemark::node
