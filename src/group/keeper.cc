@@ -95,7 +95,10 @@ void Keeper::run_on(Edition edition, config::Document document) {
     env_.log.info("runs on the group's config {}", edition_.version().serial());
   }
   follower_.run_on(std::move(document));
-  if (!is_first) return follower_.retire(edition_);
+  if (!is_first) {
+    if (follower_.standing().leads) consult_etcd(false);
+    return follower_.retire(edition_);
+  }
   log_whether_the_file_differs();
   if (seat_.config.replicate) timer_->set(0ns);
 }
@@ -273,7 +276,7 @@ void Keeper::on_replies(const Replies& replies) {
              "`tidemark reload` with the right one",
              unlike.front()));
   }
-  if (leads) consult_etcd(unlike.empty() && running == config_.nodes.size());
+  if (follower_.standing().leads) consult_etcd(unlike.empty() && running == config_.nodes.size());
 }
 
 // A site that does not know that it is deposed goes on accepting configs.
@@ -302,16 +305,22 @@ Status Keeper::check_hearsay(const Edition& edition) const {
       edition.version().serial(), warranted.error().message);
 }
 
-// etcd may hold one that no node has, after a reload that was interrupted.
+// The source's etcd may hold one that no node has, after a reload that was interrupted. Either may
+// hold one from its site's last time as the source, which a node with an empty disk would take.
 void Keeper::consult_etcd(bool may_found) {
   read_accepted(env_.etcd, lifetime_.guard([this, may_found](const Result<Accepted>& accepted) {
     if (!accepted) return;
+    if (accepted->edition && is_later(edition_, *accepted->edition)) {
+      return env_.etcd.compare_and_swap(kKey, accepted->revision, edition_.SerializeAsString(),
+                                        [](const auto&) {});
+    }
+    if (!is_source()) return;
     if (accepted->edition) {
       const Status believed = check_hearsay(*accepted->edition);
       return believed ? offer(*accepted->edition) : note(believed);
     }
     const auto file = seat_.read(edition_.text());
-    if (!may_found || !file || is_accepted(edition_.version()) || !is_source()) return;
+    if (!may_found || !file || is_accepted(edition_.version())) return;
     const Edition first = make_edition(*file, follower_.standing().record.epoch().number(), 1);
     env_.etcd.compare_and_swap(kKey, accepted->revision, first.SerializeAsString(),
                                lifetime_.guard([this, first](const auto& swapped) {

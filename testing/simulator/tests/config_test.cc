@@ -158,6 +158,19 @@ TEST_F(GroupConfig, ThePromotedSiteTakesNoneThatTheDeposedOneAccepted) {
   EXPECT_THAT(cluster.fresh_status("west").problems, Not(asks_for_a_reload));
 }
 
+TEST_F(GroupConfig, AnEmptyDiskDoesNotGetTheConfigOfItsSitesLastTimeAsTheSource) {
+  ASSERT_OK(cluster.switch_over("west"));
+  set_cap(100 * kMiB);
+  reload_from("west");
+  ASSERT_EQ(serial("east-0"), 2);
+  ASSERT_OK(cluster.catch_up());
+  ASSERT_OK(cluster.switch_over("east"));
+  for (const char* node : {"east-0", "east-1"}) hosts.wipe(node);
+  hosts.start_the_dead();
+  ASSERT_OK(cluster.await("a config", [&] { return serial("east-0") != 0; }));
+  EXPECT_EQ(serial("east-0"), 2);
+}
+
 TEST_F(GroupConfig, AVolumeThatIsAddedAgainHasANewBirth) {
   auto births = [&] {
     std::map<std::string, std::uint64_t> stamps;
