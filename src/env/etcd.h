@@ -35,6 +35,10 @@ class Etcd {
   // had moved. After an error the write may have happened, or may still happen.
   virtual void compare_and_swap(const std::string& key, Revision expected, Bytes value,
                                 Callback<Result<std::optional<Revision>>> done) = 0;
+  // The wall clock of the site's member of that index, rounded down to a second.
+  virtual void read_clock(std::size_t /*member*/, Callback<Result<Nanos>> done) {
+    done(fail("this etcd does not tell the time"));
+  }
 };
 
 }  // namespace tidemark::env

@@ -38,6 +38,9 @@ class Aside final : public env::Etcd {
                         Callback<Result<std::optional<env::Revision>>> done) override {
     call(&Etcd::compare_and_swap, std::move(done), key, expected, value);
   }
+  void read_clock(std::size_t member, Callback<Result<Nanos>> done) override {
+    call(&Etcd::read_clock, std::move(done), member);
+  }
 
  private:
   // `done` only passes through the other thread: the loop, or this destructor, ends its life.

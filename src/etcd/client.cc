@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "config/address.h"
 #include "etcd/gateway.h"
 #include "etcd/members.h"
 #include "os/tls_context.h"
@@ -53,6 +54,17 @@ class Client final : public env::Etcd {
     };
     members().submit(
         {swap_request(prefix_ + key, expected, value), std::move(on_reply), says_key_moved});
+  }
+
+  void read_clock(std::size_t member, Callback<Result<Nanos>> done) override {
+    members();
+    const config::Address& address = site_.etcd[member % site_.etcd.size()];
+    auto on_reply = [done = std::move(done)](const Result<std::string>& reply) mutable {
+      done(reply ? parse_date(*reply) : std::unexpected(reply.error()));
+    };
+    each_member_
+        .try_emplace(config::format_address(address), io_, std::vector{address}, credentials_)
+        .first->second.submit({date_request(prefix_), std::move(on_reply)});
   }
 
  private:
@@ -107,6 +119,7 @@ class Client final : public env::Etcd {
   config::Site site_;
   Credentials credentials_;
   std::list<Members> members_;  // The last is in use. Earlier ones may still owe answers.
+  std::map<std::string, Members> each_member_;  // By address.
   std::string prefix_;
   Options options_;
 };

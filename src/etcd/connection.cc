@@ -43,6 +43,7 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
     request_.set(http::field::host, config::format_address(member_));
     request_.set(http::field::content_type, "application/json");
     request_.prepare_payload();
+    wants_date_ = request.wants_date;
     done_ = std::move(done);
     may_have_sent_ = false;
     if (!is_shaking_hands_) tls_ && !has_failed_ ? write() : dial();
@@ -123,7 +124,10 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
     parser_->body_limit(kMaxReplyBytes);
     http::async_read(*tls_, buffer_, *parser_, then("read the reply", [this](std::size_t) {
       auto& reply = parser_->get();
-      if (reply.result() == http::status::ok) return finish(std::move(reply.body()));
+      if (reply.result() == http::status::ok) {
+        return finish(wants_date_ ? std::string(reply[http::field::date])
+                                  : std::move(reply.body()));
+      }
       finish(fail("HTTP {}: {}", reply.result_int(), describe_refusal(reply.body())));
     }));
   }
@@ -139,6 +143,7 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   http::request<http::string_body> request_;
   std::optional<http::response_parser<http::string_body>> parser_;
   Callback<Result<std::string>> done_;
+  bool wants_date_ = false;
   bool may_have_sent_ = false;
   bool is_shaking_hands_ = false;
   bool has_failed_ = false;  // The last handshake.

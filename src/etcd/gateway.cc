@@ -4,6 +4,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <ctime>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -129,6 +130,22 @@ Result<bool> parse_other_keys(const std::string& reply) {
 
 Request compaction_request(env::Revision oldest_kept) {
   return {"/v3/kv/compaction", json{{"revision", encode(oldest_kept)}}.dump()};
+}
+
+Request date_request(const std::string& key) {
+  Request request = get_request(key);
+  request.wants_date = true;
+  return request;
+}
+
+Result<Nanos> parse_date(const std::string& reply) {
+  constexpr int kLastYear = 2200 - 1900;  // Nanos hold little more.
+  std::tm parts{};
+  const char* rest = strptime(reply.c_str(), "%a, %d %b %Y %H:%M:%S GMT", &parts);
+  if (rest == nullptr || *rest != '\0' || parts.tm_year < 0 || parts.tm_year > kLastYear) {
+    return fail("etcd's date is not understood");
+  }
+  return std::chrono::seconds(timegm(&parts));
 }
 
 std::string describe_refusal(const std::string& reply) {

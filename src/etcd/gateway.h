@@ -13,6 +13,7 @@ namespace tidemark::etcd {
 struct Request {
   std::string path;
   std::string body;
+  bool wants_date = false;  // The reply's Date header stands in for its body.
 };
 
 using Entries = std::map<std::string, env::Entry>;
@@ -30,6 +31,9 @@ Request other_keys_request(const std::string& prefix);
 Result<bool> parse_other_keys(const std::string& reply);
 
 Request compaction_request(env::Revision oldest_kept);
+
+Request date_request(const std::string& key);
+Result<Nanos> parse_date(const std::string& reply);  // Since 1970.
 
 // The cause given in a reply whose HTTP status is not 200.
 std::string describe_refusal(const std::string& reply);

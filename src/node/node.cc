@@ -43,6 +43,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
   make_shards(true);  // It takes no role until it has seen the record on every disk.
   if (config.replicate) {
     voter_.emplace(env, self_.data_dir);
+    lost_time_.emplace(env, config, self_);
     auto is_of_this_site = [this](const std::string& other) -> std::optional<bool> {
       if (!config_.nodes.contains(other)) return std::nullopt;
       return config_.nodes.at(other).site == self_.site;
@@ -287,6 +288,10 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
     status.set_has_only_its_disk(membership_->has_only_its_disk());
   }
   if (source_) source_->describe(status);
+  // Otherwise the site's figure rests on a second host.
+  if (lost_time_ && lost_time_->has_any() && is_alone()) {
+    for (auto& shard : *status.mutable_shards()) lost_time_->withdraw_ages(shard);
+  }
   return status;
 }
 

@@ -12,6 +12,7 @@
 #include "mirror/notebook.h"
 #include "nbd/backend.h"
 #include "node/epoch_gate.h"
+#include "node/lost_time.h"
 #include "node/shard.h"
 #include "site/membership.h"
 
@@ -68,6 +69,7 @@ class Node : public nbd::Catalog {
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
   void take_early_requests();
   bool is_settled() const;
+  bool is_alone() const;  // No other node of its site is known to run.
   // With its status, and the fields that `more` has.
   void answer(wire::CallerId caller, std::uint64_t id, const wire::SiteRecord& known,
               const admin::proto::NodeStatus& more);
@@ -90,6 +92,7 @@ class Node : public nbd::Catalog {
   std::map<std::string, Shard*> shard_of_volume_;
   std::multimap<std::string, std::weak_ptr<nbd::Export>> opened_;  // By export.
   std::optional<mirror::Notebook> notebook_;                       // With replication.
+  std::optional<LostTime> lost_time_;                              // With replication.
   std::unique_ptr<env::Timer> stop_timer_;
   std::vector<WaitingOrder> waiting_orders_;
   // Runs while a standby waits for etcd at its start: an old disk would pass as current until then.

@@ -52,6 +52,14 @@ class Etcd::Client final : public env::Etcd {
         std::move(done));
   }
 
+  // It takes no time and draws no chance, so that a seed's run does not depend on it.
+  void read_clock(std::size_t, Callback<Result<Nanos>> done) override {
+    if (!is_reachable()) return answer_with_error(scheduler_.now(), std::move(done));
+    const Nanos time = std::chrono::floor<std::chrono::seconds>(scheduler_.now());
+    scheduler_.at(scheduler_.now(), &process_,
+                  [time, done = std::move(done)]() mutable { done(time); });
+  }
+
  private:
   static constexpr Nanos kTimeout = 2s;
 

@@ -57,11 +57,12 @@ TEST(KnownBug, ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken) {
   EXPECT_OK(cluster.oracle().verdict());
 }
 
-TEST(KnownBug, ALoneHostThatWasFrozenDoesNotUnderstateTheLag) {
+TEST(KnownBug, ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(start_and_rest(cluster));
   cluster.network().partition("east", "west");
   ASSERT_OK(save(cluster, "s0"));
+  cluster.world().etcd("west").faults().down = true;
   cluster.machine("west-0").pause();
   cluster.machine("west-0").clock().freeze(1min);
   cluster.run_for(1min);
