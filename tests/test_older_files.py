@@ -1,6 +1,7 @@
 """No file on someone's disk says what the group is."""
 
 import re
+import shutil
 
 import nbd
 import pytest
@@ -77,6 +78,22 @@ def test_a_replicated_shard_does_not_serve_with_replication_off(lab):
     lab.start("east-0")
     lab.wait_for_status("east", serving=True)
     assert lab.connect("east", "db000.log").pread(4, 0) == b"mail"
+
+
+@pytest.mark.parametrize("keeps_its_config", [False, True])
+def test_an_empty_disk_does_not_serve_with_replication_off(lab, keeps_its_config):
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
+    lab.connect("east", "db000.log").pwrite(b"mail", 0)
+    lab.wait_until_replicated()
+    uri, folder = lab.exports("east")["db000.log"], lab.dir / "data/east-0"
+    wait_until((folder / "config").exists, "the group's config")
+    lab.stop("east-0")
+    shutil.rmtree(folder / "shards") if keeps_its_config else lab.wipe("east-0")
+    lab.config.write_text(lab.config.read_text().replace("enabled = true", "enabled = false"))
+    lab.start("east-0")
+    wait_until(lambda: "has been replicated" in lab.log("east-0"), "the refusal")
+    with pytest.raises(nbd.Error):
+        nbd.NBD().connect_uri(uri)
 
 
 def test_a_volume_that_never_reached_the_standby_is_withheld(lab):

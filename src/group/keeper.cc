@@ -26,6 +26,7 @@ Keeper::Keeper(env::Env env, Seat seat, Follower& follower)
 
 Status Keeper::start() {
   if (seat_.config.replicate) listen();
+  auto begin_on = [this](Edition found) { begin(std::move(found)); };
   auto stored = load_edition(env_.disk, seat_.self().data_dir);
   if (stored && rule_holds("restart-on-the-stored-config")) {
     auto document = open_edition(*stored, seat_.read);
@@ -34,7 +35,8 @@ Status Keeper::start() {
       return fail("{} is another node's folder", seat_.self().data_dir);
     }
     if (auto missing = follower_.missing_files(document->config); !missing.empty()) {
-      ask_where_files_went(std::move(*stored), std::move(missing));
+      search_.emplace(env_, seat_, follower_, begin_on,
+                      Search::Stored{std::move(*stored), std::move(missing)});
     } else {
       run_on(std::move(*stored), std::move(*document));
     }
@@ -43,27 +45,12 @@ Status Keeper::start() {
   if (!stored && stored.error().code == 0) return std::unexpected(stored.error());
   if (!stored && stored.error().code != ENOENT) env_.log.warn("{}", stored.error().message);
   TRY(seat_.file);
-  if (stored || !seat_.config.replicate || may_start_on_its_file(env_.disk, seat_, follower_)) {
+  if (stored || may_start_on_its_file(env_.disk, seat_, follower_)) {
     begin(draft_of(*seat_.file));
   } else {
-    search_.emplace(env_, seat_, follower_, [this](Edition found) { begin(std::move(found)); });
+    search_.emplace(env_, seat_, follower_, begin_on);
   }
   return {};
-}
-
-// On the stored config, the node would make the files anew and serve those.
-void Keeper::ask_where_files_went(Edition stored, std::set<std::string> missing) {
-  auto choose = [this, stored, missing = std::move(missing)](const Edition& latest) {
-    const config::Config config = open_edition(latest, seat_.read)->config;
-    auto has_moved = [&](const config::Volume& volume) {
-      return missing.contains(volume.name) && volume.paths.contains(seat_.node);
-    };
-    auto has_a_moved_volume = [&](const auto& shard) {
-      return std::ranges::any_of(shard.second.volumes, has_moved);
-    };
-    begin(std::ranges::any_of(config.shards, has_a_moved_volume) ? latest : stored);
-  };
-  search_.emplace(env_, seat_, follower_, std::move(choose), std::move(stored));
 }
 
 void Keeper::listen() {

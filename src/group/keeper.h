@@ -27,7 +27,6 @@ class Keeper {
   const std::string& problem() const { return problem_; }
 
  private:
-  void ask_where_files_went(Edition stored, std::set<std::string> missing);
   void listen();
   void begin(Edition edition);
   void run_on(Edition edition, config::Document document);

@@ -1,5 +1,7 @@
 #include "group/search.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/join.h"
@@ -23,12 +25,13 @@ bool has_shards(env::Disk& disk, const Seat& seat) {
 }  // namespace
 
 bool may_start_on_its_file(env::Disk& disk, const Seat& seat, Follower& follower) {
+  if (!seat.config.replicate) return has_shards(disk, seat);
   const auto lacking = follower.check_disks(seat.file->config);
   return lacking && lacking->empty() && has_shards(disk, seat);
 }
 
 Search::Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done,
-               std::optional<Edition> stored)
+               std::optional<Stored> stored)
     : env_(env),
       seat_(seat),
       follower_(follower),
@@ -40,7 +43,7 @@ Search::Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edit
 
 void Search::ask() {
   findings_ = {};
-  if (stored_) findings_.here.push_back(*stored_);
+  if (stored_) findings_.here.push_back(stored_->edition);
   auto one_done = join(2, [this](const Status&) {
     auto chosen = choose();
     if (chosen) return std::exchange(done_, {})(std::move(*chosen));
@@ -53,6 +56,7 @@ void Search::ask() {
   lines_.ask(some_peers(), {}, kPatience, [this, one_done](const Replies& replies) {
     for (const auto& [node, reply] : replies) {
       if (reply.is_searching()) continue;
+      findings_.has_heard_a_node = true;
       const bool is_here = seat_.config.nodes.at(node).site == seat_.self().site;
       (is_here ? findings_.here : findings_.there).push_back(reply.edition());
     }
@@ -97,15 +101,45 @@ Result<Edition> Search::choose() {
   std::ranges::stable_sort(found, is_later);
   if (!found.empty() && is_accepted(found.front().version())) {
     TRY(check_accepted(found.front()));
-    return found.front();
+    return stored_ ? choose_for_missing_files(found.front()) : found.front();
   }
   Edition own = draft_of(*seat_.file);
+  if (!seat_.config.replicate) {
+    if (!findings_.record || !findings_.record->has_epoch()) return own;
+    return fail(
+        "its site has been replicated, so it cannot serve with replication.enabled = false: turn "
+        "that on again, and restart this node");
+  }
   const Status fits = check_draft(own);
   if (fits) return own;
   for (const Edition& draft : found) {
     if (check_draft(draft)) return draft;
   }
   return std::unexpected(fits.error());
+}
+
+// On the stored config, the node makes the files anew and serves those. So silence will not do.
+Result<Edition> Search::choose_for_missing_files(const Edition& latest) const {
+  if (gives_a_missing_file_a_path(seat_.read(latest.text())->config)) return latest;
+  const bool is_moved_by_its_file = seat_.file && gives_a_missing_file_a_path(seat_.file->config);
+  if (findings_.has_heard_a_node || (findings_.record && !is_moved_by_its_file) ||
+      !seat_.config.replicate) {
+    return stored_->edition;
+  }
+  return fail(
+      "the file of {} has gone from its data folder, and no other node says whether it was moved. "
+      "Start etcd or another node. If it is lost, make an empty file in its place and restart "
+      "this node",
+      fmt::join(stored_->missing, ", "));
+}
+
+bool Search::gives_a_missing_file_a_path(const config::Config& config) const {
+  auto has_moved = [this](const config::Volume& volume) {
+    return stored_->missing.contains(volume.name) && volume.paths.contains(seat_.node);
+  };
+  return std::ranges::any_of(config.shards, [&](const auto& shard) {
+    return std::ranges::any_of(shard.second.volumes, has_moved);
+  });
 }
 
 Status Search::check_accepted(const Edition& edition) const {

@@ -16,22 +16,30 @@ bool may_start_on_its_file(env::Disk& disk, const Seat& seat, Follower& follower
 
 class Search {
  public:
-  // The seat's file is valid, unless there is a `stored` edition, which counts as found. `done`
-  // gets an accepted edition or a draft, and may destroy this.
+  struct Stored {
+    Edition edition;                // It counts as found.
+    std::set<std::string> missing;  // Volumes whose files it wants in the data folder.
+  };
+
+  // The seat's file is valid, unless an edition is stored. `done` gets an accepted edition or a
+  // draft, and may destroy this.
   Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done,
-         std::optional<Edition> stored = {});
+         std::optional<Stored> stored = {});
 
  private:
   struct Findings {
     std::vector<Edition> here;   // From the node's own site.
     std::vector<Edition> there;  // A deposed site may hold one that the source never had.
     std::optional<wire::SiteRecord> record;  // None if etcd is silent.
+    bool has_heard_a_node = false;
   };
 
   void ask();
   void ask_etcd(Callback<> done);
   std::vector<std::string> some_peers() const;
   Result<Edition> choose();
+  Result<Edition> choose_for_missing_files(const Edition& latest) const;
+  bool gives_a_missing_file_a_path(const config::Config& config) const;
   Status check_accepted(const Edition& edition) const;
   Status check_draft(const Edition& draft) const;
 
@@ -39,7 +47,7 @@ class Search {
   const Seat& seat_;
   Follower& follower_;
   Callback<Edition> done_;
-  std::optional<Edition> stored_;
+  std::optional<Stored> stored_;
   Findings findings_;
   std::string logged_;
   Lines lines_{env_};

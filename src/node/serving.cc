@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "group/edition.h"
 #include "node/layouts.h"
 #include "wire/members.h"
 
@@ -68,7 +69,9 @@ Status Serving::start_unreplicated() {
   // Its seal would stand, so the others would commit cuts without its writes. Nor could it be
   // fenced.
   const auto backlog = copy_.env.disk.list(copy_.disk.backlog_folder(copy_.epoch()));
-  if (backlog || copy_.epoch() > 1) {
+  // Only a group that replicates has a config of its own.
+  const bool has_config = group::load_edition(copy_.env.disk, copy_.node.data_dir).has_value();
+  if (backlog || has_config || copy_.epoch() > 1) {
     return fail(
         "it has been replicated, so it cannot serve with replication.enabled = false: turn that on "
         "again, and restart this node");

@@ -278,6 +278,22 @@ TEST(FirstConfig, IsAdoptedWithNoShardChangingItsVolumes) {
   EXPECT_FALSE(has_changed);
 }
 
+TEST_F(GroupConfig, AMissingFileIsNotMadeAgainUntilSomeoneSaysThatItWasNotMoved) {
+  ASSERT_OK(cluster.catch_up());
+  cluster.machine("west-0").kill();
+  fake::Disk& disk = cluster.machine("west-0").disk();
+  const std::string path = "/data/shards/s0/volumes/s0.data";
+  ASSERT_OK(disk.rename(path, "/data/elsewhere"));
+  hosts.note_damage("west-0");
+  cluster.network().isolate("west-0");
+  cluster.world().etcd("west").faults().unreachable_from.insert("west-0");
+  hosts.start("west-0");
+  cluster.run_for(10s);
+  EXPECT_FALSE(disk.open(path, env::OpenMode::kExisting));
+  cluster.network().heal_all();
+  EXPECT_OK(cluster.await("its start", [&] { return hosts.node("west-0") != nullptr; }));
+}
+
 TEST_F(GroupConfig, ADamagedCopyIsFetchedAgain) {
   cluster.machine("east-0").kill();
   ASSERT_TRUE(cluster.machine("east-0").disk().flip_random_bit("/config"));
