@@ -164,7 +164,11 @@ void Shard::serve_promoted() {
     become<Idle>({});
     return settle_soon();
   }
-  const Status started = become<Serving>({}).start(true);
+  // Another node may take itself for the home of a shard that the epoch does not name, so etcd must
+  // decide between them. An epoch of 0.1.0 names no home, and has no warrant.
+  const wire::Epoch& terms = record.epoch();
+  const bool is_sole_owner = terms.owners().contains(shard.name) || terms.warrant().empty();
+  const Status started = become<Serving>({}).start(is_sole_owner);
   if (!started) fail_with(started.error());
 }
 

@@ -52,6 +52,21 @@ TEST_F(Owners, AnOldHomeThatMissedTheMoveDoesNotServeBesideTheNewOne) {
   EXPECT_FALSE(serves_s1("west-1"));
 }
 
+TEST_F(Owners, TwoHomesOfAShardThatThePromotionDidNotKnowDoNotBothServe) {
+  cut_power(cluster, "east");
+  cluster.run_for(2s);
+  cluster.network().partition("west-0", "west-1");
+  config::Config file = cluster.config();
+  file.shards.at("s1").home["west"] = "west-0";
+  ASSERT_OK(hosts.hand("west-0", file));
+  file.shards.erase("s1");
+  cluster.edit(std::move(file));
+  cluster.console("west").begin_promotion();
+  auto both_serve = [&] { return serves_s1("west-0") && serves_s1("west-1"); };
+  EXPECT_FALSE(cluster.world().run_until(both_serve, 30s));
+  EXPECT_TRUE(serves_s1("west-0") || serves_s1("west-1"));
+}
+
 TEST_F(Owners, AHomeThatServesStillCannotBeMoved) {
   ASSERT_OK(cluster.switch_over("west"));
   move_s1_to("west-0");
