@@ -2,6 +2,7 @@
 
 #include "site/coordinator.h"
 #include "wire/record.h"
+#include "wire/warrant.h"
 
 namespace tidemark::admin {
 namespace {
@@ -83,7 +84,21 @@ Observer::Observer(env::Env env, const config::Config& config, const std::string
   here_.has_etcd = true;
 }
 
-void Observer::ask_here(Callback<> done) { here_.ask(std::move(done)); }
+// With the link down, whoever reaches both sites is the only way for a promotion to be heard of.
+void Observer::ask_here(Callback<> done) {
+  if (!here_.survey || !there_.seen.answers) return here_.ask(std::move(done));
+  const wire::Epoch& theirs = there_.seen.answers->highest.epoch();
+  const wire::Epoch& ours = here_.survey->highest().epoch();
+  if (theirs.number() <= ours.number() || ours.source_site() != here_.site ||
+      theirs.source_site() == here_.site || !wire::check_warrant(here_.env.network, theirs)) {
+    return here_.ask(std::move(done));
+  }
+  proto::Request order;
+  *order.mutable_enter() = theirs;
+  here_.survey->ask(order, here_.patience, [this, done = std::move(done)](const Answers&) mutable {
+    here_.ask_afresh(std::move(done));
+  });
+}
 
 void Observer::ask_there(Callback<> done) { there_.ask(std::move(done)); }
 

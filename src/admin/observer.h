@@ -27,7 +27,8 @@ class Observer {
   Observer(env::Env env, const config::Config& config, const std::string& site,
            Nanos stall_grace = {});
 
-  // One call of each at a time. The first also connects.
+  // One call of each at a time. The first also connects. An operator's also fences this site, if it
+  // is the source and the other has shown a later, signed epoch.
   void ask_here(Callback<> done);
   void ask_there(Callback<> done);  // Gives up on a node after half a second.
   bool is_asking_there() const { return there_.is_asking; }
