@@ -30,6 +30,7 @@ void Homecoming::read() {
 void Homecoming::on_key() {
   if (!key_.is_known()) return timer_->set(kRetryDelay);
   const Custody& custody = key_.value();
+  was_alone_ &= custody.state() == Custody::ALONE;
   proto::Note note;
   note.set_epoch(custody.epoch());
   *note.mutable_position() = custody.durable();

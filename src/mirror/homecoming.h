@@ -37,6 +37,7 @@ class Homecoming {
   void on_store_progress();
   const std::string& etcd_problem() const { return key_.problem(); }
   std::string problem() const;
+  bool was_alone() const { return was_alone_; }  // So nobody could have stood in for it.
 
  private:
   void read();
@@ -63,6 +64,7 @@ class Homecoming {
   std::optional<Nanos> stranded_at_;
   std::deque<Record> fetched_;
   bool is_putting_back_ = false;  // The store writes as that incarnation.
+  bool was_alone_ = true;
   bool awaits_store_ = false;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;

@@ -81,6 +81,8 @@ struct Ruling {
 inline constexpr Nanos kPatienceWithStandby = 5s;
 // One failed machine must not keep another down.
 inline constexpr Nanos kPatienceWithPeers = 300ms;
+// A node that unseals with no peer to tell waits this long, for them to learn of it from etcd.
+inline constexpr Nanos kTimeForPeersToRead = 1s;
 
 Ruling judge(const Disk& disk, const Evidence& evidence);
 

@@ -5,12 +5,14 @@
 
 #include "base/rules.h"
 #include "mirror/checked_file.h"
+#include "mirror/etcd_note.h"
 
 namespace tidemark::mirror {
 namespace {
 
 constexpr std::uint32_t kFileFormat = 1;
 constexpr Nanos kSaveInterval = 1s;
+constexpr Nanos kReadInterval = kTimeForPeersToRead / 4;
 constexpr std::uint64_t kMaxFileBytes = 16 * kMiB;
 constexpr int kMaxNotes = 1 << 16;
 
@@ -32,6 +34,7 @@ Notebook::Notebook(env::Env env, std::string path, Events events)
       path_(std::move(path)),
       events_(std::move(events)),
       rest_timer_(env.loop.timer([this] { save(); })),
+      read_timer_(env.loop.timer([this] { read_etcd(); })),
       worker_(env.loop.worker("notes", env::Priority::kBackground)),
       callers_(env.network, kNotebookService,
                {[](const env::Peer&) { return true; },
@@ -42,6 +45,7 @@ Notebook::Notebook(env::Env env, std::string path, Events events)
                 }}) {
   load();
   notes_.set_format(kFileFormat);
+  read_timer_->set(kReadInterval);
 }
 
 void Notebook::load() {
@@ -80,7 +84,47 @@ void Notebook::answer(wire::CallerId caller, const proto::ToNotebook& question) 
     *testimony.add_notes() = known->second;
     testimony.set_is_firsthand(firsthand_.contains(question.shard()));
   }
+  const auto read = notes_.from_etcd().find(question.shard());
+  if (read != notes_.from_etcd().end() && read->second.epoch() == question.epoch()) {
+    *testimony.add_notes() = read->second;
+  }
   callers_.send(caller, wire::pack(testimony));
+}
+
+bool Notebook::is_in_touch(const std::string& shard) const {
+  return tellers_.contains(shard) && callers_.has(tellers_.at(shard));
+}
+
+void Notebook::read_etcd() {
+  read_timer_->set(kReadInterval);
+  if (!rule_holds("peers-read-etcd-for-a-silent-node")) return;
+  for (const std::string& shard : events_.wards()) {
+    if (is_in_touch(shard) || !being_read_.insert(shard).second) continue;
+    env_.etcd.get(note_key_of(shard), lifetime_.guard([this, shard](Result<env::Entry> entry) {
+      being_read_.erase(shard);
+      if (!entry || is_in_touch(shard)) return;
+      const auto stored = wire::unpack<proto::StoredNote>(entry->value);
+      if (stored && stored->format() == kStoredNoteFormat) take_from_etcd(shard, *stored);
+    }));
+  }
+}
+
+void Notebook::take_from_etcd(const std::string& shard, const proto::StoredNote& stored) {
+  auto is_known = [&](const auto& notes) {
+    const auto known = notes.find(shard);
+    return known != notes.end() &&
+           std::pair(known->second.epoch(), known->second.position().lsn()) >=
+               std::pair(stored.epoch(), stored.position().lsn());
+  };
+  // With no incarnation it is a revocation of 0.1.0, and no position.
+  if (stored.position().incarnation() == 0) return;
+  if (is_known(notes_.by_shard()) || is_known(notes_.from_etcd())) return;
+  proto::Note& note = (*notes_.mutable_from_etcd())[shard];
+  note.set_epoch(stored.epoch());
+  *note.mutable_position() = stored.position();
+  note.set_is_from_etcd(true);
+  is_changed_ = is_urgent_ = true;
+  save();
 }
 
 void Notebook::take_note(wire::CallerId caller, const proto::ToNotebook& request) {
@@ -91,6 +135,7 @@ void Notebook::take_note(wire::CallerId caller, const proto::ToNotebook& request
     owed_receipts_.push_back(caller);
   }
   note = request.note();
+  notes_.mutable_from_etcd()->erase(request.shard());
   firsthand_.insert(request.shard());
   is_changed_ = rule_holds("save-the-notes");
   if (!rest_timer_->is_set() || !owed_receipts_.empty()) save();
@@ -108,6 +153,7 @@ void Notebook::take_beginning(wire::CallerId caller, const proto::ToNotebook& re
 void Notebook::save() {
   if (is_saving_ || !std::exchange(is_changed_, false)) return;
   is_saving_ = true;
+  is_urgent_ = false;
   worker_->compute(
       [&disk = env_.disk, path = path_, content = with_checksum(notes_.SerializeAsString())] {
         return replace_file(disk, path, content);
@@ -115,7 +161,7 @@ void Notebook::save() {
       [this, owed = std::exchange(owed_receipts_, {})](const Status& saved) {
         is_saving_ = false;
         is_changed_ |= !saved;
-        rest_timer_->set(owed_receipts_.empty() ? kSaveInterval : 0ns);
+        rest_timer_->set(owed_receipts_.empty() && !is_urgent_ ? kSaveInterval : 0ns);
         if (!saved) {
           std::ranges::copy_if(owed, std::back_inserter(owed_receipts_),
                                [this](wire::CallerId caller) { return callers_.has(caller); });

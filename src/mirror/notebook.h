@@ -1,6 +1,9 @@
 // What one node knows of other nodes' source disks, and the service that answers for it: see
 // witnesses.h. A beginning and the first note of a disk's run are saved at once, and later ones
 // within a second.
+//
+// A node that is cut off from its peers can still unseal and answer. So while one is out of touch,
+// they copy its position from etcd, and save that at once: etcd may go back.
 #pragma once
 
 #include <set>
@@ -20,6 +23,7 @@ class Notebook {
     std::function<std::optional<bool>(const std::string& node)> is_of_this_site;
     // Gives the node's epoch, and what its own copy of the shard has received.
     std::function<proto::Testimony(const proto::ToNotebook& question)> testify;
+    std::function<std::vector<std::string>()> wards;  // The shards whose peer this node is.
   };
 
   // Loads the file at `path`, which blocks.
@@ -30,6 +34,9 @@ class Notebook {
   void answer(wire::CallerId caller, const proto::ToNotebook& question);
   void take_note(wire::CallerId caller, const proto::ToNotebook& request);
   void take_beginning(wire::CallerId caller, const proto::ToNotebook& request);
+  void read_etcd();
+  void take_from_etcd(const std::string& shard, const proto::StoredNote& stored);
+  bool is_in_touch(const std::string& shard) const;
   bool is_node(wire::CallerId caller, bool of_this_site) const;
   void save();
 
@@ -40,11 +47,15 @@ class Notebook {
   std::map<std::string, wire::CallerId> tellers_;  // Only a shard's last one is believed.
   std::set<std::string> firsthand_;                // Shards that have told this process.
   std::vector<wire::CallerId> owed_receipts_;      // For notes that are not being saved yet.
+  std::set<std::string> being_read_;               // In etcd.
+  bool is_urgent_ = false;                         // Something from there is not being saved yet.
   bool is_changed_ = false;
   bool is_saving_ = false;
   std::unique_ptr<env::Timer> rest_timer_;
+  std::unique_ptr<env::Timer> read_timer_;
   std::unique_ptr<env::Worker> worker_;
   wire::Callers<proto::ToNotebook> callers_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::mirror

@@ -1,5 +1,7 @@
 #include "mirror/station.h"
 
+#include <algorithm>
+
 #include "base/rules.h"
 
 namespace tidemark::mirror {
@@ -66,6 +68,14 @@ void Station::on_change() {
   report_.mutable_orphans()->Assign(orphans.begin(), orphans.end());
   report_.mutable_present()->Assign(present_.begin(), present_.end());
   warden_ ? warden_->on_reports() : leader_.send(wire::pack(report_));
+}
+
+std::vector<std::string> Station::wards() const {
+  std::vector<std::string> wards;
+  for (const auto& [name, shard] : group_.shards) {
+    if (std::ranges::count(shard.peers, node_) > 0) wards.push_back(name);
+  }
+  return wards;
 }
 
 std::vector<AbsentShard> Station::absent_shards() const {

@@ -23,6 +23,7 @@ class Station {
   void note_key(const std::string& shard, const Custody& custody);
   // Of the same epoch. A warden begins anew, as at a new leader.
   void set_group(Group group);
+  std::vector<std::string> wards() const;  // The shards whose peer this node is.
   const Keeper& keeper() const { return keeper_; }
   // Empty, except at the leader.
   std::vector<AbsentShard> absent_shards() const;

@@ -21,7 +21,7 @@ std::vector<std::string> peers_of(const std::string& node, std::vector<std::stri
 }
 
 Word weigh(const proto::Note& note, const store::Store& store, std::uint64_t epoch) {
-  if (note.epoch() < epoch) return Word::kNothing;
+  if (note.epoch() < epoch || note.is_from_etcd()) return Word::kNothing;
   const bool holds =
       note.epoch() == epoch && store.has_in_history(ship::from_wire(note.position()));
   // A beginning vouches for nothing since, and may not be saved yet.
@@ -101,6 +101,18 @@ Statements Witnesses::statements() const {
   Statements all;
   for (const Line& line : lines_) all.push_back(line.statement);
   return all;
+}
+
+std::optional<proto::Note> Witnesses::furthest_lacked() const {
+  std::optional<proto::Note> furthest;
+  for (const Line& line : lines_) {
+    if (!line.testimony) continue;
+    for (const proto::Note& note : line.testimony->notes()) {
+      if (question_.weigh(note) != Word::kLacks) continue;
+      if (!furthest || note.position().lsn() > furthest->position().lsn()) furthest = note;
+    }
+  }
+  return furthest;
 }
 
 void Witnesses::tell(proto::Note note) {

@@ -41,6 +41,7 @@ class Witnesses {
   void hang_up();      // Keeps the answers that it has.
   void weigh_again();  // Those answers.
   Statements statements() const;
+  std::optional<proto::Note> furthest_lacked() const;
   std::vector<proto::Tail> fenced_tails() const;
 
   // `note` is durable at the disk. No write waits for this.

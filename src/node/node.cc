@@ -48,9 +48,12 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
       if (!config_.nodes.contains(other)) return std::nullopt;
       return config_.nodes.at(other).site == self_.site;
     };
+    auto wards = [this] {
+      return source_ ? source_->station().wards() : std::vector<std::string>{};
+    };
     notebook_.emplace(
         env, self_.data_dir + "/notes",
-        mirror::Notebook::Events{is_of_this_site, std::bind_front(&Node::testify, this)});
+        mirror::Notebook::Events{is_of_this_site, std::bind_front(&Node::testify, this), wards});
     auto fill_report = [this](site::proto::Report& report) {
       for (const auto& [shard_name, shard] : shards_) {
         if (auto offer = shard->offer()) *report.add_offers() = std::move(*offer);
@@ -293,6 +296,12 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
     for (auto& shard : *status.mutable_shards()) lost_time_->withdraw_ages(shard);
   }
   return status;
+}
+
+bool Node::is_alone() const {
+  return std::ranges::none_of(config_.nodes_of(self_.site), [this](const std::string& node) {
+    return node != self_.name && membership_->knows_to_be_running(node);
+  });
 }
 
 void Node::take_early_requests() {

@@ -34,6 +34,11 @@ Status Serving::start(bool is_just_promoted) {
   auto is_newcomer = [this] {
     return copy_.is_informed && !wire::is_member(copy_.record, copy_.shard.name);
   };
+  mirror::proto::Note owed;
+  if (state().owed_epoch() == copy_.epoch()) {
+    owed.set_epoch(state().owed_epoch());
+    *owed.mutable_position() = state().owed();
+  }
   auto primary = source::Primary::start(
       copy_.env, store(), copy_.events.source(),
       {.shard = copy_.shard,
@@ -44,11 +49,14 @@ Status Serving::start(bool is_just_promoted) {
                : is_unnoted     ? Past::kNeverNoted
                                 : Past::kAny,
        .has_run_all_along = copy_.served_in == copy_.epoch(),
-       .is_newcomer = is_newcomer},
+       .is_newcomer = is_newcomer,
+       .owed = std::move(owed)},
       {[this] { on_serving(); }, [this](const wire::Epoch& higher) { copy_.learn_soon(higher); },
        later([this](const std::string& who) { copy_.give_up_as_lost(who); }),
-       later([this](const std::string& why) { give_up_as_stranded(why); }),
-       [this] { on_noted(); }});
+       later([this](const std::string& why) {
+         give_up_as_stranded(why + ". Put that neighbour's own disk back");
+       }),
+       [this] { on_noted(); }, [this](const mirror::proto::Note& note) { on_short(note); }});
   TRY(primary);
   primary_ = std::move(*primary);
   volumes_.emplace(copy_, *primary_);
@@ -91,16 +99,30 @@ void Serving::on_serving() {
 }
 
 void Serving::on_noted() {
-  if (state().unnoted_epoch() == 0) return;
+  if (state().unnoted_epoch() == 0 && !state().has_owed()) return;
   state().clear_unnoted_epoch();
+  state().clear_owed_epoch();
+  state().clear_owed();
   copy_.disk.save_state([] {});
+}
+
+// At its next start the link may be down.
+void Serving::on_short(const mirror::proto::Note& owed) {
+  state().set_owed_epoch(owed.epoch());
+  *state().mutable_owed() = owed.position();
+  copy_.disk.save_state(lifetime_.guard([this] {
+    copy_.env.loop.post(lifetime_.guard([this] {
+      give_up_as_stranded(
+          "a node that may have them does not answer. Start the site's other nodes");
+    }));
+  }));
 }
 
 // This is not stored unless a restore begins, since it does not blame the disk.
 void Serving::give_up_as_stranded(const std::string& why) {
   state().set_lost(fmt::format(
-      "a power cut or a failed sync took writes that the standby may hold, and {}. Put that "
-      "neighbour's own disk back and restart this node, or run `tidemark restore`",
+      "a power cut or a failed sync took writes that the standby may hold, and {} and restart this "
+      "node, or run `tidemark restore`",
       why));
   copy_.stop({StopReason::kStranded, state().lost()});
 }

@@ -37,6 +37,7 @@ class Serving : public Role {
   void follow_second_copies();
   void on_serving();
   void on_noted();
+  void on_short(const mirror::proto::Note& owed);
   void give_up_as_stranded(const std::string& why);
 
   std::unique_ptr<source::Primary> primary_;

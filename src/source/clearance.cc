@@ -14,6 +14,19 @@ using mirror::Verdict;
 
 constexpr Nanos kTick = 50ms;
 constexpr Nanos kQuietWait = 1s;  // For the standby. It is no problem until then.
+constexpr std::size_t kMostAskedForTheEpoch = 4;
+
+std::vector<std::string> some_of(std::vector<std::string> nodes, std::uint64_t random) {
+  if (nodes.size() <= kMostAskedForTheEpoch) return nodes;
+  std::ranges::rotate(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(random % nodes.size()));
+  nodes.resize(kMostAskedForTheEpoch);
+  return nodes;
+}
+
+bool has_any_answer(const mirror::Witnesses& witnesses) {
+  return std::ranges::any_of(witnesses.statements(),
+                             [](const auto& one) { return one.word >= mirror::Word::kNothing; });
+}
 
 }  // namespace
 
@@ -28,6 +41,10 @@ Clearance::Clearance(env::Env env, store::Store& store, Options options, Site si
       peers_(ask(mirror::peers_of(site_.self, site_.nodes), true)),
       copies_(ask(options_.past == Past::kJustPromoted ? std::vector<std::string>{} : site_.copies,
                   false)),
+      other_site_(ask(options_.past == Past::kJustPromoted || options_.has_run_all_along
+                          ? std::vector<std::string>{}
+                          : some_of(site_.other_site, env.loop.random()),
+                      false)),
       gap_timer_(env.loop.timer([this] { tell(gap_); })),
       timer_(env.loop.timer([this] { step(); })) {
   etcd_.set_interval(site_.note_interval);
@@ -54,23 +71,46 @@ void Clearance::set_site(Site site) {
 }
 
 mirror::Ruling Clearance::ruling() const {
+  mirror::Statements copies = copies_.statements();
+  if (lacks_what_it_owes()) copies.push_back({"the standby", mirror::Word::kLacks});
   return mirror::judge({options_.past, options_.has_run_all_along, options_.is_newcomer(),
                         took_operators_word_, is_home_},
-                       {etcd_.word(), peers_.statements(), copies_.statements(), accuser_,
+                       {etcd_.word(), peers_.statements(), std::move(copies), accuser_,
                         env_.clock.steady() - began_at_});
+}
+
+bool Clearance::lacks_what_it_owes() const {
+  return is_home_ && mirror::weigh(options_.owed, store_, options_.terms.epoch.number()) ==
+                         mirror::Word::kLacks;
+}
+
+// A stand-in may have shipped the end of the disk's last run from its neighbours' tails. If etcd
+// has forgotten that, only the peers can lead to them.
+std::optional<mirror::proto::Note> Clearance::shortfall() const {
+  const mirror::Statements peers = peers_.statements();
+  auto is_silent = [](const auto& peer) { return peer.word < mirror::Word::kNothing; };
+  if (stage_ != Stage::kHome || accuser_ || std::ranges::none_of(peers, is_silent)) return {};
+  auto note = lacks_what_it_owes() ? options_.owed : copies_.furthest_lacked();
+  // Only a stand-in's positions have no hash.
+  const bool is_of_a_tail =
+      note && note->position().hash() == 0 &&
+      note->position().incarnation() == store_.position(store_.head()).incarnation;
+  return is_of_a_tail ? note : std::nullopt;
 }
 
 // Once it is past the hearing, only a loss can change its course.
 void Clearance::step() {
   if (stage_ == Stage::kEnded) return;
   if (stage_ != Stage::kServing) timer_->set(kTick);
+  if (stage_ > Stage::kHearing && has_heard_the_other_site()) other_site_.hang_up();
   if (stage_ == Stage::kHearing && ruling().awaited == Awaited::kAnyoneWhoKnowsIt) {
     took_operators_word_ = take_operators_word();
   }
   const mirror::Ruling now = ruling();
   if (now.verdict == Verdict::kLost) {
+    const auto owed = now.who_knows == "the standby" ? shortfall() : std::nullopt;
     stage_ = Stage::kEnded;
-    return events_.on_lost(now.who_knows);
+    return owed ? events_.on_short(*owed) : events_.on_lost(now.who_knows);
   }
   if (stage_ == Stage::kHearing && now.verdict == Verdict::kServe) come_home(now.is_new);
   if (stage_ == Stage::kNew) introduce_itself();
@@ -80,11 +120,17 @@ void Clearance::step() {
     tell(0ns);
     events_.on_noted();
   }
-  // Else a power cut of the site, and an etcd that goes back, could bring the seal to life again.
-  const bool are_peers_told = peers_.has_all_receipts() ||
-                              env_.clock.steady() - *noted_at_ >= mirror::kPatienceWithPeers ||
-                              !rule_holds("peers-save-a-run-before-it-answers");
-  if (stage_ == Stage::kNoting && are_peers_told) serve();
+  if (stage_ == Stage::kNoting && are_peers_told()) serve();
+}
+
+// Else a power cut of the site, and an etcd that goes back, could bring the seal to life again.
+bool Clearance::are_peers_told() const {
+  if (!rule_holds("peers-save-a-run-before-it-answers")) return true;
+  const Nanos waited = env_.clock.steady() - *noted_at_;
+  if (site_.nodes.size() > 1 && !homecoming_->was_alone() && !peers_.has_a_receipt()) {
+    return waited >= mirror::kTimeForPeersToRead;
+  }
+  return peers_.has_all_receipts() || waited >= mirror::kPatienceWithPeers;
 }
 
 // It counts once: a copy of the disk must not carry it.
@@ -169,7 +215,7 @@ void Clearance::tell(Nanos gap) {
   const Lsn reached = events_.reached();
   if (told_ == reached || gap_timer_->is_set() || site_.nodes.size() == 1) return;
   told_ = reached;
-  gap_timer_->set(gap);
+  if (gap > 0ns) gap_timer_->set(gap);
   peers_.tell(note_of(reached));
 }
 
@@ -181,9 +227,12 @@ mirror::proto::Note Clearance::note_of(Lsn lsn) const {
 }
 
 bool Clearance::has_started_unheard() const {
-  auto has_answered = [](const auto& copy) { return copy.word >= mirror::Word::kNothing; };
   return options_.past != Past::kJustPromoted && !options_.has_run_all_along &&
-         std::ranges::none_of(copies_.statements(), has_answered);
+         !has_any_answer(copies_);
+}
+
+bool Clearance::has_heard_the_other_site() const {
+  return has_any_answer(copies_) || has_any_answer(other_site_);
 }
 
 std::string Clearance::problem() const {

@@ -21,9 +21,11 @@ inline constexpr const char* kOperatorsWord = "trust-this-disk";
 class Clearance {
  public:
   using Past = mirror::Disk::Past;
-  struct Options {  // The last three are as in mirror::Disk.
+  struct Options {
     const ship::Terms& terms;
     std::string folder;
+    mirror::proto::Note owed;  // From on_short, at an earlier start.
+    // These three are as in mirror::Disk.
     Past past = Past::kAny;
     bool has_run_all_along = false;
     std::function<bool()> is_newcomer;
@@ -33,6 +35,7 @@ class Clearance {
     std::vector<std::string> nodes;
     std::vector<std::string> copies;  // In the other site.
     Nanos note_interval{};
+    std::vector<std::string> other_site;  // Any of its nodes may know of a promotion.
   };
   // None may destroy the clearance.
   struct Events {
@@ -43,6 +46,8 @@ class Clearance {
     Callback<std::string> on_lost;      // Says who knows.
     Callback<std::string> on_stranded;  // As in mirror::Homecoming.
     Callback<wire::Epoch> on_higher_epoch;
+    // It lacks what the standby holds, but a silent peer may have that. It must not be forgotten.
+    Callback<mirror::proto::Note> on_short;
   };
 
   Clearance(env::Env env, store::Store& store, Options options, Site site, Events events);
@@ -54,19 +59,23 @@ class Clearance {
   void accuse(const std::string& who);  // They have met a position that the disk lacks.
   void note_the_end() { etcd_.note_the_end(); }
   std::string problem() const;
-  bool has_started_unheard() const;  // By any node of the other site.
+  bool has_started_unheard() const;       // By its copies in the other site.
+  bool has_heard_the_other_site() const;  // Any of its nodes, since it started.
 
  private:
   enum class Stage { kHearing, kHome, kNew, kNoting, kServing, kEnded };
 
   mirror::Witnesses ask(const std::vector<std::string>& nodes, bool will_tell);
   mirror::Ruling ruling() const;
+  bool lacks_what_it_owes() const;
+  std::optional<mirror::proto::Note> shortfall() const;
   void step();
   void come_home(bool is_new);
   bool may_unseal();
   void on_home();
   void introduce_itself();
   void begin_noting();
+  bool are_peers_told() const;
   void serve();
   bool take_operators_word();
   mirror::proto::Note note_of(Lsn lsn) const;
@@ -88,6 +97,7 @@ class Clearance {
   mirror::EtcdNote etcd_;
   mirror::Witnesses peers_;
   mirror::Witnesses copies_;
+  mirror::Witnesses other_site_;  // Only for their epoch, until one has answered.
   std::unique_ptr<mirror::Homecoming> homecoming_;
   std::optional<Lsn> told_;
   Nanos gap_{};

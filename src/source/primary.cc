@@ -13,7 +13,6 @@ namespace {
 constexpr Nanos kEtcdIntervalPerShard = 15ms;       // Bounds etcd's load.
 constexpr std::uint64_t kTailJournalsPerNode = 64;  // At each of its neighbours.
 constexpr Nanos kShortestNoteInterval = 100ms;
-constexpr Nanos kNoteGapAlone = 5ms;
 constexpr Nanos kNoteGapMirrored = 250ms;  // The tails say more, unless etcd forgets them.
 
 Nanos etcd_interval(const config::Config& config, Nanos shortest) {
@@ -99,19 +98,21 @@ Clearance::Site Primary::clearance_site() const {
   const config::Config& config = site_->config();
   return {site_->node().name, config.nodes_of(site_->node().site),
           config.copies_of(config.shards.at(terms_.shard), config.other_site(site_->node().site)),
-          etcd_interval(config, kShortestNoteInterval)};
+          etcd_interval(config, kShortestNoteInterval),
+          config.nodes_of(config.other_site(site_->node().site))};
 }
 
 void Primary::seek_clearance(const Options& options) {
   clearance_ = std::make_unique<Clearance>(
       env_, store_,
-      Clearance::Options{terms_, options.folder, options.past, options.has_run_all_along,
-                         options.is_newcomer},
+      Clearance::Options{terms_, options.folder, options.owed, options.past,
+                         options.has_run_all_along, options.is_newcomer},
       clearance_site(),
       Clearance::Events{[this] { on_home(); }, [this] { return reached(); }, [this] { serve(); },
                         std::move(events_.on_noted), std::move(events_.on_lost),
                         std::move(events_.on_stranded),
-                        [this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); }});
+                        [this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); },
+                        std::move(events_.on_short)});
 }
 
 // What was never answerable may lie past a seal, and a restore goes on from the seal.
@@ -253,9 +254,9 @@ void Primary::on_store_progress() {
 }
 
 void Primary::on_answerable() {
-  // Before the replies, so that a kill right after one finds the note on its way.
+  // Before the replies: a copy of the disk that lacks an answered write must not pass as current.
   if (guard_ && (frontend_ || is_sealing_)) {
-    clearance_->tell(guard_->is_mirrored() ? kNoteGapMirrored : kNoteGapAlone);
+    clearance_->tell(guard_->is_mirrored() ? kNoteGapMirrored : 0ns);
   }
   if (frontend_) frontend_->on_store_progress();
   if (sender_) {
@@ -302,8 +303,11 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
     describe_shipping(sender_->status(), status);
     site_->interim().correct(status);
     if (tap_) rejoin::Interim::describe_second_copy(tap_->status(), status);
-    if (!status.is_connected() && !site_->is_confirmed() && !site_->interim().awaits_rejoin() &&
-        clearance_->has_started_unheard()) {
+    // A deposed site takes no stream, so any answer of its must do.
+    const bool is_confirmed =
+        (terms_.epoch.number() > 1 && clearance_->has_heard_the_other_site()) ||
+        (!site_->interim().awaits_rejoin() && (status.is_connected() || site_->is_confirmed()));
+    if (!is_confirmed && clearance_->has_started_unheard()) {
       status.set_problem(fmt::format(
           "{}{}is unconfirmed: the other site has not answered since it started, and may have been "
           "promoted, or hold later writes",

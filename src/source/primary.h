@@ -24,6 +24,7 @@ class Primary {
     Clearance::Past past = Clearance::Past::kAny;
     bool has_run_all_along = false;
     std::function<bool()> is_newcomer;
+    mirror::proto::Note owed;  // As in Clearance, like on_short.
   };
   // None may destroy the primary before it returns.
   struct Events {
@@ -32,6 +33,7 @@ class Primary {
     Callback<std::string> on_lost;      // This disk lacks acknowledged writes; says who knows.
     Callback<std::string> on_stranded;  // As in mirror::Homecoming.
     Callback<> on_noted;                // etcd knows this run.
+    Callback<mirror::proto::Note> on_short;
   };
 
   static Result<std::unique_ptr<Primary>> start(env::Env env, store::Store& store, SourceSite& site,

@@ -22,21 +22,24 @@ Status save(Cluster& cluster, const std::string& shard) {
   return await_answers(cluster);
 }
 
-TEST(KnownBug, ASourceDiskFromTheLastMomentDoesNotPassAsCurrent) {
+TEST(KnownBug, ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt) {
   Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
   ASSERT_OK(start_and_rest(cluster));
-  cluster.network().partition("east", "west");
+  cluster.network().isolate("east-0");
   ASSERT_OK(save(cluster, "s0"));
   const auto old = cluster.machine("east-0").disk().snapshot();
+  cluster.world().etcd("east").faults().unreachable_from.insert("east-0");
   ASSERT_OK(save(cluster, "s0"));
   cluster.machine("east-0").power_cut();
   cluster.hosts().restore("east-0", old);
+  cluster.network().heal_all();
+  cluster.world().etcd("east").faults() = {};
   cluster.hosts().start("east-0");
   cluster.run_for(10s);
   EXPECT_OK(cluster.oracle().verdict());
 }
 
-TEST(KnownBug, ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken) {
+TEST(KnownBug, ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown) {
   Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
   ASSERT_OK(start_and_rest(cluster));
   const std::string number = cluster.fresh_status("east").leader == "east-0" ? "1" : "0";
@@ -44,10 +47,10 @@ TEST(KnownBug, ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken) {
   cluster.hosts().stop(victim);
   cluster.run_for(4s);
   const auto sealed = cluster.world().etcd("east").snapshot();
-  cluster.network().isolate(victim);
+  cut_power(cluster, "east");
+  cluster.network().partition(victim, "west");
   cluster.hosts().start(victim);
   ASSERT_OK(save(cluster, "s" + number));
-  ASSERT_OK(save(cluster, "s2"));
   cut_power(cluster, "east");
   cluster.world().etcd("east").roll_back(sealed);
   for (const std::string& node : cluster.config().nodes_of("east")) {

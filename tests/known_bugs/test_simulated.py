@@ -14,12 +14,12 @@ SCENARIOS = {
         "A write with 12 chosen bytes is taken for a mark, and reads as an error.",
     "ABadBlockCanBeMendedAfterAWriteThatIsNotAligned":
         "A write that is not aligned to 16 bytes leaves a bad block that no copy can mend.",
-    "ASourceDiskFromTheLastMomentDoesNotPassAsCurrent":
-        "W29: an unmirrored source disk from the last moment passes as current.",
-    "ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken":
-        "R4b: after a rollback of etcd, a cut passes a write that only etcd knew of.",
-    "ALoneHostThatWasFrozenDoesNotUnderstateTheLag":
-        "R4c: a site of one host understates its lag by the time for which it was frozen.",
+    "ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt":
+        "W29: a source disk passes as current if it lacks only writes that nobody heard of.",
+    "ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown":
+        "R4b: after a rollback of etcd, a cut passes a write made while its peers were down.",
+    "ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag":
+        "R4c: a lone host that reaches no other clock understates its lag after it was frozen.",
     "AHostThatShipsSlowerThanItWritesHoldsNobodyBack":
         "R4m: a host that ships slower than it writes is neither taken over nor left behind.",
     "AHostWithNoRouteToTheStandbyHoldsNobodyBack":

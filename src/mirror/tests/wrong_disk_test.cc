@@ -90,6 +90,27 @@ TEST_F(WrongDisk, ASoundOneIsNotTakenForOldWhenEtcdForgetsItsSeal) {
   }
 }
 
+TEST_F(WrongDisk, ASoundOneIsNotTakenForOldWhenEtcdForgetsItsSealAndItsPeersAreSilent) {
+  ASSERT_OK(cut_the_victims_power());
+  ASSERT_OK(site.await_commits());
+  site.world().etcd("east").roll_back({});
+  site.run_for(8s);
+  for (const int index : {victim + 1, victim + 2}) {
+    site.network().partition(host(victim), host(index));
+  }
+  auto phase_after_a_start = [&] {
+    site.hosts().start(host(victim));
+    site.run_for(10s);
+    return site.hosts().node(host(victim))->status({}).shards(0).phase();
+  };
+  EXPECT_EQ(phase_after_a_start(), admin::proto::ShardStatus::STOPPED);
+  site.network().partition(host(victim), "west");
+  EXPECT_NE(phase_after_a_start(), admin::proto::ShardStatus::SERVING);
+  site.network().heal_all();
+  EXPECT_EQ(phase_after_a_start(), admin::proto::ShardStatus::SERVING);
+  EXPECT_OK(site.recover());
+}
+
 // put-back-a-removed-volumes-writes
 TEST_F(WrongDisk, AShardGetsItsTailBackThoughAVolumeHasLeftItsConfig) {
   site.client(victim).write({1, 0, 512}, true);

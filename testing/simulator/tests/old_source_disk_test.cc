@@ -1,4 +1,5 @@
 // Who can tell that a source's disk is old, empty, current or new, when some of them are away.
+#include "admin/observer.h"
 #include "admin/orders.h"
 #include "simulator/tests/scenario.h"
 
@@ -83,6 +84,57 @@ TEST(OldSourceDisk, OneThatStartsUnheardSaysThatItIsUnconfirmed) {
   EXPECT_FALSE(is_unconfirmed_after(15s));
 }
 
+TEST(DeposedSource, APromotedSiteThatStartsUnheardSaysThatItIsUnconfirmed) {
+  Group group(kTwoShards);
+  ASSERT_OK(group.start_and_rest());
+  ASSERT_OK(group.promote("west"));
+  auto is_unconfirmed_after = [&](Nanos time) {
+    group.run_for(time);
+    EXPECT_TRUE(group.fresh_status("west").is_serving);
+    return admin::causes_of(group.fresh_status("west")).contains("is unconfirmed");
+  };
+  group.cut_link();
+  EXPECT_FALSE(is_unconfirmed_after(15s));
+  group.hosts().start("west-0");
+  EXPECT_TRUE(is_unconfirmed_after(15s));
+  group.network().heal_all();
+  EXPECT_FALSE(is_unconfirmed_after(15s));
+}
+
+TEST(DeposedSource, HearsOfItFromANodeThatHasNoCopyOfItsShard) {
+  Group group({.east_nodes = 1, .west_nodes = 3, .shards = 1});
+  ASSERT_OK(group.start_and_rest());
+  group.machine("east-0").kill();
+  ASSERT_OK(group.promote("west"));
+  group.run_for(2s);
+  for (const auto& copy : group.config().copies_of(group.config().shards.at("s0"), "west")) {
+    group.network().partition("east", copy);
+  }
+  group.hosts().start("east-0");
+  EXPECT_FALSE(group.ever_serves("east-0"));
+  EXPECT_EQ(group.hosts().node("east-0")->record().epoch().number(), 2);
+}
+
+TEST(DeposedSource, HearsOfItFromAStatusThatReachesBothSites) {
+  Group group(kOnePair);
+  ASSERT_OK(group.start_and_rest());
+  group.machine("east-0").kill();
+  ASSERT_OK(group.promote("west"));
+  group.network().partition("east-0", "west-0");
+  group.oracle().expect_handover(true);
+  group.hosts().start("east-0");
+  group.run_for(1s);
+  admin::Observer observer(group.console("east").env(), group.config(), "east");
+  for (const auto ask :
+       {&admin::Observer::ask_here, &admin::Observer::ask_there, &admin::Observer::ask_here}) {
+    bool is_done = false;
+    (observer.*ask)([&] { is_done = true; });
+    ASSERT_OK(group.await("answers", [&] { return is_done; }));
+  }
+  EXPECT_FALSE(group.ever_serves("east-0"));
+  EXPECT_EQ(group.hosts().node("east-0")->record().epoch().number(), 2);
+}
+
 TEST(OldSourceDisk, AnotherNodeKnowsOfAWriteThatEtcdAndTheStandbyMissed) {
   Group group(kTwoShards);
   ASSERT_OK(group.start_and_rest());
@@ -97,6 +149,25 @@ TEST(OldSourceDisk, AnotherNodeKnowsOfAWriteThatEtcdAndTheStandbyMissed) {
   EXPECT_FALSE(group.ever_serves("east-0"));
   EXPECT_THAT(first_shard_of(group, "east-0").problem(), HasSubstr("east-1 knows of writes"));
   EXPECT_OK(group.promote("west"));
+}
+
+TEST(OldSourceDisk, ACopyThatLacksOnlyTheLastAnsweredWriteDoesNotPass) {
+  for (const Shape& shape : {Shape{.mirrors = config::Mirrors::kOff}, kTwoShards}) {
+    Group group(shape);
+    ASSERT_OK(group.start_and_rest());
+    group.cut_link();
+    group.etcd().faults().down = true;
+    ASSERT_OK(group.save());
+    const auto old = group.disk("east-0").snapshot();
+    ASSERT_OK(group.save());
+    group.run_for(
+        1ns);  // What was sent in the instant of a power cut may be lost, like the answer.
+    group.machine("east-0").power_cut();
+    group.etcd().faults() = {};
+    group.start_on("east-0", old);
+    EXPECT_FALSE(group.ever_serves("east-0"));
+    EXPECT_THAT(first_shard_of(group, "east-0").problem(), HasSubstr("knows of writes"));
+  }
 }
 
 TEST(OldSourceDisk, AnotherNodeKnowsOfAPromotionThatEtcdHasForgotten) {
@@ -237,6 +308,16 @@ TEST_F(StaleSeal, FromASnapshotOfEtcdLetsNoCutPass) {
     if (node != victim) group.machine(node).timing().background_job = {100ms, 100ms};
   }
   ASSERT_NO_FATAL_FAILURE(answer_again());
+  restart_the_site_on(sealed);
+  expect_no_cut_passes_until_it_is_back();
+}
+
+// peers-read-etcd-for-a-silent-node
+TEST_F(StaleSeal, LetsNoCutPassThoughItWasBrokenOutOfEveryPeersReach) {
+  const auto sealed = group.etcd().snapshot();
+  group.network().isolate(victim);
+  ASSERT_NO_FATAL_FAILURE(answer_again());
+  ASSERT_OK(group.save("s2"));
   restart_the_site_on(sealed);
   expect_no_cut_passes_until_it_is_back();
 }
