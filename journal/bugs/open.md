@@ -8,18 +8,18 @@ are pytest's. The R4 rows come from the redesign's own notes.
 
 | Id | Bug | Test |
 |---|---|---|
-| W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves. `status` calls it unconfirmed, and its writes can be salvaged. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
-| W29 | An unmirrored source disk [from the last 5 ms](w29-disk-from-the-last-moment.md) passes as current. | `ASourceDiskFromTheLastMomentDoesNotPassAsCurrent` |
+| W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves, until a node or an operator's `status` reaches both sites. `status` calls it unconfirmed, and its writes can be salvaged. No more can be done under P4. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
+| W29 | An unmirrored source disk [from the last moment](w29-disk-from-the-last-moment.md) passes as current if no peer heard of its last writes, or all lost power with it. | `ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt` |
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
 | W38 | [An old folder's journal](t-old-folder-mends-adopted-volume.md) can be replayed into an adopted volume. | **None**: read, not run |
-| R4b | A node [unseals while cut off](r04b-seal-broken-unseen.md) from its peers and the leader, and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken` |
+| R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
 | W39 | After a write that is [not aligned to 16 bytes](r01-mark-replaces-good-copy.md), no copy can mend a bad block. | `ABadBlockCanBeMendedAfterAWriteThatIsNotAligned` |
 | W40 | A write with [12 chosen bytes](r01-mark-replaces-good-copy.md) is taken for a mark, and reads as an error in both sites. | `AWriteThatLooksLikeAMarkCanBeRead` |
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | W37 | If every folder of 0.1.0 is copied at the upgrade, a volume that was never written reads as an error in both sites. | `test_a_blank_volume_of_0_1_0_is_read_from_copied_folders` |
 | W31 | A source that cannot hear its standby gives [a lag for an image that may be lost](w31-lag-of-a-lost-image.md). | `test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard` |
-| R4c | A site of one host [understates its lag](r04c-frozen-lone-host.md) by the time for which its virtual machine was frozen. | `ALoneHostThatWasFrozenDoesNotUnderstateTheLag` |
+| R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
 | W30 | The source's status can [say promotable for about 3 s](w30-promotable-behind-a-silent-leader.md) after the standby's leader falls silent with the only good copy. A reload of over 5 s shows "not promotable". | **None** |
 
 ## Exposure
@@ -41,7 +41,7 @@ are pytest's. The R4 rows come from the redesign's own notes.
 | R4m | A host that ships slower than it writes is neither taken over nor left behind. | `AHostThatShipsSlowerThanItWritesHoldsNobodyBack` |
 | S21 | On a flapping link, a change of copy loses a large cycle's progress. | **Not confirmed**: `AResyncEndsThoughEachFlapMayChangeTheCopy` failed on 3951137 and passes on fbd07f7, though no fix aimed at it. It takes 9 flaps there, and 17 if one copy is never reachable. |
 | R4l | During a rejoin, a second copy that falls half a journal behind stands still. Status says so. | **None** that fails; `SecondCopy.OneThatTheJournalHasPassed…` asserts today's behaviour |
-| R4n | A journal with a bad sector in what a recovery copied stops its shard. A sound disk is stopped if etcd has forgotten its seal and both peers are silent. A tail with a removed volume's writes needs that volume back for one start. | `ABadSectorInWhatARecoveryCopiedIsMended`, for the first; **none** for the others |
+| R4n | A journal with a bad sector in what a recovery copied stops its shard. A tail with a removed volume's writes needs that volume back for one start. | `ABadSectorInWhatARecoveryCopiedIsMended`, for the first; **none** for the other |
 | S8 | A `promote --without-etcd` that arrives [within one commit's spread](s08-late-order.md) may be taken by one node and refused by another, whose shards then need `restore`. | **None**: read, not run |
 
 ## Hangs and false status
@@ -63,9 +63,10 @@ These are narrower, and have no test.
 - [C5](c05-group-changed-while-deposed.md): in an epoch that 0.1.0 began, `salvage` exits 1 for a shard that was added since.
 - [W3](w03-short-reads.md): a node that dies just after it restored a file's length adopts zeroes for blocks with no checksum.
 - [W34](w34-swapped-content.md): two devices that agree in the whole sample pass for each other until the scrub.
-- [A moved volume](t-moved-volume-served-blank.md) is rebuilt if neither etcd nor a peer answers at that start.
+- [A moved volume](t-moved-volume-served-blank.md) is rebuilt if all who answer at that start have missed the move, or only etcd answers and the host's file lacks it.
 - [One block](t-passing-read-errors.md) that is unreadable for over 2 s is marked, though it would recover.
-- [W14](w14-two-owners.md), [W16](w16-unreplicated-under-a-seal.md), [W19](w19-uncopied-volume.md): a config that lacks a shard or a volume, or turns replication off on an empty disk.
+- [W16](w16-unreplicated-under-a-seal.md): an empty disk with replication off serves if nobody answers at its first start.
+- [W19](w19-uncopied-volume.md): a volume whose reload never reached the standby is unknown to the promoted site.
 - [W25](w25-drill-time.md): two copies' dates of a point can differ by 1 s.
 - [R4f](r04f-deleted-kept-file.md): damage inside a `kept` file is found only by a start or by its use.
 - [A first copy](t-first-copy-marks-the-only-copy.md) waits at a long run of unreadable blocks that have no checksum yet.

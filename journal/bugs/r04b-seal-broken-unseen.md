@@ -1,18 +1,27 @@
-# R4b: a seal that only etcd saw broken (open)
+# R4b: a seal that only etcd saw broken (narrowed)
 
-**How it shows.** A node unseals while it reaches etcd and no other node, and answers writes. The whole site loses power,
-etcd is restored from a snapshot with the seal, and all but that node return. A cut then passes its writes.
+**How it showed.** A node unseals while it reaches etcd and no other node, and answers writes. The whole site loses power,
+etcd is restored from a snapshot with the seal, and all but that node return. A cut then passed its writes.
 
-**Why the survivors cannot tell.** Only the node's disk and etcd's lost revisions need hold any trace of the unsealing. To the
-others, the site is then as in `StaleSeal.IsNotFearedIfNothingWasWrittenSince`, where standing in is right and is demanded.
+**Cause.** Its peers learnt its position only from itself.
 
-**What would mend it,** each at the price of another promise. None was built.
+**Fix.** A peer that has no channel from a shard reads its position from etcd every 250 ms, and saves it at once. A stand-in already asks
+the peers. A node that unseals with no receipt from a peer waits 1 s for that.
+
+**Test.** `StaleSeal.LetsNoCutPassThoughItWasBrokenOutOfEveryPeersReach`.
+
+**Not chosen.** Letting the leader save each serial: the next leader need not hear from it before it stands in.
+
+**Cost.** Eight reads of etcd a second for each absent shard. The first node of a stopped site starts 1 s later. The file `notes` gained a field.
+
+**What is left, and why.** Both peers are down or lack etcd while the node serves, the link is down too, and etcd then goes back. A node
+that only hung, and unseals out of their reach, also has a gap of 0.4 s. Only the node's disk and etcd's lost revisions then hold
+any trace. To the others the site is as in `StaleSeal.IsNotFearedIfNothingWasWrittenSince`, so one of two promises must go:
 
 | Change | Price |
 |---|---|
-| An unsealing node answers nothing until a peer has saved its note. | Its volumes stay down while its peers are; in a site of two, for one failed machine. `StaleSeal.FromAStaleReadLetsNoCutPass` demands that it answers. |
-| Nobody stands in on a seal unless a running node saw it made. | After a site's restart with one host away, the whole image stalls, though nothing went wrong with etcd. |
-| The leader saves each serial that it reads. | It passes the scenario, but not one in which the others were down while the node unsealed. |
+| An unsealing node answers nothing until another has saved its note. | P4: its writes wait for the link or another host. In a site of two, one dead machine and a restart in an outage do that. |
+| Nobody stands in on a seal after any gap in watching it. | P2: with one host away, each restart of the site or its etcd stalls the whole image. |
 
-**Left.** It takes a restored etcd, which docs/etcd.md forbids, on top of three faults.
-`ASealFromASnapshotLetsNoCutPassThoughNoPeerSawItBroken` is expected to fail.
+Both prices fall on groups that never restore etcd, which docs/etcd.md forbids. `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown`
+is expected to fail.

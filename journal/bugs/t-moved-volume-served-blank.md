@@ -14,4 +14,7 @@ a path, since that step passes by the checks of a running node.
 
 **Test.** `test_a_volume_is_moved_out_of_the_data_folder_as_the_manual_says` found the new file without the fix.
 
-**What is left.** If neither etcd nor any peer answers at that start, the node cannot tell a move from a deletion, and rebuilds the file.
+**Silence.** If nobody answered, the node still made the file. Now it waits for etcd or a node, and for a node if its own file gives the
+volume a path. `GroupConfig.AMissingFileIsNotMadeAgainUntilSomeoneSaysThatItWasNotMoved`. Its other shards wait with it; an empty file ends that.
+
+**What is left.** All who answer have missed the move; or only etcd answers, with an older config or none, and the host's file lacks the move.

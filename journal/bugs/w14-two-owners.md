@@ -15,4 +15,5 @@ that hears of the epoch before the config still took itself for the owner, and t
 **Cost.** The record grows by the names of a shard and a node for each shard, some 20 bytes. That was not measured. Until the
 next epoch, a removed shard's name can return only with its old home.
 
-**Left open.** A shard that the promoting command's config lacks is still served by the home that each node knows.
+**A shard that the promoting command's config lacks** has no owner in the epoch, so two nodes could each be its home. Such a shard now starts
+as after a restart, and etcd's note lets only one serve. It then needs etcd. `Owners.TwoHomesOfAShardThatThePromotionDidNotKnowDoNotBothServe`.

@@ -13,4 +13,7 @@ standby committed a page without its log record, at a lag of 0.1 s.
 
 **Cost.** Replication can be off only in a group that never had it on.
 
-**Left open.** A node that has both an empty disk and the setting off asks nobody, so it cannot know of its past.
+**An empty disk** with the setting off asked nobody. Now it asks etcd and the other nodes once, for up to 2 s, and a stored config counts as
+proof. `test_an_empty_disk_does_not_serve_with_replication_off`.
+
+**Left open.** If nobody answers, that is also the first start of a group that never replicates and runs no etcd.

@@ -12,4 +12,6 @@ and the epoch then treat it as they do those.
 
 **Cost.** Its database is unprotected from the reload on, as the manual says, and not only from the first copied byte.
 
-**Left open.** If no standby node got the config, the promoted site knows of no such volume, and a reload adds a new one.
+**Left open.** If no standby node got the config, the promoted site knows of no such volume, and a reload adds a new one. It is in the
+state that it would be in had there been no reload, so `promote` cannot tell. Only a source that served no new volume until the standby
+knew of it would differ, and its writes would then wait for the link.

@@ -1,8 +1,20 @@
-# W29: an unmirrored source disk from the last moment passes as current (open)
+# W29: an unmirrored source disk from the last moment passes as current (narrowed)
 
-**How it shows.** A copy of the disk lacks only writes that no peer has heard of yet, which is the last 5 ms. The node serves
-without them. `ASourceDiskFromTheLastMomentDoesNotPassAsCurrent` in `tests/known_bugs` shows it.
+**How it showed.** A copy of the disk lacked only writes that no peer had heard of yet, which was the last 5 ms. The node served
+without them.
 
-**Why it stays.** Such a disk is, byte for byte, one that lost power before those writes. Only something off the disk can tell
-the two apart, and it must hear of each write before that is answered. That wait is a mirror, and a mirrored shard has no such
-gap. A shard that waited so even when it has no neighbour would take no writes while they are away, against P4.
+**Cause.** A shard told its peers at most every 5 ms. The first argument said that closing the gap means waiting for them, which is
+a mirror. It does not: the note need only leave before the answer does.
+
+**Fix.** An unmirrored shard sends its position to both peers with each sync, before the answers. Nothing waits.
+
+**Test.** `OldSourceDisk.ACopyThatLacksOnlyTheLastAnsweredWriteDoesNotPass`.
+
+**Not chosen.** Waiting for a receipt. P4 makes that wait end without one, so it would add a round trip and cover nothing more.
+
+**Cost.** Two small messages for each sync of an unmirrored shard, where there were at most 400 a second.
+
+**What is left, and why.** Writes that no peer got, or that the peers had not saved when they too lost power. Such a disk is, byte for
+byte, one that lost power before those writes, and everything else in the group is as it would be then. That disk must serve, so
+this one does. The two differ only if an answer waits until another machine has saved something, and P4 forbids a write to depend on
+another host or the link. `ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt` is expected to fail.

@@ -93,6 +93,15 @@ TEST_F(EtcdClient, SwapsOnlyAtTheExpectedRevision) {
   EXPECT_EQ(read("k").value, "");
 }
 
+TEST_F(EtcdClient, ReadsAMembersClock) {
+  start(1);
+  auto now = [] { return std::chrono::system_clock::now().time_since_epoch(); };
+  const Nanos before = now();
+  const Nanos time = await<Nanos>([&](auto done) { client_->read_clock(0, done); }).value();
+  EXPECT_GT(time + 1s, before);
+  EXPECT_LE(time, now());
+}
+
 TEST_F(EtcdClient, ALatestReadGoesThroughTheLogAndWritesNothing) {
   start(1);
   auto status = [&](const char* pointer) {
