@@ -32,13 +32,16 @@ would not help either, as any node may lead. See docs/security.md.
 **Cause.** Nodes took any later config from each other and from etcd, where a node's key can put one; one with a raised birth stamp makes a
 volume blank. `promote`, even without `--yes`, gave the operator's order for any epoch that etcd or one node named.
 
-**Fix.** `reload` signs the edition, and a node that holds one takes no unsigned change by hearsay. `reload` neither hands out nor builds on an
+**Fix.** `reload` signs the edition, and a node that holds one takes no unsigned change by hearsay. `reload` neither hands out nor builds on etcd's
 edition unless it is signed or two nodes hold it. `promote` asks the same of an epoch, or `--yes`.
 
 **Tests.** `Warrants.AConfigThatNoOperatorSignedIsNotTakenAndAReloadReplacesIt` and `test_promote_finishes_no_unsigned_epoch_unasked`.
 
 The tester `break2` found that a `reload` of an unchanged file then signed nothing, so a node that had been away never caught up. It does now:
 `Warrants.AReloadOfTheSameFileSignsAConfigWhoseSignatureDoesNotCount`.
+
+It also found that `reload`, which at first passed over what only one node held, forgot every removal after a replaced authority: a new volume then had a removed
+one's mail. It believes the source's nodes again: `Warrants.AReloadForgetsNoRemovalThatOnlyOneNodeHoldsUnsigned`.
 
 **Cost.** An edition is about 1 KB larger. A node that missed a reload whose signature no longer counts, because the authority was replaced,
 needs another `reload`.

@@ -15,3 +15,5 @@ the volume before the leader lists it.
 
 The tester `break1` then broke the fix: a volume that was removed and added again got the removed one's old content from the layer, or, if smaller, failed the
 promotion of its shard. A kept cut now takes on no volume whose name had an earlier one. `test_a_kept_cut_gives_a_volume_nothing_of_a_removed_one_of_its_name` shows it.
+That test still failed in one run of three, probably since a copy that is being opened again can miss the records that lack the volume. So the promotion also asks, for each cut
+that it goes back to, whether the volume had another file then.

@@ -229,13 +229,14 @@ class Reload {
     std::uint64_t serial = 0;
     if (accepted_.edition) {
       serial = accepted_.edition->version().serial();
-      if (accepted_.edition->version().epoch() == epoch_) earlier.push_back(*accepted_.edition);
+      if (accepted_.edition->version().epoch() == epoch_ && is_genuine(*accepted_.edition)) {
+        earlier.push_back(*accepted_.edition);
+      }
     }
     for (const auto& [node, reply] : held_) {
       serial = std::max(serial, reply.version().serial());
       if (site_of(node) == source_) earlier.push_back(reply.edition());
     }
-    std::erase_if(earlier, [this](const Edition& edition) { return !is_genuine(edition); });
     Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
     TRY(unchanged(group::add_warrant(desk_.env().network, edition)));
     const auto swapped = desk_.await<Result<std::optional<env::Revision>>>([&](auto done) {

@@ -34,9 +34,11 @@ const ship::proto::HeldCut& Promoting::promoted() const {
 // would bring later writes along when it is added again.
 std::vector<wire::Parting> Promoting::cuts_to_return_to() const {
   const ship::proto::Layout now = copy_.layout();
-  const auto then = ship::layout_at(now, Lsn{promoted().source_position().lsn()});
   std::vector<wire::Parting> cuts;
   for (const wire::Parting& listed : wire::cuts_to_return_to(epoch())) {
+    const ship::proto::KeptCut* kept = ship::find_kept(kept_, listed.cut());
+    const ship::proto::HeldCut& held = kept != nullptr ? kept->held() : promoted();
+    const auto then = ship::layout_at(now, Lsn{held.source_position().lsn()});
     const bool is_whole = listed.volumes().empty();
     std::set<std::uint32_t> volumes;
     for (const ship::proto::Volume& volume : now.volumes()) {

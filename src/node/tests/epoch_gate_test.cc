@@ -137,6 +137,17 @@ TEST_F(Warrants, AReloadOfTheSameFileSignsAConfigWhoseSignatureDoesNotCount) {
   EXPECT_EQ(group.host("west-1").keeper().edition().version().serial(), 3);
 }
 
+TEST_F(Warrants, AReloadForgetsNoRemovalThatOnlyOneNodeHoldsUnsigned) {
+  group::Keeper& keeper = group.host("east-0").keeper();
+  const group::Edition bare = group::make_edition(*keeper.seat().read(keeper.edition().text()), 1,
+                                                  2, {keeper.edition()}, {.volumes = {"gone"}});
+  keeper.offer(bare);
+  group.world.run_for(3s);
+  ASSERT_OK(group.reload());
+  EXPECT_EQ(std::ranges::count(keeper.edition().births(), "gone", &group::Edition::Birth::volume),
+            1);
+}
+
 TEST_F(Warrants, OneNodePassesASignedEpochOn) {
   group.world.machine("west-1").kill();
   group.world.run_for(5s);
