@@ -13,6 +13,8 @@ and `rejoin` finish it without the old source. With none, no volume has changed,
 **Not chosen.** Setting the former bytes aside, and putting them back. The second copy would hold the mix for as long as the
 link takes, and the former bytes would be on one disk only: losing that disk alone would have left a mix.
 
+**What failed.** It landed with `HalfCopied.IsNotAttachedWhileItIsCarriedBack` failing, unseen in cut-off output: that test counted the command's steps.
+
 **Tests.** `test_a_carry_back_that_loses_its_source_leaves_the_older_image` served a mix without the fix.
 `src/rejoin/tests/carry_back_test.cc` interrupts a database of two shards after each step; it cannot be built without the fix.
 

@@ -40,7 +40,7 @@ are pytest's. The R4 rows come from the redesign's own notes.
 | S5 | A mirrored host that runs 2 ms in every 500 held back every database: a lag of 46 s, in one run on 7ae0cfc. | `s05_slow_source_stalls_group` |
 | R4m | A host that ships slower than it writes is neither taken over nor left behind. | `AHostThatShipsSlowerThanItWritesHoldsNobodyBack` |
 | S21 | On a flapping link, a change of copy loses a large cycle's progress. | **Not confirmed**: `AResyncEndsThoughEachFlapMayChangeTheCopy` failed on 3951137 and passes on fbd07f7, though no fix aimed at it. It takes 9 flaps there, and 17 if one copy is never reachable. |
-| R4l | During a rejoin, a second copy that falls half a journal behind stands still. Status says so. | **None** that fails; `SecondCopy.OneThatTheJournalHasPassed…` asserts today's behaviour |
+| R4l | During a rejoin, [a second copy that falls half a journal behind](r04l-second-copy-during-a-rejoin.md) stands still. Status says so. | `ASecondCopyThatFellBehindDuringARejoinCatchesUp` |
 | R4n | A journal with a bad sector in what a recovery copied stops its shard. A tail with a removed volume's writes needs that volume back for one start. | `ABadSectorInWhatARecoveryCopiedIsMended`, for the first; **none** for the other |
 | S8 | A `promote --without-etcd` that arrives [within one commit's spread](s08-late-order.md) may be taken by one node and refused by another, whose shards then need `restore`. | **None**: read, not run |
 

@@ -57,9 +57,18 @@ void Deposed::ask_etcd() {
       state().set_lost_epoch(state().served_epoch());
       copy_.disk.save_state([] {});
     }
-    if (!read) etcd_timer_->set(1s);
-    if (!std::exchange(has_asked_etcd_, true) || read) copy_.settle_soon();
+    has_asked_etcd_ = true;
+    if (!read) etcd_timer_->set(last_tries_ > 1 ? 0s : 1s);
+    if (last_tries_ > 0) --*last_tries_;
+    copy_.settle_soon();
   });
+}
+
+// The judgement is final once the disk is a standby's, and etcd may have come up just before the
+// order. The try that is under way may be older than that.
+bool Deposed::awaits_last_try() {
+  if (!last_tries_) last_tries_ = 2;
+  return !note_.is_known() && last_tries_ > 0;
 }
 
 bool Deposed::is_judged() const {
@@ -92,7 +101,7 @@ void Deposed::leave(const Error&) {
 void Deposed::become_standby() {
   leave({});
   auto image = mark_end_of(state().served_epoch());
-  if (!image || !has_asked_etcd_) return;
+  if (!image || !has_asked_etcd_ || awaits_last_try()) return;
   copy_.env.log.info("{}: rejoins as a standby of epoch {}", copy_.shard.name, copy_.epoch());
   *state().mutable_record() = copy_.record;
   const std::uint64_t served = state().served_epoch();

@@ -30,6 +30,7 @@ class Deposed : public Role {
   bool is_lost_disk() const;
   Status open_remains();
   void ask_etcd();
+  bool awaits_last_try();
   void offer_salvage();
   void become_standby();
 
@@ -39,6 +40,7 @@ class Deposed : public Role {
   Lsn served_until_{};
   wire::Register<mirror::proto::StoredNote> note_ = mirror::note_key(copy_.env, copy_.shard.name);
   std::unique_ptr<env::Timer> etcd_timer_ = copy_.env.loop.timer([this] { ask_etcd(); });
+  std::optional<int> last_tries_;  // That are left, once it is told to rejoin.
   bool has_asked_etcd_ = false;
   bool is_known_to_etcd_ = false;
 };

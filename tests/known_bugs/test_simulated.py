@@ -6,6 +6,8 @@ from expected import shows
 from harness import BIN, run
 
 SCENARIOS = {
+    "ASecondCopyThatFellBehindDuringARejoinCatchesUp":
+        "R4l: during a rejoin, a second copy that falls half a journal behind stands still.",
     "AStandbyTakesNoStreamFromAStandInWithoutASeal":
         "E1: any source node's key can ship the shard of a silent owner, with no seal.",
     "ABadSectorInWhatARecoveryCopiedIsMended":

@@ -6,7 +6,7 @@ import time
 
 import nbd
 
-from drills import connect, next_point, start_drill, write_and_replicate
+from drills import write_and_replicate
 from expected import shows
 from harness import Lab, wait_until
 from test_disks import wait_for_problem

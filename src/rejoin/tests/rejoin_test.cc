@@ -187,6 +187,18 @@ TEST_F(Rejoin, AnOldDiskIsNoPartOfTheOldImage) {
   EXPECT_THAT(error_of(promote_old_image()), HasSubstr("no whole image"));
 }
 
+TEST_F(Rejoin, AnOldDiskIsJudgedByAnEtcdThatStartsJustBeforeThePromotion) {
+  const auto old = cluster.machine("east-0").disk().snapshot();
+  diverge();
+  cluster.world().etcd("east").faults().down = true;
+  cluster.hosts().restore("east-0", old);
+  cluster.hosts().start("east-0");
+  cluster.run_for(15s);
+  cut_power(cluster, "west");
+  cluster.world().etcd("east").faults().down = false;
+  EXPECT_THAT(error_of(promote_old_image()), HasSubstr("no whole image"));
+}
+
 Bytes incompressible(std::uint64_t length) {
   fake::Random random(1);
   Bytes bytes(length, '\0');
