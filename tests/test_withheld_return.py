@@ -73,7 +73,8 @@ def test_a_carry_back_that_loses_its_source_leaves_the_older_image(lab: Lab) -> 
 
     def has_crossed_in_part() -> bool:
         shard = "data/west-*/shards/mbx002"
-        return (any(file.stat().st_size > MIB // 2 for file in lab.dir.glob(f"{shard}/carried/*/0*"))
+        waiting = lab.dir.glob(f"{shard}/carried/*/0*")
+        return (any(file.stat().st_size > MIB // 2 for file in waiting)
                 or any(file.read_bytes() != images["older"][file.name]
                        for file in lab.dir.glob(f"{shard}/volumes/db002.data")))
     wait_until(lambda: not has_crossed_in_part(), "the older image to be in its files")
@@ -175,7 +176,6 @@ def test_a_damaged_volume_does_not_replace_the_older_image(lab: Lab) -> None:
         file.write(os.urandom(MIB))
     refused = rejoin(lab)
     assert refused.returncode == 1 and "of volume db002.data" in refused.stderr, refused.stderr
-    wait_until(lambda: lab.tidemark("restore", site="west", yes=True), "a restore")
     assert attached_image(lab, images) == "older"
 
 

@@ -143,18 +143,32 @@ Status install(const admin::Desk::Await& await, std::uint64_t epoch, const std::
   return {};
 }
 
-Status check_is_worth_having(const Losses& losses, const std::string& promoted_site) {
+// Gives up each database that has too many bad blocks, and then fails.
+Status refuse_damaged(const admin::Desk::Await& await, const config::Config& config,
+                      const admin::SiteStatus& promoted, const std::vector<Held>& all,
+                      const Losses& losses) {
   std::map<std::string, std::uint64_t> lost_bytes;  // By volume.
   for (const Loss& loss : losses) lost_bytes[loss.volume] += loss.length;
+  std::set<std::string> damaged;
   for (const auto& [volume, bytes] : lost_bytes) {
-    if (bytes <= kMostLostBytes) continue;
-    return fail(
-        "no volume was changed: the old source has lost {} of volume {} to bad blocks. Mend its "
-        "disk, or keep the older image with `tidemark restore --yes` and `tidemark attach` at {}, "
-        "and run this again",
-        config::format_size(bytes), volume, promoted_site);
+    if (bytes > kMostLostBytes) damaged.insert(volume);
   }
-  return {};
+  if (damaged.empty()) return {};
+  const std::vector<std::string> given_up = admin::whole_databases(config, damaged);
+  for (const Held& held : all) {
+    restore::proto::Request order;
+    order.mutable_abandon()->set_epoch(promoted.epoch.number());
+    for (const std::string& volume : held.volumes) {
+      if (std::ranges::count(given_up, volume) > 0) order.mutable_abandon()->add_volumes(volume);
+    }
+    // One that stays held is named by the status.
+    if (!order.abandon().volumes().empty()) std::ignore = ask(await, *held.line, order);
+  }
+  return fail(
+      "no volume was changed: the old source has lost {} of volume {} to bad blocks. Mend its "
+      "disk, or keep the older image with `tidemark attach {}` at {}, and run this again",
+      config::format_size(lost_bytes.at(*damaged.begin())), *damaged.begin(),
+      admin::databases_with(config, {*damaged.begin()}).front(), promoted.site);
 }
 
 struct Source {
@@ -339,7 +353,7 @@ Result<Losses> carry_back(env::Env env, const admin::Desk::Await& await,
   }
   auto losses = take_step(await, promoted.epoch.number(), all, Carry::CHECK);
   TRY(losses);
-  TRY(check_is_worth_having(*losses, promoted.site));
+  TRY(refuse_damaged(await, config, promoted, all, *losses));
   TRY(install(await, promoted.epoch.number(), all));
   if (!earlier) return losses;
   for (const auto& [database, its] : *earlier)
