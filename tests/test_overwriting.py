@@ -2,8 +2,11 @@
 
 import os
 import time
+from pathlib import Path
 
-from harness import wait_until
+import pytest
+
+from harness import Lab, wait_until
 from test_disks import wait_for_problem
 from test_folders import SIZE, adopt
 from test_snapshots import LATER, NEW, read, revert_the_source
@@ -109,6 +112,68 @@ def test_a_refused_start_on_an_old_folder_leaves_an_adopted_volume_as_it_is(lab)
     wait_for_problem(lab, "east", "old or empty")
     time.sleep(8)  # The scrub sees the difference at once, and mending would follow.
     assert file.read_bytes() == mail
+
+
+def differing_blocks(file: Path, mail: bytes) -> set[int]:
+    held = file.read_bytes()
+    return {at for at in range(0, SIZE, 4096) if held[at:at + 4096] != mail[at:at + 4096]}
+
+
+def start_on_a_folder_with_an_old_journal(lab: Lab, is_fenced: bool) -> tuple[Path, bytes]:
+    """Gives the adopted file, and the mail that only it holds."""
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB", journal_size="4MiB")
+    file, mail = lab.scratch / "archive.raw", os.urandom(SIZE)
+    file.touch()
+    adopt(lab, "mbx000", "archive", "east-0", file)
+    lab.tidemark("reload", site="east")
+    lab.connect("east", "archive").pwrite(os.urandom(SIZE // 2), 0)
+    lab.wait_until_replicated()
+    client, older = lab.connect("east", "archive"), os.urandom(4608)
+    client.pwrite(older, 0)
+    with file.open("rb") as opened:  # The next checkpoint comes 2 s later.
+        wait_until(lambda: os.pread(opened.fileno(), len(older), 0) == older, "it to be applied")
+    lab.snapshot("east-0")
+    lab.connect("east", "db000.log").pwrite(NEW, 0)
+    lab.wait_until_replicated()
+    lab.isolate_source()
+    client.pwrite(mail, 0)
+    for _ in range(8):  # These push the mail out of the journal.
+        lab.connect("east", "db000.data").pwrite(os.urandom(1 << 20), 0)
+    lab.stop("east-0")
+    assert file.read_bytes() == mail
+    lab.roll_back("east-0")
+    if is_fenced:
+        lab.promote()
+    lab.link("up")
+    lab.start("east-0")
+    lab.wait_for_status("east", epoch=2 if is_fenced else 1)
+    wait_for_problem(lab, "east", "old or empty")
+    return file, mail
+
+
+@pytest.mark.parametrize("is_fenced", [False, True])
+def test_an_old_folders_journal_is_not_replayed_into_an_adopted_volume(lab, is_fenced):
+    file, mail = start_on_a_folder_with_an_old_journal(lab, is_fenced)
+    if is_fenced:
+        refused = lab.tidemark("salvage", site="east", out=lab.scratch, check=False)
+        assert refused.returncode == 1 and "old or empty" in refused.stderr
+    time.sleep(3)  # Time in which it could do harm.
+    lab.stop("east-0")
+    assert not differing_blocks(file, mail)
+
+
+@pytest.mark.parametrize("command", ["restore", "rejoin"])
+def test_what_an_old_folder_does_not_know_of_an_adopted_volume_is_set_aside(lab, command):
+    file, mail = start_on_a_folder_with_an_old_journal(lab, command == "rejoin")
+    if command == "restore":
+        lab.tidemark("restore", site="east", yes=True)
+    else:
+        lab.tidemark("rejoin", site="east", yes=True)
+    image = lab.connect("east" if command == "restore" else "west", "archive").pread(SIZE, 0)
+    wait_until(lambda: file.read_bytes().startswith(image[:SIZE // 2]), "the other site's data")
+    lab.stop("east-0")
+    kept = lab.dir / "data/east-0/shards/mbx000/salvage/archive.newer"
+    assert not differing_blocks(file, mail) & differing_blocks(kept, mail)
 
 
 def test_a_restore_sets_aside_what_only_the_old_disk_had(lab):

@@ -14,5 +14,24 @@ version passed without it, since a link that is merely down can still deliver th
 
 **Cost.** A fenced or stopped shard does not mend an adopted volume.
 
-**What is left** (read, not run). `restore --yes` on that folder sets aside only what its checksums vouch for, and the old
-folder's journal can be replayed into the file.
+## W38: its journal, and what a restore keeps
+
+**How it showed.** Reproduced on 637f221. A start on an old folder wrote its intents' pieces into the adopted file, and at a fenced
+site all its journal. A `restore` or `rejoin` then kept marks or zeroes in place of the file's later bytes.
+
+**Cause.** A store wrote as soon as it was open, before anyone had judged it. And it reads only through its checksums.
+
+**Fix.** A store that has served, and has anything waiting for an adopted file, applies and checkpoints nothing until it is cleared
+or told to be overwritten. Pieces wait in memory. A homecoming that needs room releases it too, as its records go on from the
+disk's last. After a verdict of "lost", `Volume::write_raw` keeps every block that fails its checksum (`store/strangers.h`), whoever writes.
+
+**Tests.** `test_an_old_folders_journal_is_not_replayed_into_an_adopted_volume` and
+`test_what_an_old_folder_does_not_know_of_an_adopted_volume_is_set_aside` failed on 637f221, in both forms each. `OldFolder.*`.
+
+**Not chosen.** Taking the file as it is, without its checksums: a rejoin that goes by a list of changes would then leave the later
+bytes in a standby's image. One scan of the file before a restore: it would outlast the command's patience.
+
+**Cost.** Such a shard gives no salvage while it is fenced. After a restore or a rejoin on a lost disk, writes to adopted volumes
+read first, for two passes of the scrub. The superblock has one more field. Nothing was timed.
+
+**Left.** A standby's old folder, and one that nobody can tell from the current one, are still replayed.

@@ -142,7 +142,8 @@ void Homecoming::put_back() {
   }
   for (; !fetched_.empty(); fetched_.pop_front()) {
     const Record& record = fetched_.front();
-    if (!store_.has_room(record.payload.size(), 1)) return;
+    // These records go on from the disk's last, so it is no old copy.
+    if (!store_.has_room(record.payload.size(), 1)) return store_.release_adopted_files();
     if (record.kind == store::RecordKind::kWrite) {
       store_.append_write(record.extent.volume, record.extent.offset,
                           {record.payload, record.checksum});

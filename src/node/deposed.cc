@@ -25,6 +25,7 @@ Status Deposed::follow() {
   }
   if (state().served_epoch() == 0) return {};
   if (!remains_) return open_remains();
+  release_adopted_files();
   if (remains_->is_ready()) is_fenced() ? offer_salvage() : become_standby();
   return {};
 }
@@ -81,6 +82,18 @@ bool Deposed::is_lost_disk() const {
       served_until_ == Lsn{} && !is_known_to_etcd_ && copy_.served_in != state().served_epoch();
   return state().lost_epoch() == state().served_epoch() || may_be_new;
 }
+
+// An old folder's journal must not replace later writes, which the right folder could salvage.
+void Deposed::release_adopted_files() {
+  if (!is_judged() || (is_lost_disk() && is_fenced())) return;
+  if (is_lost_disk() && !std::exchange(has_doubted_, true)) {
+    store().doubt_adopted_files();
+    copy_.disk.save_state([] {});
+  }
+  store().release_adopted_files();
+}
+
+bool Deposed::is_held_back() const { return is_judged() && store().holds_adopted_files(); }
 
 void Deposed::offer_salvage() {
   if (salvage_ || !is_judged()) return;
@@ -148,6 +161,7 @@ void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
   if (!is_fenced()) return;
   status.set_phase(remains_->is_ready() && is_judged() ? ShardStatus::FENCED
                                                        : ShardStatus::STARTING);
+  if (is_held_back()) status.set_phase(ShardStatus::STOPPED);
   if (is_judged() && is_lost_disk()) status.set_problem(kLostDisk);
   status.set_wrote_until_fenced(state().quiesced_epoch() != state().served_epoch());
   if (!has_asked_etcd_ || state().lacks_served_writes() || is_lost_disk()) return;

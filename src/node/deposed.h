@@ -15,7 +15,9 @@ class Deposed : public Role {
   using Role::Role;
 
   Status follow() override;
-  bool is_settled() const override { return is_fenced() && (!remains_ || remains_->is_ready()); }
+  bool is_settled() const override {
+    return is_fenced() && (!remains_ || remains_->is_ready() || is_held_back());
+  }
   void on_store_progress() override;
   void leave(const Error&) override;
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name, bool takes_stale) override;
@@ -28,9 +30,11 @@ class Deposed : public Role {
   bool is_fenced() const { return copy_.site() == wire::Role::kDeposed; }
   bool is_judged() const;
   bool is_lost_disk() const;
+  bool is_held_back() const;
   Status open_remains();
   void ask_etcd();
   bool awaits_last_try();
+  void release_adopted_files();
   void offer_salvage();
   void become_standby();
 
@@ -42,6 +46,7 @@ class Deposed : public Role {
   std::unique_ptr<env::Timer> etcd_timer_ = copy_.env.loop.timer([this] { ask_etcd(); });
   std::optional<int> last_tries_;  // That are left, once it is told to rejoin.
   bool has_asked_etcd_ = false;
+  bool has_doubted_ = false;
   bool is_known_to_etcd_ = false;
 };
 

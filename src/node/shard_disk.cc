@@ -100,6 +100,8 @@ Status ShardDisk::adopt(Result<Opened> opened) {
   }
   state_.set_format(kStateFormat);
   store_ = std::move(store);
+  // Whoever finds the disk current, or is told to overwrite it, releases them.
+  if (state_.served_epoch() != 0) store_->hold_adopted_files();
   mender_ = std::make_unique<mend::Mender>(
       mend::Copy{env_, *store_, config_, node_, shard_, folder_, standing_});
   history_ = std::make_unique<history::Keeper>(env_, *store_, config_, node_, shard_, folder_,
@@ -145,6 +147,7 @@ bool ShardDisk::is_half_rebuilt() const {
 }
 
 void ShardDisk::begin_rebuild() {
+  store_->doubt_adopted_files();
   if (is_half_rebuilt()) return;
   proto::Rebuild& rebuild = *state_.mutable_rebuild();
   rebuild.Clear();

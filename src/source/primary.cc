@@ -62,6 +62,7 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
 
 std::unique_ptr<Primary> Primary::start_unreplicated(env::Env env, store::Store& store) {
   auto primary = std::make_unique<Primary>(env, store, Events{});
+  store.release_adopted_files();
   primary->frontend_ = std::make_shared<Frontend>(store, nullptr);
   primary->on_store_progress();
   return primary;
@@ -178,6 +179,7 @@ void Primary::ship() {
 
 void Primary::serve() {
   if (frontend_ || is_sealing_) return;
+  store_.release_adopted_files();
   frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get());
   set_present(guard_->is_present());
   on_answerable();

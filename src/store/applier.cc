@@ -435,6 +435,7 @@ void Applier::take_snapshot(const pb::IntentPlace& durable, Callback<Result<Snap
   worker_.compute(
       [this, durable, observers = std::move(observers),
        snapshot = std::move(snapshot)]() mutable -> Result<Snapshot> {
+        TRY(volumes_->write_pieces());
         for (const auto& observer : observers) {
           TRY(as_passing(observer->before_checkpoint(Lsn{snapshot.point.lsn()})));
         }

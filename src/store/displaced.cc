@@ -161,6 +161,14 @@ Status keep_replaced(env::Disk& disk, const std::string& shard_folder, const std
   return {};
 }
 
+Status keep_every_version(env::Disk& disk, const std::string& path, const Contents& blocks,
+                          bool may_replace) {
+  const auto left_out = store_blocks(disk, path, blocks, may_replace);
+  TRY(left_out);
+  TRY(store_blocks(disk, path + ".second", *left_out, true));
+  return {};
+}
+
 Result<Bytes> read_displaced(env::Disk& disk, const std::string& shard_folder,
                              const std::string& volume, env::Range range) {
   const auto file = disk.open(displaced_path(shard_folder, volume), env::OpenMode::kExisting);
@@ -207,11 +215,8 @@ Status keep_displaced(env::Disk& disk, const std::string& shard_folder, const Wr
       if (versions->is_worth_keeping()) blocks.emplace(offset, versions->last_sound());
     }
   }
-  const std::string path = displaced_path(shard_folder, volume.name());
-  const auto left_out = store_blocks(disk, path, blocks, !came_in_batch);
-  TRY(left_out);
-  TRY(store_blocks(disk, path + ".second", *left_out, true));
-  return {};
+  return keep_every_version(disk, displaced_path(shard_folder, volume.name()), blocks,
+                            !came_in_batch);
 }
 
 }  // namespace tidemark::store

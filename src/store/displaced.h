@@ -25,6 +25,10 @@ std::string replaced_path(const std::string& shard_folder, const std::string& vo
 Status keep_replaced(env::Disk& disk, const std::string& shard_folder, const std::string& volume,
                      const Contents& blocks);
 
+// Durably, in such an image. Where that has other data already, in a second beside it. Blocks.
+Status keep_every_version(env::Disk& disk, const std::string& path, const Contents& blocks,
+                          bool may_replace = false);
+
 // Keeps what the marks of one batch land on, before the batch is applied or staged. Folding would
 // drop that wherever it has not reached the volume: in staging, or earlier in the batch.
 class DisplacedByBatch {

@@ -161,6 +161,10 @@ Result<Scrubber::Step> Scrubber::take_step(Volume& volume, bool has_replayed, Na
     if (end < blocks) return;
     record.set_scrubbed_at(now.count());
     record.set_has_unknown(false);
+    // Only a store in use lists all that differs.
+    if (record.doubted_passes() > 0 && volume.is_in_use() && volume.bad_blocks() == 0) {
+      record.set_doubted_passes(record.doubted_passes() - 1);
+    }
     record.set_had_bad_blocks(volume.bad_blocks() != 0);
   };
   volume.edit_record(advance,

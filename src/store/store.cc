@@ -111,6 +111,22 @@ class JournaledStore final : public Store, private Host {
         });
   }
 
+  void hold_adopted_files() override {
+    for (const auto& [id, volume] : volumes_->table()) {
+      if (volume->is_adopted() && rule_holds("hold-adopted-files") &&
+          (volume->has_pieces() || applier_.has_staging() ||
+           has_record_of(journal_.records(), id))) {
+        volume->strangers().expect_replay();
+        is_held_ = true;
+      }
+    }
+  }
+  void release_adopted_files() override {
+    if (std::exchange(is_held_, false)) wake();
+  }
+  bool holds_adopted_files() const override { return is_held_; }
+  void doubt_adopted_files() override { volumes_->doubt_adopted(superblock_.contents()); }
+
   bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const override {
     return !is_halted_ && journal_.has_room(payload_bytes, records);
   }
@@ -329,8 +345,10 @@ class JournaledStore final : public Store, private Host {
     if (truncator_.is_pending()) {
       truncator_.pump();
     } else {
-      checkpointer_.pump();
-      applier_.pump();
+      if (!is_held_) {
+        checkpointer_.pump();
+        applier_.pump();
+      }
       overlay_.retire(applied());
       journal_.release(std::min({checkpointer_.checkpoint(), overlay_.retired(), pinned_from_}));
       journal_.cool(std::min(overlay_.retired(), kept_from_), pinned_from_);
@@ -348,6 +366,7 @@ class JournaledStore final : public Store, private Host {
   Lsn pinned_from_{UINT64_MAX};
   bool is_turn_posted_ = false;
   bool is_halted_ = false;
+  bool is_held_ = false;
   std::vector<Note> notes_;
   std::shared_ptr<Volumes> volumes_;
   // Each part, and so its workers, is destroyed before the parts that it uses.

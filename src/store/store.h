@@ -93,6 +93,16 @@ class Store {
   // The journal may still hold records of the earlier one.
   virtual std::uint64_t reborn_as(VolumeId volume) const = 0;
 
+  // --- Adopted files outlive the folder. If this is an old copy of it, they may hold later writes.
+  // Call it in the turn that opened the store. If anything waits to be written to such a file, then
+  // nothing is applied or checkpointed until release_adopted_files().
+  virtual void hold_adopted_files() = 0;
+  virtual void release_adopted_files() = 0;
+  virtual bool holds_adopted_files() const = 0;
+  // Until a scrub finds them sound, what no checksum vouches for in them is kept before it is
+  // overwritten; see store/strangers.h. Durable with the next save_state().
+  virtual void doubt_adopted_files() = 0;
+
   // --- Appending. Each needs has_room(), and returns the record's end. The records of one turn of
   // the loop become durable together, unasked and as soon as the disk allows.
   virtual bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const = 0;

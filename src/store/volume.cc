@@ -2,6 +2,7 @@
 
 #include "base/rules.h"
 #include "base/unfilled.h"
+#include "base/zeroes.h"
 #include "env/faults.h"
 
 namespace tidemark::store {
@@ -49,6 +50,7 @@ Volume::Volume(Parts parts)
       sums_file_(std::move(parts.sums_file)),
       sums_(sums_file_, std::move(parts.cache), Sum{parts.record.root()}),
       tally_(std::move(parts.tally)),
+      strangers_(std::move(parts.strangers)),
       is_suspect_(parts.record.had_bad_blocks()),
       record_(std::move(parts.record)) {}
 
@@ -149,7 +151,16 @@ env::Range Volume::range_of(std::uint64_t block) const {
 Status Volume::read_raw(std::uint64_t first, std::span<char> out) {
   const std::uint64_t held = std::min<std::uint64_t>(out.size(), size_ - first * kBlockBytes);
   std::ranges::fill(out.subspan(held), '\0');
-  return file_->read(first * kBlockBytes, out.first(held));
+  std::vector<std::pair<std::uint64_t, Bytes>> pieces;  // Before the read, as they may be written.
+  if (has_pieces_) {
+    const std::scoped_lock lock(mutex_);
+    const auto end = pieces_.lower_bound(first + blocks_to_hold(held));
+    for (auto one = pieces_.lower_bound(first); one != end; ++one) pieces.push_back(one->second);
+  }
+  TRY(file_->read(first * kBlockBytes, out.first(held)));
+  for (const auto& [offset, piece] : pieces)
+    piece.copy(&out[offset - first * kBlockBytes], piece.size());
+  return {};
 }
 
 Status Volume::get_expected(std::uint64_t first, std::span<Sum> out, SumTree::Wait wait) {
@@ -213,8 +224,7 @@ Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
   const bool is_damage = facts.state == BlockState::kBad || expected == kSumLost;
   // These checksums may be an old folder's, which is about to be refused, and the file current.
   const bool spares_file =
-      expected.is_zeroes() &&
-      (has_left_ || (file_->owner() == KeptFile::Owner::kOperator && !tally_->is_in_use));
+      expected.is_zeroes() && (has_left_ || (is_adopted() && !tally_->is_in_use));
   if (!spares_file) list_as_bad(block, block + 1, is_damage);
   if (expected.is_zeroes() && (spares_file || write_raw(range_of(block), {}))) {
     std::ranges::fill(out, '\0');
@@ -285,6 +295,7 @@ Status Volume::read(std::uint64_t offset, std::span<char> out, OnBad on_bad) {
 
 bool Volume::read_cached(std::uint64_t offset, std::span<char> out) {
   if (out.empty()) return true;
+  if (has_pieces_) return false;
   Aligned aligned(offset, out);
   const std::span<char> blocks = aligned.blocks();
   const std::uint64_t first = offset / kBlockBytes;
@@ -357,6 +368,9 @@ void Volume::encode_intents(const BlockWrite& write, bool is_replayed, Bytes& ou
 
 Status Volume::write_raw(env::Range range, ByteView data) {
   TRY(check_length());  // A write would make the file long again, and a device would seem full.
+  if (is_adopted() && record().doubted_passes() > 0) {
+    TRY(strangers_->keep(*file_, sums_, size_, range, data));
+  }
   const Status status = data.empty() ? file_->zero(range) : file_->write(range.offset, data);
   tally_->dirty_bytes += data.size();
   dirty_bytes_ += data.size();
@@ -415,12 +429,33 @@ Status Volume::redo(std::span<const Intent> intents) {
   for (const SumRun& run : replaced.all()) sums_.set(run);
   // The rest of each block is not written, so it must still match a checksum from before the crash.
   for (const auto& [block, intent] : pieces) {
-    const Status status = write_raw(intent.range, intent.piece);
-    if (!status && status.error().code == ENOSPC) continue;  // Nor was it written then.
-    TRY(status);
+    Bytes held(range_of(block).length, '\0');
+    if (is_adopted() &&
+        (pieces_.contains(block) || !file_->read(block * kBlockBytes, held) || !is_zeroes(held))) {
+      const std::scoped_lock lock(mutex_);
+      pieces_.emplace(block, std::pair(intent.range.offset, Bytes(intent.piece)));
+      has_pieces_ = true;
+    } else {
+      const Status status = write_raw(intent.range, intent.piece);
+      if (!status && status.error().code == ENOSPC) continue;  // Nor was it written then.
+      TRY(status);
+    }
     sums_.set({block, block + 1, intent.sum});
     if (!rule_holds("partial-write-blesses-nothing")) sums_.set({block, block + 1, kUnsettled});
   }
+  return {};
+}
+
+// Only this thread changes them.
+Status Volume::write_pieces() {
+  if (!has_pieces_) return {};
+  const std::scoped_lock changing(changing_);
+  for (const auto& [block, piece] : pieces_) {
+    TRY(write_raw({piece.first, piece.second.size()}, piece.second));
+  }
+  const std::scoped_lock lock(mutex_);
+  pieces_.clear();
+  has_pieces_ = false;
   return {};
 }
 

@@ -13,6 +13,7 @@
 #include "store/blocks.h"
 #include "store/intent_log.h"
 #include "store/kept_file.h"
+#include "store/strangers.h"
 #include "store/sum_table.h"
 
 namespace tidemark::store {
@@ -47,6 +48,7 @@ class Volume {
     pb::Checksums record;
     std::shared_ptr<SumPageCache> cache;
     std::shared_ptr<BlockTally> tally;
+    std::shared_ptr<Strangers> strangers;
   };
   enum class Unreadable : std::uint8_t { kIsBad, kFails };
 
@@ -62,6 +64,8 @@ class Volume {
   // It is open only for its last records. Its file may be put to other use, so nothing mends it.
   bool has_left() const { return has_left_; }
   void set_has_left(bool has_left) { has_left_ = has_left; }
+  bool is_adopted() const { return file_->owner() == KeptFile::Owner::kOperator; }
+  Strangers& strangers() { return *strangers_; }
   KeptFile& file() { return *file_; }
   KeptFile& sums_file() { return *sums_file_; }
   SumTable& sums() { return sums_; }
@@ -71,6 +75,7 @@ class Volume {
   bool take_suspicion() { return is_suspect_.exchange(false); }
   // Has a checkpoint sync both files, which stops the store if a sync of one has failed.
   void doubt_files();
+  bool is_in_use() const { return tally_->is_in_use; }
   void suspect() { is_suspect_ = true; }
   bool is_list_full() const;
   pb::Checksums record() const;
@@ -96,8 +101,11 @@ class Volume {
   // A write that is not `replayed` after a crash names its checksums, or rot would pass for it.
   void encode_intents(const BlockWrite& write, bool is_replayed, Bytes& out) const;
   Status carry_out(const BlockWrite& write);
-  // As the store opens, with all that the checkpoint lacks.
+  // As the store opens, with all that the checkpoint lacks. It replaces no data of an adopted file,
+  // which may be newer than the intents: reads see those pieces, and write_pieces() writes them.
   Status redo(std::span<const Intent> intents);
+  bool has_pieces() const { return has_pieces_; }
+  Status write_pieces();  // Before any other write.
   Scraps& scraps() { return scraps_; }
   // The kernel lets only a sync keep a deep queue at the device, so in a hurry this is one.
   void write_back(bool is_hurried);
@@ -149,6 +157,7 @@ class Volume {
   const std::shared_ptr<KeptFile> sums_file_;
   SumTable sums_;
   const std::shared_ptr<BlockTally> tally_;
+  const std::shared_ptr<Strangers> strangers_;
 
   Scraps scraps_;  // The applier's worker's.
   std::mutex changing_;
@@ -161,6 +170,8 @@ class Volume {
 
   mutable std::mutex mutex_;  // For the rest. Never held while blocking.
   pb::Checksums record_;
+  std::multimap<std::uint64_t, std::pair<std::uint64_t, Bytes>> pieces_;  // By block, with offsets.
+  std::atomic<bool> has_pieces_ = false;
   SumRuns bad_;
   std::atomic<std::uint64_t> bad_blocks_ = 0;
 };

@@ -15,6 +15,7 @@ constexpr std::uint64_t kMostWaitingSums = 1U << 18;
 constexpr std::uint64_t kMostIntentBytes = 64 * kMiB;
 constexpr std::uint64_t kMendBatchBytes = 4 * kMiB;
 constexpr int kPlansBeforeABlockIsBad = 20;  // A read that fails may only be passing.
+constexpr std::uint32_t kDoubtedPasses = 2;  // The first may have begun already.
 
 }  // namespace
 
@@ -52,6 +53,17 @@ void Volumes::note_present(std::span<const VolumeSpec> present) {
   std::set<std::string> names;
   for (const VolumeSpec& spec : present) names.insert(spec.name);
   for (const auto& [id, volume] : table()) volume->set_has_left(!names.contains(volume->name()));
+}
+
+void Volumes::doubt_adopted(pb::Superblock& superblock) {
+  for (pb::Volume& listed : *superblock.mutable_volumes()) {
+    const auto volume = holder_of({volume_id(listed.name()), 0, 0});
+    if (!volume || !(*volume)->is_adopted() || !rule_holds("keep-strangers")) continue;
+    listed.mutable_checksums()->set_doubted_passes(kDoubtedPasses);
+    (*volume)->edit_record(
+        [](pb::Checksums& record) { record.set_doubted_passes(kDoubtedPasses); });
+    (*volume)->suspect();
+  }
 }
 
 std::optional<std::uint64_t> Volumes::size(VolumeId volume) const {
@@ -113,7 +125,15 @@ Result<std::optional<Extent>> Volumes::next_data(const Extent& extent) {
   return Extent{extent.volume, (*run)->offset, (*run)->length};
 }
 
+Status Volumes::write_pieces() {
+  if (!has_pieces_) return {};
+  for (const auto& [id, volume] : table()) TRY(as_passing(volume->write_pieces()));
+  has_pieces_ = false;
+  return {};
+}
+
 Status Volumes::write(std::span<const Change> changes, bool are_replayed) {
+  TRY(write_pieces());
   std::deque<WritePlan> plans;
   while (!changes.empty()) {
     const auto others = std::ranges::find_if(changes, [&](const Change& change) {

@@ -54,6 +54,9 @@ class Volumes final : public Image {
   // The others have left.
   void note_present(std::span<const VolumeSpec> present);
 
+  // On the loop. As Store::doubt_adopted_files().
+  void doubt_adopted(pb::Superblock& superblock);
+
   Table table() const;
   Table present() const;
   const BlockTally& tally() const { return *tally_; }
@@ -75,6 +78,8 @@ class Volumes final : public Image {
   Status apply(std::span<const Change> changes) { return write(changes, true); }
 
   // --- Checkpoints
+  // On the applier's worker, before a snapshot: what a crash left of its intents must be written.
+  Status write_pieces();
   bool has_news() const { return tally_->has_news; }
   // How near the checksums that wait in memory are to their bound. At 1, apply nothing more.
   double fullness() const { return fullness_; }
@@ -101,6 +106,7 @@ class Volumes final : public Image {
 
   // The applier's worker's.
   IntentLog intents_;
+  bool has_pieces_ = true;
   std::uint64_t intent_bytes_ = 0;  // Since the last snapshot.
   int failed_plans_ = 0;            // In a row.
   std::map<Extent, Bytes> mends_;   // Disjoint. They wait to share a sync.

@@ -126,8 +126,9 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
       KeptFile::open(env.disk, fmt::format("{}/{}", sums_folder(options.folder), record.serial()),
                      env::OpenMode::kCreate, KeptFile::Owner::kStore);
   TRY(sums_file);
-  entry.volume = std::make_shared<Volume>(Volume::Parts{volume_id(spec.name), spec.name, spec.size,
-                                                        *file, *sums_file, record, cache_, tally_});
+  entry.volume = std::make_shared<Volume>(
+      Volume::Parts{volume_id(spec.name), spec.name, spec.size, *file, *sums_file, record, cache_,
+                    tally_, std::make_shared<Strangers>(env.disk, options.folder, spec.name)});
 
   const auto found = roll_call.check(spec, path, *entry.volume);
   TRY(found);
