@@ -18,3 +18,15 @@ failed without the fix. In the finder's script one block now differs, and no rea
 Marks that name a checksum stand for real damage, and no longer count.
 
 **Cost.** A long run of unreadable blocks that have no checksum yet holds up a first copy until it is overwritten.
+
+## Blocks that are unreadable only for a while
+
+**Found** by reading, and reproduced in the store's rig. The copier passes any number of marks that name a checksum. After 2 s the applier
+wrote them over blocks that could not be read, and so could not be kept either.
+
+**Fix.** The applier leaves out a block that already reads as the very mark that is to be written. Only the other copies get the mark.
+
+**Test.** `ReadErrors.ABlockThatIsReadableAgainHasOutlastedTheMarkThatAFirstCopyWroteOverIt` failed without the fix.
+
+**Left.** Up to 8 unreadable blocks in a step that have no checksum yet are still marked. The store cannot tell such a mark from
+a standby's, where the block beneath may be older.

@@ -94,23 +94,42 @@ void WritePlan::add(const Change& change) {
 }
 
 Status WritePlan::complete(Volume::Unreadable unreadable) {
-  for (BlockWrite& write : writes_) TRY(spare_named_blocks(write, unreadable));
+  for (const BlockWrite& write : std::exchange(writes_, {})) {
+    TRY(spare_named_blocks(write, unreadable));
+  }
   for (const auto& [block, parts] : parts_) TRY(complete_block(block, parts, unreadable));
   return {};
 }
 
-Status WritePlan::spare_named_blocks(BlockWrite& write, Volume::Unreadable unreadable) {
-  if (!find_mark(volume_->id(), write.range.offset, write.data)) return {};
+Status WritePlan::spare_named_blocks(BlockWrite write, Volume::Unreadable unreadable) {
+  if (!find_mark(volume_->id(), write.range.offset, write.data)) {
+    writes_.push_back(write);
+    return {};
+  }
   Bytes& data = buffers_.emplace_back(write.data);
   write.data = data;
+  std::uint64_t from = 0;
+  const auto write_up_to = [&](std::uint64_t to) {
+    if (from >= to) return;
+    writes_.push_back({{write.range.offset + from, to - from}, write.data.substr(from, to - from)});
+  };
   Bytes held(kBlockBytes, '\0');
   for (std::uint64_t at = 0; at < data.size(); at += kBlockBytes) {
     const std::uint64_t offset = write.range.offset + at;
     const ByteView block = write.data.substr(at, kBlockBytes);
     if (named_by_mark(volume_->id(), offset, block) == kSumOfZeroes) continue;
-    TRY(volume_->read_blocks(offset / kBlockBytes, held, unreadable));
+    const auto facts = volume_->read_blocks(offset / kBlockBytes, held, unreadable);
+    TRY(facts);
+    // It reads as this very mark already, and may only be unreadable for a while.
+    if (facts->front().state == BlockState::kBad && held.starts_with(block) &&
+        rule_holds("leave-a-bad-block-under-its-own-mark")) {
+      write_up_to(at);
+      from = at + block.size();
+      continue;
+    }
     fill_in_mark(volume_->id(), offset, std::span(data).subspan(at, block.size()), held);
   }
+  write_up_to(data.size());
   return {};
 }
 

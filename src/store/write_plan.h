@@ -2,7 +2,7 @@
 // checksum that its block will have. Blocks, as it reads and checks the rest of those blocks.
 //
 // Invariant: no byte that failed its check gets a new checksum. A mark takes its place.
-// And no mark replaces the very version of a block that it stands for.
+// And no mark replaces the very version of a block that it stands for, readable or not.
 #pragma once
 
 #include <deque>
@@ -25,7 +25,7 @@ class WritePlan {
 
  private:
   void add(const Change& change);
-  Status spare_named_blocks(BlockWrite& write, Volume::Unreadable unreadable);
+  Status spare_named_blocks(BlockWrite write, Volume::Unreadable unreadable);
   Status complete_block(std::uint64_t block, std::span<const Change> parts,
                         Volume::Unreadable unreadable);
 

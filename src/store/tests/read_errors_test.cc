@@ -123,6 +123,23 @@ TEST_F(ReadErrors, APartialWriteWaitsForADiskThatFailsEverywhere) {
   EXPECT_TRUE(read(last) == "new" + data.substr(last.offset + 3));
 }
 
+// leave-a-bad-block-under-its-own-mark
+TEST_F(ReadErrors, ABlockThatIsReadableAgainHasOutlastedTheMarkThatAFirstCopyWroteOverIt) {
+  adopt_both();
+  world.run_for(60s);
+  const Extent step{kData, kBlockBytes, 32 * kBlockBytes};
+  disk.faults().read_errors_in = "/b";
+  disk.faults().unreadable_offset = 5 * kBlockBytes;
+  const Bytes content = read_marking(step).value();
+  ASSERT_TRUE(find_mark(kData, step.offset, content));
+  write(kData, step.offset, content);
+  drain();
+  disk.faults() = {};
+  EXPECT_TRUE(read(step) == data.substr(step.offset, step.length));
+  restart();
+  EXPECT_TRUE(read(step) == data.substr(step.offset, step.length));
+}
+
 TEST_F(ReadErrors, ADeadDeviceGivesNeitherZeroesNorMarksAndStopsTheStore) {
   for (const Nanos age : {0s, 60s}) {
     machine.kill();
