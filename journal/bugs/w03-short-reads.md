@@ -12,7 +12,8 @@ made for an errno that does not speak of one place, or while two of three other 
 
 **Tests.** `ReadErrors.*` in `store`.
 
-**Left.** If the node dies between restoring a file's length and the next checkpoint, blocks with no checksum
-yet are adopted as zeroes.
+**What that left.** If the node died between restoring a file's length and the next checkpoint, blocks with no checksum yet were
+adopted as zeroes. The short length is now noted durably first, in `cut-short/`.
+`ReadErrors.AFileThatWasCutShortStaysLost…` kills the store at each step, and failed without that.
 
 **Cost.** One `lseek` for each write to a volume. A backlog on a disk that fails everywhere stalls. Nothing was timed.

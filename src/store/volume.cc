@@ -51,6 +51,7 @@ Volume::Volume(Parts parts)
       sums_(sums_file_, std::move(parts.cache), Sum{parts.record.root()}),
       tally_(std::move(parts.tally)),
       strangers_(std::move(parts.strangers)),
+      cut_short_(std::move(parts.cut_short)),
       is_suspect_(parts.record.had_bad_blocks()),
       record_(std::move(parts.record)) {}
 
@@ -91,11 +92,19 @@ Status Volume::check_length() {
   TRY(length);
   if (*length >= wanted || !rule_holds("a-short-file-is-no-hole")) return {};
   doubt_files();
+  return restore_length(*length, wanted);
+}
+
+Status Volume::restore_length(std::uint64_t length, std::uint64_t wanted) {
+  const Result<bool> is_news = record().has_unknown() ? cut_short_.note(length) : false;
+  TRY(is_news);
   if (const Status restored = file_->resize(wanted); !restored) {
-    return fail("volume {} has only {} of its {} bytes, as when a device dies: {}", name_, *length,
+    // A device may come back whole.
+    if (*is_news && file_->size() == length) std::ignore = cut_short_.take_back(length);
+    return fail("volume {} has only {} of its {} bytes, as when a device dies: {}", name_, length,
                 wanted, restored.error().message);
   }
-  note_lost_from(*length);
+  note_lost_from(length);
   return {};
 }
 

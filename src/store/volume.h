@@ -11,6 +11,7 @@
 #include <map>
 
 #include "store/blocks.h"
+#include "store/cut_short.h"
 #include "store/intent_log.h"
 #include "store/kept_file.h"
 #include "store/strangers.h"
@@ -49,6 +50,7 @@ class Volume {
     std::shared_ptr<SumPageCache> cache;
     std::shared_ptr<BlockTally> tally;
     std::shared_ptr<Strangers> strangers;
+    CutShort cut_short;
   };
   enum class Unreadable : std::uint8_t { kIsBad, kFails };
 
@@ -123,6 +125,8 @@ class Volume {
   // Past its end a file reads as zeroes, and so does a device that has died. A file that was cut
   // short gets its length back, and what it held counts as lost. For a device this fails.
   Status check_length();
+  // The same for one that is known to be short.
+  Status restore_length(std::uint64_t length, std::uint64_t wanted);
   // The file no longer has what it held from `offset` on.
   void note_lost_from(std::uint64_t offset);
 
@@ -158,6 +162,7 @@ class Volume {
   SumTable sums_;
   const std::shared_ptr<BlockTally> tally_;
   const std::shared_ptr<Strangers> strangers_;
+  const CutShort cut_short_;
 
   Scraps scraps_;  // The applier's worker's.
   std::mutex changing_;

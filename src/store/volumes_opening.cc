@@ -126,9 +126,10 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
       KeptFile::open(env.disk, fmt::format("{}/{}", sums_folder(options.folder), record.serial()),
                      env::OpenMode::kCreate, KeptFile::Owner::kStore);
   TRY(sums_file);
-  entry.volume = std::make_shared<Volume>(
-      Volume::Parts{volume_id(spec.name), spec.name, spec.size, *file, *sums_file, record, cache_,
-                    tally_, std::make_shared<Strangers>(env.disk, options.folder, spec.name)});
+  const CutShort cut_short(env.disk, options.folder, spec.name);
+  entry.volume = std::make_shared<Volume>(Volume::Parts{
+      volume_id(spec.name), spec.name, spec.size, *file, *sums_file, record, cache_, tally_,
+      std::make_shared<Strangers>(env.disk, options.folder, spec.name), cut_short});
 
   const auto found = roll_call.check(spec, path, *entry.volume);
   TRY(found);
@@ -138,6 +139,12 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   TRY(size);
   if (before != nullptr && !roll_call.is_trusted(spec.name)) {
     const bool is_lost = found->has_other_content || (!*data && identity != before->identity());
+    const auto shortest = cut_short.shortest();
+    TRY(shortest);
+    if (*shortest < before->size() && record.has_unknown()) entry.volume->note_lost_from(*shortest);
+    if (*size < before->size() && spec.size >= before->size()) {
+      TRY(entry.volume->restore_length(*size, before->size()));
+    }
     const std::uint64_t kept = is_lost ? 0 : *size;
     if (kept < before->size()) {
       env.log.warn("{} has lost all from offset {} on, which must come from another copy", path,
@@ -146,6 +153,8 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
     } else if (identity != before->identity()) {
       entry.volume->suspect();
     }
+  } else {
+    TRY(cut_short.forget());
   }
   TRY(fit(**file, spec, path, before, false));
   if (!has_record && record.has_unknown()) TRY(store_sample(entry.volume));

@@ -140,6 +140,23 @@ TEST_F(ReadErrors, ABlockThatIsReadableAgainHasOutlastedTheMarkThatAFirstCopyWro
   EXPECT_TRUE(read(step) == data.substr(step.offset, step.length));
 }
 
+TEST_F(ReadErrors, AFileThatWasCutShortStaysLostThoughTheStoreDiesOnceItHasItsLengthBack) {
+  for (const bool is_running : {true, false}) {
+    for (std::uint64_t operations = 0; operations < 60; ++operations) {
+      machine.restart();
+      disk.wipe();
+      adopt_both();
+      if (!is_running) machine.restart();
+      cut_short("/b", kSize - 8 * kBlockBytes);
+      disk.crash_after(operations, fake::Crash::kKill);
+      is_running ? void(read(last)) : void(open());
+      machine.restart();
+      restart();
+      ASSERT_FALSE(read(last)) << is_running << " " << operations;
+    }
+  }
+}
+
 TEST_F(ReadErrors, ADeadDeviceGivesNeitherZeroesNorMarksAndStopsTheStore) {
   for (const Nanos age : {0s, 60s}) {
     machine.kill();
