@@ -370,3 +370,19 @@ def test_restore_does_not_call_a_cut_recent_whose_age_it_cannot_know(old):
     upgrade(old, *NODES)
     wait_until(lambda: "tidemark restore" in str(old.status("east")["problems"]), "the loss")
     assert "whose age is not known" in old.tidemark("restore", site="east", check=False).stdout
+
+
+def test_a_blank_volume_is_read_from_folders_that_were_copied_at_the_upgrade(old):
+    old.init(log_size="4MiB", data_size="4MiB")
+    old.start()
+    fill(old, "east", 1, ["db000.log"])
+    old.wait_until_replicated()
+    for node in NODES:
+        old.processes[node].terminate()
+        old.processes[node].wait()
+        folder = old.scratch / "data" / node
+        run("cp", "-a", folder.rename(old.scratch / f"{node}.old"), folder)
+    upgrade(old, *NODES)
+    wait_until(lambda: old.status("east")["serving"], "the east to serve")
+    assert old.connect("east", "db000.data").pread(SIZE, 0) == bytes(SIZE)
+    assert old.connect("east", "db000.log").pread(SIZE, 0) == content("db000.log", 1)

@@ -103,6 +103,10 @@ Status RollCall::remove_marks(env::Disk& disk, const std::string& folder) {
   return marks->empty() ? Status{} : disk.sync_folder(folder);
 }
 
+std::uint64_t RollCall::identity_from(const std::string& words) {
+  return words.empty() ? 0 : XXH3_64bits(words.data(), words.size());
+}
+
 const pb::Volume* RollCall::known(const std::string& name) const {
   const auto found = known_.find(name);
   return found == known_.end() ? nullptr : &found->second;
@@ -125,7 +129,7 @@ Result<RollCall::Found> RollCall::check(const VolumeSpec& spec, const std::strin
                                         Volume& volume) const {
   const Result<std::string> words = volume.file().identity();
   TRY(words);
-  const std::uint64_t identity = words->empty() ? 0 : XXH3_64bits(words->data(), words->size());
+  const std::uint64_t identity = identity_from(*words);
   const pb::Volume* before = known(spec.name);
   if (before == nullptr || is_trusted(spec.name) || !rule_holds("know-a-volume-by-its-file")) {
     return Found{identity};

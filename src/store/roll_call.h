@@ -20,6 +20,7 @@ class RollCall {
   // Durably, and whether needed or not, so that none excuses a later mistake.
   static Status remove_marks(env::Disk& disk, const std::string& folder);
 
+  static std::uint64_t identity_from(const std::string& words);  // Of env::File::identity().
   // Null for a new volume.
   const pb::Volume* known(const std::string& name) const;
   bool is_trusted(const std::string& name) const;

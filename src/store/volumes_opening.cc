@@ -72,6 +72,24 @@ bool lacks_watched_block(Volume& volume) {
   return volume.file().read(offset, content) && block_sum(content) != expected.checksum();
 }
 
+// Release 0.1.0 has no checksums to tell an emptied file from the copy of a blank one. In a copy of
+// the whole folder every volume is there, and none is the file that it was.
+Result<bool> is_copy_of_first_format(env::Disk& disk, const Options& options,
+                                     const RollCall& roll_call) {
+  for (const VolumeSpec& spec : options.volumes) {
+    const pb::Volume* before = roll_call.known(spec.name);
+    if (before == nullptr || !spec.path.empty()) continue;
+    if (before->has_checksums() || !before->path().empty()) return false;
+    const auto file = disk.open(path_of(options, spec), env::OpenMode::kExisting);
+    if (!file && file.error().code == ENOENT) return false;
+    TRY(file);
+    const auto words = (*file)->identity();
+    TRY(words);
+    if (RollCall::identity_from(*words) == before->identity()) return false;
+  }
+  return true;
+}
+
 // The first pass may take hours. From the start, a sample tells the content from another.
 Status store_sample(const std::shared_ptr<Volume>& volume) {
   TRY(RollCall::adopt_sample(*volume));
@@ -138,7 +156,12 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   const auto size = (*file)->size();
   TRY(size);
   if (before != nullptr && !roll_call.is_trusted(spec.name)) {
-    const bool is_lost = found->has_other_content || (!*data && identity != before->identity());
+    const bool is_other_blank = !*data && identity != before->identity();
+    const Result<bool> is_copy = is_other_blank && spec.path.empty()
+                                     ? is_copy_of_first_format(env.disk, options, roll_call)
+                                     : false;
+    TRY(is_copy);
+    const bool is_lost = found->has_other_content || (is_other_blank && !*is_copy);
     const auto shortest = cut_short.shortest();
     TRY(shortest);
     if (*shortest < before->size() && record.has_unknown()) entry.volume->note_lost_from(*shortest);

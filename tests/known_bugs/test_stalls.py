@@ -63,26 +63,6 @@ def test_an_adopted_file_that_the_file_system_cannot_hold_is_refused(lab: Lab) -
     assert "has accepted the config, but" not in said.stderr
 
 
-@shows("W37: if every folder of 0.1.0 is copied at the upgrade, a blank volume cannot be read.")
-def test_a_blank_volume_of_0_1_0_is_read_from_copied_folders(group: Deployment) -> None:
-    group.program = group.command_program = RELEASED
-    group.init(log_size="4MiB", data_size="4MiB")
-    group.start()
-    wait_until(lambda: group.status("east")["serving"], "the east to serve")
-    group.connect("east", "db000.log").pwrite(b"mail", 0, nbd.CMD_FLAG_FUA)
-    group.wait_until_replicated()
-    group.program = group.command_program = BIN / "tidemark"
-    for node in NODES:
-        group.processes[node].terminate()
-        group.processes[node].wait()
-        folder = group.scratch / "data" / node
-        run("cp", "-a", folder.rename(group.scratch / f"{node}.old"), folder)
-        group.start_node(node)
-        time.sleep(2)
-    time.sleep(5)
-    assert group.connect("east", "db000.data").pread(4096, 0) == bytes(4096)
-
-
 @shows("S25: the room that a standby holds for the whole image keeps a returned host out.")
 def test_a_returned_host_catches_up_on_a_nearly_full_standby(lab: Lab) -> None:
     lab.up(databases=2, volume_size="32MiB", journal_size="8MiB", disk_size="256MiB",

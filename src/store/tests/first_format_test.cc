@@ -23,6 +23,7 @@ class FirstFormat : public StoreTest {
     incarnation = newest_incarnation(superblock.lineage());
     superblock.clear_log_size();
     superblock.clear_log_key();
+    for (pb::Volume& volume : *superblock.mutable_volumes()) volume.clear_checksums();
     ASSERT_TRUE(slots.write(superblock.SerializeAsString()));
     ASSERT_TRUE(disk.open(kJournal, env::OpenMode::kExisting).value()->resize(kMiB));
   }
@@ -65,6 +66,21 @@ TEST_F(FirstFormat, OpensWholeThroughAPowerCutAtAnyStep) {
     ASSERT_EQ(store->position(first.lsn), first);
     ASSERT_TRUE(store->has_in_history(second));
   }
+}
+
+TEST_F(FirstFormat, ABlankFileIsLostUnlessTheWholeFolderWasCopied) {
+  const auto replace = [&](const std::string& path) {
+    CHECK(disk.remove(path) && disk.open(path, env::OpenMode::kCreate).value()->resize(8 * kMiB));
+  };
+  replace("/shard/volumes/data");
+  const fake::Disk::Snapshot one_replaced = disk.snapshot();
+  restart();
+  EXPECT_FALSE(read({kData, 0, 4}));
+  machine.restart();
+  disk.restore(one_replaced);
+  replace("/shard/volumes/log");
+  restart();
+  EXPECT_EQ(read({kData, 0, 4}), Bytes(4, '\0'));
 }
 
 TEST_F(FirstFormat, EndsAtATornRecordButRefusesADamagedOne) {
