@@ -41,6 +41,19 @@ def test_a_standby_that_was_away_does_not_overwrite_a_new_volumes_file(lab):
     assert file.read_bytes() == mail and lab.status("west")["promotable"]
 
 
+def test_a_second_copy_that_refuses_a_file_says_why(lab):
+    lab.up(hosts=1, volume_size="16MiB")
+    file, mail = lab.scratch / "archive.raw", os.urandom(SIZE)
+    file.write_bytes(mail)
+    lab.wait_until_replicated()
+    lab.stop("west-1")
+    adopt(lab, "mbx000", "archive", "west-1", file)
+    lab.tidemark("reload", site="east")
+    lab.start("west-1")
+    wait_for_problem(lab, "west", "holds data")
+    assert file.read_bytes() == mail
+
+
 def test_a_standby_on_an_empty_folder_leaves_its_adopted_image_alone(lab):
     lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
     file, folder = lab.scratch / "archive.raw", lab.dir / "data/west-0"

@@ -214,14 +214,21 @@ Status Receiving::take_new_files(const ship::proto::Layout& next) {
     }
     if (copy_.disk.occupied().contains(volume.name())) {
       const Status allowed = check_may_overwrite(copy_.env.disk, copy_.node, *configured);
-      if (!allowed) return fail("{}. Then restart the node", allowed.error().message);
+      if (!allowed) return refuse_files(allowed.error().message + ". Then restart the node");
     }
     fresh.push_back(configured);
   }
+  refusal_.clear();
   for (const config::Volume* volume : fresh) {
     TRY(use_up_the_word(copy_.env.disk, copy_.node, *volume));
   }
   return {};
+}
+
+// Only the source would report it, and a second copy hears from its partner.
+Status Receiving::refuse_files(const std::string& why) {
+  if (std::exchange(refusal_, why) != why) copy_.env.log.warn("{}: {}", copy_.shard.name, why);
+  return fail("{}", why);
 }
 
 Status Receiving::take_layout(const ship::proto::Layout& theirs) {
@@ -316,6 +323,7 @@ void Receiving::describe(const wire::SiteRecord& known, admin::proto::ShardStatu
   status.set_pledged_cut(copy_.disk.history().pledged_cut());
   const auto held = replica_->describe(known, status);
   if (remains_ && !remains_->problem().empty()) status.set_problem(remains_->problem());
+  if (!refusal_.empty()) status.set_problem(refusal_);
   if (held) describe_image(*held, status);
   wire::SiteRecord record = replica_->inbox().commitment().record;
   if (known.epoch().number() == record.epoch().number()) wire::raise(record, known);

@@ -35,6 +35,7 @@ class Receiving : public Role {
   // Before the stream may write to adopted files that are new to this copy.
   Status take_new_files(const ship::proto::Layout& next);
   Status drain();
+  Status refuse_files(const std::string& why);
   void follow_commits();
   void store_commitment(const ship::Commitment& commitment, Callback<> done);
   void note_whole_volumes(const ship::proto::HeldCut& image);
@@ -44,6 +45,7 @@ class Receiving : public Role {
 
   std::unique_ptr<rejoin::Remains> remains_;  // From a rejoin until its first cut.
   std::unique_ptr<standby::Replica> replica_;
+  std::string refusal_;  // Of the last layout, for data in an adopted file.
   bool is_draining_ = false;
   int unstored_layouts_ = 0;
   std::unique_ptr<mirror::Witnesses> enquiry_;

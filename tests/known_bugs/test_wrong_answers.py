@@ -73,15 +73,3 @@ def test_a_restore_keeps_no_write_that_depends_on_a_lost_one(lab: Lab) -> None:
     lab.tidemark("restore", site="east", yes=True)
     has_first, has_second = (read(lab, "east", name) == NEW for name in ("db000.log", "db001.data"))
     assert has_first or not has_second
-
-
-@shows("H15: a second copy that refuses an occupied file stays out of step, and nothing says why.")
-def test_a_second_copy_that_refuses_a_file_says_why(lab: Lab) -> None:
-    lab.up(hosts=1, volume_size="16MiB")
-    file = lab.scratch / "archive.raw"
-    file.write_bytes(os.urandom(16 * MIB))
-    lab.stop("west-1")
-    adopt(lab, "mbx000", "archive", "west-1", file)
-    lab.tidemark("reload", site="east")
-    lab.start("west-1")
-    wait_until(lambda: "holds data" in str(lab.status("west")["problems"]), "the cause", 20)
