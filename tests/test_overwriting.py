@@ -28,6 +28,20 @@ def test_a_reload_does_not_let_a_standby_adopt_a_file_that_holds_data(lab):
     wait_until(lambda: file.read_bytes() == bytes(SIZE), "the source's blank volume to cross")
 
 
+def test_a_reload_refuses_an_adopted_file_that_its_file_system_cannot_hold(lab):
+    lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB")
+    files = {node: lab.dir / "data" / node / "large.raw" for node in ("east-0", "west-0", "west-1")}
+    for file in files.values():
+        file.touch()
+    paths = ", ".join(f'{node} = "{file}"' for node, file in files.items())
+    with lab.config.open("a") as config:
+        config.write('\n[[shards.mbx000.volumes]]\nname = "large"\nsize = "16TiB"\n'
+                     f"paths = {{ {paths} }}\n")
+    refused = lab.tidemark("reload", site="east", check=False)
+    assert refused.returncode != 0 and "cannot hold a file" in refused.stderr
+    assert not list(lab.dir.glob("data/*/*.size-probe"))
+
+
 def test_a_standby_that_was_away_does_not_overwrite_a_new_volumes_file(lab):
     lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
     file, mail = lab.scratch / "archive.raw", os.urandom(SIZE)

@@ -8,4 +8,7 @@
 
 **Test.** `Reload.ABadFileChangesNothing`. Its new case failed before.
 
-**Left open.** Adopted files, nodes that are away and a new group are not checked. Their shard stops, and names the error.
+**Adopted files** that must grow get the same try, as `PATH.size-probe`, where the node may make that.
+`test_a_reload_refuses_an_adopted_file_that_its_file_system_cannot_hold` failed on 637f221.
+
+**Left open.** Nodes that are away and a new group are not checked, as their disks cannot be asked. Their shard stops, and names the error.

@@ -48,21 +48,6 @@ def test_a_large_write_holds_no_other_reply(lab: Lab) -> None:
     assert statistics.median(longest) < 0.002, longest
 
 
-@shows("H7: an adopted file is given a size that ext4 cannot hold, and the group accepts that.")
-def test_an_adopted_file_that_the_file_system_cannot_hold_is_refused(lab: Lab) -> None:
-    lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB")
-    files = {node: lab.dir / "data" / node / "large.raw" for node in ("east-0", "west-0", "west-1")}
-    for file in files.values():
-        file.touch()
-    paths = ", ".join(f'{node} = "{file}"' for node, file in files.items())
-    with lab.config.open("a") as config:
-        config.write('\n[[shards.mbx000.volumes]]\nname = "large"\nsize = "16TiB"\n'
-                     f"paths = {{ {paths} }}\n")
-    said = run("timeout", 20, BIN / "tidemark", "reload", config=lab.config, site="east",
-               check=False)
-    assert "has accepted the config, but" not in said.stderr
-
-
 @shows("S25: the room that a standby holds for the whole image keeps a returned host out.")
 def test_a_returned_host_catches_up_on_a_nearly_full_standby(lab: Lab) -> None:
     lab.up(databases=2, volume_size="32MiB", journal_size="8MiB", disk_size="256MiB",
