@@ -13,7 +13,6 @@ are pytest's. The R4 rows come from the redesign's own notes.
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
-| W39 | After a write that is [not aligned to 16 bytes](r01-mark-replaces-good-copy.md), no copy can mend a bad block. | `ABadBlockCanBeMendedAfterAWriteThatIsNotAligned` |
 | W40 | A write with [12 chosen bytes](r01-mark-replaces-good-copy.md) is taken for a mark, and reads as an error in both sites. | `AWriteThatLooksLikeAMarkCanBeRead` |
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | W31 | A source that cannot hear its standby gives [a lag for an image that may be lost](w31-lag-of-a-lost-image.md). | `test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard` |
@@ -55,6 +54,7 @@ are pytest's. The R4 rows come from the redesign's own notes.
 
 These are narrower, and have no test.
 
+- [W39](r01-mark-replaces-good-copy.md): a bad block stays lost if an unaligned write cuts its mark in the journal or in staging, or just before a crash.
 - [C1](c01-carry-back-in-place.md): a promoted node that loses its disk in a carry-back's last, local step may be restored half old and half new, and withheld.
 - [An old disk at a deposed site](t-carry-back-from-a-bad-disk.md) passes for `salvage`, `@stale` and `--image before-rejoin` if its etcd is old or empty too.
 - [C5](c05-group-changed-while-deposed.md): in an epoch that 0.1.0 began, `salvage` exits 1 for a shard that was added since.

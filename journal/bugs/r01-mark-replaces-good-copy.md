@@ -28,13 +28,18 @@ small write to an adopted block, or a write just before an upgrade, looks the sa
 **Left.** A mark for a block whose checksum is lost too names nothing, so what it lands on is only kept. A
 comparison from the source, unlike one between partners, does not keep adopted blocks.
 
-A tester found two more, which have tests in `tests/known_bugs`:
-- A write that is not aligned to 16 bytes cuts cells of a bad block's mark. Its bytes there are only in memory, so the block
-  stays lost, and the standby's version goes to `before-marks`. Mending from those bytes was not built: after a restart
-  they would be incomplete, and the result a wrong byte in place of an error.
-- A mark is ordinary content, so a client can write one. That takes 12 bytes that follow from the volume's name and the
-  block's number. A secret key would have to be the same in every copy, also across upgrades and restores.
-
 **Cost.** The mark's format changed; no release had it. A history of scattered 512-byte writes is up to eight
 times as large. `DigestRequest` has one more field, and a range with differing adopted blocks is hashed twice.
 Nothing was timed.
+
+## W39: a write that is not aligned to 16 bytes
+
+**Found by** a tester. Such a write cuts cells of a bad block's mark, and no copy could fill those in.
+
+**Fix.** The bytes written into a cut cell are kept with the version that the cell named, and each checkpoint stores 32 such cells of a
+volume. Mending lays them over that version. A cell whose first cut is not on record has no version, so it stays an error and never
+gives a wrong byte.
+
+**Test.** `Mending.ABadBlockIsMendedAfterWritesThatAreNotAligned`, with and without power cuts, failed without the fix.
+
+**Left.** A mark that is cut before it reaches the volume, and a crash between the first cut and the next checkpoint.

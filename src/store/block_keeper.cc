@@ -101,6 +101,12 @@ BlockCounts BlockKeeper::counts() const {
   return counts;
 }
 
+Scraps BlockKeeper::scraps(const Extent& extent) const {
+  const auto volume = volumes_->holder_of(extent);
+  Scraps scraps = volume ? (*volume)->recorded_scraps() : Scraps();
+  return {scraps.lower_bound(extent.offset), scraps.lower_bound(extent.end())};
+}
+
 void BlockKeeper::inspect(const Extent& extent, Callback<Result<std::vector<BlockFacts>>> done) {
   worker_->compute(
       [volumes = volumes_, extent]() -> Result<std::vector<BlockFacts>> {

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMostBadRuns = 16384;
 constexpr std::uint64_t kLongestDataRun = 2 * kSumsInPage;  // In blocks, to bound next_data().
+constexpr int kMostRecordedScraps = 32;  // The superblock is small. The others wait for room.
 
 std::span<char> block_in(std::span<char> blocks, std::uint64_t index) {
   return blocks.subspan(index * kBlockBytes, kBlockBytes);
@@ -53,7 +54,9 @@ Volume::Volume(Parts parts)
       strangers_(std::move(parts.strangers)),
       cut_short_(std::move(parts.cut_short)),
       is_suspect_(parts.record.had_bad_blocks()),
-      record_(std::move(parts.record)) {}
+      record_(std::move(parts.record)) {
+  scraps_ = recorded_scraps();
+}
 
 pb::Checksums Volume::record() const {
   const std::scoped_lock lock(mutex_);
@@ -466,6 +469,36 @@ Status Volume::write_pieces() {
   pieces_.clear();
   has_pieces_ = false;
   return {};
+}
+
+void Volume::record_scraps() {
+  const std::scoped_lock lock(mutex_);
+  if (scraps_.empty() && record_.scraps().empty()) return;
+  record_.clear_scraps();
+  for (const auto& [offset, scrap] : scraps_) {
+    if (scrap.base == kSumOfZeroes || record_.scraps_size() == kMostRecordedScraps) continue;
+    pb::Scrap& stored = *record_.add_scraps();
+    stored.set_offset(offset);
+    stored.set_base(std::to_underlying(scrap.base));
+    for (std::size_t at = 0; at < kMarkCellBytes; ++at) {
+      stored.mutable_bytes()->push_back(scrap.bytes[at].value_or('\0'));
+      if (scrap.bytes[at]) stored.set_written(stored.written() | 1U << at);
+    }
+  }
+  note_news();
+}
+
+Scraps Volume::recorded_scraps() const {
+  const std::scoped_lock lock(mutex_);
+  Scraps scraps;
+  for (const pb::Scrap& stored : record_.scraps()) {
+    Scrap& scrap = scraps[stored.offset()];
+    scrap.base = BlockSum{stored.base()};
+    for (std::size_t at = 0; at < std::min(kMarkCellBytes, stored.bytes().size()); ++at) {
+      if ((stored.written() >> at & 1U) != 0) scrap.bytes[at] = stored.bytes()[at];
+    }
+  }
+  return scraps;
 }
 
 void Volume::write_back(bool is_hurried) {

@@ -35,9 +35,6 @@ struct BlockWrite {
   std::optional<Sum> sum;  // Of the block, if it was put together with what it held.
 };
 
-// By offset, what was written into cells of a mark that are not yet wholly overwritten.
-using Scraps = std::map<std::uint64_t, std::array<std::optional<char>, kMarkCellBytes>>;
-
 class Volume {
  public:
   struct Parts {
@@ -109,6 +106,9 @@ class Volume {
   bool has_pieces() const { return has_pieces_; }
   Status write_pieces();  // Before any other write.
   Scraps& scraps() { return scraps_; }
+  // Once the volume is as they say: puts the first few that have a base into the record.
+  void record_scraps();
+  Scraps recorded_scraps() const;  // On any thread.
   // The kernel lets only a sync keep a deep queue at the device, so in a hurry this is one.
   void write_back(bool is_hurried);
 

@@ -163,6 +163,7 @@ Status Volumes::write(std::span<const Change> changes, bool are_replayed) {
 
   for (const WritePlan& plan : plans) {
     for (const BlockWrite& write : plan.writes()) TRY(plan.volume().carry_out(write));
+    plan.volume().record_scraps();
   }
   measure_fullness();
   return {};

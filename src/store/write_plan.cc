@@ -30,9 +30,15 @@ void lay_over(Bytes& content, std::uint64_t block_offset, const Change& part, Sc
     return;
   }
   if (scraps.size() > kMostScraps) scraps.clear();
+  const BlockSum named = named_by_mark(volume, block_offset, content);
   for (std::uint64_t cell = begin - begin % kMarkCellBytes; cell < end; cell += kMarkCellBytes) {
     const std::span<char> bytes = std::span(content).subspan(cell - block_offset, kMarkCellBytes);
-    auto& scrap = scraps[cell];
+    // No write has cut a cell that names a version, so what it had before counts no more.
+    if (named != kSumOfZeroes &&
+        std::ranges::equal(bytes, bad_mark({volume, cell, kMarkCellBytes}, named))) {
+      scraps[cell] = {.base = named};
+    }
+    auto& scrap = scraps[cell].bytes;
     if (!find_mark(volume, cell, {bytes.data(), bytes.size()})) {
       std::ranges::copy(bytes, scrap.begin());
     }

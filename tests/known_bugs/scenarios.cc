@@ -191,19 +191,5 @@ TEST(KnownBug, AWriteThatLooksLikeAMarkCanBeRead) {
   EXPECT_TRUE(rig.read(cell));
 }
 
-TEST(KnownBug, ABadBlockCanBeMendedAfterAWriteThatIsNotAligned) {
-  store::Rig rig;
-  rig.restart();
-  const Bytes version = store::pattern(1, store::kBlockBytes);
-  rig.write(store::kLog, 0, version);
-  rig.drain();
-  rig.disk.flip_bit("/shard/volumes/log", 100);
-  rig.write(store::kLog, 1001, Bytes(100, 'n'));
-  rig.drain();
-  Bytes held = rig.read_file("/shard/volumes/log", 0, version.size());
-  store::fill_in_mark(store::kLog, 0, held, version);
-  EXPECT_TRUE(held == Bytes(version).replace(1001, 100, 100, 'n'));
-}
-
 }  // namespace
 }  // namespace tidemark::simulator

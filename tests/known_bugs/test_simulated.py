@@ -14,8 +14,6 @@ SCENARIOS = {
         "R4n: one bad sector in what a recovery copied into the journal stops the shard.",
     "AWriteThatLooksLikeAMarkCanBeRead":
         "A write with 12 chosen bytes is taken for a mark, and reads as an error.",
-    "ABadBlockCanBeMendedAfterAWriteThatIsNotAligned":
-        "A write that is not aligned to 16 bytes leaves a bad block that no copy can mend.",
     "ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt":
         "W29: a source disk passes as current if it lacks only writes that nobody heard of.",
     "ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown":

@@ -86,6 +86,36 @@ TEST_P(Mending, ARottenVolumeIsRebuiltWithoutUndoingTheWritesThatGoOn) {
   EXPECT_OK(cluster().catch_up());
 }
 
+// mend-a-cut-cell
+TEST_P(Mending, ABadBlockIsMendedAfterWritesThatAreNotAligned) {
+  begin({.spool_bytes = 0});
+  simulator::Client& client = cluster().traffic().client("east", "s0");
+  cluster().network().partition("east", "west");
+  rot("east-0", kSpot);
+  for (const std::uint64_t at : {1001, 1103}) {
+    client.write({1, kSpot + at, 100}, false);
+    for (int i = 0; i < 40; ++i) {
+      client.write({0, 0, 64 * kKiB}, false);
+      cluster().run_for(100ms);
+    }
+    cluster().run_for(5s);
+  }
+  if (GetParam() % 2 != 0) {
+    cluster().machine("east-0").power_cut();
+    cluster().hosts().start("east-0");
+    cluster().run_for(10s);
+  }
+  ASSERT_TRUE(store::find_mark(volume_id("s0.data"), kSpot, read_file("east-0", kVolume, kSpot)));
+  cluster().network().heal_all();
+  ASSERT_OK(await_mended("east-0"));
+  ASSERT_OK(cluster().read_back("east"));
+  ASSERT_OK(cluster().catch_up());
+  cluster().run_for(20s);
+  const Bytes mended = read_file("east-0", kVolume, kSpot);
+  EXPECT_FALSE(store::find_mark(volume_id("s0.data"), kSpot, mended));
+  EXPECT_TRUE(read_file("west-0", kVolume, kSpot) == mended);
+}
+
 TEST_P(Mending, AComparisonNeverPutsAMarkOverTheOnlyGoodCopy) {
   begin({.west_nodes = 1});
   const Bytes good = read_file("west-0", kVolume, kSpot);
