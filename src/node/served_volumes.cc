@@ -123,7 +123,8 @@ Result<std::shared_ptr<nbd::Export>> ServedVolumes::open(const std::string& name
   }
   const auto copier = copiers_.find(name);
   auto all = copier != copiers_.end() ? copier->second->watched() : export_of(*volume);
-  return takes_stale ? source::read_only(std::move(all), "the volume is stale") : all;
+  return takes_stale ? source::read_only(std::move(all), "the volume is stale")
+                     : source::without_marks(std::move(all), volume_id(name));
 }
 
 bool ServedVolumes::has_settled_files() const {

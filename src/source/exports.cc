@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "store/block.h"
+
 namespace tidemark::source {
 namespace {
 
@@ -31,7 +33,38 @@ class ShortExport : public ForwardingExport {
   std::uint64_t size_;
 };
 
+class UnmarkedExport : public ForwardingExport {
+ public:
+  UnmarkedExport(std::shared_ptr<nbd::Export> inner, VolumeId volume)
+      : ForwardingExport(std::move(inner)), volume_(volume) {}
+
+  void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
+    const Status allowed = check(offset, data);
+    allowed ? inner().write(offset, data, fua, std::move(done)) : done(allowed);
+  }
+  void write_lent(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
+    const Status allowed = check(offset, data);
+    allowed ? inner().write_lent(offset, data, fua, std::move(done)) : done(allowed);
+  }
+
+ private:
+  Status check(std::uint64_t offset, ByteView data) const {
+    const auto block = store::find_mark(volume_, offset, data);
+    if (!block) return {};
+    return std::unexpected(Error{
+        fmt::format("the data for the block at offset {} holds that block's mark for lost bytes",
+                    *block),
+        EINVAL});
+  }
+
+  VolumeId volume_;
+};
+
 }  // namespace
+
+std::shared_ptr<nbd::Export> without_marks(std::shared_ptr<nbd::Export> inner, VolumeId volume) {
+  return std::make_shared<UnmarkedExport>(std::move(inner), volume);
+}
 
 std::shared_ptr<nbd::Export> read_only(std::shared_ptr<nbd::Export> inner, std::string reason) {
   return std::make_shared<ReadOnlyExport>(std::move(inner), std::move(reason));

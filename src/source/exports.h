@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/ids.h"
 #include "nbd/backend.h"
 
 namespace tidemark::source {
@@ -29,6 +30,7 @@ class ForwardingExport : public nbd::Export {
   }
 
  protected:
+  nbd::Export& inner() const { return *inner_; }
   void forward_to(std::shared_ptr<nbd::Export> inner) { inner_ = std::move(inner); }
 
  private:
@@ -37,6 +39,8 @@ class ForwardingExport : public nbd::Export {
 
 // Writes fail with `reason`.
 std::shared_ptr<nbd::Export> read_only(std::shared_ptr<nbd::Export> inner, std::string reason);
+// For clients. A write that holds a cell of a mark fails, as it would make its block read as lost.
+std::shared_ptr<nbd::Export> without_marks(std::shared_ptr<nbd::Export> inner, VolumeId volume);
 // Only the first `size` bytes.
 std::shared_ptr<nbd::Export> cut_to(std::shared_ptr<nbd::Export> inner, std::uint64_t size);
 

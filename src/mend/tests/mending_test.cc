@@ -86,6 +86,18 @@ TEST_P(Mending, ARottenVolumeIsRebuiltWithoutUndoingTheWritesThatGoOn) {
   EXPECT_OK(cluster().catch_up());
 }
 
+TEST_P(Mending, AClientCannotWriteAMarkOverABlock) {
+  begin({});
+  const auto volume = cluster().hosts().host("east-0")->open("s0.data").value();
+  const Bytes mark = store::bad_mark({volume_id("s0.data"), kSpot + 32, store::kMarkCellBytes});
+  std::optional<Status> written;
+  volume->write(kSpot + 32, mark, true, [&](const Status& status) { written = status; });
+  ASSERT_OK(cluster().await("an answer", [&] { return written.has_value(); }));
+  ASSERT_FALSE(*written);
+  EXPECT_THAT(written->error().message, HasSubstr("mark for lost bytes"));
+  EXPECT_OK(cluster().read_back("east"));
+}
+
 // mend-a-cut-cell
 TEST_P(Mending, ABadBlockIsMendedAfterWritesThatAreNotAligned) {
   begin({.spool_bytes = 0});
