@@ -6,13 +6,9 @@ import subprocess
 import sys
 import time
 
-import nbd
-
-from deployment import Deployment
 from drills import write_and_replicate
 from expected import shows
 from harness import BIN, Lab, run, wait_until
-from test_released import NODES, RELEASED
 from test_two_images import await_newest_image
 
 MIB = 1 << 20

@@ -1,6 +1,5 @@
 """Open bugs that lose data or give a wrong answer, on real processes."""
 
-import os
 import struct
 import time
 
@@ -10,7 +9,6 @@ from drills import write_and_replicate
 from expected import shows
 from harness import Lab, wait_until
 from test_disks import wait_for_problem
-from test_folders import adopt
 from test_reconnect import raw_connection
 
 BLOCK, MIB = 4096, 1 << 20
