@@ -34,4 +34,4 @@ bytes in a standby's image. One scan of the file before a restore: it would outl
 **Cost.** Such a shard gives no salvage while it is fenced. After a restore or a rejoin on a lost disk, writes to adopted volumes
 read first, for two passes of the scrub. The superblock has one more field. Nothing was timed.
 
-**Left.** A standby's old folder, and one that nobody can tell from the current one, are still replayed.
+**Left.** A standby's old folder is still replayed. So is one that nobody who answers can tell from the current one, as at a fenced site whose etcd is down.

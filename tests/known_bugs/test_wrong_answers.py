@@ -7,7 +7,7 @@ import nbd
 
 from drills import write_and_replicate
 from expected import shows
-from harness import Lab, wait_until
+from harness import Lab
 from test_disks import wait_for_problem
 from test_reconnect import raw_connection
 
