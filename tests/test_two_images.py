@@ -195,10 +195,12 @@ def test_a_kept_cut_gives_a_volume_nothing_of_a_removed_one_of_its_name(lab: Lab
     reload(first + added)
     lab.wait_for_status("west", unprotected_volumes=[])
     write(b"old")
+    write_and_replicate(lab, b"old")
     lab.kill("east-0")
     await_newest_image(lab)
     lab.tidemark("detach", "mbx000", site="east", yes=True)
     write(b"new")
+    write_and_replicate(lab, b"new")
     reload(first)
     reload(first + added)
     lab.wait_until_replicated()
@@ -206,6 +208,25 @@ def test_a_kept_cut_gives_a_volume_nothing_of_a_removed_one_of_its_name(lab: Lab
     lab.promote()
     lab.tidemark("attach", site="west", yes=True)
     assert lab.connect("west", "db000.more").pread(3, 0) == bytes(3)
+    assert lab.connect("west", "db000.data").pread(3, 0) == b"old"
+
+
+def test_a_restore_takes_a_parted_database_back_though_it_has_gained_a_volume(lab: Lab) -> None:
+    lab.up(hosts=3, databases=3, split=True, volume_size="16MiB", set="replication.mirrors=off")
+    write_and_replicate(lab, b"old")
+    lab.wipe("east-0")
+    await_newest_image(lab)
+    added = '\n[[shards.mbx001.volumes]]\nname = "db000.more"\nsize = "2MiB"\n'
+    lab.config.write_text(lab.config.read_text() + added)
+    lab.tidemark("reload", site="east")
+    names = ["db000.data", "db000.more"]
+    for name in names:
+        lab.connect("east", name).pwrite(b"new", 0)
+    await_newest_image(lab)
+    lab.start("east-0")
+    wait_until(lambda: "tidemark restore" in str(lab.status("east")["problems"]), "the loss")
+    lab.tidemark("restore", site="east", yes=True)
+    assert [lab.connect("east", name).pread(3, 0) for name in names] == [b"old", bytes(3)]
 
 
 @pytest.mark.parametrize("volume", ["db001.data", "db000.log"])

@@ -17,3 +17,10 @@ The tester `break1` then broke the fix: a volume that was removed and added agai
 promotion of its shard. A kept cut now takes on no volume whose name had an earlier one. `test_a_kept_cut_gives_a_volume_nothing_of_a_removed_one_of_its_name` shows it.
 That test still failed in one run of three, probably since a copy that is being opened again can miss the records that lack the volume. So the promotion also asks, for each cut
 that it goes back to, whether the volume had another file then.
+
+The same tester then showed that such a volume still cost its own database the old cut, in a promotion if its name had been used before, and in any `restore`. A volume
+that is newer than the parting no longer counts against the rest. A restore takes it back to blank:
+`test_a_restore_takes_a_parted_database_back_though_it_has_gained_a_volume`, which failed without that. The promotion's half was not seen to fail in the project's test, where it
+depends on timing; the finder's script failed 2 runs of 2.
+
+**Left.** A promotion leaves a volume with a namesake as it is, beside the older rest of its database.

@@ -56,6 +56,14 @@ bool has_kept(const Shard& copy, const wire::CutName& cut, VolumeId volume) {
   });
 }
 
+// A copy that keeps a cut leaves out only volumes that have come since.
+bool is_newer(const Shard& copy, const wire::CutName& cut, VolumeId volume) {
+  return !has_kept(copy, cut, volume) &&
+         std::ranges::any_of(copy.keeping().cuts(), [&](const wire::Parting& kept) {
+           return wire::cut_of(kept.cut()) == wire::cut_of(cut);
+         });
+}
+
 // The volumes of the shard that have parted, but that this copy cannot give as they were then.
 std::set<std::string> not_kept(const config::Shard& shard, const Shard& copy,
                                const wire::SiteRecord& record) {
@@ -63,7 +71,8 @@ std::set<std::string> not_kept(const config::Shard& shard, const Shard& copy,
   for (const wire::Parting& parting : record.members().partings()) {
     for (const config::Volume& volume : shard.volumes) {
       const VolumeId id = volume_id(volume.name);
-      if (wire::lists(parting, id) && !has_kept(copy, parting.cut(), id)) {
+      if (wire::lists(parting, id) && !has_kept(copy, parting.cut(), id) &&
+          !is_newer(copy, parting.cut(), id)) {
         lacking.insert(volume.name);
       }
     }
@@ -195,6 +204,15 @@ std::vector<wire::Parting> choose_partings(const config::Config& config, const A
   }
   std::vector<wire::Parting> partings;
   for (const wire::Parting& parting : record.members().partings()) {
+    for_each_copy(answers, [&](const std::string& /*node*/, const Shard& copy) {
+      if (!lacks.contains(copy.name())) return;
+      for (const config::Volume& volume : config.shards.at(copy.name()).volumes) {
+        const VolumeId id = volume_id(volume.name);
+        if (wire::lists(parting, id) && is_newer(copy, parting.cut(), id)) {
+          wanted.erase(std::to_underlying(id));
+        }
+      }
+    });
     wire::Parting kept;
     *kept.mutable_cut() = parting.cut();
     for (const std::uint32_t volume : parting.volumes()) {

@@ -353,8 +353,12 @@ void Keeper::describe_partings(proto::State& state) const {
       if (!wire::lists(parting, volume_id(volume.name))) continue;
       (*state.mutable_parted_at())[volume.name] = kept.empty() ? 0 : parting.cut().number();
       if (kept.empty()) continue;
-      describe_volumes(Lsn{kept[0].held().source_position().lsn()}, *state.mutable_parted(),
-                       volume.name);
+      const Lsn then{kept[0].held().source_position().lsn()};
+      describe_volumes(then, *state.mutable_parted(), volume.name);
+      // Of a volume that was added since, that cut has all that there was.
+      if (ship::find_volume(ship::layout_at(layout_(), then), volume.name) == nullptr) {
+        (*state.mutable_parted()->mutable_whole_sizes())[volume.name] = 0;
+      }
     }
   }
 }

@@ -17,6 +17,7 @@ Pull::Pull(env::Env env, const SourceLine& source, const std::string& copy,
   order.set_node(source.node());
   order.set_ticket(env.loop.random());
   for (const config::Volume& volume : volumes) {
+    if (volume.size == 0) continue;  // It is newer than the image, and only has to be zeroed.
     (*order.mutable_sizes())[std::to_underlying(volume_id(volume.name))] = volume.size;
     meter_.progress.total_bytes += volume.size * copies_.size();
   }
