@@ -12,7 +12,11 @@ a mirror. It does not: the note need only leave before the answer does.
 
 **Not chosen.** Waiting for a receipt. P4 makes that wait end without one, so it would add a round trip and cover nothing more.
 
-**Cost.** Two small messages for each sync of an unmirrored shard, where there were at most 400 a second.
+**Cost.** Two small messages for each sync of an unmirrored shard, where there were at most 400 a second. What that does to latency and
+processor time was not measured: the machine had a load of over 200.
+
+`--with restore-fresh-source-disk` loses a write in 5 of 300 seeds, where the manual had 12. Three have a source of one node, and in two the only
+peer had just been down.
 
 **What is left, and why.** Writes that no peer got, or that the peers had not saved when they too lost power. Such a disk is, byte for
 byte, one that lost power before those writes, and everything else in the group is as it would be then. That disk must serve, so
