@@ -30,12 +30,11 @@ are pytest's. The R4 rows come from the redesign's own notes.
 | Id | Bug | Test |
 |---|---|---|
 | R4k | If a burst fills the standby's disks while there are [two images](r04k-whole-image-on-a-full-disk.md), status can say promotable, and `promote --image whole` then begins the epoch and does not serve. What lies in staging is not counted. | **Not seen to fail**: `test_the_whole_image_is_promoted_on_a_disk_that_it_filled` passed 7 runs, on disks of 290 to 365 MiB. It follows a script that failed 4 runs of 5 for its finder, and passed 2 of 2 later. |
-| S23 | A host that [loses only its route to the other site](s23-host-without-link.md) stalls the whole image. | `AHostWithNoRouteToTheStandbyHoldsNobodyBack` |
 | R4j | A standby copy that is rebuilt while a host is left behind never regains the whole image. | `test_a_rebuilt_copy_regains_the_whole_image` |
 | S25 | The room that a standby holds for the whole image can be what a returned host needs to catch up. Status says how much to free. | `test_a_returned_host_catches_up_on_a_nearly_full_standby` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. No safe fix is known. | `s20_standby_etcd_stalls_group` |
 | S5 | A mirrored host that runs 2 ms in every 500 held back every database: a lag of 46 s, in one run on 7ae0cfc. | `s05_slow_source_stalls_group` |
-| R4m | A host that ships slower than it writes is neither taken over nor left behind. | `AHostThatShipsSlowerThanItWritesHoldsNobodyBack` |
+| R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | S21 | On a flapping link, a change of copy loses a large cycle's progress. | **Not confirmed**: `AResyncEndsThoughEachFlapMayChangeTheCopy` failed on 3951137 and passes on fbd07f7, though no fix aimed at it. It takes 9 flaps there, and 17 if one copy is never reachable. |
 | R4l | During a rejoin, [a second copy that falls half a journal behind](r04l-second-copy-during-a-rejoin.md) stands still. Status says so. | `ASecondCopyThatFellBehindDuringARejoinCatchesUp` |
 | R4n | A journal with a bad sector in what a recovery copied stops its shard. A tail with a removed volume's writes needs that volume back for one start. | `ABadSectorInWhatARecoveryCopiedIsMended`, for the first; **none** for the other |

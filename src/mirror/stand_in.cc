@@ -34,6 +34,7 @@ StandIn::StandIn(env::Env env, cut::Cuts& cuts, const Shard& shard, const KeySta
                 },
                 // The node's own shards, or its leader, bring that news.
                 [](const wire::Epoch&) {}}) {
+  standby_.set_carriers(shard.peers);
   standby_.aim_at(shard.standby_nodes);
 }
 

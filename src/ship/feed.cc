@@ -117,8 +117,7 @@ const cut::CompleteCut* Feed::next_cut() const {
 }
 
 Feed::Supply Feed::supply() const {
-  if (is_reading_ || awaits_spans_ || (waits_after_merge_ && has_unacknowledged()))
-    return Supply::kNothing;
+  if (awaits_disk() || (waits_after_merge_ && has_unacknowledged())) return Supply::kNothing;
   if (must_announce_round_) return Supply::kNoData;
   const cut::CompleteCut* cut = next_cut();
   if (cut != nullptr && cut->lsn == position() && sent_.round() == 0) return Supply::kNoData;

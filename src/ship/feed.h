@@ -54,6 +54,7 @@ class Feed {
   std::uint64_t waiting_bytes() const;
   std::uint64_t next_cut_number() const;
   bool is_behind() const;
+  bool awaits_disk() const { return is_reading_ || awaits_spans_; }
 
  private:
   bool is_before_journal() const;

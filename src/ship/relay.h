@@ -38,6 +38,7 @@ class Relay {
     return stage_ != Stage::kGreeting && !partner_.is_sick() && !is_partner_late_;
   }
   // It confirms at once, so a stall is not one that both copies' disks share.
+  bool has_full_partner() const { return stage_ == Stage::kAttached && partner_.is_full(); }
   bool has_prompt_partner() const;
   bool has_sick_partner() const { return stage_ != Stage::kGreeting && !has_sound_partner(); }
   // The partner runs, but has hung up before it was attached, as when its config is behind.

@@ -147,6 +147,7 @@ SenderStatus Sender::status() const {
       .is_standby_full = transmitter_ && transmitter_->is_standby_full(),
       .is_by_reference = exact < outbox_.limit() || (delivered_ && delivered_->round() != 0),
       .compared = resume_ ? resume_->compared() : std::nullopt,
+      .is_falling_behind = transmitter_ && transmitter_->is_falling_behind(),
       .problem = resume_ ? "" : problem_,
       .backlog_bytes = outbox_.bytes_after(exact, owes_marked),
       .oldest_waiting_cut = delivered_ ? delivered_->next_cut() : 0,
@@ -167,6 +168,7 @@ std::optional<Lsn> Sender::delivered() const {
 void SenderStatus::note(const proto::Ack& ack, const StandbyLine& line, const env::Clock& clock) {
   is_outsider = ack.is_outsider();
   standby_members = line.members();
+  carrier = line.carrier();
   if (ack.has_whole()) {
     const proto::DatedCut& cut = ack.committed().cut();
     newest = {ack.whole(), cut.name().number(), age_of(clock, cut.at_source())};

@@ -22,7 +22,9 @@ struct SenderStatus {
   std::vector<std::uint64_t> standby_members;
   Nanos unacknowledged_for{};
   std::optional<double> compared;
+  bool is_falling_behind = false;  // Through its own machine's slowness.
   std::string problem;
+  std::string carrier;  // The node by way of which it ships, if any.
   std::uint64_t committed_cut = 0;
   std::uint64_t committed_lsn = 0;
   std::optional<Nanos> lag;
@@ -57,6 +59,7 @@ class Sender {
 
   // The nodes that hold a copy of the shard. Whichever leads the copies takes the stream.
   void aim_at(std::vector<std::string> nodes) { standby_.aim_at(std::move(nodes)); }
+  void set_carriers(std::vector<std::string> nodes) { standby_.set_carriers(std::move(nodes)); }
   // Call when the journal has grown or a cut was decided.
   void on_progress();
   // Commits go on without this shard, as the standby says on the present channel.
@@ -66,6 +69,7 @@ class Sender {
   SenderStatus status() const;
   // The standby durably holds all up to here. None while that is not known.
   std::optional<Lsn> delivered() const;
+  bool is_shipping() const { return transmitter_ != nullptr; }
   bool is_resuming() const { return resume_ != nullptr; }  // That needs the disk.
 
  private:

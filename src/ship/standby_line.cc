@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "site/patience.h"
+#include "ship/detour.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {
@@ -15,14 +15,19 @@ constexpr int kMaxBriefRefusals = 50;
 constexpr int kUnusable = -1;
 constexpr int kSickButInStep = 3;
 constexpr int kInStep = 4;
-constexpr env::ChannelOptions kChannel{.silence_limit = site::kLongestStall, .bulk = true};
 
 }  // namespace
 
 StandbyLine::StandbyLine(env::Env env, Terms terms, Events events)
     : terms_(std::move(terms)),
       events_(std::move(events)),
-      dialer_(env, service_of(terms_.shard), kChannel,
+      detour_(std::make_unique<Detour>(env,
+                                       [this] {
+                                         dialer_.redial(0ns);
+                                         events_.on_close({"it is changing its route"});
+                                       })),
+      dialer_({env.clock, env.loop, env.disk, *detour_, env.etcd, env.log},
+              service_of(terms_.shard), kAcrossTheLink,
               {[this] { greet(); }, [this](const env::Message& message) { on_message(message); },
                [this](const Error& error) {
                  events_.on_close(error);
@@ -31,6 +36,14 @@ StandbyLine::StandbyLine(env::Env env, Terms terms, Events events)
                  note_unusable();
                  if (nodes_.size() > 1) try_next_copy(kOtherCopyDelay);
                }}) {}
+
+StandbyLine::~StandbyLine() = default;
+
+void StandbyLine::set_carriers(std::vector<std::string> nodes) {
+  detour_->set_carriers(std::move(nodes));
+}
+
+std::string StandbyLine::carrier() const { return detour_->carrier(); }
 
 void StandbyLine::aim_at(std::vector<std::string> nodes) {
   nodes_ = std::move(nodes);

@@ -11,6 +11,8 @@
 
 namespace tidemark::ship {
 
+class Detour;
+
 class StandbyLine {
  public:
   struct Events {
@@ -21,8 +23,12 @@ class StandbyLine {
   };
 
   StandbyLine(env::Env env, Terms terms, Events events);
+  ~StandbyLine();
 
   void aim_at(std::vector<std::string> nodes);
+  // Nodes of this site by way of which it may call, if it has no route itself.
+  void set_carriers(std::vector<std::string> nodes);
+  std::string carrier() const;  // Empty while the channel is direct.
   void send(env::Message message) { dialer_.send(std::move(message)); }
   void hang_up(const Error& reason);
   const std::string& node() const { return dialer_.node(); }
@@ -52,6 +58,7 @@ class StandbyLine {
   std::vector<std::uint64_t> members_;
   std::set<std::string> tried_in_vain_;
   bool has_heard_doubt_ = false;
+  std::unique_ptr<Detour> detour_;
   env::Dialer dialer_;
 };
 

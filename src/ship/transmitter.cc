@@ -53,6 +53,7 @@ Transmitter::Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowanc
       feed_(outbox, std::move(start)),
       standby_clock_(standby_clock),
       effort_(env.clock.steady()),
+      slowness_(env.clock.boot(), feed_.waiting_bytes()),
       trickle_timer_(env.loop.timer([this] {
         is_trickle_due_ = true;
         pump();
@@ -71,6 +72,8 @@ void Transmitter::pump() {
         std::min(allowance_.room_bytes(on_link_bytes()), kMaxBytesInFlight - in_flight_bytes_);
     feed_.next(allowance_.step_bytes(), on_draft, room);
   }
+  slowness_.note(encoding_ > 0 || feed_.awaits_disk(), env_.clock.boot(),
+                 [this] { return feed_.waiting_bytes(); });
 }
 
 bool Transmitter::may_start_batch() {
@@ -95,7 +98,9 @@ bool Transmitter::may_start_batch() {
 void Transmitter::encode(Draft draft) {
   if (draft.cut) {
     *draft.head.mutable_after()->mutable_cut() = dated(*draft.cut, env_.clock, standby_clock_);
+    slowness_.note_cut(draft.cut->not_before);
   }
+  draft.head.set_is_falling_behind(is_falling_behind());
   const std::uint64_t batches = draft.head.after().batches();
   const std::uint64_t reserved = draft.bytes;
   ++encoding_;

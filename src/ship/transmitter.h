@@ -13,6 +13,7 @@
 #include "ship/effort.h"
 #include "ship/feed.h"
 #include "ship/peer_clock.h"
+#include "ship/slowness.h"
 
 namespace tidemark::ship {
 
@@ -37,6 +38,7 @@ class Transmitter {
 
   Lsn position() const { return feed_.position(); }
   bool is_standby_full() const { return is_standby_full_; }
+  bool is_falling_behind() const { return slowness_.is_falling_behind(env_.clock.boot()); }
   pace::Demand demand() const;
 
  private:
@@ -62,6 +64,7 @@ class Transmitter {
   const PeerClock& standby_clock_;
   std::shared_ptr<Compressor> compressor_ = std::make_shared<Compressor>();
   Effort effort_;
+  Slowness slowness_;
   std::size_t encoding_ = 0;
   std::deque<InFlight> in_flight_;
   std::uint64_t in_flight_bytes_ = 0;  // With those being encoded.

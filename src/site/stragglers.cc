@@ -10,6 +10,8 @@ constexpr Nanos kLongestStill = 5s;
 // The source makes cuts without a shard only after 2 s, and after an outage some reconnect sooner.
 constexpr Nanos kLongestAwaited = 3s;
 constexpr Nanos kLongestCutGap = 1s;
+// A starved host may go on bringing cuts that no other has, such as those of its own old lead.
+constexpr Nanos kLongestInVain = 10s;
 // A host on a slow network is part of one cut in many seconds, and must not cost a stall each time.
 constexpr Nanos kProbation = 30s;
 constexpr Nanos kLongestAwaitedOnProbation = 300ms;
@@ -50,6 +52,8 @@ std::vector<wire::ShardId> Stragglers::to_gather(const wire::SiteRecord& record,
 std::vector<wire::ShardId> Stragglers::find(const wire::SiteRecord& record, const Offers& offers,
                                             Nanos now) {
   const std::uint64_t lowest = wire::lowest_live_number(record);
+  const std::uint64_t committed = record.committed().number();
+  const bool has_committed = std::exchange(committed_, committed) != committed;
   std::vector<std::pair<wire::ShardId, Shard*>> lacking;
   bool do_others_go_on = !rule_holds("leave-behind-only-while-others-go-on");
   for (const std::uint64_t member : record.members().shards()) {
@@ -59,6 +63,7 @@ std::vector<wire::ShardId> Stragglers::find(const wire::SiteRecord& record, cons
     const proto::Offer* offer = found == offers.end() ? nullptr : found->second;
     const auto progress =
         offer != nullptr ? std::pair(offer->last_cut(), offer->work()) : shard.progress;
+    if (has_committed || progress.second != shard.progress.second) shard.in_vain_since.reset();
     if (std::exchange(shard.progress, progress) != progress || !shard.progressed_at) {
       shard.progressed_at = now;
       shard.awaited_since.reset();
@@ -68,18 +73,22 @@ std::vector<wire::ShardId> Stragglers::find(const wire::SiteRecord& record, cons
       continue;
     }
     shard.awaited_since.reset();
-    do_others_go_on |= offer->is_full() || now - *shard.progressed_at < kLongestCutGap;
+    do_others_go_on |= !offer->is_falling_behind() &&
+                       (offer->is_full() || now - *shard.progressed_at < kLongestCutGap);
   }
   std::vector<wire::ShardId> stragglers;
   for (const auto& [id, shard] : lacking) {
-    shard->awaited_since =
-        do_others_go_on ? std::optional(shard->awaited_since.value_or(now)) : std::nullopt;
+    for (std::optional<Nanos>* since : {&shard->awaited_since, &shard->in_vain_since}) {
+      *since = do_others_go_on ? std::optional(since->value_or(now)) : std::nullopt;
+    }
+    const bool is_in_vain = now - shard->in_vain_since.value_or(now) >= kLongestInVain;
     const Nanos awaited = now - shard->awaited_since.value_or(now);
     const bool is_due =
         shard->rejoined_at > now - kProbation
             ? awaited >= kLongestAwaitedOnProbation
             : awaited >= kLongestAwaited && now - *shard->progressed_at >= kLongestStill;
-    if (is_due) stragglers.push_back(id);
+    const bool loses_ground = offers.contains(id) && offers.at(id)->is_falling_behind();
+    if (is_due || is_in_vain || (loses_ground && do_others_go_on)) stragglers.push_back(id);
   }
   return stragglers;
 }

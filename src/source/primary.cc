@@ -20,11 +20,16 @@ Nanos etcd_interval(const config::Config& config, Nanos shortest) {
 }
 
 // The site's other nodes, from the next by name on.
-// The nodes after this one, and last itself, as mirror/neighbours.cc expects.
-std::vector<std::string> keepers_of(const SourceSite& site) {
+std::vector<std::string> neighbours_of(const SourceSite& site) {
   std::vector<std::string> nodes = site.config().nodes_of(site.node().site);
   std::ranges::rotate(nodes, std::ranges::find(nodes, site.node().name));
   nodes.erase(nodes.begin());
+  return nodes;
+}
+
+// Last this node itself, as mirror/neighbours.cc expects.
+std::vector<std::string> keepers_of(const SourceSite& site) {
+  std::vector<std::string> nodes = neighbours_of(site);
   nodes.push_back(site.node().name);
   return nodes;
 }
@@ -73,6 +78,7 @@ void Primary::follow_config() {
   const config::Config& config = site_->config();
   clearance_->set_site(clearance_site());
   if (guard_) guard_->set_options(guard_options());
+  if (sender_) sender_->set_carriers(neighbours_of(*site_));
   outbox_->set_space(config.save_size, config.spool_size);
   follow_standby();
 }
@@ -241,6 +247,7 @@ void Primary::start_sender() {
       env_, *outbox_, finder_, site_->pacing(), terms_,
       ship::Sender::Events{[this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
                            [this] { clearance_->accuse("the standby"); }});
+  sender_->set_carriers(neighbours_of(*site_));
   sender_->aim_at(standby_nodes_);
   follow_rejoin();
 }

@@ -45,6 +45,13 @@ void describe_absent(const mirror::AbsentShard& shard, admin::proto::ShardStatus
 }  // namespace
 
 void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardStatus& status) {
+  if (!shipping.carrier.empty()) {
+    status.set_problem(fmt::format(
+        "ships by way of {}, as its own node has no route to the other site", shipping.carrier));
+  }
+  if (shipping.is_falling_behind) {
+    status.set_problem("ships slower than it writes, as its node's processor or disk is too slow");
+  }
   if (!shipping.problem.empty()) status.set_problem("is not shipping: " + shipping.problem);
   status.set_is_connected(shipping.is_connected);
   status.set_is_in_step(!shipping.standby_lacks_image);
@@ -92,7 +99,12 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
       cuts_(cut::Cuts::start(env, cut_options())),
       pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
       station_(env, *cuts_, node.name, node.data_dir,
-               group_of(config, node.site, epoch_, interim_)) {}
+               group_of(config, node.site, epoch_, interim_)),
+      carrier_(env.network, [this](const env::Peer& peer) {
+        const auto caller = config_.nodes.find(peer.name);
+        return !peer.is_operator && caller != config_.nodes.end() &&
+               caller->second.site == node_.site;
+      }) {}
 
 cut::Options SourceSite::cut_options() const {
   return {.node = node_.name,

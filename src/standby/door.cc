@@ -21,7 +21,8 @@ Door::Door(env::Env env, const config::Config& config, const config::Node& node,
       node_(node),
       shard_(shard),
       events_(std::move(events)),
-      callers_(env.network, ship::service_of(shard.name),
+      entrance_(env),
+      callers_(entrance_, ship::service_of(shard.name),
                {[this](const env::Peer& peer) { return may_call(peer); },
                 [this](wire::CallerId caller, ship::proto::ToStandby message, Bytes body) {
                   on_request(caller, std::move(message), std::move(body));

@@ -7,6 +7,7 @@
 #include <string>
 
 #include "config/config.h"
+#include "ship/entrance.h"
 #include "standby/replica.h"
 #include "wire/callers.h"
 
@@ -52,6 +53,7 @@ class Door {
   Replica* replica_ = nullptr;                         // While there is a sender.
   std::optional<ship::proto::Layout> partner_layout_;  // Until its first message.
   std::string last_refusal_;
+  ship::Entrance entrance_;
   wire::Callers<ship::proto::ToStandby> callers_;
 };
 

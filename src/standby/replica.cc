@@ -82,6 +82,7 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
 
 void Replica::disconnect() {
   receiver_.reset();
+  is_source_falling_behind_ = false;
   // At random, so that two uncalled copies do not keep displacing each other.
   uncalled_->set(kUncalledDelay + Nanos(env_.loop.random() % kUncalledDelay.count()) / 2);
 }
@@ -128,7 +129,11 @@ void Replica::connect(bool is_partner, bool is_partner_sick, Callback<env::Messa
   receiver_ = std::make_unique<ship::Receiver>(
       env_, *inbox_, *worker_, terms_,
       ship::Receiver::Events{
-          .send = std::move(send),
+          .send =
+              [this, send = std::move(send)](env::Message reply) mutable {
+                send(std::move(reply));
+                note_standing();
+              },
           .on_error = std::move(on_error),
           .on_batch = [this](auto&&... batch) { on_batch(batch...); },
           .confirmed = [this] { return confirmed(); },
@@ -172,7 +177,10 @@ void Replica::start_relay() {
 }
 
 void Replica::on_message(ship::proto::ToStandby message, Bytes body) {
-  if (message.has_batch()) source_backlog_bytes_ = message.batch().backlog_bytes();
+  if (message.has_batch()) {
+    source_backlog_bytes_ = message.batch().backlog_bytes();
+    is_source_falling_behind_ = message.batch().is_falling_behind();
+  }
   if (!is_from_partner_) lead(true);
   vitals_->watch();
   if (receiver_) receiver_->on_message(std::move(message), std::move(body));
@@ -199,6 +207,20 @@ void Replica::on_confirmed() {
   const auto cut = confirmed() == nullptr ? std::nullopt : std::optional(confirmed()->next_cut());
   if (confirmed_cut_ && !cut) start_grace();
   if (std::exchange(confirmed_cut_, cut) != cut) events_.on_offer();
+  note_standing();
+}
+
+bool Replica::is_full() const {
+  return receiver_ && (receiver_->is_full() || (relay_ && relay_->has_full_partner()));
+}
+
+// A full copy gets no further cut, so nothing else would bring the leader that news.
+void Replica::note_standing() {
+  const std::pair standing(is_source_falling_behind_, is_full());
+  if (std::exchange(offered_standing_, standing) != standing && leads_ &&
+      rule_holds("report-a-full-journal")) {
+    events_.on_offer();
+  }
 }
 
 bool Replica::waits_for_partner() const {
@@ -210,6 +232,7 @@ bool Replica::waits_for_partner() const {
 std::optional<site::proto::Offer> Replica::offer() const {
   if (!leads_) return std::nullopt;
   site::proto::Offer offer;
+  offer.set_is_falling_behind(is_source_falling_behind_);
   offer.set_shard(terms_.shard);
   if (inbox_->durable().epoch() != terms_.epoch.number()) return offer;
   std::uint64_t next_cut = inbox_->durable().next_cut();

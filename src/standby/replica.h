@@ -38,7 +38,7 @@ class Replica {
                Callback<Error> on_error);
   void disconnect();
   bool is_connected() const { return receiver_ != nullptr; }
-  bool is_full() const { return receiver_ && receiver_->is_full(); }
+  bool is_full() const;  // This copy, or the partner that its acks wait for.
   void on_message(ship::proto::ToStandby message, Bytes body);
 
   std::optional<site::proto::Offer> offer() const;
@@ -58,6 +58,7 @@ class Replica {
   void give_way(const std::string& reason);
   void on_batch(const ship::Pieces& pieces, ByteView data, const ship::proto::Batch& head);
   void on_confirmed();
+  void note_standing();
   // For a moment after the copies part, only cuts that both hold are offered. Else each short
   // absence would leave the committed cut on one node.
   bool waits_for_partner() const;
@@ -83,6 +84,8 @@ class Replica {
   bool may_extend_grace_ = false;
   std::optional<std::uint64_t> confirmed_cut_;
   std::uint64_t source_backlog_bytes_ = 0;  // As last heard.
+  bool is_source_falling_behind_ = false;
+  std::pair<bool, bool> offered_standing_;  // That, and is_full().
   Lifetime lifetime_;
 };
 

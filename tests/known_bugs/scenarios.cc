@@ -95,50 +95,37 @@ TEST(KnownBug, ASecondCopyThatFellBehindDuringARejoinCatchesUp) {
   EXPECT_EQ(first_shard_of(cluster, "west-0").exposure(), "");
 }
 
-TEST(KnownBug, AHostThatShipsSlowerThanItWritesHoldsNobodyBack) {
-  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOn});
-  ASSERT_OK(cluster.start());
-  cluster.machine("east-2").timing().background_job = {400ms, 400ms};
-  Nanos worst{};
-  for (int second = 0; second < 60; ++second) {
-    cluster.run_for(1s);
-    const admin::SiteStatus& status = cluster.fresh_status("west");
-    if (!status.newest) worst = std::max(worst, status.lag.value_or(0s));
-  }
-  EXPECT_LT(worst / 1s, 10) << "a host that holds the others back is left behind after 5 s";
-}
-
-TEST(KnownBug, AHostWithNoRouteToTheStandbyHoldsNobodyBack) {
-  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOn});
-  ASSERT_OK(cluster.start(kLight));
-  cluster.run_for(2s);
-  cluster.network().partition("east-2", "west");
+TEST(KnownBug, ASourceOfTwoNodesThatLoseEachOtherGoesOn) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(start_and_rest(cluster));
+  cluster.network().partition("east-0", "east-1");
   cluster.run_for(35s);
   EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
 }
 
-// Nine flaps are enough if the source always comes back to the same copy.
-TEST(KnownBug, AResyncEndsThoughEachFlapMayChangeTheCopy) {
-  constexpr std::uint64_t kBytes = 8 * kMiB;
-  Cluster cluster(
-      1, {.east_nodes = 1, .shards = 1, .data_bytes = kBytes, .save_bytes = 0, .spool_bytes = 0});
+TEST(KnownBug, AHostThatRestartedInAnOutageCanDieInIt) {
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOn});
   ASSERT_OK(start_and_rest(cluster));
   cluster.network().partition("east", "west");
-  for (std::uint64_t at = 0; at < kBytes; at += 16 * kKiB) {
-    cluster.traffic().client("east", "s0").write({1, at, 16 * kKiB}, false);
+  cluster.machine("east-1").kill();
+  cluster.hosts().start("east-1");
+  ASSERT_OK(save(cluster, "s1"));
+  cluster.run_for(5s);
+  cluster.machine("east-1").kill();
+  cluster.network().heal_all();
+  cluster.run_for(35s);
+  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
+}
+
+TEST(KnownBug, AHostThatShipsSlowerThanItWritesHoldsNoImageBack) {
+  Cluster cluster(1, {.journal_bytes = 32 * kMiB, .mirrors = config::Mirrors::kOn});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.machine("east-2").timing().background_job = {400ms, 400ms};
+  for (int write = 0; write < 100; ++write) {
+    cluster.traffic().client("east", "s2").write({1, 0, 256 * kKiB}, false);
+    cluster.run_for(400ms);
   }
-  ASSERT_OK(await_answers(cluster));
-  cluster.run_for(15s);
-  cluster.network().between_sites().bytes_per_second = 80 * kKiB;
-  int flaps = 0;
-  for (; flaps < 12 && cluster.fresh_status("west").lag.value_or(1h) > 10s; ++flaps) {
-    cluster.network().heal_all();
-    cluster.network().partition("east", flaps % 2 == 0 ? "west-0" : "west-1");
-    cluster.run_for(7s);
-    cluster.network().partition("east", "west");
-    cluster.run_for(3s);
-  }
-  EXPECT_LT(flaps, 12);
+  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
 }
 
 TEST(KnownBug, WritesGoOnWithNoEtcdAndNoNeighbour) {

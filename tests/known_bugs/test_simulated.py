@@ -20,12 +20,12 @@ SCENARIOS = {
         "R4b: after a rollback of etcd, a cut passes a write made while its peers were down.",
     "ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag":
         "R4c: a lone host that reaches no other clock understates its lag after it was frozen.",
-    "AHostThatShipsSlowerThanItWritesHoldsNobodyBack":
-        "R4m: a host that ships slower than it writes is neither taken over nor left behind.",
-    "AHostWithNoRouteToTheStandbyHoldsNobodyBack":
-        "S23: a host that loses only its route to the other site stalls the whole image.",
-    "AResyncEndsThoughEachFlapMayChangeTheCopy":
-        "S21: on a flapping link, a change of copy loses a large cycle's progress.",
+    "ASourceOfTwoNodesThatLoseEachOtherGoesOn":
+        "S11: the whole image stalls while a source's only two nodes cannot reach each other.",
+    "AHostThatRestartedInAnOutageCanDieInIt":
+        "S3: a host that restarts in an outage is alone, and its death stalls the whole image.",
+    "AHostThatShipsSlowerThanItWritesHoldsNoImageBack":
+        "R4m: a host that ships slower than it writes holds the whole image back.",
     "WritesGoOnWithNoEtcdAndNoNeighbour":
         "H14: writes wait for as long as etcd and both neighbours are away.",
 }

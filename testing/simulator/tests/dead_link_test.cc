@@ -23,5 +23,34 @@ TEST(DeadLink, GetsNothingMoreOnceReceiptsHaveStopped) {
   EXPECT_OK(cluster.catch_up());
 }
 
+// Nine flaps are enough if the source always comes back to the same copy.
+TEST(FlappingLink, AResyncEndsThoughEachFlapChangesTheCopy) {
+  constexpr std::uint64_t kBytes = 8 * kMiB;
+  Cluster cluster(
+      1, {.east_nodes = 1, .shards = 1, .data_bytes = kBytes, .save_bytes = 0, .spool_bytes = 0});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.run_for(2s);
+  cluster.network().partition("east", "west");
+  for (std::uint64_t at = 0; at < kBytes; at += 16 * kKiB) {
+    cluster.traffic().client("east", "s0").write({1, at, 16 * kKiB}, false);
+  }
+  ASSERT_OK(await_answers(cluster));
+  cluster.run_for(15s);
+  cluster.network().between_sites().bytes_per_second = 80 * kKiB;
+  int flaps = 0;
+  for (; flaps < 12 && cluster.fresh_status("west").lag.value_or(1h) > 10s; ++flaps) {
+    cluster.network().heal_all();
+    cluster.network().partition("east", flaps % 2 == 0 ? "west-0" : "west-1");
+    cluster.run_for(7s);
+    cluster.network().partition("east", "west");
+    cluster.run_for(3s);
+  }
+  EXPECT_LT(flaps, 12);
+  cluster.network().heal_all();
+  cluster.network().between_sites().bytes_per_second = 0;
+  EXPECT_OK(cluster.catch_up());
+}
+
 }  // namespace
 }  // namespace tidemark::simulator

@@ -1,0 +1,57 @@
+// A network for one shard's calls to the standby, which go by way of a neighbour while this node
+// has no route there. A wrong guess costs only a change of channel.
+//
+//   When                                      | It probes                 | And then
+//   ------------------------------------------|---------------------------|-----------------------
+//   a direct channel has closed               | through the next carrier  | if that works, goes on
+//   a carrier has reached the standby         | directly                  | if that fails, uses it
+//   every few seconds while it uses a carrier | directly                  | if that works, stops
+//
+// So a link that is down makes no detour, and neither does its return.
+#pragma once
+
+#include "env/env.h"
+#include "ship/tunnel.h"
+
+namespace tidemark::ship {
+
+class Detour final : public NetworkLayer {
+ public:
+  // `on_better_way` should drop the present channel, and call again.
+  Detour(env::Env env, Callback<> on_better_way);
+
+  void set_carriers(std::vector<std::string> nodes) { carriers_ = std::move(nodes); }
+  // One channel at a time, which must not outlive this.
+  std::unique_ptr<env::Channel> connect(const std::string& node, const std::string& service,
+                                        env::ChannelOptions options,
+                                        env::ChannelEvents events) override;
+  // Of the present channel, once that has been answered. Empty if it is direct.
+  std::string carrier() const { return is_answered_ && is_carried_ ? carrier_ : ""; }
+
+ private:
+  std::unique_ptr<env::Channel> knock(const std::string& carrier, env::ChannelOptions options,
+                                      env::ChannelEvents events);
+  std::unique_ptr<env::Channel> connect_carried(env::ChannelEvents events);
+  void on_close();
+  void probe();
+  void probe_directly(Nanos patience, Callback<bool> done);
+  env::ChannelEvents ending_the_probe(Callback<bool> done);
+  void use(const std::string& carrier);
+
+  env::Env env_;
+  Callback<> on_better_way_;
+  std::vector<std::string> carriers_;
+  std::size_t probes_ = 0;
+  std::string carrier_;  // For new channels.
+  // These four are of the last channel.
+  std::string node_;
+  std::string service_;
+  bool is_carried_ = false;
+  bool is_answered_ = false;
+  int closes_ = 0;  // Of carried channels, since one was last answered.
+  Nanos next_probe_{};
+  std::unique_ptr<env::Channel> probe_;
+  std::unique_ptr<env::Timer> timer_;
+};
+
+}  // namespace tidemark::ship
