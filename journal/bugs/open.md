@@ -33,7 +33,6 @@ are pytest's. The R4 rows come from the redesign's own notes.
 | R4j | A standby copy that is rebuilt while a host is left behind never regains the whole image. | `test_a_rebuilt_copy_regains_the_whole_image` |
 | S25 | The room that a standby holds for the whole image can be what a returned host needs to catch up. Status says how much to free. | `test_a_returned_host_catches_up_on_a_nearly_full_standby` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. No safe fix is known. | `s20_standby_etcd_stalls_group` |
-| S5 | A mirrored host that runs 2 ms in every 500 held back every database: a lag of 46 s, in one run on 7ae0cfc. | `s05_slow_source_stalls_group` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | S21 | On a flapping link, a change of copy loses a large cycle's progress. | **Not confirmed**: `AResyncEndsThoughEachFlapMayChangeTheCopy` failed on 3951137 and passes on fbd07f7, though no fix aimed at it. It takes 9 flaps there, and 17 if one copy is never reachable. |
 | R4l | During a rejoin, [a second copy that falls half a journal behind](r04l-second-copy-during-a-rejoin.md) stands still. Status says so. | `ASecondCopyThatFellBehindDuringARejoinCatchesUp` |

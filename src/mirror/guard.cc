@@ -14,6 +14,8 @@ constexpr Nanos kLongestWait = 250ms;    // For either neighbour. Then it goes a
 constexpr Nanos kShortHandedLimit = 1s;  // To find a new neighbour. Then it goes alone.
 constexpr Nanos kLeastTimeBehind = 2s;   // So that a load near the bound does not flap.
 constexpr Nanos kLongestSleep = 560ms;   // A starved node that wakes less often misses its cuts.
+constexpr Nanos kLongestUnshipped = 5s;  // By a starved node, while a neighbour keeps up.
+constexpr Nanos kPromptlyShipped = 1s;
 constexpr Nanos kLongestDrain = 3s;
 constexpr Nanos kLongestSealing = 5s;
 constexpr std::size_t kMostInDoubt = 16;  // Past it, no new neighbours are proposed.
@@ -136,9 +138,11 @@ void Guard::step() {
   close_unsound_links();
   release_if_etcd_fails();
   watch_backlog();
+  watch_shipping();
+  watch_starvation();
   std::optional<Lsn> begin = events_.delivered();
   if (begin && !rule_holds("mirror-from-the-standby")) begin = store_.durable();
-  const bool may_mirror = !behind_until_ && !is_displaced_ && !sealing_since_;
+  const bool may_mirror = !behind_until_ && !is_displaced_ && !is_aside_ && !sealing_since_;
   neighbours_.tend(may_mirror ? begin : std::nullopt, needed_links());
   sealing_since_ ? step_sealing() : change_key();
   const bool is_alone = !is_displaced_ && needed_links().empty() && neighbours_.all().empty();
@@ -192,18 +196,38 @@ void Guard::watch_backlog() {
   }
 }
 
+void Guard::watch_shipping() {
+  const Nanos now = env_.clock.steady();
+  if (events_.delivered().value_or(Lsn{}) >= unshipped_) {
+    unshipped_ = answerable_;
+    unshipped_since_ = now;
+  }
+  if (now - unshipped_since_ < kPromptlyShipped && events_.is_shipping()) events_.on_keeping_up();
+}
+
+// A node that is too starved to ship may wake too often to be taken for dead, and too seldom to
+// finish a call to etcd. So it only hangs up, and the leader does the rest.
+void Guard::watch_starvation() {
+  lasted(starved_since_, pulse_.is_starved(), env_.clock.steady());
+  const bool is_unwell = is_aside_ ? pulse_.is_starved() || was_just_away() : is_too_starved();
+  const bool goes_aside = is_unwell && binds(registered_) && !sealing_since_;
+  if (std::exchange(is_aside_, goes_aside) || !goes_aside) return;
+  env_.log.warn("{}: its processor is starved; stepping aside", options_.neighbours.shard);
+  neighbours_.close_all({"its own node was starved"});
+}
+
 void Guard::watch_waiting() {
   const Nanos now = pulse_.running_time();
   const bool has_synced = std::exchange(seen_durable_, store_.durable()) != store_.durable();
   lasted(syncing_since_, !has_synced && store_.durable() < store_.head(), now);
-  lasted(starved_since_, pulse_.is_starved(), env_.clock.steady());
   if (sealing_since_) return;
   const bool is_cut_off = binds(registered_) && count_open(registered_) == 0;
   const Nanos waited = lasted(waiting_since_, is_cut_off || answerable_ < store_.durable(), now);
   // After a long wait it may have been taken over. If its own silence closed both links, a
   // stand-in is probably at work already.
   const bool was_missed = is_cut_off && (!is_present_ || was_just_away());
-  const bool is_present = !is_displaced_ && !was_missed && waited < site::kLongestStall;
+  const bool is_present =
+      !is_displaced_ && !is_aside_ && !was_missed && waited < site::kLongestStall;
   if (std::exchange(is_present_, is_present) != is_present) events_.on_presence();
 }
 
@@ -211,7 +235,9 @@ void Guard::watch_waiting() {
 // other serves by itself while a second is sought.
 Links Guard::wanted_links() {
   const Nanos now = pulse_.running_time();
-  const bool is_stuck = waiting_since_ && now - *waiting_since_ >= kLongestWait;
+  // A starved node's wait is its own, and it will need its mirrors to be taken over.
+  const bool is_stuck =
+      waiting_since_ && now - *waiting_since_ >= kLongestWait && !pulse_.is_starved();
   const bool may_mirror = !behind_until_ && !is_displaced_ && !is_stuck && key_.problem().empty() &&
                           neighbours_.obstacle().empty();
   Links links = may_mirror ? neighbours_.best() : Links{};
@@ -227,11 +253,12 @@ Links Guard::wanted_links() {
 void Guard::change_key() {
   const Nanos now = env_.clock.steady();
   const Links wanted = wanted_links();
-  const bool is_settled = in_doubt_.empty() && !is_displaced_ && wanted == registered_;
+  const bool is_settled =
+      is_aside_ || (in_doubt_.empty() && !is_displaced_ && wanted == registered_);
   proposed_ = is_settled || is_busy_ || in_doubt_.size() >= kMostInDoubt ? Links{} : wanted;
 
   if (is_busy_ || now < next_call_) return;
-  if (!key_.is_known() || (is_settled && now >= next_read_ && !is_too_starved())) return read();
+  if (!key_.is_known() || (is_settled && now >= next_read_)) return read();
   if (is_settled) return step_aside_if_stuck();
   if (!proposed_.empty()) {
     if (end_of(proposed_) >= answerable_) write(Custody::MIRRORED, std::exchange(proposed_, {}));
@@ -247,12 +274,10 @@ void Guard::change_key() {
 }
 
 // A new channel to the standby needs the disk. A stand-in's does not, and the shard can answer no
-// write anyway, so it seals itself and stands aside as if it had been taken over. So does one
-// that is too starved for its cuts, but wakes too often to be taken for dead.
+// write anyway, so it seals itself and stands aside as if it had been taken over.
 void Guard::step_aside_if_stuck() {
-  auto end =
+  const auto end =
       disk_hangs() && rule_holds("hung-disk-steps-aside") ? events_.stuck_at() : std::nullopt;
-  if (!end && !registered_.empty() && is_too_starved()) end = answerable_;
   if (!end) return;
   is_displaced_ = true;
   write(Custody::SEALED, registered_, *end);
@@ -353,8 +378,11 @@ bool Guard::disk_hangs() const {
 }
 
 bool Guard::is_too_starved() const {
-  return starved_since_ && env_.clock.steady() - *starved_since_ >= site::kLongestStall &&
-         (pulse_.last_gap() >= kLongestSleep || events_.is_left_behind());
+  const Nanos now = env_.clock.steady();
+  if (!starved_since_ || now - *starved_since_ < site::kLongestStall) return false;
+  return pulse_.last_gap() >= kLongestSleep || events_.is_left_behind() ||
+         (now - unshipped_since_ >= kLongestUnshipped &&
+          std::ranges::any_of(registered_, &Link::keeps_up));
 }
 
 std::string Guard::exposure() const {

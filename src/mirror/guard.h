@@ -29,6 +29,8 @@ class Guard {
     // While shipping waits for the disk: where the answered writes end.
     std::function<std::optional<Lsn>()> stuck_at;
     std::function<bool()> is_left_behind;  // The standby commits without it.
+    std::function<bool()> is_shipping;     // It has a channel to the standby.
+    Callback<> on_keeping_up;
   };
 
   // The key must be ALONE or of an earlier epoch, and this run must have appended nothing yet.
@@ -75,6 +77,8 @@ class Guard {
   bool was_just_away() const { return pulse_.last_gap() >= kChannel.silence_limit; }
   bool disk_hangs() const;
   bool is_too_starved() const;
+  void watch_shipping();
+  void watch_starvation();
   void step_aside_if_stuck();
   Links wanted_links();
   void change_key();
@@ -111,6 +115,9 @@ class Guard {
   std::optional<Nanos> waiting_since_;
   std::optional<Nanos> syncing_since_;
   std::optional<Nanos> starved_since_;
+  bool is_aside_ = false;  // It is starved, and has hung up so as to be taken over.
+  Lsn unshipped_{};        // Where the journal ended at `unshipped_since_`.
+  Nanos unshipped_since_{};
   Lsn seen_durable_{};
   bool is_present_ = true;
   Callback<> on_alone_;

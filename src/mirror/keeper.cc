@@ -22,6 +22,7 @@ constexpr std::uint64_t kAmpleMemoryBytes = kMaxMemoryBytes / 2;  // Past it, ru
 constexpr std::uint64_t kPiecesPerAmpleMemory = 12;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
 constexpr Nanos kSweepInterval = 1s;
+constexpr Nanos kKeepingUpMemory = 500ms;
 constexpr std::uint64_t kPulsesPerSpaceCheck = 5;
 constexpr std::size_t kMostReleased = 4096;  // Past it, the oldest counts as lost.
 
@@ -190,6 +191,7 @@ Status Keeper::extend(Kept& kept, proto::ToKeeper request, Bytes body) {
   }
   ack.set_received(std::to_underlying(kept.tail->newest().received()));
   ack.set_end(std::to_underlying(kept.tail->newest().end()));
+  ack.set_keeps_up(kept_up_at_ > env_.clock.steady() - kKeepingUpMemory);
   ack.set_is_pong(request.has_ping());
   callers_.send(*kept.writer, wire::pack(ack));
   return {};

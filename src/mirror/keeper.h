@@ -35,6 +35,7 @@ class Keeper {
   void set_site_nodes(std::set<std::string> nodes) { site_nodes_ = std::move(nodes); }
   std::vector<std::uint64_t> orphans() const;
   std::vector<proto::Tail> fenced_tails_of(const std::string& shard) const;  // Without runs.
+  void note_keeping_up() { kept_up_at_ = env_.clock.steady(); }  // A shard of this node does.
   // It then takes no more records: a tail that it saved would go when the right disk comes back.
   void set_on_wrong_disk(bool is_wrong) { is_on_wrong_disk_ = is_wrong; }
 
@@ -70,6 +71,7 @@ class Keeper {
   std::uint64_t journal_bytes_;
   Events events_;
   bool is_on_wrong_disk_ = false;
+  Nanos kept_up_at_ = Nanos::min();
   std::map<std::uint64_t, Kept> tails_;
   std::set<std::uint64_t> unusable_;
   std::deque<std::uint64_t> released_;  // The latest, for a shard that missed the answer.

@@ -177,6 +177,7 @@ Status Link::on_message(const env::Message& message) {
     std::exchange(on_fetched_, nullptr)(*part);
     return {};
   }
+  keeps_up_ = ack->keeps_up();
   received_ = std::max(received_, Lsn{ack->received()});
   end_ = std::max(end_, Lsn{ack->end()});
   if (ack->is_pong() && std::exchange(awaits_pong_, false)) {

@@ -66,6 +66,8 @@ class Link {
   std::uint64_t unsent_bytes() const {
     return is_open() && sent_ && !is_copying_ ? source_.store().head() - *sent_ : 0;
   }
+  // As the neighbour last said of its own shipping.
+  bool keeps_up() const { return is_open() && keeps_up_; }
   bool was_refused() const { return was_refused_; }
   Lsn end() const { return end_; }  // The neighbour's tail reached this. It stays after a close.
   const std::string& problem() const { return problem_; }
@@ -93,6 +95,7 @@ class Link {
   Callback<const proto::Tail&> on_fetched_;
   bool was_refused_ = false;
   bool has_answered_ = false;
+  bool keeps_up_ = false;
   int unanswered_ticks_ = 0;
   std::unique_ptr<env::Dialer> releaser_;
   bool is_released_ = false;

@@ -20,6 +20,7 @@ class Station {
   void set_present(const std::string& shard, bool is_present);
   // Whether `shard` has found this node's disk to be old or empty.
   void set_lost(const std::string& shard, bool is_lost);
+  void note_keeping_up() { keeper_.note_keeping_up(); }
   void note_key(const std::string& shard, const Custody& custody);
   // Of the same epoch. A warden begins anew, as at a new leader.
   void set_group(Group group);

@@ -139,7 +139,9 @@ void Primary::on_home() {
             return sender_ && sender_->is_resuming() ? std::optional(gate_.answerable())
                                                      : std::nullopt;
           },
-          [this] { return sender_ && sender_->is_left_behind(); }});
+          [this] { return sender_ && sender_->is_left_behind(); },
+          [this] { return sender_ && sender_->is_shipping(); },
+          [this] { site_->station().note_keeping_up(); }});
 }
 
 mirror::Guard::Options Primary::guard_options() const {

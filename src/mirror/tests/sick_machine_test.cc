@@ -132,6 +132,36 @@ TEST(Starved, StepsAsideOnceTheCommitsLeaveItBehind) {
   EXPECT_OK(site.promote("west"));
 }
 
+// It is too slow for any handshake, so it can neither seal itself nor hear that it is left behind.
+TEST(Starved, StepsAsideThoughItReachesNeitherEtcdNorTheStandby) {
+  Site site(14, config::Mirrors::kOn);
+  ASSERT_OK(site.start_mirrored());
+  const int victim = site.leader() + 3;
+  site.machine(host(victim)).starve(2ms, 200ms);
+  site.world().etcd("east").faults().unreachable_from.insert(host(victim));
+  site.network().partition(host(victim), "west");
+  site.network().tap([&](const fake::Network::Route& route, env::Message& message) {
+    if (route.service == "carry" && !route.is_reply) message.head = "spoilt";
+  });
+  site.run_for(12s);
+  EXPECT_EQ(site.key(victim).state(), Custody::SEALED);
+  EXPECT_LT(site.fresh_status("west").lag.value_or(1h), 1s);
+  site.machine(host(victim)).starve({}, {});
+  EXPECT_OK(site.recover());
+}
+
+TEST(Starved, GoesOnServingWhileTheLinkIsDown) {
+  Site site(14, config::Mirrors::kOn);
+  ASSERT_OK(site.start_mirrored());
+  const int victim = site.leader() + 3;
+  site.network().partition("east", "west");
+  site.machine(host(victim)).starve(2ms, 200ms);
+  site.run_for(15s);
+  EXPECT_EQ(site.key(victim).state(), Custody::MIRRORED);
+  site.machine(host(victim)).starve({}, {});
+  EXPECT_OK(site.recover());
+}
+
 // The idle round trip is fine. One message in twenty waits 3 ms, as on machines with busy cores.
 TEST(AutoMirrors, StayWhenNeighboursAreOftenLateSoADeadHostIsStoodInFor) {
   Site site(15);

@@ -113,6 +113,18 @@ TEST_F(WithoutEtcd, WritesGoOnWhileBothNeighboursAreStarved) {
   for_both_neighbours([](fake::Machine& machine) { machine.starve({}, {}); });
 }
 
+TEST_F(WithoutEtcd, WritesGoOnOnceAHostThatSteppedAsideIsWell) {
+  site.end_faults();
+  site.run_for(3s);
+  site.machine(host(0)).starve(2ms, 900ms);
+  site.run_for(4s);
+  site.world().etcd("east").faults().down = true;
+  site.run_for(10s);
+  site.machine(host(0)).starve({}, {});
+  site.run_for(3s);
+  EXPECT_OK(save(0));
+}
+
 // It is several times the journal, which takes it faster than the network.
 TEST_F(WithoutEtcd, WritesGoOnAfterABurstThatOutrunsBothNeighbours) {
   site.network().inside_sites().bytes_per_second = 10 * kMiB;
