@@ -66,7 +66,6 @@ These are narrower, and have no test.
 - [R4f](r04f-deleted-kept-file.md): damage inside a `kept` file is found only by a start or by its use.
 - [A first copy](t-first-copy-marks-the-only-copy.md) waits at a long run of unreadable blocks that have no checksum yet.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
-- [S11](s11-s04-partly-cut-off.md): in a site of two, a node that loses only its leader has no third node to turn to.
 - [H4](h04-stuck-clients-fill-the-budget.md): a large read waits behind slow readers of its own volume.
 
 ## Gaps in the tests

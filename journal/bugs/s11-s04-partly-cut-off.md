@@ -16,4 +16,10 @@ long as it is cut off: with its partner dead and etcd down, the standby would re
 **Cost.** A new service between a site's nodes, which is idle until a path is cut. While etcd is down each node calls a peer
 once a second. With etcd down and its partner dead, a copy drops its channel every 10 s, and the source comes back.
 
-**Left.** In a site of two there is no third node to lead.
+**A standby of two** has no third node to lead. A copy whose node pleads in vain now refuses the stream, and the leader's copy takes it
+(`PartlyCutOffStandby.*`).
+
+**The last node of three** resigned every 3 s, and then nobody led for 8 s. It now only stops rewriting the key (`LastNodeOfThree.*`).
+
+**Left.** A source of two whose nodes lose each other. A cut needs a bound between their clocks, and so messages between them; with
+none, P1 allows only the newest image. `ASourceOfTwoNodesThatLoseEachOtherGoesOn` is expected to fail.

@@ -94,8 +94,10 @@ void Election::seize() {
   if (timer_->is_set()) timer_->set(0ns);
 }
 
+void Election::make_way() { abstain_until_ = env_.clock.steady() + kAbstention; }
+
 void Election::resign() {
-  abstain_until_ = env_.clock.steady() + kAbstention;
+  make_way();
   learn("");
 }
 
@@ -110,8 +112,10 @@ void Election::leave(Callback<> done) {
 
 // A leader that has been away has probably lost the key, and a read tells it sooner to whom.
 void Election::step() {
-  const bool is_on_time = changed_at_ > env_.clock.steady() - 3 * beat_interval_;
-  leader_ == node_&& is_on_time ? write() : read();
+  const Nanos now = env_.clock.steady();
+  const bool rewrites = leader_ == node_ && now >= abstain_until_;
+  const bool is_on_time = changed_at_ > now - 3 * beat_interval_;
+  rewrites&& is_on_time ? write() : read();
 }
 
 void Election::read() {
@@ -129,7 +133,7 @@ void Election::read() {
         entry->value.empty() || entry->value == node_ || now >= free_at || now < seizes_until_;
     if (is_free && now >= abstain_until_) return write();
     events_.on_look();
-    learn(entry->value == node_ ? "" : entry->value);
+    if (entry->value != leader_) learn(entry->value == node_ ? "" : entry->value);
     is_watchful_ = now >= silent_from_;
     const Nanos wait = is_watchful_ || !moved ? watchful_interval_ : calm_interval_;
     timer_->set(is_eager && !is_free ? std::min(wait, free_at - now) : wait);

@@ -35,7 +35,9 @@ class Election {
   bool is_starved() const { return stalls_.is_starved(env_.clock.steady()); }
   // Takes the key from a leader that still rewrites it, unless this node is unfit to lead.
   void seize();
-  // Lets another node lead, if one can.
+  // Lets another node take the key, and leads until one does: there may be none.
+  void make_way();
+  // The same, but it stops leading at once.
   void resign();
   // Before the process ends: frees the key, so that no other node has to wait out its silence.
   void leave(Callback<> done);

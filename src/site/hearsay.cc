@@ -36,6 +36,8 @@ Hearsay::Hearsay(env::Env env, std::string node, const std::set<std::string>& si
   tick();
 }
 
+bool Hearsay::pleads_in_vain() const { return env_.clock.steady() >= next_plea_ + kTick; }
+
 void Hearsay::tick() {
   timer_->set(kTick);
   const Nanos now = env_.clock.steady();

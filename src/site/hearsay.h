@@ -18,6 +18,9 @@ class Hearsay {
   Hearsay(env::Env env, std::string node, const std::set<std::string>& site_nodes,
           Election& election, const env::Dialer& leader);
 
+  // It has lost the leader, and no peer answers that could lead instead, as in a site of two.
+  bool pleads_in_vain() const;
+
  private:
   void tick();
   std::string next_peer(const std::string& spared) const;

@@ -52,7 +52,8 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
 Membership::~Membership() = default;
 
 bool Membership::is_cut_off() const {
-  return election_.lacks_etcd() && (leader() == node_ || !leader_.has_answered());
+  return (election_.lacks_etcd() && (leader() == node_ || !leader_.has_answered())) ||
+         hearsay_->pleads_in_vain();
 }
 
 std::string Membership::problem() const {
@@ -75,8 +76,8 @@ void Membership::follow(const std::string& leader) {
   coordinator_.reset();
   if (leader == node_) {
     env_.log.info("leading site {}", members_.site);
-    auto resign = [this] { env_.loop.post(lifetime_.guard([this] { election_.resign(); })); };
-    coordinator_ = std::make_unique<Coordinator>(env_, members_, record_, resign, events_.judge);
+    coordinator_ = std::make_unique<Coordinator>(
+        env_, members_, record_, [this] { election_.make_way(); }, events_.judge);
   }
   leader_.aim_at(members_.nodes.contains(leader) ? leader : "");
   events_.on_leader();

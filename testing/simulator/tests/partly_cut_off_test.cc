@@ -77,5 +77,35 @@ TEST_P(CutOffFromItsSite, ALeaderGivesItsShardsUp) {
 
 INSTANTIATE_TEST_SUITE_P(Standby, CutOffFromItsSite, testing::Values("west"));
 
+TEST(PartlyCutOffStandby, OfTwoNodesThatLoseEachOtherTheLeaderTakesEveryShard) {
+  Cluster cluster(1, {.west_nodes = 2});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  cluster.network().partition("west-0", "west-1");
+  cluster.run_for(20s);
+  for (int look = 0; look < 30; ++look) {
+    const std::uint64_t before = cluster.oracle().whole_cut();
+    cluster.run_for(1s);
+    ASSERT_GT(cluster.oracle().whole_cut(), before) << look;
+  }
+  cluster.network().heal_all();
+  ASSERT_OK(cluster.catch_up());
+  EXPECT_OK(cluster.promote("west"));
+}
+
+TEST(LastNodeOfThree, GoesOnLeading) {
+  Cluster cluster(1, Shape{});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  cluster.hosts().stop("east-1");
+  cluster.hosts().stop("east-2");
+  cluster.run_for(10s);
+  for (int look = 0; look < 30; ++look) {
+    const std::uint64_t before = cluster.oracle().whole_cut();
+    cluster.run_for(1s);
+    ASSERT_GT(cluster.oracle().whole_cut(), before) << look;
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
