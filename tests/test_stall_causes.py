@@ -21,6 +21,7 @@ def wait_for_cause(lab, site, cause):
 
 @pytest.mark.parametrize("verb, members, cause", [
     ("pause", ["west-etcd"], "the etcd of west"),
+    ("pause", ["west-etcd-0", "west-etcd-1"], "the etcd of west"),
     ("kill", ["east-1"], "machine east-1: it does not answer"),
     ("pause", ["west-0", "west-1"], "machine west-"),
 ])

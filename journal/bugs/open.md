@@ -1,8 +1,7 @@
 # Open bugs, worst first
 
 Tests are in [tests/known_bugs](../../tests/known_bugs/README.md), and each was seen to fail for its reason unless its row
-says otherwise. A name that begins with an id is a script in `cases/`, one in CamelCase is in `scenarios.cc`, and the others
-are pytest's. The R4 rows come from the redesign's own notes.
+says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pytest's. The R4 rows come from the redesign's own notes.
 
 ## Lost data and wrong answers
 
@@ -32,9 +31,10 @@ are pytest's. The R4 rows come from the redesign's own notes.
 | R4k | If a burst fills the standby's disks while there are [two images](r04k-whole-image-on-a-full-disk.md), status can say promotable, and `promote --image whole` then begins the epoch and does not serve. What lies in staging is not counted. | **Not seen to fail**: `test_the_whole_image_is_promoted_on_a_disk_that_it_filled` passed 7 runs, on disks of 290 to 365 MiB. It follows a script that failed 4 runs of 5 for its finder, and passed 2 of 2 later. |
 | R4j | A standby copy that is rebuilt while a host is left behind never regains the whole image. | `test_a_rebuilt_copy_regains_the_whole_image` |
 | S25 | The room that a standby holds for the whole image can be what a returned host needs to catch up. Status says how much to free. | `test_a_returned_host_catches_up_on_a_nearly_full_standby` |
-| S20 | Nothing commits while two of the standby's three etcd members hang. No safe fix is known. | `s20_standby_etcd_stalls_group` |
+| S3 | A host that [dies while it is alone](s03-host-lost-while-alone.md), as after a restart in an outage, stalls the whole image. Status names it and the way out. | `AHostThatRestartedInAnOutageCanDieInIt` |
+| S11 | The whole image stalls while [a source's only two nodes](s11-s04-partly-cut-off.md) cannot reach each other. | `ASourceOfTwoNodesThatLoseEachOtherGoesOn` |
+| S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
-| S21 | On a flapping link, a change of copy loses a large cycle's progress. | **Not confirmed**: `AResyncEndsThoughEachFlapMayChangeTheCopy` failed on 3951137 and passes on fbd07f7, though no fix aimed at it. It takes 9 flaps there, and 17 if one copy is never reachable. |
 | R4l | During a rejoin, [a second copy that falls half a journal behind](r04l-second-copy-during-a-rejoin.md) stands still. Status says so. | `ASecondCopyThatFellBehindDuringARejoinCatchesUp` |
 | R4n | A journal with a bad sector in what a recovery copied stops its shard. A tail with a removed volume's writes needs that volume back for one start. | `ABadSectorInWhatARecoveryCopiedIsMended`, for the first; **none** for the other |
 | S8 | A `promote --without-etcd` that arrives [within one commit's spread](s08-late-order.md) may be taken by one node and refused by another, whose shards then need `restore`. | **None**: read, not run |
@@ -43,7 +43,7 @@ are pytest's. The R4 rows come from the redesign's own notes.
 
 | Id | Bug | Test |
 |---|---|---|
-| H14 | Writes wait for as long as etcd and both neighbours are away. Seen once each on 0.1.0, and not tried again: 4,095 clients that read nothing held the cuts for 41 s; a source with no inodes hung for 50 s. | `WritesGoOnWithNoEtcdAndNoNeighbour`, for the first |
+| H14 | Writes wait for etcd if both neighbours [die at once](h16-stall-uses-up-a-neighbour.md) while it is down; `serving` is then false. Seen once each on 0.1.0, and not tried again: 4,095 clients that read nothing held the cuts for 41 s; a source with no inodes hung for 50 s. | `WritesGoOnWithNoEtcdAndNoNeighbour`, for the first |
 | H7 | [A volume that ext4 cannot hold](h07-volume-too-large.md) is accepted by `init`, or while its node is away. Its shard then stops, and names the error. | **None** |
 | H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). Not measured since mirrors stay by default. | **None**: it needs a whole quiet machine (`tidemark-lab bench steady`) |
 | H12 | A write of 32 MiB holds other replies for over 2 ms: 2.1 to 4.7 ms on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |

@@ -27,6 +27,14 @@ def test_a_rebuilt_copy_regains_the_whole_image(lab: Lab) -> None:
     lab.promote(image="whole")
 
 
+@shows("S20: nothing commits while the standby's etcd has no majority.")
+def test_commits_go_on_without_a_majority_of_the_standbys_etcd(lab: Lab) -> None:
+    lab.up(hosts=3)
+    lab.pause("west-etcd-0", "west-etcd-1")
+    lab.connect("east", "db000.data").pwrite(b"mail", 0)
+    lab.wait_until_replicated(timeout=30)
+
+
 @shows("H12: a write of 32 MiB holds the node's other replies for over 2 ms.")
 def test_a_large_write_holds_no_other_reply(lab: Lab) -> None:
     lab.up(hosts=1, no_replication=True, journal_size="256MiB")
