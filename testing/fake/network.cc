@@ -38,7 +38,9 @@ std::unique_ptr<env::Channel> Network::Endpoint::connect(const std::string& node
   channel->set_events(std::move(events));
   if (!process.alive) connection.client->close();
   if (callee != nullptr && callee->is_powered_off) connection.server->abandon();
-  if (!remote.alive) connection.server->close();
+  // A block may name a service in place of its destination.
+  const bool is_barred = network.blocks_.contains({process.machine, service});
+  if (!remote.alive || is_barred) connection.server->close();
   network.refresh(connection);
   return channel;
 }

@@ -1,5 +1,7 @@
 #include "simulator/two_images.h"
 
+#include "fake/strand.h"
+
 namespace tidemark::simulator {
 namespace {
 
@@ -19,7 +21,7 @@ void keep_out(Mayhem& m, const std::string& node, Nanos duration) {
     });
   }
   m.say(node + " does not reach the standby for long");
-  cluster.network().partition(node, cluster.standby());
+  fake::strand(cluster.network(), node, cluster.standby());
   m.undo(duration,
          [&cluster, node, site = cluster.standby()] { cluster.network().heal(node, site); });
 }

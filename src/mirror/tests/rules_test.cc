@@ -1,6 +1,7 @@
 // One scenario for each rule. It passes, and in a build with rule switches fails without the rule.
 #include "base/rules.h"
 
+#include "fake/strand.h"
 #include "mirror/tests/site.h"
 #include "simulator/expect.h"
 
@@ -39,7 +40,7 @@ Status reads_its_seal_and_loses_etcd(Site& site, int victim) {
 }
 
 Status the_only_full_tail_is_lost(Site& site, int victim) {
-  site.network().partition(host(victim), "west");
+  fake::strand(site.network(), host(victim), "west");
   site.run_for(100ms);
   site.network().block(host(victim), host(victim + 2));
   site.run_for(400ms);
@@ -52,7 +53,7 @@ Status answers_alone_then_mirrors_and_dies(Site& site, int victim) {
   site.network().isolate(host(victim));
   TRY(site.await_state(victim, Custody::ALONE));
   site.run_for(1s);
-  site.network().partition(host(victim), "west");
+  fake::strand(site.network(), host(victim), "west");
   site.network().rejoin(host(victim));
   TRY(site.await_state(victim, Custody::MIRRORED));
   site.machine(host(victim)).kill();

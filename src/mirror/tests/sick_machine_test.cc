@@ -1,6 +1,7 @@
 // One source machine is sick but not dead, and later well again.
 #include <gmock/gmock.h>
 
+#include "fake/strand.h"
 #include "mirror/tests/site.h"
 #include "simulator/expect.h"
 
@@ -139,10 +140,7 @@ TEST(Starved, StepsAsideThoughItReachesNeitherEtcdNorTheStandby) {
   const int victim = site.leader() + 3;
   site.machine(host(victim)).starve(2ms, 200ms);
   site.world().etcd("east").faults().unreachable_from.insert(host(victim));
-  site.network().partition(host(victim), "west");
-  site.network().tap([&](const fake::Network::Route& route, env::Message& message) {
-    if (route.service == "carry" && !route.is_reply) message.head = "spoilt";
-  });
+  fake::strand(site.network(), host(victim), "west");
   site.run_for(12s);
   EXPECT_EQ(site.key(victim).state(), Custody::SEALED);
   EXPECT_LT(site.fresh_status("west").lag.value_or(1h), 1s);

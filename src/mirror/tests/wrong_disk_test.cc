@@ -1,6 +1,7 @@
 // A neighbour runs on a disk that is not its own.
 #include <gmock/gmock.h>
 
+#include "fake/strand.h"
 #include "mirror/tests/site.h"
 #include "simulator/expect.h"
 
@@ -104,7 +105,7 @@ TEST_F(WrongDisk, ASoundOneIsNotTakenForOldWhenEtcdForgetsItsSealAndItsPeersAreS
     return site.hosts().node(host(victim))->status({}).shards(0).phase();
   };
   EXPECT_EQ(phase_after_a_start(), admin::proto::ShardStatus::STOPPED);
-  site.network().partition(host(victim), "west");
+  fake::strand(site.network(), host(victim), "west");
   EXPECT_NE(phase_after_a_start(), admin::proto::ShardStatus::SERVING);
   site.network().heal_all();
   EXPECT_EQ(phase_after_a_start(), admin::proto::ShardStatus::SERVING);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/switchover.h"
+#include "fake/strand.h"
 #include "node/tests/group.h"
 #include "simulator/expect.h"
 
@@ -208,7 +209,7 @@ TEST_P(Reload, NoStandInShipsWritesThatTheStandbysListOfVolumesLacks) {
   volumes("s1")[1].size = 4 * kOldSize;
   for (const char* node : {"west-0", "west-1", "east-0", "east-2"}) EXPECT_OK(group.hand(node));
   group.world.run_for(3s);
-  group.world.network().partition("east-1", "west");
+  fake::strand(group.world.network(), "east-1", "west");
   group.world.etcd("east").faults().unreachable_from.insert("east-1");
   EXPECT_OK(group.hand("east-1"));
   group.world.run_for(1s);
@@ -289,7 +290,7 @@ TEST_P(Reload, OtherHostsDoNotStopAndCanStandInForAGrownShard) {
 TEST_P(Reload, ACutFromBeforeAGrowthHasTheOldSize) {
   volumes("s1")[1].size = 4 * kOldSize;
   hand_to("west");
-  group.world.network().partition("east-2", "west");
+  fake::strand(group.world.network(), "east-2", "west");
   hand_to("east");
   EXPECT_EQ(group.open("east", "s1.data").value()->size(), 4 * kOldSize);
   EXPECT_THAT(group.look("west").coverage.pending_volumes, Contains("s1.data"));

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/detachment.h"
+#include "fake/strand.h"
 #include "restore/tests/rig.h"
 #include "wire/members.h"
 
@@ -84,7 +85,7 @@ class LateCommit : public ChangedVolumes, public testing::WithParamInterface<int
 TEST_P(LateCommit, AVolumeHasTheSizeOfTheCutThatIsPulled) {
   const Bytes before = rig.served().value().at("s0.data");
   edit([](auto& volumes) { volumes[1].size *= 2; });
-  cluster.network().partition("east-3", "west");
+  fake::strand(cluster.network(), "east-3", "west");
   rig.run_for(200ms);
   const std::uint64_t old_cut = cluster.oracle().committed_cut();
   ASSERT_OK(rig.hosts().hand("east-0"));
@@ -136,7 +137,7 @@ TEST_F(ChangedVolumes, OneThatNeverCameReachesTheSecondCopyAfterAComparison) {
     const Progress& progress = rig.progress();
     return progress.total_bytes != 0 && progress.passed_bytes == progress.total_bytes;
   }));
-  cluster.network().partition("east-0", "west");
+  fake::strand(cluster.network(), "east-0", "west");
   ASSERT_OK(rig.await_outcome());
   rig.run_for(1s);
   // These push all earlier records out of the journal.
@@ -147,12 +148,12 @@ TEST_F(ChangedVolumes, OneThatNeverCameReachesTheSecondCopyAfterAComparison) {
   ASSERT_EQ(rig.plan().shards.at(0).copy, "west-0");
   // Else the second copy hangs up to store the list of volumes, and is then compared too.
   cluster.network().heal_all();
-  cluster.network().partition("east-0", "west-0");
+  fake::strand(cluster.network(), "east-0", "west-0");
   ASSERT_TRUE(cluster.world().run_until([&] {
     return rig.hosts().node("west-1")->status({}).shards(0).withheld_volumes_size() > 0;
   }));
   cluster.network().heal_all();
-  cluster.network().partition("east-0", "west-1");
+  fake::strand(cluster.network(), "east-0", "west-1");
   EXPECT_OK(await_one_image());
 }
 

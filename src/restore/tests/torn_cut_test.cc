@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/detachment.h"
+#include "fake/strand.h"
 #include "history/protocol.h"
 #include "restore/tests/rig.h"
 #include "site/coordinator.h"
@@ -55,7 +56,7 @@ class TornCut : public testing::TestWithParam<int> {
 INSTANTIATE_TEST_SUITE_P(Seeds, TornCut, testing::Range(0, 4));
 
 TEST_P(TornCut, IsWithheldThoughItIsCommittedAfterTheRestore) {
-  cluster.network().partition("east-0", "west");  // No cut is committed.
+  fake::strand(cluster.network(), "east-0", "west");  // No cut is committed.
   ASSERT_OK(write(0, at_cut.substr(0, kHalf)));
   rig.run_for(1s);
   cluster.machine("east-3").kill();  // No further cut completes.
@@ -111,7 +112,7 @@ TEST(TornCuts, NoStandInShipsHalfARestoreThatTheStandbyHasNotHeardOf) {
   ASSERT_OK(cluster.start());
   rig.stop_clients();
   rig.run_for(3s);
-  cluster.network().partition("east-2", "west");
+  fake::strand(cluster.network(), "east-2", "west");
   SourceLine partner(cluster.console("east").env(), "s2", "east-2");
   proto::Request request;
   request.mutable_begin()->set_epoch(1);

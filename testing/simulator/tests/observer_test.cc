@@ -1,6 +1,7 @@
 #include "admin/observer.h"
 
 #include "admin/outlook.h"
+#include "fake/strand.h"
 #include "ship/protocol.h"
 #include "simulator/tests/scenario.h"
 #include "wire/pack.h"
@@ -86,7 +87,7 @@ TEST(SourceStatus, HasNoLagOnceEmptyCopiesTurnItAway) {
 TEST(SourceStatus, HasNoLagIfTheStandbyTellsOnlyTheCommandThatItHasNoImage) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
-  cluster.network().partition("east-0", "west");
+  fake::strand(cluster.network(), "east-0", "west");
   cluster.run_for(5s);
   EXPECT_TRUE(look_at_source(cluster).here.lag);
   cluster.hosts().wipe("west-0");
@@ -98,7 +99,7 @@ TEST(SourceStatus, HasNoLagIfTheStandbyTellsOnlyTheCommandThatItHasNoImage) {
 TEST(SourceStatus, CallsANewShardUnprotectedThatHasNotReachedTheStandby) {
   Cluster cluster(1, {.east_nodes = 3, .shards = 2});
   ASSERT_OK(cluster.start(kLight));
-  cluster.network().partition("east-2", "west");
+  fake::strand(cluster.network(), "east-2", "west");
   config::Config file = cluster.config();
   add_shard(file, {}, "s9").home = {{"east", "east-2"}, {"west", "west-0"}};
   cluster.edit(std::move(file));

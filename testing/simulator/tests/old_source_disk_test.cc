@@ -1,6 +1,7 @@
 // Who can tell that a source's disk is old, empty, current or new, when some of them are away.
 #include "admin/observer.h"
 #include "admin/orders.h"
+#include "fake/strand.h"
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::simulator {
@@ -268,7 +269,7 @@ class StaleSeal : public testing::Test {
   }
 
   void answer_again() {
-    group.network().partition(victim, "west");
+    fake::strand(group.network(), victim, "west");
     group.hosts().start(victim);
     ASSERT_TRUE(group.ever_serves(victim, shard));
     ASSERT_OK(

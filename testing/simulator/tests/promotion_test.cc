@@ -1,4 +1,5 @@
 // Commits, promotions and the fence.
+#include "fake/strand.h"
 #include "simulator/tests/scenario.h"
 #include "site/coordinator.h"
 #include "site/tally.h"
@@ -88,7 +89,7 @@ TEST(Promotion, KilledAtEachStepWithOneShardsCycleMissingEndsOnOneCut) {
   for (int step = 0; step < 40; ++step) {
     Cluster cluster(step);
     ASSERT_OK(cluster.start(kLight));
-    cluster.network().partition("east-2", "west");
+    fake::strand(cluster.network(), "east-2", "west");
     cluster.run_for(200ms);
     cut_power(cluster, "east");
     // A promotion also takes a cut that every shard holds, and that is not committed yet.
@@ -251,7 +252,7 @@ TEST(Promotion, AHomeNodeThatMissedItDoesNotServeBesideTheOwner) {
 TEST(Rejoin, TakesBackWhatWasShippedButNeverCommitted) {
   Cluster cluster(1, {.east_nodes = 2, .west_nodes = 2, .shards = 2, .data_bytes = 4 * kMiB});
   ASSERT_OK(cluster.start(kLight));
-  cluster.network().partition("east-1", "west");
+  fake::strand(cluster.network(), "east-1", "west");
   cluster.run_for(500ms);
   cluster.traffic().burst(cluster.traffic().client("east", "s0"), 2 * kMiB);
   cluster.run_for(3s);
@@ -279,7 +280,7 @@ TEST(Switchover, InterruptedAtEachStepLosesNothing) {
 TEST(Status, ADeposedSiteHasAProblemUntilEveryNodeIsFenced) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));
-  cluster.network().partition("east-1", "west");
+  fake::strand(cluster.network(), "east-1", "west");
   cluster.network().partition("east-1", "east-0");
   ASSERT_OK(cluster.promote("west"));
   const admin::SiteStatus& east = cluster.console("east").status();

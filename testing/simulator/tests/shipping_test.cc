@@ -1,6 +1,7 @@
 // Outages, slow links and backlogs.
 #include <spdlog/sinks/ringbuffer_sink.h>
 
+#include "fake/strand.h"
 #include "ship/protocol.h"
 #include "simulator/tests/scenario.h"
 #include "wire/pack.h"
@@ -114,7 +115,7 @@ TEST(Shipping, WallClocksMayStepByHoursEitherWay) {
 TEST(Shipping, AStalledShardDoesNotWedgeTheOthersBehindFullJournals) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start({.bulk_bytes_per_second = 2 * kMiB}));
-  cluster.network().partition("east-1", "west");
+  fake::strand(cluster.network(), "east-1", "west");
   cluster.run_for(6s);
   cluster.network().heal_all();
   const std::uint64_t stalled_at = cluster.oracle().committed_cut();

@@ -2,6 +2,7 @@
 // can give the whole image or the newest.
 #include "admin/detachment.h"
 #include "admin/outlook.h"
+#include "fake/strand.h"
 #include "rejoin/set_aside.h"
 #include "simulator/held_copy.h"
 #include "simulator/tests/scenario.h"
@@ -241,7 +242,7 @@ TEST_F(TwoImages, AShardThatHasCaughtUpJoinsThePartialCutsWhileAnotherStaysAway)
 TEST_F(TwoImages, AShardThatIsAlwaysLateIsWaitedForInTheEnd) {
   const std::string node = cluster.fresh_status("east").leader == "east-0" ? "east-4" : "east-0";
   cluster.traffic().start(kLight);
-  cluster.network().partition(node, "west");
+  fake::strand(cluster.network(), node, "west");
   cluster.run_for(7s);
   ASSERT_EQ(shards_behind().size(), 1);
   cluster.machine(node).timing().background_job = {150ms, 150ms};
@@ -431,7 +432,7 @@ TEST_F(TwoImages, TheWholeImageOutlastsTheRemovalOfEveryOtherShard) {
 }
 
 TEST_F(TwoImages, ALinkThatFailsInMidCycleLeavesNobodyBehind) {
-  cluster.network().partition("east-1", "west");
+  fake::strand(cluster.network(), "east-1", "west");
   cluster.run_for(200ms);
   cluster.network().partition("east", "west");
   cluster.run_for(20s);
