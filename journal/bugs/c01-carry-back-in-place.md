@@ -15,6 +15,10 @@ link takes, and the former bytes would be on one disk only: losing that disk alo
 
 **What failed.** It landed with `HalfCopied.IsNotAttachedWhileItIsCarriedBack` failing, unseen in cut-off output: that test counted the command's steps.
 
+A tester then found two more. It committed with no room to fill the volumes' holes, which stopped the writes of other databases: the check now
+counts them, for second copies too if their node has a part. And `restore` finished a database beside a volume that it had just rebuilt with its
+older image, and called that carried back: such a volume is now marked, and the rest stays held until a `rejoin` carries it all again.
+
 **Tests.** `test_a_carry_back_that_loses_its_source_leaves_the_older_image` served a mix without the fix.
 `src/rejoin/tests/carry_back_test.cc` interrupts a database of two shards after each step; it cannot be built without the fix.
 

@@ -2,6 +2,7 @@
 
 #include "node/found_data.h"
 #include "node/layouts.h"
+#include "restore/protocol.h"
 #include "restore/waiting_room.h"
 #include "wire/record.h"
 
@@ -168,8 +169,11 @@ ShardDisk::Keep ShardDisk::keep_for_carry_back() {
     const auto kept = std::make_shared<Status>();
     store_->run_at(
         std::max(store_->scheduled(), Lsn{state_.epoch_begin()}),
-        [files, extents = std::move(extents), kept](store::Image& image) {
-          *kept = files->keep(image, extents);
+        [&disk = env_.disk, folder = folder_, files, extents = std::move(extents),
+         kept](store::Image& image) {
+          *kept = disk.free_bytes(folder).value_or(UINT64_MAX) < restore::kSpareBytes
+                      ? fail("its disk has no room to set aside what the carry-back replaces")
+                      : files->keep(image, extents);
         },
         [kept, done = std::move(done)]() mutable { done(*kept); });
   };

@@ -74,6 +74,7 @@ void Stopped::graft(const restore::proto::Finish& order, Callback<Status> done) 
     if (std::ranges::count(order.unserved(), volume.name()) > 0 &&
         wire::withholds(copy_.record.epoch(), volume.name())) {
       revived.add_unattached(volume.name());
+      (*revived.mutable_carried())[volume.name()] = false;
     }
     // The standby's two copies may differ where a first copy had not come.
     volume.clear_whole_from();

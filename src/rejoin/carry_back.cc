@@ -120,26 +120,46 @@ struct Held {
   std::vector<std::string> volumes;
 };
 
-Result<Losses> take_step(const admin::Desk::Await& await, std::uint64_t epoch,
-                         const std::vector<Held>& all, Carry::Step step) {
+Result<restore::proto::Reply> take_step(const admin::Desk::Await& await, std::uint64_t epoch,
+                                        const Held& held, Carry::Step step) {
+  restore::proto::Request order;
+  order.mutable_carry()->set_epoch(epoch);
+  order.mutable_carry()->set_step(step);
+  order.mutable_carry()->mutable_volumes()->Add(held.volumes.begin(), held.volumes.end());
+  return ask(await, *held.line, order);
+}
+
+// An installation that filled a disk would stop the writes of the databases that serve from it.
+Result<Losses> check(const admin::Desk::Await& await, const config::Config& config,
+                     std::uint64_t epoch, const std::vector<Held>& all) {
   Losses losses;
+  std::map<std::string, std::uint64_t> wanted;  // Both by node.
+  std::map<std::string, std::uint64_t> free;
   for (const Held& held : all) {
-    restore::proto::Request order;
-    order.mutable_carry()->set_epoch(epoch);
-    order.mutable_carry()->set_step(step);
-    order.mutable_carry()->mutable_volumes()->Add(held.volumes.begin(), held.volumes.end());
-    const auto reply = ask(await, *held.line, order);
+    const auto reply = take_step(await, epoch, held, Carry::CHECK);
     TRY(reply);
     for (const auto& lost : reply->lost()) {
       losses.push_back({lost.volume(), lost.offset(), lost.length()});
     }
+    const std::string& owner = held.line->node();
+    if (reply->has_free_bytes()) free[owner] = reply->free_bytes();
+    for (const std::string& node :
+         config.copies_of(config.shards.at(held.line->shard()), config.nodes.at(owner).site)) {
+      wanted[node] += reply->wanted_bytes();
+    }
+  }
+  for (const auto& [node, bytes] : free) {
+    if (wanted[node] == 0 || wanted[node] + restore::kSpareBytes <= bytes) continue;
+    return fail("{} has no room to take in what has crossed: free {} there, and run this again",
+                node, config::format_size(wanted[node] + restore::kSpareBytes - bytes));
   }
   return losses;
 }
 
 Status install(const admin::Desk::Await& await, std::uint64_t epoch, const std::vector<Held>& all) {
-  TRY(take_step(await, epoch, all, Carry::COMMIT));
-  TRY(take_step(await, epoch, all, Carry::INSTALL));
+  for (const Carry::Step step : {Carry::COMMIT, Carry::INSTALL}) {
+    for (const Held& held : all) TRY(take_step(await, epoch, held, step));
+  }
   return {};
 }
 
@@ -188,6 +208,9 @@ Result<Losses> finish_one(const admin::Desk::Await& await, const config::Config&
     for (const config::Volume& volume : config.shards.at(name).volumes) {
       if (volume.database != database) continue;
       if (standing.phase() != restore::Standing::SERVING) return fail("{} does not serve", name);
+      if (std::ranges::count(standing.rebuilt(), volume.name) > 0) {
+        return fail("the disk of volume {} was lost with what had crossed", volume.name);
+      }
       const auto mark = standing.committed().find(volume.name);
       if (mark != standing.committed().end() && !mark->second) {
         return fail("not all of volume {} has crossed again", volume.name);
@@ -199,7 +222,7 @@ Result<Losses> finish_one(const admin::Desk::Await& await, const config::Config&
     }
     if (held.line != nullptr) all.push_back(std::move(held));
   }
-  auto losses = take_step(await, epoch, all, Carry::CHECK);
+  auto losses = check(await, config, epoch, all);
   TRY(losses);
   TRY(install(await, epoch, all));
   return losses;
@@ -351,7 +374,7 @@ Result<Losses> carry_back(env::Env env, const admin::Desk::Await& await,
   for (Part& part : parts) {
     TRY(wait_for(await, [&](const auto& done) { part.pull.run(done, true); }));
   }
-  auto losses = take_step(await, promoted.epoch.number(), all, Carry::CHECK);
+  auto losses = check(await, config, promoted.epoch.number(), all);
   TRY(losses);
   TRY(refuse_damaged(await, config, promoted, all, *losses));
   TRY(install(await, promoted.epoch.number(), all));
@@ -394,7 +417,7 @@ Result<std::map<std::string, Losses>> finish_carry_backs(env::Env env,
       continue;
     }
     outcome = fail(
-        "database {} is part old and part new, and its carry-back cannot be finished: {}. Mend "
+        "database {} may be part old and part new, and its carry-back cannot be finished: {}. Mend "
         "that and run this again, or run `tidemark rejoin` at the other site",
         database, finished.error().message);
   }

@@ -12,7 +12,7 @@ constexpr std::size_t kMostMarks = 1U << 20U;
 
 }  // namespace
 
-void CarryCheck::take(const Extent& extent, ByteView data, Callback<Status> done) {
+void CarryCheck::note_marks(const Extent& extent, ByteView data) {
   marked_.erase(marked_.lower_bound({extent.volume, extent.offset}),
                 marked_.lower_bound({extent.volume, extent.end()}));
   for (std::uint64_t at = extent.offset; !data.empty() && at < extent.end();) {
@@ -21,6 +21,15 @@ void CarryCheck::take(const Extent& extent, ByteView data, Callback<Status> done
     marked_.emplace(extent.volume, *block);
     at = *block + kBlockBytes;
   }
+}
+
+void CarryCheck::note_holes(const Extent& extent, const std::vector<Extent>& data_runs) {
+  std::uint64_t holes = extent.length;
+  for (const Extent& run : data_runs) holes -= std::min(holes, run.length);
+  hole_bytes_[extent.volume] += holes;
+}
+
+void CarryCheck::keep(const Extent& extent, Callback<Status> done) {
   if (marked_.size() > kMostMarks) return done(fail("gigabytes of what has crossed are bad"));
   unkept_.push_back(extent);
   unkept_bytes_ += extent.length;
@@ -32,8 +41,13 @@ void CarryCheck::finish(Callback<Status> done) {
   keep_(std::exchange(unkept_, {}), std::move(done));
 }
 
-void CarryCheck::list_lost(const config::Shard& shard, proto::Reply& reply) const {
+void CarryCheck::describe(const config::Shard& shard, proto::Reply& reply) const {
   for (const config::Volume& volume : shard.volumes) {
+    const auto holes = hole_bytes_.find(volume_id(volume.name));
+    // An adopted file may lie on any disk.
+    if (holes != hole_bytes_.end() && volume.paths.empty()) {
+      reply.set_wanted_bytes(reply.wanted_bytes() + holes->second);
+    }
     proto::Lost* run = nullptr;
     for (const auto& [id, offset] : marked_) {
       if (id != volume_id(volume.name)) continue;

@@ -1,7 +1,8 @@
 // Looks at each change of a carry-back before any is written: has what it will replace set aside,
-// and lists the blocks that come as marks. Loop thread only.
+// lists the blocks that come as marks, and counts the holes that it fills. Loop thread only.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -18,14 +19,17 @@ class CarryCheck {
 
   explicit CarryCheck(Keep keep) : keep_(std::move(keep)) {}
 
-  void take(const Extent& extent, ByteView data, Callback<Status> done);  // In their order.
+  void note_marks(const Extent& extent, ByteView data);  // In the order of the changes.
+  void note_holes(const Extent& extent, const std::vector<Extent>& data_runs);
+  void keep(const Extent& extent, Callback<Status> done);
   void finish(Callback<Status> done);
-  void list_lost(const config::Shard& shard, proto::Reply& reply) const;
+  void describe(const config::Shard& shard, proto::Reply& reply) const;
 
  private:
   Keep keep_;
   std::vector<Extent> unkept_;
   std::uint64_t unkept_bytes_ = 0;
+  std::map<VolumeId, std::uint64_t> hole_bytes_;
   std::set<std::pair<VolumeId, std::uint64_t>> marked_;  // Blocks.
 };
 

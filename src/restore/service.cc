@@ -19,6 +19,7 @@ std::unexpected<Error> changed() { return fail("it has changed since the command
 Service::Service(env::Env env, const config::Shard& shard, const std::string& folder, Events events)
     : env_(env),
       shard_(shard),
+      folder_(folder),
       events_(std::move(events)),
       waiting_(env, WaitingRoom::folder_of(folder)),
       callers_(env.network, service_of(shard.name),
@@ -262,12 +263,24 @@ void Service::check(Asker asker, const ship::VolumeSizes& volumes) {
   const auto check = std::make_shared<CarryCheck>(events_.keeper());
   auto answer = session_.guard([this, asker, check](const Status& checked) {
     proto::Reply message;
-    check->list_lost(shard_, message);
+    check->describe(shard_, message);
+    if (const auto free = env_.disk.free_bytes(folder_)) message.set_free_bytes(*free);
     reply(asker, checked, std::move(message));
   });
-  waiting_.replay(
-      volumes, std::bind_front(&CarryCheck::take, check),
-      [check, answer](const Status& read) mutable { read ? check->finish(answer) : answer(read); });
+  auto take = [this, check](const Extent& extent, ByteView data, Callback<Status> done) {
+    check->note_marks(extent, data);
+    if (data.empty()) return check->keep(extent, std::move(done));
+    auto on_runs = [check, extent,
+                    done = std::move(done)](const Result<std::vector<Extent>>& runs) mutable {
+      if (!runs) return done(std::unexpected(runs.error()));
+      check->note_holes(extent, *runs);
+      check->keep(extent, std::move(done));
+    };
+    events_.store().data_runs(extent, extent.length, session_.guard(std::move(on_runs)));
+  };
+  waiting_.replay(volumes, take, [check, answer](const Status& read) mutable {
+    read ? check->finish(answer) : answer(read);
+  });
 }
 
 void Service::install(const ship::VolumeSizes& volumes, Callback<Status> done) {
@@ -307,6 +320,9 @@ void Service::reply(Asker asker, const Status& outcome, proto::Reply message) {
       standing.add_half_restored(name);
       const auto mark = events_.committed().find(name);
       if (mark != events_.committed().end()) standing.mutable_committed()->insert(*mark);
+    }
+    for (const auto& [name, is_whole] : events_.committed()) {
+      if (!holds(volume_id(name))) standing.add_rebuilt(name);
     }
   }
   callers_.send(asker.caller, wire::pack(message));

@@ -33,8 +33,8 @@ class Service {
     std::move_only_function<store::Store&()> store;  // The same.
     // Of a lost shard, whose volumes are now whole and durable.
     Callback<const proto::Finish&, Callback<Status>> revive;
-    // Part of the state that `hold`, `release` and `save` store. As in Standing, but for stale
-    // ones.
+    // Part of the state that `hold`, `release` and `save` store. As in Standing, for held volumes.
+    // Any other that it has is rebuilt.
     std::function<google::protobuf::Map<std::string, bool>&()> committed;
     Callback<Callback<>> save;
     // What it gives sets the present content of extents aside.
@@ -74,6 +74,7 @@ class Service {
 
   env::Env env_;
   const config::Shard& shard_;
+  std::string folder_;
   Events events_;
   std::optional<wire::CallerId> command_;
   bool is_lost_ = false;

@@ -6,6 +6,7 @@
 
 #include "base/join.h"
 #include "history/layer.h"
+#include "restore/protocol.h"
 
 namespace tidemark::restore {
 namespace {
@@ -14,7 +15,6 @@ using history::Layer;
 using history::Patchwork;
 
 constexpr std::uint64_t kSyncBytes = 4 * kMiB;
-constexpr std::uint64_t kSpareBytes = 16 * kMiB;       // Of the disk, for the volumes that serve.
 constexpr std::uint64_t kMostIndexBytes = 256 * kMiB;  // With more, a volume starts over.
 
 struct Change {

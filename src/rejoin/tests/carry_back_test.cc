@@ -104,6 +104,10 @@ class CarryBack : public testing::Test {
     admin::Desk desk = cluster.desk();
     TRY(finish_carry_backs(desk.env(), await_in(cluster.world()), cluster.config(),
                            desk.look("west")));
+    return restore_disks();
+  }
+  Status restore_disks() {
+    admin::Desk desk = cluster.desk();
     std::optional<restore::Restoration> restoration;
     return desk.await<Status>([&](const auto& done) {
       restoration.emplace(cluster.console("west").env(), cluster.config(), "west", 0,
@@ -189,6 +193,28 @@ TEST_F(CarryBack, ASecondRunThatIsInterruptedKeepsWhatTheFirstHadCommitted) {
   cut_power(cluster, "east");
   ASSERT_OK(restore());
   EXPECT_EQ(attached(), "last");
+}
+
+TEST_F(CarryBack, IsNotFinishedBesideAVolumeThatWasRestoredToItsOlderImage) {
+  ASSERT_FALSE(carry(kSteps - 2));
+  cluster.hosts().wipe(home("s1", "west"));
+  cluster.hosts().start(home("s1", "west"));
+  cluster.run_for(8s);
+  ASSERT_OK(restore_disks());
+  EXPECT_FALSE(restore());
+  EXPECT_FALSE(cluster.hosts().node(home("s0", "west"))->open("s0.new@stale"));
+  ASSERT_OK(carry());
+  EXPECT_EQ(attached(), "last");
+}
+
+TEST_F(CarryBack, DoesNotCommitWithoutRoomToInstall) {
+  fake::Disk& disk = cluster.machine(home("s0", "west")).disk();
+  disk.faults().capacity = disk.bytes_used() + restore::kSpareBytes + kSize + 3 * kMiB;
+  const Status carried = carry();
+  ASSERT_FALSE(carried);
+  EXPECT_THAT(carried.error().message, testing::HasSubstr("no room to take in"));
+  ASSERT_OK(restore());
+  EXPECT_EQ(attached(), "older");
 }
 
 TEST_F(CarryBack, ServesNoMixIfWhatWaitsIsDamagedAfterTheCommit) {
