@@ -39,7 +39,8 @@ wire::Members members_of(const wire::SiteRecord& record) {
 }  // namespace
 
 Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, std::string node,
-               std::string shard, std::string folder, LayoutSource layout)
+               std::string shard, std::string folder, LayoutSource layout,
+               HasOtherFile has_other_file)
     : env_(env),
       store_(store),
       config_(config),
@@ -47,6 +48,7 @@ Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, 
       shard_(std::move(shard)),
       folder_(std::move(folder)),
       layout_(std::move(layout)),
+      has_other_file_(std::move(has_other_file)),
       cleaner_(env.loop.worker("history", env::Priority::kBackground)),
       kept_(env, store, folder_ + "/kept"),
       hold_timer_(env.loop.timer([this] { release(); })),
@@ -193,7 +195,7 @@ ship::VolumeSizes Keeper::volumes_at(const proto::Point& point) const {
   for (const ship::proto::Volume& volume : then.volumes()) {
     const VolumeId id = volume_id(volume.name());
     const auto size = store_.volume_size(id);
-    if (!size || !volume.has_whole_from() || store_.reborn_as(id) > volume.born()) continue;
+    if (!size || !volume.has_whole_from() || has_other_file_(volume)) continue;
     sizes[id] = std::min(*size, ship::size_of(volume));
   }
   return sizes;

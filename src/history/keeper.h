@@ -22,9 +22,10 @@ namespace tidemark::history {
 class Keeper {
  public:
   using LayoutSource = std::function<const ship::proto::Layout&()>;
+  using HasOtherFile = std::function<bool(const ship::proto::Volume&)>;
 
   Keeper(env::Env env, store::Store& store, const config::Config& config, std::string node,
-         std::string shard, std::string folder, LayoutSource layout);
+         std::string shard, std::string folder, LayoutSource layout, HasOtherFile has_other_file);
   ~Keeper();
 
   // --- At a standby. Call follow() before the inbox sets a limit, and leave() before it goes.
@@ -118,6 +119,7 @@ class Keeper {
   std::string shard_;
   std::string folder_;
   LayoutSource layout_;
+  HasOtherFile has_other_file_;
   std::unique_ptr<env::Worker> cleaner_;
   const ship::Inbox* inbox_ = nullptr;
   std::optional<ship::proto::HeldCut> image_;  // The cut at the apply limit.

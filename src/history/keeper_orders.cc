@@ -368,7 +368,7 @@ void Keeper::describe_volumes(Lsn source_lsn, proto::State& state, const std::st
   for (const ship::proto::Volume& volume : then.volumes()) {
     if (!only.empty() && volume.name() != only) continue;
     if (volume.is_withheld()) state.add_withheld(volume.name());
-    if (!volume.has_whole_from()) continue;
+    if (!volume.has_whole_from() || has_other_file_(volume)) continue;
     (*state.mutable_whole_sizes())[volume.name()] = ship::size_of(volume);
     (*state.mutable_lives())[volume.name()] = volume.life();
   }

@@ -38,6 +38,12 @@ std::vector<std::string> ShardCheck::limit_to(
   return lacking;
 }
 
+bool ShardCheck::is_to_compare(const std::string& name) const {
+  return std::ranges::any_of(std::span(volumes_).subspan(volume_), [&](const auto& volume) {
+    return volume.name == name && volume.size != 0;
+  });
+}
+
 void ShardCheck::pass_finished_volumes() {
   while (!is_done() && offset_ >= volumes_[volume_].size) {
     ++volume_;

@@ -35,6 +35,7 @@ class ShardCheck {
 
   // Leaves out what is yet to be compared beyond these sizes. Gives the volumes that they lack.
   std::vector<std::string> limit_to(const google::protobuf::Map<std::string, std::uint64_t>& sizes);
+  bool is_to_compare(const std::string& name) const;
   // `lines` begin with the source's. It hangs them up before `done`.
   void run(Lines lines, Callback<Status> done);
   bool is_done() const { return volume_ == volumes_.size(); }

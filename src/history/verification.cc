@@ -146,6 +146,14 @@ void Verification::start(Job& job, const Answers& pinned) {
   outcome_.cuts.insert(cut.number());
   outcome_.problems.insert(outcome_.problems.end(), job.absent.begin(), job.absent.end());
   limit_to_source(job, pinned.front()->reply.state());
+  for (std::size_t i = 1; i < pinned.size(); ++i) {
+    const auto& whole = pinned[i]->reply.state().whole_sizes();
+    for (const auto& [volume, size] : pinned.front()->reply.state().whole_sizes()) {
+      if (whole.contains(volume) || !job.check->is_to_compare(volume)) continue;
+      outcome_.problems.push_back(
+          fmt::format("{}: it is not protected on {}", volume, job.lines[i]->node()));
+    }
+  }
   job.check->run(job.lines, [this, &job](const Status& outcome) { end_job(job, outcome); });
 }
 

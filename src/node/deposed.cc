@@ -117,6 +117,7 @@ void Deposed::become_standby() {
   if (!image || !has_asked_etcd_ || awaits_last_try()) return;
   copy_.env.log.info("{}: rejoins as a standby of epoch {}", copy_.shard.name, copy_.epoch());
   *state().mutable_record() = copy_.record;
+  copy_.disk.begin_refill();
   const std::uint64_t served = state().served_epoch();
   if (!has_last_writes() || state().lacks_served_writes() || is_lost_disk()) {
     *image->mutable_cut()->mutable_name() = wire::end_of_epoch(UINT64_MAX);

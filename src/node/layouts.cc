@@ -116,8 +116,7 @@ Volume& entry_of(Layout& layout, const std::string& name) {
 }
 
 bool has_left(const Copy& copy, const Volume& volume) {
-  return configured_as(copy.shard, volume.name()) == nullptr ||
-         copy.disk.store().reborn_as(volume_id(volume.name())) > volume.born();
+  return configured_as(copy.shard, volume.name()) == nullptr || copy.disk.has_other_file(volume);
 }
 
 bool may_show_a_removed_volume(const Copy& copy, const std::string& name) {
@@ -204,7 +203,9 @@ bool follow_configured_volumes(Copy& copy) {
     if (size == 0) {
       state.mutable_copied()->erase(configured.name);
       state.mutable_unzeroed()->erase(configured.name);
-      volume.set_born(configured.born);
+      // Its file may be of a birth that a promotion has lost.
+      volume.set_born(
+          std::max(configured.born, copy.disk.store().reborn_as(volume_id(configured.name))));
       if (may_show_a_removed_volume(copy, configured.name)) {
         state.mutable_unzeroed()->insert({configured.name, 0});
       }

@@ -35,6 +35,7 @@ Status Receiving::follow() {
     if (!state().has_layout()) TRY(take_new_files(copy_.layout()));
     *state().mutable_record() = copy_.record;
     state().clear_image();
+    copy_.disk.begin_refill();
     // A later config must not pass for what the stream held.
     *state().mutable_layout() = copy_.layout();
     copy_.change_role(copy_.why_not_serving());
@@ -127,6 +128,8 @@ Status Receiving::start() {
   const bool is_second_copy = copy_.site() == wire::Role::kSource && !copy_.is_owner();
   events.changes = [this, is_second_copy](const ship::proto::ChangesRequest& request,
                                           Callback<ship::proto::Changes> done) {
+    auto needs_refill = std::bind_front(&ShardDisk::needs_refill, &copy_.disk);
+    if (std::ranges::any_of(state().layout().volumes(), needs_refill)) return done({});
     if (remains_) return remains_->changes(request, std::move(done));
     // At the image that was promoted, it has changed nothing.
     ship::proto::Changes none;
@@ -161,6 +164,7 @@ void Receiving::store_commitment(const ship::Commitment& commitment, Callback<> 
   if (has_cut) {
     *state().mutable_image() = *commitment.image;
     note_whole_volumes(*commitment.image);
+    disk.end_refill();
   }
   if (has_cut && state().diverged_epoch() != 0) {
     disk.end_fork(Lsn{commitment.image->lsn()});

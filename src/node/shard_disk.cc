@@ -105,8 +105,10 @@ Status ShardDisk::adopt(Result<Opened> opened) {
   if (state_.served_epoch() != 0) store_->hold_adopted_files();
   mender_ = std::make_unique<mend::Mender>(
       mend::Copy{env_, *store_, config_, node_, shard_, folder_, standing_});
-  history_ = std::make_unique<history::Keeper>(env_, *store_, config_, node_, shard_, folder_,
-                                               [this]() -> const auto& { return state_.layout(); });
+  history_ = std::make_unique<history::Keeper>(
+      env_, *store_, config_, node_, shard_, folder_,
+      [this]() -> const auto& { return state_.layout(); },
+      std::bind_front(&ShardDisk::has_other_file, this));
   store_->set_events({[this] { on_progress_(); },
                       [this](const Error& error) {
                         env_.loop.post(lifetime_.guard([this, error] { on_failure_(error); }));
@@ -177,6 +179,40 @@ ShardDisk::Keep ShardDisk::keep_for_carry_back() {
         },
         [kept, done = std::move(done)]() mutable { done(*kept); });
   };
+}
+
+bool ShardDisk::has_other_file(const ship::proto::Volume& volume) const {
+  const std::uint64_t reborn_as = store_->reborn_as(volume_id(volume.name()));
+  if (reborn_as <= volume.born()) return false;
+  // While its config has that birth, the group may yet take it.
+  const auto spec = std::ranges::find(options_.volumes, volume.name(), &store::VolumeSpec::name);
+  return needs_refill(volume) || spec == options_.volumes.end() || spec->born >= reborn_as;
+}
+
+void ShardDisk::begin_refill() {
+  state_.clear_refilling();
+  for (const store::VolumeSpec& volume : options_.volumes) {
+    const std::uint64_t reborn_as = store_->reborn_as(volume_id(volume.name));
+    if (reborn_as != 0) (*state_.mutable_refilling())[volume.name] = reborn_as;
+  }
+}
+
+bool ShardDisk::needs_refill(const ship::proto::Volume& volume) const {
+  const std::uint64_t reborn_as = store_->reborn_as(volume_id(volume.name()));
+  const auto refilled = state_.refilled().find(volume.name());
+  return reborn_as > volume.born() &&
+         (refilled == state_.refilled().end() || refilled->second != reborn_as);
+}
+
+void ShardDisk::end_refill() {
+  for (const auto& [name, reborn_as] : state_.refilling()) {
+    // One that the layout lacks can come only by a first copy.
+    const ship::proto::Volume* volume = ship::find_volume(state_.layout(), name);
+    if (volume == nullptr || volume->born() < reborn_as) {
+      (*state_.mutable_refilled())[name] = reborn_as;
+    }
+  }
+  state_.clear_refilling();
 }
 
 void ShardDisk::end_fork(Lsn lsn) {

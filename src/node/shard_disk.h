@@ -57,6 +57,13 @@ class ShardDisk {
   Status remove_backlogs() const { return backlog_removal()(); }
   // Null unless a rejoin has something to set aside. It watches the store in every role.
   const std::shared_ptr<rejoin::SetAside>& set_aside() const { return set_aside_; }
+  // Whether a later birth has replaced the file that held this volume.
+  bool has_other_file(const ship::proto::Volume& volume) const;
+  // A promotion may lose such a birth, and go on with the earlier volume. No journal tells what the
+  // new file lacks of that, so it must be compared in full, and is then that volume's file again.
+  void begin_refill();  // As it enters an epoch with no cut.
+  bool needs_refill(const ship::proto::Volume& volume) const;
+  void end_refill();  // With each cut that it stores.
   // Notes in the state that the copy's image is now at `lsn`, if it had been rejoining.
   void end_fork(Lsn lsn);
   // These note a restore in the state. From the next opening, what it overwrites is set aside.

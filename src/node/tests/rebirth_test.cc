@@ -92,5 +92,75 @@ TEST_P(Rebirth, TheNewVolumeIsBlankInBothSitesAndTheOldFileIsKept) {
   EXPECT_TRUE(read_all("west", "box").value() == Bytes(size, '\0'));
 }
 
+// East makes `box` anew while west is away, and west is promoted with the earlier one.
+class LostRebirth : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void SetUp() override {
+    group.leave_alone("s1.log");
+    ASSERT_OK(group.start_all());
+    write("east", kOld);
+    ASSERT_OK(group.await_protection());
+    group.world.run_for(1s);
+    for (const std::string& node : group.file.nodes_of("west")) group.world.machine(node).kill();
+    group.stop_writes();
+    const config::Shard shard = group.file.shards.at("s1");
+    for (const config::Volume& volume : shard.volumes) group.leave_alone(volume.name);
+    group.file.shards.erase("s1");
+    ASSERT_OK(group.reload({.may_remove = true}));
+    group.file.shards["s1"] = shard;
+    ASSERT_OK(group.reload());
+    group.world.run_for(2s);
+    ASSERT_EQ(read("east"), Bytes(kOld.size(), '\0'));
+    kill("east");
+    for (const std::string& node : group.file.nodes_of("west")) group.start(node);
+    group.world.run_for(3s);
+    ASSERT_OK(group.fail_over());
+    ASSERT_EQ(read("west"), kOld);
+  }
+
+  void kill(const std::string& site) {
+    for (const std::string& node : group.file.nodes_of(site)) group.world.machine(node).kill();
+  }
+  void write(const std::string& site, const Bytes& data) {
+    bool is_done = false;
+    const auto volume = group.open(site, "s1.log").value();
+    volume->write(0, data, true, [&](const Status& written) { is_done = written.has_value(); });
+    ASSERT_TRUE(group.world.run_until([&] { return is_done; }));
+  }
+  Bytes read(const std::string& site) {
+    const auto volume = group.open(site, "s1.log");
+    if (!volume) return volume.error().message;
+    std::optional<Result<Bytes>> content;
+    (*volume)->read(0, kOld.size(), [&](Result<Bytes> data) { content = std::move(data); });
+    group.world.run_until([&] { return content.has_value(); });
+    return content.value().value_or("an error");
+  }
+
+  const Bytes kOld = Bytes(64, 'o');
+  Group group{GetParam(), {.east_nodes = 2, .shards = 2}};
+};
+INSTANTIATE_TEST_SUITE_P(Seeded, LostRebirth, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(LostRebirth, TheRejoinedSiteProtectsAndServesTheEarlierVolume) {
+  for (const std::string& node : group.file.nodes_of("east")) group.start(node);
+  group.world.run_for(3s);
+  ASSERT_OK(group.reload());
+  ASSERT_OK(group.rejoin_east());
+  ASSERT_OK(group.await_protection("east"));
+  ASSERT_OK(group.switch_over("east"));
+  EXPECT_EQ(read("east"), kOld);
+  for (const std::string& node : group.file.nodes_of("east")) group.start(node);
+  ASSERT_OK(group.await_protection());
+  EXPECT_EQ(read("east"), kOld);
+}
+
+TEST_P(LostRebirth, AReloadAfterTheRejoinIsEnough) {
+  ASSERT_OK(group.rejoin_east());
+  ASSERT_OK(group.reload());
+  ASSERT_OK(group.await_protection("east"));
+  ASSERT_OK(group.switch_over("east"));
+  EXPECT_EQ(read("east"), kOld);
+}
+
 }  // namespace
 }  // namespace tidemark::node
