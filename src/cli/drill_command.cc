@@ -2,7 +2,6 @@
 
 #include "config/quantity.h"
 #include "history/moment.h"
-#include "history/protocol.h"
 #include "history/site_drill.h"
 #include "wire/record.h"
 
@@ -53,7 +52,7 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
   TRY(status);
   for (const auto& [shard, node] : status->node_of) {
     for (const config::Volume& volume : session.config().shards.at(shard).volumes) {
-      const auto name = history::drill_export_name(status->point.cut().number(), volume.name);
+      const auto name = status->export_name(shard, volume.name);
       fmt::print("{} {}\n", volume.name, uri_of(session.config().nodes.at(node), name));
     }
   }

@@ -71,6 +71,7 @@ Status Keeper::follow(const ship::Inbox& inbox, bool is_second_copy) {
   if (!window_ || window_->epoch() != epoch) {
     window_.reset();
     pledged_cut_ = 0;
+    first_commit_.reset();
     auto window =
         Window::open(env_, store_, *cleaner_, config_.history, folder_ + "/history", epoch);
     TRY(window);
@@ -129,6 +130,8 @@ void Keeper::release() {
 
 void Keeper::on_stored(const ship::Commitment& stored, Callback<> apply) {
   kept_.follow(stored.kept);
+  const std::uint64_t committed = stored.record.committed().number();
+  if (!first_commit_ && committed != 0) first_commit_ = committed;
   if (inbox_ == nullptr || !stored.image) return apply();
   if (hold_timer_->is_set() && store_.head() - store_.applied() < store_.capacity() / 2) {
     held_back_ = [this, stored, apply = std::move(apply)]() mutable {
@@ -230,7 +233,7 @@ Result<std::shared_ptr<Snapshot>> Keeper::take_snapshot(const proto::Point& poin
 
 Result<std::shared_ptr<nbd::Export>> Keeper::open(const std::string& name) {
   const std::string volume = volume_of_export(name);
-  if (drill_ && name == drill_export_name(drill_cut(), volume)) {
+  if (drill_ && name == drill_export(volume)) {
     const ship::VolumeSizes sizes = volumes_at(drill_->snapshot().point());
     const auto size = sizes.find(volume_id(volume));
     if (size != sizes.end()) return drill_->open(size->first, size->second);
@@ -242,8 +245,22 @@ Result<std::shared_ptr<nbd::Export>> Keeper::open(const std::string& name) {
             ENOENT});
 }
 
+std::string Keeper::drill_export(const std::string& volume) const {
+  if (!drill_) return "";
+  return drill_export_name(drill_->snapshot().point().cut().number(), drill_id_, volume);
+}
+
+// Empty if every earlier drill of that cut showed just what a new one does.
+std::string Keeper::id_for_drill_at(std::uint64_t cut) const {
+  const bool is_unwritten = first_commit_ && cut > *first_commit_ && !written_drills_.contains(cut);
+  return is_unwritten ? "" : fmt::format("{:x}", env_.clock.wall() / 1us);
+}
+
 void Keeper::end_drill(const Error& reason) {
   if (!drill_) return;
+  if (drill_->written_bytes() != 0) {
+    written_drills_.insert(drill_->snapshot().point().cut().number());
+  }
   env_.log.info("{}: the drill ends: {}", shard_, reason.message);
   drill_ended_because_ = reason.message;
   std::exchange(drill_, nullptr)->snapshot().end({"the drill has ended: " + reason.message, EIO});

@@ -7,6 +7,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "cut/gate.h"
 #include "history/drill.h"
@@ -38,7 +39,7 @@ class Keeper {
   void on_stored(const ship::Commitment& stored, Callback<> apply);
   // A drill's export. Code ENOENT if there is none of that name.
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name);
-  std::uint64_t drill_cut() const { return drill_ ? drill_->snapshot().point().cut().number() : 0; }
+  std::string drill_export(const std::string& volume) const;  // Its name, or empty.
 
   // The point that its history was checked back to, and is kept for. Zero if there is none.
   std::uint64_t pledged_cut() const;
@@ -107,6 +108,7 @@ class Keeper {
   void when_at_rest(Callback<> then);
   void rewrite(std::function<Status(store::Image&)> work, Callback<Status> done);
 
+  std::string id_for_drill_at(std::uint64_t cut) const;
   void end_drill(const Error& reason);
   bool end_views(const Error& reason, std::uint64_t spared_below = 0);
   void watch();
@@ -132,7 +134,11 @@ class Keeper {
   std::unique_ptr<Window> window_;
   std::uint64_t pledged_cut_ = 0;
   std::shared_ptr<Drill> drill_;
+  std::string drill_id_;
   std::string drill_ended_because_;
+  std::set<std::uint64_t> written_drills_;  // The cuts of ended drills that were written to.
+  // The first commit that it stored in this epoch. An earlier process may have had drills up to it.
+  std::optional<std::uint64_t> first_commit_;
   std::map<wire::CallerId, Caller> callers_;
   Callback<> held_back_;
   KeptCuts kept_;

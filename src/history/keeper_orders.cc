@@ -95,6 +95,7 @@ Status Keeper::use_view(wire::CallerId id, const proto::Request& request, Bytes 
   if (request.has_start_drill()) {
     if (drill_) return fail("another drill is running");
     const wire::CutName cut = snapshot->point().cut();
+    drill_id_ = id_for_drill_at(cut.number());
     drill_ = std::make_shared<Drill>(
         std::move(snapshot),
         partner().empty() ? nullptr : std::make_unique<PartnerView>(env_, shard_, partner(), cut));
@@ -412,6 +413,7 @@ proto::State Keeper::state() const {
   }
   if (drill_) {
     *state.mutable_drill()->mutable_point() = drill_->snapshot().point();
+    state.mutable_drill()->set_id(drill_id_);
     state.mutable_drill()->set_written_bytes(drill_->written_bytes());
     state.mutable_drill()->set_used_bytes(drill_->snapshot().used_bytes());
   }

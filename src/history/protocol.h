@@ -16,9 +16,11 @@ inline constexpr std::uint64_t kTurnBytes = 4 * kMiB;
 
 inline std::string service_of(const std::string& shard) { return "history/" + shard; }
 
-// No volume's name holds a slash, and a client of one cut's drill never reconnects to another's.
-inline std::string drill_export_name(std::uint64_t cut_number, const std::string& volume) {
-  return fmt::format("drill-{}/{}", cut_number, volume);
+// No volume's name holds a slash. A client that reconnects knows nothing but the name, so drills
+// that may differ in content differ in their cut or their id.
+inline std::string drill_export_name(std::uint64_t cut_number, const std::string& id,
+                                     const std::string& volume) {
+  return fmt::format("drill-{}{}{}/{}", cut_number, id.empty() ? "" : ".", id, volume);
 }
 inline bool is_drill_export(const std::string& name) { return name.contains('/'); }
 inline std::string volume_of_export(const std::string& name) {

@@ -7,6 +7,7 @@
 
 #include "admin/coverage.h"
 #include "base/rules.h"
+#include "history/protocol.h"
 #include "site/coordinator.h"
 #include "wire/pack.h"
 #include "wire/record.h"
@@ -33,6 +34,10 @@ bool holds(const proto::State& state, const proto::Point& point) {
 }
 
 }  // namespace
+
+std::string DrillStatus::export_name(const std::string& shard, const std::string& volume) const {
+  return drill_export_name(point.cut().number(), id_of.at(shard), volume);
+}
 
 SiteDrill::SiteDrill(env::Env env, const config::Config& config, std::string site)
     : env_(env), config_(config), site_(std::move(site)), lines_(env, config, {site_}) {}
@@ -85,8 +90,10 @@ DrillStatus SiteDrill::summarize() const {
     ++drills;
     const proto::Drill& drill = state->drill();
     if (status.node_of.empty()) status.point = drill.point();
-    if (is_same(drill.point().cut(), status.point.cut()))
+    if (is_same(drill.point().cut(), status.point.cut())) {
       status.node_of[line.shard()] = line.node();
+      status.id_of[line.shard()] = drill.id();
+    }
     status.written_bytes += drill.written_bytes();
     status.used_bytes += drill.used_bytes();
   }
@@ -220,7 +227,10 @@ void SiteDrill::export_views(const Lines& lines) {
     DrillStatus status{.point = answers.front()->reply.state().drill().point(), .is_whole = true};
     status.is_listed = past_.has_value();
     if (past_) status.point = *past_;
-    for (const Line* line : lines) status.node_of[line->shard()] = line->node();
+    for (std::size_t i = 0; i < lines.size(); ++i) {
+      status.node_of[lines[i]->shard()] = lines[i]->node();
+      status.id_of[lines[i]->shard()] = answers[i]->reply.state().drill().id();
+    }
     finish(status);
   });
 }

@@ -14,6 +14,7 @@ namespace tidemark::history {
 struct DrillStatus {
   proto::Point point;                          // Of the drill, unless node_of is empty.
   std::map<std::string, std::string> node_of;  // By shard: where it runs at that point.
+  std::map<std::string, std::string> id_of;    // By shard, as proto::Drill has it.
   bool is_whole = false;   // Every shard of its cut has it, and no copy has another.
   bool is_listed = false;  // Its cut is one of `points`, and has that date.
   std::uint64_t written_bytes = 0;
@@ -22,6 +23,8 @@ struct DrillStatus {
   std::vector<std::string> problems;  // Copies that are silent, or whose drill has ended.
   std::vector<proto::Point> points;   // As Timetable lists them.
   std::uint64_t history_bytes = 0;
+
+  std::string export_name(const std::string& shard, const std::string& volume) const;
 };
 
 // A point that has been checked for a promotion, and what it lacks of today's group.

@@ -239,7 +239,8 @@ void Node::shut_down(Callback<> done) {
 std::vector<std::string> Node::names() const {
   std::vector<std::string> names;
   for (const auto& [name, shard] : shard_of_volume_) {
-    if (const auto cut = shard->drill_cut()) names.push_back(history::drill_export_name(cut, name));
+    if (auto drilled = shard->drill_export(name); !drilled.empty())
+      names.push_back(std::move(drilled));
     if (!shard->is_exported_here()) continue;
     names.push_back(shard->is_withheld(name) ? name + std::string(admin::kStaleSuffix) : name);
   }
@@ -269,7 +270,7 @@ Result<std::shared_ptr<nbd::Export>> Node::open_in_shard(const std::string& name
 bool Node::is_worth_keeping(const std::string& name) const {
   const auto shard = shard_of_volume_.find(history::volume_of_export(name));
   return shard == shard_of_volume_.end() || name == shard->first ||
-         name == history::drill_export_name(shard->second->drill_cut(), shard->first);
+         name == shard->second->drill_export(shard->first);
 }
 
 admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {

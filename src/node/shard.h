@@ -54,7 +54,9 @@ class Shard final : private Copy {
   // Serves those of the volumes that it withholds, as they are.
   void attach(const std::vector<std::string>& names);
   Result<std::shared_ptr<nbd::Export>> open_drill(const std::string& name);
-  std::uint64_t drill_cut() const { return disk.is_open() ? disk.history().drill_cut() : 0; }
+  std::string drill_export(const std::string& volume) const {
+    return disk.is_open() ? disk.history().drill_export(volume) : "";
+  }
   std::optional<site::proto::Offer> offer() const;
   // Adds how far it has received in that epoch, or that it cannot tell yet.
   void testify(const mirror::proto::ToNotebook& question,

@@ -33,7 +33,9 @@ void Auditor::read(const Part& part, const std::string& node, const wire::CutNam
   node::Node* host = cluster_.hosts().node(node);
   if (host == nullptr || cluster_.oracle().epoch().number() != drill_epoch_) return;
   if (volume == part.volumes.size()) return cluster_.oracle().check_view(cut, part.name, so_far);
-  const auto view = host->open(history::drill_export_name(cut.number(), part.volumes[volume].name));
+  if (!started_.id_of.contains(part.shard)) return;  // A later start has failed.
+  const auto view = host->open(history::drill_export_name(
+      cut.number(), started_.id_of.at(part.shard), part.volumes[volume].name));
   if (!view) return;
   (*view)->read(
       0, static_cast<std::uint32_t>((*view)->size()),

@@ -42,6 +42,34 @@ TEST_P(DrillSeeds, HoldsItsCutWhenStagedDataIsCommitted) {
   ASSERT_OK(rig.check(*drill));
 }
 
+TEST(Drill, NoLaterOneTakesTheClientsOfOneThatWasWrittenTo) {
+  for (const bool restarts : {false, true}) {
+    Rig rig(1);
+    ASSERT_OK(rig.start());
+    rig.run_for(1s);
+    for (const std::string& node : rig.config().nodes_of("east")) rig.machine(node).kill();
+    rig.run_for(3s);
+    ASSERT_OK(rig.start_drill());
+    ASSERT_OK(rig.stop_drill());
+    DrillStatus drill = rig.start_drill().value();
+    const std::uint64_t cut = drill.point.cut().number();
+    EXPECT_EQ(drill.export_name("s0", "s0.log"), fmt::format("drill-{}/s0.log", cut));
+    for (int round = 0; round < 2; ++round) {
+      auto log = rig.open(drill, "s0", "s0.log").value();
+      ASSERT_OK(rig.wait_for<Status>([&](auto done) { log->write(0, Bytes("mail"), true, done); }));
+      log.reset();
+      if (restarts) rig.hosts().start(drill.node_of.at("s0"));
+      rig.run_for(3s);
+      ASSERT_OK(rig.stop_drill());
+      const DrillStatus next = rig.start_drill().value();
+      ASSERT_EQ(next.point.cut().number(), cut);
+      EXPECT_FALSE(rig.open(drill, "s0", "s0.log"));
+      EXPECT_OK(rig.open(rig.inspect(), "s0", "s0.log"));
+      drill = next;
+    }
+  }
+}
+
 TEST_P(DrillSeeds, KeepsItsWritesToItself) {
   Rig rig(GetParam());
   ASSERT_OK(rig.start());

@@ -47,7 +47,7 @@ Result<std::shared_ptr<nbd::Export>> Rig::open(const DrillStatus& drill, const s
                                                const std::string& volume) {
   node::Node* node = hosts().node(drill.node_of.at(shard));
   if (node == nullptr) return fail("the node is down");
-  return node->open(drill_export_name(drill.point.cut().number(), volume));
+  return node->open(drill.export_name(shard, volume));
 }
 
 Result<Images> Rig::read(const DrillStatus& drill) {

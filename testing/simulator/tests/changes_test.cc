@@ -235,8 +235,7 @@ TEST(Changes, ADrillRefusesAVolumeThatJoinedAfterItsCut) {
   ASSERT_OK(cluster.await("the drill", [&] { return started.has_value(); }));
   ASSERT_OK(*started);
   auto open = [&](const std::string& volume) {
-    return cluster.hosts().node("west-0")->open(
-        history::drill_export_name((*started)->point.cut().number(), volume));
+    return cluster.hosts().node("west-0")->open((*started)->export_name("s0", volume));
   };
   EXPECT_OK(open("s0.log"));
   EXPECT_FALSE(open("new"));
