@@ -1,8 +1,8 @@
 #include <fmt/ranges.h>
 
-#include "admin/observer.h"
 #include "admin/orders.h"
 #include "cli/command.h"
+#include "cli/lasting_observer.h"
 #include "cli/long_run.h"
 #include "config/quantity.h"
 #include "rejoin/carry_back.h"
@@ -80,12 +80,12 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
   fmt::print("Site {} is the standby of epoch {}.\n", invocation.site, status.epoch.number());
   if (options.no_wait) return {};
 
-  admin::Observer observer(session.env(), session.config(), invocation.site);
-  auto look = [&] {
-    session.waiter()([&](const auto& done) { observer.ask_here(done); });
-    return summarize(session.config(), invocation.site, *observer.observation().here.answers);
-  };
-  for (int round = 1; !(status = look()).is_promotable; ++round) {
+  LastingObserver lasting(session);
+  for (int round = 1;; ++round) {
+    TRY(lasting.ask_here());
+    status = summarize(session.config(), invocation.site,
+                       *lasting.observer().observation().here.answers);
+    if (status.is_promotable) break;
     if (round % 10 == 0) {
       fmt::print("Not promotable yet ({}): {} to go. This goes on if you interrupt.{}\n",
                  to_string(status.state), config::format_size(status.backlog_bytes),

@@ -128,6 +128,7 @@ group::Replies Session::ask_for_configs(const std::string& site, Nanos stall_gra
 
 Status Session::take_group_config(const config::Document& file, const std::string& path,
                                   Nanos stall_grace) {
+  file_ = file;
   path_ = path;
   std::optional<group::Edition> held;
   std::uint64_t fingerprint = config::fingerprint(file);
@@ -139,7 +140,7 @@ Status Session::take_group_config(const config::Document& file, const std::strin
     if (latest == nullptr) latest = draft_of_all(replies);
     has_unlike_drafts_ = latest == nullptr && !replies.empty();
     if (latest == nullptr || (held && !group::is_later(*latest, *held))) break;
-    held = *latest;
+    held = edition_ = *latest;
     auto next = open_edition(*held);
     TRY(next);
     fingerprint = config::fingerprint(*next);
@@ -152,6 +153,23 @@ Status Session::take_group_config(const config::Document& file, const std::strin
                path);
   }
   return {};
+}
+
+group::proto::Request Session::request_for_later_config() const {
+  group::proto::Request request;
+  if (group::is_accepted(edition_.version())) *request.mutable_known() = edition_.version();
+  return request;
+}
+
+bool Session::is_outdated_by(const group::Replies& replies) const {
+  if (const auto* latest = group::latest_in(replies)) return group::is_later(*latest, edition_);
+  const group::Edition* draft = draft_of_all(replies);
+  return !group::is_accepted(edition_.version()) && draft != nullptr && !draft->text().empty() &&
+         draft->text() != edition_.text();
+}
+
+Status Session::retake_group_config(Nanos stall_grace) {
+  return take_group_config(config::Document(file_), std::string(path_), stall_grace);
 }
 
 Result<config::Document> Session::open_edition(const group::Edition& edition) const {

@@ -41,6 +41,11 @@ class Session {
   // Replaces the config, which is that of `file`, with the latest that the site's nodes hold.
   Status take_group_config(const config::Document& file, const std::string& path,
                            Nanos stall_grace);
+  // For a command that runs on: what to ask the site's nodes, whether their replies show that the
+  // group has another config by now, and taking that. Nothing may be using the old one then.
+  group::proto::Request request_for_later_config() const;
+  bool is_outdated_by(const group::Replies& replies) const;
+  Status retake_group_config(Nanos stall_grace);
   // Fails if a node of `site` has a volume, or a part of one, that this config lacks: the sites may
   // differ, and a reload may have come since. Call it before speaking for every volume.
   Status check_nothing_is_left_out(const std::string& site);
@@ -72,7 +77,9 @@ class Session {
   Result<config::Document> open_edition(const group::Edition& edition) const;
 
   config::Config config_;
-  std::string path_;  // Of the file.
+  config::Document file_;
+  std::string path_;        // Of the file.
+  group::Edition edition_;  // That `config_` was taken from, if any.
   bool has_unlike_drafts_ = false;
   std::string group_text_;
   std::string site_;

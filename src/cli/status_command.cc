@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "cli/command.h"
+#include "cli/lasting_observer.h"
 #include "cli/reader.h"
 #include "cli/status_view.h"
 #include "config/quantity.h"
@@ -20,6 +21,8 @@ struct StatusOptions {
   bool local = false;
   std::string interval = "1s";
   std::string max_lag = fmt::format("{}s", admin::kPromisedLag / 1s);
+
+  bool asks_there(const config::Config& config) const { return !local && config.replicate; }
 };
 
 void print_now(const std::string& text) {
@@ -33,9 +36,8 @@ class StatusRun {
       : session_(session),
         options_(options),
         max_lag_(max_lag),
-        asks_there_(!options.local && session.config().replicate),
-        observer_(session.env(), session.config(), session.site(),
-                  options.watch ? 0ns : kReadersGrace) {}
+        asks_there_(options.asks_there(session.config())),
+        observer_(session.env(), session.config(), session.site(), kReadersGrace) {}
 
   admin::Health once() {
     const bool is_text = !options_.json && !options_.check;
@@ -57,26 +59,6 @@ class StatusRun {
     return verdict.health;
   }
 
-  // Until the output is closed. The other site's answers come in between, and are never awaited.
-  void watch(Nanos interval) {
-    const env::Env env = session_.env();
-    for (Nanos ask_there_at{}; std::ferror(stdout) == 0;) {
-      ask_here();
-      admin::Outlook now = outlook();
-      if (asks_there_ && !now.there && now.exposures.empty()) now.survives_one_loss.reset();
-      print_now(options_.json
-                    ? status_as_json(now, judge(now, max_lag_), options_.details)
-                    : (isatty(1) != 0 ? "\033[H\033[2J" : "\n") +
-                          answer_as_text(now, options_.all) + prospects_as_text(now, options_.all));
-      if (asks_there_ && !observer_.is_asking_there() && env.clock.boot() >= ask_there_at) {
-        ask_there_at = env.clock.boot() + kOtherSiteInterval;
-        observer_.ask_there([] {});
-      }
-      // At uneven times, so that the samples do not keep step with the cuts.
-      session_.sleep(interval * 3 / 4 + Nanos(env.loop.random() % (interval.count() / 2)));
-    }
-  }
-
  private:
   void ask_here() {
     session_.await<bool>([&](auto done) { observer_.ask_here([done] { done(true); }); });
@@ -95,6 +77,31 @@ class StatusRun {
   admin::Observer observer_;
 };
 
+// Until the output is closed. The other site's answers come in between, and are never awaited.
+Status watch(Session& session, const StatusOptions& options, Nanos max_lag, Nanos interval) {
+  const env::Env env = session.env();
+  LastingObserver lasting(session);
+  for (Nanos ask_there_at{}; std::ferror(stdout) == 0;) {
+    TRY(lasting.ask_here());
+    admin::Observer& observer = lasting.observer();
+    const bool asks_there = options.asks_there(session.config());
+    admin::Outlook now = assess(session.config(), session.site(), observer.observation());
+    if (asks_there && !now.there && now.exposures.empty()) now.survives_one_loss.reset();
+    print_now(options.json
+                  ? status_as_json(now, judge(now, max_lag), options.details)
+                  : (isatty(1) != 0 ? "\033[H\033[2J" : "\n") + answer_as_text(now, options.all) +
+                        prospects_as_text(now, options.all));
+    if (asks_there && !observer.is_asking_there() &&
+        (!now.there || env.clock.boot() >= ask_there_at)) {
+      ask_there_at = env.clock.boot() + kOtherSiteInterval;
+      observer.ask_there([] {});
+    }
+    // At uneven times, so that the samples do not keep step with the cuts.
+    session.sleep(interval * 3 / 4 + Nanos(env.loop.random() % (interval.count() / 2)));
+  }
+  return {};
+}
+
 Result<admin::Health> show_status(const Invocation& invocation, const StatusOptions& options) {
   const auto interval = config::parse_duration(options.interval);
   TRY(interval);
@@ -104,9 +111,8 @@ Result<admin::Health> show_status(const Invocation& invocation, const StatusOpti
   if (*max_lag <= 0ns) return fail("--max-lag must be more than zero");
   const auto session = open_to_read(invocation);
   TRY(session);
-  StatusRun run(**session, options, *max_lag);
-  if (!options.watch) return run.once();
-  run.watch(*interval);
+  if (!options.watch) return StatusRun(**session, options, *max_lag).once();
+  TRY(watch(**session, options, *max_lag, *interval));
   return admin::Health::kUnknown;
 }
 
