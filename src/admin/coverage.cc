@@ -107,6 +107,10 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
                     .database_of = std::move(database_of)};
   for (const proto::ShardStatus* shard : shards) {
     coverage.lives.insert(shard->lives().begin(), shard->lives().end());
+    coverage.missing_volumes.insert(shard->missing_volumes().begin(),
+                                    shard->missing_volumes().end());
+    coverage.half_restored_volumes.insert(shard->half_restored_volumes().begin(),
+                                          shard->half_restored_volumes().end());
   }
   unprotected.merge(volumes_of(config, coverage.outside_shards));
   coverage.unprotected_volumes = whole_databases(config, unprotected, coverage.database_of);

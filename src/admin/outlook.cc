@@ -114,6 +114,9 @@ void assess_service(const config::Config& config, Outlook& outlook) {
   }
   std::set<std::string> unserved = volumes_of(config, idle);
   unserved.insert(here.coverage.withheld_volumes.begin(), here.coverage.withheld_volumes.end());
+  for (const auto* more : {&here.coverage.missing_volumes, &here.coverage.half_restored_volumes}) {
+    unserved.insert(more->begin(), more->end());
+  }
   outlook.databases = databases_with(config, volumes_of(config, all)).size();
   outlook.unserved_databases = databases_with(config, unserved);
   const bool has_rejoined =

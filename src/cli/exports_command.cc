@@ -51,9 +51,10 @@ class Witnesses {
   const admin::SiteStatus* find(const std::string& shard) const {
     if (is_down_ || !config_.replicate) return &own_;
     if (own_.state == admin::State::kUnreachable) return nullptr;
-    const std::string& home = config_.shards.at(shard).home.at(own_.site);
-    if (own_.role != wire::Role::kSource ||
-        answers_.nodes.contains(wire::owner_of(own_.epoch, shard, home))) {
+    if (own_.role != wire::Role::kSource) return &own_;
+    // One that has stopped, or is starting, says nothing of its volumes.
+    const Shard* own = on_its_owner(shard);
+    if (own != nullptr && own->phase() != Shard::STOPPED && own->phase() != Shard::STARTING) {
       return &own_;
     }
     const bool knows = standby_.role == wire::Role::kStandby &&
@@ -62,11 +63,30 @@ class Witnesses {
     return knows ? &standby_ : nullptr;
   }
 
+  bool may_soon_know_more() const {
+    return std::ranges::any_of(std::views::keys(config_.shards), [this](const std::string& name) {
+      const Shard* own = on_its_owner(name);
+      return own != nullptr && own->phase() == Shard::STARTING && find(name) == nullptr;
+    });
+  }
+
  private:
+  using Shard = admin::proto::ShardStatus;
+
+  const Shard* on_its_owner(const std::string& shard) const {
+    const std::string& home = config_.shards.at(shard).home.at(own_.site);
+    const auto answer = answers_.nodes.find(wire::owner_of(own_.epoch, shard, home));
+    if (answer == answers_.nodes.end()) return nullptr;
+    for (const Shard& one : answer->second.shards()) {
+      if (one.name() == shard && !one.is_absent()) return &one;
+    }
+    return nullptr;
+  }
+
   const config::Config& config_;
   admin::Answers answers_;
   admin::SiteStatus own_;
-  admin::SiteStatus standby_;  // Asked only if an owner is silent.
+  admin::SiteStatus standby_;  // Asked only if an owner cannot tell.
   bool is_down_ = false;       // No node runs.
 };
 
@@ -79,7 +99,13 @@ Status print_exports(const Invocation& invocation, const Options& options) {
     return fail("site {} has no node \"{}\"", invocation.site, options.node);
   }
   auto all = nlohmann::ordered_json::array();
-  const Witnesses witnesses(session, invocation.site);
+  const Nanos deadline = session.desk().now() + wire::kStallGrace;
+  std::optional<Witnesses> asked(std::in_place, session, invocation.site);
+  while (asked->may_soon_know_more() && session.desk().now() < deadline) {
+    session.sleep(100ms);
+    asked.emplace(session, invocation.site);
+  }
+  const Witnesses& witnesses = *asked;
   const admin::SiteStatus& status = witnesses.site();
   std::vector<std::string> unknown;
   if (witnesses.is_down()) {
@@ -100,6 +126,11 @@ Status print_exports(const Invocation& invocation, const Options& options) {
     const admin::Coverage& coverage = witness->coverage;
     const config::Node& node = session.config().nodes.at(owner);
     for (const config::Volume& volume : shard.volumes) {
+      if (status.coverage.missing_volumes.contains(volume.name)) {
+        fmt::print(stderr, "tidemark: {} has no export until `tidemark reload` adds it\n",
+                   volume.name);
+        continue;
+      }
       std::string exported = volume.name;
       if (status.role == wire::Role::kDeposed ||
           (status.role == wire::Role::kSource &&

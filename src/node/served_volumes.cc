@@ -238,6 +238,14 @@ void ServedVolumes::describe(admin::proto::ShardStatus& status) const {
            !ship::is_half_restored_at(stored, Lsn{status.committed_lsn()});
   };
   describe_volumes(copy_, copy_.layout(), Lsn{UINT64_MAX}, is_committed, status);
+  for (const config::Volume& configured : copy_.shard.volumes) {
+    const Volume* volume = ship::find_volume(state().layout(), configured.name);
+    if (volume == nullptr || has_left(copy_, *volume)) {
+      status.add_missing_volumes(configured.name);
+    } else if (ship::is_being_restored(*volume)) {
+      status.add_half_restored_volumes(configured.name);
+    }
+  }
   for (const std::string& name : unattached_of(copy_)) status.add_returnable_volumes(name);
 }
 
