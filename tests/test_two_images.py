@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import time
 
 import nbd
@@ -13,6 +14,8 @@ from harness import Lab, wait_until
 from test_postgresql import IMBALANCE, TRANSACTIONS, await_transactions, postgresql_on
 from test_return_trip import wire_bytes
 from test_takeover import end_load, start_under_load
+
+MIB = 1 << 20
 
 
 def await_newest_image(lab: Lab) -> dict:
@@ -152,7 +155,8 @@ def test_the_whole_image_is_promoted_on_a_full_disk(lab: Lab) -> None:
     lab.kill("east")
     for node in ("west-0", "west-1"):
         room = lab.dir / "data" / node / "reserve-for-whole-image"
-        wait_until(lambda: room.exists() and room.stat().st_size > 2 * len(old), "the reserve")
+        wait_until(lambda: room.exists() and room.stat().st_size > 512 * MIB // 16,
+                   "the reserve to hold the floor")
     lab.fill("west-0", "west-1")
     lab.promote(image="whole")
     assert lab.connect("west", "db000.data").pread(len(old), 0) == old
@@ -259,3 +263,53 @@ def test_a_damaged_owner_does_not_mark_the_sound_copy_of_a_parted_shard(lab: Lab
         except nbd.Error:
             return b""
     assert wait_until(read, "the bad blocks to be mended") == mail
+
+
+def test_a_copy_with_no_room_to_go_back_offers_only_the_newest_image(lab: Lab) -> None:
+    """A trim crosses as a few bytes, and its old content must be kept."""
+    lab.up(databases=2, volume_size="128MiB", journal_size="8MiB", disk_size="512MiB",
+           set="replication.mirrors=off")
+    old = os.urandom(16 * MIB)
+    volume = lab.connect("east", "db000.data")
+    for offset in range(0, 128 * MIB, len(old)):
+        volume.pwrite(old, offset)
+    lab.wait_until_replicated()
+    lab.kill("east-1")
+    await_newest_image(lab)
+    wait_until(lambda: not list(lab.dir.glob("data/west-*/shards/*/staging/*")), "staging to drain")
+    fillers = [lab.dir / "data" / node / "filler" for node in ("west-0", "west-1")]
+    for filler in fillers:
+        with filler.open("wb") as file:
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(filler).free - 96 * MIB)
+    volume.trim(128 * MIB, 0)
+    wait_until(lambda: str(lab.status("west")["problems"]).count("no room to go back") == 2,
+               "both nodes to ask for room")
+    lab.kill("east")
+    assert lab.promote(image="whole", check=False).returncode != 0
+    status = lab.status("west")
+    assert (status["epoch"], status["promotable"]) == (1, False)
+    fillers[1].unlink()
+    lab.wait_for_status("west", promotable=True)
+    lab.promote(image="whole")
+    assert lab.connect("west", "db000.data").pread(len(old), 112 * MIB) == old
+
+
+def test_a_returned_host_catches_up_on_a_nearly_full_standby(lab: Lab) -> None:
+    lab.up(databases=2, volume_size="32MiB", journal_size="8MiB", disk_size="256MiB",
+           set="replication.mirrors=off")
+    write_and_replicate(lab, os.urandom(32 * MIB))
+    lab.wait_until_on_every_copy()
+    lab.kill("east-1")
+    wait_until(lambda: lab.status("west")["left_behind"], "east-1 to be left behind")
+    for volume in "db000.data", "db000.log":
+        lab.connect("east", volume).pwrite(os.urandom(32 * MIB), 0)
+        await_newest_image(lab)
+    for node in ("west-0", "west-1"):
+        room = lab.dir / "data" / node / "reserve-for-whole-image"
+        wait_until(lambda: room.exists() and room.stat().st_size > 0, "the reserve")
+    lab.link("down")
+    lab.start("east-1")
+    lab.wait_for_status("east", serving=True)
+    lab.connect("east", "db001.data").pwrite(os.urandom(32 * MIB), 0)
+    lab.link("up")
+    lab.wait_until_replicated()

@@ -28,9 +28,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
-| R4k | If a burst fills the standby's disks while there are [two images](r04k-whole-image-on-a-full-disk.md), status can say promotable, and `promote --image whole` then begins the epoch and does not serve. What lies in staging is not counted. | **Not seen to fail**: `test_the_whole_image_is_promoted_on_a_disk_that_it_filled` passed 7 runs, on disks of 290 to 365 MiB. It follows a script that failed 4 runs of 5 for its finder, and passed 2 of 2 later. |
 | R4j | A standby copy that is rebuilt while a host is left behind never regains the whole image. | `test_a_rebuilt_copy_regains_the_whole_image` |
-| S25 | The room that a standby holds for the whole image can be what a returned host needs to catch up. Status says how much to free. | `test_a_returned_host_catches_up_on_a_nearly_full_standby` |
 | S3 | A host that [dies while it is alone](s03-host-lost-while-alone.md), as after a restart in an outage, stalls the whole image. Status names it and the way out. | `AHostThatRestartedInAnOutageCanDieInIt` |
 | S11 | The whole image stalls while [a source's only two nodes](s11-s04-partly-cut-off.md) cannot reach each other. | `ASourceOfTwoNodesThatLoseEachOtherGoesOn` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
@@ -63,6 +61,7 @@ These are narrower, and have no test.
 - [W16](w16-unreplicated-under-a-seal.md): an empty disk with replication off serves if nobody answers at its first start.
 - [W19](w19-uncopied-volume.md): a volume whose reload never reached the standby is unknown to the promoted site.
 - [W25](w25-drill-time.md): two copies' dates of a point can differ by 1 s.
+- [R4k](r04k-whole-image-on-a-full-disk.md): a trim larger than the free space leaves the whole image unpromotable until space is freed. Status says so.
 - [R4f](r04f-deleted-kept-file.md): damage inside a `kept` file is found only by a start or by its use.
 - [A first copy](t-first-copy-marks-the-only-copy.md) waits at a long run of unreadable blocks that have no checksum yet.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.

@@ -63,7 +63,14 @@ Fitness fitness_of(const std::string& site, const Answers& answers) {
     for (const auto& [name, count] : own.clients()) fitness.exports_in_use[name] = node;
     if (!own.config_problem().empty()) config_problems[own.config_problem()].push_back(node);
     fitness.has_drill |= own.has_drill();
-    if (own.has_no_room_to_promote()) full.push_back(node);
+    const std::uint64_t lacking = own.lacks_to_go_back_bytes();
+    if (lacking != 0) {
+      fitness.problems.push_back(
+          fmt::format("{}: has no room to go back to an earlier cut: free {}", node,
+                      config::format_size(lacking)));
+    }
+    const bool must_go_back = !answers.highest.members().partings().empty();
+    if (own.has_no_room_to_promote() || (lacking != 0 && must_go_back)) full.push_back(node);
     if (own.has_certificate_seconds_left()) {
       certificates[node] = std::chrono::seconds(own.certificate_seconds_left());
     }

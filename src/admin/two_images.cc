@@ -100,6 +100,15 @@ std::vector<wire::Database> spanning_databases(const config::Config& config) {
 void set_newest_apart(proto::ShardStatus& copy) { swap_images(copy); }
 
 Answers as_whole(Answers answers) {
+  for (auto& [node, answer] : answers.nodes) {
+    if (!wire::has_two_images(answers.highest) || answer.fitness().lacks_to_go_back_bytes() == 0) {
+      continue;
+    }
+    for (Shard& copy : *answer.mutable_shards()) {
+      if (copy.keeping().changed_bytes() + copy.keeping().unsaved_bytes() == 0) continue;
+      copy.set_is_in_step(false);
+    }
+  }
   answers.highest = wire::as_whole(std::move(answers.highest));
   return answers;
 }

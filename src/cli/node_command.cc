@@ -53,11 +53,8 @@ bool has_started(const node::Node& node) {
   });
 }
 
-std::uint64_t bytes_to_set_aside(const node::Node& node) {
-  const admin::proto::NodeStatus status = node.status({});
-  std::uint64_t bytes = 0;
-  for (const auto& shard : status.shards()) bytes += shard.keeping().changed_bytes();
-  return bytes;
+bool is_standby(const node::Node& node, const std::string& site) {
+  return wire::role_of(node.record(), site) == wire::Role::kStandby;
 }
 
 // Waits until shards with no sound stamp are known to be the group's.
@@ -137,20 +134,24 @@ Status run_node(const NodeOptions& options) {
     if (started) watch = std::move(*started);
     if (!started) std::ignore = end_on_failure(std::unexpected(started.error()));
   };
-  host.emplace(world, session.changing_config(), std::move(*seat),
-               node::Host::Events{[&](const config::Config& next) { return devices.check(next); },
-                                  [&](const config::Config& first) {
-                                    setup::wait_for_devices(first, self.name);
-                                    return end_on_failure(devices.claim(first));
-                                  },
-                                  before_change, after_change,
-                                  [&](admin::proto::Fitness& fitness) {
-                                    sentry.describe(fitness);
-                                    fitness.set_has_no_room_to_promote(reserve.is_missing());
-                                    fitness.set_has_drill(std::ranges::any_of(
-                                        host->names(), history::is_drill_export));
-                                  },
-                                  [&] { reserve.lend(); }});
+  host.emplace(
+      world, session.changing_config(), std::move(*seat),
+      node::Host::Events{[&](const config::Config& next) { return devices.check(next); },
+                         [&](const config::Config& first) {
+                           setup::wait_for_devices(first, self.name);
+                           return end_on_failure(devices.claim(first));
+                         },
+                         before_change, after_change,
+                         [&](admin::proto::Fitness& fitness) {
+                           sentry.describe(fitness);
+                           fitness.set_has_no_room_to_promote(reserve.is_missing());
+                           if (host->has_node() && is_standby(host->node(), self.site)) {
+                             fitness.set_lacks_to_go_back_bytes(reserve.lacks_to_go_back());
+                           }
+                           fitness.set_has_drill(
+                               std::ranges::any_of(host->names(), history::is_drill_export));
+                         },
+                         [&] { reserve.lend(); }});
   nbd::Endpoints endpoints{.unix_path = self.nbd_socket, .volume_behind = map::device_of};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
   node::ExportNames exports(*host, self.nbd_address.has_value());
@@ -172,9 +173,7 @@ Status run_node(const NodeOptions& options) {
       const site::Membership* membership = host->node().membership();
       sentry.watch_etcd(membership != nullptr &&
                         (membership->leader() == self.name || !membership->problem().empty()));
-      if (wire::role_of(host->node().record(), self.site) == wire::Role::kStandby) {
-        reserve.keep(bytes_to_set_aside(host->node()));
-      }
+      if (is_standby(host->node(), self.site)) reserve.keep(host->node().status({}));
       if (!is_ready && has_started(host->node())) {
         is_ready = true;
         setup::announce_ready();

@@ -366,7 +366,7 @@ void Keeper::roll_back(const wire::CutName& cut, Callback<Status> done) {
   });
 }
 
-void Keeper::return_to_kept(const std::vector<wire::Parting>& cuts, KeptCuts::SetAside set_aside,
+void Keeper::return_to_kept(const std::vector<wire::Parting>& cuts, SetAside set_aside,
                             Callback<Status> done) {
   if (cuts.empty()) return done({});
   when_at_rest([this, rollback = kept_.rollback(cuts, std::move(set_aside)),
@@ -396,6 +396,16 @@ void Keeper::rewrite(std::function<Status(store::Image&)> work, Callback<Status>
       role_.guard([outcome, done = std::move(done)]() mutable { done(*outcome); }));
 }
 
+Lsn Keeper::committed_lsn() const {
+  return inbox_ != nullptr && inbox_->commitment().image ? Lsn{inbox_->commitment().image->lsn()}
+                                                         : Lsn{};
+}
+
+std::uint64_t Keeper::unsaved_bytes(bool only_committed) const {
+  if (inbox_ == nullptr) return 0;
+  return kept_.unsaved_bytes(only_committed ? committed_lsn() : store_.head());
+}
+
 void Keeper::describe(admin::proto::ShardStatus& status) const {
   if (received_at_) status.set_silence_ns((env_.clock.boot() - *received_at_).count());
   if (status.problem().empty()) status.set_problem(history_problem());
@@ -407,7 +417,10 @@ void Keeper::describe(admin::proto::ShardStatus& status) const {
     }
   }
   if (!status.has_keeping()) return;
-  kept_.describe(*status.mutable_keeping());
+  const bool is_elsewhere =
+      std::ranges::any_of(config_.shards.at(shard_).volumes,
+                          [&](const auto& one) { return one.paths.contains(node_); });
+  kept_.describe(committed_lsn(), is_elsewhere, *status.mutable_keeping());
   status.mutable_keeping()->set_free_bytes(env_.disk.free_bytes(folder_).value_or(0));
 }
 

@@ -34,6 +34,8 @@ class Keeper {
   Status follow(const ship::Inbox& inbox, bool is_second_copy = false);
   KeptCuts& kept() { return kept_; }  // Open it before the inbox.
   void describe(admin::proto::ShardStatus& status) const;
+  // At a standby: the room for keeping an earlier cut, were the committed one applied, or all.
+  std::uint64_t unsaved_bytes(bool only_committed) const;
   void on_store_progress();
   // The inbox's commitment is durable. Calls `apply`, which lets it act on that, now or very soon.
   void on_stored(const ship::Commitment& stored, Callback<> apply);
@@ -50,7 +52,7 @@ class Keeper {
   // durably, or calls back at once if that is no cut. May be repeated after a crash.
   void roll_back(const wire::CutName& cut, Callback<Status> done);
   // The same for kept cuts.
-  void return_to_kept(const std::vector<wire::Parting>& cuts, KeptCuts::SetAside set_aside,
+  void return_to_kept(const std::vector<wire::Parting>& cuts, SetAside set_aside,
                       Callback<Status> done);
   std::optional<Lsn> source_lsn_of(const wire::CutName& cut) const;  // If that is a point.
 
@@ -104,6 +106,7 @@ class Keeper {
   // The volumes that were whole at the point and still have the same file, with their sizes then.
   ship::VolumeSizes volumes_at(const proto::Point& point) const;
   std::string history_problem() const;
+  Lsn committed_lsn() const;
 
   void when_at_rest(Callback<> then);
   void rewrite(std::function<Status(store::Image&)> work, Callback<Status> done);

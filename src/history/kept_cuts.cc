@@ -10,7 +10,10 @@
 namespace tidemark::history {
 namespace {
 
-constexpr std::size_t kExtentsSetAsideAtOnce = 16384;
+constexpr std::uint64_t kLeastStepBytes = 256 * kKiB;
+constexpr std::uint64_t kMostStepBytes = 32 * kMiB;
+constexpr std::uint64_t kStepsInFreeSpace = 16;    // A node's shards go back together.
+constexpr std::uint64_t kBytesForAListedOne = 64;  // What is set aside is also listed.
 constexpr const char* kMarkedSuffix = ".marked";
 constexpr Nanos kWatchInterval = 1s;
 
@@ -18,6 +21,26 @@ using VolumeIds = google::protobuf::RepeatedField<std::uint32_t>;
 
 bool selects(const VolumeIds& volumes, VolumeId volume) {
   return volumes.empty() || std::ranges::binary_search(volumes, std::to_underlying(volume));
+}
+
+// A trim takes no room where it waits, however much old content it replaces.
+Result<std::uint64_t> data_under_trims(store::Image& image, std::span<const store::Record> records,
+                                       const backlog::ExtentSet& saved) {
+  std::uint64_t bytes = 0;
+  for (const store::Record& record : records) {
+    if (record.kind != store::RecordKind::kZero) continue;
+    for (Extent gap : gaps_in(saved, record.extent)) {
+      while (gap.length != 0) {
+        const auto run = image.next_data(gap);
+        TRY(run);
+        if (!*run) break;
+        const std::uint64_t end = std::min((*run)->end(), gap.end());
+        bytes += end - (*run)->offset;
+        gap = {gap.volume, end, gap.end() - end};
+      }
+    }
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -44,13 +67,17 @@ class KeptCuts::Saver final : public store::ApplyObserver {
       return record.kind != store::RecordKind::kNote && selects(*volumes, record.extent.volume);
     });
     if (selected.empty()) return {};
-    return on_layer([&]() -> Status {
+    const auto trimmed = data_under_trims(image, selected, saved_);
+    TRY(trimmed);
+    trimmed_bytes_ = *trimmed;
+    const Status saved = on_layer([&]() -> Status {
       std::uint64_t first_changes = 0;
       std::uint64_t written = 0;  // By a rollback: where it sets aside, or where it fills a hole.
       auto add = [&](const Extent& piece, ByteView data) -> Status {
         if (!has_marks_ && store::find_mark(piece.volume, piece.offset, data)) TRY(note_mark());
         first_changes += piece.length;
         written += data.size();
+        trimmed_bytes_ -= std::min<std::uint64_t>(trimmed_bytes_, data.size());
         return layer_->add(piece, data);
       };
       TRY(read_unsaved(image, selected, saved_, add));
@@ -61,6 +88,8 @@ class KeptCuts::Saver final : public store::ApplyObserver {
       changed_bytes_ += std::min(first_changes, written);
       return {};
     });
+    trimmed_bytes_ = saved ? 0 : *trimmed;
+    return saved;
   }
 
   Status before_checkpoint(Lsn lsn) override {
@@ -72,6 +101,15 @@ class KeptCuts::Saver final : public store::ApplyObserver {
     if (!layer_) return {};
     return {{path(), layer_->length(),
              [volumes](VolumeId volume) { return selects(volumes, volume); }}};
+  }
+
+  Status go_back(const VolumeIds& volumes, store::Image& image, const SetAside& set_aside) {
+    if (!layer_) return {};
+    const std::uint64_t step = std::clamp(disk_.free_bytes(folder_).value_or(0) / kStepsInFreeSpace,
+                                          kLeastStepBytes, kMostStepBytes);
+    saved_ = {};
+    auto counts = [&](VolumeId volume) { return selects(volumes, volume); };
+    return unwind(*layer_, counts, image, set_aside, step);
   }
 
   // The open file is the only one that has the old content, whatever lies at its path now.
@@ -94,13 +132,17 @@ class KeptCuts::Saver final : public store::ApplyObserver {
   const wire::CutName& cut() const { return header_.point().cut(); }
   bool is_gone() const { return is_gone_; }
   void set_volumes(const VolumeIds& volumes) { volumes_ = std::make_shared<VolumeIds>(volumes); }
-  void describe(Nanos now, admin::proto::Keeping& keeping) const {
+  std::uint64_t trimmed_bytes() const { return trimmed_bytes_; }
+  void describe(Nanos now, bool is_elsewhere, admin::proto::Keeping& keeping) const {
     keeping.set_bytes(keeping.bytes() + bytes_);
     keeping.set_has_marks(keeping.has_marks() || has_marks_);
     // What an earlier run saved is taken to have been replaced by as much.
+    const std::uint64_t share = is_elsewhere ? 1 : kBytesForAListedOne;
     keeping.set_changed_bytes(keeping.changed_bytes() + loaded_bytes_ + changed_bytes_);
-    const auto grown = static_cast<double>(bytes_ - loaded_bytes_ + changed_bytes_);
-    const double rate = grown / to_seconds(std::max<Nanos>(now - began_at_, 1s));
+    keeping.set_extra_bytes(keeping.extra_bytes() + (loaded_bytes_ + changed_bytes_) / share);
+    const std::uint64_t grown = bytes_ - loaded_bytes_ + changed_bytes_ / share;
+    const double rate =
+        static_cast<double>(grown) / to_seconds(std::max<Nanos>(now - began_at_, 1s));
     keeping.set_bytes_per_second(keeping.bytes_per_second() + static_cast<std::uint64_t>(rate));
   }
 
@@ -141,6 +183,7 @@ class KeptCuts::Saver final : public store::ApplyObserver {
   std::atomic<bool> is_gone_ = false;
   std::atomic<std::uint64_t> bytes_;
   std::atomic<std::uint64_t> changed_bytes_ = 0;
+  std::atomic<std::uint64_t> trimmed_bytes_ = 0;  // Of the applier's step, and not yet saved.
   const std::uint64_t loaded_bytes_;
   const Nanos began_at_;
 };
@@ -261,8 +304,19 @@ void KeptCuts::follow(const ship::KeptCuts& stored) {
   }
 }
 
-void KeptCuts::describe(admin::proto::Keeping& keeping) const {
-  for (const auto& [number, saver] : savers_) saver->describe(env_.clock.steady(), keeping);
+std::uint64_t KeptCuts::unsaved_bytes(Lsn lsn) const {
+  std::uint64_t bytes =
+      lsn < store_.applied() ? 0 : store_.unshown_bytes() + (lsn - store_.applied());
+  for (const auto& [number, saver] : savers_) bytes += saver->trimmed_bytes();
+  return bytes;
+}
+
+void KeptCuts::describe(Lsn committed, bool is_elsewhere, admin::proto::Keeping& keeping) const {
+  for (const auto& [number, saver] : savers_) {
+    saver->describe(env_.clock.steady(), is_elsewhere, keeping);
+  }
+  keeping.set_unsaved_bytes(unsaved_bytes(committed));
+  keeping.set_extra_bytes(keeping.extra_bytes() + kLeastRoomToUnwind);
 }
 
 Result<std::vector<KeptCuts::Return>> KeptCuts::find(const std::vector<wire::Parting>& cuts) const {
@@ -295,18 +349,10 @@ std::function<Status(store::Image&)> KeptCuts::rollback(const std::vector<wire::
     TRY(returns);
     const auto files = Return::files_of(*returns);
     TRY(files);
-    std::vector<Extent> extents;
-    auto gather = [&](const Extent& extent, ByteView) -> Status {
-      extents.push_back(extent);
-      if (extents.size() < kExtentsSetAsideAtOnce) return {};
-      return set_aside(image, std::exchange(extents, {}));
-    };
-    // This also checks all the old content, before any of the new is lost.
-    TRY(replay_backwards(disk, *files, gather));
-    TRY(set_aside(image, extents));
-    return replay_backwards(disk, *files, [&](const Extent& extent, ByteView data) {
-      return image.mend(extent, data);
-    });
+    // All the old content is checked before any of the new is lost.
+    TRY(replay_backwards(disk, *files, [](const Extent&, ByteView) { return Status{}; }));
+    for (const auto& [saver, volumes] : *returns) TRY(saver->go_back(volumes, image, set_aside));
+    return {};
   };
 }
 

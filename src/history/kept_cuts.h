@@ -11,15 +11,13 @@
 #include "admin/admin.pb.h"
 #include "history/layer.h"
 #include "history/rewind.h"
+#include "history/unwind.h"
 #include "ship/inbox.h"
 
 namespace tidemark::history {
 
 class KeptCuts {
  public:
-  // Sees, durably, what the rollback is about to overwrite. It may see an extent more than once.
-  using SetAside = std::function<Status(store::Image&, std::span<const Extent>)>;
-
   KeptCuts(env::Env env, store::Store& store, std::string folder);
   ~KeptCuts();
 
@@ -29,13 +27,17 @@ class KeptCuts {
   void follow(const ship::KeptCuts& stored);
   // A layer's file was deleted or replaced, and could not be put back yet.
   bool lacks_a_file() const;
-  void describe(admin::proto::Keeping& keeping) const;
+  // The room that it takes to save the old content of all records up to `lsn`. A trim counts only
+  // once the applier has come to it.
+  std::uint64_t unsaved_bytes(Lsn lsn) const;
+  // `is_elsewhere`: some volume may lie on another disk, so going back frees nothing of it here.
+  void describe(Lsn committed, bool is_elsewhere, admin::proto::Keeping& keeping) const;
 
   // These give work for the applier's worker, which lists or undoes all that was applied until it
   // runs. It fails unless each of `cuts` is kept. They are newest first, and no volumes means all.
   std::function<Result<OlderContent>()> indexer(const std::vector<wire::Parting>& cuts,
                                                 std::uint64_t max_memory_bytes) const;
-  // It may be repeated after a crash, and leaves the syncing to the caller.
+  // It may be repeated after a crash, and uses the kept cuts up.
   std::function<Status(store::Image&)> rollback(const std::vector<wire::Parting>& cuts,
                                                 SetAside set_aside) const;
 

@@ -189,6 +189,20 @@ Status Layer::drop_unsynced() {
   return write_seal();
 }
 
+// The longer seal counts, so both must be short before the file is.
+Status Layer::cut_back(std::uint64_t at) {
+  if (at >= length()) return {};
+  TRY(file_->sync());
+  seal_.set_length(written_ = at);
+  for (int slots = 0; slots < 2; ++slots) {
+    TRY(write_seal());
+    TRY(file_->sync());
+    free_slot_ = 1 - free_slot_;
+  }
+  TRY(file_->resize(at));
+  return file_->sync();
+}
+
 Status Layer::write_seal() {
   return file_->write(slot_at(free_slot_), frame(seal_, slot_at(free_slot_)));
 }

@@ -40,6 +40,8 @@ class Layer {
   Status sync();                                    // All that was added is durable.
   Status seal(Lsn covered);                         // The same, and so is the seal.
   Status drop_unsynced();  // After one of those has failed, it can go on once this succeeds.
+  // Durably frees the entries from `at` on. After a crash, some more may be left.
+  Status cut_back(std::uint64_t at);
   // Whether its file is no longer the one at `path`, as far as can be told now.
   bool is_gone_from(env::Disk& disk, const std::string& path) const;
   // Goes on in a copy of its file, which appears whole and durably. Drops what is unsynced.

@@ -12,6 +12,7 @@
 #include "admin/two_images.h"
 #include "base/join.h"
 #include "history/protocol.h"
+#include "wire/images.h"
 #include "wire/members.h"
 #include "wire/record.h"
 #include "wire/warrant.h"
@@ -54,10 +55,17 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
     notebook_.emplace(
         env, self_.data_dir + "/notes",
         mirror::Notebook::Events{is_of_this_site, std::bind_front(&Node::testify, this), wards});
+    room_.emplace(env, self_.data_dir,
+                  RoomToKeep::Events{[this] { return unsaved(); },
+                                     [this] { membership_->offers_changed(); }});
     auto fill_report = [this](site::proto::Report& report) {
       for (const auto& [shard_name, shard] : shards_) {
         if (auto offer = shard->offer()) *report.add_offers() = std::move(*offer);
         if (shard->is_serving()) report.add_serving(shard_name);
+      }
+      const std::set<std::string> cramped = room_->lacking();
+      for (site::proto::Offer& offer : *report.mutable_offers()) {
+        offer.set_lacks_room_to_keep(cramped.contains(offer.shard()));
       }
     };
     membership_ = std::make_unique<site::Membership>(
@@ -123,6 +131,17 @@ site::Members Node::members() const {
           {nodes.begin(), nodes.end()},
           {shards.begin(), shards.end()},
           admin::spanning_databases(config_)};
+}
+
+std::vector<RoomToKeep::Unsaved> Node::unsaved() const {
+  if (wire::role_of(record(), self_.site) != wire::Role::kStandby) return {};
+  std::vector<RoomToKeep::Unsaved> copies;
+  copies.reserve(shards_.size());
+  for (const auto& [name, shard] : shards_) {
+    copies.push_back(
+        {name, shard->unsaved_bytes(true), shard->unsaved_bytes(false), shard->applied_bytes()});
+  }
+  return copies;
 }
 
 const wire::SiteRecord& Node::record() const {
@@ -284,6 +303,16 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   }
   for (const auto& [name, shard] : shards_) {
     if (auto part = shard->status(known)) *status.add_shards() = std::move(*part);
+  }
+  if (wire::has_two_images(record()) && room_ && room_->is_measured()) {
+    const std::set<std::string> cramped = room_->lacking();
+    for (admin::proto::ShardStatus& part : *status.mutable_shards()) {
+      if (!cramped.contains(part.name()) || !part.problem().empty()) continue;
+      part.set_problem(
+          fmt::format("the disk of {} has no room to keep the whole image past later cuts: "
+                      "free space, or give that image up with `tidemark detach`",
+                      self_.name));
+    }
   }
   if (membership_) {
     status.set_leader(membership_->leader());

@@ -13,6 +13,7 @@
 #include "nbd/backend.h"
 #include "node/epoch_gate.h"
 #include "node/lost_time.h"
+#include "node/room_to_keep.h"
 #include "node/shard.h"
 #include "site/membership.h"
 
@@ -59,6 +60,7 @@ class Node : public nbd::Catalog {
   Result<std::shared_ptr<nbd::Export>> open_in_shard(const std::string& name);
   bool is_worth_keeping(const std::string& name) const;  // The client of that export.
   site::Members members() const;
+  std::vector<RoomToKeep::Unsaved> unsaved() const;
   bool needs_no_proof(const wire::Epoch& epoch) const;
   void learn_epoch(const wire::Epoch& epoch);
   void on_record();
@@ -84,6 +86,7 @@ class Node : public nbd::Catalog {
   bool is_stopping_ = false;
   wire::SiteRecord stored_record_;
   EpochGate gate_;
+  std::optional<RoomToKeep> room_;
   std::unique_ptr<site::Membership> membership_;   // Null without replication.
   std::optional<admin::Voter> voter_;              // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.

@@ -58,6 +58,12 @@ class Shard final : private Copy {
     return disk.is_open() ? disk.history().drill_export(volume) : "";
   }
   std::optional<site::proto::Offer> offer() const;
+  std::uint64_t applied_bytes() const {
+    return disk.is_open() ? std::to_underlying(disk.store().applied()) : 0;
+  }
+  std::uint64_t unsaved_bytes(bool only_committed) const {
+    return disk.is_open() ? disk.history().unsaved_bytes(only_committed) : 0;
+  }
   // Adds how far it has received in that epoch, or that it cannot tell yet.
   void testify(const mirror::proto::ToNotebook& question,
                mirror::proto::Testimony& testimony) const;

@@ -16,6 +16,7 @@ constexpr std::uint64_t kShareForNeeded = 8;
 constexpr std::uint64_t kShareForWanted = 32;
 constexpr Nanos kRetryDelay = 2s;
 constexpr Nanos kPromotionLength = 15s;
+constexpr const char* kReserve = "/reserve";
 constexpr const char* kRoomToGoBack = "/reserve-for-whole-image";
 
 // Staging cannot have this space back, so a small disk gives only what a promotion needs.
@@ -24,27 +25,48 @@ std::uint64_t size_for(std::uint64_t free) {
                   std::min(free / kShareForWanted, kWantedBytes));
 }
 
-// Gives whether there is room for all. Nothing is written below the floor, which another program
-// may take, so that is reserved too, in proportion.
-Result<bool> fit_room_to_go_back(env::Disk& disk, const std::string& folder, std::uint64_t bytes) {
-  const auto file = disk.open(folder + kRoomToGoBack,
-                              bytes == 0 ? env::OpenMode::kExisting : env::OpenMode::kCreate);
-  if (bytes == 0) {
-    if (file) TRY((*file)->resize(0));
-    return true;
+// For going back to the kept cuts.
+struct Room {
+  std::uint64_t needed = 0;
+  // A backlog's share is left free, as saving its old content is about to use it.
+  std::uint64_t to_hold = 0;
+};
+
+Room room_for(const admin::proto::NodeStatus& status) {
+  Room room;
+  for (const admin::proto::ShardStatus& shard : status.shards()) {
+    const admin::proto::Keeping& keeping = shard.keeping();
+    if (keeping.changed_bytes() + keeping.unsaved_bytes() == 0) continue;
+    const std::uint64_t fixed = keeping.extra_bytes();
+    room.needed += fixed + keeping.unsaved_bytes();
+    room.to_hold += fixed + std::min(keeping.unsaved_bytes(), shard.journal_capacity_bytes());
   }
-  TRY(file);
-  const auto held = (*file)->size();
-  TRY(held);
+  return room;
+}
+
+// Gives what is lacking. Nothing is written below the floor, which another program may take, so
+// that is held too.
+std::uint64_t fit_room_to_go_back(env::Disk& disk, const std::string& folder, Room room) {
+  const auto file = disk.open(folder + kRoomToGoBack, room.to_hold == 0 ? env::OpenMode::kExisting
+                                                                        : env::OpenMode::kCreate);
+  if (room.needed == 0) {
+    if (file) std::ignore = (*file)->resize(0);
+    return 0;
+  }
   std::error_code ignored;
   const std::uint64_t floor = os::floor_of(std::filesystem::space(folder, ignored).capacity);
-  const std::uint64_t wanted = bytes + bytes / 16 + std::min(floor, 2 * bytes);
-  const std::uint64_t more =
-      std::min(wanted - std::min(wanted, *held), disk.free_bytes(folder).value_or(0));
-  if (more != 0) std::ignore = (*file)->allocate({*held, more});
-  if (bytes < kLeastBytes) return true;  // Small files are written below the floor too.
-  const std::uint64_t available = std::filesystem::space(folder, ignored).available;
-  return (*file)->size().value_or(0) + available >= bytes + floor;
+  if (file && room.to_hold != 0) {
+    const std::uint64_t wanted = room.to_hold + floor;
+    const std::uint64_t held = std::min((*file)->size().value_or(wanted), wanted);
+    const std::uint64_t more = std::min(wanted - held, disk.free_bytes(folder).value_or(0));
+    if (more != 0) std::ignore = (*file)->allocate({held, more});
+  }
+  std::uint64_t available = std::filesystem::space(folder, ignored).available;
+  for (const char* name : {kReserve, kRoomToGoBack}) {
+    const auto reserve = disk.open(folder + name, env::OpenMode::kExisting);
+    if (reserve) available += (*reserve)->size().value_or(0);
+  }
+  return room.needed + floor - std::min(room.needed + floor, available);
 }
 
 }  // namespace
@@ -52,28 +74,31 @@ Result<bool> fit_room_to_go_back(env::Disk& disk, const std::string& folder, std
 Reserve::Reserve(env::Env env, const std::string& data_dir)
     : env_(env),
       folder_(data_dir),
-      path_(data_dir + "/reserve"),
+      path_(data_dir + kReserve),
       timer_(env.loop.timer([this] { take(); })) {
   // On XFS even the node's socket needs room.
   if (env_.disk.free_bytes(folder_) == 0U) release();
 }
 
-void Reserve::keep(std::uint64_t set_aside_bytes) {
-  if (env_.clock.steady() < lent_until_) return;
-  if (!std::exchange(is_kept_, true)) take();
-  if ((set_aside_bytes == 0 && fitted_bytes_ == 0U) || std::exchange(is_fitting_, true)) return;
-  fitted_bytes_ = set_aside_bytes;
-  worker_->compute(
-      [this, set_aside_bytes] { return fit_room_to_go_back(env_.disk, folder_, set_aside_bytes); },
-      [this](const Result<bool>& has_room) {
-        is_fitting_ = false;
-        lacks_room_to_go_back_ = has_room ? !*has_room : has_room.error().code == ENOSPC;
-      });
+void Reserve::keep(const admin::proto::NodeStatus& status) {
+  if (!worker_) worker_ = env_.loop.worker("reserve", env::Priority::kBackground);
+  Room room = room_for(status);
+  if (env_.clock.steady() < lent_until_) {
+    room.to_hold = 0;
+  } else if (!std::exchange(is_kept_, true)) {
+    take();
+  }
+  if ((room.needed == 0 && fitted_bytes_ == 0U) || std::exchange(is_fitting_, true)) return;
+  fitted_bytes_ = room.needed;
+  worker_->compute([this, room] { return fit_room_to_go_back(env_.disk, folder_, room); },
+                   [this](std::uint64_t lacking) {
+                     is_fitting_ = false;
+                     lacks_to_go_back_ = lacking;
+                   });
 }
 
 void Reserve::take() {
   may_exist_ = true;
-  if (!worker_) worker_ = env_.loop.worker("reserve", env::Priority::kBackground);
   auto allocate = [this]() -> Result<bool> {
     TRY(env_.disk.make_folders(folder_));
     const auto file = env_.disk.open(path_, env::OpenMode::kCreate);
@@ -95,7 +120,8 @@ void Reserve::lend() {
 
 // XFS frees the blocks of a removed file only later, so the file is cut short instead.
 void Reserve::release() {
-  is_kept_ = is_missing_ = is_fitting_ = lacks_room_to_go_back_ = false;
+  is_kept_ = is_missing_ = is_fitting_ = false;
+  fitted_bytes_.reset();
   timer_->cancel();
   worker_.reset();
   if (!std::exchange(may_exist_, false)) return;

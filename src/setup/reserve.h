@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "admin/admin.pb.h"
 #include "env/env.h"
 
 namespace tidemark::setup {
@@ -12,13 +13,14 @@ class Reserve {
  public:
   Reserve(env::Env env, const std::string& data_dir);
 
-  // Takes the space as soon as the disk has it, unless it is lent. `set_aside_bytes` is what a
-  // promotion to the whole image would write.
-  void keep(std::uint64_t set_aside_bytes);
+  // Takes the space as soon as the disk has it, unless it is lent. `status` is the node's own.
+  void keep(const admin::proto::NodeStatus& status);
   // The space is free when this returns, and stays so for as long as a promotion takes.
   void lend();
   // The last try found no room even for the least that a promotion needs.
-  bool is_missing() const { return is_missing_ || lacks_room_to_go_back_; }
+  bool is_missing() const { return is_missing_; }
+  // What must be freed before a promotion can go back to the kept cuts.
+  std::uint64_t lacks_to_go_back() const { return lacks_to_go_back_; }
 
  private:
   void take();
@@ -30,7 +32,7 @@ class Reserve {
   bool is_kept_ = false;
   bool is_fitting_ = false;
   std::optional<std::uint64_t> fitted_bytes_;
-  bool lacks_room_to_go_back_ = false;
+  std::uint64_t lacks_to_go_back_ = 0;
   Nanos lent_until_ = Nanos::min();
   bool may_exist_ = true;
   bool is_missing_ = false;

@@ -14,6 +14,11 @@ constexpr Nanos kRetryDelay = 50ms;
 constexpr Nanos kIsolationLimit = 3s;
 constexpr Nanos kDismissalLength = 5s;
 constexpr Nanos kJoinPatience = 2s;
+constexpr Nanos kWarningInterval = 60s;
+
+bool commits(const wire::SiteRecord& record, const wire::SiteRecord& next) {
+  return next.committed().number() > record.committed().number();
+}
 
 }  // namespace
 
@@ -153,21 +158,50 @@ wire::SiteRecord Coordinator::wanted_record() {
   return next;
 }
 
+// A commit that lacks a shard must leave every copy able to go back. Otherwise all are waited for.
 wire::SiteRecord Coordinator::next_at_standby(const wire::SiteRecord& record,
                                               const Offers& offers) {
-  auto may_wait = [this] { return may_wait_for_newcomers(); };
-  auto commits = [&](const wire::SiteRecord& one) {
-    return one.committed().number() > record.committed().number();
+  wire::SiteRecord next = next_given_room(record, offers);
+  auto is_covered = [&](std::uint64_t id) {
+    return std::ranges::binary_search(next.members().shards(), id);
   };
-  if (const auto late = stragglers_.to_gather(record, offers, env_.clock.steady()); !late.empty()) {
-    wire::SiteRecord gathered = record;
-    for (const wire::ShardId shard : late) add_member(gathered, shard);
-    gathered = next_record(std::move(gathered), offers, may_wait);
-    if (!commits(gathered)) *gathered.mutable_members() = record.members();
-    return gathered;
+  const auto cramped = std::ranges::find_if(offers, [&](const auto& entry) {
+    return entry.second->lacks_room_to_keep() && is_covered(std::to_underlying(entry.first));
+  });
+  if (!commits(record, next) || cramped == offers.end() ||
+      std::ranges::all_of(next.members().whole().left_behind(), is_covered) ||
+      !rule_holds("commit-only-with-room-to-go-back")) {
+    return next;
   }
-  wire::SiteRecord next = next_record(record, offers, may_wait);
-  if (commits(next) || record.committed().number() == 0) return next;
+  if (const Nanos now = env_.clock.steady(); now >= next_warning_at_) {
+    next_warning_at_ = now + kWarningInterval;
+    env_.log.warn("commits wait for every shard: {} has no room to keep the whole image",
+                  cramped->second->shard());
+  }
+  std::vector<wire::ShardId> behind;
+  for (const std::uint64_t id : record.members().whole().left_behind()) {
+    behind.push_back(wire::ShardId{id});
+  }
+  return next_with(behind, record, offers);
+}
+
+// As if those were members.
+wire::SiteRecord Coordinator::next_with(const std::vector<wire::ShardId>& late,
+                                        const wire::SiteRecord& record, const Offers& offers) {
+  wire::SiteRecord next = record;
+  for (const wire::ShardId shard : late) add_member(next, shard);
+  next = next_record(std::move(next), offers, [this] { return may_wait_for_newcomers(); });
+  if (!commits(record, next)) *next.mutable_members() = record.members();
+  return next;
+}
+
+wire::SiteRecord Coordinator::next_given_room(const wire::SiteRecord& record,
+                                              const Offers& offers) {
+  if (const auto late = stragglers_.to_gather(record, offers, env_.clock.steady()); !late.empty()) {
+    return next_with(late, record, offers);
+  }
+  wire::SiteRecord next = next_record(record, offers, [this] { return may_wait_for_newcomers(); });
+  if (commits(record, next) || record.committed().number() == 0) return next;
   // With every member removed, those left behind become members only with a cut that they hold.
   if (wire::has_two_images(record) && record.members().shards().empty()) {
     *next.mutable_members() = record.members();
@@ -179,7 +213,7 @@ wire::SiteRecord Coordinator::next_at_standby(const wire::SiteRecord& record,
   wire::SiteRecord partial = record;
   for (const wire::ShardId shard : stragglers) leave_behind(partial, shard);
   partial = next_record(std::move(partial), offers, [] { return false; });
-  return commits(partial) ? partial : next;
+  return commits(record, partial) ? partial : next;
 }
 
 // Further cuts need not end the wait: members whose journals are full receive none until a commit.

@@ -61,6 +61,9 @@ class Coordinator {
   void decide();
   wire::SiteRecord wanted_record();
   wire::SiteRecord next_at_standby(const wire::SiteRecord& record, const Offers& offers);
+  wire::SiteRecord next_given_room(const wire::SiteRecord& record, const Offers& offers);
+  wire::SiteRecord next_with(const std::vector<wire::ShardId>& late, const wire::SiteRecord& record,
+                             const Offers& offers);
   void note_changes(const wire::SiteRecord& next);
   bool may_wait_for_newcomers();
   void read();
@@ -82,6 +85,7 @@ class Coordinator {
   bool is_busy_ = false;
   bool is_decision_posted_ = false;
   bool has_failed_ = false;
+  Nanos next_warning_at_ = Nanos::min();
   std::size_t reached_ = 0;
   Nanos reached_at_;
   std::unique_ptr<env::Timer> read_timer_;

@@ -100,6 +100,7 @@ void Applier::add_layer(bool is_draining) {
   Layer& layer = layers_.emplace_back();
   layer.manifest.set_id(env_.loop.random() | 1);
   layer.manifest.set_is_draining(is_draining);
+  shown_bytes_ = 0;
   if (!is_draining) *layer.manifest.mutable_before() = applied_;
   layer.staging = std::make_shared<Staging>(env_.disk, folder_, layer.manifest.id());
   stack_images();
@@ -118,6 +119,11 @@ std::uint64_t Applier::staged_bytes() const {
     if (!layer.content.is_empty) bytes += std::max<std::uint64_t>(layer.content.bytes, 1);
   }
   return bytes;
+}
+
+std::uint64_t Applier::unshown_bytes() const {
+  const std::uint64_t bytes = is_filling() ? layers_.back().content.bytes : 0;
+  return bytes - std::min<std::uint64_t>(bytes, shown_bytes_);
 }
 
 bool Applier::has_drained() const { return std::ranges::any_of(layers_, &Layer::has_drained); }
@@ -353,6 +359,9 @@ void Applier::start_commit() {
              Observers waiting = observers;
              TRY(show(waiting, image, *volumes_, records));
              shown = entries->back().end();
+             for (const Record& record : records) {
+               if (record.kind == RecordKind::kWrite) shown_bytes_ += record.extent.length;
+             }
            }
            return {};
          },

@@ -45,6 +45,7 @@ class Applier {
   std::uint64_t space_wanted() const { return space_wanted_; }
   // Staged zeroes take no space, but must not look as if they had drained.
   std::uint64_t staged_bytes() const;
+  std::uint64_t unshown_bytes() const;
   bool has_staging() const { return !layers_.empty(); }
   // All up to applied(), whether it is part of the image or not.
   const std::shared_ptr<Image>& newest() const { return newest_; }
@@ -160,6 +161,7 @@ class Applier {
   std::shared_ptr<Image> image_;
   std::shared_ptr<Image> newest_;
   std::uint64_t drained_bytes_ = 0;
+  std::atomic<std::uint64_t> shown_bytes_ = 0;  // Of the filling layer.
   bool is_drains_turn_ = false;
   std::optional<Lsn> load_failed_at_;  // The journal's head then.
 

@@ -269,6 +269,7 @@ class JournaledStore final : public Store, private Host {
     return std::max(applier_.space_wanted(), checkpointer_.space_wanted());
   }
   std::uint64_t staged_bytes() const override { return applier_.staged_bytes(); }
+  std::uint64_t unshown_bytes() const override { return applier_.unshown_bytes(); }
 
   void add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) override {
     applier_.add_observer(std::move(observer), from);

@@ -192,7 +192,8 @@ class Store {
   virtual void resume_incarnation(std::uint64_t incarnation, Callback<> done) = 0;
   // Bytes of disk that must be freed before the applier or staging can go on; it retries by itself.
   virtual std::uint64_t space_wanted() const = 0;
-  virtual std::uint64_t staged_bytes() const = 0;  // Zero only when nothing is left to drain.
+  virtual std::uint64_t staged_bytes() const = 0;   // Zero only when nothing is left to drain.
+  virtual std::uint64_t unshown_bytes() const = 0;  // Of staged data that no observer has seen yet.
 
   // --- Work on the applier's worker, in order with applying. Its Image shows staged records
   // once the apply limit has passed them, drained or not, and never before. An observer sees them

@@ -1,6 +1,5 @@
 """Open bugs that leave no image, or make a command or a write wait, on real processes."""
 
-import os
 import statistics
 import subprocess
 import sys
@@ -50,45 +49,3 @@ def test_a_large_write_holds_no_other_reply(lab: Lab) -> None:
                 longest[-1] = max(longest[-1], time.perf_counter() - began)
         assert writer.returncode == 0
     assert statistics.median(longest) < 0.002, longest
-
-
-@shows("S25: the room that a standby holds for the whole image keeps a returned host out.")
-def test_a_returned_host_catches_up_on_a_nearly_full_standby(lab: Lab) -> None:
-    lab.up(databases=2, volume_size="32MiB", journal_size="8MiB", disk_size="256MiB",
-           set="replication.mirrors=off")
-    write_and_replicate(lab, os.urandom(32 * MIB))
-    time.sleep(1)
-    lab.kill("east-1")
-    wait_until(lambda: lab.status("west")["left_behind"], "east-1 to be left behind")
-    for volume in "db000.data", "db000.log":
-        lab.connect("east", volume).pwrite(os.urandom(32 * MIB), 0)
-        time.sleep(4)
-    lab.link("down")
-    lab.start("east-1")
-    lab.wait_for_status("east", serving=True)
-    lab.connect("east", "db001.data").pwrite(os.urandom(32 * MIB), 0)
-    lab.link("up")
-    lab.wait_until_replicated(timeout=35)
-
-
-@shows("R4k: once two images have filled the disk, the whole one cannot be promoted.")
-def test_the_whole_image_is_promoted_on_a_disk_that_it_filled(lab: Lab) -> None:
-    """It depends on how far the applier has got."""
-    def overwrite() -> None:
-        volume = lab.connect("east", "db000.data")
-        for offset in range(0, 128 * MIB, 16 * MIB):
-            volume.pwrite(os.urandom(16 * MIB), offset)
-    lab.up(databases=2, volume_size="128MiB", journal_size="8MiB", disk_size="330MiB", rtt="2ms",
-           set="replication.mirrors=off")
-    overwrite()
-    lab.wait_until_replicated()
-    time.sleep(2)
-    lab.kill("east-1")
-    wait_until(lambda: lab.status("west")["left_behind"], "east-1 to be left behind")
-    overwrite()
-    time.sleep(10)
-    lab.kill("east")
-    time.sleep(2)
-    print("promotable:", lab.status("west")["promotable"])
-    run("timeout", 35, BIN / "tidemark", "promote", config=lab.config, site="west", yes=True,
-        image="whole")

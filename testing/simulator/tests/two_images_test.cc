@@ -31,6 +31,8 @@ class TwoImages : public testing::Test {
  protected:
   using Images = std::map<std::string, Image>;  // By part.
 
+  explicit TwoImages(config::Config config = spanning_config()) : cluster(1, std::move(config)) {}
+
   void SetUp() override {
     ASSERT_OK(cluster.start(kSteady));
     ASSERT_OK(cluster.read_back("east"));
@@ -135,7 +137,7 @@ class TwoImages : public testing::Test {
     return highest;
   }
 
-  Cluster cluster{1, spanning_config()};
+  Cluster cluster;
 };
 
 class TwoImagesOfAnyHost : public TwoImages, public testing::WithParamInterface<int> {};
@@ -311,6 +313,113 @@ TEST_P(TwoImagesAtAnyStep, APromotionThatLosesPowerGoesBackAllTheSame) {
   EXPECT_TRUE(with_newest("s3", whole.at("s3")) == newest.at("s3"));
 }
 INSTANTIATE_TEST_SUITE_P(Steps, TwoImagesAtAnyStep, testing::Range(0, 24));
+
+// Nothing but the two images takes the standby's space. s1 is left behind.
+class TwoImagesOnASmallDisk : public TwoImages {
+ protected:
+  static constexpr std::uint64_t kBytes = 12 * kMiB;
+
+  TwoImagesOnASmallDisk()
+      : TwoImages(config_of({.east_nodes = 2,
+                             .west_nodes = 1,
+                             .shards = 2,
+                             .data_bytes = kBytes,
+                             .spool_bytes = 0,
+                             .standby_copies = 1,
+                             .mirrors = config::Mirrors::kOff})) {}
+
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(TwoImages::SetUp());
+    ASSERT_OK(overwrite());
+    ASSERT_OK(cluster.catch_up());
+    cluster.run_for(3s);
+    whole = committed();
+  }
+  Status overwrite() {
+    constexpr std::uint64_t kWrite = 128 * kKiB;
+    for (std::uint64_t at = 0; at < kBytes; at += kWrite) {
+      cluster.traffic().client("east", "s0").write({1, at, kWrite}, false);
+      cluster.run_for(40ms);
+      TRY(await_answers(cluster));
+    }
+    return {};
+  }
+  void leave_s1_behind() {
+    cluster.machine("east-1").power_cut();
+    ASSERT_OK(await_behind({"s1"}));
+  }
+  fake::Disk& disk() { return cluster.machine("west-0").disk(); }
+  void leave_free(std::uint64_t bytes) { disk().faults().capacity = disk().bytes_used() + bytes; }
+  // It is staged as a whole, and the disk has no room for as much old content besides.
+  void send_a_backlog() {
+    leave_free(kBytes * 3 / 2);
+    cluster.network().partition("east", "west");
+    ASSERT_OK(overwrite());
+    ASSERT_OK(overwrite());  // So that its cycles merge.
+    cluster.network().heal_all();
+    cluster.run_for(15s);
+  }
+  void expect_the_whole_image() {
+    ASSERT_OK(promote(admin::Image::kWhole));
+    EXPECT_TRUE(exported("s0") == whole.at("s0"));
+  }
+
+  Images whole;
+};
+
+TEST_F(TwoImagesOnASmallDisk, TheWholeImageIsPromotedWithLessRoomThanItSetsAside) {
+  leave_s1_behind();
+  leave_free(kBytes * 3 / 2);
+  ASSERT_OK(overwrite());
+  cluster.run_for(3s);
+  const Images newest = lose_the_source();
+  expect_the_whole_image();
+  EXPECT_TRUE(with_newest("s0", whole.at("s0")) == newest.at("s0"));
+}
+
+// commit-only-with-room-to-go-back
+TEST_F(TwoImagesOnASmallDisk, ABacklogThatFillsItLeavesTheWholeImagePromotable) {
+  leave_s1_behind();
+  send_a_backlog();
+  EXPECT_TRUE(west().is_promotable);
+  EXPECT_THAT(west().problems, testing::Contains(HasSubstr("no room to keep the whole image")));
+  lose_the_source();
+  expect_the_whole_image();
+}
+
+TEST_F(TwoImagesOnASmallDisk, NoHostIsLeftBehindByACommitThatLeavesNoRoomToGoBack) {
+  cluster.machine("east-1").power_cut();
+  send_a_backlog();
+  EXPECT_THAT(shards_behind(), IsEmpty());
+  disk().faults() = {};
+  EXPECT_OK(await_behind({"s1"}));
+}
+
+TEST_F(TwoImagesOnASmallDisk, TheHostsReturnEndsTheWait) {
+  leave_s1_behind();
+  send_a_backlog();
+  cluster.hosts().start("east-1");
+  EXPECT_OK(cluster.catch_up());
+}
+
+class TwoImagesInSmallSteps : public TwoImagesOnASmallDisk,
+                              public testing::WithParamInterface<int> {};
+
+TEST_P(TwoImagesInSmallSteps, APromotionThatLosesPowerLosesNeitherImage) {
+  leave_s1_behind();
+  ASSERT_OK(overwrite());
+  cluster.run_for(3s);
+  const Images newest = lose_the_source();
+  leave_free(3 * kMiB);
+  disk().crash_after(150 + std::uint64_t{7} * GetParam(), fake::Crash::kPowerCut);
+  std::ignore = promote(admin::Image::kWhole);
+  ASSERT_FALSE(cluster.machine("west-0").is_running());
+  cluster.hosts().start("west-0");
+  cluster.run_for(2s);
+  expect_the_whole_image();
+  EXPECT_TRUE(with_newest("s0", whole.at("s0")) == newest.at("s0"));
+}
+INSTANTIATE_TEST_SUITE_P(Steps, TwoImagesInSmallSteps, testing::Range(0, 4));
 
 TEST_F(TwoImages, ACopyThatHasLostItsFileDoesNotOfferTheWholeImage) {
   const Images whole = lose("east-1");
