@@ -153,15 +153,15 @@ class Round {
     auto status = lab_.status(kWest);
     TRY(status);
     examiner_.note(status->dump());
-    if (!status->at("promotable")) {
+    if (status->at("promotable") != true) {
       TRY(storm_.heal(outside_the_east));
       const bool lost_a_disk = loses_a_disk(plan_.last, kWest);
       const Nanos settled = boot_time() + 3s;
       TRY(examiner_.wait_for(kWest, "promotable", [&](const auto& now) {
         status = now;
-        return now.at("promotable") || (lost_a_disk && boot_time() > settled);
+        return now.at("promotable") == true || (lost_a_disk && boot_time() > settled);
       }));
-      if (!status->at("promotable") && !promote()) return {};
+      if (status->at("promotable") != true && !promote()) return {};
     }
     if (const auto promoted = promote(); !promoted) {
       return fail("the status said {}\nbut {}", status->dump(), promoted.error().message);

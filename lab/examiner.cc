@@ -21,7 +21,7 @@ Nanos recovery_point(const nlohmann::json& status) {
 }
 
 bool has_passed(const nlohmann::json& status, Nanos moment) {
-  return status.at("promotable") && recovery_point(status) > moment;
+  return status.at("promotable") == true && recovery_point(status) > moment;
 }
 
 Status check_unharmed(const workload::LoadReport& load) {

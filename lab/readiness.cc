@@ -31,7 +31,8 @@ Status Lab::wait_until_ready(Nanos limit) const {
     if (layout_.replicate) {
       const auto west = status(Site::kWest);
       TRY(west);
-      if (!west->value("promotable", false)) return fail("the west says {}", west->dump());
+      if (west->value("promotable", nlohmann::json()) != true)
+        return fail("the west says {}", west->dump());
     }
     for (; !unseen.empty(); unseen.erase(unseen.begin())) {
       const config::Shard& shard = unseen.begin()->second;

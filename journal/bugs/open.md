@@ -16,7 +16,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | W31 | A source that cannot hear its standby gives [a lag for an image that may be lost](w31-lag-of-a-lost-image.md). | `test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
-| W30 | The source's status can [say promotable for about 3 s](w30-promotable-behind-a-silent-leader.md) after the standby's leader falls silent with the only good copy. A reload of over 5 s shows "not promotable". | **None** |
 
 ## Exposure
 

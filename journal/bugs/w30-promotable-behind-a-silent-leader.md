@@ -6,9 +6,10 @@
 
 **Fix.** If a node of the standby is silent, `status` and the page read etcd too, and ask the copies again for its cut.
 
-**Not mended.** The source's view of the standby cannot read that etcd, and keeps the gap. So does a status whose etcd does not answer
-in 0.8 s. A copy that a reload takes over 5 s to open still counts as away: its disk may hang, so that "no" is the safe answer.
+The source's view cannot read that etcd, nor can a status whose etcd does not answer in 0.8 s. They say "unknown" unless a node that answers
+leads and has etcd. So does any status once a reload has taken over 5 s to open a shard's copies, as the disk may be slow or hung.
 
-**Test.** `Observer.DoesNotOfferAnImageThatASilentLeaderHasPassed`, which failed with the fix taken out.
+**Tests.** `Observer.DoesNotOfferAnImage…`, `Observer.DoesNotKnowWithoutEtcd…` and `Reload.NobodyKnowsWhether…`.
 
-**Cost.** While a standby node is silent, one read of etcd and one more round for each look; up to 0.8 s if etcd is down as well.
+**Cost.** While a standby node is silent, one read of etcd and one more round for each look; up to 0.8 s if etcd hangs as well, or 3.8 s if that node led.
+`promotable` can be null, at the source for about 4 s after the standby's leader dies.

@@ -1,5 +1,7 @@
 #include "admin/observer.h"
 
+#include <algorithm>
+
 #include "site/coordinator.h"
 #include "wire/record.h"
 #include "wire/warrant.h"
@@ -17,6 +19,12 @@ bool is_ahead_of_the_nodes(const Answers& answers) {
   wire::SiteRecord present;
   for (const auto& [name, node] : answers.nodes) wire::raise(present, node.record());
   return !answers.nodes.empty() && wire::raise(present, answers.highest);
+}
+
+bool has_silent_leader(const Answers& answers) {
+  return !answers.silent.empty() && std::ranges::none_of(answers.nodes, [](const auto& node) {
+    return node.second.leader() == node.first && node.second.problem().empty();
+  });
 }
 
 }  // namespace
@@ -49,6 +57,7 @@ void Observer::Side::ask_afresh(Callback<> done) {
 // A silent node may have led, and committed cuts that no other has heard of. A promotion goes by
 // etcd, so the copies are asked again for the cut that it names.
 void Observer::Side::confirm(Answers answers, Callback<> done) {
+  has_read_etcd = false;
   if (!has_etcd || answers.silent.empty() || answers.nodes.empty() ||
       wire::role_of(answers.highest, site) != wire::Role::kStandby) {
     return note(std::move(answers), std::move(done));
@@ -59,19 +68,21 @@ void Observer::Side::confirm(Answers answers, Callback<> done) {
       note(std::move(again), std::move(done));
     });
   });
-  etcd_timer->set(kEtcdPatience);
+  etcd_timer->set(kEtcdPatience + (has_silent_leader(answers) ? stall_grace : 0ns));
   site::read_record(env.etcd, etcd_read.guard([this](const Result<site::StoredRecord>& stored) {
     const wire::SiteRecord& known = survey->highest();
     if (stored && stored->record.epoch().number() == known.epoch().number() &&
         stored->record.committed().number() > known.committed().number()) {
       survey->learn(stored->record);
     }
+    has_read_etcd = stored.has_value();
     etcd_timer->set(0ns);
   }));
 }
 
 void Observer::Side::note(Answers answers, Callback<> done) {
   is_asking = false;
+  answers.may_miss_commits = !has_read_etcd && has_silent_leader(answers);
   seen.progress = meter.add(answers);
   seen.answers = std::make_shared<const Answers>(std::move(answers));
   done();

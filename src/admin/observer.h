@@ -56,6 +56,7 @@ class Observer {
     bool has_etcd = false;  // The environment's etcd is this site's.
     std::unique_ptr<env::Timer> etcd_timer;
     Lifetime etcd_read;
+    bool has_read_etcd = false;  // For this look.
   };
 
   Side here_;

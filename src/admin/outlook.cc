@@ -143,8 +143,14 @@ const SiteStatus* usurper(const Outlook& outlook) {
 
 const SiteStatus* unpromotable_standby(const Outlook& outlook) {
   const bool is_so = outlook.there && answers(*outlook.there) &&
-                     outlook.here.role == wire::Role::kSource && !outlook.there->is_promotable;
+                     outlook.here.role == wire::Role::kSource &&
+                     outlook.there->promotable() == false;
   return is_so ? &*outlook.there : nullptr;
+}
+
+const SiteStatus* standby_in_doubt(const Outlook& outlook) {
+  if (!outlook.here.promotable()) return &outlook.here;
+  return outlook.there && !outlook.there->promotable() ? &*outlook.there : nullptr;
 }
 
 std::string rate(double bytes_per_second) {
@@ -212,6 +218,10 @@ std::string headline(const Outlook& outlook) {
   if (status.newest && status.newest->lag) {
     loss += fmt::format(", or {} without {}", config::format_duration(*status.newest->lag),
                         name_a_few(status.newest->left_behind));
+  }
+  if (const SiteStatus* standby = standby_in_doubt(outlook)) {
+    return fmt::format("It is UNKNOWN whether site {} can be promoted now: {}.", standby->site,
+                       standby->promotion_doubt);
   }
   if (!status.has_image && status.newest && status.newest->is_promotable) {
     return fmt::format("Site {} can be promoted only --image newest, without {}.", status.site,
@@ -296,7 +306,9 @@ Verdict judge(const Outlook& outlook, Nanos max_lag) {
       return {kCritical, site->fitness.obstacle};
     }
   }
-  if (!status.shards_without_image.empty() || unpromotable_standby(outlook) != nullptr) {
+  const SiteStatus* in_doubt = standby_in_doubt(outlook);
+  if ((!status.shards_without_image.empty() && in_doubt == nullptr) ||
+      unpromotable_standby(outlook) != nullptr) {
     return {kCritical, "the standby has no image to promote"};
   }
   if (!status.coverage.unprotected_volumes.empty()) {
@@ -306,6 +318,7 @@ Verdict judge(const Outlook& outlook, Nanos max_lag) {
   if (*status.lag > max_lag) {
     return {kCritical, "the lag is over " + config::format_duration(max_lag)};
   }
+  if (in_doubt != nullptr) return {kUnknown, in_doubt->promotion_doubt};
   if (!status.problems.empty()) return {kWarning, status.problems.front()};
   if (outlook.there && !outlook.there->fitness.problems.empty()) {
     return {kWarning, outlook.there->fitness.problems.front()};

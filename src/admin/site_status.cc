@@ -207,6 +207,24 @@ bool takes_writes(const Shard& shard) {
   return shard.phase() == Shard::SERVING && !shard.holds_writes();
 }
 
+void doubt_verdict(const Copies& copies, const Answers& answers, SiteStatus& status) {
+  auto is_reopening = [&](const std::string& name) {
+    return copies.contains(name) && std::ranges::any_of(copies.at(name), [](const Copy& copy) {
+             return copy.shard->is_slow_to_reopen();
+           });
+  };
+  const std::vector<std::string>& lacking = status.shards_without_image;
+  if (status.is_promotable && answers.may_miss_commits) {
+    status.is_promotable = false;
+    status.promotion_doubt =
+        "its leader is silent, and may have committed what no other node holds";
+  } else if (!lacking.empty() && status.fitness.obstacle.empty() &&
+             std::ranges::all_of(lacking, is_reopening)) {
+    status.promotion_doubt =
+        "the disks of " + name_a_few(lacking) + " are still being opened again";
+  }
+}
+
 void note_serving(const Copies& copies, SiteStatus& status) {
   for (const auto& [name, all] : copies) {
     for (const auto& [node, shard] : all) {
@@ -411,6 +429,7 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
   }
   status.is_promotable = status.has_image && status.fitness.obstacle.empty();
   if (status.has_image) doubt_unconfirmed_disks(answers, status);
+  if (is_standby) doubt_verdict(copies, answers, status);
   if (status.shards_without_image.empty()) status.lag = lag_of(config, status, copies, answers);
   status.second_copy_lag = second_copy_lag_of(shards, members, answers);
   if (status.role == wire::Role::kDeposed) {

@@ -39,6 +39,7 @@ struct SiteStatus {
   bool has_image = false;  // A standby with a copy of every shard at `committed_cut`.
   // And that cut is not only the word of disks that may be old, and `fitness` has no obstacle.
   bool is_promotable = false;
+  std::string promotion_doubt;      // Unless it is promotable: why it may be all the same.
   bool is_serving = false;          // Every shard that the cuts cover takes writes.
   bool serves_every_shard = false;  // So do those that are detached or new.
   // Deposed: every node that answers knows it, and each shard's last writes can be salvaged.
@@ -78,6 +79,10 @@ struct SiteStatus {
   bool wrote_until_fenced = false;
   // Once every shard is quiesced and has delivered all: any cut from this on holds every write.
   std::optional<std::uint64_t> drained_from_cut;
+
+  std::optional<bool> promotable() const {
+    return promotion_doubt.empty() ? std::optional(is_promotable) : std::nullopt;
+  }
 };
 
 SiteStatus summarize(const config::Config& config, const std::string& site, const Answers& answers);

@@ -23,6 +23,7 @@ struct Answers {
   // Commits go on during a round, so after a second one a copy need only hold what that asked
   // about.
   std::uint64_t cut_to_hold = UINT64_MAX;
+  bool may_miss_commits = false;  // Neither the standby's leader nor its etcd has answered.
 };
 
 // Out of touch with its leader, a copy may have answered for a cut that is long passed.

@@ -68,6 +68,7 @@ std::string describe_other_site(const admin::SiteStatus& there) {
                        there.role == wire::Role::kSource ? "the source" : "fenced",
                        there.epoch.number());
   }
+  if (!there.promotable()) return "unknown whether " + there.site + " can be promoted";
   return there.site + (there.is_promotable ? " can be promoted" : " CANNOT be promoted");
 }
 
@@ -106,7 +107,7 @@ Json standing_of(const admin::SiteStatus& status) {
           {"role", is_known ? Json(json_name_of(status.role)) : Json("unknown")},
           {"epoch", is_known ? Json(status.epoch.number()) : Json()},
           {"state", to_string(status.state)},
-          {"promotable", status.is_promotable},
+          {"promotable", or_null(status.promotable())},
           {"older_image", or_null(status.older_image.transform(admin::option_for))},
           {"serving", status.serves_every_shard}};
 }

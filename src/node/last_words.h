@@ -23,7 +23,8 @@ class LastWords {
 
   void repeat(const wire::SiteRecord& record, Nanos boot_time,
               admin::proto::ShardStatus& status) const {
-    if (boot_time - said_at_ > kLongestOpening) return;
+    if (boot_time - said_at_ > kLongestOpening)
+      return status.set_is_slow_to_reopen(!words_.empty());
     for (auto [then, said] : words_) {
       then.set_floor(record.floor());
       if (!wire::same(then, record)) continue;

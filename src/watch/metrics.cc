@@ -153,7 +153,8 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
   if (site.state == admin::State::kUnreachable) return;
   sheet.add("site_source", "Whether the site is the source.", site.role == wire::Role::kSource);
   if (site.role == wire::Role::kStandby) {
-    sheet.add("site_promotable", "Whether the standby can be promoted now.", site.is_promotable);
+    sheet.add("site_promotable", "Whether the standby can be promoted now. Absent if unknown.",
+              site.promotable());
   }
   if (site.role == wire::Role::kSource) {
     sheet.add("site_unserved_databases", "Databases that do not take writes on every volume.",

@@ -80,7 +80,7 @@ class Report:
     at: float
     role: str
     lag: float | None
-    promotable: bool
+    promotable: bool | None
     problems: list[str]
     older_image: str | None = None
     newest_lag: float | None = None

@@ -144,6 +144,23 @@ TEST_P(Reload, TheStandbyStaysPromotableWhileBothCopiesAreSlowlyOpenedAgain) {
   EXPECT_TRUE(were_both_closed);
 }
 
+TEST_P(Reload, NobodyKnowsWhetherAStandbyIsPromotableWhoseCopiesTakeLongToOpenAgain) {
+  group.world.run_for(2s);
+  volumes("s1")[1].size = 4 * kOldSize;
+  for (const std::string& node : group.file.nodes_of("west")) {
+    group.world.machine(node).timing().background_job = {8s, 8s};
+  }
+  for (const std::string& node : group.file.nodes_of("west")) EXPECT_OK(group.hand(node, false));
+  bool was_unknown = false;
+  for (const Nanos end = group.world.now() + 3min; !was_unknown && group.world.now() < end;) {
+    const std::optional<bool> promotable = group.look("west").promotable();
+    ASSERT_NE(promotable, false);
+    was_unknown |= !promotable;
+    group.world.run_for(500ms);
+  }
+  EXPECT_TRUE(was_unknown);
+}
+
 TEST_P(Reload, NoWriteWaitsWhileVolumesAreAddedGrownAndRemoved) {
   add_full_volume();
   expect_no_write_to_wait();

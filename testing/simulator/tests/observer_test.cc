@@ -69,6 +69,29 @@ TEST(Observer, DoesNotOfferAnImageThatASilentLeaderHasPassed) {
   EXPECT_TRUE(look(cluster, watcher).here.is_promotable);
 }
 
+TEST(Observer, DoesNotKnowWithoutEtcdWhatASilentLeaderHasPassed) {
+  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 2, .shards = 1});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  const std::string leader = cluster.fresh_status("west").leader;
+  const std::string other = leader == "west-0" ? "west-1" : "west-0";
+  cluster.network().partition(other, "east-0");
+  cluster.run_for(5s);
+  admin::Observer watcher(cluster.console("east").env(), cluster.config(), "east");
+  ASSERT_EQ(look(cluster, watcher, "east").there->promotable(), true);
+  cluster.network().partition(other, leader);
+  cluster.network().partition(leader, "east-operator");
+  cluster.run_for(300ms);
+  const admin::Outlook outlook = look(cluster, watcher, "east");
+  EXPECT_EQ(outlook.there->promotable(), std::nullopt);
+  EXPECT_EQ(judge(outlook, 30s).health, admin::Health::kUnknown);
+  cluster.network().heal_all();
+  cluster.run_for(5s);
+  cluster.machine(cluster.fresh_status("west").leader).kill();
+  cluster.run_for(6s);
+  EXPECT_EQ(look(cluster, watcher, "east").there->promotable(), true);
+}
+
 TEST(SourceStatus, HasNoLagOnceEmptyCopiesTurnItAway) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));
