@@ -25,7 +25,9 @@ groups:
           summary: "Nobody knows what a failover would lose, as seen from {{ $labels.site }}."
       # Each node's figure is an upper bound, so the least will do.
       - alert: TidemarkLagHigh
-        expr: min by (group, site) (tidemark_site_lag_seconds) > 30
+        expr: >-
+          (min by (group, site) (tidemark_site_lag_seconds)
+           or min by (group, site) (tidemark_site_unconfirmed_lag_seconds)) > 30
         labels: {severity: critical}
         annotations:
           summary: "A failover would lose over 30 s of writes, as seen from {{ $labels.site }}."

@@ -29,4 +29,5 @@ def test_the_lag_of_an_outage_is_true_in_both_sites(lab: Lab, east, west):
         status = lab.wait_for_status(site, promotable=site == "west")
         answered = status["answered_at_boot_ns"] / 1e9
         asking = answered - status["asked_at_boot_ns"] / 1e9
-        assert answered - down <= status["lag_seconds"] <= (answered - began + asking) * 1.002, site
+        lag = status["lag_seconds"] or status["unconfirmed_lag_seconds"]
+        assert answered - down <= lag <= (answered - began + asking) * 1.002, site

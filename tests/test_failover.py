@@ -171,7 +171,9 @@ def test_each_site_reports_a_growing_lag_while_the_other_is_unreachable(lab):
         for site in ("east", "west"):
             lab.wait_for_status(site, state="disconnected")
             silence = time.monotonic() - down_at
-            assert lab.status(site)["lag_seconds"] > silence
+            lag = "unconfirmed_lag_seconds" if site == "east" else "lag_seconds"
+            assert lab.status(site)[lag] > silence
+        assert lab.status("east")["lag_seconds"] is None
     assert lab.status("east")["backlog_bytes"] > 0
 
     lab.kill("east")

@@ -14,7 +14,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
 | W40 | A block cannot hold [12 chosen bytes](w40-data-like-a-mark.md). A write with them is refused. In an adopted file, or put together by unaligned writes, they read as an error. | `AWriteThatLooksLikeAMarkCanBeRead` |
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
-| W31 | A source that cannot hear its standby gives [a lag for an image that may be lost](w31-lag-of-a-lost-image.md). | `test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
 
 ## Exposure

@@ -62,13 +62,28 @@ void assess_stall(const config::Config& config, Outlook& outlook) {
   if (here.state == State::kCatchingUp) outlook.exposures.push_back(outlook.stall->text);
 }
 
+bool hears_every_shard(const Outlook& outlook) {
+  std::map<std::string, bool> is_heard;
+  for (const std::string& name : outlook.here.coverage.outside_shards) is_heard[name] = true;
+  for (const auto& [node, answer] : outlook.seen.here.answers->nodes) {
+    for (const auto& shard : answer.shards()) is_heard[shard.name()] |= shard.is_connected();
+  }
+  return std::ranges::all_of(std::views::values(is_heard), std::identity{});
+}
+
 // A source's lag is the standby's last word, which may be that of disks that are gone since. While
 // cuts are committed, a node that is silent only to this command is no reason to doubt it.
 void doubt_last_word(Outlook& outlook) {
   SiteStatus& here = outlook.here;
-  if (here.role != wire::Role::kSource || !here.lag || !outlook.there) return;
+  if (here.role != wire::Role::kSource || !here.lag) return;
+  if (!outlook.there || !answers(*outlook.there)) {
+    if (hears_every_shard(outlook)) return;
+    outlook.unconfirmed_lag = std::exchange(here.lag, std::nullopt);
+    if (here.newest && here.state == State::kDisconnected) here.newest->lag.reset();
+    return;
+  }
   const SiteStatus& there = *outlook.there;
-  if (!answers(there) || there.role != wire::Role::kStandby || there.has_image) return;
+  if (there.role != wire::Role::kStandby || there.has_image) return;
   const bool is_committing = here.state == State::kStreaming || here.state == State::kCatchingUp;
   if (is_committing && !outlook.seen.there.answers->silent.empty()) return;
   here.lag.reset();
@@ -212,6 +227,10 @@ std::string headline(const Outlook& outlook) {
   std::string loss = status.lag ? fmt::format("at most the last {} of writes",
                                               config::format_duration(*status.lag))
                                 : "an unknown amount";
+  if (outlook.unconfirmed_lag) {
+    loss += fmt::format(" (at most {} if the standby still has its disks)",
+                        config::format_duration(*outlook.unconfirmed_lag));
+  }
   if (const auto& volumes = status.coverage.unprotected_volumes; !volumes.empty()) {
     loss += ", and ALL of " + name_a_few(volumes);
   }
@@ -314,10 +333,10 @@ Verdict judge(const Outlook& outlook, Nanos max_lag) {
   if (!status.coverage.unprotected_volumes.empty()) {
     return {kCritical, "some volumes are not protected"};
   }
-  if (!status.lag) return {kUnknown, "the lag is unknown"};
-  if (*status.lag > max_lag) {
+  if (status.lag.value_or(outlook.unconfirmed_lag.value_or(0ns)) > max_lag) {
     return {kCritical, "the lag is over " + config::format_duration(max_lag)};
   }
+  if (!status.lag) return {kUnknown, "the lag is unknown"};
   if (in_doubt != nullptr) return {kUnknown, in_doubt->promotion_doubt};
   if (!status.problems.empty()) return {kWarning, status.problems.front()};
   if (outlook.there && !outlook.there->fitness.problems.empty()) {

@@ -34,6 +34,8 @@ struct Outlook {
   // At a source.
   std::size_t databases = 0;
   std::vector<std::string> unserved_databases;
+  // The lag if the standby still has its disks. Set, in place of the lag, while nobody hears them.
+  std::optional<Nanos> unconfirmed_lag;
   bool has_no_standby = false;  // It was promoted, and the other site has not rejoined.
 
   std::optional<Nanos> newest_lag() const { return here.newest ? here.newest->lag : here.lag; }

@@ -182,6 +182,7 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
   json.update(
       {{"committed_cut", status.committed_cut},
        {"lag_seconds", or_null(status.lag)},
+       {"unconfirmed_lag_seconds", or_null(outlook.unconfirmed_lag)},
        {"newest_cut", status.newest ? status.newest->cut : status.committed_cut},
        {"newest_lag_seconds", or_null(outlook.newest_lag())},
        {"left_behind", outlook.left_behind()},

@@ -162,6 +162,8 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
   }
   sheet.add("site_lag_seconds", "Upper bound on what a failover would lose. Absent if unknown.",
             site.lag);
+  sheet.add("site_unconfirmed_lag_seconds",
+            "The lag if a standby that nobody hears still has its disks.", outlook.unconfirmed_lag);
   sheet.add("site_newest_lag_seconds", "The same for the newest image, which may lack databases.",
             outlook.newest_lag());
   sheet.add("site_left_behind_databases", "Databases that only the whole image has.",

@@ -18,8 +18,13 @@ View View::aged_to(Nanos time) const {
   if (!outlook) return aged;
   if (time - outlook->seen.here.answers->answered_at > kShelfLife) {
     aged.outlook.reset();
-  } else if (outlook->here.lag) {
-    *aged.outlook->here.lag += time - now;
+    return aged;
+  }
+  admin::SiteStatus& here = aged.outlook->here;
+  for (std::optional<Nanos>* lag :
+       {&here.lag, &here.second_copy_lag, &aged.outlook->unconfirmed_lag,
+        here.newest ? &here.newest->lag : nullptr}) {
+    if (lag != nullptr && *lag) **lag += time - now;
   }
   return aged;
 }

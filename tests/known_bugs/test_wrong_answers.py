@@ -23,18 +23,6 @@ def read(lab: Lab, site: str, volume: str, offset: int = 0, length: int = BLOCK)
         return None
 
 
-@shows("W31: a source that cannot hear its standby gives a lag for an image that is lost.")
-def test_the_lag_is_unknown_once_the_standby_has_lost_a_shard_unheard(lab: Lab) -> None:
-    lab.up(volume_size="32MiB")
-    write_and_replicate(lab, OLD)
-    written = time.monotonic()
-    time.sleep(5)
-    lab.link("down")
-    lab.wipe("west-0", "west-1")
-    age, lag = time.monotonic() - written, lab.status("east")["lag_seconds"]
-    assert lag is None or lag >= age
-
-
 @shows("W20: a proxy can deliver the write of a dead client after its successor has read.")
 def test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read(lab: Lab) -> None:
     lab.up(hosts=1, set="nodes.east-0.nbd_address=0.0.0.0:10809")

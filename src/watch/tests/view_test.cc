@@ -96,6 +96,13 @@ TEST_F(Watching, OldViewGivesAGreaterLagAndThenNone) {
   EXPECT_THAT(metrics(view.aged_to(61s)), Not(HasSubstr("tidemark_site_lag_seconds")));
 }
 
+TEST_F(Watching, TheNewestImageAgesToo) {
+  answer("a", 0, 1);
+  View view = view_at(50s);
+  view.outlook->here.newest = admin::NewestImage{.lag = 100ms};
+  EXPECT_EQ(view.aged_to(53s).outlook->newest_lag(), 3100ms);
+}
+
 TEST_F(Watching, UnknownLagIsNeitherZeroNorHealthy) {
   answer("a", 0, 1);
   const View view = view_at(0s);

@@ -119,6 +119,21 @@ TEST(SourceStatus, HasNoLagIfTheStandbyTellsOnlyTheCommandThatItHasNoImage) {
   EXPECT_FALSE(look_at_source(cluster).here.lag);
 }
 
+TEST(SourceStatus, HasNoLagWhileNobodyHearsTheStandby) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east-operator", "west");
+  EXPECT_TRUE(look_at_source(cluster).here.lag);
+  cluster.network().partition("east", "west");
+  cluster.hosts().wipe("west-0");
+  cluster.run_for(10s);
+  const admin::Outlook outlook = look_at_source(cluster);
+  EXPECT_FALSE(outlook.here.lag);
+  EXPECT_GT(outlook.unconfirmed_lag, 10s);
+  EXPECT_EQ(judge(outlook, 30s).health, admin::Health::kUnknown);
+  EXPECT_EQ(judge(outlook, 5s).health, admin::Health::kCritical);
+}
+
 TEST(SourceStatus, CallsANewShardUnprotectedThatHasNotReachedTheStandby) {
   Cluster cluster(1, {.east_nodes = 3, .shards = 2});
   ASSERT_OK(cluster.start(kLight));
