@@ -33,7 +33,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | R4l | During a rejoin, [a second copy that falls half a journal behind](r04l-second-copy-during-a-rejoin.md) stands still. Status says so. | `ASecondCopyThatFellBehindDuringARejoinCatchesUp` |
 | R4n | A journal with a bad sector in what a recovery copied stops its shard. A tail with a removed volume's writes needs that volume back for one start. | `ABadSectorInWhatARecoveryCopiedIsMended`, for the first; **none** for the other |
-| S8 | A `promote --without-etcd` that arrives [within one commit's spread](s08-late-order.md) may be taken by one node and refused by another, whose shards then need `restore`. | **None**: read, not run |
 
 ## Hangs and false status
 
@@ -63,6 +62,7 @@ These are narrower, and have no test.
 - [R4f](r04f-deleted-kept-file.md): damage inside a `kept` file is found only by a start or by its use.
 - [A first copy](t-first-copy-marks-the-only-copy.md) waits at a long run of unreadable blocks that have no checksum yet.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
+- [S8](s08-late-order.md): with `--without-etcd`, a node that is cut off from the others, and still has etcd, can commit past the promoted cut.
 - [H4](h04-stuck-clients-fill-the-budget.md): a large read waits behind slow readers of its own volume.
 
 ## Gaps in the tests

@@ -13,5 +13,8 @@ etcd, the other site is fenced only once a node has entered.
 
 **Cost.** Without etcd, a source that still runs is fenced later, by the time that the shards take to serve.
 
-**Left open.** An order that arrives within one commit's spread may be taken by one node and refused by another. The
-latter's shards then stop as lost, and need `restore`. That is from reading.
+**Within one commit's spread,** one node could still take the order while another had committed a later cut. That was from reading. A vote without etcd now
+renews the pause of 10 s, and a node takes the order only in its first 5 s. Voters freeze within 4 s of each other, so all still stand still when the
+epoch spreads. A node that lacks etcd takes it at any time, or a slow command could never end. `Owners.AnOrderWithoutEtcdIsRefused…` shows the refusal, not the harm.
+
+**Left.** A node that is cut off from the one that entered, or that gave no vote, can still commit past the cut if its etcd works.

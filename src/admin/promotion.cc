@@ -536,6 +536,8 @@ void Promotion::enter(const wire::Epoch& epoch) {
   if (!options_.without_etcd) fence(epoch);
   proto::Request order;
   *order.mutable_enter() = epoch;
+  order.set_is_without_etcd(options_.without_etcd &&
+                            survey_.highest().epoch().number() < epoch.number());
   collect_answers(survey_, order, [this, epoch](const Result<Answers>& answers) {
     if (survey_.highest().epoch().number() >= epoch.number()) fence(epoch);
     if (!answers) return finish(std::unexpected(answers.error()));

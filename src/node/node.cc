@@ -362,10 +362,14 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       refusal = "replication is off in its config";
     } else if (admin::is_late(request, record(), self_.site)) {
       refusal = "commits have passed the cut that was to be promoted: run this again";
+    } else if (request.is_without_etcd() && request.enter().number() > record().epoch().number() &&
+               membership_->may_commit_soon()) {
+      refusal = "the order came late, and commits may pass its cut: run this again";
     } else if (request.has_freeze()) {
       events_.make_room();
       membership_->freeze_commits();
     } else if (request.has_propose()) {
+      if (request.propose().is_without_etcd()) membership_->freeze_commits();
       return vote(caller, request);
     } else {
       obey(request, admin_.peer(caller).name);

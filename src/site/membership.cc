@@ -9,6 +9,8 @@ namespace {
 constexpr Nanos kSilencePerNode = 6ms;  // Bounds the keep-alives that the leader handles.
 // A promotion that was interrupted must not stop commits for long.
 constexpr Nanos kFreezeLength = 10s;
+// Nodes that vote in one round freeze within 4 s of each other, and an epoch spreads in under 1 s.
+constexpr Nanos kSureFreezeLength = 5s;
 constexpr Nanos kLongestReportDelay = 25ms;
 
 env::ChannelOptions channel_for(const Members& members) {
@@ -131,8 +133,14 @@ void Membership::keep_up_without_leader() {
 
 void Membership::freeze_commits() {
   is_frozen_ = true;
+  frozen_at_ = env_.clock.boot();
   thaw_timer_->set(kFreezeLength);
   offers_changed();
+}
+
+bool Membership::may_commit_soon() const {
+  return !election_.lacks_etcd() &&
+         (!is_frozen_ || env_.clock.boot() - frozen_at_ > kSureFreezeLength);
 }
 
 void Membership::offers_changed() {

@@ -52,6 +52,8 @@ class Membership {
   void dismiss(wire::ShardId shard);
   // For a few seconds, or until a new epoch, the node offers no cut and takes no commit.
   void freeze_commits();
+  // So little is left of that, that a node which froze with this one may be committing again.
+  bool may_commit_soon() const;
 
  private:
   void follow(const std::string& leader);
@@ -71,6 +73,7 @@ class Membership {
   bool is_informed_ = false;
   bool has_read_etcd_ = false;
   bool is_frozen_ = false;
+  Nanos frozen_at_{};
   bool is_report_posted_ = false;
   std::optional<std::uint64_t> reported_next_cut_;  // Of the slowest member here.
   std::unique_ptr<env::Timer> report_timer_;

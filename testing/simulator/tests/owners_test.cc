@@ -98,5 +98,27 @@ TEST_F(Owners, AnOrderToEnterIsRefusedOnceCommitsHavePassedIt) {
   EXPECT_OK(cluster.promote("west"));
 }
 
+// One node could take it, while another that has just thawed commits a later cut.
+TEST_F(Owners, AnOrderWithoutEtcdIsRefusedWhenCommitsAreAboutToGoOn) {
+  admin::Survey late(cluster.console("west").env(), cluster.config(), "west");
+  auto give = [&](const admin::proto::Request& order) {
+    return cluster.desk().await<Result<admin::Answers>>(
+        [&](const auto& done) { admin::collect_answers(late, order, done); });
+  };
+  admin::proto::Request order;
+  order.set_freeze(true);
+  ASSERT_OK(give(order));
+  cluster.run_for(9900ms);
+  order.set_is_without_etcd(true);
+  order.mutable_enter()->set_number(2);
+  order.mutable_enter()->set_source_site("west");
+  *order.mutable_enter()->mutable_parent_cut() = late.highest().committed();
+
+  const auto answers = give(order);
+  ASSERT_THAT(answers ? "" : answers.error().message, HasSubstr("came late"));
+  ASSERT_OK(cluster.catch_up());
+  EXPECT_OK(cluster.promote("west", true));
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
