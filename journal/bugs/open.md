@@ -59,7 +59,6 @@ These are narrower, and have no test.
 - [W19](w19-uncopied-volume.md): a volume whose reload never reached the standby is unknown to the promoted site.
 - [W25](w25-drill-time.md): two copies' dates of a point can differ by 1 s.
 - [R4k](r04k-whole-image-on-a-full-disk.md): a trim larger than the free space leaves the whole image unpromotable until space is freed. Status says so.
-- [R4f](r04f-deleted-kept-file.md): damage inside a `kept` file is found only by a start or by its use.
 - [A first copy](t-first-copy-marks-the-only-copy.md) waits at a long run of unreadable blocks that have no checksum yet.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 - [S8](s08-late-order.md): with `--without-etcd`, a node that is cut off from the others, and still has etcd, can commit past the promoted cut.

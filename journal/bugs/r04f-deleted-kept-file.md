@@ -9,6 +9,7 @@ differ it copies the open one back. While it cannot, the copy offers no kept cut
 
 **Test.** `TwoImages.FilesThatAreDeletedWhileOpenArePutBackOrNotOffered`.
 
-**Left.** Damage inside the file is still found only by a start or by its use.
+**Damage inside the file** showed only once a promotion had begun its epoch. The same watch now checks 2 MiB of each layer a second, and a copy
+whose layer fails offers no kept cut. `TwoImages.ACopyWhoseFileIsDamaged…` has an unreadable sector. Damage since the last pass, or under the page cache, still shows late.
 
-**Cost.** The applier waits while the file is copied.
+**Cost.** The applier waits while the file is copied. The scrub reads 2 MiB a second for each kept cut, on the applier's worker.

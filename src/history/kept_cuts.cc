@@ -16,6 +16,8 @@ constexpr std::uint64_t kStepsInFreeSpace = 16;    // A node's shards go back to
 constexpr std::uint64_t kBytesForAListedOne = 64;  // What is set aside is also listed.
 constexpr const char* kMarkedSuffix = ".marked";
 constexpr Nanos kWatchInterval = 1s;
+constexpr std::uint64_t kScrubbedInAWatch = 2 * kMiB;
+constexpr int kMostFailedScrubs = 3;  // A read may fail only for a moment.
 
 using VolumeIds = google::protobuf::RepeatedField<std::uint32_t>;
 
@@ -124,13 +126,26 @@ class KeptCuts::Saver final : public store::ApplyObserver {
     return {};
   }
 
+  // Gives the failure once, when the layer begins to count as damaged.
+  Status scrub() {
+    if (!layer_) return {};
+    if (scrubbed_until_ >= std::min(pass_end_, layer_->length())) {
+      scrubbed_until_ = 0;
+      pass_end_ = layer_->length();
+    }
+    const auto next = layer_->check_some(scrubbed_until_, kScrubbedInAWatch);
+    if (next) scrubbed_until_ = *next;
+    failed_scrubs_ = next ? 0 : failed_scrubs_ + 1;
+    return failed_scrubs_ == kMostFailedScrubs ? std::unexpected(next.error()) : Status{};
+  }
+
   void look_for_marks() {
     has_marks_ = disk_.open(path() + kMarkedSuffix, env::OpenMode::kExisting).has_value();
   }
 
   // Any thread.
   const wire::CutName& cut() const { return header_.point().cut(); }
-  bool is_gone() const { return is_gone_; }
+  bool is_gone() const { return is_gone_ || failed_scrubs_ >= kMostFailedScrubs; }
   void set_volumes(const VolumeIds& volumes) { volumes_ = std::make_shared<VolumeIds>(volumes); }
   std::uint64_t trimmed_bytes() const { return trimmed_bytes_; }
   void describe(Nanos now, bool is_elsewhere, admin::proto::Keeping& keeping) const {
@@ -181,6 +196,9 @@ class KeptCuts::Saver final : public store::ApplyObserver {
   bool is_torn_ = false;  // The layer may end in what a failed write left.
   std::atomic<bool> has_marks_ = false;
   std::atomic<bool> is_gone_ = false;
+  std::uint64_t scrubbed_until_ = 0;
+  std::uint64_t pass_end_ = 0;          // A file that keeps growing must still be read again.
+  std::atomic<int> failed_scrubs_ = 0;  // In a row, at that place.
   std::atomic<std::uint64_t> bytes_;
   std::atomic<std::uint64_t> changed_bytes_ = 0;
   std::atomic<std::uint64_t> trimmed_bytes_ = 0;  // Of the applier's step, and not yet saved.
@@ -264,10 +282,20 @@ void KeptCuts::add(const ship::proto::KeptCut& kept, std::optional<Layer> layer)
 void KeptCuts::watch() {
   is_watching_ = !savers_.empty();
   if (!is_watching_) return;
-  auto look = [savers = savers_](store::Image&) {
-    for (const auto& [number, saver] : savers) std::ignore = saver->put_back_if_gone();
+  const auto damage = std::make_shared<Status>();
+  auto look = [savers = savers_, damage](store::Image&) {
+    for (const auto& [number, saver] : savers) {
+      std::ignore = saver->put_back_if_gone();
+      if (Status sound = saver->scrub(); !sound) *damage = std::move(sound);
+    }
   };
-  store_.run_between_steps(look, lifetime_.guard([this] { watch_timer_->set(kWatchInterval); }));
+  auto done = [this, damage] {
+    if (!*damage) {
+      env_.log.error("{}: this copy can no longer go back: {}", folder_, damage->error().message);
+    }
+    watch_timer_->set(kWatchInterval);
+  };
+  store_.run_between_steps(look, lifetime_.guard(done));
 }
 
 bool KeptCuts::lacks_a_file() const {

@@ -25,7 +25,7 @@ class KeptCuts {
   Status open(ship::KeptCuts& stored);
   // Keeps just these from now on. Call it once they are stored, before the apply limit passes them.
   void follow(const ship::KeptCuts& stored);
-  // A layer's file was deleted or replaced, and could not be put back yet.
+  // A layer's file is damaged; or was deleted or replaced, and could not be put back yet.
   bool lacks_a_file() const;
   // The room that it takes to save the old content of all records up to `lsn`. A trim counts only
   // once the applier has come to it.

@@ -437,6 +437,20 @@ TEST_F(TwoImages, ACopyThatHasLostItsFileDoesNotOfferTheWholeImage) {
   EXPECT_OK(fail_back());
 }
 
+TEST_F(TwoImages, ACopyWhoseFileIsDamagedLeavesTheWholeImageToTheOther) {
+  const Images whole = lose("east-1");
+  cluster.run_for(2s);
+  const std::string home = cluster.config().shards.at("s0").home.at("west");
+  cluster.machine(home).disk().faults().read_errors_in = folder_of("s0") + "/kept/";
+  cluster.machine(home).disk().faults().unreadable_offset = 12 * kKiB;  // The first entry.
+  cluster.run_for(6s);
+  EXPECT_NE(west().node_of_shard.at("s0"), home);
+  lose_the_source();
+  cluster.traffic().stop();
+  ASSERT_OK(promote(admin::Image::kWhole));
+  EXPECT_TRUE(exported("s0") == whole.at("s0"));
+}
+
 TEST_F(TwoImages, FilesThatAreDeletedWhileOpenArePutBackOrNotOffered) {
   const Images whole = lose("east-1");
   cluster.run_for(10s);
