@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admin/best_copies.h"
 #include "admin/orders.h"
 #include "group/lines.h"
 #include "wire/members.h"
@@ -156,10 +157,10 @@ class Reload {
   Status check_copies() {
     std::map<std::string, bool> keeps_good_copy;
     const Answers answers = desk_.ask(standby_);
-    for (const auto& [node, answer] : answers.nodes) {
-      for (const proto::ShardStatus& shard : answer.shards()) {
-        if (!shard.is_in_step() || !config_.shards.contains(shard.name())) continue;
-        keeps_good_copy[shard.name()] |= config_.has_copy_on(shard.name(), config_.nodes.at(node));
+    for (const auto& [shard, nodes] : best_copies(answers)) {
+      if (!config_.shards.contains(shard)) continue;
+      for (const std::string& node : nodes) {
+        keeps_good_copy[shard] |= config_.has_copy_on(shard, config_.nodes.at(node));
       }
     }
     for (const auto& [node, reply] : rehearsed_) {

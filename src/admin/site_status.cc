@@ -9,6 +9,7 @@
 #include <set>
 
 #include "admin/added_since.h"
+#include "admin/best_copies.h"
 #include "admin/block_health.h"
 #include "admin/lag.h"
 #include "admin/older_image.h"
@@ -23,6 +24,7 @@ using Shard = proto::ShardStatus;
 using Shards = std::map<std::string, const Shard*>;
 
 constexpr Nanos kStreamingLag = 1s;
+constexpr const char* kOnlyGoodCopy = "holds the only good copy of a shard";
 
 // Many shards or nodes usually share one cause, and are then listed on one line.
 class Problems {
@@ -141,7 +143,8 @@ Shard merge(const std::vector<Copy>& copies) {
   return merged;
 }
 
-void locate_shards(const config::Config& config, const Copies& copies, SiteStatus& status) {
+void locate_shards(const config::Config& config, const Copies& copies, const Answers& answers,
+                   SiteStatus& status) {
   Problems exposures;
   for (const auto& [name, all] : copies) {
     std::vector<std::string> nodes;
@@ -157,7 +160,13 @@ void locate_shards(const config::Config& config, const Copies& copies, SiteStatu
     const std::string& home = config.shards.at(name).home.at(status.site);
     status.node_of_shard[name] = std::ranges::count(nodes, home) > 0 ? home : nodes.front();
     if (status.role == wire::Role::kStandby && nodes.size() == 1) {
-      exposures.add(nodes.front(), "holds the only good copy of a shard");
+      exposures.add(nodes.front(), kOnlyGoodCopy);
+    }
+  }
+  // Also of a detached shard, and of the cuts that are kept.
+  for (const auto& [name, nodes] : best_copies(answers)) {
+    if (status.role == wire::Role::kStandby && config.shards.contains(name) && nodes.size() == 1) {
+      exposures.add(*nodes.begin(), kOnlyGoodCopy);
     }
   }
   status.exposures = exposures.lines();
@@ -258,8 +267,9 @@ void set_outsiders_aside(const config::Config& config, const wire::SiteRecord& r
     const auto outsider = copies.extract(name);
     if (!outsider || status.role != wire::Role::kStandby) continue;
     auto rank = [&](const Copy& copy) {
-      return std::pair(copy.shard->image_cut(),
-                       copy.node == config.shards.at(name).home.at(status.site));
+      const std::uint64_t image = copy.shard->image_cut();
+      return std::tuple(image, image == 0 ? copy.shard->journaled_bytes() : 0,
+                        copy.node == config.shards.at(name).home.at(status.site));
     };
     status.node_of_shard[name] = std::ranges::max(outsider.mapped(), {}, rank).node;
   }
@@ -390,7 +400,7 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
   Shards shards;
   std::deque<Shard> merged;
   for (const auto& [name, all] : copies) shards[name] = &merged.emplace_back(merge(all));
-  locate_shards(config, copies, status);
+  locate_shards(config, copies, answers, status);
   note_returns(copies, shards, status);
   note_quiescence(members, shards, status);
   status.complete_cut = newest_complete_cut(members, copies, answers.highest);

@@ -93,6 +93,7 @@ void Inbox::append(const Pieces& pieces, ByteView data, const proto::Progress& a
   unsynced_.push_back({store_.append_note(after.SerializeAsString()), after, env_.clock.steady()});
   newest_ = after;
   newest_.clear_cut();
+  newest_.clear_is_committed();
 }
 
 std::optional<Nanos> Inbox::unsynced_since() const {
@@ -115,6 +116,7 @@ void Inbox::on_store_progress() {
 void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
   durable_ = progress;
   durable_.clear_cut();
+  durable_.clear_is_committed();
   durable_end_ = end;
   const bool is_of_backlog = progress.has_newest() || progress.round() != 0;
   if (is_of_backlog && work_noted_at_ < env_.clock.steady() - kWorkInterval) {
@@ -133,7 +135,9 @@ void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
   *held.mutable_source_position() = progress.exact();
   held.set_lsn(std::to_underlying(end));
   // What the applier has passed, before a restart, can no longer be told from what followed it.
-  if (is_cut(held, known_.record.committed()) && lacks_committed() && end > store_.scheduled()) {
+  const bool is_committed =
+      is_cut(held, known_.record.committed()) || (progress.is_committed() && number > image_cut());
+  if (is_committed && lacks_committed() && end > store_.scheduled()) {
     known_.image = std::move(held);
   } else if (number >= wire::lowest_live_number(stored_.record) &&
              (cuts_.empty() || number > number_of(cuts_.back()))) {
@@ -213,6 +217,8 @@ KeptCuts Inbox::find_all(const std::vector<wire::Parting>& wanted) const {
 bool Inbox::is_in_step() const {
   return known_.image && is_cut(*known_.image, known_.record.committed());
 }
+
+std::uint64_t Inbox::image_cut() const { return known_.image ? number_of(*known_.image) : 0; }
 
 bool Inbox::lacks_committed() const {
   const std::uint64_t committed = known_.record.committed().number();

@@ -62,6 +62,7 @@ class Inbox {
   // Those of `wanted` that concern this shard, and that this copy has kept or still can.
   KeptCuts find_all(const std::vector<wire::Parting>& wanted) const;
   bool is_in_step() const;
+  std::uint64_t image_cut() const;  // Zero if it has none.
   // It holds no later cut either, so it would take that one though it comes after its commit.
   bool lacks_committed() const;
   // Rises now and then while batches come that can end in no cut, as those of a backlog.

@@ -244,6 +244,7 @@ void Receiver::acknowledge() {
   ack.set_is_sick(events_.is_sick());
   ack.set_is_slow_to_read(resolver_.is_slow());
   if (inbox_.lacks_committed()) *ack.mutable_lacks() = commitment.record.committed();
+  if (ack.has_lacks() && ack.is_outsider()) ack.set_outsiders_image(inbox_.image_cut());
   *ack.mutable_sent_at() = moment_of(env_.clock, env_.clock.boot());
   ack.set_store_id(inbox_.store().id());
   events_.send(wire::pack(message));

@@ -133,10 +133,15 @@ void Relay::begin_if_ahead() {
 
 void Relay::lend_if_wanted() {
   const auto& image = inbox_.commitment().image;
-  if (stage_ != Stage::kAttached || !partner_.has_lacks() || !inbox_.is_in_step()) return;
-  const bool stands_still = wire::cut_of(partner_.lacks()) == wire::cut_of(image->cut().name()) &&
-                            inbox_.store().imaged() == Lsn{image->lsn()} &&
-                            is_exact(inbox_.newest());
+  const bool has_later_image = partner_.has_outsiders_image() && !inbox_.is_in_step() &&
+                               partner_.outsiders_image() < inbox_.image_cut() &&
+                               rule_holds("lend-an-outsiders-image");
+  if (stage_ != Stage::kAttached || !partner_.has_lacks() ||
+      !(inbox_.is_in_step() || has_later_image))
+    return;
+  const bool stands_still =
+      (has_later_image || wire::cut_of(partner_.lacks()) == wire::cut_of(image->cut().name())) &&
+      inbox_.store().imaged() == Lsn{image->lsn()} && is_exact(inbox_.newest());
   if (!stands_still) return lend_timer_->set(kLendAfter);
   if (!rule_holds("lend-the-committed-cut")) return;
   stage_ = Stage::kLending;
@@ -155,6 +160,7 @@ void Relay::end_lending() {
   behind_.clear_newest();
   proto::Progress at_cut = behind_;
   *at_cut.mutable_cut() = lent_->cut();
+  at_cut.set_is_committed(partner_.has_outsiders_image());
   send({.after = at_cut, .attaches = true});
   stage_ = Stage::kCatchingUp;
   begin_catch_up(Original(inbox_.store()), changes_.since(Lsn{behind_.exact().lsn()}));

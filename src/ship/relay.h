@@ -8,6 +8,7 @@
 //
 // A partner that has caught up holds the next cut. If none comes, as while the link is down, it is
 // lent the committed one: its content is taken back to that cut, and it then catches up again.
+// Of a shard that commits leave out, it is lent this copy's image if its own is older.
 #pragma once
 
 #include <deque>

@@ -3,6 +3,7 @@
 #include "base/birth.h"
 #include "base/rules.h"
 #include "ship/layout.h"
+#include "wire/members.h"
 #include "wire/record.h"
 
 namespace tidemark::standby {
@@ -90,7 +91,9 @@ void Replica::disconnect() {
 // Copies bring each other in step without the source.
 void Replica::lead_if_uncalled() {
   if (receiver_ || leads_) return;
-  inbox_->is_in_step() && !vitals_->is_sick() ? lead(true) : disconnect();
+  const bool is_outsider = !wire::is_member(inbox_->commitment().record, terms_.shard);
+  const bool has_image = inbox_->is_in_step() || (is_outsider && inbox_->image_cut() != 0);
+  has_image && !vitals_->is_sick() ? lead(true) : disconnect();
 }
 
 void Replica::on_sick() {

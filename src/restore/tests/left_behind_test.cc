@@ -2,6 +2,7 @@
 // cuts.
 #include <gmock/gmock.h>
 
+#include "admin/detachment.h"
 #include "restore/tests/rig.h"
 
 namespace tidemark::restore {
@@ -86,6 +87,42 @@ TEST_F(LeftBehind, OneCopyWithTheShardsLastCutWillDo) {
   rig.lose_disk("east-3");
   await_left_behind(2);
   kill("west-0");
+  ASSERT_OK(rig.restore(true));
+  EXPECT_TRUE(read("s3.data") == last);
+}
+
+// The standby then has the only image of s3.
+class Outsider : public LeftBehind, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(LeftBehind::SetUp());
+    rig.stop_clients();
+    rig.run_for(1s);
+    last = read("s3.data").value();
+    rig.hosts().wipe("east-3");
+    await_left_behind(1);
+    admin::Desk desk = rig.cluster().desk();
+    ASSERT_OK(GetParam() ? admin::detach(desk, {"s3"}, true) : Status{});
+    rig.run_for(1s);
+  }
+  void replace_disk(const std::string& node) {
+    rig.hosts().wipe(node);
+    rig.hosts().start(node);
+    rig.run_for(10s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(IsDetached, Outsider, testing::Bool());
+
+// lend-an-outsiders-image
+TEST_P(Outsider, ItsImageOutlastsEachOfTheStandbysDisks) {
+  replace_disk("west-0");
+  kill("west-0");
+  rig.hosts().start("west-0");
+  rig.run_for(1s);
+  replace_disk("west-1");
+  replace_disk("west-0");
+  rig.hosts().start("east-3");
+  rig.run_for(6s);
   ASSERT_OK(rig.restore(true));
   EXPECT_TRUE(read("s3.data") == last);
 }

@@ -1,0 +1,44 @@
+#include "admin/best_copies.h"
+
+#include <gmock/gmock.h>
+
+#include "wire/members.h"
+
+namespace tidemark::admin {
+namespace {
+
+using testing::ElementsAre;
+
+class BestCopies : public testing::Test {
+ protected:
+  void SetUp() override { wire::add_member(answers.highest, wire::shard_id("member")); }
+  proto::ShardStatus& add(const std::string& node, const std::string& shard, std::uint64_t cut) {
+    proto::ShardStatus& copy = *answers.nodes[node].add_shards();
+    copy.set_name(shard);
+    copy.set_image_cut(cut);
+    if (cut != 0) copy.mutable_image()->set_number(cut);
+    return copy;
+  }
+
+  Answers answers;
+};
+
+TEST_F(BestCopies, OfADetachedShardHaveItsLatestImage) {
+  add("west-0", "detached", 0);
+  EXPECT_THAT(best_copies(answers), testing::IsEmpty());
+  add("west-1", "detached", 5);
+  add("west-2", "detached", 4);
+  EXPECT_THAT(best_copies(answers).at("detached"), ElementsAre("west-1"));
+}
+
+TEST_F(BestCopies, OfAMemberAreInStepAndKeepTheMostCuts) {
+  add("west-0", "member", 8).set_is_in_step(true);
+  proto::ShardStatus& other = add("west-1", "member", 9);
+  other.set_is_in_step(true);
+  EXPECT_THAT(best_copies(answers).at("member"), ElementsAre("west-0", "west-1"));
+  other.mutable_keeping()->add_cuts();
+  EXPECT_THAT(best_copies(answers).at("member"), ElementsAre("west-1"));
+}
+
+}  // namespace
+}  // namespace tidemark::admin
