@@ -29,7 +29,11 @@ Result<bool> takes_second_copy(const std::string& shard, const ShardFacts& facts
     return false;
   }
   if (facts.standing.feeds_second_copies() && !facts.second_copies.empty()) return true;
-  if (std::ranges::none_of(facts.second_copies, has_image)) return false;
+  if (std::ranges::none_of(facts.second_copies, has_image)) {
+    // A shard that serves then has no image, and its databases cannot go back.
+    return without_standby && facts.standing.phase() == Standing::SERVING &&
+           std::ranges::any_of(facts.copies, is_silent);
+  }
   if (without_standby || std::ranges::none_of(facts.copies, is_silent) ||
       !rule_holds("a-silent-standby-may-hold-a-later-image")) {
     return true;
@@ -80,6 +84,11 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     have_all_answered = fail(
         "the copy of {} on {} is stopped or starting, and may have a later image: see to it first",
         shard, silent->first);
+  }
+  // A second copy that is not fed may have no part in the epoch, and then never answers.
+  if (best == nullptr && plan.is_second_copy && facts.standing.phase() == Standing::SERVING &&
+      !facts.standing.feeds_second_copies()) {
+    have_all_answered = {};
   }
   if (best == nullptr || !(best->is_in_step() || best->has_whole())) TRY(have_all_answered);
   if (!have_all_answered) {
