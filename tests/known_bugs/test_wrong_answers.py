@@ -5,7 +5,6 @@ import time
 
 import nbd
 
-from drills import write_and_replicate
 from expected import shows
 from harness import Lab
 from test_disks import wait_for_problem
