@@ -7,7 +7,7 @@ import time
 
 from drills import write_and_replicate
 from expected import shows
-from harness import BIN, Lab, run, wait_until
+from harness import Lab
 from test_two_images import await_newest_image
 
 MIB = 1 << 20
