@@ -129,3 +129,22 @@ def test_a_volume_that_a_promotion_lost_does_not_come_back_under_its_name(lab):
     lab.promote()
     lab.tidemark("reload", site="west")
     assert urlsplit(lab.exports("west")["new.data"]).path != lost
+
+
+def test_a_shard_that_is_added_after_a_failback_does_not_use_plain_names(lab):
+    lab.up(hosts=1, volume_size="16MiB")
+    lab.wait_until_replicated()
+    lab.promote()
+    lab.wait_for_status("east", state="fenced", problems=[])
+    lab.tidemark("rejoin", site="east", yes=True)
+    lab.wait_until_replicated("east")
+    lab.tidemark("switchover", site="east", yes=True)
+    lab.wait_until_replicated()
+    lab.config.write_text(lab.config.read_text() + """
+[shards.later]
+home = { east = "east-0", west = "west-0" }
+volumes = [{ name = "new.data", size = "2MiB" }]
+""")
+    lab.tidemark("reload", site="east")
+    lab.wait_for_status("east", serving=True)
+    assert urlsplit(lab.exports("east")["new.data"]).path == "/new.data@3"

@@ -9,3 +9,6 @@
 **Test.** `test_a_volume_that_a_promotion_lost_does_not_come_back_under_its_name`, which failed without it.
 
 **Cost.** Such a volume's export is `NAME@EPOCH`, like those beside it.
+
+**What it missed at first.** After a failback it looked for a life among the shard's other volumes, and a new shard has none; the tester `break2` showed that, 2 runs of 2.
+The epoch now records that an earlier one was a failover. `test_a_shard_that_is_added_after_a_failback_does_not_use_plain_names` shows it.

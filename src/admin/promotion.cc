@@ -494,6 +494,7 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
   wire::Epoch epoch;
   epoch.set_number(record.epoch().number() + 1);
   epoch.set_source_site(options_.site);
+  epoch.set_follows_a_failover(wire::has_failed_over(record.epoch()));
   epoch.set_ballot(ballot_);
   *epoch.mutable_parent_cut() = record.committed();
   if (options_.back_to.number() != 0) *epoch.mutable_back_to() = options_.back_to;

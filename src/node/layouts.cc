@@ -190,13 +190,10 @@ bool follow_configured_volumes(Copy& copy) {
   Layout next = without_removed(copy.layout(), copy);
   // A promotion may have lost a volume that never crossed, whose clients still ask for that name.
   const wire::Epoch& epoch = state.record().epoch();
-  auto has_life = [](const Volume& volume) { return !volume.life().empty(); };
-  const bool follows_a_loss =
-      epoch.number() > 1 && (!epoch.is_planned() || std::ranges::any_of(next.volumes(), has_life));
   for (const config::Volume& configured : copy.shard.volumes) {
     Volume& volume = entry_of(next, configured.name);
     const std::uint64_t size = ship::size_of(volume);
-    if (follows_a_loss && (size == 0 || !state.has_layout())) {
+    if (wire::has_failed_over(epoch) && (size == 0 || !state.has_layout())) {
       volume.set_life(std::to_string(epoch.number()));
     }
     if (size >= configured.size) continue;

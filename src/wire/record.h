@@ -12,6 +12,10 @@ namespace tidemark::wire {
 inline constexpr std::uint32_t kRecordFormat = 1;
 
 enum class Role { kSource, kStandby, kDeposed };
+// This epoch or an earlier one may have begun without some answered writes.
+inline bool has_failed_over(const Epoch& epoch) {
+  return epoch.follows_a_failover() || (epoch.number() > 1 && !epoch.is_planned());
+}
 Role role_of(const SiteRecord& record, const std::string& site);
 std::string_view to_string(Role role);
 
