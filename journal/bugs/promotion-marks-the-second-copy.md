@@ -13,3 +13,7 @@ copy with no bad block.
 **Test.** `test_a_damaged_owner_does_not_mark_the_sound_copy_of_a_parted_shard`, for both.
 
 **Cost.** One more round trip for each shard at the start of such a rejoin.
+
+**What it broke.** The comparison had also mended a mark that the second copy's own history left, and
+`test_a_promotion_into_the_past_gets_the_block_that_one_history_lacks` began to fail. The copy had listed that block as bad, but its change of role opened the store
+again before a checkpoint had noted it, so nothing looked for it until the next scrub. Storing a role's state now notes it too.

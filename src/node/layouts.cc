@@ -193,9 +193,7 @@ bool follow_configured_volumes(Copy& copy) {
   for (const config::Volume& configured : copy.shard.volumes) {
     Volume& volume = entry_of(next, configured.name);
     const std::uint64_t size = ship::size_of(volume);
-    if (wire::has_failed_over(epoch) && (size == 0 || !state.has_layout())) {
-      volume.set_life(std::to_string(epoch.number()));
-    }
+    if (wire::has_failed_over(epoch) && size == 0) volume.set_life(std::to_string(epoch.number()));
     if (size >= configured.size) continue;
     if (size == 0) {
       state.mutable_copied()->erase(configured.name);
@@ -232,7 +230,7 @@ void take_volumes_at(Copy& copy, Lsn source_lsn) {
   state.clear_unattached();
   state.clear_promoted_lsn();
   for (Volume& volume : *next.mutable_volumes()) {
-    if (epoch.number() > 1 && !epoch.is_planned()) {
+    if (wire::has_failed_over(epoch) && (!epoch.is_planned() || !state.has_layout())) {
       volume.set_life(epoch.has_back_to() ? new_life(copy) : std::to_string(epoch.number()));
     }
     const bool is_named = std::ranges::binary_search(named, volume.name());

@@ -67,6 +67,13 @@ class JournaledStore final : public Store, private Host {
 
   void save_state(Bytes state, Callback<> done) override {
     superblock_.contents().set_state(std::move(state));
+    // A change of role opens the store again, before a checkpoint would say where to look.
+    const Volumes::Table open = volumes_->table();
+    for (pb::Volume& listed : *superblock_.contents().mutable_volumes()) {
+      const auto volume = open.find(volume_id(listed.name()));
+      if (volume == open.end() || volume->second->bad_blocks() == 0) continue;
+      if (listed.has_checksums()) listed.mutable_checksums()->set_had_bad_blocks(true);
+    }
     superblock_.contents().set_durable(std::to_underlying(journal_.lasting()));
     superblock_.save(deferred(std::move(done)));
   }
