@@ -9,6 +9,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves, until a node or an operator's `status` reaches both sites. `status` calls it unconfirmed, and its writes can be salvaged. No more can be done under P4. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
 | W29 | An unmirrored source disk [from the last moment](w29-disk-from-the-last-moment.md) passes as current if no peer heard of its last writes, or all lost power with it. | `ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt` |
+| R4p | If a standby copy of a detached or left-behind shard [is still being refilled](t-detached-image-is-not-copied.md), and the other is away at a promotion, the blank one later overwrites the only image. | **None**: seen before copies were refilled, and not tried within a refill |
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |

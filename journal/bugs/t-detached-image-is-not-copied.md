@@ -12,5 +12,7 @@ shard never has. The same held for a shard that is left behind.
 **Tests.** `Outsider.ItsImageOutlastsEachOfTheStandbysDisks`, and `BestCopies.*`.
 
 **Left.** Kept cuts are not copied (R4j). A copy with the older image that happens to lead is not brought forward. Both now show as an exposure.
+A tester also promoted while the blank copy alone answered, and it overwrote the other on its return. That script now passes, as the copy is refilled first.
+By reading, the same can still happen during the refill (R4p): a promotion asks no image of a shard that its cut lacks.
 
 **Cost.** One field each in an ack and in a journal's note. An older node sends none, and is lent nothing.
