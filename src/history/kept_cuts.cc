@@ -252,8 +252,10 @@ Status KeptCuts::open(ship::KeptCuts& stored) {
 
 Result<std::optional<Layer>> KeptCuts::load(const ship::proto::HeldCut& held) const {
   auto layer = Layer::open(env_.disk, folder_ + "/" + Layer::name_of(held.cut().name().number()));
+  // The journal's tail also passes what has only gone to staging.
+  const Lsn in_volumes = std::min(store_.tail(), store_.imaged());
   if (!layer && layer.error().code == ENOENT) {
-    if (store_.tail() <= Lsn{held.lsn()}) return std::nullopt;
+    if (in_volumes <= Lsn{held.lsn()}) return std::nullopt;
     return fail("its file is gone");
   }
   TRY(layer);
@@ -261,7 +263,7 @@ Result<std::optional<Layer>> KeptCuts::load(const ship::proto::HeldCut& held) co
   if (header.store_id() != store_.id() || header.lsn() != held.lsn()) {
     return fail("its file is of another disk");
   }
-  if (layer->covered() < store_.tail()) return fail("the volumes have changed without its file");
+  if (layer->covered() < in_volumes) return fail("the volumes have changed without its file");
   TRY(layer->recover_tail());
   return std::move(*layer);
 }

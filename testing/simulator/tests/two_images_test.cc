@@ -293,6 +293,28 @@ TEST_F(TwoImages, TheWholeImageOutlastsPowerCutsAndAFullDisk) {
   for (const auto& [name, image] : whole) EXPECT_TRUE(exported(name) == image) << name;
 }
 
+TEST_F(TwoImages, TheWholeImageOutlastsAKillJustAfterItWasFirstKeptBesideStaging) {
+  cluster.machine("east-1").power_cut();
+  cluster.run_for(2s);
+  const Images whole = committed();
+  for (int burst = 0; burst < 4; ++burst) {
+    cluster.traffic().burst(cluster.traffic().client("east", "s0"), 1200 * kKiB);
+  }
+  ASSERT_TRUE(cluster.world().run_until([this] { return wire::has_two_images(record()); }, 10s));
+  for (int round = 0; round < 40; ++round) {
+    cluster.run_for(round * 1ms);
+    for (const std::string& node : cluster.config().nodes_of("west")) {
+      cluster.machine(node).kill();
+      cluster.hosts().start(node);
+    }
+  }
+  cluster.run_for(3s);
+  lose_the_source();
+  cluster.traffic().stop();
+  ASSERT_OK(promote(admin::Image::kWhole));
+  EXPECT_TRUE(exported("s0") == whole.at("s0"));
+}
+
 class TwoImagesAtAnyStep : public TwoImages, public testing::WithParamInterface<int> {};
 
 TEST_P(TwoImagesAtAnyStep, APromotionThatLosesPowerGoesBackAllTheSame) {
