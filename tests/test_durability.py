@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 import subprocess
 
 import pytest
@@ -26,12 +27,19 @@ def test_plain_writes_survive_a_power_cut(lab, file_system):
     assert read_back(lab, "db000.log", len(written)) == written
 
 
+def write_and_lose_power(lab, data):
+    """Before a checkpoint can make the journal's record needless."""
+    pid = lab.members()["east-0"]["pid"]
+    lab.connect("east", "db000.log").pwrite(data, 0)
+    os.kill(pid, signal.SIGSTOP)
+    lab.power_cut("east-0")
+
+
 @pytest.mark.parametrize("length", [2700, 1 << 19])
 def test_bad_sector_in_the_last_sync_is_mended(lab, length):
     lab.up(hosts=1, no_replication=True, disks="ext4", disk_size="512MiB")
     written = os.urandom(length)
-    lab.connect("east", "db000.log").pwrite(written, 0)
-    lab.power_cut("east-0")
+    write_and_lose_power(lab, written)
     with open(lab.dir / "data" / "east-0" / "shards" / "mbx000" / "journal", "r+b") as journal:
         sector = journal.read().index(written[:16]) // 4096
         os.pwrite(journal.fileno(), os.urandom(4096), sector * 4096)
@@ -44,8 +52,7 @@ def test_bad_sector_in_the_last_sync_is_mended(lab, length):
 def test_wide_damage_in_the_last_sync_stops_the_shard(lab, length):
     lab.up(hosts=1, no_replication=True, disks="ext4", disk_size="512MiB")
     written = os.urandom(length)
-    lab.connect("east", "db000.log").pwrite(written, 0)
-    lab.power_cut("east-0")
+    write_and_lose_power(lab, written)
     with open(lab.dir / "data" / "east-0" / "shards" / "mbx000" / "journal", "r+b") as journal:
         sector = journal.read().index(written[:16]) // 4096
         os.pwrite(journal.fileno(), os.urandom(8192), sector * 4096)

@@ -10,7 +10,7 @@ import pytest
 
 from drills import write_and_replicate
 from engines import Machine
-from harness import Lab, wait_until
+from harness import BIN, Lab, run, wait_until
 from test_postgresql import IMBALANCE, TRANSACTIONS, await_transactions, postgresql_on
 from test_return_trip import wire_bytes
 from test_takeover import end_load, start_under_load
@@ -274,6 +274,7 @@ def test_a_copy_with_no_room_to_go_back_offers_only_the_newest_image(lab: Lab) -
     for offset in range(0, 128 * MIB, len(old)):
         volume.pwrite(old, offset)
     lab.wait_until_replicated()
+    lab.wait_until_on_every_copy()
     lab.kill("east-1")
     await_newest_image(lab)
     wait_until(lambda: not list(lab.dir.glob("data/west-*/shards/*/staging/*")), "staging to drain")
@@ -312,4 +313,24 @@ def test_a_returned_host_catches_up_on_a_nearly_full_standby(lab: Lab) -> None:
     lab.wait_for_status("east", serving=True)
     lab.connect("east", "db001.data").pwrite(os.urandom(32 * MIB), 0)
     lab.link("up")
+    lab.wait_until_replicated(timeout=35)
+
+
+def test_the_whole_image_is_promoted_on_a_disk_that_it_filled(lab: Lab) -> None:
+    def overwrite() -> None:
+        volume = lab.connect("east", "db000.data")
+        for offset in range(0, 128 * MIB, 16 * MIB):
+            volume.pwrite(os.urandom(16 * MIB), offset)
+    lab.up(databases=2, volume_size="128MiB", journal_size="8MiB", disk_size="330MiB", rtt="2ms",
+           set="replication.mirrors=off")
+    overwrite()
     lab.wait_until_replicated()
+    time.sleep(2)
+    lab.kill("east-1")
+    wait_until(lambda: lab.status("west")["left_behind"], "east-1 to be left behind")
+    overwrite()
+    time.sleep(10)
+    lab.kill("east")
+    time.sleep(2)
+    run("timeout", 35, BIN / "tidemark", "promote", config=lab.config, site="west", yes=True,
+        image="whole")

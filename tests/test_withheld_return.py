@@ -3,6 +3,7 @@
 import os
 import shutil
 import time
+from contextlib import suppress
 
 import nbd
 import pytest
@@ -49,7 +50,12 @@ def promote_with_db002_withheld(lab: Lab) -> dict[str, Image]:
 
 def start_old_source(lab: Lab) -> None:
     lab.start("east")
-    lab.wait_for_status("east", state="fenced")
+
+    def has_every_node_heard() -> bool:
+        status = lab.status("east")
+        return status["state"] == "fenced" and not any(
+            "mbx002" in problem and "no fenced node" in problem for problem in status["problems"])
+    wait_until(has_every_node_heard, "the east to be fenced")
 
 
 def rejoin(lab: Lab) -> Finished:
@@ -59,8 +65,12 @@ def rejoin(lab: Lab) -> Finished:
 def attached_image(lab: Lab, images: dict[str, Image]) -> str:
     """The name of the image that the west serves."""
     lab.tidemark("attach", site="west", yes=True)
-    served = wait_until(lambda: {volume: bytes(lab.connect("west", volume).pread(SIZE, 0))
-                                 for volume in VOLUMES}, "db002")
+
+    def read() -> Image:
+        with suppress(nbd.Error, KeyError):
+            return {volume: bytes(lab.connect("west", volume).pread(SIZE, 0)) for volume in VOLUMES}
+        return {}
+    served = wait_until(read, "db002")
     return next((name for name, image in images.items() if image == served), "a mix")
 
 

@@ -74,7 +74,8 @@ void Provenance::ask() {
     }
     one_done();
   });
-  lines_.ask(others, {}, {kPatience}, round_.guard([this, one_done](const group::Replies& replies) {
+  const group::Lines::Patience patience{.in_all = kPatience, .stall_grace = 3 * kPatience};
+  lines_.ask(others, {}, patience, round_.guard([this, one_done](const group::Replies& replies) {
     findings_.is_group_upgraded = group::latest_in(replies) != nullptr;
     one_done();
   }));

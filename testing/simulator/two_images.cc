@@ -22,8 +22,10 @@ void keep_out(Mayhem& m, const std::string& node, Nanos duration) {
   }
   m.say(node + " does not reach the standby for long");
   fake::strand(cluster.network(), node, cluster.standby());
-  m.undo(duration,
-         [&cluster, node, site = cluster.standby()] { cluster.network().heal(node, site); });
+  m.undo(duration, [&cluster, node, site = cluster.standby()] {
+    cluster.network().heal(node, site);
+    cluster.network().unblock(node, "carry");
+  });
 }
 
 // If it does not get as far as the new epoch, an ordinary promotion follows.

@@ -158,8 +158,9 @@ class Verdict:
     def _check_promotable(self, reports: list[Report], harms: list[Harm]) -> None:
         def is_in_doubt(report: Report) -> bool:
             """A node that nobody struck was too busy to answer, so it counts as away too."""
-            if report.promotable is None:  # Only a fault may leave it unknown.
-                return any(harm.overlaps(report.at, report.at) for harm in harms)
+            if report.promotable is None and any(harm.overlaps(report.at, report.at)
+                                                 for harm in harms):
+                return True  # A fault may leave it unknown.
             silent = {line.split(":")[0] for line in report.problems if "no answer in time" in line}
             return bool(silent.difference(*(harm.nodes for harm in harms
                                             if harm.overlaps(report.at, report.at))))
