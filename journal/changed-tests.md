@@ -83,3 +83,53 @@ These were made after the reading above, by the author of some of the changes, a
 
 `test_a_volume_whose_first_copy_is_incomplete_raises_no_alarm` now runs its two commands in the other order. The one over all volumes
 took 31 to 36 s, and the copy 32 s, so the other could find the volume whole and rightly say "equal". The assertions are unchanged.
+
+## The changes from 637f221 to a4d0155
+
+By a helper who wrote none of them. It covers `637f221..a4d0155` on `next`. It is by reading only: nothing was built or run,
+so no test was seen to fail, and no advised edit was tried. New simulator tests are seeded, and most were not read for timing.
+
+### Looser without cause
+
+| Test | What changed | Why it is looser | What would make it as strict |
+|---|---|---|---|
+| `tests/audit/checker.py`, P5 | A null `promotable` passes during any fault. | A fault of a source host or of the link excuses it too. It also loses the excuse for an unstruck, busy node, so it may fail now and then. | Add `Harm.strikes_the_standby`, and set it wherever a standby node is struck or reloaded. Return True for null only during such a harm, and else fall through to `silent`. |
+| R4m, now `Stragglers.AHostThatShipsSlowerThanItWritesIsOne` | 12 s in place of 60, a larger journal, another load. | In 12 s a limit of 10 s can hardly be passed. The old load broke the oracle's stall check, and no test shows that now. | 240 writes and a journal of 128 MiB. Keep the old load as a known bug, or record why that stall is allowed. |
+| `test_a_returned_host_catches_up_on_a_nearly_full_standby` (S25) | The last wait was 35 s. It is the default, 60 s. | A longer limit, which the authors' notes omit. | `lab.wait_until_replicated(timeout=35)` |
+| `keep_out` in `testing/simulator/two_images.cc` | It strands the host, but its undo heals only the partition. | That host gets no detour until a `heal_all()`, so sweeps try fewer. | Add `cluster.network().unblock(node, "carry")` to the undo. |
+| `cases/s05_slow_source_stalls_group.py` | Deleted; not in the authors' notes. | It gave a real node 0.4% for 120 s. What stands for it gives 1%, for a short time. | Run the old case once on `next`, and add `starve(2ms, 500ms)` for 120 s to `Starved.*`, with the lag under 30 s. |
+| `test_the_whole_image_is_promoted_on_a_disk_that_it_filled` (R4k) | Deleted; not in the authors' notes. | Only the simulator (`TwoImagesOnASmallDisk`) has this load now. The new real test uses a trim, and frees space first. | Move it to `test_two_images.py` as it was. |
+
+### Looser, with cause
+
+| Test | What changed | Cause |
+|---|---|---|
+| `LastSync.CostsOneFlush…` | Exactly 2 flushes, not 1. | R4a's witness. It is a real cost on the write path, so measure H13 again. |
+| `StoppedCopy.HasALaterImage…` | A member's copy passes if it has the shard's last cut. | No later image can exist then. It is stricter for an outsider. |
+
+### As strict
+
+| Test | What changed |
+|---|---|
+| `Recovery.ATornSyncNeverComesBack`, `expect_no_tear_hurts`, the recovery fuzzer | The first tears a sync that is not durable; `IsNotDroppedForWideDamage` has the other case. The rest are stricter. |
+| C4's two tests, `HalfCopied.IsNotAttached…` | They demand the data in place of a refusal, and that the moment came. |
+| `test_failover`, `test_clocks` | The same bounds, on the source's new field. |
+| `test_the_whole_image_is_promoted_on_a_full_disk` | It waits for a smaller reserve. The fill and the checks are the same. |
+| `…began_its_rejoin_before_the_upgrade…` | It waits for the same content. |
+| Tests that call `fake::strand` | It keeps their fault what it was. `NoRoute.*` has the plain partition. |
+| The lab's `== true`, drill export names, `Files::hand`, `detached=` | They follow the product's interface. |
+| Known bugs W20, W29, R4b, R4c, S20 | They show what stays open. The fixed halves of W20, W29 and R4b have ordinary tests. |
+
+### New tests that may fail now and then
+
+| Test | The race | Edit |
+|---|---|---|
+| `test_a_trials_folder_with_no_stamp_is_not_taken`, with the link down | **The product's fault.** Only west-1 can say that the group is upgraded. If it takes over 1 s (`kPatience`), `Provenance::reason_to_wait` returns "", and the foreign folder is taken. | Leave the test. Have `Provenance` ask again while a node of its own site timed out, or list this as open (W5). |
+| `test_a_copy_with_no_room_to_go_back…` | It promotes from west-1, which may lag when east-1 is killed. Empty staging can also mean that nothing has come yet. | Add `lab.wait_until_on_every_copy()` before `lab.kill("east-1")`. |
+| `test_wide_damage_in_the_last_sync_stops_the_shard` | A checkpoint before the power cut makes the damage harmless. The older `test_bad_sector…` has this race too. | Take `pid = lab.members()["east-0"]["pid"]` before the write, and `os.kill(pid, signal.SIGSTOP)` just after it. |
+| `test_withheld_return.py`, `start_old_source` | "fenced" counts only nodes that answered. With east-2 late, the single `rejoin` says "away or starting". | Also wait until no problem has both "mbx002" and "no fenced node", in the same status. |
+| The same file, `attached_image` | `wait_until` catches only `AssertionError`, so a refused connection is not tried again. | Read inside `with suppress(nbd.Error, KeyError)`. |
+| `test_an_old_folders_journal_is_not_replayed…` | If the snapshot comes after the checkpoint, it passes without testing anything. It does not fail. | None is needed for CI. |
+
+Afterwards these edits were made as advised: the returned host's 35 s, `keep_out`, the test of R4k, and the four races in tests. The audit's checker regained its excuse for a
+busy node, but still lets any fault excuse an unknown. `Provenance` waits 3 s for a node that took its call, where the advice was to ask again. `Stragglers` and `Starved` were not changed.

@@ -131,3 +131,116 @@ and 4 raised other alarms. Those four were repeated on their seed. `bad-reads` a
 | `large`: D14, D29 | **Not confirmed.** A rejoin under 4 to 10 MB/s of writes on a 30 MB/s link still had 123 MB to go after 98 s. Nodes reported slow disks and a starved processor, at a load of up to 290. | Passed once, unchanged. No control was run. |
 
 One change to the product came after this check: a shard starts no batch while a receipt is over 1 s late.
+
+## The check of 637f221, 6 January 2027
+
+**Method.** As in the first check: every node ran as its own process on its own ext4, under a load that recorded each request and answer. The checker wrote none of the
+product. The rig found 8 of 8 planted faults in each of 3 runs (two on 637f221, one on 01eeb30).
+
+**Size.** 115 runs: 3.8 million writes, 1.4 million reads, 842 images and 315 power cuts, at a machine load of up to 280.
+
+**Commits.** **637f221** had all 62 scenarios on the fresh odd seed 645175103, and 12 new ones (80 runs). 01eeb30 had 27 runs (seed 771350411), and a988f98 had 8; none of those broke a promise.
+**The verdicts are of 637f221.** "Runs" counts those in which a check of that id passed: on 637f221, and on the later two. "Held" speaks of these runs only; other testers' finds break some such rows.
+† marks an open bug that I saw in one run of its test in `tests/known_bugs`, on real processes of 637f221. Those were not rerun on later commits, and fixes for some have landed.
+
+**Beside the rig.** 12 runs of a model check on sparse volumes of up to 600 GiB and odd sizes (tmpfs, ext4, XFS; block status; emptied, old and rotten files) found nothing.
+
+| Find | | State |
+|---|---|---|
+| 1 | Adding a volume to one parted database destroys the last whole image of the others on that shard. | Seen on 637f221 and a988f98 |
+| 2 | `promote --image whole` leaves a database at two moments if its detached host had returned. | The same |
+| 3 | After a promotion that compares, a copy with one bad sector overwrites the sound one with marks. | The same |
+| 4 | A detached shard's image is not copied to a replaced standby disk, and status hides that. | The same |
+| 5 | Removing a volume from a stood-in shard leaves its second copy out of step. | The same |
+
+Finds 1 to 4 came from reading and scripts of their own. The rig does not provoke them, and checks `@stale` only after `--image newest`.
+
+| Id | Promise | Verdict | Runs | Method and evidence |
+|---|---|---|---|---|
+| B1 | Every promotable copy is a prefix | **broken** | 75; 35 | `restore --yes` keeps dependent writes (W35; `old-heir`, `lossy-restore`). Finds 1 and 2, and C1†, once the database is attached. Every other image fitted one moment. W29, W32 and R4b were not tried. |
+| B2 | That copy passes recovery | **broken** | 68; 35 | Find 3: a served volume cannot be read. Finds 1 and 2: a page without its log record. No real engine was run. |
+| B3 | A cycle applies whole or not at all | held | 73; 35 | Images after kills and power cuts of the standby. |
+| B4 | A write of 30 s ago survives | **broken** | 43; 25 | The whole image stood still for over 30 s: S23 (`no-link-host`), and a host that dies alone (`known-alone`). The newest went on. S5, S20 and R4m were not tried. |
+| B5 | A burst raises the lag by a quarter, and drains | not checked | 4; 1 | Short bursts and a 60 s outage drained. The quarter was not measured. |
+| B6 | The lag is never too small | **broken** | 70; 35 | W31†. In the rig every image had all that any sample vouched for. R4c was not tried. |
+| B7 | No write fails for the link or the standby | held | 80; 35 | No spared host had an error, or a wait of over 5 s. W5† fences the source, which counts under D31. |
+| B8 | At most 1 ms at p99 | not checked |  | The machine was overloaded. H13 is open. |
+| B9 | An image stays promotable in a resync | **broken** | 62; 32 | C1†: a carry-back spoils the older image. Bursts, outages and a disaster in a rejoin held. |
+| B10 | A promoted copy takes writes | held | 69; 35 | Load on every export after each promotion. R4k's test† passed once. |
+| B11 | The old primary cannot overwrite it | held | 25; 14 | Clients kept writing to the old site; every read at the new one was checked. |
+| B12 | A burst never costs consistency | held | 6; 1 | Bursts of 6 s that fill the journals, and a 60 s outage. |
+| B13 | 800 volumes, 60 hosts, 2 ms | not checked |  | At most 6 hosts. H12 and H13 are open. |
+| B14 | A rolling disaster does no harm | held | 10; 4 | The link fell 1 or 8 s before the site. |
+| B15 | Mail runs from the remote copy | **broken** | 69; 35 | Find 3. With sound disks, every promotion served what it did not withhold. |
+| D1 | A read sees every answered write | **broken** | 80; 35 | W33 (`known-unheard`: old data). Find 3 and W37† (errors). Otherwise every read was right. W39 and W40 were not tried. |
+| D2 | An answered write survives a restart | held | 80; 35 | Kills and restarts under load. |
+| D3 | A flushed write survives a power cut | held | 80; 35 | All answered writes, flushed or not. R4a was not tried; 01eeb30 aims at it. |
+| D4 | Trimmed ranges read as zeroes | held | 80; 35 | Reads and images; trims of up to 4 GiB in the model runs. |
+| D5 | No partial or late write lands | held | 80; 35 | One probe each on a Unix socket and over TCP. W20† failed on 637f221; it is X6, and d649369 aims at it. |
+| D6 | Bad requests get the listed error | held | 1; 1 | Ten bad requests; not the memory limits. |
+| D7 | Damage is never served or shipped | **broken** | 9; 4 | Find 3 ships marks over a sound copy. No damage gave wrong bytes: standby files, the source's spool, chain and tails, and rot under load in volumes and checksums. |
+| D8 | No crash | held | 79; 35 | No node or command died by itself. |
+| D9 | No write fails for another host | **broken** | 80; 35 | H16† (a988f98 aims at it). H14 was not tried. No spared host suffered in the rig. |
+| D10 | B4 holds with one machine away | **broken** | 15; 7 | As B4. Stopped, dead, paused, isolated, hung and full machines were survived. |
+| D11 | The group catches up by itself | **broken** | 79; 35 | Find 5; S25†. Otherwise whole within 60 s. |
+| D12 | A full disk loses nothing | held | 2; 1 | Full disks in storms, and a promotion on one. |
+| D13 | etcd's loss has no lasting effect | **broken** | 5; 4 | H16†: with no etcd, a sound host answers no write. Killed and paused members, and an emptied etcd, held. |
+| D14 | Commands can be run again | **broken** | 70; 35 | C5† and C7†: the command keeps failing. In the rig, killed commands could be run again. |
+| D15 | Discarding needs `--yes` | held | 7; 5 | For `restore` and `reload`. Find 1 discards an image without `--yes`, but no answered write at the source. |
+| D16 | No figure understates the lag | **broken** | 71; 35 | W31†. Both sites, `promote`, the newest image, second copies and metrics held in the rig. |
+| D17 | `promotable` is true | held | 69; 35 | A promotion after the claim. W30, R4f and S8 were not tried. In find 3 the cut is promoted, but cannot be read. |
+| D18 | Status names what is withheld | held | 68; 35 | The standby's status against each promotion. C6† names what it withholds only afterwards, but of the image from before a rejoin. |
+| D19 | `serving` and `fenced` are true | held | 77; 35 | No sample said `serving` beside a dead node, and no write followed `fenced`. H16's false `serving` was not checked. |
+| D20 | `survives_one_loss` is true | **broken** | 12; 7 | Find 4: true while one disk has a detached shard's only image. Kills and power cuts on the claim let the recovery point go on. |
+| D21 | Status names each fault | **broken** | 77; 35 | Finds 4 and 5; H15†. Dead nodes, old disks and stalls were named. |
+| D22 | `promote` needs no source, and one node less | held | 70; 35 | Also with a node missing. |
+| D23 | An epoch begins once | held | 68; 35 | Killed and repeated promotions, with and without etcd. |
+| D24 | Standby refuses, fenced is read-only | held | 26; 15 | Writes, reads and the last image. |
+| D25 | No two nodes serve a shard | held | 80; 35 | Clients tried every node; a node missed two epochs. A deposed source that starts unheard (W33) was not run. |
+| D26 | A promoted shard is rebuilt from its second copy | held | 4; 1 | Lost disks at a site with no standby. |
+| D27 | The lost disk never serves again | held | 2; 1 | It was put back. The refusal beside a later image was not tried. |
+| D28 | `salvage` exports all, or refuses | held | 20; 11 | The export was laid over the promoted cut. |
+| D29 | `rejoin` makes a promotable standby | held | 27; 14 | Later images were checked. C3† and C4† leave a withheld database uncarried. |
+| D30 | A switchover loses nothing | held | 3; 2 | Under load; killed, struck and cancelled. |
+| D31 | An old source disk never serves | **broken** | 13; 5 | W33; W5†. With the link up, the group's own old and empty disks were refused. |
+| D32 | An old standby disk never counts | **broken** | 8; 6 | Finds 4 and 5; R4j†; W5†. With every host running, old and empty disks were filled again. |
+| D33 | A volume is never served as another | **broken** | 3; 1 | W5†: a trial's volume is served. Swapped and blank files were right. |
+| D34 | `restore` without `--yes` loses nothing | held | 9; 4 | The restored site against the record. |
+| D35 | `restore --yes` takes databases back whole | held | 3; 0 | Each database, and all others. R4d was not tried. |
+| D36 | A half-restored volume never serves | **broken** | 4; 0 | C1†. Disasters in a plain restore, and drills, held. |
+| D37 | `detach` never parts a database | **broken** | 69; 35 | Finds 1, 2 and 4. |
+| D38 | Withheld volumes refuse clients | held | 69; 35 | Through restarts, a rejoin and a second promotion. |
+| D39 | A reload stops nothing | **broken** | 15; 6 | H7†: a config is accepted that a node cannot take. Finds 1, 4 and 5 are harm done by a reload. No client noticed a reload. |
+| D40 | Added and grown volumes | **broken** | 9; 5 | W36†: a drill shows a later size. Images after each change were right. |
+| D41 | Removal needs an order | held | 4; 1 | Refused reloads, SIGHUP, and restarts on an old file. |
+| D42 | A first copy or seed ends exact | held | 3; 5 | `verify` and images. |
+| D43 | A drill shows one committed cut | held | 26; 15 | Drills all through storms. One alarm was the rig's; see below. |
+| D44 | An ended drill gives errors | held | 2; 0 | Read again after faults. Other testers report a client that rides into the next drill. |
+| D45 | `--at` gives the right point | held | 5; 0 | Drills, listed points and promotions; but see W36 under D40. |
+| D46 | `promote --at` is atomic | held | 3; 0 | Killed and struck; not with a damaged history. Find 3 also follows `--at`. |
+| D47 | `verify` is right | held | 36; 18 | Planted rot, and sound groups under load. |
+| D48 | `verify --repair` mends | held | 1; 0 | Rot in one copy, under load. |
+| D49 | Mutual TLS | held | 1; 1 | No certificate and a foreign one, at a node. |
+| D50 | Only an operator gives orders | held | 1; 1 | Seven commands with a node's key. etcd was not tried, where E1 is open. |
+| D51 | Files are for their owner | held | 1; 1 | Modes of a node's own files only. |
+| D52 | Renewal needs no restart | held | 1; 1 | One renewal under load. |
+| D53 | Old data opens; nodes upgrade singly | **broken** | 1; 1 | W37†. An upgrade from 0.1.0 under load held. None from 637f221, and no unknown version. |
+| D54 | Clock faults give no wrong image | not checked |  | Slews of up to 8% gave right images and lags. No step or stall was made. W32 is open. |
+| D55 | Resources stay bounded | not checked | 1; 0 | Memory and descriptors were level over a 60 s outage. That is too short, and disk was not measured. |
+
+### Not checked
+
+B8, B13, the quarter of B5, clock steps and stalls, and long outages. No real engine or block device, and at most 6 hosts. The rig's power cut drops the page cache, not a device's cache.
+The 11 `hot-` scenarios use aligned requests, so W39 was not tried. No open bug whose test needs the simulator was run, nor S5 or S20.
+
+### Alarms that were set aside
+
+| Runs | Alarm | Why |
+|---|---|---|
+| 1 | `core-sick`: a torn 509-byte "sector" in two drills | It lay 1,040,384 bytes into a write of 1.3 MB, where the product parts it. The rig had an older step size. Mended; that seed then passed, though a seed does not fix the scheduling. |
+| 1 | A 13th model run could not mount an XFS after the lab's `power-cut` | The lab's own command failed before the node started. Not traced. |
+
+### Changes to the rig
+
+It reconnects after `switchover --cancel`, runs the `reload` that `rejoin` asks for and then attaches, spares `shards/.owner` from damage, and knows today's step size.
+`mend.py` adds rot under load, damage in the source's backlog, and a host that stays stood in for.

@@ -7,9 +7,9 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
+| R4p | If a standby copy of a detached or left-behind shard [is still being refilled](t-detached-image-is-not-copied.md), and the other is away at a promotion, the blank one later overwrites the only image. | `test_a_promotion_spares_the_only_image_of_a_detached_shard` |
 | W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves, until a node or an operator's `status` reaches both sites. `status` calls it unconfirmed, and its writes can be salvaged. No more can be done under P4. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
 | W29 | An unmirrored source disk [from the last moment](w29-disk-from-the-last-moment.md) passes as current if no peer heard of its last writes, or all lost power with it. | `ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt` |
-| R4p | If a standby copy of a detached or left-behind shard [is still being refilled](t-detached-image-is-not-copied.md), and the other is away at a promotion, the blank one later overwrites the only image. | **None**: seen before copies were refilled, and not tried within a refill |
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
@@ -41,7 +41,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | H14 | Writes wait for etcd if both neighbours [die at once](h16-stall-uses-up-a-neighbour.md) while it is down; `serving` is then false. Seen once each on 0.1.0, and not tried again: 4,095 clients that read nothing held the cuts for 41 s; a source with no inodes hung for 50 s. | `WritesGoOnWithNoEtcdAndNoNeighbour`, for the first |
 | H7 | [A volume that ext4 cannot hold](h07-volume-too-large.md) is accepted by `init`, or while its node is away. Its shard then stops, and names the error. | **None** |
-| H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). Not measured since mirrors stay by default. | **None**: it needs a whole quiet machine (`tidemark-lab bench steady`) |
+| H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). Not measured since mirrors stay by default. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | A write of 32 MiB holds other replies for over 2 ms: 2.1 to 4.7 ms on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 
 ## What fixes left
@@ -61,6 +61,10 @@ These are narrower, and have no test.
 - [W25](w25-drill-time.md): two copies' dates of a point can differ by 1 s.
 - [R4k](r04k-whole-image-on-a-full-disk.md): a trim larger than the free space leaves the whole image unpromotable until space is freed. Status says so.
 - [A first copy](t-first-copy-marks-the-only-copy.md) waits at a long run of unreadable blocks that have no checksum yet.
+- [A re-added volume](smaller-volume-of-a-removed-name.md) on a smaller device stops a copy whose journal still has the old one's records.
+- [A volume with a namesake](new-volume-drops-kept-cut.md) stays as it is when a promotion takes its parted database back.
+- [An upgrade](upgrade-after-a-removal.md) waits for a `reload` at a standby that has not heard of 0.1.0's last removal, and needs free space in both sites.
+- [W5](w05-foreign-folder.md): a foreign standby folder with no stamp is taken if no node that holds the config answers within 3 s.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 - [S8](s08-late-order.md): with `--without-etcd`, a node that is cut off from the others, and still has etcd, can commit past the promoted cut.
 - [H4](h04-stuck-clients-fill-the-budget.md): a large read waits behind slow readers of its own volume.
@@ -70,3 +74,5 @@ These are narrower, and have no test.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the redesign has not run under ThreadSanitizer.
 - The oracle can misjudge a status that was asked just before a promotion without etcd ([seed 322524](../promotion.md#sweeps)).
+- The audit lets an unknown `promotable` pass during any fault, not only one of the standby.
+- Simulator seed 1064 failed on 2084206: a backward step of the wall clock keeps the harness's scrub from coming due. No fault of the product was seen.

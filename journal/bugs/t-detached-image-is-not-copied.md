@@ -16,3 +16,5 @@ A tester also promoted while the blank copy alone answered, and it overwrote the
 By reading, the same can still happen during the refill (R4p): a promotion asks no image of a shard that its cut lacks.
 
 **Cost.** One field each in an ack and in a journal's note. An older node sends none, and is lent nothing.
+
+R4p was then reproduced on real processes, with the other copy away throughout. No fix has been tried. One idea is to leave such a shard to the silent copy, since it is withheld anyway.

@@ -1,13 +1,15 @@
 """Open bugs that leave no image, or make a command or a write wait, on real processes."""
 
+import json
 import statistics
 import subprocess
 import sys
 import time
+from typing import Any
 
 from drills import write_and_replicate
 from expected import shows
-from harness import Lab
+from harness import BIN, Lab, run
 from test_two_images import await_newest_image
 
 MIB = 1 << 20
@@ -49,3 +51,13 @@ def test_a_large_write_holds_no_other_reply(lab: Lab) -> None:
                 longest[-1] = max(longest[-1], time.perf_counter() - began)
         assert writer.returncode == 0
     assert statistics.median(longest) < 0.002, longest
+
+
+@shows("H13: replication adds over 1 ms to a write's p99.")
+def test_replication_adds_at_most_a_millisecond() -> None:
+    """At a thirtieth of the peak, as the whole needs a machine to itself."""
+    def p99(**options: Any) -> float:
+        report = run(BIN / "tidemark-lab", "bench", "steady", json=True, hosts=3, standby_nodes=2,
+                     rate=5000, duration="5s", volume_size="64MiB", **options).stdout
+        return json.loads(report)["writes"]["latency"]["p99_seconds"]
+    assert p99() - p99(no_replication=True) <= 0.001
