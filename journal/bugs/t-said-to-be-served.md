@@ -14,3 +14,5 @@ lacking volume out, with a note. It treats a stopped or starting shard as it doe
 None covers a half-restored volume.
 
 **Cost.** Two new fields in a shard's status. `exports` can wait 10 s for a starting shard, and exits 1 in more cases.
+
+**What it broke.** `exports` then failed for a new group whose standby had not started, which `test_commands_go_by_the_nodes_file…` showed. It lists plain names again for a shard that waits in the first epoch with the standby silent.

@@ -60,7 +60,12 @@ class Witnesses {
     const bool knows = standby_.role == wire::Role::kStandby &&
                        standby_.epoch.number() == own_.epoch.number() &&
                        standby_.node_of_shard.contains(shard);
-    return knows ? &standby_ : nullptr;
+    if (knows) return &standby_;
+    // A new group's source waits for its standby, and its names are wanted meanwhile.
+    const bool may_be_new = own != nullptr && own->phase() == Shard::STARTING &&
+                            own_.epoch.number() == 1 && !own->problem().empty() &&
+                            standby_.state == admin::State::kUnreachable;
+    return may_be_new ? &own_ : nullptr;
   }
 
   bool may_soon_know_more() const {
