@@ -244,3 +244,35 @@ The 11 `hot-` scenarios use aligned requests, so W39 was not tried. No open bug 
 
 It reconnects after `switchover --cancel`, runs the `reload` that `rejoin` asks for and then attaches, spares `shards/.owner` from damage, and knows today's step size.
 `mend.py` adds rot under load, damage in the source's backlog, and a host that stays stood in for.
+
+## The repeat on b1ead36, 6 January 2027
+
+**What ran.** By a checker who wrote neither product nor rig. The rig found 8 of 8 planted faults, before it was changed and after. Then all 74 scenarios ran once, on the fresh odd
+seed 674583863, 10 at once, at a machine load of 70 to 440: 1.7 million writes, 620,000 reads, 437 images and 182 power cuts. 68 passed, 4 broke as expected,
+and 2 raised other alarms. Each of those two was repeated twice on its seed. Seven more runs passed: `stood-in` with a removal (674583864), `bad-reads` (23922239), and
+`behind-newest`, `behind-whole`, `failback`, `detach` and `reloads` (674583865).
+**No lost data or wrong answer was seen beyond W33 and W35.**
+
+**What did not.** No real engine or block device, and at most 6 hosts. The power cut drops the page cache, not a device's cache. `guards`, `large` and the `hot-` scenarios use aligned requests.
+No test of `tests/known_bugs` ran, nor `big_model.py`, nor the scripts of the early check's finds 1 to 4, which the rig does not provoke.
+"Held" speaks of these runs only: the open bugs break several such rows (R4p, W29, R4b, W32, W40, W20, R4c, E1, S11, S20, R4m, H14 and others), and the earlier checks' limits on each id still apply.
+
+| Verdict | Ids |
+|---|---|
+| **Broken**: `restore --yes` keeps dependent writes (W35; `succession`, `lossy-restore`) | B1, and so B2, as before. Every other served image was a prefix. |
+| **Broken**: the whole image stood still for 39 s, while the newest went on. A host died alone in an outage (S3, X10; `known-alone`). | B4, D10 |
+| **Broken**: a source on old disks that starts with the link down serves (W33; `known-unheard`) | D1, D31 |
+| Held, with the number of the 74 runs | B3 68, B6 65, B7 74, B9 62, B10 68, B11 26, B12 6, B14 10, B15 68, D2 74, D3 74, D4 74, D5 74, D6 1, D7 9, D8 73, D9 74, D11 73, D12 3, D13 5, D14 67, D15 5, D16 66, D17 68, D18 67, D19 71, D20 12, D21 71, D22 69, D23 67, D24 27, D25 74, D26 4, D27 3, D28 21, D29 27, D30 6, D32 8, D33 3, D34 6, D35 2, D36 3, D38 68, D39 10, D40 7, D41 2, D42 5, D43 23, D44 2, D45 6, D46 3, D47 35, D48 1, D49 1, D50 1, D51 1, D52 1, D53 1 |
+| Held in the runs counted; see the second alarm | D37 68 |
+| Not checked | B5 (bursts drained in 3 runs; the quarter was not measured), B8, B13, D54 (slews only), D55 (level for 60 s only) |
+
+**Broken before, and not now.** `no-link-host` passed (S23), and so did `stood-in` on a seed divisible by 4 (the early check's find 5). One run each.
+
+| Alarm | Cause | Repeats |
+|---|---|---|
+| `old-disks`: the run ended early | The rig's fault. Its salvage check crashed on a promoted image with a 509-byte "sector" torn where a long request is parted, which its own prefix check allows. | Passed twice with the mended rig. Whether they met such a sector was not recorded. |
+| `behind-newest`: B2, D37 | Judged the rig's fault. It asked for a prefix from `@stale` of a volume that was added seconds before the disaster, whose first copy ended about when the source died. One sector had other bytes than were written. Status had named the volume as unprotected, `promote` withheld it, and the documents say that such a volume may be incomplete. Why the tear lay in that very sector, off a 4 KiB boundary, was **not traced**. | Passed once with that check unchanged, and once with it narrowed. The logs are in `/tmp/promises-final`. |
+
+**Changes to the rig.** The source's `unconfirmed_lag_seconds`, and its metric, vouch where `lag_seconds` is null, so B6 and D16 are as strict in an outage as before. The salvage check
+keeps a torn sector's bytes. One check is narrower: `@stale` need not be a prefix for a database with a new volume that status named as unprotected, unless it was left behind.
+The last two changes were made during the 74 runs. The null `promotable` and the new export names needed no change.

@@ -16,3 +16,7 @@ longer goes alone for a wait that is its own.
 
 **Cost.** A field in the mirror protocol. A takeover needs both neighbours, where a seal needed one. With etcd down the host
 steps aside in vain, until it runs properly again.
+
+**What it broke.** The tester `break3` showed, 2 runs of 2, that a host with a quarter of a core stepped aside when the link returned after an outage: the outage counted as its
+own failure to ship. A backlog that arose while no neighbour could ship either no longer counts. `Starved.GoesOnServingWhileTheBacklogOfAnOutageDrains` failed without that,
+and the finder's script now passes. By reading, a starved host whose own burst fills the link can still step aside.

@@ -199,8 +199,12 @@ void Guard::watch_backlog() {
 void Guard::watch_shipping() {
   const Nanos now = env_.clock.steady();
   if (events_.delivered().value_or(Lsn{}) >= unshipped_) {
+    if (now - unshipped_since_ < kPromptlyShipped) has_links_backlog_ = false;
     unshipped_ = answerable_;
     unshipped_since_ = now;
+  } else if (now - unshipped_since_ >= site::kLongestStall && count_open(registered_) > 0 &&
+             std::ranges::none_of(registered_, &Link::keeps_up)) {
+    has_links_backlog_ = true;
   }
   if (now - unshipped_since_ < kPromptlyShipped && events_.is_shipping()) events_.on_keeping_up();
 }
@@ -381,7 +385,7 @@ bool Guard::is_too_starved() const {
   const Nanos now = env_.clock.steady();
   if (!starved_since_ || now - *starved_since_ < site::kLongestStall) return false;
   return pulse_.last_gap() >= kLongestSleep || events_.is_left_behind() ||
-         (now - unshipped_since_ >= kLongestUnshipped &&
+         (now - unshipped_since_ >= kLongestUnshipped && !has_links_backlog_ &&
           std::ranges::any_of(registered_, &Link::keeps_up));
 }
 

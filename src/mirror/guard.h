@@ -118,6 +118,7 @@ class Guard {
   bool is_aside_ = false;  // It is starved, and has hung up so as to be taken over.
   Lsn unshipped_{};        // Where the journal ended at `unshipped_since_`.
   Nanos unshipped_since_{};
+  bool has_links_backlog_ = false;  // It arose while no neighbour could ship either.
   Lsn seen_durable_{};
   bool is_present_ = true;
   Callback<> on_alone_;

@@ -160,6 +160,23 @@ TEST(Starved, GoesOnServingWhileTheLinkIsDown) {
   EXPECT_OK(site.recover());
 }
 
+TEST(Starved, GoesOnServingWhileTheBacklogOfAnOutageDrains) {
+  Site site(14, config::Mirrors::kOn);
+  ASSERT_OK(site.start_mirrored());
+  const int victim = site.leader() + 3;
+  site.network().partition("east", "west");
+  site.machine(host(victim)).starve(50ms, 200ms);
+  site.client(victim).write({0, 0, 256 * kKiB}, false);
+  site.run_for(15s);
+  site.network().between_sites().bytes_per_second = 64 * kKiB;
+  site.network().heal_all();
+  site.run_for(4s);
+  EXPECT_EQ(site.key(victim).state(), Custody::MIRRORED);
+  site.machine(host(victim)).starve({}, {});
+  site.network().between_sites().bytes_per_second = 64 * kMiB;
+  EXPECT_OK(site.recover());
+}
+
 // The idle round trip is fine. One message in twenty waits 3 ms, as on machines with busy cores.
 TEST(AutoMirrors, StayWhenNeighboursAreOftenLateSoADeadHostIsStoodInFor) {
   Site site(15);
