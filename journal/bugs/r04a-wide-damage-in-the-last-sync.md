@@ -27,3 +27,12 @@ at a load average near 280. The noise is as large as the effect.
 | 1 MiB and a flush | 97, 152, 100 | 138, 140, 189 |
 
 **Left.** If the file `witness` is lost together with the last sync, that sync still passes for torn.
+
+**On a quiet machine.** 637f221 against 5580c2a, which has this fix and some sixty other commits, in turn, as [the manual](../../docs/performance.md#on-a-real-disk) measures.
+The manual has the later build's figures. Those of 637f221 were these, so a write takes about twice as long. Which change costs how much was not separated.
+
+| Settings | Write p50, ms | Write p99, ms | Lag p99, ms |
+|---|---|---|---|
+| Defaults | 0.84, 0.84, 0.83 | 4.7, 4.5, 4.7 | 74, 73, 73 |
+| `mirrors = "off"` | 0.69, 0.68, 0.71 | 5.9, 6.4, 5.2 | 73, 74, 74 |
+| `--no-replication` | 0.45, 0.47, 0.45 | 2.3, 2.5, 2.5 | |
