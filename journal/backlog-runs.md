@@ -1,6 +1,6 @@
 # Measuring bursts and outages
 
-docs/backlog.md has the figures. This is how they came about, and what they do not show.
+[Another page](figures-of-earlier-builds.md#bursts-and-outages) has the figures. This is how they came about, and what they do not show.
 
 - The first run of `bench burst` showed a link that was 99% busy and a lag of 0.84 of the burst.
   Link use alone proves nothing; the report now puts bytes carried beside bytes sent. See pacing.md.

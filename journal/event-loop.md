@@ -27,7 +27,7 @@ Unreplicated at 150,000 writes a second on a quiet machine, the serving threads 
 147,000 times a second: once a write, as 0.1.0's with its shortcut (134,000 to 136,000). They took 8.5 to 8.9
 cores against 7.4 to 7.5. Its effect on a real disk was not measured apart from the journal's.
 
-It did not bring the peak within reach: [both builds run out of cores](../docs/performance.md). In those runs
+It did not bring the peak within reach: [both builds run out of cores](figures-of-earlier-builds.md#on-one-machine). In those runs
 the source's loops took 10.4 to 10.9 cores, the standby's 3.6 to 4.6, compression 2.3 to 2.5 and the appliers 2 to 3.
 The median lag was four to seven times 0.1.0's in two runs of three, and that was not traced. At 20,000 a second
 the source's loops took 6.5 to 7.5 cores with no shard mirrored. Rehearsals of mirrors that then fail are the suspect.

@@ -5,7 +5,7 @@ The performance page as release 0.1.0 had it. Its load was `--mix mail`, and "no
 All figures are from virtual AMD EPYC machines. The load is open-loop and skewed (Zipf 0.6), with a mean
 write of 2.7 KB; mail-like content shrinks to 0.67. The link has a 35 ms round trip and carries 300 MB/s.
 Settings are the defaults unless a row says otherwise. Lag is what the standby reports. Each row is
-one run unless it lists more, and the checker passed its image. [Bursts and outages](../docs/backlog.md#figures)
+one run unless it lists more, and the checker passed its image. [Bursts and outages](figures-of-earlier-builds.md#bursts-and-outages)
 has the scaled-down backlog figures.
 
 ## On 60 source machines

@@ -74,7 +74,7 @@ only after the cluster had gone.
 ## A tenth of the size, with durable answers
 
 Larger clusters could not be had, so the code of `788b6dc` ran on 6 + 2 machines, with etcd apart.
-[The performance page](../docs/performance.md#on-separate-machines) has the steady runs. Three more without
+[The performance page](figures-of-earlier-builds.md#on-separate-machines) has the steady runs. Three more without
 replication, in the first sitting, had a median host's p99 of 2.7, 2.8 and 2.9 ms. Their checks ran out of time
 on the shaped link, so they do not count. The baseline thus moved by 1 ms between sittings.
 

@@ -64,7 +64,7 @@ by checksums.
 
 ## On real processes
 
-`experiments/images/sick_machines.py` plays each fault. [The manual](../docs/machine-loss.md#figures) has twelve rows from a
+`experiments/images/sick_machines.py` plays each fault. [The manual](figures-of-earlier-builds.md#losing-a-machine) has twelve rows from a
 quiet machine, at eba939b. The starved leader was left behind there, and its newest lag reached 6.3 s. My guess is that it needs
 seconds to join the new leader's cuts.
 
