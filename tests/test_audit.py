@@ -89,6 +89,12 @@ def test_a_long_lag_needs_a_reason():
     assert breaches(reports=unknown) == ["P2"]
 
 
+def test_only_a_fault_of_the_standby_lets_promotable_be_unknown():
+    unknown = [Report(2, "target", 0.5, None, [])]
+    assert breaches(reports=unknown) == breaches(reports=unknown, harms=[Harm(1)]) == ["P5"]
+    assert breaches(reports=unknown, harms=[Harm(1, upsets_the_standby=True)]) == []
+
+
 def test_a_newest_image_is_judged_by_its_own_lag():
     def judge(newest_lag, harm):
         reports = [Report(40, "target", 39, True, [], newest_lag=newest_lag)]
@@ -110,14 +116,14 @@ def test_no_fault_may_lose_an_answered_write():
 
 @pytest.mark.parametrize("mirrors, lines, excused", [
     ("on", ["power-cut east-0"], set()),
-    ("on", ["down west-0"], set()),
+    ("on", ["down west-0"], {"upsets_the_standby"}),
     ("auto", ["slow east-0"], set()),
     ("auto", ["down east-0"], {"leaves_behind"}),
     ("auto", ["power-cut east-0"], {"leaves_behind"}),
     ("on", ["down link"], {"stalls"}),
-    ("on", ["down west"], {"stalls", "costs_the_image"}),
-    ("on", ["down west-0", "down west-1"], {"stalls", "costs_the_image"}),
-    ("on", ["down west-0", "up west-0", "down west-1"], set())])
+    ("on", ["down west"], {"stalls", "costs_the_image", "upsets_the_standby"}),
+    ("on", ["down west-0", "down west-1"], {"stalls", "costs_the_image", "upsets_the_standby"}),
+    ("on", ["down west-0", "up west-0", "down west-1"], {"upsets_the_standby"})])
 def test_what_a_strike_excuses(tmp_path, mirrors, lines, excused):
     config, log = tmp_path / "cluster.toml", tmp_path / "strikes"
     config.write_text(f'replication.mirrors = "{mirrors}"\nsites.east = {{}}\nsites.west = {{}}\n'

@@ -38,6 +38,7 @@ class Harm:
     stalls: bool = False  # The recovery point need not move.
     leaves_behind: bool = False  # Only that of the newest image must.
     nodes: set[str] = field(default_factory=set)  # That were struck.
+    upsets_the_standby: bool = False  # It need not know whether it is promotable.
 
     def overlaps(self, begin: float, end: float) -> bool:
         return self.begin <= end and begin <= self.end
@@ -158,9 +159,10 @@ class Verdict:
     def _check_promotable(self, reports: list[Report], harms: list[Harm]) -> None:
         def is_in_doubt(report: Report) -> bool:
             """A node that nobody struck was too busy to answer, so it counts as away too."""
-            if report.promotable is None and any(harm.overlaps(report.at, report.at)
-                                                 for harm in harms):
-                return True  # A fault may leave it unknown.
+            if report.promotable is None and any(
+                    harm.upsets_the_standby and harm.overlaps(report.at, report.at)
+                    for harm in harms):
+                return True
             silent = {line.split(":")[0] for line in report.problems if "no answer in time" in line}
             return bool(silent.difference(*(harm.nodes for harm in harms
                                             if harm.overlaps(report.at, report.at))))

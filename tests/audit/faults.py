@@ -222,7 +222,7 @@ class Saboteur:
             with ThreadPoolExecutor() as pool:
                 pool.submit(self.group.order, self.source, "reload", yes=True, check=False)
                 self.linger(1)
-                self.stint.harm([victim])
+                self.stint.harm([victim]).upsets_the_standby = True  # It reloads too.
                 self.do(verb, victim)
                 self.linger(2)
                 self.do(REPAIRS[verb], victim)

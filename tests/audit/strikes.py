@@ -74,6 +74,7 @@ def harms_of(strikes: list[Strike], group: Group, standby: str,
             harm.volumes = {volume for node in nodes_of(strike)
                             for volume in volumes_of.get(node, ())}
         harm.costs_the_image = len(struck & set(group.nodes(standby))) > 1
+        harm.upsets_the_standby = not struck.isdisjoint(group.nodes(standby))
         harm.stalls = len(struck) > 1 or any(other.name == "link" for other in together)
         harm.leaves_behind = bool(harm.volumes) and not is_mirrored
         harms.append(harm)
