@@ -125,6 +125,29 @@ def test_an_interrupted_restore_serves_nothing_and_keeps_what_it_moved(lab):
     assert all(volume.pread(len(data), at) == data for at in range(0, 128 * MIB, len(data)))
 
 
+def test_a_site_from_a_backup_is_not_restored_to_its_old_config(lab):
+    lab.up(volume_size="4MiB")
+    lab.snapshot("east")
+    lab.config.write_text(lab.config.read_text()
+                          + '[[shards.mbx001.volumes]]\nname = "box"\nsize = "1MiB"\n')
+    lab.tidemark("reload", site="east")
+    for volume in "box", "db000.data":
+        lab.connect("east", volume).pwrite(b"mail", 0)
+    for standby in "west", "east":
+        lab.wait_for_status(standby, unprotected_volumes=[], state="streaming")
+        lab.tidemark("switchover", site=standby, yes=True)
+    lab.wait_until_replicated()
+    lab.roll_back("east")
+    lab.start("east")
+    wait_until(lambda: "`tidemark restore`" in str(lab.status("east")["problems"]), "a verdict")
+
+    refused = restore(lab, yes=True, check=False)
+    assert refused.returncode == 1 and "has volume box" in refused.stderr
+    lab.tidemark("reload", site="east")
+    wait_until(lambda: restore(lab, yes=True) and lab.status("east")["serving"], "the restore")
+    assert read(lab, "east", "box", 4) == read(lab, "east", "db000.data", 4) == b"mail"
+
+
 def test_a_nodes_certificate_cannot_restore(lab):
     lab.up()
     lab.stop("east-0")

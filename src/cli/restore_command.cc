@@ -125,11 +125,21 @@ Status finish_carry_backs(Session& session) {
   return {};
 }
 
+// A site that has come back from a backup runs on the config of that time. What a restore left out
+// would return blank with the next reload, and replace the standby's.
+Status check_knows_the_standbys_volumes(Session& session) {
+  const std::string other = session.config().other_site(session.site());
+  const Status known = session.check_nothing_is_left_out(other, Session::Configs::kLater);
+  if (known || session.look_at(other).role == wire::Role::kDeposed) return {};
+  return fail("nothing was changed: {}", known.error().message);
+}
+
 }  // namespace
 
 Status restore_shards(Session& session, const RestoreOptions& options) {
   const auto rate = parse_rate_or_none(options.rate);
   TRY(rate);
+  TRY(check_knows_the_standbys_volumes(session));
 
   bool has_begun = false;
   bool withholds = false;

@@ -180,13 +180,14 @@ Result<config::Document> Session::open_edition(const group::Edition& edition) co
   return document;
 }
 
-Status Session::check_nothing_is_left_out(const std::string& site) {
+Status Session::check_nothing_is_left_out(const std::string& site, Configs which) {
   std::map<std::string, std::uint64_t> sizes;
   for (const auto& [name, shard] : config_.shards) {
     for (const config::Volume& volume : shard.volumes) sizes[volume.name] = volume.size;
   }
   std::set<std::uint64_t> seen;
   for (const auto& [node, reply] : ask_for_configs(site, wire::kStallGrace)) {
+    if (which == Configs::kLater && !group::is_later(reply.edition(), edition_)) continue;
     if (!seen.insert(reply.fingerprint()).second) continue;
     const auto theirs = open_edition(reply.edition());
     TRY(theirs);

@@ -1,0 +1,15 @@
+# `restore` went by a rolled-back site's old config
+
+**Found by** the tester of the operator's tools, on 5fa821a.
+
+**How it showed.** A volume grew and another was added. After a switchover there and back, the whole source site returned from an
+earlier backup. `restore --yes` exited 0, with neither the new part nor the new volume. After the next `reload` both read as zeroes in both sites.
+
+**Cause.** A source takes no config from the other site that was accepted before its own epoch, so it stayed on the backup's.
+`restore` asked only that site for the config, and cut the standby's image to it.
+
+**Fix.** `restore` asks the other site too. It refuses if that is no deposed site and holds a later config with a volume, or a part of one, that this lacks.
+
+**Test.** `test_a_site_from_a_backup_is_not_restored_to_its_old_config`.
+
+**Cost.** One more round of questions, which takes about a second if the other site is silent.
