@@ -19,6 +19,8 @@ constexpr int kMostWaitsForHome = 5;
 constexpr Nanos kWaitForHome = 20ms;
 constexpr int kMostWaitsForHistory = 30;
 constexpr Nanos kWaitForHistory = 100ms;
+constexpr int kMostWaitsForFence = 120;
+constexpr Nanos kWaitForFence = 250ms;
 constexpr std::uint64_t kCutsInFlight = 4;
 constexpr Nanos kPatience = 2s;
 constexpr Nanos kVotePatience = 4s;  // It takes two syncs. Both rounds fit in one freeze.
@@ -64,6 +66,25 @@ std::vector<std::string> lacking_in_fork(const config::Config& config, const Sit
     }
   }
   return whole_databases(config, lacking);
+}
+
+// The rejoin cannot be taken back, so it must be known first that it leaves an image to promote.
+Status check_fork(const config::Config& config, const SiteStatus& status, const Answers& answers) {
+  std::set<std::string> held;
+  for (const auto& [node, answer] : answers.nodes) {
+    for (const proto::ShardStatus& copy : answer.shards()) {
+      const bool is_lost = !copy.problem().empty() && copy.returnable_volumes().empty() &&
+                           copy.incomplete_volumes().empty();
+      if (copy.phase() == proto::ShardStatus::FENCED && !is_lost) held.insert(copy.name());
+    }
+  }
+  std::vector<std::string> missing;
+  for (const auto& [name, shard] : config.shards) {
+    if (wire::began_with(status.epoch, name) && !held.contains(name)) missing.push_back(name);
+  }
+  if (missing.empty()) return {};
+  return fail("nothing was changed: site {} has no whole image from before a rejoin without {}{}",
+              status.site, name_a_few(missing), causes_of(status));
 }
 
 // If no node that answers has a shard's image from before the rejoin, a silent one may.
@@ -154,6 +175,13 @@ void Promotion::inspect() {
                  status.epoch.source_site()));
       }
       if (status.role != wire::Role::kDeposed) return offer(answers);
+      if (const Status whole = check_fork(config_, status, answers); !whole) {
+        const bool may_get_whole = status.state == State::kFencing;
+        if (may_get_whole && ++waits_for_fence_ <= kMostWaitsForFence) {
+          return fence_timer_->set(kWaitForFence);
+        }
+        return finish(std::unexpected(whole.error()));
+      }
       SiteStatus fork = status;
       fork.coverage.unprotected_volumes = lacking_in_fork(config_, status, answers);
       inspect_fork(fork);

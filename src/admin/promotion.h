@@ -114,6 +114,8 @@ class Promotion {
   int choices_ = 0;
   int waits_ = 0;
   int waits_for_history_ = 0;
+  int waits_for_fence_ = 0;
+  std::unique_ptr<env::Timer> fence_timer_ = env_.loop.timer([this] { inspect(); });
   std::unique_ptr<env::Timer> wait_timer_ = env_.loop.timer([this] { choose(); });
   Lifetime lifetime_;
 };

@@ -185,6 +185,17 @@ TEST_F(Rejoin, AnOldDiskIsNoPartOfTheOldImage) {
   cluster.run_for(3s);
   cut_power(cluster, "west");
   EXPECT_THAT(error_of(promote_old_image()), HasSubstr("no whole image"));
+  EXPECT_EQ(cluster.fresh_status("east").role, wire::Role::kDeposed);
+}
+
+TEST_F(Rejoin, APromotionOfTheOldImageThatLacksANodeRejoinsNothing) {
+  diverge();
+  cut_power(cluster, "west");
+  cluster.machine("east-0").kill();
+  EXPECT_THAT(error_of(promote_old_image()), HasSubstr("nothing was changed"));
+  EXPECT_EQ(cluster.fresh_status("east").role, wire::Role::kDeposed);
+  cluster.hosts().start("east-0");
+  EXPECT_OK(promote_old_image());
 }
 
 TEST_F(Rejoin, AnOldDiskIsJudgedByAnEtcdThatStartsJustBeforeThePromotion) {
