@@ -14,7 +14,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
-| W40 | A block cannot hold [12 chosen bytes](w40-data-like-a-mark.md). A write with them is refused. In an adopted file, or put together by unaligned writes, they read as an error. | `AWriteThatLooksLikeAMarkCanBeRead` |
+| W40 | Only in a group that has run a build between 0.1.0 and keyed marks, or for a client that has the authority's public key: a block cannot hold [12 chosen bytes](w40-data-like-a-mark.md). A write with them is refused. In an adopted file, or put together by unaligned writes, they read as an error. | `AWriteThatLooksLikeAMarkCanBeRead` |
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
 

@@ -1,20 +1,29 @@
-# W40: data that looks like a mark (narrowed, still open)
+# W40: data that looks like a mark (fixed, but for groups that hold public marks)
 
 **Found by** a tester, on 1c67802. A write with 12 bytes that follow from the volume's name and the block's number was answered. The whole
-block then read as an error in both sites.
+block then read as an error in both sites. The first fix refused such a write, so a mail could still make an engine's write fail.
 
-**Cause.** A mark is ordinary content, with a public key.
+**Cause.** A mark is ordinary content, and anyone could work it out.
 
-**Done.** A client's write that holds a cell of a mark fails with `EINVAL`, and changes nothing. So no answered write is lost that way, but
-such data still cannot be stored. `Mending.AClientCannotWriteAMarkOverABlock` failed without that. It costs one more pass over each
-write, on the loop, which was not timed.
+**Fix.** A mark's 48-bit tag has a key, which follows from the group's authority. So every member has it before it meets a mark, with no
+agreement. No client reads a mark, so none learns a tag. What must outlive an authority is stored, and passed on by the channel's hello and
+welcome, before any message. The public marks of 5fa821a are marks of the key zero, and go the same way. 0.1.0 had no marks.
 
-**Why no more.** These were thought through, and none was built.
+**Tests.** `tests/test_mark_keys.py`, `KeyRings.*` and `Introductions.*`.
 
-| Way | Against it |
+| Not chosen | Against it |
 |---|---|
-| An escape, or a stricter form of mark | A block has no spare bit. Every content is some client's, so another would be unstorable, and the code tells which. |
-| A secret key | Every copy must have it before it meets a mark, across upgrades, restores and rejoins. Where one lacks it, a mark is served as data: a wrong answer for anyone, in place of an error for crafted bytes. The marks that are stored already would have to stay marks. |
-| Marks beside the data | It is the real fix. It changes the journal, staging, the backlog, the link, the history and salvage, each with a migration. |
+| An escape with no secret | A block has no spare bit, so some content is unstorable, and the code tells which. |
+| An escape with a secret | Every unaligned write must first read its neighbours, and a volume's file no longer holds what was written. |
+| Marks beside the data, or vouched for by the block's checksum entry | Marks are made where a read fails, and travel as bytes. The journal, staging, the backlog, the link, the history and salvage would each need a flag and a migration. |
+| A random key in the config | 0.1.0 refuses an unknown setting, and a file that is written anew would turn marks into data. |
+| A random key for each node | The set grows with each disk, copies make different marks, and every first contact needs a sync. |
 
-**Test** of what is open: `AWriteThatLooksLikeAMarkCanBeRead` in `tests/known_bugs`.
+**Cost.** One more small file, and 8 bytes in each hello and welcome. The keys are global to a process, so the simulator runs on the public
+one. A node that learns a key syncs a file on its loop, once. A file that another group has marked is adopted as it is, marks as data.
+A build without keys must not be put on a group that began with them: it would serve their marks.
+
+**Left.**
+- A group that ran 5fa821a keeps the public key, as its marks may lie anywhere, and cannot be told from data. So does one in which a node's
+  file of keys is lost or damaged beside its shards: to forget a key would serve marks as data. `AWriteThatLooksLikeAMarkCanBeRead` shows that.
+- Whoever can read `ca.crt`, or reach a node's port, can work the key out. Such a write is refused, as before.

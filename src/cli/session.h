@@ -9,6 +9,7 @@
 #include "config/document.h"
 #include "group/lines.h"
 #include "os/await.h"
+#include "setup/key_ring.h"
 
 namespace tidemark::cli {
 
@@ -55,6 +56,7 @@ class Session {
   const std::string& group_text() const { return group_text_; }
   const std::string& site() const { return site_; }
   os::Runtime& runtime() const { return *runtime_; }
+  setup::KeyRing& key_ring() { return key_ring_; }
   env::Env env();
   env::Etcd& etcd_of(const std::string& site) const { return *etcds_.at(site); }
 
@@ -86,6 +88,7 @@ class Session {
   std::string group_text_;
   std::string site_;
   spdlog::logger log_;
+  setup::KeyRing key_ring_;
   std::unique_ptr<os::Runtime> runtime_;
   std::map<std::string, std::unique_ptr<env::Etcd>> etcds_;  // By site.
   std::optional<admin::Desk> desk_;

@@ -9,6 +9,7 @@
 
 #include "os/beat.h"
 #include "os/frame.h"
+#include "os/introducer.h"
 #include "os/reactor.h"
 #include "os/tcp_flow.h"
 #include "os/tls_stream.h"
@@ -25,6 +26,7 @@ struct Transport {
   Turns turns;
   std::unique_ptr<env::Worker> handshakes;  // One takes a millisecond, and callers come in crowds.
   Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
+  Introducer* introducer = nullptr;
   Beats beats;
 };
 

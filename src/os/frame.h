@@ -25,7 +25,9 @@ struct FrameHeader {
   static constexpr std::size_t kBytes = 17;
 
   FrameKind kind{};
-  std::uint64_t number = 0;  // kMessage: its place in the channel. kWiden: the stripes wanted.
+  // kMessage: its place in the channel. kWiden: the stripes wanted. kHello and kWelcome: 1 if the
+  // body is an introduction.
+  std::uint64_t number = 0;
   std::uint32_t head_bytes = 0;
   std::uint32_t body_bytes = 0;
 

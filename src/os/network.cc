@@ -35,7 +35,7 @@ std::pair<std::string_view, std::string_view> split_version(std::string_view ser
 class TlsNetwork final : public env::Network, private Connection::Owner {
  public:
   TlsNetwork(const config::Config& config, TlsIdentity identity, const env::Clock& clock,
-             Reactor& reactor, NetworkLimits limits)
+             Reactor& reactor, NetworkLimits limits, Introducer* introducer)
       : config_(config),
         limits_(limits),
         transport_{clock,
@@ -44,7 +44,8 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
                    std::move(identity),
                    {clock, reactor},
                    reactor.worker("handshakes", env::Priority::kBackground),
-                   limits.greeting} {}
+                   limits.greeting,
+                   introducer} {}
 
   Status open_port(const config::Address& address) {
     grow_descriptor_table();
@@ -106,6 +107,8 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
     auto connection = release(from);
     Hello hello;
     if (!hello.ParseFromString(frame.message.head)) return from.refuse("the hello is malformed");
+    const Status met = take_introduction(transport_, from.peer(), hello.service(), frame);
+    if (!met) return from.refuse(met.error().message);
     if (hello.joins()) return join(std::move(connection), hello);
     open_channel(std::move(connection), hello);
   }
@@ -173,10 +176,11 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
 Result<std::unique_ptr<env::Network>> make_network(const config::Config& config,
                                                    const std::string& identity,
                                                    const env::Clock& clock, Reactor& reactor,
-                                                   NetworkLimits limits) {
+                                                   NetworkLimits limits, Introducer* introducer) {
   auto tls = TlsIdentity::load(config.tls_dir, identity);
   TRY(tls);
-  auto network = std::make_unique<TlsNetwork>(config, std::move(*tls), clock, reactor, limits);
+  auto network =
+      std::make_unique<TlsNetwork>(config, std::move(*tls), clock, reactor, limits, introducer);
   if (const auto node = config.nodes.find(identity); node != config.nodes.end()) {
     TRY(network->open_port(node->second.address));
   }

@@ -16,6 +16,7 @@ struct NetworkLimits {
 Result<std::unique_ptr<env::Network>> make_network(const config::Config& config,
                                                    const std::string& identity,
                                                    const env::Clock& clock, Reactor& reactor,
-                                                   NetworkLimits limits = {});
+                                                   NetworkLimits limits = {},
+                                                   Introducer* introducer = nullptr);
 
 }  // namespace tidemark::os

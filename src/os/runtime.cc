@@ -30,7 +30,7 @@ void prepare_process() {
 
 class SystemRuntime final : public Runtime {
  public:
-  Status start(const config::Config& config, const std::string& identity) {
+  Status start(const config::Config& config, const std::string& identity, Introducer* introducer) {
     const auto found = config.nodes.find(identity);
     const config::Node node = found == config.nodes.end() ? config::Node{} : found->second;
     disk_ = Disk({.keeps_floor = found != config.nodes.end()});
@@ -41,7 +41,7 @@ class SystemRuntime final : public Runtime {
     TRY(clock);
     clock_ = std::move(*clock);
     reactor_ = Reactor::create(*clock_);
-    auto network = make_network(config, identity, *clock_, *reactor_);
+    auto network = make_network(config, identity, *clock_, *reactor_, {}, introducer);
     TRY(network);
     network_ = std::move(*network);
     return {};
@@ -68,10 +68,11 @@ class SystemRuntime final : public Runtime {
 }  // namespace
 
 Result<std::unique_ptr<Runtime>> Runtime::create(const config::Config& config,
-                                                 const std::string& identity) {
+                                                 const std::string& identity,
+                                                 Introducer* introducer) {
   prepare_process();
   auto runtime = std::make_unique<SystemRuntime>();
-  TRY(runtime->start(config, identity));
+  TRY(runtime->start(config, identity, introducer));
   return runtime;
 }
 

@@ -10,13 +10,17 @@
 
 namespace tidemark::os {
 
+class Introducer;
+
 // Destroy everything that was made from it first.
 class Runtime {
  public:
   // `identity` names the certificate in the config's tls_dir. If it is a node's name, the runtime
-  // has that node's clock offset and listens on its address. `config` must outlive it.
+  // has that node's clock offset and listens on its address. `config` and `introducer` must outlive
+  // it.
   static Result<std::unique_ptr<Runtime>> create(const config::Config& config,
-                                                 const std::string& identity);
+                                                 const std::string& identity,
+                                                 Introducer* introducer = nullptr);
   virtual ~Runtime() = default;
 
   virtual env::Clock& clock() = 0;

@@ -19,6 +19,14 @@ constexpr std::uint64_t kBatchBytes = 64 * kKiB;  // Small messages that waited 
 
 }  // namespace
 
+Status take_introduction(Transport& transport, const env::Peer& peer, std::string_view service,
+                         const Frame& frame) {
+  if (transport.introducer == nullptr) return {};
+  return transport.introducer->meet(
+      peer, service,
+      frame.number == 0 ? std::nullopt : std::optional<ByteView>(frame.message.body));
+}
+
 StripedChannel::StripedChannel(Transport& transport, StripeLimits limits, Hello hello,
                                env::Peer peer)
     : transport_(transport),
@@ -43,19 +51,29 @@ void StripedChannel::dial(const config::Node& node, bool waits_its_turn) {
   dial_up_to(1);
 }
 
+ByteView StripedChannel::introduction() const {
+  return transport_.introducer == nullptr ? ByteView() : transport_.introducer->introduction();
+}
+
+void StripedChannel::introduce(Stripe& stripe, FrameKind kind, Bytes head) {
+  stripe.introduction = introduction();
+  stripe.connection->send({kind, 1, {std::move(head), stripe.introduction}});
+}
+
 void StripedChannel::dial_up_to(std::size_t stripes) {
   while (stripes_.size() < stripes) {
     hello_.set_joins(!stripes_.empty());
     Owner& owner = *this;
-    add_stripe(std::make_unique<Connection>(transport_, owner, *dialled_), !hello_.joins())
-        .connection->send({.kind = FrameKind::kHello, .message = {hello_.SerializeAsString()}});
+    introduce(
+        add_stripe(std::make_unique<Connection>(transport_, owner, *dialled_), !hello_.joins()),
+        FrameKind::kHello, hello_.SerializeAsString());
   }
 }
 
 void StripedChannel::accept(std::unique_ptr<Connection> connection) {
   connection->hand_to(*this);
   connection->set_read_delay(Nanos(hello_.read_delay_ns()));
-  add_stripe(std::move(connection), true).connection->send({.kind = FrameKind::kWelcome});
+  introduce(add_stripe(std::move(connection), true), FrameKind::kWelcome);
   dispatch();
 }
 
@@ -138,6 +156,7 @@ void StripedChannel::dispatch() {
 }
 
 void StripedChannel::write_to(Stripe& stripe) {
+  if (stripe.introduction != introduction()) introduce(stripe, FrameKind::kWelcome);
   std::uint64_t bytes = 0;
   std::uint64_t framing = 0;
   do {
@@ -175,7 +194,9 @@ bool StripedChannel::admit(Connection& /*from*/, const FrameHeader& header) {
 void StripedChannel::on_frame(Connection& from, Frame frame) {
   if (frame.kind == FrameKind::kRefusal) return on_end(from, {"refused: " + frame.message.head});
   if (frame.kind == FrameKind::kKeepAlive) return;
-  if (frame.kind == FrameKind::kWelcome && dialled_) {
+  if (frame.kind == FrameKind::kWelcome && (dialled_ || frame.number != 0)) {
+    const Status met = take_introduction(transport_, peer_, hello_.service(), frame);
+    if (!met) return close(met.error());
     stripe_of(from)->may_carry = true;
     return dispatch();
   }

@@ -19,6 +19,10 @@ struct StripeLimits {
   std::uint64_t reorder_bytes = 32 * kMiB;  // Beyond it, stripes that are ahead are not read.
 };
 
+// Of a hello or a welcome.
+Status take_introduction(Transport& transport, const env::Peer& peer, std::string_view service,
+                         const Frame& frame);
+
 class StripedChannel final : public env::Channel, private Connection::Owner {
  public:
   StripedChannel(Transport& transport, StripeLimits limits, Hello hello, env::Peer peer);
@@ -44,6 +48,7 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
     bool may_carry = false;           // A dialled stripe after the first waits for its welcome.
     std::uint64_t writing_bytes = 0;  // Counts while the connection is not idle.
     int silent_ticks = 0;
+    Bytes introduction;  // The last that was sent on it.
   };
 
   struct Choice {
@@ -60,6 +65,8 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
   std::vector<Stripe>::iterator stripe_of(const Connection& connection);
   Congestion congestion_of(std::size_t stripe) const;
   void set_backlog_ticks(int ticks);
+  ByteView introduction() const;
+  void introduce(Stripe& stripe, FrameKind kind, Bytes head = {});
   void dial_up_to(std::size_t stripes);
   Choice choose_stripe(std::uint64_t bytes);
   void dispatch();

@@ -10,13 +10,14 @@
 #include <cstring>
 
 #include "base/zeroes.h"
+#include "store/mark_keys.h"
 #include "store/sum.h"
 
 namespace tidemark::store {
 namespace {
 
 constexpr ByteView kMarkMagic = "TM-LOS";
-constexpr std::size_t kSignatureBytes = 12;  // The magic and the key. Half a checksum follows.
+constexpr std::size_t kSignatureBytes = 12;  // The magic and the tag. Half a checksum follows.
 constexpr int kHalfBits = 31;
 constexpr std::uint32_t kHasHalf = 1U << kHalfBits;
 
@@ -25,12 +26,13 @@ using Cell = std::array<char, kMarkCellBytes>;
 // Cells take turns with the checksum's low half and its high one.
 int shift_at(std::uint64_t offset) { return offset / kMarkCellBytes % 2 == 0 ? 0 : kHalfBits; }
 
-Cell mark_cell(VolumeId volume, std::uint64_t offset, BlockSum named = kSumOfZeroes) {
+Cell mark_cell(MarkKey key, VolumeId volume, std::uint64_t offset, BlockSum named = kSumOfZeroes) {
   const std::uint64_t block = offset / kBlockBytes;
-  const std::uint64_t key = XXH3_64bits_withSeed(&block, sizeof block, std::to_underlying(volume));
+  const std::uint64_t tag = XXH3_64bits_withSeed(
+      &block, sizeof block, std::to_underlying(key) ^ std::to_underlying(volume));
   Cell cell{};
   std::memcpy(cell.data(), kMarkMagic.data(), kMarkMagic.size());
-  std::memcpy(&cell[kMarkMagic.size()], &key, kSignatureBytes - kMarkMagic.size());
+  std::memcpy(&cell[kMarkMagic.size()], &tag, kSignatureBytes - kMarkMagic.size());
   if (named == kSumOfZeroes) return cell;
   const auto half =
       static_cast<std::uint32_t>(std::to_underlying(named) >> shift_at(offset)) | kHasHalf;
@@ -40,7 +42,9 @@ Cell mark_cell(VolumeId volume, std::uint64_t offset, BlockSum named = kSumOfZer
 
 bool is_mark_cell(VolumeId volume, std::uint64_t offset, const char* bytes) {
   return std::memcmp(bytes, kMarkMagic.data(), kMarkMagic.size()) == 0 &&
-         std::memcmp(bytes, mark_cell(volume, offset).data(), kSignatureBytes) == 0;
+         std::ranges::any_of(mark_keys(), [&](MarkKey key) {
+           return std::memcmp(bytes, mark_cell(key, volume, offset).data(), kSignatureBytes) == 0;
+         });
 }
 
 }  // namespace
@@ -60,9 +64,10 @@ Extent whole_blocks(const Extent& extent, std::uint64_t volume_size) {
 }
 
 void fill_with_mark(VolumeId volume, std::uint64_t offset, std::span<char> out, BlockSum named) {
-  Cell cell = mark_cell(volume, offset, named);
+  const MarkKey key = std::ranges::min(mark_keys());
+  Cell cell = mark_cell(key, volume, offset, named);
   for (char& byte : out) {
-    if (offset % kMarkCellBytes == 0) cell = mark_cell(volume, offset, named);
+    if (offset % kMarkCellBytes == 0) cell = mark_cell(key, volume, offset, named);
     byte = cell[offset++ % kMarkCellBytes];
   }
 }
@@ -94,10 +99,11 @@ void fill_in_mark(VolumeId volume, std::uint64_t offset, std::span<char> block, 
   if (sum == kSumOfZeroes) return;
   const std::size_t length = std::min(block.size(), version.size());
   for (std::uint64_t at = 0; at + kMarkCellBytes <= length; at += kMarkCellBytes) {
-    if (std::ranges::equal(block.subspan(at, kMarkCellBytes),
-                           mark_cell(volume, offset + at, sum))) {
-      version.copy(&block[at], kMarkCellBytes, at);
-    }
+    const auto names_it = [&](MarkKey key) {
+      return std::ranges::equal(block.subspan(at, kMarkCellBytes),
+                                mark_cell(key, volume, offset + at, sum));
+    };
+    if (std::ranges::any_of(mark_keys(), names_it)) version.copy(&block[at], kMarkCellBytes, at);
   }
 }
 

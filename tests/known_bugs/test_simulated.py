@@ -13,7 +13,7 @@ SCENARIOS = {
     "ABadSectorInWhatARecoveryCopiedIsMended":
         "R4n: one bad sector in what a recovery copied into the journal stops the shard.",
     "AWriteThatLooksLikeAMarkCanBeRead":
-        "A write with 12 chosen bytes is taken for a mark, and reads as an error.",
+        "W40: where marks have the public key, 12 chosen bytes are taken for one.",
     "ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt":
         "W29: a source disk passes as current if it lacks only writes that nobody heard of.",
     "ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown":

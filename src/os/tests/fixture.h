@@ -120,11 +120,12 @@ class NetworkTest : public LoopTest {
   }
 
   // Its service "test" accepts into `callee_`.
-  env::Network& start(const std::string& identity, NetworkLimits limits = {}) {
+  env::Network& start(const std::string& identity, NetworkLimits limits = {},
+                      Introducer* introducer = nullptr) {
     auto& network = networks_[identity];
     auto& loop = loops_.try_emplace(identity, Reactor::create(*clock_)).first->second;
     network.reset();
-    network = make_network(config_, identity, *clock_, *loop, limits).value();
+    network = make_network(config_, identity, *clock_, *loop, limits, introducer).value();
     network->listen("test", [this](std::unique_ptr<env::Channel> channel) {
       callee_ = {std::move(channel)};
       callee_.channel->set_events(callee_.events());

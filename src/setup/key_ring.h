@@ -1,0 +1,43 @@
+// Gives this process the keys of its group's marks (docs/formats/checksums.md). Loop thread only.
+//
+// A key follows from the group's authority, so every member has it from the start. Marks outlive an
+// authority, so a node also stores each key that it has had, and tells them to whoever it talks to.
+#pragma once
+
+#include <set>
+
+#include "env/disk.h"
+#include "os/introducer.h"
+#include "store/mark_keys.h"
+
+namespace tidemark::setup {
+
+class KeyRing final : public os::Introducer {
+ public:
+  explicit KeyRing(Callback<store::MarkKey> on_key = store::add_mark_key)
+      : on_key_(std::move(on_key)) {}
+
+  // These two block.
+  Status add_authority(const std::string& tls_dir);
+  // For a node, before it opens a shard. From then on each key is durable before it is used.
+  Status keep_in(env::Disk& disk, const std::string& data_dir);
+
+  ByteView introduction() const override { return encoded_; }
+  // Blocks if a node learns a key, which is rare.
+  Status meet(const env::Peer& peer, std::string_view service,
+              std::optional<ByteView> theirs) override;
+
+ private:
+  using Keys = std::set<store::MarkKey>;
+
+  Status add(Keys keys);
+  Status save(ByteView encoded);
+
+  Callback<store::MarkKey> on_key_;
+  Keys keys_;
+  Bytes encoded_;
+  env::Disk* disk_ = nullptr;
+  std::string path_;
+};
+
+}  // namespace tidemark::setup

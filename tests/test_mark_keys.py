@@ -1,0 +1,70 @@
+"""No client can work out a mark, and every node knows each mark that its group has made."""
+
+import ctypes
+import os
+import struct
+
+import nbd
+import pytest
+
+from harness import Lab, wait_until
+from test_folders import SIZE, adopt
+from test_mending import (BLOCK, COPIES, MAIL, SPOT, VOLUME, assert_only_the_spot_fails, fail_over,
+                          flip, path_on, push_out_of_journals, read, up)
+
+
+def public_cell(volume: str, offset: int) -> bytes:
+    """A cell of a mark with the key zero, as docs/formats/checksums.md has it."""
+    xxhash = ctypes.CDLL("libxxhash.so.0")
+    xxhash.XXH32.restype, xxhash.XXH3_64bits_withSeed.restype = ctypes.c_uint32, ctypes.c_uint64
+    volume_id = xxhash.XXH32(volume.encode(), ctypes.c_size_t(len(volume)), 0)
+    tag = xxhash.XXH3_64bits_withSeed(struct.pack("<Q", offset // BLOCK), ctypes.c_size_t(8),
+                                      ctypes.c_uint64(volume_id))
+    return b"TM-LOS" + struct.pack("<Q", tag)[:6] + bytes(4)
+
+
+def spot_on(lab: Lab, node: str) -> bytes:
+    with open(path_on(lab, node), "rb") as file:
+        file.seek(SPOT)
+        return file.read(BLOCK)
+
+
+def test_what_looks_like_a_mark_is_data_whether_written_pieced_together_or_adopted(
+        lab: Lab) -> None:
+    up(lab)
+    archive = (public_cell("archive", 0) + os.urandom(BLOCK)).ljust(SIZE, b"\0")
+    (lab.scratch / "archive").write_bytes(archive)
+    adopt(lab, "mbx000", "archive", "east-0", lab.scratch / "archive")
+    lab.tidemark("reload", site="east")
+    content = bytearray(MAIL)
+    disk = lab.connect("east", VOLUME)
+    for offset, piece in [(SPOT, public_cell(VOLUME, SPOT) * (BLOCK // 16)),
+                          (32, public_cell(VOLUME, 0)[:7]), (39, public_cell(VOLUME, 0)[7:])]:
+        content[offset:offset + len(piece)] = piece
+        disk.pwrite(piece, offset)
+    disk.shutdown()
+    assert read(lab, "east") == content
+    assert lab.connect("east", "archive").pread(SIZE, 0) == archive
+    push_out_of_journals(lab)
+    fail_over(lab)
+    assert read(lab, "west") == content
+    assert lab.connect("west", "archive").pread(SIZE, 0) == archive
+
+
+def test_a_node_on_an_empty_disk_knows_the_public_marks_of_an_older_group(lab: Lab) -> None:
+    up(lab)
+    lab.stop(*COPIES)
+    for node in COPIES:
+        (lab.dir / "data" / node / "shards/.mark-keys").unlink(missing_ok=True)
+    flip(lab, *COPIES)
+    lab.wipe("west-0")
+    lab.start(*COPIES)
+    with pytest.raises(nbd.Error, match="Input/output error"):
+        read(lab, "east", BLOCK, SPOT)
+    push_out_of_journals(lab)
+    lab.wait_until_on_every_copy()
+    wait_until(lambda: spot_on(lab, "west-0")[:12] == public_cell(VOLUME, SPOT)[:12], "its mark")
+    lab.kill("east", "west-0", "west-1")
+    lab.start("west-0")
+    lab.promote()
+    assert_only_the_spot_fails(lab, "west")
