@@ -7,8 +7,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
-| R4p | If a standby copy of a detached or left-behind shard [is still being refilled](t-detached-image-is-not-copied.md), and the other is away at a promotion, the blank one later overwrites the only image. | `test_a_promotion_spares_the_only_image_of_a_detached_shard` |
-| R4q | Just after a promotion, [a left-behind shard has no second copy](r04q-second-copy-of-a-withheld-shard.md). If its owner loses its disk then, `restore --yes` blanks it. | `test_a_withheld_shard_outlasts_its_owners_disk_just_after_a_promotion` |
 | W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves, until a node or an operator's `status` reaches both sites. `status` calls it unconfirmed, and its writes can be salvaged. No more can be done under P4. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
 | W29 | An unmirrored source disk [from the last moment](w29-disk-from-the-last-moment.md) passes as current if no peer heard of its last writes, or all lost power with it. | `ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt` |
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |

@@ -5,4 +5,10 @@ blank shard then overwrote the second copy, which had all of it. With the disk l
 
 **Cause**, by reading. `Receiving::cut_to_promote` gives such a second copy no cut, so its image is cleared until it commits a cut of the new epoch.
 
-**Open.** No fix has been tried. R4p has the same root: the epoch does not say which cut of such a shard was promoted.
+**Fix.** That copy is promoted at its own last image, as the owner is, and keeps it until its first cut, so a restore can pull it. It still compares with
+the owner, and [sets aside](r04p-blank-copy-is-promoted.md) what differs. An owner that came back empty before anyone had heard of its run used to found the shard anew.
+It now counts as lost.
+
+**Tests.** `Outsider.ItIsRestoredFromItsSecondCopyJustAfterAPromotion` and `Outsider.AnOwnerThatReturnsEmptyWaitsToBeRestored`.
+
+**Cost.** Such an owner needs `restore --yes` even if no copy has an image.

@@ -13,8 +13,6 @@ shard never has. The same held for a shard that is left behind.
 
 **Left.** Kept cuts are not copied (R4j). A copy with the older image that happens to lead is not brought forward. Both now show as an exposure.
 A tester also promoted while the blank copy alone answered, and it overwrote the other on its return. That script now passes, as the copy is refilled first.
-By reading, the same can still happen during the refill (R4p): a promotion asks no image of a shard that its cut lacks.
+The same during the refill was [R4p](r04p-blank-copy-is-promoted.md).
 
 **Cost.** One field each in an ack and in a journal's note. An older node sends none, and is lent nothing.
-
-R4p was then reproduced on real processes, with the other copy away throughout. No fix has been tried. One idea is to leave such a shard to the silent copy, since it is withheld anyway.

@@ -87,17 +87,53 @@ Status check_fork(const config::Config& config, const SiteStatus& status, const 
               status.site, name_a_few(missing), causes_of(status));
 }
 
-// If no node that answers has a shard's image from before the rejoin, a silent one may.
-void leave_to_silent_nodes(const config::Config& config, const Answers& answers,
-                           wire::Epoch& epoch) {
-  for (const auto& [name, shard] : config.shards) {
-    if (wire::began_with(epoch, name)) continue;
-    for (const std::string& node : config.copies_of(shard, epoch.source_site())) {
-      if (answers.nodes.contains(node)) continue;
-      (*epoch.mutable_owners())[name] = node;
-      if (node == shard.home.at(epoch.source_site())) break;
+// The latest cut of which the record shows that it had the shard, or else the first.
+std::uint64_t least_image_of(const config::Shard& shard, const wire::SiteRecord& record) {
+  const wire::ShardId id = wire::shard_id(shard.name);
+  std::uint64_t least = wire::is_left_behind(record, id) ? wire::last_cut_of(record, id) : 1;
+  for (const wire::Parting& parting : record.members().partings()) {
+    auto is_listed = [&](const auto& volume) {
+      return wire::lists(parting, volume_id(volume.name));
+    };
+    if (std::ranges::any_of(shard.volumes, is_listed)) {
+      least = std::max(least, parting.cut().number());
     }
   }
+  return least;
+}
+
+// None if it has not said: it is away, stopped or starting.
+std::optional<std::uint64_t> image_cut_on(const std::string& node, const std::string& shard,
+                                          const Answers& answers) {
+  if (!answers.nodes.contains(node)) return std::nullopt;
+  for (const proto::ShardStatus& copy : answers.nodes.at(node).shards()) {
+    if (copy.name() != shard) continue;
+    return receives(copy) ? std::optional(copy.image_cut()) : std::nullopt;
+  }
+  return 0;
+}
+
+// A shard that the cut lacks is withheld anyway. If no copy that answers has its last image, it
+// waits for one that may. Gives that node, by shard.
+std::map<std::string, std::string> awaited_copies(const config::Config& config,
+                                                  const wire::Epoch& epoch,
+                                                  const wire::SiteRecord& record,
+                                                  const Answers& answers,
+                                                  const std::set<std::string>& gone) {
+  std::map<std::string, std::string> awaited;
+  for (const auto& [name, shard] : config.shards) {
+    if (wire::began_with(epoch, name)) continue;
+    std::uint64_t best = 0;
+    std::string silent;
+    for (const std::string& node : config.copies_of(shard, epoch.source_site())) {
+      const auto image = image_cut_on(node, name, answers);
+      best = std::max(best, image.value_or(0));
+      const bool comes_first = silent.empty() || node == shard.home.at(epoch.source_site());
+      if (!image && !gone.contains(node) && comes_first) silent = node;
+    }
+    if (!silent.empty() && best < least_image_of(shard, record)) awaited[name] = silent;
+  }
+  return awaited;
 }
 
 std::string plan_of(const wire::Epoch& epoch) {
@@ -540,6 +576,10 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
   *epoch.mutable_members() = covered.members().shards();
   const auto withheld = withheld_by(config_, status, options_);
   wire::set_withheld(epoch, withheld);
+  for (const auto& [shard, node] :
+       awaited_copies(config_, epoch, survey_.highest(), picked, options_.without_nodes)) {
+    status.node_of_shard[shard] = node;
+  }
   if (!epoch.has_back_to() && !older_image_) {
     const auto partings = choose_partings(config_, picked, withheld, status.node_of_shard);
     epoch.mutable_partings()->Assign(partings.begin(), partings.end());
@@ -549,7 +589,6 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
     (*epoch.mutable_owners())[name] = shard.home.at(options_.site);
   }
   for (const auto& [shard, node] : status.node_of_shard) (*epoch.mutable_owners())[shard] = node;
-  if (older_image_ && older_image_->number() == 0) leave_to_silent_nodes(config_, picked, epoch);
   return epoch;
 }
 
@@ -577,10 +616,14 @@ void Promotion::enter(const wire::Epoch& epoch) {
       const std::string& home = config_.shards.at(shard).home.at(options_.site);
       return options_.without_nodes.contains(wire::owner_of(status.epoch, shard, home));
     };
-    if (status.is_serving && std::ranges::none_of(status.absent_shards, is_to_be_restored)) {
+    absent_shards_ = status.absent_shards;
+    const bool is_any_stopped = !status.is_serving || !absent_shards_.empty();
+    if (has_entered_ && is_any_stopped && std::exchange(options_.without_history, false)) {
+      return skip_rollback(epoch);
+    }
+    if (status.is_serving && std::ranges::none_of(absent_shards_, is_to_be_restored)) {
       return finish(epoch);
     }
-    if (has_entered_ && std::exchange(options_.without_history, false)) return skip_rollback(epoch);
     finish(
         fail("site {} is the source of epoch {}, but not every export takes writes yet. Mend "
              "what follows and run this again:{}",

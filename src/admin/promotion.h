@@ -65,6 +65,8 @@ class Promotion {
   bool has_entered() const { return has_entered_; }
   // Once it is done: the nodes of the other site that answer are fenced.
   const Answers& fenced() const { return fenced_; }
+  // Once it is done: shards that the cut lacks, and whose owner is away or has stopped.
+  const std::vector<std::string>& absent_shards() const { return absent_shards_; }
 
  private:
   void read_record(void (Promotion::*then)());
@@ -107,6 +109,7 @@ class Promotion {
   bool has_entered_ = false;
   enum class Fence { kNotBegun, kBegun, kDone } fence_ = Fence::kNotBegun;
   Answers fenced_;
+  std::vector<std::string> absent_shards_;
   std::optional<Result<wire::Epoch>> outcome_;
   site::StoredRecord stored_;  // As last read.
   std::uint64_t ballot_ = 0;

@@ -177,6 +177,8 @@ std::vector<wire::Parting> choose_partings(const config::Config& config, const A
   const wire::SiteRecord& record = answers.highest;
   std::map<std::string, std::map<std::string, std::set<std::string>>> lacks;  // By shard and node.
   std::set<std::pair<std::string, std::string>> marked;
+  std::map<std::pair<std::string, std::string>, std::uint64_t>
+      own_image;  // Where the cut has none.
   for_each_copy(answers, [&](const std::string& node, const Shard& copy) {
     // The owner of a shard that the cut lacks overwrites the other copy wherever they differ.
     const bool spreads_bad = !wire::is_member(record, copy.name()) && copy.blocks().bad() > 0;
@@ -187,11 +189,18 @@ std::vector<wire::Parting> choose_partings(const config::Config& config, const A
     const auto chosen = node_of_shard.find(copy.name());
     if (chosen == node_of_shard.end()) return;
     const bool is_whole = copy.is_in_step() && !is_in_doubt(answers.nodes.at(node), copy, answers);
-    if (node != chosen->second && !is_whole && wire::is_member(record, copy.name())) return;
+    if (!wire::is_member(record, copy.name())) {
+      if (!receives(copy)) return;
+      own_image[{copy.name(), node}] = copy.image_cut();
+    } else if (node != chosen->second && !is_whole) {
+      return;
+    }
     lacks[copy.name()][node] = not_kept(config.shards.at(copy.name()), copy, record);
   });
   std::set<std::string> lacking;
   for (const auto& [name, shard] : config.shards) {
+    // A copy that the shard waits for may have kept the cut. The rest loses nothing by going back.
+    if (node_of_shard.contains(name) && !lacks[name].contains(node_of_shard.at(name))) continue;
     if (!lacks.contains(name)) {
       lacking.merge(volumes_of(config, {name}));
       continue;
@@ -199,7 +208,8 @@ std::vector<wire::Parting> choose_partings(const config::Config& config, const A
     std::string& chosen = node_of_shard.at(name);
     auto& of_node = lacks.at(name);
     auto faults_of = [&, &name = name](const std::string& node) {
-      return std::pair(of_node[node].size(), marked.contains({name, node}));
+      return std::tuple(of_node[node].size(), UINT64_MAX - own_image[{name, node}],
+                        marked.contains({name, node}));
     };
     for (const std::string& node : std::views::keys(of_node)) {
       if (faults_of(node) < faults_of(chosen)) chosen = node;

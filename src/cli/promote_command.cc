@@ -41,7 +41,19 @@ void say_what_is_fenced(const std::string& site, const admin::Answers& answers) 
       site, admin::name_a_few({silent.begin(), silent.end()}));
 }
 
-void say_what_is_set_aside(const config::Config& config, const wire::Epoch& epoch) {
+void say_what_waits(const config::Config& config, const wire::Epoch& epoch,
+                    const std::vector<std::string>& absent) {
+  for (const std::string& shard : absent) {
+    const std::string& home = config.shards.at(shard).home.at(epoch.source_site());
+    fmt::print(
+        "Shard {} waits for {}, which may have its last image. If that node's disk is gone, start "
+        "it on an empty one and run `tidemark restore`.\n",
+        shard, wire::owner_of(epoch, shard, home));
+  }
+}
+
+void say_what_is_set_aside(const config::Config& config, const wire::Epoch& epoch,
+                           const std::set<std::string>& doubtful) {
   if (epoch.has_back_to() || (!epoch.has_newest_cut() && epoch.partings().empty())) return;
   for (const wire::Parting& parting : epoch.partings()) {
     std::set<std::string> volumes;
@@ -50,6 +62,9 @@ void say_what_is_set_aside(const config::Config& config, const wire::Epoch& epoc
         if (wire::lists(parting, volume_id(volume.name))) volumes.insert(volume.name);
       }
     }
+    for (const std::string& volume : admin::whole_databases(config, doubtful))
+      volumes.erase(volume);
+    if (volumes.empty()) continue;
     fmt::print("These withheld databases span hosts, and are whole at cut {}: {}.\n",
                parting.cut().number(), fmt::join(admin::databases_with(config, volumes), ", "));
   }
@@ -147,7 +162,9 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
       !std::ranges::includes(lacking, withheld)) {
     fmt::print("These volumes are withheld: {}.\n", fmt::join(withheld, ", "));
   }
-  say_what_is_set_aside(session.config(), *epoch);
+  say_what_waits(session.config(), *epoch, promotion->absent_shards());
+  say_what_is_set_aside(session.config(), *epoch,
+                        admin::volumes_of(session.config(), promotion->absent_shards()));
   say_what_is_fenced(session.config().other_site(invocation.site), promotion->fenced());
   return {};
 }

@@ -18,7 +18,8 @@ NextRole at_source(const Situation& now) {
   if (!now.is_owner && rule_holds("one-owner-for-each-shard")) return beside_the_owner(now);
   if (now.served_epoch == now.epoch) return NextRole::kServing;
   const bool has_image = now.stored_epoch != 0 && now.served_epoch == 0;
-  if (now.epoch == 1 || (!has_image && !now.is_covered)) return NextRole::kFounding;
+  const bool is_new = !now.is_covered && !(now.was_promoted && now.feeds_second_copies);
+  if (now.epoch == 1 || (!has_image && is_new)) return NextRole::kFounding;
   if (!has_image) return NextRole::kLost;
   return now.is_drained ? NextRole::kPromoting : NextRole::kReceiving;
 }

@@ -6,11 +6,11 @@
 //   any         | is new, and the node knows only the config    | Idle
 //   source      | is not the owner, and served an earlier epoch | Deposed, until it has rejoined
 //   source      | is not the owner, and is the second copy      | Receiving from the owner, after
-//               |                                               | Promoting if it has the cut
+//               |                                               | Promoting if it has the image
 //   source      | is not the owner, and anything else           | Idle, with its data left alone
 //   source      | served in this epoch                          | Serving, once judged current
-//   source      | is in epoch 1, or the promoted cut lacks both | Founding, and then Serving
-//               | its image and its shard                       |
+//   source      | is in epoch 1, or has no image of a shard     | Founding, and then Serving
+//               | of which no second copy can have one          |
 //   source      | has no image of the epoch before              | Lost: it never serves stale data
 //   source      | has one                                       | Receiving until all is durable,
 //               |                                               | Promoting, and then Serving
@@ -58,7 +58,8 @@ struct Situation {
   bool replicates = true;
   bool is_informed = true;  // The record is the site's, not only what this node's disks say.
   bool is_owner = true;
-  bool is_covered = true;  // The cut where the epoch begins has this shard.
+  bool is_covered = true;     // The cut where the epoch begins has this shard.
+  bool was_promoted = false;  // From that cut, or from the last image of a shard that it lacks.
   bool feeds_second_copies = false;
   // --- The copy
   bool has_disk = true;

@@ -80,8 +80,8 @@ void Promoting::on_rolled_back(const Status& rolled_back) {
   }
   const std::string& home = copy_.shard.home.at(copy_.node.site);
   if (wire::owner_of(epoch(), copy_.shard.name, home) != copy_.node.name) {
-    if (rolled_back) return begin_as_second_copy();
-    state().clear_image();
+    if (rolled_back || !is_covered()) return begin_as_second_copy();
+    copy_.give_up_image(epoch());
     return copy_.change_role({});
   }
   if (!rolled_back && copy_.epoch_without_rollback != epoch().number()) {
@@ -144,6 +144,8 @@ void Promoting::begin_as_second_copy() {
   take_volumes_at(copy_, Lsn{promoted().source_position().lsn()});
   *state().mutable_image() = *image;
   copy_.disk.end_fork(Lsn{held_.lsn()});
+  // No cut ties its image to the owner's, which may be older or blank.
+  if (!is_covered()) copy_.disk.keep_unpromoted(epoch().number() - 1, Lsn{held_.lsn()});
   copy_.change_role({});
 }
 

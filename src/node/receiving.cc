@@ -33,8 +33,8 @@ Status Receiving::follow() {
   if (replica_ || state().record().epoch().number() != copy_.epoch() ||
       state().record().deposed()) {
     if (!state().has_layout()) TRY(take_new_files(copy_.layout()));
+    copy_.give_up_image(copy_.record.epoch());
     *state().mutable_record() = copy_.record;
-    state().clear_image();
     copy_.disk.begin_refill();
     // A later config must not pass for what the stream held.
     *state().mutable_layout() = copy_.layout();
@@ -99,10 +99,10 @@ std::optional<Promoting::Cuts> Receiving::cut_to_promote() const {
     if (const auto newest = inbox.find(epoch.newest_cut())) held = newest;
     if (!held) held = inbox.commitment().image;
   }
-  if (!copy_.is_owner() && !is_covered) return std::nullopt;
-  if (copy_.is_owner() && !held && (!is_covered || !rule_holds("serve-only-the-promoted-cut"))) {
+  if (!held && (!is_covered || (copy_.is_owner() && !rule_holds("serve-only-the-promoted-cut")))) {
     held = inbox.commitment().image;
   }
+  if (!copy_.is_owner() && !is_covered && !(held && is_a_cut(*held))) return std::nullopt;
   if (!held && !is_covered) {  // What it has of a first copy.
     held.emplace().set_lsn(std::to_underlying(store().head()));
     held->mutable_source_position()->set_lsn(UINT64_MAX);
@@ -131,9 +131,10 @@ Status Receiving::start() {
     auto needs_refill = std::bind_front(&ShardDisk::needs_refill, &copy_.disk);
     if (std::ranges::any_of(state().layout().volumes(), needs_refill)) return done({});
     if (remains_) return remains_->changes(request, std::move(done));
-    // At the image that was promoted, it has changed nothing.
+    // At the cut that was promoted, it has changed nothing. Its own last image may be another.
     ship::proto::Changes none;
-    none.set_is_known(is_second_copy && state().has_image() && !is_a_cut(state().image()));
+    none.set_is_known(is_second_copy && state().has_image() && !is_a_cut(state().image()) &&
+                      wire::began_with(copy_.record.epoch(), copy_.shard.name));
     done(none);
   };
   if (state().diverged_epoch() != 0) {
@@ -165,9 +166,9 @@ void Receiving::store_commitment(const ship::Commitment& commitment, Callback<> 
     *state().mutable_image() = *commitment.image;
     note_whole_volumes(*commitment.image);
     disk.end_refill();
-  }
-  if (has_cut && state().diverged_epoch() != 0) {
     disk.end_fork(Lsn{commitment.image->lsn()});
+  }
+  if (has_cut && remains_) {
     remains_.reset();
     std::ignore = disk.remove_backlogs();  // At worst it stays until the next promotion.
   }

@@ -3,6 +3,7 @@
 #include "base/rules.h"
 #include "env/faults.h"
 #include "node/layouts.h"
+#include "wire/members.h"
 
 namespace tidemark::node {
 
@@ -65,6 +66,24 @@ void Copy::give_up_as_lost(const std::string& who_knows) {
   disk.save_state([] {});
   stop({StopReason::kLostDisk, state.lost()});
   settle_soon();
+}
+
+void Copy::give_up_image(const wire::Epoch& entered) {
+  proto::ShardState& state = disk.state();
+  const wire::SiteRecord& stored = state.record();
+  const std::uint64_t cut = state.image().cut().name().number();
+  const std::uint64_t left = std::min(stored.epoch().number(), entered.number() - 1);
+  auto is_withheld = [&](const auto& volume) { return wire::withholds(entered, volume.name); };
+  const bool may_have_more =
+      !wire::is_member(stored, shard.name) || !wire::began_with(entered, shard.name) ||
+      std::ranges::any_of(shard.volumes, is_withheld) ||
+      (left + 1 == entered.number() && cut != 0 && cut >= entered.parent_cut().number());
+  // A rejoin has its own guard.
+  const bool holds_data = disk.store().head() != Lsn{} && state.diverged_epoch() == 0;
+  if (may_have_more && holds_data) {
+    disk.keep_unpromoted(left, state.has_image() ? Lsn{state.image().lsn()} : disk.store().head());
+  }
+  state.clear_image();
 }
 
 std::optional<ship::proto::HeldCut> Role::mark_end_of(std::uint64_t epoch) {

@@ -61,6 +61,9 @@ class Copy {
   virtual void stop(Stop stop) = 0;
   void fail_with(const Error& error);
   void give_up_as_lost(const std::string& who_knows);
+  // Forgets its image, which is not the one that `entered` began with. What the shard's owner may
+  // lack of it is set aside before it is overwritten.
+  void give_up_image(const wire::Epoch& entered);
 
   env::Env env;
   const config::Config& config;

@@ -68,6 +68,8 @@ Situation Shard::situation() const {
           .is_informed = is_informed,
           .is_owner = is_owner(),
           .is_covered = wire::began_with(record.epoch(), shard.name),
+          .was_promoted = record.epoch().parent_cut().number() != 0 &&
+                          record.epoch().owners().contains(shard.name),
           .feeds_second_copies = wire::feeds_second_copies(record, node.site),
           .has_disk = disk.is_open(),
           .stored_epoch = stored.number(),
@@ -121,8 +123,8 @@ Status Shard::take(NextRole next) {
         return become<Promoting>({}, *held).follow();
       }
       if (!is_owner()) {
+        give_up_image(record.epoch());
         *disk.state().mutable_record() = record;
-        disk.state().clear_image();
         change_role({});
         return {};
       }

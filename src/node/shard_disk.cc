@@ -8,8 +8,14 @@
 
 namespace tidemark::node {
 namespace {
+
 constexpr std::uint32_t kStateFormat = 1;
+
+bool has_ended(const proto::Rebuild& rebuild, const store::Store& store) {
+  return rebuild.has_end() && store.imaged() >= Lsn{rebuild.end()};
 }
+
+}  // namespace
 
 ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::Node& node,
                      const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure,
@@ -114,7 +120,7 @@ Status ShardDisk::adopt(Result<Opened> opened) {
                         env_.loop.post(lifetime_.guard([this, error] { on_failure_(error); }));
                       }});
   watch_fork();
-  watch_rebuild();
+  watch_rebuilds();
   return {};
 }
 
@@ -132,17 +138,32 @@ void ShardDisk::watch_fork() {
 }
 
 // The judgement that the disk is lost may be wrong, and the disk may have writes of its own.
-void ShardDisk::watch_rebuild() {
-  if (state_.rebuild().has_end() && store_->imaged() >= Lsn{state_.rebuild().end()}) {
-    state_.clear_rebuild();
-  }
-  if (!state_.has_rebuild()) return;
-  const proto::Rebuild& rebuild = state_.rebuild();
+void ShardDisk::watch_rebuilds() {
+  if (has_ended(state_.rebuild(), *store_)) state_.clear_rebuild();
+  if (has_ended(state_.unpromoted(), *store_)) state_.clear_unpromoted();
+  if (state_.has_rebuild()) watch(state_.rebuild());
+  unpromoted_ = state_.has_unpromoted() ? watch(state_.unpromoted()) : nullptr;
+}
+
+std::shared_ptr<rejoin::SetAside> ShardDisk::watch(const proto::Rebuild& rebuild) {
   const ship::proto::Layout all = first_layout(config_.shards.at(shard_));
   auto set_aside = std::make_shared<rejoin::SetAside>(env_.disk, folder_ + "/" + rebuild.folder(),
                                                       *store_, all, all);
   if (rebuild.has_end()) set_aside->end_at(Lsn{rebuild.end()});
-  store_->add_observer(std::move(set_aside), std::max(store_->imaged(), Lsn{rebuild.begin()}));
+  store_->add_observer(set_aside, std::max(store_->imaged(), Lsn{rebuild.begin()}));
+  return set_aside;
+}
+
+void ShardDisk::keep_unpromoted(std::uint64_t epoch, Lsn lsn) {
+  proto::Rebuild& kept = *state_.mutable_unpromoted();
+  if (unpromoted_ && !has_ended(kept, *store_)) {
+    kept.clear_end();
+    return unpromoted_->end_at(Lsn{UINT64_MAX});
+  }
+  kept.Clear();
+  kept.set_begin(std::to_underlying(lsn));
+  kept.set_folder(fmt::format("salvage/epoch-{}-unpromoted", epoch));
+  unpromoted_ = watch(kept);
 }
 
 bool ShardDisk::is_half_rebuilt() const {
@@ -217,6 +238,10 @@ void ShardDisk::end_refill() {
 
 void ShardDisk::end_fork(Lsn lsn) {
   state_.clear_diverged_epoch();
+  if (unpromoted_ && !state_.unpromoted().has_end()) {
+    state_.mutable_unpromoted()->set_end(std::to_underlying(lsn));
+    unpromoted_->end_at(lsn);
+  }
   if (!state_.has_fork() || state_.fork().has_end()) return;
   state_.mutable_fork()->set_end(std::to_underlying(lsn));
   if (set_aside_) set_aside_->end_at(lsn);

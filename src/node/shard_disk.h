@@ -64,8 +64,10 @@ class ShardDisk {
   void begin_refill();  // As it enters an epoch with no cut.
   bool needs_refill(const ship::proto::Volume& volume) const;
   void end_refill();  // With each cut that it stores.
-  // Notes in the state that the copy's image is now at `lsn`, if it had been rejoining.
+  // Notes in the state that the copy's image is now at `lsn`, if it had been setting aside.
   void end_fork(Lsn lsn);
+  // Sets aside what the records from `lsn` on overwrite of its image of `epoch`, until end_fork().
+  void keep_unpromoted(std::uint64_t epoch, Lsn lsn);
   // These note a restore in the state. From the next opening, what it overwrites is set aside.
   void begin_rebuild();
   void abandon_rebuild();
@@ -86,7 +88,8 @@ class ShardDisk {
   void recover(Job meanwhile, Callback<Status> done);
   Status adopt(Result<Opened> opened);
   void watch_fork();
-  void watch_rebuild();
+  void watch_rebuilds();
+  std::shared_ptr<rejoin::SetAside> watch(const proto::Rebuild& rebuild);
 
   env::Env env_;
   const config::Config& config_;
@@ -102,6 +105,7 @@ class ShardDisk {
   std::unique_ptr<mend::Mender> mender_;
   std::unique_ptr<history::Keeper> history_;  // While there is a store.
   std::shared_ptr<rejoin::SetAside> set_aside_;
+  std::shared_ptr<rejoin::SetAside> unpromoted_;
   std::set<std::string> occupied_;
   bool has_had_role_ = false;
   proto::ShardState state_;

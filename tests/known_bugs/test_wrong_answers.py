@@ -5,14 +5,12 @@ import time
 
 import nbd
 
-from drills import write_and_replicate
 from expected import shows
 from harness import Lab
 from test_disks import wait_for_problem
 from test_reconnect import raw_connection
-from test_two_images import await_newest_image
 
-BLOCK, MIB = 4096, 1 << 20
+BLOCK = 4096
 OLD, NEW = b"old " * 1024, b"new " * 1024
 
 
@@ -60,40 +58,3 @@ def test_a_restore_keeps_no_write_that_depends_on_a_lost_one(lab: Lab) -> None:
     lab.tidemark("restore", site="east", yes=True)
     has_first, has_second = (read(lab, "east", name) == NEW for name in ("db000.log", "db001.data"))
     assert has_first or not has_second
-
-
-@shows("R4p: a blank copy of a detached shard is promoted, and overwrites the only image.")
-def test_a_promotion_spares_the_only_image_of_a_detached_shard(lab: Lab) -> None:
-    lab.up(volume_size="4MiB", set="replication.mirrors=off")
-    write_and_replicate(lab, OLD, volume="db001.data")
-    lab.wait_until_on_every_copy()
-    lab.wipe("east-1")
-    await_newest_image(lab)
-    lab.tidemark("detach", "mbx001", site="east", yes=True)
-    lab.kill("west-1")
-    lab.wipe("west-0")
-    lab.start("west-0")
-    lab.wait_until_replicated()
-    lab.kill("east")
-    lab.promote(check=False)
-    lab.start("west-1")
-    time.sleep(15)
-    files = lab.dir.glob("data/west-*/shards/mbx001/**/db001.data*")
-    assert any(OLD in file.read_bytes() for file in files if file.is_file())
-
-
-@shows("R4q: a promotion forgets the second copy of a shard that was left behind.")
-def test_a_withheld_shard_outlasts_its_owners_disk_just_after_a_promotion(lab: Lab) -> None:
-    lab.up(volume_size="64MiB", set="replication.mirrors=off")
-    for offset in 0, 32 * MIB:
-        write_and_replicate(lab, OLD * (32 * MIB // BLOCK), offset, "db001.data")
-    lab.wait_until_on_every_copy()
-    lab.kill("east-1")
-    await_newest_image(lab)
-    lab.kill("east")
-    lab.promote(image="newest")
-    lab.wipe("west-1")
-    lab.start("west-1")
-    wait_for_problem(lab, "west", "tidemark restore")
-    lab.tidemark("restore", site="west", yes=True, without_standby=True)
-    assert read(lab, "west", "db001.data@stale") == OLD

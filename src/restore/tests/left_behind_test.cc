@@ -4,6 +4,7 @@
 
 #include "admin/detachment.h"
 #include "restore/tests/rig.h"
+#include "simulator/tests/scenario.h"
 
 namespace tidemark::restore {
 namespace {
@@ -25,8 +26,8 @@ class LeftBehind : public testing::Test {
     rig.run_for(2s);
   }
   void kill(const std::string& node) { rig.cluster().machine(node).kill(); }
-  Result<Bytes> read(const std::string& volume) {
-    const auto opened = rig.open(volume);
+  Result<Bytes> read(const std::string& volume) { return read(rig.open(volume)); }
+  Result<Bytes> read(const Result<std::shared_ptr<nbd::Export>>& opened) {
     TRY(opened);
     std::optional<Result<Bytes>> data;
     (*opened)->read(0, (*opened)->size(),
@@ -110,6 +111,36 @@ class Outsider : public LeftBehind, public testing::WithParamInterface<bool> {
     rig.hosts().start(node);
     rig.run_for(10s);
   }
+  Status promote(const std::set<std::string>& without_nodes = {}) {
+    simulator::cut_power(rig.cluster(), "east");
+    simulator::Console& console = rig.cluster().console("west");
+    console.begin_promotion(false, without_nodes, admin::Image::kNewest);
+    TRY(rig.await("the promotion", [&] { return !console.is_busy(); }));
+    return console.outcome();
+  }
+  // Of s3, west-1 then has the image, and west-0 nothing.
+  void blank_a_copy_while_the_other_is_away() {
+    replace_disk("west-0");
+    kill("west-1");
+    rig.run_for(2s);
+    kill("west-0");
+    ASSERT_OK(rig.cluster().machine("west-0").disk().remove(folder_of_s3("west-0")));
+    rig.hosts().start("west-0");
+    rig.run_for(8s);
+  }
+  std::string folder_of_s3(const std::string& node) {
+    return node::ShardDisk::folder_of(rig.cluster().config().nodes.at(node), "s3");
+  }
+  Bytes withheld_on(const std::string& node) {
+    return read(rig.hosts().node(node)->open("s3.data@stale")).value_or("");
+  }
+  Bytes set_aside_on(const std::string& node) {
+    const auto file = rig.cluster().machine(node).disk().open(
+        folder_of_s3(node) + "/salvage/epoch-1-unpromoted/s3.data.changes",
+        env::OpenMode::kExisting);
+    Bytes content(last.size(), '\0');
+    return file && (*file)->read(0, content) ? content : "";
+  }
 };
 INSTANTIATE_TEST_SUITE_P(IsDetached, Outsider, testing::Bool());
 
@@ -125,6 +156,43 @@ TEST_P(Outsider, ItsImageOutlastsEachOfTheStandbysDisks) {
   rig.run_for(6s);
   ASSERT_OK(rig.restore(true));
   EXPECT_TRUE(read("s3.data") == last);
+}
+
+TEST_P(Outsider, APromotionLeavesItToTheSilentCopyIfTheOtherIsBlank) {
+  blank_a_copy_while_the_other_is_away();
+  ASSERT_OK(promote());
+  rig.hosts().start("west-1");
+  rig.run_for(5s);
+  EXPECT_TRUE(withheld_on("west-1") == last);
+}
+
+TEST_P(Outsider, ACopyThatWasGivenUpSetsItsImageAside) {
+  blank_a_copy_while_the_other_is_away();
+  ASSERT_OK(promote({"west-1"}));
+  rig.hosts().start("west-1");
+  rig.run_for(5s);
+  EXPECT_TRUE(set_aside_on("west-1") == last);
+}
+
+TEST_P(Outsider, ItIsRestoredFromItsSecondCopyJustAfterAPromotion) {
+  rig.cluster().network().partition("west-0", "west-1");
+  ASSERT_OK(promote());
+  rig.hosts().wipe("west-1");
+  rig.cluster().network().heal_all();
+  rig.lose_disk("west-1");
+  rig.run_for(3s);
+  ASSERT_OK(rig.restore(true));
+  EXPECT_TRUE(withheld_on("west-1") == last);
+}
+
+TEST_P(Outsider, AnOwnerThatReturnsEmptyWaitsToBeRestored) {
+  rig.cluster().console("west").begin_promotion(false, {}, admin::Image::kNewest);
+  ASSERT_OK(rig.await("the epoch", [&] { return rig.cluster().source() == "west"; }));
+  rig.lose_disk("west-1");
+  simulator::cut_power(rig.cluster(), "east");
+  rig.run_for(8s);
+  ASSERT_OK(rig.restore(true));
+  EXPECT_TRUE(withheld_on("west-1") == last);
 }
 
 // The standby holds every write of s2, but "split" must go back to before east-1 was left behind.
