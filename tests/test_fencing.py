@@ -76,6 +76,21 @@ def test_promote_fences_a_source_that_only_the_command_reaches(lab):
         client.pwrite(b"too late", 0, nbd.CMD_FLAG_FUA)
 
 
+def test_promote_refuses_a_source_that_has_not_heard_that_it_is_deposed(lab):
+    lab.up(volume_size="16MiB")
+    assert "Site west is its standby" in lab.promote("east").stdout
+    lab.link("down")
+    lab.kill("east")
+    lab.promote()
+    lab.start("east")
+    lab.wait_for_status("east", serving=True)
+    client = lab.connect("east", "db000.log")
+    refused = lab.promote("east", check=False)
+    assert refused.returncode == 1 and "is the source of epoch 2" in refused.stderr
+    with pytest.raises(nbd.Error):
+        client.pwrite(b"too late", 0)
+
+
 def test_promote_names_the_nodes_that_it_could_not_fence(lab):
     lab.up(volume_size="16MiB")
     lab.pause("east-1")

@@ -12,6 +12,17 @@ def ruin(lab):
     write_and_replicate(lab, BAD, 200 << 20)
 
 
+def test_a_refused_promotion_leaves_the_history_going(lab):
+    lab.up(set=HISTORY)
+    before = next_point(lab)
+    lab.stop("west-etcd")
+    assert "etcd" in lab.promote(at=before, check=False).stderr
+    lab.start("west-etcd")
+    write_and_replicate(lab, GOOD)
+    lab.promote(at=next_point(lab))
+    assert lab.connect("west", "db000.data").pread(len(GOOD), 0) == GOOD
+
+
 def test_a_drill_goes_back_to_before_a_deletion_after_a_restart(lab):
     lab.up(set=HISTORY)
     write_and_replicate(lab, GOOD)

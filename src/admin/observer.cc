@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
+#include "admin/orders.h"
 #include "site/coordinator.h"
 #include "wire/record.h"
-#include "wire/warrant.h"
 
 namespace tidemark::admin {
 namespace {
@@ -100,8 +100,7 @@ void Observer::ask_here(Callback<> done) {
   if (!here_.survey || !there_.seen.answers) return here_.ask(std::move(done));
   const wire::Epoch& theirs = there_.seen.answers->highest.epoch();
   const wire::Epoch& ours = here_.survey->highest().epoch();
-  if (theirs.number() <= ours.number() || ours.source_site() != here_.site ||
-      theirs.source_site() == here_.site || !wire::check_warrant(here_.env.network, theirs)) {
+  if (!is_deposed_unheard(here_.env.network, here_.site, ours, theirs)) {
     return here_.ask(std::move(done));
   }
   proto::Request order;

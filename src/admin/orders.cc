@@ -1,5 +1,7 @@
 #include "admin/orders.h"
 
+#include "wire/warrant.h"
+
 namespace tidemark::admin {
 namespace {
 constexpr Nanos kOrderPatience = 30s;
@@ -35,6 +37,12 @@ void order_rejoin(Survey& survey, const config::Config& config, const std::strin
                }
                done(std::move(status));
              });
+}
+
+bool is_deposed_unheard(env::Network& network, const std::string& site, const wire::Epoch& ours,
+                        const wire::Epoch& theirs) {
+  return theirs.number() > ours.number() && ours.source_site() == site &&
+         theirs.source_site() != site && wire::check_warrant(network, theirs);
 }
 
 std::string causes_of(const SiteStatus& status) {

@@ -15,6 +15,11 @@ void give_order(Survey& survey, const config::Config& config, const std::string&
 void order_rejoin(Survey& survey, const config::Config& config, const std::string& site,
                   std::uint64_t epoch, Callback<Result<SiteStatus>> done);
 
+// Whether `site`, whose epoch is `ours`, takes itself for the source, though an operator has since
+// promoted the other site to `theirs`.
+bool is_deposed_unheard(env::Network& network, const std::string& site, const wire::Epoch& ours,
+                        const wire::Epoch& theirs);
+
 // The site's problems, each on a line of its own, to end a message with.
 std::string causes_of(const SiteStatus& status);
 

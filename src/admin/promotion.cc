@@ -199,7 +199,7 @@ void Promotion::inspect() {
     const SiteStatus status = summarize(config_, options_.site, answers);
     if (!answers.nodes.empty() && status.role == wire::Role::kSource) {
       const Status begun = check_begun(status.epoch, answers);
-      return begun ? enter(status.epoch) : finish(std::unexpected(begun.error()));
+      return begun ? enter_unless_deposed(status.epoch) : finish(std::unexpected(begun.error()));
     }
     if (options_.image != Image::kBeforeRejoin || answers.nodes.empty()) return offer(answers);
     other_site_.look([this, answers, status](const Answers& live) {
@@ -221,6 +221,22 @@ void Promotion::inspect() {
       SiteStatus fork = status;
       fork.coverage.unprotected_volumes = lacking_in_fork(config_, status, answers);
       inspect_fork(fork);
+    });
+  });
+}
+
+void Promotion::enter_unless_deposed(const wire::Epoch& epoch) {
+  other_site_.look([this, epoch](const Answers& other) {
+    const wire::Epoch& theirs = other.highest.epoch();
+    if (!is_deposed_unheard(env_.network, options_.site, epoch, theirs)) return enter(epoch);
+    proto::Request order;
+    *order.mutable_enter() = theirs;
+    collect_answers(survey_, order, [this, theirs](const Result<Answers>& told) {
+      if (!told) return finish(std::unexpected(told.error()));
+      finish(
+          fail("site {} cannot be promoted: {} answers, and is the source of epoch {}. This "
+               "site had not heard of that, and its nodes that answer are now fenced",
+               options_.site, theirs.source_site(), theirs.number()));
     });
   });
 }

@@ -90,6 +90,7 @@ class Promotion {
   void swap(const wire::SiteRecord& record, Callback<env::Revision> then);
   void hold_ballot(const proto::Proposal& proposal, Callback<const Ballot&, const Answers&> then);
   wire::Epoch epoch_after(const Answers& picked, SiteStatus status) const;
+  void enter_unless_deposed(const wire::Epoch& epoch);
   void enter(const wire::Epoch& epoch);
   void fence(const wire::Epoch& epoch);
   void skip_rollback(const wire::Epoch& epoch);

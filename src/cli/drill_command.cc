@@ -100,8 +100,8 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
 
 }  // namespace
 
-Result<history::Reservation> reserve_point(Session& session, const std::string& at,
-                                           bool is_pledge) {
+Result<history::Reservation> reserve_point(Session& session, const std::string& at, bool is_pledge,
+                                           const std::function<Status()>& check_promotable) {
   const auto moment = history::parse_moment(at, session.env().clock.wall());
   TRY(moment);
   const wire::SiteRecord record = session.desk().ask(session.site()).highest;
@@ -113,6 +113,7 @@ Result<history::Reservation> reserve_point(Session& session, const std::string& 
                record.epoch().back_to().number());
     return history::Reservation{};
   }
+  if (is_pledge) TRY(check_promotable());
   fmt::print(stderr, "Checking the history back to {}...\n", history::format_moment(*moment));
   SiteDrill drill(session.env(), session.config(), session.site());
   const auto past = session.await<Result<history::Reservation>>(

@@ -33,6 +33,9 @@ void say_what_a_fork_loses(const admin::SiteStatus& status, Nanos now) {
 }
 
 void say_what_is_fenced(const std::string& site, const admin::Answers& answers) {
+  if (wire::role_of(answers.highest, site) == wire::Role::kStandby && !answers.nodes.empty()) {
+    return fmt::print("Site {} is its standby.\n", site);
+  }
   if (answers.silent.empty()) return fmt::print("Site {} is fenced.\n", site);
   const auto silent = std::views::keys(answers.silent);
   fmt::print(
@@ -94,6 +97,25 @@ void say_what_is_lost(const admin::SiteStatus& status) {
   }
 }
 
+// Fails for what would refuse a promotion of the standby at any point. Changes nothing.
+Status rehearse(Session& session, const PromoteOptions& options) {
+  bool is_possible = false;
+  auto decline = [&](const admin::SiteStatus&) {
+    is_possible = true;
+    return false;
+  };
+  std::optional<admin::Promotion> promotion;
+  const auto outcome = session.await<Result<wire::Epoch>>([&](auto done) {
+    promotion.emplace(session.env(), session.config(),
+                      admin::PromotionOptions{.site = session.site(),
+                                              .image = admin::Image::kWhole,
+                                              .without_etcd = options.without_etcd},
+                      admin::Promotion::Events{decline, done});
+  });
+  if (!is_possible) TRY(outcome);
+  return {};
+}
+
 Status promote(const Invocation& invocation, const PromoteOptions& options) {
   const auto opened = Session::open(invocation);
   TRY(opened);
@@ -103,8 +125,9 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
       return fail("site {} has no node \"{}\"", invocation.site, node);
     }
   }
-  const auto past =
-      options.at ? reserve_point(session, *options.at, options.yes) : history::Reservation{};
+  const auto past = options.at ? reserve_point(session, *options.at, options.yes,
+                                               [&] { return rehearse(session, options); })
+                               : history::Reservation{};
   TRY(past);
   const admin::PromotionOptions wanted{.site = invocation.site,
                                        .by = invocation.person(),

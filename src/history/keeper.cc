@@ -323,6 +323,9 @@ std::string Keeper::history_problem() const {
   if (const std::string loss = window_->loss(); !loss.empty()) {
     return fmt::format("{} has lost history from inside the window: {}", node_, loss);
   }
+  if (window_->is_pledged_for(0ns)) {
+    return node_ + " adds no points to the history for up to 10 min, as a `promote --at` has begun";
+  }
   if (checks_behind_ < kMaxChecksBehind || window_->bytes() == 0) return "";
   return node_ + " is slow to save old content for the history, and replication waits for that";
 }

@@ -55,6 +55,8 @@ TEST_F(Pledge, OutlastsFailedReadsWritesAndSyncsOverRestarts) {
 
 TEST_F(Pledge, EndsIfNoPromotionFollows) {
   ASSERT_OK(rig.reserve(point));
+  EXPECT_THAT(rig.fresh_status("west").problems,
+              testing::Contains(testing::HasSubstr("adds no points")));
   rig.traffic().stop();
   rig.run_for(kReserveTime + 5s);
   EXPECT_GT(rig.inspect().points.at(0).unix_ms(), point.unix_ms());
