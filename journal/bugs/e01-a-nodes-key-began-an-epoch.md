@@ -22,10 +22,28 @@ With the two checks switched off, the door's test failed, and so did the seven o
 **Cost.** After a promotion the record is about 1 KB larger, in every commit, report and superblock. That was not
 measured. An unsigned epoch that only one node of a larger site knows fences nobody until `promote` is run again.
 
-**Still open.** Any source node can ship the shard of an owner that has been silent for 200 ms. Showing the seal would
-not help, as any node can write one: the neighbours would have to sign the records that they hand over, and the owner
-name them to the standby. That was not built. Asking for the leader's word
-would not help either, as any node may lead. See docs/security.md.
+## Stand-ins
+
+**Cause.** Any source node could ship the shard of an owner that had been silent for 200 ms, with any content.
+
+**Fix.** The owner tells its copies a secret, and marks with it each key that allows a stand-in and each record that it mirrors. A copy
+takes from a stand-in only records whose marks follow on from its own position (`src/ship/voucher.h`).
+
+**Not chosen.**
+- A signed seal, or neighbours that sign the ends of their tails. Any node may lead, so any can fence the tails and get that seal. One
+  record of zeroes within its bounds then wipes a volume.
+- Neighbours that sign the records. The last ones may be in one tail only, which may be the intruder's.
+- The owner's signature on each run: a signature and a certificate for each write, where a mark has 8 bytes.
+- A random secret for each run: a host that restarts and stops in an outage could not be stood in for.
+
+**Tests.** `Door.NoCopyTakesAStandInThatItsSilentOwnerHasNotAllowed` and `Door.AStandInWithTheSealCannotWriteWhatTheOwnerDidNot`, which fail with
+the rule `ship-only-your-own` off; `Vouchers.*`; and `Signature.ASecretIsOfOneKey…`, with real certificates.
+
+**Cost.** A mirrored host hashes each record once for each neighbour, on its loop. Progress notes grow by 19 bytes. A stand-in of an
+older version is refused for an upgraded host. So is any, for a host that got a new key and has not shipped since.
+
+**What a node's key can still do** is in docs/security.md. A stand-in still names the cuts, as any leader does. A returning host does not check the marks of
+what it takes back: after an upgrade or a new key it could not, and would be stranded.
 
 ## The config, and `promote`
 

@@ -16,12 +16,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
 
-## Exposure
-
-| Id | Bug | Test |
-|---|---|---|
-| E1 | [A source node's key](e01-a-nodes-key-began-an-epoch.md) can ship a silent owner's shard. | `AStandbyTakesNoStreamFromAStandInWithoutASeal` |
-
 ## The recovery point stands still, or there is no image
 
 | Id | Bug | Test |

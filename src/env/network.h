@@ -77,6 +77,8 @@ class Network {
   // By this process's key. Any member of the group can check it, at any later time.
   virtual Result<Bytes> sign(ByteView statement) = 0;
   virtual Result<Peer> signer_of(ByteView statement, ByteView signature) = 0;
+  // 32 bytes that only the holder of this process's key can work out.
+  virtual Result<Bytes> secret_for(ByteView purpose) = 0;
 };
 
 }  // namespace tidemark::env

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
-#include "ship/protocol.h"
+#include "ship/voucher.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -321,6 +321,10 @@ void Guard::write(Custody::State state, Links links, Lsn end) {
   next.set_run(run_);
   next.set_state(state);
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
+  if (state != Custody::ALONE) {
+    next.set_mandate(
+        ship::Notary(options_.neighbours.secret, next.durable().incarnation()).mandate());
+  }
   next.set_end(std::to_underlying(end));
   for (const auto& link : links) *next.add_tails() = link->name();
   if (std::ranges::count(in_doubt_, links) == 0) in_doubt_.push_back(std::move(links));

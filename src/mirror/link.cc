@@ -21,7 +21,7 @@ bool RunSource::has_records_from(Lsn lsn) const {
 Result<const RunSource::Packed*> RunSource::run_from(Lsn lsn) {
   if (last_ && last_->begin == lsn) return &*last_;
   if (lsn < store_.tail()) return fail("it fell behind the journal");
-  auto run = read_run(store_, lsn);
+  auto run = read_run(store_, lsn, secret_);
   TRY(run);
   const Lsn end = end_of(*run);
   Bytes body = std::exchange(*run->mutable_data(), {});
@@ -110,6 +110,7 @@ void Link::forward(const proto::Tail& part) {
   Bytes records;
   for (const proto::Run& run : part.runs()) {
     records += run.data();
+    joined.mutable_vouchers()->MergeFrom(run.vouchers());
     joined.set_is_whole(run.is_whole());
   }
   sent_ = Lsn{joined.begin()} + records.size();

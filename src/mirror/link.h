@@ -20,7 +20,7 @@ class RunSource {
     env::Message message;
   };
 
-  explicit RunSource(store::Store& store) : store_(store) {}
+  RunSource(store::Store& store, Bytes secret) : store_(store), secret_(std::move(secret)) {}
   const store::Store& store() const { return store_; }
   void set_trim(Lsn trim) { trim_ = trim; }
   bool has_records_from(Lsn lsn) const;  // And will for a while yet.
@@ -29,6 +29,7 @@ class RunSource {
 
  private:
   store::Store& store_;
+  Bytes secret_;
   Lsn trim_{};
   std::optional<Packed> last_;
 };

@@ -43,7 +43,7 @@ Neighbours::Neighbours(env::Env env, store::Store& store, cut::Budget& budget, O
       budget_(budget),
       options_(std::move(options)),
       on_change_(std::move(on_change)),
-      source_(store),
+      source_(store, options_.secret),
       patience_timer_(env.loop.timer([this] {
         for (const auto& link : links_) link->pump();
       })) {}

@@ -17,6 +17,7 @@ class Neighbours {
     std::string shard;
     std::vector<std::string> candidates;  // The best first.
     config::Mirrors mode{};
+    Bytes secret;  // It never changes.
   };
 
   // `on_change` is every link's.

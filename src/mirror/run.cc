@@ -1,7 +1,10 @@
 #include "mirror/run.h"
 
+#include <deque>
+
 #include "base/rules.h"
 #include "ship/batch.h"
+#include "ship/voucher.h"
 #include "store/record_format.h"
 #include "wire/extents.h"
 
@@ -33,7 +36,7 @@ Status for_each_record(const proto::Run& run,
 
 }  // namespace
 
-Result<proto::Run> read_run(const store::Store& store, Lsn from) {
+Result<proto::Run> read_run(const store::Store& store, Lsn from, const Bytes& secret) {
   const Lsn to = store.boundary_within(from, store.head(), store::kMaxRecordPayload);
   std::optional<Bytes> records = store.recent_records(from, to);
   if (!records) return fail("it fell behind what the journal keeps in memory");
@@ -42,6 +45,11 @@ Result<proto::Run> read_run(const store::Store& store, Lsn from) {
   run.set_hash(store.position(from).hash);
   run.set_is_whole(to == store.head());
   run.set_data(std::move(*records));
+  const ship::Notary notary(secret, store.position(to).incarnation);
+  TRY(for_each_record(run, [&](const store::Record& record, ByteView payload) {
+    run.add_vouchers(notary.voucher(record.begin, record.kind, record.extent, payload));
+    return Status{};
+  }));
   return run;
 }
 
@@ -79,18 +87,24 @@ Status upgrade_run(proto::Run& run) {
 Result<std::vector<Record>> records_of(const proto::Tail& part, Lsn from,
                                        const ship::VolumeSizes& volumes) {
   std::vector<Record> records;
+  std::deque<std::uint64_t> vouchers;
   const auto take = [&](const store::Record& record, ByteView payload) -> Status {
+    const std::uint64_t voucher = vouchers.empty() ? 0 : vouchers.front();
+    if (!vouchers.empty()) vouchers.pop_front();
     if (!fits(record, volumes))
       return fail("a neighbour holds a record that does not fit the shard");
     if (record.begin < from) return {};
     if (record.begin != (records.empty() ? from : records.back().end)) {
       return fail("a neighbour's records do not follow on");
     }
-    records.push_back(
-        {record.begin, record.end, record.kind, record.extent, Bytes(payload), record.checksum});
+    records.push_back({record.begin, record.end, record.kind, record.extent, Bytes(payload),
+                       record.checksum, voucher});
     return {};
   };
-  for (const proto::Run& run : part.runs()) TRY(for_each_record(run, take));
+  for (const proto::Run& run : part.runs()) {
+    vouchers.assign(run.vouchers().begin(), run.vouchers().end());
+    TRY(for_each_record(run, take));
+  }
   if (records.empty()) return fail("a neighbour sent none of the records that it was asked for");
   return records;
 }

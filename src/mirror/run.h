@@ -18,10 +18,11 @@ struct Record {
   Extent extent;
   Bytes payload;
   store::Checksum checksum{};
+  std::uint64_t voucher = 0;
 };
 
 // The next records after `from`, which is before head(). Fails if they have left memory.
-Result<proto::Run> read_run(const store::Store& store, Lsn from);
+Result<proto::Run> read_run(const store::Store& store, Lsn from, const Bytes& secret);
 inline Lsn end_of(const proto::Run& run) { return Lsn{run.begin() + run.data().size()}; }
 // Whether it is whole records that match their checksums.
 Status check_run(const proto::Run& run);

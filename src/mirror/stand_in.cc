@@ -2,7 +2,7 @@
 
 #include "base/rules.h"
 #include "ship/batch.h"
-#include "wire/extents.h"
+#include "ship/voucher.h"
 #include "wire/pack.h"
 
 namespace tidemark::mirror {
@@ -12,12 +12,18 @@ constexpr std::uint64_t kMaxBytesInFlight = 8 * kMiB;
 constexpr std::uint64_t kMaxBatchesInFlight = 512;
 constexpr int kMaxPieces = 4096;
 
+ship::Terms with_mandate(ship::Terms terms, const Custody& seal) {
+  terms.mandate.emplace().set_incarnation(seal.durable().incarnation());
+  terms.mandate->set_mark(seal.mandate());
+  return terms;
+}
+
 }  // namespace
 
 StandIn::StandIn(env::Env env, cut::Cuts& cuts, const Shard& shard, const KeyState& seal,
                  bool saw_it_made, Callback<> on_end)
     : env_(env),
-      terms_(shard.terms),
+      terms_(with_mandate(shard.terms, seal.custody)),
       seal_(seal.custody),
       watch_(env, cuts, {terms_.shard, seal, shard.peers, saw_it_made},
              {[this](const std::vector<cut::CompleteCut>& checked) {
@@ -102,7 +108,7 @@ void StandIn::fetch() {
   obstacle_ = collector_->problem();
   if (!collector_->has_all_tails()) return;
   obstacle_ = "the standby lacks writes that only its disk holds";
-  if (!rule_holds("mirror-from-the-standby")) advance_to(end());
+  if (!rule_holds("mirror-from-the-standby")) ship::advance(*sent_, end());
 }
 
 void StandIn::send_records(const std::vector<Record>& records) {
@@ -111,25 +117,22 @@ void StandIn::send_records(const std::vector<Record>& records) {
   for (const Record& record : records) {
     if (record.end > end()) break;
     if (data.size() + record.payload.size() > ship::kMaxBatchBytes ||
-        wire::count_of(message.batch().pieces()) == kMaxPieces) {
+        message.batch().vouchers_size() == kMaxPieces) {
       send(message, std::exchange(data, {}));
       message.Clear();
     }
-    advance_to(record.end);
-    if (record.kind == store::RecordKind::kNote) continue;
+    ship::advance(*sent_, record.end);
+    ship::proto::Voucher& voucher = *message.mutable_batch()->add_vouchers();
+    voucher.set_mark(record.voucher);
+    if (record.kind == store::RecordKind::kNote) {
+      voucher.set_note_bytes(record.payload.size());
+      continue;
+    }
     ship::add_piece(*message.mutable_batch(),
                     {record.extent, record.kind == store::RecordKind::kZero, record.checksum});
     data += record.payload;
   }
   send(message, std::move(data));
-}
-
-// It names no hash: the node may have to write these records again, and those of 0.1.0 then get
-// others.
-void StandIn::advance_to(Lsn lsn) {
-  *sent_->mutable_exact() = ship::to_wire(store::Position{seal_.durable().incarnation(), lsn});
-  sent_->clear_partial();
-  if (lsn >= Lsn{sent_->newest().lsn()}) sent_->clear_newest();
 }
 
 void StandIn::send(ship::proto::ToStandby& message, Bytes data) {

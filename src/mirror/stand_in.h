@@ -34,7 +34,6 @@ class StandIn {
   void fetch();
   void send_records(const std::vector<Record>& records);
   void send(ship::proto::ToStandby& message, Bytes data);
-  void advance_to(Lsn lsn);
   Lsn position() const { return Lsn{sent_->exact().lsn()}; }
   Lsn end() const { return Lsn{seal_.end()}; }
 

@@ -11,7 +11,9 @@ namespace {
 
 constexpr std::uint64_t kRunOverheadBytes = 512;
 
-std::uint64_t memory_of(const proto::Run& run) { return kRunOverheadBytes + run.data().size(); }
+std::uint64_t memory_of(const proto::Run& run) {
+  return kRunOverheadBytes + run.data().size() + sizeof(std::uint64_t) * run.vouchers_size();
+}
 
 }  // namespace
 

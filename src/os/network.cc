@@ -91,6 +91,10 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
     return os::sign(*transport_.identity.context(), statement);
   }
 
+  Result<Bytes> secret_for(ByteView purpose) override {
+    return os::secret_for(*transport_.identity.context(), purpose);
+  }
+
   Result<env::Peer> signer_of(ByteView statement, ByteView signature) override {
     const auto signer = os::signer_of(*transport_.identity.context(), statement, signature);
     TRY(signer);

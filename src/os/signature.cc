@@ -1,5 +1,6 @@
 #include "os/signature.h"
 
+#include <openssl/hmac.h>
 #include <openssl/ssl.h>
 
 #include "pki/openssl.h"
@@ -48,6 +49,17 @@ Result<Bytes> sign(SSL_CTX& context, ByteView statement) {
     signature += der_of(sk_X509_value(issuers, index));
   }
   return signature;
+}
+
+Result<Bytes> secret_for(SSL_CTX& context, ByteView purpose) {
+  unsigned char* key = nullptr;
+  const int length = i2d_PrivateKey(SSL_CTX_get0_privatekey(&context), &key);
+  Bytes secret(SHA256_DIGEST_LENGTH, '\0');
+  const bool is_made = length > 0 && HMAC(EVP_sha256(), key, length, raw(purpose), purpose.size(),
+                                          raw(secret), nullptr) != nullptr;
+  OPENSSL_clear_free(key, std::max(length, 0));
+  if (!is_made) return fail("cannot derive a secret: {}", pki::take_openssl_error());
+  return secret;
 }
 
 Result<pki::Subject> signer_of(SSL_CTX& context, ByteView statement, ByteView signature) {

@@ -11,6 +11,7 @@ namespace tidemark::os {
 
 // With the key that `context` presents.
 Result<Bytes> sign(SSL_CTX& context, ByteView statement);
+Result<Bytes> secret_for(SSL_CTX& context, ByteView purpose);
 
 // Fails unless the authority that `context` trusts stands behind the signer. What was signed stays
 // signed, so a certificate that has since expired counts.

@@ -27,6 +27,8 @@ struct Terms {
   wire::Epoch epoch;
   VolumeSizes volumes;
   std::optional<proto::Layout> layout;
+  Bytes secret;                           // Only at its owner.
+  std::optional<proto::Mandate> mandate;  // Only at a stand-in.
 };
 
 inline std::string service_of(const std::string& shard) { return "ship/" + shard; }

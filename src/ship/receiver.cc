@@ -228,6 +228,7 @@ void Receiver::acknowledge() {
   proto::ToSource message;
   proto::Ack& ack = *message.mutable_ack();
   *ack.mutable_durable() = acknowledged_progress_;
+  ack.mutable_durable()->clear_secret();
   ack.set_batches_taken(taken);
   if (inbox_.is_in_step()) *ack.mutable_committed() = *commitment.image;
   if (wire::has_two_images(commitment.record)) {

@@ -221,6 +221,7 @@ void Relay::send(Outgoing outgoing) {
     *behind_.mutable_newest() = ours.has_newest() ? ours.newest() : ours.exact();
   }
   proto::Progress& after = *batch.mutable_after() = outgoing.after.value_or(behind_);
+  if (!outgoing.after || outgoing.attaches) after.set_secret(ours.secret());
   if (after.has_cut()) {
     proto::Moment& date = *after.mutable_cut()->mutable_at_standby();
     date = date.boot_id() == env_.clock.boot_id() ? partner_clock_.at_least(Nanos{date.boot_ns()})

@@ -100,6 +100,8 @@ void StandbyLine::greet() {
   hello.set_version(kProtocolVersion);
   *hello.mutable_epoch() = terms_.epoch;
   if (terms_.layout) *hello.mutable_layout() = *terms_.layout;
+  if (terms_.mandate) *hello.mutable_mandate() = *terms_.mandate;
+  hello.set_secret(terms_.secret);
   hello.set_is_other_copy_sick(!sick_.empty() && sick_ != node());
   dialer_.send(wire::pack(message));
   events_.on_dial();

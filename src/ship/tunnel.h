@@ -70,6 +70,7 @@ class NetworkLayer : public env::Network {
     below_.listen(service, std::move(accept));
   }
   Result<Bytes> sign(ByteView statement) override { return below_.sign(statement); }
+  Result<Bytes> secret_for(ByteView purpose) override { return below_.secret_for(purpose); }
   Result<env::Peer> signer_of(ByteView statement, ByteView signature) override {
     return below_.signer_of(statement, signature);
   }

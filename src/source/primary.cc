@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
+#include "ship/voucher.h"
 #include "source/backlog_status.h"
 #include "wire/record.h"
 
@@ -51,6 +52,10 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
   const config::Config& config = site.config();
   self->site_ = &site;
   self->terms_ = terms_of(options.shard, site.epoch());
+  auto secret =
+      env.network.secret_for(fmt::format("vouch {} {}", site.epoch().number(), options.shard.name));
+  TRY(secret);
+  self->terms_.secret = secret->substr(0, ship::kSecretBytes);
   auto outbox = ship::Outbox::open(env, store, self->gate_,
                                    {.folder = options.backlog_folder,
                                     .save_bytes = config.save_size,
@@ -151,7 +156,7 @@ mirror::Guard::Options Primary::guard_options() const {
       std::ranges::count(config.shards, node.name, [&](const auto& entry) {
         return wire::owner_of(terms_.epoch, entry.first, entry.second.home.at(node.site));
       });
-  return {.neighbours = {terms_.shard, keepers_of(*site_), config.mirrors},
+  return {.neighbours = {terms_.shard, keepers_of(*site_), config.mirrors, terms_.secret},
           .epoch = terms_.epoch.number(),
           .tail_bytes =
               kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
@@ -207,6 +212,7 @@ void Primary::set_present(bool is_present) {
 }
 
 void Primary::set_terms(ship::Terms terms) {
+  terms.secret = std::move(terms_.secret);
   terms_ = std::move(terms);
   if (sender_) start_sender();
 }

@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
+#include "ship/voucher.h"
 #include "wire/record.h"
 
 namespace tidemark::standby {
@@ -42,7 +43,8 @@ bool Door::is_partner(wire::CallerId caller) const {
   return peer != config_.nodes.end() && peer->second.site == node_.site && !is_at_source();
 }
 
-Status Door::check_stand_in(wire::CallerId caller, const ship::proto::Hello& hello) const {
+Status Door::check_stand_in(wire::CallerId caller, const ship::proto::Hello& hello,
+                            const Replica& replica) const {
   if (!rule_holds("ship-only-your-own")) return {};
   const std::string& site = config_.nodes.at(callers_.peer(caller).name).site;
   if (hello.has_layout() || site != events_.epoch().source_site())
@@ -50,7 +52,7 @@ Status Door::check_stand_in(wire::CallerId caller, const ship::proto::Hello& hel
   if (sender_ && !is_sender_a_stand_in_ && env_.clock.steady() - heard_at_ < kOwnersSilence) {
     return std::unexpected(Error{fmt::format("{} still ships it", owner()), EAGAIN});
   }
-  return {};
+  return ship::check_mandate(replica.inbox().newest(), events_.epoch().number(), hello.mandate());
 }
 
 const std::string& Door::owner() const {
@@ -78,7 +80,7 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
     if (const auto layout = std::exchange(partner_layout_, std::nullopt)) {
       if (!events_.take_layout(*layout)) return hang_up();
     }
-    return replica_->on_message(std::move(message), std::move(body));
+    return pass_on(std::move(message), std::move(body));
   }
   if (!message.has_hello()) return;  // The rest of a stream that was refused.
   const auto replica = admit(caller, message.hello());
@@ -93,14 +95,33 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
   if (is_partner(caller) && message.hello().has_layout())
     partner_layout_ = message.hello().layout();
   replica_ = *replica;
-  auto on_error = [this, caller](const Error& error) {
-    refuse(caller, error);
-    sender_.reset();
-    std::exchange(replica_, nullptr)->disconnect();
-  };
+  secret_.reset();
+  if (!is_partner(caller) && !is_sender_a_stand_in_)
+    secret_ = message.hello().secret().substr(0, ship::kSecretBytes);
+  mandate_ = message.hello().mandate();
+  stood_in_to_.reset();
   replica_->connect(
       is_partner(caller), message.hello().is_other_copy_sick(),
-      [this, caller](env::Message reply) { callers_.send(caller, std::move(reply)); }, on_error);
+      [this, caller](env::Message reply) { callers_.send(caller, std::move(reply)); },
+      [this](const Error& error) { turn_sender_away(error); });
+}
+
+void Door::pass_on(ship::proto::ToStandby message, Bytes body) {
+  if (secret_ && message.has_batch())
+    message.mutable_batch()->mutable_after()->set_secret(*secret_);
+  if (is_sender_a_stand_in_ && rule_holds("ship-only-your-own")) {
+    if (!stood_in_to_) stood_in_to_ = replica_->inbox().newest();
+    const Status taken =
+        ship::take_from_stand_in(*stood_in_to_, events_.epoch().number(), mandate_, message, body);
+    if (!taken) return turn_sender_away(taken.error());
+  }
+  replica_->on_message(std::move(message), std::move(body));
+}
+
+void Door::turn_sender_away(const Error& reason) {
+  refuse(*sender_, reason);
+  sender_.reset();
+  std::exchange(replica_, nullptr)->disconnect();
 }
 
 Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& hello) {
@@ -123,7 +144,7 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   }
   TRY(wire::check_format("the source's shipping protocol", hello.version(),
                          ship::kProtocolVersion));
-  if (is_stand_in(caller)) TRY(check_stand_in(caller, hello));
+  if (is_stand_in(caller)) TRY(check_stand_in(caller, hello, **replica));
   if (hello.has_layout() && !is_partner(caller)) TRY(events_.take_layout(hello.layout()));
   return replica;
 }

@@ -1,7 +1,7 @@
 // Where a shard is called by the other site's source, or by its partner copy, whatever the shard's
 // role. This is the fence: a caller from an older epoch is told of the newer one, and nothing of
 // its is taken. Of the source's nodes only the shard's owner may name its volumes, and another may
-// stand in for it only while it is silent.
+// stand in for it only while it is silent, and only as ship/voucher.h allows.
 #pragma once
 
 #include <string>
@@ -35,7 +35,10 @@ class Door {
   bool is_partner(wire::CallerId caller) const;
   const std::string& owner() const;
   bool is_stand_in(wire::CallerId caller) const;
-  Status check_stand_in(wire::CallerId caller, const ship::proto::Hello& hello) const;
+  Status check_stand_in(wire::CallerId caller, const ship::proto::Hello& hello,
+                        const Replica& replica) const;
+  void pass_on(ship::proto::ToStandby message, Bytes body);
+  void turn_sender_away(const Error& reason);
   void on_request(wire::CallerId caller, ship::proto::ToStandby message, Bytes body);
   Result<Replica*> admit(wire::CallerId caller, const ship::proto::Hello& hello);
   bool vouches_for_image() const;
@@ -52,6 +55,9 @@ class Door {
   Nanos heard_at_{};                                   // From the sender.
   Replica* replica_ = nullptr;                         // While there is a sender.
   std::optional<ship::proto::Layout> partner_layout_;  // Until its first message.
+  std::optional<Bytes> secret_;                        // If the sender is the owner.
+  ship::proto::Mandate mandate_;                       // These two, if it is a stand-in.
+  std::optional<ship::proto::Progress> stood_in_to_;
   std::string last_refusal_;
   ship::Entrance entrance_;
   wire::Callers<ship::proto::ToStandby> callers_;

@@ -56,6 +56,10 @@ Result<Bytes> Network::Endpoint::sign(ByteView statement) {
   return signature;
 }
 
+Result<Bytes> Network::Endpoint::secret_for(ByteView purpose) {
+  return fmt::format("{:<32x}", std::hash<Bytes>{}(process.machine + Bytes(purpose)));
+}
+
 Result<env::Peer> Network::Endpoint::signer_of(ByteView statement, ByteView signature) {
   const auto found = network.signed_.find(Bytes(signature));
   if (found == network.signed_.end() || found->second.first != statement) {

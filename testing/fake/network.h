@@ -65,6 +65,7 @@ class Network {
     void listen(const std::string& service,
                 Callback<std::unique_ptr<env::Channel>> accept) override;
     Result<Bytes> sign(ByteView statement) override;
+    Result<Bytes> secret_for(ByteView purpose) override;
     Result<env::Peer> signer_of(ByteView statement, ByteView signature) override;
 
     fake::Network& network;

@@ -1,9 +1,7 @@
 // Open bugs as scenarios of the simulator. test_simulated.py says why each fails.
-#include "ship/protocol.h"
 #include "simulator/tests/scenario.h"
 #include "store/blocks.h"
 #include "store/tests/rig.h"
-#include "wire/pack.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -137,25 +135,6 @@ TEST(KnownBug, WritesGoOnWithNoEtcdAndNoNeighbour) {
   cluster.machine("east-1").kill();
   cluster.machine("east-2").kill();
   EXPECT_OK(save(cluster, "s0"));
-}
-
-TEST(KnownBug, AStandbyTakesNoStreamFromAStandInWithoutASeal) {
-  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
-  ASSERT_OK(start_and_rest(cluster));
-  cluster.machine("east-0").pause();
-  cluster.run_for(500ms);
-  ship::proto::ToStandby message;
-  message.mutable_hello()->set_version(ship::kProtocolVersion);
-  *message.mutable_hello()->mutable_epoch() = cluster.oracle().epoch();
-  std::optional<ship::proto::ToSource> answer;
-  auto on_message = [&](const env::Message& reply) {
-    if (!answer) answer = *wire::unpack<ship::proto::ToSource>(reply.head);
-  };
-  const auto channel = cluster.machine("east-1").env().network.connect(
-      "west-0", ship::service_of("s0"), {}, {on_message, [](const Error&) {}});
-  channel->send(wire::pack(message));
-  ASSERT_OK(cluster.await("an answer", [&] { return answer.has_value(); }));
-  EXPECT_TRUE(answer->has_refusal());
 }
 
 TEST(KnownBug, ABadSectorInWhatARecoveryCopiedIsMended) {

@@ -8,8 +8,6 @@ from harness import BIN, run
 SCENARIOS = {
     "ASecondCopyThatFellBehindDuringARejoinCatchesUp":
         "R4l: during a rejoin, a second copy that falls half a journal behind stands still.",
-    "AStandbyTakesNoStreamFromAStandInWithoutASeal":
-        "E1: any source node's key can ship the shard of a silent owner, with no seal.",
     "ABadSectorInWhatARecoveryCopiedIsMended":
         "R4n: one bad sector in what a recovery copied into the journal stops the shard.",
     "AWriteThatLooksLikeAMarkCanBeRead":

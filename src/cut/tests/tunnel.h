@@ -27,6 +27,7 @@ class Tunnel final : public env::Network {
                                         env::ChannelEvents events) override;
   void listen(const std::string& service, Callback<std::unique_ptr<env::Channel>> accept) override;
   Result<Bytes> sign(ByteView) override { return fail("cuts sign nothing"); }
+  Result<Bytes> secret_for(ByteView) override { return fail("cuts have no secrets"); }
   Result<env::Peer> signer_of(ByteView, ByteView) override { return fail("cuts sign nothing"); }
 
   // Messages of other services, each second.

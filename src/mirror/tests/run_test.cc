@@ -42,7 +42,7 @@ class Runs : public store::StoreTest {
 // check-each-run
 TEST_F(Runs, AFlippedBitIsNeitherKeptNorHandedOn) {
   proto::Tail part;
-  *part.add_runs() = read_run(*store, begin).value();
+  *part.add_runs() = read_run(*store, begin, "secret").value();
   expect_the_records(part);
   Bytes& data = *part.mutable_runs(0)->mutable_data();
   for (std::size_t at = 0; at < data.size(); ++at) {

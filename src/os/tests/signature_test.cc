@@ -22,6 +22,13 @@ TEST_F(Signature, NamesItsSignerAndRole) {
   EXPECT_EQ(signer_of("this", signed_by("a")), "a");
 }
 
+TEST_F(Signature, ASecretIsOfOneKeyAndPurposeAndOutlastsTheProcess) {
+  const Bytes secret = start("a").secret_for("this").value();
+  EXPECT_EQ(start("a").secret_for("this").value(), secret);
+  EXPECT_NE(start("a").secret_for("that").value(), secret);
+  EXPECT_NE(checker_.secret_for("this").value(), secret);
+}
+
 TEST_F(Signature, OutlastsItsCertificate) {
   certify({"bank", "carol", pki::Role::kOperator}, std::chrono::days(-1));
   EXPECT_EQ(signer_of("this", signed_by("carol")), "carol, an operator");
