@@ -15,4 +15,5 @@ A record on disk would give fewer ids, but a wiped or old disk would forget it.
 
 **Cost.** A script that builds the name fails at a cut from before a restart. An older `tidemark` prints the plain name there, which is refused.
 
-**What is left** (read, not run). Each copy knows only its own drills, so a client whose address moves to the shard's other node can still reach a later drill.
+**On the other node.** Each copy knows only its own drills, so a client whose address moved to the shard's other node could reach a later one. Now only the
+home gives plain names: `Drill.OneOnTheOtherCopyDoesNotTakeThoseClientsEither`. A script that builds the name fails while the home is down.

@@ -250,10 +250,12 @@ std::string Keeper::drill_export(const std::string& volume) const {
   return drill_export_name(drill_->snapshot().point().cut().number(), drill_id_, volume);
 }
 
-// Empty if every earlier drill of that cut showed just what a new one does.
+// Empty if every earlier drill of that cut showed just what a new one does. A copy knows only
+// its own drills, and a client's address may move to the other, so only the home goes without.
 std::string Keeper::id_for_drill_at(std::uint64_t cut) const {
+  const bool is_home = config_.shards.at(shard_).home.at(config_.nodes.at(node_).site) == node_;
   const bool is_unwritten = first_commit_ && cut > *first_commit_ && !written_drills_.contains(cut);
-  return is_unwritten ? "" : fmt::format("{:x}", env_.clock.wall() / 1us);
+  return is_home && is_unwritten ? "" : fmt::format("{:x}", env_.clock.wall() / 1us);
 }
 
 void Keeper::end_drill(const Error& reason) {

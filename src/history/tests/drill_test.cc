@@ -70,6 +70,24 @@ TEST(Drill, NoLaterOneTakesTheClientsOfOneThatWasWrittenTo) {
   }
 }
 
+TEST(Drill, OneOnTheOtherCopyDoesNotTakeThoseClientsEither) {
+  Rig rig(1);
+  ASSERT_OK(rig.start());
+  rig.run_for(1s);
+  for (const std::string& node : rig.config().nodes_of("east")) rig.machine(node).kill();
+  rig.run_for(3s);
+  const DrillStatus first = rig.start_drill().value();
+  auto log = rig.open(first, "s0", "s0.log").value();
+  ASSERT_OK(rig.wait_for<Status>([&](auto done) { log->write(0, Bytes("mail"), true, done); }));
+  log.reset();
+  rig.machine(first.node_of.at("s0")).kill();
+  rig.run_for(3s);
+  std::ignore = rig.stop_drill();
+  const DrillStatus next = rig.start_drill().value();
+  ASSERT_EQ(next.point.cut().number(), first.point.cut().number());
+  EXPECT_NE(next.export_name("s0", "s0.log"), first.export_name("s0", "s0.log"));
+}
+
 TEST_P(DrillSeeds, KeepsItsWritesToItself) {
   Rig rig(GetParam());
   ASSERT_OK(rig.start());
