@@ -6,6 +6,7 @@
 #include "env/copied_folder.h"
 #include "store/lineage.h"
 #include "store/rebirth.h"
+#include "store/syncer.h"
 
 namespace tidemark::store {
 namespace {
@@ -152,6 +153,7 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   superblock->set_durable(std::to_underlying(journal->head.lsn));
   TRY(begin_incarnation(*superblock, journal->head.lsn, env.loop.random()));
   TRY(slots.write(superblock->SerializeAsString()));
+  TRY(guard_newest(*ring, superblock->log_key(), journal->tail.lsn, journal->head.lsn));
   // In its first lap, the ring is written with zeroes ahead of the head.
   const std::uint64_t used = round_up(std::to_underlying(journal->head.lsn), kPageBytes);
   if (used < superblock->journal_size()) {

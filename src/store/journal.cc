@@ -207,6 +207,13 @@ void Journal::finish_truncation(Boundary head, const pb::Superblock& superblock)
   if (head.lsn < tail()) tail_ = head;
   begin(head, superblock);
   truncating_to_.reset();
+  ++jobs_;
+  worker_->compute([this, key = superblock.log_key(), from = tail(),
+                    to = head.lsn] { return guard_newest(ring_, key, from, to); },
+                   [this](const Status& status) {
+                     --jobs_;
+                     status ? host_.wake() : host_.halt(status.error());
+                   });
 }
 
 }  // namespace tidemark::store

@@ -63,10 +63,13 @@ Status copy_to_ring(const Ring& ring, const std::vector<Frame>& frames) {
   const FrameFacts& last = frames.back().facts;
   auto bytes = read_ring(ring, last.ring_to, last.to);
   TRY(bytes);
+  bool has_copied = false;
   for (const Frame& frame : frames) {
     if (frame.state == Mending::kBroken || frame.facts.from < last.ring_to) continue;
     std::ranges::copy(frame.bytes(), &(*bytes)[frame.facts.from - last.ring_to]);
+    has_copied = true;
   }
+  if (!has_copied) return {};  // The ring may have the only copy, which a write could tear.
   return ring.store(last.ring_to, std::move(*bytes));
 }
 

@@ -9,8 +9,29 @@ namespace {
 
 constexpr std::uint64_t kMostFrameBytes = 64 * kKiB;  // More is not worth writing twice.
 constexpr std::uint64_t kRingWriteBytes = 1 * kMiB;
+constexpr std::uint64_t kMostGuardedBytes = 4 * kMiB;  // Well over a log.
 
 }  // namespace
+
+Status guard_newest(const Ring& ring, std::uint64_t key, Lsn tail, Lsn head) {
+  if (tail >= head || !rule_holds("guard-what-a-recovery-copied")) return {};
+  FrameFacts facts{head, sector_of(head), head, sector_of(tail), sector_of(head)};
+  if (facts.ring_to - facts.ring_from > kMostGuardedBytes) {
+    facts.ring_from = Lsn{std::to_underlying(facts.ring_to) - kMostGuardedBytes};
+  }
+  Bytes newest(head - facts.ring_from, '\0');
+  if (!ring.read(facts.ring_from, newest)) return {};  // For whoever needs those records to judge.
+  const ByteView sectors = ByteView(newest).substr(0, facts.ring_to - facts.ring_from);
+  facts.ring_sum = sum_of_sectors(sectors);
+  Bytes frame(facts.frame_bytes(), '\0');
+  const std::span<char> body = body_of(facts, frame);
+  add_to_parity(body.first(facts.ring_parity_bytes()), sectors);
+  std::ranges::copy(ByteView(newest).substr(sectors.size()), body.last(head - facts.from).begin());
+  // In the half that is used second, so that it lasts as long as any sync's.
+  const std::uint64_t offset = ring.log_size() / 2;
+  finish_frame(facts, key, offset, frame);
+  return ring.file().write_durably(ring.log_offset() + offset, frame);
+}
 
 Syncer::Syncer(Ring ring, Witness witness, std::uint64_t key, Lsn head)
     : ring_(std::move(ring)),

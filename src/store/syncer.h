@@ -13,9 +13,13 @@
 
 namespace tidemark::store {
 
+// An incarnation gives up the log of the one before. So it begins with a frame that has the parity
+// of the newest sectors of the ring, whose file has all up to `head`.
+Status guard_newest(const Ring& ring, std::uint64_t key, Lsn tail, Lsn head);
+
 class Syncer {
  public:
-  // The ring's file has all up to `head`, and the log has no frame with `key`.
+  // The ring's file has all up to `head`, and the log has no frame with `key` but the above.
   Syncer(Ring ring, Witness witness, std::uint64_t key, Lsn head);
 
   // Both fail for good after the first failure.

@@ -137,17 +137,6 @@ TEST(KnownBug, WritesGoOnWithNoEtcdAndNoNeighbour) {
   EXPECT_OK(save(cluster, "s0"));
 }
 
-TEST(KnownBug, ABadSectorInWhatARecoveryCopiedIsMended) {
-  store::Rig rig;
-  rig.restart();
-  rig.write(store::kLog, 0, "mail");
-  rig.sync();
-  rig.restart();
-  rig.machine.kill();
-  rig.disk.spoil_sector("/shard/journal", 0);
-  EXPECT_OK(rig.open());
-}
-
 TEST(KnownBug, AWriteThatLooksLikeAMarkCanBeRead) {
   store::Rig rig;
   rig.restart();

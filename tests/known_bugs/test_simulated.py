@@ -8,8 +8,6 @@ from harness import BIN, run
 SCENARIOS = {
     "ASecondCopyThatFellBehindDuringARejoinCatchesUp":
         "R4l: during a rejoin, a second copy that falls half a journal behind stands still.",
-    "ABadSectorInWhatARecoveryCopiedIsMended":
-        "R4n: one bad sector in what a recovery copied into the journal stops the shard.",
     "AWriteThatLooksLikeAMarkCanBeRead":
         "W40: where marks have the public key, 12 chosen bytes are taken for one.",
     "ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt":

@@ -88,6 +88,23 @@ TEST_P(LastSyncOfSize, SurvivesAnyBadSector) {
   expect_any_one_sector_is_mended();
 }
 
+// guard-what-a-recovery-copied
+TEST_P(LastSyncOfSize, SurvivesAnyBadSectorOfWhatARecoveryOrATruncationCopied) {
+  append(GetParam());
+  const Lsn end = sync();
+  std::vector<std::uint64_t> pages{0, std::to_underlying(end) / kPageBytes / 2,
+                                   std::to_underlying(end) / kPageBytes};
+  restart();
+  expect_mended(pages);
+  write(kData, 0, "dropped");
+  ASSERT_TRUE(truncate(end));
+  world.run_for(1s);
+  expect_mended(pages);
+  append(1000);
+  sync();
+  expect_mended(pages);
+}
+
 // log-the-shared-sector
 TEST_P(LastSyncOfSize, IsNotHurtByATornSyncThatSharesItsSector) {
   append(1000);

@@ -67,8 +67,10 @@ TEST_F(Recovery, AnyFlippedBitInADurableRecordIsRefused) {
   write(kLog, 0, "12345678");
   write(kLog, 8, "12345678");
   const Lsn end = sync();
-  restart();  // Now only the ring has them.
+  restart();
   machine.kill();
+  // Now only the ring has them.
+  write_file(kJournal, kMiB, Bytes(disk.peek(kJournal)->size() - kMiB, '\0'));
   for (std::uint64_t offset = 0; offset < end - Lsn{}; ++offset) {
     disk.flip_bit(kJournal, offset, offset % 8);
     EXPECT_THAT(open_error(), HasSubstr("is damaged at position")) << offset;
