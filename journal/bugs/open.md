@@ -68,4 +68,3 @@ These are narrower, and have no test.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the redesign has not run under ThreadSanitizer.
 - The oracle can misjudge a status that was asked just before a promotion without etcd ([seed 322524](../promotion.md#sweeps)).
-- Simulator seed 1064 failed on 2084206: a backward step of the wall clock keeps the harness's scrub from coming due. No fault of the product was seen.

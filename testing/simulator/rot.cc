@@ -5,7 +5,8 @@
 namespace tidemark::simulator {
 namespace {
 
-constexpr Nanos kTimeToScrub = 25h;
+// Past the scrub's rest of a day, whatever step-wall-clock takes back, at up to 5 h a strike.
+constexpr Nanos kTimeToScrub = 30 * 24h;
 
 struct Victim {
   std::string node;
