@@ -20,7 +20,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
-| S3 | A host that [dies while it is alone](s03-host-lost-while-alone.md), as after a restart in an outage, stalls the whole image. Status names it and the way out. | `AHostThatRestartedInAnOutageCanDieInIt` |
 | S11 | The whole image stalls while [a source's only two nodes](s11-s04-partly-cut-off.md) cannot reach each other. | `ASourceOfTwoNodesThatLoseEachOtherGoesOn` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |

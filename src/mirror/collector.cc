@@ -6,8 +6,14 @@
 
 namespace tidemark::mirror {
 namespace {
+
 constexpr Nanos kRetryDelay = 500ms;
+
+bool holds(const std::optional<proto::Tail>& tail, Lsn from) {
+  return tail && Lsn{tail->begin()} <= from && from < Lsn{tail->end()};
 }
+
+}  // namespace
 
 Collector::Collector(env::Env env, const Custody& custody, ship::VolumeSizes volumes, Events events)
     : volumes_(std::move(volumes)), events_(std::move(events)) {
@@ -84,6 +90,23 @@ Lsn Collector::furthest(std::uint64_t (proto::Tail::*mark)() const) const {
   return furthest;
 }
 
+std::optional<Lsn> Collector::begin() const {
+  std::optional<Lsn> earliest;
+  for (const Neighbour& neighbour : neighbours_) {
+    if (!neighbour.fenced) continue;
+    const Lsn begin{neighbour.fenced->begin()};
+    earliest = std::min(begin, earliest.value_or(begin));
+  }
+  return earliest;
+}
+
+Lsn Collector::end_from(Lsn from) const {
+  for (const Neighbour& neighbour : neighbours_) {
+    if (holds(neighbour.fenced, from)) return end_from(Lsn{neighbour.fenced->end()});
+  }
+  return from;
+}
+
 std::string Collector::problem() const {
   for (const Neighbour& neighbour : neighbours_) {
     if (neighbour.problem.empty()) continue;
@@ -97,8 +120,7 @@ bool Collector::fetch(Lsn from) {
     return true;
   }
   for (Neighbour& neighbour : neighbours_) {
-    const auto& tail = neighbour.fenced;
-    if (!tail || from < Lsn{tail->begin()} || from >= Lsn{tail->end()}) continue;
+    if (!holds(neighbour.fenced, from)) continue;
     proto::ToKeeper request;
     request.set_fetch_from(std::to_underlying(from));
     neighbour.dialer->send(wire::pack(request));

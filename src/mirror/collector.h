@@ -28,6 +28,8 @@ class Collector {
   // The furthest end, and the furthest mark of the shard's own disk, in the tails so far.
   Lsn end() const { return furthest(&proto::Tail::end); }
   Lsn durable() const { return furthest(&proto::Tail::durable); }
+  std::optional<Lsn> begin() const;  // The earliest.
+  Lsn end_from(Lsn from) const;      // How far they hold every record from there on.
   // Which neighbour is missing, and why. Empty if none is.
   std::string problem() const;
 

@@ -67,13 +67,15 @@ Guard::Guard(env::Env env, store::Store& store, cut::Budget& budget, Options opt
 }
 
 void Guard::set_options(Options options) {
+  if (options.terms != options_.terms) trail_.reset();
   options_ = std::move(options);
   neighbours_.set_options(options_.neighbours);
 }
 
 void Guard::go_alone(Callback<> done) {
   on_alone_ = std::move(done);
-  run_begin_ = Lsn{UINT64_MAX};
+  changed_at_ = Lsn{UINT64_MAX};
+  trail_.reset();
   timer_->set(0ns);
 }
 
@@ -81,8 +83,7 @@ void Guard::on_store_progress() {
   // While etcd is away it cannot go alone. A tail then loses its front, which a takeover notices.
   const std::uint64_t head = std::to_underlying(store_.head());
   const Lsn oldest{head - std::min(head, options_.tail_bytes / 4 * 5)};
-  neighbours_.pump(
-      std::max(events_.delivered().value_or(Lsn{}), std::min(oldest, store_.durable())));
+  neighbours_.pump(std::max(delivered(), std::min(oldest, store_.durable())));
   advance();
 }
 
@@ -136,14 +137,14 @@ void Guard::step() {
   pulse_.keep_going();
   if (on_sealed_ && !timer_->is_set()) timer_->set(kSealingTick);
   close_unsound_links();
+  follow_standby();
   release_if_etcd_fails();
   watch_backlog();
   watch_shipping();
   watch_starvation();
-  std::optional<Lsn> begin = events_.delivered();
-  if (begin && !rule_holds("mirror-from-the-standby")) begin = store_.durable();
+  const Lsn begin = rule_holds("mirror-from-the-standby") ? tails_begin() : store_.durable();
   const bool may_mirror = !behind_until_ && !is_displaced_ && !is_aside_ && !sealing_since_;
-  neighbours_.tend(may_mirror ? begin : std::nullopt, needed_links());
+  neighbours_.tend(may_mirror ? std::optional(begin) : std::nullopt, needed_links());
   sealing_since_ ? step_sealing() : change_key();
   const bool is_alone = !is_displaced_ && needed_links().empty() && neighbours_.all().empty();
   if (on_alone_ && is_alone) env_.loop.post(lifetime_.guard(std::exchange(on_alone_, {})));
@@ -178,19 +179,56 @@ void Guard::release_if_etcd_fails() {
 }
 
 // Without the last tail of a backlog there would be no mirrors until the standby has caught up.
-bool Guard::is_replaceable() const {
-  return neighbours_.has_records_from(events_.delivered().value_or(Lsn{}));
+bool Guard::is_replaceable() const { return neighbours_.has_records_from(tails_begin()); }
+
+Lsn Guard::delivered() const {
+  const std::optional<Lsn> told = events_.delivered();
+  return (told || !trail_ ? told : trail_->delivered()).value_or(Lsn{});
+}
+
+Lsn Guard::tails_begin() const {
+  return trail_ ? std::max(trail_->end(), delivered()) : delivered();
+}
+
+// A stand-in tells the standby no terms. So a new trail begins only once that has a record of this
+// run, and of its last change.
+void Guard::follow_standby() {
+  const std::optional<Lsn> told = events_.delivered();
+  if (events_.is_compared() || (trail_ && told && *told <= trail_->floor())) trail_.reset();
+  if (const Lsn floor = changed_at_.value_or(run_begin_); !trail_ && told > floor) {
+    proto::Trail fresh;
+    fresh.set_terms(options_.terms);
+    fresh.set_floor(std::to_underlying(floor));
+    take_trail(std::move(fresh));
+  }
+  if (trail_ && told) trail_->note_delivered(*told);
+}
+
+void Guard::take_trail(proto::Trail trail) {
+  trail_ = std::make_unique<Trail>(env_, std::move(trail), ship::VolumeSizes{},
+                                   [this] { timer_->set(0ns); });
+}
+
+void Guard::inherit_trail(const Custody& key) {
+  auto trail = trail_after(key, store_, options_.epoch);
+  if (!trail || trail->terms() != options_.terms || Lsn{trail->floor()} < changed_at_ ||
+      !rule_holds("keep-earlier-tails")) {
+    return;
+  }
+  const Lsn known = delivered();
+  take_trail(std::move(*trail));
+  if (known > trail_->floor()) trail_->note_delivered(known);
 }
 
 void Guard::watch_backlog() {
   const Nanos now = env_.clock.steady();
-  const Lsn delivered = events_.delivered().value_or(Lsn{});
-  const std::uint64_t backlog = store_.head() - delivered;
-  // A tail holds records of one incarnation, so the standby must first have some of this run's.
-  if (delivered <= run_begin_) {
+  const std::uint64_t backlog = store_.head() - delivered();
+  // The key names its tails' incarnation by a durable record, which must be of this run.
+  if (!trail_ || !trail_->delivered() || store_.durable() <= run_begin_) {
     behind_until_ = behind_until_.value_or(now);
   } else if (backlog > options_.tail_bytes) {
     behind_until_ = now + kLeastTimeBehind;
+    trail_->forget_earlier_tails();
   } else if (behind_until_ && now >= *behind_until_ && backlog <= options_.tail_bytes / 2) {
     behind_until_.reset();
   }
@@ -257,8 +295,10 @@ Links Guard::wanted_links() {
 void Guard::change_key() {
   const Nanos now = env_.clock.steady();
   const Links wanted = wanted_links();
-  const bool is_settled =
-      is_aside_ || (in_doubt_.empty() && !is_displaced_ && wanted == registered_);
+  const bool holds_spent_tails =
+      key_.value().trail().earlier_size() > (trail_ ? trail_->earlier_tails() : 0);
+  const bool is_settled = is_aside_ || (in_doubt_.empty() && !is_displaced_ &&
+                                        wanted == registered_ && !holds_spent_tails);
   proposed_ = is_settled || is_busy_ || in_doubt_.size() >= kMostInDoubt ? Links{} : wanted;
 
   if (is_busy_ || now < next_call_) return;
@@ -301,7 +341,7 @@ void Guard::step_sealing() {
   if (is_sealed || is_displaced_ || now - *sealing_since_ >= kLongestSealing) {
     return env_.loop.post(std::exchange(on_sealed_, {}));
   }
-  const bool is_draining = events_.delivered().value_or(Lsn{}) < store_.head();
+  const bool is_draining = delivered() < store_.head();
   if (is_busy_ || now < next_call_ || store_.durable() < store_.head() ||
       (is_draining && now - *sealing_since_ < kLongestDrain)) {
     return;
@@ -327,6 +367,7 @@ void Guard::write(Custody::State state, Links links, Lsn end) {
   }
   next.set_end(std::to_underlying(end));
   for (const auto& link : links) *next.add_tails() = link->name();
+  if (trail_) *next.mutable_trail() = trail_->for_key(store_);
   if (std::ranges::count(in_doubt_, links) == 0) in_doubt_.push_back(std::move(links));
 
   is_busy_ = true;
@@ -352,6 +393,7 @@ void Guard::adopt() {
                        (custody.state() == Custody::SEALED && sealing_since_));
   is_displaced_ = !is_own && custody.state() != Custody::ALONE && custody.epoch() >= options_.epoch;
   if (!is_own) registered_.clear();
+  if (is_displaced_ || !adopted_) inherit_trail(custody);
   serial_ = std::max(serial_, custody.serial());
   adopted_ = {key_.entry(), custody};
   events_.on_key(custody);
@@ -394,19 +436,24 @@ bool Guard::is_too_starved() const {
 }
 
 std::string Guard::exposure() const {
-  const Lsn delivered = events_.delivered().value_or(Lsn{});
+  const Lsn begin = tails_begin();
   if (!registered_.empty() && count_sound(registered_) == registered_.size() && !behind_until_) {
+    if (trail_ && trail_->earlier_tails() > 0 &&
+        std::ranges::all_of(registered_, [&](const auto& link) { return link->begin() > begin; })) {
+      return "is not mirrored, as no neighbour in reach has its writes from before it started";
+    }
     const std::size_t site_nodes = options_.neighbours.candidates.size();
     const bool is_short_handed = registered_.size() == 1 && site_nodes > 2;
     return is_short_handed ? "has one neighbour only, as " + neighbours_.last_failure() : "";
   }
   std::string reason = neighbours_.obstacle();
   if (reason.empty() && behind_until_) {
-    reason = delivered <= run_begin_ ? "the standby has not caught up since it started"
-                                     : "the standby is further behind than neighbours can hold";
+    reason = trail_ && trail_->delivered() && store_.durable() > run_begin_
+                 ? "the standby is further behind than neighbours can hold"
+                 : "the standby has not caught up since it started";
   }
   if (reason.empty() && !key_.problem().empty()) reason = "etcd failed: " + key_.problem();
-  if (reason.empty() && !neighbours_.has_records_from(delivered) &&
+  if (reason.empty() && begin < store_.tail() &&
       std::ranges::none_of(neighbours_.all(), &Link::is_live)) {
     reason = "the standby lacks writes that neither the journal nor a neighbour still has";
   }

@@ -8,6 +8,7 @@
 
 #include "mirror/neighbours.h"
 #include "mirror/pulse.h"
+#include "mirror/trail.h"
 #include "wire/register.h"
 
 namespace tidemark::mirror {
@@ -17,12 +18,14 @@ class Guard {
   struct Options {
     Neighbours::Options neighbours;
     std::uint64_t epoch = 0;
+    std::uint64_t terms = 0;       // By sum_of().
     std::uint64_t tail_bytes = 0;  // It goes alone when the standby is further behind than this.
     Nanos read_interval{};         // Bounds how long a change that others made goes unnoticed.
   };
   // None may destroy the guard.
   struct Events {
     std::function<std::optional<Lsn>()> delivered;  // The standby has all before this.
+    std::function<bool()> is_compared;  // Its copy is not complete, and no tail would make it so.
     Callback<> on_answerable;
     Callback<> on_presence;
     Callback<const Custody&> on_key;
@@ -58,7 +61,7 @@ class Guard {
   // can name a tail. No write waits for that.
   void go_alone(Callback<> done);
   // Tails may begin again once the standby has more than `lsn`.
-  void mirror_after(Lsn lsn) { run_begin_ = lsn; }
+  void mirror_after(Lsn lsn) { changed_at_ = lsn; }
   // Seals the shard at its head, once the standby has that or has had its time. Nothing may be
   // appended after this call. `done` runs from the loop, also if etcd could not be reached.
   void seal(Callback<> done);
@@ -69,6 +72,11 @@ class Guard {
   void close_unsound_links();
   void release_if_etcd_fails();
   bool is_replaceable() const;
+  Lsn delivered() const;
+  Lsn tails_begin() const;
+  void follow_standby();
+  void take_trail(proto::Trail trail);
+  void inherit_trail(const Custody& key);
   void watch_backlog();
   void watch_waiting();
   void pin_unsent();
@@ -94,6 +102,8 @@ class Guard {
   Events events_;
   std::uint64_t run_;
   Lsn run_begin_;
+  std::optional<Lsn> changed_at_;  // Where this run last changed the terms.
+  std::unique_ptr<Trail> trail_;   // Without one it is alone.
   Neighbours neighbours_;
   Lsn answerable_;
 

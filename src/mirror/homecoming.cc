@@ -1,6 +1,7 @@
 #include "mirror/homecoming.h"
 
 #include "base/rules.h"
+#include "mirror/trail.h"
 #include "mirror/witnesses.h"
 
 namespace tidemark::mirror {
@@ -162,6 +163,9 @@ void Homecoming::claim() {
   if (!events_.may_unseal()) return finish();
   Custody next = alone_after(key_.value(), terms_.epoch.number());
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
+  if (auto trail = trail_after(key_.value(), store_, terms_.epoch.number())) {
+    *next.mutable_trail() = std::move(*trail);
+  }
   key_.swap(next, [this](wire::Swap outcome) {
     if (outcome != wire::Swap::kDone) return on_key();
     finish();

@@ -8,7 +8,8 @@
 //   SEALED                              | holds all up to the seal, while a neighbour may have it
 //
 // etcd may have forgotten a takeover, so it also gets what is in the fenced tails of its peers.
-// A disk that lacks what it had once made durable leaves the key alone.
+// The new key keeps the last one's tails on its trail. A disk that lacks what it had once made
+// durable leaves the key alone.
 #pragma once
 
 #include <deque>

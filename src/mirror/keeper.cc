@@ -19,6 +19,7 @@ constexpr std::uint64_t kRefusingMemoryBytes = 4 * kMaxMemoryBytes;
 constexpr const char* kStarved = "its processor is starved";
 constexpr const char* kMemoryIsFull = "its memory for tails is full";
 constexpr std::uint64_t kAmpleMemoryBytes = kMaxMemoryBytes / 2;  // Past it, runs go to files.
+constexpr std::uint64_t kMostFencedMemoryBytes = kMaxMemoryBytes / 4 * 3;  // Past it, trails go.
 constexpr std::uint64_t kPiecesPerAmpleMemory = 12;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
 constexpr Nanos kSweepInterval = 1s;
@@ -40,6 +41,12 @@ bool is_needed(const proto::Tail& tail, const Custody& key) {
   return tail.has_fenced_under() && key.epoch() <= then.epoch() &&
          key.durable().lsn() < tail.end() && (key.is_void() || key.serial() <= then.serial()) &&
          rule_holds("tails-outlast-a-forgotten-seal");
+}
+
+bool is_on_trail(std::uint64_t id, const Custody& key) {
+  return std::ranges::any_of(key.trail().earlier(), [id](const auto& earlier) {
+    return std::ranges::count(earlier.key().tails(), id, &proto::TailName::id) > 0;
+  });
 }
 
 }  // namespace
@@ -293,6 +300,16 @@ void Keeper::sweep_unusable() {
   env_.etcd.get_prefix(kKeyPrefix, lifetime_.guard(remove_unnamed));
 }
 
+// The disk's answer is in time for the next sweep.
+bool Keeper::has_room_for(LongTail& tail) const {
+  tail.check_space();
+  std::uint64_t fenced_bytes = 0;
+  for (const auto& [id, kept] : tails_) {
+    if (!kept.writer) fenced_bytes += kept.tail->memory_bytes();
+  }
+  return tail.disk_problem() && fenced_bytes <= kMostFencedMemoryBytes;
+}
+
 void Keeper::sweep() {
   sweep_unusable();
   for (const std::uint64_t id : orphans()) {
@@ -304,8 +321,8 @@ void Keeper::sweep() {
           if (!key) return;
           events_.on_key(shard, key->custody);
           const auto kept = tails_.find(id);
-          if (kept != tails_.end() && !is_needed(kept->second.tail->summary(), key->custody))
-            drop(id);
+          if (kept == tails_.end() || is_needed(kept->second.tail->summary(), key->custody)) return;
+          if (!is_on_trail(id, key->custody) || !has_room_for(*kept->second.tail)) drop(id);
         }));
   }
 }
@@ -314,6 +331,11 @@ void Keeper::drop(std::uint64_t id) {
   auto kept = tails_.extract(id);
   if (!kept) return;
   kept.mapped().tail->discard();  // A file that stays is swept again after the next start.
+  // Whoever has fenced it must learn that it is gone.
+  std::erase_if(tail_of_, [&](const auto& entry) {
+    if (entry.second == id) callers_.drop(entry.first);
+    return entry.second == id;
+  });
   events_.on_orphans();
 }
 

@@ -5,6 +5,7 @@
 //  - A tail is on disk, and takes no more records, before anyone is told where it ends.
 //  - A tail whose writer has gone is kept for as long as its shard's key names it, or may
 //    have forgotten it, unless the shard releases it.
+//  - One that is only on the key's trail is kept while there is room: its shard has it too.
 //  - No tail is both fenced and released.
 //  - A file that cannot be used is kept for as long as any key names it: a restart may yet read it.
 #pragma once
@@ -61,6 +62,7 @@ class Keeper {
   void part_from(wire::CallerId caller);
   void sweep();
   void sweep_unusable();
+  bool has_room_for(LongTail& tail) const;
   void drop(std::uint64_t id);
   std::string pieces_folder() const { return folder_ + "-pieces"; }
   LongTail::Place place_of(std::uint64_t id) const;

@@ -89,8 +89,9 @@ void Link::release() {
   releaser_->aim_at(name_.node());
 }
 
-void Link::begin_at(Lsn lsn) {
-  sent_ = received_ = lsn;
+void Link::begin_at(Lsn lsn, bool copies_from_disk) {
+  copies_from_disk_ = copies_from_disk;
+  sent_ = received_ = begin_ = lsn;
   is_copying_ = !source_.has_records_from(lsn);
 }
 
@@ -102,7 +103,7 @@ void Link::forward(const proto::Tail& part) {
   if (!is_open() || !is_copying_) return;
   if (part.runs().empty()) return close({"the other neighbour lacks the records to copy"});
   // The tail begins where the other has a run begin. A gap later on is the keeper's to refuse.
-  if (!std::exchange(has_forwarded_, true)) received_ = Lsn{part.runs(0).begin()};
+  if (!std::exchange(has_forwarded_, true)) received_ = begin_ = Lsn{part.runs(0).begin()};
   proto::ToKeeper request;
   proto::Run& joined = *request.mutable_run();
   joined.set_begin(part.runs(0).begin());

@@ -42,8 +42,10 @@ class Link {
 
   // Once the neighbour has answered, it needs begin_at(), and then catches up with the journal.
   bool awaits_begin() const { return is_open() && has_answered_ && !sent_; }
-  // What the journal no longer has must be given to forward(), from another link's fetch().
-  void begin_at(Lsn lsn);
+  // What has left memory must be given to forward(), from the disk or another link's fetch().
+  // Their runs end at different places, so it keeps to one of them.
+  void begin_at(Lsn lsn, bool copies_from_disk);
+  bool copies_from_disk() const { return copies_from_disk_; }
   std::optional<Lsn> wants_copy_from() const;
   void forward(const proto::Tail& part);
   bool is_fetching() const { return on_fetched_ != nullptr; }
@@ -70,6 +72,7 @@ class Link {
   // As the neighbour last said of its own shipping.
   bool keeps_up() const { return is_open() && keeps_up_; }
   bool was_refused() const { return was_refused_; }
+  Lsn begin() const { return begin_; }  // Before any of it was trimmed.
   Lsn end() const { return end_; }  // The neighbour's tail reached this. It stays after a close.
   const std::string& problem() const { return problem_; }
 
@@ -86,12 +89,14 @@ class Link {
   std::string problem_;
   std::string complaint_;  // It stays, since the tail may have lost its front.
   std::optional<Lsn> sent_;
+  Lsn begin_{};
   Lsn received_{};
   Lsn end_{};
   Lsn live_from_{UINT64_MAX};  // Where sending first caught up.
   bool awaits_pong_ = false;
   Nanos next_ping_{};
   bool is_copying_ = false;
+  bool copies_from_disk_ = false;
   bool has_forwarded_ = false;
   Callback<const proto::Tail&> on_fetched_;
   bool was_refused_ = false;

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/rules.h"
+#include "mirror/run.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -114,8 +115,8 @@ void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
         copy_tail();
         on_change_();
       }));
-    } else if (link->awaits_begin() && (source_.has_records_from(*begin) || donor() != nullptr)) {
-      link->begin_at(*begin);
+    } else if (link->awaits_begin() && (*begin >= store_.tail() || donor() != nullptr)) {
+      link->begin_at(*begin, donor() == nullptr);
       link->pump();
     }
   }
@@ -130,15 +131,41 @@ Link* Neighbours::donor() const {
 
 // So a backlog's tail outlasts its keeper: the next one gets it from the other, a part at a time.
 void Neighbours::copy_tail() {
-  if (std::ranges::any_of(links_, &Link::is_fetching)) return;
+  if (is_reading_journal_ || std::ranges::any_of(links_, &Link::is_fetching)) return;
   for (const auto& link : links_) {
     const auto from = link->wants_copy_from();
     if (!from) continue;
+    if (link->copies_from_disk()) return copy_from_journal(link, *from);
     if (donor() == nullptr) return link->close({"no neighbour has the records to copy"});
     return donor()->fetch(*from, [taker = std::weak_ptr(link)](const proto::Tail& part) {
       if (const auto open = taker.lock()) open->forward(part);
     });
   }
+}
+
+void Neighbours::copy_from_journal(const std::shared_ptr<Link>& link, Lsn from) {
+  if (from < store_.tail()) return link->close({"it fell behind the journal"});
+  if (!reader_) reader_ = env_.loop.worker("mirror", env::Priority::kBackground);
+  is_reading_journal_ = true;
+  const Lsn to = store_.boundary_within(from, store_.head(), store::kMaxRecordPayload);
+  reader_->compute(
+      [journal = store_.read_journal(from, to), from]() mutable {
+        return read_run(*std::exchange(journal, nullptr), from);
+      },
+      [this, taker = std::weak_ptr(link), is_whole = to == store_.head()](Result<proto::Run> run) {
+        is_reading_journal_ = false;
+        const auto open = taker.lock();
+        const Status read =
+            run ? vouch_for(*run, store_, options_.secret) : std::unexpected(run.error());
+        if (open && !read) open->close(read.error());
+        if (open && read) {
+          proto::Tail part;
+          run->set_is_whole(is_whole);
+          *part.add_runs() = std::move(*run);
+          open->forward(part);
+        }
+        copy_tail();
+      });
 }
 
 void Neighbours::close_all(const Error& reason) {

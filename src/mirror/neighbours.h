@@ -54,6 +54,7 @@ class Neighbours {
   void feed();
   Link* donor() const;
   void copy_tail();
+  void copy_from_journal(const std::shared_ptr<Link>& link, Lsn from);
   void note_failures();
   std::vector<std::string> wanted_nodes() const;
   std::shared_ptr<Link> link_to(const std::string& node) const;
@@ -72,6 +73,8 @@ class Neighbours {
   Nanos usual_exchange_{};
   Stopwatch stopwatch_;
   std::unique_ptr<env::Timer> patience_timer_;
+  bool is_reading_journal_ = false;
+  std::unique_ptr<env::Worker> reader_;  // Made when it is first needed.
 };
 
 }  // namespace tidemark::mirror

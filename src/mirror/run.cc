@@ -45,10 +45,32 @@ Result<proto::Run> read_run(const store::Store& store, Lsn from, const Bytes& se
   run.set_hash(store.position(from).hash);
   run.set_is_whole(to == store.head());
   run.set_data(std::move(*records));
-  const ship::Notary notary(secret, store.position(to).incarnation);
-  TRY(for_each_record(run, [&](const store::Record& record, ByteView payload) {
-    run.add_vouchers(notary.voucher(record.begin, record.kind, record.extent, payload));
+  TRY(vouch_for(run, store, secret));
+  return run;
+}
+
+Status vouch_for(proto::Run& run, const store::Store& store, const Bytes& secret) {
+  const std::uint64_t last = store.position(end_of(run)).incarnation;
+  std::uint64_t writer = store.position(Lsn{run.begin()}).incarnation;
+  ship::Notary notary(secret, writer);
+  return for_each_record(run, [&](const store::Record& record, ByteView payload) {
+    const std::uint64_t before = writer;
+    if (writer != last) writer = store.position(record.end).incarnation;
+    if (writer != before) notary = ship::Notary(secret, writer);
+    run.add_vouchers(notary.voucher(record.begin, record.kind, record.extent, payload, before));
     return Status{};
+  });
+}
+
+Result<proto::Run> read_run(store::JournalReader& reader, Lsn from) {
+  proto::Run run;
+  run.set_begin(std::to_underlying(from));
+  store::Boundary at{from};
+  TRY(reader.for_each([&](const store::Record& read, ByteView payload) {
+    const store::Record record =
+        store::encode_record(0, at, read.kind, read.extent, {payload, read.checksum},
+                             [&](ByteView part) { *run.mutable_data() += part; });
+    at = {record.end, record.hash};
   }));
   return run;
 }

@@ -23,6 +23,9 @@ struct Record {
 
 // The next records after `from`, which is before head(). Fails if they have left memory.
 Result<proto::Run> read_run(const store::Store& store, Lsn from, const Bytes& secret);
+// The same for records that have. They get other hashes, and need vouch_for(). Blocks.
+Result<proto::Run> read_run(store::JournalReader& reader, Lsn from);
+Status vouch_for(proto::Run& run, const store::Store& store, const Bytes& secret);
 inline Lsn end_of(const proto::Run& run) { return Lsn{run.begin() + run.data().size()}; }
 // Whether it is whole records that match their checksums.
 Status check_run(const proto::Run& run);

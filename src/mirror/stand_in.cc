@@ -51,7 +51,10 @@ Status StandIn::check_standby(const ship::proto::Progress& held) const {
   if (Lsn{held.exact().lsn()} > end() || Lsn{held.newest().lsn()} > end()) {
     return fail("the standby holds writes that its neighbours do not");
   }
-  if (held.exact().incarnation() != seal_.durable().incarnation()) {
+  auto is_in_history = [this](const wire::Position& position) {
+    return position.incarnation() == incarnation_at(seal_, Lsn{position.lsn()});
+  };
+  if (!is_in_history(held.exact()) || (held.has_newest() && !is_in_history(held.newest()))) {
     return fail("the standby lacks writes that only its disk holds");
   }
   return {};
@@ -96,19 +99,22 @@ void StandIn::pump() {
 
 void StandIn::fetch() {
   if (!collector_) {
-    collector_ = std::make_unique<Collector>(
-        env_, seal_, terms_.volumes,
-        Collector::Events{[this] { pump(); },
-                          [this](const std::vector<Record>& records) {
-                            if (sent_ && records.front().begin == position()) send_records(records);
-                            pump();
-                          }});
+    auto on_change = [this] { pump(); };
+    auto on_records = [this](const std::vector<Record>& records) {
+      if (sent_ && records.front().begin == position()) send_records(records);
+      pump();
+    };
+    collector_ = std::make_unique<Collector>(env_, seal_, terms_.volumes,
+                                             Collector::Events{on_change, on_records});
+    trail_ = std::make_unique<Trail>(env_, seal_.trail(), terms_.volumes, on_change, on_records);
   }
-  if (collector_->fetch(position())) return obstacle_.clear();
-  obstacle_ = collector_->problem();
-  if (!collector_->has_all_tails()) return;
+  if (collector_->fetch(position()) || trail_->fetch(position())) return obstacle_.clear();
+  obstacle_ = trail_->problem(position());
+  if (obstacle_.empty()) obstacle_ = collector_->problem();
+  if (!obstacle_.empty()) return;
   obstacle_ = "the standby lacks writes that only its disk holds";
-  if (!rule_holds("mirror-from-the-standby")) ship::advance(*sent_, end());
+  if (!rule_holds("mirror-from-the-standby"))
+    ship::advance(*sent_, {incarnation_at(seal_, end()), end()});
 }
 
 void StandIn::send_records(const std::vector<Record>& records) {
@@ -116,12 +122,14 @@ void StandIn::send_records(const std::vector<Record>& records) {
   Bytes data;
   for (const Record& record : records) {
     if (record.end > end()) break;
-    if (data.size() + record.payload.size() > ship::kMaxBatchBytes ||
+    const std::uint64_t run = incarnation_at(seal_, record.end);
+    const bool ends_a_run = message.has_batch() && run != sent_->exact().incarnation();
+    if (ends_a_run || data.size() + record.payload.size() > ship::kMaxBatchBytes ||
         message.batch().vouchers_size() == kMaxPieces) {
       send(message, std::exchange(data, {}));
       message.Clear();
     }
-    ship::advance(*sent_, record.end);
+    ship::advance(*sent_, {run, record.end});
     ship::proto::Voucher& voucher = *message.mutable_batch()->add_vouchers();
     voucher.set_mark(record.voucher);
     if (record.kind == store::RecordKind::kNote) {

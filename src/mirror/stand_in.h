@@ -6,6 +6,7 @@
 
 #include "mirror/collector.h"
 #include "mirror/seal_watch.h"
+#include "mirror/trail.h"
 #include "ship/cut_list.h"
 #include "ship/sender.h"
 
@@ -43,6 +44,7 @@ class StandIn {
   ship::CutList cuts_;
   SealWatch watch_;
   std::unique_ptr<Collector> collector_;
+  std::unique_ptr<Trail> trail_;
   ship::PeerClock standby_clock_;
   std::optional<ship::proto::Ack> last_ack_;
   std::optional<ship::proto::Progress> sent_;  // On this channel, once the standby can follow on.

@@ -20,6 +20,7 @@ class Tap {
 
   // As in ship::Sender.
   std::optional<Lsn> delivered() const;
+  bool is_compared() const { return last_ack_ && !delivered(); }
   ship::SenderStatus status() const;
 
  private:

@@ -69,6 +69,7 @@ class Sender {
   SenderStatus status() const;
   // The standby durably holds all up to here. None while that is not known.
   std::optional<Lsn> delivered() const;
+  bool is_compared() const { return delivered_ && delivered_->round() != 0; }
   bool is_shipping() const { return transmitter_ != nullptr; }
   bool is_resuming() const { return resume_ != nullptr; }  // That needs the disk.
 

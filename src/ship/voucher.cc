@@ -16,15 +16,19 @@ using store::RecordKind;
 
 const unsigned char* raw(const void* bytes) { return static_cast<const unsigned char*>(bytes); }
 
-// Where the records of `batch` end, if they are the owner's from `lsn` on.
-Result<Lsn> follow_records(const Notary& notary, Lsn lsn, const proto::Batch& batch,
-                           ByteView body) {
+// Where the records of `batch` end, if they are the owner's next after `held`.
+Result<Lsn> follow_records(const proto::Progress& held, const proto::Batch& batch, ByteView body) {
   const Error forged{"a stand-in sent what the shard's owner did not write there"};
+  const std::uint64_t run = batch.after().exact().incarnation();
+  const Notary notary(held.secret(), run);
+  Lsn lsn{held.exact().lsn()};
+  std::uint64_t follows = held.exact().incarnation();
   auto next = batch.vouchers().begin();
   auto take = [&](RecordKind kind, const Extent& extent, std::uint64_t bytes) -> Status {
     const ByteView payload = kind == RecordKind::kWrite ? body.substr(0, bytes) : ByteView();
     if (next == batch.vouchers().end() ||
-        (next++)->mark() != notary.voucher(lsn, kind, extent, payload)) {
+        (next++)->mark() !=
+            notary.voucher(lsn, kind, extent, payload, std::exchange(follows, run))) {
       return std::unexpected(forged);
     }
     body.remove_prefix(payload.size());
@@ -57,12 +61,15 @@ Notary::Notary(Bytes secret, std::uint64_t incarnation)
   secret_.resize(kSecretBytes);
 }
 
-std::uint64_t Notary::voucher(Lsn begin, RecordKind kind, const Extent& extent,
-                              ByteView payload) const {
+std::uint64_t Notary::voucher(Lsn begin, RecordKind kind, const Extent& extent, ByteView payload,
+                              std::uint64_t follows) const {
   const bool is_note = kind == RecordKind::kNote;
-  const std::array<std::uint64_t, 5> head{std::to_underlying(begin), std::to_underlying(kind),
+  const std::array<std::uint64_t, 6> head{follows,
+                                          std::to_underlying(begin),
+                                          std::to_underlying(kind),
                                           is_note ? 0 : std::to_underlying(extent.volume),
-                                          is_note ? 0 : extent.offset, extent.length};
+                                          is_note ? 0 : extent.offset,
+                                          extent.length};
   return mark({reinterpret_cast<const char*>(head.data()), sizeof head},
               is_note ? ByteView() : payload);
 }
@@ -81,10 +88,10 @@ std::uint64_t Notary::mark(ByteView head, ByteView body) const {
 
 // It names no hash: the owner may have to write these records again, and those of 0.1.0 then get
 // others.
-void advance(proto::Progress& progress, Lsn lsn) {
-  *progress.mutable_exact() = to_wire(store::Position{progress.exact().incarnation(), lsn});
+void advance(proto::Progress& progress, const store::Position& to) {
+  *progress.mutable_exact() = to_wire(to);
   progress.clear_partial();
-  if (lsn >= Lsn{progress.newest().lsn()}) progress.clear_newest();
+  if (to.lsn >= Lsn{progress.newest().lsn()}) progress.clear_newest();
 }
 
 Status check_mandate(const proto::Progress& held, std::uint64_t epoch,
@@ -103,14 +110,13 @@ Status take_from_stand_in(proto::Progress& held, std::uint64_t epoch, const prot
   }
   if (held.secret().empty()) return {};
   TRY(check_mandate(held, epoch, mandate));
-  if (held.exact().incarnation() != mandate.incarnation()) {
+  const auto end = follow_records(held, sent, body);
+  TRY(end);
+  const proto::Progress& claimed = sent.after();
+  if (!sent.vouchers().empty()) advance(held, {claimed.exact().incarnation(), *end});
+  if (claimed.has_cut() && held.exact().incarnation() != mandate.incarnation()) {
     return fail("the stand-in's mandate is of another run of the shard's owner");
   }
-  const auto end = follow_records(Notary(held.secret(), mandate.incarnation()),
-                                  Lsn{held.exact().lsn()}, sent, body);
-  TRY(end);
-  if (!sent.vouchers().empty()) advance(held, *end);
-  const proto::Progress& claimed = sent.after();
   if (claimed.exact().lsn() != held.exact().lsn() || (claimed.has_cut() && reach_of(held) > *end)) {
     return fail("a stand-in claims more than it has sent");
   }

@@ -82,7 +82,6 @@ void Primary::follow_config() {
   if (site_ == nullptr) return;
   const config::Config& config = site_->config();
   clearance_->set_site(clearance_site());
-  if (guard_) guard_->set_options(guard_options());
   if (sender_) sender_->set_carriers(neighbours_of(*site_));
   outbox_->set_space(config.save_size, config.spool_size);
   follow_standby();
@@ -90,6 +89,7 @@ void Primary::follow_config() {
 
 void Primary::follow_standby() {
   if (site_ == nullptr) return;
+  if (guard_) guard_->set_options(guard_options());
   const rejoin::Interim& interim = site_->interim();
   outbox_->set_keeps_changes(interim.awaits_rejoin());
   const auto former_nodes =
@@ -138,6 +138,7 @@ void Primary::on_home() {
             if (tap_) return tap_->delivered();
             return sender_ ? sender_->delivered() : std::nullopt;
           },
+          [this] { return tap_ ? tap_->is_compared() : sender_ && sender_->is_compared(); },
           [this] { on_answerable(); }, [this] { set_present(frontend_ && guard_->is_present()); },
           [this](const mirror::Custody& key) { site_->station().note_key(terms_.shard, key); },
           [this] {
@@ -158,6 +159,8 @@ mirror::Guard::Options Primary::guard_options() const {
       });
   return {.neighbours = {terms_.shard, keepers_of(*site_), config.mirrors, terms_.secret},
           .epoch = terms_.epoch.number(),
+          .terms =
+              mirror::sum_of(terms_, site_->interim().standby_of(config.shards.at(terms_.shard))),
           .tail_bytes =
               kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
           .read_interval = etcd_interval(config, 1s)};
@@ -214,6 +217,7 @@ void Primary::set_present(bool is_present) {
 void Primary::set_terms(ship::Terms terms) {
   terms.secret = std::move(terms_.secret);
   terms_ = std::move(terms);
+  if (guard_) guard_->set_options(guard_options());
   if (sender_) start_sender();
 }
 

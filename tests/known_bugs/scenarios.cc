@@ -101,20 +101,6 @@ TEST(KnownBug, ASourceOfTwoNodesThatLoseEachOtherGoesOn) {
   EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
 }
 
-TEST(KnownBug, AHostThatRestartedInAnOutageCanDieInIt) {
-  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOn});
-  ASSERT_OK(start_and_rest(cluster));
-  cluster.network().partition("east", "west");
-  cluster.machine("east-1").kill();
-  cluster.hosts().start("east-1");
-  ASSERT_OK(save(cluster, "s1"));
-  cluster.run_for(5s);
-  cluster.machine("east-1").kill();
-  cluster.network().heal_all();
-  cluster.run_for(35s);
-  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
-}
-
 TEST(KnownBug, AHostThatShipsSlowerThanItWritesHoldsNoImageBack) {
   Cluster cluster(1, {.journal_bytes = 32 * kMiB, .mirrors = config::Mirrors::kOn});
   ASSERT_OK(cluster.start(kLight));

@@ -18,8 +18,6 @@ SCENARIOS = {
         "R4c: a lone host that reaches no other clock understates its lag after it was frozen.",
     "ASourceOfTwoNodesThatLoseEachOtherGoesOn":
         "S11: the whole image stalls while a source's only two nodes cannot reach each other.",
-    "AHostThatRestartedInAnOutageCanDieInIt":
-        "S3: a host that restarts in an outage is alone, and its death stalls the whole image.",
     "AHostThatShipsSlowerThanItWritesHoldsNoImageBack":
         "R4m: a host that ships slower than it writes holds the whole image back.",
     "WritesGoOnWithNoEtcdAndNoNeighbour":

@@ -104,6 +104,11 @@ void Site::cut_off(int index) {
 }
 
 Status Site::cut_power_in_mid_sync(int index) {
+  cut_power_in_mid_sync_unseen(index);
+  return await_state(index, Custody::SEALED);
+}
+
+void Site::cut_power_in_mid_sync_unseen(int index) {
   fake::Machine& victim = machine(host(index));
   const fake::Timing usual = victim.timing();
   victim.timing().urgent_job = {1s, 1s};
@@ -116,7 +121,6 @@ Status Site::cut_power_in_mid_sync(int index) {
   victim.power_cut();
   victim.disk().faults() = {};
   victim.timing() = usual;
-  return await_state(index, Custody::SEALED);
 }
 
 void Site::measure(std::optional<int> spared) {

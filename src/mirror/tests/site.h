@@ -35,6 +35,7 @@ class Site : public simulator::Cluster {
   void cut_off(int index);  // From etcd too.
   // Cuts its power with writes that its neighbours have and its disk has not, and awaits its seal.
   Status cut_power_in_mid_sync(int index);
+  void cut_power_in_mid_sync_unseen(int index);  // Awaits nothing.
 
   // From now on, keeps the highest lag, and the longest write to any shard but `spared`.
   void measure(std::optional<int> spared);

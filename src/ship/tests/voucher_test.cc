@@ -18,14 +18,16 @@ constexpr Extent kHole{VolumeId{1}, 8192, 4096};
 
 // A write, a note and zeroes, as a stand-in sends them.
 struct Shipment {
-  explicit Shipment(const Notary& notary = Notary("the secret", kRun), Lsn lsn = kBegin) {
+  explicit Shipment(const Notary& notary = Notary("the secret", kRun), Lsn lsn = kBegin,
+                    std::uint64_t follows = kRun) {
     mandate.set_incarnation(kRun);
     mandate.set_mark(Notary("the secret", kRun).mandate());
     held.set_epoch(kEpoch);
     held.set_secret("the secret");
     *held.mutable_exact() = to_wire(store::Position{kRun, kBegin});
     auto vouch = [&](store::RecordKind kind, const Extent& extent, ByteView payload) {
-      batch().add_vouchers()->set_mark(notary.voucher(lsn, kind, extent, payload));
+      batch().add_vouchers()->set_mark(
+          notary.voucher(lsn, kind, extent, payload, std::exchange(follows, kRun)));
       lsn = lsn + store::record_size(payload.size());
     };
     vouch(kWrite, kMail, body);
@@ -33,7 +35,7 @@ struct Shipment {
     batch().mutable_vouchers(1)->set_note_bytes(2);
     vouch(kZero, kHole, "");
     set_pieces({{kMail, false}, {kHole, true}});
-    batch().mutable_after()->mutable_exact()->set_lsn(std::to_underlying(lsn));
+    *batch().mutable_after()->mutable_exact() = to_wire(store::Position{kRun, lsn});
   }
 
   proto::Batch& batch() { return *message.mutable_batch(); }
@@ -89,6 +91,24 @@ TEST(Vouchers, NothingElseIs) {
     changes[index](changed);
     EXPECT_FALSE(changed.is_taken()) << index;
   }
+}
+
+TEST(Vouchers, ACopyLeavesOneRunOnlyWhereTheNextBegan) {
+  Shipment next(Notary("the secret", kRun), kBegin, kRun - 1);
+  next.held.mutable_exact()->set_incarnation(kRun - 1);
+  EXPECT_TRUE(next.is_taken());
+  EXPECT_EQ(next.held.exact().incarnation(), kRun);
+
+  Shipment midway;
+  midway.held.mutable_exact()->set_incarnation(kRun - 1);
+  EXPECT_FALSE(midway.is_taken());
+
+  Shipment early_cut;
+  early_cut.held.mutable_exact()->set_incarnation(kRun - 1);
+  early_cut.batch().Clear();
+  *early_cut.batch().mutable_after()->mutable_exact() = early_cut.held.exact();
+  early_cut.batch().mutable_after()->mutable_cut();
+  EXPECT_FALSE(early_cut.is_taken());
 }
 
 TEST(Vouchers, ACopyFromBeforeAnUpgradeStillTakesAStandIn) {

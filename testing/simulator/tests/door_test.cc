@@ -46,7 +46,12 @@ TEST(Door, NoCopyTakesAStandInThatItsSilentOwnerHasNotAllowed) {
     cluster.run_for(2s);
     for (const char* copy : {"west-0", "west-1"}) {
       EXPECT_THAT(refusal_of(cluster, copy, true), HasSubstr("only east-0 may ship shard s0"));
-      EXPECT_THAT(refusal_of(cluster, copy, false), HasSubstr("has allowed no stand-in"));
+      std::string refusal = refusal_of(cluster, copy, false);
+      if (refusal.contains("still ships it")) {  // Its partner has just begun to lead.
+        cluster.run_for(500ms);
+        refusal = refusal_of(cluster, copy, false);
+      }
+      EXPECT_THAT(refusal, HasSubstr("has allowed no stand-in"));
     }
     if (has_restarted) break;
     cut_power(cluster, "west");
