@@ -9,6 +9,9 @@ say that it goes on.
 the standby knows the owner, and nothing above the channel changes. It needs no mirrors. A carrier must reach the standby
 *before* a direct probe fails: in the other order, the end of any outage could start a detour.
 
+**A rack with no route.** Carriers were tried one by one, about 6 s each. A shard now tries four at once, spread over the site
+(`NoRouteOfARack.*`), which an outage pays for with four probes in place of one. If under a quarter of the site has a route, it can still take several rounds.
+
 **The newest image.** A host is left behind only while others receive cuts or are full. A copy reported its offer only when a cut
 came, and a full copy gets none. If every other shard's journal filled just after its last report, the leader never learned of it.
 A copy now reports when it becomes full, and counts a full partner. I found this by reading, and made it happen in the simulator. The

@@ -10,8 +10,9 @@ namespace {
 constexpr Nanos kProbeDelay = 200ms;  // By then the other copy has been called.
 constexpr Nanos kRest = 2s;
 constexpr Nanos kRestOnDetour = 5s;
-constexpr Nanos kPatienceAfterCarrier = 1s;    // A channel has just been silent for far longer.
-constexpr int kMostCloses = 2;                 // One copy may be down.
+constexpr Nanos kPatienceAfterCarrier = 1s;  // A channel has just been silent for far longer.
+constexpr int kMostCloses = 2;               // One copy may be down.
+constexpr std::size_t kMostProbes = 4;  // In an outage every shard makes them, again and again.
 constexpr std::size_t kKnockBytes = 4 * kKiB;  // A path may lose only large packets.
 constexpr env::ChannelOptions kToCarrier{.silence_limit = site::kLongestStall};
 
@@ -34,6 +35,7 @@ std::unique_ptr<env::Channel> Detour::connect(const std::string& node, const std
       [this, on_message = std::move(events.on_message)](env::Message message) mutable {
         is_answered_ = true;
         closes_ = 0;
+        if (!is_carried_) rounds_ = 0;
         on_message(std::move(message));
       },
       [this, tell = std::move(events.on_close)](Error error) mutable {
@@ -80,11 +82,13 @@ void Detour::on_close() {
   if (is_carried_ && ++closes_ < kMostCloses) return;
   if (is_carried_) {
     carrier_.clear();
-    probe_.reset();
+    probes_.clear();
     timer_->cancel();
     next_probe_ = {};
   }
-  if (carriers_.empty() || probe_ || timer_->is_set() || !rule_holds("ship-by-a-neighbour")) return;
+  if (carriers_.empty() || !probes_.empty() || timer_->is_set() ||
+      !rule_holds("ship-by-a-neighbour"))
+    return;
   timer_->set(std::max(kProbeDelay, next_probe_ - env_.clock.steady()));
 }
 
@@ -94,23 +98,33 @@ void Detour::probe() {
                           [this](bool works) { works ? use("") : timer_->set(kRestOnDetour); });
   }
   if (carriers_.empty()) return;
-  const std::string carrier = carriers_[probes_++ % carriers_.size()];
-  probe_ = knock(carrier, kToCarrier, ending_the_probe([this, carrier](bool is_reached) {
-                   next_probe_ = env_.clock.steady() + kRest;
-                   if (!is_reached) return;
-                   probe_directly(kPatienceAfterCarrier, [this, carrier](bool works) {
-                     if (!works) use(carrier);
-                   });
-                 }));
+  const std::size_t at_once = rounds_ == 0 ? 1 : std::min(kMostProbes, carriers_.size());
+  for (std::size_t index = 0; index < at_once; ++index) {
+    probe_through(carriers_[(rounds_ + index * carriers_.size() / at_once) % carriers_.size()]);
+  }
+  ++rounds_;
+}
+
+void Detour::probe_through(const std::string& carrier) {
+  auto on_end = [this, carrier](bool is_reached) {
+    next_probe_ = env_.clock.steady() + kRest;
+    if (!is_reached) return;
+    probes_.clear();
+    probe_directly(kPatienceAfterCarrier, [this, carrier](bool works) {
+      if (!works) use(carrier);
+    });
+  };
+  probes_[carrier] = knock(carrier, kToCarrier, ending_the_probe(carrier, on_end));
 }
 
 void Detour::probe_directly(Nanos patience, Callback<bool> done) {
-  probe_ = knock("", {.silence_limit = patience}, ending_the_probe(std::move(done)));
+  probes_[""] = knock("", {.silence_limit = patience}, ending_the_probe("", std::move(done)));
 }
 
-env::ChannelEvents Detour::ending_the_probe(Callback<bool> done) {
-  auto end = [this, done = std::make_shared<Callback<bool>>(std::move(done))](bool is_answered) {
-    const auto ended = std::move(probe_);
+env::ChannelEvents Detour::ending_the_probe(const std::string& carrier, Callback<bool> done) {
+  auto end = [this, carrier,
+              done = std::make_shared<Callback<bool>>(std::move(done))](bool is_answered) {
+    const auto ended = probes_.extract(carrier);
     (*done)(is_answered);
   };
   return {[end](const env::Message&) { end(true); }, [end](const Error&) { end(false); }};

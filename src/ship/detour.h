@@ -3,12 +3,16 @@
 //
 //   When                                      | It probes                 | And then
 //   ------------------------------------------|---------------------------|-----------------------
-//   a direct channel has closed               | through the next carrier  | if that works, goes on
+//   a direct channel has closed               | through the next carriers | if that works, goes on
 //   a carrier has reached the standby         | directly                  | if that fails, uses it
 //   every few seconds while it uses a carrier | directly                  | if that works, stops
 //
-// So a link that is down makes no detour, and neither does its return.
+// It first probes through one carrier, and then through several at once from all over the site: a
+// whole rack may have lost its route. A link that is down makes no detour, and neither does its
+// return.
 #pragma once
+
+#include <map>
 
 #include "env/env.h"
 #include "ship/tunnel.h"
@@ -34,15 +38,16 @@ class Detour final : public NetworkLayer {
   std::unique_ptr<env::Channel> connect_carried(env::ChannelEvents events);
   void on_close();
   void probe();
+  void probe_through(const std::string& carrier);
   void probe_directly(Nanos patience, Callback<bool> done);
-  env::ChannelEvents ending_the_probe(Callback<bool> done);
+  env::ChannelEvents ending_the_probe(const std::string& carrier, Callback<bool> done);
   void use(const std::string& carrier);
 
   env::Env env_;
   Callback<> on_better_way_;
   std::vector<std::string> carriers_;
-  std::size_t probes_ = 0;
-  std::string carrier_;  // For new channels.
+  std::size_t rounds_ = 0;  // Of probes through carriers, since a direct channel was answered.
+  std::string carrier_;     // For new channels.
   // These four are of the last channel.
   std::string node_;
   std::string service_;
@@ -50,7 +55,7 @@ class Detour final : public NetworkLayer {
   bool is_answered_ = false;
   int closes_ = 0;  // Of carried channels, since one was last answered.
   Nanos next_probe_{};
-  std::unique_ptr<env::Channel> probe_;
+  std::map<std::string, std::unique_ptr<env::Channel>> probes_;  // By carrier. Empty: direct.
   std::unique_ptr<env::Timer> timer_;
 };
 

@@ -86,6 +86,21 @@ TEST_F(NoRoute, IsNotSuspectedWhenTheWholeLinkComesBack) {
   }
 }
 
+TEST(NoRouteOfARack, HoldsNobodyBackThoughTheNextTenHostsLackItToo) {
+  Cluster cluster(1, {.east_nodes = 16, .shards = 2});
+  ASSERT_OK(cluster.start(kLight));
+  const std::vector<std::string> nodes = cluster.config().nodes_of("east");
+  for (const std::string& node : std::span(nodes).first(11)) {
+    cluster.network().partition(node, "west");
+  }
+  for (int second = 0; second < 35; ++second) {
+    cluster.run_for(1s);
+    ASSERT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 20);
+  }
+  ASSERT_OK(cluster.catch_up());
+  EXPECT_OK(cluster.promote("west"));
+}
+
 TEST_F(NoRoute, ACarrierCannotUseAProofAgain) {
   const std::string service = ship::service_of("s0");
   std::vector<env::Message> replies;
