@@ -59,7 +59,6 @@ These are narrower, and have no test.
 - [W5](w05-foreign-folder.md): a foreign standby folder with no stamp is taken if no node that holds the config answers within 3 s.
 - [S5](s05-starved-source.md): a starved host whose own burst fills the link may stop serving until it runs properly.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
-- [S8](s08-late-order.md): with `--without-etcd`, a node that is cut off from the others, and still has etcd, can commit past the promoted cut.
 - [H4](h04-stuck-clients-fill-the-budget.md): a large read waits behind slow readers of its own volume.
 
 ## Gaps in the tests

@@ -17,4 +17,11 @@ etcd, the other site is fenced only once a node has entered.
 renews the pause of 10 s, and a node takes the order only in its first 5 s. Voters freeze within 4 s of each other, so all still stand still when the
 epoch spreads. A node that lacks etcd takes it at any time, or a slow command could never end. `Owners.AnOrderWithoutEtcdIsRefused…` shows the refusal, not the harm.
 
-**Left.** A node that is cut off from the one that entered, or that gave no vote, can still commit past the cut if its etcd works.
+**A voter that missed the order** thawed after 10 s. If it was cut off from the one that entered, and etcd and the source still worked, it committed
+past the cut, and could never serve its shards. No time is long enough, so it now waits until every node has said that it has not begun
+(`node/suspense.h`, `VoterWithoutEtcd.*`). The cost: after an interrupted `promote --without-etcd`, a standby with a node away commits nothing until that is
+back, or the promotion is finished. Status names it.
+
+**A node that gave no vote** is given no shard, so what it commits takes nothing from the promoted site. Nobody can tell it, or a source that only
+it reaches, of the promotion. That pair is the exception that P6 states: the source takes writes until it hears, and its rejoin sets them aside. This is by
+reading, and has no test.

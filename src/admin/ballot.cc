@@ -7,7 +7,6 @@
 #include "wire/pack.h"
 
 namespace tidemark::admin {
-namespace {
 
 bool has_passed(const wire::SiteRecord& record, const wire::Epoch& epoch) {
   // A detach gives up the whole image with no commit.
@@ -16,8 +15,6 @@ bool has_passed(const wire::SiteRecord& record, const wire::Epoch& epoch) {
   return wire::cut_of(record.committed()) != wire::cut_of(cut) &&
          wire::lowest_live_number(record) > cut.number();
 }
-
-}  // namespace
 
 bool is_late(const proto::Request& order, const wire::SiteRecord& record, const std::string& site) {
   const std::uint64_t now = record.epoch().number();

@@ -12,6 +12,8 @@
 
 namespace tidemark::admin {
 
+// Commits have gone past the cut at which `epoch` would begin.
+bool has_passed(const wire::SiteRecord& record, const wire::Epoch& epoch);
 // It would promote `site` at a cut that commits have passed since its sender last looked.
 bool is_late(const proto::Request& order, const wire::SiteRecord& record, const std::string& site);
 

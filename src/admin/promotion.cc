@@ -521,14 +521,18 @@ void Promotion::call_off(const proto::Proposal& earlier, const wire::Epoch& fres
 void Promotion::put_to_vote(proto::Proposal proposal) {
   proposal.set_ballot(ballot_);
   if (options_.without_etcd) proposal.set_is_without_etcd(true);
-  hold_ballot(proposal, [this, epoch = proposal.epoch()](const Ballot&, const Answers&) mutable {
-    // Only now, so that no node holds a warrant for a proposal that came to nothing.
-    if (const Status signed_it = wire::add_warrant(env_.network, epoch); !signed_it) {
-      return finish(std::unexpected(signed_it.error()));
-    }
-    if (options_.without_etcd) return enter(epoch);
-    swap(wire::record_entering(epoch, options_.site), [this, epoch](auto) { enter(epoch); });
-  });
+  hold_ballot(
+      proposal, [this, epoch = proposal.epoch()](const Ballot&, const Answers& answers) mutable {
+        // Only its vote keeps an owner from committing past the cut.
+        if (options_.without_etcd && pass_over_owners_without_a_vote(epoch, answers))
+          return choose();
+        // Only now, so that no node holds a warrant for a proposal that came to nothing.
+        if (const Status signed_it = wire::add_warrant(env_.network, epoch); !signed_it) {
+          return finish(std::unexpected(signed_it.error()));
+        }
+        if (options_.without_etcd) return enter(epoch);
+        swap(wire::record_entering(epoch, options_.site), [this, epoch](auto) { enter(epoch); });
+      });
 }
 
 void Promotion::hold_ballot(const proto::Proposal& proposal,

@@ -22,7 +22,8 @@ Voter::Voter(env::Env env, std::string data_dir)
     : disk_(env.disk),
       folder_(std::move(data_dir)),
       worker_(env.loop.worker("votes", env::Priority::kUrgent)) {
-  worker_->run([this] { std::ignore = open(); }, {});  // A ballot tries again, and says why not.
+  if (open())
+    accepted_before_start_ = memory_.accepted();  // A ballot tries again, and says why not.
 }
 
 void Voter::consider(proto::Proposal proposal, Callback<proto::Vote> done) {

@@ -15,13 +15,15 @@ namespace tidemark::admin {
 
 class Voter {
  public:
-  Voter(env::Env env, std::string data_dir);
+  Voter(env::Env env, std::string data_dir);  // Blocks.
+
+  const proto::Proposal& accepted_before_start() const { return accepted_before_start_; }
 
   // Promises to ignore lower ballots, or, if the proposal has an epoch, accepts it.
   void consider(proto::Proposal proposal, Callback<proto::Vote> done);
 
  private:
-  // These run on the worker, which alone touches `file_` and `memory_`.
+  // After the start these run on the worker, which alone touches `file_` and `memory_`.
   Status open();
   Status create();
   Result<bool> grant(const proto::Proposal& proposal);
@@ -31,6 +33,7 @@ class Voter {
   std::string path_ = folder_ + "/votes";
   std::optional<store::SuperblockFile> file_;
   proto::Vote::Memory memory_;
+  proto::Proposal accepted_before_start_;
   std::unique_ptr<env::Worker> worker_;
 };
 

@@ -21,6 +21,7 @@ namespace tidemark::node {
 namespace {
 
 constexpr Nanos kLongestWaitForEtcd = 700ms;  // Less than a command waits for an answer.
+constexpr Nanos kWaitForTheOrder = 9s;  // After a vote without etcd. Commits pause for longer.
 constexpr Nanos kStopRetryDelay = 5ms;
 constexpr std::size_t kMaxEarlyRequests = 1024;
 
@@ -73,6 +74,8 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
         site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, fill_report,
                                  [this] { check_leading(); },
                                  std::bind_front(&EpochGate::judge, &gate_)});
+    suspense_.emplace(env, config, name, *membership_);
+    suspense_->begin(voter_->accepted_before_start(), 0ns);
     if (wire::role_of(stored_record_, self_.site) == wire::Role::kStandby) {
       early_timer_ = env.loop.timer([this] { take_early_requests(); });
       early_timer_->set(kLongestWaitForEtcd);
@@ -316,7 +319,7 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   }
   if (membership_) {
     status.set_leader(membership_->leader());
-    const std::string doubt = gate_.problem();
+    const std::string doubt = gate_.problem().empty() ? suspense_->problem() : gate_.problem();
     status.set_problem(doubt.empty() ? membership_->problem() : doubt);
     status.set_has_only_its_disk(membership_->has_only_its_disk());
   }
@@ -370,12 +373,15 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       membership_->freeze_commits();
     } else if (request.has_propose()) {
       if (request.propose().is_without_etcd()) membership_->freeze_commits();
+      suspense_->begin(request.propose(), kWaitForTheOrder);
       return vote(caller, request);
     } else {
       obey(request, admin_.peer(caller).name);
       waiting_orders_.push_back({caller, request.id()});
       return answer_settled_orders();
     }
+  } else if (request.is_without_etcd() && membership_ && !membership_->allow_release()) {
+    refusal = "it may yet take the order of a promotion";
   }
   admin::proto::NodeStatus more;
   more.set_refusal(refusal);

@@ -15,6 +15,7 @@
 #include "node/lost_time.h"
 #include "node/room_to_keep.h"
 #include "node/shard.h"
+#include "node/suspense.h"
 #include "site/membership.h"
 
 namespace tidemark::node {
@@ -89,6 +90,7 @@ class Node : public nbd::Catalog {
   std::optional<RoomToKeep> room_;
   std::unique_ptr<site::Membership> membership_;   // Null without replication.
   std::optional<admin::Voter> voter_;              // With replication.
+  std::optional<Suspense> suspense_;               // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.
   std::optional<source::SourceSite> source_;       // Of that epoch.
   std::map<std::string, std::unique_ptr<Shard>> shards_;

@@ -89,15 +89,26 @@ void Membership::on_announcement(const env::Message& message) {
   if (message.head.empty()) return election_.hear_beat(!message.body.empty());
   const auto record = wire::parse_record(message.head);
   if (!record || events_.judge(record_, *record) != Verdict::kAllowed) return leader_.redial(1s);
-  if (is_frozen_ && record->epoch().number() <= record_.epoch().number()) return;
-  is_frozen_ = false;
+  thaw_for(*record);
+  if (is_kept_out(*record)) return;
   const bool is_news = !std::exchange(is_informed_, true);
   if (wire::raise(record_, *record) || is_news) events_.on_record();
 }
 
+bool Membership::is_kept_out(const wire::SiteRecord& record) const {
+  const bool is_of_this_epoch = record.epoch().number() <= record_.epoch().number();
+  return is_frozen_ || (passes_ && is_of_this_epoch && passes_(record));
+}
+
+void Membership::thaw_for(const wire::SiteRecord& record) {
+  if (record.epoch().number() <= record_.epoch().number()) return;
+  is_frozen_ = false;
+  passes_ = nullptr;
+}
+
 void Membership::learn(const wire::SiteRecord& record) {
   if (events_.judge(record_, record) != Verdict::kAllowed) return;
-  if (record.epoch().number() > record_.epoch().number()) is_frozen_ = false;
+  thaw_for(record);
   if (!wire::raise(record_, record)) return;
   events_.on_record();
   reported_next_cut_.reset();
@@ -115,7 +126,7 @@ void Membership::dismiss(wire::ShardId shard) {
 
 void Membership::consult_etcd(Callback<> done) {
   auto on_record = [this, done = std::move(done)](const Result<StoredRecord>& stored) mutable {
-    if (stored && stored->exists() && !is_frozen_) {
+    if (stored && stored->exists() && !is_kept_out(stored->record)) {
       has_read_etcd_ = true;
       learn(stored->record);
     }
@@ -134,13 +145,31 @@ void Membership::keep_up_without_leader() {
 void Membership::freeze_commits() {
   is_frozen_ = true;
   frozen_at_ = env_.clock.boot();
+  has_allowed_release_ = false;
   thaw_timer_->set(kFreezeLength);
   offers_changed();
 }
 
+bool Membership::is_surely_frozen() const {
+  return is_frozen_ && env_.clock.boot() - frozen_at_ <= kSureFreezeLength;
+}
+
 bool Membership::may_commit_soon() const {
-  return !election_.lacks_etcd() &&
-         (!is_frozen_ || env_.clock.boot() - frozen_at_ > kSureFreezeLength);
+  return has_allowed_release_ || (!election_.lacks_etcd() && !is_surely_frozen());
+}
+
+void Membership::hold_commits(std::function<bool(const wire::SiteRecord&)> passes) {
+  passes_ = std::move(passes);
+  offers_changed();
+}
+
+void Membership::release_commits() {
+  if (std::exchange(passes_, nullptr)) leader_.redial(0ns);
+}
+
+bool Membership::allow_release() {
+  has_allowed_release_ = !is_surely_frozen();
+  return has_allowed_release_;
 }
 
 void Membership::offers_changed() {
@@ -156,7 +185,7 @@ proto::Report Membership::make_report() {
   *report.mutable_record() = record_;
   report.set_wants_beats(true);
   report.set_keeps_cuts(true);
-  if (!is_frozen_) events_.fill_report(report);
+  if (!is_frozen_ && !passes_) events_.fill_report(report);
   return report;
 }
 

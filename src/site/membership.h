@@ -54,10 +54,20 @@ class Membership {
   void freeze_commits();
   // So little is left of that, that a node which froze with this one may be committing again.
   bool may_commit_soon() const;
+  // Until it is released, or a new epoch, the node offers no cut and takes no record that `passes`.
+  void hold_commits(std::function<bool(const wire::SiteRecord&)> passes);
+  void release_commits();
+  bool holds_commits() const { return passes_ != nullptr; }
+  // Another node wants to release its own. False if this one has only just frozen.
+  bool allow_release();
+  bool lacks_etcd() const { return election_.lacks_etcd(); }
 
  private:
   void follow(const std::string& leader);
   void on_announcement(const env::Message& message);
+  bool is_kept_out(const wire::SiteRecord& record) const;
+  bool is_surely_frozen() const;
+  void thaw_for(const wire::SiteRecord& record);
   void keep_up_without_leader();
   proto::Report make_report();
   void report();
@@ -74,6 +84,8 @@ class Membership {
   bool has_read_etcd_ = false;
   bool is_frozen_ = false;
   Nanos frozen_at_{};
+  bool has_allowed_release_ = false;  // Since then.
+  std::function<bool(const wire::SiteRecord&)> passes_;
   bool is_report_posted_ = false;
   std::optional<std::uint64_t> reported_next_cut_;  // Of the slowest member here.
   std::unique_ptr<env::Timer> report_timer_;
