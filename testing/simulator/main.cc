@@ -4,6 +4,7 @@
 
 #include "base/units.h"
 #include "simulator/commands.h"
+#include "simulator/lasting.h"
 #include "simulator/strike.h"
 #include "simulator/sweep.h"
 #include "simulator/two_images.h"
@@ -24,7 +25,8 @@ int main(int argc, char** argv) try {
       throw CLI::ValidationError("--seeds", "give one seed, or FIRST..LAST");
     }
   };
-  simulator::Forced kinds{std::string(simulator::kLeaveBehind)};
+  simulator::Forced kinds{std::string(simulator::kLeaveBehind),
+                          std::string(simulator::kLastingFault)};
   for (const auto table : {simulator::all_strikes(), simulator::all_commands()}) {
     for (const simulator::Strike& strike : table) kinds.emplace_back(strike.name);
   }

@@ -1,6 +1,7 @@
 #include "simulator/run.h"
 
 #include "simulator/commands.h"
+#include "simulator/lasting.h"
 #include "simulator/two_images.h"
 #include "simulator/way_back.h"
 
@@ -45,7 +46,7 @@ class Run {
  public:
   explicit Run(Cluster& cluster) : cluster_(cluster), mayhem_(cluster), random_(mayhem_.random) {}
 
-  Status play(const Forced& forced, bool leaves_behind) {
+  Status play(const Forced& forced, bool leaves_behind, bool has_lasting_fault) {
     draw_conditions(cluster_);
     cluster_.hosts().start_the_dead();
     cluster_.traffic().start(draw_load(random_));
@@ -53,6 +54,7 @@ class Run {
       TRY(cluster_.read_back(cluster_.source()));
       mayhem_.has_served = true;
     }
+    if (has_lasting_fault && mayhem_.has_served) TRY(go_on_through_a_lasting_fault(mayhem_));
     if (leaves_behind && mayhem_.has_served) leave_hosts_behind(mayhem_);
     auto strikes = draw_strikes(random_, forced);
     if (leaves_behind) strikes.insert(strikes.end(), strikes.size() / 8 + 1, &kPromoteEitherImage);
@@ -149,7 +151,9 @@ RunOutcome run_seed(std::uint64_t seed, const Forced& forced) {
   Run run(cluster);
   // That takes longer than a whole run of strikes, so only some runs begin so.
   const bool leaves_behind = random.chance(0.15) || std::ranges::count(forced, kLeaveBehind) > 0;
-  return {.verdict = run.play(forced, leaves_behind),
+  const bool has_lasting_fault =
+      (!leaves_behind && random.chance(0.1)) || std::ranges::count(forced, kLastingFault) > 0;
+  return {.verdict = run.play(forced, leaves_behind && !has_lasting_fault, has_lasting_fault),
           .trace_hash = cluster.world().trace_hash(),
           .cuts_checked = cluster.oracle().cuts_checked(),
           .answers = cluster.traffic().answers(),
