@@ -57,7 +57,6 @@ These are narrower, and have no test.
 - [A volume with a namesake](new-volume-drops-kept-cut.md) stays as it is when a promotion takes its parted database back.
 - [An upgrade](upgrade-after-a-removal.md) waits for a `reload` at a standby that has not heard of 0.1.0's last removal, and needs free space in both sites.
 - [W5](w05-foreign-folder.md): a foreign standby folder with no stamp is taken if no node that holds the config answers within 3 s.
-- [S5](s05-starved-source.md): a starved host whose own burst fills the link may stop serving until it runs properly.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 - [H4](h04-stuck-clients-fill-the-budget.md): a large read waits behind slow readers of its own volume.
 

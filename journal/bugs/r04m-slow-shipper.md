@@ -14,3 +14,12 @@ a starved leader went on shipping cuts of its own old term for 22 s.
 **Left.** The whole image needs that host's writes, so it can keep up only if the host's writes are slowed or stopped. By what the node
 can measure, it is no different from a sound host in a burst, whose writes must not wait. Neighbours could ship a live shard from their
 tails, which was not begun.
+
+These were weighed once more, by reading, and none was built:
+
+| Way | Why not |
+|---|---|
+| Give the sender more of the processor | Its thread already has a full share, and falls to zstd's lightest level. Only the simulator's own delay would have gone. |
+| Slow the host's writes to what it ships | The signal is the same for a sound host in a burst that its disk or one core bounds. And it comes after 5 to 10 s: a host that ships a third of what it writes is by then 20 s from caught up. |
+| Step aside, though not starved | It stops all the host's writes for seconds, again and again, on that same signal. |
+| A neighbour ships from its tail while the host serves | It harms no write, and is the one to build. It needs a stand-in that takes the owner's cuts and reports back what was delivered. |

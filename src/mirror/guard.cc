@@ -240,9 +240,10 @@ void Guard::watch_shipping() {
     if (now - unshipped_since_ < kPromptlyShipped) has_links_backlog_ = false;
     unshipped_ = answerable_;
     unshipped_since_ = now;
-  } else if (now - unshipped_since_ >= site::kLongestStall && count_open(registered_) > 0 &&
-             std::ranges::none_of(registered_, &Link::keeps_up)) {
-    has_links_backlog_ = true;
+  } else if (now - unshipped_since_ >= site::kLongestStall) {
+    has_links_backlog_ |=
+        events_.is_held_by_the_link() ||
+        (count_open(registered_) > 0 && std::ranges::none_of(registered_, &Link::keeps_up));
   }
   if (now - unshipped_since_ < kPromptlyShipped && events_.is_shipping()) events_.on_keeping_up();
 }

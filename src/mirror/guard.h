@@ -33,6 +33,7 @@ class Guard {
     std::function<std::optional<Lsn>()> stuck_at;
     std::function<bool()> is_left_behind;  // The standby commits without it.
     std::function<bool()> is_shipping;     // It has a channel to the standby.
+    std::function<bool()> is_held_by_the_link;
     Callback<> on_keeping_up;
   };
 
@@ -128,7 +129,7 @@ class Guard {
   bool is_aside_ = false;  // It is starved, and has hung up so as to be taken over.
   Lsn unshipped_{};        // Where the journal ended at `unshipped_since_`.
   Nanos unshipped_since_{};
-  bool has_links_backlog_ = false;  // It arose while no neighbour could ship either.
+  bool has_links_backlog_ = false;  // It arose while the link was full, or no neighbour could ship.
   Lsn seen_durable_{};
   bool is_present_ = true;
   Callback<> on_alone_;

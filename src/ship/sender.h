@@ -71,6 +71,7 @@ class Sender {
   std::optional<Lsn> delivered() const;
   bool is_compared() const { return delivered_ && delivered_->round() != 0; }
   bool is_shipping() const { return transmitter_ != nullptr; }
+  bool is_held_by_the_link() const { return transmitter_ && transmitter_->is_held_by_the_link(); }
   bool is_resuming() const { return resume_ != nullptr; }  // That needs the disk.
 
  private:

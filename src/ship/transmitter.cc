@@ -92,7 +92,13 @@ bool Transmitter::may_start_batch() {
     if (!trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);
     return false;
   }
-  return allowance_.may_send(on_link_bytes());
+  if (allowance_.may_send(on_link_bytes())) return true;
+  if (encoding_ == 0) held_by_the_link_at_ = env_.clock.steady();
+  return false;
+}
+
+bool Transmitter::is_held_by_the_link() const {
+  return held_by_the_link_at_ > env_.clock.steady() - kLongestWithoutReceipt;
 }
 
 void Transmitter::encode(Draft draft) {

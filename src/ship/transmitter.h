@@ -39,6 +39,8 @@ class Transmitter {
   Lsn position() const { return feed_.position(); }
   bool is_standby_full() const { return is_standby_full_; }
   bool is_falling_behind() const { return slowness_.is_falling_behind(env_.clock.boot()); }
+  // It has lately had nothing to do but wait for room on the link.
+  bool is_held_by_the_link() const;
   pace::Demand demand() const;
 
  private:
@@ -71,6 +73,7 @@ class Transmitter {
   std::uint64_t in_flight_plain_bytes_ = 0;
   std::size_t received_ = 0;  // The first so many in flight have their receipts.
   std::uint64_t received_bytes_ = 0;
+  Nanos held_by_the_link_at_ = Nanos::min();
   bool is_standby_full_ = false;
   bool is_outsider_ = false;
   bool is_trickle_due_ = false;

@@ -147,6 +147,7 @@ void Primary::on_home() {
           },
           [this] { return sender_ && sender_->is_left_behind(); },
           [this] { return sender_ && sender_->is_shipping(); },
+          [this] { return sender_ && sender_->is_held_by_the_link(); },
           [this] { site_->station().note_keeping_up(); }});
 }
 
@@ -157,13 +158,13 @@ mirror::Guard::Options Primary::guard_options() const {
       std::ranges::count(config.shards, node.name, [&](const auto& entry) {
         return wire::owner_of(terms_.epoch, entry.first, entry.second.home.at(node.site));
       });
-  return {.neighbours = {terms_.shard, keepers_of(*site_), config.mirrors, terms_.secret},
-          .epoch = terms_.epoch.number(),
-          .terms =
-              mirror::sum_of(terms_, site_->interim().standby_of(config.shards.at(terms_.shard))),
-          .tail_bytes =
-              kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
-          .read_interval = etcd_interval(config, 1s)};
+  return {
+      .neighbours = {terms_.shard, keepers_of(*site_), config.mirrors, terms_.secret},
+      .epoch = terms_.epoch.number(),
+      .terms = mirror::sum_of(terms_, site_->interim().standby_of(config.shards.at(terms_.shard))),
+      .tail_bytes =
+          kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
+      .read_interval = etcd_interval(config, 1s)};
 }
 
 cut::GateEvents Primary::gate_events() {

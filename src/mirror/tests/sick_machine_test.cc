@@ -177,6 +177,36 @@ TEST(Starved, GoesOnServingWhileTheBacklogOfAnOutageDrains) {
   EXPECT_OK(site.recover());
 }
 
+TEST(Starved, ForMinutesHoldsNoImageBack) {
+  Site site(14, config::Mirrors::kOn);
+  ASSERT_OK(site.start_mirrored({.bulk_bytes_per_second = 32 * kKiB}));
+  site.machine(host(site.leader() + 3)).starve(2ms, 500ms);
+  for (int second = 0; second < 120; ++second) {
+    site.run_for(1s);
+    ASSERT_LT(site.fresh_status("west").lag.value_or(1h) / 1s, 30);
+  }
+  site.machine(host(site.leader() + 3)).power_cut();
+  EXPECT_OK(site.promote("west"));
+}
+
+// A stand-in would get its writes across no sooner.
+TEST(Starved, GoesOnServingWhileItsOwnBurstFillsTheLink) {
+  Site site(14, config::Mirrors::kOn);
+  ASSERT_OK(site.start_mirrored());
+  ASSERT_OK(site.catch_up());  // Its neighbours have so little to ship that they keep up.
+  const int victim = site.leader() + 3;
+  site.machine(host(victim)).starve(50ms, 200ms);
+  site.network().between_sites().bytes_per_second = 256 * kKiB;
+  for (int write = 0; write < 60; ++write) {
+    site.client(victim).write({1, 0, 128 * kKiB}, false);
+    site.run_for(300ms);
+    ASSERT_EQ(site.key(victim).state(), Custody::MIRRORED) << write;
+  }
+  site.machine(host(victim)).starve({}, {});
+  site.network().between_sites().bytes_per_second = 64 * kMiB;
+  EXPECT_OK(site.recover());
+}
+
 // The idle round trip is fine. One message in twenty waits 3 ms, as on machines with busy cores.
 TEST(AutoMirrors, StayWhenNeighboursAreOftenLateSoADeadHostIsStoodInFor) {
   Site site(15);

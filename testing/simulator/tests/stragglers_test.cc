@@ -26,12 +26,12 @@ TEST(Stragglers, OneIsLeftBehindThoughTheOthersJournalsFillUnseen) {
 }
 
 TEST(Stragglers, AHostThatShipsSlowerThanItWritesIsOne) {
-  Cluster cluster(1, {.journal_bytes = 16 * kMiB});
+  Cluster cluster(1, {.journal_bytes = 128 * kMiB});
   ASSERT_OK(cluster.start(kLight));
   fake::Timing& timing = cluster.machine("east-2").timing();
   timing.background_job = {400ms, 400ms};
   Nanos worst{};
-  for (int write = 0; write < 48; ++write) {
+  for (int write = 0; write < 240; ++write) {
     cluster.traffic().client("east", "s2").write({1, 0, 256 * kKiB}, false);
     cluster.run_for(250ms);
     const admin::SiteStatus& status = cluster.fresh_status("west");
