@@ -20,7 +20,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
-| S11 | The whole image stalls while [a source's only two nodes](s11-s04-partly-cut-off.md) cannot reach each other. | `ASourceOfTwoNodesThatLoseEachOtherGoesOn` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | R4j | A standby copy that is rebuilt while a host is left behind never regains [the whole image](r04j-rebuilt-copy-lacks-kept-cuts.md) of the other shards. Status names the only copy. | `test_a_rebuilt_copy_regains_the_whole_image` |
@@ -57,6 +56,7 @@ These are narrower, and have no test.
 - [A volume with a namesake](new-volume-drops-kept-cut.md) stays as it is when a promotion takes its parted database back.
 - [An upgrade](upgrade-after-a-removal.md) waits for a `reload` at a standby that has not heard of 0.1.0's last removal, and needs free space in both sites.
 - [W5](w05-foreign-folder.md): a foreign standby folder with no stamp is taken if no node that holds the config answers within 3 s.
+- [Bad paths](t-bad-paths.md): a host that is over 250 ms from its leader, or loses large packets on every path, still holds the whole image back.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 - [H4](h04-stuck-clients-fill-the-budget.md): a large read waits behind slow readers of its own volume.
 

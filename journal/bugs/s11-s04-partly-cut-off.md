@@ -21,5 +21,5 @@ once a second. With etcd down and its partner dead, a copy drops its channel eve
 
 **The last node of three** resigned every 3 s, and then nobody led for 8 s. It now only stops rewriting the key (`LastNodeOfThree.*`).
 
-**Left.** A source of two whose nodes lose each other. A cut needs a bound between their clocks, and so messages between them; with
-none, P1 allows only the newest image. `ASourceOfTwoNodesThatLoseEachOtherGoesOn` is expected to fail.
+**A source of two** whose nodes lose each other needs a bound between their clocks, and so messages between them. They now go
+[by way of the standby](t-bad-paths.md).

@@ -3,10 +3,11 @@
 #include <algorithm>
 #include <bit>
 
+#include "cut/protocol.h"
+
 namespace tidemark::cut {
 namespace {
 
-constexpr Nanos kPatientLimit = 20ms;
 constexpr Nanos kLeastLateness = 200us;
 constexpr Nanos kMostLateness = 500us;
 constexpr Nanos kTimerPadding = 15us;  // Timers run on another clock, which may be slewed.
@@ -27,9 +28,9 @@ Holds::Holds(env::Env env, Nanos limit, Budget& budget, Callback<Ticket> on_rele
       timer_(env.loop.timer([this] { on_timer(); })),
       histogram_(kBuckets) {}
 
-Nanos Holds::longest_allowed(bool patient) const {
-  return (patient ? kPatientLimit : limit_) - kTimerPadding -
-         std::clamp(2 * mean_lateness_, kLeastLateness, kMostLateness);
+Nanos Holds::longest_allowed(bool patient, Nanos round_trip) const {
+  return (patient ? std::clamp(2 * round_trip, kPatientHold, 2 * kWidestBound) : limit_) -
+         kTimerPadding - std::clamp(2 * mean_lateness_, kLeastLateness, kMostLateness);
 }
 
 void Holds::add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callback<> reply) {
@@ -43,7 +44,7 @@ void Holds::add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callba
 
 void Holds::set_timer(Nanos until, Nanos now) {
   timer_due_ = until;
-  timer_->set(std::clamp(until - now, 0ns, kPatientLimit) + kTimerPadding);
+  timer_->set(std::clamp(until - now, 0ns, 2 * kWidestBound) + kTimerPadding);
 }
 
 template <typename Predicate>

@@ -18,7 +18,7 @@ class Holds {
 
   void set_limit(Nanos limit) { limit_ = limit; }
   // The longest hold that still ends within the limit if the timer is as late as it has been.
-  Nanos longest_allowed(bool patient) const;
+  Nanos longest_allowed(bool patient, Nanos round_trip) const;  // The least to the leader.
   // Calls `reply` when the timer for `until` fires, even if the clock has stalled short of it.
   void add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callback<> reply);
   void release_all_of(const Gate& owner);

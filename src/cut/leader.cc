@@ -11,11 +11,12 @@ namespace {
 constexpr std::size_t kMostShards = 1U << 17U;
 constexpr std::size_t kMembersPerSlice = 8;
 constexpr Nanos kNameBlockersAfter = 1s;
-constexpr Nanos kHopelessBound = 15ms;  // Even a patient cut can hardly hold for that long.
+constexpr Nanos kHopelessBound = 15ms;  // Patient cuts would hold every node for long.
 constexpr Nanos kLateMemory = 2s;
 constexpr Nanos kTimeToCall = 300ms;  // For running nodes to find a new leader.
 // After a patient cut, so that the standby has it of every shard before a later one of most.
 constexpr Nanos kGatheringTail = 200ms;
+constexpr int kRoundTripsToVouch = 5;   // With a few checks that fail.
 constexpr Nanos kRivalSilence = 400ms;  // Longer than a member leaves between probes.
 constexpr Nanos kFurthestAhead = 2s;    // A member's verdict on a later cut is ignored.
 constexpr std::uint64_t kMostQueuedBytes = 64 * kKiB;  // Past it, the member is dropped.
@@ -172,6 +173,10 @@ void Leader::on_verdicts(Session& session, const wire::Verdicts& verdicts) {
   if (session.shards.empty()) return;
   for (const std::int64_t time : verdicts.declined()) {
     for (const auto shard : session.shards) {
+      if (session.bound_width > kPatientHold && is_laggard(shard, now) &&
+          !laggards_.declines(shard, now)) {
+        schedule_.note_gap_since(laggards_.due(shard) - Laggards::kPatience);
+      }
       last_declined_[shard] = now;
       laggards_.note_declined(shard, now);
     }
@@ -210,9 +215,12 @@ bool Leader::is_laggard(std::uint32_t shard, Nanos now) const {
   return options_.passes_laggards && laggards_.has(shard, now);
 }
 
+bool Leader::is_gathered(Nanos cut_time) const {
+  return gathering_.first <= cut_time && cut_time < gathering_.second;
+}
+
 bool Leader::is_passed_over(std::uint32_t shard, Nanos cut_time, Nanos now) const {
-  const bool is_gathered = gathering_.first <= cut_time && cut_time < gathering_.second;
-  return is_laggard(shard, now) && !(is_gathered && laggards_.declines(shard, now));
+  return is_laggard(shard, now) && !(is_gathered(cut_time) && laggards_.declines(shard, now));
 }
 
 bool Leader::lacks_a_running_node(Nanos cut_time, Nanos now) const {
@@ -248,9 +256,13 @@ std::vector<std::uint32_t> Leader::unready_shards() const {
   return unready;
 }
 
+Nanos Leader::deadline_of(Nanos cut_time) const {
+  return cut_time + vouch_timeout(options_.site_nodes.size()) +
+         (is_gathered(cut_time) ? kRoundTripsToVouch * schedule_.far_bound() : 0ns);
+}
+
 void Leader::time_out_cuts(Nanos now) {
-  const Nanos timeout = vouch_timeout(options_.site_nodes.size());
-  for (auto oldest = tally_.oldest_open(); oldest && now >= *oldest + timeout;
+  for (auto oldest = tally_.oldest_open(); oldest && now >= deadline_of(*oldest);
        oldest = tally_.oldest_open()) {
     const auto missing = tally_.missing(*oldest);
     for (const std::uint32_t shard : missing) {
@@ -276,6 +288,7 @@ void Leader::advance() {
     wire::Outcome& sent = *news.add_outcomes();
     sent.set_time(outcome.time.count());
     sent.set_number(outcome.number);
+    if (outcome.number != 0 && is_gathered(outcome.time)) schedule_.note_gap_closed();
     schedule_.note_outcome(now, outcome.number != 0 && !lacks_a_running_node(outcome.time, now));
   }
   if (roster_changed_ || !news.outcomes().empty()) note_bounds();
@@ -290,17 +303,19 @@ void Leader::advance() {
     }
   } else if (const auto grid = schedule_.revise(now)) {
     *news.mutable_grid() = to_wire(*grid);
-    if (grid->patient) gathering_ = {grid->from, *grid->patient + kGatheringTail};
+    const Nanos tail = kGatheringTail + kRoundTripsToVouch * schedule_.far_bound();
+    if (grid->patient) gathering_ = {grid->from, *grid->patient + tail};
     const Nanos since = schedule_.last_complete();
     if (grid->patient && std::exchange(warned_since_, since) != since) {
-      env_.log.warn("no cut has completed for 15 s: one may hold replies up to 20 ms");
+      env_.log.warn(
+          "no cut has completed for 15 s: one may hold replies up to 20 ms, or two round trips to "
+          "the leader");
     }
   }
   if (news.has_grid() || !news.outcomes().empty()) broadcast(news);
 
   const auto oldest = tally_.oldest_open();
-  const Nanos next =
-      oldest ? *oldest + vouch_timeout(options_.site_nodes.size()) : next_laggard_at_;
+  const Nanos next = oldest ? deadline_of(*oldest) : next_laggard_at_;
   if (next == Nanos::max()) return timer_->cancel();
   if (std::exchange(timer_due_, next) != next || !timer_->is_set()) {
     timer_->set(std::max(next - now, 0ns));
@@ -348,10 +363,11 @@ bool Leader::is_out_of_reach() const {
   // is slow, and only a leader that stays can bring a patient cut.
   const Nanos too_wide = 2 * options_.hold_limit;
   const bool is_odd_one = options_.passes_laggards && sessions_.size() > 2 && own_bound_ < too_wide;
+  // Of two nodes, each is as far from the other.
+  const Nanos hopeless = options_.site_nodes.size() == 2 ? kWidestBound : kHopelessBound;
   auto is_hopeless = [&](const auto& entry) {
     return entry.first == options_.node ||
-           entry.second.bound_width >
-               (is_odd_one ? std::min(too_wide, kHopelessBound) : kHopelessBound);
+           entry.second.bound_width > (is_odd_one ? std::min(too_wide, hopeless) : hopeless);
   };
   if (sessions_.size() <= 1 || !std::ranges::all_of(sessions_, is_hopeless)) return false;
   Stats stats;

@@ -60,10 +60,12 @@ class Leader {
   std::vector<std::uint32_t> unready_shards() const;
   void note_absences(Nanos now);
   bool is_laggard(std::uint32_t shard, Nanos now) const;
+  bool is_gathered(Nanos cut_time) const;
   bool is_passed_over(std::uint32_t shard, Nanos cut_time, Nanos now) const;
   bool lacks_a_running_node(Nanos cut_time, Nanos now) const;
   std::uint32_t index_of(const std::string& shard);
   void open(Nanos time, Nanos now);
+  Nanos deadline_of(Nanos cut_time) const;
   void time_out_cuts(Nanos now);
   // Sends what was decided, and any change of the grid, and sets the timer.
   void advance();

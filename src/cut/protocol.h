@@ -15,6 +15,9 @@ namespace tidemark::cut {
 inline constexpr const char* kService = "cut";
 inline constexpr std::uint32_t kVersion = 3;
 inline constexpr Nanos kWideBound = 1ms;  // Holds within it do not lengthen the period.
+// A patient cut may hold for this long. A node with a wider bound may hold for twice that bound.
+inline constexpr Nanos kPatientHold = 20ms;
+inline constexpr Nanos kWidestBound = 250ms;  // That is waited for.
 
 // Nodes spread their probes over at least this long, so that they do not queue at the leader.
 constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }

@@ -12,7 +12,6 @@ constexpr Nanos kIdleAfter = 1s;
 constexpr Nanos kPeriodPerNode = 100us;  // Bounds the leader's rate of messages.
 constexpr int kStepsPerPeriod = 5;       // Strides are multiples of such a step.
 constexpr Nanos kLeastNotice = 5ms;
-constexpr Nanos kWidestUsableBound = 20ms;
 constexpr int kChecksPerBound = 14;  // Machines that are slow to answer have wide bounds too.
 constexpr Nanos kLongestCheck = 200us;
 constexpr Nanos kPatientAfter = 15s;
@@ -43,7 +42,9 @@ void Schedule::note_spending(const Spending& spending) {
 
 void Schedule::note_bounds(std::vector<Nanos> widths) {
   if (widths.empty()) return;
-  widest_bound_ = std::clamp(std::ranges::max(widths), 0ns, kWidestUsableBound);
+  const Nanos widest = std::ranges::max(widths);
+  widest_bound_ = std::clamp(widest, 0ns, kPatientHold);
+  far_bound_ = widest > kPatientHold ? std::min(widest, kWidestBound) : 0ns;
   const auto median = widths.begin() + std::ssize(widths) / 2;
   std::ranges::nth_element(widths, median);
   median_bound_ = *median;
@@ -102,8 +103,8 @@ const Grid& Schedule::restart(Nanos now, bool has_cuts) {
 
 std::optional<Grid> Schedule::revise(Nanos now) {
   if (!grid_.has_cuts()) return std::nullopt;
-  const bool is_patient =
-      now - last_complete_ >= kPatientAfter && now - last_patient_ >= kPatientRetry;
+  const bool is_patient = now - std::min(last_complete_, gap_since_) >= kPatientAfter &&
+                          now - last_patient_ >= kPatientRetry;
   const bool is_spread_stale =
       abs(check_round(nodes_) - grid_.check_spread) > grid_.check_spread / 4;
   if (period() == grid_.stride && !is_patient && !is_spread_stale) return std::nullopt;
@@ -111,7 +112,7 @@ std::optional<Grid> Schedule::revise(Nanos now) {
   draw(now, period());
   if (is_patient) {
     last_patient_ = now;
-    grid_.patient = grid_.first_after(now + kWidestUsableBound * 2);
+    grid_.patient = grid_.first_after(now + std::max(kPatientHold, far_bound_) * 2);
   }
   return grid_;
 }

@@ -15,6 +15,7 @@ class Schedule {
   Schedule(const Options& options, Nanos now);
 
   void note_write(Nanos now);
+  void note_gap_closed() { gap_since_ = Nanos::max(); }
   void note_spending(const Spending& spending);
   void note_bounds(std::vector<Nanos> widths);
   // Call only when is_idle() is about to reach every member, since they must end the idleness.
@@ -28,6 +29,10 @@ class Schedule {
   Nanos period() const {
     return idle_ ? idle_stride() : std::max(shortest_stride(), stride_for_holds_);
   }
+  // The widest bound, if it is too wide for the usual patience. Else zero.
+  Nanos far_bound() const { return far_bound_; }
+  // A node that has just come into reach has been part of no cut since then.
+  void note_gap_since(Nanos time) { gap_since_ = std::min(gap_since_, time); }
   Nanos last_complete() const { return last_complete_; }
   // How long the leader takes to answer one check from each of so many members, with no queue.
   // A check that queues fails, and trying again at once would keep the queue standing.
@@ -55,9 +60,11 @@ class Schedule {
   Recent recent_;
   Nanos stride_for_holds_{};
   Nanos widest_bound_{};
+  Nanos far_bound_{};
   Nanos median_bound_{};
   Nanos last_write_;
   Nanos last_complete_;
+  Nanos gap_since_ = Nanos::max();
   Nanos last_patient_;
   bool idle_ = false;
 };

@@ -74,8 +74,12 @@ OpenCut* Timeline::cut_ahead() {
   return !cuts_.empty() && cuts_.back().state == State::kAhead ? &cuts_.back() : nullptr;
 }
 
+Nanos Timeline::longest_hold(bool patient) const {
+  return holds_.longest_allowed(patient, patient ? bound_.least_round_trip() : 0ns);
+}
+
 std::optional<Window> Timeline::window_of(Nanos time, bool patient) const {
-  return bound_.window(time, env_.clock.steady(), holds_.longest_allowed(patient), patient);
+  return bound_.window(time, env_.clock.steady(), longest_hold(patient), patient);
 }
 
 void Timeline::open_next() {
@@ -130,7 +134,7 @@ Nanos Timeline::release_time(Ticket ticket, Nanos now) {
   Nanos until = now;
   for (OpenCut& cut : cuts_) {
     if (cut.ticket > ticket || !cut.guards_replies() || now > cut.window.closes) continue;
-    const Nanos deadline = now + holds_.longest_allowed(cut.patient);
+    const Nanos deadline = now + longest_hold(cut.patient);
     if (cut.window.passed < deadline) {
       cut.window.closes = std::min(cut.window.closes, deadline);
       until = std::max(until, cut.window.closes + 1ns);

@@ -63,6 +63,7 @@ class Timeline {
 
  private:
   OpenCut* cut_ahead();
+  Nanos longest_hold(bool patient) const;  // There is an exchange.
   std::optional<Window> window_of(Nanos time, bool patient) const;
   void open_next();
   void redraw_window();

@@ -46,6 +46,11 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
   if (config.replicate) {
     voter_.emplace(env, self_.data_dir);
     lost_time_.emplace(env, config, self_);
+    carrier_.emplace(env.network, [this](const env::Peer& peer) {
+      const auto caller = config_.nodes.find(peer.name);
+      return !peer.is_operator && caller != config_.nodes.end() &&
+             caller->second.site == record().epoch().source_site();
+    });
     auto is_of_this_site = [this](const std::string& other) -> std::optional<bool> {
       if (!config_.nodes.contains(other)) return std::nullopt;
       return config_.nodes.at(other).site == self_.site;

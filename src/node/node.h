@@ -16,6 +16,7 @@
 #include "node/room_to_keep.h"
 #include "node/shard.h"
 #include "node/suspense.h"
+#include "ship/carrier.h"
 #include "site/membership.h"
 
 namespace tidemark::node {
@@ -98,6 +99,7 @@ class Node : public nbd::Catalog {
   std::multimap<std::string, std::weak_ptr<nbd::Export>> opened_;  // By export.
   std::optional<mirror::Notebook> notebook_;                       // With replication.
   std::optional<LostTime> lost_time_;                              // With replication.
+  std::optional<ship::Carrier> carrier_;                           // With replication.
   std::unique_ptr<env::Timer> stop_timer_;
   std::vector<WaitingOrder> waiting_orders_;
   // Runs while a standby waits for etcd at its start: an old disk would pass as current until then.

@@ -1,4 +1,4 @@
-// A source node's service to a neighbour that has no route to the other site: passes its channels
+// A node's service to a source node that has no route to the standby or its leader: passes channels
 // on, message by message. It keeps nothing, and when either side closes, so does the other.
 #pragma once
 

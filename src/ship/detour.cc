@@ -10,6 +10,7 @@ namespace {
 constexpr Nanos kProbeDelay = 200ms;  // By then the other copy has been called.
 constexpr Nanos kRest = 2s;
 constexpr Nanos kRestOnDetour = 5s;
+constexpr Nanos kRestFromSlowRoute = 5min;   // A probe cannot tell that it is still slow.
 constexpr Nanos kPatienceAfterCarrier = 1s;  // A channel has just been silent for far longer.
 constexpr int kMostCloses = 2;               // One copy may be down.
 constexpr std::size_t kMostProbes = 4;  // In an outage every shard makes them, again and again.
@@ -18,10 +19,11 @@ constexpr env::ChannelOptions kToCarrier{.silence_limit = site::kLongestStall};
 
 }  // namespace
 
-Detour::Detour(env::Env env, Callback<> on_better_way)
+Detour::Detour(env::Env env, Callback<> on_better_way, Need need)
     : NetworkLayer(env.network),
       env_(env),
       on_better_way_(std::move(on_better_way)),
+      need_(need),
       timer_(env.loop.timer([this] { probe(); })) {}
 
 std::unique_ptr<env::Channel> Detour::connect(const std::string& node, const std::string& service,
@@ -77,15 +79,27 @@ std::unique_ptr<env::Channel> Detour::connect_carried(env::ChannelEvents events)
   return tunnel;
 }
 
+void Detour::start_afresh() {
+  carrier_.clear();
+  probes_.clear();
+  timer_->cancel();
+  next_probe_ = {};
+}
+
+void Detour::take_another_way() {
+  start_afresh();
+  if (!is_carried_ && !carriers_.empty()) {
+    carrier_ = carriers_[env_.loop.random() % carriers_.size()];
+    closes_ = 0;
+    timer_->set(kRestFromSlowRoute);
+  }
+  on_better_way_();
+}
+
 void Detour::on_close() {
   is_answered_ = false;
   if (is_carried_ && ++closes_ < kMostCloses) return;
-  if (is_carried_) {
-    carrier_.clear();
-    probes_.clear();
-    timer_->cancel();
-    next_probe_ = {};
-  }
+  if (is_carried_) start_afresh();
   if (carriers_.empty() || !probes_.empty() || timer_->is_set() ||
       !rule_holds("ship-by-a-neighbour"))
     return;
@@ -97,7 +111,7 @@ void Detour::probe() {
     return probe_directly(site::kLongestStall,
                           [this](bool works) { works ? use("") : timer_->set(kRestOnDetour); });
   }
-  if (carriers_.empty()) return;
+  if (carriers_.empty() || (need_ == Need::kSeldom && is_answered_)) return;
   const std::size_t at_once = rounds_ == 0 ? 1 : std::min(kMostProbes, carriers_.size());
   for (std::size_t index = 0; index < at_once; ++index) {
     probe_through(carriers_[(rounds_ + index * carriers_.size() / at_once) % carriers_.size()]);

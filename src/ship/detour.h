@@ -1,5 +1,6 @@
 // A network for one shard's calls to the standby, which go by way of a neighbour while this node
-// has no route there. A wrong guess costs only a change of channel.
+// has no route there; or for its calls to the leader, by way of the other site.
+// A wrong guess costs only a change of channel.
 //
 //   When                                      | It probes                 | And then
 //   ------------------------------------------|---------------------------|-----------------------
@@ -21,8 +22,15 @@ namespace tidemark::ship {
 
 class Detour final : public NetworkLayer {
  public:
+  // Where channels often close for other reasons, it probes only while no new one is answered.
+  enum class Need { kUsual, kSeldom };
+
   // `on_better_way` should drop the present channel, and call again.
-  Detour(env::Env env, Callback<> on_better_way);
+  Detour(env::Env env, Callback<> on_better_way, Need need = Need::kUsual);
+
+  void start_afresh();  // Forgets its carrier, for a caller that turns to another node.
+  // The present way answers, but too slowly. It then keeps to a carrier for some minutes.
+  void take_another_way();
 
   void set_carriers(std::vector<std::string> nodes) { carriers_ = std::move(nodes); }
   // One channel at a time, which must not outlive this.
@@ -45,6 +53,7 @@ class Detour final : public NetworkLayer {
 
   env::Env env_;
   Callback<> on_better_way_;
+  Need need_;
   std::vector<std::string> carriers_;
   std::size_t rounds_ = 0;  // Of probes through carriers, since a direct channel was answered.
   std::string carrier_;     // For new channels.

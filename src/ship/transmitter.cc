@@ -76,11 +76,13 @@ void Transmitter::pump() {
                  [this] { return feed_.waiting_bytes(); });
 }
 
+bool Transmitter::lacks_a_receipt() const {
+  return received_ < in_flight_.size() &&
+         env_.clock.steady() - in_flight_[received_].sent_at > kLongestWithoutReceipt;
+}
+
 bool Transmitter::may_start_batch() {
-  if (received_ < in_flight_.size() &&
-      env_.clock.steady() - in_flight_[received_].sent_at > kLongestWithoutReceipt) {
-    return false;
-  }
+  if (lacks_a_receipt()) return false;
   if (is_standby_full_ || encoding_ >= kMaxEncoding || in_flight_.size() >= kMaxBatchesInFlight ||
       in_flight_bytes_ >= kMaxBytesInFlight || in_flight_plain_bytes_ >= kMaxPlainBytesInFlight) {
     return false;

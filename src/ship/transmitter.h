@@ -41,6 +41,7 @@ class Transmitter {
   bool is_falling_behind() const { return slowness_.is_falling_behind(env_.clock.boot()); }
   // It has lately had nothing to do but wait for room on the link.
   bool is_held_by_the_link() const;
+  bool lacks_a_receipt() const;  // For longer than any queue that the pacer allows.
   pace::Demand demand() const;
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "source/far_cuts.h"
 #include "wire/members.h"
 
 namespace tidemark::source {
@@ -47,7 +48,8 @@ void describe_absent(const mirror::AbsentShard& shard, admin::proto::ShardStatus
 void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardStatus& status) {
   if (!shipping.carrier.empty()) {
     status.set_problem(fmt::format(
-        "ships by way of {}, as its own node has no route to the other site", shipping.carrier));
+        "ships by way of {}, as its own node has no route to the other site, or a slow one",
+        shipping.carrier));
   }
   if (shipping.is_falling_behind) {
     status.set_problem("ships slower than it writes, as its node's processor or disk is too slow");
@@ -96,15 +98,11 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
       node_(node),
       epoch_(record.epoch()),
       interim_(env, config, node, record, std::move(on_news)),
-      cuts_(cut::Cuts::start(env, cut_options())),
+      cuts_(start_far_cuts(env, cut_options(),
+                           [this] { return config_.nodes_of(config_.other_site(node_.site)); })),
       pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
       station_(env, *cuts_, node.name, node.data_dir,
-               group_of(config, node.site, epoch_, interim_)),
-      carrier_(env.network, [this](const env::Peer& peer) {
-        const auto caller = config_.nodes.find(peer.name);
-        return !peer.is_operator && caller != config_.nodes.end() &&
-               caller->second.site == node_.site;
-      }) {}
+               group_of(config, node.site, epoch_, interim_)) {}
 
 cut::Options SourceSite::cut_options() const {
   return {.node = node_.name,

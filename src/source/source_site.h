@@ -12,7 +12,6 @@
 #include "pace/client.h"
 #include "pace/pacer.h"
 #include "rejoin/interim.h"
-#include "ship/carrier.h"
 #include "ship/protocol.h"
 
 namespace tidemark::source {
@@ -58,7 +57,6 @@ class SourceSite {
   pace::Client pacing_;
   std::unique_ptr<pace::Pacer> pacer_;  // At the leader.
   mirror::Station station_;
-  ship::Carrier carrier_;
 };
 
 }  // namespace tidemark::source

@@ -15,7 +15,7 @@ std::unique_ptr<env::Channel> Network::Endpoint::connect(const std::string& node
   Endpoint* callee = found == network.latest_endpoint_.end() ? nullptr : found->second;
   const Process& remote = callee != nullptr ? callee->process : network.nobody_;
   const auto make_socket = [&](const Process& from, const Process& to) {
-    return std::make_shared<Socket>(network.scheduler_, from, network.wire(from.site, to.site),
+    return std::make_shared<Socket>(network.scheduler_, from, network.wire(from, to),
                                     options.silence_limit);
   };
   const Connection connection{make_socket(process, remote), make_socket(remote, process)};
@@ -86,6 +86,16 @@ void Network::detach(const Process& process, bool silently) {
 Wire& Network::wire(const std::string& from_site, const std::string& to_site) {
   const LinkConditions& conditions = from_site == to_site ? inside_sites_ : between_sites_;
   return wires_.try_emplace({from_site, to_site}, scheduler_, conditions).first->second;
+}
+
+Wire& Network::wire(const Process& from, const Process& to) {
+  for (const auto& [machine, conditions] : own_routes_) {
+    if (from.site == to.site || (machine != from.machine && machine != to.machine)) continue;
+    const auto way =
+        machine == from.machine ? std::pair(machine, to.site) : std::pair(from.site, machine);
+    return wires_.try_emplace(way, scheduler_, conditions).first->second;
+  }
+  return wire(from.site, to.site);
 }
 
 bool Network::is_in(const Process& process, const std::string& place) {

@@ -23,6 +23,10 @@ class Network {
 
   LinkConditions& inside_sites() { return inside_sites_; }
   LinkConditions& between_sites() { return between_sites_; }
+  // That machine's later channels with the other site have a link to themselves.
+  LinkConditions& own_route(const std::string& machine) {
+    return own_routes_.try_emplace(machine, between_sites_).first->second;
+  }
 
   void block(const std::string& from, const std::string& to);  // One way.
   void unblock(const std::string& from, const std::string& to);
@@ -81,12 +85,14 @@ class Network {
 
   static bool is_in(const Process& process, const std::string& place);
   Wire& wire(const std::string& from_site, const std::string& to_site);
+  Wire& wire(const Process& from, const Process& to);
   void refresh(const Connection& connection);
 
   Scheduler& scheduler_;
   Callback<const Route&, env::Message&> tap_;
   LinkConditions inside_sites_{.delay = {50us, 250us}};
   LinkConditions between_sites_{.delay = {10ms, 11ms}};
+  std::map<std::string, LinkConditions> own_routes_;
   std::map<std::pair<std::string, std::string>, Wire> wires_;
   std::set<std::pair<std::string, std::string>> blocks_;
   std::vector<Connection> connections_;

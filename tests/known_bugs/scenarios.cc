@@ -93,14 +93,6 @@ TEST(KnownBug, ASecondCopyThatFellBehindDuringARejoinCatchesUp) {
   EXPECT_EQ(first_shard_of(cluster, "west-0").exposure(), "");
 }
 
-TEST(KnownBug, ASourceOfTwoNodesThatLoseEachOtherGoesOn) {
-  Cluster cluster(1, kTwoShards);
-  ASSERT_OK(start_and_rest(cluster));
-  cluster.network().partition("east-0", "east-1");
-  cluster.run_for(35s);
-  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
-}
-
 TEST(KnownBug, AHostThatShipsSlowerThanItWritesHoldsNoImageBack) {
   Cluster cluster(1, {.journal_bytes = 32 * kMiB, .mirrors = config::Mirrors::kOn});
   ASSERT_OK(cluster.start(kLight));

@@ -16,8 +16,6 @@ SCENARIOS = {
         "R4b: after a rollback of etcd, a cut passes a write made while its peers were down.",
     "ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag":
         "R4c: a lone host that reaches no other clock understates its lag after it was frozen.",
-    "ASourceOfTwoNodesThatLoseEachOtherGoesOn":
-        "S11: the whole image stalls while a source's only two nodes cannot reach each other.",
     "AHostThatShipsSlowerThanItWritesHoldsNoImageBack":
         "R4m: a host that ships slower than it writes holds the whole image back.",
     "WritesGoOnWithNoEtcdAndNoNeighbour":
