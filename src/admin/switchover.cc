@@ -1,5 +1,7 @@
 #include "admin/switchover.h"
 
+#include <ranges>
+
 #include "admin/orders.h"
 #include "base/rules.h"
 #include "config/quantity.h"
@@ -195,12 +197,34 @@ void Switchover::check_swap(Callback<Status> done) {
         promotion_.reset();
         return run();
       }
-      if (ends_of_stopped_journals(answers) == stopped_at_) return done({});
+      if (ends_of_stopped_journals(answers) == stopped_at_) {
+        return check_no_volume_was_added([this, done = std::move(done)](const Status& none) mutable {
+          none ? done({}) : give_up(none.error().message);
+        });
+      }
       give_up(fmt::format("site {} cannot show that it has taken no write since it was drained{}",
                           old_site_, causes_of(summarize(config_, old_site_, answers))));
     });
   };
   env_.etcd.get_latest(kCancellationKey, lifetime_.guard(std::move(ask_source)));
+}
+
+// A shard that a reload adds has not been stopped, and its node may be new too.
+void Switchover::check_no_volume_was_added(Callback<Status> done) {
+  auto judge = [this, done = std::move(done)](const group::Replies& replies) mutable {
+    const group::Edition* latest = group::latest_in(replies);
+    if (latest == nullptr) return done({});
+    const auto shards = std::views::keys(config_.shards);
+    const std::set<std::string> known = volumes_of(config_, {shards.begin(), shards.end()});
+    for (const group::Edition::Birth& birth : latest->births()) {
+      if (birth.is_removed() || known.contains(birth.volume())) continue;
+      return done(fail("site {} has gained volume {} since this command began", old_site_,
+                       birth.volume()));
+    }
+    done({});
+  };
+  configs_.ask(config_.nodes_of(old_site_), {}, {.in_all = kPatience, .stall_grace = wire::kStallGrace},
+               std::move(judge));
 }
 
 void Switchover::give_up(const std::string& why) {
@@ -225,12 +249,19 @@ void Switchover::hand_over(const wire::Epoch& epoch) {
                "salvage and rejoin {0}",
                old_site_, site_));
     }
-    order_rejoin(source_, config_, old_site_, epoch.number(),
-                 [this](const Result<SiteStatus>& rejoined) {
-                   if (!rejoined) return finish(std::unexpected(rejoined.error()));
-                   give_up_at_ = env_.clock.steady() + kDrainLimit;
-                   await_standby();
-                 });
+    check_no_volume_was_added([this, epoch](const Status& none) {
+      if (none) return rejoin(epoch.number());
+      finish(fail("{}, and {} may lack its writes: salvage and rejoin {}", none.error().message,
+                  site_, old_site_));
+    });
+  });
+}
+
+void Switchover::rejoin(std::uint64_t epoch) {
+  order_rejoin(source_, config_, old_site_, epoch, [this](const Result<SiteStatus>& rejoined) {
+    if (!rejoined) return finish(std::unexpected(rejoined.error()));
+    give_up_at_ = env_.clock.steady() + kDrainLimit;
+    await_standby();
   });
 }
 

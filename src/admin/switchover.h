@@ -14,6 +14,7 @@
 
 #include "admin/checked_etcd.h"
 #include "admin/promotion.h"
+#include "group/lines.h"
 
 namespace tidemark::admin {
 
@@ -47,8 +48,10 @@ class Switchover {
   void await_last_cut();
   void promote();
   void check_swap(Callback<Status> done);
+  void check_no_volume_was_added(Callback<Status> done);
   void give_up(const std::string& why);
   void hand_over(const wire::Epoch& epoch);
+  void rejoin(std::uint64_t epoch);
   void await_standby();
   void call_off(const Status& outcome);
   void outrun_swaps(const Status& outcome);
@@ -65,6 +68,7 @@ class Switchover {
   Events events_;
   Survey standby_;
   Survey source_;
+  group::Lines configs_{env_};
   std::uint64_t epoch_ = 0;  // That it ends. Zero if it only finishes another run.
   std::optional<env::Revision> cancellations_;  // Before it stopped the writes, if etcd answered.
   std::optional<std::uint64_t> last_cut_;       // Any cut from this on holds every write

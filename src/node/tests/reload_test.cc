@@ -280,6 +280,33 @@ TEST_P(Reload, ASwitchoverThatAnAddedVolumeOvertakesLetsWritesGoOn) {
   EXPECT_OK(group.await_protection());
 }
 
+TEST_P(Reload, ASwitchoverDoesNotPassOverAShardThatIsAddedWhileItDrains) {
+  std::optional<Status> outcome;
+  bool is_draining = false;
+  auto lose_the_link = [&](const std::string& step) {
+    if (!step.starts_with("Stopping writes")) return;
+    is_draining = true;
+    group.world.network().partition("east", "west");
+  };
+  const config::Config first = group.file;
+  admin::Switchover switchover(
+      group.world.machine("console").env(), first, "west", "a test",
+      {lose_the_link, [&](Status status) { outcome = std::move(status); }});
+  switchover.run();
+  ASSERT_TRUE(group.world.run_until([&] { return is_draining; }));
+  group.world.run_for(3s);
+  group.file.shards["s3"] = {
+      "s3", {{"east", "east-0"}, {"west", "west-0"}}, {{"s3.log", kMiB, "s3"}}};
+  ASSERT_OK(group.hand("east-0", false));
+  group.world.run_for(6s);
+  group.world.network().heal_all();
+  ASSERT_TRUE(group.world.run_until([&] { return outcome.has_value(); }));
+  // On some seeds the order to stop is still open when the shard comes.
+  EXPECT_THAT(*outcome ? "" : outcome->error().message,
+              testing::AnyOf(HasSubstr("has gained volume"), HasSubstr("not have every volume")));
+  EXPECT_EQ(group.look("west").role, wire::Role::kStandby);
+}
+
 TEST_P(Reload, ASwitchoverThatIsRunAgainDoesNotKeepAFirstCopyFromEnding) {
   add_full_volume();
   group.world.network().between_sites().bytes_per_second = 1'000'000;
