@@ -81,6 +81,15 @@ def withhold_a_database_with_mail(lab: Lab) -> None:
     lab.promote(image="newest")
 
 
+def test_the_next_promotion_names_a_database_that_is_still_withheld(lab: Lab) -> None:
+    withhold_a_database_with_mail(lab)
+    return_east(lab)
+    lab.tidemark("rejoin", site="east", yes=True)
+    lab.wait_until_replicated("east")
+    lab.kill("west")
+    assert "until `tidemark attach`: db001.data" in lab.promote("east").stdout
+
+
 def test_a_bad_block_does_not_end_a_carry_back(lab: Lab) -> None:
     withhold_a_database_with_mail(lab)
     return_east(lab)

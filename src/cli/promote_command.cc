@@ -158,6 +158,10 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
       fmt::print("These volumes are not part of that cut, and will be withheld: {}.\n",
                  fmt::join(lacking, ", "));
     }
+    if (const auto& still = status.coverage.withheld_volumes; !still.empty()) {
+      fmt::print("These volumes are withheld already, and stay so until `tidemark attach`: {}.\n",
+                 fmt::join(still, ", "));
+    }
     std::fflush(stdout);
     return options.yes;
   };
