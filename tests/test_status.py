@@ -3,6 +3,8 @@
 import json
 import os
 
+import pytest
+
 from harness import BIN, run, wait_until
 
 MIB = 1 << 20
@@ -66,6 +68,27 @@ def test_source_names_the_standby_machine_that_must_not_fail(lab):
 
     lab.start("west-1")
     wait_for_full_status(lab, "east", lambda status: status["survives_one_loss"] is True)
+
+
+@pytest.mark.parametrize("ones, others, exposure", [
+    (["west-1"], ["west-etcd-0", "west-etcd-1", "west-etcd-2"], "west-1: cannot write to etcd"),
+    (["west-etcd-2"], ["west-etcd-0", "west-etcd-1"], "etcd of west: only 2 of 3")])
+def test_a_standby_machine_that_is_partly_cut_off_is_an_exposure(lab, ones, others, exposure):
+    lab.up(hosts=3, volume_size="16MiB")
+    wait_for_full_status(lab, "east", lambda status: status["survives_one_loss"] is True)
+    lab.part(ones, others)
+    status = wait_for_full_status(lab, "east", lambda status: exposure in str(status["exposures"]))
+    assert status["survives_one_loss"] is False
+
+
+@pytest.mark.parametrize("node", ["east-1", "west-1"])
+def test_a_full_disk_is_an_exposure(lab, node):
+    lab.up(hosts=3, journal_size="4MiB", disk_size="192MiB")
+    wait_for_full_status(lab, "east", lambda status: status["survives_one_loss"] is True)
+    lab.fill(node)
+    lab.start_load(rate=300, duration="10min")
+    wait_for_full_status(
+        lab, "east", lambda status: f"{node}: its disk is full" in status["exposures"])
 
 
 def test_time_left_is_given_only_while_the_backlog_shrinks(lab):

@@ -5,6 +5,7 @@
 #include <array>
 #include <cmath>
 #include <ranges>
+#include <set>
 
 #include "config/quantity.h"
 
@@ -16,12 +17,28 @@ constexpr Nanos kKeepingNotice = 2h;
 
 bool answers(const SiteStatus& status) { return status.state != State::kUnreachable; }
 
+// Such a node can take over nothing from one that fails.
+void add_ailing_nodes(const Answers& answers, std::vector<std::string>& lines) {
+  std::map<std::string, std::set<std::string>> ailing;
+  for (const auto& [node, answer] : answers.nodes) {
+    if (!answer.fitness().etcd().obstacle().empty()) ailing["cannot write to etcd"].insert(node);
+    for (const proto::ShardStatus& shard : answer.shards()) {
+      if (shard.space_wanted_bytes() != 0) ailing["its disk is full"].insert(node);
+      if (!shard.sickness().empty()) ailing[shard.sickness()].insert(node);
+    }
+  }
+  for (const auto& [ailment, nodes] : ailing) {
+    lines.push_back(name_a_few({nodes.begin(), nodes.end()}) + ": " + ailment);
+  }
+}
+
 void add_exposures(const config::Config& config, const SiteStatus& status, const Answers& answers,
                    std::vector<std::string>& lines) {
   lines.insert(lines.end(), status.exposures.begin(), status.exposures.end());
   if (const auto away = std::views::keys(answers.silent); !away.empty()) {
     lines.push_back(name_a_few({away.begin(), away.end()}) + ": away already");
   }
+  add_ailing_nodes(answers, lines);
   const std::size_t members = config.sites.at(status.site).etcd.size();
   const std::size_t silent = status.fitness.silent_etcd_members.value_or(0);
   if (members < kEtcdMembersToLoseOne) {

@@ -172,8 +172,10 @@ Status run_node(const NodeOptions& options) {
     clients.follow(**server);
     if (host->has_node()) {
       const site::Membership* membership = host->node().membership();
-      sentry.watch_etcd(membership != nullptr &&
-                        (membership->leader() == self.name || !membership->problem().empty()));
+      // In a site of two, no other node could lead in place of this one's partner.
+      const bool is_needed = session.config().nodes_of(self.site).size() == 2;
+      sentry.watch_etcd(membership != nullptr && (is_needed || membership->leader() == self.name ||
+                                                  !membership->problem().empty()));
       if (is_standby(host->node(), self.site)) reserve.keep(host->node().status({}));
       if (!is_ready && has_started(host->node())) {
         is_ready = true;

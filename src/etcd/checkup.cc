@@ -51,7 +51,10 @@ void Checkup::run(Callback<Condition> done) {
 }
 
 void Checkup::on_reply(Member& member, const Result<std::string>& reply) {
-  if (reply && add_status(*reply, found_)) {
+  if (Condition own; reply && add_status(*reply, own)) {
+    found_.has_majority |= own.has_majority;
+    found_.is_out_of_space |= own.is_out_of_space;
+    if (!own.has_majority) leaderless_.push_back(format_address(member.address));
     member.has_answered = true;
     const std::chrono::seconds left = member.connection->certificate_time_left();
     found_.certificate_time_left = std::min(found_.certificate_time_left.value_or(left), left);
@@ -64,6 +67,10 @@ void Checkup::finish() {
   timer_.cancel();
   for (const Member& member : members_) {
     if (!member.has_answered) found_.silent_members.push_back(format_address(member.address));
+  }
+  // One that the others have gone on without is of no more use than a silent one.
+  for (const std::string& address : std::exchange(leaderless_, {})) {
+    if (found_.has_majority) found_.silent_members.push_back(address + " (it has no leader)");
   }
   std::exchange(done_, {})(std::exchange(found_, {}));
 }

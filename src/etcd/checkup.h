@@ -47,6 +47,7 @@ class Checkup {
   std::vector<Member> members_;
   std::size_t awaited_ = 0;
   Condition found_;
+  std::vector<std::string> leaderless_;
   Callback<Condition> done_;
   boost::asio::steady_timer timer_;
   Lifetime round_;

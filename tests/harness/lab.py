@@ -62,6 +62,16 @@ class Lab:
         """By name: state, pid, address, port and data_dir."""
         return json.loads(self.command("ps", json=True).stdout)
 
+    def part(self, ones: list[str], others: list[str]) -> None:
+        """Drops all that passes between these members, and nothing else."""
+        members = self.members()
+        for senders, receivers in (ones, others), (others, ones):
+            addresses = ", ".join(members[name]["address"] for name in senders)
+            for member in (members[name] for name in receivers):
+                run("nsenter", f"--target={member['pid']}", "--net", "nft",
+                    f"add rule ip lab faults ip saddr {{ {addresses} }} "
+                    f"ip daddr {member['address']} drop")
+
     def volume_file(self, node: str, shard: str, volume: str) -> Path:
         return self.dir / "data" / node / "shards" / shard / "volumes" / volume
 
