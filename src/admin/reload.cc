@@ -16,6 +16,7 @@ using group::Replies;
 
 constexpr Nanos kPatience = 60s;
 constexpr Nanos kLevellingPatience = 1s;
+constexpr int kEtcdTries = 4;  // One call ends before an everyday stall of its disks may.
 constexpr Nanos kPollInterval = 20ms;
 constexpr group::Lines::Patience kAnswerPatience{.in_all = 5s};
 
@@ -88,10 +89,36 @@ class Reload {
                 causes_of(summarize(config_, source_, before_[source_])));
   }
 
+  Result<group::Accepted> read_accepted(env::Etcd& etcd) {
+    for (int tries = 1;; ++tries) {
+      auto accepted = desk_.await<Result<group::Accepted>>(
+          [&](auto done) { group::read_accepted(etcd, std::move(done)); });
+      if (accepted || tries == kEtcdTries) return accepted;
+    }
+  }
+
+  // False if another came first. A try that failed may have landed all the same.
+  Result<bool> swap_in(env::Etcd& etcd, const Edition& edition) {
+    for (int tries = 1;; ++tries) {
+      const auto swapped = desk_.await<Result<std::optional<env::Revision>>>([&](auto done) {
+        etcd.compare_and_swap(group::kKey, accepted_.revision, edition.SerializeAsString(),
+                              std::move(done));
+      });
+      if (swapped && (*swapped || tries == 1)) return swapped->has_value();
+      if (swapped) break;
+      if (tries == kEtcdTries) return std::unexpected(swapped.error());
+    }
+    const auto accepted = read_accepted(etcd);
+    TRY(accepted);
+    if (accepted->edition && accepted->edition->SerializeAsString() == edition.SerializeAsString()) {
+      return true;
+    }
+    return fail("it holds another by now");
+  }
+
   // The file is to be checked against the last config, which some nodes may not have yet.
   Status read_present(env::Etcd& etcd) {
-    const auto accepted = desk_.await<Result<group::Accepted>>(
-        [&](auto done) { group::read_accepted(etcd, std::move(done)); });
+    const auto accepted = read_accepted(etcd);
     if (!accepted) {
       return fail("only the etcd of site {} accepts a config: {}", source_,
                   accepted.error().message);
@@ -240,10 +267,7 @@ class Reload {
     }
     Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
     TRY(unchanged(group::add_warrant(desk_.env().network, edition)));
-    const auto swapped = desk_.await<Result<std::optional<env::Revision>>>([&](auto done) {
-      etcd.compare_and_swap(group::kKey, accepted_.revision, edition.SerializeAsString(),
-                            std::move(done));
-    });
+    const auto swapped = swap_in(etcd, edition);
     if (!swapped) {
       return fail("etcd did not confirm the config ({}): run this again", swapped.error().message);
     }

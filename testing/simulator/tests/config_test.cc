@@ -129,6 +129,23 @@ TEST_F(GroupConfig, OnlyTheSourcesEtcdAcceptsOne) {
   EXPECT_EQ(serial("west-0"), 1);
 }
 
+TEST_F(GroupConfig, AReloadOutlastsAStallOfEtcd) {
+  fake::EtcdFaults& faults = cluster.world().etcd("east").faults();
+  const fake::Delay usual = faults.latency;
+  auto stall = [&] {
+    faults.latency = {1200ms, 1200ms};
+    cluster.world().after(3s, [&] { faults.latency = usual; });
+  };
+  set_cap(50'000'000);
+  admin::Desk desk(cluster.console("east").env(), cluster.config(), await_in(cluster.world()),
+                   [&](const std::string& line) {
+                     if (line.starts_with("Will ")) stall();  // The swap comes next.
+                   });
+  stall();
+  EXPECT_OK(hosts.reload(desk));
+  EXPECT_EQ(serial("west-0"), 2);
+}
+
 // order-configs-by-epoch
 TEST_F(GroupConfig, ThePromotedSitesReloadOutranksAnyNumberOfTheDeposedOnes) {
   promote_west_behind_a_partition();
