@@ -6,7 +6,7 @@ namespace tidemark::ship {
 namespace {
 
 constexpr Nanos kInterval = 50ms;
-constexpr Nanos kDiskPatience = 200ms;
+constexpr Nanos kDiskPatience = 400ms;  // A sync takes two flushes.
 constexpr Nanos kReadPatience = 500ms;  // Long before, the source is asked to spare the reads.
 constexpr Nanos kConvalescence = 3s;
 
