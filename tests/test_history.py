@@ -112,7 +112,7 @@ def test_points_taken_under_load_are_consistent(lab):
 def test_old_points_expire_and_cannot_be_named(lab):
     lab.up(set=["history.window=3s", "history.interval=500ms"])
     first = next_point(lab)
-    wait_until(lambda: points(lab)[0] > first, "the first point to expire", 60)
+    wait_until(lambda: min(points(lab), default="") > first, "the first point to expire", 60)
     for at, reason in [(first, "begins later"), ("noon", "not a time"),
                        ("2999-01-01T00:00:00Z", "in the future")]:
         refused = lab.promote(at=at, check=False)

@@ -39,7 +39,7 @@ def test_drill_start_does_not_end_a_drill_that_is_in_use(lab):
 
     def has_a_later_point() -> bool:
         last = lab.tidemark("drill", "status", site="west").stdout.splitlines()[-1].split()
-        return last[1] == "cut" and int(last[2]) > int(cut)
+        return last[0][0].isdigit() and int(last[2]) > int(cut)
     wait_until(has_a_later_point, "a later point of the history")
 
     refused = lab.tidemark("drill", "start", site="west", at="0s ago", check=False)

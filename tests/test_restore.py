@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 from contextlib import suppress
 
@@ -174,7 +175,8 @@ def test_a_half_restored_partner_stays_closed_through_a_restart_and_a_detach(lab
         return True
     first = lab.spawn("restore", BIN / "tidemark", "restore", "--config", lab.config,
                       "--site", "east", "--rate", "1MB/s", "--yes")
-    wait_until(lambda: "B moved" in lab.log("restore") and is_refused(), "some progress")
+    wait_until(lambda: re.search("compared, [1-9]", lab.log("restore")) and is_refused(),
+               "some progress")
     first.kill()
     first.wait()
     lab.kill("east-1")
