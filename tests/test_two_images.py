@@ -208,11 +208,35 @@ def test_a_kept_cut_gives_a_volume_nothing_of_a_removed_one_of_its_name(lab: Lab
     reload(first)
     reload(first + added)
     lab.wait_until_replicated()
+    write(b"end")
     lab.kill("east")
-    lab.promote()
+    assert "are whole at cut" in lab.promote().stdout
+    assert any(file.read_bytes().startswith(b"end") for file in lab.dir.glob(
+        "data/west-*/shards/mbx001/salvage/epoch-1-newest/db000.more.changes"))
     lab.tidemark("attach", site="west", yes=True)
     assert lab.connect("west", "db000.more").pread(3, 0) == bytes(3)
     assert lab.connect("west", "db000.data").pread(3, 0) == b"old"
+
+
+def test_a_parted_database_is_not_called_whole_if_a_first_copy_was_not(lab: Lab) -> None:
+    lab.up(hosts=3, databases=3, split=True, volume_size="16MiB", set="replication.mirrors=off")
+    device = lab.scratch / "more"
+    device.write_bytes(os.urandom(64 * MIB))
+    lab.config.write_text(lab.config.read_text() + f"""
+[[shards.mbx000.volumes]]
+name = "db000.more"
+size = "64MiB"
+paths = {{ east-0 = "{device}" }}
+""")
+    lab.link(bandwidth="2MB/s")
+    lab.tidemark("reload", site="east")
+    lab.wait_until_replicated()
+    lab.kill("east-0")
+    await_newest_image(lab)
+    lab.kill("east")
+    said = lab.promote(image="newest").stdout.splitlines()
+    assert ["may be incomplete" in line for line in said if "span hosts" in line
+            and "db000" in line] == [True], said
 
 
 def test_a_restore_takes_a_parted_database_back_though_it_has_gained_a_volume(lab: Lab) -> None:

@@ -23,4 +23,5 @@ that is newer than the parting no longer counts against the rest. A restore take
 `test_a_restore_takes_a_parted_database_back_though_it_has_gained_a_volume`, which failed without that. The promotion's half was not seen to fail in the project's test, where it
 depends on timing; the finder's script failed 2 runs of 2.
 
-**Left.** A promotion leaves a volume with a namesake as it is, beside the older rest of its database.
+A promotion then still left a volume with a namesake as it was, beside the older rest of its database. It now sets aside and blanks every volume that is newer
+than the parting, which needs no layer. The same test shows it, now that it writes to the second volume too.

@@ -97,6 +97,10 @@ Answers as_of(const config::Config& config, Answers answers, const wire::CutName
   const std::set<std::string> shards = shards_with(answers, image);
   wire::SiteRecord record = answers.highest;
   record.clear_members();
+  for (const wire::Parting& parting : answers.highest.members().partings()) {
+    if (parting.cut().number() <= image.number())
+      *record.mutable_members()->add_partings() = parting;
+  }
   for (const auto& [name, shard] : config.shards) {
     if (shards.contains(name) || is_needed(answers, image, name)) {
       wire::add_member(record, wire::shard_id(name));

@@ -445,6 +445,7 @@ void Promotion::choose() {
         !older_image_) {
       *epoch.mutable_newest_cut() = answers.highest.committed();
     }
+    whole_volumes_ = whole_at_their_partings(config_, picked, epoch);
     propose(epoch);
   });
 }
@@ -600,7 +601,7 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
        awaited_copies(config_, epoch, survey_.highest(), picked, options_.without_nodes)) {
     status.node_of_shard[shard] = node;
   }
-  if (!epoch.has_back_to() && !older_image_) {
+  if (!epoch.has_back_to()) {
     const auto partings = choose_partings(config_, picked, withheld, status.node_of_shard);
     epoch.mutable_partings()->Assign(partings.begin(), partings.end());
   }

@@ -67,6 +67,8 @@ class Promotion {
   const Answers& fenced() const { return fenced_; }
   // Once it is done: shards that the cut lacks, and whose owner is away or has stopped.
   const std::vector<std::string>& absent_shards() const { return absent_shards_; }
+  // The volumes of each parted database that this run has seen to be whole at its cut.
+  const std::set<std::string>& whole_volumes() const { return whole_volumes_; }
 
  private:
   void read_record(void (Promotion::*then)());
@@ -111,6 +113,7 @@ class Promotion {
   enum class Fence { kNotBegun, kBegun, kDone } fence_ = Fence::kNotBegun;
   Answers fenced_;
   std::vector<std::string> absent_shards_;
+  std::set<std::string> whole_volumes_;
   std::optional<Result<wire::Epoch>> outcome_;
   site::StoredRecord stored_;  // As last read.
   std::uint64_t ballot_ = 0;

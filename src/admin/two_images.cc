@@ -242,4 +242,27 @@ std::vector<wire::Parting> choose_partings(const config::Config& config, const A
   return partings;
 }
 
+std::set<std::string> whole_at_their_partings(const config::Config& config, const Answers& answers,
+                                              const wire::Epoch& epoch) {
+  std::set<std::string> whole;
+  for_each_copy(answers, [&](const std::string& node, const Shard& copy) {
+    if (!config.shards.contains(copy.name()) || epoch.owners().at(copy.name()) != node) return;
+    for (const config::Volume& volume : config.shards.at(copy.name()).volumes) {
+      const VolumeId id = volume_id(volume.name);
+      auto goes_back = [&](const wire::Parting& parting) {
+        return wire::lists(parting, id) && has_kept(copy, parting.cut(), id);
+      };
+      if (std::ranges::any_of(epoch.partings(), goes_back) &&
+          std::ranges::count(copy.returnable_volumes(), volume.name) > 0) {
+        whole.insert(volume.name);
+      }
+    }
+  });
+  std::set<std::string> others;
+  for (const auto& [name, shard] : config.shards) others.merge(volumes_of(config, {name}));
+  std::erase_if(others, [&](const std::string& volume) { return whole.contains(volume); });
+  for (const std::string& volume : whole_databases(config, others)) whole.erase(volume);
+  return whole;
+}
+
 }  // namespace tidemark::admin

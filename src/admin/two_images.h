@@ -51,5 +51,8 @@ Keeping keeping_of(const Answers& answers);
 std::vector<wire::Parting> choose_partings(const config::Config& config, const Answers& answers,
                                            const std::vector<std::string>& withheld,
                                            std::map<std::string, std::string>& node_of_shard);
+// The volumes of each database that `epoch` takes back to a cut at which its owners have all of it.
+std::set<std::string> whole_at_their_partings(const config::Config& config, const Answers& answers,
+                                              const wire::Epoch& epoch);
 
 }  // namespace tidemark::admin

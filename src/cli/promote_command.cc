@@ -56,20 +56,21 @@ void say_what_waits(const config::Config& config, const wire::Epoch& epoch,
 }
 
 void say_what_is_set_aside(const config::Config& config, const wire::Epoch& epoch,
-                           const std::set<std::string>& doubtful) {
+                           const std::set<std::string>& whole) {
   if (epoch.has_back_to() || (!epoch.has_newest_cut() && epoch.partings().empty())) return;
   for (const wire::Parting& parting : epoch.partings()) {
-    std::set<std::string> volumes;
+    std::map<bool, std::set<std::string>> volumes;  // By whether they are whole.
     for (const auto& [name, shard] : config.shards) {
       for (const config::Volume& volume : shard.volumes) {
-        if (wire::lists(parting, volume_id(volume.name))) volumes.insert(volume.name);
+        if (!wire::lists(parting, volume_id(volume.name))) continue;
+        volumes[whole.contains(volume.name)].insert(volume.name);
       }
     }
-    for (const std::string& volume : admin::whole_databases(config, doubtful))
-      volumes.erase(volume);
-    if (volumes.empty()) continue;
-    fmt::print("These withheld databases span hosts, and are whole at cut {}: {}.\n",
-               parting.cut().number(), fmt::join(admin::databases_with(config, volumes), ", "));
+    for (const auto& [is_whole, names] : volumes) {
+      fmt::print("These withheld databases span hosts, and {} cut {}: {}.\n",
+                 is_whole ? "are whole at" : "may be incomplete, but go back to",
+                 parting.cut().number(), fmt::join(admin::databases_with(config, names), ", "));
+    }
   }
   fmt::print(
       "What this site had of later cuts is in each shard's folder salvage/epoch-{}-newest.\n",
@@ -190,8 +191,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
     fmt::print("These volumes are withheld: {}.\n", fmt::join(withheld, ", "));
   }
   say_what_waits(session.config(), *epoch, promotion->absent_shards());
-  say_what_is_set_aside(session.config(), *epoch,
-                        admin::volumes_of(session.config(), promotion->absent_shards()));
+  say_what_is_set_aside(session.config(), *epoch, promotion->whole_volumes());
   say_what_is_fenced(session.config().other_site(invocation.site), promotion->fenced());
   return {};
 }

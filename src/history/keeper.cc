@@ -371,7 +371,7 @@ void Keeper::roll_back(const wire::CutName& cut, Callback<Status> done) {
   });
 }
 
-void Keeper::return_to_kept(const std::vector<wire::Parting>& cuts, SetAside set_aside,
+void Keeper::return_to_kept(const std::vector<WayBack>& cuts, SetAside set_aside,
                             Callback<Status> done) {
   if (cuts.empty()) return done({});
   when_at_rest([this, rollback = kept_.rollback(cuts, std::move(set_aside)),

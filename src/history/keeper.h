@@ -52,8 +52,7 @@ class Keeper {
   // durably, or calls back at once if that is no cut. May be repeated after a crash.
   void roll_back(const wire::CutName& cut, Callback<Status> done);
   // The same for kept cuts.
-  void return_to_kept(const std::vector<wire::Parting>& cuts, SetAside set_aside,
-                      Callback<Status> done);
+  void return_to_kept(const std::vector<WayBack>& cuts, SetAside set_aside, Callback<Status> done);
   std::optional<Lsn> source_lsn_of(const wire::CutName& cut) const;  // If that is a point.
 
   // --- At a source.

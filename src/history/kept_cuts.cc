@@ -372,9 +372,15 @@ std::function<Result<OlderContent>()> KeptCuts::indexer(const std::vector<wire::
   };
 }
 
-std::function<Status(store::Image&)> KeptCuts::rollback(const std::vector<wire::Parting>& cuts,
+std::function<Status(store::Image&)> KeptCuts::rollback(const std::vector<WayBack>& ways,
                                                         SetAside set_aside) const {
-  return [&disk = env_.disk, returns = find(cuts),
+  std::vector<wire::Parting> cuts;
+  std::vector<Extent> to_blank;
+  for (const WayBack& way : ways) {
+    if (!way.by_layer.volumes().empty()) cuts.push_back(way.by_layer);
+    to_blank.insert(to_blank.end(), way.to_blank.begin(), way.to_blank.end());
+  }
+  return [&disk = env_.disk, returns = find(cuts), to_blank,
           set_aside = std::move(set_aside)](store::Image& image) -> Status {
     TRY(returns);
     const auto files = Return::files_of(*returns);
@@ -382,6 +388,8 @@ std::function<Status(store::Image&)> KeptCuts::rollback(const std::vector<wire::
     // All the old content is checked before any of the new is lost.
     TRY(replay_backwards(disk, *files, [](const Extent&, ByteView) { return Status{}; }));
     for (const auto& [saver, volumes] : *returns) TRY(saver->go_back(volumes, image, set_aside));
+    TRY(set_aside(image, to_blank));
+    for (const Extent& extent : to_blank) TRY(image.mend(extent, {}));
     return {};
   };
 }

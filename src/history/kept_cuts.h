@@ -16,6 +16,12 @@
 
 namespace tidemark::history {
 
+// How a promotion takes some volumes back to a kept cut.
+struct WayBack {
+  wire::Parting by_layer;        // Here no volumes means none.
+  std::vector<Extent> to_blank;  // The volumes that are newer than the cut.
+};
+
 class KeptCuts {
  public:
   KeptCuts(env::Env env, store::Store& store, std::string folder);
@@ -38,7 +44,7 @@ class KeptCuts {
   std::function<Result<OlderContent>()> indexer(const std::vector<wire::Parting>& cuts,
                                                 std::uint64_t max_memory_bytes) const;
   // It may be repeated after a crash, and uses the kept cuts up.
-  std::function<Status(store::Image&)> rollback(const std::vector<wire::Parting>& cuts,
+  std::function<Status(store::Image&)> rollback(const std::vector<WayBack>& ways,
                                                 SetAside set_aside) const;
 
  private:

@@ -32,29 +32,32 @@ const ship::proto::HeldCut& Promoting::promoted() const {
 
 // Each with just this shard's volumes. One that is newer than the cut goes back too, or its file
 // would bring later writes along when it is added again.
-std::vector<wire::Parting> Promoting::cuts_to_return_to() const {
+std::vector<history::WayBack> Promoting::cuts_to_return_to() const {
   const ship::proto::Layout now = copy_.layout();
-  std::vector<wire::Parting> cuts;
+  std::vector<history::WayBack> ways;
   for (const wire::Parting& listed : wire::cuts_to_return_to(epoch())) {
     const ship::proto::KeptCut* kept = ship::find_kept(kept_, listed.cut());
     const ship::proto::HeldCut& held = kept != nullptr ? kept->held() : promoted();
     const auto then = ship::layout_at(now, Lsn{held.source_position().lsn()});
     const bool is_whole = listed.volumes().empty();
+    history::WayBack way;
+    *way.by_layer.mutable_cut() = listed.cut();
     std::set<std::uint32_t> volumes;
     for (const ship::proto::Volume& volume : now.volumes()) {
-      const std::uint32_t id = std::to_underlying(volume_id(volume.name()));
-      const bool had_another_file =
-          ship::find_volume(then, volume.name()) == nullptr && store().reborn_as(VolumeId{id}) != 0;
-      if (has_left(copy_, volume) || had_another_file) continue;
-      if (is_whole ? is_covered() : wire::lists(listed, VolumeId{id})) {
-        volumes.insert(id);
+      const VolumeId id = volume_id(volume.name());
+      if (has_left(copy_, volume) || !(is_whole ? is_covered() : wire::lists(listed, id))) continue;
+      const bool is_newer = ship::find_volume(then, volume.name()) == nullptr;
+      // The layer may have the content of an earlier volume of that name.
+      if (is_newer && (!is_whole || store().reborn_as(id) != 0)) {
+        way.to_blank.push_back({id, 0, ship::size_of(volume)});
+      } else {
+        volumes.insert(std::to_underlying(id));
       }
     }
-    if (volumes.empty()) continue;
-    cuts.push_back(listed);
-    cuts.back().mutable_volumes()->Assign(volumes.begin(), volumes.end());
+    way.by_layer.mutable_volumes()->Assign(volumes.begin(), volumes.end());
+    if (!volumes.empty() || !way.to_blank.empty()) ways.push_back(std::move(way));
   }
-  return cuts;
+  return ways;
 }
 
 void Promoting::roll_back() {
@@ -91,7 +94,7 @@ void Promoting::on_rolled_back(const Status& rolled_back) {
                      "second copy, if that has gone back. Otherwise --without-history keeps its "
                      "volumes as they are, withheld",
                      epoch().has_back_to() ? epoch().back_to().number()
-                                           : cuts_to_return_to().back().cut().number(),
+                                           : cuts_to_return_to().back().by_layer.cut().number(),
                      rolled_back.error().message)});
   }
   const auto heir = epoch().heirs().find(copy_.shard.name);
@@ -108,8 +111,8 @@ void Promoting::begin_epoch() {
   const bool is_at_one_cut =
       !epoch().has_back_to() &&
       (std::ranges::all_of(cuts_to_return_to(),
-                           [this](const wire::Parting& one) {
-                             return one.cut().number() == promoted().cut().name().number();
+                           [this](const history::WayBack& one) {
+                             return one.by_layer.cut().number() == promoted().cut().name().number();
                            }) ||
        !rule_holds("compare-a-shard-of-several-cuts"));
   if (begun && is_a_cut(held_) && !has_failed_to_roll_back_) {

@@ -27,7 +27,7 @@ class Promoting : public Role {
   const wire::Epoch& epoch() const { return state().record().epoch(); }
   bool is_covered() const;
   const ship::proto::HeldCut& promoted() const;
-  std::vector<wire::Parting> cuts_to_return_to() const;
+  std::vector<history::WayBack> cuts_to_return_to() const;
   void roll_back();
   void on_rolled_back(const Status& rolled_back);
   void begin_epoch();

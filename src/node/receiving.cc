@@ -345,6 +345,10 @@ void Receiving::describe_kept(const wire::SiteRecord& record,
     *listed.mutable_cut() = one.held().cut().name();
     *listed.mutable_volumes() = one.volumes();
   }
+  for (const auto* partings :
+       {&record.members().partings(), &record.members().whole().partings()}) {
+    for (const wire::Parting& parting : *partings) describe_parting(parting, kept, status);
+  }
   if (!wire::has_two_images(record)) return;
   admin::set_newest_apart(status);
   const ship::proto::KeptCut* whole = ship::find_kept(kept, record.members().whole().cut());
@@ -355,6 +359,31 @@ void Receiving::describe_kept(const wire::SiteRecord& record,
     status.set_lag_ns(age->count());
   }
   describe_image(whole->held(), status);
+}
+
+void Receiving::describe_parting(const wire::Parting& parting, const ship::KeptCuts& kept,
+                                 admin::proto::ShardStatus& status) const {
+  const ship::proto::KeptCut* found = ship::find_kept(kept, parting.cut());
+  if (found == nullptr) return;
+  admin::proto::Keeping& keeping = *status.mutable_keeping();
+  auto& listed =
+      *std::ranges::find(*keeping.mutable_cuts(), parting.cut().number(), [](const auto& one) {
+         return one.cut().number();
+       })->mutable_volumes();
+  const auto then = ship::layout_at(copy_.layout(), Lsn{found->held().source_position().lsn()});
+  for (const config::Volume& configured : copy_.shard.volumes) {
+    const std::uint32_t id = std::to_underlying(volume_id(configured.name));
+    if (!wire::lists(parting, VolumeId{id})) continue;
+    const Volume* volume = ship::find_volume(then, configured.name);
+    if (volume == nullptr || (volume->has_whole_from() && !volume->is_withheld())) {
+      status.add_returnable_volumes(configured.name);
+    }
+    // It goes back to blank, which needs no old content.
+    if (volume == nullptr && !listed.empty() && !std::ranges::binary_search(listed, id)) {
+      listed.Add(id);
+      std::sort(listed.begin(), listed.end());
+    }
+  }
 }
 
 void Receiving::describe_image(const HeldCut& held, admin::proto::ShardStatus& status) const {

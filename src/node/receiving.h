@@ -42,6 +42,8 @@ class Receiving : public Role {
   void ask_the_other_site();
   void describe_image(const ship::proto::HeldCut& held, admin::proto::ShardStatus& status) const;
   void describe_kept(const wire::SiteRecord& record, admin::proto::ShardStatus& status) const;
+  void describe_parting(const wire::Parting& parting, const ship::KeptCuts& kept,
+                        admin::proto::ShardStatus& status) const;
 
   std::unique_ptr<rejoin::Remains> remains_;  // From a rejoin until its first cut.
   std::unique_ptr<standby::Replica> replica_;

@@ -19,9 +19,9 @@ using ::testing::IsEmpty;
 constexpr Load kSteady{.chain_gap = 30ms, .longest_chain = 20, .bulk_bytes_per_second = 64 * kKiB};
 
 // Shard sN is on east-N. Database "a" spans s1 and s3, and "b" spans s2 and s3.
-config::Config spanning_config() {
-  config::Config config =
-      config_of({.east_nodes = 5, .west_nodes = 3, .shards = 5, .mirrors = config::Mirrors::kOff});
+config::Config spanning_config(int west_nodes = 3) {
+  config::Config config = config_of(
+      {.east_nodes = 5, .west_nodes = west_nodes, .shards = 5, .mirrors = config::Mirrors::kOff});
   config.shards.at("s1").volumes[1].database = config.shards.at("s3").volumes[0].database = "a";
   config.shards.at("s2").volumes[1].database = config.shards.at("s3").volumes[1].database = "b";
   return config;
@@ -531,6 +531,28 @@ TEST_F(TwoImages, ADetachGivesUpTheWholeImageButKeepsEachDatabaseWhole) {
   ASSERT_OK(promote(admin::Image::kCommitted));
   for (const char* part : {"s1.data", "s3"}) EXPECT_TRUE(stale(part) == whole.at(part)) << part;
   EXPECT_OK(fail_back());
+}
+
+class TwoImagesOnTwoNodes : public TwoImages {
+ protected:
+  TwoImagesOnTwoNodes() : TwoImages(spanning_config(2)) {}
+};
+
+TEST_F(TwoImagesOnTwoNodes, AnOlderImageHasADetachedHostsDatabaseOfOneMoment) {
+  const Images whole = lose("east-1");
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::detach(desk, {}, true));
+  cluster.run_for(3s);
+  cluster.machine("west-1").kill();
+  cluster.run_for(8s);
+  lose_the_source();
+  cluster.traffic().stop();
+  cluster.machine("west-0").kill();
+  cluster.hosts().start("west-1");
+  cluster.run_for(3s);
+  ASSERT_TRUE(west().older_image);
+  ASSERT_OK(promote(admin::Image::kWhole));
+  for (const char* part : {"s1.data", "s3"}) EXPECT_TRUE(stale(part) == whole.at(part)) << part;
 }
 
 TEST_F(TwoImages, TheWholeImageHasADatabaseOfOneMomentThoughItsDetachedHostIsBack) {
