@@ -12,6 +12,7 @@ namespace tidemark::cli {
 namespace {
 
 std::string describe_image(const restore::ShardPlan& shard, Nanos now) {
+  if (shard.is_from_before_rejoin) return "what that node held when its site was deposed";
   if (shard.point.cut().number() == 0) return "the image that was promoted";
   const auto age = config::format_duration(std::max(now - shard.point.unix_ms() * 1ms, 0ns));
   // A copy that cannot date its cut gives it the latest time that it can have.
@@ -32,8 +33,9 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
   } else if (!shard.has_image()) {
     fmt::print(
         "The standby has no image of shard {}. It goes on with whatever the disk of {} holds now, "
-        "which replaces anything that the standby has of it. All else is gone for good.\n",
-        shard.shard, shard.node);
+        "which replaces anything that the standby has of it. All else is gone for good{}.\n",
+        shard.shard, shard.node,
+        shard.blank.empty() ? "" : ", except what a `rejoin` carries back from the deposed site");
   } else if (shard.loses_because.empty()) {
     fmt::print("Shard {} on {} is rebuilt from {}. None of its writes{} is lost.\n", shard.shard,
                shard.node, shard.copy,

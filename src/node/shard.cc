@@ -447,6 +447,8 @@ Standing Shard::standing() const {
     const bool is_lost = disk.is_open() && stopped &&
                          (lacks_writes(stopped->reason) || standing.has_lost_only_history());
     standing.set_phase(is_lost ? Standing::LOST : Standing::NOT_SERVING);
+    standing.set_has_nothing_of_the_epoch(disk.state().served_epoch() != epoch() &&
+                                          !standing.has_lost_only_history());
     for (const config::Volume& volume : shard.volumes) {
       if (wire::withholds(record.epoch(), volume.name)) standing.set_may_be_carried_back(true);
     }

@@ -71,8 +71,9 @@ void Stopped::graft(const restore::proto::Finish& order, Callback<Status> done) 
     }
     if (std::ranges::count(order.withheld(), volume.name()) == 0) continue;
     volume.set_is_withheld(true);
-    if (std::ranges::count(order.unserved(), volume.name()) > 0 &&
-        wire::withholds(copy_.record.epoch(), volume.name())) {
+    if (std::ranges::count(order.blank(), volume.name()) > 0 ||
+        (std::ranges::count(order.unserved(), volume.name()) > 0 &&
+         wire::withholds(copy_.record.epoch(), volume.name()))) {
       revived.add_unattached(volume.name());
       (*revived.mutable_carried())[volume.name()] = false;
     }

@@ -45,6 +45,27 @@ Result<bool> takes_second_copy(const std::string& shard, const ShardFacts& facts
       shard);
 }
 
+// No copy has a cut of the shard, but the site that was deposed may still have its last writes.
+void fall_back_on_the_deposed_site(const ShardFacts& facts, ShardPlan& plan) {
+  const Standing& standing = facts.standing;
+  if (standing.phase() != Standing::LOST || !standing.has_nothing_of_the_epoch()) return;
+  for (const auto& [node, state] : facts.copies) {
+    if (!state || !state->has_image_cut()) continue;
+    // Any other is of a disk that was judged old.
+    if (plan.has_image() && state->image_cut().term() + 1 != standing.epoch()) continue;
+    plan.copy = node;
+    plan.is_second_copy = false;
+    plan.is_from_before_rejoin = true;
+  }
+  for (const config::Volume& volume : plan.volumes) {
+    if (std::ranges::count(standing.occupied(), volume.name) > 0) {
+      if (plan.has_image()) plan.kept.insert(volume.name);
+    } else if (!plan.has_image() && standing.feeds_second_copies()) {
+      plan.blank.insert(volume.name);
+    }
+  }
+}
+
 // A copy that holds neither the committed cut nor the whole image will do only if no other can be
 // better.
 Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& facts,
@@ -116,6 +137,7 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     }
     for (const config::Volume& volume : plan.volumes) plan.unsound.insert(volume.name);
     plan.unserved = plan.unsound;
+    fall_back_on_the_deposed_site(facts, plan);
     return plan;
   }
   for (config::Volume& volume : plan.volumes) {

@@ -33,6 +33,7 @@ struct ShardPlan {
   std::uint64_t epoch = 0;
   std::string copy;             // The node to pull from.
   bool is_second_copy = false;  // It is in the source's own site, and may be the shard's own node.
+  bool is_from_before_rejoin = false;  // Its image is what the other site had when it was deposed.
   history::proto::Point point;
   std::optional<Nanos> last_lag;  // As in history.proto.
   bool is_in_step = false;  // Or else the shard is detached, and its image is of an older cut.
@@ -56,8 +57,9 @@ struct ShardPlan {
   Lsn goes_on_at{};
   std::set<std::string> withheld;  // Volumes that are restored, but cannot be vouched for.
   std::set<std::string>
-      unserved;                // Unsound ones that the image withholds, or all if there is none.
-  std::set<std::string> kept;  // Unsound ones that are not pulled, as their own files hold data.
+      unserved;                 // Unsound ones that the image withholds, or all if there is none.
+  std::set<std::string> blank;  // With no image: those that a rejoin may still carry back.
+  std::set<std::string> kept;   // Unsound ones that are not pulled, as their own files hold data.
 
   // Without one, nothing is pulled: the volumes keep what the node's disk holds.
   bool has_image() const { return !copy.empty(); }

@@ -1,6 +1,7 @@
 // The way back from a promotion, in whole groups.
 #include "admin/detachment.h"
 #include "rejoin/carry_back.h"
+#include "restore/restoration.h"
 #include "simulator/tests/scenario.h"
 #include "simulator/way_back.h"
 
@@ -50,6 +51,27 @@ class Rejoin : public testing::Test {
   bool has_listed_its_writes() {
     return cluster.machine("east-0").disk().peek(folder_of("s0") + "/salvage/epoch-1/.listed") !=
            nullptr;
+  }
+  void lose_both_promoted_copies() {
+    for (const char* node : {"west-0", "west-1"}) {
+      cluster.machine(node).kill();
+      ASSERT_OK(cluster.machine(node).disk().remove(folder_of("s0")));
+      cluster.hosts().start(node);
+    }
+    cluster.run_for(8s);
+  }
+  Status restore() {
+    std::optional<restore::Restoration> restoration;
+    return cluster.desk().await<Status>([&](const auto& done) {
+      restoration.emplace(cluster.console("west").env(), cluster.config(), "west", 0,
+                          restore::Restoration::Events{[](const auto&) { return Status{}; }, done});
+    });
+  }
+  Bytes stale_data_on(const std::string& node) {
+    const auto volume = cluster.hosts().node(node)->open("s0.data@stale");
+    if (!volume) return volume.error().message;
+    auto read = [&](const auto& done) { (*volume)->read(0, 4 * kMiB, done); };
+    return cluster.desk().await<Result<Bytes>>(read).value_or("");
   }
   void lose_backlog() {
     cluster.machine("east-0").kill();
@@ -210,6 +232,17 @@ TEST_F(Rejoin, AnOldDiskIsJudgedByAnEtcdThatStartsJustBeforeThePromotion) {
   EXPECT_THAT(error_of(promote_old_image()), HasSubstr("no whole image"));
 }
 
+TEST_F(Rejoin, AShardThatHasLostBothPromotedCopiesIsRestoredFromTheOldImage) {
+  diverge();
+  const Bytes old = stale_data_on("east-0");
+  lose_both_promoted_copies();
+  ASSERT_FALSE(restore());
+  ASSERT_OK(cluster.rejoin("east"));
+  cluster.run_for(2s);
+  ASSERT_OK(restore());
+  EXPECT_TRUE(stale_data_on("west-0") == old);
+}
+
 Bytes incompressible(std::uint64_t length) {
   fake::Random random(1);
   Bytes bytes(length, '\0');
@@ -267,6 +300,12 @@ TEST_F(HalfCopied, TheWholeVolumeIsCarriedBackAndNotReplaced) {
   rejoin();
   EXPECT_TRUE(file_on("east-0") == content);
   EXPECT_TRUE(file_on("east-1") == content);
+}
+
+TEST_F(HalfCopied, AllOfAShardThatHasLostBothPromotedCopiesIsCarriedBack) {
+  lose_both_promoted_copies();
+  ASSERT_OK(restore());
+  EXPECT_THAT(returnable(), testing::UnorderedElementsAre("new", "s0.data", "s0.log"));
 }
 
 // list-all-of-a-half-copied-volume
