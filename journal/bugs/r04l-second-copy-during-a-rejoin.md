@@ -1,7 +1,6 @@
-# During a rejoin, a second copy that falls behind stands still
+# During a rejoin, a second copy that fell behind stood still
 
-**Open.** It comes from the redesign's notes. Status names it, and it ends with the rejoin. If the shard's own disk is lost meanwhile,
-the restore goes back to where that copy stands.
+**Found** in the redesign's notes. If the shard's own disk was lost meanwhile, the restore went back to where that copy stood.
 
 **Cause.** A shard has one outbox, whose chain, spool and cycles follow one reader. During the rejoin that is the other site, and the
 second copy is fed from the journal alone (`rejoin/tap.cc`).
@@ -12,4 +11,9 @@ second copy is fed from the journal alone (`rejoin/tap.cc`).
   without a standby.
 - A second chain would mend it. Its cycles must close at the applier's limit too, which the outbox alone sets today.
 
-**Test.** `ASecondCopyThatFellBehindDuringARejoinCatchesUp` in `tests/known_bugs` is expected to fail.
+**Fix.** It needs no backlog. The tap goes on from the present, and between its batches sends what differs by checksum, as a standby's relay does with
+the same `CatchUp`. It names no cut until the journal has passed all that it read.
+
+**Tests.** `SecondCopy.OneThatTheJournalHasPassedInMidRejoinHoldsUpNoWriteAndCatchesUp` and `SecondCopy.OneOnANewDiskIsFilledInMidRejoin`.
+
+**Cost.** Both nodes read the shard once, and the copy stages what differs. It begins again if it falls behind once more.

@@ -28,6 +28,8 @@ Result<env::Message> read_batch(store::JournalReader& journal, ship::proto::ToSt
 Tap::Tap(env::Env env, ship::Outbox& outbox, ship::Terms terms, std::vector<std::string> copies)
     : env_(env),
       outbox_(outbox),
+      volumes_(terms.volumes),
+      epoch_(terms.epoch.number()),
       trickle_timer_(env.loop.timer([this] {
         is_trickle_due_ = true;
         pump();
@@ -35,10 +37,13 @@ Tap::Tap(env::Env env, ship::Outbox& outbox, ship::Terms terms, std::vector<std:
       reader_(env.loop.worker("tap", env::Priority::kBackground)),
       line_(env, std::move(terms),
             {[this] { copy_clock_ = {}; },
-             [this](const ship::proto::ToSource& message) { on_message(message); },
+             [this](ship::proto::ToSource message) { on_message(std::move(message)); },
              [this](const Error& error) {
                problem_ = "is not shipping: " + error.message;
                sent_.reset();
+               catch_up_.reset();
+               in_flight_.clear();
+               bytes_in_flight_ = taken_ = 0;
                is_reading_ = false;
                channel_.renew();
              },
@@ -53,19 +58,60 @@ bool Tap::can_follow_on(const ship::proto::Progress& held) const {
          store_.has_in_history(ship::from_wire(held.exact()));
 }
 
-void Tap::on_message(const ship::proto::ToSource& message) {
+void Tap::on_message(ship::proto::ToSource message) {
+  if (message.has_digests() && catch_up_) {
+    return catch_up_->on_digests(std::move(*message.mutable_digests()));
+  }
   if (!message.has_ack()) return line_.hang_up({"its copy sent something unexpected"});
-  last_ack_ = message.ack();
-  const Lsn committed{last_ack_->committed().source_position().lsn()};
-  outbox_.spare_from(committed >= store_.tail() ? committed : delivered());
+  last_ack_ = std::move(*message.mutable_ack());
+  on_ack();
+}
+
+void Tap::begin_comparison() {
+  sent_->set_format(ship::kVersion);
+  sent_->set_epoch(epoch_);
+  sent_->set_round(sent_->channel());
+  sent_->clear_newest();
+  sent_->clear_diverged_epoch();
+  *sent_->mutable_exact() = ship::to_wire(store_.position(outbox_.settled()));
+  auto ask = [this](const ship::proto::DigestRequest& request) {
+    ship::proto::ToStandby message;
+    *message.mutable_digest_request() = request;
+    line_.send(wire::pack(message));
+  };
+  auto on_compared = [this](const Status& compared) {
+    // It must not be destroyed inside its own call.
+    env_.loop.post(
+        channel_.guard([this, compared] { compared ? pump() : line_.hang_up(compared.error()); }));
+  };
+  catch_up_ =
+      std::make_unique<ship::CatchUp>(env_.loop, ship::Original(store_), volumes_, std::nullopt,
+                                      ship::CatchUp::Events{ask, on_compared, &store_.blocks()});
+}
+
+void Tap::on_ack() {
+  const ship::proto::Progress& held = last_ack_->durable();
   copy_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
   if (!sent_) {
-    if (!can_follow_on(last_ack_->durable())) return line_.hang_up({kTooFarBehind});
+    auto is_ours = [&](const wire::Position& at) {
+      return store_.has_in_history(ship::from_wire(at));
+    };
+    if (held.epoch() == epoch_ &&
+        !(is_ours(held.exact()) && (!held.has_newest() || is_ours(held.newest())))) {
+      return line_.hang_up({"its copy holds writes that this disk does not"});
+    }
     problem_.clear();
-    sent_ = last_ack_->durable();
+    sent_ = held;
     sent_->set_channel(env_.loop.random() | 1U);
     sent_->clear_partial();
+    if (!can_follow_on(held)) begin_comparison();
   }
+  for (; taken_ < last_ack_->batches_taken() && !in_flight_.empty(); ++taken_) {
+    bytes_in_flight_ -= in_flight_.front();
+    in_flight_.pop_front();
+  }
+  const Lsn committed{last_ack_->committed().source_position().lsn()};
+  outbox_.spare_from(committed >= store_.tail() ? committed : delivered().value_or(position()));
   sent_->set_next_cut(std::max(sent_->next_cut(), last_ack_->lowest_live_cut()));
   if (sent_->next_cut() > 0) outbox_.gate().raise_number(sent_->next_cut() - 1);
   cuts_.drop_below(last_ack_->lowest_live_cut());
@@ -78,15 +124,19 @@ void Tap::on_complete(const cut::CompleteCut& cut) {
 }
 
 bool Tap::has_room() const {
-  const ship::proto::Progress& held = last_ack_->durable();
-  return !last_ack_->is_full() && sent_->batches() - held.batches() < kMaxBatchesInFlight &&
-         position() - Lsn{held.exact().lsn()} < kMaxBytesInFlight;
+  return !last_ack_->is_full() && in_flight_.size() < kMaxBatchesInFlight &&
+         bytes_in_flight_ < kMaxBytesInFlight;
 }
 
 void Tap::pump() {
   if (!sent_ || is_reading_ || !has_room()) return;
   if (position() < store_.tail()) return line_.hang_up({kTooFarBehind});
-  const cut::CompleteCut* cut = cuts_.first_from(position(), sent_->next_cut());
+  if (catch_up_ && catch_up_->is_done()) {
+    catch_up_.reset();
+    exact_from_ = store_.head();
+  }
+  const cut::CompleteCut* cut =
+      catch_up_ ? nullptr : cuts_.first_from(std::max(position(), exact_from_), sent_->next_cut());
   const Lsn settled = std::max(outbox_.settled(), position());
   const bool reaches_cut = cut != nullptr && cut->lsn <= settled;
   const Lsn limit = reaches_cut ? cut->lsn : settled;
@@ -95,6 +145,32 @@ void Tap::pump() {
     return send_up_to(to, reaches_cut && to == limit ? cut : nullptr);
   }
   if (limit > position() && !trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);
+  if (catch_up_ && catch_up_->has_content()) send_differences();
+}
+
+ship::proto::ToStandby Tap::next_batch() {
+  sent_->set_batches(sent_->batches() + 1);
+  ship::proto::ToStandby head;
+  *head.mutable_batch()->mutable_after() = *sent_;
+  is_reading_ = true;
+  return head;
+}
+
+void Tap::send(env::Message message) {
+  is_reading_ = false;
+  bytes_in_flight_ += in_flight_.emplace_back(message.body.size());
+  line_.send(std::move(message));
+  env_.loop.post(channel_.guard([this] { pump(); }));
+}
+
+void Tap::send_differences() {
+  is_reading_ = true;
+  catch_up_->read([this](Result<ship::Content> content) {
+    if (!content) return line_.hang_up(content.error());
+    ship::proto::ToStandby head = next_batch();
+    for (const auto& piece : content->pieces) ship::add_piece(*head.mutable_batch(), piece);
+    send(wire::pack(head, std::move(content->data)));
+  });
 }
 
 void Tap::send_up_to(Lsn to, const cut::CompleteCut* cut) {
@@ -102,19 +178,15 @@ void Tap::send_up_to(Lsn to, const cut::CompleteCut* cut) {
   trickle_timer_->cancel();
   std::shared_ptr<store::JournalReader> journal = store_.read_journal(position(), to);
   *sent_->mutable_exact() = ship::to_wire(store_.position(to));
-  sent_->set_batches(sent_->batches() + 1);
+  if (!catch_up_ && to >= exact_from_) sent_->clear_round();
   if (cut != nullptr) sent_->set_next_cut(cut->cut.number + 1);
-  ship::proto::ToStandby head;
-  ship::proto::Progress& after = *head.mutable_batch()->mutable_after() = *sent_;
+  ship::proto::ToStandby head = next_batch();
+  ship::proto::Progress& after = *head.mutable_batch()->mutable_after();
   if (cut != nullptr) *after.mutable_cut() = ship::dated(*cut, env_.clock, copy_clock_);
-  is_reading_ = true;
   reader_->compute([journal = std::move(journal),
                     head]() mutable { return read_batch(*std::exchange(journal, nullptr), head); },
                    channel_.guard([this](Result<env::Message> message) {
-                     is_reading_ = false;
-                     if (!message) return line_.hang_up(message.error());
-                     line_.send(std::move(*message));
-                     pump();
+                     message ? send(std::move(*message)) : line_.hang_up(message.error());
                    }));
 }
 

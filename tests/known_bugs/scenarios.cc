@@ -72,27 +72,6 @@ TEST(KnownBug, ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag) 
   EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h) / 1s, 60);
 }
 
-TEST(KnownBug, ASecondCopyThatFellBehindDuringARejoinCatchesUp) {
-  Cluster cluster(1, kTwoShards);
-  ASSERT_OK(start_and_rest(cluster));
-  cut_power(cluster, "east");
-  ASSERT_OK(cluster.promote("west"));
-  cluster.run_for(3s);
-  cluster.traffic().burst(cluster.traffic().client("west", "s0"), 2 * kMiB);
-  cluster.hosts().start_the_dead();
-  cluster.run_for(3s);
-  cluster.network().between_sites().bytes_per_second = 20 * kKiB;
-  ASSERT_OK(cluster.rejoin("east"));
-  cluster.run_for(4s);
-  cluster.machine("west-1").kill();
-  cluster.traffic().burst(cluster.traffic().client("west", "s0"), 3 * kMiB);
-  cluster.run_for(3s);
-  cluster.hosts().start("west-1");
-  cluster.run_for(8s);
-  ASSERT_EQ(cluster.oracle().committed_cut(), 0);
-  EXPECT_EQ(first_shard_of(cluster, "west-0").exposure(), "");
-}
-
 TEST(KnownBug, AHostThatShipsSlowerThanItWritesHoldsNoImageBack) {
   Cluster cluster(1, {.journal_bytes = 32 * kMiB, .mirrors = config::Mirrors::kOn});
   ASSERT_OK(cluster.start(kLight));

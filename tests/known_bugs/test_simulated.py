@@ -6,8 +6,6 @@ from expected import shows
 from harness import BIN, run
 
 SCENARIOS = {
-    "ASecondCopyThatFellBehindDuringARejoinCatchesUp":
-        "R4l: during a rejoin, a second copy that falls half a journal behind stands still.",
     "AWriteThatLooksLikeAMarkCanBeRead":
         "W40: where marks have the public key, 12 chosen bytes are taken for one.",
     "ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt":

@@ -281,15 +281,37 @@ TEST_F(SecondCopy, FollowsOnAfterEitherNodeRestartsInMidRejoinAndRestsOnceThatEn
   EXPECT_TRUE(cluster->hosts().node("west-0")->record().is_protected());
 }
 
-TEST_F(SecondCopy, OneThatTheJournalHasPassedInMidRejoinIsNamedAndHoldsUpNoWrite) {
+TEST_F(SecondCopy, OneThatTheJournalHasPassedInMidRejoinHoldsUpNoWriteAndCatchesUp) {
   promote(kTwoShards);
   ASSERT_NO_FATAL_FAILURE(begin_a_long_rejoin());
   cluster->machine("west-1").kill();
   cluster->traffic().burst(cluster->traffic().client("west", "s0"), 3 * kMiB);
   cluster->run_for(3s);
+  EXPECT_THAT(first_shard_of(*cluster, "west-0").exposure(), HasSubstr("no current second copy"));
   cluster->hosts().start("west-1");
   cluster->run_for(8s);
-  EXPECT_THAT(first_shard_of(*cluster, "west-0").exposure(), HasSubstr("too far behind"));
+  EXPECT_THAT(first_shard_of(*cluster, "west-0").exposure(),
+              testing::Not(HasSubstr("second copy")));
+  empty_in_mid_rejoin("west-0");
+  const auto planned = plan();
+  ASSERT_OK(planned);
+  EXPECT_LT(planned->shards.front().last_lag.value(), 1s);
+  ASSERT_OK(restore());
+  end_the_rejoin();
+}
+
+TEST_F(SecondCopy, OneOnANewDiskIsFilledInMidRejoin) {
+  promote({.east_nodes = 3, .west_nodes = 3, .shards = 3});
+  ASSERT_NO_FATAL_FAILURE(begin_a_long_rejoin());
+  cluster->machine("west-1").kill();
+  ASSERT_OK(cluster->machine("west-1").disk().remove(folder_of("s0")));
+  cluster->hosts().start("west-1");
+  cluster->run_for(10s);
+  empty_in_mid_rejoin("west-0");
+  const auto planned = plan();
+  ASSERT_OK(planned);
+  EXPECT_FALSE(planned->loses_writes());
+  ASSERT_OK(restore());
   end_the_rejoin();
 }
 
