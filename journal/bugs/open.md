@@ -22,7 +22,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
-| R4j | A standby copy that is rebuilt while a host is left behind never regains [the whole image](r04j-rebuilt-copy-lacks-kept-cuts.md) of the other shards. Status names the only copy. | `test_a_rebuilt_copy_regains_the_whole_image` |
 | R4n | A tail with a removed volume's writes needs that volume back for one start. | **None** |
 
 ## Hangs and false status

@@ -11,7 +11,7 @@ shard never has. The same held for a shard that is left behind.
 
 **Tests.** `Outsider.ItsImageOutlastsEachOfTheStandbysDisks`, and `BestCopies.*`.
 
-**Left.** Kept cuts are not copied (R4j). A copy with the older image that happens to lead is not brought forward. Both now show as an exposure.
+**Left.** A copy with the older image that happens to lead is not brought forward. That shows as an exposure.
 A tester also promoted while the blank copy alone answered, and it overwrote the other on its return. That script now passes, as the copy is refilled first.
 The same during the refill was [R4p](r04p-blank-copy-is-promoted.md).
 

@@ -6,6 +6,7 @@
 #include "base/rules.h"
 #include "history/protocol.h"
 #include "ship/layout.h"
+#include "wire/images.h"
 
 namespace tidemark::history {
 namespace {
@@ -62,7 +63,7 @@ Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, 
 
 Keeper::~Keeper() { leave({"the node is stopping", ESHUTDOWN}); }
 
-Status Keeper::follow(const ship::Inbox& inbox, bool is_second_copy) {
+Status Keeper::follow(ship::Inbox& inbox, bool is_second_copy) {
   const auto& [record, image, kept] = inbox.commitment();
   // A restart in mid-promotion finds the new epoch's record, with the old one's image and history.
   const bool is_being_promoted =
@@ -82,18 +83,33 @@ Status Keeper::follow(const ship::Inbox& inbox, bool is_second_copy) {
   is_second_copy_ = is_second_copy;
   received_until_ = store_.head();
   watch_timer_->set(kWatchInterval);
+  applied_cut_ = 0;
+  const std::string borrowed = folder_ + "/borrowed";
+  if (env_.disk.list(borrowed)) {
+    cleaner_->run([&disk = env_.disk, borrowed] { std::ignore = disk.remove(borrowed); }, {});
+  }
+  if (is_second_copy || partner().empty()) return {};
+  borrower_.emplace(env_, Borrower::Copy{inbox, kept_, image_, layout_, [this] { hold(); }},
+                    *cleaner_, shard_, partner(), borrowed, kJournalsKeptFree * store_.capacity());
+  borrower_->follow();
   return {};
+}
+
+void Keeper::note_applied_cut() {
+  if (image_ && store_.imaged() >= Lsn{image_->lsn()}) applied_cut_ = image_->cut().name().number();
 }
 
 void Keeper::on_store_progress() {
   if (last_commit_) last_commit_->on_store_progress();
   if (inbox_ == nullptr) return;
+  note_applied_cut();
   if (std::exchange(received_until_, store_.head()) < store_.head()) {
     received_at_ = env_.clock.boot();
   }
 }
 
 void Keeper::leave(const Error& reason) {
+  borrower_.reset();
   inbox_ = nullptr;
   image_.reset();
   newest_complete_.Clear();
@@ -129,7 +145,7 @@ void Keeper::release() {
 }
 
 void Keeper::on_stored(const ship::Commitment& stored, Callback<> apply) {
-  kept_.follow(stored.kept);
+  kept_.follow(stored.kept, wire::cuts_to_keep(stored.record));
   const std::uint64_t committed = stored.record.committed().number();
   if (!first_commit_ && committed != 0) first_commit_ = committed;
   if (inbox_ == nullptr || !stored.image) return apply();
@@ -155,6 +171,7 @@ void Keeper::on_stored(const ship::Commitment& stored, Callback<> apply) {
   // The inbox does not list a cut that came after its commit.
   if (number != 0) pass(*stored.image);
   image_ = stored.image;
+  if (borrower_) borrower_->follow();
   apply();
 }
 

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "cut/gate.h"
+#include "history/borrower.h"
 #include "history/drill.h"
 #include "history/kept_cuts.h"
 #include "history/last_commit.h"
@@ -31,7 +32,7 @@ class Keeper {
 
   // --- At a standby. Call follow() before the inbox sets a limit, and leave() before it goes.
   // The second copy of a promoted source is a standby to a restore alone.
-  Status follow(const ship::Inbox& inbox, bool is_second_copy = false);
+  Status follow(ship::Inbox& inbox, bool is_second_copy = false);
   KeptCuts& kept() { return kept_; }  // Open it before the inbox.
   void describe(admin::proto::ShardStatus& status) const;
   // At a standby: the room for keeping an earlier cut, were the committed one applied, or all.
@@ -82,6 +83,7 @@ class Keeper {
   Status send_view(wire::CallerId id, const proto::Send& order, store::OnBad on_bad);
   void scan(wire::CallerId id, const proto::Scan& order, bool has_mended);
   void repair(wire::CallerId id, const Extent& extent, Bytes content);
+  Status lend(wire::CallerId id, const proto::Borrow& order);
   void send(wire::CallerId id, proto::Reply message, Bytes body = {});
   void reply(wire::CallerId id, const Status& outcome);
   proto::State state() const;
@@ -89,6 +91,7 @@ class Keeper {
   void describe_volumes(Lsn source_lsn, proto::State& state, const std::string& only = {}) const;
   void describe_partings(proto::State& state) const;
 
+  void note_applied_cut();
   void hold();
   void release();
   Status pin(wire::CallerId id, const proto::Pin& pin);
@@ -127,6 +130,7 @@ class Keeper {
   std::unique_ptr<env::Worker> cleaner_;
   const ship::Inbox* inbox_ = nullptr;
   std::optional<ship::proto::HeldCut> image_;  // The cut at the apply limit.
+  std::uint64_t applied_cut_ = 0;              // The volumes have reached it.
   bool is_second_copy_ = false;
   Lsn received_until_{};
   std::optional<Nanos> received_at_;
@@ -144,6 +148,7 @@ class Keeper {
   std::map<wire::CallerId, Caller> callers_;
   Callback<> held_back_;
   KeptCuts kept_;
+  std::optional<Borrower> borrower_;
   std::unique_ptr<env::Timer> hold_timer_;
   std::unique_ptr<env::Timer> watch_timer_;
   std::unique_ptr<env::Timer> rest_timer_;

@@ -39,7 +39,8 @@ void Keeper::on_request(wire::CallerId id, const proto::Request& request, Bytes 
 // Replies, now or later, unless it fails.
 Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body) {
   TRY(wire::check_format("the command's protocol", request.version(), kVersion));
-  const bool reads_the_past = request.pin().has_back_to() || request.has_read();
+  const bool reads_the_past =
+      request.pin().has_back_to() || request.has_read() || request.has_borrow();
   proto::Reply answer;
   if (request.order_case() == proto::Request::ORDER_NOT_SET) {
     Bytes members;
@@ -65,6 +66,8 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
     drill_ended_because_.clear();
   } else if (inbox_ == nullptr) {
     return fail("it is not a standby");
+  } else if (request.has_borrow()) {
+    return lend(id, request.borrow());
   } else if (request.has_hold()) {
     hold();
   } else if (request.has_reserve()) {
@@ -146,6 +149,27 @@ Status Keeper::send_view(wire::CallerId id, const proto::Send& order, store::OnB
     *answer.mutable_sent() = std::move(*sent);
     send(id, std::move(answer));
   });
+  return {};
+}
+
+Status Keeper::lend(wire::CallerId id, const proto::Borrow& order) {
+  const ship::proto::KeptCut* kept = ship::find_kept(inbox_->commitment().kept, order.cut());
+  if (kept == nullptr || kept_.lacks_a_file()) {
+    return fail("it has not kept cut {}", order.cut().number());
+  }
+  const auto lent = std::make_shared<proto::Lent>();
+  *lent->mutable_kept() = *kept;
+  if (const auto age = ship::age_of(env_.clock, kept->held().cut().at_standby())) {
+    lent->set_age_ns(age->count());
+  }
+  note_applied_cut();
+  lent->set_applied_cut(applied_cut_);
+  kept_.lend(order, lent, role_.guard([this, id, lent](Result<Bytes> content) {
+    if (!content) return reply(id, std::unexpected(content.error()));
+    proto::Reply answer;
+    *answer.mutable_lent() = std::move(*lent);
+    send(id, std::move(answer), std::move(*content));
+  }));
   return {};
 }
 

@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <set>
 
+#include "wire/extents.h"
 #include "wire/pack.h"
 
 namespace tidemark::history {
@@ -17,6 +18,7 @@ constexpr std::uint64_t kBytesForAListedOne = 64;  // What is set aside is also 
 constexpr const char* kMarkedSuffix = ".marked";
 constexpr Nanos kWatchInterval = 1s;
 constexpr std::uint64_t kScrubbedInAWatch = 2 * kMiB;
+constexpr std::uint64_t kLentBytes = 256 * kKiB;
 constexpr int kMostFailedScrubs = 3;  // A read may fail only for a moment.
 
 using VolumeIds = google::protobuf::RepeatedField<std::uint32_t>;
@@ -133,10 +135,33 @@ class KeptCuts::Saver final : public store::ApplyObserver {
       scrubbed_until_ = 0;
       pass_end_ = layer_->length();
     }
-    const auto next = layer_->check_some(scrubbed_until_, kScrubbedInAWatch);
+    const auto next = layer_->read_some(scrubbed_until_, kScrubbedInAWatch,
+                                        [](const Extent&, ByteView) { return Status{}; });
     if (next) scrubbed_until_ = *next;
     failed_scrubs_ = next ? 0 : failed_scrubs_ + 1;
     return failed_scrubs_ == kMostFailedScrubs ? std::unexpected(next.error()) : Status{};
+  }
+
+  Result<Bytes> lend(std::uint64_t from, proto::Lent& lent) const {
+    Bytes content;
+    if (!layer_) return content;
+    const auto next = layer_->read_some(from, kLentBytes, [&](const Extent& piece, ByteView data) {
+      wire::add_extent(*lent.mutable_pieces(), piece, data.empty());
+      content += data;
+      return Status{};
+    });
+    TRY(next);
+    lent.set_next(*next);
+    lent.set_length(layer_->length());
+    return content;
+  }
+
+  Status move_in(const std::string& from, bool has_marks, Lsn covered) {
+    TRY(on_layer([&] { return layer_->seal(covered); }));
+    TRY(disk_.make_folders(folder_));
+    if (has_marks) TRY(note_mark());
+    TRY(disk_.rename(from + "/" + Layer::name_of(cut().number()), path()));
+    return disk_.sync_folder(folder_);
   }
 
   void look_for_marks() {
@@ -145,6 +170,7 @@ class KeptCuts::Saver final : public store::ApplyObserver {
 
   // Any thread.
   const wire::CutName& cut() const { return header_.point().cut(); }
+  bool is_borrowed() const { return header_.lsn() == 0; }
   bool is_gone() const { return is_gone_ || failed_scrubs_ >= kMostFailedScrubs; }
   void set_volumes(const VolumeIds& volumes) { volumes_ = std::make_shared<VolumeIds>(volumes); }
   std::uint64_t trimmed_bytes() const { return trimmed_bytes_; }
@@ -268,7 +294,7 @@ Result<std::optional<Layer>> KeptCuts::load(const ship::proto::HeldCut& held) co
   return std::move(*layer);
 }
 
-void KeptCuts::add(const ship::proto::KeptCut& kept, std::optional<Layer> layer) {
+void KeptCuts::add(const ship::proto::KeptCut& kept, std::optional<Layer> layer, Lsn from) {
   proto::LayerHeader header;
   header.set_store_id(store_.id());
   header.set_lsn(kept.held().lsn());
@@ -276,9 +302,42 @@ void KeptCuts::add(const ship::proto::KeptCut& kept, std::optional<Layer> layer)
   const auto saver = std::make_shared<Saver>(env_.disk, folder_, std::move(header),
                                              std::move(layer), env_.clock.steady());
   saver->set_volumes(kept.volumes());
-  store_.add_observer(saver, std::max(store_.imaged(), Lsn{kept.held().lsn()}));
+  store_.add_observer(saver, std::max({store_.imaged(), Lsn{kept.held().lsn()}, from}));
   savers_[saver->cut().number()] = saver;
   if (!std::exchange(is_watching_, true)) watch_timer_->set(kWatchInterval);
+}
+
+void KeptCuts::take_over(const ship::proto::KeptCut& kept, Layer layer, const std::string& folder,
+                         bool has_marks, Lsn limit, Callback<Status> done) {
+  const std::uint64_t number = kept.held().cut().name().number();
+  auto drop = [this, number] {
+    if (const auto gone = savers_.extract(number)) store_.remove_observer(gone.mapped());
+  };
+  drop();
+  add(kept, std::move(layer), limit);
+  const auto moved = std::make_shared<Status>();
+  store_.run_between_steps(
+      [=, saver = savers_.at(number)](store::Image&) {
+        *moved = saver->move_in(folder, has_marks, limit);
+      },
+      lifetime_.guard([drop, moved, done = std::move(done)]() mutable {
+        if (!*moved) drop();
+        done(*moved);
+      }));
+}
+
+void KeptCuts::lend(const proto::Borrow& order, const std::shared_ptr<proto::Lent>& lent,
+                    Callback<Result<Bytes>> done) {
+  wire::Parting wanted;
+  *wanted.mutable_cut() = order.cut();
+  const auto found = find({wanted});
+  if (!found) return done(std::unexpected(found.error()));
+  const auto content = std::make_shared<Result<Bytes>>();
+  store_.run_between_steps(
+      [=, saver = found->front().saver](store::Image&) {
+        *content = saver->lend(order.from(), *lent);
+      },
+      [content, done = std::move(done)]() mutable { done(std::move(*content)); });
 }
 
 void KeptCuts::watch() {
@@ -304,22 +363,26 @@ bool KeptCuts::lacks_a_file() const {
   return std::ranges::any_of(savers_, [](const auto& entry) { return entry.second->is_gone(); });
 }
 
-void KeptCuts::follow(const ship::KeptCuts& stored) {
-  has_leftovers_ |= std::erase_if(savers_, [&](const auto& entry) {
-                      if (ship::find_kept(stored, entry.second->cut()) != nullptr) return false;
-                      store_.remove_observer(entry.second);
-                      return true;
-                    }) > 0;
+void KeptCuts::follow(const ship::KeptCuts& stored, const std::vector<wire::Parting>& wanted) {
+  auto number_of = [](const wire::Parting& one) { return one.cut().number(); };
+  has_leftovers_ |=
+      std::erase_if(savers_, [&](const auto& entry) {
+        if (ship::find_kept(stored, entry.second->cut()) != nullptr) return false;
+        if (entry.second->is_borrowed() && std::ranges::count(wanted, entry.first, number_of) > 0)
+          return false;
+        store_.remove_observer(entry.second);
+        return true;
+      }) > 0;
   if (std::exchange(has_leftovers_, false)) {
-    std::set<std::string> wanted;
+    std::set<std::string> names;
     for (const auto& [number, saver] : savers_) {
-      wanted.insert({Layer::name_of(number), Layer::name_of(number) + kMarkedSuffix});
+      names.insert({Layer::name_of(number), Layer::name_of(number) + kMarkedSuffix});
     }
     // In order with the savers' work. What is left after a failure goes at the next start.
-    auto remove = [&disk = env_.disk, folder = folder_, wanted](store::Image&) {
-      if (wanted.empty()) return void(std::ignore = disk.remove(folder));
+    auto remove = [&disk = env_.disk, folder = folder_, names](store::Image&) {
+      if (names.empty()) return void(std::ignore = disk.remove(folder));
       for (const std::string& name : disk.list(folder).value_or(std::vector<std::string>{})) {
-        if (!wanted.contains(name)) std::ignore = disk.remove(fmt::format("{}/{}", folder, name));
+        if (!names.contains(name)) std::ignore = disk.remove(fmt::format("{}/{}", folder, name));
       }
     };
     store_.run_between_steps(std::move(remove), [] {});

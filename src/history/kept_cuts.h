@@ -30,7 +30,16 @@ class KeptCuts {
   // Before the store applies anything. Takes out of `stored` each cut whose layer is lost. Blocks.
   Status open(ship::KeptCuts& stored);
   // Keeps just these from now on. Call it once they are stored, before the apply limit passes them.
-  void follow(const ship::KeptCuts& stored);
+  // A borrowed one also stays while it is `wanted`, since it may not be stored yet.
+  void follow(const ship::KeptCuts& stored, const std::vector<wire::Parting>& wanted = {});
+  // Goes on with a layer of the other copy's, which lies in `folder` and has all that the records
+  // up to `limit` overwrite. None after those may be applied yet. Store the cut once this has
+  // succeeded.
+  void take_over(const ship::proto::KeptCut& kept, Layer layer, const std::string& folder,
+                 bool has_marks, Lsn limit, Callback<Status> done);
+  // Gives `lent` the next entries of a layer, and its length. `done` gets their bytes.
+  void lend(const proto::Borrow& order, const std::shared_ptr<proto::Lent>& lent,
+            Callback<Result<Bytes>> done);
   // A layer's file is damaged; or was deleted or replaced, and could not be put back yet.
   bool lacks_a_file() const;
   // The room that it takes to save the old content of all records up to `lsn`. A trim counts only
@@ -53,7 +62,7 @@ class KeptCuts {
 
   Result<std::vector<Return>> find(const std::vector<wire::Parting>& cuts) const;
   Result<std::optional<Layer>> load(const ship::proto::HeldCut& held) const;
-  void add(const ship::proto::KeptCut& kept, std::optional<Layer> layer);
+  void add(const ship::proto::KeptCut& kept, std::optional<Layer> layer, Lsn from = {});
   void watch();
 
   env::Env env_;

@@ -256,14 +256,15 @@ Status Layer::read_entry(std::uint64_t at, PieceVisitor visit) const {
   return {};
 }
 
-Result<std::uint64_t> Layer::check_some(std::uint64_t at, std::uint64_t bytes) const {
+Result<std::uint64_t> Layer::read_some(std::uint64_t at, std::uint64_t bytes,
+                                       PieceVisitor visit) const {
   if (at == 0) {
     proto::LayerHeader header;
     TRY(read_frame(*file_, 0, header));
     at = kFirstEntry;
   }
   for (const std::uint64_t end = std::min(at + bytes, length()); at < end;) {
-    TRY(read_entry(at, [](const Extent&, ByteView) { return Status{}; }));
+    TRY(read_entry(at, visit));
     const auto entry = entry_at(at);
     TRY(entry);
     at = entry->end;

@@ -51,8 +51,8 @@ class Layer {
   Result<std::vector<std::uint64_t>> list(std::uint64_t end, EntryVisitor visit) const;
   // Reads and checks the content of the entry at `at`.
   Status read_entry(std::uint64_t at, PieceVisitor visit) const;
-  // Checks about `bytes` of entries from `at` on, and gives where to go on. Zero is the beginning.
-  Result<std::uint64_t> check_some(std::uint64_t at, std::uint64_t bytes) const;
+  // Reads about `bytes` of entries from `at` on, and gives where to go on. Zero is the beginning.
+  Result<std::uint64_t> read_some(std::uint64_t at, std::uint64_t bytes, PieceVisitor visit) const;
 
  private:
   struct Entry {

@@ -162,6 +162,13 @@ void Inbox::on_record(const wire::SiteRecord& record) {
   events_.on_change();
 }
 
+void Inbox::keep(proto::KeptCut kept) {
+  *known_.kept.Add() = std::move(kept);
+  known_.kept = find_all(wire::cuts_to_keep(known_.record));
+  store_soon();
+  events_.on_change();
+}
+
 // Without the committed cut, this copy cannot tell whether another term came before or after it.
 void Inbox::doubt_cuts_of_other_terms() {
   const wire::CutName& committed = known_.record.committed();
@@ -240,7 +247,10 @@ bool Inbox::has_unstored_image() const {
 
 void Inbox::store_soon() {
   if (!is_open_ || is_storing_) return;
-  if (wire::same(known_.record, stored_.record) && !has_unstored_image()) return;
+  if (wire::same(known_.record, stored_.record) && !has_unstored_image() &&
+      known_.kept.size() <= stored_.kept.size()) {
+    return;
+  }
   if (store_.head() - store_.applied() > store_.capacity() / 8) return store_now();
   if (!store_timer_->is_set()) store_timer_->set(kStoreDelay);
 }

@@ -49,6 +49,8 @@ class Inbox {
   void on_store_progress();
   // Takes a later record of the same epoch.
   void on_record(const wire::SiteRecord& record);
+  // Takes on a cut that the record names, and whose old content has come from the other copy.
+  void keep(proto::KeptCut kept);
 
   store::Store& store() const { return store_; }
   bool is_settled() const { return is_open_ && unsynced_.empty(); }

@@ -7,25 +7,10 @@ import sys
 import time
 from typing import Any
 
-from drills import write_and_replicate
 from expected import shows
 from harness import BIN, Lab, run
-from test_two_images import await_newest_image
 
 MIB = 1 << 20
-
-
-@shows("R4j: a standby copy that is rebuilt never regains the whole image.")
-def test_a_rebuilt_copy_regains_the_whole_image(lab: Lab) -> None:
-    lab.up(volume_size="32MiB", set="replication.mirrors=off")
-    write_and_replicate(lab, b"mail")
-    lab.kill("east-1")
-    await_newest_image(lab)
-    lab.wipe("west-1")
-    lab.start("west-1")
-    time.sleep(20)
-    lab.kill("east", "west-0")
-    lab.promote(image="whole")
 
 
 @shows("S20: nothing commits while the standby's etcd has no majority.")

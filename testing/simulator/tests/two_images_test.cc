@@ -447,13 +447,17 @@ TEST_F(TwoImages, ACopyThatHasLostItsFileDoesNotOfferTheWholeImage) {
   const Images whole = lose("east-1");
   cluster.run_for(10s);
   cluster.machine("west-0").kill();
-  ASSERT_OK(cluster.machine("west-0").disk().remove(folder_of("s0") + "/kept"));
+  fake::Disk& disk = cluster.machine("west-0").disk();
+  ASSERT_OK(disk.remove(folder_of("s0") + "/kept"));
+  // Too little to copy the other's.
+  disk.faults().capacity = disk.bytes_used() + 4 * cluster.config().journal_size;
   cluster.hosts().start("west-0");
   cluster.run_for(3s);
   EXPECT_THAT(west().exposures, ElementsAre(HasSubstr("west-1: holds the only good copy")));
   lose_the_source();
   cluster.traffic().stop();
   ASSERT_OK(promote(admin::Image::kWhole));
+  disk.faults() = {};
   EXPECT_TRUE(exported("s0") == whole.at("s0"));
   ASSERT_OK(cluster.read_back("west"));
   EXPECT_OK(fail_back());
@@ -536,7 +540,43 @@ TEST_F(TwoImages, ADetachGivesUpTheWholeImageButKeepsEachDatabaseWhole) {
 class TwoImagesOnTwoNodes : public TwoImages {
  protected:
   TwoImagesOnTwoNodes() : TwoImages(spanning_config(2)) {}
+
+  void replace_each_disk() {
+    for (const char* node : {"west-0", "west-1"}) {
+      cluster.hosts().wipe(node);
+      cluster.hosts().start(node);
+      cluster.run_for(15s);
+      ASSERT_THAT(west().exposures, IsEmpty());
+      cluster.machine(node).power_cut();
+      cluster.hosts().start(node);
+      cluster.run_for(5s);
+    }
+  }
 };
+
+// borrow-kept-cuts
+TEST_F(TwoImagesOnTwoNodes, TheWholeImageOutlastsEachOfTheStandbysDisks) {
+  const Images whole = lose("east-1");
+  ASSERT_NO_FATAL_FAILURE(replace_each_disk());
+  lose_the_source();
+  cluster.traffic().stop();
+  ASSERT_OK(promote(admin::Image::kWhole));
+  for (const auto& [part, image] : whole) EXPECT_TRUE(exported(part) == image) << part;
+}
+
+TEST_F(TwoImagesOnTwoNodes, EachPartingOutlastsEachOfTheStandbysDisks) {
+  const Images first = lose("east-1");
+  const Images second = lose("east-2");
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::detach(desk, {}, true));
+  ASSERT_NO_FATAL_FAILURE(replace_each_disk());
+  lose_the_source();
+  cluster.traffic().stop();
+  ASSERT_OK(promote(admin::Image::kCommitted));
+  for (const char* part : {"s1.data", "s3"}) EXPECT_TRUE(stale(part) == first.at(part)) << part;
+  for (const char* part : {"s2.data", "s3.data"})
+    EXPECT_TRUE(stale(part) == second.at(part)) << part;
+}
 
 TEST_F(TwoImagesOnTwoNodes, AnOlderImageHasADetachedHostsDatabaseOfOneMoment) {
   const Images whole = lose("east-1");
