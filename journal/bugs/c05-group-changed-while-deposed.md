@@ -15,4 +15,5 @@ returned. It now stays with the node that is silent.
 
 **Cost.** None.
 
-**Left.** In an epoch of 0.1.0, `salvage` cannot tell an added shard from a detached one whose disk is empty, and still exits 1 and names it.
+An epoch of 0.1.0 names few owners, so `salvage` at first still exited 1 there. But that release withheld the volumes of each shard that its cut lacked,
+which tells a detached shard from an added one: `AddedSince.AnEpochOfTheFirstReleaseTellsAnAddedShardFromADetachedOne`.

@@ -11,9 +11,12 @@ std::set<std::string> shards_added_since(const config::Config& config, const std
   const wire::Epoch& epoch = answers.highest.epoch();
   std::set<std::string> added;
   for (const auto& [name, shard] : config.shards) {
-    if (epoch.owners().contains(name)) continue;
-    // An epoch of 0.1.0 does not say which shards there were.
-    if (wire::began_with(epoch, name)) return {};
+    // An epoch of 0.1.0 names few owners, but it withheld each shard that its cut lacked.
+    auto is_withheld = [&](const auto& volume) { return wire::withholds(epoch, volume.name); };
+    if (epoch.owners().contains(name) || wire::began_with(epoch, name) ||
+        std::ranges::any_of(shard.volumes, is_withheld)) {
+      continue;
+    }
     auto has_none_of_it = [&](const std::string& node) {
       const auto answer = answers.nodes.find(node);
       return answer != answers.nodes.end() &&
