@@ -39,7 +39,6 @@ These are narrower, and have no test.
 
 - [W39](r01-mark-replaces-good-copy.md): a bad block stays lost if an unaligned write cuts its mark in the journal or in staging, or just before a crash.
 - [C1](c01-carry-back-in-place.md): a promoted node that loses its disk in a carry-back's last, local step may be restored half old and half new, and withheld.
-- [An old disk at a deposed site](t-carry-back-from-a-bad-disk.md) passes for `salvage`, `@stale` and `--image before-rejoin` if its etcd is old or empty too.
 - [W38](t-old-folder-mends-adopted-volume.md): a standby's old folder, or one that nobody who answers knows to be old, is replayed into an adopted volume.
 - [W34](w34-swapped-content.md): two devices that agree in the whole sample pass for each other until the scrub.
 - [A moved volume](t-moved-volume-served-blank.md) is rebuilt if all who answer at that start have missed the move, or only etcd answers and the host's file lacks it.

@@ -72,7 +72,7 @@ void Witnesses::on_answer(Line& line, const env::Message& message) {
     line.has_receipt = true;
     return events_.on_change();
   }
-  if (testimony && testimony->epoch().number() > question_.epoch &&
+  if (testimony && testimony->epoch().number() > question_.epoch && events_.on_higher_epoch &&
       rule_holds("ask-peers-for-the-epoch")) {
     return events_.on_higher_epoch(testimony->epoch());
   }

@@ -30,7 +30,7 @@ class Witnesses {
   // Neither may destroy this object.
   struct Events {
     Callback<> on_change;
-    Callback<wire::Epoch> on_higher_epoch;
+    Callback<wire::Epoch> on_higher_epoch;  // If unset, such an answer counts like any other.
   };
 
   Witnesses(env::Env env, Question question, const std::vector<std::string>& nodes, Events events);

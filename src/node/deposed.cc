@@ -46,7 +46,53 @@ Status Deposed::open_remains() {
   remains_ = std::move(*remains);
   served_until_ = store().head();
   ask_etcd();
+  if (copy_.served_in != state().served_epoch()) ask_witnesses();
   return {};
+}
+
+void Deposed::judge_lost() {
+  state().set_lacks_served_writes(rule_holds("no-fork-from-an-old-disk"));
+  state().set_lost_epoch(state().served_epoch());
+  copy_.disk.save_state([] {});
+}
+
+// etcd may be as old as the disk, or empty. Its peers have notes of it, and the promoted site knows
+// how far its image had come.
+void Deposed::ask_witnesses() {
+  using mirror::Word;
+  const std::uint64_t served = state().served_epoch();
+  auto by_history = [this, served](const mirror::proto::Note& note) {
+    return note.epoch() == served ? mirror::weigh(note, store(), served) : Word::kNothing;
+  };
+  // That image may be older than any run that the disk remembers.
+  auto by_length = [this, served](const mirror::proto::Note& note) {
+    const bool is_short = note.epoch() == served && Lsn{note.position().lsn()} > served_until_;
+    return is_short ? Word::kLacks : Word::kNothing;
+  };
+  auto ask = [this](mirror::Witnesses::Question question, const std::vector<std::string>& nodes) {
+    witnesses_.emplace_back(copy_.env, std::move(question), nodes,
+                            mirror::Witnesses::Events{[this] { on_testimony(); }});
+  };
+  const config::Config& config = copy_.config;
+  ask({copy_.shard.name, served, by_history},
+      mirror::peers_of(copy_.node.name, config.nodes_of(copy_.node.site)));
+  ask({copy_.shard.name, served + 1, by_length},
+      config.copies_of(copy_.shard, config.other_site(copy_.node.site)));
+  patience_->set(mirror::kPatienceWithPeers);
+}
+
+void Deposed::on_testimony() {
+  bool has_tried_all = true;
+  for (const mirror::Witnesses& witnesses : witnesses_) {
+    for (const mirror::Statement& statement : witnesses.statements()) {
+      has_tried_all &= statement.word >= mirror::Word::kUnreachable;
+      if (statement.word == mirror::Word::kLacks &&
+          state().lost_epoch() != state().served_epoch()) {
+        judge_lost();
+      }
+    }
+  }
+  if (has_tried_all && patience_->is_set()) patience_->set(0ns);
 }
 
 // An old disk that came back after the promotion has never been judged.
@@ -54,9 +100,7 @@ void Deposed::ask_etcd() {
   note_.read([this](const Status& read) {
     is_known_to_etcd_ = read && note_.value().epoch() == state().served_epoch();
     if (is_known_to_etcd_ && !store().has_in_history(ship::from_wire(note_.value().position()))) {
-      state().set_lacks_served_writes(rule_holds("no-fork-from-an-old-disk"));
-      state().set_lost_epoch(state().served_epoch());
-      copy_.disk.save_state([] {});
+      judge_lost();
     }
     has_asked_etcd_ = true;
     if (!read) etcd_timer_->set(last_tries_ > 1 ? 0s : 1s);
@@ -73,7 +117,7 @@ bool Deposed::awaits_last_try() {
 }
 
 bool Deposed::is_judged() const {
-  return has_asked_etcd_ || copy_.served_in == state().served_epoch();
+  return has_asked_all() || copy_.served_in == state().served_epoch();
 }
 
 // An empty disk takes the first epoch for its own before anyone has judged it.
@@ -114,7 +158,7 @@ void Deposed::leave(const Error&) {
 void Deposed::become_standby() {
   leave({});
   auto image = mark_end_of(state().served_epoch());
-  if (!image || !has_asked_etcd_ || awaits_last_try()) return;
+  if (!image || !has_asked_all() || awaits_last_try()) return;
   copy_.env.log.info("{}: rejoins as a standby of epoch {}", copy_.shard.name, copy_.epoch());
   *state().mutable_record() = copy_.record;
   copy_.disk.begin_refill();
@@ -165,7 +209,7 @@ void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
   if (is_held_back()) status.set_phase(ShardStatus::STOPPED);
   if (is_judged() && is_lost_disk()) status.set_problem(kLostDisk);
   status.set_wrote_until_fenced(state().quiesced_epoch() != state().served_epoch());
-  if (!has_asked_etcd_ || state().lacks_served_writes() || is_lost_disk()) return;
+  if (!has_asked_all() || state().lacks_served_writes() || is_lost_disk()) return;
   for (const ship::proto::Volume& volume : state().layout().volumes()) {
     if (!volume.is_withheld() && !ship::is_being_restored(volume)) {
       status.add_returnable_volumes(volume.name());

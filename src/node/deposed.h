@@ -3,7 +3,10 @@
 // so. Once the site is told to rejoin, it makes the disk a standby's.
 #pragma once
 
+#include <list>
+
 #include "mirror/etcd_note.h"
+#include "mirror/witnesses.h"
 #include "node/role.h"
 #include "rejoin/salvage.h"
 #include "source/frontend.h"
@@ -33,6 +36,10 @@ class Deposed : public Role {
   bool is_held_back() const;
   Status open_remains();
   void ask_etcd();
+  void ask_witnesses();
+  void on_testimony();
+  void judge_lost();
+  bool has_asked_all() const { return has_asked_etcd_ && !patience_->is_set(); }
   bool awaits_last_try();
   void release_adopted_files();
   void offer_salvage();
@@ -44,6 +51,8 @@ class Deposed : public Role {
   Lsn served_until_{};
   wire::Register<mirror::proto::StoredNote> note_ = mirror::note_key(copy_.env, copy_.shard.name);
   std::unique_ptr<env::Timer> etcd_timer_ = copy_.env.loop.timer([this] { ask_etcd(); });
+  std::list<mirror::Witnesses> witnesses_;
+  std::unique_ptr<env::Timer> patience_ = copy_.env.loop.timer([this] { copy_.settle_soon(); });
   std::optional<int> last_tries_;  // That are left, once it is told to rejoin.
   bool has_asked_etcd_ = false;
   bool has_doubted_ = false;

@@ -129,6 +129,7 @@ void Promoting::begin_epoch() {
   state().set_served_epoch(epoch().number());
   state().set_unnoted_epoch(epoch().number());
   state().set_promoted_lsn(is_a_cut(held_) ? promoted().source_position().lsn() : 0);
+  state().set_is_promoted_lsn_of_a_tail(promoted().source_position().hash() == 0);
   state().set_epoch_begin(held_.lsn());
   state().clear_image();
   copy_.disk.end_fork(Lsn{held_.lsn()});

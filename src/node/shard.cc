@@ -374,6 +374,12 @@ void Shard::testify(const mirror::proto::ToNotebook& question,
   if (question.has_sample() && is_serving() && epoch() == asked_epoch) {
     testimony.set_holds_sample(disk.store().has_in_history(ship::from_wire(question.sample())));
   }
+  if (is_serving() && epoch() == asked_epoch && disk.state().promoted_lsn() != 0 &&
+      !disk.state().is_promoted_lsn_of_a_tail()) {
+    mirror::proto::Note& note = *testimony.add_notes();
+    note.set_epoch(epoch() - 1);
+    note.mutable_position()->set_lsn(disk.state().promoted_lsn());
+  }
   const bool receives = site() == wire::Role::kStandby && epoch() == asked_epoch;
   const standby::Replica* replica =
       as<Receiving>() != nullptr ? &as<Receiving>()->replica() : nullptr;

@@ -220,6 +220,31 @@ TEST_F(Rejoin, APromotionOfTheOldImageThatLacksANodeRejoinsNothing) {
   EXPECT_OK(promote_old_image());
 }
 
+TEST_F(Rejoin, AnOldDiskIsJudgedByItsPeersThoughEtcdIsEmpty) {
+  const auto old = cluster.machine("east-0").disk().snapshot();
+  diverge();
+  cut_power(cluster, "west");
+  cluster.hosts().restore("east-0", old);
+  cluster.world().etcd("east").wipe();
+  cluster.hosts().start("east-0");
+  cluster.run_for(8s);
+  EXPECT_THAT(stale_data_on("east-0").substr(0, 30), HasSubstr("old or empty"));
+}
+
+TEST_F(Rejoin, AnOldDiskIsJudgedByThePromotedSiteThoughAllOfItsOwnIsOld) {
+  const auto old = cluster.machine("east-0").disk().snapshot();
+  const auto peer = cluster.machine("east-1").disk().snapshot();
+  const auto etcd = cluster.world().etcd("east").snapshot();
+  write("east", 64 * kKiB);
+  diverge();
+  cluster.hosts().restore("east-0", old);
+  cluster.hosts().restore("east-1", peer);
+  cluster.world().etcd("east").roll_back(etcd);
+  cluster.hosts().start_the_dead();
+  cluster.run_for(8s);
+  EXPECT_THAT(stale_data_on("east-0").substr(0, 30), HasSubstr("old or empty"));
+}
+
 TEST_F(Rejoin, AnOldDiskIsJudgedByAnEtcdThatStartsJustBeforeThePromotion) {
   const auto old = cluster.machine("east-0").disk().snapshot();
   diverge();
