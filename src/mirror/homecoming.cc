@@ -76,12 +76,13 @@ Custody Homecoming::tails_to_collect() const {
   return sought;
 }
 
-// The records may be older than the removal of their volume.
+// The records may be older than the removal of their volume. If the store has closed that, it
+// journals them all the same, and applies them to nothing.
 ship::VolumeSizes Homecoming::open_volumes() const {
   ship::VolumeSizes volumes = terms_.volumes;
   if (!terms_.layout || !rule_holds("put-back-a-removed-volumes-writes")) return volumes;
   for (const std::uint32_t id : terms_.layout->removed()) {
-    if (const auto size = store_.volume_size(VolumeId{id})) volumes[VolumeId{id}] = *size;
+    volumes[VolumeId{id}] = store_.volume_size(VolumeId{id}).value_or(UINT64_MAX);
   }
   return volumes;
 }
@@ -187,11 +188,8 @@ std::string Homecoming::problem() const {
   if (!collector_ || !lacks_sealed_records() || collector_->problem().empty()) return "";
   return fmt::format(
       "a power cut took writes that the standby may hold, and {}. Start that node again, on its "
-      "own disk{}",
-      collector_->problem(),
-      terms_.layout && !terms_.layout->removed().empty()
-          ? ". If a volume has left this shard's config since, put it back for one start"
-          : "");
+      "own disk",
+      collector_->problem());
 }
 
 }  // namespace tidemark::mirror

@@ -25,7 +25,10 @@ std::vector<Record> widened(std::span<const Record> exact, ApplyObserver::Roundi
   std::vector<Record> records(exact.begin(), exact.end());
   for (Record& record : records) {
     Extent& extent = record.extent;
-    if (record.kind == RecordKind::kNote || extent.length == 0 || rounding == kExact) continue;
+    if (record.kind == RecordKind::kNote || extent.length == 0) continue;
+    extent = volumes.held_part(extent);
+    if (extent.length == 0) record.kind = RecordKind::kNote;
+    if (extent.length == 0 || rounding == kExact) continue;
     extent = whole_cells(extent);
     if (rounding != kBlocks) continue;
     extent = whole_blocks(extent, std::max(extent.end(), volumes.size(extent.volume).value_or(0)));

@@ -184,6 +184,7 @@ Status DisplacedByBatch::keep(const Batch& batch, const Volumes& volumes, const 
   std::map<VolumeId, std::vector<std::uint64_t>> marked;
   for (const auto& [extent, data] : batch.changes()) {
     for (const std::uint64_t offset : marked_blocks(extent.volume, extent.offset, data)) {
+      if (!volumes.check_holds({extent.volume, offset, 1})) break;
       auto& offsets = marked[extent.volume];
       if (offsets.empty() || offsets.back() != offset) offsets.push_back(offset);
     }

@@ -70,7 +70,7 @@ Result<Options> note_births(env::Env env, Options options, pb::Superblock& super
     const auto old = std::ranges::find(listed, spec.name, &pb::Volume::name);
     const bool is_smaller = old != listed.end() && old->size() > spec.size;
     if (is_reborn && old != listed.end() && (gets_new_file || is_smaller)) {
-      if (is_unfinished(id) && is_smaller) birth.set_least_size(old->size());
+      if (is_unfinished(id) && is_smaller && gets_new_file) birth.set_least_size(old->size());
       listed.erase(old);
     }
     birth.set_born(std::max(birth.born(), spec.born));

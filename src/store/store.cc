@@ -303,7 +303,7 @@ class JournaledStore final : public Store, private Host {
   }
 
   Lsn append_change(RecordKind kind, const Extent& extent, Payload payload) {
-    CHECK(volumes_->check_holds(extent));
+    CHECK(volumes_->check_holds(extent) || !volumes_->size(extent.volume));
     volumes_->note_use();
     const Lsn end = journal_.append(kind, extent, payload).end;
     overlay_.on_append();

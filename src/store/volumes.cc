@@ -81,6 +81,11 @@ Result<std::shared_ptr<Volume>> Volumes::holder_of(const Extent& extent) const {
               std::to_underlying(extent.volume), extent.length, extent.offset);
 }
 
+Extent Volumes::held_part(const Extent& extent) const {
+  const std::uint64_t end = std::min(extent.end(), size(extent.volume).value_or(0));
+  return {extent.volume, extent.offset, end - std::min(end, extent.offset)};
+}
+
 Status Volumes::check_holds(const Extent& extent) const {
   TRY(holder_of(extent));
   return {};
@@ -130,6 +135,16 @@ Status Volumes::write_pieces() {
   for (const auto& [id, volume] : table()) TRY(as_passing(volume->write_pieces()));
   has_pieces_ = false;
   return {};
+}
+
+Status Volumes::apply(std::span<const Change> changes) {
+  std::vector<Change> held;
+  held.reserve(changes.size());
+  for (const Change& change : changes) {
+    const Extent part = held_part(change.extent);
+    if (part.length != 0) held.push_back(change.slice(part.offset, part.end()));
+  }
+  return write(held, true);
 }
 
 Status Volumes::write(std::span<const Change> changes, bool are_replayed) {

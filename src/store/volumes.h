@@ -62,6 +62,8 @@ class Volumes final : public Image {
   const BlockTally& tally() const { return *tally_; }
   void note_use() { tally_->is_in_use.store(true, std::memory_order_relaxed); }
   std::optional<std::uint64_t> size(VolumeId volume) const;
+  // What a volume has of it. The rest is of one that has left, whose last records come to nothing.
+  Extent held_part(const Extent& extent) const;
   Status check_holds(const Extent& extent) const;
   Result<std::shared_ptr<Volume>> holder_of(const Extent& extent) const;
 
@@ -75,7 +77,7 @@ class Volumes final : public Image {
 
   // `changes` are sorted and disjoint. Each call costs a sync. After ENOSPC or EAGAIN, call again.
   // A crash may leave any of their bytes old, so they must be applied again after it.
-  Status apply(std::span<const Change> changes) { return write(changes, true); }
+  Status apply(std::span<const Change> changes);
 
   // --- Checkpoints
   // On the applier's worker, before a snapshot: what a crash left of its intents must be written.

@@ -126,6 +126,21 @@ TEST_F(WrongDisk, AShardGetsItsTailBackThoughAVolumeHasLeftItsConfig) {
             admin::proto::ShardStatus::SERVING);
 }
 
+TEST_F(WrongDisk, AShardGetsItsTailBackThoughItsStoreHasClosedTheVolume) {
+  site.run_for(10s);
+  ASSERT_OK(cut_the_victims_power());
+  config::Config file = site.config();
+  file.shards.at(shard(victim)).volumes.pop_back();
+  ASSERT_OK(site.hosts().hand(host(victim), file));
+  for (int starts = 0; starts < 2; ++starts) {
+    site.machine(host(victim)).kill();
+    site.hosts().start(host(victim));
+    site.run_for(starts == 0 ? 1s : 10s);
+    const auto status = site.hosts().node(host(victim))->status({}).shards(0);
+    EXPECT_EQ(status.phase(), admin::proto::ShardStatus::SERVING) << status.problem();
+  }
+}
+
 // a-removed-neighbour-is-lost
 TEST_F(WrongDisk, AShardDoesNotWaitForNeighboursThatHaveLeftTheConfig) {
   ASSERT_OK(cut_the_victims_power());

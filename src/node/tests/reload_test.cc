@@ -474,6 +474,32 @@ TEST_P(Reload, AnAdoptedVolumeIsNotRemovedWhileItsNodeIsAway) {
   EXPECT_OK(reload(true));
 }
 
+TEST_P(Reload, AnAdoptedFileThatTakesTheNameOfAVolumeJustRemovedKeepsItsContent) {
+  group.world.run_for(2s);
+  config::Volume again = volumes("s1").back();
+  group.leave_alone(again.name);
+  volumes("s1").pop_back();
+  ASSERT_OK(reload(true));
+  const Bytes content(again.size, 'x');
+  fake::Disk& disk = group.world.machine("east-1").disk();
+  const auto file = disk.open("/mail", env::OpenMode::kCreate).value();
+  ASSERT_TRUE(file->write(0, content) && file->sync() && disk.sync_folder("/"));
+  again.paths["east-1"] = "/mail";
+  volumes("s1").push_back(again);
+  EXPECT_OK(reload());
+  group.world.run_for(10s);
+  const auto opened = group.host("east-1").open(again.name);
+  ASSERT_OK(opened);
+  std::optional<Result<Bytes>> served;
+  (*opened)->read(0, again.size, [&](Result<Bytes> read) { served = std::move(read); });
+  group.world.run_for(1s);
+  ASSERT_TRUE(served && *served);
+  EXPECT_TRUE(**served == content);
+  Bytes held(again.size, '?');
+  ASSERT_TRUE(file->read(0, held));
+  EXPECT_TRUE(held == content);
+}
+
 TEST_P(Reload, ANodeKeepsServingIfEtcdIsAway) {
   group.world.etcd("east").faults().down = true;
   group.file.cut_period *= 2;

@@ -40,6 +40,24 @@ TEST_F(Rebirth, ASmallerAdoptedFileTakesTheNameOfAVolumeThatIsStillListed) {
   EXPECT_EQ(read({kData, 0, mail.size()}), mail);
 }
 
+TEST_F(Rebirth, ASmallerDeviceTakesTheNameOfAVolumeThatStillHasRecords) {
+  restart();
+  VolumeSpec& again = options.volumes.back();
+  const std::uint64_t size = again.size / 2;
+  write(kData, size - 50, pattern(1, 100));
+  write(kData, size + kBlockBytes, pattern(1, 100));
+  sync();
+  again = {again.name, size, "/device", std::uint64_t{1} << 32U | 3U};
+  const auto device = disk.open(again.path, env::OpenMode::kCreate).value();
+  ASSERT_TRUE(device->resize(size) && device->sync() && disk.sync_folder("/"));
+  disk.make_device(again.path);
+  ASSERT_EQ(open_error(), "(it opened)");
+  const Bytes mail = pattern(2, 100);
+  write(kData, size - mail.size(), mail);
+  drain();
+  EXPECT_EQ(read({kData, size - mail.size(), mail.size()}), mail);
+}
+
 TEST_F(Rebirth, AFileThatTheFirstReleaseRemovedIsNotAdopted) {
   const Bytes mail = pattern(1, 100);
   restart();
