@@ -47,7 +47,6 @@ These are narrower, and have no test.
 - [W19](w19-uncopied-volume.md): a volume whose reload never reached the standby is unknown to the promoted site.
 - [W25](w25-drill-time.md): two copies' dates of a point can differ by 1 s.
 - [R4k](r04k-whole-image-on-a-full-disk.md): a trim larger than the free space leaves the whole image unpromotable until space is freed. Status says so.
-- [A first copy](t-first-copy-marks-the-only-copy.md) waits at a long run of unreadable blocks that have no checksum yet.
 - [A re-added volume](smaller-volume-of-a-removed-name.md) on a smaller device stops a copy whose journal still has the old one's records.
 - [An upgrade](upgrade-after-a-removal.md) waits for a `reload` at a standby that has not heard of 0.1.0's last removal, and needs free space in both sites.
 - [W5](w05-foreign-folder.md): a foreign standby folder with no stamp is taken if no node that holds the config answers within 3 s.

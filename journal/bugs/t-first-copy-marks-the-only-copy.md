@@ -17,8 +17,6 @@ failed without the fix. In the finder's script one block now differs, and no rea
 **What failed.** The first fix counted every mark, so 64 KiB of rot stopped a first copy for good, as the tester of that fix found.
 Marks that name a checksum stand for real damage, and no longer count.
 
-**Cost.** A long run of unreadable blocks that have no checksum yet holds up a first copy until it is overwritten.
-
 ## Blocks that are unreadable only for a while
 
 **Found** by reading, and reproduced in the store's rig. The copier passes any number of marks that name a checksum. After 2 s the applier
@@ -28,5 +26,15 @@ wrote them over blocks that could not be read, and so could not be kept either.
 
 **Test.** `ReadErrors.ABlockThatIsReadableAgainHasOutlastedTheMarkThatAFirstCopyWroteOverIt` failed without the fix.
 
-**Left.** Up to 8 unreadable blocks in a step that have no checksum yet are still marked. The store cannot tell such a mark from
-a standby's, where the block beneath may be older.
+## Unreadable blocks with no checksum yet
+
+Over 8 in a step held up a first copy until they were overwritten, and fewer were marked for good. Their marks named nothing, so the copier took
+them for a verdict on the file, and the store could not tell them from a standby's, where the block beneath may be older.
+
+**Fix.** Such a mark names a number that only this store has for this volume. The copier passes it. The applier leaves it out while no write has
+touched the block. The other copies get the mark, and ask for the block again as for any other.
+
+**Test.** `ReadErrors.AnUnreadableBlockWithNoChecksumYetOutlastsItsOwnMarkAndNoOther`.
+
+**Limit.** If the scrub adopts the block and the node restarts, both between the copier's read and the applier's turn, it is marked, and its bytes go to `before-marks`.
+A first copy still waits at a file that counts as lost, which `trust-volume-` can undo.

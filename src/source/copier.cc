@@ -19,8 +19,8 @@ constexpr std::uint64_t kReportBytes = 256 * kMiB;
 constexpr int kMostMarksInStep = 8;
 
 // A mark that is rewritten replaces the only copy of its block. So many in a row are likelier a
-// verdict on the whole file, which may be wrong, than bad sectors. One that names a checksum stands
-// for bytes that have failed it.
+// verdict on the whole file, which may be wrong, than bad sectors. One that names a version stands
+// for bytes that failed their checksum or could not be read, and leaves them as they are.
 bool is_condemned(VolumeId volume, std::uint64_t offset, ByteView data) {
   int marks = 0;
   for (std::uint64_t at = 0; at < data.size(); at += store::kBlockBytes) {

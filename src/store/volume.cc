@@ -4,6 +4,7 @@
 #include "base/unfilled.h"
 #include "base/zeroes.h"
 #include "env/faults.h"
+#include "store/record.h"
 
 namespace tidemark::store {
 namespace {
@@ -53,6 +54,8 @@ Volume::Volume(Parts parts)
       tally_(std::move(parts.tally)),
       strangers_(std::move(parts.strangers)),
       cut_short_(std::move(parts.cut_short)),
+      unread_(Sum::checksum_from(
+          std::to_underlying(checksum_of(fmt::format("{}/{}", parts.store_id, serial_))))),
       is_suspect_(parts.record.had_bad_blocks()),
       record_(std::move(parts.record)) {
   scraps_ = recorded_scraps();
@@ -221,6 +224,7 @@ Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
   TRY(check_length());
   Sum expected;
   TRY(get_expected(block, {&expected, 1}));
+  const bool is_unread = !status && expected == kNoSumYet;
   if (!status) {
     if (!env::is_unreadable_place(status.error())) TRY(status);
     TRY(unreadable == Unreadable::kFails ? status : file_->read(0, {}));  // The whole file failed.
@@ -243,8 +247,10 @@ Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
     unlist(block, block + 1);
     return judge(block, expected, view_of(out));
   }
+  if (is_unread && unread_blocks_.size() < kMostBadRuns) unread_blocks_.set({block, block + 1});
   if (is_damage) {
-    fill_with_mark(id_, block * kBlockBytes, out.first(range_of(block).length), facts.sum);
+    fill_with_mark(id_, block * kBlockBytes, out.first(range_of(block).length),
+                   is_unread ? unread_ : facts.sum);
   }
   return facts;
 }
@@ -279,6 +285,14 @@ Result<std::vector<BlockFacts>> Volume::read_blocks(std::uint64_t first, std::sp
     all.push_back(*facts);
   }
   return all;
+}
+
+Result<bool> Volume::is_own_unread_mark(std::uint64_t block, ByteView data) {
+  if (data != bad_mark({id_, block * kBlockBytes, range_of(block).length}, unread_)) return false;
+  const std::scoped_lock lock(changing_);
+  Sum expected;
+  TRY(get_expected(block, {&expected, 1}));
+  return expected == kNoSumYet || !unread_blocks_.within(block, block + 1).empty();
 }
 
 bool Volume::is_listed(std::uint64_t block) const {
@@ -395,6 +409,7 @@ Status Volume::carry_out(const BlockWrite& write) {
   const std::uint64_t first = write.range.offset / kBlockBytes;
   const std::uint64_t end = blocks_to_hold(write.range.offset + write.range.length);
   const std::scoped_lock lock(changing_);
+  unread_blocks_.erase(first, end);
   const bool is_hole = write.sum && write.sum->is_zeroes();
   if (Status status = write_raw(write.range, is_hole ? ByteView() : write.data); !status) {
     if (!write.sum) sums_.set({first, end, kUnsettled});  // Some of it may have been written.

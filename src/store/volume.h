@@ -48,6 +48,7 @@ class Volume {
     std::shared_ptr<BlockTally> tally;
     std::shared_ptr<Strangers> strangers;
     CutShort cut_short;
+    std::uint64_t store_id = 0;
   };
   enum class Unreadable : std::uint8_t { kIsBad, kFails };
 
@@ -89,6 +90,9 @@ class Volume {
   // `out` is whole blocks. It gets a mark in place of bytes that are bad or lost.
   Result<std::vector<BlockFacts>> read_blocks(std::uint64_t first, std::span<char> out,
                                               Unreadable unreadable = Unreadable::kIsBad);
+  // Whether `data` is the mark that this very file gave for a block that could not be read, and
+  // that has had no write since.
+  Result<bool> is_own_unread_mark(std::uint64_t block, ByteView data);
   // Fails if two of three blocks that lie far apart cannot be read.
   Status check_readable();
   // Starts reading these sorted runs of blocks, and their checksums.
@@ -163,10 +167,13 @@ class Volume {
   const std::shared_ptr<BlockTally> tally_;
   const std::shared_ptr<Strangers> strangers_;
   const CutShort cut_short_;
+  // What a mark names for an unreadable block with no checksum. No other file has the same.
+  const BlockSum unread_;
 
   Scraps scraps_;  // The applier's worker's.
   std::mutex changing_;
-  std::mutex measuring_;  // Nobody sees the length restored before the loss is noted.
+  SumRuns unread_blocks_;  // Under `changing_`. Those gave that mark, and may gain a checksum.
+  std::mutex measuring_;   // Nobody sees the length restored before the loss is noted.
   std::atomic<bool> is_unsynced_ = false;
   std::atomic<std::uint64_t> dirty_bytes_ = 0;  // Since writeback was last started.
   std::atomic<bool> has_news_ = false;

@@ -103,6 +103,7 @@ class Volumes final : public Image {
   const std::string folder_;
   std::shared_ptr<SumPageCache> cache_ = std::make_shared<SumPageCache>();
   std::shared_ptr<BlockTally> tally_ = std::make_shared<BlockTally>();
+  std::uint64_t store_id_ = 0;
   std::atomic<std::uint64_t> last_serial_ = 0;
   std::atomic<double> fullness_ = 0;
 

@@ -147,7 +147,7 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   const CutShort cut_short(env.disk, options.folder, spec.name);
   entry.volume = std::make_shared<Volume>(Volume::Parts{
       volume_id(spec.name), spec.name, spec.size, *file, *sums_file, record, cache_, tally_,
-      std::make_shared<Strangers>(env.disk, options.folder, spec.name), cut_short});
+      std::make_shared<Strangers>(env.disk, options.folder, spec.name), cut_short, store_id_});
 
   const auto found = roll_call.check(spec, path, *entry.volume);
   TRY(found);
@@ -253,6 +253,7 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
   }
 
   auto volumes = std::make_shared<Volumes>(env.disk, options.folder);
+  volumes->store_id_ = superblock.id();
   volumes->last_serial_ = superblock.last_serial();
   TRY(env.disk.make_folders(folder));
   const auto log =

@@ -124,11 +124,15 @@ Status WritePlan::spare_named_blocks(BlockWrite write, Volume::Unreadable unread
     const std::uint64_t offset = write.range.offset + at;
     const ByteView block = write.data.substr(at, kBlockBytes);
     if (named_by_mark(volume_->id(), offset, block) == kSumOfZeroes) continue;
-    const auto facts = volume_->read_blocks(offset / kBlockBytes, held, unreadable);
-    TRY(facts);
-    // It reads as this very mark already, and may only be unreadable for a while.
-    if (facts->front().state == BlockState::kBad && held.starts_with(block) &&
-        rule_holds("leave-a-bad-block-under-its-own-mark")) {
+    // One that reads as this very mark already may only be unreadable for a while.
+    Result<bool> is_its_own = volume_->is_own_unread_mark(offset / kBlockBytes, block);
+    TRY(is_its_own);
+    if (!*is_its_own) {
+      const auto facts = volume_->read_blocks(offset / kBlockBytes, held, unreadable);
+      TRY(facts);
+      is_its_own = facts->front().state == BlockState::kBad && held.starts_with(block);
+    }
+    if (*is_its_own && rule_holds("leave-a-bad-block-under-its-own-mark")) {
       write_up_to(at);
       from = at + block.size();
       continue;

@@ -140,6 +140,34 @@ TEST_F(ReadErrors, ABlockThatIsReadableAgainHasOutlastedTheMarkThatAFirstCopyWro
   EXPECT_TRUE(read(step) == data.substr(step.offset, step.length));
 }
 
+TEST_F(ReadErrors, AnUnreadableBlockWithNoChecksumYetOutlastsItsOwnMarkAndNoOther) {
+  adopt_both();
+  disk.faults().read_errors_in = "/b";
+  disk.faults().unreadable_offset = last.offset;
+  const Bytes mark = read_marking(last).value();
+  EXPECT_NE(named_by_mark(kData, last.offset, mark), kSumOfZeroes) << "a first copy would wait";
+  write(kData, last.offset, mark);
+  drain();
+  disk.faults() = {};
+  EXPECT_TRUE(read(last) == data.substr(last.offset));
+  world.run_for(60s);  // The scrub gives it a checksum.
+  write(kData, last.offset, mark);
+  drain();
+  EXPECT_TRUE(read(last) == data.substr(last.offset));
+  for (const Bytes& content : {Bytes("newer"), mark}) {
+    write(kData, last.offset, content);
+    drain();
+  }
+  EXPECT_FALSE(read(last)) << "as after a rollback";
+
+  machine.restart();
+  disk.wipe();
+  adopt_both();
+  write(kData, last.offset, mark);
+  drain();
+  EXPECT_FALSE(read(last));
+}
+
 TEST_F(ReadErrors, AFileThatWasCutShortStaysLostThoughTheStoreDiesOnceItHasItsLengthBack) {
   for (const bool is_running : {true, false}) {
     for (std::uint64_t operations = 0; operations < 60; ++operations) {
