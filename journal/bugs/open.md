@@ -37,7 +37,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 These are narrower, and have no test.
 
-- [W39](r01-mark-replaces-good-copy.md): a bad block stays lost if an unaligned write cuts its mark in the journal or in staging, or just before a crash.
+- [W39](r01-mark-replaces-good-copy.md): a bad block stays lost if an unaligned write cuts its mark in the journal or in staging.
 - [C1](c01-carry-back-in-place.md): a promoted node that loses its disk in a carry-back's last, local step may be restored half old and half new, and withheld.
 - [W38](t-old-folder-mends-adopted-volume.md): a standby's old folder, or one that nobody who answers knows to be old, is replayed into an adopted volume.
 - [W34](w34-swapped-content.md): two devices that agree in the whole sample pass for each other until the scrub.

@@ -42,4 +42,9 @@ gives a wrong byte.
 
 **Test.** `Mending.ABadBlockIsMendedAfterWritesThatAreNotAligned`, with and without power cuts, failed without the fix.
 
-**Left.** A mark that is cut before it reaches the volume, and a crash between the first cut and the next checkpoint.
+**A crash before the next checkpoint** lost the cell's version. The first cut now has an intent, which names it, and the replay supplies the bytes.
+The test is `NamedMarks.ACutCellKeepsItsVersionThroughAPowerCutBeforeTheCheckpoint`.
+
+**Left.** A mark that is cut before it reaches the volume. A batch and staging hold only bytes, and a cell has no room for both the written
+ones and the proof that it is a mark. Applying the two records in turn would mend the batch, but staging needs a new format, so neither was
+built. The block stays an error, and gives no wrong byte. `AMarkThatIsCutInTheJournalCanStillBeMended` shows it.

@@ -16,6 +16,7 @@ namespace tidemark::store {
 
 // With `piece`, those bytes go into one block, which then has `sum`. Without, whole blocks are
 // replaced: each then has `sum`, or if that is kUnsettled the journal or staging has their content.
+// With no length, a write cuts the mark's cell there, which named the version `sum`.
 struct Intent {
   std::uint64_t serial = 0;  // Of the volume's checksums.
   env::Range range;

@@ -444,7 +444,11 @@ Status Volume::redo(std::span<const Intent> intents) {
     const std::uint64_t end = blocks_to_hold(offset + length);
     is_unsynced_ = true;
     note_news();
-    if (intent.piece.empty()) {
+    if (length == 0) {
+      // The journal or staging still has every write since, and lays each into it again.
+      if (intent.sum.has_checksum()) scraps_[offset] = {.base = intent.sum.checksum()};
+    } else if (intent.piece.empty()) {
+      scraps_.erase(scraps_.lower_bound(offset), scraps_.lower_bound(offset + length));
       replaced.set({first, end, intent.sum});
       pieces.erase(pieces.lower_bound(first), pieces.lower_bound(end));
     } else if (length == range_of(first).length ||
@@ -454,6 +458,7 @@ Status Volume::redo(std::span<const Intent> intents) {
     }
   }
   for (const SumRun& run : replaced.all()) sums_.set(run);
+  record_scraps();
   // The rest of each block is not written, so it must still match a checksum from before the crash.
   for (const auto& [block, intent] : pieces) {
     Bytes held(range_of(block).length, '\0');

@@ -159,7 +159,16 @@ Status WritePlan::complete_block(std::uint64_t block, std::span<const Change> pa
     if (!rule_holds("partial-write-blesses-nothing")) TRY(volume_->file().read(offset, content));
   }
   const Bytes held = content;
-  for (const Change& part : parts) lay_over(content, offset, part, volume_->scraps());
+  Scraps& scraps = volume_->scraps();
+  for (const Change& part : parts) lay_over(content, offset, part, scraps);
+  for (const auto& [cell, scrap] :
+       std::ranges::subrange(scraps.lower_bound(offset), scraps.lower_bound(offset + length))) {
+    if (scrap.base == kSumOfZeroes) continue;
+    if (held.substr(cell - offset, kMarkCellBytes) ==
+        bad_mark({volume_->id(), cell, kMarkCellBytes}, scrap.base)) {
+      first_cuts_.push_back({volume_->serial(), {cell, 0}, {}, Sum::known(scrap.base)});
+    }
+  }
   fill_in_mark(volume_->id(), offset, content, held);
 
   // Unless the rest is on the disk and has a checksum there, it is written too.

@@ -44,6 +44,27 @@ TEST_F(NamedMarks, ABadBlocksMarkNamesItsVersionAlsoAfterASmallWrite) {
   EXPECT_TRUE(filled_in() == Bytes(version).replace(512, 512, 512, 'n'));
 }
 
+// log-the-first-cut-of-a-cell
+TEST_F(NamedMarks, ACutCellKeepsItsVersionThroughAPowerCutBeforeTheCheckpoint) {
+  rot();
+  for (const std::uint64_t offset : {1001, 1005}) {
+    const Lsn end = write(kData, offset, "ab");
+    store->set_apply_limit(sync());
+    ASSERT_TRUE(wait_until([&] { return store->applied() == end; }));
+  }
+  cut_power(1);
+  restart();
+  ASSERT_LT(store->tail(), store->head());
+  drain();
+  const Scraps scraps = store->blocks().scraps(block);
+  ASSERT_EQ(scraps.size(), 1);
+  Scrap expected;
+  expected.bytes[9] = expected.bytes[13] = 'a';
+  expected.bytes[10] = expected.bytes[14] = 'b';
+  EXPECT_EQ(scraps.at(992).bytes, expected.bytes);
+  EXPECT_EQ(scraps.at(992).base, block_sum(version));
+}
+
 // Or the version would undo that write.
 TEST_F(NamedMarks, ACellThatAWriteHasCutIsNeverFilledIn) {
   for (const bool is_in_one_batch : {false, true}) {
