@@ -260,7 +260,12 @@ std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit) {
   const auto to = journal_.boundary_at(journal_.boundary_within(scheduled_, limit, step_bytes_));
   CHECK(from && to);
   scheduled_ = to->lsn;
-  return std::make_shared<Batch>(*from, *to);
+  std::vector<Lsn> emptied;
+  for (const Record& record :
+       std::ranges::subrange(journal_.record_after(from->lsn), journal_.record_after(to->lsn))) {
+    if (record.extent.length == 0) emptied.push_back(record.begin);
+  }
+  return std::make_shared<Batch>(*from, *to, std::move(emptied));
 }
 
 void Applier::start_apply(Lsn limit, bool diverts) {

@@ -12,7 +12,8 @@ Status Batch::load(const Ring& ring) {
   std::vector<Record> records;
   ExtentMap folded;
   const Boundary reached =
-      decode_records(bytes_, from_, [&](const Record& record, const Header&, ByteView payload) {
+      decode_records(bytes_, from_, [&](Record record, const Header&, ByteView payload) {
+        if (std::ranges::binary_search(emptied_, record.begin)) record.extent.length = 0;
         records.push_back(record);
         folded.add(record);
         if (record.kind == RecordKind::kNote) last_note_ = Note{record.end, Bytes(payload)};

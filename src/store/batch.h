@@ -12,7 +12,9 @@ namespace tidemark::store {
 
 class Batch {
  public:
-  Batch(Boundary from, Boundary to) : from_(from), to_(to) {}
+  // The records that begin at `emptied`, which is sorted, count as having no length.
+  Batch(Boundary from, Boundary to, std::vector<Lsn> emptied = {})
+      : from_(from), to_(to), emptied_(std::move(emptied)) {}
   Batch(const Batch&) = delete;
   Batch& operator=(const Batch&) = delete;
 
@@ -31,6 +33,7 @@ class Batch {
  private:
   Boundary from_;
   Boundary to_;
+  std::vector<Lsn> emptied_;
   Bytes bytes_;
   std::vector<Record> records_;
   CutCells cut_cells_;

@@ -128,7 +128,8 @@ Result<Contents> last_sound(Volume& volume, const std::vector<std::uint64_t>& of
   }
   for (const Record& record : batch.records()) {
     const Extent& extent = record.extent;
-    if (record.kind == RecordKind::kNote || extent.volume != volume.id()) continue;
+    if (record.kind == RecordKind::kNote || extent.volume != volume.id() || extent.length == 0)
+      continue;
     for (auto block = followed.lower_bound(extent.offset - extent.offset % kBlockBytes);
          block != followed.end() && block->first < extent.end(); ++block) {
       block->second.lay({extent, batch.payload_of(record)});

@@ -143,8 +143,9 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
            std::ranges::any_of(*staging,
                                [&](const auto& layer) { return layer->may_hold(volume); });
   };
-  const auto present = note_births(env, options, *superblock, is_unfinished);
+  const auto present = note_births(env, options, *superblock, is_unfinished, journal->head.lsn);
   TRY(present);
+  TRY(empty_void_records(*superblock, journal->records, *staging));
   auto volumes = Volumes::open(env, with_unfinished_volumes(*superblock, *present, is_unfinished),
                                *superblock);
   TRY(volumes);

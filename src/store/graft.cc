@@ -19,6 +19,7 @@ Status graft(env::Env env, const std::string& folder, const Position& end, const
   superblock->clear_checkpoint();
   superblock->mutable_checkpoint()->set_lsn(lsn);
   superblock->mutable_checkpoint()->set_hash(env.loop.random() | 1U);
+  for (auto& [id, birth] : *superblock->mutable_births()) birth.clear_void_until();
   superblock->clear_lineage();
   superblock->mutable_lineage()->add_incarnations(end.incarnation);
   superblock->mutable_lineage()->add_first_lsns(0);

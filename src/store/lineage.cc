@@ -37,6 +37,9 @@ Status begin_incarnation(pb::Superblock& superblock, Lsn lsn, std::uint64_t rand
   auto& incarnations = *superblock.mutable_lineage()->mutable_incarnations();
   auto& firsts = *superblock.mutable_lineage()->mutable_first_lsns();
   const int kept = count_before(superblock.lineage(), lsn);
+  for (auto& [id, birth] : *superblock.mutable_births()) {
+    birth.set_void_until(std::min(birth.void_until(), std::to_underlying(lsn)));
+  }
   incarnations.Truncate(kept);
   firsts.Truncate(kept);
   while (firsts.size() >= kRememberedIncarnations && firsts[1] <= superblock.checkpoint().lsn()) {

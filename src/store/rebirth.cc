@@ -5,6 +5,7 @@
 
 #include "base/birth.h"
 #include "base/rules.h"
+#include "store/roll_call.h"
 
 namespace tidemark::store {
 namespace {
@@ -40,10 +41,21 @@ Status note_leftovers(env::Disk& disk, const std::string& folder, pb::Superblock
   return {};
 }
 
+Result<bool> is_other_file(env::Disk& disk, const VolumeSpec& spec, const pb::Volume& old) {
+  if (old.identity() == 0) return spec.path != old.path();
+  const auto file = disk.open(spec.path, env::OpenMode::kExisting);
+  if (!file && file.error().code == ENOENT) return true;
+  TRY(file);
+  const auto words = (*file)->identity();
+  TRY(words);
+  return RollCall::identity_from(*words) != old.identity();
+}
+
 }  // namespace
 
 Result<Options> note_births(env::Env env, Options options, pb::Superblock& superblock,
-                            const std::function<bool(VolumeId)>& is_unfinished) {
+                            const std::function<bool(VolumeId)>& is_unfinished,
+                            std::optional<Lsn> head) {
   auto& births = *superblock.mutable_births();
   auto& listed = *superblock.mutable_volumes();
   if (births.empty() && !listed.empty()) TRY(note_leftovers(env.disk, options.folder, superblock));
@@ -69,15 +81,43 @@ Result<Options> note_births(env::Env env, Options options, pb::Superblock& super
     if (is_reborn) birth.clear_least_size();
     const auto old = std::ranges::find(listed, spec.name, &pb::Volume::name);
     const bool is_smaller = old != listed.end() && old->size() > spec.size;
-    if (is_reborn && old != listed.end() && (gets_new_file || is_smaller)) {
-      if (is_unfinished(id) && is_smaller && gets_new_file) birth.set_least_size(old->size());
+    if (gets_new_file && old != listed.end()) {
+      if (is_unfinished(id) && is_smaller) birth.set_least_size(old->size());
       listed.erase(old);
+    } else if (is_reborn && old != listed.end() && !spec.path.empty()) {
+      const auto is_other = birth.has_left() ? is_other_file(env.disk, spec, *old) : false;
+      TRY(is_other);
+      if ((is_smaller || *is_other) && is_unfinished(id) &&
+          rule_holds("void-a-removed-volumes-records")) {
+        if (!head) return std::unexpected(Error{"a removed volume has records left", EAGAIN});
+        birth.set_void_until(std::to_underlying(*head));
+      }
+      if (is_smaller || *is_other) listed.erase(old);
     }
     birth.set_born(std::max(birth.born(), spec.born));
     birth.clear_has_left();
     spec.size = std::max(spec.size, birth.least_size());
   }
   return options;
+}
+
+Status empty_void_records(const pb::Superblock& superblock, std::deque<Record>& records,
+                          const Stagings& staging) {
+  for (const auto& [id, birth] : superblock.births()) {
+    // A later checkpoint has the staging as this leaves it.
+    if (birth.void_until() == 0 || birth.void_until() < superblock.checkpoint().lsn()) continue;
+    for (Record& record : records) {
+      if (record.kind != RecordKind::kNote && record.extent.volume == VolumeId{id} &&
+          record.end <= Lsn{birth.void_until()}) {
+        record.extent.length = 0;
+      }
+    }
+    // What is not loaded is a standby's, and the new volume's first copy follows it.
+    for (const auto& layer : staging) {
+      if (layer->is_loaded()) TRY(layer->forget({VolumeId{id}, 0, INT64_MAX}));
+    }
+  }
+  return {};
 }
 
 }  // namespace tidemark::store

@@ -14,6 +14,7 @@ namespace tidemark::store {
 namespace {
 
 constexpr Nanos kWarningInterval = 1min;
+constexpr Nanos kPauseForOldRecords = 200ms;
 
 // Joins the parts. They do their work in turn(), and the owner's callbacks, which may destroy the
 // store, run only where nothing follows them.
@@ -81,6 +82,7 @@ class JournaledStore final : public Store, private Host {
   std::vector<Note> take_recovered_notes() override { return std::exchange(notes_, {}); }
 
   void set_volumes(std::vector<VolumeSpec> volumes, Callback<Status> done) override {
+    pause_->cancel();
     // One that left and comes back is opened afresh, as its file may be another by now.
     std::set<VolumeId> returning;
     for (const VolumeSpec& spec : volumes) {
@@ -108,6 +110,13 @@ class JournaledStore final : public Store, private Host {
         },
         [this, next, listed,
          done = std::move(done)](const Result<Volumes::Opened>& opened) mutable {
+          if (!opened && opened.error().code == EAGAIN) {
+            after_pause_ = [this, wanted = std::move(next.volumes),
+                            done = std::move(done)]() mutable {
+              set_volumes(std::move(wanted), std::move(done));
+            };
+            return pause_->set(kPauseForOldRecords);
+          }
           if (!opened) return done(std::unexpected(opened.error()));
           options_ = std::move(next);
           *superblock_.contents().mutable_births() = listed->births();
@@ -387,6 +396,9 @@ class JournaledStore final : public Store, private Host {
   BlockKeeper blocks_;
   std::optional<Progress> reported_;
   std::unique_ptr<env::Worker> opener_;  // While the volumes change.
+  Callback<> after_pause_;
+  std::unique_ptr<env::Timer> pause_ =
+      env_.loop.timer([this] { std::exchange(after_pause_, {})(); });
   Mender mender_;
   MendingReads mending_reads_{env_, mender_, std::bind_front(&JournaledStore::read_once, this)};
   Lifetime lifetime_;

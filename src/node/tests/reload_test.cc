@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/switchover.h"
+#include "env/whole_file.h"
 #include "fake/strand.h"
 #include "node/tests/group.h"
 #include "simulator/expect.h"
@@ -474,30 +475,54 @@ TEST_P(Reload, AnAdoptedVolumeIsNotRemovedWhileItsNodeIsAway) {
   EXPECT_OK(reload(true));
 }
 
-TEST_P(Reload, AnAdoptedFileThatTakesTheNameOfAVolumeJustRemovedKeepsItsContent) {
-  group.world.run_for(2s);
-  config::Volume again = volumes("s1").back();
-  group.leave_alone(again.name);
-  volumes("s1").pop_back();
-  ASSERT_OK(reload(true));
-  const Bytes content(again.size, 'x');
-  fake::Disk& disk = group.world.machine("east-1").disk();
-  const auto file = disk.open("/mail", env::OpenMode::kCreate).value();
-  ASSERT_TRUE(file->write(0, content) && file->sync() && disk.sync_folder("/"));
-  again.paths["east-1"] = "/mail";
-  volumes("s1").push_back(again);
-  EXPECT_OK(reload());
-  group.world.run_for(10s);
-  const auto opened = group.host("east-1").open(again.name);
-  ASSERT_OK(opened);
-  std::optional<Result<Bytes>> served;
-  (*opened)->read(0, again.size, [&](Result<Bytes> read) { served = std::move(read); });
-  group.world.run_for(1s);
-  ASSERT_TRUE(served && *served);
-  EXPECT_TRUE(**served == content);
-  Bytes held(again.size, '?');
-  ASSERT_TRUE(file->read(0, held));
-  EXPECT_TRUE(held == content);
+class AdoptedNamesake : public Reload {
+ protected:
+  void remove_the_volume() {
+    group.world.run_for(2s);
+    again_ = volumes("s1").back();
+    group.leave_alone(again_.name);
+    volumes("s1").pop_back();
+    ASSERT_OK(reload(true));
+  }
+  Status add_it_again() {
+    TRY(env::replace_file(group.world.machine("east-1").disk(), "/mail", Bytes(again_.size, 'x')));
+    again_.paths["east-1"] = "/mail";
+    volumes("s1").push_back(again_);
+    return reload();
+  }
+  void expect_it_in(const char* node) {
+    const auto opened = group.host(node).open(again_.name);
+    ASSERT_OK(opened);
+    std::optional<Result<Bytes>> served;
+    (*opened)->read(0, again_.size, [&](Result<Bytes> read) { served = std::move(read); });
+    ASSERT_TRUE(group.world.run_until([&] { return served.has_value(); }));
+    EXPECT_TRUE(*served == Bytes(again_.size, 'x')) << node;
+  }
+  void expect_it_in_both_sites() {
+    group.world.run_for(10s);
+    expect_it_in("east-1");
+    ASSERT_OK(group.await_protection());
+    ASSERT_OK(group.fail_over());
+    expect_it_in("west-1");
+  }
+
+  config::Volume again_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, AdoptedNamesake, testing::Values(1, 2));
+
+TEST_P(AdoptedNamesake, OfAVolumeJustRemovedShowsItsOwnContent) {
+  remove_the_volume();
+  ASSERT_OK(add_it_again());
+  expect_it_in_both_sites();
+}
+
+TEST_P(AdoptedNamesake, ShowsItsOwnContentThoughItsNodeMissedTheRemoval) {
+  for (const char* volume : {"s1.log", "s1.data"}) group.leave_alone(volume);
+  group.stop("east-1");
+  remove_the_volume();
+  ASSERT_OK(add_it_again());
+  group.start("east-1");
+  expect_it_in_both_sites();
 }
 
 TEST_P(Reload, ANodeKeepsServingIfEtcdIsAway) {

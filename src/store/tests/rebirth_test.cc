@@ -1,4 +1,5 @@
 // A volume that has an earlier one's name.
+#include "env/whole_file.h"
 #include "store/superblock.h"
 #include "store/tests/rig.h"
 
@@ -56,6 +57,33 @@ TEST_F(Rebirth, ASmallerDeviceTakesTheNameOfAVolumeThatStillHasRecords) {
   write(kData, size - mail.size(), mail);
   drain();
   EXPECT_EQ(read({kData, size - mail.size(), mail.size()}), mail);
+}
+
+// void-a-removed-volumes-records
+TEST_F(Rebirth, AnAdoptedFileTakesNoRecordOfTheVolumeThatHadItsName) {
+  for (const std::uint64_t size : {4 * kMiB, 8 * kMiB}) {
+    machine.restart();
+    disk.wipe();
+    options.volumes.back() = {"data", 8 * kMiB};
+    restart();
+    write(kData, 0, "old");
+    const Lsn kept = sync();
+    write(kData, 3, "old");
+    sync();
+    options.volumes.pop_back();
+    restart();
+    const Bytes mail = pattern(1, size);
+    ASSERT_TRUE(env::replace_file(disk, "/adopted", mail));
+    options.volumes.push_back({"data", size, "/adopted", std::uint64_t{1} << 32U | 3U});
+    ASSERT_EQ(open_error(), "(it opened)");
+    EXPECT_EQ(read({kData, 0, 9}), mail.substr(0, 9));
+    ASSERT_TRUE(truncate(kept));
+    write(kData, 6, "new");
+    sync();
+    restart();
+    drain();
+    EXPECT_EQ(read_file("/adopted", 0, 9), mail.substr(0, 6) + "new");
+  }
 }
 
 TEST_F(Rebirth, AFileThatTheFirstReleaseRemovedIsNotAdopted) {
