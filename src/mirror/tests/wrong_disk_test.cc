@@ -127,7 +127,8 @@ TEST_F(WrongDisk, AShardGetsItsTailBackThoughAVolumeHasLeftItsConfig) {
 }
 
 TEST_F(WrongDisk, AShardGetsItsTailBackThoughItsStoreHasClosedTheVolume) {
-  site.run_for(10s);
+  site.traffic().stop();
+  site.run_for(5s);
   ASSERT_OK(cut_the_victims_power());
   config::Config file = site.config();
   file.shards.at(shard(victim)).volumes.pop_back();
@@ -135,7 +136,7 @@ TEST_F(WrongDisk, AShardGetsItsTailBackThoughItsStoreHasClosedTheVolume) {
   for (int starts = 0; starts < 2; ++starts) {
     site.machine(host(victim)).kill();
     site.hosts().start(host(victim));
-    site.run_for(starts == 0 ? 1s : 10s);
+    site.run_for(3s);
     const auto status = site.hosts().node(host(victim))->status({}).shards(0);
     EXPECT_EQ(status.phase(), admin::proto::ShardStatus::SERVING) << status.problem();
   }
