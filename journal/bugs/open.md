@@ -22,7 +22,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
-| R4n | A tail with a removed volume's writes needs that volume back for one start. | **None** |
 
 ## Hangs and false status
 
@@ -47,7 +46,6 @@ These are narrower, and have no test.
 - [W19](w19-uncopied-volume.md): a volume whose reload never reached the standby is unknown to the promoted site.
 - [W25](w25-drill-time.md): two copies' dates of a point can differ by 1 s.
 - [R4k](r04k-whole-image-on-a-full-disk.md): a trim larger than the free space leaves the whole image unpromotable until space is freed. Status says so.
-- [A re-added volume](smaller-volume-of-a-removed-name.md) on a smaller device stops a copy whose journal still has the old one's records.
 - [An upgrade](upgrade-after-a-removal.md) waits for a `reload` at a standby that has not heard of 0.1.0's last removal, and needs free space in both sites.
 - [W5](w05-foreign-folder.md): a foreign standby folder with no stamp is taken if no node that holds the config answers within 3 s.
 - [Bad paths](t-bad-paths.md): a host that is over 250 ms from its leader, or loses large packets on every path, still holds the whole image back.

@@ -4,8 +4,20 @@
 
 **Cause.** A store lists a removed volume until it is next opened. It dropped that entry for a new volume in its own folder, but took an adopted file for the old volume, which cannot shrink.
 
-**Fix.** The entry is dropped for a smaller adopted file too. If the journal still has the old volume's records, the file is given their room, as one in the folder is.
+**Fix.** The entry is dropped for a smaller adopted file too.
 
 **Test.** `Rebirth.ASmallerAdoptedFileTakesTheNameOfAVolumeThatIsStillListed`, which failed without it.
 
-**Left.** Read, not run: a device cannot be given that room. So the manual's minute between removing a volume and reusing it matters there.
+## While the journal still has the old volume's records
+
+The first fix gave the file their room, which a device cannot be given. A test of that case then showed worse.
+
+| When the name came back with another adopted file | It was | Now |
+|---|---|---|
+| At a start, smaller | A device stopped the copy. A file took the old volume's writes. | The superblock makes the old records void, up to a position that a truncation lowers. Staging forgets them. |
+| At a serving source, within seconds of the removal | Served from the old volume's file | The change waits until the old records have left the journal. |
+| At a serving source that had missed the removal | Served from the old volume's file | The node stays on its config, and says to reload once without the volume. |
+
+**Tests.** `Rebirth.ASmallerDeviceTakes…`, `Rebirth.AnAdoptedFileTakesNoRecord…` and `AdoptedNamesake.*`.
+
+**Cost.** One field in the superblock. A node that missed the removal and starts on the new config still refuses the new file as not the volume's own.

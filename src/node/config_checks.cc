@@ -62,6 +62,9 @@ Status check_volumes(const config::Shard& shard, const config::Config& next,
     return copy.name() == shard.name && !copy.is_absent() &&
            copy.phase() != admin::proto::ShardStatus::STOPPED;
   });
+  const bool serves = std::ranges::any_of(status.shards(), [&](const auto& copy) {
+    return copy.name() == shard.name && copy.phase() == admin::proto::ShardStatus::SERVING;
+  });
   for (const config::Volume& volume : shard.volumes) {
     const config::Volume* kept = find_volume(next, shard.name, volume.name);
     auto is_its_client = [&](const auto& entry) {
@@ -72,7 +75,11 @@ Status check_volumes(const config::Shard& shard, const config::Config& next,
       return fail("a client still has volume {} open", volume.name);
     }
     if (kept == nullptr || !next.has_copy_on(shard.name, next.nodes.at(node))) continue;
-    if (kept->born > known_birth(volume.born)) continue;  // Another of that name.
+    if (kept->born > known_birth(volume.born)) {  // Another of that name.
+      const std::string path = path_on(node, *kept);
+      if (!serves || path.empty() || path == path_on(node, volume)) continue;
+      return fail("volume {} is still the removed one here: reload once without it", volume.name);
+    }
     if (kept->size < volume.size) {
       return fail("volume {} has {} here and cannot shrink", volume.name,
                   config::format_size(volume.size));

@@ -127,19 +127,31 @@ TEST_F(WrongDisk, AShardGetsItsTailBackThoughAVolumeHasLeftItsConfig) {
 }
 
 TEST_F(WrongDisk, AShardGetsItsTailBackThoughItsStoreHasClosedTheVolume) {
+  const config::Config first = site.config();
+  config::Config file = first;
+  file.shards.at(shard(victim)).volumes.push_back({"new", 128 * kKiB, "new"});
   site.traffic().stop();
-  site.run_for(5s);
+  site.edit(file);
+  admin::Desk desk = site.desk();
+  ASSERT_OK(site.hosts().reload(desk));
+  site.run_for(5s);  // Until the journal has no record of it.
+  fake::Timing& timing = site.machine(host(victim)).timing();
+  const fake::Timing usual = timing;
+  timing.urgent_job = {1s, 1s};
+  site.traffic().client("east", "new").write({0, 0, 8192}, false);
   ASSERT_OK(cut_the_victims_power());
-  config::Config file = site.config();
-  file.shards.at(shard(victim)).volumes.pop_back();
-  ASSERT_OK(site.hosts().hand(host(victim), file));
+  timing = usual;
+  site.traffic().client("east", "new").stay_away();
+  site.edit(first);
+  ASSERT_OK(site.hosts().hand(host(victim), first));
   for (int starts = 0; starts < 2; ++starts) {
     site.machine(host(victim)).kill();
     site.hosts().start(host(victim));
     site.run_for(3s);
     const auto status = site.hosts().node(host(victim))->status({}).shards(0);
-    EXPECT_EQ(status.phase(), admin::proto::ShardStatus::SERVING) << status.problem();
+    ASSERT_EQ(status.phase(), admin::proto::ShardStatus::SERVING) << status.problem();
   }
+  EXPECT_OK(site.oracle().verdict());
 }
 
 // a-removed-neighbour-is-lost

@@ -516,12 +516,18 @@ TEST_P(AdoptedNamesake, OfAVolumeJustRemovedShowsItsOwnContent) {
   expect_it_in_both_sites();
 }
 
-TEST_P(AdoptedNamesake, ShowsItsOwnContentThoughItsNodeMissedTheRemoval) {
+TEST_P(AdoptedNamesake, IsRefusedByANodeThatStillServesTheRemovedVolume) {
   for (const char* volume : {"s1.log", "s1.data"}) group.leave_alone(volume);
-  group.stop("east-1");
+  group.world.network().isolate("east-1");
+  group.world.etcd("east").faults().unreachable_from.insert("east-1");
   remove_the_volume();
   ASSERT_OK(add_it_again());
-  group.start("east-1");
+  group.world.network().heal_all();
+  group.world.etcd("east").faults() = {};
+  group.world.run_for(10s);
+  EXPECT_THAT(group.look("east").problems, Contains(HasSubstr("reload once without it")));
+  remove_the_volume();
+  ASSERT_OK(add_it_again());
   expect_it_in_both_sites();
 }
 
