@@ -12,6 +12,9 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
+| W34 | Two adopted devices with no serial number that [agree in the whole sample](w34-swapped-content.md) pass for each other, if they swap during their first pass. | `DevicesThatAgreeInTheirSampleDoNotPassForEachOther` |
+| W3b | A write to part of [a block that is unreadable for over 2 s](t-passing-read-errors.md) marks the rest, though it would recover. It is lost if no other copy has that version. | `ABlockThatIsUnreadableForSecondsOutlastsAWriteToPartOfIt` |
+| W39 | A bad block stays lost if an unaligned write [cuts its mark](r01-mark-replaces-good-copy.md) in the journal or in staging. | `AMarkThatIsCutInTheJournalCanStillBeMended` |
 | W40 | Only in a group that has run a build between 0.1.0 and keyed marks, or for a client that has the authority's public key: a block cannot hold [12 chosen bytes](w40-data-like-a-mark.md). A write with them is refused. In an adopted file, or put together by unaligned writes, they read as an error. | `AWriteThatLooksLikeAMarkCanBeRead` |
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
@@ -22,6 +25,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
+| R4k | [A trim larger than the free space](r04k-whole-image-on-a-full-disk.md) leaves the whole image unpromotable until space is freed. Status says so. | `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` |
 
 ## Hangs and false status
 
@@ -36,16 +40,12 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 These are narrower, and have no test.
 
-- [W39](r01-mark-replaces-good-copy.md): a bad block stays lost if an unaligned write cuts its mark in the journal or in staging.
 - [C1](c01-carry-back-in-place.md): a promoted node that loses its disk in a carry-back's last, local step may be restored half old and half new, and withheld.
 - [W38](t-old-folder-mends-adopted-volume.md): a standby's old folder, or one that nobody who answers knows to be old, is replayed into an adopted volume.
-- [W34](w34-swapped-content.md): two devices that agree in the whole sample pass for each other until the scrub.
 - [A moved volume](t-moved-volume-served-blank.md) is rebuilt if all who answer at that start have missed the move, or only etcd answers and the host's file lacks it.
-- [One block](t-passing-read-errors.md) that is unreadable for over 2 s is marked, though it would recover.
 - [W16](w16-unreplicated-under-a-seal.md): an empty disk with replication off serves if nobody answers at its first start.
 - [W19](w19-uncopied-volume.md): a volume whose reload never reached the standby is unknown to the promoted site.
 - [W25](w25-drill-time.md): two copies' dates of a point can differ by 1 s.
-- [R4k](r04k-whole-image-on-a-full-disk.md): a trim larger than the free space leaves the whole image unpromotable until space is freed. Status says so.
 - [An upgrade](upgrade-after-a-removal.md) waits for a `reload` at a standby that has not heard of 0.1.0's last removal, and needs free space in both sites.
 - [W5](w05-foreign-folder.md): a foreign standby folder with no stamp is taken if no node that holds the config answers within 3 s.
 - [Bad paths](t-bad-paths.md): a host that is over 250 ms from its leader, or loses large packets on every path, still holds the whole image back.

@@ -28,5 +28,8 @@ taken out, two of them as the finder saw it. Whether this was the rare failure o
 shard that gets a cut after its commit. Each then shows as not promotable, within a second. With only parted databases and no whole image, status says no,
 but `promote` goes ahead, and that shard waits for space. A volumes folder on another disk is taken to free space on this one.
 
+A trim could pay for itself, if each slice were saved and then freed. But observers see all of a staged commit before any of it drains, and an adopted
+volume frees nothing on this disk. That was not built. `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` shows the trim.
+
 **Cost.** With two images a backlog needs twice its size in free space, and one nearly full node stalls the newest image. The reserve holds the whole floor,
 up to 1 GiB. Going back takes about seven syncs for each step of up to 32 MiB; its speed was not measured. A standby node has one more thread, which measures the free space ten times a second. Four new fields in messages.

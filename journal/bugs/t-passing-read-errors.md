@@ -14,6 +14,9 @@ over the rest. Reads for shipping already asked whether the disk failed everywhe
 
 **Cost.** While a disk fails everywhere its journal fills, and then writes wait.
 
-**What is left.** One block that alone is unreadable for over 2 s, and then recovers, has been replaced by a mark by then.
+**What is left.** One block that alone is unreadable for over 2 s, and then recovers, has been replaced by a mark by then (W3b).
+The mark names the version, so any copy that has it mends the block. No wait tells such a block from a bad sector, and a wait without end stops the shard's
+writes for one sector. The written bytes would have to be kept aside, durably and for any length of time, under every read, checkpoint and rollback.
+That was not built. `ABlockThatIsUnreadableForSecondsOutlastsAWriteToPartOfIt` shows it.
 
 The finder's seed broke a promise in 3 of 3 runs before the fix, and in 0 of 1 after it.

@@ -14,6 +14,8 @@ blank device with no serial number could be refused after its first write; it no
 
 **Tests.** `DevicesWithNoSerialNumber.*` and `ReadErrors.OtherContentInAFileWithNoChecksumsYetIsNotServed`.
 
-**Left.** Two devices that agree in the whole sample cannot be told apart until the scrub reads where they differ.
+**Left.** Two devices that agree in the whole sample cannot be told apart until the scrub reads where they differ. Until a block has been read once,
+nothing says what it should hold, and Tidemark may write no label on an operator's device. So the only other answers are to serve nothing until the first
+pass ends, or to lose every unread block at each restart during it. `DevicesThatAgreeInTheirSampleDoNotPassForEachOther` shows it.
 
 **Cost.** 64 reads and two syncs for each volume that is adopted, and up to 128 reads at each start during its first pass.

@@ -1,4 +1,5 @@
 // Open bugs as scenarios of the simulator. test_simulated.py says why each fails.
+#include "env/whole_file.h"
 #include "simulator/tests/scenario.h"
 #include "store/blocks.h"
 #include "store/tests/rig.h"
@@ -92,6 +93,46 @@ TEST(KnownBug, WritesGoOnWithNoEtcdAndNoNeighbour) {
   cluster.machine("east-1").kill();
   cluster.machine("east-2").kill();
   EXPECT_OK(save(cluster, "s0"));
+}
+
+TEST(KnownBug, AMarkThatIsCutInTheJournalCanStillBeMended) {
+  store::Rig rig;
+  rig.restart();
+  const Extent block{store::kLog, 0, store::kBlockBytes};
+  const Bytes version = store::pattern(1, block.length);
+  rig.write(store::kLog, 0, store::bad_mark(block, store::block_sum(version)));
+  rig.write(store::kLog, 1001, "new");
+  rig.drain();
+  EXPECT_EQ(rig.store->blocks().scraps(block).size(), 1) << "the written bytes are not kept";
+}
+
+TEST(KnownBug, ABlockThatIsUnreadableForSecondsOutlastsAWriteToPartOfIt) {
+  store::Rig rig;
+  rig.restart();
+  rig.write(store::kLog, 0, store::pattern(1, store::kBlockBytes));
+  rig.drain();
+  rig.disk.faults().read_errors_in = "volumes/log";
+  rig.disk.faults().unreadable_offset = 0;
+  rig.write(store::kLog, 512, Bytes(512, 'n'));
+  rig.store->set_apply_limit(rig.sync());
+  rig.world.run_for(10s);
+  rig.disk.faults() = {};
+  rig.drain();
+  EXPECT_OK(rig.read({store::kLog, 0, store::kBlockBytes}));
+}
+
+TEST(KnownBug, DevicesThatAgreeInTheirSampleDoNotPassForEachOther) {
+  store::Rig rig;
+  for (const std::string path : {"/a", "/b"}) {
+    ASSERT_OK(env::replace_file(rig.disk, path, Bytes(8 * kMiB - path.size(), 'x') + path));
+    rig.disk.make_device(path);
+  }
+  rig.options.volumes = {{"log", 8 * kMiB, "/a"}, {"data", 8 * kMiB, "/b"}};
+  rig.restart();
+  std::swap(rig.options.volumes[0].path, rig.options.volumes[1].path);
+  if (rig.open()) {
+    EXPECT_NE(rig.read({store::kLog, 8 * kMiB - 2, 2}).value_or(""), "/b");
+  }
 }
 
 TEST(KnownBug, AWriteThatLooksLikeAMarkCanBeRead) {
