@@ -126,8 +126,11 @@ def test_an_interrupted_restore_serves_nothing_and_keeps_what_it_moved(lab):
     assert all(volume.pread(len(data), at) == data for at in range(0, 128 * MIB, len(data)))
 
 
-def test_a_site_from_a_backup_is_not_restored_to_its_old_config(lab):
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_a_site_from_a_backup_is_not_restored_to_its_old_config(lab, is_reloaded):
+    """If it is reloaded, the old config has become the later one."""
     lab.up(volume_size="4MiB")
+    old = lab.config.read_text()
     lab.snapshot("east")
     lab.config.write_text(lab.config.read_text()
                           + '[[shards.mbx001.volumes]]\nname = "box"\nsize = "1MiB"\n')
@@ -141,6 +144,13 @@ def test_a_site_from_a_backup_is_not_restored_to_its_old_config(lab):
     lab.roll_back("east")
     lab.start("east")
     wait_until(lambda: "`tidemark restore`" in str(lab.status("east")["problems"]), "a verdict")
+    if is_reloaded:
+        lab.stop("west-0", "west-1")
+        right = lab.config.read_text()
+        lab.config.write_text(old.replace("[replication]", '[replication]\ncut_period = "30ms"'))
+        lab.tidemark("reload", site="east")
+        lab.config.write_text(right)
+        lab.start("west")
 
     refused = restore(lab, yes=True, check=False)
     assert refused.returncode == 1 and "has volume box" in refused.stderr

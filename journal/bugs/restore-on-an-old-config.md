@@ -8,7 +8,9 @@ earlier backup. `restore --yes` exited 0, with neither the new part nor the new 
 **Cause.** A source takes no config from the other site that was accepted before its own epoch, so it stayed on the backup's.
 `restore` asked only that site for the config, and cut the standby's image to it.
 
-**Fix.** `restore` asks the other site too. It refuses if that is no deposed site and holds a later config with a volume, or a part of one, that this lacks.
+**Fix.** `restore` asks the other site too. It refuses if that is no deposed site and has a volume, or a part of one, that this config lacks and has not removed.
+
+**What failed.** The first fix (5767ee4) counted only later configs. The same tester reloaded the old site while the standby was down, which made the old config the later one.
 
 **Test.** `test_a_site_from_a_backup_is_not_restored_to_its_old_config`.
 

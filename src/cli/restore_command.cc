@@ -131,7 +131,7 @@ Status finish_carry_backs(Session& session) {
 // would return blank with the next reload, and replace the standby's.
 Status check_knows_the_standbys_volumes(Session& session) {
   const std::string other = session.config().other_site(session.site());
-  const Status known = session.check_nothing_is_left_out(other, Session::Configs::kLater);
+  const Status known = session.check_nothing_is_left_out(other, /*may_be_removed=*/true);
   if (known || session.look_at(other).role == wire::Role::kDeposed) return {};
   return fail("nothing was changed: {}", known.error().message);
 }

@@ -28,6 +28,12 @@ const group::Edition* draft_of_all(const group::Replies& replies) {
   return std::ranges::all_of(replies, is_alike) ? &first.edition() : nullptr;
 }
 
+// Later ones are higher. Zero if the edition does not know the volume.
+std::uint64_t last_removal(const group::Edition& edition, const std::string& volume) {
+  const auto birth = std::ranges::find(edition.births(), volume, &group::Edition::Birth::volume);
+  return birth != edition.births().end() ? birth->stamp() : 0;
+}
+
 }  // namespace
 
 std::string Invocation::person() const {
@@ -181,20 +187,23 @@ Result<config::Document> Session::open_edition(const group::Edition& edition) co
   return document;
 }
 
-Status Session::check_nothing_is_left_out(const std::string& site, Configs which) {
+Status Session::check_nothing_is_left_out(const std::string& site, bool may_be_removed) {
   std::map<std::string, std::uint64_t> sizes;
   for (const auto& [name, shard] : config_.shards) {
     for (const config::Volume& volume : shard.volumes) sizes[volume.name] = volume.size;
   }
   std::set<std::uint64_t> seen;
   for (const auto& [node, reply] : ask_for_configs(site, wire::kStallGrace)) {
-    if (which == Configs::kLater && !group::is_later(reply.edition(), edition_)) continue;
     if (!seen.insert(reply.fingerprint()).second) continue;
     const auto theirs = open_edition(reply.edition());
     TRY(theirs);
     for (const auto& [name, shard] : theirs->config.shards) {
       for (const config::Volume& volume : shard.volumes) {
         if (sizes[volume.name] >= volume.size) continue;
+        if (may_be_removed &&
+            last_removal(edition_, volume.name) > last_removal(reply.edition(), volume.name)) {
+          continue;
+        }
         return fail(
             "{} has volume {} with {}, which the config that this command began on lacks. Run it "
             "again. If that does not help, see `tidemark config` and `tidemark reload`",

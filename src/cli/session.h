@@ -49,9 +49,8 @@ class Session {
   Status retake_group_config(Nanos stall_grace);
   // Fails if a node of `site` has a volume, or a part of one, that this config lacks: the sites may
   // differ, and a reload may have come since. Call it before speaking for every volume.
-  // A node that has missed a removal counts too, unless only later configs do.
-  enum class Configs { kAll, kLater };
-  Status check_nothing_is_left_out(const std::string& site, Configs which = Configs::kAll);
+  // One that this config has removed counts too, unless it may.
+  Status check_nothing_is_left_out(const std::string& site, bool may_be_removed = false);
   // Of that config. Empty if no node that answered holds one.
   const std::string& group_text() const { return group_text_; }
   const std::string& site() const { return site_; }
