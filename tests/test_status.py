@@ -72,6 +72,7 @@ def test_source_names_the_standby_machine_that_must_not_fail(lab):
 
 @pytest.mark.parametrize("ones, others, exposure", [
     (["west-1"], ["west-etcd-0", "west-etcd-1", "west-etcd-2"], "west-1: cannot write to etcd"),
+    (["west-1"], ["east-0", "east-1", "east-2"], "west-1: cannot reach the other site"),
     (["west-etcd-2"], ["west-etcd-0", "west-etcd-1"], "etcd of west: only 2 of 3")])
 def test_a_standby_machine_that_is_partly_cut_off_is_an_exposure(lab, ones, others, exposure):
     lab.up(hosts=3, volume_size="16MiB")

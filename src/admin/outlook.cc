@@ -22,6 +22,8 @@ void add_ailing_nodes(const Answers& answers, std::vector<std::string>& lines) {
   std::map<std::string, std::set<std::string>> ailing;
   for (const auto& [node, answer] : answers.nodes) {
     if (!answer.fitness().etcd().obstacle().empty()) ailing["cannot write to etcd"].insert(node);
+    if (answer.fitness().misses_the_other_site())
+      ailing["cannot reach the other site"].insert(node);
     for (const proto::ShardStatus& shard : answer.shards()) {
       if (shard.space_wanted_bytes() != 0) ailing["its disk is full"].insert(node);
       if (!shard.sickness().empty()) ailing[shard.sickness()].insert(node);

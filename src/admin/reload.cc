@@ -110,7 +110,8 @@ class Reload {
     }
     const auto accepted = read_accepted(etcd);
     TRY(accepted);
-    if (accepted->edition && accepted->edition->SerializeAsString() == edition.SerializeAsString()) {
+    if (accepted->edition &&
+        accepted->edition->SerializeAsString() == edition.SerializeAsString()) {
       return true;
     }
     return fail("it holds another by now");

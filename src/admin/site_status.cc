@@ -446,6 +446,7 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
     note_fencing(config, answers, status);
   } else if (!answers.nodes.empty()) {
     status.state = state_of(status, shards, members, config);
+    status.is_connected = std::ranges::any_of(std::views::values(shards), &Shard::is_connected);
   }
   const bool is_behind = status.state == State::kCatchingUp || status.state == State::kCopying ||
                          status.state == State::kStalled;

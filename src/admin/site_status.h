@@ -39,6 +39,7 @@ struct SiteStatus {
   bool has_image = false;  // A standby with a copy of every shard at `committed_cut`.
   // And that cut is not only the word of disks that may be old, and `fitness` has no obstacle.
   bool is_promotable = false;
+  bool is_connected = false;        // Some shard reaches the other site.
   std::string promotion_doubt;      // Unless it is promotable: why it may be all the same.
   bool is_serving = false;          // Every shard that the cuts cover takes writes.
   bool serves_every_shard = false;  // So do those that are detached or new.

@@ -198,9 +198,10 @@ void Switchover::check_swap(Callback<Status> done) {
         return run();
       }
       if (ends_of_stopped_journals(answers) == stopped_at_) {
-        return check_no_volume_was_added([this, done = std::move(done)](const Status& none) mutable {
-          none ? done({}) : give_up(none.error().message);
-        });
+        return check_no_volume_was_added(
+            [this, done = std::move(done)](const Status& none) mutable {
+              none ? done({}) : give_up(none.error().message);
+            });
       }
       give_up(fmt::format("site {} cannot show that it has taken no write since it was drained{}",
                           old_site_, causes_of(summarize(config_, old_site_, answers))));
@@ -218,13 +219,13 @@ void Switchover::check_no_volume_was_added(Callback<Status> done) {
     const std::set<std::string> known = volumes_of(config_, {shards.begin(), shards.end()});
     for (const group::Edition::Birth& birth : latest->births()) {
       if (birth.is_removed() || known.contains(birth.volume())) continue;
-      return done(fail("site {} has gained volume {} since this command began", old_site_,
-                       birth.volume()));
+      return done(
+          fail("site {} has gained volume {} since this command began", old_site_, birth.volume()));
     }
     done({});
   };
-  configs_.ask(config_.nodes_of(old_site_), {}, {.in_all = kPatience, .stall_grace = wire::kStallGrace},
-               std::move(judge));
+  configs_.ask(config_.nodes_of(old_site_), {},
+               {.in_all = kPatience, .stall_grace = wire::kStallGrace}, std::move(judge));
 }
 
 void Switchover::give_up(const std::string& why) {

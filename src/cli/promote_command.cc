@@ -93,7 +93,7 @@ void say_what_is_lost(const admin::SiteStatus& status) {
     fmt::print(
         "No node has heard from etcd since it started, so a later cut may have been committed.\n");
   }
-  if (status.state == admin::State::kStreaming || status.state == admin::State::kCatchingUp) {
+  if (status.is_connected) {
     fmt::print("Site {} is still connected. It will be fenced, and refuse writes.\n", source);
   }
 }

@@ -14,6 +14,7 @@ constexpr Nanos kDraftPollInterval = 250ms;
 constexpr Lines::Patience kPatience{.in_all = 1s, .after_an_edition = 100ms};
 // A fixed choice could leave two nodes asking only each other.
 constexpr std::uint64_t kPollsForEachPeer = 10;
+constexpr std::uint64_t kPollsToMissASite = 5;  // Each silent peer is replaced by chance.
 
 }  // namespace
 
@@ -236,7 +237,15 @@ std::vector<std::string> Keeper::choose_peers() {
   return peers;
 }
 
+bool Keeper::misses_the_other_site() const {
+  return polls_without_the_other_site_ >= kPollsToMissASite;
+}
+
 void Keeper::on_replies(const Replies& replies) {
+  const auto other_site = config_.nodes_of(config_.other_site(seat_.self().site));
+  const bool has_heard_it =
+      std::ranges::any_of(other_site, [&](const auto& node) { return replies.contains(node); });
+  polls_without_the_other_site_ = has_heard_it ? 0 : polls_without_the_other_site_ + 1;
   std::erase_if(peer_in_, [&](const auto& entry) { return !replies.contains(entry.second); });
   Replies usable;
   std::vector<std::string> unlike;

@@ -25,6 +25,7 @@ class Keeper {
   const Edition& edition() const { return edition_; }  // That it runs on.
   std::uint64_t fingerprint() const { return fingerprint_; }
   const std::string& problem() const { return problem_; }
+  bool misses_the_other_site() const;
 
  private:
   void listen();
@@ -58,6 +59,7 @@ class Keeper {
   std::string problem_;
   std::map<std::string, std::string> peer_in_;  // By site.
   std::uint64_t polls_ = 0;
+  std::uint64_t polls_without_the_other_site_ = 0;
   std::optional<Search> search_;
   std::optional<wire::Callers<proto::Request>> callers_;
   Lines lines_{env_};

@@ -40,6 +40,7 @@ void Host::run_on(config::Document document) {
     if (!events_.begin(config_)) return;
     auto describe = [this](admin::proto::Fitness& fitness) {
       fitness.set_config_problem(keeper_.problem());
+      fitness.set_misses_the_other_site(keeper_.misses_the_other_site());
       events_.describe(fitness);
     };
     auto has_group_config = [this] { return group::is_accepted(keeper_.edition().version()); };
