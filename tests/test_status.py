@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 
 import pytest
 
@@ -90,6 +91,20 @@ def test_a_full_disk_is_an_exposure(lab, node):
     lab.start_load(rate=300, duration="10min")
     wait_for_full_status(
         lab, "east", lambda status: f"{node}: its disk is full" in status["exposures"])
+
+    lab.link("down")  # Which the full disk is not to be blamed for.
+    wait_for_full_status(lab, "east", lambda status: "up: the link" in str(status["problems"]))
+
+
+def test_a_watch_asks_the_other_site_shortly_before_each_sample(lab):
+    lab.up(volume_size="16MiB")
+    lab.spawn("watch", BIN / "tidemark", "status", "--watch", "--json", "--interval=30s",
+              "--site=east", "--config", lab.config)
+    wait_until(lambda: "\n" in lab.log("watch"), "a sample")
+    time.sleep(2)  # For a question that is asked too early to be answered.
+    lab.kill("west-1")
+    wait_until(lambda: lab.log("watch").count("\n") > 1, "another sample")
+    assert "west-1: away already" in json.loads(lab.log("watch").splitlines()[1])["exposures"]
 
 
 def test_time_left_is_given_only_while_the_backlog_shrinks(lab):

@@ -70,6 +70,17 @@ Found blame_machine(const config::Config& config, const SiteView& site) {
   return {};
 }
 
+// If that does not reach the other site either, no machine here is the reason.
+bool has_well_machine(const SiteView& source) {
+  return source.status.role == wire::Role::kSource &&
+         std::ranges::any_of(source.answers.nodes, [&](const auto& node) {
+           return std::ranges::any_of(node.second.shards(), [&](const Shard& shard) {
+             return shard.phase() == Shard::SERVING && !shard.is_absent() &&
+                    !examine(source, node.first, shard.name());
+           });
+         });
+}
+
 // Some shards get through, so the link itself works.
 Found blame_network(const SiteView& source) {
   if (source.status.role != wire::Role::kSource) return {};
@@ -119,6 +130,7 @@ Found find_stall(const config::Config& config, const SiteView& here, const SiteV
     if (Found found = blame_etcd(*site)) return found;
   }
   for (const SiteView* site : sites) {
+    if (here.status.state == State::kDisconnected && has_well_machine(*site)) continue;
     if (Found found = blame_machine(config, *site)) return found;
   }
   if (here.status.state == State::kDisconnected) {

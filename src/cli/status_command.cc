@@ -12,6 +12,8 @@ namespace {
 constexpr Nanos kTimeBetweenSamples = 1s;
 constexpr Nanos kOtherSiteInterval = 2s;
 
+constexpr Nanos kOtherSiteLead = 1500ms;  // It is asked this long before a sample, at most.
+
 struct StatusOptions {
   bool json = false;
   bool details = false;
@@ -91,13 +93,16 @@ Status watch(Session& session, const StatusOptions& options, Nanos max_lag, Nano
                   ? status_as_json(now, judge(now, max_lag), options.details)
                   : (isatty(1) != 0 ? "\033[H\033[2J" : "\n") + answer_as_text(now, options.all) +
                         prospects_as_text(now, options.all));
+    // At uneven times, so that the samples do not keep step with the cuts.
+    const Nanos pause = interval * 3 / 4 + Nanos(env.loop.random() % (interval.count() / 2));
+    const Nanos lead = std::min(pause, kOtherSiteLead);
+    session.sleep(pause - lead);
     if (asks_there && !observer.is_asking_there() &&
         (!now.there || env.clock.boot() >= ask_there_at)) {
       ask_there_at = env.clock.boot() + kOtherSiteInterval;
       observer.ask_there([] {});
     }
-    // At uneven times, so that the samples do not keep step with the cuts.
-    session.sleep(interval * 3 / 4 + Nanos(env.loop.random() % (interval.count() / 2)));
+    session.sleep(lead);
   }
   return {};
 }
