@@ -276,3 +276,107 @@ No test of `tests/known_bugs` ran, nor `big_model.py`, nor the scripts of the ea
 **Changes to the rig.** The source's `unconfirmed_lag_seconds`, and its metric, vouch where `lag_seconds` is null, so B6 and D16 are as strict in an outage as before. The salvage check
 keeps a torn sector's bytes. One check is narrower: `@stale` need not be a prefix for a database with a new volume that status named as unprotected, unless it was left behind.
 The last two changes were made during the 74 runs. The null `promotable` and the new export names needed no change.
+
+## The check of 5fa821a, 6 January 2027
+
+By a tester who wrote none of the product. **Commit 7393dad** (its `src/` is that of 5fa821a), **seed 454919771**, fresh and odd. No fix that landed after 12:10 was checked.
+The unchanged rig found 8 of 8 planted faults. All 74 scenarios then ran, 4 at once, at a load average of 200 to 690: 1.8 million writes, 675,000 reads,
+397 images and 170 power cuts. 65 passed, 4 broke only as expected (W35, S3, W33), and 5 raised an alarm about time.
+Beside it ran a script of its own (lasting faults, judged by the lab's checker, on the programs of 5fa821a) and two new scenarios.
+
+"Held" speaks of these runs only. The open bugs of journal/bugs/open.md and the other testers' finds break several such rows, and no test of `tests/known_bugs` ran.
+There was no real engine or block device. The rig's power cut drops the page cache, not a device's cache.
+
+| Id | Verdict | Runs in which a check of it passed | Evidence and limits |
+|---|---|---|---|
+| B1 | **broken** | 67 | W35 in `lossy-restore`, `time-travel` and `alone`. Every other served image was a prefix. W29, W32 and R4b were not tried. |
+| B2 | **broken** | 65 | Only as B1 (W35). No real engine ran. |
+| B3 | held | 65 |  |
+| B4 | **broken** | 38 | S3 (`known-alone`: 40 s, 2 runs of 2). Finds core-1 to core-6: 46 to 52 s lost with one sick machine. The newest image went on in each. |
+| B5 | draining held; the quarter **not established** | 3 | `bench burst` (4 hosts, 8 MB/s on 6, 60 s) drained with a right image. Its lag peaked at 0.84 of the length, against a floor of 0.33, and the way back took 3.4 times the ideal. The load average was 380 to 500 and there was no control, so repeat it on a quiet machine. |
+| B6 | held | 63 |  |
+| B7 | held, with 3 alarms | 74 | See the alarms. |
+| B8 | **not checked** |  | 1 ms cannot be measured at this load. H13 is open. |
+| B9 | held | 59 |  |
+| B10 | held | 66 |  |
+| B11 | held | 21 |  |
+| B12 | held | 3 |  |
+| B13 | **not checked** |  | One try with 60 hosts and 4 standby nodes never became ready in 600 s; its nodes logged starvation. At most 6 hosts otherwise. H12 and H13 are open. |
+| B14 | held | 13 |  |
+| B15 | held | 65 |  |
+| D1 | **broken** | 74 | W33 (`known-unheard`). Every other read was right. |
+| D2 | held | 74 |  |
+| D3 | held | 74 |  |
+| D4 | held | 74 |  |
+| D5 | held | 74 |  |
+| D6 | held | 1 |  |
+| D7 | held | 9 |  |
+| D8 | held | 73 |  |
+| D9 | held, with 3 alarms | 74 | See the alarms. H14 was not tried. |
+| D10 | **broken** | 11 | As B4. |
+| D11 | held, with 1 alarm | 73 | See the alarms. |
+| D12 | held | 3 |  |
+| D13 | held | 5 |  |
+| D14 | held | 67 |  |
+| D15 | held | 7 |  |
+| D16 | held | 63 |  |
+| D17 | held | 66 |  |
+| D18 | held | 65 |  |
+| D19 | **broken** | 70 | core-1: `serving` while a host answered no write. It held in the rig. |
+| D20 | held in the rig | 14 | In core-2 both sites said `survives_one_loss` while the whole image fell 46 s behind. See also clients-1. |
+| D21 | **broken** | 71 | core-1, core-2 and core-6: a stall with no cause, or "the cause is not in this site" in both sites. It held in the rig. |
+| D22 | held | 67 |  |
+| D23 | held | 65 |  |
+| D24 | held | 22 |  |
+| D25 | held | 74 |  |
+| D26 | held | 3 |  |
+| D27 | held | 2 |  |
+| D28 | held | 19 |  |
+| D29 | held | 24 |  |
+| D30 | held | 6 |  |
+| D31 | **broken** | 12 | W33. With the link up, old and empty disks were refused. |
+| D32 | held | 8 |  |
+| D33 | held | 3 |  |
+| D34 | held, with 1 alarm | 8 | See the alarms. |
+| D35 | held | 2 |  |
+| D36 | held | 2 |  |
+| D37 | held | 66 |  |
+| D38 | held | 66 |  |
+| D39 | held | 11 |  |
+| D40 | held | 7 |  |
+| D41 | held | 2 |  |
+| D42 | held | 5 |  |
+| D43 | held | 22 |  |
+| D44 | held | 2 |  |
+| D45 | held | 4 |  |
+| D46 | held | 3 |  |
+| D47 | held | 33 |  |
+| D48 | held | 2 |  |
+| D49 | held | 1 |  |
+| D50 | held | 1 |  |
+| D51 | held | 1 |  |
+| D52 | held | 1 |  |
+| D53 | held | 1 |  |
+| D54 | held |  | New `clock-faults`, one run: 6 wall steps (packet stamps too), 8 jumps and 9 freezes of the raw clock, of 2 ms to 1.5 s, at least 2.2 s apart, by LD_PRELOAD. 24 images and all lags were right. No control shows that the shim took effect. W32 and R4c were not tried. |
+| D55 | held, for 6 minutes | 1 | New `very-long-outage`, one run: source memory rose from 69-85 to 89-112 MB, by 1 MB or so in the last minute. Descriptors and the standby were level. Source disks of 320 MB peaked at 243 MB and gave space back; no write failed. Hours and large volumes were not tried. |
+
+### Alarms about time
+
+Each passed that check when repeated once on its seed. I put them down to the machine's load, but did not trace them.
+
+| Run | Alarm |
+|---|---|
+| `sick-disks`, `crowded`, `core-sick` | B7, D9: a write on a spared host waited 5 to 10 s, and was then answered. |
+| `lossy-restore` | D34: the lag was still 4 to 6 s after 60 s; status called all standby nodes starved. The repeat showed only W35. |
+| `large` | D11: the lag was still 15 s after 60 s; status called two standby disks slow. |
+
+### The alarm that the last check did not trace
+
+`behind-newest`, seed 674583863: sector 3942 of the withheld `new13576.log@stale` was torn, off a 4 KiB boundary. **It is the edge of an unfinished first copy, and no bug.**
+
+`Copier::on_run` (source/copier.cc) steps over a hole, and then goes on in steps of 128 KiB from where the hole ends. A trim that is still in the journal is a hole to the byte.
+The record has a trim of sectors 3677+8, answered 0.6 s before the disaster, that ends at byte 1,875,665. Add 131,072: 2,006,737, which lies inside the 509-byte sector 3942 (2,006,478 to 2,006,986).
+So the promoted cut lay before the copy's last step. Status had named the volume, and `promote` withheld it.
+
+A script showed it on real processes, once each way: with an unaligned trim the image ends exactly a multiple of 128 KiB after the trim, without one on a 4 KiB
+boundary, and all before the edge is right. The narrowed check is sound.
