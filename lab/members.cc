@@ -74,6 +74,10 @@ Status Lab::launch(const Members& members) const {
                                  layout_.config_file(),       "--name", member.name};
     if (!member.is_node()) argv = prepare_etcd(layout_, member);
     TRY(argv);
+    if (!layout_.replicate) {  // No etcd runs that could say so.
+      create_directories(layout_.data_of(member));
+      TRY(write_file(layout_.data_of(member) / "never-replicated", ""));
+    }
     TRY(Process::start({*argv, layout_.slot.namespace_path(member.site), member.group},
                        layout_.log_of(member.name), layout_.record_of(member.name)));
   }

@@ -96,6 +96,28 @@ def test_an_empty_disk_does_not_serve_with_replication_off(lab, keeps_its_config
         nbd.NBD().connect_uri(uri)
 
 
+def test_an_empty_disk_with_replication_off_takes_no_silence_for_a_first_start(lab):
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
+    wait_until((lab.dir / "data/west-0/config").exists, "the group's config")
+    uri, folder = lab.exports("east")["db000.log"], lab.dir / "data/east-0"
+
+    def serves() -> bool:
+        return run("nbdinfo", "--size", uri, check=False).returncode == 0
+    lab.kill("east", "west-0")
+    lab.wipe("east-0")
+    lab.config.write_text(lab.config.read_text().replace("enabled = true", "enabled = false"))
+    lab.start("east-0")
+    wait_until(lambda: "never-replicated" in lab.log("east-0") or serves(), "its verdict")
+    assert not serves()
+
+    (folder / "never-replicated").touch()  # In error.
+    wait_until(serves, "the operator's word to be taken")
+    lab.config.write_text(lab.config.read_text().replace("enabled = false", "enabled = true"))
+    lab.start("west-0")
+    wait_until((folder / "config").exists, "it to hear of the group")
+    assert "has been replicated" in lab.log("east-0") and not serves()
+
+
 def test_a_volume_that_never_reached_the_standby_is_withheld(lab):
     lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
     lab.wait_until_replicated()

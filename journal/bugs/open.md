@@ -42,8 +42,6 @@ These are narrower, and have no test.
 
 - [C1](c01-carry-back-in-place.md): a promoted node that loses its disk in a carry-back's last, local step may be restored half old and half new, and withheld.
 - [W38](t-old-folder-mends-adopted-volume.md): a standby's old folder, or one that nobody who answers knows to be old, is replayed into an adopted volume.
-- [A moved volume](t-moved-volume-served-blank.md) is rebuilt if all who answer at that start have missed the move, or only etcd answers and the host's file lacks it.
-- [W16](w16-unreplicated-under-a-seal.md): an empty disk with replication off serves if nobody answers at its first start.
 - [W19](w19-uncopied-volume.md): a volume whose reload never reached the standby is unknown to the promoted site.
 - [W25](w25-drill-time.md): two copies' dates of a point can differ by 1 s.
 - [An upgrade](upgrade-after-a-removal.md) waits for a `reload` at a standby that has not heard of 0.1.0's last removal, and needs free space in both sites.

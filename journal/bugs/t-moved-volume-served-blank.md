@@ -17,4 +17,15 @@ a path, since that step passes by the checks of a running node.
 **Silence.** If nobody answered, the node still made the file. Now it waits for etcd or a node, and for a node if its own file gives the
 volume a path. `GroupConfig.AMissingFileIsNotMadeAgainUntilSomeoneSaysThatItWasNotMoved`. Its other shards wait with it; an empty file ends that.
 
-**What is left.** All who answer have missed the move; or only etcd answers, with an older config or none, and the host's file lacks the move.
+**Those who missed the move.** Any one answer was enough, so a standby that had missed the reload, or an etcd that had gone back, still had
+the file made. So did a start before the reload, with the path only in the host's file. A finished reload is on the disk of at least one
+node of the source. So the node now hears all of those, or all nodes of the group if its etcd cannot name the source, and it never makes a
+file that its host's file has moved. A node that waits sends its stored config, or two that each miss a file would wait for each other.
+
+**Tests.** `MovedVolume.*`. The first two saw the file made without the fix. The third holds P4: the link is down.
+
+**Cost.** A node with a lost file waits, with all its shards, while a source node is away; a standby's also while the link is down. Its
+log names the node and the way out.
+
+**Not asked.** A node that the host's file does not name, as it has no address; and, under P4, a site that was promoted unheard. If only
+those know of the move, the file is made. The moved one is not touched, and what the new one lacks reads as an error until it is mended.

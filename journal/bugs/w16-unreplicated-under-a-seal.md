@@ -16,4 +16,9 @@ standby committed a page without its log record, at a lag of 0.1 s.
 **An empty disk** with the setting off asked nobody. Now it asks etcd and the other nodes once, for up to 2 s, and a stored config counts as
 proof. `test_an_empty_disk_does_not_serve_with_replication_off`.
 
-**Left open.** If nobody answers, that is also the first start of a group that never replicates and runs no etcd.
+**Silence** still passed for a first start. Now the node waits for etcd, which the documented first start runs, or for the file
+`never-replicated`, which the lab makes. An emptied etcd or that file can be wrong, and nothing tells either from a real first start. So the
+node goes on asking a node of each site every second. If one holds a config, it stops serving, and stores that config to refuse at later starts.
+`test_an_empty_disk_with_replication_off_takes_no_silence_for_a_first_start` served without the fix.
+
+**Cost.** A first start with replication off and no etcd needs that file.

@@ -53,6 +53,7 @@ class Follower {
   virtual void retire(const Edition& edition) = 0;
   // An operator has handed it the config that it runs on.
   virtual void take_again() = 0;
+  virtual void stop_serving() = 0;  // Until it is restarted.
 };
 
 }  // namespace tidemark::group

@@ -22,7 +22,7 @@ Keeper::Keeper(env::Env env, Seat seat, Follower& follower)
     : env_(env),
       seat_(std::move(seat)),
       follower_(follower),
-      timer_(env.loop.timer([this] { poll(); })),
+      timer_(env.loop.timer([this] { seat_.config.replicate ? poll() : doubt_its_file(); })),
       worker_(env.loop.worker("config", env::Priority::kBackground)) {}
 
 Status Keeper::start() {
@@ -88,7 +88,7 @@ void Keeper::run_on(Edition edition, config::Document document) {
     return follower_.retire(edition_);
   }
   log_whether_the_file_differs();
-  if (seat_.config.replicate) timer_->set(0ns);
+  if (seat_.config.replicate || !is_accepted(edition_.version())) timer_->set(0ns);
 }
 
 void Keeper::log_whether_the_file_differs() const {
@@ -198,10 +198,12 @@ void Keeper::answer(wire::CallerId caller, const proto::Request& request, const 
                     proto::Reply reply) {
   reply.set_id(request.id());
   if (!outcome) reply.set_objection(outcome.error().message);
-  *reply.mutable_version() = edition_.version();
+  // Two nodes that each miss a file must not wait for each other.
+  const Edition& held = search_ && search_->stored() != nullptr ? *search_->stored() : edition_;
+  *reply.mutable_version() = held.version();
   reply.set_fingerprint(fingerprint_);
-  if (!request.has_known() || std::is_gt(compare(edition_.version(), request.known()))) {
-    *reply.mutable_edition() = edition_;
+  if (!request.has_known() || std::is_gt(compare(held.version(), request.known()))) {
+    *reply.mutable_edition() = held;
   }
   callers_->send(caller, wire::pack(reply));
 }
@@ -217,6 +219,24 @@ void Keeper::poll() {
   lines_.ask(choose_peers(), request, kPatience, [this](const Replies& replies) {
     timer_->set(is_accepted(edition_.version()) ? kPollInterval : kDraftPollInterval);
     on_replies(replies);
+  });
+}
+
+// With replication off. Only a group that replicates has a config, and its nodes may have been
+// silent at this one's start.
+void Keeper::doubt_its_file() {
+  peer_in_.clear();
+  lines_.ask(choose_peers(), {}, kPatience, [this](const Replies& replies) {
+    const Edition* held = latest_in(replies);
+    if (held == nullptr) return timer_->set(kPollInterval);
+    note(fail("{}", kHasBeenReplicated));
+    follower_.stop_serving();
+    // It then refuses at later starts too, whoever answers.
+    worker_->compute(
+        [this, edition = *held] {
+          return store_edition(env_.disk, seat_.self().data_dir, edition);
+        },
+        [](const Status&) {});
   });
 }
 

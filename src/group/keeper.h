@@ -42,6 +42,7 @@ class Keeper {
               proto::Reply reply = {});
 
   void poll();
+  void doubt_its_file();
   std::vector<std::string> choose_peers();
   void on_replies(const Replies& replies);
   Status check_origin(const std::string& node, const Edition& edition) const;

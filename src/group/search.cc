@@ -13,6 +13,7 @@ namespace tidemark::group {
 namespace {
 
 constexpr Lines::Patience kPatience{.in_all = 1s, .after_an_edition = 100ms};
+constexpr Lines::Patience kPatienceForAll{.in_all = 1s};
 constexpr Nanos kRetryDelay = 200ms;
 constexpr std::size_t kPeersInEachSite = 4;
 
@@ -53,10 +54,11 @@ void Search::ask() {
     timer_->set(kRetryDelay);
   });
   ask_etcd(one_done);
-  lines_.ask(some_peers(), {}, kPatience, [this, one_done](const Replies& replies) {
+  const Lines::Patience patience = stored_ ? kPatienceForAll : kPatience;
+  lines_.ask(choose_peers(), {}, patience, [this, one_done](const Replies& replies) {
     for (const auto& [node, reply] : replies) {
-      if (reply.is_searching()) continue;
-      findings_.has_heard_a_node = true;
+      if (reply.is_searching() && !is_accepted(reply.edition().version())) continue;
+      heard_.insert(node);
       const bool is_here = seat_.config.nodes.at(node).site == seat_.self().site;
       (is_here ? findings_.here : findings_.there).push_back(reply.edition());
     }
@@ -77,13 +79,14 @@ void Search::ask_etcd(Callback<> done) {
                     }));
 }
 
-std::vector<std::string> Search::some_peers() const {
+std::vector<std::string> Search::choose_peers() const {
   std::vector<std::string> peers;
   for (const auto& [site, unused] : seat_.config.sites) {
     std::vector<std::string> nodes = seat_.config.nodes_of(site);
     std::erase(nodes, seat_.node);
     const std::size_t first = env_.loop.random();
-    for (std::size_t index = 0; index < std::min(nodes.size(), kPeersInEachSite); ++index) {
+    const std::size_t count = stored_ ? nodes.size() : std::min(nodes.size(), kPeersInEachSite);
+    for (std::size_t index = 0; index < count; ++index) {
       peers.push_back(nodes[(first % nodes.size() + index) % nodes.size()]);
     }
   }
@@ -105,10 +108,8 @@ Result<Edition> Search::choose() {
   }
   Edition own = draft_of(*seat_.file);
   if (!seat_.config.replicate) {
-    if (!findings_.record || !findings_.record->has_epoch()) return own;
-    return fail(
-        "its site has been replicated, so it cannot serve with replication.enabled = false: turn "
-        "that on again, and restart this node");
+    TRY(check_never_replicated());
+    return own;
   }
   const Status fits = check_draft(own);
   if (fits) return own;
@@ -120,17 +121,43 @@ Result<Edition> Search::choose() {
 
 // On the stored config, the node makes the files anew and serves those. So silence will not do.
 Result<Edition> Search::choose_for_missing_files(const Edition& latest) const {
-  if (gives_a_missing_file_a_path(seat_.read(latest.text())->config)) return latest;
+  const config::Config config = seat_.read(latest.text())->config;
+  if (gives_a_missing_file_a_path(config)) return latest;
   const bool is_moved_by_its_file = seat_.file && gives_a_missing_file_a_path(seat_.file->config);
-  if (findings_.has_heard_a_node || (findings_.record && !is_moved_by_its_file) ||
-      !seat_.config.replicate) {
-    return stored_->edition;
-  }
+  const std::vector<std::string> unheard = unheard_sources(config);
+  if (!is_moved_by_its_file && unheard.empty()) return stored_->edition;
   return fail(
-      "the file of {} has gone from its data folder, and no other node says whether it was moved. "
-      "Start etcd or another node. If it is lost, make an empty file in its place and restart "
-      "this node",
-      fmt::join(stored_->missing, ", "));
+      "the file of {} has gone from its data folder, and {}. If it is lost, make an empty file in "
+      "its place and restart this node",
+      fmt::join(stored_->missing, ", "),
+      is_moved_by_its_file ? "only this host's file gives it a path: run `tidemark reload`"
+                           : fmt::format("it may have been moved in a config that only {} holds: "
+                                         "bring that in reach",
+                                         fmt::join(unheard, " or ")));
+}
+
+// A reload may have reached just one node of the source, and etcd may have gone back since.
+std::vector<std::string> Search::unheard_sources(const config::Config& config) const {
+  const std::string source = findings_.record ? findings_.record->epoch().source_site() : "";
+  std::vector<std::string> unheard;
+  for (const auto& [name, node] : config.nodes) {
+    if (name == seat_.node || heard_.contains(name) || !seat_.config.nodes.contains(name)) continue;
+    if (source.empty() || node.site == source) unheard.push_back(name);
+  }
+  return unheard;
+}
+
+Status Search::check_never_replicated() const {
+  if (findings_.record) {
+    if (!findings_.record->has_epoch()) return {};
+    return fail("{}", kHasBeenReplicated);
+  }
+  const std::string word = fmt::format("{}/{}", seat_.self().data_dir, kNeverReplicated);
+  if (env_.disk.open(word, env::OpenMode::kExisting)) return {};
+  return fail(
+      "its disk is empty and replication is off, and no etcd says that its group is new. Start "
+      "etcd. If the group has never replicated, you can make the file {} instead",
+      word);
 }
 
 bool Search::gives_a_missing_file_a_path(const config::Config& config) const {

@@ -11,6 +11,12 @@
 
 namespace tidemark::group {
 
+// A file in the data folder: the operator's word that the group has never had replication on.
+inline constexpr const char* kNeverReplicated = "never-replicated";
+inline constexpr const char* kHasBeenReplicated =
+    "its site has been replicated, so it cannot serve with replication.enabled = false: turn that "
+    "on again, and restart this node";
+
 // Its disks hold exactly what its file gives it, so it need not keep its clients waiting.
 bool may_start_on_its_file(env::Disk& disk, const Seat& seat, Follower& follower);
 
@@ -26,19 +32,22 @@ class Search {
   Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done,
          std::optional<Stored> stored = {});
 
+  const Edition* stored() const { return stored_ ? &stored_->edition : nullptr; }
+
  private:
   struct Findings {
     std::vector<Edition> here;   // From the node's own site.
     std::vector<Edition> there;  // A deposed site may hold one that the source never had.
     std::optional<wire::SiteRecord> record;  // None if etcd is silent.
-    bool has_heard_a_node = false;
   };
 
   void ask();
   void ask_etcd(Callback<> done);
-  std::vector<std::string> some_peers() const;
+  std::vector<std::string> choose_peers() const;
   Result<Edition> choose();
   Result<Edition> choose_for_missing_files(const Edition& latest) const;
+  std::vector<std::string> unheard_sources(const config::Config& config) const;
+  Status check_never_replicated() const;
   bool gives_a_missing_file_a_path(const config::Config& config) const;
   Status check_accepted(const Edition& edition) const;
   Status check_draft(const Edition& draft) const;
@@ -48,7 +57,8 @@ class Search {
   Follower& follower_;
   Callback<Edition> done_;
   std::optional<Stored> stored_;
-  Findings findings_;
+  Findings findings_;            // Of this round.
+  std::set<std::string> heard_;  // Nodes that have sent their config, in any round.
   std::string logged_;
   Lines lines_{env_};
   std::unique_ptr<env::Timer> timer_;

@@ -162,12 +162,14 @@ Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const confi
 std::set<std::string> find_missing_files(env::Disk& disk, const config::Config& config,
                                          const config::Node& self) {
   std::set<std::string> missing;
+  const auto stores = read_stores(disk, self);
   for (const auto& [name, shard] : config.shards) {
     const std::string folder = ShardDisk::folder_of(self, name);
-    if (!config.has_copy_on(name, self) || !disk.list(folder)) continue;
+    if (!config.has_copy_on(name, self) || !stores.contains(name)) continue;
     const auto files = disk.list(folder + "/volumes").value_or(std::vector<std::string>{});
     for (const config::Volume& volume : shard.volumes) {
-      if (!volume.paths.contains(self.name) && std::ranges::count(files, volume.name) == 0) {
+      if (stores.at(name).volumes.contains(volume.name) && !volume.paths.contains(self.name) &&
+          std::ranges::count(files, volume.name) == 0) {
         missing.insert(volume.name);
       }
     }

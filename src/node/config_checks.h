@@ -15,7 +15,7 @@ namespace tidemark::node {
 Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const config::Config& config,
                                                     const config::Node& self);
 
-// The volumes that belong in the folder of a shard that the node has, and are not there.
+// The volumes that the node has had, that belong in their shard's folder, and are not there.
 std::set<std::string> find_missing_files(env::Disk& disk, const config::Config& config,
                                          const config::Node& self);
 

@@ -43,6 +43,9 @@ class Host : public nbd::Catalog, private group::Follower {
   Result<DiskJob> prepare(config::Document next) override;
   void retire(const group::Edition& edition) override;
   void take_again() override;
+  void stop_serving() override {
+    shut_down([] {});
+  }
 
   const std::string& name() const { return keeper_.seat().node; }
   Result<DiskJob> check(config::Config& next, bool is_dry_run) const;

@@ -311,6 +311,72 @@ TEST_F(GroupConfig, AMissingFileIsNotMadeAgainUntilSomeoneSaysThatItWasNotMoved)
   EXPECT_OK(cluster.await("its start", [&] { return hosts.node("west-0") != nullptr; }));
 }
 
+class MovedVolume : public GroupConfig {
+ protected:
+  void SetUp() override {
+    GroupConfig::SetUp();
+    ASSERT_OK(cluster.catch_up());
+    take_away("east-0", kPath);
+    moved.shards.at("s0").volumes.back().paths["east-0"] = "/data/elsewhere";
+    ASSERT_EQ(moved.shards.at("s0").volumes.back().name, "s0.data");
+  }
+  void take_away(const std::string& node, const std::string& path) {
+    cluster.machine(node).kill();
+    ASSERT_OK(cluster.machine(node).disk().rename(path, "/data/elsewhere"));
+    hosts.note_damage(node);
+  }
+  bool is_made_again() { return cluster.machine("east-0").disk().peek(kPath) != nullptr; }
+  Status await_start(const std::string& node) {
+    return cluster.await("its start", [&] { return hosts.node(node) != nullptr; });
+  }
+
+  static constexpr const char* kPath = "/data/shards/s0/volumes/s0.data";
+  config::Config moved = first;
+};
+
+TEST_F(MovedVolume, IsNotMadeAgainOnTheWordOfThoseWhoMissedTheMove) {
+  cluster.network().partition("east", "west");
+  const auto before = cluster.world().etcd("east").snapshot();
+  hosts.give_own_file("east-0", first);
+  cluster.edit(moved);
+  ASSERT_THAT(reload_from("east"), HasSubstr("Every running node has"));
+  cluster.machine("east-1").kill();
+  cluster.world().etcd("east").roll_back(before);
+  for (const char* node : {"west-0", "west-1"}) {
+    cluster.machine(node).kill();
+    ASSERT_OK(
+        group::store_edition(cluster.machine(node).disk(), "/data",
+                             *group::load_edition(cluster.machine("east-0").disk(), "/data")));
+    hosts.start(node);
+  }
+  cluster.network().heal_all();
+  hosts.start("east-0");
+  cluster.run_for(10s);
+  EXPECT_FALSE(is_made_again());
+  hosts.start("east-1");
+  ASSERT_OK(await_start("east-0"));
+  EXPECT_FALSE(is_made_again());
+}
+
+TEST_F(MovedVolume, WaitsForTheReloadIfOnlyItsHostsFileHasTheMove) {
+  cluster.edit(moved);
+  hosts.start("east-0");
+  cluster.run_for(10s);
+  EXPECT_FALSE(is_made_again());
+  ASSERT_THAT(reload_from("east"), HasSubstr("Every running node has"));
+  ASSERT_OK(await_start("east-0"));
+  EXPECT_FALSE(is_made_again());
+}
+
+TEST_F(MovedVolume, LostFilesOfTwoNodesAreMadeAgainWithoutTheLink) {
+  take_away("east-1", "/data/shards/s1/volumes/s1.data");
+  cluster.network().partition("east", "west");
+  hosts.start_the_dead();
+  ASSERT_OK(await_start("east-0"));
+  ASSERT_OK(await_start("east-1"));
+  EXPECT_TRUE(is_made_again());
+}
+
 TEST_F(GroupConfig, ADamagedCopyIsFetchedAgain) {
   cluster.machine("east-0").kill();
   ASSERT_TRUE(cluster.machine("east-0").disk().flip_random_bit("/config"));
