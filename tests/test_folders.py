@@ -109,6 +109,34 @@ def test_a_trials_folder_with_no_stamp_is_not_taken(make_lab, node, is_promoted,
     assert_replicates(lab)
 
 
+@pytest.mark.parametrize("is_etcd_down", [False, True])
+def test_a_trials_folder_with_no_stamp_is_not_taken_while_the_nodes_are_silent(make_lab,
+                                                                               is_etcd_down):
+    trial, lab = make_lab(), make_lab()
+    trial.up(hosts=1, standby_nodes=1, volume_size="4MiB")
+    last_cut = trial.status("west")["committed_cut"]
+    trial.kill("west-0")
+    lab.up(hosts=1, standby_nodes=1, volume_size="4MiB")
+    trial.kill("all")
+    wait_until(lambda: lab.status("west")["committed_cut"] > last_cut + 50, "later cuts")
+    lab.kill("east", "west" if is_etcd_down else "west-0")
+    folder = lab.dir / "data/west-0"
+    folder.rename(lab.scratch / "own")
+    (trial.dir / "data/west-0").rename(folder)
+    strip_stamps(folder)
+    lab.start("west-0", check=False)
+    wait_until(lambda: "another group's" in lab.log("west-0") or (folder / "owner").exists(),
+               "its verdict")
+    assert not (folder / "owner").exists()
+
+    lab.kill("west-0")
+    shutil.rmtree(folder)
+    (lab.scratch / "own").rename(folder)
+    strip_stamps(folder)
+    lab.start("west")
+    lab.wait_for_status("west", promotable=True)
+
+
 def test_the_operator_vouches_for_a_folder_that_nobody_knows(lab):
     lab.up(hosts=1, volume_size="4MiB")
     wait_until((lab.dir / "data/west-1/config").exists, "the group's config")

@@ -45,7 +45,6 @@ These are narrower, and have no test.
 - [W19](w19-uncopied-volume.md): a volume whose reload never reached the standby is unknown to the promoted site.
 - [W25](w25-drill-time.md): two copies' dates of a point can differ by 1 s.
 - [An upgrade](upgrade-after-a-removal.md) waits for a `reload` at a standby that has not heard of 0.1.0's last removal, and needs free space in both sites.
-- [W5](w05-foreign-folder.md): a foreign standby folder with no stamp is taken if no node that holds the config answers within 3 s.
 - [Bad paths](t-bad-paths.md): a host that is over 250 ms from its leader, or loses large packets on every path, still holds the whole image back.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 - [H4](h04-stuck-clients-fill-the-budget.md): a large read waits behind slow readers of its own volume.

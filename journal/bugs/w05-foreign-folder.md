@@ -28,5 +28,10 @@ without it is judged by its shape. A damaged one counts as none. `test_a_damaged
 vouches. A source's or a promoted site's folder then waits for etcd or a peer, and an old copy of 0.1.0 may need the operator's word.
 The stamp gained a line, which the build before ignores, and the service `notes` a field.
 
-**Not caught.** A trial with the same authority and names; a single shard's folder that is copied into a stamped one; and, during the
-upgrade itself, a trial's standby folder that is behind the group while no upgraded source answers. That one is an old copy to its site.
+**Silence.** A standby's folder that nobody contradicted was still taken: if all were silent for 3 s, or etcd knew only later cuts of another
+term. Now a folder with a committed cut must be known to someone, unless etcd answers and the site has no commit at all.
+`test_a_trials_folder_with_no_stamp_is_not_taken_while_the_nodes_are_silent` failed in both forms on `main`. It costs a wait at the first
+start after 0.1.0: for etcd, and, for a node that was away while the source's leader changed, for a node that knows its writes.
+
+**Not caught.** A trial with the same authority and names; a single shard's folder that is copied into a stamped one; and a folder
+with no stamp beside an empty etcd, if no node contradicts it. That is exactly what a site restored from a backup of 0.1.0 looks like, which must open.

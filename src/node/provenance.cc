@@ -86,6 +86,7 @@ void Provenance::ask_etcd(Callback<> done) {
       join(shards_.size() + 1, [done = std::move(done)](const Status&) mutable { done(); });
   site::read_record(env_.etcd, round_.guard([this, one_done](const auto& stored) {
     findings_.has_answer |= stored.has_value();
+    findings_.has_etcd_answered = stored.has_value();
     if (stored && stored->exists()) weigh_record("etcd", stored->record, true);
     one_done();
   }));
@@ -133,6 +134,7 @@ void Provenance::weigh_record(const std::string& who, const wire::SiteRecord& th
                               bool is_of_this_site) {
   const wire::CutName& cut = record_.committed();
   findings_.has_answer = true;
+  findings_.has_site_committed |= is_of_this_site && theirs.committed().number() != 0;
   if (is_same_promotion(theirs.epoch(), record_.epoch()) ||
       (cut.number() != 0 && cut.term() == theirs.committed().term())) {
     return vouch();
@@ -172,6 +174,11 @@ std::string Provenance::reason_to_wait() const {
   if (findings_.is_vouched_for || findings_.is_outdated) return "";
   if (!findings_.objection.empty()) return findings_.objection;
   if (findings_.is_group_upgraded && !had_stamp_) return "nobody who answers knows its shards";
+  // Those who would know it may only be slow.
+  if (!had_stamp_ && record_.committed().number() != 0) {
+    if (findings_.has_site_committed) return "nobody who answers knows its committed cut";
+    if (!findings_.has_etcd_answered) return "neither etcd nor a node that knows it answers";
+  }
   const bool is_first_standby =
       record_.epoch().number() == 1 && record_.epoch().source_site() != self_.site;
   return findings_.has_answer || is_first_standby ? "" : "neither etcd nor another node answers";

@@ -11,6 +11,7 @@
 //   the group is in a later epoch, in which it can only be an old disk         | is taken
 //   someone is in an earlier epoch, or knows other runs or only earlier cuts   | waits
 //   it missed the group's upgrade                                              | waits
+//   it holds a committed cut, unless etcd answers and the site has none yet    | waits
 //   nobody answers, and it would serve or fence                                | waits
 //   anything else                                                              | is taken
 #pragma once
@@ -37,6 +38,8 @@ class Provenance {
     bool is_vouched_for = false;
     bool is_outdated = false;
     bool has_answer = false;
+    bool has_etcd_answered = false;
+    bool has_site_committed = false;
     bool is_group_upgraded = false;
     std::string objection;
   };
