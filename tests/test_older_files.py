@@ -138,3 +138,25 @@ paths = {{ east-0 = "{archive}" }}
     lab.wait_for_status("west", serving=True)
     with pytest.raises(nbd.Error):
         nbd.NBD().connect_uri(lab.exports("west")["archive@stale"].replace("@stale", ""))
+
+
+def test_a_database_whose_reload_never_reached_the_standby_is_withheld_and_carried_back(lab):
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
+    wait_until((lab.dir / "data/west-0/config").exists, "the group's config")
+    lab.stop("west-0")
+    lab.config.write_text(
+        lab.config.read_text() + '\n[[shards.mbx000.volumes]]\nname = "archive"\nsize = "1MiB"\n')
+    lab.tidemark("reload", site="east")
+    lab.connect("east", "archive").pwrite(b"mail", 0)
+    lab.kill("east")
+    lab.start("west-0")
+    lab.wait_for_status("west", promotable=True)
+    assert "will be withheld: archive." in lab.promote().stdout
+    lab.tidemark("reload", site="west")
+    assert "archive@stale" in lab.exports("west") and "archive" not in lab.exports("west")
+
+    lab.start("east")
+    lab.wait_for_status("east", state="fenced")
+    lab.tidemark("rejoin", site="east", yes=True)
+    lab.tidemark("attach", site="west", yes=True)
+    assert lab.connect("west", "archive").pread(4, 0) == b"mail"

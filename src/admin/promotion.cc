@@ -149,7 +149,11 @@ std::vector<std::string> withheld_by(const config::Config& config, const SiteSta
   const auto listed = status.coverage.lacking_at(config, options.back_to.number());
   std::set<std::string> lacking = options.lacking_volumes;
   lacking.insert(listed.begin(), listed.end());
-  return whole_databases(config, lacking, status.coverage.database_of);
+  std::set<std::string> withheld = options.unknown_volumes;
+  for (std::string& volume : whole_databases(config, lacking, status.coverage.database_of)) {
+    withheld.insert(std::move(volume));
+  }
+  return {withheld.begin(), withheld.end()};
 }
 
 Promotion::Promotion(env::Env env, const config::Config& config, PromotionOptions options,

@@ -39,6 +39,8 @@ struct PromotionOptions {
   // What that point lacks. Such a shard is promoted as if it were detached.
   std::set<std::string> lacking_shards;
   std::set<std::string> lacking_volumes;
+  // Of databases that the site has never heard of. They are withheld once a reload adds them.
+  std::set<std::string> unknown_volumes;
   // A shard that cannot go back after all keeps its volumes as they are, withheld. An earlier run
   // that was to go back, and that no node has begun, is overruled.
   bool without_history = false;

@@ -138,6 +138,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
                                        .back_to = past->point.cut(),
                                        .lacking_shards = past->lacking_shards,
                                        .lacking_volumes = past->lacking_volumes,
+                                       .unknown_volumes = session.volumes_only_in_the_file(),
                                        .without_history = options.without_history && options.yes,
                                        .takes_one_nodes_word = options.yes};
   std::vector<std::string> lacking;

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <set>
 
 #include "config/change.h"
 #include "config/quantity.h"
@@ -212,6 +211,26 @@ Status Session::check_nothing_is_left_out(const std::string& site, bool may_be_r
     }
   }
   return {};
+}
+
+std::set<std::string> Session::volumes_only_in_the_file() const {
+  std::set<std::string> databases;
+  std::set<std::string> known;
+  for (const auto& birth : edition_.births()) known.insert(birth.volume());
+  for (const auto& [name, shard] : config_.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      databases.insert(volume.database);
+      known.insert(volume.name);
+    }
+  }
+  std::set<std::string> volumes;
+  for (const auto& [name, shard] : file_.config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (databases.contains(volume.database) || known.contains(volume.name)) continue;
+      volumes.insert(volume.name);
+    }
+  }
+  return volumes;
 }
 
 admin::Survey Session::survey() { return {env(), config_, site_}; }

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "admin/desk.h"
@@ -51,6 +52,9 @@ class Session {
   // differ, and a reload may have come since. Call it before speaking for every volume.
   // One that this config has removed counts too, unless it may.
   Status check_nothing_is_left_out(const std::string& site, bool may_be_removed = false);
+  // The file's volumes of databases that this config lacks, unless it has removed them. The other
+  // site may have accepted a reload that never came here.
+  std::set<std::string> volumes_only_in_the_file() const;
   // Of that config. Empty if no node that answered holds one.
   const std::string& group_text() const { return group_text_; }
   const std::string& site() const { return site_; }
