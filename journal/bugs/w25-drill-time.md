@@ -6,10 +6,17 @@ commit could also share a date, and a time that was listed while a node was away
 **Fix.** `Timetable` alone lists and chooses. Listed dates rise strictly, and a time that is exactly some copy's date names that point.
 A drill prints the listed date, or none if its cut is no point. A command chooses once, and keeps the cut while it waits or tries again.
 
-**Not mended.** Two copies' dates can differ by up to 1 s. With points closer than that, a time listed with both copies can name the next
-point once the later-dating copy is away. That point still holds no write from after the time, and the command prints its cut.
-One date for all would have to come from the source's leader, in every cut.
+**One date for both copies.** Their dates could still differ by up to 1 s, as each dated a cut when it stored the commit. With points closer
+than that, a time listed with both named the next point once the later copy was away. Now the copy that gets a cut from the source dates
+it on arrival, and the date travels on in `DatedCut.unix_ms`. A copy whose own clock contradicts it by over 250 ms keeps its own.
+`Points.ATimeKeepsItsPointOnceTheCopyThatGotItLateIsAway` failed without it.
+
+**Not chosen.** Refusing a time with two close points while a copy is silent: at an interval of 1 s that is a fair share of all times.
+The source's wall clock: the standby's expires the points.
+
+**Still apart** are the dates of a cut that both copies got from the source itself, and those of nodes whose clocks disagree. The point that
+is taken then still holds no write from after the time, and the command prints its cut.
 
 **Tests.** `Points.EachListedTime…` and `Points.ATimeThatWasListed…`. Both failed with the fix taken out.
 
-**Cost.** None.
+**Cost.** One field in a batch's note, which other builds pass over.

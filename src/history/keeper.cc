@@ -16,11 +16,6 @@ constexpr Nanos kWatchInterval = 250ms;
 constexpr int kMaxChecksBehind = 8;
 constexpr Nanos kRestInterval = 20ms;
 constexpr std::uint64_t kJournalsKeptFree = 4;
-// A cut is dated by a moment just before it. It came no later than this after that moment.
-constexpr Nanos kDatingSlack = 1s;
-// Its age is overstated by up to twice the drift on each of three clocks: the source's, that of the
-// copy which passed it on, and this one.
-constexpr std::int64_t kAgeErrorDivisor = ship::kDriftDivisor / 6;
 constexpr int kMostMembersInPoint = 400;  // A layer's header has one page.
 
 bool reaches(const wire::CutName& cut, const wire::CutName& wanted) {
@@ -199,12 +194,10 @@ void Keeper::on_complete(const cut::CompleteCut& cut) {
 }
 
 proto::Point Keeper::point_of(const ship::proto::HeldCut& held) const {
-  const Nanos age = ship::age_of(env_.clock, held.cut().at_standby()).value_or(0ns);
   proto::Point point;
   *point.mutable_cut() = held.cut().name();
   point.set_source_lsn(held.source_position().lsn());
-  const Nanos least_age = std::max(age - age / kAgeErrorDivisor - kDatingSlack, 0ns);
-  point.set_unix_ms((env_.clock.wall() - least_age) / 1ms);
+  point.set_unix_ms(ship::unix_ms_of(env_.clock, held.cut()));
   return point;
 }
 

@@ -1,5 +1,7 @@
 #include "ship/protocol.h"
 
+#include <algorithm>
+
 #include "base/rules.h"
 #include "wire/extents.h"
 
@@ -68,6 +70,22 @@ std::optional<Nanos> age_of(const env::Clock& clock, const proto::Moment& moment
   const Nanos age = clock.boot() - Nanos{moment.boot_ns()};
   if (age < 0ns) return std::nullopt;
   return age + age / kDriftDivisor;
+}
+
+std::int64_t unix_ms_of(const env::Clock& clock, const proto::DatedCut& cut) {
+  // A cut is dated by a moment just before it. It came no later than this after that moment.
+  constexpr Nanos kDatingSlack = 1s;
+  // Its age is overstated by up to twice the drift on each of three clocks: the source's, that of
+  // the copy which passed it on, and this one.
+  constexpr std::int64_t kAgeErrorDivisor = kDriftDivisor / 6;
+  constexpr Nanos kMostWallSkew = 250ms;
+  const Nanos age = age_of(clock, cut.at_standby()).value_or(0ns);
+  const Nanos earliest = clock.wall() - age;
+  const Nanos latest = earliest + std::min(age / kAgeErrorDivisor + kDatingSlack, age);
+  const Nanos carried = std::clamp<std::int64_t>(cut.unix_ms(), 0, Nanos::max() / 1ms) * 1ms;
+  const bool is_plausible = cut.unix_ms() != 0 && carried >= earliest - kMostWallSkew &&
+                            carried <= latest + kMostWallSkew;
+  return (is_plausible && rule_holds("one-date-for-both-copies") ? carried : latest) / 1ms;
 }
 
 }  // namespace tidemark::ship

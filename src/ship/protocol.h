@@ -61,5 +61,8 @@ Result<std::vector<Extent>> extents_of(const proto::Changes& changes, const Volu
 proto::Moment moment_of(const env::Clock& clock, Nanos boot_time);
 // An upper bound on the time since `moment`. None if it was not read in this boot of this machine.
 std::optional<Nanos> age_of(const env::Clock& clock, const proto::Moment& moment);
+// A wall time after which no write of the cut was made. It is the one that the cut carries, so
+// that both copies name it alike, unless this machine's clock contradicts that.
+std::int64_t unix_ms_of(const env::Clock& clock, const proto::DatedCut& cut);
 
 }  // namespace tidemark::ship

@@ -112,6 +112,9 @@ Status Receiver::take(proto::Batch head, Bytes body) {
     return fail("a batch is malformed");
   }
   if (!head.is_compressed() && !head.has_references()) TRY(verify(head, *pieces, body));
+  if (after.has_cut()) {
+    head.mutable_after()->mutable_cut()->set_unix_ms(unix_ms_of(env_.clock, after.cut()));
+  }
   arrived_bytes_ += body.size();
   if (arrived_bytes_ > kMaxArrivedBytes || arrived_.size() >= kMaxArrivedBatches) {
     return fail("the source sent far more than was acknowledged");

@@ -90,6 +90,24 @@ TEST_F(Points, ATimeThatWasListedWhileANodeWasAwayKeepsItsPoint) {
   EXPECT_OK(promote_at(points.at(points.size() - 3)));
 }
 
+// one-date-for-both-copies
+TEST_F(Points, ATimeKeepsItsPointOnceTheCopyThatGotItLateIsAway) {
+  ASSERT_NO_FATAL_FAILURE(start());
+  rig().machine("west-1").pause();
+  rig().run_for(1900ms);
+  rig().machine("west-1").resume();
+  rig().run_for(3s);
+  std::vector<proto::Point> points = rig().inspect().points;
+  points.pop_back();  // A copy may have yet to date it.
+  rig().machine("west-1").kill();
+  rig().run_for(3s);
+  for (const proto::Point& point : points) {
+    const auto drill = rig().start_drill(&point);
+    ASSERT_OK(drill);
+    EXPECT_EQ(drill->point.cut().number(), point.cut().number());
+  }
+}
+
 TEST_F(Points, NoEarlierOneIsTakenForOneThatASilentNodeMayHold) {
   ASSERT_NO_FATAL_FAILURE(start());
   rig().machine("west-0").kill();
