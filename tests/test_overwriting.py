@@ -1,6 +1,7 @@
 """A node checks for itself before it overwrites what may be the only copy."""
 
 import os
+import shutil
 import time
 from pathlib import Path
 
@@ -146,8 +147,9 @@ def differing_blocks(file: Path, mail: bytes) -> set[int]:
     return {at for at in range(0, SIZE, 4096) if held[at:at + 4096] != mail[at:at + 4096]}
 
 
-def start_on_a_folder_with_an_old_journal(lab: Lab, is_fenced: bool) -> tuple[Path, bytes]:
+def put_back_a_folder_with_an_old_journal(lab: Lab, with_etcd: bool = False) -> tuple[Path, bytes]:
     """Gives the adopted file, and the mail that only it holds."""
+    old = ["east-0", *["east-etcd"] * with_etcd]
     lab.up(hosts=1, standby_nodes=1, volume_size="16MiB", journal_size="4MiB")
     file, mail = lab.scratch / "archive.raw", os.urandom(SIZE)
     file.touch()
@@ -159,7 +161,7 @@ def start_on_a_folder_with_an_old_journal(lab: Lab, is_fenced: bool) -> tuple[Pa
     client.pwrite(older, 0)
     with file.open("rb") as opened:  # The next checkpoint comes 2 s later.
         wait_until(lambda: os.pread(opened.fileno(), len(older), 0) == older, "it to be applied")
-    lab.snapshot("east-0")
+    lab.snapshot(*old)
     lab.connect("east", "db000.log").pwrite(NEW, 0)
     lab.wait_until_replicated()
     lab.isolate_source()
@@ -168,7 +170,12 @@ def start_on_a_folder_with_an_old_journal(lab: Lab, is_fenced: bool) -> tuple[Pa
         lab.connect("east", "db000.data").pwrite(os.urandom(1 << 20), 0)
     lab.stop("east-0")
     assert file.read_bytes() == mail
-    lab.roll_back("east-0")
+    lab.roll_back(*old)
+    return file, mail
+
+
+def start_on_a_folder_with_an_old_journal(lab: Lab, is_fenced: bool) -> tuple[Path, bytes]:
+    file, mail = put_back_a_folder_with_an_old_journal(lab)
     if is_fenced:
         lab.promote()
     lab.link("up")
@@ -198,6 +205,75 @@ def test_what_an_old_folder_does_not_know_of_an_adopted_volume_is_set_aside(lab,
         lab.tidemark("rejoin", site="east", yes=True)
     image = lab.connect("east" if command == "restore" else "west", "archive").pread(SIZE, 0)
     wait_until(lambda: file.read_bytes().startswith(image[:SIZE // 2]), "the other site's data")
+    lab.stop("east-0")
+    kept = lab.dir / "data/east-0/shards/mbx000/salvage/archive.newer"
+    assert not differing_blocks(file, mail) & differing_blocks(kept, mail)
+
+
+def roll_back_a_standbys_folder(lab: Lab) -> tuple[Path, bytes]:
+    """Leaves the node stopped. Gives its adopted file, and the mail that its folder predates."""
+    lab.up(hosts=1, standby_nodes=1, volume_size="16MiB", journal_size="4MiB")
+    file, mail, older = lab.scratch / "archive.raw", os.urandom(SIZE), os.urandom(4608)
+    file.touch()
+    adopt(lab, "mbx000", "archive", "west-0", file)
+    lab.tidemark("reload", site="east")
+    lab.wait_for_status("west", unprotected_volumes=[])
+    client = lab.connect("east", "archive")
+    client.pwrite(older, 0)
+    with file.open("rb") as opened:  # The next checkpoint comes 2 s later.
+        wait_until(lambda: os.pread(opened.fileno(), len(older), 0) == older, "it to be applied")
+    lab.snapshot("west-0")
+    client.pwrite(mail, 0)
+    wait_until(lambda: file.read_bytes() == mail, "the mail to be applied")
+    lab.stop("west-0")
+    shutil.copytree(lab.dir / "data/west-0", lab.scratch / "right")
+    lab.roll_back("west-0")
+    return file, mail
+
+
+@pytest.mark.parametrize("is_etcd_down", [False, True])
+def test_a_standbys_old_folder_leaves_the_only_image_of_an_adopted_volume_alone(lab, is_etcd_down):
+    file, mail = roll_back_a_standbys_folder(lab)
+    lab.kill("east", *["west-etcd"] * is_etcd_down)
+    lab.start("west-0")
+    time.sleep(5)  # Time in which it could do harm.
+    lab.stop("west-0")
+    assert not differing_blocks(file, mail)
+
+    shutil.rmtree(lab.dir / "data/west-0")
+    (lab.scratch / "right").rename(lab.dir / "data/west-0")
+    lab.start("west")
+    lab.wait_for_status("west", promotable=True)
+    lab.promote()
+    assert lab.connect("west", "archive").pread(SIZE, 0) == mail
+
+
+def test_a_standbys_old_folder_catches_up_beside_an_adopted_volume(lab):
+    _, mail = roll_back_a_standbys_folder(lab)
+    lab.start("west-0")
+    lab.wait_until_replicated()
+    lab.promote()
+    assert lab.connect("west", "archive").pread(SIZE, 0) == mail
+
+
+def test_an_old_folder_at_a_fenced_site_waits_for_etcd(lab):
+    file, mail = put_back_a_folder_with_an_old_journal(lab)
+    lab.promote()
+    lab.kill("east-etcd")
+    lab.link("up")
+    lab.start("east-0")
+    lab.wait_for_status("east", epoch=2)
+    time.sleep(5)  # Time in which it could do harm.
+    assert not differing_blocks(file, mail)
+    wait_for_problem(lab, "east", "only etcd can tell")
+    lab.start("east-etcd")
+    wait_for_problem(lab, "east", "old or empty")
+
+
+def test_an_old_folder_that_nobody_can_judge_sets_aside_what_its_journal_overwrites(lab):
+    file, mail = put_back_a_folder_with_an_old_journal(lab, with_etcd=True)
+    lab.start("east")
+    wait_until(lambda: differing_blocks(file, mail), "the replay")
     lab.stop("east-0")
     kept = lab.dir / "data/east-0/shards/mbx000/salvage/archive.newer"
     assert not differing_blocks(file, mail) & differing_blocks(kept, mail)

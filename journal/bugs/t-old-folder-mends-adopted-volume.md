@@ -34,4 +34,24 @@ bytes in a standby's image. One scan of the file before a restore: it would outl
 **Cost.** Such a shard gives no salvage while it is fenced. After a restore or a rejoin on a lost disk, writes to adopted volumes
 read first, for two passes of the scrub. The superblock has one more field. Nothing was timed.
 
-**Left.** A standby's old folder is still replayed. So is one that nobody who answers can tell from the current one, as at a fenced site whose etcd is down.
+## A standby's folder, and one that nobody can judge
+
+**How it showed.** A standby's old folder was replayed into the adopted file that had the only image. So was a fenced site's while its etcd
+was down, and that of a source whose whole site had gone back while the link was down.
+
+**Fix.** A standby's store is held too, until its site's leader has spoken and it lacks no commit. One that lacks a commit stays held until
+someone calls who can bring it up to date, and it mends no adopted file before it is in step. A fenced shard stays held while etcd is silent.
+Where the work must go on unjudged, the release is wary: until the replay ends, `Strangers` keeps what it replaces. That is a source that
+has not heard its standby (P4), a fenced site whose etcd does not know the shard, a promotion of a copy that is still held, and a copy that
+is behind when the source calls.
+
+**Tests.** In `test_overwriting.py`: `test_a_standbys_old_folder_leaves_…` in both forms, `test_an_old_folder_at_a_fenced_site_waits_for_etcd`
+and `test_an_old_folder_that_nobody_can_judge_…`. Each lost blocks on `main`. Also `OldFolder.KeepsLaterWritesFromAWaryReplay`.
+
+**Not chosen.** A wary replay at every start: blocks that were written since the checkpoint have no checksum to go by, so each crash would
+leave a file. The full doubt: it reads before every write for two passes of the scrub, after each restart in an outage.
+
+**Cost.** A wary replay reads first, and may leave a `.newer` file though the folder was current. With an adopted volume that has records
+waiting, a drill or a salvage after a restart waits for etcd. Nothing was timed.
+
+**What this does not cover** is [W29](w29-disk-from-the-last-moment.md): a disk that everyone who answers takes for current.

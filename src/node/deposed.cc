@@ -129,11 +129,15 @@ bool Deposed::is_lost_disk() const {
 
 // An old folder's journal must not replace later writes, which the right folder could salvage.
 void Deposed::release_adopted_files() {
-  if (!is_judged() || (is_lost_disk() && is_fenced())) return;
+  const bool has_served_here = copy_.served_in == state().served_epoch();
+  if (!is_judged() || (is_fenced() && (is_lost_disk() || !(has_served_here || note_.is_known())))) {
+    return;
+  }
   if (is_lost_disk() && !std::exchange(has_doubted_, true)) {
     store().doubt_adopted_files();
     copy_.disk.save_state([] {});
   }
+  if (!has_served_here && !is_known_to_etcd_) store().release_adopted_files_warily();
   store().release_adopted_files();
 }
 
@@ -206,7 +210,11 @@ void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
   if (!is_fenced()) return;
   status.set_phase(remains_->is_ready() && is_judged() ? ShardStatus::FENCED
                                                        : ShardStatus::STARTING);
-  if (is_held_back()) status.set_phase(ShardStatus::STOPPED);
+  if (is_held_back()) {
+    status.set_phase(ShardStatus::STOPPED);
+    status.set_problem(
+        "its folder may be older than its adopted volumes, and only etcd can tell: start that");
+  }
   if (is_judged() && is_lost_disk()) status.set_problem(kLostDisk);
   status.set_wrote_until_fenced(state().quiesced_epoch() != state().served_epoch());
   if (!has_asked_all() || state().lacks_served_writes() || is_lost_disk()) return;

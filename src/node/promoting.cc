@@ -12,6 +12,7 @@ namespace tidemark::node {
 bool Promoting::is_covered() const { return wire::began_with(epoch(), copy_.shard.name); }
 
 Status Promoting::follow() {
+  store().release_adopted_files_warily();
   *state().mutable_record() = wire::record_entering(copy_.record.epoch(), copy_.node.site);
   *state().mutable_image() = held_;
   *state().mutable_layout() = layout_of(copy_, held_);

@@ -9,6 +9,7 @@
 #include "node/found_data.h"
 #include "node/layouts.h"
 #include "wire/images.h"
+#include "wire/members.h"
 #include "wire/pack.h"
 
 namespace tidemark::node {
@@ -28,6 +29,7 @@ Status Receiving::follow() {
   }
   if (is_current()) {
     follow_commits();
+    judge_folder();
     return {};
   }
   if (replica_ || state().record().epoch().number() != copy_.epoch() ||
@@ -56,6 +58,7 @@ Status Receiving::follow() {
   }
   TRY(start());
   replica_->inbox().on_record(copy_.record);
+  judge_folder();
   enquiry_timer_->set(kEnquiryInterval);
   copy_.events.on_phase();
   return {};
@@ -78,6 +81,26 @@ void Receiving::follow_commits() {
       rule_holds("hang-up-on-an-older-term")) {
     copy_.hang_up();
   }
+}
+
+bool Receiving::lacks_a_commit() const {
+  const ship::Inbox& inbox = replica_->inbox();
+  const wire::SiteRecord& record = copy_.record;
+  if (wire::is_member(record, copy_.shard.name)) {
+    return record.committed().number() != 0 && !inbox.find(record.committed());
+  }
+  const auto& last_cuts = record.members().whole().last_cuts();
+  const auto last = last_cuts.find(std::to_underlying(wire::shard_id(copy_.shard.name)));
+  return last != last_cuts.end() && std::max(inbox.last_cut(), inbox.image_cut()) < last->second;
+}
+
+// A copy that lacks a commit was away, or is an old folder beside adopted files that have the only
+// image. So it leaves them alone until someone is there to bring it up to date.
+void Receiving::judge_folder() {
+  if (copy_.disk.has_been_in_step() || !copy_.is_informed || !is_settled()) return;
+  if (!lacks_a_commit()) return copy_.disk.note_in_step();
+  if (replica_->follows_partner()) return store().release_adopted_files();
+  if (replica_->is_connected()) store().release_adopted_files_warily();
 }
 
 Status Receiving::drain() {
@@ -181,6 +204,7 @@ void Receiving::on_store_progress() {
   if (!replica_) return;
   copy_.disk.history().on_store_progress();
   replica_->inbox().on_store_progress();
+  judge_folder();
 }
 
 // A site that has lost its etcd and its disks has forgotten that it was promoted. Both sites then

@@ -37,6 +37,8 @@ class Receiving : public Role {
   Status drain();
   Status refuse_files(const std::string& why);
   void follow_commits();
+  bool lacks_a_commit() const;
+  void judge_folder();
   void store_commitment(const ship::Commitment& commitment, Callback<> done);
   void note_whole_volumes(const ship::proto::HeldCut& image);
   void ask_the_other_site();

@@ -357,8 +357,9 @@ std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
 
 mend::Standing Shard::standing_for_mending() const {
   mend::Standing standing{.epoch = epoch()};
-  standing.may_be_old_folder =
-      !is_serving() && as<Receiving>() == nullptr && as<Promoting>() == nullptr;
+  standing.may_be_old_folder = as<Receiving>() != nullptr
+                                   ? !disk.has_been_in_step()
+                                   : !is_serving() && as<Promoting>() == nullptr;
   if (is_serving() && !is_quiesced() && !is_changing_volumes()) {
     standing.serving = &disk.state().layout();
   }
@@ -397,9 +398,11 @@ void Shard::testify(const mirror::proto::ToNotebook& question,
   if (held.has_newest()) add(held.newest());
 }
 
-Result<standby::Replica*> Shard::replica_for_door() const {
-  if (as<Receiving>() != nullptr && as<Receiving>()->is_settled())
+Result<standby::Replica*> Shard::replica_for_door() {
+  if (as<Receiving>() != nullptr && as<Receiving>()->is_settled()) {
+    if (disk.store().holds_adopted_files()) settle_soon();  // The caller may end that.
     return &as<Receiving>()->replica();
+  }
   Error refusal = why_not_serving();
   if (site() == wire::Role::kSource && !role().is_settled()) refusal.code = EAGAIN;
   return std::unexpected(refusal);

@@ -91,7 +91,7 @@ class Shard final : private Copy {
   Status found();
   void on_opened(const Status& opened);
   void drain();
-  Result<standby::Replica*> replica_for_door() const;
+  Result<standby::Replica*> replica_for_door();
   restore::Service::Events restore_events();
   restore::Standing standing() const;
 

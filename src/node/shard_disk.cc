@@ -108,7 +108,9 @@ Status ShardDisk::adopt(Result<Opened> opened) {
   state_.set_format(kStateFormat);
   store_ = std::move(store);
   // Whoever finds the disk current, or is told to overwrite it, releases them.
-  if (state_.served_epoch() != 0) store_->hold_adopted_files();
+  if (state_.served_epoch() != 0 || (state_.has_record() && !has_been_in_step_)) {
+    store_->hold_adopted_files();
+  }
   mender_ = std::make_unique<mend::Mender>(
       mend::Copy{env_, *store_, config_, node_, shard_, folder_, standing_});
   history_ = std::make_unique<history::Keeper>(
@@ -122,6 +124,11 @@ Status ShardDisk::adopt(Result<Opened> opened) {
   watch_fork();
   watch_rebuilds();
   return {};
+}
+
+void ShardDisk::note_in_step() {
+  has_been_in_step_ = true;
+  store_->release_adopted_files();
 }
 
 void ShardDisk::watch_fork() {

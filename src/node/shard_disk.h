@@ -44,6 +44,11 @@ class ShardDisk {
   // The adopted ones that held data when the store was opened; see node/found_data.h.
   const std::set<std::string>& occupied() const { return occupied_; }
 
+  // As a copy that receives, it has been seen to lack no commit. So this is no old folder, and its
+  // journal and checksums may be applied to adopted files.
+  void note_in_step();
+  bool has_been_in_step() const { return has_been_in_step_; }
+
   store::Store& store() const { return *store_; }
   history::Keeper& history() const { return *history_; }
   const mend::Mender& mender() const { return *mender_; }
@@ -108,6 +113,7 @@ class ShardDisk {
   std::shared_ptr<rejoin::SetAside> unpromoted_;
   std::set<std::string> occupied_;
   bool has_had_role_ = false;
+  bool has_been_in_step_ = false;
   proto::ShardState state_;
   bool is_opening_ = false;
   std::unique_ptr<env::Worker> opener_;

@@ -196,6 +196,8 @@ void Primary::ship() {
 
 void Primary::serve() {
   if (frontend_ || is_sealing_) return;
+  // Its whole site may have gone back, which only the standby can tell.
+  if (clearance_->has_started_unheard()) store_.release_adopted_files_warily();
   store_.release_adopted_files();
   frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get());
   set_present(guard_->is_present());

@@ -38,6 +38,7 @@ class Replica {
                Callback<Error> on_error);
   void disconnect();
   bool is_connected() const { return receiver_ != nullptr; }
+  bool follows_partner() const { return receiver_ && is_from_partner_; }
   bool is_full() const;  // This copy, or the partner that its acks wait for.
   void on_message(ship::proto::ToStandby message, Bytes body);
 

@@ -140,6 +140,10 @@ class JournaledStore final : public Store, private Host {
   void release_adopted_files() override {
     if (std::exchange(is_held_, false)) wake();
   }
+  void release_adopted_files_warily() override {
+    if (is_held_ && rule_holds("replay-warily")) set_wary_until(head());
+    release_adopted_files();
+  }
   bool holds_adopted_files() const override { return is_held_; }
   void doubt_adopted_files() override { volumes_->doubt_adopted(superblock_.contents()); }
 
@@ -311,6 +315,18 @@ class JournaledStore final : public Store, private Host {
     return {head(), durable(), scheduled(), applied(), tail(), space_wanted(), staged_bytes()};
   }
 
+  void set_wary_until(std::optional<Lsn> end) {
+    wary_until_ = end;
+    for (const auto& [id, volume] : volumes_->table()) {
+      volume->strangers().set_is_wary(end.has_value());
+    }
+  }
+
+  bool has_replayed(Lsn end) const {
+    auto has_pieces = [](const auto& entry) { return entry.second->has_pieces(); };
+    return imaged() >= end && std::ranges::none_of(volumes_->table(), has_pieces);
+  }
+
   Lsn append_change(RecordKind kind, const Extent& extent, Payload payload) {
     CHECK(volumes_->check_holds(extent) || !volumes_->size(extent.volume));
     volumes_->note_use();
@@ -359,6 +375,7 @@ class JournaledStore final : public Store, private Host {
     journal_.flush();
     if (is_halted_) return;
     blocks_.announce();
+    if (wary_until_ && has_replayed(*wary_until_)) set_wary_until(std::nullopt);
     if (truncator_.is_pending()) {
       truncator_.pump();
     } else {
@@ -384,6 +401,7 @@ class JournaledStore final : public Store, private Host {
   bool is_turn_posted_ = false;
   bool is_halted_ = false;
   bool is_held_ = false;
+  std::optional<Lsn> wary_until_;
   std::vector<Note> notes_;
   std::shared_ptr<Volumes> volumes_;
   // Each part, and so its workers, is destroyed before the parts that it uses.

@@ -98,6 +98,9 @@ class Store {
   // nothing is applied or checkpointed until release_adopted_files().
   virtual void hold_adopted_files() = 0;
   virtual void release_adopted_files() = 0;
+  // The same for a folder that is not known to be current: until what waited has been written, the
+  // files are treated as by doubt_adopted_files().
+  virtual void release_adopted_files_warily() = 0;
   virtual bool holds_adopted_files() const = 0;
   // Until a scrub finds them sound, what no checksum vouches for in them is kept before it is
   // overwritten; see store/strangers.h. Durable with the next save_state().

@@ -15,6 +15,9 @@ class Strangers {
 
   // Blocks with no checksum yet count too. Anything but a replay sets those aside by itself.
   void expect_replay() { expects_replay_ = true; }
+  // Nobody could judge the folder, so they are also kept from its replay.
+  void set_is_wary(bool is_wary) { is_wary_ = is_wary; }
+  bool is_wary() const { return is_wary_; }
   // Durably keeps those that a write of `data`, or else of zeroes, would change. Blocks.
   Status keep(env::File& file, SumTable& sums, std::uint64_t size, env::Range range, ByteView data);
 
@@ -22,6 +25,7 @@ class Strangers {
   env::Disk& disk_;
   const std::string path_;
   std::atomic<bool> expects_replay_ = false;
+  std::atomic<bool> is_wary_ = false;
 };
 
 }  // namespace tidemark::store

@@ -394,7 +394,7 @@ void Volume::encode_intents(const BlockWrite& write, bool is_replayed, Bytes& ou
 
 Status Volume::write_raw(env::Range range, ByteView data) {
   TRY(check_length());  // A write would make the file long again, and a device would seem full.
-  if (is_adopted() && record().doubted_passes() > 0) {
+  if (is_adopted() && (strangers_->is_wary() || record().doubted_passes() > 0)) {
     TRY(strangers_->keep(*file_, sums_, size_, range, data));
   }
   const Status status = data.empty() ? file_->zero(range) : file_->write(range.offset, data);

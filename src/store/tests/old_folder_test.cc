@@ -58,6 +58,16 @@ TEST_F(OldFolder, ACurrentOneLosesNothingByBeingHeld) {
   EXPECT_EQ(store->blocks().counts().found, 0);
 }
 
+// replay-warily
+TEST_F(OldFolder, KeepsLaterWritesFromAWaryReplay) {
+  machine.restart();
+  write_file(kFile, 0, later);
+  start_held();
+  store->release_adopted_files_warily();
+  drain();
+  EXPECT_TRUE(read_file(kKept, 0, 2 * kBlockBytes) == later.substr(0, 2 * kBlockBytes));
+}
+
 // keep-strangers
 TEST_F(OldFolder, KeepsLaterWritesFromItsReplayFromNewWritesAndFromTheScrub) {
   machine.restart();
