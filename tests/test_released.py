@@ -285,6 +285,26 @@ def test_it_is_upgraded_after_it_removed_a_volume_that_its_journals_still_had(ol
     old.wait_until_replicated()
 
 
+def test_a_standby_node_that_missed_a_removal_asks_for_a_reload_and_then_catches_up(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    reload_with(old, '[[shards.shard-0.volumes]]\nname = "box"\nsize = "4MiB"\n')
+    fill(old, "east", 1, ["box"])
+    old.wait_until_replicated()
+    old.processes["west-0"].kill()
+    old.processes["west-0"].wait()
+    old.wait_until_replicated()
+    reload_with(old, "")
+    upgrade(old, *NODES)
+    wait_until(lambda: "run `tidemark reload`" in (old.scratch / "west-0.log").read_text(),
+               "its advice")
+    fill(old, "east", 2)
+    old.wait_until_replicated()
+    reload_with(old, "")
+    wait_until(lambda: not old.status("west")["problems"]
+               and "only good copy" not in str(old.status("west")["exposures"]), "every copy")
+
+
 def test_a_shard_is_not_added_over_the_folder_of_one_that_it_removed(old):
     old.init(log_size=SIZE, data_size=SIZE)
     old.start()

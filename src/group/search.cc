@@ -193,7 +193,8 @@ Status Search::check_draft(const Edition& draft) const {
   const auto lacking = follower_.check_disks(config);
   if (!lacking) {
     return fail(
-        "its file cannot be the one that the group last ran on, as {}. Restart it with that one",
+        "its file cannot be the one that the group last ran on, as {}. Restart it with that one. "
+        "If this node has only missed a change, run `tidemark reload` once all are upgraded",
         lacking.error().message);
   }
   if (!findings_.record) {
