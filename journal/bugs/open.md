@@ -26,13 +26,13 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | R4k | [A trim larger than the free space](r04k-whole-image-on-a-full-disk.md) leaves the whole image unpromotable until space is freed. Status says so. | `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` |
+| H7 | If the source can hold [a volume that neither standby copy can](h07-volume-too-large.md), and no reload could ask them, its shard serves but does not ship. Status names the volume. | `AVolumeThatNoStandbyCanHoldStallsNoOther` |
 
 ## Hangs and false status
 
 | Id | Bug | Test |
 |---|---|---|
 | H14 | Writes wait for etcd if both neighbours [die at once](h16-stall-uses-up-a-neighbour.md) while it is down; `serving` is then false. Seen once each on 0.1.0, and not tried again: 4,095 clients that read nothing held the cuts for 41 s; a source with no inodes hung for 50 s. | `WritesGoOnWithNoEtcdAndNoNeighbour`, for the first |
-| H7 | [A volume that ext4 cannot hold](h07-volume-too-large.md) is accepted by `init`, or while its node is away. Its shard then stops, and names the error. | **None** |
 | H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). On one shared disk it adds 3 to 5 ms at 5,000 writes a second; the peak was not measured again. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | A write of 32 MiB holds other replies for over 2 ms: 2.1 to 4.7 ms on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 

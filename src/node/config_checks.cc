@@ -103,23 +103,6 @@ Status make_room_in(env::Disk& disk, const std::string& path, std::uint64_t size
   return *present < size && !is_dry_run ? (*file)->resize(size) : Status{};
 }
 
-// Only a try tells a file system's largest file. Other errors are for the real file to meet.
-Status check_largest_file(env::Disk& disk, const std::string& path, const config::Volume& volume) {
-  const auto file = disk.open(path, env::OpenMode::kCreate);
-  if (!file) return {};
-  const Status grown = (*file)->resize(volume.size);
-  std::ignore = disk.remove(path);
-  if (grown || grown.error().code != EFBIG) return {};
-  return fail("the file system of {} cannot hold a file as large as volume {}",
-              std::filesystem::path(path).parent_path().string(), volume.name);
-}
-
-// A device has its size, and a file that has it needs no try.
-bool must_grow(env::Disk& disk, const std::string& path, std::uint64_t size) {
-  const auto file = disk.open(path, env::OpenMode::kExisting);
-  return file && !path.starts_with("/dev/") && (*file)->size().value_or(size) < size;
-}
-
 }  // namespace
 
 Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const config::Config& config,
@@ -267,15 +250,6 @@ Status make_room(env::Disk& disk, const config::Config& running, const config::C
         stores.contains(name) && stores.at(name).ever_had.empty()) {
       return fail("{} is left from a shard that 0.1.0 removed: give the new one another name",
                   folder);
-    }
-    for (const config::Volume& volume : shard.volumes) {
-      if (!is_dry_run || !next.has_copy_on(name, self)) continue;
-      const config::Volume* old = find_volume(running, name, volume.name);
-      if (old != nullptr && old->size == volume.size && running.has_copy_on(name, self)) continue;
-      const std::string adopted = path_on(node, volume);
-      if (!adopted.empty() && !must_grow(disk, adopted, volume.size)) continue;
-      const std::string own = (disk.list(folder) ? folder : self.data_dir) + "/size-probe";
-      TRY(check_largest_file(disk, adopted.empty() ? own : adopted + ".size-probe", volume));
     }
     if (!running.has_copy_on(name, self) || !next.has_copy_on(name, self) || !disk.list(folder)) {
       continue;

@@ -24,24 +24,39 @@ Result<std::shared_ptr<nbd::Export>> Host::open(const std::string& name) {
 }
 
 Result<std::vector<std::string>> Host::check_disks(const config::Config& config) {
-  return check_last_volumes(env_.disk, config, keeper_.seat().self());
+  return check_last_volumes(env_.disk, as_it_fits(config), keeper_.seat().self());
 }
 
 std::set<std::string> Host::missing_files(const config::Config& config) {
-  return find_missing_files(env_.disk, config, keeper_.seat().self());
+  return find_missing_files(env_.disk, as_it_fits(config), keeper_.seat().self());
+}
+
+config::Config Host::as_it_fits(config::Config config) const {
+  if (!config.nodes.contains(name())) return config;
+  config::keep_own_part(config, keeper_.seat().config, name());
+  return without(find_unfit(env_.disk, nullptr, config, name()), config);
 }
 
 void Host::run_on(config::Document document) {
   document_ = std::move(document);
+  unfit_ = *prepared_;
+  follow_document();
+}
+
+void Host::follow_document() {
   config::Config next = document_.config;
   config::keep_own_part(next, keeper_.seat().config, name());
+  if (!node_) unfit_ = find_unfit(env_.disk, nullptr, next, name());
+  for (const UnfitVolume& volume : unfit_) env_.log.error("{}", volume.problem);
+  next = without(unfit_, std::move(next));
   if (!node_) {
     config::overwrite(config_, std::move(next));
     if (!events_.begin(config_)) return;
-    auto describe = [this](admin::proto::Fitness& fitness) {
-      fitness.set_config_problem(keeper_.problem());
-      fitness.set_misses_the_other_site(keeper_.misses_the_other_site());
-      events_.describe(fitness);
+    auto describe = [this](admin::proto::NodeStatus& status) {
+      status.mutable_fitness()->set_config_problem(keeper_.problem());
+      status.mutable_fitness()->set_misses_the_other_site(keeper_.misses_the_other_site());
+      events_.describe(*status.mutable_fitness());
+      describe_unfit(unfit_, keeper_.seat().self().site, status);
     };
     auto has_group_config = [this] { return group::is_accepted(keeper_.edition().version()); };
     node_ = std::make_unique<Node>(env_, config_, name(),
@@ -106,10 +121,15 @@ Result<Host::DiskJob> Host::check(config::Config& next, bool is_dry_run) const {
   TRY(events_.check(next));
   const bool receives =
       wire::role_of(node_->record(), config_.nodes.at(name()).site) != wire::Role::kSource;
-  return [&disk = env_.disk, running = config_, next, node = name(), is_dry_run,
-          receives]() -> Status {
+  return [&disk = env_.disk, running = config_, next, node = name(), is_dry_run, receives,
+          known = unfit_, prepared = prepared_]() -> Status {
+    const UnfitVolumes unfit = find_unfit(disk, &running, next, node);
+    for (const UnfitVolume& volume : unfit) {
+      if (is_dry_run && std::ranges::count(known, volume) == 0) return fail("{}", volume.problem);
+    }
+    if (!is_dry_run) *prepared = unfit;
     if (is_dry_run && receives) TRY(check_new_files(disk, running, next, node));
-    return make_room(disk, running, next, node, is_dry_run);
+    return make_room(disk, running, without(unfit, next), node, is_dry_run);
   };
 }
 
@@ -129,7 +149,7 @@ void Host::take_again() {
   auto lacks_volumes = [](const auto& shard) { return shard.pending_volumes_size() > 0; };
   if (status.record().epoch().source_site() == config_.nodes.at(name()).site &&
       std::ranges::any_of(status.shards(), lacks_volumes)) {
-    run_on(document_);
+    follow_document();
   }
 }
 

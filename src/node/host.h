@@ -4,6 +4,7 @@
 
 #include "group/keeper.h"
 #include "node/node.h"
+#include "node/unfit_volumes.h"
 
 namespace tidemark::node {
 
@@ -49,10 +50,14 @@ class Host : public nbd::Catalog, private group::Follower {
 
   const std::string& name() const { return keeper_.seat().node; }
   Result<DiskJob> check(config::Config& next, bool is_dry_run) const;
+  config::Config as_it_fits(config::Config config) const;  // Blocks.
+  void follow_document();
 
   env::Env env_;
   config::Config& config_;
   config::Document document_;  // As the group has it, without what is this host's own.
+  UnfitVolumes unfit_;         // Of that document.
+  std::shared_ptr<UnfitVolumes> prepared_ = std::make_shared<UnfitVolumes>();  // Of the next.
   Events events_;
   std::unique_ptr<Node> node_;
   group::Keeper keeper_;

@@ -304,7 +304,6 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   admin::proto::NodeStatus status;
   *status.mutable_record() = record();
   status.set_is_reloading(is_reloading());
-  events_.describe(*status.mutable_fitness());
   for (const auto& [name, client] : opened_) {
     if (client.expired() || !is_worth_keeping(name)) continue;
     ++(*status.mutable_fitness()->mutable_clients())[name];
@@ -312,6 +311,7 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   for (const auto& [name, shard] : shards_) {
     if (auto part = shard->status(known)) *status.add_shards() = std::move(*part);
   }
+  events_.describe(status);
   if (wire::has_two_images(record()) && room_ && room_->is_measured()) {
     const std::set<std::string> cramped = room_->lacking();
     for (admin::proto::ShardStatus& part : *status.mutable_shards()) {

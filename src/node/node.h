@@ -24,7 +24,7 @@ namespace tidemark::node {
 class Node : public nbd::Catalog {
  public:
   struct Events {
-    std::function<void(admin::proto::Fitness&)> describe;  // Adds what only the host knows.
+    std::function<void(admin::proto::NodeStatus&)> describe;  // Adds what only the host knows.
     std::function<void()> make_room;         // Its site is about to be promoted, or is.
     std::function<bool()> has_group_config;  // Until then, nodes may run 0.1.0.
   };

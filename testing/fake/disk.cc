@@ -146,7 +146,8 @@ class Disk::File final : public env::File {
   }
 
   Status check_room(env::Range range) const {
-    if (range.offset > kMaxFileBytes || range.length > kMaxFileBytes - range.offset) {
+    const std::uint64_t largest = disk_.faults_.largest_file;
+    if (range.offset > largest || range.length > largest - range.offset) {
       return disk_error(EFBIG, path_);
     }
     // Adding up the room is slow, and an unlimited disk has no need of it.

@@ -38,6 +38,7 @@ struct DiskFaults {
   double sync_error_chance = 0;
   double uncached_chance = 0.2;  // Of read_cached() saying no.
   std::uint64_t capacity = 1024 * kTiB;
+  std::uint64_t largest_file = 16 * kTiB;
   // Of each unsynced sector, size or name surviving a power cut. Unset: drawn for each cut.
   std::optional<double> keep_chance;
   // Of a power cut leaving garbage in one unsynced 4 KiB sector of a file opened for direct access.
@@ -59,7 +60,6 @@ struct DiskCounters {
 
 class Disk final : public env::Disk {
  public:
-  static constexpr std::uint64_t kMaxFileBytes = 16 * kTiB;
   using Snapshot = std::shared_ptr<const FileTree>;
 
   explicit Disk(std::uint64_t seed = 1) : random_(seed) {}

@@ -29,8 +29,8 @@ Group::~Group() {
   for (const auto& [name, machine] : machines_) world.machine(name).kill();
 }
 
-void Group::start(const std::string& node) {
-  if (!machines_.contains(node)) {
+fake::Machine& Group::machine(const std::string& node) {
+  if (machines_.try_emplace(node).second) {
     world.add_machine(node, file.nodes.at(node).site).on_death([this, node] {
       for (auto& [name, volume] : volumes_) {
         if (volume.node == node) volume.client.reset();
@@ -39,7 +39,11 @@ void Group::start(const std::string& node) {
       machines_[node].host.reset();
     });
   }
-  world.machine(node).restart();
+  return world.machine(node);
+}
+
+void Group::start(const std::string& node) {
+  machine(node).restart();
   Machine& machine = machines_[node];
   machine.host = files_.make_host(node, files_.add(file), machine.config);
   CHECK(machine.host->start());

@@ -21,6 +21,7 @@ class Group {
   config::Config file;  // As every machine has it.
   std::string said;     // By the commands.
 
+  fake::Machine& machine(const std::string& node);  // Also before its first start.
   void start(const std::string& node);
   void stop(const std::string& node);
   Status reload(admin::ReloadOptions options = {});

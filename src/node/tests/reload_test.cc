@@ -435,7 +435,7 @@ TEST_P(Reload, ABadFileChangesNothing) {
   EXPECT_THAT(refusal(), HasSubstr("has its data on east-1"));
   group.file.nodes.at("west-1").data_dir = "/other";
   EXPECT_THAT(refusal(), HasSubstr("from the file on its host"));
-  volumes("s1").push_back({"huge", fake::Disk::kMaxFileBytes + kMiB, "huge"});
+  volumes("s1").push_back({"huge", fake::DiskFaults().largest_file + kMiB, "huge"});
   EXPECT_THAT(refusal(), HasSubstr("cannot hold a file"));
   group.prefill("west-1", "s1", {"big", 2 * kMiB});
   volumes("s1").push_back({"big", kMiB, "big"});
