@@ -13,7 +13,9 @@ connection: times 4,096, that is no bound.
 
 **Tests.** `NbdSession.ReadersThatFillTheServer…` and `AStuckVolumeHoldsUpNoOther…`.
 
-**Left.** A read of over 512 KiB still waits behind slow readers of its own volume.
+**A large read** still waited behind slow readers of its own volume. After 250 ms it now goes in parts of 32 KiB, which need no room. A reply that has begun
+cannot report an error, and to hang up on a bad block would cost a kernel client its device, so each part is read twice. Tests:
+`NbdSession.AReadThatFindsNoRoom…` and `NbdServer.ALargeReadPassesReadersThatKeepTheMemory`.
 
 **Cost.** While the budget is full, each connection has one request in flight. The bound on memory rises by two requests,
 of up to 32 MiB, and 8 MiB for each volume.

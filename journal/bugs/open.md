@@ -43,7 +43,6 @@ These are narrower, and have no test.
 - [C1](c01-carry-back-in-place.md): a promoted node that loses its disk in a carry-back's last, local step may be restored half old and half new, and withheld.
 - [Bad paths](t-bad-paths.md): a host that is over 250 ms from its leader, or loses large packets on every path, still holds the whole image back.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
-- [H4](h04-stuck-clients-fill-the-budget.md): a large read waits behind slow readers of its own volume.
 
 ## Gaps in the tests
 

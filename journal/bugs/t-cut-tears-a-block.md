@@ -11,4 +11,7 @@ capacity is 2 KiB short of a whole number of blocks.
 
 **Test.** `FrontendTest.AWriteThatIsTooLargeForTheJournalIsPartedBetweenBlocks` failed without the fix. The finder's script now sees 0 of 15.
 
+**Zeroes with `NO_HOLE`** went in steps of 128 KiB from the request's offset, and so were parted inside blocks too. The steps now end on the volume's
+own edges: `NbdSession.NoHoleIsPartedOnlyBetweenBlocks`.
+
 **What is left.** A request that does not begin on a block's edge is still parted inside blocks, between its sectors.

@@ -113,6 +113,11 @@ void begin_next_reply(Outbox& outbox, const Terms& terms) {
   outbox.lead_with(Packed(terms.structured ? kStructuredReplyMagic : kSimpleReplyMagic).view()[0]);
 }
 
+void begin_data_reply(Outbox& outbox, const Terms& terms, const Request& request) {
+  if (!terms.structured) return put_simple(outbox, request, 0);
+  put_chunk(outbox, request, Chunk::kData, request.length, request.offset);
+}
+
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, const Status& status) {
   if (!status) return put_error(outbox, terms, request, status.error());
   if (terms.structured && outbox.has_led()) return put_chunk(outbox, request, Chunk::kNone, 0);
@@ -122,11 +127,7 @@ void put_reply(Outbox& outbox, const Terms& terms, const Request& request, const
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, Result<Bytes> data) {
   if (!data) return put_error(outbox, terms, request, data.error());
   CHECK(data->size() == request.length);
-  if (terms.structured) {
-    put_chunk(outbox, request, Chunk::kData, data->size(), request.offset);
-  } else {
-    put_simple(outbox, request, 0);
-  }
+  begin_data_reply(outbox, terms, request);
   outbox.adopt(std::move(*data));
 }
 

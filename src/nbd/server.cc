@@ -30,6 +30,7 @@ using Acceptor = asio::basic_socket_acceptor<Protocol, Executor>;
 
 constexpr int kSweepsPerPatience = 6;
 constexpr int kWarningsPerSweep = 10;
+constexpr Nanos kLongestWaitOfARead = 250ms;
 constexpr int kUnixSendBufferBytes = 4 * kMiB;  // TCP sizes its own.
 
 // Asio only opens, tunes and closes the sockets here. The loop does the waiting.
@@ -119,6 +120,11 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     if (session_->finished()) close({});
     if (!socket_.is_open()) return;
 
+    if (!session_->read_waits()) {
+      read_patience_->cancel();
+    } else if (!read_patience_->is_set()) {
+      read_patience_->set(kLongestWaitOfARead);
+    }
     const Wants wants = session_->wants();
     if (wants == Wants::kTurn || (wants == Wants::kRoom && sent)) wake();
     if (wants == Wants::kInput) turn_when(readable_, &env::Watch::when_readable);
@@ -179,6 +185,10 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   Socket socket_;
   std::unique_ptr<env::Watch> watch_;
   std::unique_ptr<env::Timer> alarm_ = loop_.timer([this] { wake(); });
+  std::unique_ptr<env::Timer> read_patience_ = loop_.timer([this] {
+    session_->let_reads_trickle();
+    wake();
+  });
   bool is_tcp_;
   std::shared_ptr<Session> session_;
   Callback<const Status&> on_closed_;

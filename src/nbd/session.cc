@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kMostBytesInOneGo = 1 * kMiB;  // More than the scratch buffer holds.
 
 constexpr std::uint32_t kFillBytes = 128 * kKiB;
+constexpr std::uint32_t kReadPartBytes = 32 * kKiB;
+static_assert(kReadPartBytes + kRequestOverheadBytes <= kAllowanceBytes);
 
 constexpr Nanos kConfirmationPoll = 1ms;  // The kernel has no event for it.
 
@@ -20,6 +22,13 @@ std::size_t cost_of(const Request& request) {
     return kRequestOverheadBytes + kMaxRunsInReply * sizeof(Run);
   }
   return kRequestOverheadBytes + request.payload_bytes();
+}
+
+// Parts meet on the edges of blocks, so that a cut between two tears none.
+Request part_of(Request request, std::uint32_t done, std::uint32_t most) {
+  request.offset += done;
+  request.length = std::min<std::uint32_t>(most - request.offset % most, request.length - done);
+  return request;
 }
 
 Nanos now() { return std::chrono::steady_clock::now().time_since_epoch(); }
@@ -55,6 +64,7 @@ Status Session::received(std::size_t count) {
 Status Session::resume() {
   if (wants_ == Wants::kNothing) return {};
   in_turn_ = true;
+  read_waits_ = false;
   turn_cost_ = 0;
   Step step;
   while (step && !*step && link_ != nullptr) {
@@ -135,12 +145,14 @@ Session::Step Session::step_request() {
   TRY(request);
   if (request->command == Command::kDisconnect) return Wants::kNothing;
   if (fill_) return step_fill(*request);
+  if (trickle_) return step_trickle(*request);
   // Reading far ahead of the socket would only push the data out of the CPU's cache.
   if (request->command == Command::kRead && outbox_.held() >= kTurnBytes) {
     account_.stop_waiting();
     return Wants::kRoom;
   }
-  if (!reserve(*request, cost_of(*request))) return Wants::kRoom;
+  if (!reserve(*request, cost_of(*request))) return wait_for_room(*request);
+  if (cost_of(*request) > kAllowanceBytes) may_trickle_ = false;
   front_need_ = kRequestHeaderBytes + request->payload_bytes();
   if (input.size() < front_need_) return Wants::kInput;
   if (awaits_sign_of_life(*request)) return Wants::kRoom;
@@ -168,7 +180,7 @@ Session::Step Session::step_request() {
 // Export::zero may leave a hole, so zeroes that must be allocated are written out. The request
 // stays at the front meanwhile, under the same bounds and order as a series of writes.
 Session::Step Session::step_fill(const Request& request) {
-  const std::uint32_t length = std::min(kFillBytes, request.length - fill_->passed_on);
+  const std::uint32_t length = part_of(request, fill_->passed_on, kFillBytes).length;
   if (length == 0 || !fill_->status) {
     if (fill_->unanswered > 0) return Wants::kRoom;
     account_.stop_waiting();
@@ -193,6 +205,53 @@ Session::Step Session::step_fill(const Request& request) {
                          self->free_slot(slot);
                          self->settle();
                        });
+  return std::nullopt;
+}
+
+Session::Step Session::wait_for_room(const Request& request) {
+  read_waits_ = request.command == Command::kRead && in_flight_ == 0 && outbox_.empty();
+  if (!read_waits_ || !may_trickle_) return Wants::kRoom;
+  read_waits_ = false;
+  account_.stop_waiting();
+  trickle_ = Trickle{.status = check_request(request, terms_)};
+  return std::nullopt;
+}
+
+// A reply that has begun cannot report an error, so every part is read once before any is sent.
+Session::Step Session::step_trickle(const Request& request) {
+  if (in_flight_ > 0 || !outbox_.empty()) return Wants::kRoom;
+  Usage& usage = traffic_->usage;
+  if (!trickle_->status && trickle_->is_sending) {
+    return fail("a read failed after its reply had begun: {}", trickle_->status.error().message);
+  }
+  if (trickle_->status && trickle_->done == request.length && !trickle_->is_sending) {
+    trickle_ = Trickle{.is_sending = true};
+    begin_data_reply(outbox_, terms_, request);
+  } else if (!trickle_->status || trickle_->done == request.length) {
+    ++usage.reads.count;
+    usage.reads.bytes += request.length;
+    if (!trickle_->status) {
+      ++usage.errors;
+      put_reply(outbox_, terms_, request, trickle_->status);
+    }
+    trickle_.reset();
+    inbox_.consume(kRequestHeaderBytes);
+    return std::nullopt;
+  }
+  const Request part = part_of(request, trickle_->done, kReadPartBytes);
+  trickle_->done += part.length;
+  front_cost_ = cost_of(part);
+  if (trickle_->is_sending) TRY(take_place_in_order(part));
+  terms_.volume->read(part.offset, part.length,
+                      [self = shared_from_this(), slot = occupy_slot(part)](Result<Bytes> data) {
+                        self->free_slot(slot);
+                        if (!data) {
+                          self->trickle_->status = std::unexpected(data.error());
+                        } else if (self->trickle_->is_sending && self->link_ != nullptr) {
+                          self->outbox_.adopt(std::move(*data));
+                        }
+                        self->settle();
+                      });
   return std::nullopt;
 }
 

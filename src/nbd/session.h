@@ -85,6 +85,11 @@ class Session : public std::enable_shared_from_this<Session> {
   Status received(std::size_t count);
   Status resume();
 
+  // Whether a read waits for room that only other connections can give back.
+  bool read_waits() const { return read_waits_; }
+  // From the next resume(), such reads go in parts that need no room, until there is room again.
+  void let_reads_trickle() { may_trickle_ = true; }
+
   bool has_output() const { return !outbox_.empty(); }
   std::span<iovec> output(std::span<iovec> pieces) {
     return outbox_.gather(pieces, 2 * kTurnBytes);
@@ -113,11 +118,20 @@ class Session : public std::enable_shared_from_this<Session> {
     Status status;
   };
 
+  // The read at the front of the inbox, while it goes in parts.
+  struct Trickle {
+    bool is_sending = false;  // Or still looking for errors.
+    std::uint32_t done = 0;
+    Status status;
+  };
+
   // Each returns what stops the session, or nothing if it made progress.
   using Step = Result<std::optional<Wants>>;
   Step step_handshake();
   Step step_request();
   Step step_fill(const Request& request);
+  Step wait_for_room(const Request& request);
+  Step step_trickle(const Request& request);
 
   bool reserve(const Request& request, std::size_t cost);
   bool is_abandoned();
@@ -146,6 +160,9 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t front_need_ = 0;  // The size of the write that is arriving,
   std::size_t front_cost_ = 0;  // and what is reserved for it.
   std::optional<Fill> fill_;
+  std::optional<Trickle> trickle_;
+  bool read_waits_ = false;
+  bool may_trickle_ = false;
   std::vector<Slot> slots_;
   std::vector<std::uint32_t> free_slots_;
   std::size_t in_flight_ = 0;  // The cost of the occupied slots.

@@ -214,6 +214,44 @@ TEST_F(NbdSession, ReadersThatFillTheServerHoldUpNoWriteAndNoModestRead) {
   EXPECT_EQ(engine.exchange(request(kRead, 0, 128 * kKiB)).size(), 16 + 128 * kKiB);
 }
 
+TEST_F(NbdSession, AReadThatFindsNoRoomGoesInPartsAndStillReportsAnError) {
+  for (int i = 0; i < 2; ++i) {
+    connect().reads_replies = false;
+    links_.back().exchange(request(kRead, 0, kMaxPayloadBytes));
+  }
+  const std::size_t used = commons_->budget.used();
+  std::ranges::generate(volume_.content, std::minstd_rand(1));
+  constexpr std::uint32_t kLength = 9 * kMiB + 1;
+  const Bytes read = request(kRead, 3, kLength);
+  FakeLink& link = connect();
+  EXPECT_EQ(link.exchange(read + write_request(3, "later")), "");
+  ASSERT_TRUE(link.session->read_waits());
+  link.session->let_reads_trickle();
+  const Bytes expected = simple_reply(0, 3) + volume_.content.substr(3, kLength);
+  volume_.on_call = [&] { EXPECT_LE(commons_->budget.used(), used + kAllowanceBytes); };
+  EXPECT_TRUE(link.exchange() == expected + simple_reply(0, 3));
+  EXPECT_EQ(link.exchange(request(kRead, kSize - 1, kLength)), simple_reply(EINVAL, kSize - 1));
+
+  int calls_left = 100;
+  volume_.on_call = [&] {
+    volume_.failure = --calls_left == 0 ? std::optional(Error{"bad block"}) : std::nullopt;
+  };
+  EXPECT_EQ(link.exchange(read), simple_reply(EIO, 3));
+  calls_left = 400;
+  EXPECT_LT(link.exchange(read).size(), expected.size());
+  EXPECT_FALSE(link.status);
+}
+
+TEST_F(NbdSession, NoHoleIsPartedOnlyBetweenBlocks) {
+  volume_.content.assign(kSize, 'x');
+  volume_.on_call = [&] {
+    EXPECT_EQ(volume_.content.find('x', 512) % 4096, volume_.calls == 1 ? 512 : 0);
+  };
+  EXPECT_EQ(connect().exchange(request(kWriteZeroes, 512, kMiB, command_flag::kNoHole)),
+            simple_reply(0, 512));
+  EXPECT_EQ(std::ranges::count(volume_.content, '\0'), kMiB);
+}
+
 TEST_F(NbdSession, AStuckVolumeHoldsUpNoOtherWhoseClientsTakeTurns) {
   MemoryExport& other = catalog_.add("other", kSize);
   volume_.stalled = true;
