@@ -20,4 +20,7 @@ used up. Taking "I have no such tail" for a release: it may have been fenced on 
 is not stood in for. Before, it could be, if its lost neighbour had only been cut off.
 
 **Left (H14).** Both neighbours die at once while etcd is down. The shard cannot tell that from being cut off and taken over, where
-an answer would be a write that every later cut lacks. So the wait stays, and status says so.
+an answer would be a write that every later cut lacks. Both look the same from the host: its neighbours and etcd are silent. In the second, a stand-in
+passes cuts that hold other hosts' writes, which may depend on that answer, so P1 breaks. No timeout tells them apart, and a lease would need the host to stop
+when it runs out, which is this wait. The standby cannot decide either, as a write never waits for the link. So the wait stays, and status says so:
+`WithoutEtcd.AHostThatHasLostBothNeighboursSays…`.

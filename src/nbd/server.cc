@@ -16,6 +16,7 @@
 #include <list>
 
 #include "base/check.h"
+#include "nbd/rota.h"
 #include "nbd/session.h"
 
 namespace tidemark::nbd {
@@ -32,6 +33,8 @@ constexpr int kSweepsPerPatience = 6;
 constexpr int kWarningsPerSweep = 10;
 constexpr Nanos kLongestWaitOfARead = 250ms;
 constexpr int kUnixSendBufferBytes = 4 * kMiB;  // TCP sizes its own.
+// Later ones keep the default, as that memory is the kernel's, and the loop has to fill it.
+constexpr std::size_t kConnectionsWithLargeBuffers = 64;
 
 // Asio only opens, tunes and closes the sockets here. The loop does the waiting.
 
@@ -39,9 +42,10 @@ constexpr int kUnixSendBufferBytes = 4 * kMiB;  // TCP sizes its own.
 class Connection final : public Link, public std::enable_shared_from_this<Connection> {
  public:
   // `on_closed` is given the reason, or nothing if the client left or the node asked for it.
-  Connection(env::Poller& loop, Socket socket, bool is_tcp, Catalog& catalog,
+  Connection(env::Poller& loop, Rota& rota, Socket socket, bool is_tcp, Catalog& catalog,
              std::shared_ptr<Commons> commons, Callback<const Status&> on_closed)
       : loop_(loop),
+        rota_(rota),
         socket_(std::move(socket)),
         watch_(loop.watch(socket_.native_handle())),
         is_tcp_(is_tcp),
@@ -51,16 +55,16 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     if (is_tcp) {
       std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
       std::ignore = socket_.set_option(Socket::keep_alive(true), ignored);
-    } else {
-      std::ignore = socket_.set_option(Socket::send_buffer_size(kUnixSendBufferBytes), ignored);
     }
   }
 
   void wake() override {
     if (std::exchange(turn_posted_, true)) return;
-    loop_.post([self = shared_from_this()] {
+    rota_.add(turn_bytes_, [self = shared_from_this()] {
       self->turn_posted_ = false;
+      self->turn_bytes_ = 0;
       self->turn();
+      return self->turn_bytes_ += self->session_->take_turn_cost();
     });
   }
 
@@ -137,7 +141,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     ready = Ready::kWatched;
     (*watch_.*event)([this, &ready] {
       ready = Ready::kYes;
-      shared_from_this()->turn();
+      wake();
     });
   }
 
@@ -153,6 +157,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     // A short read has emptied the socket; another would only say EAGAIN.
     if (count < std::ssize(space)) readable_ = Ready::kNo;
     silent_sweeps_ = 0;
+    turn_bytes_ += std::max<ssize_t>(count, 0);
     return session_->received(std::max<ssize_t>(count, 0));
   }
 
@@ -168,6 +173,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
       return false;
     }
     silent_sweeps_ = 0;
+    turn_bytes_ += count;
     session_->sent(count);
     return true;
   }
@@ -182,6 +188,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   }
 
   env::Poller& loop_;
+  Rota& rota_;
   Socket socket_;
   std::unique_ptr<env::Watch> watch_;
   std::unique_ptr<env::Timer> alarm_ = loop_.timer([this] { wake(); });
@@ -195,6 +202,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   Ready readable_ = Ready::kNo;
   Ready writable_ = Ready::kYes;
   bool turn_posted_ = false;
+  std::size_t turn_bytes_ = 0;  // Of this turn, or the last.
   int handshake_sweeps_ = 0;
   int silent_sweeps_ = 0;
 };
@@ -306,9 +314,13 @@ class SocketServer final : public Server {
     if (connections_.size() >= limits_.connections) {
       return warn(fmt::format("refused a connection: {} are open", connections_.size()));
     }
+    if (error_code ignored; !is_tcp && connections_.size() < kConnectionsWithLargeBuffers) {
+      std::ignore = socket.set_option(Socket::send_buffer_size(kUnixSendBufferBytes), ignored);
+    }
     const auto place = connections_.emplace(connections_.end());
     *place = std::make_shared<Connection>(
-        loop_, std::move(socket), is_tcp, catalog_, commons_, [this, place](const Status& why) {
+        loop_, rota_, std::move(socket), is_tcp, catalog_, commons_,
+        [this, place](const Status& why) {
           if (!why) {
             warn(fmt::format("closed a connection to {:?}: {:?}", (*place)->session().export_name(),
                              why.error().message));
@@ -336,6 +348,7 @@ class SocketServer final : public Server {
   spdlog::logger& log_;
   Limits limits_;
   std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
+  Rota rota_{loop_};
   std::list<Listener> listeners_;
   std::list<std::shared_ptr<Connection>> connections_;
   std::unique_ptr<env::Timer> sweeper_ = loop_.timer([this] { sweep(); });

@@ -84,6 +84,9 @@ class Session : public std::enable_shared_from_this<Session> {
   // An error ends the connection.
   Status received(std::size_t count);
   Status resume();
+  std::size_t take_turn_cost() {
+    return std::exchange(turn_cost_, 0);
+  }  // Of the last of those two.
 
   // Whether a read waits for room that only other connections can give back.
   bool read_waits() const { return read_waits_; }

@@ -309,6 +309,45 @@ TEST_F(NbdServer, StuckClientsGiveUpTheirMemoryToOthers) {
   EXPECT_EQ(read(connect(), 0, kMaxPayloadBytes).find('?'), Bytes::npos);
 }
 
+TEST_F(NbdServer, ALargeReadPassesReadersThatKeepTheMemory) {
+  restart({.patience = 1h});
+  const Bytes read_and_never_look = hello() + go("vol") + request(Command::kRead, 0, 30 * kMiB);
+  const RawSocket first = connect_raw(read_and_never_look);
+  const RawSocket second = connect_raw(read_and_never_look);
+  await([&] { return volume_.calls == 2; });
+  const Bytes data = repeated("seven b", kMaxPayloadBytes / 7);
+  on_loop([&] { volume_.content.replace(5, data.size(), data); });
+  const Client simple = client_for("vol");
+  nbd_set_request_structured_replies(simple.get(), false);
+  for (const Client& client : {connect(), connect(simple)}) {
+    EXPECT_TRUE(read(client, 5, data.size()) == data);
+  }
+}
+
+TEST_F(NbdServer, ManyClientsThatAskAtOnceKeepNoTimerWaiting) {
+  constexpr int kClients = 200;
+  std::vector<RawSocket> clients;
+  clients.reserve(kClients);
+  for (int i = 0; i < kClients; ++i) clients.push_back(connect_raw(hello() + go("vol")));
+  await([&] { return server_->usage()["vol"].clients == kClients; });
+  int most_between_ticks = 0;
+  std::unique_ptr<env::Timer> ticker;
+  on_loop([&] {
+    for (RawSocket& client : clients) {
+      client.send(asio::buffer(repeated(request(Command::kRead, 0, 256 * kKiB), 4)));
+    }
+    ticker = loop_.timer([&, seen = 0]() mutable {
+      const int calls = volume_.calls - std::exchange(seen, volume_.calls);
+      most_between_ticks = std::max(most_between_ticks, calls);
+      ticker->set(0ns);
+    });
+    ticker->set(0ns);
+  });
+  await([&] { return volume_.calls >= kClients; });
+  on_loop([&] { ticker.reset(); });
+  EXPECT_LE(most_between_ticks, 16);
+}
+
 TEST_F(NbdServer, ConnectionsAreLimited) {
   restart({.connections = 1});
   const Client first = connect();
