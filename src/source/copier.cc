@@ -1,6 +1,7 @@
 #include "source/copier.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/rules.h"
 #include "source/exports.h"
@@ -43,6 +44,9 @@ class Copier::Watched : public ForwardingExport {
   void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
     ForwardingExport::write(offset, data, fua, note({offset, data.size()}, std::move(done)));
   }
+  void write_lent(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
+    ForwardingExport::write_lent(offset, data, fua, note({offset, data.size()}, std::move(done)));
+  }
   void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
     ForwardingExport::zero(offset, length, fua, note({offset, length}, std::move(done)));
   }
@@ -53,7 +57,7 @@ class Copier::Watched : public ForwardingExport {
     writes_->open[number] = range;
     if (writes_->noted) writes_->noted->push_back(range);
     return [writes = writes_, number, done = std::move(done)](Status written) mutable {
-      if (written) writes->open.erase(number);
+      if (written || written.error().code == EINVAL) writes->open.erase(number);  // Or refused.
       done(std::move(written));
     };
   }

@@ -15,6 +15,7 @@ class ReadOnlyExport : public ForwardingExport {
 
   bool read_only() const override { return true; }
   void write(std::uint64_t, ByteView, bool, Callback<Status> done) override { done(refusal_); }
+  void write_lent(std::uint64_t, ByteView, bool, Callback<Status> done) override { done(refusal_); }
   void zero(std::uint64_t, std::uint64_t, bool, Callback<Status> done) override { done(refusal_); }
   void flush(Callback<Status> done) override { done({}); }
 
@@ -39,28 +40,24 @@ class UnmarkedExport : public ForwardingExport {
       : ForwardingExport(std::move(inner)), volume_(volume) {}
 
   void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
-    const Status allowed = check(offset, data);
+    const Status allowed = check_clients_data(volume_, offset, data);
     allowed ? inner().write(offset, data, fua, std::move(done)) : done(allowed);
-  }
-  void write_lent(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
-    const Status allowed = check(offset, data);
-    allowed ? inner().write_lent(offset, data, fua, std::move(done)) : done(allowed);
   }
 
  private:
-  Status check(std::uint64_t offset, ByteView data) const {
-    const auto block = store::find_mark(volume_, offset, data);
-    if (!block) return {};
-    return std::unexpected(Error{
-        fmt::format("the data for the block at offset {} holds that block's mark for lost bytes",
-                    *block),
-        EINVAL});
-  }
-
   VolumeId volume_;
 };
 
 }  // namespace
+
+Status check_clients_data(VolumeId volume, std::uint64_t offset, ByteView data) {
+  const auto block = store::find_mark(volume, offset, data);
+  if (!block) return {};
+  return std::unexpected(Error{
+      fmt::format("the data for the block at offset {} holds that block's mark for lost bytes",
+                  *block),
+      EINVAL});
+}
 
 std::shared_ptr<nbd::Export> without_marks(std::shared_ptr<nbd::Export> inner, VolumeId volume) {
   return std::make_shared<UnmarkedExport>(std::move(inner), volume);

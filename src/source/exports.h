@@ -20,6 +20,9 @@ class ForwardingExport : public nbd::Export {
   void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
     inner_->write(offset, data, fua, std::move(done));
   }
+  void write_lent(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
+    inner_->write_lent(offset, data, fua, std::move(done));
+  }
   void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
     inner_->zero(offset, length, fua, std::move(done));
   }
@@ -40,6 +43,8 @@ class ForwardingExport : public nbd::Export {
 // Writes fail with `reason`.
 std::shared_ptr<nbd::Export> read_only(std::shared_ptr<nbd::Export> inner, std::string reason);
 // For clients. A write that holds a cell of a mark fails, as it would make its block read as lost.
+// A lent one is checked by the front end, a little at a time.
+Status check_clients_data(VolumeId volume, std::uint64_t offset, ByteView data);
 std::shared_ptr<nbd::Export> without_marks(std::shared_ptr<nbd::Export> inner, VolumeId volume);
 // Only the first `size` bytes.
 std::shared_ptr<nbd::Export> cut_to(std::shared_ptr<nbd::Export> inner, std::uint64_t size);

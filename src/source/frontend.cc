@@ -4,6 +4,8 @@
 
 #include "base/rules.h"
 #include "nbd/runs.h"
+#include "source/exports.h"
+#include "store/block.h"
 
 namespace tidemark::source {
 namespace {
@@ -14,6 +16,16 @@ std::unexpected<Error> withdrawn() { return fail("a restore has replaced the vol
 
 bool overlap(const Extent& a, const Extent& b) {
   return a.volume == b.volume && a.offset < b.end() && b.offset < a.end();
+}
+
+// The share of a write that goes with one record of its first part, so that all of it is checked
+// before any is journaled. Shares overlap by a cell.
+Status check_share(const Extent& extent, ByteView data, std::uint64_t part_bytes,
+                   std::uint64_t record) {
+  const std::uint64_t share = store::kMaxRecordPayload * (1 + (data.size() - 1) / part_bytes);
+  const std::uint64_t at = std::min(record * share, data.size());
+  return check_clients_data(extent.volume, extent.offset + at,
+                            data.substr(at, share + store::kMarkCellBytes));
 }
 
 }  // namespace
@@ -147,6 +159,14 @@ bool Frontend::try_append(Change& change) {
   do {
     const ByteView part = change.data.substr(0, most);
     if (!store_->has_room(part.size(), 1 + part.size() / store::kMaxRecordPayload)) return false;
+    if (change.is_lent && change.data.size() == change.extent.length) {
+      const std::uint64_t record = change.has_begun ? store_->prepared_records() : 0;
+      if (Status clean = check_share(change.extent, change.data, part.size(), record); !clean) {
+        store_->drop_prepared();
+        change.done(std::move(clean));
+        return true;
+      }
+    }
     if (!prepare(change, part)) return false;
     change.data.remove_prefix(part.size());
     const std::optional<cut::Ticket> ticket = sequence();

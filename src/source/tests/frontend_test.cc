@@ -1,5 +1,7 @@
 #include "source/frontend.h"
 
+#include "source/exports.h"
+#include "store/block.h"
 #include "store/tests/rig.h"
 
 namespace tidemark::source {
@@ -97,6 +99,27 @@ TEST_F(FrontendTest, AWriteThatIsTooLargeForTheJournalIsPartedBetweenBlocks) {
   ASSERT_TRUE(wait_until([&] { return store->applied() == store->head(); }));
   ASSERT_FALSE(lengths->seen.empty());
   for (const std::uint64_t length : lengths->seen) EXPECT_EQ(length % (4 * kKiB), 0);
+}
+
+// Behind the exports that a client's write passes. The mark shows how far it has been looked at.
+TEST_F(FrontendTest, ALargeWriteIsCheckedInStepsAndRefusedWhole) {
+  for (const std::uint64_t journal_size : {32 * kMiB, 4 * kMiB}) {
+    options.folder = fmt::format("/{}", journal_size);
+    start(journal_size);
+    const auto volume = without_marks(cut_to(frontend->open(kData), 5 * kMiB), kData);
+    for (const std::uint64_t at : {2560 * kKiB, 4 * kMiB - store::kMarkCellBytes}) {
+      Bytes marked = large;
+      marked.replace(at - 5, store::kMarkCellBytes,
+                     store::bad_mark({kData, at, store::kMarkCellBytes}));
+      answers.clear();
+      volume->write_lent(5, marked, false, noted("marked"));
+      EXPECT_EQ(answers, "");
+      EXPECT_EQ(store->prepared_records(), 1);
+      ASSERT_TRUE(wait_until([&] { return !answers.empty(); }));
+      EXPECT_EQ(answers, "marked-failed ");
+      EXPECT_EQ(store->head(), Lsn{});
+    }
+  }
 }
 
 TEST_F(FrontendTest, ANoteInTheMidstOfALargeWriteMakesItBeginAgain) {
