@@ -203,6 +203,27 @@ def test_adopted_file_and_device_reach_the_standby_with_their_data(device, group
         assert group.connect("west", volume).pread(len(content), 0) == content
 
 
+def test_a_growth_that_a_device_lacks_is_refused_and_changes_nothing(device, lab):
+    lab.up(hosts=1, volume_size="8MiB", no_start=True)
+    adopted = f'name = "db000.data"\npaths = {{ east-0 = "{device}" }}\n'
+    right = lab.config.read_text().replace('name = "db000.data"\n', adopted)
+    lab.config.write_text(right)
+    lab.start("all")
+    lab.wait_until_replicated()
+    lab.config.write_text(re.sub(f'({re.escape(adopted)}size = )".*"', r'\1"16MiB"', right))
+    for is_dry in True, False:
+        refused = lab.tidemark("reload", site="east", dry_run=is_dry, check=False)
+        assert refused.returncode != 0 and device in refused.stderr
+
+    lab.config.write_text(right)
+    lab.tidemark("reload", site="east")
+    for node in "west-0", "west-1":
+        assert lab.volume_file(node, "mbx000", "db000.data").stat().st_size == 8 * MIB
+    lab.kill("west-0", "west-1")
+    lab.start("west")
+    lab.wait_until_replicated()
+
+
 def test_zeroes_reach_a_device_over_pages_that_are_not_written_back(device, group):
     group.init("--adopt", "old.log", "8MiB", group.hosts["east"][0], device)
     group.start()

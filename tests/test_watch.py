@@ -111,6 +111,16 @@ def test_reads_writes_errors_and_clients_are_counted_and_logged(lab):
                                   lab.log("east-0")) == lives, f"{lives}")
 
 
+def test_a_dead_hosts_databases_are_counted_as_down(lab):
+    nodes = up(lab)
+
+    def counts():
+        return {metric(nodes[node], "site_unserved_databases") for node in ("east-0", "east-1")}
+    wait_until(lambda: counts() == {0}, "every database to be served")
+    lab.kill("east-2")
+    wait_until(lambda: all(counts()), "the databases of east-2")
+
+
 def test_bad_and_idle_clients_keep_no_scrape_out(lab):
     address = up(lab)["east-0"]
 

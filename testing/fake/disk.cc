@@ -204,6 +204,7 @@ Result<std::shared_ptr<env::File>> Disk::open(const std::string& path, env::Open
   auto inode = tree_.find(path);
   if (!inode && mode == env::OpenMode::kCreate) {
     TRY(begin_change(path));
+    TRY(take_inode(path));
     inode = tree_.create_file(path);
     if (inode) (*inode)->number = ++files_made_;
   }
@@ -215,7 +216,14 @@ Result<std::shared_ptr<env::File>> Disk::open(const std::string& path, env::Open
 
 Status Disk::make_folders(const std::string& path) {
   TRY(begin_change(path));
+  if (!tree_.find(path)) TRY(take_inode(path));
   return tree_.make_folders(path);
+}
+
+Status Disk::take_inode(const std::string& path) {
+  if (faults_.free_inodes == 0) return disk_error(ENOSPC, path);
+  if (faults_.free_inodes) --*faults_.free_inodes;
+  return {};
 }
 
 Result<std::vector<std::string>> Disk::list(const std::string& folder) {

@@ -39,6 +39,7 @@ struct DiskFaults {
   double uncached_chance = 0.2;  // Of read_cached() saying no.
   std::uint64_t capacity = 1024 * kTiB;
   std::uint64_t largest_file = 16 * kTiB;
+  std::optional<int> free_inodes;  // Counts down. What is removed gives none back.
   // Of each unsynced sector, size or name surviving a power cut. Unset: drawn for each cut.
   std::optional<double> keep_chance;
   // Of a power cut leaving garbage in one unsynced 4 KiB sector of a file opened for direct access.
@@ -111,6 +112,7 @@ class Disk final : public env::Disk {
   class File;
 
   Status check_running(const std::string& path) const;
+  Status take_inode(const std::string& path);
   Status take_descriptor(const std::string& path);
   Status begin_change(const std::string& path);
   bool is_about_to_crash() const { return crash_ && counters_.operations == crash_at_; }

@@ -83,6 +83,18 @@ TEST_F(WithoutEtcd, WritesGoOnAsTheNeighboursDieInTurn) {
   }
 }
 
+TEST_F(WithoutEtcd, AHostThatHasLostBothNeighboursSaysThatItsWritesWaitUntilEtcdIsBack) {
+  for_both_neighbours(&fake::Machine::kill);
+  EXPECT_FALSE(save(0));
+  const admin::SiteStatus status = site.fresh_status("east");
+  EXPECT_FALSE(status.serving_shards.contains(shard(0)));
+  EXPECT_THAT(status.problems, testing::Contains(testing::AllOf(
+                                   testing::HasSubstr(shard(0)),
+                                   testing::HasSubstr("until it reaches a neighbour or etcd"))));
+  site.end_faults();
+  EXPECT_OK(save(0));
+}
+
 // The key still says MIRRORED, and the other neighbour's tail lacks the last write.
 TEST_F(WithoutEtcd, AHostThatWasReleasedIsNotTakenOver) {
   site.network().block(host(0), host(2));

@@ -7,10 +7,23 @@
 #include <sys/syscall.h>
 
 #include <array>
+#include <atomic>
 #include <thread>
 
 #include "os/folder_lock.h"
 #include "os/tests/fixture.h"
+
+namespace {
+std::atomic<std::uint64_t> bytes_walked_for_holes;
+}
+
+// Stands in for the C library's, to measure what the kernel is asked to walk.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" off_t lseek(int descriptor, off_t offset, int whence) noexcept {
+  const off_t reached = syscall(SYS_lseek, descriptor, offset, whence);
+  if (whence == SEEK_HOLE && reached > offset) bytes_walked_for_holes += reached - offset;
+  return reached;
+}
 
 namespace tidemark::os {
 namespace {
@@ -107,6 +120,17 @@ TEST_P(RealDisk, RunsOfAFragmentedFileJoinUpAndLeaveOutItsHole) {
   EXPECT_EQ(data_bytes(), kPages * kPage);
   ASSERT_TRUE(file_->zero({300 * kPage, 2 * kPage}));
   EXPECT_EQ(data_bytes(), (kPages - 2) * kPage);
+}
+
+// As a backlog's drain asks. The walk costs as much as the file has extents.
+TEST_P(RealDisk, AFullFileIsNotWalkedToItsEndForEachPiece) {
+  constexpr std::uint64_t kSize = 16 * kMiB;
+  ASSERT_TRUE(file_->write(0, Bytes(kSize, 'x')) && file_->sync());
+  bytes_walked_for_holes = 0;
+  for (std::uint64_t at = 0; at < kSize; at += 256 * kKiB) {
+    EXPECT_EQ(file_->next_data(at).value()->offset, at);
+  }
+  EXPECT_LE(bytes_walked_for_holes, 3 * kSize);
 }
 
 TEST_P(RealDisk, AnOpenFileKnowsThatItWasMovedOrDeleted) {

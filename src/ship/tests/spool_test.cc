@@ -8,7 +8,8 @@ constexpr std::uint64_t kPages = 1280;
 
 class SpoolTest : public testing::Test, public Rig {
  protected:
-  explicit SpoolTest(std::uint64_t spool_bytes = UINT64_MAX) : Rig(kPages, kMiB, 1, spool_bytes) {
+  explicit SpoolTest(std::uint64_t spool_bytes = UINT64_MAX, std::uint64_t save_bytes = kMiB)
+      : Rig(kPages, save_bytes, 1, spool_bytes) {
     connect(copy);
     write_pages(0);
     catch_up();
@@ -133,6 +134,18 @@ TEST_F(SpoolTest, LeavesPartOfTheDiskFree) {
   write_pages(0, kPages);
   EXPECT_GT(outbox->spool().disk_bytes(), 2 * kMiB);
   EXPECT_GT(disk.free_bytes("/").value(), 1900 * kKiB);
+}
+
+class SmallSaves : public SpoolTest {
+ protected:
+  SmallSaves() : SpoolTest(UINT64_MAX, 16 * kPage) {}
+};
+
+TEST_F(SmallSaves, CostNoCutsThoughABurstOverwritesFarMore) {
+  write_backlog(640);
+  write_backlog(640);
+  settle(5s);
+  EXPECT_GE(count_cuts_in_drain(), 38);
 }
 
 class SmallSpool : public SpoolTest {

@@ -156,6 +156,17 @@ TEST(SourceStatus, CallsANewShardUnprotectedThatHasNotReachedTheStandby) {
   }));
 }
 
+// As after a switchover that was interrupted. The alert TidemarkDatabasesDown counts them.
+TEST(SourceStatus, CallsEveryDatabaseDownWhileWritesAreStopped) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  EXPECT_THAT(look_at_source(cluster).unserved_databases, testing::IsEmpty());
+  admin::proto::Request order;
+  order.set_quiesce(true);
+  ASSERT_OK(cluster.desk().order("east", order));
+  EXPECT_EQ(look_at_source(cluster).unserved_databases.size(), 2);
+}
+
 TEST(SourceStatus, BlamesALinkThatConnectsAndDeliversNothing) {
   Cluster cluster(1, with_data_bytes(kOnePair, 4 * kMiB));
   bool drops = false;

@@ -87,6 +87,26 @@ TEST_P(OutageWithSpool, OverwritesGoOnAndShipFromAFullDisk) {
   }
 }
 
+// With a few left, a step makes some of its files and not the rest. Large trims are staged.
+TEST_P(OutageWithSpool, WritesGoOnAndShipWithNoInodeLeft) {
+  for (int inodes = 0; inodes < 5; ++inodes) {
+    SCOPED_TRACE(inodes);
+    begin(pair());
+    disk().faults().free_inodes = inodes;
+    for (const bool restarts : {true, false}) {
+      cluster->traffic().client("east", "s0").zero({1, 0, 16 * kMiB}, false);
+      for (int pass = 0; pass < 2; ++pass) ASSERT_OK(write(0, 3 * kMiB));
+      if (!restarts) continue;
+      cluster->machine("east-0").kill();
+      disk().faults().free_inodes = 0;
+      cluster->hosts().start("east-0");
+      ASSERT_OK(cluster->read_back("east"));
+    }
+    cluster->network().heal_all();
+    EXPECT_OK(cluster->catch_up());
+  }
+}
+
 // overtake-a-step-that-waits-for-space
 TEST_P(OutageWithSpool, ABacklogShipsWhileTheVolumesThemselvesWaitForSpace) {
   begin(pair());
