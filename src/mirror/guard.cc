@@ -136,6 +136,8 @@ Links Guard::needed_links() const {
 void Guard::step() {
   pulse_.keep_going();
   if (on_sealed_ && !timer_->is_set()) timer_->set(kSealingTick);
+  disk_.look(pulse_.running_time(), events_.stuck_at().has_value(),
+             is_displaced_ && !sealing_since_);
   close_unsound_links();
   follow_standby();
   release_if_etcd_fails();
@@ -261,8 +263,6 @@ void Guard::watch_starvation() {
 
 void Guard::watch_waiting() {
   const Nanos now = pulse_.running_time();
-  const bool has_synced = std::exchange(seen_durable_, store_.durable()) != store_.durable();
-  lasted(syncing_since_, !has_synced && store_.durable() < store_.head(), now);
   if (sealing_since_) return;
   const bool is_cut_off = binds(registered_) && count_open(registered_) == 0;
   const Nanos waited = lasted(waiting_since_, is_cut_off || answerable_ < store_.durable(), now);
@@ -310,7 +310,7 @@ void Guard::change_key() {
     return;
   }
   // To unseal ends the stand-in, and a sick node would take long to ship again.
-  if (is_displaced_ && (pulse_.is_starved() || was_just_away() || disk_hangs())) return;
+  if (is_displaced_ && (pulse_.is_starved() || was_just_away() || !disk_.has_recovered())) return;
   // The standby may hold all before a seal, so a power cut must not take that from this disk.
   if (is_displaced_ && store_.durable() < std::min(Lsn{key_.value().end()}, store_.head())) {
     return timer_->set(kSealingTick);
@@ -318,12 +318,14 @@ void Guard::change_key() {
   write(Custody::ALONE, {});
 }
 
-// A new channel to the standby needs the disk. A stand-in's does not, and the shard can answer no
+// A new channel or a backlog needs the disk. A stand-in does not, and the shard will soon answer no
 // write anyway, so it seals itself and stands aside as if it had been taken over.
 void Guard::step_aside_if_stuck() {
+  if (const auto delivered = events_.delivered()) last_delivered_ = delivered;
   const auto end =
-      disk_hangs() && rule_holds("hung-disk-steps-aside") ? events_.stuck_at() : std::nullopt;
-  if (!end) return;
+      disk_.hangs() && rule_holds("hung-disk-steps-aside") ? events_.stuck_at() : std::nullopt;
+  // With no mirrors, only this disk has what the standby lacks, and it may yet give that.
+  if (!end || (!binds(registered_) && last_delivered_.value_or(*end) < *end)) return;
   is_displaced_ = true;
   write(Custody::SEALED, registered_, *end);
 }
@@ -421,11 +423,7 @@ bool Guard::is_mirrored() const { return binds(registered_) && in_doubt_.empty()
 
 std::string Guard::sickness() const {
   if (pulse_.is_starved()) return "its processor is starved";
-  return disk_hangs() ? "its disk hangs" : "";
-}
-
-bool Guard::disk_hangs() const {
-  return syncing_since_ && pulse_.running_time() - *syncing_since_ >= site::kLongestStall;
+  return disk_.hangs() || (is_displaced_ && !disk_.has_recovered()) ? "its disk hangs" : "";
 }
 
 bool Guard::is_too_starved() const {

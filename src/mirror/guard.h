@@ -6,6 +6,7 @@
 // all. While a value of somebody else's stands, answerable() does not move.
 #pragma once
 
+#include "mirror/disk_watch.h"
 #include "mirror/neighbours.h"
 #include "mirror/pulse.h"
 #include "mirror/trail.h"
@@ -45,7 +46,7 @@ class Guard {
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
   bool is_present() const { return is_present_; }
   bool is_mirrored() const;
-  bool takes_writes() const { return is_present_ && !disk_hangs(); }
+  bool takes_writes() const { return is_present_ && !disk_.holds_writes(); }
   // Why a crash would now stall the recovery point. Empty if it would not.
   std::string exposure() const;
   // What is wrong with this machine, for the status. Empty if nothing is.
@@ -84,7 +85,6 @@ class Guard {
   bool advance();
   Links needed_links() const;
   bool was_just_away() const { return pulse_.last_gap() >= kChannel.silence_limit; }
-  bool disk_hangs() const;
   bool is_too_starved() const;
   void watch_shipping();
   void watch_starvation();
@@ -120,17 +120,17 @@ class Guard {
   Nanos next_call_{};
 
   std::optional<Nanos> behind_until_;
-  // These four are running times.
+  // These three are running times.
   std::optional<Nanos> etcd_fails_since_;
   std::optional<Nanos> short_handed_since_;
   std::optional<Nanos> waiting_since_;
-  std::optional<Nanos> syncing_since_;
   std::optional<Nanos> starved_since_;
   bool is_aside_ = false;  // It is starved, and has hung up so as to be taken over.
   Lsn unshipped_{};        // Where the journal ended at `unshipped_since_`.
   Nanos unshipped_since_{};
   bool has_links_backlog_ = false;  // It arose while the link was full, or no neighbour could ship.
-  Lsn seen_durable_{};
+  DiskWatch disk_{store_};
+  std::optional<Lsn> last_delivered_;  // It outlasts the sender.
   bool is_present_ = true;
   Callback<> on_alone_;
   Callback<> on_sealed_;

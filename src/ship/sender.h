@@ -72,7 +72,7 @@ class Sender {
   bool is_compared() const { return delivered_ && delivered_->round() != 0; }
   bool is_shipping() const { return transmitter_ != nullptr; }
   bool is_held_by_the_link() const { return transmitter_ && transmitter_->is_held_by_the_link(); }
-  bool is_resuming() const { return resume_ != nullptr; }  // That needs the disk.
+  bool awaits_disk() const { return resume_ || (transmitter_ && transmitter_->awaits_disk()); }
 
  private:
   void on_dial();

@@ -37,6 +37,7 @@ class Transmitter {
   void on_ack(const proto::Ack& ack);
 
   Lsn position() const { return feed_.position(); }
+  bool awaits_disk() const { return feed_.awaits_disk(); }
   bool is_standby_full() const { return is_standby_full_; }
   bool is_falling_behind() const { return slowness_.is_falling_behind(env_.clock.boot()); }
   // It has lately had nothing to do but wait for room on the link.

@@ -142,7 +142,7 @@ void Primary::on_home() {
           [this] { on_answerable(); }, [this] { set_present(frontend_ && guard_->is_present()); },
           [this](const mirror::Custody& key) { site_->station().note_key(terms_.shard, key); },
           [this] {
-            return sender_ && sender_->is_resuming() ? std::optional(gate_.answerable())
+            return sender_ && sender_->awaits_disk() ? std::optional(gate_.answerable())
                                                      : std::nullopt;
           },
           [this] { return sender_ && sender_->is_left_behind(); },

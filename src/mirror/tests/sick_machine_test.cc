@@ -101,6 +101,97 @@ INSTANTIATE_TEST_SUITE_P(, HungDisk,
                                                           config::Mirrors::kOff),
                                           testing::Bool()));
 
+class SickDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(site.start_mirrored());
+    victim = site.leader() + 1;
+    timing().disk = 1ns;  // So the oracle lets its writes wait.
+  }
+  void TearDown() override {
+    timing() = {.disk = 1ns};
+    EXPECT_OK(site.recover());
+  }
+  fake::Timing& timing() { return site.machine(host(victim)).timing(); }
+  void expect_a_stand_in_for(Nanos duration) {
+    ASSERT_OK(site.await_state(victim, Custody::SEALED));
+    const std::uint64_t serial = site.key(victim).serial();
+    site.run_for(duration);
+    EXPECT_EQ(site.key(victim).serial(), serial);
+    EXPECT_LT(site.fresh_status("west").lag.value_or(1h), 1s);
+    const auto own = site.hosts().node(host(victim))->status({}).shards(0);
+    EXPECT_EQ(own.sickness(), "its disk hangs");
+    EXPECT_TRUE(own.holds_writes());
+  }
+
+  Site site{18, config::Mirrors::kOn};
+  int victim = 0;
+};
+
+// probe-the-applier
+TEST_F(SickDisk, OneThatHangsWithNoSyncUnderWayIsStoodInForAtANewChannel) {
+  site.traffic().stop();
+  site.client(victim).write({1, 0, 256 * kKiB}, false);
+  ASSERT_OK(site.await("answers", [&] { return site.traffic().is_idle(); }));
+  timing().disk = fake::kHung;
+  site.run_for(4s);
+  site.network().reset(host(victim), "west");
+  expect_a_stand_in_for(5s);
+}
+
+TEST_F(SickDisk, OneThatLetsTheJournalFillUpIsNotCalledServing) {
+  fake::Disk& disk = site.machine(host(victim)).disk();
+  auto serves = [&] { return site.fresh_status("east").serving_shards.contains(shard(victim)); };
+  site.traffic().stop();
+  site.client(victim).zero({1, 0, 448 * kKiB}, false);
+  site.run_for(3s);
+  for (const bool is_full : {true, false}) {
+    if (is_full) disk.faults().capacity = disk.bytes_used();
+    if (!is_full) timing().background_job = {15s, 15s};
+    for (std::uint64_t write = 0; write < 32; ++write) {
+      site.client(victim).write({1, 0, 256 * kKiB}, false);
+    }
+    site.run_for(5s);
+    ASSERT_FALSE(site.client(victim).is_idle());
+    EXPECT_FALSE(serves()) << is_full;
+    disk.faults() = {};
+    timing() = {.disk = 1ns};
+    ASSERT_OK(site.await("its writes", [&] { return site.client(victim).is_idle(); }));
+    EXPECT_TRUE(serves());
+  }
+}
+
+TEST(DiskThatHangsWhileABacklogDrains, IsStoodInFor) {
+  simulator::Cluster cluster(1, {.data_bytes = 8 * kMiB, .mirrors = config::Mirrors::kOn});
+  ASSERT_OK(cluster.start(kLightLoad));
+  auto own = [&] { return cluster.hosts().node("east-1")->status({}).shards(0); };
+  ASSERT_OK(cluster.await("mirrors", [&] { return own().exposure().empty(); }));
+  cluster.network().partition("east", "west");
+  for (std::uint64_t at = 0; at < 8 * kMiB; at += 256 * kKiB) {
+    cluster.traffic().client("east", "s1").write({1, at, 256 * kKiB}, false);
+    cluster.run_for(200ms);
+  }
+  cluster.network().between_sites().bytes_per_second = kMiB;
+  cluster.network().heal_all();
+  const std::uint64_t before = own().shipped_bytes();
+  ASSERT_OK(cluster.await("shipping", [&] { return own().shipped_bytes() > before + kMiB; }));
+  cluster.machine("east-1").timing().disk = fake::kHung;
+  cluster.network().between_sites().bytes_per_second = 0;
+  cluster.run_for(8s);
+  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h), 1s);
+  cluster.machine("east-1").timing().disk = 1ns;
+  EXPECT_OK(cluster.catch_up());
+}
+
+// a-slow-disk-stays-aside
+TEST_F(SickDisk, OneWhoseSyncsEndButTakeSecondsStaysAside) {
+  timing().disk = 4s;
+  site.network().partition("east", "west");
+  site.run_for(8s);
+  site.network().heal_all();
+  expect_a_stand_in_for(15s);
+}
+
 class SeldomAwake : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(SeldomAwake, StaysTakenOverUntilItIsWell) {

@@ -1,0 +1,37 @@
+#include "mirror/disk_watch.h"
+
+#include "base/rules.h"
+
+namespace tidemark::mirror {
+namespace {
+constexpr Nanos kProbeAfter = 500ms;
+}
+
+void DiskWatch::look(Nanos now, bool is_awaited, bool is_aside) {
+  now_ = now;
+  if (std::exchange(durable_, store_.durable()) != store_.durable()) {
+    was_sync_overdue_ = is_overdue(syncing_since_) && rule_holds("a-slow-disk-stays-aside");
+    syncing_since_.reset();
+  }
+  const bool is_syncing = durable_ < store_.head();
+  syncing_since_ = is_syncing ? syncing_since_.value_or(now) : std::optional<Nanos>();
+  // A sealed shard's clients soon stop writing, and only a sync can show that the disk is well.
+  if (is_aside && was_sync_overdue_ && !is_syncing && store_.has_room(0, 1)) store_.append_note({});
+
+  const bool is_wanted = is_awaited || is_journal_full();
+  awaited_since_ = is_wanted ? awaited_since_.value_or(now) : std::optional<Nanos>();
+  if (probed_at_ || now - awaited_since_.value_or(now) < kProbeAfter) return;
+  if (!rule_holds("probe-the-applier")) return;
+  probed_at_ = awaited_since_ = now;
+  store_.run_between_steps([](store::Image&) {}, lifetime_.guard([this] { probed_at_.reset(); }));
+}
+
+bool DiskWatch::holds_writes() const {
+  const bool is_applier_stuck = is_overdue(probed_at_) || store_.space_wanted() != 0;
+  return is_overdue(syncing_since_) || (is_applier_stuck && is_journal_full());
+}
+
+// For the largest part of a write.
+bool DiskWatch::is_journal_full() const { return !store_.has_room(store_.capacity() / 4, 1); }
+
+}  // namespace tidemark::mirror
