@@ -100,7 +100,10 @@ Status make_room_in(env::Disk& disk, const std::string& path, std::uint64_t size
   const auto present = (*file)->size();
   TRY(present);
   if (*present > size) return fail("{} already has {} bytes, more than its volume", path, *present);
-  return *present < size && !is_dry_run ? (*file)->resize(size) : Status{};
+  // A device cannot grow, so a rehearsal may try that too.
+  std::error_code ignored;
+  const bool tries = !is_dry_run || std::filesystem::is_block_file(path, ignored);
+  return *present < size && tries ? (*file)->resize(size) : Status{};
 }
 
 }  // namespace
