@@ -43,6 +43,20 @@ def test_a_reload_refuses_an_adopted_file_that_its_file_system_cannot_hold(lab):
     assert not list(lab.dir.glob("data/*/*.size-probe"))
 
 
+def test_a_new_group_serves_and_protects_all_but_a_volume_that_ext4_cannot_hold(lab):
+    lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB", no_start=True)
+    with lab.config.open("a") as config:
+        config.write('\n[[shards.mbx000.volumes]]\nname = "large"\nsize = "16TiB"\n')
+    lab.start("all")
+    status = lab.wait_for_status("east", unserved_databases=["large"])
+    assert "cannot hold a file as large as volume large" in str(status["problems"])
+    lab.connect("east", "db000.log").pwrite(b"mail", 0)
+    lab.wait_until_replicated()
+    lab.kill("east")
+    lab.promote()
+    assert lab.connect("west", "db000.log").pread(4, 0) == b"mail"
+
+
 def test_a_standby_that_was_away_does_not_overwrite_a_new_volumes_file(lab):
     lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
     file, mail = lab.scratch / "archive.raw", os.urandom(SIZE)

@@ -135,21 +135,6 @@ TEST(KnownBug, DevicesThatAgreeInTheirSampleDoNotPassForEachOther) {
   }
 }
 
-TEST(KnownBug, AVolumeThatNoStandbyCanHoldStallsNoOther) {
-  Cluster cluster(1, kOnePair);
-  ASSERT_OK(start_and_rest(cluster));
-  cluster.machine("west-0").disk().faults().largest_file = 2 * kGiB;
-  cluster.hosts().stop("west-0");
-  config::Config file = cluster.config();
-  file.shards.at("s0").volumes.push_back({"huge", 4 * kGiB, "huge"});
-  cluster.hosts().edit(std::move(file));
-  admin::Desk desk = cluster.desk();
-  std::ignore = cluster.hosts().reload(desk);
-  cluster.hosts().start("west-0");
-  cluster.run_for(35s);
-  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
-}
-
 TEST(KnownBug, AWriteThatLooksLikeAMarkCanBeRead) {
   store::Rig rig;
   rig.restart();

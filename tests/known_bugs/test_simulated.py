@@ -12,8 +12,6 @@ SCENARIOS = {
         "W3b: a write to part of a block that is unreadable for over 2 s marks the rest.",
     "AMarkThatIsCutInTheJournalCanStillBeMended":
         "W39: an unaligned write that cuts a mark in the journal leaves its block lost.",
-    "AVolumeThatNoStandbyCanHoldStallsNoOther":
-        "H7: a shard does not ship while it has a volume that no standby copy can hold.",
     "AWriteThatLooksLikeAMarkCanBeRead":
         "W40: where marks have the public key, 12 chosen bytes are taken for one.",
     "ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt":

@@ -4,6 +4,7 @@ import json
 import statistics
 import subprocess
 import sys
+import tempfile
 import time
 from typing import Any
 
@@ -19,6 +20,18 @@ def test_commits_go_on_without_a_majority_of_the_standbys_etcd(lab: Lab) -> None
     lab.pause("west-etcd-0", "west-etcd-1")
     lab.connect("east", "db000.data").pwrite(b"mail", 0)
     lab.wait_until_replicated(timeout=30)
+
+
+@shows("H7: a shard does not ship while it has a volume that no standby copy can hold.")
+def test_a_volume_that_no_standby_can_hold_stalls_no_other(lab: Lab) -> None:
+    lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB", no_start=True)
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        with lab.config.open("a") as config:
+            config.write('\n[[shards.mbx000.volumes]]\nname = "large"\nsize = "16TiB"\n'
+                         f'paths = {{ east-0 = "{file.name}" }}\n')
+        lab.start("all")
+        lab.wait_for_status("east", serving=True)
+        lab.wait_until_replicated(timeout=20)
 
 
 @shows("H12: a write of 32 MiB holds the node's other replies for over 2 ms.")
