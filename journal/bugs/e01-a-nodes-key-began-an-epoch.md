@@ -42,6 +42,9 @@ the rule `ship-only-your-own` off; `Vouchers.*`; and `Signature.ASecretIsOfOneKe
 **Cost.** A mirrored host hashes each record once for each neighbour, on its loop. Progress notes grow by 19 bytes. A stand-in of an
 older version is refused for an upgraded host. So is any, for a host that got a new key and has not shipped since.
 
+**What I broke.** Acks leave the secret out, so a copy no longer saw that its partner stood exactly where it did.
+`Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` caught that, after it had landed.
+
 **What a node's key can still do** is in docs/security.md. A stand-in still names the cuts, as any leader does. A returning host does not check the marks of
 what it takes back: after an upgrade or a new key it could not, and would be stranded.
 

@@ -25,6 +25,11 @@ Lsn forgettable(const proto::Progress& held, const Inbox& inbox) {
   return Lsn{std::min(held.exact().lsn(), image ? image->source_position().lsn() : UINT64_MAX)};
 }
 
+bool is_where_acked(proto::Progress ours, const proto::Progress& acked) {
+  ours.clear_secret();
+  return google::protobuf::util::MessageDifferencer::Equals(ours, acked);
+}
+
 }  // namespace
 
 Relay::Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Vitals& vitals,
@@ -98,7 +103,7 @@ void Relay::on_ack(const proto::Ack& ack) {
 // When the source has only changed copies, the partner lacks just what came during the greeting.
 void Relay::on_first_ack() {
   if (before_queue_ && before_queue_->epoch() == terms_.epoch.number() &&
-      google::protobuf::util::MessageDifferencer::Equals(*before_queue_, partner_.durable())) {
+      is_where_acked(*before_queue_, partner_.durable())) {
     stage_ = Stage::kAttaching;
     attach_count_ = queue_.size();
     return on_ack(proto::Ack(partner_));
@@ -116,7 +121,7 @@ void Relay::begin_if_ahead() {
   if (ours.epoch() != epoch) return;
   const bool is_usable = theirs.epoch() == epoch && is_exact(theirs);
   std::optional<backlog::ExtentSet> changes;
-  if (google::protobuf::util::MessageDifferencer::Equals(ours, theirs)) {
+  if (is_where_acked(ours, theirs)) {
     changes.emplace();
   } else if (is_usable) {
     if (!is_ahead_of(ours, theirs)) return;

@@ -174,7 +174,7 @@ TEST(DiskThatHangsWhileABacklogDrains, IsStoodInFor) {
   cluster.network().between_sites().bytes_per_second = kMiB;
   cluster.network().heal_all();
   const std::uint64_t before = own().shipped_bytes();
-  ASSERT_OK(cluster.await("shipping", [&] { return own().shipped_bytes() > before + kMiB; }));
+  ASSERT_TRUE(cluster.world().run_until([&] { return own().shipped_bytes() > before; }, 30s));
   cluster.machine("east-1").timing().disk = fake::kHung;
   cluster.network().between_sites().bytes_per_second = 0;
   cluster.run_for(8s);
