@@ -19,5 +19,6 @@ steps aside in vain, until it runs properly again.
 
 **What it broke.** The tester `break3` showed, 2 runs of 2, that a host with a quarter of a core stepped aside when the link returned after an outage: the outage counted as its
 own failure to ship. A backlog that arose while no neighbour could ship either no longer counts. `Starved.GoesOnServingWhileTheBacklogOfAnOutageDrains` failed without that,
-and the finder's script now passes. Nor does one that has waited for room on the link, where a
-stand-in would do no better (`Starved.GoesOnServingWhileItsOwnBurstFillsTheLink`). Such a host still steps aside once the standby leaves it behind.
+and the finder's script now passes. Nor does one while the link holds it up, where a
+stand-in would do no better (`Starved.GoesOnServingWhileItsOwnBurstFillsTheLink`). That excuse ends with the channel, since it is by the channel
+that it would hear of being left behind. Such a host still steps aside once the standby leaves it behind.

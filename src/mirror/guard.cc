@@ -242,10 +242,9 @@ void Guard::watch_shipping() {
     if (now - unshipped_since_ < kPromptlyShipped) has_links_backlog_ = false;
     unshipped_ = answerable_;
     unshipped_since_ = now;
-  } else if (now - unshipped_since_ >= site::kLongestStall) {
-    has_links_backlog_ |=
-        events_.is_held_by_the_link() ||
-        (count_open(registered_) > 0 && std::ranges::none_of(registered_, &Link::keeps_up));
+  } else if (now - unshipped_since_ >= site::kLongestStall && count_open(registered_) > 0 &&
+             std::ranges::none_of(registered_, &Link::keeps_up)) {
+    has_links_backlog_ = true;
   }
   if (now - unshipped_since_ < kPromptlyShipped && events_.is_shipping()) events_.on_keeping_up();
 }
@@ -431,7 +430,7 @@ bool Guard::is_too_starved() const {
   if (!starved_since_ || now - *starved_since_ < site::kLongestStall) return false;
   return pulse_.last_gap() >= kLongestSleep || events_.is_left_behind() ||
          (now - unshipped_since_ >= kLongestUnshipped && !has_links_backlog_ &&
-          std::ranges::any_of(registered_, &Link::keeps_up));
+          !events_.is_held_by_the_link() && std::ranges::any_of(registered_, &Link::keeps_up));
 }
 
 std::string Guard::exposure() const {

@@ -128,7 +128,7 @@ class Guard {
   bool is_aside_ = false;  // It is starved, and has hung up so as to be taken over.
   Lsn unshipped_{};        // Where the journal ended at `unshipped_since_`.
   Nanos unshipped_since_{};
-  bool has_links_backlog_ = false;  // It arose while the link was full, or no neighbour could ship.
+  bool has_links_backlog_ = false;  // It arose while no neighbour could ship either.
   DiskWatch disk_{store_};
   std::optional<Lsn> last_delivered_;  // It outlasts the sender.
   bool is_present_ = true;

@@ -13,6 +13,7 @@ constexpr std::size_t kMaxBatchesInFlight = 1024;
 constexpr std::uint64_t kMaxBytesInFlight = 32 * kMiB;
 constexpr std::uint64_t kMaxPlainBytesInFlight = 48 * kMiB;  // A relay holds them unpacked.
 constexpr std::uint64_t kOutsiderLeadCuts = 1024;
+constexpr Nanos kHeldMemory = 5s;
 constexpr Nanos kTrickleDelay = 50ms;  // Usually a cut comes first.
 
 Status take_out_references(Draft& draft, refer::Finder& finder, refer::Reach reach) {
@@ -100,7 +101,7 @@ bool Transmitter::may_start_batch() {
 }
 
 bool Transmitter::is_held_by_the_link() const {
-  return held_by_the_link_at_ > env_.clock.steady() - kLongestWithoutReceipt;
+  return held_by_the_link_at_ > env_.clock.steady() - kHeldMemory;
 }
 
 void Transmitter::encode(Draft draft) {
@@ -146,6 +147,7 @@ void Transmitter::send(env::Message message, std::uint64_t batches, std::uint64_
 
 void Transmitter::note_received(std::uint64_t batches) {
   for (; received_ < in_flight_.size() && in_flight_[received_].batches <= batches; ++received_) {
+    if (lacks_a_receipt()) held_by_the_link_at_ = env_.clock.steady();
     const InFlight& batch = in_flight_[received_];
     received_bytes_ += batch.bytes;
     allowance_.on_delivered(batch.bytes, env_.clock.steady() - batch.sent_at);

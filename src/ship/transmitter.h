@@ -40,7 +40,7 @@ class Transmitter {
   bool awaits_disk() const { return feed_.awaits_disk(); }
   bool is_standby_full() const { return is_standby_full_; }
   bool is_falling_behind() const { return slowness_.is_falling_behind(env_.clock.boot()); }
-  // It has lately had nothing to do but wait for room on the link.
+  // It has lately had nothing to do but wait for room on the link, or got a receipt late.
   bool is_held_by_the_link() const;
   bool lacks_a_receipt() const;  // For longer than any queue that the pacer allows.
   pace::Demand demand() const;

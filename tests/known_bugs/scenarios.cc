@@ -73,6 +73,30 @@ TEST(KnownBug, ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag) 
   EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h) / 1s, 60);
 }
 
+TEST(KnownBug, AHostWhoseBacklogTricklesOverAThinRouteTakesAnother) {
+  Cluster cluster(1, with_data_bytes({}, 32 * kMiB));
+  fake::LinkConditions& route = cluster.network().own_route("east-1");
+  ASSERT_OK(start_and_rest(cluster));
+  route.bytes_per_second = 100 * kKiB;
+  for (std::uint64_t at = 0; at < 32 * kMiB; at += 64 * kKiB) {
+    cluster.traffic().client("east", "s1").write({1, at, 64 * kKiB}, false);
+    cluster.run_for(100ms);
+  }
+  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
+}
+
+TEST(KnownBug, AHostThatIsVeryFarFromItsLeaderIsPartOfACut) {
+  Cluster cluster(1, Shape{});
+  ASSERT_OK(start_and_rest(cluster));
+  const std::string number = cluster.fresh_status("east").leader == "east-0" ? "1" : "0";
+  cluster.machine("east-" + number).timing().network = 600ms;
+  for (int read = 0; read < 2000; ++read) {
+    cluster.traffic().client("east", "s" + number).read({0, 0, 512});
+    cluster.run_for(20ms);
+  }
+  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
+}
+
 TEST(KnownBug, AHostThatShipsSlowerThanItWritesHoldsNoImageBack) {
   Cluster cluster(1, {.journal_bytes = 32 * kMiB, .mirrors = config::Mirrors::kOn});
   ASSERT_OK(cluster.start(kLight));

@@ -20,6 +20,10 @@ SCENARIOS = {
         "R4b: after a rollback of etcd, a cut passes a write made while its peers were down.",
     "ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag":
         "R4c: a lone host that reaches no other clock understates its lag after it was frozen.",
+    "AHostWhoseBacklogTricklesOverAThinRouteTakesAnother":
+        "S26: a shard keeps to a thin route for as long as its backlog trickles through.",
+    "AHostThatIsVeryFarFromItsLeaderIsPartOfACut":
+        "S26: a busy host that is over 250 ms from its leader holds the whole image back.",
     "AHostThatShipsSlowerThanItWritesHoldsNoImageBack":
         "R4m: a host that ships slower than it writes holds the whole image back.",
     "WritesGoOnWithNoEtcdAndNoNeighbour":

@@ -287,9 +287,14 @@ TEST(Starved, GoesOnServingWhileItsOwnBurstFillsTheLink) {
   ASSERT_OK(site.catch_up());  // Its neighbours have so little to ship that they keep up.
   const int victim = site.leader() + 3;
   site.machine(host(victim)).starve(50ms, 200ms);
-  site.network().between_sites().bytes_per_second = 256 * kKiB;
-  for (int write = 0; write < 60; ++write) {
-    site.client(victim).write({1, 0, 128 * kKiB}, false);
+  site.network().between_sites().bytes_per_second = 32 * kKiB;
+  for (std::uint64_t write = 0; write < 60; ++write) {
+    ASSERT_OK(site.await("its turn", [&] { return site.client(victim).is_ready(); }));
+    if (write < 12) {
+      Bytes noise(64 * kKiB, '\0');
+      for (char& byte : noise) byte = static_cast<char>(site.world().random().next());
+      site.client(victim).write_bytes({1, write % 7 * 64 * kKiB, noise.size()}, noise, false);
+    }
     site.run_for(300ms);
     ASSERT_EQ(site.key(victim).state(), Custody::MIRRORED) << write;
   }

@@ -1,4 +1,6 @@
 // A host restarts or is taken over in an outage, and then dies in it.
+#include "mirror/trail.h"
+
 #include <gmock/gmock.h>
 
 #include "mirror/tests/site.h"
@@ -135,6 +137,25 @@ TEST_P(Trails, WritesThatAPowerCutTookAreNotShippedFromAnEarlierTail) {
   etcd = {};
   site.network().unblock(host(victim), kKeeperService);
   ASSERT_OK(await_mirrors());
+
+  const proto::Trail named = site.key(victim).trail();
+  ASSERT_EQ(named.earlier_size(), 1);
+  const env::Env env = site.machine(host(site.leader())).env();
+  ship::VolumeSizes volumes;
+  for (const config::Volume& volume : site.config().shards.at(shard(victim)).volumes) {
+    volumes[volume_id(volume.name)] = volume.size;
+  }
+  Lsn fetched{};
+  {
+    const Collector whole(env, named.earlier(0).key(), volumes, {[] {}});
+    Trail trail(
+        env, named, volumes, [] {},
+        [&](const std::vector<Record>& records) { fetched = records.back().end; });
+    site.run_for(100ms);
+    ASSERT_GT(whole.end(), Lsn{named.earlier(0).end()});
+    for (fetched = trail.delivered().value(); trail.fetch(fetched);) site.run_for(10ms);
+  }
+  EXPECT_EQ(fetched, Lsn{named.earlier(0).end()});
   expect_the_image_to_pass_its_death();
 }
 

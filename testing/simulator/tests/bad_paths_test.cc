@@ -6,9 +6,10 @@ namespace {
 
 class BadPaths : public testing::Test {
  protected:
-  void start(const Shape& shape) {
+  void start(const Shape& shape, const std::vector<std::string>& own_routes = {}) {
     cluster.emplace(1, shape);
     cluster->network().between_sites().delay = {17ms, 19ms};
+    for (const std::string& node : own_routes) cluster->network().own_route(node);
     ASSERT_OK(cluster->start(kLight));
     cluster->run_for(2s);
     leader = cluster->fresh_status("east").leader;
@@ -29,9 +30,8 @@ class BadPaths : public testing::Test {
     keep_reading(node);
   }
 
-  void make_route_thin(const std::string& node, const std::string& other_site) {
+  void make_route_thin(const std::string& node) {
     cluster->network().own_route(node).bytes_per_second = 20 * kKiB;
-    cluster->network().reset(node, other_site);
     cluster->traffic().start({.chain_gap = 200ms, .longest_chain = 5});
   }
 
@@ -86,14 +86,15 @@ TEST_F(BadPaths, CutsTakeTheShortWayAgainOnceItIsBack) {
 }
 
 TEST_F(BadPaths, AStandbyNodeWithAThinRoute) {
-  start({.west_nodes = 3});
-  make_route_thin("west-0", "east");
+  start({.west_nodes = 3}, {"west-0"});
+  make_route_thin("west-0");
   expect_the_whole_image_to_go_on(35s);
 }
 
 TEST_F(BadPaths, AHostWithAThinRoute) {
-  start({});
-  make_route_thin(follower, "west");
+  start({}, {"east-1"});
+  make_route_thin("east-1");
+  cluster->network().reset("east-1", "west");  // It then brings nothing, and is left behind.
   expect_the_whole_image_to_go_on(35s);
 }
 
