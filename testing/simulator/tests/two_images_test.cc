@@ -410,6 +410,10 @@ TEST_F(TwoImagesOnASmallDisk, ABacklogThatFillsItLeavesTheWholeImagePromotable) 
 }
 
 TEST_F(TwoImagesOnASmallDisk, NoHostIsLeftBehindByACommitThatLeavesNoRoomToGoBack) {
+  // No cut may be on its way: one of s0 alone from before the backlog would need no room.
+  ASSERT_OK(cluster.await("a commit", [&, last = cluster.oracle().committed_cut()] {
+    return cluster.oracle().committed_cut() > last;
+  }));
   cluster.machine("east-1").power_cut();
   send_a_backlog();
   EXPECT_THAT(shards_behind(), IsEmpty());
