@@ -120,7 +120,9 @@ bool has_left(const Copy& copy, const Volume& volume) {
 }
 
 bool may_show_a_removed_volume(const Copy& copy, const std::string& name) {
-  return copy.disk.store().reborn_as(volume_id(name)) != 0 && rule_holds("zero-a-reborn-volume");
+  const bool is_adopted = configured_as(copy.shard, name)->paths.contains(copy.node.name);
+  return !is_adopted && copy.disk.store().reborn_as(volume_id(name)) != 0 &&
+         rule_holds("zero-a-reborn-volume");
 }
 
 bool was_always_whole(const proto::ShardState& state, const Volume& volume) {

@@ -5,7 +5,6 @@
 
 #include "base/birth.h"
 #include "base/rules.h"
-#include "store/roll_call.h"
 
 namespace tidemark::store {
 namespace {
@@ -41,16 +40,6 @@ Status note_leftovers(env::Disk& disk, const std::string& folder, pb::Superblock
   return {};
 }
 
-Result<bool> is_other_file(env::Disk& disk, const VolumeSpec& spec, const pb::Volume& old) {
-  if (old.identity() == 0) return spec.path != old.path();
-  const auto file = disk.open(spec.path, env::OpenMode::kExisting);
-  if (!file && file.error().code == ENOENT) return true;
-  TRY(file);
-  const auto words = (*file)->identity();
-  TRY(words);
-  return RollCall::identity_from(*words) != old.identity();
-}
-
 }  // namespace
 
 Result<Options> note_births(env::Env env, Options options, pb::Superblock& superblock,
@@ -72,27 +61,26 @@ Result<Options> note_births(env::Env env, Options options, pb::Superblock& super
         (born != 0 && spec.born > born) || (birth.has_left() && spec.born > birth.born());
     const bool gets_new_file =
         is_reborn && spec.path.empty() && rule_holds("set-a-removed-volume-aside");
-    if (gets_new_file) {
-      TRY(set_aside(env, options.folder, spec.name));
-      birth.set_reborn_as(spec.born);
-    } else if (is_reborn) {
-      birth.clear_reborn_as();
+    const bool is_adopted_anew = is_reborn && !spec.path.empty();
+    if (gets_new_file) TRY(set_aside(env, options.folder, spec.name));
+    if (is_reborn) {
+      birth.set_reborn_as(gets_new_file || is_adopted_anew ? spec.born : 0);
+      birth.clear_least_size();
     }
-    if (is_reborn) birth.clear_least_size();
     const auto old = std::ranges::find(listed, spec.name, &pb::Volume::name);
     const bool is_smaller = old != listed.end() && old->size() > spec.size;
+    // Only of a file that has been in use all the while are the checksums still true.
+    const bool is_in_use = old != listed.end() && !head && !birth.has_left() &&
+                           old->path() == spec.path && !is_smaller;
     if (gets_new_file && old != listed.end()) {
       if (is_unfinished(id) && is_smaller) birth.set_least_size(old->size());
       listed.erase(old);
-    } else if (is_reborn && old != listed.end() && !spec.path.empty()) {
-      const auto is_other = birth.has_left() ? is_other_file(env.disk, spec, *old) : false;
-      TRY(is_other);
-      if ((is_smaller || *is_other) && is_unfinished(id) &&
-          rule_holds("void-a-removed-volumes-records")) {
+    } else if (is_adopted_anew && old != listed.end() && !is_in_use) {
+      if (is_unfinished(id) && rule_holds("void-a-removed-volumes-records")) {
         if (!head) return std::unexpected(Error{"a removed volume has records left", EAGAIN});
         birth.set_void_until(std::to_underlying(*head));
       }
-      if (is_smaller || *is_other) listed.erase(old);
+      listed.erase(old);
     }
     birth.set_born(std::max(birth.born(), spec.born));
     birth.clear_has_left();

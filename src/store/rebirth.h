@@ -14,8 +14,9 @@ namespace tidemark::store {
 // old file to FOLDER/removed and forgets it, unless the options name a path. The new file is as
 // large as the old while records of that wait to be applied. Safe to repeat after a crash.
 //
-// An adopted file must take none of those records. So they are void up to `head`, which a store
-// gives as it opens. With none, this fails with EAGAIN until they are applied.
+// An adopted file is taken as it is found, even if the old volume had it. It must take none of
+// those records. So they are void up to `head`, which a store gives as it opens. With none, this
+// fails with EAGAIN until they are applied. Either way `reborn_as` tells the layout of the change.
 Result<Options> note_births(env::Env env, Options options, pb::Superblock& superblock,
                             const std::function<bool(VolumeId)>& is_unfinished,
                             std::optional<Lsn> head = std::nullopt);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/zeroes.h"
+#include "env/whole_file.h"
 #include "node/tests/group.h"
 #include "simulator/expect.h"
 
@@ -90,6 +91,60 @@ TEST_P(Rebirth, TheNewVolumeIsBlankInBothSitesAndTheOldFileIsKept) {
   group.world.run_for(3s);
   ASSERT_OK(group.fail_over());
   EXPECT_TRUE(read_all("west", "box").value() == Bytes(size, '\0'));
+}
+
+// Whether the whole shard is removed, and how long after its last write.
+class Readoption : public testing::TestWithParam<std::tuple<bool, Nanos>> {
+ protected:
+  void expect_in(const char* site, const Bytes& content) {
+    const auto volume = group.open(site, "box");
+    ASSERT_OK(volume);
+    std::optional<Result<Bytes>> served;
+    (*volume)->read(0, kSize, [&](Result<Bytes> data) { served = std::move(data); });
+    ASSERT_TRUE(group.world.run_until([&] { return served.has_value(); }));
+    EXPECT_TRUE(*served == content) << site;
+  }
+
+  Group group{1, {.east_nodes = 2, .shards = 2}};
+};
+INSTANTIATE_TEST_SUITE_P(Each, Readoption,
+                         testing::Combine(testing::Bool(), testing::Values<Nanos>(1ms, 5s)));
+
+TEST_P(Readoption, AFileThatChangedOutsideTheGroupIsServedAndProtectedAsItIs) {
+  const auto [is_whole_shard, rest] = GetParam();
+  for (const char* volume : {"box", "s1.log", "s1.data"}) group.leave_alone(volume);
+  ASSERT_OK(group.start_all());
+  fake::Disk& disk = group.world.machine("east-1").disk();
+  ASSERT_OK(env::replace_file(disk, "/mail", kMail));
+  config::Shard shard = group.file.shards.at("s1");
+  shard.volumes.push_back({"box", kSize, "box", {{"east-1", "/mail"}}});
+  group.file.shards.at("s1") = shard;
+  ASSERT_OK(group.reload());
+  ASSERT_OK(group.await_protection());
+  group.open("east", "box").value()->write(0, Bytes(100, 'o'), false, [](const Status&) {});
+  group.world.run_for(rest);
+  group.file.shards.at("s1").volumes.pop_back();
+  if (is_whole_shard) group.file.shards.erase("s1");
+  ASSERT_OK(group.reload({.may_remove = true}));
+  if (!is_whole_shard) group.world.run_for(5s);  // Its last writes are still being applied.
+
+  group.stop("east-1");
+  Bytes content = kMail;
+  content.replace(0, 8 * kKiB, 8 * kKiB, 'x');
+  auto file = [&] { return disk.open("/mail", env::OpenMode::kExisting).value(); };
+  group.start("east-1");
+  ASSERT_TRUE(file()->write(0, content) && file()->sync());
+  group.world.run_for(2s);
+  group.file.shards["s1"] = shard;
+  ASSERT_OK(group.reload());
+  group.world.run_for(5s);
+  expect_in("east", content);
+  ASSERT_OK(group.await_protection());
+  Bytes held(kSize, '?');
+  ASSERT_OK(file()->read(0, held));
+  EXPECT_TRUE(held == content);
+  ASSERT_OK(group.fail_over());
+  expect_in("west", content);
 }
 
 // East makes `box` anew while west is away, and west is promoted with the earlier one.
