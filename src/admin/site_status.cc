@@ -16,6 +16,7 @@
 #include "config/quantity.h"
 #include "wire/images.h"
 #include "wire/pack.h"
+#include "wire/sickness.h"
 
 namespace tidemark::admin {
 namespace {
@@ -143,24 +144,33 @@ Shard merge(const std::vector<Copy>& copies) {
   return merged;
 }
 
+// Of copies with the same image, the greatest is to own the shard.
+std::pair<bool, bool> aptness(const Copy& copy, const std::string& home, const SiteStatus& status) {
+  const bool hangs =
+      status.role == wire::Role::kStandby && copy.shard->sickness() == wire::kDiskHangs;
+  return {!hangs, copy.node == home};
+}
+
 void locate_shards(const config::Config& config, const Copies& copies, const Answers& answers,
                    SiteStatus& status) {
   Problems exposures;
   for (const auto& [name, all] : copies) {
-    std::vector<std::string> nodes;
+    std::vector<Copy> good;
     for (const auto& [node, shard] : all) {
       exposures.add(node, shard->exposure());
       const bool counts = status.role == wire::Role::kStandby   ? shard->is_in_step()
                           : status.role == wire::Role::kDeposed ? shard->phase() == Shard::FENCED
                                                                 : !shard->is_absent();
-      if (counts) nodes.push_back(node);
+      if (counts) good.push_back({node, shard});
       if (shard->has_parent_position()) status.parent_positions[name] = shard->parent_position();
     }
-    if (nodes.empty()) continue;
+    if (good.empty()) continue;
     const std::string& home = config.shards.at(name).home.at(status.site);
-    status.node_of_shard[name] = std::ranges::count(nodes, home) > 0 ? home : nodes.front();
-    if (status.role == wire::Role::kStandby && nodes.size() == 1) {
-      exposures.add(nodes.front(), kOnlyGoodCopy);
+    status.node_of_shard[name] = std::ranges::max(good, {}, [&](const Copy& copy) {
+                                   return aptness(copy, home, status);
+                                 }).node;
+    if (status.role == wire::Role::kStandby && good.size() == 1) {
+      exposures.add(good.front().node, kOnlyGoodCopy);
     }
   }
   // Also of a detached shard, and of the cuts that are kept.
@@ -269,7 +279,7 @@ void set_outsiders_aside(const config::Config& config, const wire::SiteRecord& r
     auto rank = [&](const Copy& copy) {
       const std::uint64_t image = copy.shard->image_cut();
       return std::tuple(image, image == 0 ? copy.shard->journaled_bytes() : 0,
-                        copy.node == config.shards.at(name).home.at(status.site));
+                        aptness(copy, config.shards.at(name).home.at(status.site), status));
     };
     status.node_of_shard[name] = std::ranges::max(outsider.mapped(), {}, rank).node;
   }

@@ -1,6 +1,7 @@
 #include "ship/vitals.h"
 
 #include "site/patience.h"
+#include "wire/sickness.h"
 
 namespace tidemark::ship {
 namespace {
@@ -9,6 +10,7 @@ constexpr Nanos kInterval = 50ms;
 constexpr Nanos kDiskPatience = 400ms;  // A sync takes two flushes.
 constexpr Nanos kReadPatience = 500ms;  // Long before, the source is asked to spare the reads.
 constexpr Nanos kConvalescence = 3s;
+constexpr Nanos kCheckpointPatience = 10s;  // One begins within 2 s, and syncs several files.
 
 }  // namespace
 
@@ -24,7 +26,23 @@ void Vitals::watch() {
   timer_->set(kInterval);
 }
 
-bool Vitals::is_chronic() const { return is_sick() && last_symptom_at_ - first_symptom_at_ >= 1s; }
+void Vitals::Standstill::note(Lsn mark, Lsn goal, Nanos now) {
+  if (std::exchange(at, mark) != mark || mark >= goal) from.reset();
+  if (mark < goal && !from) from = now;
+}
+
+bool Vitals::Standstill::has_lasted(Lsn mark, Nanos since) const {
+  return mark == at && from && *from <= since;
+}
+
+std::string Vitals::complaint() const {
+  const store::Store& store = inbox_.store();
+  const Nanos now = env_.clock.steady();
+  const bool stands_still = applying_.has_lasted(store.applied(), now - site::kLongestStall) ||
+                            checkpointing_.has_lasted(store.tail(), now - kCheckpointPatience);
+  if (stands_still && store.space_wanted() == 0 && !stalls_.is_stalling()) return wire::kDiskHangs;
+  return last_symptom_at_ - first_symptom_at_ >= 1s ? sickness_ : "";
+}
 
 const char* Vitals::symptom(Nanos now) {
   stalls_.note(now - examined_at_, now - examined_at_ - kInterval, now);
@@ -34,7 +52,7 @@ const char* Vitals::symptom(Nanos now) {
       now - events_.reading_since().value_or(now) < kReadPatience) {
     return nullptr;
   }
-  return stuck_for_ >= site::kLongestStall ? "its disk hangs" : "its disk is slow";
+  return stuck_for_ >= site::kLongestStall ? wire::kDiskHangs : "its disk is slow";
 }
 
 void Vitals::examine() {
@@ -46,6 +64,9 @@ void Vitals::examine() {
   const Lsn durable = inbox_.store().durable();
   const bool has_moved = std::exchange(durable_, durable) != durable;
   stuck_for_ = has_work && !has_moved ? stuck_for_ + kInterval : 0ns;
+  const store::Store& store = inbox_.store();
+  applying_.note(store.applied(), store.scheduled(), now);
+  checkpointing_.note(store.tail(), store.applied(), now);
 
   const bool was_sick = is_sick();
   if (const char* found = symptom(now)) {

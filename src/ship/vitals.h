@@ -25,11 +25,22 @@ class Vitals {
   bool is_sick() const { return !sickness_.empty(); }
   const std::string& sickness() const { return sickness_; }
   bool is_convalescent() const { return is_sick() && last_symptom_at_ < examined_at_; }
-  bool is_chronic() const;  // More than one late moment, so an operator should hear of it.
+  // What an operator should hear of, or empty: more than one late moment, or volumes that hang.
+  // Those do not make it sick, as its journal may take the stream for hours yet.
+  std::string complaint() const;
   // For how long work has waited with none of it getting done.
   Nanos stuck_for() const { return stuck_for_; }
 
  private:
+  // A mark of the store that has work before it, and since when it has stood there.
+  struct Standstill {
+    void note(Lsn mark, Lsn goal, Nanos now);
+    bool has_lasted(Lsn mark, Nanos since) const;
+
+    Lsn at{};
+    std::optional<Nanos> from;
+  };
+
   void examine();
   const char* symptom(Nanos now);
 
@@ -44,6 +55,8 @@ class Vitals {
   Nanos last_symptom_at_{};
   Nanos stuck_for_{};
   Lsn durable_{};
+  Standstill applying_;
+  Standstill checkpointing_;
   std::unique_ptr<env::Timer> timer_;
 };
 

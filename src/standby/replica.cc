@@ -285,7 +285,7 @@ std::optional<ship::proto::HeldCut> Replica::describe(const wire::SiteRecord& kn
   status.set_space_wanted_bytes(space_to_catch_up(
       inbox_->store(), source_backlog_bytes_ + (receiver_ ? receiver_->waiting_bytes() : 0)));
   status.set_is_by_reference(inbox_->durable().has_newest() || inbox_->durable().round() != 0);
-  if (vitals_->is_chronic()) status.set_sickness(vitals_->sickness());
+  status.set_sickness(vitals_->complaint());
   status.set_is_standby_full(receiver_ && receiver_->is_full());
   if (const auto& image = inbox_->commitment().image) {
     status.set_image_cut(image->cut().name().number());

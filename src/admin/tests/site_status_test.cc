@@ -34,5 +34,27 @@ TEST(SiteStatus, ALagThatOnlyTheStandInKnowsComesWithItsCut) {
   EXPECT_EQ(status.committed_cut, 27);
 }
 
+TEST(SiteStatus, AShardGoesToItsHomeUnlessOnlyThatDiskHangs) {
+  config::Config config;
+  config.sites["east"] = config.sites["west"] = {};
+  config.shards["s0"] = {.name = "s0", .home = {{"east", "east-0"}, {"west", "west-1"}}};
+  auto owner = [&](const char* at_home, const char* at_other) {
+    Answers answers;
+    answers.highest = wire::first_record("east");
+    for (const auto& [node, sickness] : {std::pair("west-1", at_home), {"west-0", at_other}}) {
+      *answers.nodes[node].mutable_record() = answers.highest;
+      Shard& shard = *answers.nodes[node].add_shards();
+      shard.set_name("s0");
+      shard.set_phase(Shard::RECEIVING);
+      shard.set_is_in_step(true);
+      shard.set_sickness(sickness);
+    }
+    return summarize(config, "west", answers).node_of_shard.at("s0");
+  };
+  EXPECT_EQ(owner("its disk is slow", ""), "west-1");
+  EXPECT_EQ(owner("its disk hangs", ""), "west-0");
+  EXPECT_EQ(owner("its disk hangs", "its disk hangs"), "west-1");
+}
+
 }  // namespace
 }  // namespace tidemark::admin

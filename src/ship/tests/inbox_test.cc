@@ -1,6 +1,7 @@
 // What a copy lets reach its volumes.
 #include "ship/inbox.h"
 
+#include "ship/vitals.h"
 #include "store/tests/rig.h"
 #include "wire/record.h"
 
@@ -79,6 +80,28 @@ TEST_F(InboxTest, TheVolumesStayAtTheCutThatARestartWouldClaim) {
   start();
   EXPECT_EQ(stored.image->cut().name().number(), 1);
   EXPECT_EQ(commit(), "new");
+}
+
+TEST_F(InboxTest, VolumesThatHangAreReportedThoughTheJournalHasRoomButAStallIsNot) {
+  Vitals vitals(machine.env(), *inbox, {[] { return false; }, [] { return std::nullopt; }, [] {}});
+  for (const Nanos stall : {2s, 8s}) {
+    take_cut("new");
+    const auto usual = std::exchange(machine.timing().background_job, {stall, stall});
+    store->run_between_steps([](store::Image&) {}, [] {});
+    machine.timing().background_job = usual;
+    wire::SiteRecord record = stored.record;
+    *record.mutable_committed() = last_cut;
+    inbox->on_record(record);
+    std::set<std::string> said;
+    for (Nanos passed{}; passed < 15s; passed += 100ms) {
+      vitals.watch();
+      world.run_for(100ms);
+      said.insert(vitals.complaint());
+      ASSERT_FALSE(vitals.is_sick());
+    }
+    EXPECT_EQ(said.contains("its disk hangs"), stall > 2s);
+    EXPECT_EQ(vitals.complaint(), "");
+  }
 }
 
 }  // namespace

@@ -1,0 +1,8 @@
+// What a copy says of itself in its status, where a command acts on it.
+#pragma once
+
+namespace tidemark::wire {
+
+inline constexpr const char* kDiskHangs = "its disk hangs";  // Longer than an everyday stall.
+
+}  // namespace tidemark::wire
