@@ -14,3 +14,4 @@ image, one that does not hang is the owner. A disk that is only slow does not mo
 No test covers the checkpoint's limit.
 
 **What is left.** A device that hangs while nothing is to be written to it, or for less than those times before the promotion, goes unseen.
+In the tester's script `promote` took 30 s to return, which is its patience with a node; presumably the hung one did not answer.
