@@ -43,7 +43,8 @@ the rule `ship-only-your-own` off; `Vouchers.*`; and `Signature.ASecretIsOfOneKe
 older version is refused for an upgraded host. So is any, for a host that got a new key and has not shipped since.
 
 **What I broke.** Acks leave the secret out, so a copy no longer saw that its partner stood exactly where it did.
-`Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` caught that, after it had landed.
+`Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` caught that, after it had landed. And in a rolling upgrade `survives_one_loss` was true
+though an old leader would be refused (the tester `break1`). Such a node is now an exposure: `SourceStatus.CallsANodeThatIsTooOldToStandInAnExposure`.
 
 **What a node's key can still do** is in docs/security.md. A stand-in still names the cuts, as any leader does. A returning host does not check the marks of
 what it takes back: after an upgrade or a new key it could not, and would be stranded.

@@ -18,10 +18,15 @@ constexpr Nanos kKeepingNotice = 2h;
 bool answers(const SiteStatus& status) { return status.state != State::kUnreachable; }
 
 // Such a node can take over nothing from one that fails.
-void add_ailing_nodes(const Answers& answers, std::vector<std::string>& lines) {
+void add_ailing_nodes(const Answers& answers, bool is_source, std::vector<std::string>& lines) {
+  const bool needs_mandates = is_source && std::ranges::any_of(answers.nodes, [](const auto& node) {
+                                return node.second.fitness().shows_mandates();
+                              });
   std::map<std::string, std::set<std::string>> ailing;
   for (const auto& [node, answer] : answers.nodes) {
     if (!answer.fitness().etcd().obstacle().empty()) ailing["cannot write to etcd"].insert(node);
+    if (needs_mandates && !answer.fitness().shows_mandates())
+      ailing["cannot stand in for an upgraded node until it is upgraded too"].insert(node);
     if (answer.fitness().misses_the_other_site())
       ailing["cannot reach the other site"].insert(node);
     for (const proto::ShardStatus& shard : answer.shards()) {
@@ -40,7 +45,7 @@ void add_exposures(const config::Config& config, const SiteStatus& status, const
   if (const auto away = std::views::keys(answers.silent); !away.empty()) {
     lines.push_back(name_a_few({away.begin(), away.end()}) + ": away already");
   }
-  add_ailing_nodes(answers, lines);
+  add_ailing_nodes(answers, status.role == wire::Role::kSource, lines);
   const std::size_t members = config.sites.at(status.site).etcd.size();
   const std::size_t silent = status.fitness.silent_etcd_members.value_or(0);
   if (members < kEtcdMembersToLoseOne) {

@@ -55,6 +55,7 @@ void Host::follow_document() {
     auto describe = [this](admin::proto::NodeStatus& status) {
       status.mutable_fitness()->set_config_problem(keeper_.problem());
       status.mutable_fitness()->set_misses_the_other_site(keeper_.misses_the_other_site());
+      status.mutable_fitness()->set_shows_mandates(true);
       events_.describe(*status.mutable_fitness());
       describe_unfit(unfit_, keeper_.seat().self().site, status);
     };

@@ -167,6 +167,19 @@ TEST(SourceStatus, CallsEveryDatabaseDownWhileWritesAreStopped) {
   EXPECT_EQ(look_at_source(cluster).unserved_databases.size(), 2);
 }
 
+TEST(SourceStatus, CallsANodeThatIsTooOldToStandInAnExposure) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  const admin::Outlook upgraded = look_at_source(cluster);
+  const auto names_it = testing::Contains(testing::HasSubstr("east-1: cannot stand in"));
+  EXPECT_THAT(upgraded.exposures, testing::Not(names_it));
+  admin::Observation seen = upgraded.seen;
+  const auto mixed = std::make_shared<admin::Answers>(*seen.here.answers);
+  mixed->nodes.at("east-1").mutable_fitness()->clear_shows_mandates();
+  seen.here.answers = mixed;
+  EXPECT_THAT(assess(cluster.config(), "east", seen).exposures, names_it);
+}
+
 TEST(SourceStatus, BlamesALinkThatConnectsAndDeliversNothing) {
   Cluster cluster(1, with_data_bytes(kOnePair, 4 * kMiB));
   bool drops = false;
