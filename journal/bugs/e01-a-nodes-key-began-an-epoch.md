@@ -36,8 +36,8 @@ takes from a stand-in only records whose marks follow on from its own position (
 - The owner's signature on each run: a signature and a certificate for each write, where a mark has 8 bytes.
 - A random secret for each run: a host that restarts and stops in an outage could not be stood in for.
 
-**Tests.** `Door.NoCopyTakesAStandInThatItsSilentOwnerHasNotAllowed` and `Door.AStandInWithTheSealCannotWriteWhatTheOwnerDidNot`, which fail with
-the rule `ship-only-your-own` off; `Vouchers.*`; and `Signature.ASecretIsOfOneKey…`, with real certificates.
+**Tests.** `Door.NoCopyTakesAStandInThatItsSilentOwnerHasNotAllowed` and `Door.AStandInWithTheSealCannotWriteWhatTheOwnerDidNot`,
+which were not run against the old code, though the scenario that they replace failed there; `Vouchers.*`; and `Signature.ASecretIsOfOneKey…`, with real certificates.
 
 **Cost.** A mirrored host hashes each record once for each neighbour, on its loop. Progress notes grow by 19 bytes. A stand-in of an
 older version is refused for an upgraded host. So is any, for a host that got a new key and has not shipped since.

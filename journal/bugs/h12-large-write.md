@@ -9,4 +9,5 @@ front of a volume for `tidemark map`, a first copy or a file that is larger than
 
 **Test.** `FrontendTest.ALargeWriteIsCheckedInStepsAndRefusedWhole`.
 
-**Left.** Later writes of the same shard follow it in the journal, and so wait for its sync.
+**Left.** Later writes of the same shard follow it in the journal, and so wait for its sync. The timed test still failed after the fix, with a median of 3.3 ms at
+a load average of 45, where it cannot tell. So the row stays open.

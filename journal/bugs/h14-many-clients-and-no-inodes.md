@@ -9,7 +9,8 @@ The machine's load average was near 600.
 
 **Cause.** The loop ran every connection's turn before it looked for events again, and the turns went on until 4 MiB lay in each socket.
 
-**Fix.** Connections take turns in short rounds (`nbd/rota.h`), light ones first. Only the first 64 sockets get the large buffer.
+**Fix.** Connections take turns in short rounds (`nbd/rota.h`), light ones first. Only the first 64 sockets get the large buffer. At a load average of 180 the longest write then took
+0.6 s and the lag stayed at 0.2 s; at 580, 1.8 s and up to 7.6 s.
 
 **Test.** `NbdServer.ManyClientsThatAskAtOnceKeepNoTimerWaiting`.
 

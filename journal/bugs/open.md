@@ -35,7 +35,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | H14 | Writes wait for etcd if both neighbours [die at once](h16-stall-uses-up-a-neighbour.md) while it is down; `serving` is then false. No fix can keep P1. | `WritesGoOnWithNoEtcdAndNoNeighbour` |
 | H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). On one shared disk it adds 3 to 5 ms at 5,000 writes a second; the peak was not measured again. | `test_replication_adds_at_most_a_millisecond`, at a small size |
-| H12 | A write of 32 MiB holds other replies for over 2 ms: 2.1 to 4.7 ms on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
+| H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 
 ## What fixes left
 
