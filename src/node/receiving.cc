@@ -124,6 +124,11 @@ std::optional<Promoting::Cuts> Receiving::cut_to_promote() const {
   }
   if (!held && (!is_covered || (copy_.is_owner() && !rule_holds("serve-only-the-promoted-cut")))) {
     held = inbox.commitment().image;
+    // A copy that was away may hear only now that a later cut of its journal was committed.
+    for (const ship::proto::KeptCut& one : kept) {
+      const auto found = inbox.find(one.held().cut().name());
+      if (found && (!held || found->lsn() > held->lsn())) held = found;
+    }
   }
   if (!copy_.is_owner() && !is_covered && !(held && is_a_cut(*held))) return std::nullopt;
   if (!held && !is_covered) {  // What it has of a first copy.

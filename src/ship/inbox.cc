@@ -154,6 +154,12 @@ void Inbox::on_record(const wire::SiteRecord& record) {
   if (known_.record.members().version() == record.members().version() &&
       wire::cut_of(known_.record.committed()) == wire::cut_of(record.committed())) {
     known_.kept = std::move(kept);
+    // Each was committed. Staging would fold one that lay past the image into what follows it.
+    for (const proto::KeptCut& one : known_.kept) {
+      if (number_of(one.held()) > image_cut() && Lsn{one.held().lsn()} >= store_.scheduled()) {
+        known_.image = one.held();
+      }
+    }
   }
   if (held) known_.image = held;
   if (wire::cut_of(known_.record.committed()) != before) doubt_cuts_of_other_terms();

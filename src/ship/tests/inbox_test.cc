@@ -104,5 +104,20 @@ TEST_F(InboxTest, VolumesThatHangAreReportedThoughTheJournalHasRoomButAStallIsNo
   }
 }
 
+TEST_F(InboxTest, AKeptCutWhoseCommitItMissedBecomesTheImage) {
+  take_cut("old");
+  ASSERT_EQ(commit(), "old");
+  take_cut("new");
+  wire::SiteRecord record = stored.record;
+  wire::Parting& parting = *record.mutable_members()->add_partings();
+  *parting.mutable_cut() = last_cut;
+  parting.add_volumes(std::to_underlying(kData));
+  record.mutable_committed()->set_number(9);
+  inbox->on_record(record);
+  world.run_until([] { return false; }, 5s);
+  EXPECT_EQ(stored.kept.size(), 1);
+  EXPECT_EQ(read_image({kData, 0, 3}).value(), "new");
+}
+
 }  // namespace
 }  // namespace tidemark::ship
