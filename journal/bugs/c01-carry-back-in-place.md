@@ -26,3 +26,9 @@ older image, and called that carried back: such a volume is now marked, and the 
 
 **Left.** If a promoted node loses its disk while the shards write their files to the volumes, its second copy may hold a part.
 `restore` withholds that, and `attach` would serve it with its usual warning. The old source still has the database then.
+`ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix` in `tests/known_bugs` shows it. No fix was built. Two were weighed:
+
+- Commit no cut of the shard during that step. The site's second copies commit together, so every other database would stand still too, and after
+  a crash in that step until an operator finishes it.
+- Refuse to attach such a volume. The layout marks the whole carry-back as one restore, so the second copy cannot tell the mix from the older image, which is whole.
+  That needs a second mark in the layout.

@@ -12,6 +12,8 @@ SCENARIOS = {
         "W3b: a write to part of a block that is unreadable for over 2 s marks the rest.",
     "AMarkThatIsCutInTheJournalCanStillBeMended":
         "W39: an unaligned write that cuts a mark in the journal leaves its block lost.",
+    "ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix":
+        "C1: a second copy commits cuts amid a carry-back's last step, and a restore pulls one.",
     "AWriteThatLooksLikeAMarkCanBeRead":
         "W40: where marks have the public key, 12 chosen bytes are taken for one.",
     "ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt":
