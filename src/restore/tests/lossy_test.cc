@@ -53,9 +53,10 @@ class Lossy : public testing::TestWithParam<int> {
       rig.cluster().machine(node).kill();
       ASSERT_OK(rig.cluster().machine(node).disk().remove(simulator::folder_of("s2") + "/kept"));
       rig.hosts().restore(node, rig.cluster().machine(node).disk().snapshot());
-      rig.hosts().start(node);
-      rig.run_for(2s);
     }
+    // Only now, or one would copy the other's.
+    for (const char* node : {"west-0", "west-1"}) rig.hosts().start(node);
+    rig.run_for(4s);
   }
   void expect_a_restore_to_the_cut() {
     rig.begin(true);
