@@ -8,3 +8,6 @@ leading copy waited only 0.5 s before it committed alone.
 **Fix.** A partner that answers and then hangs up gets 2 s. A dead one still gets 0.5 s. The test is unchanged.
 
 **Cost.** Up to 1.5 s more lag, once, when a partner cannot take the stream.
+
+**Again.** The same test failed on three seeds after later changes. The leading copy was opened again while its partner caught up, which took 1.1 s,
+and the new relay had not been turned away. A partner that answers at all now gets the 2 s.
