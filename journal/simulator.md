@@ -304,3 +304,19 @@ volumes, 24 had left through that excuse.
 That found no wrong byte by itself. It found a copy that would not give a block because it had lost its own checksums,
 and several faults of the oracle: it took the rest of a cut mark for data, and lost blocks in a salvage for zeroes.
 A swapped volume still counts as unknown on its node until the end, when every copy is read whole.
+
+## Faults that last
+
+The sweep already cut the path between two nodes, but every fault healed within seconds, and only named scenarios demanded progress
+meanwhile. `lasting.cc` now does. Seeds 1 to 300 of `--with lasting-fault` passed at once, so it found no stall that was not known. It has no thin or slow paths,
+and no backlog during the fault, which is where testers found theirs.
+
+A longer sweep ran on bf66109 with the change of "Excuse a starved host only while its channel shows a full link". No seed up to 1792 failed during its lasting fault.
+Four failed in the ordinary strikes, and time ran out before they were traced:
+
+| Seed | The verdict | What had happened |
+|---|---|---|
+| 1010 | A salvage has content that the source never had | It had no lasting fault. A promoted disk was lost, and restored from the site that had just rejoined. |
+| 1792 | No disk has kept the whole cut of a shard that is left behind | Both its copies lost power around that moment, and one's disk filled. `promote` had offered that cut 1.6 s before. |
+| 1122 | The standby's status stays at a cut that the site has forgotten | Both its disks were emptied, its etcd went back, and the source restarted. |
+| 494 | A handover never ends | The promoted site lost a disk during a rejoin, with a rotted block at the other. |

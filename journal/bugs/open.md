@@ -48,4 +48,5 @@ These are narrower, and have no test.
 
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the redesign has not run under ThreadSanitizer.
+- Four seeds of `--with lasting-fault` [failed in their ordinary strikes](../simulator.md#faults-that-last), and were not traced. One may be a wrong salvage, and one a lost whole image.
 - The oracle can misjudge a status that was asked just before a promotion without etcd ([seed 322524](../promotion.md#sweeps)).

@@ -61,7 +61,8 @@ std::uint64_t incarnation_at(const Custody& key, Lsn lsn) {
 }
 
 Trail::Trail(env::Env env, proto::Trail trail, const ship::VolumeSizes& volumes,
-             std::function<void()> on_change, std::function<void(std::vector<Record>)> on_records)
+             const std::function<void()>& on_change,
+             const std::function<void(std::vector<Record>)>& on_records)
     : head_(std::move(trail)), knows_delivered_(head_.earlier().empty()) {
   for (const proto::Trail::Earlier& named : head_.earlier()) {
     auto on_answer = [this, on_change] {

@@ -28,7 +28,8 @@ class Trail {
  public:
   // Neither event may destroy it, or call note_delivered().
   Trail(env::Env env, proto::Trail trail, const ship::VolumeSizes& volumes,
-        std::function<void()> on_change, std::function<void(std::vector<Record>)> on_records = {});
+        const std::function<void()>& on_change,
+        const std::function<void(std::vector<Record>)>& on_records = {});
 
   Lsn floor() const { return Lsn{head_.floor()}; }
   // The standby has all before this. None until it, or the oldest tail, has said so.

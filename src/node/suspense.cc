@@ -47,6 +47,7 @@ void Suspense::ask() {
 
 void Suspense::on_answers(const admin::Answers& answers) {
   std::vector<std::string> unsure;
+  unsure.reserve(answers.silent.size());
   for (const auto& [node, why] : answers.silent) unsure.push_back(node);
   for (const auto& [node, answer] : answers.nodes) {
     if (!answer.refusal().empty() || answer.record().epoch().number() >= epoch_.number()) {
