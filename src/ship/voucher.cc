@@ -27,10 +27,10 @@ Result<Lsn> follow_records(const proto::Progress& held, const proto::Batch& batc
   auto take = [&](RecordKind kind, const Extent& extent, std::uint64_t bytes) -> Status {
     const ByteView payload = kind == RecordKind::kWrite ? body.substr(0, bytes) : ByteView();
     if (next == batch.vouchers().end() ||
-        (next++)->mark() !=
-            notary.voucher(lsn, kind, extent, payload, std::exchange(follows, run))) {
+        next->mark() != notary.voucher(lsn, kind, extent, payload, std::exchange(follows, run))) {
       return std::unexpected(forged);
     }
+    ++next;
     body.remove_prefix(payload.size());
     lsn = lsn + store::record_size(bytes);
     return {};
