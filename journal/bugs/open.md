@@ -19,6 +19,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
 | C1 | A promoted node that loses its disk in [a carry-back's last, local step](c01-carry-back-in-place.md) may be restored half old and half new. It is withheld, and `rejoin` carries it back again. | `ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix` |
+| W25 | A listed time [can name an earlier point](w25-drill-time.md) once a standby node that was slow is away. The command prints the cut that it takes. | `DISABLED_ATimeKeepsItsPointOnceASlowCopyIsAway`, in `history_tests` |
 
 ## The recovery point stands still, or there is no image
 

@@ -9,7 +9,12 @@ A drill prints the listed date, or none if its cut is no point. A command choose
 **One date for both copies.** Their dates could still differ by up to 1 s, as each dated a cut when it stored the commit. With points closer
 than that, a time listed with both named the next point once the later copy was away. Now the copy that gets a cut from the source dates
 it on arrival, and the date travels on in `DatedCut.unix_ms`. A copy whose own clock contradicts it by over 250 ms keeps its own.
-`Points.ATimeKeepsItsPointOnceTheCopyThatGotItLateIsAway` failed without it.
+**No test shows that this helps.** The first one seemed to, but only met a first point that one copy lacked. Seven more tries, with a
+paused node or a slow disk, gave the same outcome with the shared date and without.
+
+**Open.** One of them fails either way: after 4 s with a disk of 400 ms, and that node's death, the listed time of cut 292 gives cut 290.
+Probably only the silent copy holds that point, and the gap is too short for `Timetable` to refuse; that was not checked. It is
+`Points.DISABLED_ATimeKeepsItsPointOnceASlowCopyIsAway` in `history_tests`, and runs with `--gtest_also_run_disabled_tests`.
 
 **Not chosen.** Refusing a time with two close points while a copy is silent: at an interval of 1 s that is a fair share of all times.
 The source's wall clock: the standby's expires the points.
@@ -17,6 +22,6 @@ The source's wall clock: the standby's expires the points.
 **Still apart** are the dates of a cut that both copies got from the source itself, and those of nodes whose clocks disagree. The point that
 is taken then still holds no write from after the time, and the command prints its cut.
 
-**Tests.** `Points.EachListedTime…` and `Points.ATimeThatWasListed…`. Both failed with the fix taken out.
+**Tests** of the first fix: `Points.EachListedTime…` and `Points.ATimeThatWasListed…`. Both failed with the fix taken out.
 
 **Cost.** One field in a batch's note, which other builds pass over.
