@@ -218,6 +218,19 @@ def test_a_kept_cut_gives_a_volume_nothing_of_a_removed_one_of_its_name(lab: Lab
     assert lab.connect("west", "db000.data").pread(3, 0) == b"old"
 
 
+def test_a_rebuilt_copy_regains_the_whole_image(lab: Lab) -> None:
+    lab.up(volume_size="32MiB", set="replication.mirrors=off")
+    write_and_replicate(lab, b"mail")
+    lab.kill("east-1")
+    await_newest_image(lab)
+    lab.wipe("west-1")
+    lab.start("west-1")
+    wait_until(lambda: "only good copy" not in str(lab.status("west")["exposures"]), "both copies")
+    lab.kill("east", "west-0")
+    lab.promote(image="whole")
+    assert lab.connect("west", "db000.data").pread(4, 0) == b"mail"
+
+
 def test_a_parted_database_is_not_called_whole_if_a_first_copy_was_not(lab: Lab) -> None:
     lab.up(hosts=3, databases=3, split=True, volume_size="16MiB", set="replication.mirrors=off")
     device = lab.scratch / "more"
