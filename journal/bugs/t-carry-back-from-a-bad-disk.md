@@ -23,3 +23,5 @@ has since been written past it. What is replaced is then only set aside.
 **Later.** `salvage`, `@stale` and `--image before-rejoin` still went by etcd alone, which may be as old as the disk. A deposed shard now also asks its peers for their
 notes, and the promoted site for that place. It waits 0.3 s for them, and goes on asking. With all of them silent or as old, nobody can tell, as in W29.
 `Rejoin.AnOldDiskIsJudgedByItsPeersThoughEtcdIsEmpty` and `AnOldDiskIsJudgedByThePromotedSiteThoughAllOfItsOwnIsOld` show it.
+That at first let `rejoin` pass over such a disk, where it had refused, as `test_a_backup_of_the_old_source_…` showed. It now refuses for any disk
+that was judged old and has a database to carry back.

@@ -40,7 +40,8 @@ struct Account {
   std::set<std::string> pending;
   std::set<std::string> closed;     // Withheld now, even if they have been attached in between.
   std::set<std::string> undecided;  // Those of shards that may yet have something to say.
-  std::map<std::string, std::string> stopped;  // Of those, with a node and its problem.
+  std::map<std::string, std::string> stopped;      // Of those, with a node and its problem.
+  std::map<std::string, std::string> on_old_disk;  // With its node. An empty disk is not one.
 };
 
 void note_ready(const config::Config& config, const ShardStatus& shard, Account& account) {
@@ -73,6 +74,12 @@ Account account_of(const config::Config& config, const std::string& site,
       const bool is_ready = shard.phase() == phase && !shard.is_absent();
       (is_ready ? ready : unready).insert(shard.name());
       if (is_ready) note_ready(config, shard, account);
+      if (is_ready && phase == ShardStatus::FENCED && !shard.problem().empty() &&
+          shard.journaled_bytes() != 0) {
+        for (const std::string& volume : admin::volumes_of(config, {shard.name()})) {
+          account.on_old_disk[volume] = node;
+        }
+      }
       if (shard.phase() == ShardStatus::STOPPED && !shard.is_absent()) {
         stopped[shard.name()] = fmt::format("{} on {}: {}", shard.name(), node, shard.problem());
       }
@@ -261,6 +268,13 @@ Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& con
                withheld.pending.contains(volume)));
     };
     if (std::ranges::none_of(volumes, may_be_withheld)) continue;
+    for (const std::string& volume : volumes) {
+      if (!whole.on_old_disk.contains(volume)) continue;
+      return fail(
+          "nothing was changed: database {} must be carried back, and its disk on {} is old. Put "
+          "the right disk back, or keep what {} has with `tidemark attach`, and run this again",
+          database, whole.on_old_disk.at(volume), source);
+    }
     if (count_in(whole.returnable) + count_in(whole.undecided) < volumes.size()) {
       if (count_in(whole.returnable) == 0 || count_in(whole.of_sound_shards) < volumes.size())
         continue;
