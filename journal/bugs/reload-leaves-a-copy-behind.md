@@ -9,5 +9,5 @@ leading copy waited only 0.5 s before it committed alone.
 
 **Cost.** Up to 1.5 s more lag, once, when a partner cannot take the stream.
 
-**Again.** The same test failed on three seeds after later changes. The leading copy was opened again while its partner caught up, which took 1.1 s,
-and the new relay had not been turned away. A partner that answers at all now gets the 2 s.
+**A wrong guess.** The test failed again after 164f578, as the partner took 1.1 s to catch up. To give any partner that answers the 2 s (b69d199)
+hid that, and was undone. The cause was [another](e01-a-nodes-key-began-an-epoch.md): the two copies' places no longer compared equal.

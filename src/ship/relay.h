@@ -42,9 +42,8 @@ class Relay {
   bool has_full_partner() const { return stage_ == Stage::kAttached && partner_.is_full(); }
   bool has_prompt_partner() const;
   bool has_sick_partner() const { return stage_ != Stage::kGreeting && !has_sound_partner(); }
-  // The partner runs: it is catching up, or has hung up before it was attached, as when its config
-  // is behind.
-  bool is_returning() const { return was_turned_away_ || stage_ != Stage::kGreeting; }
+  // The partner runs, but has hung up before it was attached, as when its config is behind.
+  bool was_turned_away() const { return was_turned_away_; }
   // The partner may lack older cuts, which came while it was catching up.
   std::uint64_t first_shared_cut() const { return first_shared_cut_; }
 

@@ -165,7 +165,7 @@ void Replica::start_grace() {
 }
 
 void Replica::end_grace() {
-  const bool is_returning = relay_ && relay_->is_returning();
+  const bool is_returning = relay_ && relay_->was_turned_away();
   if (std::exchange(may_extend_grace_, false) && is_returning) grace_->set(kTimeToGetAConfig);
   events_.on_offer();
 }
