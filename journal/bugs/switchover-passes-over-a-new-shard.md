@@ -13,3 +13,6 @@ the first refuses the swap, and the second leaves the site fenced for `salvage`.
 **Test.** `Reload.ASwitchoverDoesNotPassOverAShardThatIsAddedWhileItDrains`, for the first check. The second has none.
 
 **Cost.** One more round of questions while writes are stopped.
+
+**Beside it.** When other changes moved its timing, `Reload.ASwitchoverThatAnAddedVolumeOvertakesLetsWritesGoOn` failed on seed 2: only the promotion saw the new volume,
+and its refusal left the writes stopped. The switchover now calls itself off then too.

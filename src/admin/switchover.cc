@@ -172,7 +172,13 @@ void Switchover::await_last_cut() {
 void Switchover::promote() {
   auto done = [this](const Result<wire::Epoch>& epoch) {
     if (epoch) return hand_over(*epoch);
-    give_up(epoch.error().message);
+    // A volume that was added at the last moment cannot be copied while writes are stopped.
+    standby_.ask_afresh([this, why = epoch.error().message](const Answers& answers) {
+      const SiteStatus standby = summarize(config_, site_, answers);
+      const bool awaits_a_copy = standby.role == wire::Role::kStandby && !is_overtaken_ &&
+                                 !answers.nodes.empty() && !has_every_volume(standby);
+      awaits_a_copy ? call_off(lacks_volumes(standby)) : give_up(why);
+    });
   };
   // Not asked if the promotion is only being finished.
   auto confirm = [this](const SiteStatus& standby) {
