@@ -371,7 +371,8 @@ def test_a_shard_that_was_added_after_its_promotion_does_not_bar_the_old_image(o
     wait_until(lambda: reload_with(
         old, '[shards.later]\nhome = { east = "east-0", west = "west-0" }\n'
         'volumes = [{ name = "box", size = "4MiB" }]\n', site="west"), "a reload", 30)
-    wait_until(lambda: "later" in str(old.status("east")["problems"]), "east to take the config")
+    wait_until(lambda: "later: site east is fenced" in (old.scratch / "east-0.log").read_text(),
+               "east to take the config")
     old.kill("west")
     wait_until(lambda: old.tidemark("promote", site="east", image="before-rejoin", yes=True),
                "a promotion", 30)

@@ -19,13 +19,13 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
 | C1 | A promoted node that loses its disk in [a carry-back's last, local step](c01-carry-back-in-place.md) may be restored half old and half new. It is withheld, and `rejoin` carries it back again. | `ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix` |
-| W25 | A listed time [can name an earlier point](w25-drill-time.md) once a standby node that was slow is away. The command prints the cut that it takes. | `DISABLED_ATimeKeepsItsPointOnceASlowCopyIsAway`, in `history_tests` |
+| W25 | A listed time [can name an earlier point](w25-drill-time.md) once a standby node that was slow is away. The command prints the cut that it takes. | `test_a_time_keeps_its_point_once_a_slow_copy_is_away` |
 
 ## The recovery point stands still, or there is no image
 
 | Id | Bug | Test |
 |---|---|---|
-| S26 | A node with a full disk [refuses a peer that has a new key of marks](s26-full-node-refuses-a-key.md), as after damage to that peer's file of keys. Commits can then stop, with no cause named. | `test_a_full_node_takes_a_peer_with_a_new_key` |
+| S27 | A node with a full disk [refuses a peer that has a new key of marks](s27-full-node-refuses-a-key.md), as after damage to that peer's file of keys. Commits can then stop, with no cause named. | `test_a_full_node_takes_a_peer_with_a_new_key` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | S26 | [One machine's bad paths](t-bad-paths.md) still hold the commits back if its backlog trickles over a thin route, so that it is never left behind. The whole image stalls if it is over 250 ms from its leader, or loses large packets on every path. | `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; **none** for the packets |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |

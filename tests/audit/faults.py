@@ -28,6 +28,8 @@ class Saboteur:
 
     def do(self, verb: str, *names: str) -> None:
         self.stint.note(" ".join([verb, *names]))
+        if verb not in REPAIRS.values() and any(name.startswith(self.standby) for name in names):
+            self.stint.harm([]).upsets_the_standby = True
         self.lab.command(verb, *names)
 
     def linger(self, longest: float) -> None:

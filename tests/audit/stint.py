@@ -60,9 +60,8 @@ class Stint(ExitStack):
 
     def harm(self, nodes: list[str], costs_the_image: bool = False) -> Harm:
         volumes = {volume for node in nodes for volume in self.volumes_of.get(node, ())}
-        upsets = not set(nodes).isdisjoint(self.group.nodes(self.standby))
         self.harms.append(Harm(now(), volumes=volumes, costs_the_image=costs_the_image,
-                               stalls=costs_the_image, nodes=set(nodes), upsets_the_standby=upsets))
+                               stalls=costs_the_image, nodes=set(nodes)))
         return self.harms[-1]
 
     def keep_copy(self, name: str, exports: dict[str, str], chosen_at: float = math.inf,

@@ -40,6 +40,13 @@ def test_scenario(scenario: str) -> None:
     assert "[  PASSED  ] 1 test." in said
 
 
+@shows("W25: a listed time can name an earlier point once a slow standby node is away.")
+def test_a_time_keeps_its_point_once_a_slow_copy_is_away() -> None:
+    said = run(BIN.parent / "src/history/history_tests", gtest_also_run_disabled_tests=True,
+               gtest_filter="Points.DISABLED_ATimeKeepsItsPointOnceASlowCopyIsAway").stdout
+    assert "[  PASSED  ] 1 test." in said
+
+
 @shows("W32: two clock faults that cancel give a wrong cut.")
 def test_clock_faults_that_cancel_give_no_wrong_cut() -> None:
     run(BIN / "tidemark-sim", "--with=upset-clock-often", seeds="1..150", most_failures=1, jobs=2)

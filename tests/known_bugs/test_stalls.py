@@ -22,7 +22,7 @@ def test_commits_go_on_without_a_majority_of_the_standbys_etcd(lab: Lab) -> None
     lab.wait_until_replicated(timeout=30)
 
 
-@shows("S26: a node with a full disk refuses a peer that has a new key of marks.")
+@shows("S27: a node with a full disk refuses a peer that has a new key of marks.")
 def test_a_full_node_takes_a_peer_with_a_new_key(lab: Lab) -> None:
     lab.up(databases=2, volume_size="4MiB", journal_size="8MiB", disk_size="200MiB")
     lab.stop("west-1")

@@ -1,4 +1,4 @@
-# S26: a node with a full disk refuses a peer that has a new key of marks (open)
+# S27: a node with a full disk refuses a peer that has a new key of marks (open)
 
 **Found by** the tester of [W40's fix](w40-data-like-a-mark.md), which caused it.
 
