@@ -18,6 +18,7 @@ from harness import Lab, wait_until
 
 DOCS = Path(__file__).parents[1] / "docs"
 SMALL = {"volume_size": "32MiB", "journal_size": "2MiB", "split": True}
+SECTOR = 4096
 
 
 def write_mail(lab: Lab, duration: str = "1s", **options: Any) -> None:
@@ -55,18 +56,25 @@ def lose_disk(lab: Lab, node: str, disk: str) -> None:
     (lab.wipe if disk == "empty" else lab.roll_back)(node)
 
 
-def flip_bit_in_journal(lab: Lab, node: str, content: bytes) -> None:
-    """In its ring, where a start puts the records, and where nothing can mend them."""
+def flip_bits_in_journal(lab: Lab, node: str, content: bytes) -> None:
+    """In its ring, where a start puts the records, and where nothing can mend them.
+
+    Parity mends one sector, and the log has a copy of the last. So two others are spoiled.
+    """
+    assert len(content) >= 3 * SECTOR
     path = lab.dir / "data" / node / "shards" / "mbx000" / "journal"
     before = lab.log(node).count("epoch 1: site")  # A node says this once its stores are open.
     lab.start(node)
     # Until recovery has stored a new key, the log of syncs could still mend the ring.
     wait_until(lambda: lab.log(node).count("epoch 1: site") > before, "recovery")
-    assert content in path.read_bytes()[:path.stat().st_size >> 20 << 20]
     lab.stop(node)
     with open(path, "r+b") as journal:
-        at = journal.read().index(content)
-        os.pwrite(journal.fileno(), bytes([content[0] ^ 1]), at)
+        ring = journal.read(path.stat().st_size >> 20 << 20)
+        start = (ring + ring[:32]).index(content[:32])
+        for offset in (0, SECTOR):
+            at = (start + offset) % len(ring)
+            assert ring[at] == content[offset]
+            os.pwrite(journal.fileno(), bytes([ring[at] ^ 1]), at)
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
@@ -187,12 +195,12 @@ def test_flipped_bit_in_a_source_journal_is_neither_served_nor_shipped(lab):
     write_mail(lab)
     lab.wait_until_replicated()
     lab.isolate_source()
-    content = os.urandom(4096)
+    content = os.urandom(3 * SECTOR)
     volume = lab.connect("east", "db000.log")
     volume.pwrite(content, 16 << 20, nbd.CMD_FLAG_FUA)
     volume.pwrite(bytes(512), 17 << 20, nbd.CMD_FLAG_FUA)
     lab.kill("east-0")
-    flip_bit_in_journal(lab, "east-0", content[:32])
+    flip_bits_in_journal(lab, "east-0", content)
 
     lab.link("up")
     lab.start("east-0")
@@ -201,20 +209,21 @@ def test_flipped_bit_in_a_source_journal_is_neither_served_nor_shipped(lab):
         lab.connect("east", "db000.log")
     lab.kill("east")
     lab.promote()
-    assert lab.connect("west", "db000.log").pread(4096, 16 << 20) in (content, bytes(4096))
+    found = lab.connect("west", "db000.log").pread(len(content), 16 << 20)
+    assert found in (content, bytes(len(content)))
 
 
 def test_flipped_bit_in_a_standby_journal_is_found_and_an_emptied_disk_is_rebuilt(lab):
     lab.up(standby_nodes=1, **SMALL)
     lab.kill("west-etcd")  # Nothing commits, so the records stay in the journal.
-    content = os.urandom(4096)
+    content = os.urandom(3 * SECTOR)
     volume = lab.connect("east", "db000.log")
     journal = lab.dir / "data" / "west-0" / "shards" / "mbx000" / "journal"
-    for offset, data in enumerate([content, os.urandom(4096)]):
-        volume.pwrite(data, offset * 4096, nbd.CMD_FLAG_FUA)
-        wait_until(lambda: data in journal.read_bytes(), "the write to cross")
+    for offset, data in enumerate([content, os.urandom(len(content))]):
+        volume.pwrite(data, offset * len(content), nbd.CMD_FLAG_FUA)
+        wait_until(lambda: data[:32] in journal.read_bytes(), "the write to cross")
     lab.stop("west-0")
-    flip_bit_in_journal(lab, "west-0", content[:32])
+    flip_bits_in_journal(lab, "west-0", content)
 
     lab.start("west")
     wait_for_problem(lab, "west", "damaged")
@@ -226,7 +235,7 @@ def test_flipped_bit_in_a_standby_journal_is_found_and_an_emptied_disk_is_rebuil
     lab.wait_until_replicated()
     lab.kill("east")
     lab.promote()
-    assert lab.connect("west", "db000.log").pread(4096, 0) == content
+    assert lab.connect("west", "db000.log").pread(len(content), 0) == content
 
 
 @pytest.mark.parametrize("node", ["east-0", "west-0"])
