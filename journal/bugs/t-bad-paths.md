@@ -6,16 +6,21 @@
 |---|---|---|
 | A host's network adds over 20 ms, and it has readers | A patient cut held for 20 ms at most, so a reply spoiled each one. | It may hold for two round trips, and the leader waits for that. |
 | A host loses its site's nodes but not etcd; so too [a source of two](s11-s04-partly-cut-off.md) | It went alone, and was in no cut. | It reaches the leader through a standby node (`source/far_cuts.h`), and is then the case above. |
-| A host's or a standby node's route to the other site is thin | Only a closed channel made a shard try another way. | One that is left behind and waits for receipts tries its other copy and a carrier. |
+| A host's or a standby node's route to the other site is thin | Only a closed channel makes a shard try another way. | None: see below. |
 
 **Not built.** The host could seal itself, and be stood in for. That stops databases that work, for as long as the fault lasts.
 
-**Tests.** `BadPaths.*`. Each fault's test failed with its fix turned off. The finder's scripts then lost 14.0, 13.9, 0.0 and 0.0 s (slow network, no peers,
-thin standby, thin host), in one run each, and every image passed the checker.
+**Tests.** `BadPaths.*`. Each fault's test failed with its fix turned off. The finder's scripts then lost 14.0 and 13.9 s (slow network, no
+peers), in one run each, and every image passed the checker.
 
 **Cost.** A cut needs one host to hold its replies for as long as it is unsure of the other's clock, so P2 and the 2 ms cannot both hold here. That host's replies
 wait up to two round trips once in 15 s, and the newest image stands for about a second meanwhile. The whole image's lag swings up to about 20 s. A
-standby node that carries the channel is trusted with it. A change of copy can cost a cycle by reference its progress.
+standby node that carries the channel is trusted with it.
 
-**Left.** A shard whose backlog trickles through is never left behind, and so keeps its route: by itself it cannot tell that from a slow link, where a
-change of copy would only cost progress. A round trip of over 250 ms, which by way of the standby is a link of over 125 ms. A host whose every path loses large packets. Status does not name a standby node with a thin route.
+**Tried and undone.** A shard that was left behind, and had waited 1 s for a receipt, tried its other copy and a carrier in turn. The finder's two
+scripts with a thin route then lost 0.0 s. But the same signs show when the whole link is full or the machines are overloaded. In a run of
+`test_resync_keeps_its_progress_while_the_link_flaps[1GiB-0B]` on an overloaded machine, a shard with a sound route changed its way three times in 14 s,
+and the source was not streaming within 60 s. A change of copy can also cost a cycle by reference its progress. A fix must measure the other way before it
+leaves this one.
+
+**Left.** A thin route, at either site: by itself a shard cannot tell that from a slow link. A round trip of over 250 ms, which by way of the standby is a link of over 125 ms. A host whose every path loses large packets. Status does not name a standby node with a thin route.

@@ -10,7 +10,6 @@ namespace {
 constexpr Nanos kProbeDelay = 200ms;  // By then the other copy has been called.
 constexpr Nanos kRest = 2s;
 constexpr Nanos kRestOnDetour = 5s;
-constexpr Nanos kRestFromSlowRoute = 5min;   // A probe cannot tell that it is still slow.
 constexpr Nanos kPatienceAfterCarrier = 1s;  // A channel has just been silent for far longer.
 constexpr int kMostCloses = 2;               // One copy may be down.
 constexpr std::size_t kMostProbes = 4;  // In an outage every shard makes them, again and again.
@@ -84,16 +83,6 @@ void Detour::start_afresh() {
   probes_.clear();
   timer_->cancel();
   next_probe_ = {};
-}
-
-void Detour::take_another_way() {
-  start_afresh();
-  if (!is_carried_ && !carriers_.empty()) {
-    carrier_ = carriers_[env_.loop.random() % carriers_.size()];
-    closes_ = 0;
-    timer_->set(kRestFromSlowRoute);
-  }
-  on_better_way_();
 }
 
 void Detour::on_close() {

@@ -29,8 +29,6 @@ class Detour final : public NetworkLayer {
   Detour(env::Env env, Callback<> on_better_way, Need need = Need::kUsual);
 
   void start_afresh();  // Forgets its carrier, for a caller that turns to another node.
-  // The present way answers, but too slowly. It then keeps to a carrier for some minutes.
-  void take_another_way();
 
   void set_carriers(std::vector<std::string> nodes) { carriers_ = std::move(nodes); }
   // One channel at a time, which must not outlive this.

@@ -10,7 +10,6 @@ namespace {
 
 // After a reference has failed, so that a standby with bad bytes still gets the link's full speed.
 constexpr Nanos kRestFromReferences = 30s;
-constexpr Nanos kFirstStayOnAWay = 2s;  // It doubles with each that is too slow.
 
 }  // namespace
 
@@ -55,22 +54,8 @@ void Sender::on_message(proto::ToSource message) {
   if (last_ack_->lowest_live_cut() > 0)
     outbox_.gate().raise_number(last_ack_->lowest_live_cut() - 1);
   outbox_.cuts().drop_below(last_ack_->lowest_live_cut());
-  if (transmitter_) {
-    on_ack(*last_ack_);
-    return leave_a_slow_route();
-  }
+  if (transmitter_) return on_ack(*last_ack_);
   if (!resume_) begin_resume(*last_ack_);
-}
-
-// The others are being committed, so it is not the link. A change may cost a cycle's progress.
-void Sender::leave_a_slow_route() {
-  if (!last_ack_->is_outsider()) ways_tried_ = 0;
-  if (!is_left_behind() || !transmitter_->lacks_a_receipt() || transmitter_->is_standby_full() ||
-      env_.clock.steady() < keeps_way_until_ || !rule_holds("leave-a-slow-route")) {
-    return;
-  }
-  keeps_way_until_ = env_.clock.steady() + kFirstStayOnAWay * (1 << std::min(ways_tried_, 10));
-  standby_.try_another_way(ways_tried_++ % 2 == 1);
 }
 
 void Sender::begin_resume(const proto::Ack& ack) {

@@ -80,7 +80,6 @@ class Sender {
   void begin_resume(const proto::Ack& ack);
   void begin_shipping(proto::Progress start);
   void on_ack(const proto::Ack& ack);
-  void leave_a_slow_route();
   refer::Reach reach() const;
   void end_session(const Error& error);
 
@@ -99,8 +98,6 @@ class Sender {
   std::uint64_t first_batch_ = 0;              // Of this channel.
   std::optional<Nanos> unacknowledged_since_;  // It outlasts a channel that delivered nothing.
   Nanos sends_whole_until_ = Nanos::min();
-  int ways_tried_ = 0;  // Since it was left behind.
-  Nanos keeps_way_until_{};
   std::string problem_;
   OutageLog outage_{env_};
   std::uint64_t shipped_bytes_ = 0;

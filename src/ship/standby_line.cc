@@ -93,13 +93,6 @@ void StandbyLine::hang_up(const Error& reason) {
   events_.on_close(reason);
 }
 
-void StandbyLine::try_another_way(bool is_by_carrier) {
-  if (is_by_carrier || nodes_.size() == 1) return detour_->take_another_way();
-  events_.on_close({"the route there is too slow"});
-  ranks_[node()] = kUnusable;
-  try_next_copy(0ns);
-}
-
 void StandbyLine::greet() {
   has_chosen_ = false;
   proto::ToStandby message;

@@ -31,8 +31,6 @@ class StandbyLine {
   std::string carrier() const;  // Empty while the channel is direct.
   void send(env::Message message) { dialer_.send(std::move(message)); }
   void hang_up(const Error& reason);
-  // Drops a channel that is too slow. It tries the other copy and a carrier in turn.
-  void try_another_way(bool is_by_carrier);
   const std::string& node() const { return dialer_.node(); }
   // Since the last ack a copy has answered that cannot vouch for the image, and no other has.
   bool doubts_image() const { return has_heard_doubt_ && tried_in_vain_.size() >= nodes_.size(); }

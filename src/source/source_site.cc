@@ -48,8 +48,7 @@ void describe_absent(const mirror::AbsentShard& shard, admin::proto::ShardStatus
 void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardStatus& status) {
   if (!shipping.carrier.empty()) {
     status.set_problem(fmt::format(
-        "ships by way of {}, as its own node has no route to the other site, or a slow one",
-        shipping.carrier));
+        "ships by way of {}, as its own node has no route to the other site", shipping.carrier));
   }
   if (shipping.is_falling_behind) {
     status.set_problem("ships slower than it writes, as its node's processor or disk is too slow");

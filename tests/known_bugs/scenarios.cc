@@ -127,6 +127,30 @@ TEST(KnownBug, ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag) 
   EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h) / 1s, 60);
 }
 
+void expect_commits_past_a_thin_route(const Shape& shape, const std::string& node) {
+  Cluster cluster(1, shape);
+  cluster.network().between_sites().delay = {17ms, 19ms};
+  fake::LinkConditions& route = cluster.network().own_route(node);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  route.bytes_per_second = 20 * kKiB;
+  cluster.traffic().start({.chain_gap = 200ms, .longest_chain = 5});
+  // A host then brings nothing, and is left behind.
+  if (node.starts_with("east")) cluster.network().reset(node, "west");
+  for (Nanos passed{}; passed < 35s; passed += 1s) {
+    cluster.run_for(1s);
+    ASSERT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 25) << passed / 1s;
+  }
+}
+
+TEST(KnownBug, AStandbyNodeWithAThinRouteHoldsNoImageBack) {
+  expect_commits_past_a_thin_route({.west_nodes = 3}, "west-0");
+}
+
+TEST(KnownBug, AHostWithAThinRouteHoldsNoImageBack) {
+  expect_commits_past_a_thin_route({}, "east-1");
+}
+
 TEST(KnownBug, AHostWhoseBacklogTricklesOverAThinRouteTakesAnother) {
   Cluster cluster(1, with_data_bytes({}, 32 * kMiB));
   fake::LinkConditions& route = cluster.network().own_route("east-1");

@@ -22,6 +22,10 @@ SCENARIOS = {
         "R4b: after a rollback of etcd, a cut passes a write made while its peers were down.",
     "ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag":
         "R4c: a lone host that reaches no other clock understates its lag after it was frozen.",
+    "AStandbyNodeWithAThinRouteHoldsNoImageBack":
+        "S26: a shard that is left behind keeps to the copy whose route is thin.",
+    "AHostWithAThinRouteHoldsNoImageBack":
+        "S26: a shard that is left behind keeps to its host's thin route.",
     "AHostWhoseBacklogTricklesOverAThinRouteTakesAnother":
         "S26: a shard keeps to a thin route for as long as its backlog trickles through.",
     "AHostThatIsVeryFarFromItsLeaderIsPartOfACut":

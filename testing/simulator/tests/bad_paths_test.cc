@@ -6,10 +6,9 @@ namespace {
 
 class BadPaths : public testing::Test {
  protected:
-  void start(const Shape& shape, const std::vector<std::string>& own_routes = {}) {
+  void start(const Shape& shape) {
     cluster.emplace(1, shape);
     cluster->network().between_sites().delay = {17ms, 19ms};
-    for (const std::string& node : own_routes) cluster->network().own_route(node);
     ASSERT_OK(cluster->start(kLight));
     cluster->run_for(2s);
     leader = cluster->fresh_status("east").leader;
@@ -30,13 +29,8 @@ class BadPaths : public testing::Test {
     keep_reading(node);
   }
 
-  void make_route_thin(const std::string& node) {
-    cluster->network().own_route(node).bytes_per_second = 20 * kKiB;
-    cluster->traffic().start({.chain_gap = 200ms, .longest_chain = 5});
-  }
-
-  void expect_the_whole_image_to_go_on(Nanos duration = 50s) {
-    for (Nanos passed{}; passed < duration; passed += 1s) {
+  void expect_the_whole_image_to_go_on() {
+    for (Nanos passed{}; passed < 50s; passed += 1s) {
       cluster->run_for(1s);
       ASSERT_LT(cluster->fresh_status("west").lag.value_or(1h) / 1s, 25) << passed / 1s;
     }
@@ -83,19 +77,6 @@ TEST_F(BadPaths, CutsTakeTheShortWayAgainOnceItIsBack) {
   cluster->network().heal_all();
   cluster->run_for(12s);
   EXPECT_LT(cluster->fresh_status("west").lag.value_or(1h), 1s);
-}
-
-TEST_F(BadPaths, AStandbyNodeWithAThinRoute) {
-  start({.west_nodes = 3}, {"west-0"});
-  make_route_thin("west-0");
-  expect_the_whole_image_to_go_on(35s);
-}
-
-TEST_F(BadPaths, AHostWithAThinRoute) {
-  start({}, {"east-1"});
-  make_route_thin("east-1");
-  cluster->network().reset("east-1", "west");  // It then brings nothing, and is left behind.
-  expect_the_whole_image_to_go_on(35s);
 }
 
 }  // namespace
