@@ -1,0 +1,10 @@
+# A link that drops large packets passes for a backlog now and then
+
+**Found by** the tester who reran the cases (guards-1), with `mtu-black-hole` on 5fa821a, at load averages of 200 to 600. With no commit and a lag
+of 46 to 50 s, the source's `status --local` said `catching-up` with no problem in 2 and 3 of 20 looks. No data was wrong. It is what
+[H8](h08-link-that-delivers-nothing.md) left.
+
+**Cause** (read, not shown). `blame_path` (`src/admin/stall.cc`) takes the least `unacknowledged_ns` of the shards that are connected and have a
+backlog. If there is none just then, or one is under 5 s, `find_stall` falls through to "backlog", which is no problem.
+
+**Fix to try.** Call it a backlog only if the standby has acknowledged data lately, timed across reconnections. No fix was tried yet.
