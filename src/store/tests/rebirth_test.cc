@@ -86,6 +86,32 @@ TEST_F(Rebirth, AnAdoptedFileTakesNoRecordOfTheVolumeThatHadItsName) {
   }
 }
 
+// void-a-removed-volumes-records
+TEST_F(Rebirth, AnAdoptedFileTakesNoRecordThoughTheStoreMissedTheRemoval) {
+  for (const bool is_vouched_for : {true, false}) {
+    machine.restart();
+    disk.wipe();
+    options.volumes.back() = {"data", 4 * kMiB};
+    restart();
+    write(kData, 0, "old");
+    sync();
+    machine.restart();
+    const Bytes mail = pattern(1, 4 * kMiB);
+    ASSERT_TRUE(env::replace_file(disk, "/adopted", mail));
+    if (is_vouched_for) {
+      ASSERT_TRUE(disk.open("/shard/trust-volume-data", env::OpenMode::kCreate));
+    }
+    options.volumes.back() = {"data", mail.size(), "/adopted", std::uint64_t{1} << 32U | 3U};
+    ASSERT_EQ(open_error(), "(it opened)");
+    EXPECT_EQ(read({kData, 0, 9}), mail.substr(0, 9));
+    write(kData, 6, "new");
+    sync();
+    restart();
+    drain();
+    EXPECT_EQ(read_file("/adopted", 0, 9), mail.substr(0, 6) + "new");
+  }
+}
+
 TEST_F(Rebirth, AFileThatTheFirstReleaseRemovedIsNotAdopted) {
   const Bytes mail = pattern(1, 100);
   restart();
