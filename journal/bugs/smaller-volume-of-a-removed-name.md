@@ -20,4 +20,4 @@ The first fix gave the file their room, which a device cannot be given. A test o
 
 **Tests.** `Rebirth.ASmallerDeviceTakes…`, `Rebirth.AnAdoptedFileTakesNoRecord…` and `AdoptedNamesake.*`.
 
-**Cost.** One field in the superblock. A node that missed the removal and starts on the new config still refuses the new file as not the volume's own.
+**Cost.** One field in the superblock. For a node that missed the removal, see [N1](n01-namesake-after-a-missed-removal.md).

@@ -51,6 +51,14 @@ def test_a_time_keeps_its_point_once_a_slow_copy_is_away() -> None:
     assert "[  PASSED  ] 1 test." in said
 
 
+@shows("N1: a host that missed a removal serves that volume for its adopted namesake.")
+def test_a_removed_volume_is_not_served_for_its_adopted_namesake() -> None:
+    name = "MissedRemoval.DISABLED_TheRemovedVolumeIsNotServedForItsAdoptedNamesake"
+    said = run(BIN.parent / "src/node/node_tests", gtest_also_run_disabled_tests=True,
+               gtest_filter=name).stdout
+    assert "[  PASSED  ] 1 test." in said
+
+
 @shows("W32: two clock faults that cancel give a wrong cut.")
 def test_clock_faults_that_cancel_give_no_wrong_cut() -> None:
     run(BIN / "tidemark-sim", "--with=upset-clock-often", seeds="1..150", most_failures=1, jobs=2)

@@ -147,6 +147,33 @@ TEST_P(Readoption, AFileThatChangedOutsideTheGroupIsServedAndProtectedAsItIs) {
   expect_in("west", content);
 }
 
+// An open bug, which tests/known_bugs runs.
+TEST(MissedRemoval, DISABLED_TheRemovedVolumeIsNotServedForItsAdoptedNamesake) {
+  Group group{1};
+  for (const char* volume : {"box", "s1.log", "s1.data"}) group.leave_alone(volume);
+  std::vector<config::Volume>& volumes = group.file.shards.at("s1").volumes;
+  volumes.push_back({"box", kSize, "box"});
+  ASSERT_OK(group.start_all());
+  group.world.run_for(2s);
+  group.world.network().isolate("east-1");
+  group.world.etcd("east").faults().unreachable_from.insert("east-1");
+  volumes.pop_back();
+  ASSERT_OK(group.reload({.may_remove = true}));
+  ASSERT_OK(env::replace_file(group.world.machine("east-1").disk(), "/mail", kMail));
+  volumes.push_back({"box", kSize, "box", {{"east-1", "/mail"}}});
+  ASSERT_OK(group.reload());
+  group.world.network().heal_all();
+  group.world.etcd("east").faults() = {};
+  group.world.run_for(10s);
+
+  const auto volume = group.host("east-1").open("box");
+  if (!volume) return;  // A refusal is no wrong answer.
+  std::optional<Result<Bytes>> served;
+  (*volume)->read(0, kSize, [&](Result<Bytes> data) { served = std::move(data); });
+  ASSERT_TRUE(group.world.run_until([&] { return served.has_value(); }));
+  EXPECT_TRUE(!*served || **served == kMail) << "it serves the removed volume";
+}
+
 // East makes `box` anew while west is away, and west is promoted with the earlier one.
 class LostRebirth : public testing::TestWithParam<std::uint64_t> {
  protected:
