@@ -23,4 +23,8 @@ scripts with a thin route then lost 0.0 s. But the same signs show when the whol
 and the source was not streaming within 60 s. A change of copy can also cost a cycle by reference its progress. A fix must measure the other way before it
 leaves this one.
 
+**Not traced.** Two more tests failed in that run, and no shard was left behind in either, so the change of way was not their cause. The same test's `[0B-0B]`
+shipped 1.56 times what was written. The `resync` benchmark stalled for 2 min, while both sites' etcd kept falling silent. All three passed three times
+after the undoing, at a load average of up to 170.
+
 **Left.** A thin route, at either site: by itself a shard cannot tell that from a slow link. A round trip of over 250 ms, which by way of the standby is a link of over 125 ms. A host whose every path loses large packets. Status does not name a standby node with a thin route.
