@@ -19,7 +19,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
 | C1 | A promoted node that loses its disk in [a carry-back's last, local step](c01-carry-back-in-place.md) may be restored half old and half new. It is withheld, and `rejoin` carries it back again. | `ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix` |
-| W41 | `restore` of a withheld shard [says "the image that was promoted"](restore-calls-an-older-image-promoted.md), and gives an older one if its second copy was away. It stays withheld. | **None** yet |
+| W41 | `restore` of a withheld shard [says "the image that was promoted"](restore-calls-an-older-image-promoted.md), and gives an older one if its second copy was away. It stays withheld. | `test_a_restore_calls_no_older_image_the_promoted_one` |
 | N1 | A source host that missed a removal, and serves before it hears of it, [serves the removed volume](n01-namesake-after-a-missed-removal.md) in place of an adopted file of that name. Status names it, and the file is untouched. | `test_a_removed_volume_is_not_served_for_its_adopted_namesake` |
 | W25 | A listed time [can name an earlier point](w25-drill-time.md) once a standby node that was slow is away. The command prints the cut that it takes. | `test_a_time_keeps_its_point_once_a_slow_copy_is_away` |
 
@@ -28,10 +28,10 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | S27 | A node with a full disk [refuses a peer that has a new key of marks](s27-full-node-refuses-a-key.md), as after damage to that peer's file of keys. Commits can then stop, with no cause named. | `test_a_full_node_takes_a_peer_with_a_new_key` |
-| S28 | A new shard that [waits for a dead standby node](awaited-dead-node-blocks-rejoin.md) after a promotion blocks `rejoin` for every database. `--without-node` helps only on the first `promote`. | **None** yet |
+| S28 | A new shard that [waits for a dead standby node](awaited-dead-node-blocks-rejoin.md) after a promotion blocks `rejoin` for every database. `--without-node` helps only on the first `promote`. | `test_a_site_rejoins_though_a_new_shards_second_copy_is_dead` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; **none** for the packets |
-| S29 | While a busy host has lost its peers, [one patient cut that reaches no commit](missed-patient-cut-is-not-retried.md) puts the whole image over 30 s behind. The lag is true. Intermittent, and seen only on an overloaded machine. | **None** yet |
+| S29 | While a busy host has lost its peers, [one patient cut that reaches no commit](missed-patient-cut-is-not-retried.md) puts the whole image over 30 s behind. The lag is true. Intermittent, and seen only on an overloaded machine. | `test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s`, **not seen to fail**: it passed its one run |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | R4k | [A trim larger than the free space](r04k-whole-image-on-a-full-disk.md) leaves the whole image unpromotable until space is freed. Status says so. | `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` |
 | H7 | If the source can hold [a volume that neither standby copy can](h07-volume-too-large.md), and no reload could ask them, its shard serves but does not ship. Status names the volume. | `test_a_volume_that_no_standby_can_hold_stalls_no_other` |
@@ -41,7 +41,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | H14 | Writes wait for etcd if both neighbours [die at once](h16-stall-uses-up-a-neighbour.md) while it is down; `serving` is then false. No fix can keep P1. | `WritesGoOnWithNoEtcdAndNoNeighbour` |
-| H8b | A link that drops large packets [passes for a backlog](mtu-black-hole-passes-for-a-backlog.md) in some looks: `catching-up`, with no problem. The lag is true. Intermittent. | **None** yet |
+| H8b | A link that drops large packets [passes for a backlog](mtu-black-hole-passes-for-a-backlog.md) in some looks: `catching-up`, with no problem. The lag is true. Intermittent. | `test_a_link_that_drops_large_packets_is_a_problem_at_every_look` |
 | H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). On one shared disk it adds 3 to 5 ms at 5,000 writes a second; the peak was not measured again. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 

@@ -1,6 +1,7 @@
 """Open bugs that leave no image, or make a command or a write wait, on real processes."""
 
 import json
+import os
 import statistics
 import subprocess
 import sys
@@ -72,3 +73,64 @@ def test_replication_adds_at_most_a_millisecond() -> None:
                      rate=5000, duration="5s", volume_size="64MiB", **options).stdout
         return json.loads(report)["writes"]["latency"]["p99_seconds"]
     assert p99() - p99(no_replication=True) <= 0.001
+
+
+@shows("S28: a new shard that waits for a dead standby node blocks `rejoin` for every database.")
+def test_a_site_rejoins_though_a_new_shards_second_copy_is_dead(lab: Lab) -> None:
+    lab.up(hosts=3, databases=3, standby_nodes=3, volume_size="1MiB", journal_size="8MiB")
+    mail = lab.scratch / "mail"
+    mail.write_bytes(os.urandom(24 * MIB))
+    with lab.config.open("a") as config:
+        config.write('\n[shards.mbx009]\nhome = { east = "east-1", west = "west-1" }\n'
+                     '[[shards.mbx009.volumes]]\nname = "mail.data"\nsize = "24MiB"\n'
+                     f'paths = {{ east-1 = "{mail}" }}\n')
+    lab.link(bandwidth="2MB/s")
+    lab.tidemark("reload", site="east")
+    time.sleep(2)
+    lab.kill("east")
+    lab.kill("west-2")
+    lab.link(bandwidth="200MB/s")
+    lab.promote()
+    lab.start("east")
+    time.sleep(3)
+    lab.promote(check=False, without_node="west-2")
+    lab.tidemark("rejoin", site="east", yes=True)
+
+
+@shows("S29: a host that has lost its peers can put the whole image over 30 s behind.")
+def test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s(lab: Lab) -> None:
+    lab.up(hosts=3, volume_size="128MiB", journal_size="8MiB")
+    load = lab.start_load(rate="18MB/s", duration="100s", content="encrypted")
+    leader = lab.wait_for_status("east", timeout=20, survives_one_loss=True)["leader"]
+    far, other = sorted({"east-0", "east-1", "east-2"} - {leader})
+    lab.part([far], [leader, other])
+    end = time.monotonic() + 65
+    while time.monotonic() < end:
+        status = lab.status("west")
+        assert load.poll() is None, lab.log("load")
+        assert (status["lag_seconds"] or 0) <= 30, status
+        time.sleep(0.5)
+
+
+@shows("H8b: a link that drops large packets passes for a backlog now and then.")
+def test_a_link_that_drops_large_packets_is_a_problem_at_every_look(lab: Lab) -> None:
+    def in_both_sites(*command: str) -> None:
+        for node in ("east-0", "west-0"):
+            run("nsenter", f"--target={lab.members()[node]['pid']}", "--net", *command)
+
+    lab.up(hosts=3, volume_size="64MiB")
+    in_both_sites("ip", "link", "set", "wan", "mtu", "9000", "gso_max_segs", "1")
+    lab.stop("east-0", "east-1", "east-2")  # Only new connections use the larger packets.
+    lab.start("east-0", "east-1", "east-2")
+    lab.wait_for_status("east", timeout=20, serving=True)
+    lab.start_load(rate="4MB/s", duration="100s", content="encrypted")
+    lab.wait_until_replicated(timeout=20)
+    in_both_sites("nft", "add rule ip lab faults iifname wan meta length > 1500 drop")
+    time.sleep(10)
+    cut, end = lab.status("east")["committed_cut"], time.monotonic() + 45
+    while time.monotonic() < end:
+        status = lab.status("east")
+        assert status["committed_cut"] == cut, "the fault did not stop the commits"
+        state, lag = status["state"], status["lag_seconds"]
+        assert status["problems"] or lag < 10, f"{state} with no problem, at a lag of {lag} s"
+        time.sleep(0.5)
