@@ -308,7 +308,7 @@ void Leader::advance() {
     const Nanos since = schedule_.last_complete();
     if (grid->patient && std::exchange(warned_since_, since) != since) {
       env_.log.warn(
-          "no cut has completed for 15 s: one may hold replies up to 20 ms, or two round trips to "
+          "no cut has completed for long: one may hold replies up to 20 ms, or two round trips to "
           "the leader");
     }
   }

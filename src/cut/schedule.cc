@@ -15,6 +15,8 @@ constexpr Nanos kLeastNotice = 5ms;
 constexpr int kChecksPerBound = 14;  // Machines that are slow to answer have wide bounds too.
 constexpr Nanos kLongestCheck = 200us;
 constexpr Nanos kPatientAfter = 15s;
+// A far host is part of no other cut, and the standby may miss one. That must not cost 30 s.
+constexpr Nanos kPatientAfterIfFar = 7s;
 constexpr Nanos kPatientRetry = 1s;
 
 constexpr double kFade = 0.9;
@@ -103,7 +105,8 @@ const Grid& Schedule::restart(Nanos now, bool has_cuts) {
 
 std::optional<Grid> Schedule::revise(Nanos now) {
   if (!grid_.has_cuts()) return std::nullopt;
-  const bool is_patient = now - std::min(last_complete_, gap_since_) >= kPatientAfter &&
+  const Nanos patient_after = far_bound_ > 0ns ? kPatientAfterIfFar : kPatientAfter;
+  const bool is_patient = now - std::min(last_complete_, gap_since_) >= patient_after &&
                           now - last_patient_ >= kPatientRetry;
   const bool is_spread_stale =
       abs(check_round(nodes_) - grid_.check_spread) > grid_.check_spread / 4;
