@@ -136,6 +136,16 @@ std::map<std::string, std::string> awaited_copies(const config::Config& config,
   return awaited;
 }
 
+// A full disk bars no promotion. Its shards serve, and their writes wait only until space is freed.
+Answers given_room(Answers answers) {
+  for (auto& [node, answer] : answers.nodes) {
+    for (proto::ShardStatus& shard : *answer.mutable_shards()) {
+      if (shard.space_wanted_bytes() != 0 && shard.sickness().empty()) shard.clear_holds_writes();
+    }
+  }
+  return answers;
+}
+
 std::string plan_of(const wire::Epoch& epoch) {
   if (epoch.has_back_to()) return fmt::format("goes back to cut {}", epoch.back_to().number());
   return fmt::format("takes cut {} and withholds {} volumes", epoch.parent_cut().number(),
@@ -634,7 +644,7 @@ void Promotion::enter(const wire::Epoch& epoch) {
   collect_answers(survey_, order, [this, epoch](const Result<Answers>& answers) {
     if (survey_.highest().epoch().number() >= epoch.number()) fence(epoch);
     if (!answers) return finish(std::unexpected(answers.error()));
-    const SiteStatus status = summarize(config_, options_.site, *answers);
+    const SiteStatus status = summarize(config_, options_.site, given_room(*answers));
     has_entered_ = status.role == wire::Role::kSource;
     // The cuts may not cover such a shard, but the option asks for it to be served again.
     auto is_to_be_restored = [&](const std::string& shard) {
