@@ -1,8 +1,10 @@
 """A promoted site with no standby loses a disk or a history, and is mended from second copies."""
 
+import fcntl
 import json
 import os
 import shutil
+import subprocess
 import time
 from contextlib import suppress
 
@@ -176,37 +178,41 @@ def test_a_silent_standby_keeps_its_later_image(lab):
 
 
 def promote_to_the_past_and_lose_history(lab, losers):
-    """A paused etcd holds the command between its check and the rollback. Gives its exit code."""
+    """A full pipe holds the command as it prints its plan, between its check and the rollback.
+    Gives its exit code and its output."""
     lab.up(volume_size="16MiB", set=HISTORY)
     write_and_replicate(lab, PROMOTED)
     point = next_point(lab)
     write_and_replicate(lab, LATER)
     lab.kill("east")
-    lab.pause("west-etcd")
-    command = lab.spawn("promote", *words(BIN / "tidemark", "promote", config=lab.config,
-                                          site="west", at=point, yes=True))
+    output, held = os.pipe()
+    os.write(held, bytes(fcntl.fcntl(held, fcntl.F_GETPIPE_SZ)))
+    command = subprocess.Popen(words(BIN / "tidemark", "promote", config=lab.config, site="west",
+                                     at=point, yes=True), stdout=held)
+    os.close(held)
 
     def have_pledged():
         nodes = json.loads(lab.tidemark("status", site="west", json=True, local=True,
                                         details=True).stdout)["nodes"]
         return all(int(shard["pledged_cut"]) for node in nodes.values() for shard in node["shards"])
-    wait_until(have_pledged, "every copy to check its history")
-    for node in losers:
-        shutil.rmtree(lab.dir / "data" / node / "shards" / "mbx000" / "history")
-    lab.resume("west-etcd")
-    return command.wait()
+    with command, open(output) as said:
+        wait_until(have_pledged, "every copy to check its history")
+        for node in losers:
+            shutil.rmtree(lab.dir / "data" / node / "shards" / "mbx000" / "history")
+        text = said.read()
+    return command.returncode, text
 
 
 def test_the_second_copy_goes_back_if_the_owner_loses_its_history(lab):
-    assert promote_to_the_past_and_lose_history(lab, ["west-0"]) == 0
-    assert "is rebuilt from west-1" in lab.log("promote")
+    code, said = promote_to_the_past_and_lose_history(lab, ["west-0"])
+    assert code == 0 and "is rebuilt from west-1" in said
     assert read(lab) == PROMOTED
     fail_back(lab)
     assert read(lab, "east") == PROMOTED
 
 
 def test_with_no_history_left_the_volumes_are_withheld_as_they_are(lab):
-    assert promote_to_the_past_and_lose_history(lab, ["west-0", "west-1"]) == 1
+    assert promote_to_the_past_and_lose_history(lab, ["west-0", "west-1"])[0] == 1
     assert "--without-history" in lab.promote(check=False).stderr
     lab.promote(without_history=True)
     exports = lab.exports("west")
