@@ -1,5 +1,7 @@
 """Open bugs that the simulator shows."""
 
+from pathlib import Path
+
 import pytest
 
 from expected import shows
@@ -37,26 +39,28 @@ SCENARIOS = {
 }
 
 
+def expect_to_pass(program: Path, test: str) -> None:
+    # Spelled out, since keywords would get dashes, for which Google Test only prints its help.
+    said = run(program, "--gtest_also_run_disabled_tests", f"--gtest_filter={test}").stdout
+    assert "[  PASSED  ] 1 test." in said
+
+
 @pytest.mark.parametrize("scenario", [pytest.param(name, marks=shows(reason))
                                       for name, reason in SCENARIOS.items()])
 def test_scenario(scenario: str) -> None:
-    said = run(BIN / "known-bug-scenarios", gtest_filter=f"KnownBug.{scenario}").stdout
-    assert "[  PASSED  ] 1 test." in said
+    expect_to_pass(BIN / "known-bug-scenarios", f"KnownBug.{scenario}")
 
 
 @shows("W25: a listed time can name an earlier point once a slow standby node is away.")
 def test_a_time_keeps_its_point_once_a_slow_copy_is_away() -> None:
-    said = run(BIN.parent / "src/history/history_tests", gtest_also_run_disabled_tests=True,
-               gtest_filter="Points.DISABLED_ATimeKeepsItsPointOnceASlowCopyIsAway").stdout
-    assert "[  PASSED  ] 1 test." in said
+    expect_to_pass(BIN.parent / "src/history/history_tests",
+                   "Points.DISABLED_ATimeKeepsItsPointOnceASlowCopyIsAway")
 
 
 @shows("N1: a host that missed a removal serves that volume for its adopted namesake.")
 def test_a_removed_volume_is_not_served_for_its_adopted_namesake() -> None:
     name = "MissedRemoval.DISABLED_TheRemovedVolumeIsNotServedForItsAdoptedNamesake"
-    said = run(BIN.parent / "src/node/node_tests", gtest_also_run_disabled_tests=True,
-               gtest_filter=name).stdout
-    assert "[  PASSED  ] 1 test." in said
+    expect_to_pass(BIN.parent / "src/node/node_tests", name)
 
 
 @shows("W32: two clock faults that cancel give a wrong cut.")
