@@ -75,8 +75,8 @@ def test_postgresql_boots_rides_through_restarts_and_shuts_down_in_order(guest, 
     # The node runs in the guest. With no standby, it needs no etcd there.
     group.add_setting("replication", "enabled = false")
     shutil.copytree(group.dir / "hosts" / "127.0.0.1", guest.files / "etc/tidemark")
-    (guest.files / "var/lib/tidemark").mkdir(parents=True)
-    (guest.files / "var/lib/tidemark/never-replicated").touch()
+    (guest.files / "var/lib/tidemark/east-0").mkdir(parents=True)
+    (guest.files / "var/lib/tidemark/east-0/never-replicated").touch()
     for name in "log", "data":
         shutil.move(group.scratch / f"{name}.img", guest.files / "var/lib/tidemark")
     for name, text in POSTGRESQL_UNITS.items():

@@ -33,6 +33,7 @@ def compare_with_qemu_nbd() -> list[str]:
                    data_dir="/var/lib/tidemark")
         group.add_setting("replication", "enabled = false")
         shutil.copytree(group.dir / "hosts" / "127.0.0.1", guest.files / "etc/tidemark")
+        guest.add_file("/var/lib/tidemark/east-0/never-replicated", "")
         guest.enable("tidemark@east-0.service")
         guest.enable("tidemark-map.service")
         guest.boot()
