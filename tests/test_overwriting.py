@@ -161,7 +161,8 @@ def differing_blocks(file: Path, mail: bytes) -> set[int]:
     return {at for at in range(0, SIZE, 4096) if held[at:at + 4096] != mail[at:at + 4096]}
 
 
-def put_back_a_folder_with_an_old_journal(lab: Lab, with_etcd: bool = False) -> tuple[Path, bytes]:
+def put_back_a_folder_with_an_old_journal(lab: Lab, with_etcd: bool = False,
+                                          is_behind_standby: bool = True) -> tuple[Path, bytes]:
     """Gives the adopted file, and the mail that only it holds."""
     old = ["east-0", *["east-etcd"] * with_etcd]
     lab.up(hosts=1, standby_nodes=1, volume_size="16MiB", journal_size="4MiB")
@@ -172,13 +173,16 @@ def put_back_a_folder_with_an_old_journal(lab: Lab, with_etcd: bool = False) -> 
     lab.connect("east", "archive").pwrite(os.urandom(SIZE // 2), 0)
     lab.wait_until_replicated()
     client, older = lab.connect("east", "archive"), os.urandom(4608)
+    if not is_behind_standby:
+        lab.isolate_source()
     client.pwrite(older, 0)
     with file.open("rb") as opened:  # The next checkpoint comes 2 s later.
         wait_until(lambda: os.pread(opened.fileno(), len(older), 0) == older, "it to be applied")
     lab.snapshot(*old)
-    lab.connect("east", "db000.log").pwrite(NEW, 0)
-    lab.wait_until_replicated()
-    lab.isolate_source()
+    if is_behind_standby:
+        lab.connect("east", "db000.log").pwrite(NEW, 0)
+        lab.wait_until_replicated()
+        lab.isolate_source()
     client.pwrite(mail, 0)
     for _ in range(8):  # These push the mail out of the journal.
         lab.connect("east", "db000.data").pwrite(os.urandom(1 << 20), 0)
@@ -270,8 +274,10 @@ def test_a_standbys_old_folder_catches_up_beside_an_adopted_volume(lab):
     assert lab.connect("west", "archive").pread(SIZE, 0) == mail
 
 
-def test_an_old_folder_at_a_fenced_site_waits_for_etcd(lab):
-    file, mail = put_back_a_folder_with_an_old_journal(lab)
+@pytest.mark.parametrize("is_behind_standby", [False, True])
+def test_an_old_folder_at_a_fenced_site_waits_for_etcd(lab, is_behind_standby):
+    """The promoted site can tell in etcd's place only if its image is ahead of the folder."""
+    file, mail = put_back_a_folder_with_an_old_journal(lab, is_behind_standby=is_behind_standby)
     lab.promote()
     lab.kill("east-etcd")
     lab.link("up")
@@ -279,9 +285,10 @@ def test_an_old_folder_at_a_fenced_site_waits_for_etcd(lab):
     lab.wait_for_status("east", epoch=2)
     time.sleep(5)  # Time in which it could do harm.
     assert not differing_blocks(file, mail)
-    wait_for_problem(lab, "east", "only etcd can tell")
+    wait_for_problem(lab, "east", "old or empty" if is_behind_standby else "only etcd can tell")
     lab.start("east-etcd")
     wait_for_problem(lab, "east", "old or empty")
+    assert not differing_blocks(file, mail)
 
 
 def test_an_old_folder_that_nobody_can_judge_sets_aside_what_its_journal_overwrites(lab):

@@ -115,19 +115,26 @@ def test_after_going_back_in_time_no_earlier_name_is_served(lab):
     assert lab.connect("west", VOLUME).pread(3, 0) == b"old"
 
 
-def test_a_volume_that_a_promotion_lost_does_not_come_back_under_its_name(lab):
+@pytest.mark.parametrize("is_in_promotes_file", [False, True])
+def test_a_volume_that_a_promotion_lost_does_not_come_back_under_its_name(lab, is_in_promotes_file):
     lab.up(hosts=1, volume_size="16MiB")
     lab.wait_for_status("west", promotable=True)
     lab.isolate("west-0", "west-1")
-    added = '\n[[shards.mbx000.volumes]]\nname = "new.data"\nsize = "2MiB"\n'
-    lab.config.write_text(lab.config.read_text() + added)
+    older = lab.config.read_text()
+    newer = older + '\n[[shards.mbx000.volumes]]\nname = "new.data"\nsize = "2MiB"\n'
+    lab.config.write_text(newer)
     lab.tidemark("reload", site="east")
     lost = urlsplit(lab.exports("east")["new.data"]).path
     lab.kill("east")
     lab.reconnect("west-0", "west-1")
+    lab.config.write_text(newer if is_in_promotes_file else older)
     lab.wait_for_status("west", promotable=True)
     lab.promote()
+    lab.config.write_text(newer)
     lab.tidemark("reload", site="west")
+    if is_in_promotes_file:
+        assert "new.data" not in lab.exports("west")
+        lab.tidemark("attach", site="west", yes=True)
     assert urlsplit(lab.exports("west")["new.data"]).path != lost
 
 
