@@ -133,3 +133,60 @@ so no test was seen to fail, and no advised edit was tried. New simulator tests 
 
 Afterwards these edits were made as advised: the returned host's 35 s, `keep_out`, the test of R4k, and the four races in tests. The audit's checker regained its excuse for a
 busy node, but still lets any fault excuse an unknown. `Provenance` waits 3 s for a node that took its call, where the advice was to ask again. `Stragglers` and `Starved` were not changed.
+
+## The changes from 5fa821a to 992b5d0
+
+By a helper who wrote none of them. It covers `5fa821a..992b5d0` on `next`, with tests that were added and changed again in that range. It is by
+reading only: nothing was built or run, so no test was seen to fail, and no advised edit was tried. New simulator tests were not read for timing.
+
+### Looser without cause
+
+None of these is in the authors' notes.
+
+| Test | What changed | Why it is looser | What would make it as strict |
+|---|---|---|---|
+| `DiskThatHangsWhileABacklogDrains.IsStoodInFor` (d3e4aba) | The disk hangs at the first byte shipped, not after 1 MiB. | The fault's moment moved in a commit about something else, with no reason given. No hang in mid-drain is tried. | Run both moments, and assert `own().backlog_bytes() > 0` at the hang. If the old one fails with a backlog, that is a bug. |
+| `AdoptedNamesake.ShowsItsOwnContentThoughItsNodeMissedTheRemoval` (d3c740d) | Its node was stopped. In `IsRefusedByANodeThatStillServes…` it is cut off, and a refusal passes. | It is another fault, and that test passes while the wrong volume is served (N1). The stopped node has since got a test of its store alone (84137fa), with no standby. | Put the old test back beside the new one. If it fails, list it as open. |
+| R4j, now `test_a_rebuilt_copy_regains_the_whole_image` | It had 20 s. It waits up to 60 s. | A longer limit. Its check of the data is stricter. | `timeout=20` |
+| S3, now `Trails.AHostThatWasKilledInAnOutageCanDieInIt` | The host died 5 s after its restart. It now dies once it is mirrored, within 30 s. | It may stay alone six times as long. | Assert in that test that `restart()` takes under 5 s. |
+| R4p and R4q, two tests in `known_bugs/test_wrong_answers.py` | Deleted with their fix. | Only the simulator (`Outsider.*`) has them now. Both were shown on real processes, and R4q is a race with a copy of 64 MiB. | Move both to `test_two_images.py` as they were, without `@shows`. |
+
+### Looser, with cause
+
+| Test | What changed | Cause |
+|---|---|---|
+| `TwoImagesOnASmallDisk.NoHostIsLeftBehindByACommit…` | The power is cut just after a commit. | The author traced the failure: a cut in flight held no backlog, and was rightly committed. That moment is no longer tried. |
+| `Points.ATimeKeepsItsPoint…` | Replaced by a disabled test, which skips the first point. | It passed without its fix. W25 is open again, and the known bugs run the new one. |
+| The lab with replication off, `test_postgresql_boots_…` | They make `never-replicated`. | The product now needs it with no etcd. `test_an_empty_disk_with_replication_off…` has the case without it. |
+| `BadPaths.*ThinRoute` (862a3de; not in the authors' notes) | They are known bugs now, with the same load and limit, but no promotion at the end. | Their fix was undone, and S26 says so. Add the promotion when they come back. |
+| Both `test_flipped_bit_in_a_…_journal…` | Two sectors are spoiled, not one. The demands are the same. | Parity now mends one (R4n). Only the store's own tests show that after a restart. |
+
+### As strict
+
+| Test | What changed |
+|---|---|
+| `Recovery.AnyFlippedBitInADurableRecordIsRefused` (a second reader was asked for) | Zeroing the log makes its premise true again. The last start, with no bit flipped, shows that the zeroes cause no refusal. `LastSyncOfSize` has the case with parity. |
+| `kTimeToScrub` in `rot.cc` (a second reader was asked for) | It is a step of the wall clock, and no limit: the scrub gets no more time to run. One step back of over 1 h undid the old one. That this was seed 1064's cause was not seen. |
+| The audit's P5, `test_what_a_strike_excuses` | Stricter than at `5fa821a`: only a strike of the standby or a reload excuses an unknown. The added empty `Harm` excuses nothing else. |
+| `Door.*`, and E1's known bug | They demand a refusal where a stand-in was taken. The second question follows only another refusal. |
+| R4l, now `SecondCopy.OneThatTheJournalHasPassed…` | It demands the catching up, and a restore that loses under 1 s. |
+| S11, now `BadPaths.ASourceOfTwoNodesThatLoseEachOther`; R4n, now in `LastSyncOfSize` | A lower limit, held every second; more sectors. |
+| `Stragglers.AHostThatShipsSlower…`, `Starved.GoesOnServingWhileItsOwnBurst…`, `Trails.*`, `WrongDisk.*` | Stricter: as the last review advised, or reworked so that the fault is reached. |
+| `TwoImages.ACopyThatHasLostItsFile…`, `Lossy::lose_kept_cuts` | They keep the copy from healing, so the fault is what it was. |
+| `test_in_use`, `test_history`, `test_restore`, `test_setup`, `test_released` | They wait for the event that was meant. The limits are the same. |
+| `test_a_kept_cut_gives_a_volume_nothing…`, `Pledge.EndsIfNoPromotionFollows`, `NextRole` | They check more. |
+| The sweep | About 1 seed in 12 gains a lasting fault, and the others draw as before. Forcing it overrides a forced leaving behind. |
+| The fakes, `Vouchers.*`, `Runs.*`, fixtures and helpers, H7's known bug | New options whose defaults are as before, or the product's interface. H7 moved to real processes. |
+| `test_a_volume_that_a_promotion_lost…`, `test_an_old_folder_at_a_fenced_site_waits_for_etcd` | Each has two forms. One keeps the old demands, and the other keeps the old set-up and demands the new behaviour. |
+| `promote_to_the_past_and_lose_history` | A full pipe holds the command, still between its pledge and the rollback. The checks are the same. |
+| `known_bugs/test_simulated.py` | Stricter. Until 3b33a07 it ran no scenario, so its earlier expected failures of those showed nothing. |
+
+### New tests that may fail now and then
+
+| Test | The race | Edit |
+|---|---|---|
+| `test_a_node_on_an_empty_disk_knows_the_public_marks…` | It promotes as soon as west-0 listens. `promote` does not wait for a shard that is starting. | Add `lab.wait_for_status("west", promotable=True)` before it. |
+| `test_an_old_folder_that_nobody_can_judge…` | It waits for a replay. If the snapshot comes after the checkpoint, 2 s after the write, there is none. The other tests of an old journal then pass without testing anything. | Take east-0's pid first. Send SIGSTOP as soon as the write is applied, and `lab.resume` after the snapshot. |
+| `test_a_watch_asks_the_other_site_shortly_before_each_sample` | The other site has 1.5 s to answer, and is not awaited. | Leave it unless it fails. If so, the sample should say that it does not know: mend that, not the wait. |
+| `test_what_looks_like_a_mark_is_data…` | Nothing waits for the first copy of `archive`, which the promotion would withhold. Unlikely. | Add `lab.wait_for_status("west", unprotected_volumes=[])` before `fail_over`. |
+| `test_a_site_from_a_backup_is_not_restored…`, reloaded | `restore --yes` runs as soon as west listens. If no node there gives its config in time, `check_nothing_is_left_out` passes. Unlikely. | Leave the test. That guard takes silence for consent, so check that the restore cannot go on once a node answers. |
