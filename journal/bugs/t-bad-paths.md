@@ -29,8 +29,5 @@ after the undoing, at a load average of up to 170.
 
 **Left.** A thin route, at either site: by itself a shard cannot tell that from a slow link. A round trip of over 250 ms, which by way of the standby is a link of over 125 ms. A host whose every path loses large packets. Status does not name a standby node with a thin route.
 
-**Left.** A shard whose backlog trickles through is never left behind, and so keeps its route: by itself it cannot tell that from a slow link, where a
-change of copy would only cost progress. A round trip of over 250 ms, which by way of the standby is a link of over 125 ms. A host whose every path loses large packets. Status does not name a standby node with a thin route.
-
 **Later.** `BadPaths.ALeaderThatLosesItsPeersButNotEtcd` reached a lag of 25 s once other changes had moved its timing. While a host is far away, a patient cut
 now comes after 7 s, not 15, so that host holds its replies twice as often.

@@ -12,3 +12,6 @@
 **Cost.** A host that has stepped aside answers no write while its syncs take over 3 s. Before, it answered a few.
 
 **Not covered.** A host that takes no writes, and whose disk hangs only in a read of the spool, is noticed at its next write.
+
+**What the fix broke.** A thread that was only slow kept the probe waiting for 3 s, so its host stepped aside (`Stragglers.AHostThatShipsSlowerThanItWritesIsOne`).
+The probe's wait now starts anew when something is applied or delivered. And `promote` exited 1 on a full disk, as its shards counted as holding writes.

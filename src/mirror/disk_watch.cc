@@ -18,7 +18,10 @@ void DiskWatch::look(Nanos now, bool is_awaited, bool is_aside) {
   // A sealed shard's clients soon stop writing, and only a sync can show that the disk is well.
   if (is_aside && was_sync_overdue_ && !is_syncing && store_.has_room(0, 1)) store_.append_note({});
 
+  // A thread that is slow may keep the probe waiting behind work that it does get done.
+  const bool has_applied = std::exchange(applied_, store_.applied()) != store_.applied();
   const bool is_wanted = is_awaited || is_journal_full();
+  if (probed_at_ && (has_applied || (!is_wanted && !is_aside))) probed_at_ = now;
   awaited_since_ = is_wanted ? awaited_since_.value_or(now) : std::optional<Nanos>();
   if (probed_at_ || now - awaited_since_.value_or(now) < kProbeAfter) return;
   if (!rule_holds("probe-the-applier")) return;

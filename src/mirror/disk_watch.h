@@ -30,6 +30,7 @@ class DiskWatch {
   store::Store& store_;
   Nanos now_{};
   Lsn durable_{};
+  Lsn applied_{};
   std::optional<Nanos> syncing_since_;
   std::optional<Nanos> awaited_since_;
   std::optional<Nanos> probed_at_;  // While a job waits for that thread.

@@ -136,7 +136,9 @@ Links Guard::needed_links() const {
 void Guard::step() {
   pulse_.keep_going();
   if (on_sealed_ && !timer_->is_set()) timer_->set(kSealingTick);
-  disk_.look(pulse_.running_time(), events_.stuck_at().has_value(),
+  const auto delivered = events_.delivered();
+  const bool has_delivered = delivered && std::exchange(last_delivered_, delivered) != delivered;
+  disk_.look(pulse_.running_time(), events_.stuck_at() && !has_delivered,
              is_displaced_ && !sealing_since_);
   close_unsound_links();
   follow_standby();
@@ -320,7 +322,6 @@ void Guard::change_key() {
 // A new channel or a backlog needs the disk. A stand-in does not, and the shard will soon answer no
 // write anyway, so it seals itself and stands aside as if it had been taken over.
 void Guard::step_aside_if_stuck() {
-  if (const auto delivered = events_.delivered()) last_delivered_ = delivered;
   const auto end =
       disk_.hangs() && rule_holds("hung-disk-steps-aside") ? events_.stuck_at() : std::nullopt;
   // With no mirrors, only this disk has what the standby lacks, and it may yet give that.
