@@ -190,3 +190,8 @@ None of these is in the authors' notes.
 | `test_a_watch_asks_the_other_site_shortly_before_each_sample` | The other site has 1.5 s to answer, and is not awaited. | Leave it unless it fails. If so, the sample should say that it does not know: mend that, not the wait. |
 | `test_what_looks_like_a_mark_is_data…` | Nothing waits for the first copy of `archive`, which the promotion would withhold. Unlikely. | Add `lab.wait_for_status("west", unprotected_volumes=[])` before `fail_over`. |
 | `test_a_site_from_a_backup_is_not_restored…`, reloaded | `restore --yes` runs as soon as west listens. If no node there gives its config in time, `check_nothing_is_left_out` passes. Unlikely. | Leave the test. That guard takes silence for consent, so check that the restore cannot go on once a node answers. |
+
+### What was done about it
+
+R4j's limit is 20 s again, R4p's and R4q's tests are back in `test_withheld_images.py`, and the races of the two tests of marks and of the old folder are closed as advised.
+Still looser: `DiskThatHangsWhileABacklogDrains`, `AdoptedNamesake` and `Trails`.

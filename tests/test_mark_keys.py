@@ -46,6 +46,7 @@ def test_what_looks_like_a_mark_is_data_whether_written_pieced_together_or_adopt
     assert read(lab, "east") == content
     assert lab.connect("east", "archive").pread(SIZE, 0) == archive
     push_out_of_journals(lab)
+    lab.wait_for_status("west", unprotected_volumes=[])
     fail_over(lab)
     assert read(lab, "west") == content
     assert lab.connect("west", "archive").pread(SIZE, 0) == archive
@@ -66,5 +67,6 @@ def test_a_node_on_an_empty_disk_knows_the_public_marks_of_an_older_group(lab: L
     wait_until(lambda: spot_on(lab, "west-0")[:12] == public_cell(VOLUME, SPOT)[:12], "its mark")
     lab.kill("east", "west-0", "west-1")
     lab.start("west-0")
+    lab.wait_for_status("west", promotable=True)
     lab.promote()
     assert_only_the_spot_fails(lab, "west")

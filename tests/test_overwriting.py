@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import time
 from pathlib import Path
 
@@ -175,10 +176,13 @@ def put_back_a_folder_with_an_old_journal(lab: Lab, with_etcd: bool = False,
     client, older = lab.connect("east", "archive"), os.urandom(4608)
     if not is_behind_standby:
         lab.isolate_source()
+    pid = lab.members()["east-0"]["pid"]
     client.pwrite(older, 0)
     with file.open("rb") as opened:  # The next checkpoint comes 2 s later.
         wait_until(lambda: os.pread(opened.fileno(), len(older), 0) == older, "it to be applied")
+    os.kill(pid, signal.SIGSTOP)
     lab.snapshot(*old)
+    lab.resume("east-0")
     if is_behind_standby:
         lab.connect("east", "db000.log").pwrite(NEW, 0)
         lab.wait_until_replicated()

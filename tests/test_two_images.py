@@ -225,7 +225,8 @@ def test_a_rebuilt_copy_regains_the_whole_image(lab: Lab) -> None:
     await_newest_image(lab)
     lab.wipe("west-1")
     lab.start("west-1")
-    wait_until(lambda: "only good copy" not in str(lab.status("west")["exposures"]), "both copies")
+    wait_until(lambda: "only good copy" not in str(lab.status("west")["exposures"]), "both copies",
+               20)
     lab.kill("east", "west-0")
     lab.promote(image="whole")
     assert lab.connect("west", "db000.data").pread(4, 0) == b"mail"
