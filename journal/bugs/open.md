@@ -18,7 +18,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W40 | Only in a group that has run a build between 0.1.0 and keyed marks, or for a client that has the authority's public key: a block cannot hold [12 chosen bytes](w40-data-like-a-mark.md). A write with them is refused. In an adopted file, or put together by unaligned writes, they read as an error. | `AWriteThatLooksLikeAMarkCanBeRead` |
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
-| C1 | A promoted node that loses its disk in [a carry-back's last, local step](c01-carry-back-in-place.md) may be restored half old and half new. It is withheld, and `rejoin` carries it back again. | `ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix` |
+| C1 | A promoted node that loses its disk in [a carry-back's last, local step](c01-carry-back-in-place.md) may be restored half old and half new. It is withheld, and `rejoin` carries it back again. | `ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix`. It showed the bug on 615ea4c, and now fails in its set-up. |
 | W41 | `restore` of a withheld shard [says "the image that was promoted"](restore-calls-an-older-image-promoted.md), and gives an older one if its second copy was away. It stays withheld. | `test_a_restore_calls_no_older_image_the_promoted_one` |
 | N1 | A source host that missed a removal, and serves before it hears of it, [serves the removed volume](n01-namesake-after-a-missed-removal.md) in place of an adopted file of that name. Status names it, and the file is untouched. | `test_a_removed_volume_is_not_served_for_its_adopted_namesake` |
 | W25 | A listed time [can name an earlier point](w25-drill-time.md) once a standby node that was slow is away. The command prints the cut that it takes. | `test_a_time_keeps_its_point_once_a_slow_copy_is_away` |
@@ -53,6 +53,7 @@ These are narrower, and have no test.
 
 ## Gaps in the tests
 
+- `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the redesign has not run under ThreadSanitizer.
 - Four seeds of `--with lasting-fault` [failed in their ordinary strikes](../simulator.md#faults-that-last), and were not traced. One may be a wrong salvage, and one a lost whole image.
