@@ -315,6 +315,38 @@ TEST_F(TwoImages, TheWholeImageOutlastsAKillJustAfterItWasFirstKeptBesideStaging
   EXPECT_TRUE(exported("s0") == whole.at("s0"));
 }
 
+class TwoImagesWithOneCopy : public TwoImages {
+ protected:
+  TwoImagesWithOneCopy() : TwoImages(with_one_copy()) {}
+
+  static config::Config with_one_copy() {
+    config::Config config = config_of(with_data_bytes(
+        {.east_nodes = 2, .west_nodes = 3, .shards = 2, .mirrors = config::Mirrors::kOff},
+        4 * kMiB));
+    config.standby_copies = 1;
+    return config;
+  }
+};
+
+TEST_F(TwoImagesWithOneCopy, ACopyThatMissedTheWholeImagesCommitKeepsItBesideAStagedBacklog) {
+  cluster.machine("west-1").power_cut();
+  cluster.run_for(100ms);
+  const Images whole = committed();
+  for (int burst = 0; burst < 4; ++burst) {
+    cluster.traffic().burst(cluster.traffic().client("east", "s1"), 1200 * kKiB);
+  }
+  ASSERT_OK(await_behind({"s1"}));
+  cluster.run_for(1s);
+  cluster.network().between_sites().bytes_per_second = 400 * kKiB;
+  cluster.hosts().start("west-1");
+  ASSERT_OK(cluster.await(
+      "staging", [&] { return first_shard_of(cluster, "west-1").staged_bytes() > 500 * kKiB; }));
+  lose_the_source();
+  cluster.traffic().stop();
+  ASSERT_OK(promote(admin::Image::kWhole));
+  EXPECT_TRUE(exported("s1") == whole.at("s1"));
+}
+
 class TwoImagesAtAnyStep : public TwoImages, public testing::WithParamInterface<int> {};
 
 TEST_P(TwoImagesAtAnyStep, APromotionThatLosesPowerGoesBackAllTheSame) {
