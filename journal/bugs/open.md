@@ -56,5 +56,5 @@ These are narrower, and have no test.
 - `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the redesign has not run under ThreadSanitizer.
-- Four seeds of `--with lasting-fault` [failed in their ordinary strikes](../simulator.md#faults-that-last), and were not traced. One may be a wrong salvage, and one a lost whole image.
+- The simulator's console keeps a cut that a site has forgotten with its disks and etcd, so a run can fail for no fault of the product ([seed 1122](../simulator.md#faults-that-last)).
 - The oracle can misjudge a status that was asked just before a promotion without etcd ([seed 322524](../promotion.md#sweeps)).

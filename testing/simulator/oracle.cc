@@ -198,6 +198,13 @@ History& Oracle::reopen(const wire::Epoch& epoch, const Part& part, const std::s
       report(part.name + " is not withheld after its restore");
     }
     known.history.send_whole(image, *since);
+    // What a restore took from the deposed site is not set aside there, so a salvage lies over it.
+    const auto parent = epochs_.find(epoch.number() - 1);
+    if (!known.was_withheld && parent != epochs_.end() &&
+        parent->second.parts.contains(part.name)) {
+      History deposed = parent->second.parts.at(part.name).history;
+      if (deposed.reopen(deposed.filled(found, lost), now())) known.first_image = found;
+    }
   }
   if (!hosts_.was_added(part)) log.partly_served.insert(part.database());
   check_is_whole(log, part.database());
@@ -254,8 +261,16 @@ bool Oracle::expect_going_back(const Part& part, const std::string& node,
   const auto image = read_copy(node, part, cut);
   if (!image || image->empty()) return false;
   const Holes holes = marks_.holes_in(node, part, *image);
-  if (!holes.empty() && !log.parts.contains(part.name)) return false;
-  Served& known = served(log, part, *image);
+  Image whole = *image;
+  if (!holes.empty() && !log.parts.contains(part.name)) {
+    // No client has seen it since the promotion, so only the epoch before knows those blocks.
+    const auto parent = epochs_.find(log.epoch.number() - 1);
+    if (parent == epochs_.end() || !parent->second.parts.contains(part.name)) return false;
+    const History& before = parent->second.parts.at(part.name).history;
+    if (before.contents_like(*image, holes).size() != 1) return false;
+    whole = before.filled(*image, holes);
+  }
+  Served& known = served(log, part, whole);
   std::set<Fingerprint> contents = known.history.contents_like(*image, holes);
   if (contents.empty()) return false;
   if (contents.size() == 1 && known.goes_back_to.empty()) {

@@ -268,6 +268,23 @@ TEST_F(Rejoin, AShardThatHasLostBothPromotedCopiesIsRestoredFromTheOldImage) {
   EXPECT_TRUE(stale_data_on("west-0") == old);
 }
 
+TEST_F(Rejoin, NoWriteIsMissingFromAShardThatWasRestoredFromTheOldImage) {
+  diverge();
+  cluster.traffic().stop();
+  lose_both_promoted_copies();
+  ASSERT_OK(cluster.rejoin("east"));
+  cluster.run_for(2s);
+  cluster.oracle().expect_any_content(cluster.hosts().parts().at("s0"), true);
+  ASSERT_OK(restore());
+  ASSERT_OK(cluster.await("a source", [&] { return cluster.fresh_status("west").is_serving; }));
+  cluster.oracle().note_attached("s0");
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::attach(desk, "west", {"s0"}, true));
+  ASSERT_OK(cluster.read_back("west"));
+  ASSERT_OK(cluster.catch_up());
+  EXPECT_OK(check_set_aside(cluster));
+}
+
 Bytes incompressible(std::uint64_t length) {
   fake::Random random(1);
   Bytes bytes(length, '\0');
