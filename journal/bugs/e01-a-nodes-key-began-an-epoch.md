@@ -67,3 +67,11 @@ one's mail. It believes the source's nodes again: `Warrants.AReloadForgetsNoRemo
 
 **Cost.** An edition is about 1 KB larger. A node that missed a reload whose signature no longer counts, because the authority was replaced,
 needs another `reload`.
+
+**Measured.** 5fa821a against 909495f, which has this fix and some ninety other commits, in turn, as [the manual](../../docs/performance.md#on-a-real-disk) measures its
+defaults. The machine's host was busy in most runs, and the slow ones follow the time that the virtual cores waited. No cost stands out of that noise.
+
+| Build | Write p50, ms | Write p99, ms | Lag p99, ms | Cores' wait, s |
+|---|---|---|---|---|
+| 5fa821a | 1.5, 3.3, 3.7 | 9.3, 24, 20 | 77, 106, 100 | 0.05, 18, 22 |
+| 909495f | 1.6, 6.6, 2.0 | 12, 164, 15 | 85, 399, 86 | 4.2, 53, 3.5 |
