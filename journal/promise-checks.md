@@ -380,3 +380,31 @@ So the promoted cut lay before the copy's last step. Status had named the volume
 
 A script showed it on real processes, once each way: with an unaligned trim the image ends exactly a multiple of 128 KiB after the trim, without one on a 4 KiB
 boundary, and all before the edge is right. The narrowed check is sound.
+
+## The repeat on 909495f, 6 January 2027
+
+**What ran.** By a checker who wrote neither product nor rig. The unchanged rig found 8 of 8 planted faults. Then all 74 scenarios ran once, on the fresh odd
+seed 1038556171, 14 at once, at a machine load of about 180 to 400: 1.5 million writes, 580,000 reads, 449 images and 185 power cuts. 68 passed, 2 broke only as expected,
+and 4 raised other alarms. Each of those four was repeated on its seed.
+**No lost data or wrong answer was seen beyond W33 and W35.**
+
+**What did not.** No real engine or block device, and at most 6 hosts. The power cut drops the page cache, not a device's cache. `guards`, `large` and the `hot-` scenarios use aligned requests.
+No test of `tests/known_bugs` ran, nor `big_model.py`. The rig makes a host die alone by restarting it in an outage, but such a host now stays mirrored, so that case is tried less than before.
+"Held" speaks of these runs only: the open bugs break several such rows, and the earlier checks' limits on each id still apply.
+
+| Verdict | Ids |
+|---|---|
+| **Broken**: `restore --yes` keeps dependent writes (W35; `succession`, `alone`) | B1, and so B2, as before. Every other served image was a prefix. |
+| **Broken**: a source on old disks that starts with the link down serves (W33; `known-unheard`) | D1, D31 |
+| **Not settled**: `rejoin` kept refusing in `behind-whole`; see the first alarm | D14 68, D29 27 |
+| Held, with the number of the 74 runs | B3 67, B4 37, B6 64, B9 64, B10 67, B11 26, B12 6, B14 15, B15 67, D2 74, D3 74, D4 74, D5 74, D6 1, D7 9, D8 73, D10 12, D11 73, D12 2, D13 4, D15 5, D16 65, D17 67, D18 67, D19 72, D20 12, D21 72, D22 67, D23 66, D24 27, D25 74, D26 3, D27 2, D28 23, D30 4, D32 7, D33 3, D34 6, D35 2, D36 4, D38 66, D39 13, D40 9, D41 4, D42 4, D43 25, D44 4, D45 7, D46 3, D47 34, D48 2, D49 1, D50 1, D51 1, D52 1, D53 1 |
+| Held, but for the second and third alarms | B7 73, D9 73, D37 68 |
+| Not checked | B5 (bursts drained in 4 runs; the quarter was not measured), B8, B13, D54 (slews only), D55 (level for 60 s only) |
+
+**Broken before, and not now.** `known-alone` passed (B4, D10), in one run. S20, S26, S29 and R4m are still open against those ids.
+
+| Alarm | Cause | Repeats |
+|---|---|---|
+| `behind-whole`: D14, D29 | **New; possibly a product bug.** A volume was added to db000 after the cut that `promote --image whole` took. The operator attached db000, and a second `attach` said "No database is withheld". Yet `rejoin` refused: "db000 must be carried back", and advised `reload` or `attach`. After the `reload`, status named the new volume as withheld, and `rejoin` refused in the same words for 40 s. The rig never attaches again there. The refusal says that nothing was changed. Not among the open bugs; the changelog has similar refusals, but not this one. | The same unchanged. A copy of the rig met it too, and there another `attach` succeeded. That run was ended at the deadline, so **whether `rejoin` then succeeds was not seen**. |
+| `detach`, `withheld`: D37, and D14 in the first | The rig's fault. It expects a host that restarted in an outage to die unmirrored. As the changelog says, it now stays mirrored: a neighbour stood in, and `detach` rightly refused. Both runs ended there. | Both passed with mirrors off, in a copy of the rig. |
+| `succession`: B7, D9 | **Not confirmed.** In a rejoin, a write on a spared host waited 6.3 s, and was then answered. The load was about 350, and status called that node's processor starved. Not traced. | Passed once, at a lower load. No control was run. |
