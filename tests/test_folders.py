@@ -114,8 +114,10 @@ def test_a_trials_folder_with_no_stamp_is_not_taken_while_the_nodes_are_silent(m
                                                                                is_etcd_down):
     trial, lab = make_lab(), make_lab()
     trial.up(hosts=1, standby_nodes=1, volume_size="4MiB")
-    last_cut = trial.status("west")["committed_cut"]
-    trial.kill("west-0")
+    first_cut = trial.status("west")["committed_cut"]
+    last_cut = first_cut + 8  # A copy stores a commit 200 ms later, and the folder must hold one.
+    wait_until(lambda: trial.status("west")["committed_cut"] >= last_cut, "a stored commit")
+    trial.stop("west-0")
     lab.up(hosts=1, standby_nodes=1, volume_size="4MiB")
     trial.kill("all")
     wait_until(lambda: lab.status("west")["committed_cut"] > last_cut + 50, "later cuts")
