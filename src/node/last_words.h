@@ -21,13 +21,12 @@ class LastWords {
     words_.emplace_back(std::move(record), std::move(status));
   }
 
+  // Where no word applies, nobody can tell yet whether the copy holds the record's image.
   void repeat(const wire::SiteRecord& record, Nanos boot_time,
               admin::proto::ShardStatus& status) const {
-    if (boot_time - said_at_ > kLongestOpening)
-      return status.set_is_slow_to_reopen(!words_.empty());
     for (auto [then, said] : words_) {
       then.set_floor(record.floor());
-      if (!wire::same(then, record)) continue;
+      if (!wire::same(then, record) || boot_time - said_at_ > kLongestOpening) continue;
       status.MergeFrom(said);
       const std::int64_t since = (boot_time - said_at_).count();
       if (said.has_lag_ns()) status.set_lag_ns(said.lag_ns() + since);
@@ -37,6 +36,7 @@ class LastWords {
       }
       return;
     }
+    status.set_is_slow_to_reopen(!words_.empty());
   }
 
  private:
