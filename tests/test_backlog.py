@@ -93,6 +93,9 @@ def test_resync_keeps_its_progress_while_the_link_flaps(lab, spool_size, save_si
            set=f"storage.spool_size={spool_size}")
     lab.link("down")
     lab.load(rate="8MB/s", duration="5s", content="encrypted")
+    # A slow disk takes less of that load, but each flap still drops what was in flight.
+    while total(lab, "journaled_bytes") < 32 * MIB:
+        lab.load(after=lab.record, rate="8MB/s", duration="1s", content="encrypted")
     load = lab.start_load(after=lab.record, rate="200kB/s", duration="10min", content="encrypted")
     for _ in range(3):
         left = lab.status("east")["backlog_bytes"]
