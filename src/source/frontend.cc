@@ -84,12 +84,14 @@ class Frontend::Volume : public nbd::Export {
 
   // Whatever was answered is durable.
   void flush(Callback<Status> done) override {
+    if (is_withdrawn()) return done(withdrawn());
     if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
     done({});
   }
 
   void block_status(std::uint64_t offset, std::uint64_t length,
                     Callback<Result<std::vector<nbd::Run>>> done) override {
+    if (is_withdrawn()) return done(withdrawn());
     const Extent extent{id_, offset, length};
     auto convert = [extent, done = std::move(done)](Result<std::vector<Extent>> data) mutable {
       if (!data) return done(std::unexpected(data.error()));

@@ -140,5 +140,16 @@ TEST_F(FrontendTest, NothingIsLeftOfALargeWriteThatIsWithdrawn) {
   EXPECT_EQ(read({kData, 0, 4}), Bytes(4, '\0'));
 }
 
+// A flush would confirm writes that a restore has taken back.
+TEST_F(FrontendTest, AnOlderConnectionToAWithdrawnVolumeGetsNoFlushAndNoStatus) {
+  const auto older = frontend->open(kData);
+  frontend->withdraw(kData);
+  older->flush(noted("flush"));
+  older->block_status(0, kMiB, [this](const auto& runs) { answers += runs ? "runs " : "none "; });
+  frontend->open(kData)->flush(noted("newer"));
+  world.run_for(1s);
+  EXPECT_EQ(answers, "flush-failed none newer ");
+}
+
 }  // namespace
 }  // namespace tidemark::source
