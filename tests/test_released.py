@@ -358,6 +358,29 @@ def test_a_database_that_it_withheld_is_carried_back(old):
         assert old.connect("west", volume).pread(SIZE, 0) == content(volume, 2)
 
 
+def test_a_fenced_site_keeps_its_image_until_its_last_node_is_upgraded(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+    for node in NODES[3:]:
+        old.processes[node].kill()
+    old.tidemark("promote", site="west", yes=True)
+    old.start_node("east-2")
+    upgrade(old, *NODES[:5])
+    wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")
+    wait_until(lambda: "upgrade east-2" in old.tidemark("rejoin", site="east", check=False).stderr,
+               "the old node to answer")
+    assert "upgrade east-2" in old.tidemark("rejoin", site="east", yes=True, check=False).stderr
+    old.kill("west")
+    assert "upgrade east-2" in old.tidemark("promote", site="east", image="before-rejoin",
+                                            yes=True, check=False).stderr
+    upgrade(old, "east-2")
+    wait_until(lambda: old.tidemark("promote", site="east", image="before-rejoin", yes=True),
+               "a promotion", 30)
+    assert_holds(old, "east", 1)
+
+
 def test_a_shard_that_was_added_after_its_promotion_does_not_bar_the_old_image(old):
     old.init(log_size=SIZE, data_size=SIZE)
     old.start()

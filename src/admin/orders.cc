@@ -25,6 +25,16 @@ void give_order(Survey& survey, const config::Config& config, const std::string&
                   });
 }
 
+Status check_upgraded(const Answers& deposed) {
+  std::vector<std::string> old;
+  for (const auto& [node, answer] : deposed.nodes) {
+    if (!answer.fitness().shows_mandates()) old.push_back(node);
+  }
+  if (old.empty()) return {};
+  return fail("nothing was changed: upgrade {} first. An older version may not keep its image",
+              name_a_few(old));
+}
+
 void order_rejoin(Survey& survey, const config::Config& config, const std::string& site,
                   std::uint64_t epoch, Callback<Result<SiteStatus>> done) {
   proto::Request order;

@@ -11,6 +11,8 @@ void collect_answers(Survey& survey, proto::Request order, Callback<Result<Answe
 void give_order(Survey& survey, const config::Config& config, const std::string& site,
                 proto::Request order, Callback<Result<SiteStatus>> done);
 
+// Ask it before `order_rejoin`: a node of 0.1.0 keeps nothing of what it had when it rejoins.
+Status check_upgraded(const Answers& deposed);
 // Makes a deposed site the standby of the epoch that deposed it. Safe to repeat.
 void order_rejoin(Survey& survey, const config::Config& config, const std::string& site,
                   std::uint64_t epoch, Callback<Result<SiteStatus>> done);

@@ -225,6 +225,9 @@ void Promotion::inspect() {
                  status.epoch.source_site()));
       }
       if (status.role != wire::Role::kDeposed) return offer(answers);
+      if (const Status upgraded = check_upgraded(answers); !upgraded) {
+        return finish(std::unexpected(upgraded.error()));
+      }
       if (const Status whole = check_fork(config_, status, answers); !whole) {
         const bool may_get_whole = status.state == State::kFencing;
         if (may_get_whole && ++waits_for_fence_ <= kMostWaitsForFence) {

@@ -20,6 +20,7 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
   const wire::Epoch& epoch = status.epoch;
   const std::string& source = epoch.source_site();
   const admin::Answers deposed = session.desk().ask(status.site);
+  TRY(admin::check_upgraded(deposed));
   const admin::Answers promoted = session.desk().ask(source);
   const admin::SiteStatus live = summarize(session.config(), source, promoted);
   if (live.epoch.number() < epoch.number() || live.serving_shards.empty()) {
