@@ -1,4 +1,4 @@
-# N1: an adopted namesake on a host that missed the removal (half open)
+# N1: an adopted namesake on a host that missed the removal
 
 **Found by** the tester `break1` (break1-4), 3 of 3. A host was killed, its volume removed, and a file adopted under that name.
 
@@ -12,15 +12,19 @@ The host refused the file. Once the operator vouched for it, as status advised, 
 
 **Test.** `Rebirth.AnAdoptedFileTakesNoRecordThoughTheStoreMissedTheRemoval`, which fails with the `rebirth.cc` of before that commit.
 
-## Open: the host serves the removed volume
+## Fixed: the host served the removed volume
 
 A host that hears of no newer config within a second of its start serves on its own. So does one that was only cut off.
-It then refuses the new config, and status says "volume … is still the removed one here: reload once without it".
-Until then a client of that name gets the removed volume, and by reading, its writes go there. The volume is not listed as unprotected.
+It then refused the new config, and went on serving the removed volume under that name. The tester's script said WRONG in 1 of 18 runs.
+A blank namesake had the same fault until its host heard of it.
 
-The tester's script said WRONG in 1 of 18 runs after the fix, on a busy machine, and its log was not kept. With the other members paused
-during the host's start, 1 of 3 did, in the way above. The adopted file was untouched.
+**Fix.** A host that has heard nothing cannot know, so `reload` refuses to give a removed name again while the source host that is to serve it is silent.
+The nodes name that host in their rehearsal, in the list of those that must run. A node that hears of a later birth all the same, as from
+a reload that only older nodes checked, ends that volume's clients and takes no new ones, whether or not it can take the config.
 
-**Test.** `test_a_removed_volume_is_not_served_for_its_adopted_namesake`.
+**Not chosen.** Recording in the config who acknowledged the removal: it would spare a host that heard of it and then left, but changes a format,
+and that host could not serve the new volume anyway.
 
-**No fix was tried**, for lack of time. A host that has heard nothing cannot know. One that has refused the config could close that export.
+**Tests.** `MissedRemoval.*`. With the two calls in `host.cc` taken out, three of its four fail. `AdoptedNamesake.ShowsItsOwnContentThoughItsNodeMissedTheRemoval` is back.
+
+**Cost.** That refusal. It spares a host that the same reload adds, which cannot run before it.

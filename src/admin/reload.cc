@@ -157,9 +157,15 @@ class Reload {
       if (!rehearsed_.contains(node)) return fail("{} has stopped answering", node);
       const group::proto::Reply& reply = rehearsed_.at(node);
       if (!reply.objection().empty()) return fail("{} refuses: {}", node, reply.objection());
-      // It would start on its stored config, and write to a file that may have another use by then.
+      // It would start on its stored config, and serve a volume whose file or name has another use.
       for (const std::string& adopter : reply.changes().adopters()) {
         if (rehearsed_.contains(adopter)) continue;
+        if (reply.changes().removed_volumes().empty()) {
+          return fail(
+              "{} does not answer, and may still serve a removed volume under a new one's name: "
+              "start it, or choose another name",
+              adopter);
+        }
         return fail("{} must run to let go of the adopted volume that is removed: start it",
                     adopter);
       }

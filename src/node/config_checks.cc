@@ -226,6 +226,34 @@ void add_adopters(const config::Config& running, const config::Config& next,
   }
 }
 
+void add_hosts_of_namesakes(const config::Config& running, const config::Config& next,
+                            const group::proto::Edition& held, const wire::Epoch& epoch,
+                            group::proto::Changes& changes) {
+  std::set<std::string_view> removed;
+  for (const auto& birth : held.births()) {
+    if (birth.is_removed()) removed.insert(birth.volume());
+  }
+  auto is_namesake = [&](const config::Volume& volume) { return removed.contains(volume.name); };
+  for (const auto& [name, shard] : next.shards) {
+    if (std::ranges::none_of(shard.volumes, is_namesake)) continue;
+    const std::string& owner = wire::owner_of(epoch, name, shard.home.at(epoch.source_site()));
+    if (running.nodes.contains(owner)) changes.add_adopters(owner);
+  }
+}
+
+std::set<std::string> superseded_volumes(const config::Config& running,
+                                         const config::Config& next) {
+  std::set<std::string> superseded;
+  for (const auto& [name, shard] : running.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      const config::Volume* later = find_volume(next, name, volume.name);
+      if (later != nullptr && later->born > known_birth(volume.born))
+        superseded.insert(volume.name);
+    }
+  }
+  return superseded;
+}
+
 Status check_new_files(env::Disk& disk, const config::Config& running, const config::Config& next,
                        const std::string& node) {
   const config::Node& self = running.nodes.at(node);

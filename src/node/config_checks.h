@@ -33,6 +33,15 @@ void add_copies_given_up(const config::Config& running, const config::Config& ne
 void add_adopters(const config::Config& running, const config::Config& next,
                   group::proto::Changes& changes);
 
+// Notes each source node that is to serve a new volume under the name of one that `held` has as
+// removed. Nothing but its answer shows that it has heard of the removal.
+void add_hosts_of_namesakes(const config::Config& running, const config::Config& next,
+                            const group::proto::Edition& held, const wire::Epoch& epoch,
+                            group::proto::Changes& changes);
+
+// The volumes of `running` whose names `next` has given to later ones.
+std::set<std::string> superseded_volumes(const config::Config& running, const config::Config& next);
+
 // For a node that receives: refuses to adopt a file whose data it would overwrite.
 Status check_new_files(env::Disk& disk, const config::Config& running, const config::Config& next,
                        const std::string& node);

@@ -108,11 +108,14 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   changes.set_removes_from_a_shard(change->removes_from_a_shard);
   add_copies_given_up(config_, next.config, node_->record(), changes);
   add_adopters(config_, next.config, changes);
+  add_hosts_of_namesakes(config_, next.config, keeper_.edition(), node_->record().epoch(), changes);
   return Rehearsal{std::move(changes), std::move(*check_room)};
 }
 
 Result<Host::DiskJob> Host::prepare(config::Document next) {
   if (!next.config.nodes.contains(name())) return fail("it has no node {}: stop it", name());
+  // Whether or not it can take this config.
+  node_->withdraw(superseded_volumes(config_, next.config));
   return check(next.config, false);
 }
 

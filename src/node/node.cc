@@ -232,7 +232,16 @@ void Node::drop_shards_not_in(const config::Config& next) {
   }
 }
 
+void Node::withdraw(const std::set<std::string>& volumes) {
+  for (const std::string& volume : volumes) {
+    const auto shard = shard_of_volume_.find(volume);
+    if (shard == shard_of_volume_.end() || !withdrawn_.insert(volume).second) continue;
+    shard->second->withdraw(volume);
+  }
+}
+
 void Node::follow_config(const config::Config& before) {
+  withdrawn_.clear();
   if (source_) source_->follow_config();
   for (auto& [name, shard] : shards_) shard->follow_config(before);
   make_shards(false);
@@ -288,6 +297,11 @@ Result<std::shared_ptr<nbd::Export>> Node::open_in_shard(const std::string& name
                                      : history::volume_of_export(name));
   if (shard == shard_of_volume_.end()) {
     return std::unexpected(Error{fmt::format("node {} has no such volume", self_.name), ENOENT});
+  }
+  if (withdrawn_.contains(shard->first)) {
+    return std::unexpected(Error{
+        fmt::format("volume {} is still the removed one here: see `tidemark status`", shard->first),
+        EAGAIN});
   }
   if (name != shard->first && !is_stale) return shard->second->open_drill(name);
   return shard->second->open(shard->first, is_stale);

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "admin/admin.pb.h"
@@ -38,6 +39,8 @@ class Node : public nbd::Catalog {
   // Call these before and after the config is overwritten, in one turn.
   void drop_shards_not_in(const config::Config& next);
   void follow_config(const config::Config& before);
+  // Ends their clients, and takes no more until the next config: their names are others' by now.
+  void withdraw(const std::set<std::string>& volumes);
   bool is_reloading() const;
   void dismiss(wire::ShardId shard) { membership_->dismiss(shard); }
   bool is_stopping() const { return is_stopping_; }
@@ -96,6 +99,7 @@ class Node : public nbd::Catalog {
   std::optional<source::SourceSite> source_;       // Of that epoch.
   std::map<std::string, std::unique_ptr<Shard>> shards_;
   std::map<std::string, Shard*> shard_of_volume_;
+  std::set<std::string> withdrawn_;
   std::multimap<std::string, std::weak_ptr<nbd::Export>> opened_;  // By export.
   std::optional<mirror::Notebook> notebook_;                       // With replication.
   std::optional<LostTime> lost_time_;                              // With replication.

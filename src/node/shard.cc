@@ -284,6 +284,10 @@ void Shard::attach(const std::vector<std::string>& names) {
   if (as<Serving>() != nullptr) as<Serving>()->volumes().attach(names);
 }
 
+void Shard::withdraw(const std::string& volume) {
+  if (is_serving()) as<Serving>()->frontend().withdraw(volume_id(volume));
+}
+
 Error Shard::why_not_serving() const {
   if (site() == wire::Role::kDeposed) {
     return {fmt::format("site {} is fenced, since {} was promoted to epoch {}", node.site,

@@ -53,6 +53,7 @@ class Shard final : private Copy {
   void skip_rollback();  // If it has failed in this epoch, and fails again.
   // Serves those of the volumes that it withholds, as they are.
   void attach(const std::vector<std::string>& names);
+  void withdraw(const std::string& volume);  // From the clients that have it open.
   Result<std::shared_ptr<nbd::Export>> open_drill(const std::string& name);
   std::string drill_export(const std::string& volume) const {
     return disk.is_open() ? disk.history().drill_export(volume) : "";

@@ -57,12 +57,6 @@ def test_a_time_keeps_its_point_once_a_slow_copy_is_away() -> None:
                    "Points.DISABLED_ATimeKeepsItsPointOnceASlowCopyIsAway")
 
 
-@shows("N1: a host that missed a removal serves that volume for its adopted namesake.")
-def test_a_removed_volume_is_not_served_for_its_adopted_namesake() -> None:
-    name = "MissedRemoval.DISABLED_TheRemovedVolumeIsNotServedForItsAdoptedNamesake"
-    expect_to_pass(BIN.parent / "src/node/node_tests", name)
-
-
 @shows("W32: two clock faults that cancel give a wrong cut.")
 def test_clock_faults_that_cancel_give_no_wrong_cut() -> None:
     run(BIN / "tidemark-sim", "--with=upset-clock-often", seeds="1..150", most_failures=1, jobs=2)

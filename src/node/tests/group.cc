@@ -58,6 +58,17 @@ Status Group::hand(const std::string& node, bool waits) {
   return files_.hand(node, machines_.at(node).host.get(), files_.add(file), waits);
 }
 
+Status Group::spread_from(const std::string& node) {
+  group::Keeper& keeper = host(node).keeper();
+  const group::Edition held = keeper.edition();
+  group::Edition next = group::make_edition(files_.add(file), held.version().epoch(),
+                                            held.version().serial() + 1, {held});
+  TRY(group::add_warrant(console_.env().network, next));
+  keeper.offer(next, [](const Status&) {});
+  world.run_for(5s);
+  return group::is_later(next, keeper.edition()) ? fail("{} has not taken it", node) : Status{};
+}
+
 void Group::stop(const std::string& node) {
   bool is_done = false;
   host(node).shut_down([&] { is_done = true; });

@@ -27,6 +27,8 @@ class Group {
   Status reload(admin::ReloadOptions options = {});
   // As simulator::Files::hand.
   Status hand(const std::string& node, bool waits = true);
+  // As a reload that asks no node. The others get the config from this one.
+  Status spread_from(const std::string& node);
   Host& host(const std::string& node) { return *machines_.at(node).host; }
   // Starts every node and the writes, and waits until the standby is promotable.
   Status start_all();

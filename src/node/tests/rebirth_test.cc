@@ -68,7 +68,12 @@ TEST_P(Rebirth, TheNewVolumeIsBlankInBothSitesAndTheOldFileIsKept) {
   }
   if (way != Way::kCopySleeps) kill(sleepers);
   add(size);
-  ASSERT_OK(group.reload());
+  if (way == Way::kSourceSleeps) {
+    ASSERT_FALSE(group.reload());
+    ASSERT_OK(group.spread_from("east-1"));
+  } else {
+    ASSERT_OK(group.reload());
+  }
   for (const std::string& node : sleepers) group.start(node);
 
   // It is never served with anything else, not even for a moment.
@@ -147,31 +152,61 @@ TEST_P(Readoption, AFileThatChangedOutsideTheGroupIsServedAndProtectedAsItIs) {
   expect_in("west", content);
 }
 
-// An open bug, which tests/known_bugs runs.
-TEST(MissedRemoval, DISABLED_TheRemovedVolumeIsNotServedForItsAdoptedNamesake) {
-  Group group{1};
-  for (const char* volume : {"box", "s1.log", "s1.data"}) group.leave_alone(volume);
-  std::vector<config::Volume>& volumes = group.file.shards.at("s1").volumes;
-  volumes.push_back({"box", kSize, "box"});
-  ASSERT_OK(group.start_all());
-  group.world.run_for(2s);
-  group.world.network().isolate("east-1");
-  group.world.etcd("east").faults().unreachable_from.insert("east-1");
-  volumes.pop_back();
-  ASSERT_OK(group.reload({.may_remove = true}));
-  ASSERT_OK(env::replace_file(group.world.machine("east-1").disk(), "/mail", kMail));
-  volumes.push_back({"box", kSize, "box", {{"east-1", "/mail"}}});
-  ASSERT_OK(group.reload());
-  group.world.network().heal_all();
-  group.world.etcd("east").faults() = {};
-  group.world.run_for(10s);
+// East-1 is cut off while `box` is removed. The parameter says whether its namesake is adopted.
+class MissedRemoval : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    for (const char* volume : {"box", "s1.log", "s1.data"}) group.leave_alone(volume);
+    std::vector<config::Volume>& volumes = group.file.shards.at("s1").volumes;
+    volumes.push_back({"box", kSize, "box"});
+    ASSERT_OK(group.start_all());
+    group.open("east", "box").value()->write(0, Bytes(kSize, 'o'), false, [](const Status&) {});
+    group.world.run_for(2s);
+    group.world.network().isolate("east-1");
+    group.world.etcd("east").faults().unreachable_from.insert("east-1");
+    volumes.pop_back();
+    ASSERT_OK(group.reload({.may_remove = true}));
+    volumes.push_back({"box", kSize, "box"});
+    if (!GetParam()) return;
+    ASSERT_OK(env::replace_file(group.world.machine("east-1").disk(), "/mail", kMail));
+    volumes.back().paths["east-1"] = "/mail";
+  }
+  void heal() {
+    group.world.network().heal_all();
+    group.world.etcd("east").faults() = {};
+    group.world.run_for(10s);
+  }
+  Result<Bytes> read(const Result<std::shared_ptr<nbd::Export>>& volume) {
+    TRY(volume);
+    std::optional<Result<Bytes>> served;
+    (*volume)->read(0, kSize, [&](Result<Bytes> data) { served = std::move(data); });
+    group.world.run_until([&] { return served.has_value(); });
+    return served.value();
+  }
+  static Bytes new_content() { return GetParam() ? kMail : Bytes(kSize, '\0'); }
 
-  const auto volume = group.host("east-1").open("box");
-  if (!volume) return;  // A refusal is no wrong answer.
-  std::optional<Result<Bytes>> served;
-  (*volume)->read(0, kSize, [&](Result<Bytes> data) { served = std::move(data); });
-  ASSERT_TRUE(group.world.run_until([&] { return served.has_value(); }));
-  EXPECT_TRUE(!*served || **served == kMail) << "it serves the removed volume";
+  Group group{1};
+};
+INSTANTIATE_TEST_SUITE_P(Each, MissedRemoval, testing::Bool());
+
+TEST_P(MissedRemoval, TheNameIsNotGivenAgainUntilItsHostAnswers) {
+  const Status early = group.reload();
+  ASSERT_FALSE(early);
+  EXPECT_THAT(early.error().message, testing::HasSubstr("east-1 does not answer"));
+  heal();
+  ASSERT_OK(group.reload());
+  group.world.run_for(10s);
+  EXPECT_TRUE(read(group.host("east-1").open("box")) == new_content());
+}
+
+TEST_P(MissedRemoval, AHostThatHearsOfTheNamesakeServesTheRemovedVolumeToNobody) {
+  const auto client = group.host("east-1").open("box");
+  ASSERT_OK(client);
+  ASSERT_OK(group.spread_from("east-0"));
+  heal();
+  EXPECT_FALSE(read(client));
+  const Result<Bytes> served = read(group.host("east-1").open("box"));
+  EXPECT_TRUE(served ? *served == new_content() : GetParam());
 }
 
 // East makes `box` anew while west is away, and west is promoted with the earlier one.

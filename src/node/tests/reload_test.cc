@@ -484,11 +484,11 @@ class AdoptedNamesake : public Reload {
     volumes("s1").pop_back();
     ASSERT_OK(reload(true));
   }
-  Status add_it_again() {
+  Status add_it_again(bool asks_the_nodes = true) {
     TRY(env::replace_file(group.world.machine("east-1").disk(), "/mail", Bytes(again_.size, 'x')));
     again_.paths["east-1"] = "/mail";
     volumes("s1").push_back(again_);
-    return reload();
+    return asks_the_nodes ? reload() : group.spread_from("east-0");
   }
   void expect_it_in(const char* node) {
     const auto opened = group.host(node).open(again_.name);
@@ -516,16 +516,26 @@ TEST_P(AdoptedNamesake, OfAVolumeJustRemovedShowsItsOwnContent) {
   expect_it_in_both_sites();
 }
 
+TEST_P(AdoptedNamesake, ShowsItsOwnContentThoughItsNodeMissedTheRemoval) {
+  for (const char* volume : {"s1.log", "s1.data"}) group.leave_alone(volume);
+  group.stop("east-1");
+  remove_the_volume();
+  ASSERT_OK(add_it_again(false));
+  group.start("east-1");
+  expect_it_in_both_sites();
+}
+
 TEST_P(AdoptedNamesake, IsRefusedByANodeThatStillServesTheRemovedVolume) {
   for (const char* volume : {"s1.log", "s1.data"}) group.leave_alone(volume);
   group.world.network().isolate("east-1");
   group.world.etcd("east").faults().unreachable_from.insert("east-1");
   remove_the_volume();
-  ASSERT_OK(add_it_again());
+  ASSERT_OK(add_it_again(false));
   group.world.network().heal_all();
   group.world.etcd("east").faults() = {};
   group.world.run_for(10s);
   EXPECT_THAT(group.look("east").problems, Contains(HasSubstr("reload once without it")));
+  EXPECT_FALSE(group.host("east-1").open(again_.name));
   remove_the_volume();
   ASSERT_OK(add_it_again());
   expect_it_in_both_sites();
