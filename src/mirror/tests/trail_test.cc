@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "mirror/judge.h"
 #include "mirror/tests/site.h"
 #include "simulator/expect.h"
 
@@ -69,7 +70,10 @@ class Trails : public testing::TestWithParam<std::uint64_t> {
 TEST_P(Trails, AHostThatWasKilledInAnOutageCanDieInIt) {
   cut_link();
   write();
+  const Nanos killed_at = site.world().now();
   ASSERT_OK(restart());
+  // It takes no writes while it waits for the standby's word.
+  EXPECT_LT(site.world().now() - killed_at, kPatienceWithStandby + 1s);
   expect_the_image_to_pass_its_death();
 }
 
