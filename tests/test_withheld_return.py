@@ -199,3 +199,37 @@ def test_a_backup_of_the_old_source_is_not_carried_over_later_writes(lab: Lab) -
     refused = rejoin(lab)
     assert refused.returncode == 1 and "east-2 is old" in refused.stderr, refused.stderr
     assert attached_image(lab, images) == "older"
+
+
+def test_a_restore_calls_no_older_image_the_promoted_one(lab: Lab) -> None:
+    def stale() -> bytes:
+        with suppress(nbd.Error, KeyError):
+            return bytes(lab.connect("west", "db000.data@stale").pread(3, 0))
+        return b""
+
+    lab.up(hosts=3, databases=3, standby_nodes=3, volume_size="1MiB", journal_size="8MiB",
+           set="replication.mirrors=off")
+    lab.connect("east", "db000.data").pwrite(b"old", 0)
+    lab.wait_until_replicated()
+    lab.wait_until_on_every_copy()
+    lab.stop("west-1")
+    lab.connect("east", "db000.data").pwrite(b"new", 0)
+    lab.wait_until_replicated()
+    lab.kill("east-0")
+    lab.tidemark("detach", "mbx000", site="east", yes=True)
+    lab.wait_until_replicated()
+    lab.kill("east")
+    lab.promote()
+    assert wait_until(stale, "the promoted image") == b"new"
+
+    lab.wipe("west-0")
+    lab.start("west-1", "west-0")
+
+    def plan() -> str:
+        said = lab.tidemark("restore", site="west", without_standby=True, check=False).stdout
+        return said if "is rebuilt from west-1" in said else ""
+    said = wait_until(plan, "a plan", 60)
+    assert "the image that was promoted" not in said
+    assert "the last image that west-1 had before the promotion" in said
+    lab.tidemark("restore", site="west", yes=True, without_standby=True)
+    assert wait_until(stale, "the restored image") == b"old"

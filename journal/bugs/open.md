@@ -19,7 +19,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
 | C1 | A promoted node that loses its disk in [a carry-back's last, local step](c01-carry-back-in-place.md) may be restored half old and half new. It is withheld, and `rejoin` carries it back again. | `ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix`. It showed the bug on 615ea4c, and now fails in its set-up. |
-| W41 | `restore` of a withheld shard [says "the image that was promoted"](restore-calls-an-older-image-promoted.md), and gives an older one if its second copy was away. It stays withheld. | `test_a_restore_calls_no_older_image_the_promoted_one` |
 | W25 | A listed time [can name an earlier point](w25-drill-time.md) once a standby node that was slow is away. The command prints the cut that it takes. | `test_a_time_keeps_its_point_once_a_slow_copy_is_away` |
 
 ## The recovery point stands still, or there is no image

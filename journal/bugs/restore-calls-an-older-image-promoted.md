@@ -9,4 +9,12 @@ operator who checked `@stale` earlier will `attach` it, which gives up the carry
 `Promoting::begin_as_second_copy` replaces that cut's name and date by the mark of the epoch's end, and `src/cli/restore_command.cc` calls any
 cut 0 the promoted image.
 
-**Fix to try.** Keep the image, with its own cut and date, and have the plan name both. No fix was tried yet.
+**Fix.** The shard's standing says that the promoted cut lacked it. The plan then calls a second copy with no cut of the new epoch what it is: that node's
+last image from before the promotion, of unknown age, which may lack what `@stale` showed. Its volumes always count as unsound, so they are withheld and
+no partner goes back to match them, even if that copy has heard of an `attach`. That last case is from reading, and has no test.
+
+**Not chosen.** Naming the image's cut and date. The copy does not keep them, and the owner's cut, to compare them with, went with its disk.
+
+**Test.** `test_a_restore_calls_no_older_image_the_promoted_one`, which failed without it.
+
+**Cost.** One field in the restore protocol.

@@ -36,6 +36,12 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
         "which replaces anything that the standby has of it. All else is gone for good{}.\n",
         shard.shard, shard.node,
         shard.blank.empty() ? "" : ", except what a `rejoin` carries back from the deposed site");
+  } else if (shard.is_from_before_promotion) {
+    fmt::print(
+        "Shard {0} on {1} is rebuilt from {2}. It goes back to the last image that {2} had before "
+        "the promotion. Its age is not known, and it may lack writes that {1} showed, even as "
+        "VOLUME@stale. Check it anew before you attach it.\n",
+        shard.shard, shard.node, shard.copy);
   } else if (shard.loses_because.empty()) {
     fmt::print("Shard {} on {} is rebuilt from {}. None of its writes{} is lost.\n", shard.shard,
                shard.node, shard.copy,

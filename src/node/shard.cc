@@ -447,6 +447,7 @@ Standing Shard::standing() const {
   Standing standing;
   standing.set_epoch(epoch());
   standing.set_feeds_second_copies(wire::awaits_rejoin(record, node.site));
+  standing.set_was_not_promoted(!wire::began_with(record.epoch(), shard.name));
   if (site() != wire::Role::kSource || !is_owner()) {
     standing.set_phase(Standing::NOT_THE_SOURCE);
   } else if (is_serving() && !is_quiesced() && as<Serving>()->volumes().has_settled_files()) {

@@ -140,6 +140,8 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     fall_back_on_the_deposed_site(facts, plan);
     return plan;
   }
+  plan.is_from_before_promotion =
+      plan.is_second_copy && facts.standing.was_not_promoted() && best->image_cut().number() == 0;
   for (config::Volume& volume : plan.volumes) {
     const auto parted = best->parted_at().find(volume.name);
     const bool has_parted = with_partings && parted != best->parted_at().end();
@@ -156,6 +158,8 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
       volume.size = std::min(volume.size, size->second);
       const auto life = image.lives().find(volume.name);
       if (life != image.lives().end()) plan.lives.insert(*life);
+      // The copy may have heard that the owner's volume was attached.
+      if (plan.is_from_before_promotion) plan.unsound.insert(volume.name);
     }
   }
   plan.described_cut = best->image_cut().number();

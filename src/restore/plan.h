@@ -34,6 +34,9 @@ struct ShardPlan {
   std::string copy;             // The node to pull from.
   bool is_second_copy = false;  // It is in the source's own site, and may be the shard's own node.
   bool is_from_before_rejoin = false;  // Its image is what the other site had when it was deposed.
+  // Its image is the last that it had before a promotion whose cut lacked the shard. Nothing ties
+  // that to what the owner served, or to any other shard.
+  bool is_from_before_promotion = false;
   history::proto::Point point;
   std::optional<Nanos> last_lag;  // As in history.proto.
   bool is_in_step = false;  // Or else the shard is detached, and its image is of an older cut.

@@ -58,30 +58,3 @@ def test_a_restore_keeps_no_write_that_depends_on_a_lost_one(lab: Lab) -> None:
     lab.tidemark("restore", site="east", yes=True)
     has_first, has_second = (read(lab, "east", name) == NEW for name in ("db000.log", "db001.data"))
     assert has_first or not has_second
-
-
-@shows("W41: `restore` calls an older image of a withheld shard the one that was promoted.")
-def test_a_restore_calls_no_older_image_the_promoted_one(lab: Lab) -> None:
-    lab.up(hosts=3, databases=3, standby_nodes=3, volume_size="1MiB", journal_size="8MiB",
-           set="replication.mirrors=off")
-    lab.connect("east", "db000.data").pwrite(OLD, 0)
-    lab.wait_until_replicated()
-    lab.wait_until_on_every_copy()
-    lab.stop("west-1")
-    lab.connect("east", "db000.data").pwrite(NEW, 0)
-    lab.wait_until_replicated()
-    lab.kill("east-0")
-    lab.tidemark("detach", "mbx000", site="east", yes=True)
-    lab.wait_until_replicated()
-    lab.kill("east")
-    lab.promote()
-    assert wait_until(lambda: read(lab, "west", "db000.data@stale"), "the promoted image") == NEW
-
-    lab.wipe("west-0")
-    lab.start("west-1")
-    time.sleep(3)
-    lab.start("west-0")
-    time.sleep(5)
-    said = lab.tidemark("restore", site="west", yes=True, without_standby=True).stdout
-    restored = wait_until(lambda: read(lab, "west", "db000.data@stale"), "the restored image", 20)
-    assert restored == NEW or "the image that was promoted" not in said, said
