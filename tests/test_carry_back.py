@@ -119,3 +119,37 @@ def test_a_database_that_has_gained_a_volume_is_carried_back(lab: Lab) -> None:
     lab.tidemark("attach", site="west", yes=True)
     assert lab.connect("west", "db001.data").pread(4, 0) == b"mail"
     assert lab.connect("west", "db001.more").pread(4, 0) == b"west"
+
+
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_an_attached_database_that_gained_a_volume_bars_no_rejoin(
+        lab: Lab, is_reloaded: bool) -> None:
+    """The new volume is withheld only once a reload adds it, which is after the attach."""
+    def write_mail() -> bool:
+        with suppress(nbd.Error, KeyError):
+            lab.connect("east", "db000.more").pwrite(b"mail", 0)
+            return True
+        return False
+
+    lab.up(volume_size="4MiB", set="replication.mirrors=off")
+    lab.kill("east-1")
+    await_newest_image(lab)
+    with lab.config.open("a") as config:
+        config.write('\n[[shards.mbx000.volumes]]\nname = "db000.more"\nsize = "4MiB"\n')
+    lab.tidemark("reload", site="east")
+    wait_until(write_mail, "the new volume")
+    lab.kill("east")
+    lab.promote(image="whole")
+    assert "db000" in lab.tidemark("attach", site="west", yes=True).stdout
+    lab.connect("west", "db000.data").pwrite(b"west", 0)
+    return_east(lab)
+    if is_reloaded:
+        lab.tidemark("reload", site="west")
+    said = wait_until(lambda: lab.tidemark("rejoin", site="east", yes=True, no_wait=True),
+                      "a rejoin", 30).stdout
+    assert "carried" not in said
+    lab.tidemark("reload", site="west")
+    kept = lab.dir / "data/east-0/shards/mbx000/salvage/epoch-1/db000.more.changes"
+    wait_until(lambda: kept.exists() and kept.read_bytes().startswith(b"mail"), "the salvage")
+    lab.wait_until_replicated("east")
+    assert lab.connect("west", "db000.data").pread(4, 0) == b"west"

@@ -27,7 +27,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | S27 | A node with a full disk [refuses a peer that has a new key of marks](s27-full-node-refuses-a-key.md), as after damage to that peer's file of keys. Commits can then stop, with no cause named. | `test_a_full_node_takes_a_peer_with_a_new_key` |
 | S28 | A new shard that [waits for a dead standby node](awaited-dead-node-blocks-rejoin.md) after a promotion blocks `rejoin` for every database. `--without-node` helps only on the first `promote`. | `test_a_site_rejoins_though_a_new_shards_second_copy_is_dead` |
-| S30 | A database that gained a volume after the promoted cut [bars the rejoin](s30-attached-database-bars-the-rejoin.md), though it was attached. | `test_an_attached_database_that_gained_a_volume_bars_no_rejoin` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; **none** for the packets |
 | S29 | While a busy host has lost its peers, [one patient cut that reaches no commit](missed-patient-cut-is-not-retried.md) puts the whole image over 30 s behind. The lag is true. Intermittent, and seen only on an overloaded machine. | `test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s`, **not seen to fail**: it passed its one run |

@@ -39,6 +39,8 @@ struct Account {
   std::set<std::string> of_sound_shards;
   std::set<std::string> pending;
   std::set<std::string> closed;     // Withheld now, even if they have been attached in between.
+  std::set<std::string> open;       // They take their clients' writes.
+  std::set<std::string> held;       // By a restore or a carry-back.
   std::set<std::string> undecided;  // Those of shards that may yet have something to say.
   std::map<std::string, std::string> stopped;      // Of those, with a node and its problem.
   std::map<std::string, std::string> on_old_disk;  // With its node. An empty disk is not one.
@@ -49,6 +51,12 @@ void note_ready(const config::Config& config, const ShardStatus& shard, Account&
   account.returnable.insert(returnable.begin(), returnable.end());
   account.closed.insert(shard.withheld_volumes().begin(), shard.withheld_volumes().end());
   account.pending.insert(shard.pending_volumes().begin(), shard.pending_volumes().end());
+  account.held.insert(shard.half_restored_volumes().begin(), shard.half_restored_volumes().end());
+  for (const std::string& volume : admin::volumes_of(config, {shard.name()})) {
+    if (!account.closed.contains(volume) && !account.pending.contains(volume)) {
+      account.open.insert(volume);
+    }
+  }
   if (returnable.empty() && shard.incomplete_volumes().empty()) return;
   for (const std::string& volume : admin::volumes_of(config, {shard.name()})) {
     account.of_sound_shards.insert(volume);
@@ -268,6 +276,11 @@ Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& con
                withheld.pending.contains(volume)));
     };
     if (std::ranges::none_of(volumes, may_be_withheld)) continue;
+    // That gave the carry-back up, also for a volume that the promoted site did not have yet.
+    auto is_attached = [&](const std::string& volume) {
+      return wire::withholds(epoch, volume) && withheld.open.contains(volume);
+    };
+    if (std::ranges::any_of(volumes, is_attached) && count_in(withheld.held) == 0) continue;
     for (const std::string& volume : volumes) {
       if (!whole.on_old_disk.contains(volume)) continue;
       return fail(

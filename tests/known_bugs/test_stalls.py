@@ -10,7 +10,7 @@ import time
 from typing import Any
 
 from expected import shows
-from harness import BIN, Lab, run, wait_until
+from harness import BIN, Lab, run
 
 MIB = 1 << 20
 
@@ -134,21 +134,3 @@ def test_a_link_that_drops_large_packets_is_a_problem_at_every_look(lab: Lab) ->
         state, lag = status["state"], status["lag_seconds"]
         assert status["problems"] or lag < 10, f"{state} with no problem, at a lag of {lag} s"
         time.sleep(0.5)
-
-
-@shows("S30: a database that was attached is withheld again, and bars the rejoin.")
-def test_an_attached_database_that_gained_a_volume_bars_no_rejoin(lab: Lab) -> None:
-    lab.up(volume_size="4MiB", set="replication.mirrors=off")
-    lab.kill("east-1")
-    wait_until(lambda: lab.status("west")["left_behind"], "east-1 to be left behind")
-    with lab.config.open("a") as config:
-        config.write('\n[[shards.mbx000.volumes]]\nname = "db000.more"\nsize = "4MiB"\n')
-    lab.tidemark("reload", site="east")
-    time.sleep(3)
-    lab.kill("east")
-    lab.promote(image="whole")
-    lab.tidemark("attach", site="west", yes=True, check=False)
-    lab.start("east")
-    lab.wait_for_status("east", state="fenced")
-    lab.tidemark("reload", site="west")
-    wait_until(lambda: lab.tidemark("rejoin", site="east", yes=True, no_wait=True), "a rejoin", 15)

@@ -6,7 +6,7 @@ import time
 import nbd
 
 from expected import shows
-from harness import Lab, wait_until
+from harness import Lab
 from test_disks import wait_for_problem
 from test_reconnect import raw_connection
 
