@@ -13,7 +13,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
 | W34 | Two adopted devices with no serial number that [agree in the whole sample](w34-swapped-content.md) pass for each other, if they swap during their first pass. | `DevicesThatAgreeInTheirSampleDoNotPassForEachOther` |
-| W3b | A write to part of [a block that is unreadable for over 2 s](t-passing-read-errors.md) marks the rest, though it would recover. It is lost if no other copy has that version. | `ABlockThatIsUnreadableForSecondsOutlastsAWriteToPartOfIt` |
 | W39 | A bad block stays lost if an unaligned write [cuts its mark](r01-mark-replaces-good-copy.md) in the journal or in staging. | `AMarkThatIsCutInTheJournalCanStillBeMended` |
 | W40 | Only in a group that has run a build between 0.1.0 and keyed marks, or for a client that has the authority's public key: a block cannot hold [12 chosen bytes](w40-data-like-a-mark.md). A write with them is refused. In an adopted file, or put together by unaligned writes, they read as an error. | `AWriteThatLooksLikeAMarkCanBeRead` |
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |

@@ -14,9 +14,23 @@ over the rest. Reads for shipping already asked whether the disk failed everywhe
 
 **Cost.** While a disk fails everywhere its journal fills, and then writes wait.
 
-**What is left.** One block that alone is unreadable for over 2 s, and then recovers, has been replaced by a mark by then (W3b).
-The mark names the version, so any copy that has it mends the block. No wait tells such a block from a bad sector, and a wait without end stops the shard's
-writes for one sector. The written bytes would have to be kept aside, durably and for any length of time, under every read, checkpoint and rollback.
-That was not built. `ABlockThatIsUnreadableForSecondsOutlastsAWriteToPartOfIt` shows it.
-
 The finder's seed broke a promise in 3 of 3 runs before the fix, and in 0 of 1 after it.
+
+## W3b: one block that alone is unreadable for over 2 s
+
+**Cause.** The mark, with the written bytes in it, was written over the block. No wait tells a passing error from a bad sector.
+
+**Fix.** Such a block goes to a small file that is named for its place and checksum (`store/unplaced.h`), and the volume's bytes stay. The
+checksum tree says whether the file counts, so checkpoints, rollbacks and recovery need nothing new. The mender already asked its own
+file for the version that a mark names. For a block with no checksum yet, the mark is given the name of what is read there later.
+
+**Not chosen.** Failing the write: it was answered when it reached the journal. Writing only the piece: the kernel must read the page for that.
+Leaving the write in staging: one bad sector would keep a layer for ever.
+
+**Tests.** `UnreadableBlock.*`, and `Mending.ABlockThatIsUnreadableForLongOutlastsWritesToPartsOfItWithNoOtherCopy`. All are on the simulated disk.
+
+**Cost.** A file and three syncs for each batch that writes to such a block. A bad sector is no longer rewritten by a small write, only by mending or a whole one.
+An older build takes the block for bad.
+
+**Limits, from reading.** The block reads as an error until the mender's next pass, and at a source until the volume's first copy has been read. It stays one, unless another copy
+has it, if it had no checksum yet and held only zeroes, or if it was written at no multiple of 16 bytes and either had no checksum or met a crash before the checkpoint.

@@ -131,10 +131,15 @@ void BlockKeeper::find(const Extent& extent, std::vector<BlockSum> wanted,
     if (wanted.size() != at_rest->facts.size()) return fail("each block needs one checksum");
     std::vector<Bytes> found(wanted.size());
     take_wanted(at_rest->content, wanted, found);
-    // This copy may have lost only its checksums, and the caller's decide just as well.
-    if (std::ranges::count(at_rest->facts, BlockState::kLost, &BlockFacts::state) > 0 &&
-        (*volume)->file().read(extent.offset, at_rest->content)) {
-      take_wanted(at_rest->content, wanted, found);
+    // This copy may have lost only its checksums, or kept a mark out of the block's place. The
+    // caller's checksums decide just as well.
+    for (std::size_t index = 0; index < found.size(); ++index) {
+      if (at_rest->facts[index].state != BlockState::kLost) continue;
+      const std::uint64_t at = index * kBlockBytes;
+      Bytes block(std::min(kBlockBytes, extent.length - at), '\0');
+      if ((*volume)->file().read(extent.offset + at, block) && block_sum(block) == wanted[index]) {
+        found[index] = std::move(block);
+      }
     }
     const auto kept =
         read_displaced(disk, folder, (*volume)->name(), {extent.offset, extent.length});

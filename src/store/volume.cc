@@ -56,6 +56,7 @@ Volume::Volume(Parts parts)
       cut_short_(std::move(parts.cut_short)),
       unread_(Sum::checksum_from(
           std::to_underlying(checksum_of(fmt::format("{}/{}", parts.store_id, serial_))))),
+      unplaced_(std::move(parts.unplaced)),
       is_suspect_(parts.record.had_bad_blocks()),
       record_(std::move(parts.record)) {
   scraps_ = recorded_scraps();
@@ -217,6 +218,22 @@ BlockFacts Volume::judge(std::uint64_t block, Sum expected, ByteView content) co
   return {expected.is_adopted() ? kAdopted : kKnown, expected.checksum()};
 }
 
+// Nothing has been written there since that mark was made, so `found` is what it stands for. Zeroes
+// name nothing, and are also what a file gives that has lost the block.
+void Volume::name_what_was_unread(std::uint64_t block, ByteView found, Bytes& content) const {
+  const std::uint64_t offset = block * kBlockBytes;
+  if (named_by_mark(id_, offset, content) != unread_ || is_zeroes(found)) return;
+  if (const pb::Checksums now = record(); block >= now.lost_first() && block < now.lost_end())
+    return;
+  const Bytes unread = bad_mark({id_, offset, kBlockBytes}, unread_);
+  const Bytes named = bad_mark({id_, offset, kBlockBytes}, block_sum(found));
+  for (std::uint64_t at = 0; at < kBlockBytes; at += kMarkCellBytes) {
+    if (content.compare(at, kMarkCellBytes, unread, at, kMarkCellBytes) == 0) {
+      named.copy(&content[at], kMarkCellBytes, at);
+    }
+  }
+}
+
 Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
                                       Unreadable unreadable) {
   const std::scoped_lock lock(changing_);
@@ -224,6 +241,14 @@ Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
   TRY(check_length());
   Sum expected;
   TRY(get_expected(block, {&expected, 1}));
+  auto unplaced = unplaced_.read(block, expected.checksum());
+  TRY(unplaced);
+  if (*unplaced && (!status || block_sum(view_of(out)) != expected.checksum())) {
+    if (status) name_what_was_unread(block, view_of(out), **unplaced);
+    std::ranges::copy(**unplaced, out.begin());
+    list_as_bad(block, block + 1, false);
+    return BlockFacts{BlockState::kLost};
+  }
   const bool is_unread = !status && expected == kNoSumYet;
   if (!status) {
     if (!env::is_unreadable_place(status.error())) TRY(status);
@@ -379,7 +404,32 @@ Result<std::optional<env::Range>> Volume::next_data(env::Range range) {
   return std::nullopt;
 }
 
+Result<bool> Volume::keep_out_of_place(std::uint64_t block, ByteView data) {
+  const std::scoped_lock lock(changing_);
+  Sum expected;
+  TRY(get_expected(block, {&expected, 1}));
+  const auto earlier = unplaced_.read(block, expected.checksum());
+  TRY(earlier);
+  const std::uint64_t offset = block * kBlockBytes;
+  const BlockSum named = named_by_mark(id_, offset, data);
+  Bytes found(kBlockBytes, '\0');
+  bool is_needed = false;
+  if (named != unread_) {
+    is_needed =
+        *earlier || !read_raw(block, found) || (named != kSumOfZeroes && named == block_sum(found));
+  } else if (*earlier) {
+    is_needed = named_by_mark(id_, offset, **earlier) == unread_;
+  } else {
+    is_needed = expected == kNoSumYet || !unread_blocks_.within(block, block + 1).empty();
+  }
+  if (!is_needed || !rule_holds("leave-a-bad-block-under-its-own-mark")) return false;
+  if (!*earlier) TRY(file_->sync());  // No intent will bring back the block's earlier writes.
+  TRY(unplaced_.keep(block, data));
+  return true;
+}
+
 void Volume::encode_intents(const BlockWrite& write, bool is_replayed, Bytes& out) const {
+  if (write.is_unplaced) return encode_intent({serial_, write.range, {}, *write.sum}, out);
   if (write.sum) return encode_intent({serial_, write.range, write.data, *write.sum}, out);
   if (is_replayed || !rule_holds("log-the-checksums-of-a-repair")) {
     return encode_intent({serial_, write.range}, out);
@@ -410,11 +460,19 @@ Status Volume::carry_out(const BlockWrite& write) {
   const std::uint64_t end = blocks_to_hold(write.range.offset + write.range.length);
   const std::scoped_lock lock(changing_);
   unread_blocks_.erase(first, end);
+  if (write.is_unplaced) {
+    sums_.set({first, end, *write.sum});
+    note_news();
+    list_as_bad(first, end, false);
+    unplaced_.forget(first, end, write.sum->checksum());
+    return {};
+  }
   const bool is_hole = write.sum && write.sum->is_zeroes();
   if (Status status = write_raw(write.range, is_hole ? ByteView() : write.data); !status) {
     if (!write.sum) sums_.set({first, end, kUnsettled});  // Some of it may have been written.
     return status;
   }
+  unplaced_.forget(first, end, std::nullopt);
   if (write.data.empty()) {
     sums_.set({first, end, kKnownZeroes});
     unlist(first, end);

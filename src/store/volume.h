@@ -16,6 +16,7 @@
 #include "store/kept_file.h"
 #include "store/strangers.h"
 #include "store/sum_table.h"
+#include "store/unplaced.h"
 
 namespace tidemark::store {
 
@@ -32,7 +33,8 @@ struct BlockTally {
 struct BlockWrite {
   env::Range range;
   ByteView data;
-  std::optional<Sum> sum;  // Of the block, if it was put together with what it held.
+  std::optional<Sum> sum;    // Of the block, if it was put together with what it held.
+  bool is_unplaced = false;  // Volume::keep_out_of_place() has taken it.
 };
 
 class Volume {
@@ -48,6 +50,7 @@ class Volume {
     std::shared_ptr<BlockTally> tally;
     std::shared_ptr<Strangers> strangers;
     CutShort cut_short;
+    Unplaced unplaced;
     std::uint64_t store_id = 0;
   };
   enum class Unreadable : std::uint8_t { kIsBad, kFails };
@@ -101,6 +104,9 @@ class Volume {
   Result<std::optional<env::Range>> next_data(env::Range range);
 
   // --- Writing, on the applier's worker, once the intent is durable.
+  // But this comes first, for a whole block that holds a mark. If writing it could destroy what the
+  // mark stands for, it is durably kept elsewhere, and the result is true.
+  Result<bool> keep_out_of_place(std::uint64_t block, ByteView data);
   // A write that is not `replayed` after a crash names its checksums, or rot would pass for it.
   void encode_intents(const BlockWrite& write, bool is_replayed, Bytes& out) const;
   Status carry_out(const BlockWrite& write);
@@ -150,6 +156,7 @@ class Volume {
                       SumTree::Wait wait = SumTree::Wait::kYes);
   BlockFacts judge(std::uint64_t block, Sum expected, ByteView content) const;
   Result<BlockFacts> look_again(std::uint64_t block, std::span<char> out, Unreadable unreadable);
+  void name_what_was_unread(std::uint64_t block, ByteView found, Bytes& content) const;
   Status write_raw(env::Range range, ByteView data);
   env::Range range_of(std::uint64_t block) const;
   void list_as_bad(std::uint64_t first, std::uint64_t end, bool is_damage);
@@ -173,6 +180,7 @@ class Volume {
   Scraps scraps_;  // The applier's worker's.
   std::mutex changing_;
   SumRuns unread_blocks_;  // Under `changing_`. Those gave that mark, and may gain a checksum.
+  Unplaced unplaced_;      // Under `changing_`.
   std::mutex measuring_;   // Nobody sees the length restored before the loss is noted.
   std::atomic<bool> is_unsynced_ = false;
   std::atomic<std::uint64_t> dirty_bytes_ = 0;  // Since writeback was last started.

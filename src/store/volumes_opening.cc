@@ -15,6 +15,8 @@ std::string path_of(const Options& options, const VolumeSpec& spec) {
 
 std::string sums_folder(const std::string& folder) { return folder + "/checksums"; }
 
+std::string unplaced_name(std::uint64_t serial) { return fmt::format("{}.unplaced", serial); }
+
 Result<std::shared_ptr<KeptFile>> open_file(env::Disk& disk, const VolumeSpec& spec,
                                             const std::string& path, bool is_new) {
   // A mistyped path or an absent device must not become an empty volume, and be replicated.
@@ -144,10 +146,13 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
       KeptFile::open(env.disk, fmt::format("{}/{}", sums_folder(options.folder), record.serial()),
                      env::OpenMode::kCreate, KeptFile::Owner::kStore);
   TRY(sums_file);
+  auto unplaced = Unplaced::open(
+      env.disk, fmt::format("{}/{}", sums_folder(options.folder), unplaced_name(record.serial())));
+  TRY(unplaced);
   const CutShort cut_short(env.disk, options.folder, spec.name);
   entry.volume = std::make_shared<Volume>(Volume::Parts{
       volume_id(spec.name), spec.name, spec.size, *file, *sums_file, record, cache_, tally_,
-      std::make_shared<Strangers>(env.disk, options.folder, spec.name), cut_short, store_id_});
+      std::make_shared<Strangers>(env.disk, options.folder, spec.name), cut_short, std::move(*unplaced), store_id_});
 
   const auto found = roll_call.check(spec, path, *entry.volume);
   TRY(found);
@@ -247,6 +252,7 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
   std::set<std::string> listed{"intents-0", "intents-1"};
   for (const pb::Volume& volume : superblock.volumes()) {
     listed.insert(std::to_string(volume.checksums().serial()));
+    listed.insert(unplaced_name(volume.checksums().serial()));
   }
   for (const std::string& name : env.disk.list(folder).value_or(std::vector<std::string>())) {
     if (!listed.contains(name)) TRY(env.disk.remove(fmt::format("{}/{}", folder, name)));

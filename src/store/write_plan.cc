@@ -104,6 +104,36 @@ Status WritePlan::complete(Volume::Unreadable unreadable) {
     TRY(spare_named_blocks(write, unreadable));
   }
   for (const auto& [block, parts] : parts_) TRY(complete_block(block, parts, unreadable));
+  for (const BlockWrite& write : std::exchange(writes_, {})) TRY(add_sparing_unreadable(write));
+  return {};
+}
+
+// A mark in a part of a block lands on one that has just been read.
+Status WritePlan::add_sparing_unreadable(const BlockWrite& write) {
+  const auto [begin, length] = write.range;
+  const bool is_whole =
+      begin % kBlockBytes == 0 && (length >= kBlockBytes || begin + length == size_);
+  if (!is_whole || !find_mark(volume_->id(), begin, write.data)) {
+    writes_.push_back(write);
+    return {};
+  }
+  std::uint64_t from = 0;
+  const auto write_up_to = [&](std::uint64_t to) {
+    if (from >= to) return;
+    writes_.push_back({{begin + from, to - from}, write.data.substr(from, to - from), write.sum});
+  };
+  for (std::uint64_t at = 0; at < length; at += kBlockBytes) {
+    const ByteView block = write.data.substr(at, kBlockBytes);
+    if (!find_mark(volume_->id(), begin + at, block)) continue;
+    const Result<bool> is_kept = volume_->keep_out_of_place((begin + at) / kBlockBytes, block);
+    TRY(is_kept);
+    if (!*is_kept) continue;
+    write_up_to(at);
+    const Sum sum = write.sum.value_or(Sum::known(block_sum(block)));
+    writes_.push_back({{begin + at, block.size()}, block, sum, true});
+    from = at + block.size();
+  }
+  write_up_to(length);
   return {};
 }
 

@@ -28,6 +28,7 @@ class WritePlan {
  private:
   void add(const Change& change);
   Status spare_named_blocks(BlockWrite write, Volume::Unreadable unreadable);
+  Status add_sparing_unreadable(const BlockWrite& write);
   Status complete_block(std::uint64_t block, std::span<const Change> parts,
                         Volume::Unreadable unreadable);
 

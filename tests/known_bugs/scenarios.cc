@@ -208,21 +208,6 @@ TEST(KnownBug, AMarkThatIsCutInTheJournalCanStillBeMended) {
   EXPECT_EQ(rig.store->blocks().scraps(block).size(), 1) << "the written bytes are not kept";
 }
 
-TEST(KnownBug, ABlockThatIsUnreadableForSecondsOutlastsAWriteToPartOfIt) {
-  store::Rig rig;
-  rig.restart();
-  rig.write(store::kLog, 0, store::pattern(1, store::kBlockBytes));
-  rig.drain();
-  rig.disk.faults().read_errors_in = "volumes/log";
-  rig.disk.faults().unreadable_offset = 0;
-  rig.write(store::kLog, 512, Bytes(512, 'n'));
-  rig.store->set_apply_limit(rig.sync());
-  rig.world.run_for(10s);
-  rig.disk.faults() = {};
-  rig.drain();
-  EXPECT_OK(rig.read({store::kLog, 0, store::kBlockBytes}));
-}
-
 TEST(KnownBug, DevicesThatAgreeInTheirSampleDoNotPassForEachOther) {
   store::Rig rig;
   for (const std::string path : {"/a", "/b"}) {

@@ -10,8 +10,6 @@ from harness import BIN, run
 SCENARIOS = {
     "DevicesThatAgreeInTheirSampleDoNotPassForEachOther":
         "W34: before the first pass, two devices with no serial number are told only by a sample.",
-    "ABlockThatIsUnreadableForSecondsOutlastsAWriteToPartOfIt":
-        "W3b: a write to part of a block that is unreadable for over 2 s marks the rest.",
     "AMarkThatIsCutInTheJournalCanStillBeMended":
         "W39: an unaligned write that cuts a mark in the journal leaves its block lost.",
     "ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix":

@@ -128,6 +128,41 @@ TEST_P(Mending, ABadBlockIsMendedAfterWritesThatAreNotAligned) {
   EXPECT_TRUE(read_file("west-0", kVolume, kSpot) == mended);
 }
 
+TEST_P(Mending, ABlockThatIsUnreadableForLongOutlastsWritesToPartsOfItWithNoOtherCopy) {
+  begin({});
+  simulator::Client& client = cluster().traffic().client("east", "s0");
+  const auto push_out = [&] {
+    for (int i = 0; i < 40; ++i) {
+      client.write({0, 0, 64 * kKiB}, false);
+      cluster().run_for(100ms);
+    }
+    cluster().run_for(10s);
+  };
+  cluster().network().partition("east", "west");
+  client.write({1, kSpot, kBlockBytes}, false);
+  push_out();
+  disk("east-0").faults().read_errors_in = kVolume;
+  disk("east-0").faults().unreadable_offset = kSpot;
+  cluster().hosts().wounds().note_rot("east-0", "s0.data", kSpot);
+  for (const std::uint64_t at : {512, 2001}) {
+    client.write({1, kSpot + at, 512}, false);
+    push_out();
+  }
+  if (GetParam() % 2 != 0) {
+    cluster().machine("east-0").power_cut();
+    cluster().hosts().start("east-0");
+    cluster().run_for(20s);
+  }
+  ASSERT_EQ(health("east-0").bad(), 1);
+  disk("east-0").faults().unreadable_offset.reset();
+  ASSERT_OK(await_mended("east-0"));
+  ASSERT_OK(cluster().read_back("east"));
+  cluster().network().heal_all();
+  ASSERT_OK(cluster().catch_up());
+  cluster().run_for(20s);
+  EXPECT_TRUE(read_file("west-0", kVolume, kSpot) == read_file("east-0", kVolume, kSpot));
+}
+
 TEST_P(Mending, AComparisonNeverPutsAMarkOverTheOnlyGoodCopy) {
   begin({.west_nodes = 1});
   const Bytes good = read_file("west-0", kVolume, kSpot);
