@@ -45,6 +45,12 @@ gives a wrong byte.
 **A crash before the next checkpoint** lost the cell's version. The first cut now has an intent, which names it, and the replay supplies the bytes.
 The test is `NamedMarks.ACutCellKeepsItsVersionThroughAPowerCutBeforeTheCheckpoint`.
 
-**Left.** A mark that is cut before it reaches the volume. A batch and staging hold only bytes, and a cell has no room for both the written
-ones and the proof that it is a mark. Applying the two records in turn would mend the batch, but staging needs a new format, so neither was
-built. The block stays an error, and gives no wrong byte. `AMarkThatIsCutInTheJournalCanStillBeMended` shows it.
+**A mark that was cut before it reached the volume** lost the written bytes: a batch and staging hold only bytes, and a cell has no room for both
+those and the proof that it is a mark. Now such a batch is applied in two turns, and is not diverted to staging. A staged mark's block is drained before
+it is cut. A retry goes on with the turn that failed, or the first turn would reset the count of tries that the second needs. The tests are `CutMarks.*`.
+It costs one more sync of intents for such a batch.
+
+**Left.** A cycle that spills, with both the mark and the write in it. Its layer may still be dropped, so it may not touch the volume, and
+only one layer may be filling. To hold the write back would stop a cycle that is larger than the journal for good. So it takes a new format of staging,
+which was not built. The block stays an error in that copy, and gives no wrong byte. The source keeps the bytes, and sends the block once it has mended it.
+`AMarkThatIsCutInACycleThatSpillsCanStillBeMended` shows it.

@@ -4,7 +4,9 @@
 // Invariant: whatever keeps or sends a mark has whole cells of it.
 #pragma once
 
+#include <array>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "store/image.h"
@@ -24,9 +26,20 @@ class CutCells {
   Status finish(const Extent& extent, std::span<char> out, OnBad on_bad) const;
   // The sorted, disjoint `changes` with the marks over them. This must outlive the result.
   std::vector<Change> lay_over(std::span<const Change> changes) const;
+  // The same in two turns, which lose nothing: with the cells as they were, and then what cut them.
+  std::array<std::vector<Change>, 2> take_apart(std::span<const Change> changes) const;
+  std::vector<Extent> cells() const;
 
  private:
-  std::map<Extent, Bytes> cells_;
+  struct Cell {
+    Bytes mark;  // It names no version.
+    Bytes uncut;
+  };
+
+  std::vector<Change> lay_over(std::span<const Change> changes, Bytes Cell::* content) const;
+
+  std::map<Extent, Cell> cells_;
+  std::set<Extent> shown_;  // The parts of them that nothing covers.
 };
 
 }  // namespace tidemark::store

@@ -252,8 +252,6 @@ void Staging::start_reading(std::span<const StagedEntry> entries) const {
 }
 
 Status Staging::drain_some(Volumes& volumes, std::uint64_t max_bytes) {
-  std::deque<Bytes> contents;
-  std::vector<Change> changes;
   auto entries = index_.extents().list({}, PagedExtents::kLast, kMaxDrainedExtents);
   TRY(entries);
   std::size_t count = 0;
@@ -263,11 +261,28 @@ Status Staging::drain_some(Volumes& volumes, std::uint64_t max_bytes) {
     cost += entry.staged.length / (entry.staged.is_zero() ? kZeroesForAByte : 1);
   }
   entries->resize(count);
-  start_reading(*entries);
-  for (const StagedEntry& entry : *entries) {
+  return drain(volumes, *entries, nullptr);
+}
+
+Status Staging::drain(Volumes& volumes, const Extent& extent) {
+  std::unique_lock lock(mutex_);
+  const auto entries = overlapping(extent, SIZE_MAX);
+  lock.unlock();
+  TRY(entries);
+  return entries->empty() ? Status{} : drain(volumes, *entries, &extent);
+}
+
+Status Staging::drain(Volumes& volumes, std::span<const StagedEntry> entries,
+                      const Extent* within) {
+  std::deque<Bytes> contents;
+  std::vector<Change> changes;
+  start_reading(entries);
+  for (const StagedEntry& entry : entries) {
     Result<Bytes> data = verified_data(entry.staged);
     TRY(data);
-    changes.push_back({entry.extent(), contents.emplace_back(std::move(*data))});
+    const Change whole{entry.extent(), contents.emplace_back(std::move(*data))};
+    const Extent part = within != nullptr ? intersection(whole.extent, *within) : whole.extent;
+    changes.push_back(whole.slice(part.offset, part.end()));
   }
   TRY(volumes.apply(changes));
   for (const Change& change : changes) TRY(forget(change.extent));

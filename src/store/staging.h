@@ -51,6 +51,7 @@ class Staging {
   // The volumes now hold newer content for `extent`.
   Status forget(const Extent& extent);
   Status drain_some(Volumes& volumes, std::uint64_t max_bytes);
+  Status drain(Volumes& volumes, const Extent& extent);
   Result<Snapshot> snapshot();
 
   // --- On the checkpoint worker, before and after the superblock names the snapshot.
@@ -73,6 +74,7 @@ class Staging {
   Status load_some_locked();
   Status find_holes();
   Result<std::vector<StagedEntry>> overlapping(const Extent& extent, std::size_t most);
+  Status drain(Volumes& volumes, std::span<const StagedEntry> entries, const Extent* within);
   Status create_files();
   void start_reading(std::span<const StagedEntry> entries) const;
   Result<Bytes> verified_data(const StagedExtent& staged) const;

@@ -77,6 +77,61 @@ TEST_F(NamedMarks, ACellThatAWriteHasCutIsNeverFilledIn) {
   }
 }
 
+class CutMarks : public NamedMarks {
+ protected:
+  void cut() {
+    write(kData, 1001, "new");
+    store->append_zero({kData, 1006, 1});
+  }
+  void expect_the_cut_kept() {
+    drain();
+    const Scraps scraps = store->blocks().scraps(block);
+    ASSERT_EQ(scraps.size(), 1);
+    Scrap expected;
+    std::ranges::copy(ByteView("new"), expected.bytes.begin() + 9);
+    expected.bytes[14] = '\0';
+    EXPECT_EQ(scraps.at(992).bytes, expected.bytes);
+    EXPECT_EQ(scraps.at(992).base, block_sum(version));
+    EXPECT_FALSE(read(block));
+  }
+};
+
+TEST_F(CutMarks, OneInTheJournalKeepsTheWrittenBytes) {
+  write(kData, 0, mark);
+  cut();
+  expect_the_cut_kept();
+}
+
+TEST_F(CutMarks, OneInTheJournalIsFilledInFromTheVersionThatItLandsOn) {
+  write(kData, 0, version);
+  drain();
+  write(kData, 0, mark);
+  write(kData, 1001, "new");
+  drain();
+  EXPECT_TRUE(read(block) == Bytes(version).replace(1001, 3, "new"));
+}
+
+TEST_F(CutMarks, OneInTheJournalKeepsThemOverItsUnreadableVersion) {
+  write(kData, 0, version);
+  drain();
+  disk.faults().read_errors_in = "volumes/data";
+  disk.faults().unreadable_offset = 0;
+  write(kData, 0, mark);
+  cut();
+  expect_the_cut_kept();
+}
+
+TEST_F(CutMarks, OneThatIsStagedKeepsTheWrittenBytes) {
+  const Lsn marked = write(kData, 0, mark);
+  while (store->applied() < marked) {
+    store->set_spill_limit(write(kLog, 0, pattern(3, 128 * kKiB)));
+    world.run_for(1s);
+  }
+  ASSERT_GT(store->staged_bytes(), 0);
+  cut();
+  expect_the_cut_kept();
+}
+
 TEST_F(NamedMarks, AMarkNeverReplacesTheVersionThatItNames) {
   write(kData, 0, version);
   drain();
