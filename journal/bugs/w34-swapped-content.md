@@ -14,8 +14,19 @@ blank device with no serial number could be refused after its first write; it no
 
 **Tests.** `DevicesWithNoSerialNumber.*` and `ReadErrors.OtherContentInAFileWithNoChecksumsYetIsNotServed`.
 
-**Left.** Two devices that agree in the whole sample cannot be told apart until the scrub reads where they differ. Until a block has been read once,
-nothing says what it should hold, and Tidemark may write no label on an operator's device. So the only other answers are to serve nothing until the first
-pass ends, or to lose every unread block at each restart during it. `DevicesThatAgreeInTheirSampleDoNotPassForEachOther` shows it.
-
 **Cost.** 64 reads and two syncs for each volume that is adopted, and up to 128 reads at each start during its first pass.
+
+## Devices that agree in the sample
+
+**Fix.** During its first pass, a device with no serial number is compared with each other such device of its size in any shard of the node, at the sample and
+the last written block. Unless its checksums fit it strictly better, it is refused until the operator vouches. That also ends swaps of devices that differed in a minority of the
+sample, which passed as damage. A twin that is absent counts as agreeing wherever nothing was written. The boot's id and the kernel's `diskseq` show that a device
+has stayed attached, so a restart of the node or a promotion asks nothing.
+
+**Tests.** `Twins.*`, on the simulated disk, and `DeviceIdentity.AnAttachmentIsOneDeviceForAsLongAsItStays`, on a made-up sysfs.
+
+**Cost.** Availability: a reboot during the first pass stops a shard with such twins, as blank disks are, until the operator vouches. That begins their pass again.
+
+**Left.** A near copy that is no volume of this node. After a reboot the kernel says nothing of either, no block outside the sample has been read, and Tidemark may
+write no label on an operator's device. The only answer left is to refuse every such device at every reboot in its first pass, though nothing suggests a twin. That was not
+chosen. `ANearCopyThatIsNoVolumeDoesNotPassForADevice` shows it.

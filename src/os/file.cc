@@ -262,8 +262,10 @@ class BlockDevice final : public OpenFile {
   Result<std::string> identity() override {
     struct stat facts{};
     TRY(check(fstat(fd(), &facts) == 0, "identify"));
-    return identity_of_device(
-        fmt::format("/sys/dev/block/{}:{}", major(facts.st_rdev), minor(facts.st_rdev)));
+    const std::string folder =
+        fmt::format("/sys/dev/block/{}:{}", major(facts.st_rdev), minor(facts.st_rdev));
+    auto lasting = identity_of_device(folder);
+    return lasting && lasting->empty() ? attachment_of_device(folder) : lasting;
   }
 
   Status allocate(Range range) override {

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "env/attachment.h"
 #include "os/descriptor.h"
 
 namespace tidemark::os {
@@ -56,6 +57,17 @@ Result<std::string> identity_of_device(const fs::path& folder) {
     if (!value.empty()) return fmt::format("{} {}", name, value);
   }
   return "";
+}
+
+std::string attachment_of_device(const fs::path& folder) {
+  const std::string boot = attribute("/proc/sys/kernel/random/boot_id");
+  const bool is_partition = !attribute(folder / "partition").empty();
+  const fs::path disk = is_partition ? folder / ".." : folder;
+  const std::string sequence = attribute(disk / "diskseq");
+  // An NBD device may keep its number from one export to the next.
+  if (boot.empty() || sequence.empty() || !attribute(disk / "pid").empty()) return "";
+  return fmt::format("{}{} in boot {}, from sector {}", env::kAttachmentPrefix, sequence, boot,
+                     is_partition ? attribute(folder / "start") : "0");
 }
 
 }  // namespace tidemark::os

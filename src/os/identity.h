@@ -12,5 +12,7 @@ namespace tidemark::os {
 Result<std::string> identity_of_file(int descriptor, const std::string& path);
 // `folder` is the device's in sysfs.
 Result<std::string> identity_of_device(const std::filesystem::path& folder);
+// See env/attachment.h. Empty if the kernel does not count attachments.
+std::string attachment_of_device(const std::filesystem::path& folder);
 
 }  // namespace tidemark::os

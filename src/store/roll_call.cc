@@ -2,9 +2,14 @@
 
 #include <xxhash.h>
 
+#include <filesystem>
+
 #include "base/rules.h"
 #include "base/zeroes.h"
+#include "env/attachment.h"
 #include "env/faults.h"
+#include "env/whole_file.h"
+#include "store/superblock.h"
 
 namespace tidemark::store {
 namespace {
@@ -76,12 +81,57 @@ Result<Sample> sample_of(Volume& volume, const SumRuns& written) {
   return sample;
 }
 
+std::string attachment_path(const std::string& folder, const Volume& volume) {
+  return fmt::format("{}/checksums/{}", folder, RollCall::attachment_name(volume.serial()));
+}
+
+bool is_noted(env::Disk& disk, const std::string& path, const std::string& words) {
+  return !words.empty() && env::read_file(disk, path, kBlockBytes) == words;
+}
+
+// The devices with no serial number that the stores in `parent` have adopted.
+std::vector<pb::Volume> unnamed_devices(env::Disk& disk, const std::string& parent) {
+  std::vector<pb::Volume> devices;
+  for (const std::string& name : disk.list(parent).value_or(std::vector<std::string>())) {
+    const std::string path = std::filesystem::path(parent) / name / "superblock";
+    const auto file = disk.open(path, env::OpenMode::kExisting);
+    if (!file) continue;
+    const pb::Superblock superblock = SuperblockFile(*file, path).peek().value_or(pb::Superblock());
+    for (const pb::Volume& listed : superblock.volumes()) {
+      if (listed.identity() == 0 && !listed.path().empty()) devices.push_back(listed);
+    }
+  }
+  return devices;
+}
+
+// Whether the volume's checksums fit its file better than they do `twin`. One that is absent may
+// hold anything but what was written to the volume.
+Result<bool> fits_better(Volume& volume, env::File* twin, const SumRuns& written) {
+  auto blocks = sampled_blocks(volume);
+  TRY(blocks);
+  if (volume.record().has_watched_block()) blocks->push_back(volume.record().watched_block());
+  int lead = 0;
+  for (const std::uint64_t block : *blocks) {
+    Sum expected;
+    TRY(volume.sums().get(block, {&expected, 1}));
+    if (!expected.has_checksum() || !written.within(block, block + 1).empty()) continue;
+    Bytes own(std::min(kBlockBytes, volume.size() - block * kBlockBytes), '\0');
+    Bytes other = own;
+    if (!volume.file().read(block * kBlockBytes, own)) continue;
+    if (twin != nullptr && !twin->read(block * kBlockBytes, other)) continue;
+    const bool fits_twin = twin != nullptr ? block_sum(other) == expected.checksum()
+                                           : expected.is_adopted() || expected.is_zeroes();
+    lead += (block_sum(own) == expected.checksum() ? 1 : 0) - (fits_twin ? 1 : 0);
+  }
+  return lead > 0;
+}
+
 }  // namespace
 
 Result<RollCall> RollCall::begin(env::Env env, const std::string& folder,
                                  const pb::Superblock& superblock,
                                  std::span<const Intent> intents) {
-  RollCall call(folder);
+  RollCall call(env.disk, folder);
   for (const Intent& intent : intents) {
     const auto [offset, length] = intent.range;
     call.written_[intent.serial].set({offset / kBlockBytes, blocks_to_hold(offset + length)});
@@ -104,7 +154,49 @@ Status RollCall::remove_marks(env::Disk& disk, const std::string& folder) {
 }
 
 std::uint64_t RollCall::identity_from(const std::string& words) {
-  return words.empty() ? 0 : XXH3_64bits(words.data(), words.size());
+  if (words.empty() || words.starts_with(env::kAttachmentPrefix)) return 0;
+  return XXH3_64bits(words.data(), words.size());
+}
+
+std::string RollCall::attachment_name(std::uint64_t serial) {
+  return fmt::format("{}.attachment", serial);
+}
+
+// Without the note the next start is only more wary.
+void RollCall::note_attachment(Volume& volume) const {
+  const std::string words = volume.file().identity().value_or("");
+  const std::string path = attachment_path(folder_, volume);
+  if (!words.starts_with(env::kAttachmentPrefix) || is_noted(*disk_, path, words)) return;
+  std::ignore = env::replace_file(*disk_, path, words);
+}
+
+// Until the first pass ends, a device that agrees in the sample would be believed everywhere else.
+Status RollCall::check_for_twins(const pb::Volume& before, const std::string& path, Volume& volume,
+                                 const SumRuns& written) const {
+  const auto words = volume.file().identity();
+  TRY(words);
+  if (is_noted(*disk_, attachment_path(folder_, volume), *words)) return {};
+  const auto size = volume.file().size();
+  TRY(size);
+  for (const pb::Volume& other :
+       unnamed_devices(*disk_, std::filesystem::path(folder_).parent_path())) {
+    if (other.name() == before.name()) continue;
+    if (other.size() != before.size() && other.size() != *size) continue;
+    const std::string& other_path = other.path() == path ? before.path() : other.path();
+    auto twin = disk_->open(other_path, env::OpenMode::kExisting).value_or(nullptr);
+    const std::string twin_words = twin ? twin->identity().value_or("") : "";
+    if (identity_from(twin_words) != 0) twin = nullptr;  // Something else has taken its path.
+    const Result<bool> is_told_apart = fits_better(volume, twin.get(), written);
+    TRY(is_told_apart);
+    if (*is_told_apart) continue;
+    return fail(
+        "{} may be the device of volume {} and not of {}: neither has a serial number, and the "
+        "checksums so far do not tell them apart. Make sure that each path leads to its own "
+        "device, "
+        "make the empty file {}/{}{}, and restart the node",
+        path, other.name(), before.name(), folder_, kMarkPrefix, before.name());
+  }
+  return {};
 }
 
 const pb::Volume* RollCall::known(const std::string& name) const {
@@ -145,8 +237,9 @@ Result<RollCall::Found> RollCall::check(const VolumeSpec& spec, const std::strin
   const bool is_own = (is_same && identity != 0) || (spec.path.empty() && before->path().empty());
   const bool has_unknown = volume.record().has_unknown();
   if (is_own && !has_unknown) return Found{identity};
-  const auto written = written_.find(volume.serial());
-  const auto sample = sample_of(volume, written == written_.end() ? SumRuns() : written->second);
+  const auto listed = written_.find(volume.serial());
+  const SumRuns written = listed == written_.end() ? SumRuns() : listed->second;
+  const auto sample = sample_of(volume, written);
   TRY(sample);
   // The sample has its checksums before the rest, so it cannot vouch for a copy of that.
   const bool may_be_copy = is_same || !has_unknown;
@@ -154,13 +247,16 @@ Result<RollCall::Found> RollCall::check(const VolumeSpec& spec, const std::strin
       (may_be_copy && (sample->unlike == 0 || sample->alike > sample->unlike))) {
     const bool is_blanked = sample->blanked > (sample->alike != 0 ? 1 : 0);  // One is only damage.
     const bool is_other = sample->unlike > sample->alike || is_blanked || (!is_own && !may_be_copy);
+    if (!is_own && has_unknown && !is_other && before->has_checksums()) {
+      TRY(check_for_twins(*before, path, volume, written));
+    }
     return Found{identity, has_unknown && is_other};
   }
   return fail(
       "{} is not the file or device that volume {} had (it is now {}), and its content is not "
       "known to be a copy: put the right one there, or a blank one to have it rebuilt, and restart "
       "the node. To take it as it is, first make the empty file {}/{}{}",
-      path, spec.name, words->empty() ? "one with no serial number" : *words, folder_, kMarkPrefix,
+      path, spec.name, identity == 0 ? "one with no serial number" : *words, folder_, kMarkPrefix,
       spec.name);
 }
 

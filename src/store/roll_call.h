@@ -30,12 +30,19 @@ class RollCall {
   };
   // Or refuses the file. Writes nothing.
   Result<Found> check(const VolumeSpec& spec, const std::string& path, Volume& volume) const;
+  // For a file that check() has taken, so that it need not be doubted while it stays attached.
+  void note_attachment(Volume& volume) const;
+  static std::string attachment_name(std::uint64_t serial);  // Of that note, beside the checksums.
   // Gives checksums to blocks that check() will look at.
   static Status adopt_sample(Volume& volume);
 
  private:
-  explicit RollCall(std::string folder) : folder_(std::move(folder)) {}
+  RollCall(env::Disk& disk, std::string folder) : disk_(&disk), folder_(std::move(folder)) {}
 
+  Status check_for_twins(const pb::Volume& before, const std::string& path, Volume& volume,
+                         const SumRuns& written) const;
+
+  env::Disk* disk_;
   std::string folder_;
   std::map<std::string, pb::Volume> known_;
   std::map<std::uint64_t, std::string> owners_;  // By identity.

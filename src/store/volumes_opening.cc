@@ -150,9 +150,10 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
       env.disk, fmt::format("{}/{}", sums_folder(options.folder), unplaced_name(record.serial())));
   TRY(unplaced);
   const CutShort cut_short(env.disk, options.folder, spec.name);
-  entry.volume = std::make_shared<Volume>(Volume::Parts{
-      volume_id(spec.name), spec.name, spec.size, *file, *sums_file, record, cache_, tally_,
-      std::make_shared<Strangers>(env.disk, options.folder, spec.name), cut_short, std::move(*unplaced), store_id_});
+  entry.volume = std::make_shared<Volume>(
+      Volume::Parts{volume_id(spec.name), spec.name, spec.size, *file, *sums_file, record, cache_,
+                    tally_, std::make_shared<Strangers>(env.disk, options.folder, spec.name),
+                    cut_short, std::move(*unplaced), store_id_});
 
   const auto found = roll_call.check(spec, path, *entry.volume);
   TRY(found);
@@ -186,6 +187,7 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   }
   TRY(fit(**file, spec, path, before, false));
   if (!has_record && record.has_unknown()) TRY(store_sample(entry.volume));
+  if (record.has_unknown()) roll_call.note_attachment(*entry.volume);
   return entry;
 }
 
@@ -253,6 +255,7 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
   for (const pb::Volume& volume : superblock.volumes()) {
     listed.insert(std::to_string(volume.checksums().serial()));
     listed.insert(unplaced_name(volume.checksums().serial()));
+    listed.insert(RollCall::attachment_name(volume.checksums().serial()));
   }
   for (const std::string& name : env.disk.list(folder).value_or(std::vector<std::string>())) {
     if (!listed.contains(name)) TRY(env.disk.remove(fmt::format("{}/{}", folder, name)));

@@ -197,26 +197,29 @@ TEST(KnownBug, WritesGoOnWithNoEtcdAndNoNeighbour) {
   EXPECT_OK(save(cluster, "s0"));
 }
 
-TEST(KnownBug, AMarkThatIsCutInTheJournalCanStillBeMended) {
+TEST(KnownBug, AMarkThatIsCutInACycleThatSpillsCanStillBeMended) {
   store::Rig rig;
   rig.restart();
   const Extent block{store::kLog, 0, store::kBlockBytes};
   const Bytes version = store::pattern(1, block.length);
   rig.write(store::kLog, 0, store::bad_mark(block, store::block_sum(version)));
-  rig.write(store::kLog, 1001, "new");
+  const Lsn cut = rig.write(store::kLog, 1001, "new");
+  while (rig.store->applied() < cut) {
+    rig.store->set_spill_limit(rig.write(store::kData, 0, store::pattern(2, 128 * kKiB)));
+  }
   rig.drain();
   EXPECT_EQ(rig.store->blocks().scraps(block).size(), 1) << "the written bytes are not kept";
 }
 
-TEST(KnownBug, DevicesThatAgreeInTheirSampleDoNotPassForEachOther) {
+TEST(KnownBug, ANearCopyThatIsNoVolumeDoesNotPassForADevice) {
   store::Rig rig;
   for (const std::string path : {"/a", "/b"}) {
     ASSERT_OK(env::replace_file(rig.disk, path, Bytes(8 * kMiB - path.size(), 'x') + path));
     rig.disk.make_device(path);
   }
-  rig.options.volumes = {{"log", 8 * kMiB, "/a"}, {"data", 8 * kMiB, "/b"}};
+  rig.options.volumes = {{"log", 8 * kMiB, "/a"}};
   rig.restart();
-  std::swap(rig.options.volumes[0].path, rig.options.volumes[1].path);
+  ASSERT_OK(rig.disk.rename("/b", "/a"));
   if (rig.open()) {
     EXPECT_NE(rig.read({store::kLog, 8 * kMiB - 2, 2}).value_or(""), "/b");
   }

@@ -8,10 +8,10 @@ from expected import shows
 from harness import BIN, run
 
 SCENARIOS = {
-    "DevicesThatAgreeInTheirSampleDoNotPassForEachOther":
-        "W34: before the first pass, two devices with no serial number are told only by a sample.",
-    "AMarkThatIsCutInTheJournalCanStillBeMended":
-        "W39: an unaligned write that cuts a mark in the journal leaves its block lost.",
+    "ANearCopyThatIsNoVolumeDoesNotPassForADevice":
+        "W34: before the first pass, a near copy passes for a device with no serial number.",
+    "AMarkThatIsCutInACycleThatSpillsCanStillBeMended":
+        "W39: an unaligned write that cuts a mark in a cycle that spills is not kept.",
     "ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix":
         "C1: a second copy commits cuts amid a carry-back's last step, and a restore pulls one.",
     "AWriteThatLooksLikeAMarkCanBeRead":

@@ -52,5 +52,18 @@ TEST_F(DeviceIdentity, IsEmptyWithoutASerialNumberAndAnErrorWithoutSysfs) {
   EXPECT_EQ(of("vdc"), "(an error)");
 }
 
+TEST_F(DeviceIdentity, AnAttachmentIsOneDeviceForAsLongAsItStays) {
+  set("vdb/diskseq", "7");
+  set("vdb/vdb1/partition", "1");
+  set("vdb/vdb1/start", "2048");
+  const std::string disk = attachment_of_device(root / "vdb");
+  EXPECT_TRUE(disk.starts_with("attachment 7 in boot "));
+  EXPECT_TRUE(attachment_of_device(root / "vdb/vdb1").ends_with("from sector 2048"));
+  set("vdb/diskseq", "8");
+  EXPECT_NE(attachment_of_device(root / "vdb"), disk);
+  set("vdc/serial", "");
+  EXPECT_EQ(attachment_of_device(root / "vdc"), "");
+}
+
 }  // namespace
 }  // namespace tidemark::os
