@@ -3,6 +3,7 @@
 import ctypes
 import os
 import struct
+import time
 
 import nbd
 import pytest
@@ -70,3 +71,15 @@ def test_a_node_on_an_empty_disk_knows_the_public_marks_of_an_older_group(lab: L
     lab.wait_for_status("west", promotable=True)
     lab.promote()
     assert_only_the_spot_fails(lab, "west")
+
+
+def test_a_full_node_takes_a_peer_with_a_new_key(lab: Lab) -> None:
+    lab.up(databases=2, volume_size="4MiB", journal_size="8MiB", disk_size="200MiB")
+    lab.stop("west-1")
+    with open(lab.dir / "data/west-1/shards/.mark-keys", "r+b") as keys:
+        keys.write(b"damage")
+    lab.fill("west-0")
+    lab.start("west-1")
+    lab.connect("east", "db000.data").pwrite(b"mail", 0)
+    time.sleep(5)
+    lab.wait_until_replicated(timeout=30)

@@ -12,8 +12,8 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
-| W34 | Two adopted devices with no serial number that [agree in the whole sample](w34-swapped-content.md) pass for each other, if they swap during their first pass. | `DevicesThatAgreeInTheirSampleDoNotPassForEachOther` |
-| W39 | A bad block stays lost if an unaligned write [cuts its mark](r01-mark-replaces-good-copy.md) in the journal or in staging. | `AMarkThatIsCutInTheJournalCanStillBeMended` |
+| W34 | A device that is no volume of the node, and [agrees in the whole sample](w34-swapped-content.md) with an adopted one that has no serial number, passes for it during its first pass. | `ANearCopyThatIsNoVolumeDoesNotPassForADevice` |
+| W39 | A standby's copy drops the bytes of an unaligned write that [cuts a mark](r01-mark-replaces-good-copy.md) of the same cycle, if that cycle spills to staging. The block reads as an error there until the source sends it again. | `AMarkThatIsCutInACycleThatSpillsCanStillBeMended` |
 | W40 | Only in a group that has run a build between 0.1.0 and keyed marks, or for a client that has the authority's public key: a block cannot hold [12 chosen bytes](w40-data-like-a-mark.md). A write with them is refused. In an adopted file, or put together by unaligned writes, they read as an error. | `AWriteThatLooksLikeAMarkCanBeRead` |
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
@@ -24,7 +24,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
-| S27 | A node with a full disk [refuses a peer that has a new key of marks](s27-full-node-refuses-a-key.md), as after damage to that peer's file of keys. Commits can then stop, with no cause named. | `test_a_full_node_takes_a_peer_with_a_new_key` |
 | S28 | A new shard that [waits for a dead standby node](awaited-dead-node-blocks-rejoin.md) after a promotion blocks `rejoin` for every database. `--without-node` helps only on the first `promote`. | `test_a_site_rejoins_though_a_new_shards_second_copy_is_dead` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; **none** for the packets |

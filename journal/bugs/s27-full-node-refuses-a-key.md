@@ -1,4 +1,4 @@
-# S27: a node with a full disk refuses a peer that has a new key of marks (open)
+# S27: a node with a full disk refuses a peer that has a new key of marks
 
 **Found by** the tester of [W40's fix](w40-data-like-a-mark.md), which caused it.
 
@@ -7,7 +7,13 @@ The recovery point stood still for the 35 s watched, and status knew no cause. T
 
 **Cause.** A key is durable before it is used. `KeyRing::add` fails with `ENOSPC`, and the channel is closed.
 
-**Not fixed yet.** To use a key that is not stored could serve a mark as data after a restart, which is worse. To try: keep the keys where a new one
-needs no space, in two slots that are allocated at the start.
+**Fix.** The file already has a block of the disk. On `ENOSPC` the new keys are appended within it, with a hash of all before, so a torn write costs no earlier key.
 
-**Test.** `test_a_full_node_takes_a_peer_with_a_new_key`, expected to fail.
+**A full disk at the first start** stored no file, so the next start found checksums without one, and took the public key for good. An empty file now says that
+the node has no such key, and each later channel tries the save again.
+
+**Tests.** `test_a_full_node_takes_a_peer_with_a_new_key`, and the `KeyRings.*` with a full disk.
+
+**Cost.** An older build takes a file with appended keys for damaged.
+
+**Limits, from reading.** A node still refuses a new key while it is full and has never had room for the file, or on a file system that copies on write.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <filesystem>
 
 #include "env/faults.h"
 #include "env/whole_file.h"
@@ -33,6 +34,28 @@ std::set<MarkKey> decode(ByteView bytes) {
   return keys;
 }
 
+Bytes encode(const std::set<MarkKey>& keys) {
+  Bytes encoded;
+  for (const MarkKey key : keys) encoded += bytes_of(key);
+  return encoded;
+}
+
+// A file is runs of keys, each followed by the hash of all that comes before.
+struct Stored {
+  std::set<MarkKey> keys;
+  Bytes sound;
+};
+
+Stored parse(ByteView file) {
+  Stored stored;
+  for (std::size_t at = 0; at < file.size(); at += sizeof(MarkKey)) {
+    if (file.substr(at, sizeof(MarkKey)) != sum_of(file.substr(0, at))) continue;
+    stored.keys.merge(decode(file.substr(0, at).substr(stored.sound.size())));
+    stored.sound = file.substr(0, at + sizeof(MarkKey));
+  }
+  return stored;
+}
+
 // Marks came with checksums, so what 0.1.0 stored has none.
 Result<bool> may_hold_marks(env::Disk& disk, const std::string& shards) {
   const auto names = disk.list(shards);
@@ -43,6 +66,9 @@ Result<bool> may_hold_marks(env::Disk& disk, const std::string& shards) {
     return sums ? !sums->empty() : sums.error().code != ENOENT && sums.error().code != ENOTDIR;
   });
 }
+
+// An empty file, for which a full disk has room. It stands for a file of keys without the public.
+std::string waiver_of(const std::string& path) { return path + ".none-public"; }
 
 // Nor does 0.1.0 have these services.
 bool came_with_marks(std::string_view service) {
@@ -64,21 +90,26 @@ Status KeyRing::keep_in(env::Disk& disk, const std::string& data_dir) {
   const std::string path = shards + "/.mark-keys";
   const auto file = env::read_file(disk, path, kMostFileBytes);
   if (!file && file.error().code != ENOENT && !env::is_unreadable_place(file.error())) TRY(file);
-  const Bytes stored = file.value_or("");
-  const Bytes body = stored.substr(0, stored.size() - std::min(stored.size(), sizeof(MarkKey)));
-  if (stored == body + sum_of(body)) {
-    TRY(add(decode(body)));
-  } else {
+  const Stored stored = parse(file.value_or(""));
+  TRY(add(stored.keys));
+  const bool is_sound = !stored.sound.empty() && stored.sound == *file;
+  if (!is_sound && !disk.open(waiver_of(path), env::OpenMode::kExisting)) {
     const auto has_marks = may_hold_marks(disk, shards);
     TRY(has_marks);
     if (*has_marks) TRY(add({store::kPublicMarkKey}));
   }
   disk_ = &disk;
   path_ = path;
-  if (stored == encoded_ + sum_of(encoded_)) return {};
-  const Status saved = save(encoded_);
+  stored_ = stored.sound;
+  if (is_sound && stored.keys == keys_) return disk.remove(waiver_of(path));
+  const Status saved = save(keys_);
+  if (saved || saved.error().code != ENOSPC) return saved;
   // A full disk must not keep a node from starting. The next start finds these keys again.
-  return saved || saved.error().code == ENOSPC ? Status{} : saved;
+  if (!keys_.contains(store::kPublicMarkKey) &&
+      disk.open(waiver_of(path), env::OpenMode::kCreate)) {
+    std::ignore = disk.sync_folder(shards);
+  }
+  return {};
 }
 
 Status KeyRing::meet(const env::Peer& peer, std::string_view service,
@@ -90,21 +121,42 @@ Status KeyRing::meet(const env::Peer& peer, std::string_view service,
 
 Status KeyRing::add(Keys keys) {
   keys.insert(keys_.begin(), keys_.end());
-  if (keys == keys_) return {};
+  if (keys == keys_) {
+    if (disk_ != nullptr && stored_.empty())
+      std::ignore = save(keys_);  // It was full at the start.
+    return {};
+  }
   if (keys.size() > store::kMostMarkKeys) {
     return fail("marks would have over {} keys", store::kMostMarkKeys);
   }
-  Bytes encoded;
-  for (const MarkKey key : keys) encoded += bytes_of(key);
-  if (disk_ != nullptr) TRY(save(encoded));
+  if (disk_ != nullptr) TRY(save(keys));
   for (const MarkKey key : keys) on_key_(key);
   keys_ = std::move(keys);
-  encoded_ = std::move(encoded);
+  encoded_ = encode(keys_);
   return {};
 }
 
-Status KeyRing::save(ByteView encoded) {
-  return env::replace_file(*disk_, path_, Bytes(encoded) + sum_of(encoded));
+Status KeyRing::save(const Keys& keys) {
+  Bytes content = encode(keys);
+  content += sum_of(content);
+  if (const Status replaced = env::replace_file(*disk_, path_, content); !replaced) {
+    if (replaced.error().code != ENOSPC) return replaced;
+    // The file has a block of the disk, and the rest of that is room for all further keys.
+    const auto file = disk_->open(path_, env::OpenMode::kExisting);
+    if (!file) return replaced;
+    Keys more = keys;
+    const Stored stored = parse(stored_);
+    for (const MarkKey key : stored.keys) more.erase(key);
+    content = stored_ + encode(more);
+    content += sum_of(content);
+    TRY((*file)->write(stored_.size(), ByteView(content).substr(stored_.size())));
+    TRY((*file)->resize(content.size()));
+    TRY((*file)->sync());
+  }
+  stored_ = std::move(content);
+  if (!disk_->open(waiver_of(path_), env::OpenMode::kExisting)) return {};
+  TRY(disk_->remove(waiver_of(path_)));
+  return disk_->sync_folder(std::filesystem::path(path_).parent_path());
 }
 
 }  // namespace tidemark::setup

@@ -31,13 +31,14 @@ class KeyRing final : public os::Introducer {
   using Keys = std::set<store::MarkKey>;
 
   Status add(Keys keys);
-  Status save(ByteView encoded);
+  Status save(const Keys& keys);
 
   Callback<store::MarkKey> on_key_;
   Keys keys_;
   Bytes encoded_;
   env::Disk* disk_ = nullptr;
   std::string path_;
+  Bytes stored_;  // The sound part of the file.
 };
 
 }  // namespace tidemark::setup

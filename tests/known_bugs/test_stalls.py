@@ -23,19 +23,6 @@ def test_commits_go_on_without_a_majority_of_the_standbys_etcd(lab: Lab) -> None
     lab.wait_until_replicated(timeout=30)
 
 
-@shows("S27: a node with a full disk refuses a peer that has a new key of marks.")
-def test_a_full_node_takes_a_peer_with_a_new_key(lab: Lab) -> None:
-    lab.up(databases=2, volume_size="4MiB", journal_size="8MiB", disk_size="200MiB")
-    lab.stop("west-1")
-    with open(lab.dir / "data/west-1/shards/.mark-keys", "r+b") as keys:
-        keys.write(b"damage")
-    lab.fill("west-0")
-    lab.start("west-1")
-    lab.connect("east", "db000.data").pwrite(b"mail", 0)
-    time.sleep(5)
-    lab.wait_until_replicated(timeout=30)
-
-
 @shows("H7: a shard does not ship while it has a volume that no standby copy can hold.")
 def test_a_volume_that_no_standby_can_hold_stalls_no_other(lab: Lab) -> None:
     lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB", no_start=True)

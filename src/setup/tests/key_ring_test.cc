@@ -47,6 +47,61 @@ TEST_F(KeyRings, AKeyThatCannotBeStoredEndsTheChannel) {
   EXPECT_THAT(known_, IsEmpty());
 }
 
+TEST_F(KeyRings, AFullDiskTakesNewKeysDurably) {
+  start();
+  disk_.faults().capacity = disk_.bytes_used();
+  for (std::uint64_t key = 1; key < store::kMostMarkKeys; ++key) {
+    ASSERT_TRUE(ring_->meet(kNode, "ship/s0", ByteView(reinterpret_cast<char*>(&key), sizeof key)));
+    if (key % 2 == 0) continue;
+    disk_.power_cut();
+    start();
+    ASSERT_EQ(known_.size(), key);
+    ASSERT_EQ(*known_.rbegin(), MarkKey{key});
+  }
+}
+
+TEST_F(KeyRings, DamageToAKeyThatAFullDiskTookCostsNoEarlierOne) {
+  put("/data/shards/s0/checksums/1");
+  start();
+  ASSERT_TRUE(ring_->meet(kNode, "ship/s0", kSeven));
+  disk_.faults().capacity = disk_.bytes_used();
+  ASSERT_TRUE(ring_->meet(kNode, "ship/s0", "8 bytes."));
+  disk_.flip_bit("/data/shards/.mark-keys", 25);
+  start();
+  EXPECT_THAT(known_, ElementsAre(kPublicMarkKey, MarkKey{7}));
+}
+
+TEST_F(KeyRings, AFullDiskAtTheFirstStartDoesNotBringThePublicKey) {
+  put("/data/shards/s0/superblock");
+  disk_.faults().capacity = disk_.bytes_used();
+  start();
+  disk_.faults() = {};
+  put("/data/shards/s0/checksums/1");
+  disk_.power_cut();
+  start();
+  EXPECT_THAT(known_, IsEmpty());
+  put("/data/shards/.mark-keys");
+  start();
+  EXPECT_THAT(known_, ElementsAre(kPublicMarkKey)) << "a damaged file may have had that key";
+}
+
+TEST_F(KeyRings, WhatAFullDiskCouldNotStoreIsStoredOnceItHasRoom) {
+  disk_.faults().capacity = 0;
+  start();
+  disk_.faults() = {};
+  ASSERT_TRUE(ring_->meet(kNode, "ship/s0", ""));
+  EXPECT_THAT(disk_.files(), ElementsAre("/data/shards/.mark-keys"));
+}
+
+TEST_F(KeyRings, AFullDiskAtTheFirstStartDoesNotLoseThePublicKey) {
+  put("/data/shards/s0/checksums/1");
+  disk_.faults().capacity = disk_.bytes_used();
+  for (int starts = 0; starts < 2; ++starts) {
+    start();
+    EXPECT_THAT(known_, ElementsAre(kPublicMarkKey));
+  }
+}
+
 TEST_F(KeyRings, NeitherWhatTheFirstReleaseStoredNorLaterChecksumsBringThePublicKey) {
   put("/data/shards/.owner");
   put("/data/shards/s0/superblock");
