@@ -194,7 +194,8 @@ None of these is in the authors' notes.
 ### What was done about it
 
 R4j's limit is 20 s again, R4p's and R4q's tests are back in `test_withheld_images.py`, and the races of the two tests of marks and of the old folder are closed as advised.
-Still looser: `DiskThatHangsWhileABacklogDrains`, `AdoptedNamesake` and `Trails`.
+`DiskThatHangsWhileABacklogDrains` runs both moments now, and asserts a backlog at the hang. Both pass.
+Still looser: `AdoptedNamesake` and `Trails`.
 
 ## The changes after 992b5d0
 

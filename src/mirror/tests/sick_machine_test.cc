@@ -161,7 +161,11 @@ TEST_F(SickDisk, OneThatLetsTheJournalFillUpIsNotCalledServing) {
   }
 }
 
-TEST(DiskThatHangsWhileABacklogDrains, IsStoodInFor) {
+// The parameter is how much has been shipped by then.
+class DiskThatHangsWhileABacklogDrains : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(After, DiskThatHangsWhileABacklogDrains, testing::Values(0, kMiB));
+
+TEST_P(DiskThatHangsWhileABacklogDrains, IsStoodInFor) {
   simulator::Cluster cluster(1, {.data_bytes = 8 * kMiB, .mirrors = config::Mirrors::kOn});
   ASSERT_OK(cluster.start(kLightLoad));
   auto own = [&] { return cluster.hosts().node("east-1")->status({}).shards(0); };
@@ -174,7 +178,9 @@ TEST(DiskThatHangsWhileABacklogDrains, IsStoodInFor) {
   cluster.network().between_sites().bytes_per_second = kMiB;
   cluster.network().heal_all();
   const std::uint64_t before = own().shipped_bytes();
-  ASSERT_TRUE(cluster.world().run_until([&] { return own().shipped_bytes() > before; }, 30s));
+  const auto has_shipped = [&] { return own().shipped_bytes() > before + GetParam(); };
+  ASSERT_TRUE(cluster.world().run_until(has_shipped, 30s));
+  ASSERT_GT(own().backlog_bytes(), 0);
   cluster.machine("east-1").timing().disk = fake::kHung;
   cluster.network().between_sites().bytes_per_second = 0;
   cluster.run_for(8s);
