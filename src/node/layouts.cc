@@ -200,9 +200,11 @@ bool follow_configured_volumes(Copy& copy) {
     if (size == 0) {
       state.mutable_copied()->erase(configured.name);
       state.mutable_unzeroed()->erase(configured.name);
+      const std::uint64_t reborn_as = copy.disk.store().reborn_as(volume_id(configured.name));
       // Its file may be of a birth that a promotion has lost.
-      volume.set_born(
-          std::max(configured.born, copy.disk.store().reborn_as(volume_id(configured.name))));
+      volume.set_born(std::max(configured.born, reborn_as));
+      // The removed volume's clients may still ask for that name.
+      if (reborn_as != 0) volume.set_life(fmt::format("{}.{}", epoch.number(), volume.born()));
       if (may_show_a_removed_volume(copy, configured.name)) {
         state.mutable_unzeroed()->insert({configured.name, 0});
       }
