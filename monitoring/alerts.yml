@@ -93,7 +93,11 @@ groups:
         annotations:
           summary: "{{ $value }} databases are not served. Run tidemark status."
       - alert: TidemarkRequestsFail
-        expr: increase(tidemark_volume_errors_total{volume!~"drill/.*"}[10m]) > 0
+        # A volume's counter appears with its first client, and may have errors by then.
+        expr: >
+          increase(tidemark_volume_errors_total{volume!~"drill/.*"}[10m]) > 0
+          or (tidemark_volume_errors_total{volume!~"drill/.*"} > 0
+              unless tidemark_volume_errors_total offset 10m)
         labels: {severity: critical}
         annotations:
           summary: "Clients of {{ $labels.volume }} got errors. See the log of {{ $labels.node }}."

@@ -175,6 +175,20 @@ tests:
           - {labels: '{alertname="TidemarkDatabasesDown"}', value: 1}
           - {labels: '{alertname="TidemarkRequestsFail"}', value: 1}
           - {labels: '{alertname="TidemarkWritesSlow"}', value: 1}
+  - name: a volume's first client gets an error before the next scrape
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="east"}', values: 1x30}
+      - {series: 'tidemark_site_lag_seconds{site="east"}', values: 0.1x30}
+      - {series: 'tidemark_volume_errors_total{volume="db000.log"}', values: _x10 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidemarkRequestsFail"}', value: 1}
+      - expr: *firing
+        eval_time: 25m
+        exp_samples: []
   - name: a host is left behind, the whole image fills a disk, and then the newest stalls too
     interval: 1m
     input_series:
