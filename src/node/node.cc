@@ -317,7 +317,8 @@ bool Node::is_worth_keeping(const std::string& name) const {
 admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   admin::proto::NodeStatus status;
   *status.mutable_record() = record();
-  status.set_is_reloading(is_reloading());
+  status.set_is_reloading(is_reloading() ||
+                          std::ranges::any_of(std::views::values(shards_), &Shard::is_growing));
   for (const auto& [name, client] : opened_) {
     if (client.expired() || !is_worth_keeping(name)) continue;
     ++(*status.mutable_fitness()->mutable_clients())[name];

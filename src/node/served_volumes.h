@@ -27,6 +27,7 @@ class ServedVolumes {
 
   void change();  // To those of the config.
   bool is_changing() const { return is_changing_; }
+  bool is_growing() const { return !growing_.empty(); }  // Such a volume is refused.
   bool has_settled_files() const;
   void attach(const std::vector<std::string>& names);
   // As in restore::Service.

@@ -41,6 +41,7 @@ class Shard final : private Copy {
   // The config was `before` until now. A shard with clients goes on serving.
   void follow_config(const config::Config& before);
   bool is_changing_volumes() const;
+  bool is_growing() const { return is_serving() && as<Serving>()->volumes().is_growing(); }
   // For a few syncs during that change. A shut-down then would leave it unsealed.
   bool is_paused() const { return as<Serving>() != nullptr && as<Serving>()->is_paused(); }
 

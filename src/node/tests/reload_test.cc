@@ -628,6 +628,21 @@ TEST_P(Reload, AHostIsAddedAfterAPromotion) {
   EXPECT_OK(group.open("west", "s3.log"));
 }
 
+TEST_P(Reload, AShardThatIsAddedAgainServesOnceTheCommandReturns) {
+  const config::Shard shard{
+      "s3", {{"east", "east-0"}, {"west", "west-0"}}, {{"s3.log", kMiB, "s3"}}};
+  group.file.shards["s3"] = shard;
+  ASSERT_OK(reload());
+  ASSERT_OK(group.await_protection());
+  group.leave_alone("s3.log");
+  group.file.shards.erase("s3");
+  ASSERT_OK(reload(true));
+  group.world.machine("east-0").timing().disk = 200ms;
+  group.file.shards["s3"] = shard;
+  ASSERT_OK(reload());
+  EXPECT_OK(group.open("east", "s3.log"));
+}
+
 TEST_P(Reload, AHostIsRemovedFromEachSite) {
   for (const char* volume : {"s2.log", "s2.data"}) group.leave_alone(volume);
   group.file.shards.erase("s2");
