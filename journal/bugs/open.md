@@ -27,7 +27,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | S28 | A new shard that [waits for a dead standby node](awaited-dead-node-blocks-rejoin.md) after a promotion blocks `rejoin` for every database. `--without-node` helps only on the first `promote`. | `test_a_site_rejoins_though_a_new_shards_second_copy_is_dead` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; **none** for the packets |
-| S29 | While a busy host has lost its peers, [one patient cut that reaches no commit](missed-patient-cut-is-not-retried.md) puts the whole image over 30 s behind. The lag is true. Intermittent, and seen only on an overloaded machine. | `test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s`, **not seen to fail**: it passed its one run |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | R4k | [A trim larger than the free space](r04k-whole-image-on-a-full-disk.md) leaves the whole image unpromotable until space is freed. Status says so. | `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` |
 | H7 | If the source can hold [a volume that neither standby copy can](h07-volume-too-large.md), and no reload could ask them, its shard serves but does not ship. Status names the volume. | `test_a_volume_that_no_standby_can_hold_stalls_no_other` |

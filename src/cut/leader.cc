@@ -205,7 +205,8 @@ void Leader::open(Nanos time, Nanos now) {
   for (const auto& [node, session] : sessions_) {
     for (const std::uint32_t shard : session.shards) {
       if (session.is_excused(now)) laggards_.note_missing(shard, now);
-      is_excused[shard] = session.is_excused(now) || is_passed_over(shard, time, now);
+      is_excused[shard] =
+          !gets_its_chance(shard, time, now) && (session.is_excused(now) || is_laggard(shard, now));
     }
   }
   tally_.open(time, is_excused);
@@ -219,8 +220,13 @@ bool Leader::is_gathered(Nanos cut_time) const {
   return gathering_.first <= cut_time && cut_time < gathering_.second;
 }
 
+// Though it is late: a far node's vouch for the patient cut always is.
+bool Leader::gets_its_chance(std::uint32_t shard, Nanos cut_time, Nanos now) const {
+  return is_gathered(cut_time) && laggards_.declines(shard, now);
+}
+
 bool Leader::is_passed_over(std::uint32_t shard, Nanos cut_time, Nanos now) const {
-  return is_laggard(shard, now) && !(is_gathered(cut_time) && laggards_.declines(shard, now));
+  return is_laggard(shard, now) && !gets_its_chance(shard, cut_time, now);
 }
 
 bool Leader::lacks_a_running_node(Nanos cut_time, Nanos now) const {

@@ -61,6 +61,7 @@ class Leader {
   void note_absences(Nanos now);
   bool is_laggard(std::uint32_t shard, Nanos now) const;
   bool is_gathered(Nanos cut_time) const;
+  bool gets_its_chance(std::uint32_t shard, Nanos cut_time, Nanos now) const;
   bool is_passed_over(std::uint32_t shard, Nanos cut_time, Nanos now) const;
   bool lacks_a_running_node(Nanos cut_time, Nanos now) const;
   std::uint32_t index_of(const std::string& shard);

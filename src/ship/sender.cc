@@ -51,9 +51,9 @@ void Sender::on_message(proto::ToSource message) {
   if (!message.has_ack()) return standby_.hang_up({"the standby sent something unexpected"});
   last_ack_ = std::move(*message.mutable_ack());
   standby_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
-  if (last_ack_->lowest_live_cut() > 0)
-    outbox_.gate().raise_number(last_ack_->lowest_live_cut() - 1);
-  outbox_.cuts().drop_below(last_ack_->lowest_live_cut());
+  const std::uint64_t wanted = lowest_wanted_cut(*last_ack_);
+  if (wanted > 0) outbox_.gate().raise_number(wanted - 1);
+  outbox_.cuts().drop_below(wanted);
   if (transmitter_) return on_ack(*last_ack_);
   if (!resume_) begin_resume(*last_ack_);
 }

@@ -43,6 +43,11 @@ Result<env::Message> read_and_compress(Draft& draft, refer::Finder& finder, refe
 
 }  // namespace
 
+std::uint64_t lowest_wanted_cut(const proto::Ack& ack) {
+  const bool may_join = ack.is_outsider() && ack.has_whole() && ack.has_lacks();
+  return may_join ? ack.lacks().number() : ack.lowest_live_cut();
+}
+
 Transmitter::Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowance,
                          env::Worker& worker, refer::Finder& finder, proto::Progress start,
                          const PeerClock& standby_clock, Events events)
@@ -160,7 +165,7 @@ void Transmitter::on_receipt(std::uint64_t batches) {
 }
 
 void Transmitter::on_ack(const proto::Ack& ack) {
-  feed_.skip_cuts_below(ack.lowest_live_cut());
+  feed_.skip_cuts_below(lowest_wanted_cut(ack));
   feed_.on_delivered(ack.durable().batches());
   if (ack.is_full() && !is_standby_full_) allowance_.on_demand_gone();
   is_standby_full_ = ack.is_full();

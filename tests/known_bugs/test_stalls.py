@@ -84,21 +84,6 @@ def test_a_site_rejoins_though_a_new_shards_second_copy_is_dead(lab: Lab) -> Non
     lab.tidemark("rejoin", site="east", yes=True)
 
 
-@shows("S29: a host that has lost its peers can put the whole image over 30 s behind.")
-def test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s(lab: Lab) -> None:
-    lab.up(hosts=3, volume_size="128MiB", journal_size="8MiB")
-    load = lab.start_load(rate="18MB/s", duration="100s", content="encrypted")
-    leader = lab.wait_for_status("east", timeout=20, survives_one_loss=True)["leader"]
-    far, other = sorted({"east-0", "east-1", "east-2"} - {leader})
-    lab.part([far], [leader, other])
-    end = time.monotonic() + 65
-    while time.monotonic() < end:
-        status = lab.status("west")
-        assert load.poll() is None, lab.log("load")
-        assert (status["lag_seconds"] or 0) <= 30, status
-        time.sleep(0.5)
-
-
 @shows("H8b: a link that drops large packets passes for a backlog now and then.")
 def test_a_link_that_drops_large_packets_is_a_problem_at_every_look(lab: Lab) -> None:
     def in_both_sites(*command: str) -> None:

@@ -29,10 +29,11 @@ class BadPaths : public testing::Test {
     keep_reading(node);
   }
 
-  void expect_the_whole_image_to_go_on() {
+  void expect_the_whole_image_to_go_on(Nanos longest_lag = 25s) {
     for (Nanos passed{}; passed < 50s; passed += 1s) {
       cluster->run_for(1s);
-      ASSERT_LT(cluster->fresh_status("west").lag.value_or(1h) / 1s, 25) << passed / 1s;
+      ASSERT_LT(cluster->fresh_status("west").lag.value_or(1h) / 1s, longest_lag / 1s)
+          << passed / 1s;
     }
     lifetime.renew();
     cut_power(*cluster, "east");
@@ -56,6 +57,15 @@ TEST_F(BadPaths, AHostThatLosesItsPeersButNotEtcd) {
   start({.east_nodes = 4, .shards = 4});
   cut_off_from_its_peers(follower);
   expect_the_whole_image_to_go_on();
+}
+
+// Its vouch is late, and the others' commit of the cut may reach it before the cut's number does.
+TEST_F(BadPaths, ABusyHostThatLosesItsPeersMissesNoPatientCut) {
+  start({});
+  cluster->network().between_sites().delay = {17ms, 39ms};
+  cluster->traffic().start({.chain_gap = 50ms, .longest_chain = 5});
+  cut_off_from_its_peers(follower);
+  expect_the_whole_image_to_go_on(12s);
 }
 
 TEST_F(BadPaths, ALeaderThatLosesItsPeersButNotEtcd) {
