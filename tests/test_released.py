@@ -402,15 +402,44 @@ def test_a_shard_that_was_added_after_its_promotion_does_not_bar_the_old_image(o
     assert_holds(old, "east", 1)
 
 
+def lose_disk(group, node):
+    group.processes[node].kill()
+    group.processes[node].wait()
+    shutil.rmtree(tomllib.loads(group.config.read_text())["nodes"][node]["data_dir"])
+
+
+def await_loss(group, site):
+    wait_until(lambda: "old or empty" in str(group.status(site)["problems"]), "the loss")
+
+
+@pytest.mark.parametrize("is_detached", [False, True])
+def test_a_disk_that_it_lost_is_restored_after_the_upgrade(old, is_detached):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.add_setting("replication", 'mirrors = "off"')
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+    lose_disk(old, "east-2")
+    if is_detached:
+        wait_until(lambda: old.tidemark("detach", "shard-2", site="east", yes=True), "a detachment")
+    else:
+        old.start_node("east-2")
+        await_loss(old, "east")
+        superblock = old.scratch / "data/east-2/shards/shard-2/superblock"
+        wait_until(lambda: b"old or empty" in superblock.read_bytes(), "the loss to be stored")
+    upgrade(old, *NODES)
+    await_loss(old, "east")
+    wait_until(lambda: old.tidemark("restore", site="east", yes=True), "a restore", 30)
+    assert_holds(old, "east", 1)
+
+
 def test_restore_does_not_call_a_cut_recent_whose_age_it_cannot_know(old):
     old.init(log_size=SIZE, data_size=SIZE)
     old.add_setting("replication", 'mirrors = "off"')
     old.start()
     fill(old, "east", 1)
     old.wait_until_replicated()
-    old.processes["east-0"].kill()
-    old.processes["east-0"].wait()
-    shutil.rmtree(tomllib.loads(old.config.read_text())["nodes"]["east-0"]["data_dir"])
+    lose_disk(old, "east-0")
     upgrade(old, *NODES)
     wait_until(lambda: "tidemark restore" in str(old.status("east")["problems"]), "the loss")
     assert "whose age is not known" in old.tidemark("restore", site="east", check=False).stdout

@@ -11,3 +11,6 @@ leading copy waited only 0.5 s before it committed alone.
 
 **A wrong guess.** The test failed again after 164f578, as the partner took 1.1 s to catch up. To give any partner that answers the 2 s (b69d199)
 hid that, and was undone. The cause was [another](e01-a-nodes-key-began-an-epoch.md): the two copies' places no longer compared equal.
+
+**Seen again**, with seed 4, when a start made one more read of etcd. Both copies were opened again twice, and the lead changed between them. The
+relay attached after 0.74 s without having been turned away, so for 0.25 s cuts were committed on one copy.

@@ -2,6 +2,7 @@
 // does.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "group/edition.h"
@@ -41,6 +42,10 @@ class Follower {
   virtual Result<std::vector<std::string>> check_disks(const config::Config& config) = 0;
   // Before it runs: the volumes whose files have gone from its data folder.
   virtual std::set<std::string> missing_files(const config::Config& config) = 0;
+  // Before it runs. By shard: the last epoch in which its site's etcd saw it serve. That tells an
+  // old or empty disk of that epoch. Empty if etcd is silent.
+  using Epochs = std::map<std::string, std::uint64_t>;
+  virtual void read_served_epochs(Callback<Epochs> done) = 0;
   // It starts on the first config, and takes each later one in place.
   virtual void run_on(config::Document document) = 0;
 

@@ -75,8 +75,23 @@ void Search::ask_etcd(Callback<> done) {
   site::read_record(env_.etcd,
                     round_.guard([this, one_done](const Result<site::StoredRecord>& stored) {
                       if (stored) findings_.record = stored->record;
-                      one_done();
+                      ask_about_outsiders(one_done);
                     }));
+}
+
+void Search::ask_about_outsiders(Callback<> done) {
+  auto is_outsider = [this](const auto& shard) {
+    return !wire::is_member(*findings_.record, shard.first);
+  };
+  if (!findings_.record || !seat_.file ||
+      std::ranges::none_of(seat_.file->config.shards, is_outsider)) {
+    return done();
+  }
+  follower_.read_served_epochs(
+      round_.guard([this, done = std::move(done)](Follower::Epochs served) mutable {
+        findings_.served = std::move(served);
+        done();
+      }));
 }
 
 std::vector<std::string> Search::choose_peers() const {
@@ -210,6 +225,11 @@ Status Search::check_draft(const Edition& draft) const {
   const bool is_source = findings_.record->epoch().source_site() == seat_.self().site;
   for (const std::string& shard : *lacking) {
     if (!is_source || wire::is_member(*findings_.record, shard)) continue;
+    // A detached shard is no member either, but its disk will be judged lost.
+    const auto served = findings_.served.find(shard);
+    if (served != findings_.served.end() && served->second == findings_.record->epoch().number()) {
+      continue;
+    }
     return fail("its file has a shard {} that the group lacks: add it with `tidemark reload`",
                 shard);
   }

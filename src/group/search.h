@@ -39,10 +39,12 @@ class Search {
     std::vector<Edition> here;   // From the node's own site.
     std::vector<Edition> there;  // A deposed site may hold one that the source never had.
     std::optional<wire::SiteRecord> record;  // None if etcd is silent.
+    Follower::Epochs served;  // Read only if its file has a shard that is no member.
   };
 
   void ask();
   void ask_etcd(Callback<> done);
+  void ask_about_outsiders(Callback<> done);
   std::vector<std::string> choose_peers() const;
   Result<Edition> choose();
   Result<Edition> choose_for_missing_files(const Edition& latest) const;

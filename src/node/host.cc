@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "config/change.h"
+#include "mirror/etcd_note.h"
 #include "node/config_checks.h"
 
 namespace tidemark::node {
@@ -29,6 +30,19 @@ Result<std::vector<std::string>> Host::check_disks(const config::Config& config)
 
 std::set<std::string> Host::missing_files(const config::Config& config) {
   return find_missing_files(env_.disk, as_it_fits(config), keeper_.seat().self());
+}
+
+void Host::read_served_epochs(Callback<Epochs> done) {
+  const std::string prefix = mirror::note_key_of("");
+  env_.etcd.get_prefix(prefix, [prefix, done = std::move(done)](const auto& entries) mutable {
+    if (!entries) return done({});
+    Epochs epochs;
+    for (const auto& [key, entry] : *entries) {
+      const auto note = wire::unpack<mirror::proto::StoredNote>(entry.value);
+      if (note) epochs[key.substr(prefix.size())] = note->epoch();
+    }
+    done(std::move(epochs));
+  });
 }
 
 config::Config Host::as_it_fits(config::Config config) const {

@@ -160,7 +160,8 @@ void Provenance::weigh_note(const std::string& who, const std::string& shard, st
       position.incarnation() == state.image().source_position().incarnation()) {
     return vouch();
   }
-  if (epoch != 0 && epoch == state.served_epoch()) {
+  // One that was judged lost serves and notes nothing, and must start to be restored.
+  if (epoch != 0 && epoch == state.served_epoch() && state.lost().empty()) {
     findings_.objection = fmt::format("{} knows shard {} by writes that it lacks", who, shard);
   }
 }
