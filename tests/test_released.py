@@ -433,6 +433,39 @@ def test_a_disk_that_it_lost_is_restored_after_the_upgrade(old, is_detached):
     assert_holds(old, "east", 1)
 
 
+def test_a_site_that_it_promoted_restores_a_disk_beside_the_fenced_one(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+
+    def is_on_every_copy():
+        return [shard["is_in_step"] for shard in old.shards("west")] == [True] * 6
+    # In 0.1.0 a copy that misses the last commit gets it only from the source.
+    while True:
+        wait_until(is_on_every_copy, "every copy")
+        for node in NODES[3:]:
+            old.processes[node].kill()
+            old.processes[node].wait()
+        time.sleep(1)
+        if is_on_every_copy():
+            break
+        for node in NODES[3:]:
+            old.start_node(node)
+    old.tidemark("promote", site="west", yes=True)
+    upgrade(old, *NODES[:3])
+    assert_holds(old, "west", 1)
+    lose_disk(old, "west-1")
+    old.start_node("west-1")
+    await_loss(old, "west")
+    assert "Bring that site back" in old.tidemark("restore", site="west", yes=True,
+                                                  check=False).stderr
+    upgrade(old, *NODES[3:])
+    wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")
+    wait_until(lambda: old.tidemark("restore", site="west", yes=True), "a restore", 30)
+    assert_holds(old, "west", 1)
+
+
 def test_restore_does_not_call_a_cut_recent_whose_age_it_cannot_know(old):
     old.init(log_size=SIZE, data_size=SIZE)
     old.add_setting("replication", 'mirrors = "off"')

@@ -6,7 +6,22 @@
 namespace tidemark::restore {
 namespace {
 constexpr Nanos kPatience = 1s;
+
+// A fenced node lists only the shards that it served, and those that are stopped or starting.
+void note_fences(const admin::Answers& standby, Facts& facts) {
+  if (!standby.highest.deposed()) return;
+  for (const auto& [node, status] : standby.nodes) {
+    if (!status.record().deposed()) continue;
+    for (auto& [name, shard] : facts) {
+      const bool is_fenced = std::ranges::all_of(status.shards(), [&](const auto& copy) {
+        return copy.name() != name || copy.phase() == admin::proto::ShardStatus::FENCED;
+      });
+      if (is_fenced) shard.fenced_by[node] = status.record().epoch().number();
+    }
+  }
 }
+
+}  // namespace
 
 Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& site,
                  Callback<Result<Facts>> done)
@@ -36,6 +51,7 @@ Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& 
   // The record comes first, so a copy that keeps up has reached its cut.
   standby_.ask({}, kPatience, [this, &config, site, one_done](const admin::Answers& standby) {
     note(standby);
+    note_fences(standby, facts_);
     copies_.describe([this, &config, site, one_done](const history::Answers& answers) {
       note(config, site, answers);
       one_done(Status{});

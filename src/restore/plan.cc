@@ -34,7 +34,12 @@ Result<bool> takes_second_copy(const std::string& shard, const ShardFacts& facts
     return without_standby && facts.standing.phase() == Standing::SERVING &&
            std::ranges::any_of(facts.copies, is_silent);
   }
-  if (without_standby || std::ranges::none_of(facts.copies, is_silent) ||
+  auto may_be_later = [&](const auto& copy) {
+    const auto fenced = facts.fenced_by.find(copy.first);
+    return is_silent(copy) &&
+           (fenced == facts.fenced_by.end() || fenced->second != facts.standing.epoch());
+  };
+  if (without_standby || std::ranges::none_of(facts.copies, may_be_later) ||
       !rule_holds("a-silent-standby-may-hold-a-later-image")) {
     return true;
   }

@@ -20,6 +20,8 @@ struct ShardFacts {
   Standing standing;
   Copies copies;         // In the other site.
   Copies second_copies;  // In a promoted source itself.
+  // Nodes of `copies` that say that they are fenced, and by which epoch: they hold no cut of it.
+  std::map<std::string, std::uint64_t> fenced_by;
   mirror::KeyState key;
   // The last commit of the other site that covered it. Unknown unless a node there follows a leader
   // that has etcd.
