@@ -24,11 +24,23 @@ older image, and called that carried back: such a volume is now marked, and the 
 
 **Cost.** Disk for all that differs, which is written once more and read twice. Not timed. One order in the restore protocol, and one field in a shard's state.
 
-**Left.** If a promoted node loses its disk while the shards write their files to the volumes, its second copy may hold a part.
-`restore` withholds that, and `attach` would serve it with its usual warning. The old source still has the database then.
-`ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix` in `tests/known_bugs` shows it. No fix was built. Two were weighed:
+## A disk that is lost in the last step
 
-- Commit no cut of the shard during that step. The site's second copies commit together, so every other database would stand still too, and after
-  a crash in that step until an operator finishes it.
-- Refuse to attach such a volume. The layout marks the whole carry-back as one restore, so the second copy cannot tell the mix from the older image, which is whole.
-  That needs a second mark in the layout.
+If a promoted node lost its disk while the shards wrote their files to the volumes, its second copy could hold a part. `restore` withheld that,
+and `attach` served it with its usual warning. A second form needs no such timing: the second copy was cut off, so the lost volume came back
+wholly old beside another shard's, which was wholly new.
+
+**Fix.** `COMMIT` gives the volume a life that ends in `.carried`, which the second copy stores before any write that follows. At a cut before
+the end of the carry-back that reads as `.mixed` (`ship/layout.cc`). A restore keeps the mark. It also marks a volume that has none, if another
+of its database has. `attach` refuses the database until a carry-back has replaced it, or `--even-if-mixed` is given: the old source may be gone for good.
+It also no longer attaches the installed half of a database whose other half is still held.
+
+**Not chosen.** Committing no cut of the shard during that step: the site's second copies commit together, so every other database would stand
+still too. A field of its own for the mark: it would have had to be added to the layout, the history's state and the status, which all have the life.
+
+**Tests.** Four in `src/rejoin/tests/carry_back_test.cc`, from `AMixThatALostDiskLeavesIsNotAttachedUntilItIsCarriedAgain` on. The first three check that
+the restored database is a mix, and failed with the refusal taken out. The scenario that was expected to fail waited for the second copy's file
+to change, and failed in its set-up; these wait for the owner's.
+
+**Cost.** Two fields in the restore protocol, one option, and a longer export name. The mark errs towards refusing: a whole older image that is restored
+after the commit has it too, as does a whole volume whose disk is lost while a repeated `rejoin` carries it back again.

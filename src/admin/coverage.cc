@@ -4,6 +4,7 @@
 
 #include "admin/site_status.h"
 #include "admin/survey.h"
+#include "base/life.h"
 #include "base/rules.h"
 #include "wire/members.h"
 
@@ -136,6 +137,11 @@ std::vector<std::string> Coverage::problems(bool is_source) const {
   say(unprotected_volumes,
       "is not protected: the standby's image lacks all or part of its database");
   say(withheld_volumes, "is withheld, as a promoted cut lacked it: see `tidemark attach`");
+  std::vector<std::string> mixed = withheld_volumes;
+  std::erase_if(mixed, [&](const std::string& volume) {
+    return !lives.contains(volume) || !lives.at(volume).ends_with(kMixedLife);
+  });
+  say(mixed, "lost some of a carry-back with a disk: its database may be part old and part new");
   say(pending_volumes, is_source ? "is not served as configured: run `tidemark reload`"
                                  : "is not protected as configured: the image is older than that");
   if (!unknown_members.empty()) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/orders.h"
+#include "base/life.h"
 #include "config/quantity.h"
 #include "wire/members.h"
 
@@ -26,6 +27,32 @@ void say_what_leaves(Desk& desk, const std::vector<std::string>& shards) {
   desk.say(
       "A promotion will withhold them until the shards are back and have caught up. The "
       "standby keeps its last image of each, but no longer one that matches the other databases.");
+}
+
+Status check_none_is_mixed(const config::Config& config, const SiteStatus& status,
+                           const std::set<std::string>& volumes, bool takes_a_mix) {
+  for (const std::string& volume : volumes) {
+    const auto life = status.coverage.lives.find(volume);
+    if (life == status.coverage.lives.end()) continue;
+    const std::string database = databases_with(config, {volume}).front();
+    if (life->second.ends_with(kMixedLife) && !takes_a_mix) {
+      return fail(
+          "nothing was changed: database {0} may be part old and part new, as volume {1} lost some "
+          "of a carry-back with its disk. Run `tidemark rejoin --site {2}`, which carries it back "
+          "again. If {2} no longer has it, add --even-if-mixed. Other databases can be attached "
+          "by name",
+          database, volume, config.other_site(status.site));
+    }
+    // A node keeps such a volume withheld, but would attach the rest of its database.
+    if (life->second.ends_with(kCarriedLife) &&
+        status.coverage.half_restored_volumes.contains(volume) && !takes_a_mix) {
+      return fail(
+          "nothing was changed: the carry-back of database {} has not ended. Wait for it, or run "
+          "`tidemark restore`. Other databases can be attached by name",
+          database);
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -100,7 +127,7 @@ Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
 }
 
 Status attach(Desk& desk, const std::string& site, const std::vector<std::string>& databases,
-              bool is_confirmed) {
+              bool is_confirmed, bool takes_a_mix) {
   const config::Config& config = desk.config();
   const SiteStatus status = desk.look(site);
   if (status.state == State::kUnreachable)
@@ -123,6 +150,7 @@ Status attach(Desk& desk, const std::string& site, const std::vector<std::string
     desk.say("No database is withheld.");
     return {};
   }
+  TRY(check_none_is_mixed(config, status, volumes, takes_a_mix));
   desk.say(
       fmt::format("These databases will take writes as they are: {}.", fmt::join(found, ", ")));
   desk.say("Their volumes may be old or incomplete, and may not match each other.");

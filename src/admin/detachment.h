@@ -9,9 +9,10 @@ namespace tidemark::admin {
 // No `shards`: all that hold the recovery point back.
 Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed);
 
-// No `databases`: all that `site`, a source, withholds.
+// No `databases`: all that `site`, a source, withholds. One that a carry-back has left part old and
+// part new is refused, unless it `takes_a_mix`.
 Status attach(Desk& desk, const std::string& site, const std::vector<std::string>& databases,
-              bool is_confirmed);
+              bool is_confirmed, bool takes_a_mix = false);
 
 // Returns once the site's record has none of these shards as a member.
 Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint64_t>& shard_ids);

@@ -14,6 +14,7 @@ struct Options {
   std::vector<std::string> names;
   bool yes = false;
   bool dry_run = false;
+  bool takes_a_mix = false;
 };
 
 CLI::App& add_errand(CLI::App& app, const std::string& name, const std::string& description,
@@ -78,10 +79,13 @@ void add_group_commands(CLI::App& app) {
   CLI::App& attach =
       add_errand(app, "attach", "Serve databases that a promotion withheld, as they are",
                  [options](admin::Desk& desk, const Invocation& invocation) {
-                   return admin::attach(desk, invocation.site, options->names, options->yes);
+                   return admin::attach(desk, invocation.site, options->names, options->yes,
+                                        options->takes_a_mix);
                  });
   attach.add_option("database", options->names, "Default: all that are withheld");
   attach.add_flag("--yes", options->yes, "Do it. Without this, only name them");
+  attach.add_flag("--even-if-mixed", options->takes_a_mix,
+                  "Also those that a carry-back has left part old and part new");
 
   CLI::App& reload = add_site_command(
       app, "reload", "Make this file the config of every node in both sites",

@@ -70,6 +70,13 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
       "The standby has no whole image of the database of these volumes, so they are withheld "
       "until `tidemark attach`: {}.\n",
       fmt::join(shard.withheld, ", "));
+  for (const auto& [volume, is_whole] : shard.carried) {
+    if (is_whole) continue;
+    fmt::print(
+        "Volume {} lacks some of a carry-back, so its database may be part old and part new. Run "
+        "`tidemark rejoin` at the other site again: `attach` refuses until then.\n",
+        volume);
+  }
   if (shard.kept.empty()) return;
   fmt::print("These keep what their own files hold, which may lack the last writes: {}.\n",
              fmt::join(shard.kept, ", "));

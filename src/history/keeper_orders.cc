@@ -393,9 +393,11 @@ void Keeper::describe_volumes(Lsn source_lsn, proto::State& state, const std::st
   for (const ship::proto::Volume& volume : then.volumes()) {
     if (!only.empty() && volume.name() != only) continue;
     if (volume.is_withheld()) state.add_withheld(volume.name());
-    if (!volume.has_whole_from() || has_other_file_(volume)) continue;
-    (*state.mutable_whole_sizes())[volume.name()] = ship::size_of(volume);
+    if (has_other_file_(volume)) continue;
+    // Also of one that is not whole, as it may tell of a carry-back.
     (*state.mutable_lives())[volume.name()] = volume.life();
+    if (!volume.has_whole_from()) continue;
+    (*state.mutable_whole_sizes())[volume.name()] = ship::size_of(volume);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "admin/coverage.h"
 #include "base/birth.h"
+#include "base/life.h"
 #include "base/rules.h"
 #include "history/protocol.h"
 #include "source/exports.h"
@@ -235,7 +236,9 @@ void take_volumes_at(Copy& copy, Lsn source_lsn) {
   state.clear_promoted_lsn();
   for (Volume& volume : *next.mutable_volumes()) {
     if (wire::has_failed_over(epoch) && (!epoch.is_planned() || !state.has_layout())) {
-      volume.set_life(epoch.has_back_to() ? new_life(copy) : std::to_string(epoch.number()));
+      std::string life = epoch.has_back_to() ? new_life(copy) : std::to_string(epoch.number());
+      if (volume.is_withheld() && volume.life().ends_with(kMixedLife)) life += kMixedLife;
+      volume.set_life(life);
     }
     const bool is_named = std::ranges::binary_search(named, volume.name());
     if ((is_stale || is_named || !volume.has_whole_from()) &&

@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/join.h"
+#include "base/life.h"
 #include "node/layouts.h"
 #include "source/exports.h"
 
@@ -82,6 +83,7 @@ void ServedVolumes::attach(const std::vector<std::string>& names) {
     if (!volume.is_withheld() || std::ranges::count(names, volume.name()) == 0) continue;
     if (ship::is_being_restored(volume)) continue;
     volume.set_is_withheld(false);
+    if (volume.life().ends_with(kMixedLife)) volume.set_life(new_life(copy_).append(kCarriedLife));
     auto& unattached = *state().mutable_unattached();
     unattached.erase(std::remove(unattached.begin(), unattached.end(), volume.name()),
                      unattached.end());
@@ -205,7 +207,8 @@ void ServedVolumes::hold_for_restore(const std::set<VolumeId>& volumes, Callback
   for (Volume& volume : *state().mutable_layout()->mutable_volumes()) {
     if (!volumes.contains(volume_id(volume.name())) || ship::is_being_restored(volume)) continue;
     copiers_.erase(volume.name());
-    volume.set_life(new_life(copy_));
+    const std::string_view mark = volume.is_withheld() ? carry_mark_of(volume.life()) : "";
+    volume.set_life(new_life(copy_).append(mark));
     volume.add_restores()->set_from(std::to_underlying(copy_.disk.store().durable()) + 1);
   }
   is_changing_ = true;
@@ -214,6 +217,14 @@ void ServedVolumes::hold_for_restore(const std::set<VolumeId>& volumes, Callback
     announce_layout();
     copy_.disk.save_state(std::move(done));
   }));
+}
+
+void ServedVolumes::commit_carry_back(const std::vector<std::string>& names, Callback<> done) {
+  for (const std::string& name : names) {
+    entry_of(*state().mutable_layout(), name).set_life(new_life(copy_).append(kCarriedLife));
+  }
+  announce_layout();
+  copy_.disk.save_state(std::move(done));
 }
 
 void ServedVolumes::release_from_restore(const std::set<VolumeId>& volumes, bool withholds,

@@ -32,6 +32,7 @@ class ServedVolumes {
   void attach(const std::vector<std::string>& names);
   // As in restore::Service.
   void hold_for_restore(const std::set<VolumeId>& volumes, Callback<> done);
+  void commit_carry_back(const std::vector<std::string>& names, Callback<> done);
   void release_from_restore(const std::set<VolumeId>& volumes, bool withholds, Callback<> done);
 
  private:

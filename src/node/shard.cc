@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "base/life.h"
 #include "config/change.h"
 #include "node/layouts.h"
 #include "wire/members.h"
@@ -439,7 +440,10 @@ restore::Service::Events Shard::restore_events() {
                 as<Stopped>()->revive(order, std::move(done));
               },
           .committed = [this]() -> auto& { return *disk.state().mutable_carried(); },
-          .save = [this](Callback<> done) { disk.save_state(std::move(done)); },
+          .commit =
+              [this](const std::vector<std::string>& names, Callback<> done) {
+                as<Serving>()->volumes().commit_carry_back(names, std::move(done));
+              },
           .keeper = [this] { return disk.keep_for_carry_back(); }};
 }
 
@@ -453,6 +457,9 @@ Standing Shard::standing() const {
   } else if (is_serving() && !is_quiesced() && as<Serving>()->volumes().has_settled_files()) {
     standing.set_phase(Standing::SERVING);
     for (const std::string& name : unattached_of(*this)) standing.add_unattached(name);
+    for (const ship::proto::Volume& volume : disk.state().layout().volumes()) {
+      if (!carry_mark_of(volume.life()).empty()) standing.add_carried(volume.name());
+    }
     standing.set_promoted_lsn(disk.state().promoted_lsn());
     return standing;
   } else {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/life.h"
 #include "node/layouts.h"
 #include "store/graft.h"
 #include "wire/members.h"
@@ -71,6 +72,9 @@ void Stopped::graft(const restore::proto::Finish& order, Callback<Status> done) 
     }
     if (std::ranges::count(order.withheld(), volume.name()) == 0) continue;
     volume.set_is_withheld(true);
+    if (const auto whole = order.carried().find(volume.name()); whole != order.carried().end()) {
+      volume.set_life(new_life(copy_).append(whole->second ? kCarriedLife : kMixedLife));
+    }
     if (std::ranges::count(order.blank(), volume.name()) > 0 ||
         (std::ranges::count(order.unserved(), volume.name()) > 0 &&
          wire::withholds(copy_.record.epoch(), volume.name()))) {

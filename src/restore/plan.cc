@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/life.h"
 #include "base/rules.h"
 #include "ship/protocol.h"
 
@@ -154,14 +155,17 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     const history::proto::State& image = has_parted ? best->parted() : *best;
     const auto size = image.whole_sizes().find(volume.name);
     if (std::ranges::count(image.withheld(), volume.name) > 0) plan.unserved.insert(volume.name);
-    if (size == image.whole_sizes().end() || plan.unserved.contains(volume.name)) {
+    const auto life = image.lives().find(volume.name);
+    const std::string_view mark = life != image.lives().end() ? carry_mark_of(life->second) : "";
+    if (!mark.empty()) plan.carried[volume.name] = mark == kCarriedLife;
+    if (size == image.whole_sizes().end() || plan.unserved.contains(volume.name) ||
+        mark == kMixedLife) {
       plan.unsound.insert(volume.name);
       if (std::ranges::count(facts.standing.occupied(), volume.name) > 0) {
         plan.kept.insert(volume.name);
       }
     } else {
       volume.size = std::min(volume.size, size->second);
-      const auto life = image.lives().find(volume.name);
       if (life != image.lives().end()) plan.lives.insert(*life);
       // The copy may have heard that the owner's volume was attached.
       if (plan.is_from_before_promotion) plan.unsound.insert(volume.name);
@@ -299,6 +303,29 @@ Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost
   return {};
 }
 
+// A copy that was away has not heard of a carry-back, which other shards may have taken in.
+void mark_missed_carry_backs(const config::Config& config, const Facts& facts, const Pulls& pulls,
+                             Plan& plan) {
+  std::set<std::string> databases;
+  for (const auto& [name, shard] : facts) {
+    const Result<ShardPlan>& pull = pulls.at(name);
+    for (const config::Volume& volume : config.shards.at(name).volumes) {
+      if (std::ranges::count(shard.standing.carried(), volume.name) > 0 ||
+          (pull && pull->carried.contains(volume.name))) {
+        databases.insert(volume.database);
+      }
+    }
+  }
+  for (ShardPlan& lost : plan.shards) {
+    if (!lost.has_image() || !facts.at(lost.shard).standing.may_be_carried_back()) continue;
+    for (const config::Volume& volume : lost.volumes) {
+      if (databases.contains(volume.database) && lost.withheld.contains(volume.name)) {
+        lost.carried.try_emplace(volume.name, false);
+      }
+    }
+  }
+}
+
 // Otherwise a later run may yet take the database back whole, or finish its carry-back.
 bool may_be_abandoned(const config::Config& config, const Facts& facts,
                       const std::string& database) {
@@ -363,6 +390,7 @@ Result<Plan> make_plan(const config::Config& config, const Facts& facts, bool wi
       TRY(add_lost(config, pulls, *last, !shard.standing.has_lost_only_history(), plan));
     }
   }
+  mark_missed_carry_backs(config, facts, pulls, plan);
   add_abandoned(config, facts, plan);
   if (!rule_holds("restore-whole-databases")) return plan;
 

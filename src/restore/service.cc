@@ -240,7 +240,8 @@ Status Service::carry(Asker asker, const proto::Carry& order) {
     if (!sealed) return answer(sealed);
     if (order.step() == proto::Carry::CHECK) return check(asker, volumes);
     for (const std::string& name : order.volumes()) events_.committed()[name] = true;
-    events_.save(session_.guard([answer] { answer({}); }));
+    events_.commit({order.volumes().begin(), order.volumes().end()},
+                   session_.guard([answer] { answer({}); }));
   });
   return {};
 }

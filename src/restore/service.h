@@ -33,10 +33,11 @@ class Service {
     std::move_only_function<store::Store&()> store;  // The same.
     // Of a lost shard, whose volumes are now whole and durable.
     Callback<const proto::Finish&, Callback<Status>> revive;
-    // Part of the state that `hold`, `release` and `save` store. As in Standing, for held volumes.
-    // Any other that it has is rebuilt.
+    // Part of the state that `hold`, `release` and `commit` store. As in Standing, for held
+    // volumes. Any other that it has is rebuilt.
     std::function<google::protobuf::Map<std::string, bool>&()> committed;
-    Callback<Callback<>> save;
+    // Tells the second copy, before any write that follows, that a carry-back replaces these.
+    Callback<const std::vector<std::string>&, Callback<>> commit;
     // What it gives sets the present content of extents aside.
     std::function<Callback<std::vector<Extent>, Callback<Status>>()> keeper;
   };

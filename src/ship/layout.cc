@@ -2,9 +2,22 @@
 
 #include <algorithm>
 
+#include "base/life.h"
 #include "base/rules.h"
 
 namespace tidemark::ship {
+namespace {
+
+// A carry-back is the volume's last restore. Other shards may have taken theirs in at any cut that
+// lies before its end.
+std::string life_at(const proto::Volume& volume, Lsn lsn) {
+  const std::string& life = volume.life();
+  if (!life.ends_with(kCarriedLife) || volume.restores().empty()) return life;
+  if (!is_being_restored(volume) && lsn >= Lsn{volume.restores().rbegin()->until()}) return life;
+  return life.substr(0, life.size() - kCarriedLife.size()).append(kMixedLife);
+}
+
+}  // namespace
 
 bool is_half_restored_at(const proto::Volume& volume, Lsn lsn) {
   auto covers = [lsn](const proto::Volume::Restore& restore) {
@@ -59,7 +72,7 @@ proto::Layout layout_at(const proto::Layout& layout, Lsn lsn) {
       kept.set_whole_from(0);
     }
     kept.set_is_withheld(volume.is_withheld());
-    kept.set_life(volume.life());
+    kept.set_life(life_at(volume, lsn));
     kept.set_born(volume.born());
   }
   return then;

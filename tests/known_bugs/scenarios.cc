@@ -1,7 +1,5 @@
 // Open bugs as scenarios of the simulator. test_simulated.py says why each fails.
 #include "env/whole_file.h"
-#include "rejoin/carry_back.h"
-#include "restore/restoration.h"
 #include "simulator/tests/scenario.h"
 #include "store/blocks.h"
 #include "store/tests/rig.h"
@@ -59,58 +57,6 @@ TEST(KnownBug, ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown) {
   }
   cluster.run_for(15s);
   EXPECT_OK(cluster.oracle().verdict());
-}
-
-TEST(KnownBug, ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix) {
-  Cluster cluster(1, kTwoShards);
-  ASSERT_OK(start_and_rest(cluster));
-  fake::Random random(1);
-  Bytes last(16 * kMiB, '\0');
-  std::ranges::generate(last, [&] { return static_cast<char>(random.next()); });
-  config::Config file = cluster.config();
-  file.shards.at("s0").volumes.push_back({"new", last.size(), "new"});
-  cluster.edit(std::move(file));
-  cluster.prefill("east-0", cluster.hosts().parts().at("new"), last);
-  auto& rate = cluster.network().between_sites().bytes_per_second;
-  const std::uint64_t fast = std::exchange(rate, 400 * kKiB);
-  admin::Desk desk = cluster.desk();
-  ASSERT_OK(cluster.hosts().reload(desk));
-  cluster.run_for(1s);
-  cut_power(cluster, "east");
-  rate = fast;
-  cluster.console("west").begin_promotion();
-  ASSERT_OK(cluster.await_command("west"));
-  cluster.hosts().start_the_dead();
-  cluster.run_for(3s);
-  auto held_by = [&](const std::string& node, std::uint64_t offset, std::uint64_t length) {
-    Bytes bytes(length, '\0');
-    cluster.machine(node).disk().peek(folder_of("s0") + "/volumes/new")->read(offset, bytes);
-    return bytes;
-  };
-  const Bytes older = held_by("west-0", 0, last.size());
-  bool is_lost = false;
-  auto await = [&](const auto& start) {
-    if (is_lost) return;
-    const auto is_done = std::make_shared<bool>();
-    start([is_done] { *is_done = true; });
-    while (!*is_done && !is_lost) {
-      cluster.run_for(1ms);
-      is_lost = held_by("west-1", 2 * kMiB, kKiB) == last.substr(2 * kMiB, kKiB);
-    }
-  };
-  std::ignore = rejoin::carry_back(desk.env(), await, cluster.config(), desk.look("east"),
-                                   desk.look("west"), {"new"}, 0);
-  ASSERT_TRUE(is_lost);
-  cluster.hosts().wipe("west-0");
-  cluster.hosts().start("west-0");
-  cluster.run_for(8s);
-  std::optional<restore::Restoration> restoration;
-  ASSERT_OK(desk.await<Status>([&](const auto& done) {
-    restoration.emplace(cluster.console("west").env(), cluster.config(), "west", 0,
-                        restore::Restoration::Events{[](const auto&) { return Status{}; }, done});
-  }));
-  const Bytes restored = held_by("west-0", 0, last.size());
-  EXPECT_TRUE(restored == older || restored == last);
 }
 
 TEST(KnownBug, ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag) {

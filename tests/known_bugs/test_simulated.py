@@ -12,8 +12,6 @@ SCENARIOS = {
         "W34: before the first pass, a near copy passes for a device with no serial number.",
     "AMarkThatIsCutInACycleThatSpillsCanStillBeMended":
         "W39: an unaligned write that cuts a mark in a cycle that spills is not kept.",
-    "ADiskThatIsLostAsACarryBackIsInstalledLeavesNoMix":
-        "C1: a second copy commits cuts amid a carry-back's last step, and a restore pulls one.",
     "AWriteThatLooksLikeAMarkCanBeRead":
         "W40: where marks have the public key, 12 chosen bytes are taken for one.",
     "ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt":

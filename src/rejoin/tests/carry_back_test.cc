@@ -85,7 +85,7 @@ class CarryBack : public testing::Test {
       if (--steps < 0) return;
       const auto is_done = std::make_shared<bool>();
       start([is_done] { *is_done = true; });
-      while (!*is_done && cluster.world().now() < end) cluster.run_for(1ms);
+      while (!*is_done && cluster.world().now() < end && !is_over()) cluster.run_for(1ms);
       if (!*is_done) steps = 0;
     };
     const auto carried =
@@ -121,6 +121,23 @@ class CarryBack : public testing::Test {
     const Contents now = served();
     return now == older ? "older" : now == last ? "last" : "a mix";
   }
+  void lose_the_disk_of(const std::string& shard) {
+    cluster.hosts().wipe(home(shard, "west"));
+    cluster.hosts().start(home(shard, "west"));
+    cluster.run_for(8s);
+  }
+  bool is_in_file(const std::string& node, const std::string& shard, std::uint64_t offset) {
+    Bytes bytes(kKiB, '\0');
+    const std::string path = fmt::format("{}/volumes/{}.new", folder_of(shard), shard);
+    cluster.machine(node).disk().peek(path)->read(offset, bytes);
+    return bytes == last.at(shard).substr(offset, kKiB);
+  }
+  // The command dies once s1, which is installed last, has taken a part of it in.
+  void carry_into_the_last_step() {
+    is_over = [&] { return is_in_file(home("s1", "west"), "s1", 2 * kMiB); };
+    std::ignore = carry();
+    ASSERT_TRUE(std::exchange(is_over, [] { return false; })());
+  }
   void restart_west() {
     cut_power(cluster, "west");
     for (const auto& node : cluster.config().nodes_of("west")) cluster.hosts().start(node);
@@ -138,6 +155,7 @@ class CarryBack : public testing::Test {
   Cluster cluster{1, kTwoShards};
   const Contents last{{"s0", incompressible(1)}, {"s1", incompressible(2)}};
   Contents older;
+  std::function<bool()> is_over = [] { return false; };  // Then the command dies too.
 };
 
 class CarryBackStep : public CarryBack, public testing::WithParamInterface<int> {};
@@ -204,6 +222,60 @@ TEST_F(CarryBack, IsNotFinishedBesideAVolumeThatWasRestoredToItsOlderImage) {
   EXPECT_FALSE(restore());
   EXPECT_FALSE(cluster.hosts().node(home("s0", "west"))->open("s0.new@stale"));
   ASSERT_OK(carry());
+  EXPECT_EQ(attached(), "last");
+}
+
+TEST_F(CarryBack, AMixThatALostDiskLeavesIsNotAttachedUntilItIsCarriedAgain) {
+  ASSERT_NO_FATAL_FAILURE(carry_into_the_last_step());
+  for (int loss = 0; loss < 2; ++loss) {
+    lose_the_disk_of("s1");
+    ASSERT_OK(restore());
+    const Bytes restored = served("@stale").at("s1");
+    ASSERT_TRUE(restored.size() == kSize && restored != older.at("s1") &&
+                restored != last.at("s1"));
+    ASSERT_EQ(attached(), "refused");
+    restart_west();
+  }
+  ASSERT_FALSE(carry(kStepsBeforePull + 1));
+  ASSERT_OK(restore());
+  ASSERT_EQ(attached(), "refused");
+  ASSERT_OK(carry());
+  EXPECT_EQ(attached(), "last");
+}
+
+TEST_F(CarryBack, AMixIsAttachedOnlyIfItIsAskedFor) {
+  ASSERT_NO_FATAL_FAILURE(carry_into_the_last_step());
+  lose_the_disk_of("s1");
+  ASSERT_OK(restore());
+  ASSERT_EQ(attached(), "refused");
+  EXPECT_THAT(cluster.fresh_status("west").problems,
+              testing::Contains(testing::HasSubstr("part old and part new")));
+  const Contents mix = served("@stale");
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::attach(desk, "west", {"new"}, true, true));
+  EXPECT_TRUE(served() == mix);
+}
+
+TEST_F(CarryBack, IsNotAttachedWithAVolumeFromACopyThatNeverHeardOfIt) {
+  cluster.network().partition("west-0", "west-1");
+  ASSERT_OK(carry());
+  cluster.hosts().wipe(home("s1", "west"));
+  cluster.network().heal_all();
+  lose_the_disk_of("s1");
+  ASSERT_OK(restore());
+  ASSERT_TRUE(served("@stale") == (Contents{{"s0", last.at("s0")}, {"s1", older.at("s1")}}));
+  ASSERT_EQ(attached(), "refused");
+  ASSERT_OK(carry());
+  EXPECT_EQ(attached(), "last");
+}
+
+TEST_F(CarryBack, ThatHasReachedTheSecondCopiesOutlastsEachDisk) {
+  ASSERT_OK(carry());
+  for (const char* shard : {"s1", "s0", "s1"}) {
+    cluster.run_for(10s);
+    lose_the_disk_of(shard);
+    ASSERT_OK(restore());
+  }
   EXPECT_EQ(attached(), "last");
 }
 

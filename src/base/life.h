@@ -1,0 +1,20 @@
+// What a volume's life (see node/export_names.h) says of a carry-back. It is said there since the
+// life goes wherever the volume's content does: to every copy, and into every status.
+#pragma once
+
+#include <string_view>
+
+namespace tidemark {
+
+// Ends a life that began as a carry-back committed to replacing the volume's database.
+inline constexpr std::string_view kCarriedLife = ".carried";
+// In its place, where the volume lacks some of that, so the database is part old and part new.
+inline constexpr std::string_view kMixedLife = ".mixed";
+
+// One of the two, or empty.
+inline std::string_view carry_mark_of(std::string_view life) {
+  if (life.ends_with(kMixedLife)) return kMixedLife;
+  return life.ends_with(kCarriedLife) ? kCarriedLife : "";
+}
+
+}  // namespace tidemark
