@@ -13,6 +13,7 @@ namespace {
 
 constexpr Nanos kPollInterval = 200ms;
 constexpr Nanos kTakeoverPatience = 5s;  // Without progress.
+constexpr Nanos kTailPatience = 30s;     // The same, once the last writes are known to be saved.
 constexpr Nanos kPinPatience = 20s;
 constexpr Nanos kServingPatience = 30s;
 constexpr int kMostPins = 5;
@@ -135,14 +136,22 @@ Status Restoration::on_facts(Facts facts) {
   return {};
 }
 
+// A tail may take long to cross, and no cut that holds a part of it need commit meanwhile.
 bool Restoration::is_worth_waiting(const Plan& plan) {
   std::uint64_t delivered = 0;
+  Nanos patience = kTakeoverPatience;
   for (const ShardPlan& shard : plan.shards) {
-    if (shard.is_lost) delivered += shard.cut_position.lsn();
+    if (shard.is_lost) delivered += shard.cut_position.lsn() + std::to_underlying(shard.received);
+    if (shard.may_get_better && shard.has_image() &&
+        shard.key.custody.state() == mirror::Custody::SEALED &&
+        shard.cut_position.lsn() < shard.key.custody.end()) {
+      patience = kTailPatience;
+    }
   }
   if (std::ranges::none_of(plan.shards, &ShardPlan::may_get_better)) return false;
+  delivered += patience / 1s;  // The seal is progress too.
   if (std::exchange(delivered_, delivered) != delivered) {
-    patient_until_ = env_.clock.steady() + kTakeoverPatience;
+    patient_until_ = env_.clock.steady() + patience;
   }
   return true;
 }

@@ -46,6 +46,21 @@ TEST(Lossless, AnEmptyDiskIsRebuiltWhileCutsGoOn) {
   expect_nothing_is_lost(rig);
 }
 
+// No cut commits until all of the tail has crossed.
+TEST(Lossless, WaitsForATailThatCrossesSlowly) {
+  Rig rig(1, Mirrors::kOn, 9 * kMiB);
+  ASSERT_OK(start_mirrored(rig));
+  rig.cluster().network().between_sites().bytes_per_second = 30 * kKiB;
+  rig.run_for(3s);
+  rig.stop_clients();
+  rig.lose_disk("east-1");
+  rig.run_for(3s);
+  rig.begin(false);
+  ASSERT_OK(rig.await("a plan", [&] { return !rig.is_busy() || !rig.plan().is_empty(); }));
+  ASSERT_FALSE(rig.plan().is_empty());
+  EXPECT_EQ(rig.plan().shards.front().loses_because, "");
+}
+
 void put_note(Rig& rig, std::uint64_t incarnation, std::uint64_t era) {
   mirror::proto::StoredNote note;
   note.set_format(mirror::kStoredNoteFormat);
