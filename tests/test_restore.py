@@ -4,6 +4,7 @@ import json
 import os
 import re
 import signal
+import time
 from contextlib import suppress
 
 import nbd
@@ -126,9 +127,8 @@ def test_an_interrupted_restore_serves_nothing_and_keeps_what_it_moved(lab):
     assert all(volume.pread(len(data), at) == data for at in range(0, 128 * MIB, len(data)))
 
 
-@pytest.mark.parametrize("is_reloaded", [False, True])
-def test_a_site_from_a_backup_is_not_restored_to_its_old_config(lab, is_reloaded):
-    """If it is reloaded, the old config has become the later one."""
+def roll_back_to_before_a_volume_came(lab):
+    """Gives the config of that time."""
     lab.up(volume_size="4MiB")
     old = lab.config.read_text()
     lab.snapshot("east")
@@ -144,6 +144,25 @@ def test_a_site_from_a_backup_is_not_restored_to_its_old_config(lab, is_reloaded
     lab.roll_back("east")
     lab.start("east")
     wait_until(lambda: "`tidemark restore`" in str(lab.status("east")["problems"]), "a verdict")
+    return old
+
+
+def test_an_old_config_is_not_restored_though_the_standby_starts_late(lab):
+    """The command waits for the node that is away, and so for the standby too."""
+    roll_back_to_before_a_volume_came(lab)
+    lab.stop("east-0", "west-0", "west-1")
+    command = lab.spawn("restore", BIN / "tidemark", "restore", f"--config={lab.config}",
+                        "--site=east", "--yes")
+    time.sleep(2)  # It must be refused, whenever the standby starts.
+    lab.start("west-0", "west-1")
+    assert command.wait(120) == 1, lab.log("restore")
+    assert "is rebuilt" not in lab.log("restore")
+
+
+@pytest.mark.parametrize("is_reloaded", [False, True])
+def test_a_site_from_a_backup_is_not_restored_to_its_old_config(lab, is_reloaded):
+    """If it is reloaded, the old config has become the later one."""
+    old = roll_back_to_before_a_volume_came(lab)
     if is_reloaded:
         lab.stop("west-0", "west-1")
         right = lab.config.read_text()

@@ -15,3 +15,7 @@ earlier backup. `restore --yes` exited 0, with neither the new part nor the new 
 **Test.** `test_a_site_from_a_backup_is_not_restored_to_its_old_config`.
 
 **Cost.** One more round of questions, which takes about a second if the other site is silent.
+
+**A standby that started late** passed the guard: no node answered it, and the plan then waited for a source node that was away, and found the standby up.
+`test_an_old_config_is_not_restored_though_the_standby_starts_late` restored without the new volume. A plan that pulls from a standby which the guard has not heard
+is now dropped, and the guard asked again. A standby that was only paused or cut off for 1 to 4.5 s did not show it, since the guard waits for that.

@@ -141,11 +141,12 @@ Status finish_carry_backs(Session& session) {
 }
 
 // A site that has come back from a backup runs on the config of that time. What a restore left out
-// would return blank with the next reload, and replace the standby's.
-Status check_knows_the_standbys_volumes(Session& session) {
+// would return blank with the next reload, and replace the standby's. False if that is silent.
+Result<bool> check_knows_the_standbys_volumes(Session& session) {
   const std::string other = session.config().other_site(session.site());
-  const Status known = session.check_nothing_is_left_out(other, /*may_be_removed=*/true);
-  if (known || session.look_at(other).role == wire::Role::kDeposed) return {};
+  const auto known = session.check_nothing_is_left_out(other, /*may_be_removed=*/true);
+  if (known) return known;
+  if (session.look_at(other).role == wire::Role::kDeposed) return true;
   return fail("nothing was changed: {}", known.error().message);
 }
 
@@ -154,8 +155,10 @@ Status check_knows_the_standbys_volumes(Session& session) {
 Status restore_shards(Session& session, const RestoreOptions& options) {
   const auto rate = parse_rate_or_none(options.rate);
   TRY(rate);
-  TRY(check_knows_the_standbys_volumes(session));
+  auto is_checked = check_knows_the_standbys_volumes(session);
+  TRY(is_checked);
 
+  bool needs_check = false;
   bool has_begun = false;
   bool withholds = false;
   std::optional<restore::Restoration> restoration;
@@ -169,6 +172,14 @@ Status restore_shards(Session& session, const RestoreOptions& options) {
                config::format_size(progress.moved_bytes));
   };
   auto confirm = [&](const restore::Plan& plan) -> Status {
+    needs_check =
+        !*is_checked && !has_begun && std::ranges::any_of(plan.shards, [](const auto& shard) {
+          return shard.has_image() && !shard.is_second_copy;
+        });
+    if (needs_check) {
+      return fail(
+          "nothing was changed: the standby has not said which volumes it has: run this again");
+    }
     describe(session.config(), plan, session.env().clock.wall());
     if (!may_go_on(plan, options)) return fail("nothing was changed: add --yes to restore");
     has_begun = true;
@@ -176,10 +187,18 @@ Status restore_shards(Session& session, const RestoreOptions& options) {
     if (!plan.shards.empty()) ticker.emplace(session.env().loop, say_progress);
     return {};
   };
-  const auto outcome = session.await<Status>([&](auto done) {
-    restoration.emplace(session.env(), session.config(), session.site(), *rate,
-                        restore::Restoration::Events{confirm, done}, options.without_standby);
-  });
+  auto run = [&] {
+    return session.await<Status>([&](auto done) {
+      restoration.emplace(session.env(), session.config(), session.site(), *rate,
+                          restore::Restoration::Events{confirm, done}, options.without_standby);
+    });
+  };
+  Status outcome = run();
+  if (needs_check) {  // The standby has come up meanwhile.
+    is_checked = check_knows_the_standbys_volumes(session);
+    TRY(is_checked);
+    outcome = run();
+  }
 
   if (!has_begun) {
     if (outcome) fmt::print("Every shard serves: there is nothing to restore.\n");

@@ -186,7 +186,7 @@ Result<config::Document> Session::open_edition(const group::Edition& edition) co
   return document;
 }
 
-Status Session::check_nothing_is_left_out(const std::string& site, bool may_be_removed) {
+Result<bool> Session::check_nothing_is_left_out(const std::string& site, bool may_be_removed) {
   std::map<std::string, std::uint64_t> sizes;
   for (const auto& [name, shard] : config_.shards) {
     for (const config::Volume& volume : shard.volumes) sizes[volume.name] = volume.size;
@@ -210,7 +210,7 @@ Status Session::check_nothing_is_left_out(const std::string& site, bool may_be_r
       }
     }
   }
-  return {};
+  return !seen.empty();
 }
 
 std::set<std::string> Session::volumes_only_in_the_file() const {

@@ -50,8 +50,8 @@ class Session {
   Status retake_group_config(Nanos stall_grace);
   // Fails if a node of `site` has a volume, or a part of one, that this config lacks: the sites may
   // differ, and a reload may have come since. Call it before speaking for every volume.
-  // One that this config has removed counts too, unless it may.
-  Status check_nothing_is_left_out(const std::string& site, bool may_be_removed = false);
+  // One that this config has removed counts too, unless it may. False if no node has answered.
+  Result<bool> check_nothing_is_left_out(const std::string& site, bool may_be_removed = false);
   // The file's volumes of databases that this config lacks, unless it has removed them. The other
   // site may have accepted a reload that never came here.
   std::set<std::string> volumes_only_in_the_file() const;
