@@ -233,3 +233,38 @@ def test_a_restore_calls_no_older_image_the_promoted_one(lab: Lab) -> None:
     assert "the last image that west-1 had before the promotion" in said
     lab.tidemark("restore", site="west", yes=True, without_standby=True)
     assert wait_until(stale, "the restored image") == b"old"
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_a_site_rejoins_though_a_new_shards_second_copy_is_dead(lab: Lab, is_wiped: bool) -> None:
+    lab.up(hosts=3, databases=3, standby_nodes=3, volume_size="1MiB", journal_size="8MiB")
+    mail, file = os.urandom(24 * MIB), lab.scratch / "mail"
+    file.write_bytes(mail)
+    with lab.config.open("a") as config:
+        config.write('\n[shards.mbx009]\nhome = { east = "east-1", west = "west-1" }\n'
+                     '[[shards.mbx009.volumes]]\nname = "mail.data"\nsize = "24MiB"\n'
+                     f'paths = {{ east-1 = "{file}" }}\n')
+    lab.link(bandwidth="200kB/s")
+    lab.tidemark("reload", site="east")
+    wait_until(lambda: "mail.data" in lab.exports("east"), "the new shard")
+    lab.kill("east")
+    lab.kill("west-2")
+    lab.link(bandwidth="200MB/s")
+    assert "mbx009 waits for west-2" in lab.promote().stdout
+    start_old_source(lab)
+    wait_until(lambda: "--without-node" in rejoin(lab).stderr, "the refusal")
+    refused = lab.tidemark("rejoin", site="east", yes=True, without_node="west-1", check=False)
+    assert "no silent node" in refused.stderr
+    said = lab.tidemark("rejoin", site="east", yes=True, no_wait=True,
+                        without_node="west-2").stdout
+    assert "are not carried back: mail" in said
+    lab.wait_until_replicated("east")
+    assert file.read_bytes() == mail
+
+    if is_wiped:
+        lab.wipe("west-2")
+    lab.start("west-2")
+    kept = lab.dir / "data/east-1/shards/mbx009/salvage/epoch-1/mail.data.changes"
+    wait_until(lambda: file.read_bytes()[-MIB:] != mail[-MIB:], "the west's image to replace it")
+    wait_until(lambda: kept.read_bytes() == mail, "all of it to be set aside")
+    assert "mail.data" not in lab.exports("west")

@@ -23,7 +23,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
-| S28 | A new shard that [waits for a dead standby node](awaited-dead-node-blocks-rejoin.md) after a promotion blocks `rejoin` for every database. `--without-node` helps only on the first `promote`. | `test_a_site_rejoins_though_a_new_shards_second_copy_is_dead` |
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; **none** for the packets |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |

@@ -1,11 +1,13 @@
 #include <fmt/ranges.h>
 
+#include "admin/detachment.h"
 #include "admin/orders.h"
 #include "cli/command.h"
 #include "cli/lasting_observer.h"
 #include "cli/long_run.h"
 #include "config/quantity.h"
 #include "rejoin/carry_back.h"
+#include "wire/members.h"
 
 namespace tidemark::cli {
 namespace {
@@ -14,9 +16,11 @@ struct RejoinOptions {
   bool yes = false;
   bool no_wait = false;
   std::string rate = "none";
+  std::set<std::string> without_nodes;
 };
 
-Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std::uint64_t rate) {
+Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std::uint64_t rate,
+               const std::vector<std::string>& absent) {
   const wire::Epoch& epoch = status.epoch;
   const std::string& source = epoch.source_site();
   const admin::Answers deposed = session.desk().ask(status.site);
@@ -29,7 +33,9 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
         "back, or if it is lost, run `tidemark promote --site {1} --image before-rejoin`{2}",
         source, status.site, causes_of(live));
   }
-  const auto volumes = rejoin::volumes_to_carry_back(session.config(), deposed, promoted);
+  const auto given_up =
+      admin::databases_with(session.config(), admin::volumes_of(session.config(), absent));
+  const auto volumes = rejoin::volumes_to_carry_back(session.config(), deposed, promoted, given_up);
   TRY(volumes);
   fmt::print(
       "Rejoining gives site {0} the data of {1}. Each node first sets aside what {0} acknowledged "
@@ -44,6 +50,12 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
         source, status.site,
         fmt::join(admin::databases_with(session.config(), {volumes->begin(), volumes->end()}),
                   ", "));
+  }
+  if (!given_up.empty()) {
+    fmt::print(
+        "These databases wait for a silent node, and are not carried back: {}. What {} has of them "
+        "replaces what {} has, which is set aside, once their shards serve.\n",
+        fmt::join(given_up, ", "), source, status.site);
   }
   std::fflush(stdout);
   if (!yes) return fail("nothing was changed: add --yes to rejoin");
@@ -72,13 +84,27 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
         "rejoin, and it learns of a promotion once the link is up",
         invocation.site, status.epoch.number());
   }
+  Result<std::vector<std::string>> absent;
+  if (!options.without_nodes.empty()) {
+    absent = rejoin::shards_waiting_for(
+        session.config(), session.desk().ask(status.epoch.source_site()), options.without_nodes);
+  }
+  TRY(absent);
   if (status.role == wire::Role::kDeposed) {
-    TRY(prepare(session, status, options.yes, *rate));
+    TRY(prepare(session, status, options.yes, *rate, *absent));
+  } else if (!absent->empty() && !options.yes) {
+    return fail("nothing was changed: add --yes to go on without {}", fmt::join(*absent, ", "));
   }
   TRY(session.await<Result<admin::SiteStatus>>([&](auto done) {
     order_rejoin(survey, session.config(), invocation.site, status.epoch.number(), done);
   }));
   fmt::print("Site {} is the standby of epoch {}.\n", invocation.site, status.epoch.number());
+  if (!absent->empty()) {  // Or its first commit would wait for them.
+    std::vector<std::uint64_t> ids;
+    for (const std::string& shard : *absent)
+      ids.push_back(std::to_underlying(wire::shard_id(shard)));
+    TRY(admin::dismiss(session.desk(), invocation.site, ids));
+  }
   if (options.no_wait) return {};
 
   LastingObserver lasting(session);
@@ -109,6 +135,8 @@ void add_rejoin_command(CLI::App& app) {
   command.add_flag("--yes", options->yes, "Do it. Without this, only say what it would do");
   command.add_option("--rate", options->rate, "A limit to how fast databases are carried back")
       ->capture_default_str();
+  command.add_option("--without-node", options->without_nodes,
+                     "Do not wait to carry back the databases of this silent node");
   command.add_flag("--no-wait", options->no_wait, "Return before the site is promotable");
 }
 

@@ -9,6 +9,7 @@
 #include "rejoin/salvage_reader.h"
 #include "restore/pull.h"
 #include "wire/members.h"
+#include "wire/record.h"
 
 namespace tidemark::rejoin {
 namespace {
@@ -247,7 +248,8 @@ Result<Losses> finish_one(const admin::Desk::Await& await, const config::Config&
 
 Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& config,
                                                        const admin::Answers& deposed,
-                                                       const admin::Answers& promoted) {
+                                                       const admin::Answers& promoted,
+                                                       const std::vector<std::string>& given_up) {
   std::vector<std::string> carried;
   const wire::Epoch& epoch = promoted.highest.epoch();
   // After going back in time, the deposed site's later content is what was not wanted.
@@ -265,6 +267,7 @@ Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& con
       volumes_of[volume.database].push_back(volume.name);
     }
   }
+  for (const std::string& database : given_up) volumes_of.erase(database);
   for (const auto& [database, volumes] : volumes_of) {
     auto count_in = [&volumes](const std::set<std::string>& names) -> std::size_t {
       return std::ranges::count_if(volumes, [&](const auto& one) { return names.contains(one); });
@@ -311,8 +314,9 @@ Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& con
     if (count_in(whole.undecided) + count_in(withheld.undecided) > 0) {
       return fail(
           "nothing was changed: database {} may have to be carried back, and a node of {} that has "
-          "it is away or starting. Start it, on an empty disk if need be, and run this again",
-          database, count_in(whole.undecided) > 0 ? old_site : source);
+          "it is away or starting. Start it, on an empty disk if need be, and run this again{}",
+          database, count_in(whole.undecided) > 0 ? old_site : source,
+          count_in(whole.undecided) > 0 ? "" : ". To rejoin without that, see --without-node");
     }
     if (count_in(withheld.returnable) < volumes.size() &&
         count_in(withheld.closed) == volumes.size()) {
@@ -333,6 +337,24 @@ Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& con
     carried.insert(carried.end(), volumes.begin(), volumes.end());
   }
   return carried;
+}
+
+Result<std::vector<std::string>> shards_waiting_for(const config::Config& config,
+                                                    const admin::Answers& promoted,
+                                                    const std::set<std::string>& nodes) {
+  const wire::Epoch& epoch = promoted.highest.epoch();
+  if (promoted.nodes.empty()) return fail("nothing was changed: the promoted site does not answer");
+  for (const std::string& node : nodes) {
+    if (promoted.silent.contains(node)) continue;
+    return fail("nothing was changed: {} is no silent node of site {}", config::quote(node),
+                epoch.source_site());
+  }
+  std::vector<std::string> shards;
+  for (const auto& [name, shard] : config.shards) {
+    const std::string& owner = wire::owner_of(epoch, name, shard.home.at(epoch.source_site()));
+    if (nodes.contains(owner) && !wire::began_with(epoch, name)) shards.push_back(name);
+  }
+  return shards;
 }
 
 Result<Losses> carry_back(env::Env env, const admin::Desk::Await& await,

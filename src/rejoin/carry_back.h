@@ -17,10 +17,16 @@ std::string describe(const Losses& losses);  // As lines.
 
 // Of the databases that `promoted` has withheld ever since its promotion, and that `deposed` has
 // whole. Fails if a shard that is away or stopped could add one, or if the promoted site lacks room
-// for one.
-Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& config,
-                                                       const admin::Answers& deposed,
-                                                       const admin::Answers& promoted);
+// for one. The databases in `given_up` are passed over.
+Result<std::vector<std::string>> volumes_to_carry_back(
+    const config::Config& config, const admin::Answers& deposed, const admin::Answers& promoted,
+    const std::vector<std::string>& given_up = {});
+
+// The shards that the promoted cut lacked, and that one of these nodes owns. Fails unless each is a
+// silent node of the promoted site.
+Result<std::vector<std::string>> shards_waiting_for(const config::Config& config,
+                                                    const admin::Answers& promoted,
+                                                    const std::set<std::string>& nodes);
 
 // Moves only the blocks that differ, at up to `rate` bytes a second. No volume changes until all
 // have crossed, and they stay withheld. Safe to repeat. Blocks.

@@ -1,7 +1,6 @@
 """Open bugs that leave no image, or make a command or a write wait, on real processes."""
 
 import json
-import os
 import statistics
 import subprocess
 import sys
@@ -11,8 +10,6 @@ from typing import Any
 
 from expected import shows
 from harness import BIN, Lab, run
-
-MIB = 1 << 20
 
 
 @shows("S20: nothing commits while the standby's etcd has no majority.")
@@ -60,28 +57,6 @@ def test_replication_adds_at_most_a_millisecond() -> None:
                      rate=5000, duration="5s", volume_size="64MiB", **options).stdout
         return json.loads(report)["writes"]["latency"]["p99_seconds"]
     assert p99() - p99(no_replication=True) <= 0.001
-
-
-@shows("S28: a new shard that waits for a dead standby node blocks `rejoin` for every database.")
-def test_a_site_rejoins_though_a_new_shards_second_copy_is_dead(lab: Lab) -> None:
-    lab.up(hosts=3, databases=3, standby_nodes=3, volume_size="1MiB", journal_size="8MiB")
-    mail = lab.scratch / "mail"
-    mail.write_bytes(os.urandom(24 * MIB))
-    with lab.config.open("a") as config:
-        config.write('\n[shards.mbx009]\nhome = { east = "east-1", west = "west-1" }\n'
-                     '[[shards.mbx009.volumes]]\nname = "mail.data"\nsize = "24MiB"\n'
-                     f'paths = {{ east-1 = "{mail}" }}\n')
-    lab.link(bandwidth="2MB/s")
-    lab.tidemark("reload", site="east")
-    time.sleep(2)
-    lab.kill("east")
-    lab.kill("west-2")
-    lab.link(bandwidth="200MB/s")
-    lab.promote()
-    lab.start("east")
-    time.sleep(3)
-    lab.promote(check=False, without_node="west-2")
-    lab.tidemark("rejoin", site="east", yes=True)
 
 
 @shows("H8b: a link that drops large packets passes for a backlog now and then.")
