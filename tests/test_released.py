@@ -402,6 +402,34 @@ def test_a_shard_that_was_added_after_its_promotion_does_not_bar_the_old_image(o
     assert_holds(old, "east", 1)
 
 
+def test_a_shard_that_was_added_after_its_promotion_passes_for_no_lost_disk(old):
+    old.init(log_size=SIZE, data_size=SIZE)
+    old.start()
+    fill(old, "east", 1)
+    old.wait_until_replicated()
+    for node in NODES[3:]:
+        old.processes[node].kill()
+    old.tidemark("promote", site="west", yes=True)
+    upgrade(old, *NODES[:3])
+    assert_holds(old, "west", 1)
+    wait_until(lambda: reload_with(
+        old, '[[shards.shard-0.volumes]]\nname = "more"\nsize = "4MiB"\n'
+        '[shards.later]\nhome = { east = "east-0", west = "west-0" }\n'
+        'volumes = [{ name = "box", size = "4MiB" }]\n', site="west"), "a reload", 30)
+    for node in NODES[1:3]:  # It takes two to confirm an epoch of 0.1.0.
+        old.processes[node].kill()
+        old.processes[node].wait()
+    upgrade(old, "east-0")
+    wait_until(lambda: "leading site east" in (old.scratch / "east-0.log").read_text().rpartition(
+        "runs on the group's config")[2] and "does not enter epoch 2" in str(old.status("east")),
+        "east-0 to lead in the old epoch")
+    upgrade(old, *NODES[1:3], *NODES[4:])
+    wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")
+    wait_until(lambda: old.tidemark("salvage", site="east", out=old.scratch / "salvage"),
+               "the salvage", 30)
+    assert "old or empty" not in str(old.status("east")["problems"])
+
+
 def lose_disk(group, node):
     group.processes[node].kill()
     group.processes[node].wait()

@@ -39,7 +39,7 @@ class Search {
     std::vector<Edition> here;   // From the node's own site.
     std::vector<Edition> there;  // A deposed site may hold one that the source never had.
     std::optional<wire::SiteRecord> record;  // None if etcd is silent.
-    Follower::Epochs served;  // Read only if its file has a shard that is no member.
+    Follower::Epochs served;                 // Read only if its file has a shard that is no member.
   };
 
   void ask();

@@ -74,8 +74,10 @@ void Host::follow_document() {
       describe_unfit(unfit_, keeper_.seat().self().site, status);
     };
     auto has_group_config = [this] { return group::is_accepted(keeper_.edition().version()); };
-    node_ = std::make_unique<Node>(env_, config_, name(),
-                                   Node::Events{describe, events_.make_room, has_group_config});
+    auto config_epoch = [this] { return keeper_.edition().version().epoch(); };
+    node_ = std::make_unique<Node>(
+        env_, config_, name(),
+        Node::Events{describe, events_.make_room, has_group_config, config_epoch});
     return events_.after_change();
   }
   events_.before_change();

@@ -43,6 +43,8 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
                 on_request(caller, request);
               }}) {
   make_shards(true);  // It takes no role until it has seen the record on every disk.
+  began_empty_ = std::ranges::none_of(
+      shards_, [](const auto& entry) { return entry.second->stored_record().has_epoch(); });
   if (config.replicate) {
     voter_.emplace(env, self_.data_dir);
     lost_time_.emplace(env, config, self_);
@@ -189,8 +191,12 @@ void Node::on_record() {
     source_.reset();
   }
   if (source_) source_->follow(record());
+  // A shard that a later epoch added must not begin in this one. An empty disk has no other shard
+  // through which to hear of that epoch.
+  const bool is_outdated = !began_empty_ && events_.config_epoch() > epoch.number();
   for (auto& [name, shard] : shards_) {
-    shard->follow(record(), membership_ && membership_->is_informed());
+    const bool must_wait = is_outdated && !shard->stored_record().has_epoch();
+    shard->follow(record(), membership_ && membership_->is_informed() && !must_wait);
   }
   // A node without shards may still have to lead.
   if (role == wire::Role::kSource && membership_) wait_for_members();

@@ -26,8 +26,9 @@ class Node : public nbd::Catalog {
  public:
   struct Events {
     std::function<void(admin::proto::NodeStatus&)> describe;  // Adds what only the host knows.
-    std::function<void()> make_room;         // Its site is about to be promoted, or is.
-    std::function<bool()> has_group_config;  // Until then, nodes may run 0.1.0.
+    std::function<void()> make_room;              // Its site is about to be promoted, or is.
+    std::function<bool()> has_group_config;       // Until then, nodes may run 0.1.0.
+    std::function<std::uint64_t()> config_epoch;  // In which that config was accepted.
   };
 
   // Opens the stores, which blocks. `config` must outlive it. Destroying it is like a kill.
@@ -89,6 +90,7 @@ class Node : public nbd::Catalog {
   const config::Node& self_;
   Events events_;
   bool is_stopping_ = false;
+  bool began_empty_ = true;  // No shard had a role before this start.
   wire::SiteRecord stored_record_;
   EpochGate gate_;
   std::optional<RoomToKeep> room_;
