@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/rules.h"
 #include "store/blocks.h"
 #include "wire/images.h"
 #include "wire/pack.h"
@@ -66,10 +67,20 @@ void Receiver::on_message(proto::ToStandby message, Bytes body) {
     const Status taken = take(std::move(*message.mutable_batch()), std::move(body));
     if (!taken) events_.on_error(taken.error());
   } else if (acknowledged_ && message.has_digest_request()) {
-    answer(message.digest_request());
+    question_ = Question{std::move(*message.mutable_digest_request()), arrived_count_};
+    answer_in_turn();
   } else {
     events_.on_error({"the source sent something unexpected"});
   }
+}
+
+// Checksums from before an earlier batch would call a block equal that the batch then changes.
+void Receiver::answer_in_turn() {
+  if (!question_) return;
+  if (appended_ < question_->after_batches && rule_holds("compare-after-earlier-batches")) return;
+  const proto::DigestRequest request = std::move(question_->request);
+  question_.reset();
+  answer(request);
 }
 
 void Receiver::answer(const proto::DigestRequest& request) {
@@ -119,6 +130,7 @@ Status Receiver::take(proto::Batch head, Bytes body) {
   if (arrived_bytes_ > kMaxArrivedBytes || arrived_.size() >= kMaxArrivedBatches) {
     return fail("the source sent far more than was acknowledged");
   }
+  ++arrived_count_;
   arrived_.push_back({std::move(head), std::move(*pieces), std::move(body)});
   on_inbox_change();
   return {};
@@ -138,6 +150,7 @@ void Receiver::on_inbox_change() {
     }
     unpack_more();
   } while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces));
+  answer_in_turn();
   if (receipt.has_receipt()) events_.send(wire::pack(receipt));
   acknowledge();
 }

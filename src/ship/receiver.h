@@ -47,7 +47,13 @@ class Receiver {
     Status unpack(Decompressor& decompressor);
   };
 
+  struct Question {
+    proto::DigestRequest request;
+    std::uint64_t after_batches = 0;
+  };
+
   Status take(proto::Batch head, Bytes body);
+  void answer_in_turn();
   void answer(const proto::DigestRequest& request);
   void drop_removed_volumes(Batch& batch) const;
   void unpack_more();
@@ -66,12 +72,14 @@ class Receiver {
   std::size_t admitted_ = 0;  // The first so many that have arrived are in the resolver's hands.
   std::uint64_t arrived_bytes_ = 0;
   std::size_t unpacking_ = 0;
-  std::deque<Batch> unpacked_;  // Waiting for room in the journal.
+  std::deque<Batch> unpacked_;        // Waiting for room in the journal.
+  std::optional<Question> question_;  // It waits for the batches that came before it.
   std::unique_ptr<DigestScan> scan_;
   // What the last ack said: batches taken, lowest live cut, committed cut, full, sick.
   std::optional<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, bool, bool>> acknowledged_;
   proto::Progress acknowledged_progress_;
   std::vector<std::uint64_t> acknowledged_members_;
+  std::uint64_t arrived_count_ = 0;
   std::uint64_t appended_ = 0;
   Lifetime lifetime_;
 };
