@@ -1,5 +1,31 @@
 # The system tests under slow syncs
 
+## On f0cbeae
+
+Both settings ran side by side, with 8 labs each and a higher priority than other work. That work still held the load average at 230 to 800.
+No run showed a wrong image. **The first setting did not pass.**
+
+| Setting | Passed | Failed | Not run |
+|---|---|---|---|
+| `0.1 0.01 0.04` | 315 | 12 | 180: it was ended after 43 minutes |
+| `1.2 0.7 2.5` | 492 | 15 | |
+
+| Cause | First | Second | What was done |
+|---|---|---|---|
+| A reopening copy denied the image | 1 | | [Fixed](bugs/reopening-copy-denies-the-image.md) |
+| `reload` returned before its volume served | 1 | | [Fixed](bugs/reload-returns-before-a-volume-serves.md) |
+| The resync test's load wrote a quarter of what its bound assumes | 1 | | [Replaced](changed-tests.md) |
+| The disk is rightly called slow, and the test waits for no problem | 1 | 5, and probably 4 whose message does not say | Nothing: status is true. |
+| etcd lost the answer to a write, and `reload` said to run it again | 1 | | Nothing |
+| The source's own disk held a write for 1.28 s, and the limit is 1 s | | 1 | Nothing: a write waits for its own disk. |
+| The shared disk of 18 GB was full | | 1 | Nothing |
+| A wait ran out. Two were still making progress: a backlog, and a scrub. | 7 | 2 | Not traced |
+| A leader on a slow network kept the lead for 60 s; `slowest_shard` was null in one sample | | 2 | Not traced |
+
+Neither setting was run again after these fixes.
+
+## On 5fa821a
+
 Both settings of `with-slow-syncs` ran on 5fa821a, side by side, with 8 labs each. The machine was quiet for the first 15 minutes only. After that,
 other work held it at a load average of 400 to 700, which also delays the thaw of the frozen disk. So late failures show little.
 

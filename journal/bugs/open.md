@@ -35,7 +35,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | H14 | Writes wait for etcd if both neighbours [die at once](h16-stall-uses-up-a-neighbour.md) while it is down; `serving` is then false. No fix can keep P1. | `WritesGoOnWithNoEtcdAndNoNeighbour` |
 | H8b | A link that drops large packets [passes for a backlog](mtu-black-hole-passes-for-a-backlog.md) in some looks: `catching-up`, with no problem. The lag is true. Intermittent. | `test_a_link_that_drops_large_packets_is_a_problem_at_every_look` |
-| H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). On one shared disk it adds 3 to 5 ms at 5,000 writes a second; the peak was not measured again. | `test_replication_adds_at_most_a_millisecond`, at a small size |
+| H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): 4 to 7 ms on one shared disk. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 
 ## What fixes left
@@ -46,6 +46,7 @@ These are narrower, and have no test.
 
 ## Gaps in the tests
 
+- The simulated operator would not agree to a restore in seed 4100503 on 63bed32, since the oracle could not name the content of the planned cut. The product had offered that restore. Not traced.
 - `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the redesign has not run under ThreadSanitizer.
