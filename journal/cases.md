@@ -7,8 +7,8 @@ nothing ran on a quiet machine, so **no figure of time here shows a cure or a fa
 | Case | First run | Why, and what followed |
 |---|---|---|
 | `mtu-black-hole` | Wrong | Wrong again. With no commit for over 10 s, the source said `catching-up` and no problem in 2 and 3 of 20 looks. Not mended here; see [H8](bugs/h08-link-that-delivers-nothing.md). |
-| `saves-full-in-burst` | Wrong | Wrong again: the lag peaked at 1.96 and 2.21 of the burst, where the bar is 0.5. The cause was not found; the load may be all of it. |
-| `slow-standby-no-image` | Wrong | Two source hosts had been left behind for 163 s, and `promote` asked for `--image`. The second run was always promotable, but wrong by a lag of 35.5 s. The cause was not found. |
+| `saves-full-in-burst` | Wrong | Wrong again: the lag peaked at 1.96 and 2.21 of the burst, where the bar is 0.5. Right on f0cbeae, at a load average of 150 to 225: 0.38, and the image stood for 1.2 s at most. In the wrong runs it stood for only 17 and 28 s of a lag near 100 s, where the bug stood it still for the whole burst. That points to the load; their logs are gone. |
+| `slow-standby-no-image` | Wrong | Two source hosts had been left behind for 163 s, and `promote` asked for `--image`. The second run was always promotable, but wrong by a lag of 35.5 s. [A starved copy kept the stream](bugs/starved-copy-keeps-the-stream.md); with that mended, 6.2 s. The 163 s were not seen again, and their logs are gone. |
 | `standby-etcd-stalls-group` | Wrong | The open bug S20. Not run again. |
 | `slow-source-stalls-group` | Wrong: 118 s | Right the second time: 10.6 s. |
 | `slow-standby-disk` | Wrong: out of time | Status called both nodes starved. Right the second time: 3.3 s. |

@@ -244,6 +244,11 @@ bool Relay::has_prompt_partner() const {
          (unconfirmed_.empty() || env_.clock.steady() - unconfirmed_.front().sent_at < kPrompt);
 }
 
+bool Relay::knows_partner_unfit() const {
+  if (stage_ == Stage::kGreeting) return false;
+  return partner_.is_sick() || (stage_ != Stage::kAttached && stage_ != Stage::kAttaching);
+}
+
 Nanos Relay::patience_left() const {
   const Nanos patience = vitals_.is_sick() ? kPatienceWhileSick : kPatience;
   if (unconfirmed_.empty()) return patience;

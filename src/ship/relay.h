@@ -42,6 +42,8 @@ class Relay {
   bool has_full_partner() const { return stage_ == Stage::kAttached && partner_.is_full(); }
   bool has_prompt_partner() const;
   bool has_sick_partner() const { return stage_ != Stage::kGreeting && !has_sound_partner(); }
+  // The partner says that it is sick, or lacks more than what is on its way. It may be away.
+  bool knows_partner_unfit() const;
   // The partner runs, but has hung up before it was attached, as when its config is behind.
   bool was_turned_away() const { return was_turned_away_; }
   // The partner may lack older cuts, which came while it was catching up.

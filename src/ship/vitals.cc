@@ -22,7 +22,7 @@ Vitals::Vitals(env::Env env, const Inbox& inbox, Events events)
 
 void Vitals::watch() {
   if (timer_->is_set()) return;
-  examined_at_ = had_room_at_ = env_.clock.steady();
+  examined_at_ = had_room_at_ = fed_at_ = env_.clock.steady();
   timer_->set(kInterval);
 }
 
@@ -47,6 +47,7 @@ std::string Vitals::complaint() const {
 const char* Vitals::symptom(Nanos now) {
   stalls_.note(now - examined_at_, now - examined_at_ - kInterval, now);
   if (stalls_.is_stalling()) return "its processor is starved";
+  fed_at_ = now;
   if (inbox_.store().space_wanted() > 0) return "its disk is full";
   if (now - std::min(had_room_at_, inbox_.unsynced_since().value_or(now)) < kDiskPatience &&
       now - events_.reading_since().value_or(now) < kReadPatience) {

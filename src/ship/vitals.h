@@ -30,6 +30,7 @@ class Vitals {
   std::string complaint() const;
   // For how long work has waited with none of it getting done.
   Nanos stuck_for() const { return stuck_for_; }
+  Nanos starved_for() const { return examined_at_ - fed_at_; }  // Without a break.
 
  private:
   // A mark of the store that has work before it, and since when it has stood there.
@@ -51,6 +52,7 @@ class Vitals {
   site::Stalls stalls_;
   Nanos examined_at_{};
   Nanos had_room_at_{};
+  Nanos fed_at_{};
   Nanos first_symptom_at_{};
   Nanos last_symptom_at_{};
   Nanos stuck_for_{};

@@ -3,6 +3,7 @@
 #include "base/birth.h"
 #include "base/rules.h"
 #include "ship/layout.h"
+#include "site/patience.h"
 #include "wire/members.h"
 #include "wire/record.h"
 
@@ -114,7 +115,11 @@ void Replica::check_reach() {
   if (!receiver_ || is_from_partner_ || partner_.empty()) return;
   reach_timer_->set(kReachInterval);
   const bool hears_partner = relay_ && (relay_->has_sound_partner() || relay_->has_sick_partner());
-  if (!hears_partner && events_.is_cut_off()) give_way("it is cut off from its site");
+  if (!hears_partner && events_.is_cut_off()) return give_way("it is cut off from its site");
+  // To a starved copy every partner seems late, and it may finish no greeting.
+  if (vitals_->starved_for() >= site::kLongestStall && !(relay_ && relay_->knows_partner_unfit())) {
+    give_way(vitals_->sickness());
+  }
 }
 
 void Replica::give_way(const std::string& reason) {

@@ -86,6 +86,29 @@ INSTANTIATE_TEST_SUITE_P(
         Sickness{"Starved", "starved", [](fake::Machine& m) { m.starve(2ms, 200ms); }}),
     [](const auto& each) { return each.param.name; });
 
+// It makes a little progress, and its partner's syncs are too slow for it to seem prompt.
+TEST(StarvedStandby, GivesWayThoughItsPartnerSeemsLate) {
+  Cluster cluster(2, kThreeByThree);
+  ASSERT_OK(cluster.start());
+  ASSERT_OK(cluster.catch_up());
+  cluster.traffic().start();
+  for (const std::string& node : cluster.config().nodes_of("west")) {
+    cluster.machine(node).timing().disk = 60ms;
+  }
+  cluster.run_for(11s);
+  fake::Machine& starved = cluster.machine("west-2");
+  starved.starve(2ms, 200ms);
+  starved.timing().background_job = {200ms, 200ms};
+  for (Nanos passed{}; passed < 12s; passed += 1s) {
+    cluster.run_for(1s);
+    ASSERT_LT(cluster.fresh_status("east").lag.value_or(1h) / 1s, 7) << passed / 1s;
+  }
+  cut_power(cluster, "east");
+  starved.power_cut();
+  cluster.run_for(2s);
+  EXPECT_OK(cluster.promote("west"));
+}
+
 // A new channel needs the source's disk, and may send a backlog again.
 TEST(StalledStandby, KeepsItsChannelsIfEveryDiskStallsAtOnce) {
   Cluster cluster(1, kThreeByThree);
