@@ -200,7 +200,7 @@ Still looser: `AdoptedNamesake` and `Trails`.
 ## The changes after 992b5d0
 
 Another reader found one of them looser: the oracle's base for a salvage (8ba7858) passed over marked blocks. It now applies only to an image with none, as advised.
-The same reader would have `Rejoin.NoWriteIsMissing…` compare the restored image itself; that is not done.
+The same reader would have `Rejoin.NoWriteIsMissing…` compare the restored image itself; it now compares the data volume.
 
 `test_a_trials_folder_with_no_stamp_is_not_taken_while_the_nodes_are_silent` failed in a rehearsal. By the logs, its trial node was killed within half a second of
 its start, so probably before it had stored a commit, and a folder with none is taken. It now waits for eight more cuts, and stops that node cleanly. No second reader has seen that.

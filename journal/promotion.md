@@ -57,7 +57,8 @@ needless; the notes do not carry the ballot.
 10,000 fresh seeds ran with the votes, over four builds, and one failed (322524). A status that was
 asked before a promotion without etcd was judged after it, before the oracle had heard of the new
 epoch. The oracle then read the old cut from a disk that had gone on to the promoted one. That comes
-from the log and a backtrace; the oracle is not mended yet.
+from the log and a backtrace. By reading, 4c92791 mended it: the oracle reads no disk for an epoch
+that any node has left. The seed passes on f0cbeae, but draws another run there.
 
 ## An owner that cannot serve
 

@@ -318,7 +318,7 @@ Four failed in the ordinary strikes. All four repeated on a rebuild of that tree
 |---|---|---|---|
 | 1792 | No disk has kept the whole cut of a shard that is left behind | The product | Its only copy had missed that cut's commit, and [staged a backlog over it](bugs/kept-cut-past-the-image.md). 887e4c1 had mended that meanwhile. |
 | 1010 | A salvage has content that the source never had | The oracle | Since e655c16, a shard that lost both promoted copies is restored from the deposed site. The promoted site then has those writes, so the rejoin does not set them aside. The oracle still laid the salvage over the promoted cut. It now takes the restored image, if that has all that the old source answered. |
-| 1122 | The standby's status stays at a cut that the site has forgotten | The console | The site lost both disks, its etcd went back, and it numbered its cuts again. The console's survey remembered cut 331. The product's `Observer` begins afresh then. **Not landed**, as there was no time to run every scenario with it: in `Console::ask`, clear `surveyed_` if no node is silent and all have a lower commit than `highest`, in its epoch. |
+| 1122 | The standby's status stays at a cut that the site has forgotten | The console | The site lost both disks, its etcd went back, and it numbered its cuts again. The console's survey remembered cut 331. The product's `Observer` begins afresh then. The console now does too. That landed later, when the seed passed without it too. |
 | 494 | A handover never ends | The oracle | A restore was to pull from a second copy with a rotted block, of a part that no client had seen since the promotion. The oracle had no history to fill the block from, so the operator never agreed. It now uses the epoch before, if just one content fits. |
 
 `Rejoin.NoWriteIsMissingFromAShardThatWasRestoredFromTheOldImage` repeats 1010. The last two have no scenario.

@@ -24,7 +24,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
-| S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; **none** for the packets |
+| S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; `test_a_host_that_loses_large_packets_holds_no_image_back` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | R4k | [A trim larger than the free space](r04k-whole-image-on-a-full-disk.md) leaves the whole image unpromotable until space is freed. Status says so. | `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` |
 | H7 | If the source can hold [a volume that neither standby copy can](h07-volume-too-large.md), and no reload could ask them, its shard serves but does not ship. Status names the volume. | `test_a_volume_that_no_standby_can_hold_stalls_no_other` |
@@ -50,5 +50,3 @@ These are narrower, and have no test.
 - `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the redesign has not run under ThreadSanitizer.
-- The simulator's console keeps a cut that a site has forgotten with its disks and etcd, so a run can fail for no fault of the product ([seed 1122](../simulator.md#faults-that-last)).
-- The oracle can misjudge a status that was asked just before a promotion without etcd ([seed 322524](../promotion.md#sweeps)).

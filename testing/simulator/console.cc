@@ -1,11 +1,21 @@
 #include "simulator/console.h"
 
 #include "admin/orders.h"
+#include "wire/record.h"
 
 namespace tidemark::simulator {
 namespace {
 constexpr fake::Delay kStatusInterval{10ms, 400ms};
 constexpr Nanos kPatience = 300ms;
+
+// A site that has lost etcd and its disks numbers its cuts again. A watch then begins afresh too.
+bool is_forgotten(const admin::Answers& answers) {
+  wire::SiteRecord present;
+  for (const auto& [name, node] : answers.nodes) wire::raise(present, node.record());
+  return answers.silent.empty() && present.epoch().number() == answers.highest.epoch().number() &&
+         present.committed().number() < answers.highest.committed().number();
+}
+
 }  // namespace
 
 Console::Console(Hosts& hosts, Oracle& oracle, const std::string& site)
@@ -24,6 +34,7 @@ void Console::ask() {
   survey_->ask({}, kPatience, [this, &world, asked_at = world.now()](admin::Answers answers) {
     answers_ = std::move(answers);
     asked_at_ = asked_at;
+    if (is_forgotten(answers_)) surveyed_.clear();
     status_ = admin::summarize(hosts_.config(), machine_.site(), answers_);
     oracle_.check_status(status_, asked_at);
     env().log.debug("{} {} in epoch {}, cut {}{}", wire::to_string(status_.role),

@@ -271,11 +271,14 @@ TEST_F(Rejoin, AShardThatHasLostBothPromotedCopiesIsRestoredFromTheOldImage) {
 TEST_F(Rejoin, NoWriteIsMissingFromAShardThatWasRestoredFromTheOldImage) {
   diverge();
   cluster.traffic().stop();
+  const Bytes old = stale_data_on("east-0");
+  ASSERT_EQ(old.size(), 4 * kMiB);
   lose_both_promoted_copies();
   ASSERT_OK(cluster.rejoin("east"));
   cluster.run_for(2s);
   cluster.oracle().expect_any_content(cluster.hosts().parts().at("s0"), true);
   ASSERT_OK(restore());
+  EXPECT_TRUE(stale_data_on("west-0") == old);
   ASSERT_OK(cluster.await("a source", [&] { return cluster.fresh_status("west").is_serving; }));
   cluster.oracle().note_attached("s0");
   admin::Desk desk = cluster.desk();
