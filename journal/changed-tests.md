@@ -195,7 +195,7 @@ None of these is in the authors' notes.
 
 R4j's limit is 20 s again, R4p's and R4q's tests are back in `test_withheld_images.py`, and the races of the two tests of marks and of the old folder are closed as advised.
 `DiskThatHangsWhileABacklogDrains` runs both moments now, and asserts a backlog at the hang. Both pass.
-Still looser: `AdoptedNamesake` and `Trails`.
+`AdoptedNamesake` and `Trails` are as strict again. The last section has those that are still looser.
 
 ## The changes after 992b5d0
 
@@ -203,4 +203,37 @@ Another reader found one of them looser: the oracle's base for a salvage (8ba785
 The same reader would have `Rejoin.NoWriteIsMissing…` compare the restored image itself; it now compares the data volume.
 
 `test_a_trials_folder_with_no_stamp_is_not_taken_while_the_nodes_are_silent` failed in a rehearsal. By the logs, its trial node was killed within half a second of
-its start, so probably before it had stored a commit, and a folder with none is taken. It now waits for eight more cuts, and stops that node cleanly. No second reader has seen that.
+its start, so probably before it had stored a commit, and a folder with none is taken. It now waits for eight more cuts, and stops that node cleanly. The next section has its review.
+
+## The changes after f0cbeae
+
+By a helper who wrote none of them. It covers `f0cbeae..346cd05`, and the tests in f0cbeae and the four commits before it.
+It is by reading only: nothing was built or run. Tests that were only added were not read for timing.
+
+### Still looser
+
+| Test | What changed | Verdict |
+|---|---|---|
+| S30, now `test_an_attached_database_that_gained_a_volume_bars_no_rejoin` | It waits 30 s for the rejoin, not 15. | No cause is given. Put 15 back. Its other checks are stricter. |
+| S29, now `BadPaths.ABusyHostThatLosesItsPeers…` | The simulator stands for real processes. The limit is 12 s, not 30, but the 18 MB/s on small journals are gone. | The old one depended on the machine's load. But no test has a far host with a backlog now, which [is not mended](bugs/missed-patient-cut-is-not-retried.md). |
+| C1, now `CarryBack.AMix*` | A restore may give a mix, which `@stale` serves. `attach` must refuse it. | With cause: the fix is that refusal. The old scenario failed in its set-up. |
+| W3b, now `UnreadableBlock.*` and a test in `Mending` | The block must read after mending, not at once. | With cause: the old rig had no mender. The content is now compared, after power cuts too. |
+| S28, now in `test_withheld_return.py` | It uses `rejoin --without-node`, not a second `promote`. The kill comes once the shard serves, on a slower link. | With cause: the old remedy was not built. It also checks the data. |
+
+`Auditor::read_drill` and the wait for the reserve in `test_the_whole_image_is_promoted_on_a_full_disk`, of the first review, were not changed in these commits.
+
+### As strict
+
+| Test | What changed |
+|---|---|
+| `test_a_trials_folder_…_while_the_nodes_are_silent` (f0cbeae) | The old one was wrong: it needs a stored commit, and did not wait for one. The demands are the same. Eight cuts are just the 200 ms of `kStoreDelay`, and the margin is the time that the commands take. So a failure is unlikely, but possible. If it comes, wait for the stored commit itself. |
+| `test_resync_keeps_its_progress…` | The old one was wrong on a slow disk, where it wrote a quarter of what its bound assumes. The top-up stops at 32 MiB, below the 40 MB that were meant. |
+| `Trails.AHostThatWasKilled…` | It must be mirrored 6 s after the kill. S3's test gave it 5 s after its first write, which itself waits 5 s. |
+| `AdoptedNamesake.*`, `Rebirth.TheNewVolumeIsBlank…` | `reload` now refuses, so they spread the config past it, and keep every demand. The stopped node's test is back. |
+| `DiskThatHangsWhileABacklogDrains`, `Rejoin.NoWriteIsMissing…`, N1 (now `MissedRemoval.*`) | Stricter. |
+| S27, W41 | Ordinary tests now. S27's is unchanged. W41's demands the true wording, in the plan, and starts both nodes together. |
+| W34, W39 | The known bugs show what stays open. `Twins.*` and `CutMarks.*` have the old cases. |
+| The simulator's console | It begins afresh on a narrower condition than the product's `Observer`, and the oracle still checks that answer. |
+| The simulator's `attach` | It takes a mix, as it did before there was a refusal. So no sweep would see a needless refusal. |
+| The oracle (8ba7858, f0cbeae) | The salvage's base needs an image with no mark, and a hole is filled only if just one content fits. |
+| Helpers in `test_released.py`, `test_restore.py`, `CarryBack` and `BadPaths`; `alerts_test.yml` | The same steps and defaults, and one more case of an alert. |
