@@ -32,5 +32,27 @@ Leaving the write in staging: one bad sector would keep a layer for ever.
 **Cost.** A file and three syncs for each batch that writes to such a block. A bad sector is no longer rewritten by a small write, only by mending or a whole one.
 An older build takes the block for bad.
 
-**Limits, from reading.** The block reads as an error until the mender's next pass, and at a source until the volume's first copy has been read. It stays one, unless another copy
-has it, if it had no checksum yet and held only zeroes, or if it was written at no multiple of 16 bytes and either had no checksum or met a crash before the checkpoint.
+**Limits.** From reading: the block reads as an error until the mender's next pass, and at a source until the volume's first copy has been read.
+
+**Left (W3c).** It stays an error, unless another copy has it, in three cases. Each has a test `UnreadableBlock.DISABLED_*`, at the level of the store.
+
+- It had no checksum yet and held only zeroes. Zeroes are also what a file gives that has lost the block, so they fill no mark.
+- It had no checksum yet, and was written at no multiple of 16 bytes. The cut cell's bytes are kept under a name that no version has.
+- It was written at no multiple of 16 bytes, written again, and met a crash before the checkpoint. The second write's intent looks like that of a whole block, so recovery
+  forgets the cut cell's bytes. With one write the test passed, and so it does with no crash.
+
+## `trust-volume-` dropped such a block
+
+**Found by** the tester `break1`, on 63bed32. A regression of the fix above.
+
+**How it showed.** After a `trust-volume-` file, a confirmed write to a block that had been unreadable read as the old bytes, with no error.
+
+**Cause.** Trust gives the volume a new serial, and so an empty folder of unplaced blocks. The old one was deleted at the next start.
+
+**Fix.** Trust is refused while that folder has files. The message names it and the ways out.
+
+**Not chosen.** Writing them into place unasked: that destroys the rest of a block that may be readable again, and with lost checksums nothing says which files count.
+
+**Test.** `UnreadableBlock.KeepsItsVolumeFromBeingTakenAsItIs`, which failed without the fix.
+
+**Cost.** The shard is down until the operator takes one of those ways. A file that a power cut brought back after its removal is refused too.

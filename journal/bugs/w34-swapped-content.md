@@ -27,6 +27,15 @@ has stayed attached, so a restart of the node or a promotion asks nothing.
 
 **Cost.** Availability: a reboot during the first pass stops a shard with such twins, as blank disks are, until the operator vouches. That begins their pass again.
 
+**Sound devices were refused**, as the tester `break1` found on 63bed32, in 2 of 2 runs each.
+
+- *At an upgrade from f0cbeae*, with the devices attached throughout. That build wrote no note of the attachment, and no note counted as a new attachment. Now every such
+  device gets a note, if only an empty one, and one with none is refused only if its twin fits strictly better. `Twins.NeedNoWordAtAnUpgradeButAreDoubtedFromThenOn` failed without that.
+  The price: twins that agree in the sample and swap during that one upgrade pass, as they did in f0cbeae.
+- *After a crash under load and a reboot*, though the devices held different data: the blocks that differed were those that intents named, which do not count. This stays, as a cost.
+  Counting such a block where it still fits was not tried, since it is unsafe by reasoning: if both volumes had the same header and one has just rewritten it, that one's old checksum fits only the
+  other's device, and so would vouch for a swap.
+
 **Left.** A near copy that is no volume of this node. After a reboot the kernel says nothing of either, no block outside the sample has been read, and Tidemark may
 write no label on an operator's device. The only answer left is to refuse every such device at every reboot in its first pass, though nothing suggests a twin. That was not
 chosen. `ANearCopyThatIsNoVolumeDoesNotPassForADevice` shows it.

@@ -104,9 +104,9 @@ std::vector<pb::Volume> unnamed_devices(env::Disk& disk, const std::string& pare
   return devices;
 }
 
-// Whether the volume's checksums fit its file better than they do `twin`. One that is absent may
-// hold anything but what was written to the volume.
-Result<bool> fits_better(Volume& volume, env::File* twin, const SumRuns& written) {
+// By how many blocks the volume's checksums fit its file better than they do `twin`. One that is
+// absent may hold anything but what was written to the volume.
+Result<int> lead_over(Volume& volume, env::File* twin, const SumRuns& written) {
   auto blocks = sampled_blocks(volume);
   TRY(blocks);
   if (volume.record().has_watched_block()) blocks->push_back(volume.record().watched_block());
@@ -123,7 +123,7 @@ Result<bool> fits_better(Volume& volume, env::File* twin, const SumRuns& written
                                            : expected.is_adopted() || expected.is_zeroes();
     lead += (block_sum(own) == expected.checksum() ? 1 : 0) - (fits_twin ? 1 : 0);
   }
-  return lead > 0;
+  return lead;
 }
 
 }  // namespace
@@ -162,12 +162,13 @@ std::string RollCall::attachment_name(std::uint64_t serial) {
   return fmt::format("{}.attachment", serial);
 }
 
-// Without the note the next start is only more wary.
+// An empty note, which even a full disk takes, only makes the next start more wary.
 void RollCall::note_attachment(Volume& volume) const {
   const std::string words = volume.file().identity().value_or("");
   const std::string path = attachment_path(folder_, volume);
-  if (!words.starts_with(env::kAttachmentPrefix) || is_noted(*disk_, path, words)) return;
-  std::ignore = env::replace_file(*disk_, path, words);
+  if (identity_from(words) != 0 || is_noted(*disk_, path, words)) return;
+  std::ignore = disk_->open(path, env::OpenMode::kCreate);
+  if (!words.empty()) std::ignore = env::replace_file(*disk_, path, words);
 }
 
 // Until the first pass ends, a device that agrees in the sample would be believed everywhere else.
@@ -175,7 +176,11 @@ Status RollCall::check_for_twins(const pb::Volume& before, const std::string& pa
                                  const SumRuns& written) const {
   const auto words = volume.file().identity();
   TRY(words);
-  if (is_noted(*disk_, attachment_path(folder_, volume), *words)) return {};
+  const std::string note_path = attachment_path(folder_, volume);
+  if (is_noted(*disk_, note_path, *words)) return {};
+  // An older build left no note. An upgrade is no cause for doubt, so it takes evidence.
+  const auto note = disk_->open(note_path, env::OpenMode::kExisting);
+  const int least_lead = !note && note.error().code == ENOENT ? 0 : 1;
   const auto size = volume.file().size();
   TRY(size);
   for (const pb::Volume& other :
@@ -186,9 +191,9 @@ Status RollCall::check_for_twins(const pb::Volume& before, const std::string& pa
     auto twin = disk_->open(other_path, env::OpenMode::kExisting).value_or(nullptr);
     const std::string twin_words = twin ? twin->identity().value_or("") : "";
     if (identity_from(twin_words) != 0) twin = nullptr;  // Something else has taken its path.
-    const Result<bool> is_told_apart = fits_better(volume, twin.get(), written);
-    TRY(is_told_apart);
-    if (*is_told_apart) continue;
+    const Result<int> lead = lead_over(volume, twin.get(), written);
+    TRY(lead);
+    if (*lead >= least_lead) continue;
     return fail(
         "{} may be the device of volume {} and not of {}: neither has a serial number, and the "
         "checksums so far do not tell them apart. Make sure that each path leads to its own "

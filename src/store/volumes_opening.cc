@@ -92,6 +92,22 @@ Result<bool> is_copy_of_first_format(env::Disk& disk, const Options& options,
   return true;
 }
 
+// Only the old checksums say that these blocks count. Without them the file's would pass as
+// current.
+Status check_all_placed(env::Disk& disk, const std::string& folder, const pb::Volume& before) {
+  const std::string unplaced =
+      fmt::format("{}/{}", sums_folder(folder), unplaced_name(before.checksums().serial()));
+  const auto files = disk.list(unplaced);
+  if (!files && files.error().code == ENOENT) return {};
+  TRY(files);
+  if (files->empty()) return {};
+  return fail(
+      "volume {} cannot be taken as it is: it lacks writes to blocks that could not be read, which "
+      "are in {}. Remove its trust-volume- file and restart the node to have them mended, or first "
+      "put them in place as docs/disks.md says",
+      before.name(), unplaced);
+}
+
 // The first pass may take hours. From the start, a sample tells the content from another.
 Status store_sample(const std::shared_ptr<Volume>& volume) {
   TRY(RollCall::adopt_sample(*volume));
@@ -136,6 +152,7 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   if (has_record) {
     record = before->checksums();
   } else {
+    if (before != nullptr) TRY(check_all_placed(env.disk, options.folder, *before));
     const bool is_blank = before == nullptr && !*data;
     record.set_serial(++last_serial_);
     record.set_root(is_blank ? kKnownZeroes.bits : kNoSumYet.bits);

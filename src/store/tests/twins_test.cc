@@ -23,6 +23,12 @@ class Twins : public testing::Test, public Rig {
   void swap_names() {
     ASSERT_TRUE(disk.rename("/a", "/c") && disk.rename("/b", "/a") && disk.rename("/c", "/b"));
   }
+  // As a build left the folder that knew no such notes.
+  void remove_notes() {
+    for (const std::string serial : {"1", "2"}) {
+      ASSERT_TRUE(disk.remove("/shard/checksums/" + serial + ".attachment"));
+    }
+  }
 
   const Extent last{kLog, kSize - 2, 2};
 };
@@ -65,6 +71,23 @@ TEST_F(Twins, OneBlockOfTheSampleTellsThemApart) {
   std::swap(options.volumes[0].path, options.volumes[1].path);
   restart();
   EXPECT_EQ(read(last), "/a");
+}
+
+TEST_F(Twins, NeedNoWordAtAnUpgradeButAreDoubtedFromThenOn) {
+  restart();
+  remove_notes();
+  ASSERT_EQ(open_error(), "(it opened)");
+  EXPECT_EQ(read(last), "/a");
+  swap_names();
+  EXPECT_THAT(open_error(), HasSubstr(kRefusal));
+}
+
+TEST_F(Twins, AreRefusedAtAnUpgradeIfTheOtherFitsBetter) {
+  write_file("/b", 0, "other");
+  restart();
+  remove_notes();
+  swap_names();
+  EXPECT_THAT(open_error(), HasSubstr(kRefusal));
 }
 
 TEST_F(Twins, NeedNoWordOnceTheyHaveTheirChecksums) {

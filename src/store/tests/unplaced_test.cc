@@ -12,9 +12,16 @@ class UnreadableBlock : public testing::Test, public Rig {
     disk.faults().read_errors_in = path;
     disk.faults().unreadable_offset = block.offset;
   }
-  void write_part(std::uint64_t at) {
-    const Lsn end = write(kLog, block.offset + at, Bytes(512, 'n'));
-    wanted.replace(at, 512, 512, 'n');
+  void adopt_unreadable(const Bytes& content) {
+    wanted = content.substr(block.offset, kBlockBytes);
+    ASSERT_TRUE(env::replace_file(disk, "/adopted", content));
+    options.volumes[0].path = "/adopted";
+    make_unreadable("/adopted");
+    restart();
+  }
+  void write_part(std::uint64_t at, std::uint64_t length = 512) {
+    const Lsn end = write(kLog, block.offset + at, Bytes(length, 'n'));
+    wanted.replace(at, length, length, 'n');
     store->set_apply_limit(sync());
     ASSERT_TRUE(wait_until([&] { return store->applied() == end; }));
   }
@@ -36,6 +43,11 @@ class UnreadableBlock : public testing::Test, public Rig {
       store->blocks().find(block, {named_by_mark(kLog, block.offset, content)}, std::move(take));
     });
     return content;
+  }
+  // A mender needs these for a cell that a write has cut.
+  bool has_scrap_of(BlockSum version) {
+    const Scraps scraps = store->blocks().scraps(block);
+    return scraps.size() == 1 && scraps.begin()->second.base == version;
   }
   std::size_t unplaced_files() {
     return std::ranges::count_if(disk.files(),
@@ -79,12 +91,7 @@ TEST_F(UnreadableBlock, OutlastsItsOwnMarkWithAWriteInIt) {
 }
 
 TEST_F(UnreadableBlock, OutlastsAWriteBeforeItHasAChecksum) {
-  const Bytes content = pattern(2, 8 * kMiB);
-  wanted = content.substr(block.offset, kBlockBytes);
-  ASSERT_TRUE(env::replace_file(disk, "/adopted", content));
-  options.volumes[0].path = "/adopted";
-  make_unreadable("/adopted");
-  restart();
+  adopt_unreadable(pattern(2, 8 * kMiB));
   write_part(512);
   write_part(2048);
   drain();
@@ -92,6 +99,75 @@ TEST_F(UnreadableBlock, OutlastsAWriteBeforeItHasAChecksum) {
   disk.faults() = {};
   restart();
   EXPECT_TRUE(filled_in() == wanted);
+}
+
+TEST_F(UnreadableBlock, KeepsItsVolumeFromBeingTakenAsItIs) {
+  adopt_unreadable(pattern(2, 8 * kMiB));
+  write_part(512);
+  drain();
+  disk.faults() = {};
+  ASSERT_TRUE(env::replace_file(disk, "/shard/trust-volume-log", ""));
+  ASSERT_THAT(open_error(), testing::HasSubstr("/shard/checksums/1.unplaced"));
+  ASSERT_TRUE(disk.remove("/shard/trust-volume-log"));
+  restart();
+  EXPECT_TRUE(filled_in() == wanted);
+
+  // The other way out, as the manual gives it.
+  ASSERT_TRUE(env::replace_file(disk, "/shard/trust-volume-log", ""));
+  const std::string folder = "/shard/checksums/1.unplaced/";
+  const std::string name = disk.list(folder.substr(0, folder.size() - 1)).value().at(0);
+  write_file("/adopted", std::stoull(name) * kBlockBytes, read_file(folder + name, 0, kBlockBytes));
+  ASSERT_TRUE(disk.remove(folder + name));
+  restart();
+  EXPECT_FALSE(read(block));
+}
+
+TEST_F(UnreadableBlock, OutlastsAnUnalignedWrite) {
+  const BlockSum version = block_sum(wanted);
+  restart();
+  write(kLog, block.offset, wanted);
+  drain();
+  make_unreadable("volumes/log");
+  write_part(1001, 3);
+  write_part(2048);
+  drain();
+  disk.faults() = {};
+  restart();
+  EXPECT_TRUE(has_scrap_of(version));
+}
+
+// tests/known_bugs expects these to fail.
+TEST_F(UnreadableBlock, DISABLED_OfZeroesOutlastsAWriteBeforeItHasAChecksum) {
+  adopt_unreadable(pattern(2, 8 * kMiB).replace(block.offset, kBlockBytes, kBlockBytes, '\0'));
+  write_part(512);
+  drain();
+  disk.faults() = {};
+  restart();
+  EXPECT_TRUE(filled_in() == wanted);
+}
+
+TEST_F(UnreadableBlock, DISABLED_OutlastsAnUnalignedWriteBeforeItHasAChecksum) {
+  adopt_unreadable(pattern(2, 8 * kMiB));
+  const BlockSum version = block_sum(wanted);
+  write_part(1001, 3);
+  drain();
+  disk.faults() = {};
+  restart();
+  EXPECT_TRUE(filled_in() == wanted || has_scrap_of(version));
+}
+
+TEST_F(UnreadableBlock, DISABLED_OutlastsAnUnalignedWriteAndACrash) {
+  const BlockSum version = block_sum(wanted);
+  restart();
+  write(kLog, block.offset, wanted);
+  drain();
+  make_unreadable("volumes/log");
+  write_part(1001, 3);
+  write_part(2048);
+  disk.faults() = {};
+  restart();
+  drain();
+  EXPECT_TRUE(filled_in() == wanted || has_scrap_of(version));
 }
 
 }  // namespace
