@@ -18,7 +18,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W40 | Only in a group that has run a build between 0.1.0 and keyed marks, or for a client that has the authority's public key: a block cannot hold [12 chosen bytes](w40-data-like-a-mark.md). A write with them is refused. In an adopted file, or put together by unaligned writes, they read as an error. | `AWriteThatLooksLikeAMarkCanBeRead` |
 | W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
-| W25 | A listed time [can name an earlier point](w25-drill-time.md) once a standby node that was slow is away. The command prints the cut that it takes. | `test_a_time_keeps_its_point_once_a_slow_copy_is_away` |
+| W25 | A time that was listed while one standby node was away [can name the point before](w25-drill-time.md) once that node is back and the other, which had been slow, is away. The command prints the cut that it takes. | `test_a_time_keeps_its_point_though_the_copies_are_away_in_turn` |
 
 ## The recovery point stands still, or there is no image
 

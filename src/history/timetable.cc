@@ -21,6 +21,7 @@ bool has_shard(const proto::Point& point, const std::string& shard) {
 
 void Timetable::add(const std::string& shard, const proto::State& state) {
   if (state.newest().number() > committed_.number()) committed_ = state.newest();
+  ++copies_;
   wire::Members members;
   for (const proto::Point& point : state.points()) {
     if (point.has_members()) members = point.members();
@@ -28,12 +29,13 @@ void Timetable::add(const std::string& shard, const proto::State& state) {
     entry.cut = point.cut();
     entry.dates_ms.insert(point.unix_ms());
     entry.holders.insert(id_of(shard));
+    entry.copies.insert(copies_);
     entry.needed.insert(members.shards().begin(), members.shards().end());
     entry.needs_all |= members.shards().empty();
   }
 }
 
-std::vector<proto::Point> Timetable::points(const config::Config& config) const {
+std::vector<proto::Point> Timetable::whole_points(const config::Config& config) const {
   std::vector<std::uint64_t> shards;
   for (const std::string& name : std::views::keys(config.shards)) shards.push_back(id_of(name));
   std::vector<proto::Point> points;
@@ -51,6 +53,21 @@ std::vector<proto::Point> Timetable::points(const config::Config& config) const 
   return points;
 }
 
+std::vector<proto::Point> Timetable::points(const config::Config& config) const {
+  // A copy holds two of one turn only if the turns were shorter then.
+  auto is_second = [&](const proto::Point& first, const proto::Point& point) {
+    const std::set<int>& copies = entries_.at(key_of(first.cut())).copies;
+    return is_same_turn(config.history, first.cut(), point.cut()) &&
+           std::ranges::none_of(entries_.at(key_of(point.cut())).copies,
+                                [&](int copy) { return copies.contains(copy); });
+  };
+  std::vector<proto::Point> listed;
+  for (proto::Point& point : whole_points(config)) {
+    if (listed.empty() || !is_second(listed.back(), point)) listed.push_back(std::move(point));
+  }
+  return listed;
+}
+
 Result<proto::Point> Timetable::point_at(const config::Config& config, const std::string& site,
                                          Nanos unix_time) const {
   const std::vector<proto::Point> listed = points(config);
@@ -63,22 +80,33 @@ Result<proto::Point> Timetable::point_at(const config::Config& config, const std
   const std::int64_t ms = unix_time / 1ms;
   const auto next = std::ranges::upper_bound(listed, ms, {}, &proto::Point::unix_ms);
   if (next != listed.begin() && std::prev(next)->unix_ms() == ms) return *std::prev(next);
-  const auto dated_so = std::find_if(next, listed.end(), [&](const proto::Point& point) {
-    return entries_.at(key_of(point.cut())).dates_ms.contains(ms);
-  });
-  if (dated_so != listed.end()) return *dated_so;
+  for (const proto::Point& point : whole_points(config)) {
+    if (point.unix_ms() >= ms && entries_.at(key_of(point.cut())).dates_ms.contains(ms))
+      return point;
+  }
   if (next == listed.begin()) {
     return fail("the history of site {} begins later, at {}{}", site,
                 format_moment(next->unix_ms() * 1ms),
                 silence_ ? ", as far as its nodes answer: " + silence_->message : "");
   }
   const proto::Point& point = *std::prev(next);
-  const Nanos gap = gap_after(point, next == listed.end() ? nullptr : &*next, unix_time);
-  if (!silence_ || gap <= longest_gap(config.history)) return point;
+  if (!may_hide_a_point(config.history, point, next == listed.end() ? nullptr : &*next,
+                        unix_time)) {
+    return point;
+  }
   return fail(
       "the history has a gap at that time, and a copy that does not answer may fill it: {}. Start "
       "that node, or take the last point before the gap with --at {}",
       silence_->message, format_moment(point.unix_ms() * 1ms));
+}
+
+bool Timetable::may_hide_a_point(const config::History& settings, const proto::Point& point,
+                                 const proto::Point* next, Nanos unix_time) const {
+  if (!silence_) return false;
+  if (gap_after(point, next, unix_time) > longest_gap(settings)) return true;
+  // A short gap matters only to a time that may have been listed.
+  return unix_time % 1ms == 0ns &&
+         has_later_turn_before(settings, point.cut(), next != nullptr ? next->cut() : committed_);
 }
 
 // Up to the next point, or else the committed cut. Within a term the source's clock tells it best.

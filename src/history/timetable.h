@@ -2,7 +2,8 @@
 //
 // Each copy dates its points by itself. A point is listed at the latest of its dates, and no two at
 // the same one. A time that was listed, also while a copy was away, names the point that it stood
-// for.
+// for. A copy that has missed cuts makes its point of a turn later than its partner does. Nothing
+// would tell of that one once the copy is away, so only the first of a turn is listed.
 #pragma once
 
 #include <map>
@@ -32,14 +33,19 @@ class Timetable {
     std::set<std::int64_t> dates_ms;
     std::set<std::uint64_t> holders;
     std::set<std::uint64_t> needed;
+    std::set<int> copies;
     bool needs_all = false;
   };
   using Key = std::pair<std::uint64_t, std::uint64_t>;  // A cut's number and term.
 
   static Key key_of(const wire::CutName& cut) { return {cut.number(), cut.term()}; }
+  std::vector<proto::Point> whole_points(const config::Config& config) const;
+  bool may_hide_a_point(const config::History& settings, const proto::Point& point,
+                        const proto::Point* next, Nanos unix_time) const;
   Nanos gap_after(const proto::Point& point, const proto::Point* next, Nanos unix_time) const;
 
   std::map<Key, Entry> entries_;
+  int copies_ = 0;
   wire::CutName committed_;
   std::optional<Error> silence_;
 };

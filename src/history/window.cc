@@ -34,6 +34,24 @@ Nanos longest_gap(const config::History& settings) {
   return interval + kLongestCutPeriod * static_cast<std::int64_t>(stride_of(interval));
 }
 
+bool is_same_turn(const config::History& settings, const wire::CutName& a, const wire::CutName& b) {
+  const Nanos interval = interval_of(settings);
+  return a.term() == b.term() && Nanos{a.time_ns()} / interval == Nanos{b.time_ns()} / interval;
+}
+
+bool has_later_turn_before(const config::History& settings, const wire::CutName& point,
+                           const wire::CutName& end) {
+  if (end.number() <= point.number()) return false;
+  const std::uint64_t stride = stride_of(interval_of(settings));
+  const std::uint64_t number = (end.number() - 1) / stride * stride;
+  if (number <= point.number()) return false;
+  const auto period =
+      (end.time_ns() - point.time_ns()) / static_cast<std::int64_t>(end.number() - point.number());
+  wire::CutName last = end;
+  last.set_time_ns(end.time_ns() - period * static_cast<std::int64_t>(end.number() - number));
+  return !is_same_turn(settings, point, last);
+}
+
 Result<std::unique_ptr<Window>> Window::open(env::Env env, store::Store& store,
                                              env::Worker& cleaner, const config::History& settings,
                                              std::string folder, std::uint64_t epoch) {
@@ -159,11 +177,8 @@ void Window::on_cut(const proto::Point& point, Lsn lsn) {
   if (settings_.window == 0ns || is_dropping_ || env_.clock.steady() < paused_until_) return;
   if (!end_pledge_if_due()) return;
   const wire::CutName& cut = point.cut();
-  auto turn_of = [this](const wire::CutName& name) {
-    return std::pair(name.term(), Nanos{name.time_ns()} / settings_.interval);
-  };
   if (cut.number() % stride_of(settings_.interval) != 0 || cut.number() <= last_chosen_.number() ||
-      turn_of(cut) == turn_of(last_chosen_)) {
+      is_same_turn(settings_, cut, last_chosen_)) {
     return;
   }
   last_chosen_ = cut;

@@ -17,6 +17,13 @@ inline constexpr Nanos kReserveTime = 10min;
 
 // Between two points of a copy that gets every cut.
 Nanos longest_gap(const config::History& settings);
+// The source's time is divided into turns. In each, a copy makes a point of the first that it gets
+// of the cuts whose numbers are multiples of a stride.
+bool is_same_turn(const config::History& settings, const wire::CutName& a, const wire::CutName& b);
+// Whether such a cut of a later turn than `point` lies before `end`, if the cuts between came
+// evenly.
+bool has_later_turn_before(const config::History& settings, const wire::CutName& point,
+                           const wire::CutName& end);
 
 class Window {
  public:

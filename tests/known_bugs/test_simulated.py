@@ -47,10 +47,10 @@ def test_scenario(scenario: str) -> None:
     expect_to_pass(BIN / "known-bug-scenarios", f"KnownBug.{scenario}")
 
 
-@shows("W25: a listed time can name an earlier point once a slow standby node is away.")
-def test_a_time_keeps_its_point_once_a_slow_copy_is_away() -> None:
+@shows("W25: a listed time can name an earlier point if two standby nodes are away in turn.")
+def test_a_time_keeps_its_point_though_the_copies_are_away_in_turn() -> None:
     expect_to_pass(BIN.parent / "src/history/history_tests",
-                   "Points.DISABLED_ATimeKeepsItsPointOnceASlowCopyIsAway")
+                   "UnevenPoints.DISABLED_ATimeKeepsItsPointThoughTheCopiesAreAwayInTurn")
 
 
 @shows("W3c: a block that was unreadable under a small write can stay an error.")

@@ -3,6 +3,7 @@
 
 #include "history/moment.h"
 #include "history/tests/rig.h"
+#include "history/timetable.h"
 #include "simulator/commands.h"
 #include "simulator/tests/scenario.h"
 
@@ -90,23 +91,94 @@ TEST_F(Points, ATimeThatWasListedWhileANodeWasAwayKeepsItsPoint) {
   EXPECT_OK(promote_at(points.at(points.size() - 3)));
 }
 
-// A known issue: it fails.
-TEST_F(Points, DISABLED_ATimeKeepsItsPointOnceASlowCopyIsAway) {
-  ASSERT_NO_FATAL_FAILURE(start());
-  const auto usual = std::exchange(rig().machine("west-1").timing().disk, 400ms);
-  rig().run_for(4s);
-  rig().machine("west-1").timing().disk = usual;
-  rig().run_for(3s);
-  std::vector<proto::Point> points = rig().inspect().points;
-  points.pop_back();             // A copy may have yet to date it.
-  points.erase(points.begin());  // A copy's history may have begun after it.
-  rig().machine("west-1").kill();
-  rig().run_for(3s);
-  for (const proto::Point& point : points) {
-    const auto drill = rig().start_drill(&point);
-    ASSERT_OK(drill);
-    EXPECT_EQ(drill->point.cut().number(), point.cut().number());
+// West-1 misses cuts, and so makes some of its points later than west-0.
+class UnevenPoints : public Points {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(start());
+    const auto usual = std::exchange(rig().machine("west-1").timing().disk, 400ms);
+    rig().run_for(4s);
+    rig().machine("west-1").timing().disk = usual;
+    rig().run_for(3s);
   }
+  std::vector<proto::Point> list() {
+    std::vector<proto::Point> points = rig().inspect().points;
+    points.pop_back();             // A copy may have yet to date it.
+    points.erase(points.begin());  // A copy's history may have begun after it.
+    return points;
+  }
+  void lose(const std::string& node) {
+    rig().machine(node).kill();
+    rig().run_for(3s);
+  }
+  // Gives how many are refused.
+  int expect_no_other_point_for(const std::vector<proto::Point>& points) {
+    int refused = 0;
+    for (const proto::Point& point : points) {
+      const auto drill = rig().start_drill(&point);
+      if (drill) {
+        EXPECT_EQ(drill->point.cut().number(), point.cut().number());
+      } else {
+        EXPECT_THAT(drill.error().message, HasSubstr("has a gap"));
+        ++refused;
+      }
+    }
+    return refused;
+  }
+  std::vector<proto::Point> list_without(const std::string& node) {
+    lose(node);
+    std::vector<proto::Point> points = list();
+    rig().hosts().start(node);
+    rig().run_for(6s);
+    return points;
+  }
+};
+
+TEST_F(UnevenPoints, ATimeKeepsItsPointOnceASlowCopyIsAway) {
+  const auto points = list();
+  lose("west-1");
+  EXPECT_EQ(expect_no_other_point_for(points), 0);
+}
+
+TEST_F(UnevenPoints, ATimeNamesNoOtherPointOnceOnlyASlowCopyIsLeft) {
+  const auto points = list();
+  lose("west-0");
+  EXPECT_LT(expect_no_other_point_for(points), std::ssize(points));
+}
+
+TEST_F(UnevenPoints, ATimeThatOnlyASlowCopyListedKeepsItsPoint) {
+  EXPECT_EQ(expect_no_other_point_for(list_without("west-0")), 0);
+}
+
+// A known issue: it fails.
+TEST_F(UnevenPoints, DISABLED_ATimeKeepsItsPointThoughTheCopiesAreAwayInTurn) {
+  const auto points = list_without("west-0");
+  lose("west-1");
+  expect_no_other_point_for(points);
+}
+
+// One copy of the only shard answers. A cut comes every 25 ms, and a turn has 20.
+TEST(Timetable, RefusesATimeWhoseTurnASilentCopyMayHaveBegunEarlier) {
+  config::Config config = simulator::config_of({.shards = 1});
+  config.history = with_history().history;
+  auto cut_at = [&](std::uint64_t next_point, Nanos time) -> Result<std::uint64_t> {
+    proto::State state;
+    for (const std::uint64_t number : {std::uint64_t{20}, next_point}) {
+      proto::Point& point = *state.add_points();
+      point.mutable_cut()->set_number(number);
+      point.set_unix_ms(static_cast<std::int64_t>(number) * 25);
+      point.mutable_cut()->set_time_ns(point.unix_ms() * 1'000'000);
+    }
+    Timetable timetable;
+    timetable.add("s0", state);
+    timetable.add_silent({"west-1 does not answer"});
+    const auto point = timetable.point_at(config, "west", time);
+    TRY(point);
+    return point->cut().number();
+  };
+  EXPECT_EQ(cut_at(40, 999ms), 20);
+  EXPECT_FALSE(cut_at(42, 1000ms));
+  EXPECT_EQ(cut_at(42, 1050ms), 42);
 }
 
 TEST_F(Points, NoEarlierOneIsTakenForOneThatASilentNodeMayHold) {
