@@ -10,6 +10,7 @@ namespace {
 
 // After a reference has failed, so that a standby with bad bytes still gets the link's full speed.
 constexpr Nanos kRestFromReferences = 30s;
+constexpr Nanos kLongestRedial = 3s;  // A link that is down for longer has had an outage.
 
 }  // namespace
 
@@ -59,6 +60,7 @@ void Sender::on_message(proto::ToSource message) {
 }
 
 void Sender::begin_resume(const proto::Ack& ack) {
+  forget_outage();
   const proto::Progress& held = ack.durable();
   const store::Store& store = outbox_.store();
   // Content of a cycle by reference may be newer than `exact`, so both must be ours.
@@ -91,8 +93,9 @@ void Sender::begin_shipping(proto::Progress start) {
   resume_.reset();
   delivered_ = start;
   first_batch_ = start.batches();
+  forget_outage();
+  if (!unacknowledged_since_) unacknowledged_since_ = env_.clock.steady();
   auto send = [this](env::Message message, std::uint64_t plain_bytes) {
-    if (!unacknowledged_since_) unacknowledged_since_ = env_.clock.steady();
     shipped_bytes_ += plain_bytes;
     wire_bytes_ += message.head.size() + message.body.size();
     standby_.send(std::move(message));
@@ -118,7 +121,9 @@ void Sender::on_ack(const proto::Ack& ack) {
     if (Lsn{ack.durable().exact().lsn()} > transmitter_->position()) {
       return standby_.hang_up({"the standby acknowledged more than it was sent"});
     }
-    if (ack.durable().batches() > delivered_->batches()) unacknowledged_since_.reset();
+    if (ack.durable().batches() > delivered_->batches()) {
+      unacknowledged_since_ = env_.clock.steady();
+    }
     delivered_ = ack.durable();
     outbox_.on_delivered(delivery_of(*delivered_));
   }
@@ -133,10 +138,19 @@ void Sender::end_session(const Error& error) {
   outage_.begin(
       fmt::format("{}: not shipping to {}: {}", terms_.shard, standby_.node(), error.message));
   problem_ = error.message;
-  if (delivered_ && delivered_->batches() > first_batch_) unacknowledged_since_.reset();
+  if (transmitter_) {
+    worked_until_.reset();
+    if (delivered_->batches() > first_batch_) worked_until_ = env_.clock.steady();
+  }
   resume_.reset();
   transmitter_.reset();
   allowance_.on_demand_gone();
+}
+
+void Sender::forget_outage() {
+  if (worked_until_ && env_.clock.steady() - *worked_until_ > kLongestRedial) {
+    unacknowledged_since_.reset();
+  }
 }
 
 SenderStatus Sender::status() const {
@@ -153,7 +167,7 @@ SenderStatus Sender::status() const {
       .oldest_waiting_cut = delivered_ ? delivered_->next_cut() : 0,
       .shipped_bytes = shipped_bytes_,
       .wire_bytes = wire_bytes_};
-  if (transmitter_ && unacknowledged_since_) {
+  if (status.is_connected && !status.compared && unacknowledged_since_) {
     status.unacknowledged_for = env_.clock.steady() - *unacknowledged_since_;
   }
   if (last_ack_) status.note(*last_ack_, standby_, env_.clock);

@@ -81,6 +81,7 @@ class Sender {
   void begin_shipping(proto::Progress start);
   void on_ack(const proto::Ack& ack);
   refer::Reach reach() const;
+  void forget_outage();
   void end_session(const Error& error);
 
   env::Env env_;
@@ -94,9 +95,11 @@ class Sender {
   std::unique_ptr<Resume> resume_;
   std::unique_ptr<Transmitter> transmitter_;
   std::optional<proto::Ack> last_ack_;
-  std::optional<proto::Progress> delivered_;   // Once it is known to be of this history.
-  std::uint64_t first_batch_ = 0;              // Of this channel.
-  std::optional<Nanos> unacknowledged_since_;  // It outlasts a channel that delivered nothing.
+  std::optional<proto::Progress> delivered_;  // Once it is known to be of this history.
+  std::uint64_t first_batch_ = 0;             // Of this channel.
+  // Since the last delivery. It outlasts a channel, but not the outage that ends a working one.
+  std::optional<Nanos> unacknowledged_since_;
+  std::optional<Nanos> worked_until_;  // When the last channel ended, if it delivered anything.
   Nanos sends_whole_until_ = Nanos::min();
   std::string problem_;
   OutageLog outage_{env_};

@@ -204,5 +204,29 @@ TEST(SourceStatus, BlamesALinkThatConnectsAndDeliversNothing) {
   EXPECT_GT(blamed, 0);
 }
 
+TEST(SourceStatus, NeverTakesALinkThatDropsLargeBatchesForABacklog) {
+  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 1, .shards = 3, .data_bytes = 4 * kMiB});
+  bool drops = false;
+  cluster.network().tap([&](const fake::Network::Route& route, env::Message& message) {
+    if (drops && !route.is_reply && route.service.starts_with(ship::service_of("s")) &&
+        message.body.size() > 1500) {
+      cluster.network().block("east-0", "west-0");
+    }
+  });
+  ASSERT_OK(cluster.start());
+  drops = true;
+  for (int step = 0; step < 400; ++step) {
+    cluster.run_for(100ms);
+    const auto shards = cluster.hosts().node("east-0")->status({}).shards();
+    if (std::ranges::none_of(shards, &admin::proto::ShardStatus::is_connected)) {
+      cluster.network().heal_all();
+    }
+    if (step < 70 || step % 5 != 0) continue;
+    const admin::Outlook outlook = look_at_source(cluster);
+    ASSERT_TRUE(outlook.stall);
+    EXPECT_TRUE(outlook.stall->is_fault()) << "at step " << step;
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
