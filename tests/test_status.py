@@ -111,7 +111,9 @@ def test_time_left_is_given_only_while_the_backlog_shrinks(lab):
     lab.up(bandwidth_cap="1MB/s")
     write_noise(lab, 200)
     for site in "east", "west":
-        status = wait_for_full_status(lab, site, lambda status: status["catch_up_seconds"])
+        # No shard is called the slowest in a moment in which a machine's stall is to blame.
+        status = wait_for_full_status(
+            lab, site, lambda status: status["catch_up_seconds"] and status["slowest_shard"])
         assert status["state"] == "catching-up" and status["slowest_shard"] == "mbx000"
         assert status["bandwidth_cap_bytes_per_second"] == 1_000_000
         assert status["drain_bytes_per_second"] > 0 and status["wire_bytes_per_second"] > 0
