@@ -157,19 +157,21 @@ volumes = [{ name = "new.data", size = "2MiB" }]
     assert urlsplit(lab.exports("east")["new.data"]).path == "/new.data@3"
 
 
-@pytest.mark.parametrize("shard", [
-    "", '[shards.later]\nhome = { east = "east-0", west = "west-0" }\n'], ids=["volume", "shard"])
-def test_a_removed_volumes_client_does_not_reconnect_to_its_namesake(lab, shard):
+@pytest.mark.parametrize("first, second", [("mbx000", "mbx000"), ("new", "new"), ("mbx000", "new")])
+def test_a_removed_volumes_client_does_not_reconnect_to_its_namesake(lab, first, second):
     lab.up(hosts=1, volume_size="16MiB")
     without = lab.config.read_text()
-    volume = f'[[shards.{"later" if shard else "mbx000"}.volumes]]\nname = "box"\nsize = "1MiB"\n'
-    lab.config.write_text(without + shard + volume)
-    lab.tidemark("reload", site="east")
+
+    def add_to(shard):
+        head = '[shards.new]\nhome = { east = "east-0", west = "west-0" }\n' * (shard == "new")
+        lab.config.write_text(
+            f'{without}{head}[[shards.{shard}.volumes]]\nname = "box"\nsize = "1MiB"\n')
+        lab.tidemark("reload", site="east")
+    add_to(first)
     removed = lab.exports("east")["box"]
     lab.config.write_text(without)
     lab.tidemark("reload", site="east", yes=True)
-    lab.config.write_text(without + shard + volume)
-    lab.tidemark("reload", site="east")
+    add_to(second)
     assert lab.connect("east", "box").pread(16, 0) == bytes(16)
     with pytest.raises(nbd.Error):
         nbd.NBD().connect_uri(removed)

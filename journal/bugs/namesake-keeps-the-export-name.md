@@ -4,8 +4,8 @@
 
 **Cause.** Only a promotion or a restore gave a volume a new export name.
 
-**Fix.** So does a birth under a name that the shard's store has had.
+**Fix.** So does a birth under a removed volume's name. The first fix asked only the shard's own store, and the tester `break2` then showed the same with another shard of the node.
 
-**Test.** `test_a_removed_volumes_client_does_not_reconnect_to_its_namesake` failed without the fix, for a volume and for a whole shard.
+**Test.** `test_a_removed_volumes_client_does_not_reconnect_to_its_namesake` failed without the fix, for a volume, a whole shard and another shard.
 
 **Cost.** A script that adds a volume again must take its URI from `tidemark exports`.

@@ -76,6 +76,13 @@ void put_back_restores(Volume& told, const Volume& known, std::uint64_t held) {
   told.mutable_restores()->Assign(restores.begin(), restores.end());
 }
 
+bool had_a_namesake(const Volume& volume) { return volume.born() > known_birth(0); }
+
+// The removed volume's clients may still ask for its export.
+void name_apart(Volume& volume, std::uint64_t epoch) {
+  volume.set_life(fmt::format("{}.{}", epoch, volume.born()));
+}
+
 }  // namespace
 
 Layout with_past(Layout told, const Layout& known, std::uint64_t held) {
@@ -97,6 +104,7 @@ Layout first_layout(const config::Shard& shard) {
     Volume& volume = *layout.add_volumes();
     volume.set_name(configured.name);
     volume.set_born(configured.born);
+    if (had_a_namesake(volume)) name_apart(volume, 1);
     volume.add_sizes()->set_bytes(configured.size);
     volume.set_whole_from(0);
   }
@@ -204,8 +212,7 @@ bool follow_configured_volumes(Copy& copy) {
       const std::uint64_t reborn_as = copy.disk.store().reborn_as(volume_id(configured.name));
       // Its file may be of a birth that a promotion has lost.
       volume.set_born(std::max(configured.born, reborn_as));
-      // The removed volume's clients may still ask for that name.
-      if (reborn_as != 0) volume.set_life(fmt::format("{}.{}", epoch.number(), volume.born()));
+      if (reborn_as != 0 || had_a_namesake(volume)) name_apart(volume, epoch.number());
       if (may_show_a_removed_volume(copy, configured.name)) {
         state.mutable_unzeroed()->insert({configured.name, 0});
       }
@@ -239,6 +246,7 @@ void take_volumes_at(Copy& copy, Lsn source_lsn) {
       std::string life = epoch.has_back_to() ? new_life(copy) : std::to_string(epoch.number());
       if (volume.is_withheld() && volume.life().ends_with(kMixedLife)) life += kMixedLife;
       volume.set_life(life);
+      if (!state.has_layout() && had_a_namesake(volume)) name_apart(volume, epoch.number());
     }
     const bool is_named = std::ranges::binary_search(named, volume.name());
     if ((is_stale || is_named || !volume.has_whole_from()) &&
