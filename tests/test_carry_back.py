@@ -146,7 +146,7 @@ def test_an_attached_database_that_gained_a_volume_bars_no_rejoin(
     if is_reloaded:
         lab.tidemark("reload", site="west")
     said = wait_until(lambda: lab.tidemark("rejoin", site="east", yes=True, no_wait=True),
-                      "a rejoin", 30).stdout
+                      "a rejoin", 15).stdout
     assert "carried" not in said
     lab.tidemark("reload", site="west")
     kept = lab.dir / "data/east-0/shards/mbx000/salvage/epoch-1/db000.more.changes"
