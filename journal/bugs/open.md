@@ -47,7 +47,8 @@ These are narrower, and have no test.
 
 ## Gaps in the tests
 
-- The simulated operator would not agree to a restore in seed 4100503 on 63bed32, since the oracle could not name the content of the planned cut. The product had offered that restore. Not traced.
+- The simulated operator would not agree to a restore in seeds 4100503 and 4103352 of 4,000 on 63bed32, since the oracle could not name the content of the planned cut. The product had offered that restore. In both, a volume was newer than that cut. Not traced further.
+- With other timing, `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` saw cuts committed on one standby copy for 0.25 s. The documented wait of 0.5 s had held.
 - `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the redesign has not run under ThreadSanitizer.
