@@ -7,10 +7,6 @@ of 46 to 50 s, the source's `status --local` said `catching-up` with no problem 
 **Cause** (read, not shown). `blame_path` (`src/admin/stall.cc`) takes the least `unacknowledged_ns` of the shards that are connected and have a
 backlog. If there is none just then, or one is under 5 s, `find_stall` falls through to "backlog", which is no problem.
 
-**Fix to try.** Call it a backlog only if the standby has acknowledged data lately, timed across reconnections. No fix was tried yet.
-
-## A fix that was tried since
-
-A sender forgot its wait when the last working channel ended, so the first seconds of the next one passed for a backlog. It now times from
+**Fix.** A sender forgot its wait when the last working channel ended, so the first seconds of the next one passed for a backlog. It now times from
 the last delivery, and forgets only across an outage of over 3 s. `SourceStatus.NeverTakesALinkThatDropsLargeBatchesForABacklog` failed
-before it, at 2 of 66 looks, and passes with it. It was not run on real processes, so the row and its expected-to-fail test stay.
+before it, at 2 of 66 looks, and passes with it. The expected-to-fail test on real processes then passed 3 of 3 runs, and that scenario has replaced it.

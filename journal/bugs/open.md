@@ -35,7 +35,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | H14 | Writes wait for etcd if both neighbours [die at once](h16-stall-uses-up-a-neighbour.md) while it is down; `serving` is then false. No fix can keep P1. | `WritesGoOnWithNoEtcdAndNoNeighbour` |
-| H8b | A link that drops large packets [passes for a backlog](mtu-black-hole-passes-for-a-backlog.md) in some looks: `catching-up`, with no problem. The lag is true. Intermittent. | `test_a_link_that_drops_large_packets_is_a_problem_at_every_look` |
 | H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): 4 to 7 ms on one shared disk. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 
