@@ -207,15 +207,15 @@ its start, so probably before it had stored a commit, and a folder with none is 
 
 ## The changes after f0cbeae
 
-By a helper who wrote none of them. It covers `f0cbeae..346cd05`, and the tests in f0cbeae and the four commits before it.
+By a helper who wrote none of them. It covers `f0cbeae..79620a9`, and the tests in f0cbeae and the four commits before it.
 It is by reading only: nothing was built or run. Tests that were only added were not read for timing.
 
 ### Still looser
 
 | Test | What changed | Verdict |
 |---|---|---|
-| S30, now `test_an_attached_database_that_gained_a_volume_bars_no_rejoin` | It waits 30 s for the rejoin, not 15. | No cause is given. Put 15 back. Its other checks are stricter. |
-| S29, now `BadPaths.ABusyHostThatLosesItsPeers…` | The simulator stands for real processes. The limit is 12 s, not 30, but the 18 MB/s on small journals are gone. | The old one depended on the machine's load. But no test has a far host with a backlog now, which [is not mended](bugs/missed-patient-cut-is-not-retried.md). |
+| H8b, now `SourceStatus.NeverTakesALink…` | The test on real processes is deleted, though it passed 3 of 3 runs with the fix. | It was not wrong. The scenario failed without the fix, but imitates the loss by blocking the link, so no test of H8b has real TCP. Move the old one to `test_status.py`, if it proves steady. |
+| S29, now `BadPaths.ABusyHostThatLosesItsPeers…` | The simulator stands for real processes. The limit is 12 s, not 30, but the 18 MB/s on small journals are gone. | The old one depended on the machine's load. But no test has a far host with a backlog now, and heavy load [was not tried](bugs/missed-patient-cut-is-not-retried.md) with one. |
 | C1, now `CarryBack.AMix*` | A restore may give a mix, which `@stale` serves. `attach` must refuse it. | With cause: the fix is that refusal. The old scenario failed in its set-up. |
 | W3b, now `UnreadableBlock.*` and a test in `Mending` | The block must read after mending, not at once. | With cause: the old rig had no mender. The content is now compared, after power cuts too. |
 | S28, now in `test_withheld_return.py` | It uses `rejoin --without-node`, not a second `promote`. The kill comes once the shard serves, on a slower link. | With cause: the old remedy was not built. It also checks the data. |
@@ -232,8 +232,10 @@ It is by reading only: nothing was built or run. Tests that were only added were
 | `AdoptedNamesake.*`, `Rebirth.TheNewVolumeIsBlank…` | `reload` now refuses, so they spread the config past it, and keep every demand. The stopped node's test is back. |
 | `DiskThatHangsWhileABacklogDrains`, `Rejoin.NoWriteIsMissing…`, N1 (now `MissedRemoval.*`) | Stricter. |
 | S27, W41 | Ordinary tests now. S27's is unchanged. W41's demands the true wording, in the plan, and starts both nodes together. |
-| W34, W39 | The known bugs show what stays open. `Twins.*` and `CutMarks.*` have the old cases. |
+| S30, now in `test_carry_back.py` | Its wait for the rejoin had grown to 30 s, and is 15 s again (dd7b818). Its other checks are stricter. |
+| `test_time_left_is_given_only_while…` | The old one was wrong: a passing stall rightly clears `slowest_shard`. It waits for a sample that has one, and demands the same of it. |
+| W25, W34, W39 | The known bugs show what stays open. `UnevenPoints.*`, `Twins.*` and `CutMarks.*` have the old cases. |
 | The simulator's console | It begins afresh on a narrower condition than the product's `Observer`, and the oracle still checks that answer. |
 | The simulator's `attach` | It takes a mix, as it did before there was a refusal. So no sweep would see a needless refusal. |
 | The oracle (8ba7858, f0cbeae) | The salvage's base needs an image with no mark, and a hole is filled only if just one content fits. |
-| Helpers in `test_released.py`, `test_restore.py`, `CarryBack` and `BadPaths`; `alerts_test.yml` | The same steps and defaults, and one more case of an alert. |
+| Helpers in `test_released.py`, `test_restore.py`, `CarryBack`, `BadPaths` and `UnreadableBlock`; `test_reconnect.py`, `alerts_test.yml` | The same steps and defaults. The last two have one more case each. |
