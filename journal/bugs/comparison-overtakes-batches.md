@@ -12,6 +12,7 @@ comparison could likewise overtake live batches, and spoil the lent cut. The mov
 
 **Fix.** A request for checksums waits for the batches that came before it.
 
-With it, four runs of `moves-back` passed, among them the three seeds that had failed.
+**Tests.** `ReceiverTest.ChecksumsCoverABatchThat…` and `Moving.NoCopyLacksAWrite` failed without it, the last by promoting an image that was no prefix. That
+scenario failed in 2 of 105 seeds without the fix, and in 0 of 467 with it. On real processes, four runs of `moves-back` passed, among them the three seeds that had failed.
 
 **Cost.** No format or protocol changes. Release 0.1.0 lends no cut, but a group that has run a build since may hold such a copy, so the changelog asks for a `verify`.

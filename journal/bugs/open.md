@@ -35,6 +35,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | H14 | Writes wait for etcd if both neighbours [die at once](h16-stall-uses-up-a-neighbour.md) while it is down; `serving` is then false. No fix can keep P1. | `WritesGoOnWithNoEtcdAndNoNeighbour` |
+| H15 | A request to [a volume that was emptied](h15-request-stalls-in-a-rejoin.md) waited for over 6 s, while the other site was rejoining and no block was being mended. Seen in the simulator only. | `test_a_request_to_an_emptied_volume_does_not_stall_during_a_rejoin` |
 | H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): 4 to 7 ms on one shared disk. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 
@@ -46,7 +47,8 @@ These are narrower, and have no test.
 
 ## Gaps in the tests
 
-- The simulated operator would not agree to a restore in seeds 4100503 and 4103352 of 4,000 on 63bed32, since the oracle could not name the content of the planned cut. The product had offered that restore. In both, a volume was newer than that cut. Not traced further.
+- The simulated operator would not agree to a restore in seeds 4100503 and 4103352 on 63bed32, and 4200462 on dd7b818, since the oracle could not name the content of the planned cut. The product had offered that restore. In the first two, a volume was newer than that cut. Not traced further.
+- In seed 4200120 on dd7b818, a status said promotable 67 ms after the second of the standby's two disks was emptied. Its answers were probably on their way by then. Not traced.
 - With other timing, `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` saw cuts committed on one standby copy for 0.25 s. The documented wait of 0.5 s had held.
 - `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.

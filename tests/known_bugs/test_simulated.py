@@ -64,3 +64,8 @@ def test_a_block_that_was_unreadable_outlasts_a_small_write(case: str) -> None:
 @shows("W32: two clock faults that cancel give a wrong cut.")
 def test_clock_faults_that_cancel_give_no_wrong_cut() -> None:
     run(BIN / "tidemark-sim", "--with=upset-clock-often", seeds="1..150", most_failures=1, jobs=2)
+
+
+@shows("H15: a request to a volume with lost blocks waits for longer than their mending may take.")
+def test_a_request_to_an_emptied_volume_does_not_stall_during_a_rejoin() -> None:
+    run(BIN / "tidemark-sim", seeds=4201460)
