@@ -239,3 +239,8 @@ It is by reading only: nothing was built or run. Tests that were only added were
 | The simulator's `attach` | It takes a mix, as it did before there was a refusal. So no sweep would see a needless refusal. |
 | The oracle (8ba7858, f0cbeae) | The salvage's base needs an image with no mark, and a hole is filled only if just one content fits. |
 | Helpers in `test_released.py`, `test_restore.py`, `CarryBack`, `BadPaths` and `UnreadableBlock`; `test_reconnect.py`, `alerts_test.yml` | The same steps and defaults. The last two have one more case each. |
+
+## After that review
+
+`test_a_site_that_began_its_rejoin_before_the_upgrade_sets_its_writes_aside` began that rejoin with today's command, which [now refuses](bugs/rejoin-of-nodes-that-were-not-upgraded.md)
+nodes of 0.1.0. It uses 0.1.0's command for that step. Its limits and checks are the same.

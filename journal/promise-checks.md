@@ -408,3 +408,37 @@ No test of `tests/known_bugs` ran, nor `big_model.py`. The rig makes a host die 
 | `behind-whole`: D14, D29 | **New; possibly a product bug.** A volume was added to db000 after the cut that `promote --image whole` took. The operator attached db000, and a second `attach` said "No database is withheld". Yet `rejoin` refused: "db000 must be carried back", and advised `reload` or `attach`. After the `reload`, status named the new volume as withheld, and `rejoin` refused in the same words for 40 s. The rig never attaches again there. The refusal says that nothing was changed. Not among the open bugs; the changelog has similar refusals, but not this one. | The same unchanged. A copy of the rig met it too, and there another `attach` succeeded. That run was ended at the deadline, so **whether `rejoin` then succeeds was not seen**. |
 | `detach`, `withheld`: D37, and D14 in the first | The rig's fault. It expects a host that restarted in an outage to die unmirrored. As the changelog says, it now stays mirrored: a neighbour stood in, and `detach` rightly refused. Both runs ended there. | Both passed with mirrors off, in a copy of the rig. |
 | `succession`: B7, D9 | **Not confirmed.** In a rejoin, a write on a spared host waited 6.3 s, and was then answered. The load was about 350, and status called that node's processor starved. Not traced. | Passed once, at a lower load. No control was run. |
+
+## The check of 98fa224, 6 January 2027
+
+**What ran.** By a checker who wrote none of the product. The rig found 8 of 8 planted faults on f0cbeae, 98fa224 and 7cba1b1. On **98fa224**, 77 scenarios ran once, on the fresh odd seed 394198107,
+five at once, at a machine load of 100 to 500: 2.3 million writes, 860,000 reads, 555 images and 228 power cuts. 74 passed. A first start was abandoned after three runs, two of which missed time limits:
+its labs shared one slice of the cores. On **7cba1b1**, 27 runs had odd settings (seed 906248557), among them new scenarios that move the standby's copies. **Those found lost data.**
+
+**What did not.** No real engine or block device. The power cut drops the page cache, not a device's cache. "Held" speaks of these runs only: the open bugs break several such rows.
+
+| Verdict | Ids |
+|---|---|
+| **Broken, new**: after a reload moves a shard's standby home, that copy lacks writes, counts as current and is promoted (7cba1b1; [since fixed](bugs/comparison-overtakes-batches.md)) | B1, B2, B3, D4, D32, D39; with that image also B14, D17 and D28 |
+| **Broken**: `restore --yes` keeps dependent writes (W35) | B1, and so B2 |
+| **Broken**: a source on old disks that starts with the link down serves (W33) | D1, D31 |
+| Held on 98fa224, with the number of runs | B4 42, B6 68, B7 77, B9 64, B10 71, B11 25, B12 2, B15 71, D2 77, D3 77, D5 77, D6 1, D8 76, D9 77, D10 13, D11 76, D12 2, D13 4, D14 71, D15 5, D16 69, D18 70, D19 75, D20 16, D21 75, D22 72, D23 70, D24 26, D25 77, D26 3, D29 28, D30 4, D33 3, D34 5, D35 1, D36 2, D37 71, D38 71, D40 8, D41 5, D42 4, D43 26, D44 2, D45 6, D46 3, D47 35, D48 2, D49 1, D50 1, D51 1, D52 1, D53 1 |
+| Held in those 77, none of which moves a copy | B3 71, B14 8, D4 77, D17 71, D28 19, D32 7, D39 14 |
+| Held, with the first alarm below | D7 9 |
+| Not checked: no run put the lost disk back | D27 |
+
+| Id | Verdict | Evidence |
+|---|---|---|
+| B5 | Draining held. The quarter is **not established**. | Five bursts at 4/3 of the link, of 30 to 45 s (one on 98fa224, four on 7cba1b1). At their end the lag was 0.30, 0.32, 0.44, 0.45 and 0.63 of the length. Plain TCP filled the link in the four that tried it. The load was over 100, so the nodes may have been starved. |
+| B8 | **Cannot tell** (7cba1b1) | The p99 without replication was 16 to 114 ms. With it, the lab did not keep up with 5,000 writes a second, and the p99 was 3.5 to 9.7 s. H13 is open. |
+| B13 | The order held. The 2 ms was **missed**, on an overloaded machine. | 60 hosts, 800 volumes, 12 standby nodes, a cut period of 100 ms, a light load (98fa224). A rolling disaster, and a burst at four times the link in which all 60 backlogs left their journals: both images were prefixes, no older than vouched for, and a planted write was found in each. 3 and 5 nodes held a reply for over 2 ms, up to 135 ms, at a load of 300 to 530. |
+| D54 | Held, 2 runs | Wall steps, and jumps and freezes of the raw clock, at least 2.2 s apart, alone and amid faults. A control shows that the shim steps a node's wall clock. W32 and R4c were not tried. |
+| D55 | Held for 5 minutes (f0cbeae) | 1.8 GB in an outage, past every cap. Source memory went from 48 to 54 MiB, and descriptors were level. The disk peaked at 261 MiB, fell to 66, and rose to 86 as the volumes filled. |
+
+| Alarm | Cause |
+|---|---|
+| `damage`: D7 | A damaged standby copy had 307 unreadable blocks, still unmended after 11 s. Status named them. Errors, not wrong bytes. Five promotions after such damage were right. |
+| `core-source`, `alone`, odd settings: a torn 509-byte sector | The rig's fault: each lay exactly where a long write is parted for a journal of 1 MiB, which it did not allow for. Not repeated. |
+| `hot-rot-outage`, odd settings: one block stays unreadable | Probably rot in the only copy of a block written in the outage. Not repeated. |
+| `damage-stays`, odd settings: `verify` cannot reach a damaged copy for 40 s | **Not traced.** The copy had probably stopped. |
+| Three trials of the odd settings on f0cbeae | Two were the rig's: disks too small, and shards that it did not know. In the third, with cuts every 1 ms, the lag stayed at 10 s on the busy machine. |

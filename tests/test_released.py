@@ -209,7 +209,7 @@ def test_a_site_that_began_its_rejoin_before_the_upgrade_sets_its_writes_aside(o
         old.processes[node].wait()
     wait_until(lambda: old.status("west")["promotable"], "the image")
     old.tidemark("promote", site="west", yes=True)
-    old.program = RELEASED
+    old.program = old.command_program = RELEASED  # Today's command refuses such nodes.
     for node in NODES[3:]:
         old.start_node(node)
     wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")

@@ -69,3 +69,14 @@ def test_clock_faults_that_cancel_give_no_wrong_cut() -> None:
 @shows("H15: a request to a volume with lost blocks waits for longer than their mending may take.")
 def test_a_request_to_an_emptied_volume_does_not_stall_during_a_rejoin() -> None:
     run(BIN / "tidemark-sim", seeds=4201460)
+
+
+@shows("W42: an empty source disk serves once etcd and the standby have gone back too.")
+def test_an_empty_disk_does_not_serve_though_every_witness_went_back() -> None:
+    run(BIN / "tidemark-sim", seeds=4204165)
+
+
+@shows("S31: after several faults at once, the group does not recover.")
+@pytest.mark.parametrize("seed", [4203015, 4203646, 4203706, 4204269])
+def test_the_group_recovers_from_several_faults_at_once(seed: int) -> None:
+    run(BIN / "tidemark-sim", seeds=seed)
