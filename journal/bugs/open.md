@@ -9,7 +9,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves, until a node or an operator's `status` reaches both sites. `status` calls it unconfirmed, and its writes can be salvaged. No more can be done under P4. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
 | W29 | An unmirrored source disk [from the last moment](w29-disk-from-the-last-moment.md) passes as current if no peer heard of its last writes, or all lost power with it. | `ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt` |
-| W42 | A site's only source host [served other content from an empty disk](simulated-seeds.md), after its etcd and the standby's only disk had both gone back, with the link down. Seen in the simulator only. | `test_an_empty_disk_does_not_serve_though_every_witness_went_back` |
+| W42 | In [6 of 20,000 seeds](simulated-seeds.md), the simulator's oracle found wrong content or a false status after several faults at once. Whether the product or the oracle is at fault was not traced. | `test_answers_stay_right_through_several_faults_at_once` |
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
@@ -27,7 +27,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; `test_a_host_that_loses_large_packets_holds_no_image_back` |
-| S31 | In [four seeds](simulated-seeds.md) of the simulator, a handover did not end, or a shard with a damaged staging index did not ship again. Status or the command named a cause. | `test_the_group_recovers_from_several_faults_at_once` |
+| S31 | In [15 of those seeds](simulated-seeds.md), the group or its simulated operator did not recover. Status or the command named a cause. | `test_the_group_recovers_from_several_faults_at_once` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | R4k | [A trim larger than the free space](r04k-whole-image-on-a-full-disk.md) leaves the whole image unpromotable until space is freed. Status says so. | `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` |
 | H7 | If the source can hold [a volume that neither standby copy can](h07-volume-too-large.md), and no reload could ask them, its shard serves but does not ship. Status names the volume. | `test_a_volume_that_no_standby_can_hold_stalls_no_other` |
@@ -49,8 +49,6 @@ These are narrower, and have no test.
 
 ## Gaps in the tests
 
-- The simulated operator would not agree to a restore in seeds 4100503 and 4103352 on 63bed32, and 4200462 on dd7b818, since the oracle could not name the content of the planned cut. The product had offered that restore. In the first two, a volume was newer than that cut. Not traced further.
-- In seed 4200120 on dd7b818, a status said promotable 67 ms after the second of the standby's two disks was emptied. Its answers were probably on their way by then. Not traced.
 - With other timing, `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` saw cuts committed on one standby copy for 0.25 s. The documented wait of 0.5 s had held.
 - `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.

@@ -71,12 +71,13 @@ def test_a_request_to_an_emptied_volume_does_not_stall_during_a_rejoin() -> None
     run(BIN / "tidemark-sim", seeds=4201460)
 
 
-@shows("W42: an empty source disk serves once etcd and the standby have gone back too.")
-def test_an_empty_disk_does_not_serve_though_every_witness_went_back() -> None:
-    run(BIN / "tidemark-sim", seeds=4204165)
+@shows("W42: after several faults at once, the oracle finds wrong content or a false status.")
+@pytest.mark.parametrize("seed", [4200120, 4204165, 4213379, 4213971, 4214967, 4219169])
+def test_answers_stay_right_through_several_faults_at_once(seed: int) -> None:
+    run(BIN / "tidemark-sim", seeds=seed)
 
 
 @shows("S31: after several faults at once, the group does not recover.")
-@pytest.mark.parametrize("seed", [4203015, 4203646, 4203706, 4204269])
+@pytest.mark.parametrize("seed", [4200462, 4203015, 4203646, 4204269, 4205116])
 def test_the_group_recovers_from_several_faults_at_once(seed: int) -> None:
     run(BIN / "tidemark-sim", seeds=seed)
