@@ -1,4 +1,19 @@
-# The 109 cases on 5fa821a
+# The 109 cases
+
+## On dd7b818
+
+One whole run, nine at a time, at a load average of 300 to 500: 99 right, 3 wrong, 7 untold. Only the verdicts were read, and the controls were not run.
+
+| Case | Verdict | Why |
+|---|---|---|
+| `standby-etcd-stalls-group` | Wrong | The open bug S20 |
+| `older-image-is-refused` | Wrong | As below |
+| `cold-volumes` | Wrong: a lag of 25 s | It began in the first two minutes, while all cases shared one slice of the cores. Not traced. |
+| `checks-with-older-file`, `copied-folder-is-not-synced`, `burst-without-etcd-hangs-writes` | Untold | The same |
+| `given-up-disk-is-served`, `last-sync-damage` | Untold | Out of time |
+| `no-alert-when-no-shard-serves`, `full-volume-drains-slowly` | Untold | Its Ctrl-C came too late; it printed a lag of 14.5 s and gave no verdict |
+
+## On 5fa821a
 
 One whole run, three at a time, at a load average of 200 to 600 on 32 cores: 96 right, 8 wrong, 5 untold. Each of the 13 was read, and
 all but two were run again, at a load average of 100 to 450. No case found lost data or a wrong read. The controls were not run, and

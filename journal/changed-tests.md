@@ -244,3 +244,4 @@ It is by reading only: nothing was built or run. Tests that were only added were
 
 `test_a_site_that_began_its_rejoin_before_the_upgrade_sets_its_writes_aside` began that rejoin with today's command, which [now refuses](bugs/rejoin-of-nodes-that-were-not-upgraded.md)
 nodes of 0.1.0. It uses 0.1.0's command for that step. Its limits and checks are the same.
+No second reader has answered for that change.

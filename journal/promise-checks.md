@@ -442,3 +442,18 @@ its labs shared one slice of the cores. On **7cba1b1**, 27 runs had odd settings
 | `hot-rot-outage`, odd settings: one block stays unreadable | Probably rot in the only copy of a block written in the outage. Not repeated. |
 | `damage-stays`, odd settings: `verify` cannot reach a damaged copy for 40 s | **Not traced.** The copy had probably stopped. |
 | Three trials of the odd settings on f0cbeae | Two were the rig's: disks too small, and shards that it did not know. In the third, with cuts every 1 ms, the lag stayed at 10 s on the busy machine. |
+
+## The check of dd7b818, 6 January 2027
+
+**What ran.** All 83 scenarios, once, on the fresh seed 255784000, after the last change to the product. The rig is by checkers who wrote none of the product, but
+the helper who was to run it never started, so **a developer ran it and read the breaks**. It found 8 of 8 planted faults. The machine's load was 300 to 500.
+It recorded 1.8 million writes, 650,000 reads, 501 images and 224 power cuts. 76 runs passed, among them all that move a standby's copies.
+
+| Verdict | Ids |
+|---|---|
+| **Broken**: `restore --yes` keeps dependent writes (W35; 4 runs) | B1, and so B2 |
+| **Broken**: a source on old disks that starts with the link down serves (W33) | D1, D31 |
+| Alarm in `damage-stays`: a standby copy with a damaged journal stopped, and said that it must be rebuilt. The scenario wants it to mend itself. No answer was wrong. | D1, D7, D11 |
+| Alarm in `behind-whole`: a volume that the promotion had lost took no writes. Status asked for the `reload` that the manual gives, and the scenario had not run it. | D29 |
+| Not measured | B8, B13, and B5's quarter: see the check before |
+| Held in every run that checked them | All others |

@@ -66,6 +66,8 @@ kernel drops the mounts and loop devices. No teardown order is left to get wrong
 | Thread | 3eb6c64 | 238 of 239 system tests, the quick seeds, and all unit tests but those of `node`, `restore`, the simulator's scenarios and 8 of `mirror`, which are simulations on one thread. No report. |
 | 12 fuzzers, 30 s each | 3eb6c64 | 7.2 million inputs, no finding |
 | Address and undefined behaviour | 1165c4c | 316 unit tests: the quick seeds, reloads, promotions and some restores. No report. |
+| Address and undefined behaviour | f0cbeae | The first 1,133 of 1,995 unit tests, and no report. It was ended for lack of time. |
+| Thread | f0cbeae | 44 system tests at a load average over 300, of which 2 failed and were not traced. One report, inside GCC 12's `std::atomic<std::shared_ptr>`, which is probably the library's own. |
 
 Neither failure at e88d04b came from the sanitizers or the cores. A change for reloads had let any
 standby node ship any shard, which a test of certificates caught in both runs. And the test of the first

@@ -52,4 +52,5 @@ These are narrower, and have no test.
 - With other timing, `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` saw cuts committed on one standby copy for 0.25 s. The documented wait of 0.5 s had held.
 - `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
-- The service that moves a restore's data has no fuzzer, and the redesign has not run under ThreadSanitizer.
+- The service that moves a restore's data has no fuzzer, and the sanitizers have run on [only part of the tests](../real-software.md#sanitizers-fuzzers-and-two-cores).
+- No tester attacked the last fixes on real processes: the history's turns, the link's silence, the starved copy, far hosts, `attach --even-if-mixed` and `rejoin --without-node`.
