@@ -51,6 +51,8 @@ test-unit: everything
 # For tests/test_released.py, which says so if this has failed.
 released: configured
 	-test -x $(BUILD)/release-0.1.0/bin/tidemark || tools/build-release 9aac231 $(BUILD)/release-0.1.0
+	-test -x $(BUILD)/release-format-2/bin/tidemark || \
+	  tools/build-release 493d7fa $(BUILD)/release-format-2
 
 test-system: everything released
 	@tools/install-packages lab package test
