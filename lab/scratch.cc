@@ -12,9 +12,9 @@ std::atomic<bool> interrupted;
 
 bool is_interrupted() { return interrupted; }
 
-Status in_scratch_folder(std::string_view name, const std::function<Status(const Path&)>& work) {
-  std::string dir =
-      std::filesystem::temp_directory_path() / fmt::format("tidemark-{}-XXXXXX", name);
+Status in_scratch_folder(std::string_view name, const std::function<Status(const Path&)>& work,
+                         const Path& parent) {
+  std::string dir = parent / fmt::format("tidemark-{}-XXXXXX", name);
   if (::mkdtemp(dir.data()) == nullptr) return os::cannot("make", dir);
   for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
     std::signal(signal, [](int) { interrupted = true; });

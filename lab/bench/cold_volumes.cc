@@ -1,15 +1,13 @@
 #include "bench/cold_volumes.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <future>
 #include <numeric>
 #include <random>
-#include <sstream>
 
+#include "bench/kernel_counters.h"
 #include "config/load.h"
 #include "lab/disks.h"
 
@@ -20,8 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr off_t kPieceBytes = 4 * kKiB;
 constexpr Nanos kEvictionPeriod = 200ms;
-constexpr unsigned kLoopDeviceMajor = 7;
-constexpr double kSectorBytes = 512;
 
 // Blocks that are reserved one by one, in a random order, do not join into larger extents.
 Status fragment(const fs::path& path, std::uint64_t bytes) {
@@ -100,17 +96,10 @@ ColdDisks::~ColdDisks() { std::ignore = set_read_time(layout_, 0ns); }
 DiskReads disk_reads(const lab::Layout& layout, lab::Site site) {
   DiskReads reads;
   for (const lab::Member& node : layout.nodes_of(site)) {
-    struct stat status{};
-    if (::stat(layout.data_of(node).c_str(), &status) != 0) continue;
-    if (major(status.st_dev) != kLoopDeviceMajor) continue;
-    std::istringstream counters(lab::read_file(
-        fmt::format("/sys/dev/block/{}:{}/stat", major(status.st_dev), minor(status.st_dev))));
-    double requests = 0;
-    double merged = 0;
-    double sectors = 0;
-    counters >> requests >> merged >> sectors;
-    reads.requests += requests;
-    reads.bytes += sectors * kSectorBytes;
+    const auto device = device_counters(layout.data_of(node));
+    if (!device || !device->is_loop) continue;
+    reads.requests += device->reads;
+    reads.bytes += device->read_bytes;
   }
   return reads;
 }

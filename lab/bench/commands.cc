@@ -8,6 +8,8 @@ void add_commands(CLI::App& app) {
   CLI::App& bench = *app.add_subcommand("bench", "Measure one scenario, in a lab of its own");
   bench.footer("The lab lives under TMPDIR; TMPDIR=/dev/shm takes the disk out of the figures.");
   bench.require_subcommand(1);
+  add_rows(bench);
+  add_ceilings(bench);
   add_steady(bench);
   add_burst(bench);
   add_resync(bench);
@@ -16,7 +18,6 @@ void add_commands(CLI::App& app) {
   add_idle(bench);
   add_promotion(bench);
   add_operations(bench);
-  add_peers(bench);
   add_transfer(bench);
   add_codec(bench);
   add_replay(bench);

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <numeric>
-#include <sstream>
 
+#include "bench/kernel_counters.h"
 #include "workload/system.h"
 
 namespace tidemark::bench {
@@ -14,16 +14,8 @@ double number(const nlohmann::json& value) {
   return value.is_string() ? std::stod(value.get<std::string>()) : value.get<double>();
 }
 
-// The number that comes `skipped` words after the last `label` in a process's file. Zero if none.
-double proc_number(pid_t pid, std::string_view file, std::string_view label, int skipped = 0) {
-  const std::string text = lab::read_file(fmt::format("/proc/{}/{}", pid, file));
-  const std::size_t found = text.rfind(label);
-  if (found == std::string::npos) return 0;
-  std::istringstream words(text.substr(found + label.size()));
-  for (std::string word; skipped > 0; --skipped) words >> word;
-  double value = 0;
-  words >> value;
-  return value;
+Usage usage_of(pid_t pid) {
+  return {cpu_seconds_of(pid), number_in(fmt::format("/proc/{}/status", pid), "VmHWM:") * kKiB};
 }
 
 std::string role_of(const lab::Member& member, lab::Site source) {
@@ -74,13 +66,7 @@ double Reading::sum(double ShardReading::* counter) const {
 
 double link_bytes(const lab::Lab& lab) {
   const auto witness = lab.process_of(lab.layout().etcd_of(lab::Site::kWest).front());
-  return witness ? proc_number(witness->pid(), "net/dev", " wan:") : 0;
-}
-
-Usage usage_of(pid_t pid) {
-  const double ticks = proc_number(pid, "stat", ")", 11) + proc_number(pid, "stat", ")", 12);
-  return {ticks / static_cast<double>(sysconf(_SC_CLK_TCK)),
-          proc_number(pid, "status", "VmHWM:") * kKiB};
+  return witness ? number_in(fmt::format("/proc/{}/net/dev", witness->pid()), " wan:") : 0;
 }
 
 Result<Reading> take_reading(const lab::Lab& lab, lab::Site site) {

@@ -42,11 +42,11 @@ struct Reading {
   std::map<std::string, std::map<std::string, Usage>> usage;  // By role, then member.
 
   bool is_caught_up() const { return lag_seconds.value_or(1) < 1; }
+  int mirrored_shards() const { return static_cast<int>(shards.size()) - exposed_shards; }
   bool has_committed(Nanos moment) const;  // All that was acknowledged before then.
   double sum(double ShardReading::* counter) const;
 };
 
-Usage usage_of(pid_t pid);
 Result<Reading> take_reading(const lab::Lab& lab, lab::Site site);
 double link_bytes(const lab::Lab& lab);
 

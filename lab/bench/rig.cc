@@ -1,5 +1,7 @@
 #include "bench/rig.h"
 
+#include "bench/placement.h"
+#include "config/load.h"
 #include "config/quantity.h"
 #include "lab/network.h"
 #include "lab/scratch.h"
@@ -12,27 +14,35 @@ namespace {
 using lab::Site;
 
 constexpr Nanos kStartLimit = 10min;
-constexpr Nanos kLongestLoad = 24h;
 
-Result<lab::Lab> bring_up(const lab::Path& dir, const Setup& setup) {
-  if (!setup.volumes.is_cold) return lab::Lab::up(dir, setup.lab, kStartLimit);
+Result<lab::Lab> start_together(const lab::Path& dir, const Setup& setup) {
   const auto fragmented = config::parse_size(setup.volumes.fragmented);
   TRY(fragmented);
   auto lab = lab::Lab::create(dir, setup.lab);
   TRY(lab);
-  TRY(fragment_volumes(lab->layout(), *fragmented));
+  if (setup.volumes.is_cold) TRY(fragment_volumes(lab->layout(), *fragmented));
   TRY(lab->start(lab->layout().active()));
-  TRY(lab->wait_until_ready(kStartLimit));
   return lab;
 }
 
-}  // namespace
-
-Status check_answers(const workload::LoadReport& load) {
-  if (load.errors + load.wrong_reads == 0) return {};
-  return fail("{} requests failed and {} reads were wrong: {}", load.errors, load.wrong_reads,
-              load.first_error);
+// Runs `work` on a lab that has been started, and on the load's cores.
+Status in_lab(const Setup& setup, const std::function<Status(Result<lab::Lab>)>& work) {
+  const auto together = [&](const lab::Path& dir) { return work(start_together(dir, setup)); };
+  if (setup.placement == Placement::kTogether) return lab::in_scratch_folder("bench", together);
+  if (setup.placement == Placement::kInMemory) {
+    return lab::in_scratch_folder("bench", together, kMemory);
+  }
+  const CorePlan plan(allowed_cores(), setup.lab);
+  const OnCores load(plan.load);
+  return lab::in_scratch_folder("host", [&](const lab::Path& disk) {
+    const auto apart = [&](const lab::Path& memory) {
+      return work(start_apart(memory, disk, setup.lab, plan));
+    };
+    return lab::in_scratch_folder("bench", apart, kMemory);
+  });
 }
+
+}  // namespace
 
 Result<Figures> check_image(const workload::Exports& exports, const std::string& record,
                             bool expect_all) {
@@ -48,9 +58,9 @@ Result<Figures> check_image(const workload::Exports& exports, const std::string&
 
 Result<Figures> Rig::with(const Setup& setup, const std::function<Result<Figures>(Rig&)>& measure) {
   Figures figures;
-  TRY(lab::in_scratch_folder("bench", [&](const lab::Path& dir) -> Status {
-    auto lab = bring_up(dir, setup);
+  TRY(in_lab(setup, [&](Result<lab::Lab> lab) -> Status {
     TRY(lab);
+    TRY(lab->wait_until_ready(kStartLimit));
     Rig rig(setup, std::move(*lab));
     if (setup.volumes.is_cold) {
       auto cold = ColdDisks::start(rig.lab_.layout(), setup.volumes.read_time);
@@ -72,7 +82,15 @@ Rig::Rig(const Setup& setup, lab::Lab lab)
 Status Rig::set_link_up(bool is_up) const { return lab::set_link_cut(lab_.layout().slot, !is_up); }
 
 Result<workload::Exports> Rig::exports() const {
-  return workload::site_exports(lab_.layout().config_file(), name_of(source_));
+  auto volumes = workload::site_exports(lab_.layout().config_file(), name_of(source_));
+  if (!volumes || setup_.placement != Placement::kOneHost) return volumes;
+  const auto config = config::load_config(lab_.layout().config_file());
+  TRY(config);
+  const auto& loaded = config->shards.begin()->second.volumes;
+  std::erase_if(*volumes, [&](const workload::Export& found) {
+    return std::ranges::count(loaded, found.volume, &config::Volume::name) == 0;
+  });
+  return volumes;
 }
 
 Status Rig::start_load(double first_bytes_per_second, Nanos first_time, double bytes_per_second) {
@@ -83,30 +101,12 @@ Status Rig::start_load(double first_bytes_per_second, Nanos first_time, double b
   TRY(volumes);
   options.exports = *volumes;
   options.record = record();
-  if (std::filesystem::exists(record())) options.after = record();
   const double write_bytes = workload::mean_write_bytes(options.mix);
   options.phases = {{first_bytes_per_second / write_bytes, first_time},
-                    {bytes_per_second / write_bytes, kLongestLoad}};
+                    {bytes_per_second / write_bytes, kUntilEnded}};
   if (first_time == 0ns) options.phases.erase(options.phases.begin());
   if (is_replicating()) options.watch_lag = {name_of(Site::kWest)};
-  stop_ = false;
-  options.stop = &stop_;
-  const auto started = std::make_shared<std::atomic<bool>>();
-  options.on_started = [started] { *started = true; };
-  load_ = std::async(std::launch::async, workload::run_load, std::move(options));
-  while (!*started) {  // Only a load that could not start ends by itself.
-    if (load_.wait_for(1ms) == std::future_status::ready)
-      return fail("{}", load_.get().error().message);
-  }
-  return {};
-}
-
-Result<workload::LoadReport> Rig::end_load() {
-  stop_ = true;
-  auto report = load_.get();
-  TRY(report);
-  TRY(check_answers(*report));
-  return report;
+  return load_.start(std::move(options));
 }
 
 Result<Reading> Rig::read() {

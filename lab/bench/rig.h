@@ -1,15 +1,21 @@
 // One lab with a load on it, for the length of one measurement.
 #pragma once
 
-#include <atomic>
 #include <functional>
-#include <future>
 
 #include "bench/cold_volumes.h"
 #include "bench/gauges.h"
-#include "workload/load.h"
+#include "bench/running_load.h"
 
 namespace tidemark::bench {
+
+inline const lab::Path kMemory = "/dev/shm";
+
+enum class Placement {
+  kTogether,  // The whole lab is under TMPDIR, on all cores.
+  kInMemory,
+  kOneHost,  // Only the first host is loaded, and only it is under TMPDIR: see placement.h.
+};
 
 struct Setup {
   lab::Options lab;
@@ -17,18 +23,18 @@ struct Setup {
   Nanos duration{};
   Coldness volumes;
   double databases_per_host = 2;  // Unless `lab` says how many there are.
+  Placement placement = Placement::kTogether;
+  std::vector<std::string> servers;  // For a contest.
 
   double link_bytes_per_second() const { return static_cast<double>(lab.link.bytes_per_second); }
 };
 
-// Fails if a write was refused or a read was wrong.
-Status check_answers(const workload::LoadReport& load);
 Result<Figures> check_image(const workload::Exports& exports, const std::string& record,
                             bool expect_all);
 
 class Rig {
  public:
-  // Brings a lab up under TMPDIR, runs `measure` and takes it down, also on a signal.
+  // Brings a lab up, runs `measure` and takes it down, also on a signal.
   static Result<Figures> with(const Setup& setup,
                               const std::function<Result<Figures>(Rig&)>& measure);
 
@@ -44,7 +50,7 @@ class Rig {
   // Writes until end_load(). A later load goes on where the last one ended.
   Status start_load(double bytes_per_second) { return start_load(0, 0ns, bytes_per_second); }
   Status start_load(double first_bytes_per_second, Nanos first_time, double bytes_per_second);
-  Result<workload::LoadReport> end_load();
+  Result<workload::LoadReport> end_load() { return load_.end(); }
 
   // Each reading also joins the figures' "timeline".
   Result<Reading> read();
@@ -64,7 +70,6 @@ class Rig {
 
   Rig(const Rig&) = delete;
   Rig& operator=(const Rig&) = delete;
-  ~Rig() { stop_ = true; }
 
  private:
   Rig(const Setup& setup, lab::Lab lab);
@@ -75,8 +80,7 @@ class Rig {
   Nanos began_at_;
   std::unique_ptr<ColdDisks> cold_;
   Figures timeline_ = Figures::array();
-  std::atomic<bool> stop_;
-  std::future<Result<workload::LoadReport>> load_;
+  RunningLoad load_;
 };
 
 }  // namespace tidemark::bench

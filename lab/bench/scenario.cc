@@ -1,9 +1,10 @@
 #include "bench/scenario.h"
 
 #include <linux/magic.h>
-#include <sched.h>
 #include <sys/vfs.h>
 
+#include "bench/contest.h"
+#include "bench/placement.h"
 #include "lab/commands.h"
 #include "workload/choices.h"
 
@@ -15,11 +16,6 @@ using workload::kDurabilities;
 
 constexpr double kFullCores = 32;
 constexpr int kLeastHosts = 3;
-
-int cores() {
-  cpu_set_t allowed;
-  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
-}
 
 double load_average() {
   double average = 0;
@@ -38,13 +34,27 @@ void scale_down(lab::Options& options) {
       std::llround(static_cast<double>(options.link.bytes_per_second) * scale);
 }
 
+std::string placement_text(const Setup& setup) {
+  const Cores all = allowed_cores();
+  if (setup.placement != Placement::kOneHost) return fmt::format("all on {} cores", all.size());
+  const CorePlan plan(all, setup.lab);
+  if (plan.is_shared) {
+    return fmt::format("ALL SHARE {} cores, as their own would take {}", all.size(), plan.needed);
+  }
+  return fmt::format("the host on {} cores and each other node on {}", plan.nodes.front().size(),
+                     plan.nodes.back().size());
+}
+
 Figures method_of(const std::string& summary, const Setup& setup) {
   struct statfs disk{};
-  const bool is_memory = statfs(std::filesystem::temp_directory_path().c_str(), &disk) == 0 &&
-                         disk.f_type == TMPFS_MAGIC;
+  const bool is_memory = setup.placement == Placement::kInMemory ||
+                         (statfs(std::filesystem::temp_directory_path().c_str(), &disk) == 0 &&
+                          disk.f_type == TMPFS_MAGIC);
   const lab::Options& lab = setup.lab;
   Figures method{{"what", summary},
-                 {"cores", cores()},
+                 {"cores", allowed_cores().size()},
+                 {"placement", placement_text(setup)},
+                 {"node_program", lab::sibling_program("tidemark")},
                  {"load_average_before", load_average()},
                  {"files_on", is_memory ? "tmpfs" : "disk"},
                  {"hosts", lab.hosts},
@@ -59,6 +69,7 @@ Figures method_of(const std::string& summary, const Setup& setup) {
                  {"content", name_in(kContents, setup.load.content)},
                  {"durability", name_in(kDurabilities, setup.load.durability)},
                  {"overwrites", setup.load.overwrite},
+                 {"page_reads", setup.load.page_reads},
                  {"skew", setup.load.skew}};
   if (lab.file_system) method["node_disks"] = *lab.file_system;
   method["cold_volumes"] = setup.volumes.is_cold;
@@ -67,7 +78,7 @@ Figures method_of(const std::string& summary, const Setup& setup) {
     method["fragmented_of_each_volume"] = setup.volumes.fragmented;
   }
   if (setup.duration > 0ns) method["duration_seconds"] = to_seconds(setup.duration);
-  if (machine_scale() < 1) {
+  if (machine_scale() < 1 && setup.placement != Placement::kOneHost) {
     method["scaled_down"] = fmt::format("default hosts and rates are {:.0f}% of those for 32 cores",
                                         machine_scale() * 100);
   }
@@ -76,7 +87,9 @@ Figures method_of(const std::string& summary, const Setup& setup) {
 
 }  // namespace
 
-double machine_scale() { return std::min(1.0, cores() / kFullCores); }
+double machine_scale() {
+  return std::min(1.0, static_cast<double>(allowed_cores().size()) / kFullCores);
+}
 
 Setup full_size(Nanos duration) {
   return {.lab = {.hosts = 60, .standby_nodes = 12, .split = true},
@@ -86,10 +99,11 @@ Setup full_size(Nanos duration) {
 }
 
 CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::string& summary,
-                       Setup defaults, const std::function<Result<Figures>(const Setup&)>& run) {
+                       Setup defaults, const std::function<Result<Figures>(const Setup&)>& run,
+                       std::string (*in_words)(const Figures&)) {
   const auto setup = std::make_shared<Setup>(std::move(defaults));
   const auto as_json = std::make_shared<bool>();
-  scale_down(setup->lab);
+  if (setup->placement != Placement::kOneHost) scale_down(setup->lab);
   CLI::App& command = *lab::add_command(bench, name, summary, [=]() -> Status {
     setup->lab.databases =
         setup->lab.databases.value_or(std::lround(setup->lab.hosts * setup->databases_per_host));
@@ -99,11 +113,25 @@ CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::stri
     const auto figures = run(*setup);
     TRY(figures);
     report["method"]["load_average_after"] = load_average();
-    report.update(*figures);
-    fmt::print("{}", *as_json ? report.dump() + "\n" : to_text(report));
+    report.update(*figures, /*merge_objects=*/true);
+    fmt::print("{}", *as_json ? report.dump() + "\n" : in_words(report));
     return {};
   });
   command.add_flag("--json", *as_json, "One JSON object, with a timeline");
+  command
+      .add_option_function<std::string>(
+          "--node-program",
+          [](const std::string& path) {
+            workload::use_tidemark_at(std::filesystem::absolute(path));
+          },
+          "The `tidemark` of another build, to measure it under this load")
+      ->check(CLI::ExistingFile);
+  if (!setup->servers.empty()) {
+    command.add_option("--servers", setup->servers, "Those to measure, in turn")
+        ->delimiter(',')
+        ->check(CLI::IsMember(kServers))
+        ->capture_default_str();
+  }
   if (setup->duration > 0ns) {
     lab::add_duration_option(command, "--duration", setup->duration, "How long to measure");
   }
@@ -113,6 +141,8 @@ CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::stri
   command.add_flag("--overwrite,!--no-overwrite", setup->load.overwrite,
                    "Whether some pages are hot");
   command.add_option("--skew", setup->load.skew, "As for `load`")->check(CLI::Range(0.0, 4.0));
+  command.add_option("--page-reads", setup->load.page_reads, "As for `load`")
+      ->check(CLI::Range(0.0, 100.0));
   command.add_option("--threads", setup->load.threads, "As for `load`");
   command.add_flag("--cold,!--warm", setup->volumes.is_cold,
                    "Whether volumes are uncached, slow to read and fragmented");

@@ -8,6 +8,8 @@
 
 namespace tidemark::bench {
 
+void add_rows(CLI::App& bench);
+void add_ceilings(CLI::App& bench);
 void add_steady(CLI::App& bench);
 void add_burst(CLI::App& bench);
 void add_resync(CLI::App& bench);
@@ -16,7 +18,6 @@ void add_outage(CLI::App& bench);
 void add_idle(CLI::App& bench);
 void add_promotion(CLI::App& bench);
 void add_operations(CLI::App& bench);
-void add_peers(CLI::App& bench);
 void add_transfer(CLI::App& bench);
 void add_replay(CLI::App& bench);
 void add_codec(CLI::App& bench);
@@ -30,6 +31,7 @@ double machine_scale();
 // `defaults` are for 32 cores. Adds the options that change them, and prints the method and what
 // `run` found. `summary` is both the command's help and the method's first line.
 CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::string& summary,
-                       Setup defaults, const std::function<Result<Figures>(const Setup&)>& run);
+                       Setup defaults, const std::function<Result<Figures>(const Setup&)>& run,
+                       std::string (*in_words)(const Figures&) = to_text);
 
 }  // namespace tidemark::bench

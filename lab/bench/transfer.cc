@@ -63,7 +63,7 @@ Result<Figures> measure(const Contender& server, const Setup& setup) {
 void add_transfer(CLI::App& bench) {
   add_scenario(
       bench, "transfer", "Filling and reading one volume, against nbdkit and qemu-storage-daemon",
-      contest_setup(2s), [](const Setup& setup) {
+      one_host(2s, kServers), [](const Setup& setup) {
         return run_contest(setup, [&](const Contender& server) { return measure(server, setup); });
       });
 }

@@ -14,8 +14,11 @@ namespace tidemark::workload {
 
 template <typename T>
 using Names = std::map<std::string, T>;
-inline const Names<Mix> kMixes{
-    {"mail", kMailMix}, {"large", kLargePageMix}, {"peak", kPeakMix}, {"bulk", kBulkMix}};
+inline const Names<Mix> kMixes{{"mail", kMailMix},
+                               {"large", kLargePageMix},
+                               {"peak", kPeakMix},
+                               {"bulk", kBulkMix},
+                               {"hot-host", kHotHostMix}};
 inline const Names<Content> kContents{{"mail", Content::kMail}, {"encrypted", Content::kEncrypted}};
 inline const Names<Durability> kDurabilities{{"log-fua", Durability::kLogFua},
                                              {"fua", Durability::kFua},

@@ -153,6 +153,7 @@ void add_load(CLI::App& app) {
   add_number("--skew", options.skew, 4, "Zipf exponent over databases");
   add_number("--chains", options.chain_share, 0.9, "Share of pages that lead to another host");
   add_number("--reads", options.read_share, 1, "Share of those links that pass through a read");
+  add_number("--page-reads", options.page_reads, 100, "Checked reads of pages, for each write");
   add_number("--zeroing", options.zeroing_share, 1, "Share of pages that are trimmed or zeroed");
   command.add_option("--seed", options.seed, "Default: a fresh one");
   command.add_option("--threads", options.threads, "Default: one for each 10,000 writes/s");

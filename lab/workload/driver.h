@@ -3,6 +3,7 @@
 // A transaction is a log write and then, once that is acknowledged, a page write. Some go on to a
 // transaction on another host, at once or by way of a read. Every write uses up one slot of the
 // schedule, but only the first of a chain waits for it: the others are due when their cause ends.
+// Page reads have a schedule of their own, and lead to nothing.
 // A write that fails is not resent. It stays in the record as unanswered, and its chain ends.
 #pragma once
 
@@ -14,6 +15,7 @@
 
 #include "workload/database.h"
 #include "workload/histogram.h"
+#include "workload/known_pages.h"
 #include "workload/link.h"
 #include "workload/record.h"
 #include "workload/schedule.h"
@@ -34,6 +36,7 @@ struct Tally {
   LoadCounts counts;
   std::string first_error;
   Histogram service;
+  Histogram page_reads;
   std::map<std::string, Histogram> by_host;
   std::vector<Histogram> by_second;
 };
@@ -59,13 +62,16 @@ class Driver {
     WriteId last_log = WriteId::kNone;
     Extent last_log_extent = kBeacon;
     bool last_log_acknowledged = false;
+    KnownPages pages;  // Kept only for page reads.
   };
-  enum class Step { kLog, kPage, kBeacon, kRead };
+  enum class Step { kLog, kPage, kBeacon, kRead, kPageRead };
   struct Request {
     Step step;
     Engine* engine;
     WriteId depends_on;
     Nanos due;
+
+    bool is_write() const { return step != Step::kRead && step != Step::kPageRead; }
   };
   struct Volume {
     Volume(int epoll, std::size_t index) : link(epoll, this), index(index) {}
@@ -81,6 +87,7 @@ class Driver {
     Volume* volume;
     Request request;
     WriteId id;  // For a read: the write that it must see, if any.
+    Extent extent;
     Nanos submitted;
     std::vector<char> buffer;
     bool flushing;
@@ -93,7 +100,7 @@ class Driver {
   void enqueue(const Request& request);
   void pump(Volume& volume);
   void submit(Volume& volume, const Request& request);
-  std::int64_t submit_read(Command& command);
+  std::int64_t submit_read(Command& command, const Extent& extent, WriteId expected);
   std::int64_t submit_write(Command& command);
   void issued(Command& command, std::int64_t cookie);
   static int on_reply(void* command, int* error);
@@ -101,7 +108,7 @@ class Driver {
   void complete(Command& command);
   void count_failure(const Command& command);
   void count_write(const Command& command, Nanos now);
-  WriteId verify_read(const Command& command);
+  WriteId verify_read(const Command& command, WriteId newest_allowed);
   void continue_chain(const Request& done, WriteId cause, Nanos now);
   Engine* pick_engine(const Engine* on_other_host_than = nullptr);
   void note_error(const std::string& message);

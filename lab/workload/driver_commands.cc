@@ -14,6 +14,9 @@ constexpr int kTriesForOtherHost = 4;
 }  // namespace
 
 void Driver::submit(Volume& volume, const Request& request) {
+  const Engine& engine = *request.engine;
+  const auto page = request.step == Step::kPageRead ? engine.pages.pick(random_) : std::nullopt;
+  if (request.step == Step::kPageRead && !page) return;
   if (idle_.empty()) idle_.push_back(&commands_.emplace_back(this));
   Command& command = *idle_.back();
   idle_.pop_back();
@@ -22,16 +25,19 @@ void Driver::submit(Volume& volume, const Request& request) {
   command.flushing = false;
   command.submitted = boot_time();
   if (volume.in_flight++ == 0) volume.last_progress = command.submitted;
-  issued(command, request.step == Step::kRead ? submit_read(command) : submit_write(command));
+  if (request.is_write()) return issued(command, submit_write(command));
+  if (page) return issued(command, submit_read(command, page->extent, page->newest));
+  // The newest log write, even one still in flight, or the beacon of another part's database.
+  issued(command, submit_read(command, engine.last_log_extent,
+                              engine.last_log_acknowledged ? engine.last_log : WriteId::kNone));
 }
 
-// Reads the newest log write, even one still in flight, or the beacon of another part's database.
-std::int64_t Driver::submit_read(Command& command) {
-  const Engine& engine = *command.request.engine;
-  command.id = engine.last_log_acknowledged ? engine.last_log : WriteId::kNone;
-  command.buffer.resize(engine.last_log_extent.sectors * kSector);
+std::int64_t Driver::submit_read(Command& command, const Extent& extent, WriteId expected) {
+  command.id = expected;
+  command.extent = extent;
+  command.buffer.resize(extent.sectors * kSector);
   return nbd_aio_pread(command.volume->link.handle(), command.buffer.data(), command.buffer.size(),
-                       engine.last_log_extent.sector * kSector, {on_reply, &command}, 0);
+                       extent.sector * kSector, {on_reply, &command}, 0);
 }
 
 std::int64_t Driver::submit_write(Command& command) {
@@ -52,7 +58,9 @@ std::int64_t Driver::submit_write(Command& command) {
   } else if (command.request.step == Step::kPage) {
     kind = WriteKind::kPage;
     extent = engine.layout.next_page(random_);
+    if (options_.page_reads > 0) engine.pages.on_submit(extent, command.id);
   }
+  command.extent = extent;
   const Write write{.submitted = command.submitted,
                     .acknowledged = kNever,
                     .depends_on = command.request.depends_on,
@@ -111,10 +119,14 @@ void Driver::complete(Command& command) {
   Volume& volume = *command.volume;
   const bool succeeded = command.error == 0;
   WriteId cause = command.id;
-  if (request.step != Step::kRead && !command.flushing) {
+  if (request.is_write() && !command.flushing) {
     record_.settle(command.id, succeeded ? now : kNever);
     if (succeeded) {
       ++tally_.counts.acknowledged;
+      if (options_.is_measured(now)) ++tally_.counts.acknowledged_in_window;
+      if (request.step == Step::kPage && options_.page_reads > 0) {
+        request.engine->pages.on_acknowledged(command.extent);
+      }
       tally_.counts.bytes += command.buffer.size();
       if (request.engine->last_log == command.id) request.engine->last_log_acknowledged = true;
     }
@@ -128,7 +140,10 @@ void Driver::complete(Command& command) {
   if (!succeeded) {
     count_failure(command);
   } else if (request.step == Step::kRead) {
-    cause = verify_read(command);
+    cause = verify_read(command, record_.next_id());
+  } else if (request.step == Step::kPageRead) {
+    verify_read(command, request.engine->pages.newest_at(command.extent));
+    if (options_.is_measured(request.due)) tally_.page_reads.record(now - request.due);
   } else {
     count_write(command, now);
   }
@@ -147,13 +162,14 @@ void Driver::count_failure(const Command& command) {
     ++tally_.counts.errors;
     note_error(fmt::format("{}: {}", link.uri(), std::strerror(command.error)));
     if (command.error == ESHUTDOWN) link.sever();  // The server waits for its clients to leave.
-  } else if (command.request.step != Step::kRead && !command.flushing) {
+  } else if (command.request.is_write() && !command.flushing) {
     ++tally_.counts.unanswered;
   }
 }
 
 void Driver::count_write(const Command& command, Nanos now) {
   const Nanos due = command.request.due;
+  if (!options_.is_measured(due)) return;
   const auto second = static_cast<std::size_t>((due - start_) / 1s);
   if (second >= tally_.by_second.size()) tally_.by_second.resize(second + 1);
   tally_.by_second[second].record(now - due);
@@ -162,14 +178,16 @@ void Driver::count_write(const Command& command, Nanos now) {
 }
 
 // Returns the write that the read saw. A read that raced with a write may show anything.
-WriteId Driver::verify_read(const Command& command) {
+WriteId Driver::verify_read(const Command& command, WriteId newest_allowed) {
   ++tally_.counts.reads;
   WriteId seen = WriteId::kNone;
   for (std::size_t sector = 0; sector < command.buffer.size() / kSector; ++sector) {
     const auto origin = identify_sector(seed_, &command.buffer[sector * kSector]);
     if (origin) seen = std::max(seen, origin->write);
-    const bool right = origin && (origin->write == command.id ? origin->sector == sector
-                                                              : origin->write > command.id);
+    const bool right =
+        origin && (origin->write == command.id
+                       ? origin->sector == sector
+                       : origin->write > command.id && origin->write <= newest_allowed);
     if (command.id != WriteId::kNone && !right) {
       ++tally_.counts.wrong_reads;
       note_error(fmt::format("a read of {} did not return acknowledged write {:x}",
@@ -189,7 +207,7 @@ void Driver::continue_chain(const Request& done, WriteId cause, Nanos now) {
     return enqueue({Step::kPage, done.engine, cause, now});
   }
   if (done.step == Step::kRead) return enqueue({Step::kLog, pick_engine(done.engine), cause, now});
-  if (done.step == Step::kBeacon) return;
+  if (done.step == Step::kBeacon || done.step == Step::kPageRead) return;
   if (options_.part.count > 1 && chance(random_, kBeaconShare)) {
     return enqueue({Step::kBeacon, done.engine, cause, now});
   }

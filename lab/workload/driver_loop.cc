@@ -79,6 +79,8 @@ void Driver::run(Nanos start, Nanos end) {
   for (const Engine& engine : engines_) share += engine.database.weight;
   start_ = start;
   schedule_.emplace(options_.phases, options_.mix.is_bursty, share, start, random_());
+  Schedule reads(options_.phases, options_.mix.is_bursty, share * options_.page_reads, start,
+                 ~seed_ + stream_);
   for (Nanos now = boot_time(); !shared_.ended; now = boot_time()) {
     // A thread that cannot keep up gets as long to catch up as a server does.
     if (now >= end + (schedule_->due() == kNever ? 0ns : options_.drain_timeout)) break;
@@ -86,7 +88,10 @@ void Driver::run(Nanos start, Nanos end) {
     for (int i = 0; i < kBatch && schedule_->due() <= now; ++i) {
       enqueue({Step::kLog, pick_engine(), WriteId::kNone, schedule_->due()});
     }
-    poll(std::min(schedule_->due(), next_tending_));
+    for (int i = 0; i < kBatch && reads.due() <= now; ++i, reads.advance()) {
+      enqueue({Step::kPageRead, pick_engine(), WriteId::kNone, reads.due()});
+    }
+    poll(std::min({schedule_->due(), reads.due(), next_tending_}));
   }
   for (; !shared_.ended && schedule_->due() != kNever; schedule_->advance()) ++tally_.counts.unsent;
 
@@ -98,7 +103,7 @@ void Driver::run(Nanos start, Nanos end) {
 Status Driver::finish(Manifest& manifest) {
   tally_.counts.unsent += waiting_;
   for (const Command& command : commands_) {
-    const bool open = command.volume != nullptr && command.request.step != Step::kRead;
+    const bool open = command.volume != nullptr && command.request.is_write();
     if (open && !command.flushing) ++tally_.counts.unanswered;
   }
   for (const Engine& engine : engines_) {
@@ -153,8 +158,9 @@ void Driver::poll(Nanos until) {
 }
 
 void Driver::enqueue(const Request& request) {
-  if (request.step != Step::kRead) schedule_->advance();
-  Volume& volume = request.step == Step::kPage ? *request.engine->data : *request.engine->log;
+  if (request.is_write()) schedule_->advance();
+  const bool is_of_page = request.step == Step::kPage || request.step == Step::kPageRead;
+  Volume& volume = is_of_page ? *request.engine->data : *request.engine->log;
   if (waiting_ >= kMostWaiting && volume.in_flight >= kMostInFlight) {
     ++tally_.counts.unsent;
     return;
@@ -171,7 +177,7 @@ void Driver::pump(Volume& volume) {
     --waiting_;
     if (volume.link.state() == Link::State::kUp) {
       submit(volume, request);
-    } else if (request.step != Step::kRead) {
+    } else if (request.is_write()) {
       ++tally_.counts.unsent;
     }
   }

@@ -31,6 +31,9 @@ Status validate(const LoadOptions& options) {
   if (!options.watch_lag.empty() && options.config_path.empty()) {
     return fail("--watch-lag needs --config");
   }
+  if (options.page_reads > 0 && options.zeroing_share + options.mix.bulk_share > 0) {
+    return fail("--page-reads cannot go with --zeroing or the bulk mix");
+  }
   const auto sound = [](const Phase& phase) {
     return phase.writes_per_second >= 0 && phase.writes_per_second < 1e8 && phase.duration > 0ns;
   };
@@ -103,7 +106,8 @@ Status make_drivers(LoadState& shared, Manifest& manifest, const std::vector<Dat
   foreign.resize(std::min(foreign.size(), kForeignPerThread));
 
   const double peak =
-      std::ranges::max(options.phases, {}, &Phase::writes_per_second).writes_per_second * share;
+      std::ranges::max(options.phases, {}, &Phase::writes_per_second).writes_per_second * share *
+      (1 + options.page_reads);
   const std::size_t wanted =
       options.threads != 0 ? options.threads : 1 + static_cast<unsigned>(peak / kWritesPerThread);
   const std::size_t threads = std::min({wanted, own.size(), std::size_t{kMaxStreams}});
@@ -147,7 +151,8 @@ void relocate(LoadState& shared) {
   }
 }
 
-LoadReport summarize(const Drivers& drivers, const Manifest& manifest, Nanos elapsed) {
+LoadReport summarize(const LoadOptions& options, const Drivers& drivers, const Manifest& manifest,
+                     Nanos elapsed) {
   LoadReport report;
   Tally all;
   Histogram latency;
@@ -156,6 +161,7 @@ LoadReport summarize(const Drivers& drivers, const Manifest& manifest, Nanos ela
     for (const auto& [name, count] : kLoadCounts) report.*count += tally.counts.*count;
     if (report.first_error.empty()) report.first_error = tally.first_error;
     all.service.add(tally.service);
+    all.page_reads.add(tally.page_reads);
     for (const auto& [host, histogram] : tally.by_host) all.by_host[host].add(histogram);
     all.by_second.resize(std::max(all.by_second.size(), tally.by_second.size()));
     for (std::size_t i = 0; i < tally.by_second.size(); ++i) {
@@ -167,12 +173,14 @@ LoadReport summarize(const Drivers& drivers, const Manifest& manifest, Nanos ela
   report.writes_per_second = static_cast<double>(report.acknowledged) / report.seconds;
   report.bytes_per_second = static_cast<double>(report.bytes) / report.seconds;
   report.latency = latency.summary();
+  report.read_latency = all.page_reads.summary();
   report.service = all.service.summary();
   for (const auto& [host, histogram] : all.by_host) report.by_host[host] = histogram.summary();
   for (const Histogram& second : all.by_second) report.by_second.push_back(second.summary());
 
   std::map<std::string, Histogram> lags, newest_lags;
   for (const LagSample& sample : manifest.lag_samples) {
+    if (!options.is_measured(Nanos(sample.asked_at_boot_ns))) continue;
     if (sample.newest_lag_ns >= 0) newest_lags[sample.site].record(Nanos(sample.newest_lag_ns));
     if (sample.lag_ns < 0) {
       ++report.lag[sample.site].unknown;
@@ -233,7 +241,7 @@ Result<LoadReport> run_load(const LoadOptions& options) {
   }
   for (Driver& driver : drivers) TRY(driver.finish(*manifest));
   TRY(write_manifest(options.record, *manifest));
-  return summarize(drivers, *manifest, elapsed);
+  return summarize(options, drivers, *manifest, elapsed);
 }
 
 }  // namespace tidemark::workload

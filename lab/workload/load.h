@@ -31,6 +31,15 @@ struct Part {
   unsigned count = 1;
 };
 
+// The part of a load whose times are reported, on CLOCK_BOOTTIME. Any thread may set each, to the
+// present. The checker's record holds the whole load regardless.
+struct Window {
+  std::atomic<Nanos> opens = Nanos::max();
+  std::atomic<Nanos> closes = Nanos::max();
+
+  bool contains(Nanos time) const { return opens.load() <= time && time < closes.load(); }
+};
+
 struct LoadOptions {
   Exports exports;
   std::string record;  // A folder, made if need be.
@@ -45,10 +54,12 @@ struct LoadOptions {
   double chain_share = 0.3;  // Of page writes: those that lead to a log write on another host.
   double read_share = 0.05;  // Of those links: the ones that pass through a read.
   double zeroing_share = 0;  // Of page writes: those replaced by a trim or write-zeroes.
+  double page_reads = 0;     // For each write: checked reads of pages that this run has written.
   std::uint64_t seed = 0;    // 0: a fresh one. All parts of a run need the same.
   unsigned threads = 0;      // 0: one for each 10,000 writes a second.
   Part part;
-  Nanos drain_timeout = 5s;  // How long to wait for the last answers.
+  Nanos drain_timeout = 5s;        // How long to wait for the last answers.
+  const Window* window = nullptr;  // Null: the whole load.
 
   // Sites whose reported lag is sampled, by `tidemark status --config config_path`.
   std::vector<std::string> watch_lag;
@@ -61,6 +72,8 @@ struct LoadOptions {
   // unreachable, about once a second to learn where it has moved.
   std::function<void()> on_started;
   std::function<Result<Exports>()> relocate;
+
+  bool is_measured(Nanos time) const { return window == nullptr || window->contains(time); }
 };
 
 // Percentiles are rounded up, by at most 1.6%.
@@ -77,6 +90,7 @@ struct LagReport {
 
 struct LoadCounts {
   std::uint64_t acknowledged = 0;
+  std::uint64_t acknowledged_in_window = 0;
   std::uint64_t bytes = 0;       // Of acknowledged data writes.
   std::uint64_t errors = 0;      // Requests that the server answered with an error.
   std::uint64_t unanswered = 0;  // Writes submitted and never answered.
@@ -90,6 +104,7 @@ struct LoadCounts {
 
 inline constexpr std::pair<const char*, std::uint64_t LoadCounts::*> kLoadCounts[] = {
     {"acknowledged", &LoadCounts::acknowledged},
+    {"acknowledged_in_window", &LoadCounts::acknowledged_in_window},
     {"bytes", &LoadCounts::bytes},
     {"errors", &LoadCounts::errors},
     {"unanswered", &LoadCounts::unanswered},
@@ -106,8 +121,9 @@ struct LoadReport : LoadCounts {
   double writes_per_second = 0;
   double bytes_per_second = 0;
   std::string first_error;
-  Distribution latency;  // From when each write was due.
-  Distribution service;  // From when it was submitted.
+  Distribution latency;       // From when each write was due.
+  Distribution service;       // From when it was submitted.
+  Distribution read_latency;  // Of page reads, from when each was due.
   std::map<std::string, Distribution> by_host;
   std::vector<Distribution> by_second;   // By the second in which each write was due.
   std::map<std::string, LagReport> lag;  // By watched site.

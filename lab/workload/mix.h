@@ -34,6 +34,11 @@ inline constexpr Mix kBulkMix = [] {
   mix.bulk_share = 0.01;
   return mix;
 }();
+inline constexpr Mix kHotHostMix = [] {
+  Mix mix = kPeakMix;
+  mix.busiest_host_share = 0.5;
+  return mix;
+}();
 
 double mean_write_bytes(const Mix& mix);  // Turns bytes a second into writes a second.
 

@@ -55,6 +55,7 @@ std::string to_json(const LoadReport& report) {
   json["first_error"] = report.first_error;
   json["latency"] = json_of(report.latency);
   json["service"] = json_of(report.service);
+  json["read_latency"] = json_of(report.read_latency);
   json["lag"] = Json::object();
   for (const auto& [site, lag] : report.lag) {
     json["lag"][site] = json_of(lag.lag);

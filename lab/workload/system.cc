@@ -14,6 +14,9 @@
 #include <sstream>
 
 namespace tidemark::workload {
+namespace {
+std::string other_tidemark;
+}
 
 Nanos boot_time() {
   timespec now{};
@@ -44,7 +47,10 @@ Status write_file(const std::string& path, std::string_view content) {
   return {};
 }
 
+void use_tidemark_at(std::string path) { other_tidemark = std::move(path); }
+
 std::string sibling_program(std::string_view name) {
+  if (name == "tidemark" && !other_tidemark.empty()) return other_tidemark;
   return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
 }
 

@@ -20,6 +20,8 @@ std::string path_of(const os::Descriptor& file);  // Opens it anew, from its sta
 
 // `tidemark` and `tidemark-lab` are installed side by side.
 std::string sibling_program(std::string_view name);
+// From now on `path` stands in for the `tidemark` there. Call it before any thread starts.
+void use_tidemark_at(std::string path);
 
 // Runs the `tidemark` that lies beside this program, and hands over each line that it prints. It
 // is killed as soon as `cancelled` says so. If it fails, the error holds what it said.

@@ -121,6 +121,35 @@ TEST_F(Load, NoticesReadsThatMissAnAcknowledgedWrite) {
   EXPECT_GT(must(run_load(options_)).wrong_reads, 0);
 }
 
+TEST_F(Load, PageReadsAreRightOnASoundServerAndWrongOnOneThatForgets) {
+  options_.phases = {{4000, 500ms}};
+  options_.read_share = 0;
+  options_.page_reads = 0.6;
+  const LoadReport sound = must(run_load(options_));
+  EXPECT_GT(sound.reads, 0);
+  EXPECT_LE(sound.reads, 1200);
+  EXPECT_EQ(sound.read_latency.count, sound.reads);
+  EXPECT_EQ(sound.wrong_reads, 0);
+
+  for (int host = 0; host < kHosts; ++host) {
+    kill_host(host);
+    start_host(host, {"null", "16M"});
+  }
+  options_.record += "-2";
+  const LoadReport forgetful = must(run_load(options_));
+  EXPECT_GT(forgetful.reads, 0);
+  EXPECT_EQ(forgetful.wrong_reads, forgetful.reads);
+}
+
+TEST_F(Load, TimesOnlyItsWindowAndRecordsAll) {
+  const Window never;
+  options_.window = &never;
+  const LoadReport report = must(run_load(options_));
+  EXPECT_GT(report.acknowledged, 0);
+  EXPECT_EQ(report.latency.count + report.acknowledged_in_window, 0);
+  EXPECT_EQ(check_volumes().acknowledged, report.acknowledged);
+}
+
 TEST_F(Load, RefusesAnUnreachableVolumeAndARecordInUse) {
   kill_host(1);
   EXPECT_THAT(run_load(options_).error().message, HasSubstr("cannot reach volume"));
