@@ -76,8 +76,9 @@ void Console::begin_rejoin() {
 
 void Console::begin_switchover(bool cancels) {
   begin(cancels ? "switchover --cancel" : "switchover");
+  held_config_ = hosts_.held_config(machine_.site());
   switchover_ = std::make_unique<admin::Switchover>(
-      env(), hosts_.config(), machine_.site(), "the simulator",
+      env(), held_config_, machine_.site(), "the simulator",
       admin::Switchover::Events{[this](const std::string& step) { env().log.info("{}", step); },
                                 [this](Status outcome) { finish(std::move(outcome)); }});
   cancels ? switchover_->cancel() : switchover_->run();

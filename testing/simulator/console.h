@@ -42,6 +42,7 @@ class Console {
   admin::SiteStatus status_;
   admin::Answers answers_;
   Nanos asked_at_{};
+  config::Config held_config_;  // As the switchover began.
   std::unique_ptr<admin::Promotion> promotion_;
   std::unique_ptr<admin::Survey> rejoin_;
   std::unique_ptr<admin::Switchover> switchover_;

@@ -9,13 +9,20 @@ namespace {
 
 constexpr std::uint64_t kRate = 100'000'000;
 
+bool is_newer_than_the_cut(const Part& part, const restore::ShardPlan& shard) {
+  return std::ranges::any_of(shard.volumes, [&](const config::Volume& volume) {
+    return volume.name == part.name && volume.size == 0;
+  });
+}
+
 class Restorer {
  public:
   Restorer(Mayhem& m, Chore& chore) : m_(m), chore_(chore), oracle_(m.cluster.oracle()) {}
 
   void run() {
-    chore_.insist("restore",
-                  [this](admin::Desk& desk) { return run_once(held_config(desk.config())); });
+    chore_.insist("restore", [this](admin::Desk&) {
+      return run_once(m_.cluster.hosts().held_config(m_.cluster.source()));
+    });
     if (m_.has_lost_source()) return;
     for (const std::string& part : going_back_) oracle_.note_gone_back(part);
     for (const std::string& part : stopped_) {
@@ -24,19 +31,6 @@ class Restorer {
   }
 
  private:
-  // As any command, it acts on what the site holds, and not on a file that awaits its reload.
-  config::Config held_config(const config::Config& file) const {
-    const group::Keeper* latest = nullptr;
-    for (const std::string& node : file.nodes_of(m_.cluster.source())) {
-      const node::Host* host = m_.cluster.hosts().host(node);
-      if (host == nullptr) continue;
-      if (latest == nullptr || group::is_later(host->keeper().edition(), latest->edition())) {
-        latest = &host->keeper();
-      }
-    }
-    return latest == nullptr ? file : latest->seat().read(latest->edition().text())->config;
-  }
-
   // Succeeds once there is nothing left to restore.
   Status run_once(const config::Config& config) {
     for (const std::string& part : stopped_) chore_.stop_clients(part);
@@ -168,7 +162,9 @@ class Restorer {
         oracle_.report(fmt::format("a restore would part database {}", part->database()));
         return oracle_.verdict();
       }
-      if (shard->copy == shard->node) {
+      if (is_newer_than_the_cut(*part, *shard)) {
+        oracle_.expect_going_blank(*part, name);
+      } else if (shard->copy == shard->node) {
         oracle_.expect_going_back_to(*part, own_views_.at({part->name, cut}), shard->point.cut());
       } else if (!oracle_.expect_going_back(*part, shard->copy, name)) {
         if (m_.cluster.hosts().is_damaged(shard->copy)) m_.give_up_source();

@@ -17,6 +17,7 @@
 #include "store/store.h"
 #include "store/superblock.h"
 #include "wire/extents.h"
+#include "wire/images.h"
 #include "wire/pack.h"
 #include "wire/record.h"
 
@@ -305,10 +306,15 @@ std::optional<Image> read_held_cut(const fake::Disk& disk, const std::string& fo
        std::ranges::count(kept->volumes(), std::to_underlying(volume_id(part.volumes[0].name))) >
            0);
   const ship::proto::HeldCut& stored = is_kept ? kept->held() : state->image();
-  const bool is_stored = wire::cut_of(stored.cut().name()) == wire::cut_of(cut);
-  // The committed cut may have come after its commit.
-  const bool is_live = cut.number() >= wire::lowest_live_number(state->record()) ||
-                       wire::cut_of(cut) == wire::cut_of(state->record().committed());
+  auto is_that_cut = [&](const wire::CutName& name) {
+    return wire::cut_of(name) == wire::cut_of(cut);
+  };
+  const bool is_stored = is_that_cut(stored.cut().name());
+  // A cut that the record names may have come after its commit.
+  const bool is_live =
+      cut.number() >= wire::lowest_live_number(state->record()) ||
+      is_that_cut(state->record().committed()) ||
+      std::ranges::any_of(wire::cuts_to_keep(state->record()), is_that_cut, &wire::Parting::cut);
   if (!is_stored && !is_live) return std::nullopt;
   Reader reader(disk, folder, part, *superblock);
   auto image = is_kept ? reader.read_kept(stored)

@@ -166,6 +166,16 @@ Image History::filled(Image image, const Holes& holes) const {
   return content;
 }
 
+bool History::may_be_left_with(const std::function<bool(const Image&)>& passes) const {
+  Image content = image_;
+  for (Prefix prefix = head(); !passes(content); --prefix) {
+    if (prefix == shown_) return false;
+    const Change& change = changes_[prefix - 1];
+    change.overwritten.copy(&content[change.offset], change.overwritten.size());
+  }
+  return true;
+}
+
 bool History::is_blend(Image image, const Holes& holes, Prefix oldest, Prefix newest) const {
   Image content = image_;
   content.resize(std::max(content.size(), image.size()));

@@ -4,6 +4,7 @@
 // show is that after some prefix of them. A prefix is recognised by its fingerprint.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -62,6 +63,8 @@ class History {
   std::set<Fingerprint> contents_like(const Image& image, const Holes& holes) const;
   // The image, with its holes filled as in the last prefix that is like it. As it is, if none is.
   Image filled(Image image, const Holes& holes) const;
+  // Whether any content that a crash could leave now, from the last shown to the head, passes.
+  bool may_be_left_with(const std::function<bool(const Image&)>& passes) const;
   // For people: how an image differs from the content that is most like it.
   std::string compare(Image image) const;
 

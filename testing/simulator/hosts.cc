@@ -74,6 +74,18 @@ bool Hosts::is_behind_the_file(const std::string& name) const {
          process->keeper().fingerprint() != config::fingerprint(files_.back().document);
 }
 
+config::Config Hosts::held_config(const std::string& site) const {
+  const group::Keeper* latest = nullptr;
+  for (const std::string& name : config().nodes_of(site)) {
+    const node::Host* running = host(name);
+    if (running == nullptr) continue;
+    if (latest == nullptr || group::is_later(running->keeper().edition(), latest->edition())) {
+      latest = &running->keeper();
+    }
+  }
+  return latest == nullptr ? config() : latest->seat().read(latest->edition().text())->config;
+}
+
 std::set<std::string> Hosts::holders_of(const std::string& shard, const std::string& site) const {
   std::set<std::string> holders;
   for (const auto& [document, parts] : files_) {

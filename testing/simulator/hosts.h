@@ -24,6 +24,8 @@ class Hosts {
   // The operator's file. References to either stay valid, and keep their content.
   const config::Config& config() const { return files_.back().document.config; }
   const Parts& parts() const { return files_.back().parts; }
+  // What a command at the site acts on: not a file that awaits its reload, if any node runs there.
+  config::Config held_config(const std::string& site) const;
   bool was_added(const Part& part) const { return !files_.front().parts.contains(part.name); }
   // The nodes of the site that any version of the file has given a copy of the shard.
   std::set<std::string> holders_of(const std::string& shard, const std::string& site) const;

@@ -63,6 +63,8 @@ void Mayhem::heal() {
 }
 
 bool Mayhem::has_lost_neighbour(const std::string& shard) const {
+  // A restore drops the tails from the key before it rebuilds the shard.
+  if (is_restoring && tails_.has_lost_one_of_the_last(shard)) return true;
   const auto key =
       mirror::parse_key(shard, cluster.world().etcd(cluster.source()).get(mirror::key_of(shard)));
   return key && std::ranges::any_of(key->custody.tails(), [&](const auto& tail) {

@@ -46,8 +46,12 @@ Oracle::EpochLog& Oracle::log_of(const wire::Epoch& epoch) {
 
 Oracle::Served& Oracle::served(EpochLog& log, const Part& part, const Image& first_seen) {
   if (const auto known = log.parts.find(part.name); known != log.parts.end()) return known->second;
+  // The other site may have what a client could not read, as the epoch before left it.
+  const Holes lost = marks_in(first_seen, part);
+  const History* before = lost.empty() ? nullptr : history_before(log, part.name);
+  const Image whole = before == nullptr ? first_seen : before->filled(first_seen, lost);
   Served& fresh = log.parts
-                      .emplace(part.name, Served{.history = History(first_seen),
+                      .emplace(part.name, Served{.history = History(whole),
                                                  .first_seen = now(),
                                                  .first_image = first_seen})
                       .first->second;
@@ -61,6 +65,12 @@ Oracle::Served& Oracle::served(EpochLog& log, const Part& part, const Image& fir
     check_beginning(log, part, first_seen);
   }
   return fresh;
+}
+
+const History* Oracle::history_before(const EpochLog& log, const std::string& part) const {
+  const auto parent = epochs_.find(log.epoch.number() - (is_fork(log.epoch) ? 2 : 1));
+  if (parent == epochs_.end() || !parent->second.parts.contains(part)) return nullptr;
+  return &parent->second.parts.at(part).history;
 }
 
 // A withheld database that spans hosts is whole at the cut that the epoch names.
@@ -177,6 +187,33 @@ void Oracle::check_left_out(const wire::Epoch& epoch, const std::string& part, c
   }
 }
 
+void Oracle::check_unlisted_set_aside(const wire::Epoch& epoch, const Part& part,
+                                      const std::function<Image(Image)>& lay) {
+  const History* deposed = history_before(epochs_.at(epoch.number()), part.name);
+  if (deposed == nullptr) return;
+  const Served& promoted = epochs_.at(epoch.number()).parts.at(part.name);
+  const Image salvaged = lay(promoted.first_image);
+  const Image over_zeroes = lay(Image(salvaged.size(), '\0'));
+  const Image over_ones = lay(Image(salvaged.size(), '\1'));
+  const Holes lost = marks_in(salvaged, part);
+  auto is_kept = [&](Image old) {
+    old.resize(salvaged.size());
+    Image left_out = promoted.first_image;
+    left_out.resize(old.size());
+    for (std::size_t at = 0; at < old.size(); ++at) {
+      if (touches(lost, {at, 1})) continue;
+      const bool is_set_aside = over_zeroes[at] == over_ones[at];
+      if (is_set_aside && salvaged[at] != old[at]) return false;
+      if (!is_set_aside) left_out[at] = old[at];
+    }
+    return promoted.history.has_had_each_byte(left_out);
+  };
+  const bool are_marks_explained = lost.empty() || hosts_.wounds().may_have_cost(part, lost);
+  if (!are_marks_explained || !deposed->may_be_left_with(is_kept)) {
+    check_salvage(epoch, part.name, salvaged);
+  }
+}
+
 History& Oracle::reopen(const wire::Epoch& epoch, const Part& part, const std::string& node,
                         const Image& found) {
   EpochLog& log = log_of(epoch);
@@ -264,11 +301,9 @@ bool Oracle::expect_going_back(const Part& part, const std::string& node,
   Image whole = *image;
   if (!holes.empty() && !log.parts.contains(part.name)) {
     // No client has seen it since the promotion, so only the epoch before knows those blocks.
-    const auto parent = epochs_.find(log.epoch.number() - 1);
-    if (parent == epochs_.end() || !parent->second.parts.contains(part.name)) return false;
-    const History& before = parent->second.parts.at(part.name).history;
-    if (before.contents_like(*image, holes).size() != 1) return false;
-    whole = before.filled(*image, holes);
+    const History* before = history_before(log, part.name);
+    if (before == nullptr || before->contents_like(*image, holes).size() != 1) return false;
+    whole = before->filled(*image, holes);
   }
   Served& known = served(log, part, whole);
   std::set<Fingerprint> contents = known.history.contents_like(*image, holes);
@@ -286,6 +321,19 @@ void Oracle::expect_going_back_to(const Part& part, const Image& image, const wi
   EpochLog& log = epochs_.rbegin()->second;
   add_local_content(log, cut, part, image);
   served(log, part, image).history.send_whole(image, now());
+}
+
+void Oracle::expect_going_blank(const Part& part, const wire::CutName& name) {
+  EpochLog& log = epochs_.rbegin()->second;
+  const Image blank = zeroed_image(part);
+  Served& known = served(log, part, blank);
+  CommittedCut cut = log.cuts.contains(name.number()) ? log.cuts.at(name.number()) : CommittedCut{};
+  add_content(log, cut, part.name, kAbsent);
+  if (!hosts_.was_added(part) || !windows_of(log, cut)) {
+    report(fmt::format("a restore would empty {}, which is older than cut {}", part.name,
+                       name.number()));
+  }
+  known.history.send_whole(blank, now());
 }
 
 void Oracle::check_local_commit(EpochLog& log, const std::string& site, const wire::CutName& name) {

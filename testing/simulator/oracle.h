@@ -38,6 +38,8 @@ class Oracle {
   bool expect_going_back(const Part& part, const std::string& node, const wire::CutName& cut);
   // The same for an image that its own node showed, as that of a cut among the second copies.
   void expect_going_back_to(const Part& part, const Image& image, const wire::CutName& cut);
+  // The same for a part that the plan calls newer than the cut, and so empties.
+  void expect_going_blank(const Part& part, const wire::CutName& cut);
   void note_gone_back(const std::string& part);
   void expect_any_content(const Part& part, bool is_expected);  // A restore is to withhold it.
   // An earlier order may yet end that restore. A part that nobody has seen is then simply new.
@@ -51,6 +53,10 @@ class Oracle {
   void check_salvage(const wire::Epoch& epoch, const std::string& part, const Image& image);
   // A salvage by comparison left these bytes out, so the promoted site must have had each of them.
   void check_left_out(const wire::Epoch& epoch, const std::string& part, const Image& image);
+  // A rejoin that had no list sets aside only what it overwrites, and it overwrites nothing that is
+  // equal in both sites. `lay` puts what it has set aside over an image.
+  void check_unlisted_set_aside(const wire::Epoch& epoch, const Part& part,
+                                const std::function<Image(Image)>& lay);
   void check_status(const admin::SiteStatus& status, Nanos asked_at);
   void note_promised(std::uint64_t cut_number);  // An operator agreed to promote at that cut.
   // While an operator hands the source's role over, the source may refuse requests.
@@ -119,6 +125,8 @@ class Oracle {
   void on_record(const std::string& site, const Bytes& value);
   EpochLog& log_of(const wire::Epoch& epoch);
   Served& served(EpochLog& log, const Part& part, const Image& first_seen);
+  // Of the epoch that this one goes on from. Null if that never had the part.
+  const History* history_before(const EpochLog& log, const std::string& part) const;
   void check_beginning(EpochLog& log, const Part& part, const Image& image);
   void check_fork(EpochLog& log, const Part& part, const Image& image);
   void check_is_whole(const EpochLog& log, const std::string& database);

@@ -1,6 +1,5 @@
 #include "simulator/tails.h"
 
-#include "mirror/custody.h"
 #include "wire/pack.h"
 
 namespace tidemark::simulator {
@@ -15,6 +14,7 @@ Tails::Tails(Hosts& hosts) : hosts_(hosts) {
 void Tails::on_write(const std::string& key, const env::Entry& entry) {
   if (!key.starts_with(mirror::kKeyPrefix)) return;
   const auto custody = wire::unpack<mirror::Custody>(entry.value).value_or(mirror::Custody{});
+  if (!custody.tails().empty()) last_with_tails_[key] = custody;
   for (const mirror::proto::TailName& tail : custody.tails()) {
     if (known_.insert(tail.id()).second)
       newest_named_at_[{key, tail.node()}] = hosts_.world().now();
@@ -25,6 +25,13 @@ bool Tails::is_lost(const std::string& shard, const std::string& node) const {
   const auto named_at = newest_named_at_.find({mirror::key_of(shard), node});
   return named_at != newest_named_at_.end() &&
          (!hosts_.config().nodes.contains(node) || hosts_.swapped_at(node) >= named_at->second);
+}
+
+bool Tails::has_lost_one_of_the_last(const std::string& shard) const {
+  const auto last = last_with_tails_.find(mirror::key_of(shard));
+  return last != last_with_tails_.end() &&
+         std::ranges::any_of(last->second.tails(),
+                             [&](const auto& tail) { return is_lost(shard, tail.node()); });
 }
 
 }  // namespace tidemark::simulator

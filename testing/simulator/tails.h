@@ -5,6 +5,7 @@
 #include <set>
 #include <string>
 
+#include "mirror/custody.h"
 #include "simulator/hosts.h"
 
 namespace tidemark::simulator {
@@ -15,6 +16,8 @@ class Tails {
 
   // The node was given a tail of the shard, and has since lost its disk or left the config.
   bool is_lost(const std::string& shard, const std::string& node) const;
+  // The same of any of the tails that etcd named last for the shard, though it names none now.
+  bool has_lost_one_of_the_last(const std::string& shard) const;
 
  private:
   void on_write(const std::string& key, const env::Entry& entry);
@@ -22,6 +25,7 @@ class Tails {
   Hosts& hosts_;
   std::set<std::uint64_t> known_;
   std::map<std::pair<std::string, std::string>, Nanos> newest_named_at_;  // By key and node.
+  std::map<std::string, mirror::Custody> last_with_tails_;                // By key.
   Lifetime lifetime_;
 };
 

@@ -148,8 +148,12 @@ Status check_set_aside(Cluster& cluster) {
     if (!promoted || !cluster.config().nodes.contains(node) || cluster.hosts().is_harmed(node)) {
       continue;
     }
-    oracle.check_salvage(epoch, name,
-                         with_set_aside(cluster, node, epoch.number() - 1, part, *promoted));
+    const fake::Disk& disk = cluster.machine(node).disk();
+    const std::string folder =
+        rejoin::SetAside::folder_of(folder_of(part.shard), epoch.number() - 1);
+    auto lay = [&](Image image) { return with_changes(disk, folder, part, std::move(image)); };
+    disk.peek(folder + "/.listed") != nullptr ? oracle.check_salvage(epoch, name, lay(*promoted))
+                                              : oracle.check_unlisted_set_aside(epoch, part, lay);
   }
   return oracle.verdict();
 }

@@ -103,7 +103,9 @@ TEST(Tails, OnlyADiskThatIsLostAfterItGotATailExcusesAShard) {
   ASSERT_OK(cluster.start(kLight));
   cluster.run_for(2s);
   EXPECT_FALSE(tails.is_lost("s0", "east-1"));
+  EXPECT_FALSE(tails.has_lost_one_of_the_last("s0"));
   cluster.hosts().wipe("east-1");
+  EXPECT_TRUE(tails.has_lost_one_of_the_last("s0"));
   EXPECT_TRUE(tails.is_lost("s0", "east-1"));
   EXPECT_FALSE(tails.is_lost("s0", "east-2"));
 }
@@ -129,6 +131,48 @@ TEST(Oracle, PassesASalvageByComparisonButNotOneThatLeavesAWriteOut) {
   cluster.oracle().check_left_out(deposed.epoch, "s0", Image(zeroed_image(part).size(), 'x'));
   ASSERT_FALSE(cluster.oracle().verdict());
   EXPECT_THAT(cluster.oracle().verdict().error().message, HasSubstr("leaves out"));
+}
+
+// The deposed site zeroes a block after the promoted cut, and sets nothing aside.
+TEST(Oracle, ExcusesAChangeThatIsNotSetAsideOnlyIfThePromotedSiteMadeItToo) {
+  for (const bool is_made_in_both : {true, false}) {
+    Cluster cluster(1, kOnePair);
+    ASSERT_OK(cluster.start(kLight));
+    const Place block{1, 0, 4 * kKiB};
+    cluster.traffic().stop();
+    ASSERT_OK(cluster.catch_up());
+    cluster.traffic().client("east", "s0").write(block, true);
+    ASSERT_OK(cluster.catch_up());
+    cluster.network().partition("east", "west");
+    cluster.traffic().client("east", "s0").zero(block, true);
+    ASSERT_OK(await_answers(cluster));
+    cluster.oracle().expect_handover(true);
+    ASSERT_OK(cluster.promote("west"));
+    if (is_made_in_both) cluster.traffic().client("west", "s0").zero(block, true);
+    ASSERT_OK(await_answers(cluster));
+    cluster.oracle().check_unlisted_set_aside(cluster.oracle().epoch(),
+                                              cluster.hosts().parts().at("s0"), std::identity{});
+    EXPECT_EQ(cluster.oracle().verdict().has_value(), is_made_in_both);
+  }
+}
+
+TEST(Oracle, LetsARestoreEmptyOnlyAVolumeThatIsNewerThanItsCut) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  Oracle& oracle = cluster.oracle();
+  const wire::CutName before = oracle.name_of_cut(oracle.committed_cut());
+  config::Config file = cluster.config();
+  file.shards.at("s0").volumes.push_back({"extra", 16 * kKiB, "s0"});
+  cluster.edit(file);
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(cluster.hosts().reload(desk));
+  cluster.run_for(1s);
+  ASSERT_OK(cluster.catch_up());
+  const Part& part = cluster.hosts().parts().at("extra");
+  oracle.expect_going_blank(part, before);
+  EXPECT_OK(oracle.verdict());
+  oracle.expect_going_blank(part, oracle.name_of_cut(oracle.committed_cut()));
+  EXPECT_FALSE(oracle.verdict());
 }
 
 TEST(Oracle, NoticesALagThatIsTooSmall) {
