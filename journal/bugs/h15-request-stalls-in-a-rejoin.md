@@ -7,4 +7,4 @@ had waited for 6 s when the run ended, though no block was being mended. A read 
 
 **Cause.** Not traced, and no fix was tried: it was found too late.
 
-**Test.** `test_a_request_to_an_emptied_volume_does_not_stall_during_a_rejoin`. A seed replays only while the product's timing stays as it is.
+**Test.** None. A seed replays only while the product's timing stays as it is.

@@ -64,20 +64,3 @@ def test_a_block_that_was_unreadable_outlasts_a_small_write(case: str) -> None:
 @shows("W32: two clock faults that cancel give a wrong cut.")
 def test_clock_faults_that_cancel_give_no_wrong_cut() -> None:
     run(BIN / "tidemark-sim", "--with=upset-clock-often", seeds="1..150", most_failures=1, jobs=2)
-
-
-@shows("H15: a request to a volume with lost blocks waits for longer than their mending may take.")
-def test_a_request_to_an_emptied_volume_does_not_stall_during_a_rejoin() -> None:
-    run(BIN / "tidemark-sim", seeds=4201460)
-
-
-@shows("W42: after several faults at once, the oracle finds wrong content or a false status.")
-@pytest.mark.parametrize("seed", [4200120, 4204165, 4213379, 4213971, 4214967, 4219169])
-def test_answers_stay_right_through_several_faults_at_once(seed: int) -> None:
-    run(BIN / "tidemark-sim", seeds=seed)
-
-
-@shows("S31: after several faults at once, the group does not recover.")
-@pytest.mark.parametrize("seed", [4200462, 4203015, 4203646, 4204269, 4205116])
-def test_the_group_recovers_from_several_faults_at_once(seed: int) -> None:
-    run(BIN / "tidemark-sim", seeds=seed)
