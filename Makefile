@@ -2,6 +2,7 @@
 # make demo      a rolling disaster under mail load, and what it lost
 # make package   build/tidemark_VERSION_ARCH.deb
 # make test      test-unit (the simulator too), then test-system (PYTEST_ARGS picks among those)
+# make test-races  the unit tests that start threads, under ThreadSanitizer
 # make test-known-bugs  a test of each open bug, expected to fail (PYTEST_ARGS picks among them)
 # make lint      formatting and static checks
 # make sanitize  the tests, under sanitize-address (with undefined behaviour) and sanitize-thread
@@ -19,7 +20,7 @@ AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env=ASAN_OPTIONS,UBS
 COMPILE = cmake --build $(BUILD) --parallel $(CORES)
 
 .PHONY: programs everything configured released demo package test test-unit test-system \
-        test-known-bugs lint sanitize sanitize-address sanitize-thread fuzz clean
+        test-races test-known-bugs lint sanitize sanitize-address sanitize-thread fuzz clean
 .NOTPARALLEL:
 
 programs: configured
@@ -58,6 +59,18 @@ test-system: everything released
 	@tools/install-packages lab package test
 	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
 	  /usr/bin/python3 -B -m pytest --numprocesses $(LABS) $(PYTEST_ARGS)
+
+# The other folders' tests run their code on one thread, in the fake environment.
+THREADED = os etcd nbd
+test-races: override BUILD = build-sanitize-thread
+test-races:
+	@tools/install-packages lab test
+	$(MAKE) configured BUILD=$(BUILD) CMAKE_ARGS=-DTIDEMARK_SANITIZE=thread
+	$(COMPILE) --target $(THREADED:%=%_tests)
+	for folder in $(THREADED); do \
+	  tools/fail-on-sanitizer-reports $(BUILD)/reports ctest --test-dir $(BUILD)/src/$$folder \
+	    --parallel $(CORES) --timeout $(UNIT_SECONDS) --output-on-failure --no-tests=error || exit; \
+	done
 
 # These mostly wait, so the disk sets how many run at once: a lab takes about 1 GB.
 test-known-bugs: everything
