@@ -79,6 +79,7 @@ void Keeper::run_on(Edition edition, config::Document document) {
   config_ = document.config;
   fingerprint_ = config::fingerprint(document);
   problem_.clear();
+  is_in_etcd_ = false;
   if (is_accepted(edition_.version())) {
     env_.log.info("runs on the group's config {}", edition_.version().serial());
   }
@@ -98,17 +99,18 @@ void Keeper::log_whether_the_file_differs() const {
                 file ? ": only `tidemark reload` changes the group" : ": " + file.error().message);
 }
 
-void Keeper::offer(const Edition& edition, Callback<Status> judged) {
+void Keeper::take(const Edition& edition, Origin origin, Callback<Status> judged) {
   if (!is_later(edition, edition_) || is_storing_ || follower_.standing().is_busy) {
     return judged(Status{});
   }
   config::Document document;
-  auto make_room = prepare(edition, document);
-  auto go_on = [this, edition, document = std::move(document),
+  auto make_room = prepare(edition, origin, document);
+  auto go_on = [this, edition, origin, document = std::move(document),
                 judged = std::move(judged)](Status outcome) mutable {
+    if (outcome) outcome = check_epoch(edition, origin);
     is_storing_ = outcome.has_value();
     if (outcome) {
-      store(edition, std::move(document));
+      store(edition, origin, std::move(document));
     } else {
       outcome = fail("cannot take the group's config {}: {}", edition.version().serial(),
                      outcome.error().message);
@@ -121,7 +123,9 @@ void Keeper::offer(const Edition& edition, Callback<Status> judged) {
   worker_->compute(std::move(*make_room), std::move(go_on));
 }
 
-Result<Follower::DiskJob> Keeper::prepare(const Edition& edition, config::Document& document) {
+Result<Follower::DiskJob> Keeper::prepare(const Edition& edition, Origin origin,
+                                          config::Document& document) {
+  TRY(check_epoch(edition, origin));
   TRY(parse_edition(edition.SerializeAsString()));
   auto opened = open_edition(edition, seat_.read);
   TRY(opened);
@@ -130,14 +134,32 @@ Result<Follower::DiskJob> Keeper::prepare(const Edition& edition, config::Docume
   return follower_.prepare(document);
 }
 
-void Keeper::store(const Edition& edition, config::Document document) {
+void Keeper::store(const Edition& edition, Origin origin, config::Document document) {
   worker_->compute(
       [this, edition] { return store_edition(env_.disk, seat_.self().data_dir, edition); },
-      [this, edition, document = std::move(document)](const Status& stored) mutable {
+      [this, edition, origin, document = std::move(document)](const Status& stored) mutable {
         is_storing_ = false;
         if (!stored) return note(fail("cannot store the config: {}", stored.error().message));
+        if (const Status timely = check_epoch(edition, origin); !timely) return note(timely);
         if (!follower_.standing().is_busy) run_on(edition, std::move(document));
       });
+}
+
+bool Keeper::predates_the_promotion(const Edition& edition) const {
+  return is_source() && edition.version().epoch() < follower_.standing().record.epoch().number();
+}
+
+// The other site's etcd accepted it. This node could be alone in serving what it adds, and would
+// take all knowledge of that with its disk. A promotion may come at any step of taking it.
+Status Keeper::check_epoch(const Edition& edition, Origin origin) const {
+  if (origin == Origin::kOwnSite || !predates_the_promotion(edition) ||
+      !rule_holds("take-no-config-from-a-deposed-site")) {
+    return {};
+  }
+  return fail(
+      "site {} holds a config that this one did not get before it was promoted: run `tidemark "
+      "reload` with the file that both should have",
+      config_.other_site(seat_.self().site));
 }
 
 // A reload that did not hear from this node may not have known of all its volumes.
@@ -283,7 +305,11 @@ void Keeper::on_replies(const Replies& replies) {
   }
   const bool leads = follower_.standing().leads && is_source();
   if (const Edition* latest = latest_in(usable)) {
-    offer(*latest);
+    auto holds_it_here = [&](const auto& entry) {
+      return origin_of(entry.first) == Origin::kOwnSite &&
+             !is_later(*latest, entry.second.edition());
+    };
+    take(*latest, std::ranges::any_of(usable, holds_it_here) ? Origin::kOwnSite : Origin::kOutside);
   } else if (!outcome) {
     note(outcome);
   } else if (leads && !is_accepted(edition_.version()) && !unlike.empty()) {
@@ -292,20 +318,25 @@ void Keeper::on_replies(const Replies& replies) {
              "`tidemark reload` with the right one",
              unlike.front()));
   }
-  if (follower_.standing().leads) consult_etcd(unlike.empty() && running == config_.nodes.size());
+  if (follower_.standing().leads) {
+    consult_etcd(unlike.empty() && running == config_.nodes.size());
+  } else if (!is_in_etcd_ && is_accepted(edition_.version()) && predates_the_promotion(edition_)) {
+    consult_etcd(false);  // It may have been the only node to get it in time.
+  }
+}
+
+Keeper::Origin Keeper::origin_of(const std::string& node) const {
+  return config_.nodes.at(node).site == seat_.self().site ? Origin::kOwnSite : Origin::kOutside;
 }
 
 // A site that does not know that it is deposed goes on accepting configs.
 Status Keeper::check_origin(const std::string& node, const Edition& edition) const {
-  const std::string& site = config_.nodes.at(node).site;
-  if (site == seat_.self().site || !rule_holds("take-no-config-from-a-deposed-site")) return {};
-  const Follower::Standing standing = follower_.standing();
-  if (!standing.is_informed) return std::unexpected(Error{"it may have missed an epoch", EAGAIN});
-  if (!is_source() || edition.version().epoch() >= standing.record.epoch().number()) return {};
-  return fail(
-      "site {} holds a config that this one did not get before it was promoted: run `tidemark "
-      "reload` with the file that both should have",
-      site);
+  const Origin origin = origin_of(node);
+  if (origin == Origin::kOutside && !follower_.standing().is_informed &&
+      rule_holds("take-no-config-from-a-deposed-site")) {
+    return std::unexpected(Error{"it may have missed an epoch", EAGAIN});
+  }
+  return check_epoch(edition, origin);
 }
 
 Status Keeper::check_hearsay(const Edition& edition) const {
@@ -326,21 +357,22 @@ Status Keeper::check_hearsay(const Edition& edition) const {
 void Keeper::consult_etcd(bool may_found) {
   read_accepted(env_.etcd, lifetime_.guard([this, may_found](const Result<Accepted>& accepted) {
     if (!accepted) return;
-    if (accepted->edition && is_later(edition_, *accepted->edition)) {
+    is_in_etcd_ = accepted->edition && !is_later(edition_, *accepted->edition);
+    if (accepted->edition && !is_in_etcd_) {
       return env_.etcd.compare_and_swap(kKey, accepted->revision, edition_.SerializeAsString(),
                                         [](const auto&) {});
     }
     if (!is_source()) return;
     if (accepted->edition) {
       const Status believed = check_hearsay(*accepted->edition);
-      return believed ? offer(*accepted->edition) : note(believed);
+      return believed ? take(*accepted->edition, Origin::kOwnSite) : note(believed);
     }
     const auto file = seat_.read(edition_.text());
     if (!may_found || !file || is_accepted(edition_.version())) return;
     const Edition first = make_edition(*file, follower_.standing().record.epoch().number(), 1);
     env_.etcd.compare_and_swap(kKey, accepted->revision, first.SerializeAsString(),
                                lifetime_.guard([this, first](const auto& swapped) {
-                                 if (swapped && *swapped) offer(first);
+                                 if (swapped && *swapped) take(first, Origin::kOwnSite);
                                }));
   }));
 }

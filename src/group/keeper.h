@@ -3,6 +3,7 @@
 // Invariant: a node runs on an accepted config only once its disk holds it, and only ever moves to
 // a later one. It hears of them from an operator, and by asking one node of each site every second.
 // Once it has one, it takes no change from a node or from etcd that an operator has not signed.
+// A promoted node takes an earlier epoch's config only from its own site.
 // While the group has none, the source's leader has etcd accept the file that every node runs on.
 #pragma once
 
@@ -19,7 +20,9 @@ class Keeper {
   Status start();
   // Begins to take an edition, unless it is busy or has a later one. `judged` is told of a refusal,
   // or that there is none, perhaps before this returns.
-  void offer(const Edition& edition, Callback<Status> judged = [](const Status&) {});
+  void offer(const Edition& edition, Callback<Status> judged = [](const Status&) {}) {
+    take(edition, Origin::kOutside, std::move(judged));
+  }
 
   const Seat& seat() const { return seat_; }
   const Edition& edition() const { return edition_; }  // That it runs on.
@@ -28,12 +31,21 @@ class Keeper {
   bool misses_the_other_site() const;
 
  private:
+  enum class Origin {
+    kOwnSite,  // Its etcd or another of its nodes holds the config.
+    kOutside,  // An operator, or the other site.
+  };
+
+  void take(const Edition& edition, Origin origin, Callback<Status> judged = [](const Status&) {});
   void listen();
   void begin(Edition edition);
   void run_on(Edition edition, config::Document document);
   void log_whether_the_file_differs() const;
-  Result<Follower::DiskJob> prepare(const Edition& edition, config::Document& document);
-  void store(const Edition& edition, config::Document document);
+  Result<Follower::DiskJob> prepare(const Edition& edition, Origin origin,
+                                    config::Document& document);
+  void store(const Edition& edition, Origin origin, config::Document document);
+  bool predates_the_promotion(const Edition& edition) const;
+  Status check_epoch(const Edition& edition, Origin origin) const;
   Status check_removals(const Edition& next) const;
   void note(const Status& outcome);
   void on_request(wire::CallerId caller, const proto::Request& request);
@@ -45,6 +57,7 @@ class Keeper {
   void doubt_its_file();
   std::vector<std::string> choose_peers();
   void on_replies(const Replies& replies);
+  Origin origin_of(const std::string& node) const;
   Status check_origin(const std::string& node, const Edition& edition) const;
   Status check_hearsay(const Edition& edition) const;
   void consult_etcd(bool may_found);
@@ -57,6 +70,7 @@ class Keeper {
   config::Config config_;  // As that edition has it.
   std::uint64_t fingerprint_ = 0;
   bool is_storing_ = false;
+  bool is_in_etcd_ = false;  // Its site's was seen to hold that edition, or a later one.
   std::string problem_;
   std::map<std::string, std::string> peer_in_;  // By site.
   std::uint64_t polls_ = 0;
