@@ -11,6 +11,7 @@ std::map<std::string, std::set<std::string>> best_copies(const Answers& answers)
   std::map<std::string, std::tuple<bool, std::uint64_t, int>> ranks;
   std::map<std::string, std::set<std::string>> best;
   for (const auto& [node, answer] : answers.nodes) {
+    if (answer.record().epoch().number() != answers.highest.epoch().number()) continue;
     for (const proto::ShardStatus& copy : answer.shards()) {
       if (!copy.is_in_step() && !copy.has_image()) continue;
       const bool is_current = copy.is_in_step() && wire::is_member(answers.highest, copy.name());

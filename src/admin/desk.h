@@ -28,6 +28,7 @@ class Desk {
   Result<Answers> order(const std::string& site, const proto::Request& request);
 
   env::Env env() const { return env_; }
+  const Await& waiter() const { return await_; }
   // Calls `start` with a callback, and gives what that is called with.
   template <typename T>
   T await(const auto& start) {

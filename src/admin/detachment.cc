@@ -3,11 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "admin/orders.h"
 #include "base/life.h"
 #include "config/quantity.h"
 #include "wire/members.h"
+#include "wire/record.h"
 
 namespace tidemark::admin {
 namespace {
@@ -30,12 +32,12 @@ void say_what_leaves(Desk& desk, const std::vector<std::string>& shards) {
 }
 
 Status check_none_is_mixed(const config::Config& config, const SiteStatus& status,
-                           const std::set<std::string>& volumes, bool takes_a_mix) {
+                           const std::set<std::string>& volumes) {
   for (const std::string& volume : volumes) {
     const auto life = status.coverage.lives.find(volume);
     if (life == status.coverage.lives.end()) continue;
     const std::string database = databases_with(config, {volume}).front();
-    if (life->second.ends_with(kMixedLife) && !takes_a_mix) {
+    if (life->second.ends_with(kMixedLife)) {
       return fail(
           "nothing was changed: database {0} may be part old and part new, as volume {1} lost some "
           "of a carry-back with its disk. Run `tidemark rejoin --site {2}`, which carries it back "
@@ -43,14 +45,37 @@ Status check_none_is_mixed(const config::Config& config, const SiteStatus& statu
           "by name",
           database, volume, config.other_site(status.site));
     }
-    // A node keeps such a volume withheld, but would attach the rest of its database.
-    if (life->second.ends_with(kCarriedLife) &&
-        status.coverage.half_restored_volumes.contains(volume) && !takes_a_mix) {
-      return fail(
-          "nothing was changed: the carry-back of database {} has not ended. Wait for it, or run "
-          "`tidemark restore`. Other databases can be attached by name",
-          database);
+  }
+  return {};
+}
+
+// Only a shard that serves says what it withholds, and in what state.
+std::vector<std::string> untold_shards(const config::Config& config, const Answers& answers) {
+  std::set<std::string> told;
+  for (const auto& [node, answer] : answers.nodes) {
+    if (answer.record().epoch().number() != answers.highest.epoch().number()) continue;
+    for (const proto::ShardStatus& shard : answer.shards()) {
+      const bool serves = shard.phase() == proto::ShardStatus::SERVING ||
+                          shard.phase() == proto::ShardStatus::QUIESCED;
+      if (serves) told.insert(shard.name());
     }
+  }
+  std::vector<std::string> untold;
+  std::ranges::set_difference(std::views::keys(config.shards), told, std::back_inserter(untold));
+  return untold;
+}
+
+// A node keeps such a volume withheld, but would attach the rest of its database.
+Status check_none_is_held(const config::Config& config, const SiteStatus& status,
+                          const std::vector<std::string>& databases) {
+  for (const std::string& database :
+       databases_with(config, status.coverage.half_restored_volumes)) {
+    if (!has(databases, database)) continue;
+    return fail(
+        "nothing was attached: the restore or carry-back of database {} has not ended. Wait for "
+        "it, "
+        "or run `tidemark restore`. Other databases can be attached by name",
+        database);
   }
   return {};
 }
@@ -79,7 +104,9 @@ Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint6
 
 Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
   const config::Config& config = desk.config();
-  const SiteStatus source = desk.look(desk.find_source());
+  const std::string source_site = desk.find_source();
+  const Answers at_source = desk.ask(source_site);
+  const SiteStatus source = summarize(config, source_site, at_source);
   const SiteStatus standby = desk.look(config.other_site(source.site));
   // After a disaster it lets a standby that has lost a shard be promoted without it.
   const bool has_source = source.state != State::kUnreachable;
@@ -121,52 +148,71 @@ Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
   say_what_leaves(desk, shards);
   if (!is_confirmed) return fail("nothing was changed: add --yes to detach");
   if (has_source) TRY(dismiss(desk, source.site, absent_ids));
-  if (standby.role == wire::Role::kStandby) TRY(dismiss(desk, standby.site, ids));
+  // A site that is silent may have rejoined, and then waits for these shards.
+  const bool may_be_standby = standby.state == State::kUnreachable
+                                  ? !wire::awaits_rejoin(at_source.highest, source.site)
+                                  : standby.role == wire::Role::kStandby;
+  if (may_be_standby) TRY(dismiss(desk, standby.site, ids));
   desk.say(fmt::format("The group goes on without {}.", fmt::join(shards, ", ")));
   return {};
 }
 
 Status attach(Desk& desk, const std::string& site, const std::vector<std::string>& databases,
-              bool is_confirmed, bool takes_a_mix) {
+              bool is_confirmed, bool takes_a_mix, const EndCarryBacks& end_carry_backs) {
   const config::Config& config = desk.config();
-  const SiteStatus status = desk.look(site);
+  const Answers before = desk.ask(site);
+  const SiteStatus status = summarize(config, site, before);
   if (status.state == State::kUnreachable)
     return fail("no node of site {} answers{}", site, causes_of(status));
   if (status.role != wire::Role::kSource) return fail("site {} is not the source", site);
+  const std::vector<std::string> untold = untold_shards(config, before);
+  const std::vector<std::string> in_doubt = databases_with(config, volumes_of(config, untold));
   std::set<std::string> volumes;
   for (const std::string& volume : status.coverage.withheld_volumes) {
     const std::vector<std::string> its = databases_with(config, {volume});
-    if (!its.empty() && (databases.empty() || has(databases, its.front()))) volumes.insert(volume);
+    if (its.empty() || has(in_doubt, its.front())) continue;
+    if (databases.empty() || has(databases, its.front())) volumes.insert(volume);
   }
   const std::vector<std::string> found = databases_with(config, volumes);
-  if (found.empty() && !status.absent_shards.empty()) {
-    return fail("no shard that serves withholds that, but {} cannot tell{}",
-                name_a_few(status.absent_shards), causes_of(status));
-  }
+  auto cannot_tell = [&](std::string_view of) {
+    return fail("{}: {} does not serve, and cannot tell what it withholds{}", of,
+                name_a_few(untold), causes_of(status));
+  };
   for (const std::string& database : databases) {
+    if (has(in_doubt, database)) return cannot_tell("nothing was changed");
     if (!has(found, database)) return fail("no database {} is withheld", config::quote(database));
   }
   if (found.empty()) {
+    if (!untold.empty()) return cannot_tell("nothing was changed");
     desk.say("No database is withheld.");
     return {};
   }
-  TRY(check_none_is_mixed(config, status, volumes, takes_a_mix));
+  if (!takes_a_mix) TRY(check_none_is_mixed(config, status, volumes));
+  const bool ends_holds =
+      takes_a_mix && end_carry_backs && !check_none_is_held(config, status, found);
+  if (!ends_holds) TRY(check_none_is_held(config, status, found));
   desk.say(
       fmt::format("These databases will take writes as they are: {}.", fmt::join(found, ", ")));
   desk.say("Their volumes may be old or incomplete, and may not match each other.");
+  if (ends_holds) desk.say("They first take in what has crossed of an unfinished carry-back.");
   if (!is_confirmed) return fail("nothing was changed: add --yes to attach");
+  if (ends_holds) {
+    TRY(end_carry_backs(status, found));
+    TRY(check_none_is_held(config, desk.look(site), found));
+  }
   proto::Request order;
   order.mutable_attach()->mutable_names()->Assign(volumes.begin(), volumes.end());
   const auto answers = desk.order(site, order);
   TRY(answers);
   const SiteStatus after = summarize(config, site, *answers);
-  if (!answers->silent.empty() ||
-      std::ranges::find_first_of(after.coverage.withheld_volumes, volumes) !=
-          after.coverage.withheld_volumes.end()) {
+  std::set<std::string> left = volumes_of(config, untold_shards(config, *answers));
+  left.insert(after.coverage.withheld_volumes.begin(), after.coverage.withheld_volumes.end());
+  if (std::ranges::find_first_of(left, volumes) != left.end()) {
     return fail("some may still be withheld. Mend what follows and run this again:{}",
                 causes_of(after));
   }
   desk.say("They take writes.");
+  if (databases.empty() && !untold.empty()) return cannot_tell("others may still be withheld");
   return {};
 }
 

@@ -9,10 +9,14 @@ namespace tidemark::admin {
 // No `shards`: all that hold the recovery point back.
 Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed);
 
-// No `databases`: all that `site`, a source, withholds. One that a carry-back has left part old and
-// part new is refused, unless it `takes_a_mix`.
+// Releases the volumes of these databases that an unfinished carry-back holds.
+using EndCarryBacks = std::function<Status(const SiteStatus&, const std::vector<std::string>&)>;
+
+// No `databases`: all that `site`, a source, withholds. A database is attached whole or not at all.
+// One that a carry-back has left part old and part new is refused, unless it `takes_a_mix`.
 Status attach(Desk& desk, const std::string& site, const std::vector<std::string>& databases,
-              bool is_confirmed, bool takes_a_mix = false);
+              bool is_confirmed, bool takes_a_mix = false,
+              const EndCarryBacks& end_carry_backs = {});
 
 // Returns once the site's record has none of these shards as a member.
 Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint64_t>& shard_ids);

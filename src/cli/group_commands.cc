@@ -6,6 +6,7 @@
 #include "admin/reload.h"
 #include "cli/command.h"
 #include "cli/reader.h"
+#include "rejoin/carry_back.h"
 
 namespace tidemark::cli {
 namespace {
@@ -80,7 +81,7 @@ void add_group_commands(CLI::App& app) {
       add_errand(app, "attach", "Serve databases that a promotion withheld, as they are",
                  [options](admin::Desk& desk, const Invocation& invocation) {
                    return admin::attach(desk, invocation.site, options->names, options->yes,
-                                        options->takes_a_mix);
+                                        options->takes_a_mix, rejoin::ending_mixes_at(desk));
                  });
   attach.add_option("database", options->names, "Default: all that are withheld");
   attach.add_flag("--yes", options->yes, "Do it. Without this, only name them");

@@ -406,7 +406,9 @@ proto::State Keeper::state_of_standby() const {
   state.set_is_standby(true);
   state.set_is_in_step(inbox_->is_in_step());
   *state.mutable_newest() = inbox_->commitment().record.committed();
-  state.set_received_lsn(std::to_underlying(ship::reach_of(inbox_->newest())));
+  state.set_epoch(inbox_->commitment().record.epoch().number());
+  (*state.mutable_received_lsns())[inbox_->newest().epoch()] =
+      std::to_underlying(ship::reach_of(inbox_->newest()));
   state.set_history_bytes(window_->bytes());
   state.set_is_outsider(!wire::is_member(inbox_->commitment().record, shard_));
   if (!image_) return state;

@@ -450,10 +450,13 @@ restore::Service::Events Shard::restore_events() {
 Standing Shard::standing() const {
   Standing standing;
   standing.set_epoch(epoch());
-  standing.set_feeds_second_copies(wire::awaits_rejoin(record, node.site));
+  standing.set_awaits_rejoin(wire::awaits_rejoin(record, node.site));
   standing.set_was_not_promoted(!wire::began_with(record.epoch(), shard.name));
   if (site() != wire::Role::kSource || !is_owner()) {
     standing.set_phase(Standing::NOT_THE_SOURCE);
+    const NextRole next = next_role(situation());
+    standing.set_holds_no_image(!disk.is_opening() &&
+                                (next == NextRole::kIdle || next == NextRole::kDeposed));
   } else if (is_serving() && !is_quiesced() && as<Serving>()->volumes().has_settled_files()) {
     standing.set_phase(Standing::SERVING);
     for (const std::string& name : unattached_of(*this)) standing.add_unattached(name);

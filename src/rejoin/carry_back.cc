@@ -137,10 +137,12 @@ struct Held {
 };
 
 Result<restore::proto::Reply> take_step(const admin::Desk::Await& await, std::uint64_t epoch,
-                                        const Held& held, Carry::Step step) {
+                                        const Held& held, Carry::Step step,
+                                        bool takes_a_mix = false) {
   restore::proto::Request order;
   order.mutable_carry()->set_epoch(epoch);
   order.mutable_carry()->set_step(step);
+  order.mutable_carry()->set_takes_a_mix(takes_a_mix);
   order.mutable_carry()->mutable_volumes()->Add(held.volumes.begin(), held.volumes.end());
   return ask(await, *held.line, order);
 }
@@ -212,6 +214,57 @@ struct Source {
   restore::Standing standing;
 };
 using Sources = std::map<std::string, Source>;  // By shard.
+
+Sources ask_sources(env::Env env, const admin::Desk::Await& await, const config::Config& config,
+                    const admin::SiteStatus& promoted) {
+  Sources sources;
+  for (const std::string& name : std::views::keys(config.shards)) {
+    Source& source = sources[name];
+    if (!promoted.serving_shards.contains(name) || !promoted.node_of_shard.contains(name)) continue;
+    source.line.emplace(env, name, promoted.node_of_shard.at(name));
+    if (const auto reply = ask(await, *source.line, {})) source.standing = reply->standing();
+  }
+  return sources;
+}
+
+// Takes in all that has crossed whole, since the old source may be gone. What that replaces was set
+// aside before any volume was committed.
+Status end_as_a_mix(const admin::Desk::Await& await, const config::Config& config, Sources& sources,
+                    const std::string& database) {
+  std::vector<std::pair<Source*, std::string>> held;
+  std::set<bool> marks;
+  for (auto& [name, source] : sources) {
+    for (const config::Volume& volume : config.shards.at(name).volumes) {
+      if (volume.database != database) continue;
+      const restore::Standing& standing = source.standing;
+      if (standing.phase() != restore::Standing::SERVING) return fail("{} does not serve", name);
+      if (std::ranges::count(standing.half_restored(), volume.name) == 0) continue;
+      held.emplace_back(&source, volume.name);
+      if (standing.committed().contains(volume.name))
+        marks.insert(standing.committed().at(volume.name));
+    }
+  }
+  if (marks.empty()) return {};
+  // The committed ones come last, as they alone show a later run that the others have crossed.
+  std::ranges::stable_partition(
+      held, [](const auto& one) { return !one.first->standing.committed().contains(one.second); });
+  for (const auto& [source, volume] : held) {
+    const std::uint64_t epoch = source->standing.epoch();
+    const auto& committed = source->standing.committed();
+    if (committed.contains(volume) ? committed.at(volume) : !marks.contains(false)) {
+      const Held one{&*source->line, {volume}};
+      if (!committed.contains(volume)) TRY(take_step(await, epoch, one, Carry::COMMIT));
+      TRY(take_step(await, epoch, one, Carry::INSTALL, /*takes_a_mix=*/true));
+      continue;
+    }
+    restore::proto::Request order;
+    order.mutable_abandon()->set_epoch(epoch);
+    order.mutable_abandon()->add_volumes(volume);
+    order.mutable_abandon()->set_takes_a_mix(true);
+    TRY(ask(await, *source->line, order));
+  }
+  return {};
+}
 
 // One volume that is committed shows that all of its database has crossed.
 Result<Losses> finish_one(const admin::Desk::Await& await, const config::Config& config,
@@ -448,13 +501,9 @@ Result<std::map<std::string, Losses>> finish_carry_backs(env::Env env,
                                                          const admin::Desk::Await& await,
                                                          const config::Config& config,
                                                          const admin::SiteStatus& promoted) {
-  Sources sources;
+  Sources sources = ask_sources(env, await, config, promoted);
   std::set<std::string> committed;
-  for (const std::string& name : std::views::keys(config.shards)) {
-    Source& source = sources[name];
-    if (!promoted.serving_shards.contains(name) || !promoted.node_of_shard.contains(name)) continue;
-    source.line.emplace(env, name, promoted.node_of_shard.at(name));
-    if (const auto reply = ask(await, *source.line, {})) source.standing = reply->standing();
+  for (const Source& source : std::views::values(sources)) {
     for (const auto& [volume, is_whole] : source.standing.committed()) committed.insert(volume);
   }
   std::map<std::string, Losses> databases;
@@ -467,11 +516,22 @@ Result<std::map<std::string, Losses>> finish_carry_backs(env::Env env,
     }
     outcome = fail(
         "database {} may be part old and part new, and its carry-back cannot be finished: {}. Mend "
-        "that and run this again, or run `tidemark rejoin` at the other site",
+        "that and run this again, or run `tidemark rejoin` at the other site. If that is gone, "
+        "`tidemark attach --even-if-mixed` serves it",
         database, finished.error().message);
   }
   TRY(outcome);
   return databases;
+}
+
+admin::EndCarryBacks ending_mixes_at(admin::Desk& desk) {
+  return [&desk](const admin::SiteStatus& promoted, const auto& databases) -> Status {
+    Sources sources = ask_sources(desk.env(), desk.waiter(), desk.config(), promoted);
+    for (const std::string& database : databases) {
+      TRY(end_as_a_mix(desk.waiter(), desk.config(), sources, database));
+    }
+    return {};
+  };
 }
 
 }  // namespace tidemark::rejoin

@@ -2,7 +2,7 @@
 // promotion withheld. The rejoin then cannot put a partial or stale volume over a whole one.
 #pragma once
 
-#include "admin/desk.h"
+#include "admin/detachment.h"
 
 namespace tidemark::rejoin {
 
@@ -41,5 +41,9 @@ Result<std::map<std::string, Losses>> finish_carry_backs(env::Env env,
                                                          const admin::Desk::Await& await,
                                                          const config::Config& config,
                                                          const admin::SiteStatus& promoted);
+
+// For admin::attach(): ends the carry-backs that have begun to change a volume, though they cannot
+// be finished. Each volume takes in what it can, and stays withheld.
+admin::EndCarryBacks ending_mixes_at(admin::Desk& desk);
 
 }  // namespace tidemark::rejoin

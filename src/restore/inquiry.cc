@@ -1,6 +1,7 @@
 #include "restore/inquiry.h"
 
 #include "base/join.h"
+#include "base/rules.h"
 #include "wire/images.h"
 
 namespace tidemark::restore {
@@ -21,6 +22,16 @@ void note_fences(const admin::Answers& standby, Facts& facts) {
   }
 }
 
+Result<history::proto::State> as_witness(const history::Line& line,
+                                         const history::proto::State& state, std::uint64_t epoch) {
+  if (state.is_standby() && state.epoch() != epoch &&
+      rule_holds("a-copy-speaks-only-of-its-epoch")) {
+    return fail("the copy of {} on {} is not in epoch {}, or runs an older version", line.shard(),
+                line.node(), epoch);
+  }
+  return state;
+}
+
 }  // namespace
 
 Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& site,
@@ -33,7 +44,8 @@ Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& 
       sources_.emplace_back(env, name, node);
     }
   }
-  auto on_keys = [this, done = std::move(done)](auto keys) mutable {
+  auto on_keys = [this, &config, site, done = std::move(done)](auto keys) mutable {
+    note_copies(config, site);
     const Status noted = note(std::move(keys));
     done(noted ? Result<Facts>(std::move(facts_)) : std::unexpected(noted.error()));
   };
@@ -49,11 +61,11 @@ Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& 
     });
   }
   // The record comes first, so a copy that keeps up has reached its cut.
-  standby_.ask({}, kPatience, [this, &config, site, one_done](const admin::Answers& standby) {
+  standby_.ask({}, kPatience, [this, one_done](const admin::Answers& standby) {
     note(standby);
     note_fences(standby, facts_);
-    copies_.describe([this, &config, site, one_done](const history::Answers& answers) {
-      note(config, site, answers);
+    copies_.describe([this, one_done](history::Answers answers) {
+      described_ = std::move(answers);
       one_done(Status{});
     });
   });
@@ -70,23 +82,37 @@ void Inquiry::note(const admin::Answers& standby) {
   }
 }
 
-void Inquiry::note(const config::Config& config, const std::string& site,
-                   const history::Answers& answers) {
+void Inquiry::note_copies(const config::Config& config, const std::string& site) {
+  std::uint64_t sites_epoch = 0;
+  for (const auto& [name, shard] : facts_)
+    sites_epoch = std::max(sites_epoch, shard.standing.epoch());
   for (std::size_t i = 0; const history::Line* line : copies_.all()) {
-    const auto& answer = answers[i++];
+    const auto& answer = described_[i++];
     ShardFacts& shard = facts_.at(line->shard());
+    const std::uint64_t epoch = shard.node.empty() ? sites_epoch : shard.standing.epoch();
     const bool is_local = config.nodes.at(line->node()).site == site;
-    Copies& copies = is_local ? shard.second_copies : shard.copies;
+    // Only a promotion leaves second copies. An owner's view of its last commit is no disk's image.
+    const bool needs_no_word = epoch <= 1 || line->node() == shard.node ||
+                               without_image_.contains({line->shard(), line->node(), epoch});
+    const bool has_second_copy = answer && answer->reply.state().has_second_copy();
+    if (is_local && needs_no_word && !has_second_copy) continue;
+    auto& copy = (is_local ? shard.second_copies : shard.copies)[line->node()];
     if (!answer) {
-      copies[line->node()] = std::unexpected(answer.error());
-    } else if (const auto& state = answer->reply.state(); !is_local || state.has_second_copy()) {
-      copies[line->node()] = is_local ? state.second_copy() : state;
+      copy = std::unexpected(answer.error());
+      continue;
     }
+    const history::proto::State& state = answer->reply.state();
+    copy = is_local && line->node() == shard.node
+               ? state.second_copy()
+               : as_witness(*line, is_local ? state.second_copy() : state, epoch);
   }
 }
 
 void Inquiry::note(const SourceLine& line, const Result<proto::Reply>& reply) {
   ShardFacts& shard = facts_.at(line.shard());
+  if (reply && reply->standing().holds_no_image()) {
+    without_image_.emplace(line.shard(), line.node(), reply->standing().epoch());
+  }
   if (reply && reply->standing().phase() != Standing::NOT_THE_SOURCE) {
     if (reply->standing().epoch() < shard.standing.epoch()) return;
     shard.node = line.node();

@@ -18,7 +18,8 @@ class Inquiry {
 
  private:
   void note(const admin::Answers& standby);
-  void note(const config::Config& config, const std::string& site, const history::Answers& answers);
+  void note_copies(const config::Config& config,
+                   const std::string& site);  // Once epochs are known.
   void note(const SourceLine& line, const Result<proto::Reply>& reply);
   Status note(Result<std::map<std::string, env::Entry>> keys);
 
@@ -26,6 +27,9 @@ class Inquiry {
   std::deque<SourceLine> sources_;
   admin::Survey standby_;
   history::SiteLines copies_;
+  history::Answers described_;  // By those.
+  std::set<std::tuple<std::string, std::string, std::uint64_t>>
+      without_image_;  // Shard, node, epoch.
   Lifetime lifetime_;
 };
 

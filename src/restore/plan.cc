@@ -22,15 +22,36 @@ bool is_silent(const Copies::value_type& copy) {
   return !copy.second || !copy.second->is_standby();
 }
 
+// Why the first of them that is silent is so. Empty if none is.
+std::string silence_of(const std::string& shard, const Copies& copies) {
+  const auto silent = std::ranges::find_if(copies, is_silent);
+  if (silent == copies.end()) return "";
+  if (!silent->second) return silent->second.error().message;
+  return fmt::format("the copy of {} on {} is stopped or starting, or is no standby", shard,
+                     silent->first);
+}
+
+std::unexpected<Error> wait_for_silent_copy(const std::string& shard, const std::string& what,
+                                            const std::string& silence) {
+  return std::unexpected(
+      Error{fmt::format("a silent copy of {} may have {}. Start its node, on an empty disk if its "
+                        "own is gone, and its site's etcd if that is down: {}",
+                        shard, what, silence),
+            EAGAIN});
+}
+
 Result<bool> takes_second_copy(const std::string& shard, const ShardFacts& facts,
                                bool without_standby) {
-  auto has_image = [](const auto& copy) { return copy.second && copy.second->has_image_cut(); };
+  auto may_have_an_image = [](const auto& copy) {
+    return is_silent(copy) ? rule_holds("a-silent-second-copy-may-hold-an-image")
+                           : copy.second->has_image_cut();
+  };
   if (std::ranges::any_of(facts.copies, holds_a_cut) &&
       rule_holds("a-standby-comes-before-a-second-copy")) {
     return false;
   }
-  if (facts.standing.feeds_second_copies() && !facts.second_copies.empty()) return true;
-  if (std::ranges::none_of(facts.second_copies, has_image)) {
+  if (facts.standing.awaits_rejoin() && !facts.second_copies.empty()) return true;
+  if (std::ranges::none_of(facts.second_copies, may_have_an_image)) {
     // A shard that serves then has no image, and its databases cannot go back.
     return without_standby && facts.standing.phase() == Standing::SERVING &&
            std::ranges::any_of(facts.copies, is_silent);
@@ -66,7 +87,7 @@ void fall_back_on_the_deposed_site(const ShardFacts& facts, ShardPlan& plan) {
   for (const config::Volume& volume : plan.volumes) {
     if (std::ranges::count(standing.occupied(), volume.name) > 0) {
       if (plan.has_image()) plan.kept.insert(volume.name);
-    } else if (!plan.has_image() && standing.feeds_second_copies()) {
+    } else if (!plan.has_image() && standing.awaits_rejoin()) {
       plan.blank.insert(volume.name);
     }
   }
@@ -84,11 +105,11 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
   plan.is_second_copy = *is_second_copy;
   for (const Copies* copies : {&facts.copies, &facts.second_copies}) {
     for (const auto& [node, state] : *copies) {
-      if (state) plan.received = std::max(plan.received, Lsn{state->received_lsn()});
+      if (!state || !state->received_lsns().contains(plan.epoch)) continue;
+      plan.received = std::max(plan.received, Lsn{state->received_lsns().at(plan.epoch)});
     }
   }
   const history::proto::State* best = nullptr;
-  Status have_all_answered;
   auto rank = [](const auto& state) {
     const auto kept =
         std::ranges::count_if(state.parted_at(), [](const auto& one) { return one.second != 0; });
@@ -96,7 +117,6 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
   };
   for (const auto& copy : plan.is_second_copy ? facts.second_copies : facts.copies) {
     const auto& [node, state] = copy;
-    if (!state) have_all_answered = std::unexpected(state.error());
     const bool has_image =
         holds_a_cut(copy) || (plan.is_second_copy && state && state->has_image_cut());
     if (!has_image || (best != nullptr && rank(*state) <= rank(*best))) {
@@ -105,21 +125,15 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     best = &*state;
     plan.copy = node;
   }
-  const auto silent = std::ranges::find_if(facts.copies, is_silent);
-  if (have_all_answered && best != nullptr && !plan.is_second_copy &&
-      silent != facts.copies.end()) {
-    have_all_answered = fail(
-        "the copy of {} on {} is stopped or starting, and may have a later image: see to it first",
-        shard, silent->first);
+  const std::string silence =
+      silence_of(shard, plan.is_second_copy ? facts.second_copies : facts.copies);
+  if (!silence.empty() && best == nullptr && plan.is_second_copy) {
+    return wait_for_silent_copy(shard, "the only image of it", silence);
   }
-  // A second copy that is not fed may have no part in the epoch, and then never answers.
-  if (best == nullptr && plan.is_second_copy && facts.standing.phase() == Standing::SERVING &&
-      !facts.standing.feeds_second_copies()) {
-    have_all_answered = {};
-  }
-  if (best == nullptr || !(best->is_in_step() || best->has_whole())) TRY(have_all_answered);
-  if (!have_all_answered) {
-    plan.silence = have_all_answered.error().message;
+  if (!silence.empty() && best != nullptr) {
+    if (!best->is_in_step() && !best->has_whole())
+      return wait_for_silent_copy(shard, "a later image", silence);
+    plan.silence = silence;
     plan.may_be_older =
         !plan.is_second_copy && best->image_cut().number() < facts.last_cut.value_or(UINT64_MAX);
   }
@@ -135,11 +149,11 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     // A deposed site's disks may have all that is left of the shard.
     const bool is_needed = !plan.is_second_copy || facts.standing.phase() == Standing::LOST;
     // But a rejoin waits until the shard serves, if it may have to carry a volume back to it.
-    const bool is_awaited =
-        facts.standing.feeds_second_copies() && facts.standing.may_be_carried_back();
-    if (is_needed && !is_awaited && silent != facts.copies.end()) {
-      return fail("the other site holds no standby's image of {}{}", shard,
-                  plan.is_second_copy ? ", nor does its second copy hold one" : "");
+    const bool is_awaited = facts.standing.awaits_rejoin() && facts.standing.may_be_carried_back();
+    if (const std::string why = silence_of(shard, facts.copies);
+        is_needed && !is_awaited && !why.empty()) {
+      return fail("the other site holds no standby's image of {}{}, as far as it answers: {}",
+                  shard, plan.is_second_copy ? ", nor does its second copy hold one" : "", why);
     }
     for (const config::Volume& volume : plan.volumes) plan.unsound.insert(volume.name);
     plan.unserved = plan.unsound;
@@ -207,14 +221,6 @@ void judge_loss(ShardPlan& plan, bool has_served) {
   plan.goes_on_at = ship::beyond_lost_writes(known);
 }
 
-Status wait_for_silent_copy(const ShardPlan& plan, const std::string& what) {
-  return std::unexpected(
-      Error{fmt::format("a silent copy of {} may have {}. Start its node, on an empty disk if its "
-                        "own is gone, and the standby's etcd if that is down: {}",
-                        plan.shard, what, plan.silence),
-            EAGAIN});
-}
-
 using Pulls = std::map<std::string, Result<ShardPlan>>;  // By shard.
 
 // Whether the standby holds all of the database at one cut.
@@ -259,7 +265,8 @@ Status check_heard_all_of(const config::Config& config, const Pulls& pulls,
       if (volume.database != database || !pull || pull->has_heard_every_copy()) continue;
       const auto parted = pull->parted_at.find(volume.name);
       if (parted != pull->parted_at.end() ? parted->second != 0 : pull->is_in_step) continue;
-      return wait_for_silent_copy(*pull, "the only image that matches the rest of " + database);
+      return wait_for_silent_copy(name, "the only image that matches the rest of " + database,
+                                  pull->silence);
     }
   }
   return {};
@@ -287,7 +294,9 @@ Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost
     lost = *pulls.at(lost.shard);
     lost.loses_because = cause;
     judge_loss(lost, has_served);
-    if (lost.may_be_older) return wait_for_silent_copy(lost, "a later image than " + lost.copy);
+    if (lost.may_be_older) {
+      return wait_for_silent_copy(lost.shard, "a later image than " + lost.copy, lost.silence);
+    }
   }
   lost.is_lost = true;
   lost.withheld = lost.unsound;

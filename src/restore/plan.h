@@ -13,7 +13,9 @@
 
 namespace tidemark::restore {
 
-using Copies = std::map<std::string, Result<history::proto::State>>;  // By node.
+// By node. A standby's state is of the shard's present epoch. Any other copy is silent, and may
+// hold anything. Only one that has said that it holds nothing is left out.
+using Copies = std::map<std::string, Result<history::proto::State>>;
 
 struct ShardFacts {
   std::string node;  // That is its source. Empty if none says so.

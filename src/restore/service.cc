@@ -3,9 +3,11 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <ranges>
 
 #include "base/join.h"
+#include "history/layer.h"
 #include "restore/carry_check.h"
 #include "wire/record.h"
 
@@ -199,7 +201,8 @@ Status Service::abandon(Asker asker, const proto::Abandon& order) {
   Volumes held = events_.held();
   Volumes abandoned;
   for (const std::string& name : order.volumes()) {
-    if (held.erase(volume_id(name)) == 0 || events_.committed().contains(name)) return changed();
+    const bool is_bound = events_.committed().contains(name) && !order.takes_a_mix();
+    if (held.erase(volume_id(name)) == 0 || is_bound) return changed();
     abandoned.insert(volume_id(name));
   }
   env_.log.warn("{}: {} withholds {} of its volumes, which are half restored", shard_.name,
@@ -230,7 +233,7 @@ Status Service::carry(Asker asker, const proto::Carry& order) {
   receiver_.reset();
   auto answer = [this, asker](const Status& outcome) { reply(asker, outcome); };
   if (order.step() == proto::Carry::INSTALL) {
-    install(volumes, [this, answer](const Status& installed) {
+    install(volumes, order.takes_a_mix(), [this, answer](const Status& installed) {
       end_session();
       answer(installed);
     });
@@ -284,7 +287,7 @@ void Service::check(Asker asker, const ship::VolumeSizes& volumes) {
   });
 }
 
-void Service::install(const ship::VolumeSizes& volumes, Callback<Status> done) {
+void Service::install(const ship::VolumeSizes& volumes, bool takes_a_mix, Callback<Status> done) {
   const auto ids = std::views::keys(volumes);
   for (const VolumeId id : ids) exports_[id] = events_.take(id);
   auto on_flushed = [this, whole = Volumes(ids.begin(), ids.end()),
@@ -294,9 +297,13 @@ void Service::install(const ship::VolumeSizes& volumes, Callback<Status> done) {
   };
   waiting_.replay(
       volumes, std::bind_front(&Service::write, this),
-      [any = exports_.at(ids.front()),
+      [any = exports_.at(ids.front()), takes_a_mix,
        on_flushed = session_.guard(std::move(on_flushed))](const Status& written) mutable {
-        written ? any->flush(std::move(on_flushed)) : on_flushed(written);
+        // An error of the disk, such as a lack of room, may pass.
+        const bool is_over =
+            written ||
+            (takes_a_mix && (!history::is_disk_error(written) || written.error().code == ENOENT));
+        is_over ? any->flush(std::move(on_flushed)) : on_flushed(written);
       });
 }
 

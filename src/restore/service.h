@@ -64,7 +64,7 @@ class Service {
   Status carry(Asker asker, const proto::Carry& order);
   void let_wait(const Extent& extent, ByteView data, Callback<Status> done);
   void check(Asker asker, const ship::VolumeSizes& volumes);
-  void install(const ship::VolumeSizes& volumes, Callback<Status> done);
+  void install(const ship::VolumeSizes& volumes, bool takes_a_mix, Callback<Status> done);
   void release(const Volumes& volumes, bool withholds, Callback<> done);
   void write(const Extent& extent, ByteView data, Callback<Status> done);
   ship::VolumeSizes sizes() const;

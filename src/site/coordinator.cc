@@ -126,6 +126,7 @@ wire::SiteRecord Coordinator::wanted_record() {
   std::erase_if(dismissed_until_,
                 [now = env_.clock.steady()](const auto& entry) { return entry.second <= now; });
   for (const auto& [shard, until] : dismissed_until_) {
+    if (role == wire::Role::kStandby && is_the_last(next, shard)) continue;
     remove_member(next, shard);
     give_up_on(next, shard);
   }
@@ -156,6 +157,17 @@ wire::SiteRecord Coordinator::wanted_record() {
   next = next_at_standby(next, offers);
   wire::settle_images(record_, members_.databases, next);
   return next;
+}
+
+// Commands that detach at once may each count on the other's shard to stay.
+bool Coordinator::is_the_last(const wire::SiteRecord& record, wire::ShardId shard) const {
+  std::vector<wire::ShardId> in_the_image;
+  for (const std::string& name : members_.shards) {
+    const wire::ShardId id = wire::shard_id(name);
+    if (wire::is_member(record, name) || wire::is_left_behind(record, id))
+      in_the_image.push_back(id);
+  }
+  return in_the_image == std::vector{shard} && rule_holds("keep-the-last-member");
 }
 
 // A commit that lacks a shard must leave every copy able to go back. Otherwise all are waited for.
@@ -202,8 +214,8 @@ wire::SiteRecord Coordinator::next_given_room(const wire::SiteRecord& record,
   }
   wire::SiteRecord next = next_record(record, offers, [this] { return may_wait_for_newcomers(); });
   if (commits(record, next) || record.committed().number() == 0) return next;
-  // With every member removed, those left behind become members only with a cut that they hold.
-  if (wire::has_two_images(record) && record.members().shards().empty()) {
+  // With every member removed, others become members only with a cut that they hold.
+  if (record.members().shards().empty()) {
     *next.mutable_members() = record.members();
     return next;
   }

@@ -60,6 +60,7 @@ class Coordinator {
   void decide_soon();
   void decide();
   wire::SiteRecord wanted_record();
+  bool is_the_last(const wire::SiteRecord& record, wire::ShardId shard) const;
   wire::SiteRecord next_at_standby(const wire::SiteRecord& record, const Offers& offers);
   wire::SiteRecord next_given_room(const wire::SiteRecord& record, const Offers& offers);
   wire::SiteRecord next_with(const std::vector<wire::ShardId>& late, const wire::SiteRecord& record,

@@ -31,6 +31,15 @@ TEST_F(BestCopies, OfADetachedShardHaveItsLatestImage) {
   EXPECT_THAT(best_copies(answers).at("detached"), ElementsAre("west-1"));
 }
 
+TEST_F(BestCopies, AreNotJudgedByTheCutsOfAnEarlierEpoch) {
+  answers.highest.mutable_epoch()->set_number(3);
+  add("west-0", "detached", 900);
+  answers.nodes["west-0"].mutable_record()->mutable_epoch()->set_number(1);
+  add("west-1", "detached", 5);
+  answers.nodes["west-1"].mutable_record()->mutable_epoch()->set_number(3);
+  EXPECT_THAT(best_copies(answers).at("detached"), ElementsAre("west-1"));
+}
+
 TEST_F(BestCopies, OfAMemberAreInStepAndKeepTheMostCuts) {
   add("west-0", "member", 8).set_is_in_step(true);
   proto::ShardStatus& other = add("west-1", "member", 9);

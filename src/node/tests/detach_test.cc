@@ -3,6 +3,7 @@
 #include "admin/detachment.h"
 #include "node/tests/group.h"
 #include "simulator/expect.h"
+#include "wire/members.h"
 
 namespace tidemark::node {
 namespace {
@@ -126,6 +127,31 @@ TEST_P(Detach, AStandbyThatLostAShardCanBePromotedWithoutIt) {
   const auto served = group->check_image("west");
   ASSERT_OK(served);
   EXPECT_EQ(served->size(), 4);
+}
+
+// keep-the-last-member
+TEST_P(Detach, OrdersThatCrossLeaveTheLastMember) {
+  group.emplace(GetParam(), simulator::Shape{.east_nodes = 2, .shards = 2});
+  ASSERT_OK(group->start_all());
+  for (const char* node : {"east-0", "east-1"}) group->world.machine(node).kill();
+  admin::Desk desk = group->desk();
+  ASSERT_OK(admin::dismiss(desk, "west", {std::to_underlying(wire::shard_id("s0"))}));
+  EXPECT_FALSE(admin::dismiss(desk, "west", {std::to_underlying(wire::shard_id("s1"))}));
+  EXPECT_TRUE(group->look("west").is_promotable);
+}
+
+TEST_P(Detach, IsNotDoneWhileASiteThatHasRejoinedIsSilent) {
+  group.emplace(GetParam(), simulator::Shape{.east_nodes = 3, .west_nodes = 3, .shards = 3});
+  group->file.mirrors = config::Mirrors::kOff;
+  ASSERT_OK(group->start_all());
+  ASSERT_OK(group->fail_over());
+  ASSERT_OK(group->rejoin_east());
+  for (const char* node : {"east-0", "east-1", "east-2", "west-1"})
+    group->world.machine(node).kill();
+  group->world.run_for(8s);
+  const Status detached = detach(true, {"s1"});
+  ASSERT_FALSE(detached);
+  EXPECT_THAT(detached.error().message, HasSubstr("site east has not recorded"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Detach, testing::Range<std::uint64_t>(1, 4));

@@ -121,6 +121,11 @@ class CarryBack : public testing::Test {
     const Contents now = served();
     return now == older ? "older" : now == last ? "last" : "a mix";
   }
+  Status attach_a_mix() {
+    admin::Desk desk = cluster.desk();
+    for (const auto& [shard, content] : last) cluster.oracle().note_attached(shard + ".new");
+    return admin::attach(desk, "west", {"new"}, true, true, ending_mixes_at(desk));
+  }
   void lose_the_disk_of(const std::string& shard) {
     cluster.hosts().wipe(home(shard, "west"));
     cluster.hosts().start(home(shard, "west"));
@@ -254,6 +259,49 @@ TEST_F(CarryBack, AMixIsAttachedOnlyIfItIsAskedFor) {
   admin::Desk desk = cluster.desk();
   ASSERT_OK(admin::attach(desk, "west", {"new"}, true, true));
   EXPECT_TRUE(served() == mix);
+}
+
+TEST_F(CarryBack, AMixWithAVolumeThatIsCommittedButNotInstalledIsAttachedWhole) {
+  ASSERT_FALSE(carry(kSteps - 2));
+  cut_power(cluster, "east");
+  lose_the_disk_of("s1");
+  ASSERT_OK(restore_disks());
+  ASSERT_FALSE(restore());
+  ASSERT_EQ(attached(), "refused");
+  ASSERT_OK(attach_a_mix());
+  EXPECT_TRUE(served() == (Contents{{"s0", last.at("s0")}, {"s1", older.at("s1")}}));
+}
+
+TEST_F(CarryBack, AMixIsAttachedThoughWhatWaitsIsDamaged) {
+  ASSERT_FALSE(carry(kSteps - 1));
+  damage_what_waits("s1");
+  ASSERT_FALSE(restore());
+  ASSERT_OK(attach_a_mix());
+  EXPECT_TRUE(served().at("s0") == last.at("s0"));
+  EXPECT_EQ(served().at("s1").size(), kSize);
+}
+
+TEST_F(CarryBack, AMixIsAttachedThoughItsSecondCarryBackHasNotCrossed) {
+  ASSERT_FALSE(carry(kSteps - 1));
+  damage_what_waits("s1");
+  ASSERT_FALSE(carry(kStepsBeforePull + 2));
+  cut_power(cluster, "east");
+  ASSERT_FALSE(restore());
+  ASSERT_OK(attach_a_mix());
+  for (const auto& [shard, content] : served()) EXPECT_EQ(content.size(), kSize);
+}
+
+TEST_F(CarryBack, NoPartOfADatabaseIsAttachedWhileAnotherIsSilent) {
+  cluster.hosts().stop(home("s1", "west"));
+  cluster.run_for(3s);
+  admin::Desk desk = cluster.desk();
+  EXPECT_FALSE(admin::attach(desk, "west", {"new"}, true));
+  EXPECT_FALSE(admin::attach(desk, "west", {}, true));
+  EXPECT_FALSE(cluster.hosts().node(home("s0", "west"))->open("s0.new"));
+  cluster.hosts().start(home("s1", "west"));
+  cluster.run_for(8s);
+  ASSERT_OK(carry());
+  EXPECT_EQ(attached(), "last");
 }
 
 TEST_F(CarryBack, IsNotAttachedWithAVolumeFromACopyThatNeverHeardOfIt) {

@@ -36,7 +36,8 @@ class SecondCopy : public testing::Test {
       shown = made;
       return fail("not confirmed");
     };
-    const Restoration restoration(cluster->console("west").env(), cluster->config(), "west", kMiB,
+    const std::string site = cluster->source();
+    const Restoration restoration(cluster->console(site).env(), cluster->config(), site, kMiB,
                                   {confirm, [&](const Status& ended) { outcome = ended; }},
                                   without_standby);
     TRY(cluster->await("a plan", [&] { return outcome.has_value(); }));
@@ -51,7 +52,7 @@ class SecondCopy : public testing::Test {
         cluster->await("", [&] { return mayhem.chores.check_all_done().has_value(); }, 60s);
     TRY(cluster->oracle().verdict());
     TRY(mayhem.chores.check_all_done());
-    return cluster->read_back("west");
+    return cluster->read_back(cluster->source());
   }
   // The link is then too slow for it to end.
   void begin_a_long_rejoin() {
@@ -313,6 +314,95 @@ TEST_F(SecondCopy, OneOnANewDiskIsFilledInMidRejoin) {
   EXPECT_FALSE(planned->loses_writes());
   ASSERT_OK(restore());
   end_the_rejoin();
+}
+
+// a-silent-second-copy-may-hold-an-image
+TEST_F(SecondCopy, IsWaitedForInMidRejoinWhileItsNodeIsDown) {
+  promote(kTwoShards);
+  ASSERT_NO_FATAL_FAILURE(begin_a_long_rejoin());
+  cluster->machine("west-1").kill();
+  empty_in_mid_rejoin("west-0");
+  for (const bool without_standby : {false, true}) {
+    const auto refused = plan(without_standby);
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.error().message, HasSubstr("a silent copy of s0"));
+  }
+  cluster->hosts().start("west-1");
+  cluster->run_for(2s);
+  EXPECT_EQ(plan().value().shards.front().copy, "west-1");
+  ASSERT_OK(restore());
+  end_the_rejoin();
+}
+
+TEST_F(SecondCopy, IsWaitedForInMidRejoinWhileItIsStopped) {
+  promote(kTwoShards);
+  ASSERT_NO_FATAL_FAILURE(begin_a_long_rejoin());
+  cluster->machine("west-1").disk().faults().write_error_chance = 1;
+  cluster->run_for(2s);
+  cluster->machine("west-1").disk().faults() = {};
+  empty_in_mid_rejoin("west-0");
+  const auto refused = plan();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("s0 on west-1 is stopped"));
+}
+
+TEST_F(SecondCopy, ThatIsEmptyLeavesTheDeposedSitesImageInMidRejoin) {
+  promote(kTwoShards);
+  ASSERT_NO_FATAL_FAILURE(begin_a_long_rejoin());
+  cluster->hosts().wipe("west-0");
+  empty_in_mid_rejoin("west-1");
+  cluster->hosts().start("west-0");
+  cluster->run_for(5s);
+  const auto planned = plan();
+  ASSERT_OK(planned);
+  EXPECT_TRUE(planned->shards.front().is_from_before_rejoin);
+}
+
+// The east's journal is shorter than the west's, which the west's second copy had followed.
+TEST_F(SecondCopy, AMirroredShardLosesNothingInTheRejoinAfterASecondFailover) {
+  promote({.east_nodes = 3, .west_nodes = 3, .shards = 3});
+  cluster->traffic().stop();
+  for (int burst = 0; burst < 8; ++burst) {
+    cluster->traffic().burst(cluster->traffic().client("west", "s0"), 2 * kMiB);
+    cluster->run_for(2s);
+  }
+  rejoin();
+  cut_power(*cluster, "west");
+  ASSERT_OK(cluster->promote("east"));
+  cluster->run_for(5s);
+  empty("east-0");
+  cluster->hosts().start_the_dead();
+  cluster->run_for(3s);
+  ASSERT_OK(cluster->rejoin("west"));
+  cluster->run_for(2s);
+  const auto planned = plan();
+  ASSERT_OK(planned);
+  EXPECT_FALSE(planned->loses_writes()) << planned->shards.front().loses_because;
+  ASSERT_OK(restore());
+  end_the_rejoin();
+}
+
+// a-copy-speaks-only-of-its-epoch
+TEST_F(SecondCopy, ComesBeforeAStandbysDiskOfAnEarlierEpoch) {
+  cluster.emplace(1, kTwoShards);
+  ASSERT_OK(cluster->start());
+  ASSERT_OK(cluster->catch_up());
+  const auto old = cluster->machine("west-0").disk().snapshot();
+  ASSERT_OK(cluster->switch_over("west"));
+  ASSERT_OK(cluster->catch_up());
+  cut_power(*cluster, "west");
+  ASSERT_OK(cluster->promote("east"));
+  cluster->traffic().start(kLight);
+  cluster->run_for(3s);
+  empty("east-0");
+  for (const char* node : {"east-0", "east-1"}) cluster->network().partition(node, "west-0");
+  cluster->world().etcd("west").faults().down = true;
+  cluster->hosts().restore("west-0", old);
+  cluster->hosts().start("west-0");
+  cluster->run_for(1s);
+  const auto planned = plan();
+  ASSERT_OK(planned);
+  EXPECT_EQ(planned->shards.front().copy, "east-1");
 }
 
 // keep-changes-for-the-rejoin

@@ -67,11 +67,12 @@ TEST_F(StoppedCopy, OfAPartnerWithNoSecondCopyCanBeGivenUp) {
   lost.copies = {{"west-0", fail("no answer")}};
   lost.second_copies = {{"east-1", with_image(5)}};
   ShardFacts partner{.node = "east-1", .copies = lost.copies};
-  partner.second_copies = {{"east-0", fail("this service is not offered now")}};
   partner.standing.set_phase(Standing::SERVING);
   const auto plan = make_plan(config, {{"s", lost}, {"p", partner}}, true);
   ASSERT_TRUE(plan) << plan.error().message;
   EXPECT_THAT(plan->shards.front().withheld, testing::ElementsAre("v"));
+  partner.second_copies = {{"east-0", fail("no answer")}};
+  EXPECT_FALSE(make_plan(config, {{"s", lost}, {"p", partner}}, true));
 }
 
 }  // namespace
