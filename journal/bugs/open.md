@@ -9,7 +9,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves, until a node or an operator's `status` reaches both sites. `status` calls it unconfirmed, and its writes can be salvaged. No more can be done under P4. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
 | W29 | An unmirrored source disk [from the last moment](w29-disk-from-the-last-moment.md) passes as current if no peer heard of its last writes, or all lost power with it. | `ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt` |
-| W42 | [The simulator found](simulated-seeds.md#the-products-faults) that a restore during a rejoin passes over a silent second copy; that blank volumes pass for new; and that a promotion which overtakes a reload loses writes to the new volume. | None: seeds 4203706, 4204165 and 4214967 of 493d7fa |
+| W42 | [The simulator found](simulated-seeds.md#the-products-faults) that blank volumes pass for new. | None: seed 4204165 of 493d7fa |
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
@@ -27,7 +27,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; `test_a_host_that_loses_large_packets_holds_no_image_back` |
-| S31 | [The simulator found](simulated-seeds.md#the-products-faults) that a lossless restore can demand a loss; that a damaged staging index stalls a copy unnamed; that a saved tail is called lost after a shortage of descriptors; and that `detach` can remove every member. | None: seeds 4203015, 4204269, 4211731 and 4219169 of 493d7fa |
+| S31 | [The simulator found](simulated-seeds.md#the-products-faults) that a damaged staging index stalls a copy unnamed, and that a saved tail is called lost after a shortage of descriptors. | None: seeds 4204269 and 4211731 of 493d7fa |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | R4k | [A trim larger than the free space](r04k-whole-image-on-a-full-disk.md) leaves the whole image unpromotable until space is freed. Status says so. | `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` |
 | H7 | If the source can hold [a volume that neither standby copy can](h07-volume-too-large.md), and no reload could ask them, its shard serves but does not ship. Status names the volume. | `test_a_volume_that_no_standby_can_hold_stalls_no_other` |

@@ -11,7 +11,7 @@ namespace tidemark::restore {
 
 using proto::Standing;
 
-inline constexpr std::uint32_t kVersion = 2;
+inline constexpr std::uint32_t kVersion = 3;
 // Of a disk, which a carry-back leaves to the volumes that serve.
 inline constexpr std::uint64_t kSpareBytes = 16 * kMiB;
 
