@@ -160,7 +160,8 @@ def test_a_host_is_removed_and_added_again(lab):
     lab.tidemark("reload", site="east", yes=True)
     lab.wait_until_replicated()
     lab.start("west-2", "east-2")
-    wait_until(lambda: run("nbdinfo", lab.exports("east")["db002.log"]), "the new volume")
+    wait_until(lambda: (uri := lab.exports("east").get("db002.log")) and run("nbdinfo", uri),
+               "the new volume")
     lab.connect("east", "db002.log").pwrite(b"back", 0, nbd.CMD_FLAG_FUA)
     assert end_load(lab, load)["errors"] == 0
     wait_until_protected(lab)
