@@ -46,6 +46,9 @@ class Applier {
   // Staged zeroes take no space, but must not look as if they had drained.
   std::uint64_t staged_bytes() const;
   std::uint64_t unshown_bytes() const;
+  std::optional<Lsn> damaged_staging() const {
+    return load_failed_at_ && is_index_damaged_ ? std::optional(filling_from()) : std::nullopt;
+  }
   bool has_staging() const { return !layers_.empty(); }
   // All up to applied(), whether it is part of the image or not.
   const std::shared_ptr<Image>& newest() const { return newest_; }
@@ -164,6 +167,7 @@ class Applier {
   std::atomic<std::uint64_t> shown_bytes_ = 0;  // Of the filling layer.
   bool is_drains_turn_ = false;
   std::optional<Lsn> load_failed_at_;  // The journal's head then.
+  bool is_index_damaged_ = false;      // Rather than unreadable, which may pass.
 
   std::vector<Watch> watches_;
   std::multimap<Lsn, Job> jobs_;

@@ -290,6 +290,7 @@ class JournaledStore final : public Store, private Host {
   }
   std::uint64_t staged_bytes() const override { return applier_.staged_bytes(); }
   std::uint64_t unshown_bytes() const override { return applier_.unshown_bytes(); }
+  std::optional<Lsn> damaged_staging() const override { return applier_.damaged_staging(); }
 
   void add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) override {
     applier_.add_observer(std::move(observer), from);

@@ -197,6 +197,8 @@ class Store {
   virtual std::uint64_t space_wanted() const = 0;
   virtual std::uint64_t staged_bytes() const = 0;   // Zero only when nothing is left to drain.
   virtual std::uint64_t unshown_bytes() const = 0;  // Of staged data that no observer has seen yet.
+  // Where uncommitted staging begins whose index is damaged. A truncation there drops it.
+  virtual std::optional<Lsn> damaged_staging() const = 0;
 
   // --- Work on the applier's worker, in order with applying. Its Image shows staged records
   // once the apply limit has passed them, drained or not, and never before. An observer sees them
