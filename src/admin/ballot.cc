@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "group/placement.h"
 #include "wire/members.h"
 #include "wire/pack.h"
 
@@ -116,7 +117,7 @@ Result<std::optional<proto::Proposal>> Ballot::binding_proposal(
   bool lacks_an_owner = false;
   for (const auto& [name, shard] : config_.shards) {
     if (!wire::began_with(latest.epoch(), name)) continue;
-    const std::string& owner = wire::owner_of(latest.epoch(), name, shard.home.at(site_));
+    const std::string& owner = group::Placement(config_, latest.epoch(), shard).owner();
     if (answers_.nodes.contains(owner) && !is_excused(owner)) continue;
     lacks_an_owner = true;
     if (answers_.silent.contains(owner) && !is_excused(owner)) absent.insert(owner);

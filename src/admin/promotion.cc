@@ -7,6 +7,7 @@
 #include "admin/outlook.h"
 #include "base/rules.h"
 #include "config/quantity.h"
+#include "group/placement.h"
 #include "wire/images.h"
 #include "wire/warrant.h"
 
@@ -651,8 +652,8 @@ void Promotion::enter(const wire::Epoch& epoch) {
     has_entered_ = status.role == wire::Role::kSource;
     // The cuts may not cover such a shard, but the option asks for it to be served again.
     auto is_to_be_restored = [&](const std::string& shard) {
-      const std::string& home = config_.shards.at(shard).home.at(options_.site);
-      return options_.without_nodes.contains(wire::owner_of(status.epoch, shard, home));
+      return options_.without_nodes.contains(
+          group::Placement(config_, status.epoch, config_.shards.at(shard)).owner());
     };
     absent_shards_ = status.absent_shards;
     const bool is_any_stopped = !status.is_serving || !absent_shards_.empty();

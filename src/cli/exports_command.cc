@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/reader.h"
 #include "config/address.h"
+#include "group/placement.h"
 
 namespace tidemark::cli {
 
@@ -27,6 +28,14 @@ struct Options {
   bool json = false;
   std::string node;
 };
+
+const std::string& node_for(const config::Config& config, const admin::SiteStatus& site,
+                            const config::Shard& shard) {
+  if (site.role == wire::Role::kSource) return group::Placement(config, site.epoch, shard).owner();
+  const auto found = site.node_of_shard.find(shard.name);
+  const bool has_salvage = site.role == wire::Role::kDeposed && found != site.node_of_shard.end();
+  return has_salvage ? found->second : shard.home.at(site.site);
+}
 
 // Who can say under which name, and on which node, each shard is exported.
 class Witnesses {
@@ -79,8 +88,7 @@ class Witnesses {
   using Shard = admin::proto::ShardStatus;
 
   const Shard* on_its_owner(const std::string& shard) const {
-    const std::string& home = config_.shards.at(shard).home.at(own_.site);
-    const auto answer = answers_.nodes.find(wire::owner_of(own_.epoch, shard, home));
+    const auto answer = answers_.nodes.find(node_for(config_, own_, config_.shards.at(shard)));
     if (answer == answers_.nodes.end()) return nullptr;
     for (const Shard& one : answer->second.shards()) {
       if (one.name() == shard && !one.is_absent()) return &one;
@@ -117,11 +125,7 @@ Status print_exports(const Invocation& invocation, const Options& options) {
     fmt::print(stderr, "tidemark: no node answers, so these are the shards' home nodes\n");
   }
   for (const auto& [name, shard] : session.config().shards) {
-    std::string owner = shard.home.at(invocation.site);
-    if (status.role == wire::Role::kSource) owner = wire::owner_of(status.epoch, name, owner);
-    if (status.role == wire::Role::kDeposed && status.node_of_shard.contains(name)) {
-      owner = status.node_of_shard.at(name);
-    }
+    const std::string& owner = node_for(session.config(), status, shard);
     if (!options.node.empty() && owner != options.node) continue;
     const admin::SiteStatus* witness = witnesses.find(name);
     if (witness == nullptr) {

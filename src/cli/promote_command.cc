@@ -8,6 +8,7 @@
 #include "cli/drill_command.h"
 #include "cli/restore_command.h"
 #include "config/quantity.h"
+#include "group/placement.h"
 
 namespace tidemark::cli {
 namespace {
@@ -47,11 +48,10 @@ void say_what_is_fenced(const std::string& site, const admin::Answers& answers) 
 void say_what_waits(const config::Config& config, const wire::Epoch& epoch,
                     const std::vector<std::string>& absent) {
   for (const std::string& shard : absent) {
-    const std::string& home = config.shards.at(shard).home.at(epoch.source_site());
     fmt::print(
         "Shard {} waits for {}, which may have its last image. If that node's disk is gone, start "
         "it on an empty one and run `tidemark restore`.\n",
-        shard, wire::owner_of(epoch, shard, home));
+        shard, group::Placement(config, epoch, config.shards.at(shard)).owner());
   }
 }
 

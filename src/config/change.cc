@@ -164,8 +164,11 @@ void keep_own_part(Config& config, const Config& own, const std::string& node) {
   if (!config.nodes.contains(node)) return;
   config.replicate = own.replicate;
   Node& entry = config.nodes.at(node);
-  const std::string site = entry.site;
-  (entry = own.nodes.at(node)).site = site;
+  Node kept = own.nodes.at(node);
+  // All nodes must agree on these.
+  kept.site = entry.site;
+  kept.rack = entry.rack;
+  entry = std::move(kept);
 }
 
 bool has_same_own_part(const Config& a, const Config& b, const std::string& node) {

@@ -44,6 +44,7 @@ struct Node {
   // tests on one machine. See journal/lag.md.
   Nanos clock_offset{};
   double clock_drift_ppm = 0;
+  std::string rack;  // Nodes of a site that may fail together. If empty, it is a rack by itself.
 };
 
 struct Volume {
@@ -113,16 +114,15 @@ struct Config {
   const std::string& other_site(const std::string& site) const {
     return sites.begin()->first == site ? sites.rbegin()->first : sites.begin()->first;
   }
-  // The nodes that hold `shard` while `site` is the standby, its home, and the next by name.
-  std::vector<std::string> copies_of(const Shard& shard, const std::string& site) const {
-    const std::string& home = shard.home.at(site);
-    auto next = nodes.find(home);
-    do {
-      if (++next == nodes.end()) next = nodes.begin();
-    } while (next->second.site != site);
-    if (standby_copies == 1 || next->first == home) return {home};
-    return {home, next->first};
-  }
+  // The first `most` of the other nodes of its site, as they are chosen for mirrors and second
+  // copies: those of other racks first. Without racks, they go by name, from the next on.
+  std::vector<std::string> neighbours_of(const std::string& node,
+                                         std::size_t most = SIZE_MAX) const;
+  // The nodes of `site` that hold `shard`: its home, and the home's first neighbour. For who serves
+  // it, see group/placement.h.
+  std::vector<std::string> copies_of(const Shard& shard, const std::string& site) const;
+  // The first of those in the site of `node` that is another node. Empty if there is none.
+  std::string partner_of(const Shard& shard, const Node& node) const;
   bool has_copy_on(const std::string& shard, const Node& node) const {
     return shards.contains(shard) &&
            std::ranges::count(copies_of(shards.at(shard), node.site), node.name) > 0;

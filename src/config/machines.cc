@@ -71,9 +71,10 @@ void read_node(const Field& entry, Claims& claims, Config& config) {
   if (node.name == "operator" || node.name == "ca") {
     entry.refuse("{}.crt in tls_dir has another use: rename the node", node.name);
   }
-  entry.allow_only({"site", "address", "data_dir", "nbd_socket", "nbd_address", "http_address",
-                    "clock_offset", "clock_drift_ppm"});
+  entry.allow_only({"site", "rack", "address", "data_dir", "nbd_socket", "nbd_address",
+                    "http_address", "clock_offset", "clock_drift_ppm"});
   node.site = entry["site"].one_of(names_in(config.sites), "a site");
+  if (const Field rack = entry["rack"]) node.rack = rack.name();
   node.address = read_reachable_address(entry["address"], claims);
   node.nbd_address = read_listener(entry["nbd_address"], node, claims);
   node.http_address = read_listener(entry["http_address"], node, claims);

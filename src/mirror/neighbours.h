@@ -1,5 +1,5 @@
-// Chooses a shard's neighbours, and keeps a link to each: the first two nodes after its own, in
-// the order of their names, that have not failed lately.
+// Chooses a shard's neighbours, and keeps a link to each: the first two candidates that have not
+// failed lately.
 #pragma once
 
 #include <map>

@@ -10,15 +10,7 @@ namespace tidemark::mirror {
 namespace {
 constexpr Nanos kRetryDelay = 50ms;
 constexpr Nanos kReadDelay = 100ms;  // Nobody asks for a note before its machine has started again.
-constexpr std::size_t kPeers = 2;
 }  // namespace
-
-std::vector<std::string> peers_of(const std::string& node, std::vector<std::string> site_nodes) {
-  std::ranges::rotate(site_nodes, std::ranges::find(site_nodes, node));
-  std::erase(site_nodes, node);
-  site_nodes.resize(std::min(site_nodes.size(), kPeers));
-  return site_nodes;
-}
 
 Word weigh(const proto::Note& note, const store::Store& store, std::uint64_t epoch) {
   if (note.epoch() < epoch || note.is_from_etcd()) return Word::kNothing;

@@ -13,9 +13,6 @@
 
 namespace tidemark::mirror {
 
-// The two nodes that keep the notes of `node`'s shards: the next by name.
-std::vector<std::string> peers_of(const std::string& node, std::vector<std::string> site_nodes);
-
 // What a note says of a disk that is to serve in `epoch`.
 Word weigh(const proto::Note& note, const store::Store& store, std::uint64_t epoch);
 

@@ -7,6 +7,7 @@
 #include "base/birth.h"
 #include "base/rules.h"
 #include "config/quantity.h"
+#include "group/placement.h"
 #include "history/protocol.h"
 #include "node/found_data.h"
 #include "node/shard_disk.h"
@@ -169,12 +170,13 @@ Status check_harmless(const config::Config& running, const config::Config& next,
   const config::Node& self = running.nodes.at(node);
   const wire::Epoch& epoch = status.record().epoch();
   const wire::Role role = wire::role_of(status.record(), self.site);
-  auto owner_of = [&](const std::string& name, const config::Shard& shard) -> const std::string& {
-    const std::string& home = shard.home.at(self.site);
-    return role == wire::Role::kSource ? wire::owner_of(epoch, name, home) : home;
+  auto owner_in = [&](const config::Config& config, const std::string& name) -> const std::string& {
+    const config::Shard& shard = config.shards.at(name);
+    return role == wire::Role::kSource ? group::Placement(config, epoch, shard).owner()
+                                       : shard.home.at(self.site);
   };
   for (const auto& [name, shard] : next.shards) {
-    const std::string& owner = owner_of(name, shard);
+    const std::string& owner = owner_in(next, name);
     if (is_accepted || running.shards.contains(name) || owner == shard.home.at(self.site)) continue;
     return fail("an earlier shard {} was on {}: give the new one that home, or another name", name,
                 owner);
@@ -182,14 +184,14 @@ Status check_harmless(const config::Config& running, const config::Config& next,
   for (const auto& [name, shard] : running.shards) {
     if (running.has_copy_on(name, self)) TRY(check_volumes(shard, next, node, status));
     if (role == wire::Role::kStandby || !next.shards.contains(name)) continue;
-    const std::string& owner = owner_of(name, shard);
+    const std::string& owner = owner_in(running, name);
     // It left while this site was the standby, and this node has missed that.
     if (is_accepted && !next.nodes.contains(owner) && rule_holds("a-removed-node-owns-nothing")) {
       continue;
     }
     const config::Shard& then = next.shards.at(name);
     const bool leaves_home = owner == shard.home.at(self.site) && owner != then.home.at(self.site);
-    if (owner_of(name, then) != owner || (leaves_home && !is_accepted) ||
+    if (owner_in(next, name) != owner || (leaves_home && !is_accepted) ||
         (owner == node && !next.has_copy_on(name, self))) {
       return fail("shard {} has its data on {}, which the new config would not give it", name,
                   owner);
@@ -236,7 +238,7 @@ void add_hosts_of_namesakes(const config::Config& running, const config::Config&
   auto is_namesake = [&](const config::Volume& volume) { return removed.contains(volume.name); };
   for (const auto& [name, shard] : next.shards) {
     if (std::ranges::none_of(shard.volumes, is_namesake)) continue;
-    const std::string& owner = wire::owner_of(epoch, name, shard.home.at(epoch.source_site()));
+    const std::string& owner = group::Placement(next, epoch, shard).owner();
     if (running.nodes.contains(owner)) changes.add_adopters(owner);
   }
 }

@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
+#include "group/placement.h"
 #include "source/exports.h"
 
 namespace tidemark::node {
@@ -74,8 +75,7 @@ void Deposed::ask_witnesses() {
                             mirror::Witnesses::Events{[this] { on_testimony(); }});
   };
   const config::Config& config = copy_.config;
-  ask({copy_.shard.name, served, by_history},
-      mirror::peers_of(copy_.node.name, config.nodes_of(copy_.node.site)));
+  ask({copy_.shard.name, served, by_history}, group::peers_of(config, copy_.node.name));
   ask({copy_.shard.name, served + 1, by_length},
       config.copies_of(copy_.shard, config.other_site(copy_.node.site)));
   patience_->set(mirror::kPatienceWithPeers);

@@ -6,6 +6,7 @@
 #include "config/change.h"
 #include "mirror/etcd_note.h"
 #include "node/config_checks.h"
+#include "node/rack_changes.h"
 
 namespace tidemark::node {
 
@@ -112,6 +113,11 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
         "it takes replication.enabled and its own addresses and folders from the file on its "
         "host, when it starts, and they differ: stop it, change them there too, and reload");
   }
+  // Only the leader hears from every node.
+  TRY(check_racks(config_, next.config, config_.nodes.at(name()).site, node_->record(),
+                  [this](const std::string& node) {
+                    return standing().leads && !node_->membership()->knows_to_be_running(node);
+                  }));
   auto check_room = check(next.config, true);
   TRY(check_room);
   group::proto::Changes changes;
@@ -123,6 +129,7 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
                                             change->removed_volumes.end());
   changes.set_removes_from_a_shard(change->removes_from_a_shard);
   add_copies_given_up(config_, next.config, node_->record(), changes);
+  add_local_copies_given_up(config_, next.config, node_->record().epoch(), changes);
   add_adopters(config_, next.config, changes);
   add_hosts_of_namesakes(config_, next.config, keeper_.edition(), node_->record().epoch(), changes);
   return Rehearsal{std::move(changes), std::move(*check_room)};

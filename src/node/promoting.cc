@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
+#include "group/placement.h"
 #include "node/layouts.h"
 #include "ship/resume.h"
 #include "wire/images.h"
@@ -82,8 +83,7 @@ void Promoting::on_rolled_back(const Status& rolled_back) {
   if (!rolled_back && rolled_back.error().code == ENOSPC) {
     return copy_.fail_with(rolled_back.error());
   }
-  const std::string& home = copy_.shard.home.at(copy_.node.site);
-  if (wire::owner_of(epoch(), copy_.shard.name, home) != copy_.node.name) {
+  if (group::Placement(copy_.config, epoch(), copy_.shard).owner() != copy_.node.name) {
     if (rolled_back || !is_covered()) return begin_as_second_copy();
     copy_.give_up_image(epoch());
     return copy_.change_role({});

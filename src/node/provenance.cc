@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/join.h"
+#include "group/placement.h"
 #include "mirror/etcd_note.h"
 #include "mirror/notebook.h"
 #include "site/stored_record.h"
@@ -51,11 +52,10 @@ void Provenance::ask() {
   const std::string& source = record_.epoch().source_site();
   for (const auto& [name, shard] : config_.shards) {
     if (!shards_.contains(name) || !shard.home.contains(source)) continue;
-    const std::string& owner = wire::owner_of(record_.epoch(), name, shard.home.at(source));
-    std::vector<std::string> nodes = mirror::peers_of(owner, config_.nodes_of(source));
-    std::ranges::copy(config_.copies_of(shard, config_.other_site(source)),
-                      std::back_inserter(nodes));
-    nodes.push_back(owner);
+    const group::Placement placement(config_, record_.epoch(), shard);
+    std::vector<std::string> nodes = placement.peers();
+    std::ranges::copy(placement.standby_copies(), std::back_inserter(nodes));
+    nodes.push_back(placement.owner());
     for (const std::string& node : nodes) {
       if (node != self_.name && config_.nodes.contains(node)) questions.emplace_back(node, name);
     }

@@ -2,6 +2,7 @@
 
 #include "base/rules.h"
 #include "env/faults.h"
+#include "group/placement.h"
 #include "node/layouts.h"
 #include "wire/members.h"
 
@@ -21,14 +22,10 @@ Copy::Copy(env::Env world, const config::Config& group, const config::Node& self
       record(wire::first_record(config.first_source)) {}
 
 bool Copy::is_owner() const {
-  return wire::owner_of(record.epoch(), shard.name, shard.home.at(node.site)) == node.name;
+  return group::Placement(config, record.epoch(), shard).owner() == node.name;
 }
 
-std::string Copy::other_copy() const {
-  auto copies = config.copies_of(shard, node.site);
-  std::erase(copies, node.name);
-  return copies.empty() ? "" : copies.front();
-}
+std::string Copy::other_copy() const { return config.partner_of(shard, node); }
 
 ship::proto::Layout Copy::layout() const {
   return disk.state().has_layout() ? disk.state().layout() : first_layout(shard);

@@ -264,7 +264,7 @@ void Shard::follow_config(const config::Config& before) {
   const std::string& of = is_to_serve ? config.other_site(node.site) : node.site;
   if (volumes_differ ||
       before.copies_of(before.shards.at(shard.name), of) != config.copies_of(shard, of) ||
-      (is_to_serve ? before.nodes_of(node.site) != config.nodes_of(node.site)
+      (is_to_serve ? before.neighbours_of(node.name) != config.neighbours_of(node.name)
                    : before.history != config.history)) {
     if (as<Stopped>() != nullptr) end_role(why_not_serving());
     reopen();

@@ -6,6 +6,7 @@
 
 #include "admin/added_since.h"
 #include "config/quantity.h"
+#include "group/placement.h"
 #include "rejoin/salvage_reader.h"
 #include "restore/pull.h"
 #include "wire/members.h"
@@ -404,7 +405,7 @@ Result<std::vector<std::string>> shards_waiting_for(const config::Config& config
   }
   std::vector<std::string> shards;
   for (const auto& [name, shard] : config.shards) {
-    const std::string& owner = wire::owner_of(epoch, name, shard.home.at(epoch.source_site()));
+    const std::string& owner = group::Placement(config, epoch, shard).owner();
     if (nodes.contains(owner) && !wire::began_with(epoch, name)) shards.push_back(name);
   }
   return shards;

@@ -40,12 +40,12 @@ void Interim::follow_config() {
     tell(wire::record_entering(higher, node_.site));
   };
   for (const auto& [name, shard] : config_.shards) {
-    if (owner_of(shard) != node_.name) continue;
+    if (placement_of(shard).owner() != node_.name) continue;
     Call& call = calls_[name];
     auto on_close = [&call](const Error& error) { call.problem = error.message; };
     call.line.emplace(env_, ship::Terms{.shard = name, .epoch = record_.epoch()},
                       ship::StandbyLine::Events{[] {}, on_answer, on_close, on_higher_epoch});
-    call.line->aim_at(other_site_of(shard));
+    call.line->aim_at(placement_of(shard).standby_copies());
   }
 }
 
@@ -53,22 +53,14 @@ void Interim::tell(const wire::SiteRecord& news) {
   env_.loop.post(lifetime_.guard([this, news] { on_news_(news); }));
 }
 
-const std::string& Interim::owner_of(const config::Shard& shard) const {
-  return wire::owner_of(record_.epoch(), shard.name, shard.home.at(node_.site));
-}
-
-std::vector<std::string> Interim::other_site_of(const config::Shard& shard) const {
-  return config_.copies_of(shard, config_.other_site(node_.site));
-}
-
 std::vector<std::string> Interim::standby_of(const config::Shard& shard) const {
-  std::vector<std::string> others = config_.copies_of(shard, node_.site);
-  std::erase(others, owner_of(shard));
-  return feeds_second_copies() && !others.empty() ? others : other_site_of(shard);
+  const group::Placement placement = placement_of(shard);
+  const std::vector<std::string> local = placement.local_copies();
+  return feeds_second_copies() && !local.empty() ? local : placement.standby_copies();
 }
 
 std::vector<std::string> Interim::outbox_aim_of(const config::Shard& shard) const {
-  return awaits_rejoin() ? standby_of(shard) : other_site_of(shard);
+  return awaits_rejoin() ? standby_of(shard) : placement_of(shard).standby_copies();
 }
 
 void Interim::describe_second_copy(const ship::SenderStatus& feeding,

@@ -15,6 +15,7 @@
 
 #include "admin/admin.pb.h"
 #include "config/config.h"
+#include "group/placement.h"
 #include "ship/sender.h"
 #include "wire/record.h"
 
@@ -46,8 +47,9 @@ class Interim {
     std::optional<ship::StandbyLine> line;
   };
 
-  const std::string& owner_of(const config::Shard& shard) const;
-  std::vector<std::string> other_site_of(const config::Shard& shard) const;
+  group::Placement placement_of(const config::Shard& shard) const {
+    return {config_, record_.epoch(), shard};
+  }
   void tell(const wire::SiteRecord& news);
 
   env::Env env_;

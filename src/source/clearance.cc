@@ -38,7 +38,7 @@ Clearance::Clearance(env::Env env, store::Store& store, Options options, Site si
       events_(std::move(events)),
       began_at_(env.clock.steady()),
       etcd_(env, store, options_.terms.shard, options_.terms.epoch.number(), [this] { step(); }),
-      peers_(ask(mirror::peers_of(site_.self, site_.nodes), true)),
+      peers_(ask(site_.peers, true)),
       copies_(ask(options_.past == Past::kJustPromoted ? std::vector<std::string>{} : site_.copies,
                   false)),
       other_site_(ask(options_.past == Past::kJustPromoted || options_.has_run_all_along
@@ -66,7 +66,7 @@ mirror::Witnesses Clearance::ask(const std::vector<std::string>& nodes, bool wil
 
 void Clearance::set_site(Site site) {
   site_ = std::move(site);
-  peers_.aim_at(mirror::peers_of(site_.self, site_.nodes));
+  peers_.aim_at(site_.peers);
   etcd_.set_interval(site_.note_interval);
 }
 

@@ -31,7 +31,7 @@ class Clearance {
     std::function<bool()> is_newcomer;
   };
   struct Site {
-    std::string self;
+    std::vector<std::string> peers;
     std::vector<std::string> nodes;
     std::vector<std::string> copies;  // In the other site.
     Nanos note_interval{};

@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
+#include "group/placement.h"
 #include "ship/voucher.h"
 #include "source/backlog_status.h"
 #include "wire/record.h"
@@ -20,19 +21,8 @@ Nanos etcd_interval(const config::Config& config, Nanos shortest) {
   return std::max<Nanos>(shortest, kEtcdIntervalPerShard * std::ssize(config.shards));
 }
 
-// The site's other nodes, from the next by name on.
-std::vector<std::string> neighbours_of(const SourceSite& site) {
-  std::vector<std::string> nodes = site.config().nodes_of(site.node().site);
-  std::ranges::rotate(nodes, std::ranges::find(nodes, site.node().name));
-  nodes.erase(nodes.begin());
-  return nodes;
-}
-
-// Last this node itself, as mirror/neighbours.cc expects.
-std::vector<std::string> keepers_of(const SourceSite& site) {
-  std::vector<std::string> nodes = neighbours_of(site);
-  nodes.push_back(site.node().name);
-  return nodes;
+group::Placement placement_of(const SourceSite& site, const ship::Terms& terms) {
+  return {site.config(), terms.epoch, site.config().shards.at(terms.shard)};
 }
 
 }  // namespace
@@ -82,7 +72,7 @@ void Primary::follow_config() {
   if (site_ == nullptr) return;
   const config::Config& config = site_->config();
   clearance_->set_site(clearance_site());
-  if (sender_) sender_->set_carriers(neighbours_of(*site_));
+  if (sender_) sender_->set_carriers(placement_of(*site_, terms_).neighbours());
   outbox_->set_space(config.save_size, config.spool_size);
   follow_standby();
 }
@@ -108,8 +98,8 @@ void Primary::follow_rejoin() {
 
 Clearance::Site Primary::clearance_site() const {
   const config::Config& config = site_->config();
-  return {site_->node().name, config.nodes_of(site_->node().site),
-          config.copies_of(config.shards.at(terms_.shard), config.other_site(site_->node().site)),
+  const group::Placement placement = placement_of(*site_, terms_);
+  return {placement.peers(), config.nodes_of(site_->node().site), placement.standby_copies(),
           etcd_interval(config, kShortestNoteInterval),
           config.nodes_of(config.other_site(site_->node().site))};
 }
@@ -156,10 +146,12 @@ mirror::Guard::Options Primary::guard_options() const {
   const config::Node& node = site_->node();
   const std::uint64_t shards_here =
       std::ranges::count(config.shards, node.name, [&](const auto& entry) {
-        return wire::owner_of(terms_.epoch, entry.first, entry.second.home.at(node.site));
+        return group::Placement(config, terms_.epoch, entry.second).owner();
       });
+  std::vector<std::string> keepers = placement_of(*site_, terms_).neighbours();
+  keepers.push_back(node.name);  // As mirror/neighbours.cc expects.
   return {
-      .neighbours = {terms_.shard, keepers_of(*site_), config.mirrors, terms_.secret},
+      .neighbours = {terms_.shard, std::move(keepers), config.mirrors, terms_.secret},
       .epoch = terms_.epoch.number(),
       .terms = mirror::sum_of(terms_, site_->interim().standby_of(config.shards.at(terms_.shard))),
       .tail_bytes =
@@ -262,7 +254,7 @@ void Primary::start_sender() {
       env_, *outbox_, finder_, site_->pacing(), terms_,
       ship::Sender::Events{[this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
                            [this] { clearance_->accuse("the standby"); }});
-  sender_->set_carriers(neighbours_of(*site_));
+  sender_->set_carriers(placement_of(*site_, terms_).neighbours());
   sender_->aim_at(standby_nodes_);
   follow_rejoin();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "group/placement.h"
 #include "source/far_cuts.h"
 #include "wire/members.h"
 
@@ -20,9 +21,8 @@ mirror::Group group_of(const config::Config& config, const std::string& site,
   mirror::Group group{epoch.number(), {nodes.begin(), nodes.end()}};
   group.journal_bytes = config.journal_size;
   for (const auto& [name, shard] : config.shards) {
-    group.shards[name] = {
-        terms_of(shard, epoch), interim.standby_of(shard),
-        mirror::peers_of(wire::owner_of(epoch, name, shard.home.at(site)), nodes)};
+    group.shards[name] = {terms_of(shard, epoch), interim.standby_of(shard),
+                          group::Placement(config, epoch, shard).peers()};
   }
   return group;
 }

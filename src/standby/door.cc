@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
+#include "group/placement.h"
 #include "ship/voucher.h"
 #include "wire/record.h"
 
@@ -56,8 +57,7 @@ Status Door::check_stand_in(wire::CallerId caller, const ship::proto::Hello& hel
 }
 
 const std::string& Door::owner() const {
-  const wire::Epoch& epoch = events_.epoch();
-  return wire::owner_of(epoch, shard_.name, shard_.home.at(epoch.source_site()));
+  return group::Placement(config_, events_.epoch(), shard_).owner();
 }
 
 bool Door::is_stand_in(wire::CallerId caller) const {

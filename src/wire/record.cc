@@ -61,14 +61,6 @@ std::string_view to_string(Role role) {
   return role == Role::kStandby ? "standby" : "fenced";
 }
 
-const std::string& owner_of(const Epoch& epoch, const std::string& shard, const std::string& home) {
-  if (const auto heir = epoch.heirs().find(shard); heir != epoch.heirs().end()) {
-    return heir->second.node();
-  }
-  const auto owner = epoch.owners().find(shard);
-  return owner == epoch.owners().end() ? home : owner->second;
-}
-
 SiteRecord record_entering(const Epoch& epoch, const std::string& site) {
   SiteRecord record;
   record.set_format(kRecordFormat);

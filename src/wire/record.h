@@ -19,9 +19,6 @@ inline bool has_failed_over(const Epoch& epoch) {
 Role role_of(const SiteRecord& record, const std::string& site);
 std::string_view to_string(Role role);
 
-// The one node of the source site that may serve `shard` in `epoch`.
-const std::string& owner_of(const Epoch& epoch, const std::string& shard, const std::string& home);
-
 // The record with which `site` enters `epoch`. A site that is not its source is deposed by it.
 SiteRecord record_entering(const Epoch& epoch, const std::string& site);
 SiteRecord first_record(const std::string& first_source);

@@ -2,6 +2,7 @@
 // restart with the edited file on their hosts, or with an old or a wrong one.
 #include <ranges>
 
+#include "group/placement.h"
 #include "simulator/commands.h"
 
 namespace tidemark::simulator {
@@ -21,7 +22,8 @@ void begin_edit(Mayhem& m, const Edit& edit) {
 void begin_edit_of_nodes(Mayhem& m, const Edit& edit) {
   auto is_away_from_home = [&](const auto& entry) {
     const std::string& home = entry.second.home.at(m.cluster.source());
-    return wire::owner_of(m.cluster.oracle().epoch(), entry.first, home) != home;
+    return group::Placement(m.cluster.config(), m.cluster.oracle().epoch(), entry.second).owner() !=
+           home;
   };
   if (m.is_editing || !m.handover.is_done() || m.is_rebuilding ||
       std::ranges::any_of(m.cluster.config().shards, is_away_from_home)) {

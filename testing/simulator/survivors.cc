@@ -1,5 +1,6 @@
 #include "simulator/survivors.h"
 
+#include "group/placement.h"
 #include "simulator/held_copy.h"
 #include "simulator/shape.h"
 #include "site/coordinator.h"
@@ -27,7 +28,7 @@ void Survivors::on_record(const std::string& site, const wire::SiteRecord& recor
   for (const auto& [name, part] : hosts_.parts()) {
     const config::Shard& shard = hosts_.config().shards.at(part.shard);
     for (const std::string& node : hosts_.config().copies_of(shard, site)) {
-      if (is_source && node == wire::owner_of(epoch, shard.name, shard.home.at(site))) continue;
+      if (is_source && node == group::Placement(hosts_.config(), epoch, shard).owner()) continue;
       if (still_holds(shard.name, node, epoch.number()) || hosts_.is_damaged(node)) continue;
       const auto image =
           read_held_cut(hosts_.machine(node).disk(), folder_of(shard.name), part, cut);

@@ -3,6 +3,7 @@
 #include "admin/detachment.h"
 #include "admin/outlook.h"
 #include "fake/strand.h"
+#include "group/placement.h"
 #include "rejoin/set_aside.h"
 #include "simulator/held_copy.h"
 #include "simulator/tests/scenario.h"
@@ -83,8 +84,9 @@ class TwoImages : public testing::Test {
     return cluster.await_command("west");
   }
   std::string owner_of(const Part& part) {
-    return wire::owner_of(cluster.oracle().epoch(), part.shard,
-                          cluster.config().shards.at(part.shard).home.at("west"));
+    return group::Placement(cluster.config(), cluster.oracle().epoch(),
+                            cluster.config().shards.at(part.shard))
+        .owner();
   }
   // Empty if the promoted site has no such exports.
   Image exported(const std::string& name, std::string_view suffix = "") {

@@ -1,0 +1,88 @@
+#include "node/rack_changes.h"
+
+#include <algorithm>
+
+#include "group/placement.h"
+#include "wire/record.h"
+
+namespace tidemark::node {
+namespace {
+
+bool has_racks(const config::Config& config, const std::string& site) {
+  return std::ranges::any_of(config.nodes, [&](const auto& entry) {
+    return entry.second.site == site && !entry.second.rack.empty();
+  });
+}
+
+bool changes_a_rack(const config::Config& running, const config::Config& next,
+                    const std::string& site) {
+  return std::ranges::any_of(running.nodes_of(site), [&](const std::string& node) {
+    return next.nodes.contains(node) && next.nodes.at(node).rack != running.nodes.at(node).rack;
+  });
+}
+
+struct MovedCopy {
+  const config::Shard* shard;
+  std::string node;  // It stays in the group.
+};
+
+std::vector<MovedCopy> copies_moved_in(const std::string& site, const config::Config& running,
+                                       const config::Config& next) {
+  std::vector<MovedCopy> moved;
+  if (!has_racks(running, site) && !has_racks(next, site)) return moved;
+  for (const auto& [name, shard] : running.shards) {
+    for (const std::string& node : running.copies_of(shard, site)) {
+      if (next.shards.contains(name) && next.nodes.contains(node) &&
+          !next.has_copy_on(name, next.nodes.at(node))) {
+        moved.push_back({&shard, node});
+      }
+    }
+  }
+  return moved;
+}
+
+}  // namespace
+
+Status check_racks(const config::Config& running, const config::Config& next,
+                   const std::string& own_site, const wire::SiteRecord& record,
+                   const std::function<bool(const std::string& node)>& is_away) {
+  const wire::Epoch& epoch = record.epoch();
+  const std::string& source = epoch.source_site();
+  const bool is_rejoined = !record.deposed() && !wire::feeds_second_copies(record, own_site);
+  for (const auto& [site, unused] : running.sites) {
+    for (const auto& [shard, node] : copies_moved_in(site, running, next)) {
+      // The owner would say so too, but it may be away.
+      if (node == group::Placement(running, epoch, *shard).owner()) {
+        return fail("these racks would take shard {} from {}, which serves it: switch over first",
+                    shard->name, node);
+      }
+      if (is_rejoined || !changes_a_rack(running, next, site)) continue;
+      return fail(
+          "these racks would give up the copy of {} on {}, which may be needed until {} has "
+          "rejoined: change them after that",
+          shard->name, node, running.other_site(source));
+    }
+  }
+  if (own_site != source || !changes_a_rack(running, next, source)) return {};
+  for (const auto& [name, shard] : running.shards) {
+    const group::Placement now(running, epoch, shard);
+    if (next.shards.contains(name) && is_away(now.owner()) &&
+        group::peers_of(next, now.owner()) != now.peers()) {
+      return fail(
+          "{} is away, and these racks would replace the nodes that know how far its disk had "
+          "come: start it first",
+          now.owner());
+    }
+  }
+  return {};
+}
+
+void add_local_copies_given_up(const config::Config& running, const config::Config& next,
+                               const wire::Epoch& epoch, group::proto::Changes& changes) {
+  if (epoch.number() == 1) return;  // The site has never held any.
+  for (const auto& [shard, node] : copies_moved_in(epoch.source_site(), running, next)) {
+    changes.add_removals(fmt::format("give up the copy of {} on {}", shard->name, node));
+  }
+}
+
+}  // namespace tidemark::node
