@@ -92,8 +92,13 @@ void add_lab_options(CLI::App& command, Options& options) {
   const auto size = accepted_by(config::parse_size);
   command.option_defaults()->always_capture_default();
   command.add_option("--hosts", options.hosts, "Nodes in the east")->check(count);
-  command.add_option("--databases", options.databases, "Default: two for each host")->check(count);
+  command.add_option("--databases", options.databases, "Default: two a host, or one a shard")
+      ->check(count);
   command.add_option("--standby-nodes", options.standby_nodes, "Nodes in the west")->check(count);
+  command.add_option("--shards-per-host", options.shards_per_host, "In the east")
+      ->check(CLI::Range(1, 1000).description(""));
+  command.add_option("--racks", options.racks, "In each site; each is a run of nodes")
+      ->check(count);
   command.add_option("--volume-size", options.volume_size, "Of each volume")->check(size);
   command.add_option("--journal-size", options.journal_size, "Of each shard")->check(size);
   command.option_defaults()->always_capture_default(false);

@@ -35,10 +35,17 @@ toml::table describe_node(const Layout& layout, const Member& node) {
                      {"clock_drift_ppm", 1.0 * drift_ppm(random)}};
 }
 
-toml::table describe_nodes(const Layout& layout) {
+toml::table describe_nodes(const Layout& layout, const Options& options) {
   toml::table nodes;
-  for (const Member& node : layout.everyone()) {
-    if (node.is_node()) nodes.insert(node.name, describe_node(layout, node));
+  for (const Site site : kSites) {
+    const Members members = layout.nodes_of(site);
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      toml::table node = describe_node(layout, members[index]);
+      if (options.racks) {
+        node.insert("rack", fmt::format("rack-{}", index * *options.racks / members.size()));
+      }
+      nodes.insert(members[index].name, std::move(node));
+    }
   }
   return nodes;
 }
@@ -53,24 +60,27 @@ toml::table describe_shard(const Member& east, const Member& west, toml::array v
   return toml::table{{"home", std::move(home)}, {"volumes", std::move(volumes)}};
 }
 
-// One shard for each host that has a volume.
+// Shard N is at home on node N, modulo the site's nodes. One with no volume is left out.
 toml::table describe_shards(const Layout& layout, const Options& options) {
-  std::vector<toml::array> volumes(options.hosts);
-  const auto place = [&](int database, std::string_view kind, int host) {
-    volumes[host % options.hosts].push_back(toml::table{
+  const int count = options.hosts * options.shards_per_host;
+  const int databases = options.databases.value_or(std::max(2 * options.hosts, count));
+  std::vector<toml::array> volumes(count);
+  const auto place = [&](int database, std::string_view kind, int shard) {
+    volumes[shard % count].push_back(toml::table{
         {"name", fmt::format("db{:03}.{}", database, kind)}, {"size", options.volume_size}});
   };
-  for (int database = 0; database < options.databases.value_or(2 * options.hosts); ++database) {
+  for (int database = 0; database < databases; ++database) {
     place(database, "log", database);
     place(database, "data", options.split ? database + 1 : database);
   }
   const Members east = layout.nodes_of(Site::kEast);
   const Members west = layout.nodes_of(Site::kWest);
   toml::table shards;
-  for (std::size_t host = 0; host < volumes.size(); ++host) {
-    if (volumes[host].empty()) continue;
-    shards.insert(fmt::format("mbx{:03}", host),
-                  describe_shard(east[host], west[host % west.size()], std::move(volumes[host])));
+  for (std::size_t shard = 0; shard < volumes.size(); ++shard) {
+    if (volumes[shard].empty()) continue;
+    shards.insert(fmt::format("mbx{:03}", shard),
+                  describe_shard(east[shard % east.size()], west[shard % west.size()],
+                                 std::move(volumes[shard])));
   }
   return shards;
 }
@@ -139,7 +149,7 @@ Status write_config(const Layout& layout, const Options& options) {
                     {"replication", std::move(replication)},
                     {"storage", std::move(storage)},
                     {"sites", describe_sites(layout)},
-                    {"nodes", describe_nodes(layout)},
+                    {"nodes", describe_nodes(layout, options)},
                     {"shards", describe_shards(layout, options)}};
   for (const auto& setting : options.settings) {
     const auto change = parse_setting(setting);

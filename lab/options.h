@@ -11,9 +11,11 @@ namespace tidemark::lab {
 
 struct Options {
   int hosts = 4;
-  std::optional<int> databases;  // Default: two for each host.
+  std::optional<int> databases;  // Default: two for each host, and at least one for each shard.
   int standby_nodes = 2;
-  bool split = false;  // Puts each database's two volumes on different hosts.
+  int shards_per_host = 1;
+  std::optional<int> racks;  // In each site. Each is a run of nodes.
+  bool split = false;        // Puts each database's two volumes on different hosts.
   bool replicate = true;
   std::string volume_size = "1GiB";
   std::string journal_size = "64MiB";

@@ -9,12 +9,17 @@ struct InitOptions {
   std::string dir;
   setup::Plan plan;
   std::vector<std::vector<std::string>> adoptions;
+  std::vector<std::vector<std::string>> racks;
 };
 
 Status init(InitOptions options) {
   for (const auto& words : options.adoptions) {
     if (words.size() != 4) return fail("--adopt takes four words: VOLUME SIZE HOST PATH");
     options.plan.adoptions.push_back({words[0], words[1], words[2], words[3]});
+  }
+  for (const auto& words : options.racks) {
+    if (words.size() < 2) return fail("--rack takes a name, and then hosts");
+    options.plan.racks.push_back({words[0], {words.begin() + 1, words.end()}});
   }
   const auto text = setup::write_out(options.plan);
   TRY(text);
@@ -35,8 +40,9 @@ void add_site_options(CLI::App& command, const std::string& role, setup::SitePla
   command.add_option("--" + role, site.name, "The " + role + " site's name")->capture_default_str();
   command.add_option("--" + role + "-hosts", site.hosts, "Its hosts' names or addresses")
       ->required();
-  command.add_option("--" + role + "-etcd", site.etcd_hosts,
-                     "The hosts of its etcd. Default: its first three, or else its first");
+  command.add_option(
+      "--" + role + "-etcd", site.etcd_hosts,
+      "The hosts of its etcd. Default: three, in different racks, or else its first");
 }
 
 }  // namespace
@@ -58,6 +64,11 @@ void add_init_command(CLI::App& app) {
                      command.add_option("--data-size", plan.data_size, "Such as 2TiB")}) {
     databases->needs(size->needs(databases));
   }
+  command.add_option("--shards-per-host", plan.shards_per_host, "Each has a journal of its own")
+      ->check(CLI::Range(1, 1000))
+      ->capture_default_str();
+  command.add_option("--rack", options->racks, "Hosts that may fail together; repeatable")
+      ->type_name("NAME HOST...");
   command
       .add_option("--adopt", options->adoptions,
                   "Serve a source host's raw file or block device, with its data; repeatable")

@@ -6,6 +6,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -76,6 +77,7 @@ Status spell_out_lists(Plan& plan) {
   TRY(spell_out_hosts("--source-etcd", plan.source.etcd_hosts));
   TRY(spell_out_hosts("--standby-hosts", plan.standby.hosts));
   TRY(spell_out_hosts("--standby-etcd", plan.standby.etcd_hosts));
+  for (Rack& rack : plan.racks) TRY(spell_out_hosts("--rack", rack.hosts));
   for (Adoption& adoption : plan.adoptions) {
     const auto host = read_host("--adopt", adoption.host);
     TRY(host);
@@ -91,6 +93,29 @@ Status check_unit(const char* option, const std::string& size) {
   return fail("{0} {1} would be {1} bytes: add a unit, as in {1}GiB", option, bytes);
 }
 
+// Empty if it is in none.
+std::string rack_of(const Plan& plan, const std::string& host) {
+  const auto rack = std::ranges::find_if(
+      plan.racks, [&](const Rack& one) { return std::ranges::count(one.hosts, host) > 0; });
+  return rack == plan.racks.end() ? "" : rack->name;
+}
+
+Status check_rack(const Plan& plan, const Rack& rack) {
+  if (rack.name.empty() || rack.hosts.empty()) return fail("--rack takes a name, and then hosts");
+  for (const std::string& host : rack.hosts) {
+    if (std::ranges::count(plan.source.hosts, host) +
+            std::ranges::count(plan.standby.hosts, host) ==
+        0) {
+      return fail("--rack {}: {} is not among --source-hosts or --standby-hosts",
+                  config::quote(rack.name), config::quote(host));
+    }
+    if (rack_of(plan, host) == rack.name) continue;
+    return fail("{} is in two racks, {} and {}", host, config::quote(rack_of(plan, host)),
+                config::quote(rack.name));
+  }
+  return {};
+}
+
 Status check_plan(const Plan& plan) {
   if (plan.source.name == plan.standby.name) return fail("the two sites need different names");
   for (const SitePlan* site : {&plan.source, &plan.standby}) {
@@ -103,6 +128,7 @@ Status check_plan(const Plan& plan) {
   if (plan.databases.empty() && plan.adoptions.empty()) {
     return fail("there is nothing to replicate: give --databases or --adopt");
   }
+  for (const Rack& rack : plan.racks) TRY(check_rack(plan, rack));
   TRY(check_unit("--log-size", plan.log_size));
   TRY(check_unit("--data-size", plan.data_size));
   if (!plan.data_dir.starts_with('/')) {
@@ -120,13 +146,23 @@ Status check_plan(const Plan& plan) {
   return {};
 }
 
+std::vector<std::string> etcd_hosts_of(const Plan& plan, const SitePlan& site) {
+  if (!site.etcd_hosts.empty()) return site.etcd_hosts;
+  std::vector<std::string> hosts, others;
+  std::set<std::string> racks;
+  for (const std::string& host : site.hosts) {
+    const std::string rack = rack_of(plan, host);
+    (rack.empty() || racks.insert(rack).second ? hosts : others).push_back(host);
+  }
+  hosts.insert(hosts.end(), others.begin(), others.end());
+  hosts.resize(hosts.size() < 3 ? 1 : 3);  // Two members would stop when either did.
+  return hosts;
+}
+
 toml::table describe_site(const Plan& plan, const SitePlan& site) {
-  std::vector<std::string> hosts = site.etcd_hosts;
-  // Two members would stop when either did.
-  if (hosts.empty())
-    hosts = {site.hosts.begin(), site.hosts.begin() + (site.hosts.size() < 3 ? 1 : 3)};
   toml::array etcd;
-  for (const std::string& host : hosts) etcd.push_back(address_of(host, plan.port + 1));
+  for (const std::string& host : etcd_hosts_of(plan, site))
+    etcd.push_back(address_of(host, plan.port + 1));
   return toml::table{{"etcd", std::move(etcd)}};
 }
 
@@ -136,49 +172,70 @@ void add_nodes(const Plan& plan, const SitePlan& site, toml::table& nodes) {
     toml::table node{{"site", site.name},
                      {"address", address_of(site.hosts[index], plan.port)},
                      {"data_dir", plan.data_dir + "/" + name}};
+    insert_if_given(node, "rack", rack_of(plan, site.hosts[index]));
     if (plan.serves_http) node.insert("http_address", address_of(site.hosts[index], plan.port + 3));
     nodes.insert(name, std::move(node));
   }
 }
 
-// The volumes of one source host. Empty if it has none.
-toml::table describe_volumes(const Plan& plan, std::size_t host) {
-  const auto run_start = [&](std::size_t index) {
+std::string database_of(const Adoption& adoption) {
+  return adoption.volume.substr(0, adoption.volume.find('.'));
+}
+
+// Those that are to be made on one source host.
+std::vector<std::string> databases_on(const Plan& plan, std::size_t host) {
+  const auto start = [&](std::size_t index) {
     const std::size_t hosts = plan.source.hosts.size();
-    return (index * plan.databases.size() + hosts - 1) / hosts;
+    return plan.databases.begin() +
+           static_cast<std::ptrdiff_t>((index * plan.databases.size() + hosts - 1) / hosts);
   };
-  toml::table shard;
-  toml::array databases;
-  for (std::size_t i = run_start(host); i < run_start(host + 1); ++i) {
-    databases.push_back(plan.databases[i]);
+  return {start(host), start(host + 1)};
+}
+
+// The volumes of each shard of one source host. No database is parted, and no shard is empty.
+std::vector<toml::table> describe_volumes(const Plan& plan, std::size_t host) {
+  const std::vector<std::string> made = databases_on(plan, host);
+  auto adopted = plan.adoptions | std::views::filter([&](const Adoption& adoption) {
+                   return adoption.host == plan.source.hosts[host];
+                 });
+  std::vector<std::string> all = made;
+  for (const Adoption& adoption : adopted) {
+    if (std::ranges::count(all, database_of(adoption)) == 0) all.push_back(database_of(adoption));
   }
-  if (!databases.empty()) {
-    shard.insert("databases", std::move(databases));
+  std::vector<toml::table> shards(std::min(plan.shards_per_host, all.size()));
+  const auto append = [&](std::size_t database, const char* key, auto value) -> toml::table& {
+    toml::table& shard = shards[database * shards.size() / all.size()];
+    shard.emplace<toml::array>(key).first->second.as_array()->push_back(std::move(value));
+    return shard;
+  };
+  for (std::size_t database = 0; database < made.size(); ++database) {
+    toml::table& shard = append(database, "databases", made[database]);
     shard.insert("log_size", plan.log_size);
     shard.insert("data_size", plan.data_size);
   }
-  toml::array volumes;
-  for (const Adoption& adoption : plan.adoptions) {
-    if (adoption.host != plan.source.hosts[host]) continue;
-    volumes.push_back(toml::table{
-        {"name", adoption.volume},
-        {"size", adoption.size},
-        {"paths", on_one_line(toml::table{{node_name(plan.source, host), adoption.path}})}});
+  for (const Adoption& adoption : adopted) {
+    append(std::ranges::find(all, database_of(adoption)) - all.begin(), "volumes",
+           toml::table{
+               {"name", adoption.volume},
+               {"size", adoption.size},
+               {"paths", on_one_line(toml::table{{node_name(plan.source, host), adoption.path}})}});
   }
-  if (!volumes.empty()) shard.insert("volumes", std::move(volumes));
-  return shard;
+  return shards;
 }
 
 toml::table describe_shards(const Plan& plan) {
   toml::table shards;
   for (std::size_t host = 0; host < plan.source.hosts.size(); ++host) {
-    toml::table shard = describe_volumes(plan, host);
-    if (shard.empty()) continue;
-    const std::size_t standby = shards.size() % plan.standby.hosts.size();
-    shard.insert("home",
-                 on_one_line(toml::table{{plan.source.name, node_name(plan.source, host)},
-                                         {plan.standby.name, node_name(plan.standby, standby)}}));
-    shards.insert(fmt::format("shard-{}", host), std::move(shard));
+    std::size_t number = 0;
+    for (toml::table& shard : describe_volumes(plan, host)) {
+      const std::size_t standby = shards.size() % plan.standby.hosts.size();
+      shard.insert("home",
+                   on_one_line(toml::table{{plan.source.name, node_name(plan.source, host)},
+                                           {plan.standby.name, node_name(plan.standby, standby)}}));
+      shards.insert(plan.shards_per_host == 1 ? fmt::format("shard-{}", host)
+                                              : fmt::format("shard-{}-{}", host, number++),
+                    std::move(shard));
+    }
   }
   return shards;
 }

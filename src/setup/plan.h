@@ -12,7 +12,13 @@ namespace tidemark::setup {
 struct SitePlan {
   std::string name;
   std::vector<std::string> hosts;       // One node each: SITE-0, SITE-1, ...
-  std::vector<std::string> etcd_hosts;  // Default: the first three hosts, or else the first.
+  std::vector<std::string> etcd_hosts;  // Default: three hosts, in as many racks, or the first.
+};
+
+// Hosts, of either site, that may fail together.
+struct Rack {
+  std::string name;
+  std::vector<std::string> hosts;
 };
 
 // A raw file or block device on a source host that already holds a volume.
@@ -28,6 +34,8 @@ struct Plan {
   SitePlan source{"east"};
   SitePlan standby{"west"};
   std::vector<std::string> databases;  // Dealt out to the source's hosts in even runs, in order.
+  std::size_t shards_per_host = 1;     // Fewer where a host has fewer databases.
+  std::vector<Rack> racks;
   std::string log_size;
   std::string data_size;
   std::vector<Adoption> adoptions;
