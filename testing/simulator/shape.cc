@@ -21,7 +21,9 @@ Shape draw_shape(fake::Random& random) {
               random.one_of({config::Mirrors::kAuto, config::Mirrors::kOn, config::Mirrors::kOff}),
           .history_window = random.one_of({0s, 0s, 3s}),
           .is_prefilled = random.chance(0.3),
-          .is_split = random.chance(0.3)};
+          .is_split = random.chance(0.3),
+          // From a copy, which leaves the seed's other draws as they are.
+          .has_racks = fake::Random(random).chance(0.3)};
 }
 
 config::Config config_of(const Shape& shape) {
@@ -38,7 +40,9 @@ config::Config config_of(const Shape& shape) {
   for (const auto& [site, nodes] : sizes) {
     config.sites[site].name = site;
     for (int index = 0; index < nodes; ++index) {
-      add_node(config, site, fmt::format("{}-{}", site, index));
+      const std::string name = fmt::format("{}-{}", site, index);
+      add_node(config, site, name);
+      if (shape.has_racks) config.nodes.at(name).rack = std::to_string(index / 2);
     }
   }
   for (int index = 0; index < shape.shards; ++index) {

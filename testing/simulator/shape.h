@@ -22,7 +22,8 @@ struct Shape {
   Nanos history_window{};
   // The volume files exist before the first start, with other data in each site.
   bool is_prefilled = false;
-  bool is_split = false;  // Each database has its log on one shard and its data on the one before.
+  bool is_split = false;   // Each database has its log on one shard and its data on the one before.
+  bool has_racks = false;  // Node N of a site is in rack N / 2.
 };
 
 Shape draw_shape(fake::Random& random);
