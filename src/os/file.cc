@@ -19,6 +19,7 @@
 #include "os/descriptor.h"
 #include "os/floor.h"
 #include "os/identity.h"
+#include "os/paced_writeback.h"
 
 namespace tidemark::os {
 namespace {
@@ -34,14 +35,15 @@ class OpenFile : public env::File {
   OpenFile(std::string path, Descriptor descriptor, bool is_in_memory)
       : path_(std::move(path)),
         descriptor_(std::move(descriptor)),
-        cached_read_flags_(is_in_memory ? 0 : RWF_NOWAIT) {}
+        is_in_memory_(is_in_memory),
+        writeback_(fd()) {}
 
   Status read(std::uint64_t offset, std::span<char> out) override {
     return check(fill(offset, out, 0), "read");
   }
 
   bool read_cached(std::uint64_t offset, std::span<char> out) override {
-    return fill(offset, out, cached_read_flags_);
+    return fill(offset, out, is_in_memory_ ? 0 : RWF_NOWAIT);
   }
 
   void prefetch(Range range) override {
@@ -59,6 +61,7 @@ class OpenFile : public env::File {
       const ssize_t count =
           TEMP_FAILURE_RETRY(pwrite(fd(), data.data(), data.size(), to_off(offset)));
       TRY(check(count >= 0, "write"));
+      if (!is_in_memory_) writeback_.note_write({offset, static_cast<std::uint64_t>(count)});
       offset += count;
       data.remove_prefix(count);
     }
@@ -71,10 +74,12 @@ class OpenFile : public env::File {
     return end;
   }
 
-  // With no WAIT flag this leaves a failure for sync() to report.
-  void start_writeback() override { sync_file_range(fd(), 0, 0, SYNC_FILE_RANGE_WRITE); }
+  void start_writeback() override { writeback_.start(); }
 
-  Status sync() override { return check(TEMP_FAILURE_RETRY(fdatasync(fd())) == 0, "sync"); }
+  Status sync() override {
+    const int code = writeback_.sync();
+    return code == 0 ? Status{} : cannot("sync", path_, code);
+  }
 
  protected:
   int fd() const { return descriptor_.get(); }
@@ -116,7 +121,8 @@ class OpenFile : public env::File {
 
   std::string path_;
   Descriptor descriptor_;
-  int cached_read_flags_;
+  bool is_in_memory_;
+  PacedWriteback writeback_;
 };
 
 class RegularFile final : public OpenFile {

@@ -238,6 +238,7 @@ Status Volumes::make_durable(Snapshot& snapshot, bool is_hurried) {
   for (const auto& [volume, frozen] : snapshot.changed) {
     if (!frozen.is_file_unsynced) continue;
     TRY(as_final(volume->check_length()));
+    if (!is_hurried) volume->file().start_writeback();  // Of what has been applied since.
     TRY(as_final(volume->file().sync()));
   }
   for (auto& [volume, frozen] : snapshot.changed) {

@@ -1,0 +1,62 @@
+#include "os/paced_writeback.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <random>
+
+#include "os/descriptor.h"
+
+namespace tidemark::os {
+namespace {
+
+using env::kSectorBytes;
+using env::Range;
+
+TEST(PacedWriteback, WritesEachDirtyPageOnceAndNoOther) {
+  constexpr std::uint64_t kPages = 2048;
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 200; ++round) {
+    std::vector<Range> dirty(random() % 40);
+    std::vector<int> expected(kPages);
+    for (Range& range : dirty) {
+      range = {random() % (4 * kMiB), 1 + random() % (random() % 8 == 0 ? 3 * kMiB : 9000)};
+      for (auto page = range.offset / kSectorBytes;
+           page * kSectorBytes < range.offset + range.length; ++page) {
+        expected[page] = 1;
+      }
+    }
+    std::vector<int> written(kPages);
+    for (const Range& write : writes_for(dirty)) {
+      ASSERT_LE(write.length, kMiB);
+      for (std::uint64_t at = 0; at < write.length; at += kSectorBytes) {
+        ++written[(write.offset + at) / kSectorBytes];
+      }
+    }
+    ASSERT_EQ(written, expected) << round;
+  }
+}
+
+TEST(PacedWriteback, JoinsNeighbours) {
+  const std::vector<Range> writes = writes_for({{8192, 100}, {0, 5000}, {20480, 4096}});
+  ASSERT_EQ(writes.size(), 2);
+  EXPECT_EQ(writes[0].length, 3 * kSectorBytes);
+}
+
+// A pipe fails both calls, each with an errno of its own.
+TEST(PacedWriteback, ASyncTellsOfTheFailureThatARoundMet) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const Descriptor reading(ends[0]);
+  const Descriptor writing(ends[1]);
+  PacedWriteback writeback(writing.get());
+  for (std::uint64_t page = 0; page < 20; page += 2) writeback.note_write({page * kSectorBytes, 1});
+  writeback.start();
+  EXPECT_EQ(writeback.sync(), ESPIPE);
+  EXPECT_EQ(writeback.sync(), EINVAL);
+}
+
+}  // namespace
+}  // namespace tidemark::os
