@@ -48,17 +48,44 @@ def test_bad_sector_in_the_last_sync_is_mended(lab, length):
     wait_until(lambda: "mended a sector" in lab.log("east-0"), "the warning")
 
 
-@pytest.mark.parametrize("length", [16384, 1 << 18])
-def test_wide_damage_in_the_last_sync_stops_the_shard(lab, length):
+def spoil_two_sectors(lab, written, copies):
+    with open(lab.dir / "data" / "east-0" / "shards" / "mbx000" / "journal", "r+b") as journal:
+        content, at = journal.read(), -1
+        for _ in range(copies):
+            at = content.index(written[:16], at + 1)
+            os.pwrite(journal.fileno(), os.urandom(8192), at // 4096 * 4096)
+
+
+def test_wide_damage_in_a_small_last_sync_is_mended(lab):
+    lab.up(hosts=1, no_replication=True, disks="ext4", disk_size="512MiB")
+    written = os.urandom(16384)
+    write_and_lose_power(lab, written)
+    spoil_two_sectors(lab, written, copies=1)
+    lab.start("east-0")
+    assert read_back(lab, "db000.log", len(written)) == written
+
+
+@pytest.mark.parametrize("length, copies", [(16384, 2), (1 << 18, 1)])
+def test_wide_damage_in_the_last_sync_stops_the_shard(lab, length, copies):
     lab.up(hosts=1, no_replication=True, disks="ext4", disk_size="512MiB")
     written = os.urandom(length)
-    write_and_lose_power(lab, written)
-    with open(lab.dir / "data" / "east-0" / "shards" / "mbx000" / "journal", "r+b") as journal:
-        sector = journal.read().index(written[:16]) // 4096
-        os.pwrite(journal.fileno(), os.urandom(8192), sector * 4096)
+    if copies == 1:
+        write_and_lose_power(lab, written)
+    else:  # Only the last word can then tell it from a tear.
+        journal = lab.dir / "data" / "east-0" / "shards" / "mbx000" / "journal"
+        lab.connect("east", "db000.log").pwrite(written, 0)
+        wait_until(lambda: has_last_word(journal, written), "the last word")
+        lab.kill("east-0")
+    spoil_two_sectors(lab, written, copies)
     lab.start("east-0")
     wait_until(lambda: "is damaged" in str(lab.status("east")["problems"]), "the refusal")
     assert not lab.status("east")["serving"]
+
+
+def has_last_word(journal, written):
+    content = journal.read_bytes()
+    behind = -(-(content.index(written) + len(written)) // 4096) * 4096
+    return any(content[behind:behind + 64])
 
 
 def test_log_that_nobody_reads_delays_neither_a_write_nor_a_stop(group):

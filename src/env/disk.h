@@ -2,6 +2,7 @@
 // the page cache answers. A write survives a kill when it returns, and a power cut after sync().
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -37,9 +38,9 @@ class File {
   virtual void evict(Range /*range*/) {}
   // Writes all of `data`. A full disk gives code ENOSPC.
   virtual Status write(std::uint64_t offset, ByteView data) = 0;
-  // The same, and these bytes are durable when it returns. Earlier writes need not be.
-  virtual Status write_durably(std::uint64_t offset, ByteView data) {
-    TRY(write(offset, data));
+  // The same in two places, in any order, and then sync(). Several such calls may overlap.
+  virtual Status write_twice_durably(std::array<std::uint64_t, 2> offsets, ByteView data) {
+    for (const std::uint64_t offset : offsets) TRY(write(offset, data));
     return sync();
   }
   // Makes the range read as zeroes, and frees its blocks if it can. The size stays.

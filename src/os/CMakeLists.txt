@@ -1,4 +1,4 @@
-tidemark_subsystem(USES tm_env tm_config tm_pki Boost::headers OpenSSL::SSL)
+tidemark_subsystem(USES tm_env tm_config tm_pki Boost::headers OpenSSL::SSL aio)
 
 if(TIDEMARK_TESTS)
   add_executable(os_bench bench/os_bench.cc)

@@ -10,8 +10,10 @@
 
 #include "base/aligned_buffer.h"
 #include "base/check.h"
+#include "env/latched_file.h"
 #include "os/descriptor.h"
 #include "os/file.h"
+#include "os/writes_at_once.h"
 #include "os/zeroer.h"
 
 namespace tidemark::os {
@@ -19,6 +21,15 @@ namespace {
 
 using env::kSectorBytes;
 using env::Range;
+
+constexpr std::uint64_t kMostZeroedAtOnce = 4 * kMiB;
+
+ByteView aligned(ByteView data, AlignedBuffer& buffer) {
+  if (reinterpret_cast<std::uintptr_t>(data.data()) % AlignedBuffer::kAlignment == 0) return data;
+  const std::span<char> copy = buffer.get(data.size());
+  data.copy(copy.data(), copy.size());
+  return {copy.data(), copy.size()};
+}
 
 class DirectFile final : public env::File {
  public:
@@ -50,15 +61,19 @@ class DirectFile final : public env::File {
     if (zeroer_) zeroer_->keep_clear_of({offset, data.size()});
     return put(offset, data, 0);
   }
-  Status write_durably(std::uint64_t offset, ByteView data) override {
-    if (zeroer_) zeroer_->keep_clear_of({offset, data.size()});
-    return put(offset, data, RWF_DSYNC);
+  Status write_twice_durably(std::array<std::uint64_t, 2> offsets, ByteView data) override {
+    for (const std::uint64_t offset : offsets) {
+      if (zeroer_) zeroer_->keep_clear_of({offset, data.size()});
+    }
+    AlignedBuffer buffer;
+    const int code = write_at_once(direct_.get(), offsets, aligned(data, buffer));
+    return code == 0 ? sync() : cannot("write", path_, code);
   }
 
   // The first write to a block that is only reserved must wait for the file system's own journal.
   Status allocate(Range range) override {
     TRY(plain_->allocate(range));
-    if (range.length <= Zeroer::kStepBytes) return zero_if_unwritten(range);
+    if (range.length <= kMostZeroedAtOnce) return zero_if_unwritten(range);
     zeroer_.emplace(range, [this](Range step) { return zero_if_unwritten(step); });
     return {};
   }
@@ -84,11 +99,7 @@ class DirectFile final : public env::File {
   Status put(std::uint64_t offset, ByteView data, int flags) {
     CHECK(offset % kSectorBytes == 0 && data.size() % kSectorBytes == 0);
     AlignedBuffer buffer;
-    if (reinterpret_cast<std::uintptr_t>(data.data()) % AlignedBuffer::kAlignment != 0) {
-      const std::span<char> aligned = buffer.get(data.size());
-      data.copy(aligned.data(), aligned.size());
-      data = {aligned.data(), aligned.size()};
-    }
+    data = aligned(data, buffer);
     while (!data.empty()) {
       const iovec from{const_cast<char*>(data.data()), data.size()};
       const ssize_t count =
@@ -112,7 +123,7 @@ Result<std::shared_ptr<env::File>> open_direct_file(const std::string& path) {
   auto plain = open_file(path, env::OpenMode::kExisting);
   TRY(plain);
   Descriptor direct(open(path.c_str(), O_RDWR | O_CLOEXEC | O_DIRECT));
-  if (!direct.is_open() && errno == EINVAL) return plain;
+  if (!direct.is_open() && errno == EINVAL) return env::latched(std::move(*plain));
   struct statfs file_system{};
   if (!direct.is_open() || fstatfs(direct.get(), &file_system) != 0) return cannot("open", path);
   if (file_system.f_type == TMPFS_MAGIC) return plain;

@@ -4,30 +4,37 @@
 #include <bit>
 
 #include "env/copied_folder.h"
+#include "store/journal_writes.h"
 #include "store/lineage.h"
 #include "store/rebirth.h"
-#include "store/syncer.h"
+#include "store/second_format.h"
 
 namespace tidemark::store {
 namespace {
 
 constexpr std::uint64_t kMinJournalBytes = 1 * kMiB;
 constexpr std::uint64_t kLeastLogBytes = 128 * kKiB;
-constexpr std::uint64_t kMostLogBytes = 512 * kKiB;
+constexpr std::uint64_t kMostLogBytes = 2 * kMiB;
 constexpr const char* kSuperblock = "superblock";
 constexpr const char* kUnfinished = "superblock.new";
 constexpr const char* kJournal = "journal";
-constexpr const char* kWitness = "witness";
 
 std::string path_of(const Options& options, const char* name) {
   return options.folder + "/" + name;
 }
 
-Status add_log(env::File& journal, pb::Superblock& superblock) {
-  const std::uint64_t ring_size = superblock.journal_size();
+std::uint64_t journal_file_size(const pb::Superblock& superblock) {
+  const std::uint64_t logs = superblock.has_two_logs() ? kLogCopies : 1;
+  return superblock.journal_size() + logs * superblock.log_size();
+}
+
+// Leaves the log of an older format as it is, since that counts until the superblock is saved.
+Status add_logs(env::File& journal, pb::Superblock& superblock) {
+  const std::uint64_t old_size = journal_file_size(superblock);
   superblock.set_log_size(
-      std::bit_floor(std::clamp(ring_size / 16, kLeastLogBytes, kMostLogBytes)));
-  TRY(journal.allocate({ring_size, superblock.log_size()}));
+      std::bit_floor(std::clamp(superblock.journal_size() / 16, kLeastLogBytes, kMostLogBytes)));
+  superblock.set_has_two_logs(true);
+  TRY(journal.allocate({old_size, journal_file_size(superblock) - old_size}));
   return journal.sync();
 }
 
@@ -41,7 +48,6 @@ Status make_store(env::Env env, const Options& options) {
   const std::string unfinished = path_of(options, kUnfinished);
   const auto file = env.disk.open(unfinished, env::OpenMode::kCreate);
   TRY(file);
-  TRY(env.disk.remove(path_of(options, kWitness)));
   TRY(env.disk.sync_folder(options.folder));
 
   pb::Superblock superblock;
@@ -54,7 +60,7 @@ Status make_store(env::Env env, const Options& options) {
   TRY((*reserved)->allocate({0, superblock.journal_size()}));
   const auto journal = env.disk.open(path_of(options, kJournal), env::OpenMode::kDirect);
   TRY(journal);
-  TRY(add_log(**journal, superblock));
+  TRY(add_logs(**journal, superblock));
   TRY(env.disk.sync_folder(options.folder));
 
   SuperblockFile slots(*file, unfinished);
@@ -79,7 +85,7 @@ Status make_store_if_absent(env::Env env, const Options& options) {
 }
 
 Result<Ring> open_ring(env::Disk& disk, const std::string& path, const pb::Superblock& superblock) {
-  const std::uint64_t expected_size = superblock.journal_size() + superblock.log_size();
+  const std::uint64_t expected_size = journal_file_size(superblock);
   const auto file = disk.open(path, env::OpenMode::kDirect);
   TRY(file);
   const auto size = (*file)->size();
@@ -121,9 +127,7 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
 
   auto ring = open_ring(env.disk, path_of(options, kJournal), *superblock);
   TRY(ring);
-  auto witness = Witness::open(env.disk, path_of(options, kWitness));
-  TRY(witness);
-  auto journal = recover_journal(*ring, *witness, *superblock);
+  auto journal = recover_journal(env.disk, options.folder, *ring, *superblock);
   TRY(journal);
   if (journal->was_mended) {
     env.log.warn(
@@ -131,8 +135,9 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
         "there was none, replace the disk",
         ring->path());
   }
-  if (superblock->log_size() == 0) {
-    TRY(add_log(ring->file(), *superblock));
+  const bool is_older_format = superblock->log_size() == 0 || !superblock->has_two_logs();
+  if (is_older_format) {
+    TRY(add_logs(ring->file(), *superblock));
     ring = open_ring(env.disk, ring->path(), *superblock);
     TRY(ring);
   }
@@ -154,15 +159,15 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   superblock->set_durable(std::to_underlying(journal->head.lsn));
   TRY(begin_incarnation(*superblock, journal->head.lsn, env.loop.random()));
   TRY(slots.write(superblock->SerializeAsString()));
-  TRY(guard_newest(*ring, superblock->log_key(), journal->tail.lsn, journal->head.lsn));
+  if (is_older_format) TRY(env.disk.remove(path_of(options, kWitness)));
+  TRY(begin_log(*ring, superblock->log_key(), journal->tail.lsn, journal->head.lsn));
   // In its first lap, the ring is written with zeroes ahead of the head.
   const std::uint64_t used = round_up(std::to_underlying(journal->head.lsn), kPageBytes);
   if (used < superblock->journal_size()) {
     TRY(ring->file().allocate({used, superblock->journal_size() - used}));
   }
   return OpenedFolder{std::move(slots),    std::move(*superblock), std::move(*ring),
-                      std::move(*witness), std::move(*journal),    std::move(*volumes),
-                      std::move(*staging)};
+                      std::move(*journal), std::move(*volumes),    std::move(*staging)};
 }
 
 }  // namespace tidemark::store

@@ -3,91 +3,79 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <cstring>
 #include <optional>
 
+#include "base/rules.h"
 #include "store/record_format.h"
 
 namespace tidemark::store {
 namespace {
 
-constexpr std::uint64_t kMostSectors = 32;
-
-struct FrameHeader {
-  std::uint64_t seal = 0;  // Of the rest of the header, seeded with the key and the place.
-  std::uint64_t sum = 0;   // Of the sectors before the parity, with these two fields zero.
-  FrameFacts facts;
-};
-constexpr std::size_t kChecksumBytes = offsetof(FrameHeader, facts);
-using HeaderBytes = std::array<char, sizeof(FrameHeader)>;
-
-std::uint64_t seal_of(const FrameHeader& header, std::uint64_t key, std::uint64_t offset) {
-  return XXH3_64bits_withSeed(&header.sum, sizeof header - sizeof header.seal, key + offset);
+std::optional<FrameHeader> frame_header_at(ByteView log, std::uint64_t key, std::uint64_t offset) {
+  FrameHeader header;
+  std::memcpy(&header, &log[offset], sizeof header);
+  if (header.seal == 0 || header.seal != header.seal_for(key, offset)) return std::nullopt;
+  return header;
 }
 
-void xor_into(std::span<char> target, ByteView bytes) {
-  for (std::size_t at = 0; at < target.size(); ++at) {
-    target[at] = static_cast<char>(target[at] ^ bytes[at]);
+// Both begin with the frame. Wide damage can reach the end of one copy and the start of the other.
+Frame read_frame(const FrameHeader& header, ByteView own, ByteView other) {
+  const std::uint64_t size = header.facts.frame_bytes();
+  const auto body_in = [&](ByteView frame) {
+    return frame.substr(sizeof header, header.facts.body_bytes());
+  };
+  const auto is_intact = [&](ByteView frame) {
+    return std::to_underlying(checksum_of(body_in(frame))) == header.sum;
+  };
+  if (is_intact(own)) {
+    const bool are_equal = own.substr(0, size) == other.substr(0, size);
+    return {header.facts, are_equal ? Mending::kIntact : Mending::kMended, Bytes(body_in(own))};
   }
-}
-
-// A header that is lost is the XOR of the frame's other sectors, however many they may be.
-std::optional<FrameHeader> header_of_frame(ByteView rest, std::uint64_t key, std::uint64_t offset) {
-  const std::uint64_t sectors = std::min(kMostSectors, rest.size() / kSectorBytes);
-  HeaderBytes bytes{};
-  for (std::uint64_t index = 0; index < sectors; ++index) {
-    if (index == 1) bytes = {};
-    xor_into(bytes, rest.substr(index * kSectorBytes));
-    const auto header = std::bit_cast<FrameHeader>(bytes);
-    const FrameFacts& facts = header.facts;
-    if (facts.to - facts.from > rest.size() || facts.frame_bytes() > rest.size()) continue;
-    if (header.seal != 0 && header.seal == seal_of(header, key, offset)) return header;
+  Bytes joined(other.substr(0, size));
+  for (std::uint64_t at = 0; at < joined.size(); at += kSectorBytes) {
+    if (is_intact(joined)) return {header.facts, Mending::kMended, Bytes(body_in(joined))};
+    own.copy(&joined[at], kSectorBytes, at);
   }
-  return std::nullopt;
-}
-
-Frame read_frame(const FrameHeader& header, ByteView bytes) {
-  Bytes sectors(bytes.substr(0, header.facts.frame_bytes() - kSectorBytes));
-  Bytes parity(bytes.substr(sectors.size(), kSectorBytes));
-  const ByteView checksums(reinterpret_cast<const char*>(&header), kChecksumBytes);
-  xor_into({sectors.data(), kChecksumBytes}, checksums);
-  xor_into({parity.data(), kChecksumBytes}, checksums);
-  const Mending state = mend_sectors(sectors, parity, header.sum);
-  const std::span<char> body = body_of(header.facts, sectors);
-  return {header.facts, state, Bytes(body.data(), body.size())};
+  return {header.facts};
 }
 
 }  // namespace
 
 std::uint64_t FrameFacts::frame_bytes() const {
-  return round_up(sizeof(FrameHeader) + ring_parity_bytes() + (to - from), kSectorBytes) +
-         kSectorBytes;
+  return round_up(sizeof(FrameHeader) + body_bytes(), kSectorBytes);
+}
+
+std::uint64_t FrameHeader::seal_for(std::uint64_t key, std::uint64_t offset) const {
+  return XXH3_64bits_withSeed(&sum, sizeof *this - sizeof seal, key + offset);
 }
 
 std::span<char> body_of(const FrameFacts& facts, std::span<char> frame) {
-  return frame.subspan(sizeof(FrameHeader), facts.ring_parity_bytes() + (facts.to - facts.from));
+  return frame.subspan(sizeof(FrameHeader), facts.body_bytes());
 }
 
 void finish_frame(const FrameFacts& facts, std::uint64_t key, std::uint64_t offset,
                   std::span<char> frame) {
-  const ByteView sectors(frame.data(), frame.size() - kSectorBytes);
-  std::fill(body_of(facts, frame).end(), frame.end(), '\0');
-  FrameHeader header{.facts = facts};
+  const std::span<char> body = body_of(facts, frame);
+  std::fill(body.end(), frame.end(), '\0');
+  FrameHeader header{.sum = std::to_underlying(checksum_of({body.data(), body.size()})),
+                     .facts = facts};
+  header.seal = header.seal_for(key, offset);
   std::memcpy(frame.data(), &header, sizeof header);
-  header.sum = sum_of_sectors(sectors);
-  header.seal = seal_of(header, key, offset);
-  std::memcpy(frame.data(), &header, sizeof header);
-  add_to_parity(frame.last(kSectorBytes), sectors);
 }
 
-std::vector<Frame> find_frames(ByteView log, std::uint64_t key) {
+std::vector<Frame> find_frames(ByteView logs, std::uint64_t key) {
+  const std::uint64_t size = logs.size() / kLogCopies;
+  const ByteView first = logs.substr(0, size);
+  const ByteView second = rule_holds("log-in-two-places") ? logs.substr(size) : first;
   std::vector<Frame> frames;
-  for (std::uint64_t offset = 0; offset < log.size(); offset += kSectorBytes) {
-    const ByteView rest = log.substr(offset);
-    if (const auto header = header_of_frame(rest, key, offset)) {
-      frames.push_back(read_frame(*header, rest));
+  for (std::uint64_t offset = 0; offset < size; offset += kSectorBytes) {
+    const auto one = frame_header_at(first, key, offset);
+    const auto two = frame_header_at(second, key, offset);
+    if (one) frames.push_back(read_frame(*one, first.substr(offset), second.substr(offset)));
+    // A power cut can leave one copy with a frame of the lap before.
+    if (two && (!one || one->seal != two->seal)) {
+      frames.push_back(read_frame(*two, second.substr(offset), first.substr(offset)));
     }
   }
   std::ranges::sort(frames, {}, [](const Frame& frame) { return frame.facts.to; });

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "store/latched_file.h"
+#include "env/latched_file.h"
 
 namespace tidemark::store {
 namespace {

@@ -10,8 +10,7 @@
 namespace tidemark::store {
 namespace {
 
-constexpr std::uint64_t kRecentBytes = 32 * kMiB;  // At most, besides what is unsynced.
-constexpr int kMostJobs = 2;  // One waits behind the running one, so the disk is never idle.
+constexpr std::uint64_t kRecentBytes = 32 * kMiB;       // At most, besides what is unsynced.
 constexpr std::uint64_t kMaxUnsyncedBytes = 64 * kMiB;  // Beyond it there is no room.
 constexpr std::ptrdiff_t kReleasedPerTurn = 4096;
 constexpr Nanos kPinPollPeriod = 1ms;
@@ -46,27 +45,25 @@ struct Journal::Pins {
   std::multiset<Lsn> held;
 };
 
-Journal::Journal(env::Loop& loop, Host& host, Ring ring, Witness witness, RecoveredJournal found,
+Journal::Journal(env::Env env, Host& host, Ring ring, RecoveredJournal found,
                  const pb::Superblock& superblock)
-    : host_(host),
+    : env_(env),
+      host_(host),
       ring_(std::move(ring)),
-      witness_(std::move(witness)),
       tail_(found.tail),
       records_(std::move(found.records)),
       pins_(std::make_shared<Pins>()),
-      pin_poll_(loop.timer([this] { host_.wake(); })),
-      worker_(loop.worker("journal-sync", env::Priority::kUrgent)) {
+      pin_poll_(env.loop.timer([this] { host_.wake(); })) {
   begin(found.head, superblock);
 }
 
 void Journal::begin(Boundary head, const pb::Superblock& superblock) {
-  CHECK(jobs_ == 0);
   incarnation_ = newest_incarnation(superblock.lineage());
   head_ = head;
   prepared_.clear();
-  flushed_ = durable_ = in_ring_ = warm_from_ = settled_ = asked_for_ = head.lsn;
+  warm_from_ = head.lsn;
   ring_.recent().restart(head.lsn);
-  syncer_.emplace(ring_, witness_, superblock.log_key(), head.lsn);
+  syncer_.emplace(env_, host_, ring_, superblock.log_key(), tail(), head.lsn);
 }
 
 bool Journal::has_room(std::uint64_t payload_bytes, std::uint64_t records) const {
@@ -106,46 +103,17 @@ void Journal::drop_prepared() {
 void Journal::flush() {
   // Nothing behind a damaged record can be recovered, so nothing more may be called durable.
   if (const Status intact = ring_.check_intact(); !intact) host_.halt(intact.error());
-  if (host_.is_halted()) return;
-  flushed_.store(head(), std::memory_order_release);
-  if (jobs_ == kMostJobs || head() <= std::max(asked_for_, durable_)) return;
-  ++jobs_;
-  asked_for_ = head();
-  worker_->compute(
-      [this]() -> Result<std::pair<Lsn, Lsn>> {
-        TRY(syncer_->sync(flushed_.load(std::memory_order_acquire)));
-        return std::pair(syncer_->durable(), syncer_->in_ring());
-      },
-      [this](const Result<std::pair<Lsn, Lsn>>& marks) { on_synced(marks); });
-}
-
-void Journal::on_synced(const Result<std::pair<Lsn, Lsn>>& marks) {
-  --jobs_;
-  if (!marks) host_.halt(marks.error());
-  if (host_.is_halted()) return;
-  std::tie(durable_, in_ring_) = *marks;
-  host_.wake();
+  if (!host_.is_halted()) syncer_->sync(head());
 }
 
 void Journal::cool(Lsn lsn, Lsn pinned) {
-  const Lsn oldest{std::max(std::to_underlying(durable_), kRecentBytes) - kRecentBytes};
-  warm_from_ = std::max(warm_from_, std::min({in_ring_, pinned, std::max({oldest, tail(), lsn})}));
+  const Lsn oldest{std::max(std::to_underlying(durable()), kRecentBytes) - kRecentBytes};
+  warm_from_ =
+      std::max(warm_from_, std::min({syncer_->in_ring(), pinned, std::max({oldest, tail(), lsn})}));
   ring_.recent().forget_before(warm_from_);
 }
 
-bool Journal::settle() {
-  if (jobs_ > 0 || durable_ < head()) return false;
-  if (settled_ == head()) return true;
-  ++jobs_;
-  worker_->compute([this] { return syncer_->settle(); },
-                   [this, lsn = head()](const Status& status) {
-                     --jobs_;
-                     if (!status) return host_.halt(status.error());
-                     settled_ = lsn;
-                     host_.wake();
-                   });
-  return false;
-}
+bool Journal::settle() { return durable() == head() && syncer_->settle(); }
 
 Journal::Records::const_iterator Journal::record_after(Lsn lsn) const {
   return std::ranges::upper_bound(records_, lsn, {}, &Record::end);
@@ -207,13 +175,7 @@ void Journal::finish_truncation(Boundary head, const pb::Superblock& superblock)
   if (head.lsn < tail()) tail_ = head;
   begin(head, superblock);
   truncating_to_.reset();
-  ++jobs_;
-  worker_->compute([this, key = superblock.log_key(), from = tail(),
-                    to = head.lsn] { return guard_newest(ring_, key, from, to); },
-                   [this](const Status& status) {
-                     --jobs_;
-                     status ? host_.wake() : host_.halt(status.error());
-                   });
+  syncer_->begin_log_later(tail());
 }
 
 }  // namespace tidemark::store

@@ -1,13 +1,12 @@
 // The running journal: appending, group commit, and the index of the records that it holds.
-// Loop thread only. Records are appended in memory, and only an urgent worker writes to the disk.
+// Loop thread only. Records are appended in memory, and only the syncer's workers write.
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <memory>
 #include <optional>
 
-#include "env/loop.h"
+#include "env/env.h"
 #include "store/host.h"
 #include "store/recovery.h"
 #include "store/syncer.h"
@@ -20,12 +19,12 @@ class Journal {
   // The ring is not reused from a pinned lsn on. Any thread may drop one.
   using Pin = std::shared_ptr<const void>;
 
-  Journal(env::Loop& loop, Host& host, Ring ring, Witness witness, RecoveredJournal found,
+  Journal(env::Env env, Host& host, Ring ring, RecoveredJournal found,
           const pb::Superblock& superblock);
 
   const Ring& ring() const { return ring_; }
   Lsn head() const { return head_.lsn; }
-  Lsn durable() const { return durable_; }
+  Lsn durable() const { return syncer_->durable(); }
   Lsn tail() const { return tail_.lsn; }
   // What the superblock may call durable: nothing that is being truncated.
   Lsn lasting() const { return std::min(durable(), truncating_to_.value_or(durable())); }
@@ -67,28 +66,20 @@ class Journal {
   struct Pins;
 
   void begin(Boundary head, const pb::Superblock& superblock);
-  void on_synced(const Result<std::pair<Lsn, Lsn>>& marks);
 
+  env::Env env_;
   Host& host_;
   Ring ring_;
-  Witness witness_;
   std::uint64_t incarnation_ = 0;
   Boundary head_;
   Boundary tail_;
-  Lsn durable_{};
-  Lsn in_ring_{};    // The ring's file has all before this.
   Lsn warm_from_{};  // Memory has all from here on.
-  Lsn settled_{};    // The head when the ring's file last had everything.
-  Lsn asked_for_{};  // The head when the last job was queued.
-  int jobs_ = 0;
-  std::atomic<Lsn> flushed_;  // A job syncs up to here, as it stands when the job starts.
   std::optional<Lsn> truncating_to_;
   Records records_;
   std::vector<Record> prepared_;  // In memory, behind the head.
   std::shared_ptr<Pins> pins_;
   std::unique_ptr<env::Timer> pin_poll_;
-  std::optional<Syncer> syncer_;  // The worker's, while it has jobs.
-  std::unique_ptr<env::Worker> worker_;
+  std::optional<Syncer> syncer_;  // Of this incarnation.
 };
 
 }  // namespace tidemark::store

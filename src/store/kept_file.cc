@@ -3,7 +3,7 @@
 #include <cerrno>
 #include <filesystem>
 
-#include "store/latched_file.h"
+#include "env/latched_file.h"
 
 namespace tidemark::store {
 namespace {

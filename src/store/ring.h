@@ -1,5 +1,5 @@
 // A journal's bytes, addressed by lsn. The newest are in memory. In the file, byte N of the history
-// lies at N modulo the ring's size, and the ring is followed by the log of syncs.
+// lies at N modulo the ring's size, and the ring is followed by the two copies of its log.
 // Any thread may use it, and its copies share everything.
 #pragma once
 
@@ -29,7 +29,7 @@ class Ring {
   // Whole sectors are written, so the head must stay clear of the tail's.
   std::uint64_t capacity() const { return size_ - 2 * kPageBytes; }
   std::uint64_t log_offset() const { return size_; }
-  std::uint64_t log_size() const { return log_size_; }
+  std::uint64_t log_size() const { return log_size_; }  // Of one copy.
 
   // Blocks only for what has left memory.
   Status read(Lsn at, std::span<char> out) const;

@@ -6,7 +6,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
-#include "store/latched_file.h"
+#include "env/latched_file.h"
 #include "store/ring.h"
 
 namespace tidemark::store {

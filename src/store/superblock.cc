@@ -10,7 +10,7 @@ namespace tidemark::store {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'T', 'M', 'S', 'T', 'O', 'R', 'E', '\n'};
-constexpr std::uint32_t kVersion = 2;
+constexpr std::uint32_t kVersion = 3;
 constexpr std::uint32_t kOldestVersion = 1;  // Opens as it is, and is saved as the newest.
 
 struct SlotHeader {

@@ -7,105 +7,168 @@
 namespace tidemark::store {
 namespace {
 
-constexpr std::uint64_t kMostFrameBytes = 64 * kKiB;  // More is not worth writing twice.
-constexpr std::uint64_t kRingWriteBytes = 1 * kMiB;
-constexpr std::uint64_t kMostGuardedBytes = 4 * kMiB;  // Well over a log.
+constexpr std::size_t kLanes = 4;
+// Each frame costs a flush and wake-ups, so on a quick disk it is cheaper to wait for the last.
+constexpr Nanos kStagger = 300us;
+constexpr std::uint64_t kMostFrameBytes = 64 * kKiB;  // More is not worth writing three times.
+constexpr Nanos kQuiet = 20ms;  // The last word follows after one to two of these.
 
 }  // namespace
 
-Status guard_newest(const Ring& ring, std::uint64_t key, Lsn tail, Lsn head) {
-  if (tail >= head || !rule_holds("guard-what-a-recovery-copied")) return {};
-  FrameFacts facts{head, sector_of(head), head, sector_of(tail), sector_of(head)};
-  if (facts.ring_to - facts.ring_from > kMostGuardedBytes) {
-    facts.ring_from = Lsn{std::to_underlying(facts.ring_to) - kMostGuardedBytes};
-  }
-  Bytes newest(head - facts.ring_from, '\0');
-  if (!ring.read(facts.ring_from, newest)) return {};  // For whoever needs those records to judge.
-  const ByteView sectors = ByteView(newest).substr(0, facts.ring_to - facts.ring_from);
-  facts.ring_sum = sum_of_sectors(sectors);
-  Bytes frame(facts.frame_bytes(), '\0');
-  const std::span<char> body = body_of(facts, frame);
-  add_to_parity(body.first(facts.ring_parity_bytes()), sectors);
-  std::ranges::copy(ByteView(newest).substr(sectors.size()), body.last(head - facts.from).begin());
-  // In the half that is used second, so that it lasts as long as any sync's.
-  const std::uint64_t offset = ring.log_size() / 2;
-  finish_frame(facts, key, offset, frame);
-  return ring.file().write_durably(ring.log_offset() + offset, frame);
-}
-
-Syncer::Syncer(Ring ring, Witness witness, std::uint64_t key, Lsn head)
-    : ring_(std::move(ring)),
-      witness_(std::move(witness)),
+Syncer::Syncer(env::Env env, Host& host, Ring ring, std::uint64_t key, Lsn tail, Lsn head)
+    : clock_(env.clock),
+      host_(host),
+      ring_(std::move(ring)),
       key_(key),
+      head_(head),
+      launched_(head),
       durable_(head),
+      vouched_(head),
       in_ring_(sector_of(head)),
-      half_end_(ring_.log_size() / 2) {}
-
-Status Syncer::sync(Lsn head) {
-  if (!health_ || head <= durable_) return health_;
-  health_ = try_sync(head);
-  if (health_ && rule_holds("witness-each-sync")) health_ = witness_.vouch_for(key_, head);
-  return health_;
+      settled_(head),
+      filled_(Filled::nothing_at(in_ring_)),
+      space_(ring_.log_size()),
+      quiet_(env.loop.timer([this] { on_quiet(); })),
+      lanes_(kLanes),
+      filler_{.worker = env.loop.worker("journal-fill", env::Priority::kUrgent)} {
+  for (Lane& lane : lanes_) lane.worker = env.loop.worker("journal-sync", env::Priority::kUrgent);
+  // As large as begin_log() may make it.
+  if (tail < head) space_.take({head, in_ring_, head, Lsn{}, in_ring_});
 }
 
-Status Syncer::try_sync(Lsn head) {
-  FrameFacts facts{durable_, offset_ == 0 ? in_ring_ : durable_, head, in_ring_, in_ring_};
-  if (facts.frame_bytes() <= std::min(kMostFrameBytes, half_end_ - offset_)) {
-    return write_frame(facts, {});
-  }
-  // What an earlier incarnation left in the ring's last sector is nowhere else yet.
-  if (offset_ == 0 && in_ring_ < durable_ && rule_holds("log-the-shared-sector")) {
-    facts.to = durable_;
-    TRY(write_frame(facts, {}));
-  }
-  return begin_half(head);
+void Syncer::begin_log_later(Lsn tail) {
+  hold_for([this, tail, head = head_] { return begin_log(ring_, key_, tail, head); });
 }
 
-Status Syncer::begin_half(Lsn head) {
-  FrameFacts facts{durable_, sector_of(head), head, in_ring_, sector_of(head)};
-  // Anything older has left the journal, and would be overwritten by this very sync.
-  if (facts.ring_to - facts.ring_from > ring_.capacity()) {
-    facts.ring_from = Lsn{std::to_underlying(facts.ring_to) - ring_.capacity()};
-  }
-  Bytes parity(facts.ring_parity_bytes(), '\0');
-  for (Lsn at = facts.ring_from; at < facts.ring_to; at = at + kRingWriteBytes) {
-    const std::span<char> out = buffer_.get(std::min(kRingWriteBytes, facts.ring_to - at));
-    const ByteView sectors(out.data(), out.size());
-    TRY(ring_.read(at, out));
-    add_to_parity(parity, sectors);
-    facts.ring_sum += sum_of_sectors(sectors, (at - facts.ring_from) / kSectorBytes);
-    TRY(ring_.write(at, sectors));
-  }
-  offset_ = half_end_ % ring_.log_size();
-  half_end_ = offset_ + ring_.log_size() / 2;
-  return write_frame(facts, parity);
+void Syncer::sync(Lsn head) {
+  if (std::exchange(head_, head) != head) pump();
 }
 
-Status Syncer::write_frame(const FrameFacts& facts, ByteView ring_parity) {
-  const std::span<char> out = buffer_.get(facts.frame_bytes());
-  const std::span<char> body = body_of(facts, out);
-  ring_parity.copy(body.data(), ring_parity.size());
-  TRY(ring_.read(facts.from, body.subspan(ring_parity.size())));
-  finish_frame(facts, key_, offset_, out);
-  const ByteView frame(out.data(), out.size());
-  if (ring_parity.empty()) {
-    TRY(ring_.file().write_durably(ring_.log_offset() + offset_, frame));
-  } else {
-    TRY(ring_.file().write(ring_.log_offset() + offset_, frame));
-    TRY(ring_.file().sync());
+void Syncer::pump() {
+  if (is_held_) return;
+  while ((launched_ < head_ || owes_word_) && advance()) {
   }
-  offset_ += frame.size();
-  durable_ = facts.to;
-  in_ring_ = facts.ring_to;
-  return {};
+  if (!is_filling_ && !by_ring_ && logged_bytes_ >= ring_.log_size() / 4) fill(launched_);
 }
 
-Status Syncer::settle() {
-  if (!health_ || offset_ == 0) return health_;
-  Bytes bytes(durable_ - in_ring_, '\0');
-  health_ = ring_.read(in_ring_, bytes);
-  if (health_) health_ = ring_.store(in_ring_, std::move(bytes));
-  return health_;
+// False if it must wait.
+bool Syncer::advance() {
+  if (by_ring_ && is_filling_) return false;
+  FrameFacts facts = plan(head_);
+  if (!fits(facts) && !by_ring_) {
+    if (is_filling_) return false;
+    by_ring_ = head_;
+    fill(head_);
+    return true;
+  }
+  if (!fits(facts)) facts = plan(*by_ring_);
+  if (!has_lane() || !space_.has_room(facts)) return false;
+  launch(facts);
+  return true;
+}
+
+bool Syncer::has_lane() const {
+  if (flights_.empty()) return true;
+  return flights_.size() < lanes_.size() && clock_.steady() >= flights_.back().began + kStagger;
+}
+
+FrameFacts Syncer::plan(Lsn to) const {
+  return {durable_, by_ring_ ? in_ring_ : launched_, to, filled_.from, in_ring_, filled_.sum};
+}
+
+bool Syncer::fits(const FrameFacts& facts) const {
+  return facts.frame_bytes() <= std::min(kMostFrameBytes, ring_.log_size() / 2) &&
+         space_.has_room(facts);
+}
+
+void Syncer::launch(const FrameFacts& facts) {
+  Flight& flight = flights_.emplace_back(facts, space_.take(facts), clock_.steady());
+  launched_ = facts.to;
+  vouched_ = facts.before;
+  logged_bytes_ += facts.frame_bytes();
+  by_ring_.reset();
+  owes_word_ = false;
+  Lane& lane = lanes_[launches_++ % lanes_.size()];
+  lane.worker->compute(
+      [this, &lane, facts, offset = space_.offset_of(flight.place),
+       parity = std::exchange(filled_, Filled::nothing_at(in_ring_)).parity] {
+        return write_frame(ring_, key_, offset, facts, parity, lane.buffer);
+      },
+      [this, &flight](const Status& status) {
+        if (goes_on(status)) land(flight);
+      });
+}
+
+void Syncer::land(Flight& flight) {
+  flight.has_landed = true;
+  if (!rule_holds("count-frames-in-order")) durable_ = std::max(durable_, flight.facts.to);
+  for (; !flights_.empty() && flights_.front().has_landed; flights_.pop_front()) {
+    space_.on_durable(flights_.front().place, flights_.front().facts);
+    durable_ = std::max(durable_, flights_.front().facts.to);
+  }
+  pump();
+  if (vouched_ < durable_ && !quiet_->is_set()) {
+    quiet_at_ = launched_;
+    quiet_->set(kQuiet);
+  }
+  host_.wake();
+}
+
+void Syncer::on_quiet() {
+  if (vouched_ == durable_ || host_.is_halted()) return;
+  if (std::exchange(quiet_at_, launched_) != launched_) return quiet_->set(kQuiet);
+  // Otherwise a frame is under way, whose landing sets the timer.
+  owes_word_ = durable_ == head_ && rule_holds("vouch-for-the-last-sync");
+  pump();
+}
+
+void Syncer::fill(Lsn head) {
+  logged_bytes_ = 0;
+  if (sector_of(head) <= in_ring_) return;
+  is_filling_ = true;
+  filler_.worker->compute(
+      [this, to = sector_of(head),
+       filled = std::exchange(filled_, Filled::nothing_at(in_ring_))]() mutable {
+        return fill_ring(ring_, std::move(filled), to, filler_.buffer);
+      },
+      [this](Result<Filled> filled) {
+        if (!goes_on(filled ? Status{} : std::unexpected(filled.error()))) return;
+        is_filling_ = false;
+        filled_ = std::move(*filled);
+        in_ring_ = filled_.to;
+        pump();
+        host_.wake();
+      });
+}
+
+bool Syncer::settle() {
+  if (is_held_ || is_filling_ || !flights_.empty() || durable_ < head_) return false;
+  if (settled_ == head_) {
+    quiet_->cancel();
+    return true;
+  }
+  settled_ = head_;
+  hold_for([this, from = in_ring_, to = head_]() -> Status {
+    Bytes bytes(to - from, '\0');
+    TRY(ring_.read(from, bytes));
+    return ring_.store(from, std::move(bytes));
+  });
+  return false;
+}
+
+void Syncer::hold_for(std::move_only_function<Status()> work) {
+  is_held_ = true;
+  filler_.worker->compute(std::move(work), [this](const Status& status) {
+    if (!goes_on(status)) return;
+    is_held_ = false;
+    pump();
+    host_.wake();
+  });
+}
+
+bool Syncer::goes_on(const Status& status) {
+  if (!status) host_.halt(status.error());
+  return !host_.is_halted();
 }
 
 }  // namespace tidemark::store

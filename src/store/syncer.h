@@ -1,49 +1,89 @@
-// Makes a journal's bytes durable, with two flushes of the disk for each sync: one for the bytes,
-// and then one for their witness. Every call blocks.
+// Makes one incarnation's bytes durable. Loop thread only: it plans, and urgent workers write.
 //
-// A small sync is one frame in the log. When a half of the log is full, or a sync is large, the
-// whole sectors that the ring lacks go there too, and the frame begins the other half.
-// Invariant: no sector is written while it holds the only copy of a durable byte.
+// A small sync is one frame, written to both copies of the log with one flush. Several are in
+// flight, and they count in order. The ring is filled behind them, which frees the log.
+// A sync that is too large to write three times, or finds no room in the log, fills the ring first,
+// and its frame has only the rest. That takes two flushes.
+//
+// Only a later write can tell a damaged frame from a torn one. So each says what was durable when
+// it was made, and the last is followed by an empty one. See journal/one-flush.md.
 #pragma once
 
-#include "base/aligned_buffer.h"
-#include "store/frame.h"
-#include "store/ring.h"
-#include "store/witness.h"
+#include <deque>
+#include <vector>
+
+#include "env/env.h"
+#include "store/host.h"
+#include "store/journal_writes.h"
+#include "store/log_space.h"
 
 namespace tidemark::store {
 
-// An incarnation gives up the log of the one before. So it begins with a frame that has the parity
-// of the newest sectors of the ring, whose file has all up to `head`.
-Status guard_newest(const Ring& ring, std::uint64_t key, Lsn tail, Lsn head);
-
 class Syncer {
  public:
-  // The ring's file has all up to `head`, and the log has no frame with `key` but the above.
-  Syncer(Ring ring, Witness witness, std::uint64_t key, Lsn head);
+  // The ring's file has all up to `head`. The log has no frame with `key` but that of begin_log().
+  // The first failure halts the host.
+  Syncer(env::Env env, Host& host, Ring ring, std::uint64_t key, Lsn tail, Lsn head);
 
-  // Both fail for good after the first failure.
-  Status sync(Lsn head);
-  // Puts all that is durable into the ring's file, so that the log can be given up.
-  Status settle();
+  // If nobody has called begin_log() yet. Call it first.
+  void begin_log_later(Lsn tail);
+  // `head` must not lie inside a write, since a sync is kept or lost whole.
+  void sync(Lsn head);
+  // Whether the ring's file has everything, so that the log can be given up. If not, that is
+  // brought about. Once it is so, nothing is written until the head moves.
+  bool settle();
 
   Lsn durable() const { return durable_; }
   Lsn in_ring() const { return in_ring_; }  // The ring's file has all before this.
 
  private:
-  Status try_sync(Lsn head);
-  Status begin_half(Lsn head);
-  Status write_frame(const FrameFacts& facts, ByteView ring_parity);
+  struct Lane {
+    AlignedBuffer buffer;  // The worker's.
+    std::unique_ptr<env::Worker> worker;
+  };
+  struct Flight {
+    FrameFacts facts;
+    LogSpace::Place place;
+    Nanos began;
+    bool has_landed = false;
+  };
 
-  Ring ring_;
-  Witness witness_;
-  std::uint64_t key_;
+  void pump();
+  bool advance();
+  bool has_lane() const;
+  FrameFacts plan(Lsn to) const;
+  bool fits(const FrameFacts& facts) const;
+  void launch(const FrameFacts& facts);
+  void land(Flight& flight);
+  void fill(Lsn head);
+  void hold_for(std::move_only_function<Status()> work);
+  bool goes_on(const Status& status);
+  void on_quiet();
+
+  const env::Clock& clock_;
+  Host& host_;
+  const Ring ring_;
+  const std::uint64_t key_;
+  Lsn head_;
+  Lsn launched_;  // Frames have all before this, or say that the ring has it.
   Lsn durable_;
+  Lsn vouched_;  // A frame says that all before this was durable.
   Lsn in_ring_;
-  std::uint64_t offset_ = 0;  // In the log, of the next frame. Zero before the first.
-  std::uint64_t half_end_;
-  AlignedBuffer buffer_;
-  Status health_;
+  Lsn settled_;    // The head when the ring's file last had everything.
+  Filled filled_;  // What no frame has the parity of yet. It ends at in_ring_.
+  // The end of a sync that goes by the ring. No frame is launched until that is filled.
+  std::optional<Lsn> by_ring_;
+  bool is_filling_ = false;
+  bool is_held_ = false;
+  bool owes_word_ = false;
+  std::uint64_t logged_bytes_ = 0;  // Since the last filling began.
+  Lsn quiet_at_{};
+  LogSpace space_;
+  std::deque<Flight> flights_;
+  std::uint64_t launches_ = 0;
+  std::unique_ptr<env::Timer> quiet_;
+  std::vector<Lane> lanes_;
+  Lane filler_;
 };
 
 }  // namespace tidemark::store

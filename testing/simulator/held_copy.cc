@@ -207,9 +207,9 @@ class Reader {
 
   // What the log of syncs holds, or can mend, by lsn.
   std::vector<std::pair<Lsn, Bytes>> logged_runs(const fake::SparseFile& journal) const {
-    const auto frames = store::find_frames(
-        synced_bytes(journal, superblock_.journal_size(), superblock_.log_size()),
-        superblock_.log_key());
+    const auto frames = store::find_frames(synced_bytes(journal, superblock_.journal_size(),
+                                                        store::kLogCopies * superblock_.log_size()),
+                                           superblock_.log_key());
     std::vector<std::pair<Lsn, Bytes>> runs;
     for (const store::Frame& frame : frames) {
       if (frame.state == store::Mending::kBroken) continue;

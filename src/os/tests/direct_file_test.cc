@@ -24,10 +24,41 @@ class Direct : public testing::Test {
 
 TEST_F(Direct, ReadsAnyRangeAndZeroesPastTheEnd) {
   const Bytes written = "-" + Bytes(4096, 'a') + Bytes(4096, 'b');
-  ASSERT_TRUE(file->write_durably(4096, ByteView(written).substr(1)));
+  ASSERT_TRUE(file->write(4096, ByteView(written).substr(1)));
   Bytes found(4200, '?');
   ASSERT_TRUE(file->read(8190, found));
   EXPECT_EQ(found, "aa" + Bytes(4096, 'b') + Bytes(102, '\0'));
+}
+
+TEST_F(Direct, WritesTwiceFromSeveralThreadsAtOnce) {
+  constexpr std::uint64_t kWrites = 64;
+  const auto content = [](std::uint64_t index) {
+    return Bytes(4096, static_cast<char>(index + 1));
+  };
+  {
+    std::vector<std::jthread> threads;
+    threads.reserve(4);
+    for (std::uint64_t first = 0; first < 4; ++first) {
+      threads.emplace_back([&, first] {
+        for (std::uint64_t index = first; index < kWrites; index += 4) {
+          EXPECT_TRUE(
+              file->write_twice_durably({index * 4096, (kWrites + index) * 4096}, content(index)));
+        }
+      });
+    }
+  }
+  Bytes found(4096, '?');
+  for (std::uint64_t index = 0; index < 2 * kWrites; ++index) {
+    ASSERT_TRUE(file->read(index * 4096, found));
+    EXPECT_TRUE(found == content(index % kWrites)) << index;
+  }
+}
+
+TEST_F(Direct, WritingTwiceFailsIfEitherPlaceDoes) {
+  constexpr std::uint64_t kBeyondAnyFile = INT64_MAX / 4096 * 4096;
+  EXPECT_FALSE(file->write_twice_durably({0, kBeyondAnyFile}, Bytes(4096, 'x')));
+  EXPECT_FALSE(file->write_twice_durably({kBeyondAnyFile, 0}, Bytes(4096, 'x')));
+  EXPECT_TRUE(file->write_twice_durably({0, 4096}, Bytes(4096, 'x')));
 }
 
 TEST_F(Direct, ZeroesInTheBackgroundNeverLandOnAWrite) {

@@ -3,10 +3,21 @@
 #include <set>
 
 #include "base/check.h"
-#include "fake/disk.h"
+#include "fake/world.h"
 #include "store/lineage.h"
 #include "store/recovery.h"
 #include "store/syncer.h"
+
+namespace {
+
+class SoundHost final : public tidemark::store::Host {
+  void wake() override {}
+  void note_delay(const tidemark::Error& /*cause*/) override {}
+  void halt(tidemark::Error /*error*/) override { CHECK(false); }
+  bool is_halted() const override { return false; }
+};
+
+}  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace tidemark;
@@ -24,19 +35,22 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     for (const char byte : take(2)) number = number << 8 | static_cast<std::uint8_t>(byte);
     return number % bound;
   };
-  fake::Disk disk;
+  fake::World world(1);
+  fake::Machine& machine = world.add_machine("host", "east");
+  fake::Disk& disk = machine.disk();
   const auto file = disk.open("/journal", env::OpenMode::kCreate).value();
   const Ring ring(file, "/journal", kRingBytes, kLogBytes);
-  Witness witness = Witness::open(disk, "/witness").value();
 
   const Lsn tail{number_below(kRingBytes) * kRecordAlignment};
   pb::Superblock superblock;
   superblock.set_log_size(kLogBytes);
+  superblock.set_has_two_logs(true);
   superblock.mutable_checkpoint()->set_lsn(std::to_underlying(tail));
   CHECK(begin_incarnation(superblock, tail, 1));
 
   ring.recent().restart(tail);
-  Syncer syncer(ring, witness, superblock.log_key(), tail);
+  SoundHost host;
+  Syncer syncer(machine.env(), host, ring, superblock.log_key(), tail, tail);
   Boundary head{tail, 0};
   std::vector<Record> written;
   for (auto count = number_below(16); count > 0; --count) {
@@ -46,25 +60,29 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                                     {.length = payload.size()}, payload,
                                     [&](ByteView bytes) { ring.recent().append(bytes); }));
     head = {written.back().end, written.back().hash};
-    if (number_below(2) == 0) CHECK(syncer.sync(head.lsn));
+    if (number_below(2) == 0) syncer.sync(head.lsn);
+    world.run_for(number_below(200) * 1us);
   }
-  CHECK(syncer.sync(head.lsn));
+  syncer.sync(head.lsn);
+  world.run_for(1s);
+  CHECK(syncer.durable() == head.lsn);
 
   std::set<std::uint64_t> bad_sectors;
   while (!input.empty()) {
-    const std::uint64_t sector = number_below((kRingBytes + kLogBytes) / kSectorBytes);
+    const std::uint64_t sector = number_below((kRingBytes + kLogCopies * kLogBytes) / kSectorBytes);
     const std::uint64_t at = sector * kSectorBytes + number_below(kSectorBytes - 200);
     CHECK(file->write(at, take(number_below(200)) + '!'));
     bad_sectors.insert(sector);
   }
 
   const auto found =
-      recover_journal(Ring(file, "/journal", kRingBytes, kLogBytes), witness, superblock);
+      recover_journal(disk, "/", Ring(file, "/journal", kRingBytes, kLogBytes), superblock);
   if (bad_sectors.empty() ||
       (bad_sectors.size() == 1 && *bad_sectors.begin() >= kRingBytes / kSectorBytes)) {
     CHECK(found && found->head == head);
   }
-  if (!found) return 0;
+  // Without the last word, a last sync that is bad in both copies passes for torn.
+  if (!found || (bad_sectors.size() >= 2 * kLogCopies && found->head != head)) return 0;
   CHECK(found->records.size() == written.size());
   for (std::size_t index = 0; index < found->records.size(); ++index) {
     CHECK(found->records[index].hash == written[index].hash);

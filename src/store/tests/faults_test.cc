@@ -4,7 +4,7 @@
 #include <atomic>
 #include <future>
 
-#include "store/latched_file.h"
+#include "env/latched_file.h"
 #include "store/tests/rig.h"
 
 namespace tidemark::store {

@@ -1,4 +1,6 @@
 // Bad sectors in the last sync, and torn writes after it.
+#include <numeric>
+
 #include "store/ring.h"
 #include "store/tests/rig.h"
 
@@ -6,7 +8,8 @@ namespace tidemark::store {
 namespace {
 
 const std::string kJournal = "/shard/journal";
-const std::string kWitness = "/shard/witness";
+constexpr std::uint64_t kLogBytes = 128 * kKiB;  // Of each copy, behind a ring of 1 MiB.
+constexpr Nanos kUntilTheLastWord = 100ms;
 
 class LastSync : public StoreTest {
  protected:
@@ -22,6 +25,15 @@ class LastSync : public StoreTest {
 
   void spoil(const std::string& path, const std::vector<std::uint64_t>& pages) {
     for (const std::uint64_t page : pages) disk.spoil_sector(path, page * kPageBytes);
+  }
+
+  void expect_kept_or_refused(Lsn end) {
+    if (const Status opened = open(); opened) {
+      ASSERT_EQ(store->head(), end);
+      ASSERT_TRUE(keeps(data.size()));
+    } else {
+      ASSERT_THAT(opened.error().message, testing::HasSubstr("is damaged at position"));
+    }
   }
 
   void expect_any_one_sector_is_mended() {
@@ -62,10 +74,8 @@ class LastSync : public StoreTest {
       append(length);
       if (wait_until([&] { return store->durable() == store->head(); })) break;
       const auto pages = disk.peek(kJournal)->unsynced_pages();
-      const auto words = disk.peek(kWitness)->unsynced_pages();
       cut_power();
       spoil(kJournal, pages);
-      spoil(kWitness, words);
       restart();
       cut_power();
       restart();
@@ -105,48 +115,92 @@ TEST_P(LastSyncOfSize, SurvivesAnyBadSectorOfWhatARecoveryOrATruncationCopied) {
   expect_mended(pages);
 }
 
-// log-the-shared-sector
+// guard-what-a-recovery-copied
 TEST_P(LastSyncOfSize, IsNotHurtByATornSyncThatSharesItsSector) {
   append(1000);
   sync();
   expect_no_tear_hurts(GetParam());
 }
 
-// witness-each-sync
-TEST_P(LastSyncOfSize, IsNotDroppedForWideDamage) {
+// log-in-two-places
+TEST_P(LastSyncOfSize, SurvivesTheLossOfEitherCopyOfTheLog) {
+  append(GetParam());
+  const Lsn end = sync();
+  cut_power();
+  const fake::Disk::Snapshot intact = disk.snapshot();
+  for (const std::uint64_t log : {kMiB, kMiB + kLogBytes}) {
+    machine.kill();
+    disk.restore(intact);
+    for (std::uint64_t at = 0; at < kLogBytes; at += kPageBytes)
+      disk.spoil_sector(kJournal, log + at);
+    restart();
+    EXPECT_EQ(store->head(), end);
+    EXPECT_TRUE(keeps(data.size()));
+  }
+}
+
+// Of any width up to the distance between the copies, in the ring too, with no last word yet.
+TEST_P(LastSyncOfSize, IsNotDroppedForWideDamageAnywhere) {
+  append(GetParam());
+  const Lsn end = sync();
+  cut_power();
+  const fake::Disk::Snapshot intact = disk.snapshot();
+  const std::uint64_t pages = disk.peek(kJournal)->size() / kPageBytes;
+  for (std::uint64_t first = 0; first < pages; first += first < kMiB / kPageBytes - 32 ? 37 : 1) {
+    for (const std::uint64_t width : {2, 5, 24, 32}) {
+      machine.kill();
+      disk.restore(intact);
+      for (std::uint64_t page = first; page < std::min(first + width, pages); ++page) {
+        spoil(kJournal, {page});
+      }
+      ASSERT_NO_FATAL_FAILURE(expect_kept_or_refused(end)) << first << " + " << width;
+    }
+  }
+}
+
+// vouch-for-the-last-sync
+TEST_P(LastSyncOfSize, IsNotDroppedForDamageToAllThatItWroteOnceItHasALastWord) {
   append(GetParam());
   const Lsn end = sync();
   const auto pages = disk.peek(kJournal)->last_synced_pages();
+  world.run_for(kUntilTheLastWord);
   cut_power();
   for (const std::uint64_t page : pages) {
     spoil(kJournal, {page});
     const fake::Disk::Snapshot spoiled = disk.snapshot();
-    if (const Status opened = open(); opened) {
-      ASSERT_EQ(store->head(), end) << "up to sector " << page;
-    } else {
-      ASSERT_THAT(opened.error().message, testing::HasSubstr("is damaged at position"));
-    }
+    ASSERT_NO_FATAL_FAILURE(expect_kept_or_refused(end)) << "up to sector " << page;
     machine.kill();
     disk.restore(spoiled);
   }
+  EXPECT_THAT(open_error(), testing::HasSubstr("is damaged at position"));
 }
 
-TEST_P(LastSyncOfSize, IsNotDroppedWhenItsWitnessIsDamagedToo) {
-  append(1000);
-  sync();
+TEST_P(LastSyncOfSize, SurvivesATornLastWordAndAPowerCutAnywhereInTheNextStart) {
   append(GetParam());
   sync();
-  const auto pages = disk.peek(kJournal)->last_synced_pages();
-  const auto words = disk.peek(kWitness)->last_synced_pages();
+  world.run_for(kUntilTheLastWord);
+  const auto word = disk.peek(kJournal)->last_synced_pages();
   cut_power();
-  spoil(kJournal, pages);
-  spoil(kWitness, words);
-  EXPECT_THAT(open_error(), testing::HasSubstr("witness is damaged"));
-  spoil(kWitness, {0, 1, 2, 3});
-  EXPECT_THAT(open_error(), testing::HasSubstr("witness is damaged"));
-  ASSERT_TRUE(disk.remove(kWitness));
-  restart();
-  EXPECT_TRUE(keeps(1000));
+  spoil(kJournal, word);
+  const fake::Disk::Snapshot torn = disk.snapshot();
+  disk.faults().garbage_chance = 1;
+  for (std::uint64_t operations = 0; operations < 60; ++operations) {
+    machine.restart();
+    disk.restore(torn);
+    disk.crash_after(operations, fake::Crash::kPowerCut);
+    std::ignore = Store::open(machine.env(), options);
+    cut_power();
+    restart();
+    ASSERT_TRUE(keeps(data.size())) << operations;
+  }
+}
+
+TEST_P(LastSyncOfSize, SurvivesAnyBadSectorOfTheRing) {
+  append(GetParam());
+  const Lsn end = sync();
+  std::vector<std::uint64_t> pages(2 + std::to_underlying(end) / kPageBytes);
+  std::iota(pages.begin(), pages.end(), 0);
+  expect_mended(pages);
 }
 
 INSTANTIATE_TEST_SUITE_P(, LastSyncOfSize, testing::Values(1, 4096, 50'000, 300'000));
@@ -158,23 +212,28 @@ TEST_F(LastSync, SurvivesAnyBadSectorAcrossTheRingsEnd) {
   expect_any_one_sector_is_mended();
 }
 
-TEST_F(LastSync, SurvivesAnyBadSectorWhenItEmptiesTheLog) {
-  do {
+TEST_F(LastSync, SurvivesAnyBadSectorWhenTheRingHasJustTakenItFromTheLog) {
+  while (read_file(kJournal, 0, kPageBytes) == Bytes(kPageBytes, '\0')) {
     append(2700);
     sync();
-  } while (disk.peek(kJournal)->last_synced_pages().front() * kPageBytes >= kMiB);
-  expect_any_one_sector_is_mended();
+  }
+  std::vector<std::uint64_t> pages = disk.peek(kJournal)->last_synced_pages();
+  for (std::uint64_t page = 0; page * kPageBytes < data.size(); ++page) pages.push_back(page);
+  expect_mended(pages);
 }
 
 // The next sync is whole on the disk, though nobody was told: it failed, or the power went first.
 TEST_P(LastSyncOfSize, SurvivesAnyBadSectorBehindASyncThatLandedUnanswered) {
   append(300'000);
   sync();
-  const auto pages = disk.peek(kJournal)->last_synced_pages();
+  auto pages = disk.peek(kJournal)->last_synced_pages();
+  for (std::uint64_t page = 0; page * kPageBytes < data.size(); ++page) pages.push_back(page);
   disk.faults().keep_chance = 1;
   disk.faults().garbage_chance = 0;
-  disk.faults().sync_error_chance = 1;
   append(GetParam());
+  const std::uint64_t flushes = disk.counters().syncs;
+  if (GetParam() > kLogBytes) wait_until([&] { return disk.counters().syncs > flushes; });
+  disk.faults().sync_error_chance = 1;  // For that of its frame.
   ASSERT_FALSE(wait_until([&] { return store->durable() == store->head(); }));
   expect_mended(pages);
 }
@@ -213,56 +272,34 @@ TEST_F(LastSync, VouchesForTheOneBeforeEvenIfItIsTorn) {
   append(10'000);
   sync();
   cut_power();
-  for (const int sector : {0, 1, 5, 6}) disk.spoil_sector(kJournal, kMiB + sector * kPageBytes);
+  for (const std::uint64_t log : {kMiB, kMiB + kLogBytes}) {
+    for (const int sector : {0, 1, 4, 5}) disk.spoil_sector(kJournal, log + sector * kPageBytes);
+  }
   EXPECT_THAT(open_error(), testing::HasSubstr("is damaged at position 0"));
 }
 
-TEST_F(LastSync, SurvivesAnyBadSectorOfItsWitnessAndTheLossOfThat) {
-  const auto survives = [&](auto mishap) {
-    append(1000);
-    sync();
-    machine.restart();
-    mishap();
-    restart();
-    return keeps(data.size());
-  };
-  for (std::uint64_t page = 0; page < 4; ++page) {
-    EXPECT_TRUE(survives([&] { spoil(kWitness, {page}); }));
-  }
-  EXPECT_TRUE(survives([&] { CHECK(disk.remove(kWitness)); }));
-  EXPECT_TRUE(survives([&] {
-    disk.faults().read_errors_in = kWitness;
-    disk.faults().unreadable_offset = 0;
-  }));
-}
-
-TEST_F(LastSync, SurvivesATornWitnessAndAPowerCutAnywhereInTheNextStart) {
+TEST_F(LastSync, IsNotDroppedWhenNeitherCopyCanBeRead) {
   append(1000);
   sync();
-  const auto words = disk.peek(kWitness)->last_synced_pages();
   cut_power();
-  spoil(kWitness, words);
-  const fake::Disk::Snapshot torn = disk.snapshot();
-  disk.faults().garbage_chance = 1;
-  for (std::uint64_t operations = 0; operations < 60; ++operations) {
-    machine.restart();
-    disk.restore(torn);
-    disk.crash_after(operations, fake::Crash::kPowerCut);
-    std::ignore = Store::open(machine.env(), options);
-    cut_power();
-    restart();
-    ASSERT_TRUE(keeps(data.size())) << operations;
-  }
+  disk.faults().read_errors_in = kJournal;
+  disk.faults().read_error_chance = 1;
+  EXPECT_FALSE(open());
+  disk.faults() = {};
+  restart();
+  EXPECT_TRUE(keeps(data.size()));
 }
 
-TEST_F(LastSync, CostsOneFlushAndASmallOneOneWriteBesidesThoseOfItsWitness) {
+TEST_F(LastSync, CostsOneFlushUnlessItIsLargeAndSoDoesItsLastWord) {
+  const auto flushes_of = [&](auto action) {
+    const std::uint64_t before = disk.counters().syncs;
+    action();
+    return disk.counters().syncs - before;
+  };
   for (const std::uint64_t length : {2700, 2700, 300'000}) {
-    const fake::DiskCounters before = disk.counters();
-    append(length);
-    sync();
-    EXPECT_EQ(disk.counters().syncs - before.syncs, 2);
-    EXPECT_EQ(disk.counters().operations - before.operations, length == 2700 ? 4 : 5);
+    EXPECT_EQ(flushes_of([&] { append(length), sync(); }), length == 2700 ? 1 : 2);
   }
+  EXPECT_EQ(flushes_of([&] { world.run_for(1s); }), 1);
 }
 
 }  // namespace

@@ -1,14 +1,14 @@
-#include "store/latched_file.h"
+#include "env/latched_file.h"
 
 #include <atomic>
 #include <mutex>
 
-namespace tidemark::store {
+namespace tidemark::env {
 namespace {
 
-class LatchedFile final : public env::File {
+class LatchedFile final : public File {
  public:
-  explicit LatchedFile(std::shared_ptr<env::File> file) : file_(std::move(file)) {}
+  explicit LatchedFile(std::shared_ptr<File> file) : file_(std::move(file)) {}
 
   Status read(std::uint64_t offset, std::span<char> out) override {
     TRY(file_->read(offset, out));
@@ -17,7 +17,7 @@ class LatchedFile final : public env::File {
   bool read_cached(std::uint64_t offset, std::span<char> out) override {
     return file_->read_cached(offset, out) && !has_failed_;
   }
-  Result<std::optional<env::Range>> next_data(std::uint64_t offset) override {
+  Result<std::optional<Range>> next_data(std::uint64_t offset) override {
     auto run = file_->next_data(offset);
     TRY(health());
     return run;
@@ -31,20 +31,20 @@ class LatchedFile final : public env::File {
   }
 
   Status write(std::uint64_t offset, ByteView data) override { return file_->write(offset, data); }
-  Status zero(env::Range range) override { return file_->zero(range); }
-  Status allocate(env::Range range) override { return file_->allocate(range); }
+  Status zero(Range range) override { return file_->zero(range); }
+  Status allocate(Range range) override { return file_->allocate(range); }
   Status resize(std::uint64_t size) override { return file_->resize(size); }
   Result<std::uint64_t> size() override { return file_->size(); }
   Result<std::string> identity() override { return file_->identity(); }
-  void prefetch(env::Range range) override { file_->prefetch(range); }
-  void evict(env::Range range) override { file_->evict(range); }
-  env::Standing standing() override { return file_->standing(); }
+  void prefetch(Range range) override { file_->prefetch(range); }
+  void evict(Range range) override { file_->evict(range); }
+  Standing standing() override { return file_->standing(); }
   void start_writeback() override { file_->start_writeback(); }
 
  private:
   Status health() const { return has_failed_ ? failure_ : Status{}; }
 
-  std::shared_ptr<env::File> file_;
+  std::shared_ptr<File> file_;
   std::mutex syncing_;  // Of two syncs that overlap, the kernel tells only one of a lost write.
   Status failure_;      // Readers look only once has_failed_ is set.
   std::atomic<bool> has_failed_ = false;
@@ -52,15 +52,14 @@ class LatchedFile final : public env::File {
 
 }  // namespace
 
-std::shared_ptr<env::File> latched(std::shared_ptr<env::File> file) {
+std::shared_ptr<File> latched(std::shared_ptr<File> file) {
   return std::make_shared<LatchedFile>(std::move(file));
 }
 
-Result<std::shared_ptr<env::File>> open_latched(env::Disk& disk, const std::string& path,
-                                                env::OpenMode mode) {
+Result<std::shared_ptr<File>> open_latched(Disk& disk, const std::string& path, OpenMode mode) {
   auto file = disk.open(path, mode);
   TRY(file);
   return latched(std::move(*file));
 }
 
-}  // namespace tidemark::store
+}  // namespace tidemark::env
