@@ -13,6 +13,8 @@ from harness import BIN, run, wait_until
 
 ROOT = Path(__file__).resolve().parents[1]
 KERNEL = ROOT / "build" / "debian-kernel"
+# Debian 12's kernels, and what each adds to the name of its package and of its folder.
+KERNELS = {"6.1": "", "6.12": "-6.12"}
 END = "-- exited with "
 
 # Only the units of a test run: none that this machine has enabled.
@@ -41,7 +43,8 @@ ExecStart=/bin/bash -c 'exec <>/dev/ttyS1 >&0; stty raw -echo; echo up; cat | ba
 
 
 class Guest:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, linux: str = "6.1") -> None:
+        self.linux = linux
         self.files = folder / "files"  # Laid over the guest's root when it boots.
         self._folder = folder
         self._qemu: subprocess.Popen[bytes] | None = None
@@ -65,7 +68,8 @@ class Guest:
         self.add_unit(f"{wanted_by}.d/{unit}.conf", f"[Unit]\nWants={unit}\n")
 
     def boot(self) -> None:
-        run(ROOT / "tools" / "debian-kernel", KERNEL)
+        kernel = KERNEL.with_name(KERNEL.name + KERNELS[self.linux])
+        run(ROOT / "tools" / "debian-kernel", kernel, f"linux-image{KERNELS[self.linux]}-amd64")
         script = self._folder / "boot.sh"
         script.write_text(BOOT.format(files=self.files))
         with socket.socket(socket.AF_UNIX) as listener:
@@ -76,7 +80,7 @@ class Guest:
                  "-display", "none", "-serial", f"file:{self._folder}/console",
                  "-serial", f"unix:{self._folder}/shell",
                  "-nic", "user,model=virtio-net-pci,ipv6=off",
-                 "-kernel", KERNEL / "vmlinuz", "-initrd", KERNEL / "initrd", "-append",
+                 "-kernel", kernel / "vmlinuz", "-initrd", kernel / "initrd", "-append",
                  f"console=ttyS0 loglevel=1 panic=-1 mitigations=off script={script}", "-virtfs",
                  "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap"],
                 stdin=subprocess.DEVNULL)

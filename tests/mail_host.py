@@ -16,29 +16,30 @@ print <$socket>;
 """
 
 
-class MailHost:
-    """The guest as the host of both of a lab's nodes. They run outside it, at full speed, and
-    their sockets lead there."""
+def map_from_outside(lab: Lab, guest: Guest) -> None:
+    """Starts a lab of two nodes, with the guest as the host of both. They run outside it, at full
+    speed, and their sockets lead there."""
+    text = lab.config.read_text()
+    for node in "east-0", "west-0":
+        address = lab.members()[node]["address"] + ":10809"
+        text = text.replace(f"[nodes.{node}]", f'[nodes.{node}]\nnbd_address = "{address}"')
+        for name, settings in {
+            f"{node}.socket": f"[Socket]\nListenStream={lab.dir}/data/{node}/nbd.sock\n",
+            f"{node}.service": f"[Service]\nExecStart={PROXY} {address}\n",
+            f"map-{node}.service":
+                f"[Service]\nExecStart=tidemark map --config {lab.config} --name {node}\n",
+        }.items():
+            guest.add_unit(name, settings, is_enabled=name != f"{node}.service")
+    lab.config.write_text(text)
+    lab.start("all")
+    lab.command("wait")
 
+
+class MailHost:
     def __init__(self, lab: Lab, guest: Guest) -> None:
         self.guest = guest
-        nodes = ["east-0", "west-0"]
-        lab.up(hosts=1, standby_nodes=1, databases=1, volume_size="64MiB", no_start=True,
-               set=[f"nodes.{node}.nbd_address={node}:10809" for node in nodes])
-        text = lab.config.read_text()
-        for node in nodes:
-            address = lab.members()[node]["address"] + ":10809"
-            text = text.replace(f"{node}:10809", address)
-            for name, settings in {
-                f"{node}.socket": f"[Socket]\nListenStream={lab.dir}/data/{node}/nbd.sock\n",
-                f"{node}.service": f"[Service]\nExecStart={PROXY} {address}\n",
-                f"map-{node}.service":
-                    f"[Service]\nExecStart=tidemark map --config {lab.config} --name {node}\n",
-            }.items():
-                guest.add_unit(name, settings, is_enabled=name != f"{node}.service")
-        lab.config.write_text(text)
-        lab.start("all")
-        lab.command("wait")
+        lab.up(hosts=1, standby_nodes=1, databases=1, volume_size="64MiB", no_start=True)
+        map_from_outside(lab, guest)
         image = lab.scratch / "blank.img"
         run("mkfs.ext4", "-q", "-b", 4096, image, "64M")
         for uri in lab.exports("east").values():

@@ -1,4 +1,4 @@
-"""`tidemark map` under Debian's kernel and systemd, with ext4, PostgreSQL and Dovecot."""
+"""`tidemark map` under each of Debian's kernels and systemd, with ext4, PostgreSQL and Dovecot."""
 
 import re
 import shutil
@@ -8,9 +8,10 @@ from tempfile import mkdtemp
 
 import pytest
 
-from guest import Guest
-from harness import run, wait_until
-from mail_host import MailHost
+from deployment import Deployment
+from guest import KERNELS, Guest
+from harness import BIN, run, wait_until
+from mail_host import MailHost, map_from_outside
 
 POSTGRESQL = "/usr/lib/postgresql/15/bin"
 MIB = 1 << 20
@@ -43,10 +44,37 @@ TimeoutSec=infinity
 """}
 
 
-@pytest.fixture
-def guest():
-    with closing(Guest(Path(mkdtemp(prefix="tidemark-")))) as made:
+# Writes 8 MiB while a timer sends it signals.
+SIGNALLED_WRITER = """
+import os, signal
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.02, 0.02)
+device = os.open("/dev/tidemark/a.log", os.O_WRONLY)
+os.write(device, b"mail" * (2 << 20))
+os.fdatasync(device)
+signal.setitimer(signal.ITIMER_REAL, 0)
+"""
+
+
+@pytest.fixture(params=KERNELS)
+def guest(request):
+    with closing(Guest(Path(mkdtemp(prefix="tidemark-")), request.param)) as made:
         yield made
+
+
+def install_node(group: Deployment, guest: Guest, *adoptions: str, **options: object) -> None:
+    """In the guest, under the packaged units. With no standby, it needs no etcd there."""
+    group.init(*adoptions, source_hosts="127.0.0.1", standby_hosts="127.0.0.2",
+               data_dir="/var/lib/tidemark", check=True, **options)
+    group.add_setting("replication", "enabled = false")
+    shutil.copytree(group.dir / "hosts" / "127.0.0.1", guest.files / "etc/tidemark")
+    guest.add_file("/var/lib/tidemark/east-0/never-replicated", "")
+    guest.enable("tidemark@east-0.service")
+    guest.enable("tidemark-map.service")
+
+
+def in_sysfs(volume: str) -> str:
+    return f"/sys/block/$(basename $(readlink /dev/tidemark/{volume}))"
 
 
 def make_postgresql_images(folder: Path) -> None:
@@ -69,21 +97,13 @@ def test_postgresql_boots_rides_through_restarts_and_shuts_down_in_order(guest, 
     for name in "log", "data":
         image = f"/var/lib/tidemark/{name}.img"
         adoptions += ["--adopt", f"pg.{name}", "64MiB", "127.0.0.1", image]
-    group.init(*adoptions, source_hosts="127.0.0.1", standby_hosts="127.0.0.2", log_size="1MiB",
-               data_size="1MiB", databases=[f"db{n}" for n in range(9)],
-               data_dir="/var/lib/tidemark")
-    # The node runs in the guest. With no standby, it needs no etcd there.
-    group.add_setting("replication", "enabled = false")
-    shutil.copytree(group.dir / "hosts" / "127.0.0.1", guest.files / "etc/tidemark")
-    (guest.files / "var/lib/tidemark/east-0").mkdir(parents=True)
-    (guest.files / "var/lib/tidemark/east-0/never-replicated").touch()
+    install_node(group, guest, *adoptions, log_size="1MiB", data_size="1MiB",
+                 databases=[f"db{n}" for n in range(9)])
     for name in "log", "data":
         shutil.move(group.scratch / f"{name}.img", guest.files / "var/lib/tidemark")
     for name, text in POSTGRESQL_UNITS.items():
         guest.add_unit(name, text)
     guest.enable("pg@pg.service", wanted_by="tidemark-database@pg.target")
-    guest.enable("tidemark@east-0.service")
-    guest.enable("tidemark-map.service")
     guest.boot()
 
     guest.wait_for("systemctl is-active pg@pg")
@@ -171,8 +191,17 @@ def test_dovecot_follows_its_database_through_a_restore_a_switchover_and_a_promo
     guest.wait_for("! systemctl is-active tidemark-drill@db000.target")
     guest.wait_for("[[ ! -L /dev/tidemark/drill/db000.log ]]")
 
+    # A process keeps one file system from being unmounted, which has a write in its cache.
+    lab.wait_until_replicated()
+    sitter = guest.run("cd /srv/db000/mail; seq 20000 >rules; sleep infinity &>/dev/null & echo $!")
+    refused = lab.tidemark("switchover", site="west", yes=True, check=False)
+    assert refused.returncode == 1 and refused.stderr.endswith("them\n  east-0: db000.log\n")
+    host.await_mail_on("east-0", export="db000.log@")
+    guest.run(f"kill {sitter}")
+
     assert "Stopping the mapped" in lab.tidemark("switchover", site="west", yes=True).stdout
     host.await_mail_on("west-0")
+    guest.run("seq 20000 | cmp - /srv/db000/mail/rules")
     host.deliver("third")
     assert host.subjects() == ["first", "second", "third"]
     kernel_log = guest.run("dmesg")
@@ -189,3 +218,103 @@ def test_dovecot_follows_its_database_through_a_restore_a_switchover_and_a_promo
     guest.run("systemctl start map-east-0")
     host.await_mail_on("east-0")
     assert host.subjects() == ["first", "second", "third"]
+
+
+def test_a_host_with_a_node_that_is_late_or_frozen_runs_unmaps_and_goes_off(guest, group):
+    install_node(group, guest, databases=["a", "b"], log_size="16MiB", data_size="1GiB",
+                 journal_size="32MiB")
+    # As with a shard that waits, the node serves but never says that it is ready.
+    guest.add_unit("tidemark@.service.d/late.conf", "[Service]\nUnsetEnvironment=NOTIFY_SOCKET\n")
+    guest.add_unit("engine.service", """
+        [Unit]
+        PartOf=tidemark-database@a.target
+        After=tidemark-database@a.target
+        [Service]
+        RemainAfterExit=yes
+        ExecStop=dd if=/dev/urandom of=/dev/tidemark/a.log oflag=direct bs=4K count=200""")
+    guest.add_file("/writer", SIGNALLED_WRITER)
+    guest.boot()
+    guest.wait_for("systemctl is-active tidemark-database@b.target")
+    assert guest.run("systemctl show -P ActiveState tidemark@east-0") == "activating"
+    guest.run("systemctl stop tidemark-database@b.target; systemctl restart tidemark-map")
+
+    # The kernel zeroes the inode tables, which with the journal would take 48 MiB.
+    guest.run("mkfs.ext4 -q /dev/tidemark/a.data; mount -o init_itable=0 /dev/tidemark/a.data /mnt")
+    guest.wait_for("! pgrep ext4lazyinit")
+    totals = guest.run("""umount /mnt
+        nbdinfo --map --totals 'nbd+unix:///a.data?socket=/var/lib/tidemark/east-0/nbd.sock'""")
+    assert totals.splitlines()[0].endswith("data") and int(totals.split()[0]) < 8 * MIB
+
+    def freeze_under_writes() -> None:
+        guest.run("""systemctl kill --signal STOP tidemark@east-0
+            (python3 -S /writer && touch /run/written) &>/dev/null &""")
+        # The driver has sent them all, so no signal and no disconnection meets it waiting.
+        guest.wait_for(f"read _ writes <{in_sysfs('a.log')}/inflight; (( writes >= 64 ))")
+
+    freeze_under_writes()
+    guest.run("systemctl kill --signal CONT tidemark@east-0")
+    guest.wait_for("[[ -e /run/written ]]")
+    assert not re.search("reply|reconnected|" + KERNEL_ERRORS, guest.run("dmesg"))
+
+    guest.run("systemctl kill --signal KILL tidemark@east-0")
+    guest.run("dd if=/dev/tidemark/b.log iflag=direct count=1")  # So the new mapper has acted.
+    assert guest.attempt("systemctl is-active tidemark-database@b.target")[1] == "inactive"
+
+    guest.run("systemctl stop tidemark-map")
+    code, said = guest.attempt("tidemark unmap b 3</dev/tidemark/b.data")
+    assert code == 1 and "left mapped: b.data." in said
+    freeze_under_writes()
+    code, said = guest.attempt("tidemark unmap a")
+    assert code == 1 and "a.log gets no answer from east-0" in said
+    assert guest.run("tidemark unmap --yes >/dev/null; ls /dev/tidemark") == ""
+    guest.run("systemctl kill --signal CONT tidemark@east-0; systemctl start tidemark-map")
+    guest.wait_for("systemctl is-active tidemark-database@b.target")
+
+    # With no mapper, an engine, and a mount by hand that is busy when systemd tries it.
+    guest.run("""systemctl start engine; systemctl stop tidemark-map
+        mount /dev/tidemark/a.data /mnt; seq 20000 >/mnt/mail
+        systemd-run --working-directory /mnt --remain-after-exit -p 'ExecStop=sleep 5' true""")
+    guest.power_off()
+    before, after = guest.console().rsplit("east-0: stopping", 1)
+    assert "200+0 records out" in before
+    assert "mnt.mount: Deactivated" in before.rsplit("engine.service", 1)[1]
+    assert "still in use" not in before + after
+
+
+def test_a_busy_device_grows_and_a_crash_meanwhile_hangs_none(lab, guest):
+    lab.up(hosts=1, standby_nodes=1, databases=1, volume_size="64MiB", journal_size="8MiB",
+           disks="ext4", disk_size="512MiB", no_start=True)
+    map_from_outside(lab, guest)
+    guest.boot()
+    guest.wait_for("systemctl is-active tidemark-database@db000.target")
+
+    def grow(old: str, new: str) -> None:
+        head, name, tail = lab.config.read_text().partition('name = "db000.data"')
+        lab.config.write_text(head + name + tail.replace(old, new, 1))
+        lab.spawn(f"reload-{new}", BIN / "tidemark", "reload", "--config", lab.config,
+                  "--site", "east")
+
+    def has_size(mebibytes: int) -> str:
+        return f"[[ $(<{in_sysfs('db000.data')}/size) = {mebibytes * MIB // 512} ]]"
+
+    lab.slow("east-0", disk="100ms")
+    guest.run("""for writer in {1..8}; do
+        dd if=/dev/urandom of=/dev/tidemark/db000.data bs=4K oflag=direct &>/dev/null & done""")
+    grow("64MiB", "80MiB")
+    guest.wait_for(has_size(80))
+    assert not re.search("reconnected|" + KERNEL_ERRORS, guest.run("dmesg"))
+
+    # The connections end while the kernel waits for requests to resize, if it does.
+    log_device = guest.run("readlink /dev/tidemark/db000.log")
+    grow("80MiB", "96MiB")
+    guest.run(f"""mapper=$(systemctl show -P MainPID map-east-0)
+        proxy=$(systemctl show -P MainPID east-0)
+        size={in_sysfs('db000.data')}/size
+        until read -d '' place </proc/$mapper/wchan; read sectors <$size
+          [[ $place = *freeze* || $sectors = {96 * MIB // 512} ]]; do :; done
+        kill -KILL $proxy""")
+    lab.slow("east-0")
+    guest.wait_for(has_size(96))
+    guest.wait_for("systemctl is-active tidemark-database@db000.target")
+    for device in log_device, "/dev/tidemark/db000.data":
+        guest.run(f"dd if={device} iflag=direct count=1")

@@ -46,6 +46,8 @@ Switchover::Switchover(env::Env env, const config::Config& config, std::string s
 
 void Switchover::look(Callback<const SiteStatus&, const SiteStatus&> then) {
   source_.ask_afresh([this, then = std::move(then)](const Answers& old_answers) mutable {
+    const auto nodes = std::views::keys(old_answers.nodes);
+    source_nodes_ = {nodes.begin(), nodes.end()};
     standby_.ask_afresh([this, source = summarize(config_, old_site_, old_answers),
                          then = std::move(then)](const Answers& answers) mutable {
       then(source, summarize(config_, site_, answers));
@@ -98,7 +100,8 @@ void Switchover::await_small_backlog() {
     if (!standby.fitness.obstacle.empty()) {
       return finish(fail("site {} cannot be promoted{}", site_, causes_of(standby)));
     }
-    if (standby.is_promotable && standby.state == State::kStreaming) return stop_engines(source);
+    if (!cancellations_) return note_cancellations();
+    if (standby.is_promotable && standby.state == State::kStreaming) return prepare(source);
     if (standby.state != State::kDisconnected) give_up_at_ = env_.clock.steady() + kDrainLimit;
     if (env_.clock.steady() > give_up_at_) {
       return finish(fail("site {} does not reach {}{}", old_site_, site_, causes_of(source)));
@@ -114,24 +117,45 @@ Status Switchover::lacks_volumes(const SiteStatus& as_seen) const {
   return fail("site {} does not have every volume yet{}", site_, causes_of(as_seen));
 }
 
-void Switchover::stop_engines(const SiteStatus& source) {
-  std::set<std::string> nodes;
-  for (const auto& [name, node] : source.fitness.exports_in_use) nodes.insert(node);
-  if (nodes.empty() || !events_.stop_engines || source.quiesced_shards > 0)
-    return note_cancellations();
-  events_.on_step(fmt::format("Stopping the mapped databases at {}", old_site_));
-  events_.stop_engines(nodes, lifetime_.guard([this](const Status& stopped) {
-    if (stopped) return note_cancellations();
-    finish(fail("site {} stays the source, and starts its databases again: {}", old_site_,
-                stopped.error().message));
+void Switchover::note_cancellations() {
+  env_.etcd.get_latest(kCancellationKey, lifetime_.guard([this](const Result<env::Entry>& entry) {
+    if (!entry) {
+      return finish(fail("nothing was changed: a switchover needs the etcd of site {}: {}", site_,
+                         entry.error().message));
+    }
+    cancellations_ = entry->revision;
+    await_small_backlog();
   }));
 }
 
-void Switchover::note_cancellations() {
-  env_.etcd.get_latest(kCancellationKey, lifetime_.guard([this](const Result<env::Entry>& entry) {
-    if (entry) cancellations_ = entry->revision;
-    quiesce();
-  }));
+void Switchover::check_not_cancelled(Callback<Status> done) {
+  auto judge = [this, done = std::move(done)](const Result<env::Entry>& entry) mutable {
+    if (!entry) return done(std::unexpected(entry.error()));
+    entry->revision == cancellations_ ? done({}) : give_up("the switchover was cancelled");
+  };
+  env_.etcd.get_latest(kCancellationKey, lifetime_.guard(std::move(judge)));
+}
+
+// Also on nodes that had no client at the last look: a device may have come, or lost its
+// connection.
+void Switchover::stop_engines(Callback<Status> done) {
+  if (!events_.stop_engines) return done({});
+  events_.stop_engines(source_nodes_, lifetime_.guard(std::move(done)));
+}
+
+void Switchover::prepare(const SiteStatus& source) {
+  if (events_.stop_engines && !source.fitness.exports_in_use.empty()) {
+    events_.on_step(fmt::format("Stopping the mapped databases at {}", old_site_));
+  }
+  auto go_on = [this, was_stopped = source.quiesced_shards > 0](const Status& ready) {
+    if (ready) return quiesce();
+    if (was_stopped) return give_up(ready.error().message);
+    finish(fail("site {} stays the source, and starts its databases again: {}", old_site_,
+                ready.error().message));
+  };
+  stop_engines([this, go_on](const Status& stopped) {
+    stopped ? check_not_cancelled(go_on) : go_on(stopped);
+  });
 }
 
 void Switchover::quiesce() {
@@ -147,8 +171,12 @@ void Switchover::quiesce() {
     }
     // A reload may have added one since the last look.
     if (!has_every_volume(*source)) return call_off(lacks_volumes(*source));
-    give_up_at_ = env_.clock.steady() + kDrainLimit;
-    await_last_cut();
+    // A node that has restarted meanwhile has started its databases again.
+    stop_engines([this](const Status& still_stopped) {
+      if (!still_stopped) return call_off(still_stopped);
+      give_up_at_ = env_.clock.steady() + kDrainLimit;
+      await_last_cut();
+    });
   });
 }
 
@@ -192,11 +220,8 @@ void Switchover::promote() {
 }
 
 void Switchover::check_swap(Callback<Status> done) {
-  auto ask_source = [this, done = std::move(done)](const Result<env::Entry>& entry) mutable {
-    if (!entry) return done(std::unexpected(entry.error()));
-    if (entry->revision != cancellations_.value_or(entry->revision)) {
-      return give_up("the switchover was cancelled");
-    }
+  auto ask_source = [this, done = std::move(done)](const Status& uncancelled) mutable {
+    if (!uncancelled) return done(uncancelled);
     source_.ask_afresh([this, done = std::move(done)](const Answers& answers) mutable {
       // An earlier run's swap may have landed.
       if (answers.highest.epoch().number() != epoch_) {
@@ -213,7 +238,8 @@ void Switchover::check_swap(Callback<Status> done) {
                           old_site_, causes_of(summarize(config_, old_site_, answers))));
     });
   };
-  env_.etcd.get_latest(kCancellationKey, lifetime_.guard(std::move(ask_source)));
+  // A run that only finishes another has nothing to cancel, and its epoch of zero allows no swap.
+  epoch_ == 0 ? ask_source({}) : check_not_cancelled(std::move(ask_source));
 }
 
 // A shard that a reload adds has not been stopped, and its node may be new too.

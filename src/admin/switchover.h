@@ -23,7 +23,8 @@ class Switchover {
   struct Events {
     Callback<const std::string&> on_step;  // For people.
     Callback<Status> done;                 // May destroy this.
-    // Optional. Stops the engines of these nodes, which have clients, before their writes stop.
+    // Optional. Stops the engines of these nodes, before their writes stop. Called again after
+    // that, it fails unless they have stayed stopped.
     Callback<const std::set<std::string>&, Callback<Status>> stop_engines;
   };
 
@@ -42,8 +43,10 @@ class Switchover {
   void look(Callback<const SiteStatus&, const SiteStatus&> then);
   void await_small_backlog();
   Status lacks_volumes(const SiteStatus& as_seen) const;
-  void stop_engines(const SiteStatus& source);
   void note_cancellations();
+  void check_not_cancelled(Callback<Status> done);  // A cancellation ends the run instead.
+  void stop_engines(Callback<Status> done);
+  void prepare(const SiteStatus& source);
   void quiesce();
   void await_last_cut();
   void promote();
@@ -68,10 +71,11 @@ class Switchover {
   Events events_;
   Survey standby_;
   Survey source_;
+  std::set<std::string> source_nodes_;  // That answered the last look.
   group::Lines configs_{env_};
   std::uint64_t epoch_ = 0;  // That it ends. Zero if it only finishes another run.
-  std::optional<env::Revision> cancellations_;  // Before it stopped the writes, if etcd answered.
-  std::optional<std::uint64_t> last_cut_;       // Any cut from this on holds every write
+  std::optional<env::Revision> cancellations_;       // As this command began.
+  std::optional<std::uint64_t> last_cut_;            // Any cut from this on holds every write
   std::map<std::string, std::uint64_t> stopped_at_;  // up to these ends of the shards' journals.
   Nanos give_up_at_{};
   bool is_overtaken_ = false;

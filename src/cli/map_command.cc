@@ -1,15 +1,14 @@
 #include <fmt/format.h>
 
 #include <set>
-#include <thread>
 
 #include "cli/command.h"
 #include "cli/reader.h"
 #include "config/load.h"
-#include "map/kernel_devices.h"
 #include "map/mapper.h"
 #include "map/protocol.h"
 #include "map/systemd_targets.h"
+#include "map/unmapping.h"
 #include "os/folder_lock.h"
 
 namespace tidemark::cli {
@@ -22,6 +21,7 @@ struct MapOptions {
   std::string name;
   std::vector<std::string> databases;
   bool yes = false;
+  bool is_shutdown = false;
 };
 
 // What both commands work with.
@@ -29,7 +29,8 @@ struct Hold {
   config::Config config;
   config::Node node;
   std::optional<os::FolderLock> lock;
-  map::KernelDevices devices;
+  map::Netlink netlink;
+  map::SystemdTargets targets;
 };
 
 Result<std::string> choose_node(const MapOptions& options) {
@@ -54,13 +55,15 @@ Result<Hold> take_hold(const MapOptions& options) {
   if (geteuid() != 0) return fail("only root can map and unmap devices");
   auto netlink = map::Netlink::open();
   TRY(netlink);
-  auto lock = os::lock_folder("/run/tidemark-map/" + name);
+  const std::string folder = "/run/tidemark-map/" + name;
+  auto lock = os::lock_folder(folder);
   if (!lock && lock.error().code == EWOULDBLOCK) {
     return fail("`tidemark map` is running for {}: stop it first, which leaves its devices", name);
   }
   TRY(lock);
   const config::Node node = config->nodes.at(name);
-  return Hold{std::move(*config), node, std::move(*lock), {std::move(*netlink), node}};
+  return Hold{std::move(*config), node, std::move(*lock), std::move(*netlink),
+              map::SystemdTargets(folder)};
 }
 
 Status run_map(const MapOptions& options) {
@@ -69,14 +72,25 @@ Status run_map(const MapOptions& options) {
   const auto opened = open_beside_node(hold->config, hold->node.site, hold->node.name);
   TRY(opened);
   Session& session = **opened;
-  map::SystemdTargets targets;
-  map::Mapper mapper(hold->devices, targets, session.env().log);
   std::optional<map::Caller> caller;
+  auto ask = [&](const std::vector<std::string>& in_use) {
+    if (!caller || caller->is_closed()) caller.emplace(session.env(), hold->node.name);
+    map::proto::Request request;
+    request.mutable_in_use()->Assign(in_use.begin(), in_use.end());
+    return session.await<Result<map::Caller::Answer>>(
+        [&](auto done) { caller->ask(request, {}, done); });
+  };
+  auto is_connected = [&](const map::Device& device) {
+    const auto answer = ask({});
+    return answer && std::ranges::any_of(answer->reply.volumes(), [&](const auto& volume) {
+             return volume.name() == device.name && volume.connection() == map::proto::Volume::LIVE;
+           });
+  };
+  map::KernelDevices devices(hold->netlink, hold->node, is_connected);
+  map::Mapper mapper(devices, hold->targets, session.env().log);
   std::string last_problem;
   for (;; session.sleep(kRoundInterval)) {
-    if (!caller || caller->is_closed()) caller.emplace(session.env(), hold->node.name);
-    const auto answer =
-        session.await<Result<map::Caller::Answer>>([&](auto done) { caller->ask({}, {}, done); });
+    const auto answer = ask(mapper.in_use());
     const Status followed = answer ? mapper.follow(answer->reply) : std::unexpected(answer.error());
     const std::string problem = followed ? "" : followed.error().message;
     if (std::exchange(last_problem, problem) != problem && !followed) {
@@ -85,12 +99,20 @@ Status run_map(const MapOptions& options) {
   }
 }
 
+Status unmap_for_shutdown() {
+  const auto netlink = map::Netlink::open();
+  TRY(netlink);
+  map::KernelDevices kernel(*netlink);
+  return map::unmap_for_shutdown(kernel);
+}
+
 Status run_unmap(const MapOptions& options) {
+  if (options.is_shutdown) return unmap_for_shutdown();
   auto hold = take_hold(options);
   TRY(hold);
-  hold->lock
-      .reset();  // If this run comes to wait for a dead node, another must be able to free it.
-  auto devices = hold->devices.list();
+  hold->lock.reset();  // A mapper or a forced run may have to end this one's wait.
+  map::KernelDevices kernel(hold->netlink, hold->node);
+  auto devices = kernel.list();
   TRY(devices);
   std::set<std::string> chosen;
   for (const std::string& database : options.databases) {
@@ -100,27 +122,10 @@ Status run_unmap(const MapOptions& options) {
     }
     chosen.insert(target);
   }
-  if (options.databases.empty()) {
-    for (const map::Device& device : *devices) chosen.insert(device.target);
-  }
-  std::erase_if(*devices, [&](const map::Device& one) { return !chosen.contains(one.target); });
-
-  map::SystemdTargets targets;
-  for (const std::string& target : chosen) TRY(targets.begin_stop(target));
-  for (const std::string& target : chosen) {
-    while (!options.yes && targets.is_stopping(target)) std::this_thread::sleep_for(20ms);
-  }
-  std::vector<std::string> in_use;
-  for (const map::Device& device : *devices) {
-    if (!options.yes && map::KernelDevices::is_claimed(device)) {
-      in_use.push_back(device.name);
-      continue;
-    }
-    TRY(hold->devices.remove(device));
-    fmt::print("Unmapped {}.\n", device.name);
-  }
-  if (in_use.empty()) return {};
-  return fail("still mounted, and left mapped: {}. Unmount, or add --yes", fmt::join(in_use, ", "));
+  std::erase_if(*devices, [&](const map::Device& one) {
+    return !chosen.empty() && !chosen.contains(one.target);
+  });
+  return map::unmap(kernel, hold->targets, *devices, options.yes);
 }
 
 }  // namespace
@@ -135,8 +140,14 @@ void add_map_commands(CLI::App& app) {
   };
   add("map", "Keep this node's volumes under /dev/tidemark, and their databases started", run_map);
   CLI::App& unmap = add("unmap", "Stop this node's databases, and remove their devices", run_unmap);
-  unmap.add_option("databases", options->databases, "Default: all, and those of a drill");
-  unmap.add_flag("--yes", options->yes, "At once: whatever still uses a device gets errors");
+  auto* databases =
+      unmap.add_option("databases", options->databases, "Default: all, and those of a drill");
+  auto* yes =
+      unmap.add_flag("--yes", options->yes, "At once: whatever still uses a device gets errors");
+  unmap
+      .add_flag("--shutdown", options->is_shutdown,
+                "For systemd: unmount and remove all of the host's")
+      ->excludes(yes, databases, unmap.get_option("--name"));
 }
 
 }  // namespace tidemark::cli

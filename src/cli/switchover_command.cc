@@ -26,9 +26,9 @@ Status switch_over(const Invocation& invocation, bool cancel, bool yes) {
     fmt::print("{}.\n", step);
     std::fflush(stdout);
   };
-  std::optional<map::Release> release;
+  map::Release release(session.env());
   auto stop_engines = [&](const std::set<std::string>& nodes, Callback<Status> done) {
-    release.emplace(session.env(), nodes, std::move(done));
+    release.await(nodes, std::move(done));
   };
   std::optional<admin::Switchover> switchover;
   TRY(session.await<Status>([&](auto done) {

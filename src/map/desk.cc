@@ -4,6 +4,7 @@
 
 #include "admin/coverage.h"
 #include "base/rules.h"
+#include "base/zeroes.h"
 #include "history/protocol.h"
 #include "source/exports.h"
 
@@ -11,6 +12,9 @@ namespace tidemark::map {
 namespace {
 
 constexpr std::string_view kKernelPrefix = "kernel:";
+constexpr std::size_t kLeastHoleBytes = 64 * kKiB;
+
+bool is_hole(ByteView data) { return data.size() >= kLeastHoleBytes && is_zeroes(data); }
 
 std::string without_life(const std::string& name) { return name.substr(0, name.find('@')); }
 
@@ -28,6 +32,17 @@ class Desk::Attachment : public source::ForwardingExport {
  public:
   using ForwardingExport::ForwardingExport;
 
+  // Linux 6.1 has no other way to zero a range than to write it, and later ones often choose that.
+  // A new ext4 would so take a sixty-fourth of its volume, in every copy.
+  void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
+    is_hole(data) ? zero(offset, data.size(), fua, std::move(done))
+                  : inner().write(offset, data, fua, std::move(done));
+  }
+  void write_lent(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
+    is_hole(data) ? zero(offset, data.size(), fua, std::move(done))
+                  : inner().write_lent(offset, data, fua, std::move(done));
+  }
+
   void widen(std::shared_ptr<nbd::Export> now) {
     if (now->size() > size()) forward_to(std::move(now));
   }
@@ -40,17 +55,21 @@ class Desk::Attachment : public source::ForwardingExport {
 };
 
 Desk::Desk(env::Env env, const config::Config& config, const std::string& node, node::Host& host,
-           nbd::Catalog& exports)
+           nbd::Catalog& exports, std::function<Result<Links>()> read_devices)
     : config_(config),
       node_(node),
       host_(host),
       exports_(exports),
+      read_devices_(std::move(read_devices)),
       callers_(env.network, kService,
                {[this](const env::Peer& peer) { return peer.is_operator || peer.name == node_; },
                 [this](wire::CallerId caller, const proto::Request& request, const Bytes&) {
                   answer(caller, request);
                 },
-                [this](wire::CallerId caller) { releasers_.erase(caller); }}) {}
+                [this](wire::CallerId caller) {
+                  releasers_.erase(caller);
+                  mappers_.erase(caller);
+                }}) {}
 
 // A stopping node fails what it is asked, where a closed connection only makes the kernel wait.
 Status Desk::check_running() const {
@@ -110,13 +129,29 @@ std::optional<proto::Volume> Desk::describe(const std::string& name) {
   return volume;
 }
 
+// A device that has lost its connection may still be mounted, with writes in its cache.
+Status Desk::describe_release(proto::Report& report) const {
+  const auto links = read_devices_();
+  TRY(links);
+  for (const Device& device : links->devices) {
+    if (device.node == node_) report.add_mapped(device.name);
+  }
+  report.set_lacks_mapper(mappers_.empty());
+  for (const auto& [caller, said] : mappers_) report.mutable_in_use()->MergeFrom(said.in_use());
+  return {};
+}
+
 void Desk::answer(wire::CallerId caller, const proto::Request& request) {
   proto::Report report;
   report.set_id(request.id());
   Status usable = wire::check_format("the caller's map protocol", request.version(), kVersion);
   if (usable) usable = check_running();
+  if (!request.releases()) mappers_[caller] = request;
+  if (usable && request.releases() && callers_.peer(caller).is_operator) {
+    releasers_.insert(caller);
+    usable = describe_release(report);
+  }
   if (usable) {
-    if (request.releases() && callers_.peer(caller).is_operator) releasers_.insert(caller);
     report.set_is_released(!releasers_.empty());
     for (const std::string& name : exports_.names()) {
       if (auto volume = describe(name)) *report.add_volumes() = std::move(*volume);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "map/protocol.h"
+#include "map/sysfs.h"
 #include "node/host.h"
 #include "wire/callers.h"
 
@@ -20,7 +21,7 @@ class Desk : public nbd::Catalog {
  public:
   // `exports` are those of `host`, under their names for clients.
   Desk(env::Env env, const config::Config& config, const std::string& node, node::Host& host,
-       nbd::Catalog& exports);
+       nbd::Catalog& exports, std::function<Result<Links>()> read_devices = read_links);
 
   std::vector<std::string> names() const override { return exports_.names(); }
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
@@ -29,6 +30,7 @@ class Desk : public nbd::Catalog {
   class Attachment;
 
   void answer(wire::CallerId caller, const proto::Request& request);
+  Status describe_release(proto::Report& report) const;
   Status check_running() const;
   std::optional<proto::Volume> describe(const std::string& name);
   const config::Volume* volume_of(const std::string& name) const;
@@ -38,8 +40,10 @@ class Desk : public nbd::Catalog {
   std::string node_;
   node::Host& host_;
   nbd::Catalog& exports_;
+  std::function<Result<Links>()> read_devices_;
   std::map<std::string, std::weak_ptr<Attachment>> attachments_;  // By the device's name.
   std::set<wire::CallerId> releasers_;
+  std::map<wire::CallerId, proto::Request> mappers_;  // With what each said last.
   wire::Callers<proto::Request> callers_;
 };
 

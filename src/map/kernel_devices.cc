@@ -1,11 +1,9 @@
 #include "map/kernel_devices.h"
 
-#include <fcntl.h>
 #include <libnbd.h>
+#include <sys/socket.h>
 
-#include <filesystem>
-#include <fstream>
-
+#include "map/sysfs.h"
 #include "os/descriptor.h"
 
 namespace tidemark::map {
@@ -13,15 +11,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kFolder = "/dev/tidemark";
-// The driver resends what a dead connection held only when the request's timer fires.
-constexpr int kResendMilliseconds = 1000;
-
-fs::path link_of(const Device& device) { return fs::path(kFolder) / device.name; }
-std::string node_of(const Device& device) { return fmt::format("/dev/nbd{}", device.index); }
-std::string attribute_of(const Device& device, std::string_view name) {
-  return fmt::format("/sys/block/nbd{}/{}", device.index, name);
-}
+constexpr Nanos kPassingUse = 3s;  // As by udev, which looks at a device that was written to.
+// The driver must never wait for room: it would hold a lock that a disconnection needs, and a
+// signal could interrupt it in mid-request. Its queue bounds what it sends, to 16 MiB by default.
+constexpr int kSendBufferBytes = INT32_MAX / 2;
 
 using Connection = std::unique_ptr<nbd_handle, decltype(&nbd_close)>;
 
@@ -33,76 +26,89 @@ Result<Connection> connect(const config::Node& node, const Device& device) {
       nbd_connect_unix(handle.get(), node.nbd_socket.c_str()) != 0) {
     return fail("cannot open {} at {}: {}", device.name, node.nbd_socket, nbd_get_error());
   }
+  if (setsockopt(nbd_aio_get_fd(handle.get()), SOL_SOCKET, SO_SNDBUFFORCE, &kSendBufferBytes,
+                 sizeof kSendBufferBytes) != 0) {
+    return os::cannot("enlarge the buffer of", node.nbd_socket);
+  }
   return handle;
 }
 
 }  // namespace
 
-std::string KernelDevices::label_of(const Device& device) const {
-  return fmt::format("{} {} {} {}", device.name, node_.name, device.target, device.export_name);
-}
-
-Result<std::vector<Device>> KernelDevices::list() try {
-  std::vector<Device> devices;
-  if (!fs::exists(kFolder)) return devices;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(kFolder)) {
-    if (!entry.is_symlink()) continue;
-    const fs::path in_sysfs = "/sys/block" / fs::read_symlink(entry).filename();
-    Device device;
-    std::string node;
-    std::ifstream(in_sysfs / "backend") >> device.name >> node >> device.target >>
-        device.export_name;
-    // Someone has disconnected it, and its number may go to another volume.
-    if (link_of(device) != entry.path()) {
-      fs::remove(entry);
-    } else if (node == node_.name) {
-      std::ifstream(in_sysfs / "size") >> device.size;
-      device.size *= kSectorBytes;
-      device.index = std::stoi(in_sysfs.filename().string().substr(std::size("nbd") - 1));
-      devices.push_back(std::move(device));
-    }
+Result<std::vector<Device>> KernelDevices::list() {
+  auto links = read_links();
+  TRY(links);
+  for (const fs::path& link : links->stale) {
+    if (unlink(link.c_str()) != 0 && errno != ENOENT) return os::cannot("remove", link.string());
   }
-  return devices;
-} catch (const fs::filesystem_error& error) {
-  return os::cannot("read", kFolder, error.code().value());
+  std::erase_if(links->devices,
+                [&](const Device& one) { return node_ && one.node != node_->name; });
+  return std::move(links->devices);
 }
 
 Status KernelDevices::add(Device device) {
   const fs::path link = link_of(device);
   std::error_code error;
   if (fs::is_symlink(link, error)) return fail("another node has mapped {}", link.string());
-  const auto connection = connect(node_, device);
+  device.node = node_->name;
+  const auto connection = connect(*node_, device);
   TRY(connection);
-  const auto index =
-      netlink_.connect(label_of(device), nbd_aio_get_fd(connection->get()), device.size);
+  const auto index = netlink_.connect(device, nbd_aio_get_fd(connection->get()));
   TRY(index);
   device.index = *index;
-  std::ofstream(attribute_of(device, "queue/io_timeout")) << kResendMilliseconds;
+  auto tuning = tune(device);
+  if (tuning) tuning->wait_for(1s);
+  work_[device.name] = {.is_kept = tuning.has_value()};
   fs::create_directories(link.parent_path(), error);
-  fs::create_symlink(node_of(device), link, error);
+  fs::create_symlink(path_of(device), link, error);
   if (!error) return {};
-  TRY(netlink_.disconnect(device.index));
+  TRY(netlink_.disconnect(device));
   return os::cannot("make", link.string(), error.value());
 }
 
 Status KernelDevices::reconnect(const Device& device) {
-  const auto connection = connect(node_, device);
+  const auto connection = connect(*node_, device);
   TRY(connection);
-  return netlink_.reconnect(device.index, label_of(device), nbd_aio_get_fd(connection->get()));
+  work_[device.name].growth.reset();
+  return netlink_.reconnect(device, nbd_aio_get_fd(connection->get()));
 }
 
-Status KernelDevices::resize(const Device& device, std::uint64_t size) {
-  return netlink_.resize(device.index, label_of(device), size);
+Result<Grown> KernelDevices::grow(const Device& device, std::uint64_t size) {
+  std::optional<Growth>& growth = work_[device.name].growth;
+  if (!growth) growth.emplace();
+  const auto grown = growth->advance(netlink_, device, size, is_connected_);
+  if (grown != Grown::kNotYet) growth.reset();
+  return grown;
+}
+
+// Only the kernel knows every user: a mount in any namespace, a stacked device, or a program.
+Result<Released> KernelDevices::release(const Device& device) {
+  Work& work = work_[device.name];
+  if (!work.flushed_at) {
+    work.is_kept = false;
+    TRY(netlink_.disconnect_at_last_close(device, true));
+    auto flush = Child::run({"blockdev", "--flushbufs", path_of(device)});
+    TRY(flush);
+    work.flush = std::move(*flush);
+    work.flushed_at = now();
+  }
+  if (work.flush.is_running()) work.flushed_at = now();
+  return now() - *work.flushed_at < kPassingUse ? Released::kNotYet : Released::kInUse;
+}
+
+Status KernelDevices::keep(const Device& device) {
+  Work& work = work_[device.name];
+  if (work.is_kept) return {};
+  work = {};
+  TRY(netlink_.disconnect_at_last_close(device, false));
+  TRY(tune(device));
+  work.is_kept = true;
+  return {};
 }
 
 Status KernelDevices::remove(const Device& device) {
   if (unlink(link_of(device).c_str()) != 0) return os::cannot("remove", link_of(device).string());
-  return netlink_.disconnect(device.index);
-}
-
-bool KernelDevices::is_claimed(const Device& device) {
-  const os::Descriptor file(open(node_of(device).c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
-  return !file.is_open() && errno == EBUSY;
+  return netlink_.disconnect(device);
 }
 
 }  // namespace tidemark::map

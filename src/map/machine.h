@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -17,8 +18,13 @@ struct Device {
   std::string target;
   std::string export_name;
   std::uint64_t size = 0;
+  std::uint64_t sector_bytes = kSectorBytes;  // For one that is being added.
+  std::string node;
   int index = -1;  // The N of /dev/nbdN.
 };
+
+enum class Grown { kNotYet, kDone, kBroken };  // Broken: requests may have failed, so remove it.
+enum class Released { kNotYet, kInUse };
 
 class Devices {
  public:
@@ -27,17 +33,27 @@ class Devices {
   // Until it is removed, its requests wait whenever it has no connection.
   virtual Status add(Device device) = 0;
   virtual Status reconnect(const Device& device) = 0;  // Harmless if it has a connection.
-  virtual Status resize(const Device& device, std::uint64_t size) = 0;
+  virtual Result<Grown> grow(const Device& device, std::uint64_t size) = 0;
+  // It leaves the list once nothing has it mounted or open, and its cache is written out.
+  virtual Result<Released> release(const Device& device) = 0;
+  virtual Status keep(const Device& device) = 0;  // Ends a release, also an earlier process's.
   // Its name goes, and whoever still has it open gets errors.
   virtual Status remove(const Device& device) = 0;
 };
+
+// By target: whether the mapper has yet to start it. One that it has started is the operator's.
+using OwedStarts = std::map<std::string, bool>;
 
 class Targets {
  public:
   virtual ~Targets() = default;
   virtual Status start(const std::vector<std::string>& targets) = 0;  // Does not wait for them.
   virtual Status begin_stop(const std::string& target) = 0;
-  virtual bool is_stopping(const std::string& target) = 0;
+  virtual bool is_stopping(const std::string& target) = 0;  // Since begin_stop().
+  virtual bool is_down(const std::string& target) = 0;      // Or someone is stopping it.
+  // These outlast the process, as the devices do.
+  virtual OwedStarts recall() = 0;
+  virtual Status remember(const OwedStarts& owed) = 0;
 };
 
 }  // namespace tidemark::map

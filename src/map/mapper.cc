@@ -11,6 +11,14 @@ using proto::Volume;
 
 bool is_of_drill(const std::string& name) { return name.starts_with(kDrillFolder); }
 
+std::uint64_t sector_of(const Volume& volume) {
+  return std::max<std::uint64_t>(volume.sector_bytes(), kSectorBytes);
+}
+
+std::uint64_t size_of(const Volume& volume) {
+  return volume.size() / sector_of(volume) * sector_of(volume);
+}
+
 // Why the device must give errors from now on. Empty if it may go on, or wait.
 std::string_view end_of(const Device& device, const Volume* volume) {
   if (volume == nullptr) return "this node no longer serves it";
@@ -38,76 +46,119 @@ Status Mapper::follow(const proto::Report& report) {
         &volume;
   }
 
-  Status outcome;
+  OwedStarts owed;
+  for (const auto& [target, database] : databases) {
+    owed[target] = owed_.contains(target) ? owed_.at(target) : database.devices.empty();
+  }
+  // Devices must be reconnected even if this cannot be stored.
+  Status outcome = note(owed);
+  in_use_.clear();
+  if (!report.is_released()) released_.clear();
   std::vector<std::string> to_start;
   for (auto& [target, database] : databases) {
     const auto is_whole = follow(target, database, report.is_released());
     if (!is_whole) outcome = std::unexpected(is_whole.error());
-    if (is_whole.value_or(false) && orders_[target] != Order::kStart) to_start.push_back(target);
+    if (is_whole.value_or(false) && owed_[target]) to_start.push_back(target);
   }
   if (to_start.empty()) return outcome;
   TRY(targets_.start(to_start));
-  for (const std::string& target : to_start) orders_[target] = Order::kStart;
+  owed = owed_;
+  for (const std::string& target : to_start) owed[target] = false;
+  TRY(note(owed));
   return outcome;
 }
 
 // True if the database can run.
 Result<bool> Mapper::follow(const std::string& target, Database& database, bool is_released) {
-  TRY(remove_what_ended(target, database));
+  TRY(remove_what_ended(database));
   TRY(keep_connected(database));  // A stopping engine still writes.
-  if (is_released && orders_[target] != Order::kStop) TRY(stop(target));
-  if (targets_.is_stopping(target)) return false;
   if (is_released) {
-    for (const auto& [name, device] : database.devices) {
-      TRY(devices_.remove(device));
-      log_.info("unmapped {}, for a switchover", name);
-    }
+    TRY(release(target, database));
     return false;
   }
+  for (const auto& [name, device] : database.devices) TRY(devices_.keep(device));
+  TRY(grow(database));
+  if (targets_.is_stopping(target)) return false;
   bool is_whole = !database.volumes.empty();
   for (const auto& [name, volume] : database.volumes) {
     is_whole &= !volume->export_name().empty();
     if (volume->export_name().empty() || database.devices.contains(name)) continue;
-    TRY(devices_.add({name, target, volume->export_name(), volume->size()}));
+    TRY(devices_.add({name, target, volume->export_name(), size_of(*volume), sector_of(*volume)}));
     log_.info("mapped {}", name);
   }
   return is_whole;
 }
 
-// It does not wait for the target, whose engine may be waiting for this very device.
-Status Mapper::remove_what_ended(const std::string& target, Database& database) {
+Status Mapper::remove_what_ended(Database& database) {
   for (const auto& [name, device] : std::map(database.devices)) {
     const auto volume = database.volumes.find(name);
     const auto reason = end_of(device, volume == database.volumes.end() ? nullptr : volume->second);
     if (reason.empty()) continue;
-    const Status stopping = stop(target);
-    TRY(devices_.remove(device));
+    TRY(end(device, reason));
     database.devices.erase(name);
-    log_.warn("unmapped {}: {}", name, reason);
-    TRY(stopping);
   }
   return {};
+}
+
+// It does not wait for the target, whose engine may be waiting for this very device.
+Status Mapper::end(const Device& device, std::string_view reason) {
+  Status stopping = stop(device.target, is_of_drill(device.name));
+  TRY(devices_.remove(device));
+  log_.warn("unmapped {}: {}", device.name, reason);
+  return stopping;
 }
 
 Status Mapper::keep_connected(const Database& database) {
   for (const auto& [name, device] : database.devices) {
     const Volume& volume = *database.volumes.at(name);
-    if (volume.export_name().empty()) continue;
-    if (volume.connection() == Volume::NONE) {
-      TRY(devices_.reconnect(device));
-      log_.info("reconnected {}", name);
-    } else if (volume.size() / kSectorBytes > device.size / kSectorBytes) {
-      TRY(devices_.resize(device, volume.size()));
-      log_.info("grew {} to {} bytes", name, volume.size());
-    }
+    if (volume.export_name().empty() || volume.connection() != Volume::NONE) continue;
+    TRY(devices_.reconnect(device));
+    log_.info("reconnected {}", name);
   }
   return {};
 }
 
-Status Mapper::stop(const std::string& target) {
-  if (!targets_.is_stopping(target)) TRY(targets_.begin_stop(target));
-  orders_[target] = Order::kStop;
+Status Mapper::grow(const Database& database) {
+  for (const auto& [name, device] : database.devices) {
+    const Volume& volume = *database.volumes.at(name);
+    if (volume.connection() != Volume::LIVE || size_of(volume) <= device.size) continue;
+    const auto grown = devices_.grow(device, size_of(volume));
+    TRY(grown);
+    if (grown == Grown::kDone) log_.info("grew {} to {} bytes", name, size_of(volume));
+    if (grown == Grown::kBroken) return end(device, "its node stopped answering as it grew");
+  }
   return {};
+}
+
+Status Mapper::release(const std::string& target, const Database& database) {
+  if (!released_.contains(target)) {
+    TRY(stop(target));
+    released_.insert(target);
+    log_.info("stopping {} and unmapping its devices, for a switchover", target);
+  }
+  if (targets_.is_stopping(target)) return {};
+  for (const auto& [name, device] : database.devices) {
+    const auto released = devices_.release(device);
+    TRY(released);
+    if (released == Released::kInUse) in_use_.push_back(name);
+  }
+  return {};
+}
+
+// The next drill is another one, so its target starts whatever became of this one's.
+Status Mapper::stop(const std::string& target, bool is_drill) {
+  if (targets_.is_stopping(target)) return {};
+  OwedStarts owed = owed_;
+  owed[target] = owed[target] || is_drill || !targets_.is_down(target);
+  Status noted = note(owed);
+  TRY(targets_.begin_stop(target));
+  return noted;
+}
+
+Status Mapper::note(OwedStarts owed) {
+  if (owed == owed_) return {};
+  owed_ = std::move(owed);
+  return targets_.remember(owed_);
 }
 
 }  // namespace tidemark::map

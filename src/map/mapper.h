@@ -2,7 +2,8 @@
 //
 // Invariants: a device gets a new connection only to the export that it had. A target starts only
 // when every volume of its database is mapped. A database that has lost a device is mapped again
-// only after its target has stopped. With no report nothing is done, so the devices wait.
+// only after its target has stopped. A target that the operator has stopped stays so for as long as
+// this node serves its database. With no report nothing is done, so the devices wait.
 #pragma once
 
 #include <map>
@@ -19,27 +20,34 @@ std::string target_of(const std::string& database, bool is_drill);
 class Mapper {
  public:
   Mapper(Devices& devices, Targets& targets, spdlog::logger& log)
-      : devices_(devices), targets_(targets), log_(log) {}
+      : devices_(devices), targets_(targets), log_(log), owed_(targets.recall()) {}
 
   // A step that fails is tried again in the next call, and holds up no other database.
   Status follow(const proto::Report& report);
+  // The devices that the last call could not release.
+  const std::vector<std::string>& in_use() const { return in_use_; }
 
  private:
-  enum class Order { kNone, kStart, kStop };  // The last that a target was given.
   struct Database {
     std::map<std::string, const proto::Volume*> volumes;
     std::map<std::string, Device> devices;
   };
 
   Result<bool> follow(const std::string& target, Database& database, bool is_released);
-  Status remove_what_ended(const std::string& target, Database& database);
+  Status remove_what_ended(Database& database);
+  Status end(const Device& device, std::string_view reason);
   Status keep_connected(const Database& database);
-  Status stop(const std::string& target);
+  Status grow(const Database& database);
+  Status release(const std::string& target, const Database& database);
+  Status stop(const std::string& target, bool is_drill = false);
+  Status note(OwedStarts owed);
 
   Devices& devices_;
   Targets& targets_;
   spdlog::logger& log_;
-  std::map<std::string, Order> orders_;
+  OwedStarts owed_;
+  std::set<std::string> released_;  // The targets that this release has stopped.
+  std::vector<std::string> in_use_;
 };
 
 }  // namespace tidemark::map

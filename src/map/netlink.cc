@@ -6,12 +6,19 @@
 #include <netlink/genl/genl.h>
 
 #include "base/check.h"
-#include "map/machine.h"
+#include "map/sysfs.h"
 
 namespace tidemark::map {
 namespace {
 
 constexpr std::uint64_t kForeverSeconds = INT32_MAX;
+constexpr std::uint64_t kSendWriteZeroes = 1 << 6;  // Linux 6.1 ignores it, and has no name for it.
+
+// A timeout of zero: a slow request never ends its connection.
+void put_limit(nl_msg* message, std::optional<std::chrono::seconds> limit) {
+  nla_put_u64(message, NBD_ATTR_TIMEOUT, limit ? limit->count() : 0);
+  nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, limit ? limit->count() : kForeverSeconds);
+}
 
 void put_socket(nl_msg* message, int socket) {
   nlattr* sockets = nla_nest_start(message, NBD_ATTR_SOCKETS);
@@ -64,40 +71,53 @@ Result<int> Netlink::call(std::uint8_t command, std::string_view action, Fill fi
               nl_geterror(outcome));
 }
 
-Result<int> Netlink::connect(const std::string& backend, int socket, std::uint64_t size) {
+template <typename Fill>
+Status Netlink::reconfigure(const Device& device, std::string_view action, Fill fill) {
+  TRY(call(NBD_CMD_RECONFIGURE, action, [&](nl_msg* message) {
+    nla_put_u32(message, NBD_ATTR_INDEX, device.index);
+    nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, label_of(device).c_str());
+    fill(message);
+  }));
+  return {};
+}
+
+Result<int> Netlink::connect(const Device& device, int socket) {
   return call(NBD_CMD_CONNECT, "connect", [&](nl_msg* message) {
-    nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, backend.c_str());
-    nla_put_u64(message, NBD_ATTR_SIZE_BYTES, size);
-    nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, kSectorBytes);
+    nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, label_of(device).c_str());
+    nla_put_u64(message, NBD_ATTR_SIZE_BYTES, device.size);
+    nla_put_u64(message, NBD_ATTR_BLOCK_SIZE_BYTES, device.sector_bytes);
     // Every answered write is durable, so the device has no cache, and an fsync sends no flush.
-    nla_put_u64(message, NBD_ATTR_SERVER_FLAGS, NBD_FLAG_HAS_FLAGS | NBD_FLAG_SEND_TRIM);
-    nla_put_u64(message, NBD_ATTR_TIMEOUT, 0);  // A slow request never ends its connection.
-    nla_put_u64(message, NBD_ATTR_DEAD_CONN_TIMEOUT, kForeverSeconds);
+    nla_put_u64(message, NBD_ATTR_SERVER_FLAGS,
+                NBD_FLAG_HAS_FLAGS | NBD_FLAG_SEND_TRIM | kSendWriteZeroes);
+    put_limit(message, std::nullopt);
     put_socket(message, socket);
   });
 }
 
-Status Netlink::reconnect(int index, const std::string& backend, int socket) {
-  TRY(call(NBD_CMD_RECONFIGURE, "reconnect", [&](nl_msg* message) {
-    nla_put_u32(message, NBD_ATTR_INDEX, index);
-    nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, backend.c_str());
-    put_socket(message, socket);
-  }));
-  return {};
+Status Netlink::reconnect(const Device& device, int socket) {
+  return reconfigure(device, "reconnect", [&](nl_msg* message) { put_socket(message, socket); });
 }
 
-Status Netlink::resize(int index, const std::string& backend, std::uint64_t size) {
-  TRY(call(NBD_CMD_RECONFIGURE, "resize", [&](nl_msg* message) {
-    nla_put_u32(message, NBD_ATTR_INDEX, index);
-    nla_put_string(message, NBD_ATTR_BACKEND_IDENTIFIER, backend.c_str());
+Status Netlink::limit_waits(const Device& device, std::optional<std::chrono::seconds> limit) {
+  return reconfigure(device, "time", [&](nl_msg* message) { put_limit(message, limit); });
+}
+
+Status Netlink::resize(const Device& device, std::uint64_t size) {
+  return reconfigure(device, "resize", [&](nl_msg* message) {
     nla_put_u64(message, NBD_ATTR_SIZE_BYTES, size);
-  }));
-  return {};
+    put_limit(message, std::nullopt);  // Takes effect afterwards, even if this process is killed.
+  });
 }
 
-Status Netlink::disconnect(int index) {
+Status Netlink::disconnect_at_last_close(const Device& device, bool does) {
+  return reconfigure(device, does ? "release" : "keep", [&](nl_msg* message) {
+    nla_put_u64(message, NBD_ATTR_CLIENT_FLAGS, does ? NBD_CFLAG_DISCONNECT_ON_CLOSE : 0);
+  });
+}
+
+Status Netlink::disconnect(const Device& device) {
   TRY(call(NBD_CMD_DISCONNECT, "disconnect",
-           [&](nl_msg* message) { nla_put_u32(message, NBD_ATTR_INDEX, index); }));
+           [&](nl_msg* message) { nla_put_u32(message, NBD_ATTR_INDEX, device.index); }));
   return {};
 }
 

@@ -1,39 +1,77 @@
 #include "map/release.h"
 
+#include "admin/fitness.h"
+#include "base/join.h"
+
 namespace tidemark::map {
 namespace {
 
 constexpr Nanos kPoll = 50ms;
 constexpr Nanos kPatience = 4min;  // systemd gives an engine 90 s to stop, and then its mounts.
+constexpr Nanos kMapperPatience = 15s;  // It may be restarting.
+
+std::set<std::string> devices_in(const proto::Report& report) {
+  std::set<std::string> devices(report.mapped().begin(), report.mapped().end());
+  for (const proto::Volume& volume : report.volumes()) {
+    if (volume.connection() != proto::Volume::NONE) devices.insert(volume.name());
+  }
+  return devices;
+}
 
 }  // namespace
 
-Release::Release(env::Env env, const std::set<std::string>& nodes, Callback<Status> done)
-    : clock_(env.clock),
-      give_up_at_(clock_.steady() + kPatience),
-      done_(std::move(done)),
-      timer_(env.loop.timer([this] { ask(callers_.begin()); })) {
-  for (const std::string& node : nodes) callers_.emplace_back(env, node);
+Release::Release(env::Env env) : env_(env), timer_(env.loop.timer([this] { ask(); })) {}
+
+void Release::await(const std::set<std::string>& nodes, Callback<Status> done) {
+  began_ = env_.clock.steady();
+  done_ = std::move(done);
+  for (const std::string& node : nodes) {
+    callers_.try_emplace(node, env_, node);
+    had_mapper_at_[node] = began_;
+  }
   timer_->set(0ns);
 }
 
-void Release::ask(std::list<Caller>::iterator caller) {
-  if (caller == callers_.end()) {
-    const std::string mapped = std::exchange(last_mapped_, {});
-    if (mapped.empty()) return done_({});
-    if (clock_.steady() < give_up_at_) return timer_->set(kPoll);
-    return done_(fail("{} is still mapped: see the log of `tidemark map` there", mapped));
-  }
+void Release::ask() {
+  const auto one_done = join(callers_.size() + 1, [this](const Status& answered) {
+    answered ? judge() : std::exchange(done_, {})(answered);
+  });
   proto::Request request;
   request.set_releases(true);
-  caller->ask(request, {}, [this, caller](const Result<Caller::Answer>& answer) {
-    if (!answer) return done_(std::unexpected(answer.error()));
-    for (const proto::Volume& volume : answer->reply.volumes()) {
-      if (volume.connection() == proto::Volume::NONE) continue;
-      last_mapped_ = fmt::format("{} on {}", volume.name(), caller->node());
+  for (auto& [node, caller] : callers_) {
+    caller.ask(request, {}, [this, node, one_done](const Result<Caller::Answer>& answer) {
+      if (answer) reports_[node] = answer->reply;
+      one_done(answer);
+    });
+  }
+  one_done();
+}
+
+void Release::judge() {
+  const Nanos now = env_.clock.steady();
+  std::map<std::string, std::string> mapped, in_use, untended;  // The node of each device.
+  for (const auto& [node, report] : reports_) {
+    if (!report.lacks_mapper()) had_mapper_at_[node] = now;
+    for (const std::string& device : devices_in(report)) {
+      mapped[device] = node;
+      if (std::ranges::count(report.in_use(), device) > 0) in_use[device] = node;
+      if (now - had_mapper_at_[node] > kMapperPatience) untended[device] = node;
     }
-    ask(std::next(caller));
-  });
+  }
+  auto refuse = [this](std::string_view why, const auto& devices) {
+    std::exchange(done_, {})(fail("{}{}", why, admin::list_exports(devices)));
+  };
+  if (mapped.empty()) return std::exchange(done_, {})({});
+  // A database that is still stopping is waited for, so that one refusal names every device.
+  const bool is_late = now - began_ > kPatience;
+  if (in_use.size() + untended.size() < mapped.size() && !is_late) return timer_->set(kPoll);
+  if (!in_use.empty()) {
+    return refuse("these devices are still mounted or open. Unmount or close them", in_use);
+  }
+  if (!untended.empty()) {
+    return refuse("these devices are mapped, but `tidemark map` does not run. Start it", untended);
+  }
+  refuse("these devices are still mapped: see the log of `tidemark map` there", mapped);
 }
 
 }  // namespace tidemark::map

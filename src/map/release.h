@@ -2,7 +2,7 @@
 // stay so until this is destroyed or its process ends, so an interrupted run starts them again.
 #pragma once
 
-#include <list>
+#include <map>
 #include <set>
 
 #include "map/protocol.h"
@@ -11,16 +11,22 @@ namespace tidemark::map {
 
 class Release {
  public:
-  Release(env::Env env, const std::set<std::string>& nodes, Callback<Status> done);
+  explicit Release(env::Env env);
+
+  // Waits until these nodes have no device, and fails if one is in use. It may be called again, and
+  // then also fails if a node's release has ended meanwhile.
+  void await(const std::set<std::string>& nodes, Callback<Status> done);
 
  private:
-  void ask(std::list<Caller>::iterator caller);
+  void ask();
+  void judge();
 
-  const env::Clock& clock_;
-  Nanos give_up_at_;
+  env::Env env_;
+  Nanos began_{};
   Callback<Status> done_;
-  std::list<Caller> callers_;
-  std::string last_mapped_;  // In this round.
+  std::map<std::string, Caller> callers_;         // By node.
+  std::map<std::string, proto::Report> reports_;  // The latest of each.
+  std::map<std::string, Nanos> had_mapper_at_;
   std::unique_ptr<env::Timer> timer_;
 };
 

@@ -1,60 +1,68 @@
 #include "map/systemd_targets.h"
 
 #include <fmt/format.h>
-#include <spawn.h>
-#include <sys/wait.h>
+#include <unistd.h>
 
-#include "os/descriptor.h"
+#include <fstream>
+#include <sstream>
+
+#include "env/whole_file.h"
+#include "os/disk.h"
 
 namespace tidemark::map {
 namespace {
 
-constexpr std::chrono::seconds kRetryDelay{5};
-
-// It says what went wrong on this process's standard error.
-Result<pid_t> spawn_systemctl(std::vector<std::string> words) {
-  words.insert(words.begin(), "systemctl");
-  std::vector<char*> line;
-  line.reserve(words.size() + 1);
-  for (std::string& word : words) line.push_back(word.data());
-  line.push_back(nullptr);
-  pid_t child = 0;
-  const int error = posix_spawnp(&child, line.front(), nullptr, nullptr, line.data(), environ);
-  if (error != 0) return os::cannot("run", line.front(), error);
-  return child;
-}
+constexpr Nanos kRetryDelay = 5s;
 
 }  // namespace
 
 // The test is that of sd_booted(3).
-SystemdTargets::SystemdTargets() : has_systemd_(access("/run/systemd/system", F_OK) == 0) {}
+SystemdTargets::SystemdTargets(const std::string& folder)
+    : has_systemd_(access("/run/systemd/system", F_OK) == 0), memory_path_(folder + "/owed") {}
 
 Status SystemdTargets::start(const std::vector<std::string>& targets) {
   if (!has_systemd_) return {};
-  const auto failure = fail("cannot start {}", fmt::join(targets, ", "));
-  if (std::chrono::steady_clock::now() < retry_at_) return failure;
-  std::vector<std::string> words{"start", "--no-block"};
-  words.insert(words.end(), targets.begin(), targets.end());
-  const auto child = spawn_systemctl(words);
-  TRY(child);
-  int outcome = 0;
-  if (waitpid(*child, &outcome, 0) == *child && outcome == 0) return {};
-  retry_at_ = std::chrono::steady_clock::now() + kRetryDelay;
-  return failure;
+  if (now() >= retry_at_) {
+    std::vector<std::string> words{"systemctl", "start", "--no-block"};
+    words.insert(words.end(), targets.begin(), targets.end());
+    if (Child::output_of(words)) return {};
+    retry_at_ = now() + kRetryDelay;
+  }
+  return fail("cannot start {}", fmt::join(targets, ", "));
 }
 
 Status SystemdTargets::begin_stop(const std::string& target) {
   if (!has_systemd_) return {};
-  const auto child = spawn_systemctl({"stop", target});
+  auto child = Child::run({"systemctl", "stop", target}, Child::Voice::kHeard);
   TRY(child);
-  stops_[target] = *child;
+  stops_[target] = std::move(*child);
   return {};
 }
 
-bool SystemdTargets::is_stopping(const std::string& target) {
-  std::erase_if(stops_,
-                [](const auto& stop) { return waitpid(stop.second, nullptr, WNOHANG) != 0; });
-  return stops_.contains(target);
+bool SystemdTargets::is_stopping(const std::string& target) { return stops_[target].is_running(); }
+
+// A unit is listed if it is active or has a job, which then has a column.
+bool SystemdTargets::is_down(const std::string& target) {
+  if (!has_systemd_) return false;
+  const auto line = Child::output_of({"systemctl", "list-units", "--no-legend", "--full", target});
+  if (!line) return false;
+  std::string unit, load, active, sub, job;
+  std::istringstream(*line) >> unit >> load >> active >> sub >> job;
+  return unit.empty() || job == "stop";
+}
+
+OwedStarts SystemdTargets::recall() {
+  OwedStarts owed;
+  std::ifstream memory(memory_path_);
+  for (std::string target; memory >> target;) memory >> owed[target];
+  return owed;
+}
+
+Status SystemdTargets::remember(const OwedStarts& owed) {
+  std::string text;
+  for (const auto& [target, is_owed] : owed) text += fmt::format("{} {:d}\n", target, is_owed);
+  os::Disk disk;
+  return env::replace_file(disk, memory_path_, text);
 }
 
 }  // namespace tidemark::map

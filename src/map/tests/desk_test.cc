@@ -9,6 +9,7 @@ namespace {
 
 using proto::Volume;
 using simulator::Cluster;
+using testing::HasSubstr;
 
 class DeskOfEast : public testing::Test {
  protected:
@@ -16,7 +17,7 @@ class DeskOfEast : public testing::Test {
     ASSERT_OK(cluster.start(simulator::kLight));
     exports.emplace(*cluster.hosts().host("east-0"), false);
     desk.emplace(cluster.machine("east-0").env(), cluster.config(), "east-0",
-                 *cluster.hosts().host("east-0"), *exports);
+                 *cluster.hosts().host("east-0"), *exports, [this] { return links; });
   }
 
   Result<proto::Report> ask(const std::string& from = "east-0") {
@@ -27,11 +28,23 @@ class DeskOfEast : public testing::Test {
     TRY(*answer);
     return (*answer)->reply;
   }
+  Status release_east() {
+    std::optional<Status> released;
+    release.await({"east-0"}, [&](Status outcome) { released = std::move(outcome); });
+    TRY(cluster.await("the release", [&] { return released.has_value(); }));
+    return *released;
+  }
+  std::string refusal() {
+    const Status released = release_east();
+    return released ? "" : released.error().message;
+  }
   Volume first_volume() { return ask()->volumes(0); }
 
   Cluster cluster{1, simulator::kOnePair};
   std::optional<node::ExportNames> exports;
+  Links links;
   std::optional<Desk> desk;
+  Release release{cluster.console("west").env()};
 };
 
 // one-epoch-for-a-device
@@ -54,18 +67,40 @@ TEST_F(DeskOfEast, AReleaseWaitsForTheKernelAndEndsWithItsCommand) {
   auto attached = desk->open(first_volume().export_name());
   ASSERT_OK(attached);
   std::optional<Status> released;
-  std::optional<Release> release(std::in_place, cluster.console("west").env(),
-                                 std::set<std::string>{"east-0"},
-                                 [&](Status outcome) { released = std::move(outcome); });
+  std::optional<Release> command(std::in_place, cluster.console("west").env());
+  command->await({"east-0"}, [&](Status outcome) { released = std::move(outcome); });
   cluster.run_for(1s);
   EXPECT_TRUE(ask()->is_released());
   EXPECT_FALSE(released);
   attached->reset();
   ASSERT_OK(cluster.await("the release", [&] { return released.has_value(); }));
   EXPECT_OK(*released);
-  release.reset();
+  command.reset();
   cluster.run_for(1s);
   EXPECT_FALSE(ask()->is_released());
+}
+
+TEST_F(DeskOfEast, AReleaseNamesADeviceThatIsInUse) {
+  const Volume volume = first_volume();
+  const auto attached = desk->open(volume.export_name());
+  Caller mapper(cluster.machine("east-0").env(), "east-0");
+  proto::Request request;
+  request.add_in_use(volume.name());
+  mapper.ask(request, {}, [](const auto&) {});
+  EXPECT_THAT(refusal(), HasSubstr("Unmount or close them\n  east-0: " + volume.name()));
+}
+
+TEST_F(DeskOfEast, AReleaseNamesADeviceThatHasNeitherAConnectionNorAMapper) {
+  links.devices = {{.name = "mine", .node = "east-0"}, {.name = "other", .node = "east-1"}};
+  EXPECT_THAT(refusal(), testing::EndsWith("does not run. Start it\n  east-0: mine"));
+}
+
+TEST_F(DeskOfEast, AReleaseThatARestartHasEndedIsNotConfirmed) {
+  EXPECT_OK(release_east());
+  EXPECT_OK(release_east());
+  desk.emplace(cluster.machine("east-0").env(), cluster.config(), "east-0",
+               *cluster.hosts().host("east-0"), *exports, [this] { return links; });
+  EXPECT_FALSE(release_east());
 }
 
 TEST_F(DeskOfEast, AnswersNoOtherNode) { EXPECT_FALSE(ask("west-0")); }

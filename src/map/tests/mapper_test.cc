@@ -41,6 +41,9 @@ class Mapping : public testing::Test, private Devices, private Targets {
   const std::string target = "tidemark-database@a.target";
   std::map<std::string, Volume> volumes;
   std::set<std::string> stopping;
+  std::set<std::string> running;
+  std::set<std::string> mounted;
+  Grown growth = Grown::kDone;
   std::string refused;  // The kernel cannot add this one.
 
  private:
@@ -58,10 +61,17 @@ class Mapping : public testing::Test, private Devices, private Targets {
     return device.name == refused ? fail("refused") : connect("add ", device);
   }
   Status reconnect(const Device& device) override { return connect("reconnect ", device); }
-  Status resize(const Device& device, std::uint64_t size) override {
-    devices_.at(device.name).size = size;
-    return note("resize " + device.name);
+  Result<Grown> grow(const Device& device, std::uint64_t size) override {
+    if (growth == Grown::kDone) devices_.at(device.name).size = size;
+    TRY(note("resize " + device.name));
+    return growth;
   }
+  Result<Released> release(const Device& device) override {
+    if (mounted.contains(device.name)) return Released::kInUse;
+    TRY(remove(device));
+    return Released::kNotYet;
+  }
+  Status keep(const Device&) override { return {}; }
   Status remove(const Device& device) override {
     devices_.erase(device.name);
     if (volumes.contains(device.name)) volumes[device.name].set_connection(Volume::NONE);
@@ -69,13 +79,21 @@ class Mapping : public testing::Test, private Devices, private Targets {
   }
   Status start(const std::vector<std::string>& targets) override {
     for (const std::string& one : targets) TRY(note("start " + one));
+    running.insert(targets.begin(), targets.end());
     return {};
   }
   Status begin_stop(const std::string& one) override {
     stopping.insert(one);
+    running.erase(one);
     return note("stop " + one);
   }
   bool is_stopping(const std::string& one) override { return stopping.contains(one); }
+  bool is_down(const std::string& one) override { return !running.contains(one); }
+  OwedStarts recall() override { return owed_; }
+  Status remember(const OwedStarts& owed) override {
+    owed_ = owed;
+    return {};
+  }
   Status note(std::string step) {
     steps_.push_back(std::move(step));
     return {};
@@ -84,6 +102,7 @@ class Mapping : public testing::Test, private Devices, private Targets {
   spdlog::logger log_{"map"};
   std::map<std::string, Device> devices_;
   std::vector<std::string> steps_;
+  OwedStarts owed_;
 
  protected:
   std::optional<Mapper> mapper{std::in_place, static_cast<Devices&>(*this),
@@ -102,9 +121,56 @@ TEST_F(Mapping, ARestartOfTheNodeIsOnlyAPause) {
   EXPECT_THAT(follow(), IsEmpty());
 }
 
-TEST_F(Mapping, ANewProcessKeepsTheDevices) {
+TEST_F(Mapping, ANewProcessKeepsTheDevicesAndLeavesTheTargetsAlone) {
+  restart_mapper();
+  EXPECT_THAT(follow(), IsEmpty());
+}
+
+TEST_F(Mapping, ANewProcessStartsWhatTheLastOneHadYetToStart) {
+  mounted = {"a.data", "a.log"};
+  follow(true);
+  stopping.clear();
   restart_mapper();
   EXPECT_THAT(follow(), ElementsAre("start " + target));
+}
+
+TEST_F(Mapping, WhatTheOperatorStoppedStaysSoUntilItWasServedElsewhere) {
+  running.clear();
+  follow(true);
+  stopping.clear();
+  follow(true);
+  EXPECT_THAT(follow(), ElementsAre("add a.data", "add a.log"));
+  volumes["a.log"].set_connection(Volume::BROKEN);
+  follow();
+  stopping.clear();
+  restart_mapper();
+  EXPECT_THAT(follow(), ElementsAre("add a.log"));
+
+  const auto served = std::exchange(volumes, {});
+  follow();
+  stopping.clear();
+  follow();
+  volumes = served;
+  EXPECT_THAT(follow(), ElementsAre("add a.data", "add a.log", "start " + target));
+}
+
+TEST_F(Mapping, ASwitchoverLeavesAMountedDeviceAndNamesIt) {
+  mounted = {"a.log"};
+  follow(true);
+  EXPECT_THAT(mapper->in_use(), IsEmpty());
+  stopping.clear();
+  EXPECT_THAT(follow(true), ElementsAre("remove a.data"));
+  EXPECT_THAT(mapper->in_use(), ElementsAre("a.log"));
+  EXPECT_THAT(follow(), ElementsAre("add a.data", "start " + target));
+  EXPECT_THAT(mapper->in_use(), IsEmpty());
+}
+
+TEST_F(Mapping, AGrowthThatBrokeRestartsTheDatabase) {
+  volumes["a.data"].set_size(2 * kMiB);
+  growth = Grown::kBroken;
+  EXPECT_THAT(follow(), ElementsAre("resize a.data", "stop " + target, "remove a.data"));
+  stopping.clear();
+  EXPECT_THAT(follow(), ElementsAre("add a.data", "start " + target));
 }
 
 TEST_F(Mapping, AVolumeThatWentBackFailsAndIsMappedAnewOnlyOnceItsEngineHasStopped) {

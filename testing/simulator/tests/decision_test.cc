@@ -210,8 +210,16 @@ TEST_F(InterruptedSwitchover, IsNotCancelledOnARecordThatCannotBeRead) {
 TEST(Switchover, ThatCannotBeCalledOffSaysWhyItFailed) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
-  set_etcd_down(cluster, true);
-  const std::string error = error_of(cluster.switch_over("west"));
+  std::optional<Status> outcome;
+  auto on_step = [&](const std::string& step) {
+    if (step.starts_with("Stopping writes")) set_etcd_down(cluster, true);
+  };
+  cluster.oracle().expect_handover(true);
+  admin::Switchover switchover(cluster.console("west").env(), cluster.config(), "west", "the test",
+                               {on_step, [&](Status status) { outcome = std::move(status); }});
+  switchover.run();
+  ASSERT_OK(cluster.await("its end", [&] { return outcome.has_value(); }));
+  const std::string error = error_of(*outcome);
   EXPECT_THAT(error, HasSubstr("were not committed in time"));
   EXPECT_THAT(error, HasSubstr("--cancel --yes"));
 }

@@ -17,8 +17,10 @@ class StallingEtcd : public env::Etcd {
 
   bool stalls_a_read = false;
   bool stalls_a_swap = false;
+  bool fails_a_read = false;
 
   void get(const std::string& key, Callback<Result<env::Entry>> done) override {
+    if (std::exchange(fails_a_read, false)) return done(fail("no answer"));
     pass(stalls_a_read,
          [this, key, done = std::move(done)]() mutable { env_.etcd.get(key, std::move(done)); });
   }
@@ -54,18 +56,23 @@ class StalledSwitchover : public testing::Test {
     cluster.oracle().expect_handover(true);
   }
 
-  admin::Switchover make(StallingEtcd& etcd, const std::string& site) {
+  admin::Switchover make(StallingEtcd& etcd, const std::string& site,
+                         decltype(admin::Switchover::Events::stop_engines) stop_engines = {}) {
     return {etcd.env(),
             cluster.config(),
             site,
             "the test",
-            {[](const std::string&) {}, [this](Status status) { outcome = std::move(status); }}};
+            {[](const std::string&) {}, [this](Status status) { outcome = std::move(status); },
+             std::move(stop_engines)}};
   }
   Status await_stall(StallingEtcd& etcd) {
     return cluster.await("the stall", [&] { return etcd.is_stalled(); });
   }
   std::string error_after_waking(StallingEtcd& etcd) {
     etcd.wake();
+    return await_error();
+  }
+  std::string await_error() {
     EXPECT_OK(cluster.await("its end", [&] { return outcome.has_value(); }));
     return !outcome || *outcome ? "" : outcome->error().message;
   }
@@ -89,6 +96,40 @@ TEST_F(StalledSwitchover, DoesNotPromoteAfterItWasCancelled) {
   EXPECT_THAT(error_after_waking(west), HasSubstr("was cancelled"));
   EXPECT_EQ(cluster.oracle().epoch().number(), 1);
   EXPECT_OK(cluster.switch_over("west"));
+}
+
+TEST_F(StalledSwitchover, StopsNoWritesUnlessItCouldNoticeACancellation) {
+  west.fails_a_read = true;
+  admin::Switchover blind = make(west, "west");
+  blind.run();
+  EXPECT_THAT(await_error(), HasSubstr("nothing was changed"));
+  EXPECT_TRUE(cluster.fresh_status("east").is_serving);
+}
+
+TEST_F(StalledSwitchover, IsCancelledWhileTheEnginesStop) {
+  Callback<Status> stopped;
+  admin::Switchover slow = make(west, "west", [&](const auto&, Callback<Status> done) {
+    stopped ? done({}) : void(stopped = std::move(done));
+  });
+  slow.run();
+  ASSERT_OK(cluster.await("the engines", [&] { return static_cast<bool>(stopped); }));
+  cluster.console("west").begin_switchover(true);
+  ASSERT_OK(cluster.await_command("west"));
+  stopped({});
+  EXPECT_THAT(await_error(), HasSubstr("was cancelled"));
+  EXPECT_EQ(cluster.oracle().epoch().number(), 1);
+  EXPECT_TRUE(cluster.fresh_status("east").is_serving);
+}
+
+TEST_F(StalledSwitchover, ThatFinishesAnInterruptedOneStopsTheEnginesAgain) {
+  admin::proto::Request order;
+  order.set_quiesce(true);
+  ASSERT_OK(cluster.desk().order("east", order));
+  admin::Switchover second =
+      make(west, "west", [](const auto&, Callback<Status> done) { done(fail("still mounted")); });
+  second.run();
+  EXPECT_THAT(await_error(), HasSubstr("still mounted"));
+  EXPECT_EQ(cluster.oracle().epoch().number(), 1);
 }
 
 TEST_F(StalledSwitchover, ThatHadNothingToDoBeginsNoLaterEpoch) {

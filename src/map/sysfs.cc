@@ -1,0 +1,69 @@
+#include "map/sysfs.h"
+
+#include <fstream>
+
+#include "os/descriptor.h"
+
+namespace tidemark::map {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kFolder = "/dev/tidemark";
+
+fs::path folder_of(const Device& device) { return fmt::format("/sys/block/nbd{}", device.index); }
+
+}  // namespace
+
+fs::path link_of(const Device& device) { return fs::path(kFolder) / device.name; }
+
+std::string path_of(const Device& device) { return fmt::format("/dev/nbd{}", device.index); }
+
+std::string label_of(const Device& device) {
+  return fmt::format("{} {} {} {}", device.name, device.node, device.target, device.export_name);
+}
+
+Result<Links> read_links() try {
+  Links links;
+  if (!fs::exists(kFolder)) return links;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(kFolder)) {
+    std::error_code is_no_link;  // Or no longer.
+    const std::string disk = fs::read_symlink(entry, is_no_link).filename();
+    if (is_no_link) continue;
+    Device device;
+    std::ifstream(fs::path("/sys/block") / disk / "backend") >> device.name >> device.node >>
+        device.target >> device.export_name;
+    if (link_of(device) != entry.path()) {
+      links.stale.push_back(entry);
+      continue;
+    }
+    device.index = std::stoi(disk.substr(std::size("nbd") - 1));
+    std::ifstream(folder_of(device) / "size") >> device.size;
+    device.size *= kSectorBytes;
+    links.devices.push_back(std::move(device));
+  }
+  return links;
+} catch (const fs::filesystem_error& error) {
+  return os::cannot("read", kFolder, error.code().value());
+}
+
+// The fields are in the kernel's Documentation/block/stat.rst.
+Traffic traffic_of(const Device& device) {
+  Traffic traffic;
+  std::ifstream(folder_of(device) / "inflight") >> traffic.reads_under_way >>
+      traffic.writes_under_way;
+  std::uint64_t of_reads = 0;
+  std::ifstream(folder_of(device) / "stat") >> of_reads >> of_reads >> of_reads >> of_reads >>
+      traffic.writes_done;
+  return traffic;
+}
+
+// The node orders the writes itself. Under a scheduler, Linux 6.12 can also give a request another
+// tag when a signal has interrupted its sending, and then drops the connection over the reply.
+Result<Child> tune(const Device& device, Nanos timer) {
+  return Child::run({"sh", "-c",
+                     fmt::format("cd {}/queue && echo {} >io_timeout && echo none >scheduler",
+                                 folder_of(device).string(), timer / 1ms)});
+}
+
+}  // namespace tidemark::map
