@@ -242,14 +242,16 @@ def test_a_host_with_a_node_that_is_late_or_frozen_runs_unmaps_and_goes_off(gues
     guest.run("mkfs.ext4 -q /dev/tidemark/a.data; mount -o init_itable=0 /dev/tidemark/a.data /mnt")
     guest.wait_for("! pgrep ext4lazyinit")
     totals = guest.run("""umount /mnt
-        nbdinfo --map --totals 'nbd+unix:///a.data?socket=/var/lib/tidemark/east-0/nbd.sock'""")
+        cd /var/lib/tidemark/east-0
+        nbdinfo --map --totals nbd+unix:///a.data?socket=nbd.sock | cat""")
     assert totals.splitlines()[0].endswith("data") and int(totals.split()[0]) < 8 * MIB
 
     def freeze_under_writes() -> None:
-        guest.run("""systemctl kill --signal STOP tidemark@east-0
+        guest.run(""": </dev/tidemark/a.log  # The first opening reads its partition table.
+            systemctl kill --signal STOP tidemark@east-0
             (python3 -S /writer && touch /run/written) &>/dev/null &""")
         # The driver has sent them all, so no signal and no disconnection meets it waiting.
-        guest.wait_for(f"read _ writes <{in_sysfs('a.log')}/inflight; (( writes >= 64 ))")
+        guest.wait_for(f"read _ writes <{in_sysfs('a.log')}/inflight; (( writes >= 32 ))")
 
     freeze_under_writes()
     guest.run("systemctl kill --signal CONT tidemark@east-0")
@@ -257,7 +259,7 @@ def test_a_host_with_a_node_that_is_late_or_frozen_runs_unmaps_and_goes_off(gues
     assert not re.search("reply|reconnected|" + KERNEL_ERRORS, guest.run("dmesg"))
 
     guest.run("systemctl kill --signal KILL tidemark@east-0")
-    guest.run("dd if=/dev/tidemark/b.log iflag=direct count=1")  # So the new mapper has acted.
+    guest.run("dd if=/dev/tidemark/b.log iflag=direct count=1")  # The new mapper has acted.
     assert guest.attempt("systemctl is-active tidemark-database@b.target")[1] == "inactive"
 
     guest.run("systemctl stop tidemark-map")
@@ -317,4 +319,4 @@ def test_a_busy_device_grows_and_a_crash_meanwhile_hangs_none(lab, guest):
     guest.wait_for(has_size(96))
     guest.wait_for("systemctl is-active tidemark-database@db000.target")
     for device in log_device, "/dev/tidemark/db000.data":
-        guest.run(f"dd if={device} iflag=direct count=1")
+        guest.run(f"dd if={device} of=/dev/null iflag=direct count=1")

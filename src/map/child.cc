@@ -13,6 +13,11 @@
 namespace tidemark::map {
 namespace {
 
+std::vector<pid_t>& abandoned() {
+  static std::vector<pid_t> ids;
+  return ids;
+}
+
 bool has_ended(pid_t id) { return waitpid(id, nullptr, WNOHANG) != 0; }
 
 Result<pid_t> spawn(std::vector<std::string>& words, int output, int errors) {
@@ -59,10 +64,10 @@ Result<std::string> Child::output_of(std::vector<std::string> words) {
   return fail("`{}` has failed", fmt::join(words, " "));
 }
 
+void Child::reap() { std::erase_if(abandoned(), has_ended); }
+
 Child::~Child() {
-  static std::vector<pid_t> unreaped;
-  if (id_ != 0) unreaped.push_back(id_);
-  std::erase_if(unreaped, has_ended);
+  if (is_running()) abandoned().push_back(id_);
 }
 
 bool Child::is_running() {

@@ -25,6 +25,8 @@ class Child {
   // Waits for it, and gives its standard output. Fails unless it exits with zero.
   static Result<std::string> output_of(std::vector<std::string> words);
 
+  static void reap();  // Those that have ended since they were destroyed.
+
   Child() = default;  // One that has ended.
   Child(Child&& other) noexcept : id_(std::exchange(other.id_, 0)) {}
   Child& operator=(Child other) noexcept {

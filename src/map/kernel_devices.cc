@@ -13,7 +13,7 @@ namespace fs = std::filesystem;
 
 constexpr Nanos kPassingUse = 3s;  // As by udev, which looks at a device that was written to.
 // The driver must never wait for room: it would hold a lock that a disconnection needs, and a
-// signal could interrupt it in mid-request. Its queue bounds what it sends, to 16 MiB by default.
+// signal could interrupt it in mid-request. Its queue bounds what it sends: see tune().
 constexpr int kSendBufferBytes = INT32_MAX / 2;
 
 using Connection = std::unique_ptr<nbd_handle, decltype(&nbd_close)>;
@@ -36,6 +36,7 @@ Result<Connection> connect(const config::Node& node, const Device& device) {
 }  // namespace
 
 Result<std::vector<Device>> KernelDevices::list() {
+  Child::reap();
   auto links = read_links();
   TRY(links);
   for (const fs::path& link : links->stale) {

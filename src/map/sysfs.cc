@@ -58,11 +58,12 @@ Traffic traffic_of(const Device& device) {
   return traffic;
 }
 
-// The node orders the writes itself. Under a scheduler, Linux 6.12 can also give a request another
-// tag when a signal has interrupted its sending, and then drops the connection over the reply.
+// The node orders the writes itself, so a scheduler only costs time. The queue has 128 requests,
+// and a silent node's socket holds a copy of each, so their size bounds that memory, to 16 MiB.
 Result<Child> tune(const Device& device, Nanos timer) {
   return Child::run({"sh", "-c",
-                     fmt::format("cd {}/queue && echo {} >io_timeout && echo none >scheduler",
+                     fmt::format("cd {}/queue && echo {} >io_timeout && echo none >scheduler && "
+                                 "echo 128 >max_sectors_kb",
                                  folder_of(device).string(), timer / 1ms)});
 }
 
