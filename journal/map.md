@@ -10,7 +10,7 @@ mounts and 400 starts to do by hand, on hosts that only the promotion had chosen
 |---|---|
 | The node calls netlink itself | Not built: it would need `CAP_SYS_ADMIN`, and the right to start units. |
 | A command that maps and exits | Not built: someone must hand the driver a socket after each restart. |
-| A root process beside the node, with no state of its own | Chosen. The link under `/dev/tidemark` and the driver's `backend` label say all that it knows, so it can be killed at any moment. |
+| A root process beside the node | Chosen. The link under `/dev/tidemark`, the driver's `backend` label and [a note under `/run`](bugs/mapper-starts-and-fills.md) say all that it knows, so it can be killed at any moment. |
 
 It asks the node for a report five times a second, and acts on the difference. The driver can
 announce a dead link, but that was left unused: Linux 6.1 accepts a new socket and drops it without
