@@ -52,6 +52,9 @@ class File {
   // Words that tell this file or device from any other, its copies too, and that outlast a rename
   // and a reboot. Empty for a device of which the kernel knows nothing of the kind.
   virtual Result<std::string> identity() = 0;
+  // A device's logical sector, in which its partition table counts. Zero for a file, which has
+  // none.
+  virtual std::uint32_t sector_bytes() { return 0; }
   virtual Standing standing() { return Standing::kInPlace; }
   // The first run at or after `offset` that may hold data; none if only a hole is left. Another may
   // begin where it ends. The cost does not follow the size of the file.

@@ -35,6 +35,7 @@ class LatchedFile final : public File {
   Status allocate(Range range) override { return file_->allocate(range); }
   Status resize(std::uint64_t size) override { return file_->resize(size); }
   Result<std::uint64_t> size() override { return file_->size(); }
+  std::uint32_t sector_bytes() override { return file_->sector_bytes(); }
   Result<std::string> identity() override { return file_->identity(); }
   void prefetch(Range range) override { file_->prefetch(range); }
   void evict(Range range) override { file_->evict(range); }

@@ -396,6 +396,7 @@ void Keeper::describe_volumes(Lsn source_lsn, proto::State& state, const std::st
     if (has_other_file_(volume)) continue;
     // Also of one that is not whole, as it may tell of a carry-back.
     (*state.mutable_lives())[volume.name()] = volume.life();
+    (*state.mutable_sector_bytes())[volume.name()] = volume.sector_bytes();
     if (!volume.has_whole_from()) continue;
     (*state.mutable_whole_sizes())[volume.name()] = ship::size_of(volume);
   }

@@ -153,8 +153,16 @@ void Desk::answer(wire::CallerId caller, const proto::Request& request) {
   }
   if (usable) {
     report.set_is_released(!releasers_.empty());
+    std::map<std::string, std::uint32_t> sector_bytes;
+    const admin::proto::NodeStatus status = host_.node().status({});
+    for (const auto& shard : status.shards()) {
+      sector_bytes.insert(shard.sector_bytes().begin(), shard.sector_bytes().end());
+    }
     for (const std::string& name : exports_.names()) {
-      if (auto volume = describe(name)) *report.add_volumes() = std::move(*volume);
+      auto volume = describe(name);
+      if (!volume) continue;
+      volume->set_sector_bytes(sector_bytes[volume_of(name)->name]);
+      *report.add_volumes() = std::move(*volume);
     }
   } else {
     report.set_refusal(usable.error().message);

@@ -191,6 +191,11 @@ bool drop_removed_volumes(Copy& copy) {
   return true;
 }
 
+std::uint32_t adopted_sector_bytes(const Copy& copy, const std::string& name) {
+  const std::uint32_t bytes = copy.disk.store().sector_bytes(volume_id(name));
+  return bytes > 512 ? bytes : 0;
+}
+
 std::string new_life(const Copy& copy) {
   return fmt::format("{}.{:08x}", copy.epoch(), copy.env.loop.random() >> 32U);
 }
@@ -205,6 +210,7 @@ bool follow_configured_volumes(Copy& copy) {
     Volume& volume = entry_of(next, configured.name);
     const std::uint64_t size = ship::size_of(volume);
     if (wire::has_failed_over(epoch) && size == 0) volume.set_life(std::to_string(epoch.number()));
+    if (size == 0) volume.set_sector_bytes(adopted_sector_bytes(copy, configured.name));
     if (size >= configured.size) continue;
     if (size == 0) {
       state.mutable_copied()->erase(configured.name);
@@ -248,6 +254,7 @@ void take_volumes_at(Copy& copy, Lsn source_lsn) {
       volume.set_life(life);
       if (!state.has_layout() && had_a_namesake(volume)) name_apart(volume, epoch.number());
     }
+    if (!state.has_layout()) volume.set_sector_bytes(adopted_sector_bytes(copy, volume.name()));
     const bool is_named = std::ranges::binary_search(named, volume.name());
     if ((is_stale || is_named || !volume.has_whole_from()) &&
         rule_holds("withhold-stale-volumes")) {
@@ -304,6 +311,9 @@ void describe_volumes(const Copy& copy, const Layout& all, Lsn source_lsn, const
       (*status.mutable_database_of())[configured.name] = configured.database;
     }
     if (!stored.life().empty()) (*status.mutable_lives())[configured.name] = stored.life();
+    if (stored.sector_bytes() != 0) {
+      (*status.mutable_sector_bytes())[configured.name] = stored.sector_bytes();
+    }
     if (volume->is_withheld()) status.add_withheld_volumes(configured.name);
   }
 }

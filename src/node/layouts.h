@@ -25,6 +25,9 @@ ship::proto::Layout layout_of(const Copy& copy, const ship::proto::HeldCut& held
 // A promotion may have left volumes as they were at its cut.
 bool lacks_configured_volumes(const Copy& copy);
 
+// What a volume that begins here takes for good, as ship.proto has it. The disk must be open.
+std::uint32_t adopted_sector_bytes(const Copy& copy, const std::string& name);
+
 // For a volume that may lose answered writes.
 std::string new_life(const Copy& copy);
 

@@ -65,6 +65,10 @@ void Stopped::graft(const restore::proto::Finish& order, Callback<Status> done) 
   for (ship::proto::Volume& volume : *revived.mutable_layout()->mutable_volumes()) {
     const auto life = order.lives().find(volume.name());
     volume.set_life(life != order.lives().end() ? life->second : new_life(copy_));
+    const auto sector = order.sector_bytes().find(volume.name());
+    volume.set_sector_bytes(sector != order.sector_bytes().end()
+                                ? sector->second
+                                : adopted_sector_bytes(copy_, volume.name()));
     // It grows again as it starts.
     const auto size = order.sizes().find(volume.name());
     if (size != order.sizes().end() && size->second < ship::size_of(volume)) {

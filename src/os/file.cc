@@ -15,6 +15,7 @@
 #include <limits>
 #include <mutex>
 
+#include "base/check.h"
 #include "base/zeroes.h"
 #include "os/descriptor.h"
 #include "os/floor.h"
@@ -272,6 +273,12 @@ class BlockDevice final : public OpenFile {
         fmt::format("/sys/dev/block/{}:{}", major(facts.st_rdev), minor(facts.st_rdev));
     auto lasting = identity_of_device(folder);
     return lasting && lasting->empty() ? attachment_of_device(folder) : lasting;
+  }
+
+  std::uint32_t sector_bytes() override {
+    int bytes = 0;
+    CHECK(ioctl(fd(), BLKSSZGET, &bytes) == 0);  // It asks no driver.
+    return bytes;
   }
 
   Status allocate(Range range) override {

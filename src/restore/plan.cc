@@ -169,6 +169,8 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     const history::proto::State& image = has_parted ? best->parted() : *best;
     const auto size = image.whole_sizes().find(volume.name);
     if (std::ranges::count(image.withheld(), volume.name) > 0) plan.unserved.insert(volume.name);
+    const auto sector = image.sector_bytes().find(volume.name);
+    if (sector != image.sector_bytes().end()) plan.sector_bytes.insert(*sector);
     const auto life = image.lives().find(volume.name);
     const std::string_view mark = life != image.lives().end() ? carry_mark_of(life->second) : "";
     if (!mark.empty()) plan.carried[volume.name] = mark == kCarriedLife;

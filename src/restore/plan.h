@@ -50,7 +50,8 @@ struct ShardPlan {
   std::set<std::string> unsound;  // Volumes that its image lacks, wholly or in part, or withholds.
   std::vector<config::Volume> volumes;       // With their sizes in that image.
   std::map<std::string, std::string> lives;  // Of the sound ones.
-  std::map<std::string, bool> carried;       // As in restore.proto's Finish.
+  std::map<std::string, std::uint32_t> sector_bytes;
+  std::map<std::string, bool> carried;  // As in restore.proto's Finish.
   std::string silence;        // Why some copy has said nothing of its image. Empty if all have.
   bool may_be_older = false;  // Than the image of that copy.
   std::string other_copy;     // With the same image, for blocks that `copy` has lost. May be empty.

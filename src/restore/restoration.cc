@@ -57,6 +57,8 @@ constexpr auto kFinish = [](auto& part, const auto& done) {
     request.mutable_finish()->mutable_lives()->insert(part.plan.lives.begin(),
                                                       part.plan.lives.end());
   }
+  request.mutable_finish()->mutable_sector_bytes()->insert(part.plan.sector_bytes.begin(),
+                                                           part.plan.sector_bytes.end());
   *request.mutable_finish()->mutable_position() =
       position_of(part.incarnation, part.plan.goes_on_at);
   request.mutable_finish()->mutable_withheld()->Add(part.plan.withheld.begin(),

@@ -74,6 +74,7 @@ proto::Layout layout_at(const proto::Layout& layout, Lsn lsn) {
     kept.set_is_withheld(volume.is_withheld());
     kept.set_life(life_at(volume, lsn));
     kept.set_born(volume.born());
+    kept.set_sector_bytes(volume.sector_bytes());
   }
   return then;
 }

@@ -33,6 +33,7 @@ class KeptFile final : public env::File {
   void prefetch(env::Range range) override { file_.load()->prefetch(range); }
   void evict(env::Range range) override { file_.load()->evict(range); }
   Result<std::uint64_t> size() override { return file_.load()->size(); }
+  std::uint32_t sector_bytes() override { return file_.load()->sector_bytes(); }
   Result<std::string> identity() override { return file_.load()->identity(); }
   Result<std::optional<env::Range>> next_data(std::uint64_t offset) override {
     return file_.load()->next_data(offset);

@@ -193,6 +193,10 @@ class JournaledStore final : public Store, private Host {
   std::optional<std::uint64_t> volume_size(VolumeId volume) const override {
     return volumes_->size(volume);
   }
+  std::uint32_t sector_bytes(VolumeId volume) const override {
+    const Volumes::Table table = volumes_->table();
+    return table.contains(volume) ? table.at(volume)->file().sector_bytes() : 0;
+  }
 
   void read(const Extent& extent, Callback<Result<Bytes>> done, OnBad on_bad) override {
     if (const Status valid = volumes_->check_holds(extent); !valid) {

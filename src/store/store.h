@@ -135,6 +135,7 @@ class Store {
   // --- Reading the newest content. A read shows all appended before the call, and may show what
   // is appended before `done`. `done` may run before the call returns.
   virtual std::optional<std::uint64_t> volume_size(VolumeId volume) const = 0;
+  virtual std::uint32_t sector_bytes(VolumeId volume) const = 0;  // As env::File has it.
   // Every block is checked. The store goes on after one that is bad. A read that would fail for
   // that first waits for mend().
   void read(const Extent& extent, Callback<Result<Bytes>> done) {
