@@ -1,6 +1,8 @@
 """No client can work out a mark, and every node knows each mark that its group has made."""
 
+import base64
 import ctypes
+import hashlib
 import os
 import struct
 import time
@@ -8,19 +10,24 @@ import time
 import nbd
 import pytest
 
-from harness import Lab, wait_until
+from harness import Lab, run, wait_until
 from test_folders import SIZE, adopt
 from test_mending import (BLOCK, COPIES, MAIL, SPOT, VOLUME, assert_only_the_spot_fails, fail_over,
                           flip, path_on, push_out_of_journals, read, up)
 
 
-def public_cell(volume: str, offset: int) -> bytes:
-    """A cell of a mark with the key zero, as docs/formats/checksums.md has it."""
+def public_cell(lab: Lab, volume: str, offset: int) -> bytes:
+    """A cell of a mark with the key that follows from ca.crt (docs/formats/checksums.md)."""
     xxhash = ctypes.CDLL("libxxhash.so.0")
     xxhash.XXH32.restype, xxhash.XXH3_64bits_withSeed.restype = ctypes.c_uint32, ctypes.c_uint64
+
+    def hash_of(data: bytes, seed: int) -> int:
+        return xxhash.XXH3_64bits_withSeed(data, ctypes.c_size_t(len(data)), ctypes.c_uint64(seed))
+    pem = run("openssl", "x509", "-in", lab.dir / "tls/ca.crt", "-pubkey", "-noout").stdout
+    point = base64.b64decode("".join(pem.splitlines()[1:-1]))[-65:]
+    key = hash_of(hashlib.sha256(point).hexdigest().encode(), 0)
     volume_id = xxhash.XXH32(volume.encode(), ctypes.c_size_t(len(volume)), 0)
-    tag = xxhash.XXH3_64bits_withSeed(struct.pack("<Q", offset // BLOCK), ctypes.c_size_t(8),
-                                      ctypes.c_uint64(volume_id))
+    tag = hash_of(struct.pack("<Q", offset // BLOCK), volume_id ^ key)
     return b"TM-LOS" + struct.pack("<Q", tag)[:6] + bytes(4)
 
 
@@ -33,14 +40,15 @@ def spot_on(lab: Lab, node: str) -> bytes:
 def test_what_looks_like_a_mark_is_data_whether_written_pieced_together_or_adopted(
         lab: Lab) -> None:
     up(lab)
-    archive = (public_cell("archive", 0) + os.urandom(BLOCK)).ljust(SIZE, b"\0")
+    archive = (public_cell(lab, "archive", 0) + os.urandom(BLOCK)).ljust(SIZE, b"\0")
     (lab.scratch / "archive").write_bytes(archive)
     adopt(lab, "mbx000", "archive", "east-0", lab.scratch / "archive")
     lab.tidemark("reload", site="east")
     content = bytearray(MAIL)
     disk = lab.connect("east", VOLUME)
-    for offset, piece in [(SPOT, public_cell(VOLUME, SPOT) * (BLOCK // 16)),
-                          (32, public_cell(VOLUME, 0)[:7]), (39, public_cell(VOLUME, 0)[7:])]:
+    for offset, piece in [(SPOT, public_cell(lab, VOLUME, SPOT) * (BLOCK // 16)),
+                          (32, public_cell(lab, VOLUME, 0)[:7]),
+                          (39, public_cell(lab, VOLUME, 0)[7:])]:
         content[offset:offset + len(piece)] = piece
         disk.pwrite(piece, offset)
     disk.shutdown()
@@ -53,19 +61,27 @@ def test_what_looks_like_a_mark_is_data_whether_written_pieced_together_or_adopt
     assert lab.connect("west", "archive").pread(SIZE, 0) == archive
 
 
-def test_a_node_on_an_empty_disk_knows_the_public_marks_of_an_older_group(lab: Lab) -> None:
+def test_a_node_with_a_secret_knows_the_marks_of_a_group_that_had_none(lab: Lab) -> None:
     up(lab)
     lab.stop(*COPIES)
+    secret = lab.dir / "tls/marks.secret"
+    kept = secret.rename(lab.scratch / "secret")
     for node in COPIES:
-        (lab.dir / "data" / node / "shards/.mark-keys").unlink(missing_ok=True)
+        (lab.dir / "data" / node / "shards/.mark-keys").unlink()
     flip(lab, *COPIES)
-    lab.wipe("west-0")
     lab.start(*COPIES)
     with pytest.raises(nbd.Error, match="Input/output error"):
         read(lab, "east", BLOCK, SPOT)
+    lab.connect("east", VOLUME).pwrite(bytes(512), SPOT + 1024)
+    push_out_of_journals(lab)
+    cell = public_cell(lab, VOLUME, SPOT)[:12]
+    wait_until(lambda: all(spot_on(lab, node)[:12] == cell for node in COPIES), "marks")
+    kept.rename(secret)
+    lab.wipe("west-0")
+    lab.start("west-0")
     push_out_of_journals(lab)
     lab.wait_until_on_every_copy()
-    wait_until(lambda: spot_on(lab, "west-0")[:12] == public_cell(VOLUME, SPOT)[:12], "its mark")
+    wait_until(lambda: spot_on(lab, "west-0")[:12] == cell, "its mark")
     lab.kill("east", "west-0", "west-1")
     lab.start("west-0")
     lab.wait_for_status("west", promotable=True)

@@ -1,4 +1,4 @@
-# W40: data that looks like a mark (fixed, but for groups that hold public marks)
+# W40: data that looks like a mark
 
 **Found by** a tester, on 1c67802. A write with 12 bytes that follow from the volume's name and the block's number was answered. The whole
 block then read as an error in both sites. The first fix refused such a write, so a mail could still make an engine's write fail.
@@ -24,7 +24,16 @@ welcome, before any message. The public marks of 5fa821a are marks of the key ze
 one. A node that learns a key syncs a file on its loop, once. A file that another group has marked is adopted as it is, marks as data.
 A build without keys must not be put on a group that began with them: it would serve their marks.
 
-**Left.**
-- A group that ran 5fa821a keeps the public key, as its marks may lie anywhere, and cannot be told from data. So does one in which a node's
-  file of keys is lost or damaged beside its shards: to forget a key would serve marks as data. `AWriteThatLooksLikeAMarkCanBeRead` shows that.
-- Whoever can read `ca.crt`, or reach a node's port, can work the key out. Such a write is refused, as before.
+## The key was no secret (L19)
+
+It followed from `ca.crt`, which every port shows. So whoever chose a mail's bytes could still make an engine's write fail.
+
+**Fix.** The key follows from `marks.secret`, which is made with the authority and goes only into the nodes' bundles. The key zero, the guess at a peer's build from
+its service's name and the file `.mark-keys.none-public` served builds between the releases, and are deleted.
+
+**Test.** `test_what_looks_like_a_mark_is_data_whether_written_pieced_together_or_adopted` now works the key out from `ca.crt`.
+
+**Not chosen.** A key from each node's private key: the set grows with the group, and a node that loses its file of keys knows only its own. Dropping format 2's key once a scrub has
+found no mark: the history, the backlog and what was set aside may hold some too.
+
+**Limit.** A group that has run format 2 keeps that key, since to forget it would serve marks as data. So does one in which a node lacks the secret, or loses its file of keys.

@@ -106,7 +106,9 @@ Status run_node(const NodeOptions& options) {
   const env::Env world{runtime.clock(),   runtime.loop(),     disk,
                        runtime.network(), session.env().etcd, log};
   TRY(claim_folder(session, *seat, *stamps));
-  TRY(session.key_ring().keep_in(disk, self.data_dir));
+  const auto bundled = setup::KeyRing::read_bundle(seat->config.tls_dir);
+  TRY(bundled);
+  TRY(session.key_ring().keep_in(disk, self.data_dir, *bundled));
   TRY(env::sync_if_copied(disk, self.data_dir));
 
   Status outcome;

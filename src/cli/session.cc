@@ -101,7 +101,6 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
   auto session = std::make_unique<Session>(std::move(config), site, identity);
   auto runtime = os::Runtime::create(session->config_, identity, &session->key_ring_);
   TRY(runtime);
-  TRY(session->key_ring_.add_authority(session->config_.tls_dir));
   session->runtime_ = std::move(*runtime);
   for (const auto& [name, unused] : session->config_.sites) {
     auto etcd = etcd::connect_aside(session->runtime_->loop(), session->config_, name, identity,

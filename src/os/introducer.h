@@ -4,8 +4,6 @@
 // had as it wrote it.
 #pragma once
 
-#include <optional>
-
 #include "env/network.h"
 
 namespace tidemark::os {
@@ -14,9 +12,8 @@ class Introducer {
  public:
   // At most 3 KiB.
   virtual ByteView introduction() const = 0;
-  // `theirs` is none from a program that is too old to give one. An error closes the channel.
-  virtual Status meet(const env::Peer& peer, std::string_view service,
-                      std::optional<ByteView> theirs) = 0;
+  // `theirs` is empty if it gave none. An error closes the channel.
+  virtual Status meet(const env::Peer& peer, ByteView theirs) = 0;
 
  protected:
   ~Introducer() = default;

@@ -111,7 +111,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
     auto connection = release(from);
     Hello hello;
     if (!hello.ParseFromString(frame.message.head)) return from.refuse("the hello is malformed");
-    const Status met = take_introduction(transport_, from.peer(), hello.service(), frame);
+    const Status met = take_introduction(transport_, from.peer(), frame);
     if (!met) return from.refuse(met.error().message);
     if (hello.joins()) return join(std::move(connection), hello);
     open_channel(std::move(connection), hello);

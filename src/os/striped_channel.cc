@@ -19,12 +19,9 @@ constexpr std::uint64_t kBatchBytes = 64 * kKiB;  // Small messages that waited 
 
 }  // namespace
 
-Status take_introduction(Transport& transport, const env::Peer& peer, std::string_view service,
-                         const Frame& frame) {
+Status take_introduction(Transport& transport, const env::Peer& peer, const Frame& frame) {
   if (transport.introducer == nullptr) return {};
-  return transport.introducer->meet(
-      peer, service,
-      frame.number == 0 ? std::nullopt : std::optional<ByteView>(frame.message.body));
+  return transport.introducer->meet(peer, frame.number == 0 ? ByteView() : frame.message.body);
 }
 
 StripedChannel::StripedChannel(Transport& transport, StripeLimits limits, Hello hello,
@@ -195,7 +192,7 @@ void StripedChannel::on_frame(Connection& from, Frame frame) {
   if (frame.kind == FrameKind::kRefusal) return on_end(from, {"refused: " + frame.message.head});
   if (frame.kind == FrameKind::kKeepAlive) return;
   if (frame.kind == FrameKind::kWelcome && (dialled_ || frame.number != 0)) {
-    const Status met = take_introduction(transport_, peer_, hello_.service(), frame);
+    const Status met = take_introduction(transport_, peer_, frame);
     if (!met) return close(met.error());
     stripe_of(from)->may_carry = true;
     return dispatch();

@@ -20,8 +20,7 @@ struct StripeLimits {
 };
 
 // Of a hello or a welcome.
-Status take_introduction(Transport& transport, const env::Peer& peer, std::string_view service,
-                         const Frame& frame);
+Status take_introduction(Transport& transport, const env::Peer& peer, const Frame& frame);
 
 class StripedChannel final : public env::Channel, private Connection::Owner {
  public:

@@ -1,6 +1,7 @@
 #include "pki/authority.h"
 
 #include <fmt/ranges.h>
+#include <openssl/pem.h>
 #include <openssl/sha.h>
 
 #include <array>
@@ -21,6 +22,23 @@ Result<std::set<std::string>> authority_fingerprints(const std::string& dir) {
     fingerprints.insert(fmt::format("{:02x}", fmt::join(digest, "")));
   }
   return fingerprints;
+}
+
+Result<std::string> marks_secret(const std::string& dir) {
+  const std::string path = fmt::format("{}/{}", dir, kMarksSecret);
+  const Owned<BIO, BIO_free> stream(BIO_new_file(path.c_str(), "r"));
+  const int code = stream ? 0 : errno;
+  const Owned<EVP_PKEY, EVP_PKEY_free> key(
+      stream ? PEM_read_bio_PrivateKey(stream.get(), nullptr, nullptr, nullptr) : nullptr);
+  unsigned char* bytes = nullptr;
+  const int length = key ? i2d_PrivateKey(key.get(), &bytes) : 0;
+  if (length <= 0) {
+    return std::unexpected(
+        Error{fmt::format("cannot read {}: {}", path, take_openssl_error()), code});
+  }
+  std::string secret(bytes, bytes + length);
+  OPENSSL_free(bytes);
+  return secret;
 }
 
 }  // namespace tidemark::pki

@@ -11,4 +11,9 @@ namespace tidemark::pki {
 // The SHA-256, in hex, of each public key in ca.crt. A renewed certificate keeps its own.
 Result<std::set<std::string>> authority_fingerprints(const std::string& dir);
 
+// A file that only the group's nodes have, beside their keys.
+inline constexpr const char* kMarksSecret = "marks.secret";
+// Its bytes, however the file is laid out. Fails with ENOENT if there is none.
+Result<std::string> marks_secret(const std::string& dir);
+
 }  // namespace tidemark::pki

@@ -8,6 +8,7 @@
 
 #include <filesystem>
 
+#include "pki/authority.h"
 #include "pki/openssl.h"
 
 namespace tidemark::pki {
@@ -70,6 +71,12 @@ Result<Key> load_or_make_key(const std::string& path) {
     return PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   }));
   return key;
+}
+
+// A key is as random as any secret, and its file shows damage.
+Status make_marks_secret(const std::string& dir) {
+  TRY(load_or_make_key(fmt::format("{}/{}", dir, kMarksSecret)));
+  return {};
 }
 
 Result<Certificate> draft_certificate(const std::string& group, std::string_view role,
@@ -182,10 +189,11 @@ std::chrono::days life_left(const X509& certificate) {
 }  // namespace
 
 Status make_authority(const std::string& dir, const std::string& group) {
-  if (exists(dir + "/ca.crt")) return {};
+  if (exists(dir + "/ca.crt")) return make_marks_secret(dir);
   const auto draft = draft_certificate(group, "authority", "Tidemark authority", kAuthorityLife);
   TRY(draft);
   TRY(make_folder(dir));
+  TRY(make_marks_secret(dir));
   return certify(dir + "/ca", **draft, Rank::kAuthority, nullptr);
 }
 

@@ -12,7 +12,7 @@ namespace tidemark::pki {
 
 inline constexpr std::chrono::days kCertificateLife{5 * 365};
 
-// Makes `dir`, and ca.crt and ca.key in it. Keeps an existing authority.
+// Makes `dir`, and ca.crt, ca.key and the secret of marks in it. Keeps those that exist.
 Status make_authority(const std::string& dir, const std::string& group);
 
 // Makes an authority under `dir`'s own, unless it exists, and gives the path of its certificate.

@@ -12,6 +12,7 @@
 #include "env/whole_file.h"
 #include "os/descriptor.h"
 #include "os/disk.h"
+#include "pki/authority.h"
 #include "pki/issue.h"
 #include "setup/etcd_settings.h"
 
@@ -104,6 +105,9 @@ Status add_to_bundle(const Holder& holder, const config::Config& config, const f
   for (const std::string& file : {std::string("ca.crt"), name + ".key", name + ".crt"}) {
     TRY(copy_into(holder.bundle / "tls", dir / "tls" / file));
   }
+  if (holder.subject.role == pki::Role::kNode) {
+    TRY(copy_into(holder.bundle / "tls", dir / "tls" / pki::kMarksSecret));
+  }
   if (holder.etcd_settings.empty())
     return with_config ? copy_into(holder.bundle, dir / kConfig) : Status{};
   const auto admitted = issuers_for(holder.issuer, config);
@@ -162,6 +166,7 @@ Result<config::Config> renew_bundles(const std::string& dir, std::chrono::days l
         "{} lacks tls/ca.key, or sets another tls_dir: name the folder that `tidemark init` made",
         dir);
   }
+  TRY(pki::make_authority(config->tls_dir, config->group));  // An older one lacks the secret.
   const auto holders = holders_of(*config, folder);
   TRY(holders);
   const bool is_edited = has_operator_edited(*holders, folder);

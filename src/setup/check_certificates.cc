@@ -3,6 +3,7 @@
 #include "admin/site_status.h"
 #include "os/disk.h"
 #include "os/tls_context.h"
+#include "pki/authority.h"
 #include "pki/issue.h"
 #include "setup/checks.h"
 
@@ -55,7 +56,8 @@ bool check_certificates(const config::Config& config, const std::string& identit
   std::vector<std::string> expiring;
   for (const fs::path file : os::Disk().list(config.tls_dir).value_or(std::vector<std::string>{})) {
     const std::string name = file.stem();
-    if (file.extension() == ".key") check_key_mode(config.tls_dir / file, report);
+    if (file.extension() == ".key" || file == pki::kMarksSecret)
+      check_key_mode(config.tls_dir / file, report);
     if (file == "ca.key" && config.nodes.contains(identity)) {
       report.add(kWarning, kTopic, "ca.key is on a node's host: keep it with the operator only");
     }

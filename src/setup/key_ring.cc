@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
-#include <filesystem>
 
 #include "env/faults.h"
 #include "env/whole_file.h"
@@ -67,25 +66,21 @@ Result<bool> may_hold_marks(env::Disk& disk, const std::string& shards) {
   });
 }
 
-// An empty file, for which a full disk has room. It stands for a file of keys without the public.
-std::string waiver_of(const std::string& path) { return path + ".none-public"; }
-
-// Nor does 0.1.0 have these services.
-bool came_with_marks(std::string_view service) {
-  return service == "config" || service.starts_with("mend/") || service.starts_with("transfer/");
-}
-
 }  // namespace
 
-Status KeyRing::add_authority(const std::string& tls_dir) {
+Result<KeyRing::Bundled> KeyRing::read_bundle(const std::string& tls_dir) {
+  const auto key_from = [](ByteView bytes) { return *decode(sum_of(bytes)).begin(); };
+  Bundled bundled;
+  const auto secret = pki::marks_secret(tls_dir);
+  if (!secret && secret.error().code != ENOENT) TRY(secret);
+  if (secret) bundled.secret = key_from(*secret);
   const auto fingerprints = pki::authority_fingerprints(tls_dir);
   TRY(fingerprints);
-  Keys keys;
-  for (const std::string& fingerprint : *fingerprints) keys.merge(decode(sum_of(fingerprint)));
-  return add(std::move(keys));
+  for (const std::string& one : *fingerprints) bundled.of_authority.insert(key_from(one));
+  return bundled;
 }
 
-Status KeyRing::keep_in(env::Disk& disk, const std::string& data_dir) {
+Status KeyRing::keep_in(env::Disk& disk, const std::string& data_dir, const Bundled& bundled) {
   const std::string shards = data_dir + "/shards";
   const std::string path = shards + "/.mark-keys";
   const auto file = env::read_file(disk, path, kMostFileBytes);
@@ -93,30 +88,22 @@ Status KeyRing::keep_in(env::Disk& disk, const std::string& data_dir) {
   const Stored stored = parse(file.value_or(""));
   TRY(add(stored.keys));
   const bool is_sound = !stored.sound.empty() && stored.sound == *file;
-  if (!is_sound && !disk.open(waiver_of(path), env::OpenMode::kExisting)) {
-    const auto has_marks = may_hold_marks(disk, shards);
-    TRY(has_marks);
-    if (*has_marks) TRY(add({store::kPublicMarkKey}));
-  }
+  // A key that is forgotten would let marks pass for data, so doubt counts as format 2.
+  const auto is_in_doubt = is_sound ? false : may_hold_marks(disk, shards);
+  TRY(is_in_doubt);
+  if (!bundled.secret || *is_in_doubt) TRY(add(bundled.of_authority));
+  if (bundled.secret) TRY(add({*bundled.secret}));
   disk_ = &disk;
   path_ = path;
   stored_ = stored.sound;
-  if (is_sound && stored.keys == keys_) return disk.remove(waiver_of(path));
+  if (is_sound && stored.keys == keys_) return {};
   const Status saved = save(keys_);
-  if (saved || saved.error().code != ENOSPC) return saved;
   // A full disk must not keep a node from starting. The next start finds these keys again.
-  if (!keys_.contains(store::kPublicMarkKey) &&
-      disk.open(waiver_of(path), env::OpenMode::kCreate)) {
-    std::ignore = disk.sync_folder(shards);
-  }
-  return {};
+  return saved || saved.error().code == ENOSPC ? Status{} : saved;
 }
 
-Status KeyRing::meet(const env::Peer& peer, std::string_view service,
-                     std::optional<ByteView> theirs) {
-  if (peer.is_operator) return {};
-  if (theirs) return add(decode(*theirs));
-  return came_with_marks(service) ? add({store::kPublicMarkKey}) : Status{};
+Status KeyRing::meet(const env::Peer& peer, ByteView theirs) {
+  return peer.is_operator ? Status{} : add(decode(theirs));
 }
 
 Status KeyRing::add(Keys keys) {
@@ -154,9 +141,7 @@ Status KeyRing::save(const Keys& keys) {
     TRY((*file)->sync());
   }
   stored_ = std::move(content);
-  if (!disk_->open(waiver_of(path_), env::OpenMode::kExisting)) return {};
-  TRY(disk_->remove(waiver_of(path_)));
-  return disk_->sync_folder(std::filesystem::path(path_).parent_path());
+  return {};
 }
 
 }  // namespace tidemark::setup

@@ -1,7 +1,7 @@
 // Gives this process the keys of its group's marks (docs/formats/checksums.md). Loop thread only.
 //
-// A key follows from the group's authority, so every member has it from the start. Marks outlive an
-// authority, so a node also stores each key that it has had, and tells them to whoever it talks to.
+// A key follows from a secret in each node's bundle, so every node has it from the start. Marks
+// outlive a bundle, so a node also stores each key that it has had, and tells whoever it talks to.
 #pragma once
 
 #include <set>
@@ -17,19 +17,22 @@ class KeyRing final : public os::Introducer {
   explicit KeyRing(Callback<store::MarkKey> on_key = store::add_mark_key)
       : on_key_(std::move(on_key)) {}
 
+  using Keys = std::set<store::MarkKey>;
+  struct Bundled {
+    std::optional<store::MarkKey> secret;
+    Keys of_authority;  // Format 2 had these, which follow from ca.crt.
+  };
+
   // These two block.
-  Status add_authority(const std::string& tls_dir);
+  static Result<Bundled> read_bundle(const std::string& tls_dir);
   // For a node, before it opens a shard. From then on each key is durable before it is used.
-  Status keep_in(env::Disk& disk, const std::string& data_dir);
+  Status keep_in(env::Disk& disk, const std::string& data_dir, const Bundled& bundled);
 
   ByteView introduction() const override { return encoded_; }
   // Blocks if a node learns a key, which is rare.
-  Status meet(const env::Peer& peer, std::string_view service,
-              std::optional<ByteView> theirs) override;
+  Status meet(const env::Peer& peer, ByteView theirs) override;
 
  private:
-  using Keys = std::set<store::MarkKey>;
-
   Status add(Keys keys);
   Status save(const Keys& keys);
 

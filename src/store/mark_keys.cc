@@ -25,8 +25,9 @@ void add_mark_key(MarkKey key) {
 }
 
 std::span<const MarkKey> mark_keys() {
+  static constexpr MarkKey kZero{};
   const std::size_t known = count;
-  if (known == 0) return {&kPublicMarkKey, 1};
+  if (known == 0) return {&kZero, 1};
   return {keys.data(), known};
 }
 

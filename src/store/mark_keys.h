@@ -10,11 +10,9 @@
 namespace tidemark::store {
 
 enum class MarkKey : std::uint64_t {};
-// Of the first marks. Anyone can work those out, so only a group that may hold some has this key.
-inline constexpr MarkKey kPublicMarkKey{0};
 inline constexpr std::size_t kMostMarkKeys = 256;
 
-// For good. Until the first call there is only the public key.
+// For good. A node calls it before it opens a shard. Until then the only key is zero.
 void add_mark_key(MarkKey key);
 // Never empty. New marks have the lowest, so that all copies make the same.
 std::span<const MarkKey> mark_keys();

@@ -5,9 +5,9 @@ namespace {
 
 struct Member final : Introducer {
   ByteView introduction() const override { return own; }
-  Status meet(const env::Peer&, std::string_view, std::optional<ByteView> theirs) override {
+  Status meet(const env::Peer&, ByteView theirs) override {
     if (theirs == "unwelcome") return fail("it is unwelcome");
-    heard = theirs.value_or("none");
+    heard = theirs;
     return {};
   }
 
