@@ -36,6 +36,14 @@ has stayed attached, so a restart of the node or a promotion asks nothing.
   Counting such a block where it still fits was not tried, since it is unsafe by reasoning: if both volumes had the same header and one has just rewritten it, that one's old checksum fits only the
   other's device, and so would vouch for a swap.
 
-**Left.** A near copy that is no volume of this node. After a reboot the kernel says nothing of either, no block outside the sample has been read, and Tidemark may
-write no label on an operator's device. The only answer left is to refuse every such device at every reboot in its first pass, though nothing suggests a twin. That was not
-chosen. `ANearCopyThatIsNoVolumeDoesNotPassForADevice` shows it.
+## A near copy that is no volume (L15)
+
+Comparing with the node's other devices could not see one that is no volume. After a reboot the kernel says nothing of either, and Tidemark may write no label on an operator's device.
+
+**Fix.** Without evidence, it waits: during its first pass, a device with no serial number is taken only if it has stayed attached, or on the operator's word. The comparison with twins is deleted.
+
+**Test.** `Twins.OneThatIsNoVolumeIsRefused`, which was a known bug.
+
+**Not chosen.** Adopting only devices with a serial number: many virtual disks have none, and they are safe once the pass has ended.
+
+**Cost.** A reboot during the first pass stops such a device's shard until the operator vouches.

@@ -2,14 +2,11 @@
 
 #include <xxhash.h>
 
-#include <filesystem>
-
 #include "base/rules.h"
 #include "base/zeroes.h"
 #include "env/attachment.h"
 #include "env/faults.h"
 #include "env/whole_file.h"
-#include "store/superblock.h"
 
 namespace tidemark::store {
 namespace {
@@ -89,43 +86,6 @@ bool is_noted(env::Disk& disk, const std::string& path, const std::string& words
   return !words.empty() && env::read_file(disk, path, kBlockBytes) == words;
 }
 
-// The devices with no serial number that the stores in `parent` have adopted.
-std::vector<pb::Volume> unnamed_devices(env::Disk& disk, const std::string& parent) {
-  std::vector<pb::Volume> devices;
-  for (const std::string& name : disk.list(parent).value_or(std::vector<std::string>())) {
-    const std::string path = std::filesystem::path(parent) / name / "superblock";
-    const auto file = disk.open(path, env::OpenMode::kExisting);
-    if (!file) continue;
-    const pb::Superblock superblock = SuperblockFile(*file, path).peek().value_or(pb::Superblock());
-    for (const pb::Volume& listed : superblock.volumes()) {
-      if (listed.identity() == 0 && !listed.path().empty()) devices.push_back(listed);
-    }
-  }
-  return devices;
-}
-
-// By how many blocks the volume's checksums fit its file better than they do `twin`. One that is
-// absent may hold anything but what was written to the volume.
-Result<int> lead_over(Volume& volume, env::File* twin, const SumRuns& written) {
-  auto blocks = sampled_blocks(volume);
-  TRY(blocks);
-  if (volume.record().has_watched_block()) blocks->push_back(volume.record().watched_block());
-  int lead = 0;
-  for (const std::uint64_t block : *blocks) {
-    Sum expected;
-    TRY(volume.sums().get(block, {&expected, 1}));
-    if (!expected.has_checksum() || !written.within(block, block + 1).empty()) continue;
-    Bytes own(std::min(kBlockBytes, volume.size() - block * kBlockBytes), '\0');
-    Bytes other = own;
-    if (!volume.file().read(block * kBlockBytes, own)) continue;
-    if (twin != nullptr && !twin->read(block * kBlockBytes, other)) continue;
-    const bool fits_twin = twin != nullptr ? block_sum(other) == expected.checksum()
-                                           : expected.is_adopted() || expected.is_zeroes();
-    lead += (block_sum(own) == expected.checksum() ? 1 : 0) - (fits_twin ? 1 : 0);
-  }
-  return lead;
-}
-
 }  // namespace
 
 Result<RollCall> RollCall::begin(env::Env env, const std::string& folder,
@@ -162,46 +122,12 @@ std::string RollCall::attachment_name(std::uint64_t serial) {
   return fmt::format("{}.attachment", serial);
 }
 
-// An empty note, which even a full disk takes, only makes the next start more wary.
+// Without the note, as on a full disk, the next start is only more wary.
 void RollCall::note_attachment(Volume& volume) const {
   const std::string words = volume.file().identity().value_or("");
   const std::string path = attachment_path(folder_, volume);
-  if (identity_from(words) != 0 || is_noted(*disk_, path, words)) return;
-  std::ignore = disk_->open(path, env::OpenMode::kCreate);
-  if (!words.empty()) std::ignore = env::replace_file(*disk_, path, words);
-}
-
-// Until the first pass ends, a device that agrees in the sample would be believed everywhere else.
-Status RollCall::check_for_twins(const pb::Volume& before, const std::string& path, Volume& volume,
-                                 const SumRuns& written) const {
-  const auto words = volume.file().identity();
-  TRY(words);
-  const std::string note_path = attachment_path(folder_, volume);
-  if (is_noted(*disk_, note_path, *words)) return {};
-  // An older build left no note. An upgrade is no cause for doubt, so it takes evidence.
-  const auto note = disk_->open(note_path, env::OpenMode::kExisting);
-  const int least_lead = !note && note.error().code == ENOENT ? 0 : 1;
-  const auto size = volume.file().size();
-  TRY(size);
-  for (const pb::Volume& other :
-       unnamed_devices(*disk_, std::filesystem::path(folder_).parent_path())) {
-    if (other.name() == before.name()) continue;
-    if (other.size() != before.size() && other.size() != *size) continue;
-    const std::string& other_path = other.path() == path ? before.path() : other.path();
-    auto twin = disk_->open(other_path, env::OpenMode::kExisting).value_or(nullptr);
-    const std::string twin_words = twin ? twin->identity().value_or("") : "";
-    if (identity_from(twin_words) != 0) twin = nullptr;  // Something else has taken its path.
-    const Result<int> lead = lead_over(volume, twin.get(), written);
-    TRY(lead);
-    if (*lead >= least_lead) continue;
-    return fail(
-        "{} may be the device of volume {} and not of {}: neither has a serial number, and the "
-        "checksums so far do not tell them apart. Make sure that each path leads to its own "
-        "device, "
-        "make the empty file {}/{}{}, and restart the node",
-        path, other.name(), before.name(), folder_, kMarkPrefix, before.name());
-  }
-  return {};
+  if (!words.starts_with(env::kAttachmentPrefix) || is_noted(*disk_, path, words)) return;
+  std::ignore = env::replace_file(*disk_, path, words);
 }
 
 const pb::Volume* RollCall::known(const std::string& name) const {
@@ -252,8 +178,14 @@ Result<RollCall::Found> RollCall::check(const VolumeSpec& spec, const std::strin
       (may_be_copy && (sample->unlike == 0 || sample->alike > sample->unlike))) {
     const bool is_blanked = sample->blanked > (sample->alike != 0 ? 1 : 0);  // One is only damage.
     const bool is_other = sample->unlike > sample->alike || is_blanked || (!is_own && !may_be_copy);
-    if (!is_own && has_unknown && !is_other && before->has_checksums()) {
-      TRY(check_for_twins(*before, path, volume, written));
+    // Until the first pass ends, a device that agrees in the sample is believed everywhere else.
+    if (!is_own && has_unknown && !is_other && before->has_checksums() &&
+        !is_noted(*disk_, attachment_path(folder_, volume), *words)) {
+      return fail(
+          "{} may not be the device that volume {} had: it has no serial number, may have been "
+          "attached anew, and has too few checksums yet to be known by. Make sure that the path "
+          "leads to the right one, make the empty file {}/{}{}, and restart the node",
+          path, spec.name, folder_, kMarkPrefix, spec.name);
     }
     return Found{identity, has_unknown && is_other};
   }

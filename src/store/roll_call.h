@@ -39,9 +39,6 @@ class RollCall {
  private:
   RollCall(env::Disk& disk, std::string folder) : disk_(&disk), folder_(std::move(folder)) {}
 
-  Status check_for_twins(const pb::Volume& before, const std::string& path, Volume& volume,
-                         const SumRuns& written) const;
-
   env::Disk* disk_;
   std::string folder_;
   std::map<std::string, pb::Volume> known_;

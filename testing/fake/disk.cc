@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/rules.h"
+#include "env/attachment.h"
 
 namespace tidemark::fake {
 
@@ -95,7 +96,7 @@ class Disk::File final : public env::File {
 
   Result<std::string> identity() override {
     TRY(check_open());
-    return is_device() ? "" : fmt::format("inode {}", inode_->number);
+    return fmt::format("{}{}", is_device() ? env::kAttachmentPrefix : "inode ", inode_->number);
   }
 
   env::Standing standing() override {

@@ -9,7 +9,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr std::uint64_t kSize = 8 * kMiB;
-constexpr const char* kRefusal = "may be the device of volume data and not of log";
+constexpr const char* kRefusal = "may not be the device that volume log had";
 
 class Twins : public testing::Test, public Rig {
  protected:
@@ -23,12 +23,6 @@ class Twins : public testing::Test, public Rig {
   void swap_names() {
     ASSERT_TRUE(disk.rename("/a", "/c") && disk.rename("/b", "/a") && disk.rename("/c", "/b"));
   }
-  // As a build left the folder that knew no such notes.
-  void remove_notes() {
-    for (const std::string serial : {"1", "2"}) {
-      ASSERT_TRUE(disk.remove("/shard/checksums/" + serial + ".attachment"));
-    }
-  }
 
   const Extent last{kLog, kSize - 2, 2};
 };
@@ -37,8 +31,12 @@ TEST_F(Twins, AreRefusedUntilTheOperatorVouches) {
   restart();
   swap_names();
   EXPECT_THAT(open_error(), HasSubstr(kRefusal));
-  std::swap(options.volumes[0].path, options.volumes[1].path);
   EXPECT_THAT(open_error(), HasSubstr("/shard/trust-volume-log"));
+  std::swap(options.volumes[0].path, options.volumes[1].path);
+  for (const std::string serial : {"1", "2"}) {  // As after a reboot.
+    ASSERT_TRUE(env::replace_file(disk, "/shard/checksums/" + serial + ".attachment", "other"));
+  }
+  EXPECT_THAT(open_error(), HasSubstr(kRefusal));
   for (const std::string name : {"log", "data"}) {
     ASSERT_TRUE(env::replace_file(disk, "/shard/trust-volume-" + name, ""));
   }
@@ -63,36 +61,23 @@ TEST_F(Twins, OneThatTookTheNameOfAnAbsentOneIsRefused) {
   EXPECT_THAT(open_error(), HasSubstr(kRefusal));
 }
 
-TEST_F(Twins, OneBlockOfTheSampleTellsThemApart) {
-  write_file("/b", 0, "other");
+TEST_F(Twins, OneThatIsNoVolumeIsRefused) {
+  options.volumes.pop_back();
   restart();
-  swap_names();
-  EXPECT_THAT(open_error(), HasSubstr(kRefusal));
-  std::swap(options.volumes[0].path, options.volumes[1].path);
-  restart();
-  EXPECT_EQ(read(last), "/a");
-}
-
-TEST_F(Twins, NeedNoWordAtAnUpgradeButAreDoubtedFromThenOn) {
-  restart();
-  remove_notes();
-  ASSERT_EQ(open_error(), "(it opened)");
-  EXPECT_EQ(read(last), "/a");
   swap_names();
   EXPECT_THAT(open_error(), HasSubstr(kRefusal));
 }
 
-TEST_F(Twins, AreRefusedAtAnUpgradeIfTheOtherFitsBetter) {
-  write_file("/b", 0, "other");
+TEST_F(Twins, NeedNoWordWhileTheyStayAttached) {
   restart();
-  remove_notes();
-  swap_names();
-  EXPECT_THAT(open_error(), HasSubstr(kRefusal));
+  restart();
+  EXPECT_EQ(read(last), "/a");
 }
 
 TEST_F(Twins, NeedNoWordOnceTheyHaveTheirChecksums) {
   restart();
   world.run_for(60s);
+  ASSERT_TRUE(disk.remove("/shard/checksums/1.attachment"));
   restart();
   EXPECT_EQ(read(last), "/a");
 }
