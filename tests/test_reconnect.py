@@ -1,5 +1,6 @@
 """What a client that loses its connection may and may not meet on the next one."""
 
+import os
 import socket
 import struct
 from urllib.parse import urlsplit
@@ -8,7 +9,7 @@ import nbd
 import pytest
 
 from drills import connect, next_point, write_and_replicate
-from harness import run, wait_until
+from harness import Lab, run, wait_until
 
 VOLUME = "db000.data"
 BLOCK = 4096
@@ -38,6 +39,27 @@ def test_the_delayed_half_of_a_write_over_tcp_never_lands_on_newer_data(lab):
     lab.wait_until_replicated()
     lab.promote()
     assert lab.connect("west", VOLUME).pread(BLOCK, 0) == b"n" * BLOCK
+
+
+def test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read(lab: Lab) -> None:
+    lab.up(hosts=1, set="nodes.east-0.nbd_address=0.0.0.0:10809")
+    with raw_connection(lab.exports("east")[VOLUME]) as proxy:
+        first = lab.connect("east", VOLUME).pread(BLOCK, 0)
+        proxy.sendall(struct.pack(">IHHQQI", 0x25609513, 1, 1, 7, 0, BLOCK) + b"o" * BLOCK)
+        assert proxy.recv(16) == b""
+    assert lab.connect("east", VOLUME).pread(BLOCK, 0) == first
+
+
+def test_over_tcp_tools_copy_a_volume_and_a_backup_runs_beside_its_engine(lab: Lab) -> None:
+    lab.up(hosts=1, volume_size="16MiB", set="nodes.east-0.nbd_address=0.0.0.0:10809")
+    uri, image, backup = lab.exports("east")[VOLUME], lab.scratch / "image", lab.scratch / "backup"
+    image.write_bytes(os.urandom(16 << 20))
+    run("nbdcopy", image, uri, connections=4)
+    engine = connect(uri)
+    run("nbdcopy", f"{uri}@read-only", backup, connections=4)
+    assert backup.read_bytes() == image.read_bytes()
+    engine.pwrite(b"mail", 1001)
+    assert connect(f"{uri}@read-only").pread(4, 1001) == b"mail"
 
 
 def attach_through_qemu(lab, uri):

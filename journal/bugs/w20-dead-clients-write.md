@@ -38,3 +38,18 @@ tester saw. Since then any confirmed reply counts as the sign.
 **Left.** A proxy that lives on confirms for its dead client. The node then sees, byte for byte, what it sees of a live engine that writes
 just after a backup has read, and that write must succeed; so no fix is possible. A client is also asked only once during one
 `WRITE_ZEROES` with `NO_HOLE`, and one that dies within a round trip of confirming passes for alive.
+
+## Through a proxy (L16)
+
+The proof above assumes that a backup and a successor look alike. They need not: a backup can say what it is.
+
+**Fix.** Any export's name takes the suffix `@read-only`. A TCP connection is closed if it would change bytes that any connection without that suffix has used since it was opened,
+whichever of the two is older. The sign of life is deleted.
+
+**Tests.** `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read`, which was a known bug, `NbdSession.OverTcp*` and
+`test_over_tcp_tools_copy_a_volume_and_a_backup_runs_beside_its_engine`.
+
+**Not chosen.** Closing every older connection when a new one opens: `nbdinfo --size` would end an engine, and so would writers that keep apart, as fio's jobs do.
+Refusing the newer connection: a dead one would lock its successor out. Forgiving a reader that left with no write: a successor may read on one connection and write on the next.
+
+**Cost.** A reader under the plain name ends a TCP engine's connection at its next write to what was read. A request that a given-up connection delivers late can cost its successor one more reconnection.

@@ -127,8 +127,10 @@ void Driver::tend_links(Nanos now) {
     if (link.state() == Link::State::kUp && !silent) continue;
     if (!link.uri().empty() && volume.latency != nullptr) shared_.troubled = true;
     std::unique_lock lock(shared_.mutex);
-    const std::string uri = shared_.exports[index].uri;
+    std::string uri = shared_.exports[index].uri;
     lock.unlock();
+    // Over TCP, reading under the plain name would end the connection of the part that writes.
+    if (volume.latency == nullptr) uri.insert(std::min(uri.find('?'), uri.size()), "@read-only");
     if (link.state() == Link::State::kDown) {
       link.connect(uri);
     } else if (uri != link.uri()) {

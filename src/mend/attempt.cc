@@ -2,9 +2,7 @@
 
 #include <algorithm>
 
-#include "base/rules.h"
 #include "store/blocks.h"
-#include "store/cut_cells.h"
 
 namespace tidemark::mend {
 namespace {
@@ -84,18 +82,13 @@ void Attempt::look_for_lost_blocks() {
 void Attempt::find_named(Bytes content, Lsn since) {
   content_ = std::move(content);
   filled_ = Row(block_count(range_));
-  take_scraps();
   std::vector<store::BlockSum> wanted;
   proto::Request request;
   for (std::size_t i = 0; i < filled_.size(); ++i) {
     const Extent block = block_of(range_, i);
-    store::BlockSum named =
+    const store::BlockSum named =
         store::named_by_mark(block.volume, block.offset,
                              ByteView(content_).substr(i * store::kBlockBytes, block.length));
-    const auto scrap = scraps_.lower_bound(block.offset);
-    if (named == store::kSumOfZeroes && scrap != scraps_.end() && scrap->first < block.end()) {
-      named = scrap->second.base;
-    }
     wanted.push_back(asked_for_.contains(named) ? store::kSumOfZeroes : named);
     request.mutable_find()->add_sums(std::to_underlying(wanted.back()));
   }
@@ -113,30 +106,6 @@ void Attempt::find_named(Bytes content, Lsn since) {
   copy_.store.blocks().find(range_, std::move(wanted), lifetime_.guard(std::move(on_own)));
 }
 
-// They lack whatever has not reached the volume.
-void Attempt::take_scraps() {
-  const store::Store& store = copy_.store;
-  scraps_ = store.staged_bytes() == 0 ? copy_.store.blocks().scraps(range_) : store::Scraps();
-  for (const Extent& changed : store.changed_since(range_, store.applied())) {
-    const Extent cells = store::whole_cells(changed);
-    scraps_.erase(scraps_.lower_bound(cells.offset), scraps_.lower_bound(cells.end()));
-  }
-}
-
-void Attempt::fill_in_cut_cells(const Extent& block, ByteView version) {
-  if (version.size() != block.length || !rule_holds("mend-a-cut-cell")) return;
-  for (const auto& [offset, scrap] :
-       std::ranges::subrange(scraps_.lower_bound(block.offset), scraps_.lower_bound(block.end()))) {
-    const ByteView cell = ByteView(content_).substr(offset - range_.offset, store::kMarkCellBytes);
-    if (scrap.base != store::block_sum(version) || !store::find_mark(block.volume, offset, cell))
-      continue;
-    for (std::size_t at = 0; at < cell.size(); ++at) {
-      content_[offset - range_.offset + at] =
-          scrap.bytes[at].value_or(version[offset - block.offset + at]);
-    }
-  }
-}
-
 // True if no mark is left.
 bool Attempt::fill_in(const Row& versions) {
   for (std::size_t i = 0; i < versions.size(); ++i) {
@@ -145,7 +114,6 @@ bool Attempt::fill_in(const Row& versions) {
     if (!store::find_mark(volume, offset, block)) continue;
     store::fill_in_mark(volume, offset, std::span(content_).subspan(offset - range_.offset, length),
                         versions[i]);
-    fill_in_cut_cells({volume, offset, length}, versions[i]);
     if (!store::find_mark(volume, offset, block)) filled_[i] = block;
   }
   return !store::find_mark(range_.volume, range_.offset, content_);

@@ -20,8 +20,6 @@ class Attempt {
   void put_back(const Line::Answer& answer, Callback<bool> then);
   void look_for_lost_blocks();
   void find_named(Bytes content, Lsn since);
-  void take_scraps();
-  void fill_in_cut_cells(const Extent& block, ByteView version);
   bool fill_in(const Row& versions);
   void rewrite_named(Lsn since);
   void fetch(Row readable, Lsn since);
@@ -40,7 +38,6 @@ class Attempt {
   std::set<store::BlockSum> asked_for_{store::kSumOfZeroes};
   Bytes content_;  // Of the range, while its marks are being filled in.
   Row filled_;     // Its blocks that have become whole.
-  store::Scraps scraps_;
   int polls_ = 0;
   bool has_asked_ = false;
   bool has_answer_ = false;

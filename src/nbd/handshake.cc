@@ -11,6 +11,14 @@ constexpr std::uint32_t kPreferredBlockBytes = 4 * kKiB;
 
 bool is_string(ByteView text) { return text.size() <= kMaxStringBytes && !text.contains('\0'); }
 
+std::string without_suffix(const std::string& name) {
+  return name.ends_with(kReadOnlySuffix) ? name.substr(0, name.rfind('@')) : name;
+}
+
+bool is_read_only(const std::string& name, const Export& volume) {
+  return name.ends_with(kReadOnlySuffix) || volume.read_only();
+}
+
 }  // namespace
 
 Handshake::Handshake(Catalog& catalog, Outbox& outbox, bool shares_writes)
@@ -79,9 +87,9 @@ Status Handshake::answer(ByteView data) {
 
 Status Handshake::export_name(const std::string& name) {
   if (!is_string(name)) return fail("the export name is too long or holds a NUL");
-  auto volume = catalog_.open(name);
+  auto volume = catalog_.open(without_suffix(name));
   TRY(volume);  // This option has no way to report an error.
-  outbox_.append(Packed((*volume)->size(), flags_of(**volume)).view());
+  outbox_.append(Packed((*volume)->size(), flags_of(name, **volume)).view());
   constexpr std::size_t kPaddingBytes = 124;
   if ((*client_flags_ & kNoZeroes) == 0) outbox_.append(Bytes(kPaddingBytes, '\0'));
   choose(name, std::move(*volume));
@@ -106,7 +114,7 @@ void Handshake::info(Unpacker data) {
   }
   std::shared_ptr<Export> volume = open(name);
   if (!volume) return;
-  reply(OptionReply::kInfo, Packed(Info::kExport, volume->size(), flags_of(*volume)).view());
+  reply(OptionReply::kInfo, Packed(Info::kExport, volume->size(), flags_of(name, *volume)).view());
   reply(
       OptionReply::kInfo,
       Packed(Info::kBlockSize, kMinimumBlockBytes, kPreferredBlockBytes, kMaxPayloadBytes).view());
@@ -141,7 +149,7 @@ void Handshake::meta_context(Unpacker data) {
 }
 
 std::shared_ptr<Export> Handshake::open(const std::string& name) {
-  auto volume = catalog_.open(name);
+  auto volume = catalog_.open(without_suffix(name));
   if (volume) return std::move(*volume);
   reply(volume.error().code == ENOENT ? OptionReply::kUnknown : OptionReply::kPolicy,
         ByteView(volume.error().message).substr(0, kMaxStringBytes));
@@ -149,16 +157,18 @@ std::shared_ptr<Export> Handshake::open(const std::string& name) {
 }
 
 void Handshake::choose(const std::string& name, std::shared_ptr<Export> volume) {
-  terms_.name = name;
+  terms_.name = without_suffix(name);
+  terms_.is_read_only = is_read_only(name, *volume);
   terms_.volume = std::move(volume);
   terms_.block_status = context_export_ == name;
 }
 
-std::uint16_t Handshake::flags_of(const Export& volume) const {
+std::uint16_t Handshake::flags_of(const std::string& name, const Export& volume) const {
   using namespace export_flag;
+  const bool only_reads = is_read_only(name, volume);
   return kHasFlags | kFlush | kFua | kCache | (terms_.structured ? kDontFragment : 0) |
-         (shares_writes_ || volume.read_only() ? kMultiConn : 0) |
-         (volume.read_only() ? kReadOnly : kTrim | kWriteZeroes | kFastZero);
+         (shares_writes_ || only_reads ? kMultiConn : 0) |
+         (only_reads ? kReadOnly : kTrim | kWriteZeroes | kFastZero);
 }
 
 void Handshake::reply(OptionReply type, ByteView data) {

@@ -12,11 +12,14 @@
 namespace tidemark::nbd {
 
 inline constexpr std::size_t kMaxOptionBytes = 16 * kKiB;
+// After any export's name, it gives the same content to a client that will not write.
+inline constexpr std::string_view kReadOnlySuffix = "@read-only";
 
 // What the two sides agreed on.
 struct Terms {
-  std::string name;
+  std::string name;                // As the catalog knows it.
   std::shared_ptr<Export> volume;  // Set when the handshake has succeeded.
+  bool is_read_only = false;
   bool structured = false;
   bool block_status = false;
 };
@@ -40,7 +43,7 @@ class Handshake {
   void meta_context(Unpacker data);
   std::shared_ptr<Export> open(const std::string& name);
   void choose(const std::string& name, std::shared_ptr<Export> volume);
-  std::uint16_t flags_of(const Export& volume) const;
+  std::uint16_t flags_of(const std::string& name, const Export& volume) const;
   void reply(OptionReply type, ByteView data = {});
 
   Catalog& catalog_;

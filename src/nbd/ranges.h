@@ -12,23 +12,14 @@ class Ranges {
 
   void add(std::uint64_t offset, std::uint64_t length) {
     set_.add(Set::interval_type::right_open(offset, offset + length));
-    bound();
+    if (set_.iterative_size() > kMostRanges) set_.add(hull(set_));
   }
-  void add(const Ranges& other) {
-    set_ += other.set_;
-    bound();
-  }
-  bool empty() const { return set_.empty(); }
   bool overlaps(std::uint64_t offset, std::uint64_t length) const {
     return intersects(set_, Set::interval_type::right_open(offset, offset + length));
   }
 
  private:
   using Set = boost::icl::interval_set<std::uint64_t>;
-
-  void bound() {
-    if (set_.iterative_size() > kMostRanges) set_.add(hull(set_));
-  }
 
   Set set_;
 };

@@ -88,7 +88,7 @@ Status check_request(const Request& request, const Terms& terms) {
     return refuse(EINVAL, "a flag does not apply to this command");
   }
   if (command == Command::kFlush) return {};
-  if (request.changes_data() && terms.volume->read_only()) {
+  if (request.changes_data() && (terms.is_read_only || terms.volume->read_only())) {
     return refuse(EPERM, "the export is read-only");
   }
   if (request.length == 0) return refuse(EINVAL, "the length is zero");
@@ -109,10 +109,6 @@ Status check_request(const Request& request, const Terms& terms) {
   return {};
 }
 
-void begin_next_reply(Outbox& outbox, const Terms& terms) {
-  outbox.lead_with(Packed(terms.structured ? kStructuredReplyMagic : kSimpleReplyMagic).view()[0]);
-}
-
 void begin_data_reply(Outbox& outbox, const Terms& terms, const Request& request) {
   if (!terms.structured) return put_simple(outbox, request, 0);
   put_chunk(outbox, request, Chunk::kData, request.length, request.offset);
@@ -120,7 +116,6 @@ void begin_data_reply(Outbox& outbox, const Terms& terms, const Request& request
 
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, const Status& status) {
   if (!status) return put_error(outbox, terms, request, status.error());
-  if (terms.structured && outbox.has_led()) return put_chunk(outbox, request, Chunk::kNone, 0);
   put_simple(outbox, request, 0);
 }
 

@@ -1,9 +1,7 @@
 #include "nbd/server.h"
 
-#include <linux/sockios.h>
 #include <poll.h>
 #include <spdlog/logger.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -15,7 +13,6 @@
 #include <filesystem>
 #include <list>
 
-#include "base/check.h"
 #include "nbd/rota.h"
 #include "nbd/session.h"
 
@@ -68,8 +65,6 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     });
   }
 
-  void wake_after(Nanos delay) override { alarm_->set(delay); }
-
   Peer peer() override {
     pollfd state{.fd = socket_.native_handle(), .events = POLLRDHUP};
     while (::poll(&state, 1, 0) < 0 && errno == EINTR) {
@@ -85,12 +80,6 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
         ::recv(socket_.native_handle(), unread.data(), unread.size(), MSG_DONTWAIT | MSG_PEEK);
     unread.resize(std::max<ssize_t>(count, 0));
     return unread;
-  }
-
-  std::size_t unconfirmed_bytes() override {
-    int count = 0;
-    CHECK(::ioctl(socket_.native_handle(), SIOCOUTQ, &count) == 0);
-    return count;
   }
 
   bool hides_hang_up() const override { return is_tcp_; }
@@ -191,7 +180,6 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   Rota& rota_;
   Socket socket_;
   std::unique_ptr<env::Watch> watch_;
-  std::unique_ptr<env::Timer> alarm_ = loop_.timer([this] { wake(); });
   std::unique_ptr<env::Timer> read_patience_ = loop_.timer([this] {
     session_->let_reads_trickle();
     wake();

@@ -6,13 +6,9 @@
 namespace tidemark::nbd {
 namespace {
 
-constexpr std::size_t kMostBytesInOneGo = 1 * kMiB;  // More than the scratch buffer holds.
-
 constexpr std::uint32_t kFillBytes = 128 * kKiB;
 constexpr std::uint32_t kReadPartBytes = 32 * kKiB;
 static_assert(kReadPartBytes + kRequestOverheadBytes <= kAllowanceBytes);
-
-constexpr Nanos kConfirmationPoll = 1ms;  // The kernel has no event for it.
 
 std::size_t cost_of(const Request& request) {
   if (request.command == Command::kRead && request.length <= kMaxPayloadBytes) {
@@ -87,7 +83,6 @@ Status Session::resume() {
 }
 
 void Session::sent(std::size_t count) {
-  sent_bytes_ += count;
   outbox_.drop_sent(count);
   settle();
 }
@@ -131,9 +126,10 @@ Session::Step Session::step_handshake() {
     terms_ = std::move(handshake_->terms());
     handshake_.reset();
     traffic_ = &commons_->traffic[commons_->volume_behind(terms_.name)];
+    terms_.volume = traffic_->widener->in_front_of(std::move(terms_.volume));
     number_ = ++traffic_->sessions;
     others_requests_ = traffic_->requests;
-    if (link_->hides_hang_up()) traffic_->overtaken[number_] = {};
+    if (link_->hides_hang_up() && !terms_.is_read_only) traffic_->overtaken[number_] = {};
   }
   return std::nullopt;
 }
@@ -155,7 +151,6 @@ Session::Step Session::step_request() {
   if (cost_of(*request) > kAllowanceBytes) may_trickle_ = false;
   front_need_ = kRequestHeaderBytes + request->payload_bytes();
   if (input.size() < front_need_) return Wants::kInput;
-  if (awaits_sign_of_life(*request)) return Wants::kRoom;
   const ByteView message = input.substr(0, std::exchange(front_need_, 0));
 
   const Status valid = check_request(*request, terms_);
@@ -192,7 +187,6 @@ Session::Step Session::step_fill(const Request& request) {
     return std::nullopt;
   }
   if (!reserve(request, kRequestOverheadBytes + length)) return Wants::kRoom;
-  if (awaits_sign_of_life(request)) return Wants::kRoom;
   TRY(take_place_in_order(request));
   static const Bytes kZeroes(kFillBytes, '\0');
   const std::uint64_t offset = request.offset + fill_->passed_on;
@@ -264,68 +258,30 @@ bool Session::is_abandoned() {
   return !said_goodbye_;
 }
 
-// Another connection may be a backup's or a dead client's successor's, and a dead client's close
-// can wait behind its unsent data. Sending it something tells them apart. NBD has no such message,
-// so if no reply is ready, the first byte of the next one goes ahead.
-bool Session::awaits_sign_of_life(const Request& request) {
-  const auto overtaken = traffic_->overtaken.find(number_);
-  if (!request.changes_data() || overtaken == traffic_->overtaken.end()) return false;
-  if (asked_at_ && sent_bytes_ - *asked_at_ > link_->unconfirmed_bytes()) {
-    asked_at_.reset();
-    asked_about_ = {};
-    if (std::exchange(is_in_doubt_, false)) return false;
-  }
-  if (!is_in_doubt_) {
-    auto& [written, used] = overtaken->second;
-    auto touches = [&](const Ranges& set) { return set.overlaps(request.offset, request.length); };
-    const bool has_nothing_to_send = fill_ && outbox_.has_led();
-    is_in_doubt_ =
-        (touches(used) || touches(asked_about_)) && !touches(written) && !has_nothing_to_send;
-    // Ordinary replies settle most doubts before a write has to wait.
-    if (is_in_doubt_ || (!asked_at_ && !used.empty())) {
-      asked_about_.add(std::exchange(used, {}));
-      asked_at_ = sent_bytes_;
-    }
-    if (!is_in_doubt_) return false;
-    if (outbox_.empty() && !outbox_.has_led()) begin_next_reply(outbox_, terms_);
-  }
-  if (is_abandoned()) return false;
-  link_->wake_after(kConfirmationPoll);
-  return true;
-}
-
 // The socket is asked only if another connection has used the export since it was last asked.
 Status Session::take_place_in_order(const Request& request) {
   if (request.changes_data()) {
     const std::uint64_t others = traffic_->requests - own_requests_;
-    if (is_in_doubt_ || (std::exchange(others_requests_, others) != others && is_abandoned())) {
+    if (std::exchange(others_requests_, others) != others && is_abandoned()) {
       return fail("the client hung up and another connection went on: its last writes are dropped");
     }
     const auto overtaken = traffic_->overtaken.find(number_);
     if (overtaken != traffic_->overtaken.end() &&
-        overtaken->second.by_newer_writers.overlaps(request.offset, request.length)) {
-      return fail("a newer connection has used the range that this one writes: it is dropped");
+        overtaken->second.overlaps(request.offset, request.length)) {
+      return fail(
+          "its write is dropped, as another connection has used those bytes. Over TCP they have "
+          "one user: attach any reader to {}{}",
+          terms_.name, kReadOnlySuffix);
     }
-    has_written_ = true;
   }
-  overtake_others(request);
+  if (!terms_.is_read_only && request.command != Command::kFlush) {
+    for (auto& [number, used_by_others] : traffic_->overtaken) {
+      if (number != number_) used_by_others.add(request.offset, request.length);
+    }
+  }
   ++own_requests_;
   ++traffic_->requests;
   return {};
-}
-
-void Session::overtake_others(const Request& request) {
-  if (traffic_->overtaken.empty() || request.command == Command::kFlush) return;
-  const bool has_older = traffic_->overtaken.begin()->first < number_;
-  if (has_older) used_.add(request.offset, request.length);
-  for (auto& [number, overtaken] : traffic_->overtaken) {
-    if (number < number_ && has_written_) {
-      overtaken.by_newer_writers.add(used_);
-    } else if (number != number_) {
-      overtaken.by_others.add(request.offset, request.length);
-    }
-  }
-  if (has_written_) used_ = {};
 }
 
 std::uint32_t Session::occupy_slot(const Request& request) {

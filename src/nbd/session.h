@@ -3,8 +3,8 @@
 // Invariants: a request is passed on only when all of it has arrived, and in the order received.
 // A client that loses a connection resends on another and then writes newer data, so no write of a
 // dropped connection is passed on after a request that another connection sent since the drop.
-// Over TCP a dropped connection may look alive, so it never changes what a newer writer has used,
-// and changes what any other has used only once its client has shown that it is still there.
+// Over TCP a dropped connection may look alive, so it never changes what another that may write has
+// used since it was opened: that one may be its client's successor.
 #pragma once
 
 #include <functional>
@@ -19,6 +19,7 @@
 #include "nbd/ranges.h"
 #include "nbd/request.h"
 #include "nbd/usage.h"
+#include "nbd/widener.h"
 
 namespace tidemark::nbd {
 
@@ -31,7 +32,6 @@ class Link {
   virtual ~Link() = default;
   // Asks for a later turn: there is something to send, or to resume().
   virtual void wake() = 0;
-  virtual void wake_after(Nanos delay) = 0;
   // kListening: it has closed only its sending half. TCP cannot tell that from kGone.
   enum class Peer { kSending, kListening, kGone };
   // As of now, even if what the client sent is still unread.
@@ -40,25 +40,19 @@ class Link {
   virtual Bytes peek() = 0;
   // True for TCP, where a close can be lost, or be overtaken by a new connection.
   virtual bool hides_hang_up() const = 0;
-  // How many of the bytes that were sent the client's side has not confirmed. A socket that its
-  // owner has closed confirms no more, and resets the connection (RFC 1122, 4.2.2.13).
-  virtual std::size_t unconfirmed_bytes() = 0;
 };
 
 // What the sessions of one server share.
 struct Commons {
-  struct Overtaken {
-    Ranges by_newer_writers;
-    Ranges by_others;  // Since the client was last asked for a sign of life.
-  };
   struct Traffic {
     std::uint64_t sessions = 0;  // Ever opened. Each is numbered by this count.
     std::uint64_t requests = 0;
     // By number, for each open session that hides a hang-up: what the others have used.
-    std::map<std::uint64_t, Overtaken> overtaken;
+    std::map<std::uint64_t, Ranges> overtaken;
     Lane writes;
     Lane reads;
     Usage usage;
+    std::shared_ptr<Widener> widener = std::make_shared<Widener>();
   };
   Budget budget;
   std::map<std::string, Traffic> traffic;                                          // By volume.
@@ -138,9 +132,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   bool reserve(const Request& request, std::size_t cost);
   bool is_abandoned();
-  bool awaits_sign_of_life(const Request& request);
   Status take_place_in_order(const Request& request);
-  void overtake_others(const Request& request);
   void pass_on(const Request& request, ByteView payload);
   std::uint32_t occupy_slot(const Request& request);
   Request free_slot(std::uint32_t slot);
@@ -175,12 +167,6 @@ class Session : public std::enable_shared_from_this<Session> {
   std::uint64_t own_requests_ = 0;
   std::uint64_t others_requests_ = 0;  // As of when the client was last known to be connected.
   bool said_goodbye_ = false;
-  bool has_written_ = false;
-  std::uint64_t sent_bytes_ = 0;
-  std::optional<std::uint64_t> asked_at_;  // If the client confirms more bytes than this,
-  Ranges asked_about_;                     // it has outlived the others' use of these.
-  bool is_in_doubt_ = false;               // The front request waits for that, or is to be dropped.
-  Ranges used_;  // And not yet told to older sessions, as a mere reader overtakes nobody.
 };
 
 }  // namespace tidemark::nbd

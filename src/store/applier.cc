@@ -46,39 +46,20 @@ Status show(std::vector<std::shared_ptr<ApplyObserver>>& observers, Image& image
   return {};
 }
 
-// Older layers forget first, so that a reader never meets their content. Only a volume can keep
-// what is written into a part of a mark's cell, so a staged mark that is about to be cut goes
-// there.
-Status apply_under(const Stagings& layers, Volumes& volumes, std::span<const Change> changes) {
-  if (layers.empty()) return volumes.apply(changes);
+// Older layers forget first, so that a reader never meets their content.
+Status apply_under(const Stagings& layers, Volumes& volumes, std::span<const Change> exact) {
+  if (layers.empty()) return volumes.apply(exact);
   CutCells cut;
   const std::shared_ptr<Image> staged = staged_over(nullptr, layers);
-  TRY(find_cut_cells(changes, cut, [&](const Extent& cell, std::span<char> out) {
+  TRY(cut.look_under(exact, [&](const Extent& cell, std::span<char> out) {
     return staged->read_marking(cell.volume, cell.offset, out);
   }));
-  for (const Extent& cell : cut.cells()) {
-    for (const auto& layer : layers) TRY(layer->drain(volumes, whole_blocks(cell, UINT64_MAX)));
-  }
+  const std::vector<Change> changes = cut.lay_over(exact);
   TRY(volumes.apply(changes));
   for (const auto& layer : layers) {
     for (const Change& change : changes) TRY(layer->forget(change.extent));
   }
   return {};
-}
-
-// A later try goes on with the turn that failed.
-Status apply_under(const Stagings& layers, Volumes& volumes, const Batch& batch,
-                   std::size_t& turn) {
-  if (batch.turns().empty()) return apply_under(layers, volumes, batch.changes());
-  for (; turn < batch.turns().size(); ++turn)
-    TRY(apply_under(layers, volumes, batch.turns()[turn]));
-  return {};
-}
-
-bool stage_unless_it_cuts_a_mark(Staging& layer, const Batch& batch) {
-  CutCells cut;
-  return batch.turns().empty() && layer.find_cut_cells(batch.changes(), cut) &&
-         cut.cells().empty() && layer.stage(batch.changes());
 }
 
 }  // namespace
@@ -296,7 +277,7 @@ void Applier::start_apply(Lsn limit, bool diverts) {
   is_drains_turn_ = true;
   // Staging that is not needed takes at most half of what the disk can spare.
   const std::uint64_t least_free = 2 * journal_.ring().capacity() + staged_bytes() + step_bytes_;
-  start({.work = [=, this, displaced = DisplacedByBatch(env_.disk, folder_), turn = std::size_t{0}](
+  start({.work = [=, this, displaced = DisplacedByBatch(env_.disk, folder_)](
                      const Stagings& layers, Image& image) mutable -> Status {
            // A layer that stayed empty may be gone by the time of another try.
            const bool tries = std::exchange(diverts, false);
@@ -304,8 +285,8 @@ void Applier::start_apply(Lsn limit, bool diverts) {
            TRY(show(step_->observers, image, *volumes_, batch->records()));
            TRY(displaced.keep(*batch, *volumes_, layers));
            *is_staged = tries && env_.disk.free_bytes(folder_).value_or(0) >= least_free &&
-                        stage_unless_it_cuts_a_mark(*layers.back(), *batch);
-           if (!*is_staged) TRY(apply_under(layers, *volumes_, *batch, turn));
+                        layers.back()->stage(batch->changes());
+           if (!*is_staged) TRY(apply_under(layers, *volumes_, batch->changes()));
            batch->shrink();
            return {};
          },

@@ -30,9 +30,6 @@ Status Batch::load(const Ring& ring) {
       cut_cells_.look(piece.extent, record.extent.offset, payload_of(record));
     }
   }
-  if (!cut_cells_.cells().empty()) {
-    for (auto& turn : cut_cells_.take_apart(changes_)) turns_.push_back(std::move(turn));
-  }
   changes_ = cut_cells_.lay_over(changes_);
   return {};
 }
@@ -52,7 +49,6 @@ void Batch::advance(pb::Point& point) const {
 
 void Batch::shrink() {
   changes_ = std::vector<Change>();
-  turns_.clear();
   records_ = std::vector<Record>();
   Bytes().swap(bytes_);
 }

@@ -25,9 +25,6 @@ class Batch {
   ByteView payload_of(const Record& record) const;  // Empty for zeroes.
   // The net effect of the records: sorted and disjoint.
   std::span<const Change> changes() const { return changes_; }
-  // Empty unless a record cuts a cell of an earlier one's mark. changes() then lack the bytes that
-  // it wrote there, and these, applied one after the other, do not.
-  std::span<const std::vector<Change>> turns() const { return turns_; }
   // Moves `point` from the batch's beginning to its end.
   void advance(pb::Point& point) const;
   // Frees all that advance() does not need, so that the loop does not have to.
@@ -41,7 +38,6 @@ class Batch {
   std::vector<Record> records_;
   CutCells cut_cells_;
   std::vector<Change> changes_;  // Their data lies in those two.
-  std::vector<std::vector<Change>> turns_;
   std::optional<Note> last_note_;
 };
 

@@ -78,6 +78,11 @@ Bytes bad_mark(const Extent& extent, BlockSum named) {
   return mark;
 }
 
+BlockSum name_of(ByteView version) {
+  const BlockSum sum = block_sum(version);
+  return sum != kSumOfZeroes ? sum : Sum::checksum_from(XXH3_64bits(nullptr, 0));
+}
+
 BlockSum named_by_mark(VolumeId volume, std::uint64_t offset, ByteView block) {
   std::uint64_t earlier = 0;  // What the cell before gave.
   for (std::uint64_t at = 0; at + kMarkCellBytes <= block.size(); at += kMarkCellBytes) {
@@ -95,8 +100,7 @@ BlockSum named_by_mark(VolumeId volume, std::uint64_t offset, ByteView block) {
 
 void fill_in_mark(VolumeId volume, std::uint64_t offset, std::span<char> block, ByteView version) {
   if (!find_mark(volume, offset, {block.data(), block.size()})) return;
-  const BlockSum sum = block_sum(version);
-  if (sum == kSumOfZeroes) return;
+  const BlockSum sum = name_of(version);
   const std::size_t length = std::min(block.size(), version.size());
   for (std::uint64_t at = 0; at + kMarkCellBytes <= length; at += kMarkCellBytes) {
     const auto names_it = [&](MarkKey key) {

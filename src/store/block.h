@@ -41,6 +41,8 @@ inline constexpr std::uint64_t kMarkCellBytes = 16;
 void fill_with_mark(VolumeId volume, std::uint64_t offset, std::span<char> out,
                     BlockSum named = kSumOfZeroes);
 Bytes bad_mark(const Extent& extent, BlockSum named = kSumOfZeroes);
+// What a mark calls this version of a block: its checksum, unless that is kSumOfZeroes.
+BlockSum name_of(ByteView version);
 // These two take one block, which lies at `offset`. The first gives kSumOfZeroes for none.
 BlockSum named_by_mark(VolumeId volume, std::uint64_t offset, ByteView block);
 // Replaces the cells that name `version`, which is a whole block too, with its bytes.

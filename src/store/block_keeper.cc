@@ -101,12 +101,6 @@ BlockCounts BlockKeeper::counts() const {
   return counts;
 }
 
-Scraps BlockKeeper::scraps(const Extent& extent) const {
-  const auto volume = volumes_->holder_of(extent);
-  Scraps scraps = volume ? (*volume)->recorded_scraps() : Scraps();
-  return {scraps.lower_bound(extent.offset), scraps.lower_bound(extent.end())};
-}
-
 void BlockKeeper::inspect(const Extent& extent, Callback<Result<std::vector<BlockFacts>>> done) {
   worker_->compute(
       [volumes = volumes_, extent]() -> Result<std::vector<BlockFacts>> {
@@ -137,7 +131,7 @@ void BlockKeeper::find(const Extent& extent, std::vector<BlockSum> wanted,
       if (at_rest->facts[index].state != BlockState::kLost) continue;
       const std::uint64_t at = index * kBlockBytes;
       Bytes block(std::min(kBlockBytes, extent.length - at), '\0');
-      if ((*volume)->file().read(extent.offset + at, block) && block_sum(block) == wanted[index]) {
+      if ((*volume)->file().read(extent.offset + at, block) && name_of(block) == wanted[index]) {
         found[index] = std::move(block);
       }
     }

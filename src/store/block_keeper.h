@@ -32,7 +32,6 @@ class BlockKeeper final : public Blocks {
   void list_unvouched(std::vector<Extent> extents,
                       Callback<Result<std::vector<FoundBlock>>> done) override;
   void keep_rivals_of(std::vector<FoundBlock> theirs, Callback<Status> done) override;
-  Scraps scraps(const Extent& extent) const override;
   void scrub_now() override { scrubber_.hurry(); }
 
  private:

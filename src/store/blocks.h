@@ -4,8 +4,6 @@
 // whole blocks, but may end with their volume. No callback runs inside the call that gave it.
 #pragma once
 
-#include <array>
-#include <map>
 #include <vector>
 
 #include "base/callback.h"
@@ -34,13 +32,8 @@ struct FoundBlock {
   BlockSum sum{};
 };
 
-// What was written into a cell of a mark that is not yet wholly overwritten.
-struct Scrap {
-  std::array<std::optional<char>, kMarkCellBytes> bytes;
-  // The version that has the rest of it. None unless every write since is in `bytes`.
-  BlockSum base = kSumOfZeroes;
-};
-using Scraps = std::map<std::uint64_t, Scrap>;  // By offset.
+// The scrub paces itself to read every volume within this time.
+inline constexpr Nanos kScrubPeriod = 30 * 24h;
 
 struct BlockCounts {
   std::uint64_t bad = 0;             // Blocks that are listed as bad or lost now.
@@ -80,8 +73,6 @@ class Blocks {
   // Before another copy's blocks replace these: durably keeps each that no write vouches for here
   // either, and that differs.
   virtual void keep_rivals_of(std::vector<FoundBlock> theirs, Callback<Status> done) = 0;
-  // Those with a base, as the applier has left them.
-  virtual Scraps scraps(const Extent& extent) const = 0;
   // Scrubs every volume once more, without the usual pauses.
   virtual void scrub_now() = 0;
 };

@@ -17,10 +17,28 @@ void CutCells::look(const Extent& used, std::uint64_t layer_offset, ByteView lay
     if (cell.offset == edge || cell.offset < layer_offset) continue;
     const ByteView bytes = layer.substr(cell.offset - layer_offset, kMarkCellBytes);
     if (find_mark(cell.volume, cell.offset, bytes) && rule_holds("keep-cells-of-marks-whole")) {
-      cells_.emplace(cell, Cell{bad_mark(cell), Bytes(bytes)});
-      shown_.insert(intersection(used, cell));
+      cells_.emplace(cell, bad_mark(cell));
     }
   }
+}
+
+Status CutCells::look_under(std::span<const Change> changes,
+                            absl::FunctionRef<Status(const Extent&, std::span<char>)> read) {
+  std::vector<Extent> edges;  // Where one change ends and the next begins, nothing is cut.
+  for (const Change& change : changes) {
+    for (const std::uint64_t offset : {change.extent.offset, change.extent.end()}) {
+      if (offset % kMarkCellBytes == 0) continue;
+      const Extent edge{change.extent.volume, offset, 0};
+      !edges.empty() && edges.back() == edge ? edges.pop_back() : edges.push_back(edge);
+    }
+  }
+  for (const Extent& edge : edges) {
+    const Extent cell = whole_cells({edge.volume, edge.offset, 1});
+    Bytes under(cell.length, '\0');
+    TRY(read(cell, under));
+    look(edge, cell.offset, under);
+  }
+  return {};
 }
 
 Status CutCells::read(Image& below, const Extent& used, std::span<char> out, OnBad on_bad) {
@@ -35,8 +53,8 @@ Status CutCells::read(Image& below, const Extent& used, std::span<char> out, OnB
 }
 
 Status CutCells::finish(const Extent& extent, std::span<char> out, OnBad on_bad) const {
-  for (const auto& [cell, forms] : cells_) {
-    if (on_bad == OnBad::kFail) return check_unmarked(cell.volume, cell.offset, forms.mark);
+  for (const auto& [cell, mark] : cells_) {
+    if (on_bad == OnBad::kFail) return check_unmarked(cell.volume, cell.offset, mark);
     const Extent part = intersection(cell, extent);
     fill_with_mark(part.volume, part.offset, out.subspan(part.offset - extent.offset, part.length));
   }
@@ -44,32 +62,7 @@ Status CutCells::finish(const Extent& extent, std::span<char> out, OnBad on_bad)
   return check_unmarked(extent.volume, extent.offset, {out.data(), out.size()});
 }
 
-std::vector<Extent> CutCells::cells() const {
-  std::vector<Extent> all;
-  all.reserve(cells_.size());
-  for (const auto& [cell, forms] : cells_) all.push_back(cell);
-  return all;
-}
-
-std::array<std::vector<Change>, 2> CutCells::take_apart(std::span<const Change> changes) const {
-  std::vector<Change> cuts;
-  for (const Change& change : changes) {
-    const Extent wide = whole_cells(change.extent);
-    for (auto cell = cells_.lower_bound({wide.volume, wide.offset});
-         cell != cells_.end() && cell->first < Extent{wide.volume, wide.end()}; ++cell) {
-      const Extent part = intersection(cell->first, change.extent);
-      if (!shown_.contains(part)) cuts.push_back(change.slice(part.offset, part.end()));
-    }
-  }
-  return {lay_over(changes, &Cell::uncut), std::move(cuts)};
-}
-
 std::vector<Change> CutCells::lay_over(std::span<const Change> changes) const {
-  return lay_over(changes, &Cell::mark);
-}
-
-std::vector<Change> CutCells::lay_over(std::span<const Change> changes,
-                                       Bytes Cell::* content) const {
   if (cells_.empty()) return {changes.begin(), changes.end()};
   std::vector<Change> all;
   for (const Change& change : changes) {
@@ -82,7 +75,7 @@ std::vector<Change> CutCells::lay_over(std::span<const Change> changes,
     }
     if (from < begin + length) all.push_back(change.slice(from, begin + length));
   }
-  for (const auto& [cell, forms] : cells_) all.push_back({cell, forms.*content});
+  for (const auto& [cell, mark] : cells_) all.push_back({cell, mark});
   std::ranges::sort(all, {}, &Change::extent);
   return all;
 }

@@ -1,12 +1,13 @@
 // Keeps the cells of marks whole where content is put together from layers, since a part of a cell
-// would pass for data. A cell that a newer layer covers only in part stays a mark.
+// would pass for data. Clients' changes come as whole sectors (nbd/widener.h), so only a read, or a
+// record that release 0.1.0 or format 2 wrote, can end within a cell. That cell stays a mark.
 //
 // Invariant: whatever keeps or sends a mark has whole cells of it.
 #pragma once
 
-#include <array>
+#include <absl/functional/function_ref.h>
+
 #include <map>
-#include <set>
 #include <vector>
 
 #include "store/image.h"
@@ -19,6 +20,9 @@ class CutCells {
  public:
   // `used` is what shows of `layer`, which lies at `layer_offset`.
   void look(const Extent& used, std::uint64_t layer_offset, ByteView layer);
+  // The same for what the sorted, disjoint `changes` leave of a layer whose cells `read` gives.
+  Status look_under(std::span<const Change> changes,
+                    absl::FunctionRef<Status(const Extent&, std::span<char>)> read);
   // Reads what shows of the layer `below`.
   Status read(Image& below, const Extent& used, std::span<char> out, OnBad on_bad);
 
@@ -26,20 +30,9 @@ class CutCells {
   Status finish(const Extent& extent, std::span<char> out, OnBad on_bad) const;
   // The sorted, disjoint `changes` with the marks over them. This must outlive the result.
   std::vector<Change> lay_over(std::span<const Change> changes) const;
-  // The same in two turns, which lose nothing: with the cells as they were, and then what cut them.
-  std::array<std::vector<Change>, 2> take_apart(std::span<const Change> changes) const;
-  std::vector<Extent> cells() const;
 
  private:
-  struct Cell {
-    Bytes mark;  // It names no version.
-    Bytes uncut;
-  };
-
-  std::vector<Change> lay_over(std::span<const Change> changes, Bytes Cell::* content) const;
-
-  std::map<Extent, Cell> cells_;
-  std::set<Extent> shown_;  // The parts of them that nothing covers.
+  std::map<Extent, Bytes> cells_;  // With their marks, which name no version.
 };
 
 }  // namespace tidemark::store

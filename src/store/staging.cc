@@ -53,28 +53,6 @@ Status remove_all_but(env::Disk& disk, const std::string& folder,
 
 }  // namespace
 
-Status find_cut_cells(std::span<const Change> changes, CutCells& cut,
-                      absl::FunctionRef<Status(const Extent&, std::span<char>)> read) {
-  while (!changes.empty()) {
-    // Where one change ends and the next begins, nothing is cut.
-    const auto gap = std::ranges::adjacent_find(changes, [](const Change& a, const Change& b) {
-      return a.extent.volume != b.extent.volume || a.extent.end() != b.extent.offset;
-    });
-    const auto rest = gap == changes.end() ? gap : std::next(gap);
-    const Extent& first = changes.front().extent;
-    const std::uint64_t end = std::prev(rest)->extent.end();
-    changes = {rest, changes.end()};
-    for (const std::uint64_t edge : {first.offset, end}) {
-      if (edge % kMarkCellBytes == 0) continue;
-      const Extent cell = whole_cells({first.volume, edge, 1});
-      Bytes staged(cell.length, '\0');
-      TRY(read(cell, staged));
-      cut.look({cell.volume, edge, 0}, cell.offset, staged);
-    }
-  }
-  return {};
-}
-
 Staging::Staging(env::Disk& disk, const std::string& store_folder, std::uint64_t id,
                  const pb::IndexFile& saved)
     : disk_(disk),
@@ -169,7 +147,7 @@ Status Staging::create_files() {
 }
 
 Status Staging::find_cut_cells(std::span<const Change> changes, CutCells& cut) {
-  return store::find_cut_cells(changes, cut, [this](const Extent& cell, std::span<char> out) {
+  return cut.look_under(changes, [this](const Extent& cell, std::span<char> out) {
     const auto others = read(cell, out);
     return others ? Status{} : std::unexpected(others.error());
   });
@@ -261,28 +239,13 @@ Status Staging::drain_some(Volumes& volumes, std::uint64_t max_bytes) {
     cost += entry.staged.length / (entry.staged.is_zero() ? kZeroesForAByte : 1);
   }
   entries->resize(count);
-  return drain(volumes, *entries, nullptr);
-}
-
-Status Staging::drain(Volumes& volumes, const Extent& extent) {
-  std::unique_lock lock(mutex_);
-  const auto entries = overlapping(extent, SIZE_MAX);
-  lock.unlock();
-  TRY(entries);
-  return entries->empty() ? Status{} : drain(volumes, *entries, &extent);
-}
-
-Status Staging::drain(Volumes& volumes, std::span<const StagedEntry> entries,
-                      const Extent* within) {
   std::deque<Bytes> contents;
   std::vector<Change> changes;
-  start_reading(entries);
-  for (const StagedEntry& entry : entries) {
+  start_reading(*entries);
+  for (const StagedEntry& entry : *entries) {
     Result<Bytes> data = verified_data(entry.staged);
     TRY(data);
-    const Change whole{entry.extent(), contents.emplace_back(std::move(*data))};
-    const Extent part = within != nullptr ? intersection(whole.extent, *within) : whole.extent;
-    changes.push_back(whole.slice(part.offset, part.end()));
+    changes.push_back({entry.extent(), contents.emplace_back(std::move(*data))});
   }
   TRY(volumes.apply(changes));
   for (const Change& change : changes) TRY(forget(change.extent));

@@ -24,10 +24,6 @@ inline constexpr std::uint64_t kMostZeroedInStep = 16 * kMiB;  // Of data in a v
 class Staging;
 using Stagings = std::vector<std::shared_ptr<Staging>>;  // Oldest first.
 
-// Finds the cells of marks that `changes` cover only in part, in what `read` shows.
-Status find_cut_cells(std::span<const Change> changes, CutCells& cut,
-                      absl::FunctionRef<Status(const Extent&, std::span<char>)> read);
-
 class Staging {
  public:
   // What one checkpoint takes over.
@@ -51,7 +47,6 @@ class Staging {
   // The volumes now hold newer content for `extent`.
   Status forget(const Extent& extent);
   Status drain_some(Volumes& volumes, std::uint64_t max_bytes);
-  Status drain(Volumes& volumes, const Extent& extent);
   Result<Snapshot> snapshot();
 
   // --- On the checkpoint worker, before and after the superblock names the snapshot.
@@ -74,7 +69,6 @@ class Staging {
   Status load_some_locked();
   Status find_holes();
   Result<std::vector<StagedEntry>> overlapping(const Extent& extent, std::size_t most);
-  Status drain(Volumes& volumes, std::span<const StagedEntry> entries, const Extent* within);
   Status create_files();
   void start_reading(std::span<const StagedEntry> entries) const;
   Result<Bytes> verified_data(const StagedExtent& staged) const;

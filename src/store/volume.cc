@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::size_t kMostBadRuns = 16384;
 constexpr std::uint64_t kLongestDataRun = 2 * kSumsInPage;  // In blocks, to bound next_data().
-constexpr int kMostRecordedScraps = 32;  // The superblock is small. The others wait for room.
 
 std::span<char> block_in(std::span<char> blocks, std::uint64_t index) {
   return blocks.subspan(index * kBlockBytes, kBlockBytes);
@@ -58,9 +57,7 @@ Volume::Volume(Parts parts)
           std::to_underlying(checksum_of(fmt::format("{}/{}", parts.store_id, serial_))))),
       unplaced_(std::move(parts.unplaced)),
       is_suspect_(parts.record.had_bad_blocks()),
-      record_(std::move(parts.record)) {
-  scraps_ = recorded_scraps();
-}
+      record_(std::move(parts.record)) {}
 
 pb::Checksums Volume::record() const {
   const std::scoped_lock lock(mutex_);
@@ -218,15 +215,14 @@ BlockFacts Volume::judge(std::uint64_t block, Sum expected, ByteView content) co
   return {expected.is_adopted() ? kAdopted : kKnown, expected.checksum()};
 }
 
-// Nothing has been written there since that mark was made, so `found` is what it stands for. Zeroes
-// name nothing, and are also what a file gives that has lost the block.
+// Nothing has been written there since that mark was made, so `found` is what it stands for.
 void Volume::name_what_was_unread(std::uint64_t block, ByteView found, Bytes& content) const {
   const std::uint64_t offset = block * kBlockBytes;
-  if (named_by_mark(id_, offset, content) != unread_ || is_zeroes(found)) return;
+  if (named_by_mark(id_, offset, content) != unread_) return;
   if (const pb::Checksums now = record(); block >= now.lost_first() && block < now.lost_end())
     return;
   const Bytes unread = bad_mark({id_, offset, kBlockBytes}, unread_);
-  const Bytes named = bad_mark({id_, offset, kBlockBytes}, block_sum(found));
+  const Bytes named = bad_mark({id_, offset, kBlockBytes}, name_of(found));
   for (std::uint64_t at = 0; at < kBlockBytes; at += kMarkCellBytes) {
     if (content.compare(at, kMarkCellBytes, unread, at, kMarkCellBytes) == 0) {
       named.copy(&content[at], kMarkCellBytes, at);
@@ -497,16 +493,12 @@ Status Volume::redo(std::span<const Intent> intents) {
   std::multimap<std::uint64_t, Intent> pieces;  // By block, in order.
   for (const Intent& intent : intents) {
     const auto [offset, length] = intent.range;
-    if (!Extent{id_, offset, length}.lies_within(size_)) continue;
+    if (length == 0 || !Extent{id_, offset, length}.lies_within(size_)) continue;
     const std::uint64_t first = offset / kBlockBytes;
     const std::uint64_t end = blocks_to_hold(offset + length);
     is_unsynced_ = true;
     note_news();
-    if (length == 0) {
-      // The journal or staging still has every write since, and lays each into it again.
-      if (intent.sum.has_checksum()) scraps_[offset] = {.base = intent.sum.checksum()};
-    } else if (intent.piece.empty()) {
-      scraps_.erase(scraps_.lower_bound(offset), scraps_.lower_bound(offset + length));
+    if (intent.piece.empty()) {
       replaced.set({first, end, intent.sum});
       pieces.erase(pieces.lower_bound(first), pieces.lower_bound(end));
     } else if (length == range_of(first).length ||
@@ -516,7 +508,6 @@ Status Volume::redo(std::span<const Intent> intents) {
     }
   }
   for (const SumRun& run : replaced.all()) sums_.set(run);
-  record_scraps();
   // The rest of each block is not written, so it must still match a checksum from before the crash.
   for (const auto& [block, intent] : pieces) {
     Bytes held(range_of(block).length, '\0');
@@ -547,36 +538,6 @@ Status Volume::write_pieces() {
   pieces_.clear();
   has_pieces_ = false;
   return {};
-}
-
-void Volume::record_scraps() {
-  const std::scoped_lock lock(mutex_);
-  if (scraps_.empty() && record_.scraps().empty()) return;
-  record_.clear_scraps();
-  for (const auto& [offset, scrap] : scraps_) {
-    if (scrap.base == kSumOfZeroes || record_.scraps_size() == kMostRecordedScraps) continue;
-    pb::Scrap& stored = *record_.add_scraps();
-    stored.set_offset(offset);
-    stored.set_base(std::to_underlying(scrap.base));
-    for (std::size_t at = 0; at < kMarkCellBytes; ++at) {
-      stored.mutable_bytes()->push_back(scrap.bytes[at].value_or('\0'));
-      if (scrap.bytes[at]) stored.set_written(stored.written() | 1U << at);
-    }
-  }
-  note_news();
-}
-
-Scraps Volume::recorded_scraps() const {
-  const std::scoped_lock lock(mutex_);
-  Scraps scraps;
-  for (const pb::Scrap& stored : record_.scraps()) {
-    Scrap& scrap = scraps[stored.offset()];
-    scrap.base = BlockSum{stored.base()};
-    for (std::size_t at = 0; at < std::min(kMarkCellBytes, stored.bytes().size()); ++at) {
-      if ((stored.written() >> at & 1U) != 0) scrap.bytes[at] = stored.bytes()[at];
-    }
-  }
-  return scraps;
 }
 
 void Volume::write_back(bool is_hurried) {

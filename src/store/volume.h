@@ -115,10 +115,6 @@ class Volume {
   Status redo(std::span<const Intent> intents);
   bool has_pieces() const { return has_pieces_; }
   Status write_pieces();  // Before any other write.
-  Scraps& scraps() { return scraps_; }
-  // Once the volume is as they say: puts the first few that have a base into the record.
-  void record_scraps();
-  Scraps recorded_scraps() const;  // On any thread.
   // The kernel lets only a sync keep a deep queue at the device, so in a hurry this is one.
   void write_back(bool is_hurried);
 
@@ -177,7 +173,6 @@ class Volume {
   // What a mark names for an unreadable block with no checksum. No other file has the same.
   const BlockSum unread_;
 
-  Scraps scraps_;  // The applier's worker's.
   std::mutex changing_;
   SumRuns unread_blocks_;  // Under `changing_`. Those gave that mark, and may gain a checksum.
   Unplaced unplaced_;      // Under `changing_`.

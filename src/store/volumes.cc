@@ -170,8 +170,6 @@ Status Volumes::write(std::span<const Change> changes, bool are_replayed) {
     for (const BlockWrite& write : plan.writes()) {
       plan.volume().encode_intents(write, are_replayed, intents);
     }
-    if (!are_replayed || !rule_holds("log-the-first-cut-of-a-cell")) continue;
-    for (const Intent& cut : plan.first_cuts()) encode_intent(cut, intents);
   }
   failed_plans_ = 0;
   if (intents.empty()) return {};
@@ -180,7 +178,6 @@ Status Volumes::write(std::span<const Change> changes, bool are_replayed) {
 
   for (const WritePlan& plan : plans) {
     for (const BlockWrite& write : plan.writes()) TRY(plan.volume().carry_out(write));
-    plan.volume().record_scraps();
   }
   measure_fullness();
   return {};

@@ -1,57 +1,27 @@
 #include "store/write_plan.h"
 
 #include "base/rules.h"
+#include "store/cut_cells.h"
 
 namespace tidemark::store {
 namespace {
-
-constexpr std::size_t kMostScraps = 4096;  // Beyond these, a cut cell stays lost.
 
 bool continues(const Change& earlier, const Change& later) {
   return earlier.data.empty() == later.data.empty() && earlier.extent.end() == later.extent.offset;
 }
 
-void forget(Scraps& scraps, std::uint64_t from, std::uint64_t to) {
-  scraps.erase(scraps.lower_bound(from), scraps.lower_bound(to));
-}
-
-// Lays `part` over its block. A cell of a mark stays whole until all of it has been written, or its
-// rest would pass for data.
-void lay_over(Bytes& content, std::uint64_t block_offset, const Change& part, Scraps& scraps) {
-  const auto [volume, begin, length] = part.extent;
-  const std::uint64_t end = begin + length;
-  const auto byte_at = [&](std::uint64_t at) {
-    return part.data.empty() ? '\0' : part.data[at - part.extent.offset];
-  };
-  if (!find_mark(volume, block_offset, content)) {
-    forget(scraps, block_offset, block_offset + kBlockBytes);
-    content.replace(begin - block_offset, length,
-                    part.data.empty() ? ByteView(Bytes(length, '\0')) : part.data);
-    return;
+// Lays the sorted `parts` over their block, which lies at `offset`.
+Status lay_over(Bytes& content, std::uint64_t offset, std::span<const Change> parts) {
+  CutCells cut;
+  TRY(cut.look_under(parts, [&](const Extent& cell, std::span<char> out) {
+    content.copy(out.data(), out.size(), cell.offset - offset);
+    return Status{};
+  }));
+  for (const auto& [extent, data] : cut.lay_over(parts)) {
+    content.replace(extent.offset - offset, extent.length,
+                    data.empty() ? ByteView(Bytes(extent.length, '\0')) : data);
   }
-  if (scraps.size() > kMostScraps) scraps.clear();
-  const BlockSum named = named_by_mark(volume, block_offset, content);
-  for (std::uint64_t cell = begin - begin % kMarkCellBytes; cell < end; cell += kMarkCellBytes) {
-    const std::span<char> bytes = std::span(content).subspan(cell - block_offset, kMarkCellBytes);
-    // No write has cut a cell that names a version, so what it had before counts no more.
-    if (named != kSumOfZeroes &&
-        std::ranges::equal(bytes, bad_mark({volume, cell, kMarkCellBytes}, named))) {
-      scraps[cell] = {.base = named};
-    }
-    auto& scrap = scraps[cell].bytes;
-    if (!find_mark(volume, cell, {bytes.data(), bytes.size()})) {
-      std::ranges::copy(bytes, scrap.begin());
-    }
-    for (auto at = std::max(cell, begin); at < std::min(cell + kMarkCellBytes, end); ++at) {
-      scrap[at - cell] = byte_at(at);
-    }
-    if (!std::ranges::all_of(scrap, &std::optional<char>::has_value)) {
-      fill_with_mark(volume, cell, bytes);
-      continue;
-    }
-    std::ranges::transform(scrap, bytes.begin(), [](std::optional<char> byte) { return *byte; });
-    scraps.erase(cell);
-  }
+  return {};
 }
 
 }  // namespace
@@ -92,7 +62,6 @@ void WritePlan::add(const Change& change) {
       std::max(end == size_ ? end : end - end % kBlockBytes, whole_begin);
   if (begin < whole_begin) parts_[begin / kBlockBytes].push_back(change.slice(begin, whole_begin));
   if (whole_begin < whole_end) {
-    forget(volume_->scraps(), whole_begin, whole_end);
     writes_.push_back(
         {{whole_begin, whole_end - whole_begin}, change.slice(whole_begin, whole_end).data});
   }
@@ -189,16 +158,7 @@ Status WritePlan::complete_block(std::uint64_t block, std::span<const Change> pa
     if (!rule_holds("partial-write-blesses-nothing")) TRY(volume_->file().read(offset, content));
   }
   const Bytes held = content;
-  Scraps& scraps = volume_->scraps();
-  for (const Change& part : parts) lay_over(content, offset, part, scraps);
-  for (const auto& [cell, scrap] :
-       std::ranges::subrange(scraps.lower_bound(offset), scraps.lower_bound(offset + length))) {
-    if (scrap.base == kSumOfZeroes) continue;
-    if (held.substr(cell - offset, kMarkCellBytes) ==
-        bad_mark({volume_->id(), cell, kMarkCellBytes}, scrap.base)) {
-      first_cuts_.push_back({volume_->serial(), {cell, 0}, {}, Sum::known(scrap.base)});
-    }
-  }
+  TRY(lay_over(content, offset, parts));
   fill_in_mark(volume_->id(), offset, content, held);
 
   // Unless the rest is on the disk and has a checksum there, it is written too.

@@ -22,8 +22,6 @@ class WritePlan {
   Status complete(Volume::Unreadable unreadable);
   Volume& volume() const { return *volume_; }
   const std::vector<BlockWrite>& writes() const { return writes_; }
-  // One for each cell of a mark that these writes are the first to cut.
-  const std::vector<Intent>& first_cuts() const { return first_cuts_; }
 
  private:
   void add(const Change& change);
@@ -35,7 +33,6 @@ class WritePlan {
   std::shared_ptr<Volume> volume_;
   std::uint64_t size_;
   std::vector<BlockWrite> writes_;
-  std::vector<Intent> first_cuts_;
   std::map<std::uint64_t, std::vector<Change>> parts_;  // By block.
   std::deque<Bytes> buffers_;
 };

@@ -1,6 +1,7 @@
 #include "simulator/client.h"
 
 #include "base/join.h"
+#include "nbd/widener.h"
 #include "store/block.h"
 
 namespace tidemark::simulator {
@@ -20,7 +21,43 @@ Place block_at(const Part& part, std::uint64_t offset_in_image) {
           std::min(store::kBlockBytes, volume->size - offset)};
 }
 
+Callback<Status> when_changed(Callback<> done) {
+  return [done = std::move(done)](const Status& changed) mutable {
+    if (changed && done) done();
+  };
+}
+
 }  // namespace
+
+// Between a widener and the node, so that the history has changes in the order that the node gets.
+class Client::Wire final : public nbd::Export {
+ public:
+  Wire(Client& client, std::size_t volume) : client_(client), volume_(volume) {}
+
+  std::uint64_t size() const override { return client_.part_.volumes[volume_].size; }
+  bool read_only() const override { return false; }
+  void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
+    client_.send_read({volume_, offset, length}, std::move(done));
+  }
+  void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
+    client_.send_write({volume_, offset, data.size()}, data, fua,
+                       std::bind_front(std::move(done), Status{}));
+  }
+  void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
+    client_.send_zero({volume_, offset, length}, fua, std::bind_front(std::move(done), Status{}));
+  }
+  void flush(Callback<Status> done) override {
+    client_.flush(std::bind_front(std::move(done), Status{}));
+  }
+  void block_status(std::uint64_t offset, std::uint64_t length,
+                    Callback<Result<std::vector<nbd::Run>>> done) override {
+    client_.exports_[volume_]->block_status(offset, length, std::move(done));
+  }
+
+ private:
+  Client& client_;
+  std::size_t volume_;
+};
 
 Client::Client(Hosts& hosts, Oracle& oracle, std::string site, Part part)
     : hosts_(hosts), oracle_(oracle), site_(std::move(site)), part_(std::move(part)) {
@@ -105,6 +142,11 @@ void Client::connect() {
   node_starts_ = hosts_.starts(node_);
   epoch_ = epoch.number();
   open_exports();
+  fronts_.clear();
+  for (std::size_t volume = 0; volume < exports_.size(); ++volume) {
+    fronts_.push_back(
+        std::make_shared<nbd::Widener>()->in_front_of(std::make_shared<Wire>(*this, volume)));
+  }
   part_.volumes.back().size = exports_.back()->size();
   std::exchange(has_met_bad_block_, false) && oracle_.may_overwrite_lost_blocks()
       ? read_each_block(epoch)
@@ -226,10 +268,15 @@ void Client::write(Place place, bool fua, Callback<> done) {
 
 void Client::write_bytes(Place place, const Bytes& data, bool fua, Callback<> done) {
   if (!is_ready()) return;
+  fronts_[place.volume]->write(place.offset, data, fua, when_changed(std::move(done)));
+}
+
+void Client::send_write(Place place, ByteView data, bool fua, Callback<> done) {
+  if (!is_ready()) return;
   const std::uint64_t piece = data.size() > kMostUntornBytes ? kTornPieceBytes : data.size();
   const std::uint64_t offset = in_image(place);
   for (std::uint64_t at = 0; at < data.size(); at += piece) {
-    history_->send(offset + at, ByteView(data).substr(at, piece), oracle_.now());
+    history_->send(offset + at, data.substr(at, piece), oracle_.now());
   }
   Callback<Status> answered = on_changed(history_->head(), std::move(done));
   nbd::Export& volume = *exports_[place.volume];
@@ -243,6 +290,11 @@ void Client::write_bytes(Place place, const Bytes& data, bool fua, Callback<> do
 }
 
 void Client::zero(Place place, bool fua, Callback<> done) {
+  if (!is_ready()) return;
+  fronts_[place.volume]->zero(place.offset, place.length, fua, when_changed(std::move(done)));
+}
+
+void Client::send_zero(Place place, bool fua, Callback<> done) {
   if (!is_ready()) return;
   history_->send(in_image(place), Bytes(place.length, '\0'), oracle_.now());
   exports_[place.volume]->zero(place.offset, place.length, fua,
@@ -259,6 +311,14 @@ void Client::flush(Callback<> done) {
 
 void Client::read(Place place, Callback<> done) {
   if (!is_ready()) return;
+  fronts_[place.volume]->read(place.offset, static_cast<std::uint32_t>(place.length),
+                              [done = std::move(done)](const Result<Bytes>&) mutable {
+                                if (done) done();
+                              });
+}
+
+void Client::send_read(Place place, Callback<Result<Bytes>> done) {
+  if (!is_ready()) return;
   auto check = [this, place, least = history_->shown(),
                 done = std::move(done)](const Result<Bytes>& data) mutable {
     const Status right = data->size() == place.length
@@ -266,7 +326,7 @@ void Client::read(Place place, Callback<> done) {
                              : fail("a read gave {} bytes for {}", data->size(), place.length);
     if (!right)
       oracle_.report(fmt::format("{} on {}: {}", part_.name, node_, right.error().message));
-    if (done) done();
+    done(data);
   };
   exports_[place.volume]->read(place.offset, static_cast<std::uint32_t>(place.length),
                                expect<Bytes>(std::move(check), place));

@@ -45,6 +45,8 @@ class Client {
   void reconnect() { is_broken_ = true; }  // And so reads and checks the whole part.
 
  private:
+  class Wire;
+
   struct Request {
     Nanos sent;
     std::optional<Place> read;
@@ -62,6 +64,10 @@ class Client {
   bool is_connected() const;
   std::uint64_t in_image(Place place) const;
   Callback<Status> on_changed(History::Prefix prefix, Callback<> done);
+  // These three take what the widener passes on.
+  void send_write(Place place, ByteView data, bool fua, Callback<> done);
+  void send_zero(Place place, bool fua, Callback<> done);
+  void send_read(Place place, Callback<Result<Bytes>> done);
   // Wraps the handler of a successful answer.
   template <typename T, typename Then>
   Callback<Result<T>> expect(Then then, std::optional<Place> read = {});
@@ -80,7 +86,8 @@ class Client {
   Nanos mended_at_{};
   std::uint64_t epoch_ = 0;
   std::vector<std::shared_ptr<nbd::Export>> exports_;
-  History* history_ = nullptr;  // Once the part has been read.
+  std::vector<std::shared_ptr<nbd::Export>> fronts_;  // As a session puts them before those.
+  History* history_ = nullptr;                        // Once the part has been read.
   bool is_broken_ = false;
   bool has_met_bad_block_ = false;
   bool stays_away_ = false;

@@ -17,9 +17,10 @@ SECTOR = 512
 T = TypeVar("T")
 
 
-def connect(uri: str) -> nbd.NBD:
+def connect(uri: str, only_reads: bool = False) -> nbd.NBD:
     handle = nbd.NBD()
-    handle.connect_uri(uri)
+    # Over TCP, reading another's lane under the plain name would end the other's connection.
+    handle.connect_uri(uri + "@read-only" if only_reads and uri.startswith("nbd://") else uri)
     if uri.startswith("nbd://"):
         # A host that loses its power closes nothing, so only a probe ends the wait for an answer.
         with socket.fromfd(handle.aio_get_fd(), socket.AF_INET, socket.SOCK_STREAM) as tcp:
@@ -86,9 +87,9 @@ class Client:
         answered = now()
         self._diary.add("read", lane, offset, length, zlib.crc32(data), sent, answered)
 
-    def _connect(self, volume: str) -> nbd.NBD:
+    def _connect(self, volume: str, only_reads: bool) -> nbd.NBD:
         """Notes what has become of the earlier writes, before a new one can hide a loss."""
-        handle = connect(self._exports[volume])
+        handle = connect(self._exports[volume], only_reads)
         for lane in (lane for lane in self._written if lane.volume == volume):
             sent = now()
             crc = zlib.crc32(handle.pread(LANE_BYTES, lane.start))
@@ -96,12 +97,11 @@ class Client:
         return handle
 
     def _insist(self, lane: Lane, request: Callable[[nbd.NBD], T]) -> T:
-        # Over TCP, reading another's lane on a connection that writes would end the other's.
         key = lane.volume, lane == self._watched
         while True:
             handle, connected = self._connections.pop(key, (None, now()))
             try:
-                handle = handle or self._connect(lane.volume)
+                handle = handle or self._connect(*key)
                 answer = request(handle)
                 self._connections[key] = handle, connected
                 return answer

@@ -84,5 +84,5 @@ class Group:
 
 
 def read_image(exports: dict[str, str], lanes: list[Lane]) -> Image:
-    return {lane: bytes(connect(exports[lane.volume]).pread(LANE_BYTES, lane.start))
+    return {lane: bytes(connect(exports[lane.volume], True).pread(LANE_BYTES, lane.start))
             for lane in lanes}

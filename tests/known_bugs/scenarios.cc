@@ -143,42 +143,5 @@ TEST(KnownBug, WritesGoOnWithNoEtcdAndNoNeighbour) {
   EXPECT_OK(save(cluster, "s0"));
 }
 
-TEST(KnownBug, AMarkThatIsCutInACycleThatSpillsCanStillBeMended) {
-  store::Rig rig;
-  rig.restart();
-  const Extent block{store::kLog, 0, store::kBlockBytes};
-  const Bytes version = store::pattern(1, block.length);
-  rig.write(store::kLog, 0, store::bad_mark(block, store::block_sum(version)));
-  const Lsn cut = rig.write(store::kLog, 1001, "new");
-  while (rig.store->applied() < cut) {
-    rig.store->set_spill_limit(rig.write(store::kData, 0, store::pattern(2, 128 * kKiB)));
-  }
-  rig.drain();
-  EXPECT_EQ(rig.store->blocks().scraps(block).size(), 1) << "the written bytes are not kept";
-}
-
-TEST(KnownBug, ANearCopyThatIsNoVolumeDoesNotPassForADevice) {
-  store::Rig rig;
-  for (const std::string path : {"/a", "/b"}) {
-    ASSERT_OK(env::replace_file(rig.disk, path, Bytes(8 * kMiB - path.size(), 'x') + path));
-    rig.disk.make_device(path);
-  }
-  rig.options.volumes = {{"log", 8 * kMiB, "/a"}};
-  rig.restart();
-  ASSERT_OK(rig.disk.rename("/b", "/a"));
-  if (rig.open()) {
-    EXPECT_NE(rig.read({store::kLog, 8 * kMiB - 2, 2}).value_or(""), "/b");
-  }
-}
-
-TEST(KnownBug, AWriteThatLooksLikeAMarkCanBeRead) {
-  store::Rig rig;
-  rig.restart();
-  const Extent cell{store::kLog, 0, store::kMarkCellBytes};
-  rig.write(store::kLog, 0, store::bad_mark(cell));
-  rig.sync();
-  EXPECT_TRUE(rig.read(cell));
-}
-
 }  // namespace
 }  // namespace tidemark::simulator

@@ -53,14 +53,6 @@ def test_a_time_keeps_its_point_though_the_copies_are_away_in_turn() -> None:
                    "UnevenPoints.DISABLED_ATimeKeepsItsPointThoughTheCopiesAreAwayInTurn")
 
 
-@shows("W3c: a block that was unreadable under a small write can stay an error.")
-@pytest.mark.parametrize("case", ["OfZeroesOutlastsAWriteBeforeItHasAChecksum",
-                                  "OutlastsAnUnalignedWriteBeforeItHasAChecksum",
-                                  "OutlastsAnUnalignedWriteAndACrash"])
-def test_a_block_that_was_unreadable_outlasts_a_small_write(case: str) -> None:
-    expect_to_pass(BIN.parent / "src/store/store_tests", f"UnreadableBlock.DISABLED_{case}")
-
-
 @shows("W32: two clock faults that cancel give a wrong cut.")
 def test_clock_faults_that_cancel_give_no_wrong_cut() -> None:
     run(BIN / "tidemark-sim", "--with=upset-clock-often", seeds="1..150", most_failures=1, jobs=2)

@@ -1,6 +1,5 @@
 """Open bugs that lose data or give a wrong answer, on real processes."""
 
-import struct
 import time
 
 import nbd
@@ -8,7 +7,6 @@ import nbd
 from expected import shows
 from harness import Lab
 from test_disks import wait_for_problem
-from test_reconnect import raw_connection
 
 BLOCK = 4096
 OLD, NEW = b"old " * 1024, b"new " * 1024
@@ -20,18 +18,6 @@ def read(lab: Lab, site: str, volume: str, offset: int = 0, length: int = BLOCK)
         return bytes(lab.connect(site, volume).pread(length, offset))
     except (KeyError, nbd.Error):
         return None
-
-
-@shows("W20: a proxy can deliver the write of a dead client after its successor has read.")
-def test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read(lab: Lab) -> None:
-    lab.up(hosts=1, set="nodes.east-0.nbd_address=0.0.0.0:10809")
-    with raw_connection(lab.exports("east")["db000.data"]) as proxy:
-        write = struct.pack(">IHHQQI", 0x25609513, 1, 1, 7, 0, BLOCK) + OLD
-        proxy.sendall(write[:BLOCK // 2])
-        first = read(lab, "east", "db000.data")
-        proxy.sendall(write[BLOCK // 2:])
-        proxy.makefile("rb").read(16)
-    assert read(lab, "east", "db000.data") == first
 
 
 @shows("W33: a deposed source that starts with the link down takes writes.")

@@ -98,27 +98,20 @@ TEST_P(Mending, AClientCannotWriteAMarkOverABlock) {
   EXPECT_OK(cluster().read_back("east"));
 }
 
-// mend-a-cut-cell
-TEST_P(Mending, ABadBlockIsMendedAfterWritesThatAreNotAligned) {
-  begin({.spool_bytes = 0});
+TEST_P(Mending, AWriteThatIsNotAlignedMendsItsBadBlockFirst) {
+  begin({});
   simulator::Client& client = cluster().traffic().client("east", "s0");
-  cluster().network().partition("east", "west");
   rot("east-0", kSpot);
+  int answers = 0;
   for (const std::uint64_t at : {1001, 1103}) {
-    client.write({1, kSpot + at, 100}, false);
-    for (int i = 0; i < 40; ++i) {
-      client.write({0, 0, 64 * kKiB}, false);
-      cluster().run_for(100ms);
-    }
-    cluster().run_for(5s);
+    client.write({1, kSpot + at, 100}, false, [&] { ++answers; });
   }
+  ASSERT_OK(cluster().await("the answers", [&] { return answers == 2; }));
   if (GetParam() % 2 != 0) {
     cluster().machine("east-0").power_cut();
     cluster().hosts().start("east-0");
     cluster().run_for(10s);
   }
-  ASSERT_TRUE(store::find_mark(volume_id("s0.data"), kSpot, read_file("east-0", kVolume, kSpot)));
-  cluster().network().heal_all();
   ASSERT_OK(await_mended("east-0"));
   ASSERT_OK(cluster().read_back("east"));
   ASSERT_OK(cluster().catch_up());
@@ -144,7 +137,7 @@ TEST_P(Mending, ABlockThatIsUnreadableForLongOutlastsWritesToPartsOfItWithNoOthe
   disk("east-0").faults().read_errors_in = kVolume;
   disk("east-0").faults().unreadable_offset = kSpot;
   cluster().hosts().wounds().note_rot("east-0", "s0.data", kSpot);
-  for (const std::uint64_t at : {512, 2001}) {
+  for (const std::uint64_t at : {512, 2048}) {
     client.write({1, kSpot + at, 512}, false);
     push_out();
   }

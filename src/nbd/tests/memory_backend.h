@@ -23,11 +23,13 @@ class MemoryExport : public Export {
   }
   void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
     accept(offset, data.size(), fua);
+    CHECK((offset | data.size()) % 512 == 0);
     data.copy(&content[offset], data.size());
     answer<void>(std::move(done), {});
   }
   void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
     accept(offset, length, fua);
+    CHECK((offset | length) % 512 == 0);
     ++zero_calls;
     content.replace(offset, length, length, '\0');
     answer<void>(std::move(done), {});

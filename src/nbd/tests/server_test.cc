@@ -133,7 +133,7 @@ TEST_F(NbdServer, OverTcpADeadClientsWriteDoesNotChangeWhatItsSuccessorHasRead) 
   Bytes handshake(18 + 10, '\0');  // Unread bytes would make its close a reset.
   asio::read(dead, asio::buffer(handshake));
   asio::write(dead,
-              asio::buffer(repeated(request(Command::kTrim, kMiB, 1), kTrimsThatFillAConnection) +
+              asio::buffer(repeated(request(Command::kTrim, kMiB, 512), kTrimsThatFillAConnection) +
                            write_request(0, "old")));
   await([&] { return volume_.calls == kTrimsThatFillAConnection; });
   dead.non_blocking(true);
@@ -157,7 +157,9 @@ TEST_F(NbdServer, OverTcpALiveClientOverwritesWhatABackupHasRead) {
     const Client engine = client_for("vol");
     nbd_set_request_structured_replies(engine.get(), structured);
     connect_over_tcp(engine);
-    const Client backup = connect_over_tcp();
+    const Client backup = connect_over_tcp(client_for("vol@read-only"));
+    EXPECT_EQ(nbd_is_read_only(backup.get()), 1);
+    EXPECT_EQ(nbd_can_multi_conn(backup.get()), 1);
     for (const char* data : {"one", "two", "six"}) {
       EXPECT_NE(read(backup, 0, 3), data);
       ASSERT_TRUE(write(engine, 0, data)) << nbd_get_error();

@@ -138,7 +138,8 @@ TEST_F(NbdSession, AHalfReceivedWriteIsNeverPassedOn) {
 TEST_F(NbdSession, DisconnectWaitsForOutstandingRequests) {
   volume_.stalled = true;
   FakeLink& link = connect();
-  link.exchange(write_request(0, "a") + request(kDisconnect, 0, 0) + write_request(1, "b"));
+  link.exchange(write_request(0, Bytes(512, 'a')) + request(kDisconnect, 0, 0) +
+                write_request(1, "b"));
   EXPECT_FALSE(link.session->finished());
   volume_.end_stall();
   EXPECT_EQ(link.exchange(), simple_reply(0, 0));
@@ -174,7 +175,7 @@ TEST_F(NbdSession, NoHoleWritesRealZeroesAndReportsAFailure) {
 TEST_F(NbdSession, ATurnIsShortAndRequestsInFlightAreBounded) {
   volume_.stalled = true;
   FakeLink& link = connect();
-  const Bytes trims = repeated(request(kTrim, 0, 1), 4500);
+  const Bytes trims = repeated(request(kTrim, 0, 512), 4500);
   const std::span<char> space = link.session->space();
   ASSERT_TRUE(link.session->received(trims.copy(space.data(), space.size())));
   EXPECT_EQ(volume_.calls, kTurnBytes / kRequestOverheadBytes);
@@ -325,24 +326,33 @@ TEST_F(NbdSession, OverTcpNoDelayedChangeLandsOnWhatANewerWriterHasUsed) {
   }
 }
 
-TEST_F(NbdSession, OverTcpAChangeToWhatANewerClientHasReadWaitsForASignOfLife) {
-  is_tcp_ = true;
+TEST_F(NbdSession, OverTcpNoDelayedChangeLandsOnWhatASuccessorHasOnlyRead) {
   for (const Bytes& late : {write_request(0, "old"), request(kTrim, 0, 3),
                             request(kWriteZeroes, 0, 3, command_flag::kNoHole)}) {
-    for (const bool lives : {false, true}) {
-      FakeLink& older = connect();
-      older.is_silent = true;
+    for (const bool is_successor_on_tcp : {false, true}) {
+      is_tcp_ = true;
+      FakeLink& proxy = connect();
+      is_tcp_ = is_successor_on_tcp;
       connect().exchange(request(kRead, 2, 4));
       links_.pop_back();
       const int calls = volume_.calls;
-      const Bytes probe = older.exchange(late);
-      EXPECT_EQ(probe.size(), 1);
+      EXPECT_EQ(proxy.exchange(late), "");
+      ASSERT_FALSE(proxy.status);
+      EXPECT_THAT(proxy.status.error().message, HasSubstr("vol@read-only"));
       EXPECT_EQ(volume_.calls, calls);
-      older.has_hung_up = !lives;
-      older.unconfirmed = 0;
-      EXPECT_EQ(probe + older.exchange(), lives ? simple_reply(0, 0) : probe);
-      EXPECT_EQ(volume_.calls, calls + (lives ? 1 : 0));
     }
+  }
+}
+
+TEST_F(NbdSession, TheReadOnlyNameChangesNothingAndEndsNobody) {
+  is_tcp_ = true;
+  FakeLink& engine = connect();
+  FakeLink& backup = connect(go("vol@read-only"));
+  EXPECT_EQ(backup.session->export_name(), "vol");
+  for (const Bytes data : {"one", "two"}) {
+    EXPECT_EQ(engine.exchange(write_request(0, data)), simple_reply(0, 0));
+    EXPECT_EQ(backup.exchange(write_request(0, "six")), simple_reply(EPERM, 0));
+    EXPECT_EQ(backup.exchange(request(kRead, 0, 3)), simple_reply(0, 0) + data);
   }
 }
 
@@ -350,29 +360,16 @@ TEST_F(NbdSession, OverTcpADeadClientLosesToASuccessorThatWasConnectedBeforeIt) 
   is_tcp_ = true;
   FakeLink& spare = connect();
   FakeLink& dead = connect();
-  dead.is_silent = true;
   spare.exchange(write_request(0, "new"));
   dead.exchange(write_request(0, "old"));
-  dead.has_hung_up = true;
-  dead.exchange();
   EXPECT_FALSE(dead.status);
-  EXPECT_TRUE(volume_.content.starts_with("new"));
-}
-
-TEST_F(NbdSession, OverTcpAConfirmedReplyIsASignOfLife) {
-  is_tcp_ = true;
-  FakeLink& engine = connect();
-  connect().exchange(request(kRead, 0, 3));
-  engine.exchange(write_request(9, "any"));
-  engine.reads_replies = false;
-  engine.exchange(write_request(0, "new"));
   EXPECT_TRUE(volume_.content.starts_with("new"));
 }
 
 TEST_F(NbdSession, OverTcpALongZeroingEndsThoughAReaderKeepsReadingItsRange) {
   is_tcp_ = true;
   FakeLink& older = connect();
-  FakeLink& reader = connect();
+  FakeLink& reader = connect(go("vol@read-only"));
   older.unread = request(kWriteZeroes, 0, kSize, command_flag::kNoHole);
   Bytes replies;
   for (std::size_t step = 0; step < kSize / kMiB; ++step) {
@@ -407,7 +404,7 @@ TEST_F(NbdSession, AHeldBackConnectionSurvivesSiblingsAndNewReaders) {
   FakeLink& sibling = connect();
   FakeLink& held = stalled_with_old_write();
   sibling.exchange(write_request(9, "other"));
-  connect().exchange(request(kRead, 0, 1));
+  connect(go("vol@read-only")).exchange(request(kRead, 0, 1));
   volume_.end_stall();
   held.exchange();
   EXPECT_TRUE(held.status);

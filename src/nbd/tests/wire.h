@@ -40,11 +40,9 @@ class FakeLink : public Link {
   ~FakeLink() override { session->close(); }
 
   void wake() override { woken = true; }
-  void wake_after(Nanos /*delay*/) override { woken = true; }
   Peer peer() override { return has_hung_up ? Peer::kGone : Peer::kSending; }
   Bytes peek() override { return unread; }
   bool hides_hang_up() const override { return is_tcp; }
-  std::size_t unconfirmed_bytes() override { return unconfirmed; }
 
   // Gives the session turns until it is stuck, and returns what it sent.
   Bytes exchange(ByteView input = {}) {
@@ -57,7 +55,6 @@ class FakeLink : public Link {
         const iovec piece = session->output(room).front();
         const std::size_t count = std::min(piece.iov_len, most_at_once);
         output.append(static_cast<const char*>(piece.iov_base), count);
-        if (is_silent) unconfirmed += count;
         session->sent(count);
         moved = true;
       }
@@ -71,8 +68,6 @@ class FakeLink : public Link {
   std::size_t most_at_once = kMiB;
   bool reads_replies = true;
   bool has_hung_up = false;
-  bool is_silent = false;  // Confirms nothing more.
-  std::size_t unconfirmed = 0;
   bool is_tcp = false;
   bool woken = false;
 

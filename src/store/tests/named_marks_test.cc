@@ -44,27 +44,6 @@ TEST_F(NamedMarks, ABadBlocksMarkNamesItsVersionAlsoAfterASmallWrite) {
   EXPECT_TRUE(filled_in() == Bytes(version).replace(512, 512, 512, 'n'));
 }
 
-// log-the-first-cut-of-a-cell
-TEST_F(NamedMarks, ACutCellKeepsItsVersionThroughAPowerCutBeforeTheCheckpoint) {
-  rot();
-  for (const std::uint64_t offset : {1001, 1005}) {
-    const Lsn end = write(kData, offset, "ab");
-    store->set_apply_limit(sync());
-    ASSERT_TRUE(wait_until([&] { return store->applied() == end; }));
-  }
-  cut_power(1);
-  restart();
-  ASSERT_LT(store->tail(), store->head());
-  drain();
-  const Scraps scraps = store->blocks().scraps(block);
-  ASSERT_EQ(scraps.size(), 1);
-  Scrap expected;
-  expected.bytes[9] = expected.bytes[13] = 'a';
-  expected.bytes[10] = expected.bytes[14] = 'b';
-  EXPECT_EQ(scraps.at(992).bytes, expected.bytes);
-  EXPECT_EQ(scraps.at(992).base, block_sum(version));
-}
-
 // Or the version would undo that write.
 TEST_F(NamedMarks, ACellThatAWriteHasCutIsNeverFilledIn) {
   for (const bool is_in_one_batch : {false, true}) {
@@ -77,59 +56,38 @@ TEST_F(NamedMarks, ACellThatAWriteHasCutIsNeverFilledIn) {
   }
 }
 
+// Earlier releases journaled such writes. This one leaves three bytes of a mark, in no whole cell.
 class CutMarks : public NamedMarks {
  protected:
-  void cut() {
-    write(kData, 1001, "new");
-    store->append_zero({kData, 1006, 1});
-  }
-  void expect_the_cut_kept() {
-    drain();
-    const Scraps scraps = store->blocks().scraps(block);
-    ASSERT_EQ(scraps.size(), 1);
-    Scrap expected;
-    std::ranges::copy(ByteView("new"), expected.bytes.begin() + 9);
-    expected.bytes[14] = '\0';
-    EXPECT_EQ(scraps.at(992).bytes, expected.bytes);
-    EXPECT_EQ(scraps.at(992).base, block_sum(version));
-    EXPECT_FALSE(read(block));
+  void expect_that_no_rest_passes_for_data() {
+    write(kData, 3, ByteView(version).substr(3));
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_FALSE(read({kData, 0, 2}));
+      EXPECT_TRUE(read_marking() ==
+                  bad_mark({kData, 0, kMarkCellBytes}) + version.substr(kMarkCellBytes));
+      drain();
+    }
   }
 };
 
-TEST_F(CutMarks, OneInTheJournalKeepsTheWrittenBytes) {
+TEST_F(CutMarks, OneInTheJournalStaysAMark) {
   write(kData, 0, mark);
-  cut();
-  expect_the_cut_kept();
+  expect_that_no_rest_passes_for_data();
 }
 
-TEST_F(CutMarks, OneInTheJournalIsFilledInFromTheVersionThatItLandsOn) {
-  write(kData, 0, version);
-  drain();
-  write(kData, 0, mark);
-  write(kData, 1001, "new");
-  drain();
-  EXPECT_TRUE(read(block) == Bytes(version).replace(1001, 3, "new"));
+TEST_F(CutMarks, OneForABadBlockStaysAMark) {
+  rot();
+  expect_that_no_rest_passes_for_data();
 }
 
-TEST_F(CutMarks, OneInTheJournalKeepsThemOverItsUnreadableVersion) {
-  write(kData, 0, version);
-  drain();
-  disk.faults().read_errors_in = "volumes/data";
-  disk.faults().unreadable_offset = 0;
-  write(kData, 0, mark);
-  cut();
-  expect_the_cut_kept();
-}
-
-TEST_F(CutMarks, OneThatIsStagedKeepsTheWrittenBytes) {
+TEST_F(CutMarks, OneThatIsStagedStaysAMark) {
   const Lsn marked = write(kData, 0, mark);
   while (store->applied() < marked) {
     store->set_spill_limit(write(kLog, 0, pattern(3, 128 * kKiB)));
     world.run_for(1s);
   }
   ASSERT_GT(store->staged_bytes(), 0);
-  cut();
-  expect_the_cut_kept();
+  expect_that_no_rest_passes_for_data();
 }
 
 TEST_F(NamedMarks, AMarkNeverReplacesTheVersionThatItNames) {

@@ -19,9 +19,10 @@ class UnreadableBlock : public testing::Test, public Rig {
     make_unreadable("/adopted");
     restart();
   }
-  void write_part(std::uint64_t at, std::uint64_t length = 512) {
-    const Lsn end = write(kLog, block.offset + at, Bytes(length, 'n'));
-    wanted.replace(at, length, length, 'n');
+  void write_part(std::uint64_t at) {
+    constexpr std::uint64_t kLength = 512;
+    const Lsn end = write(kLog, block.offset + at, Bytes(kLength, 'n'));
+    wanted.replace(at, kLength, kLength, 'n');
     store->set_apply_limit(sync());
     ASSERT_TRUE(wait_until([&] { return store->applied() == end; }));
   }
@@ -43,11 +44,6 @@ class UnreadableBlock : public testing::Test, public Rig {
       store->blocks().find(block, {named_by_mark(kLog, block.offset, content)}, std::move(take));
     });
     return content;
-  }
-  // A mender needs these for a cell that a write has cut.
-  bool has_scrap_of(BlockSum version) {
-    const Scraps scraps = store->blocks().scraps(block);
-    return scraps.size() == 1 && scraps.begin()->second.base == version;
   }
   std::size_t unplaced_files() {
     return std::ranges::count_if(disk.files(),
@@ -122,52 +118,13 @@ TEST_F(UnreadableBlock, KeepsItsVolumeFromBeingTakenAsItIs) {
   EXPECT_FALSE(read(block));
 }
 
-TEST_F(UnreadableBlock, OutlastsAnUnalignedWrite) {
-  const BlockSum version = block_sum(wanted);
-  restart();
-  write(kLog, block.offset, wanted);
-  drain();
-  make_unreadable("volumes/log");
-  write_part(1001, 3);
-  write_part(2048);
-  drain();
-  disk.faults() = {};
-  restart();
-  EXPECT_TRUE(has_scrap_of(version));
-}
-
-// tests/known_bugs expects these to fail.
-TEST_F(UnreadableBlock, DISABLED_OfZeroesOutlastsAWriteBeforeItHasAChecksum) {
+TEST_F(UnreadableBlock, OfZeroesOutlastsAWriteBeforeItHasAChecksum) {
   adopt_unreadable(pattern(2, 8 * kMiB).replace(block.offset, kBlockBytes, kBlockBytes, '\0'));
   write_part(512);
   drain();
   disk.faults() = {};
   restart();
   EXPECT_TRUE(filled_in() == wanted);
-}
-
-TEST_F(UnreadableBlock, DISABLED_OutlastsAnUnalignedWriteBeforeItHasAChecksum) {
-  adopt_unreadable(pattern(2, 8 * kMiB));
-  const BlockSum version = block_sum(wanted);
-  write_part(1001, 3);
-  drain();
-  disk.faults() = {};
-  restart();
-  EXPECT_TRUE(filled_in() == wanted || has_scrap_of(version));
-}
-
-TEST_F(UnreadableBlock, DISABLED_OutlastsAnUnalignedWriteAndACrash) {
-  const BlockSum version = block_sum(wanted);
-  restart();
-  write(kLog, block.offset, wanted);
-  drain();
-  make_unreadable("volumes/log");
-  write_part(1001, 3);
-  write_part(2048);
-  disk.faults() = {};
-  restart();
-  drain();
-  EXPECT_TRUE(filled_in() == wanted || has_scrap_of(version));
 }
 
 }  // namespace
