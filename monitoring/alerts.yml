@@ -130,10 +130,10 @@ groups:
         annotations:
           summary: "Copies of {{ $labels.shard }} differed, and no checksum decides. Run tidemark status."
       - alert: TidemarkScrubOld
-        expr: tidemark_shard_scrub_age_seconds > 60 * 24 * 3600
+        expr: tidemark_shard_scrub_age_seconds > 30 * 24 * 3600
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} has not scrubbed a volume of {{ $labels.shard }} for 60 days."
+          summary: "{{ $labels.node }} has not scrubbed a volume of {{ $labels.shard }} for 30 days."
       - alert: TidemarkNodeSilent
         expr: max by (group, site, member) (tidemark_site_member_up) == 0
         for: 2m

@@ -125,7 +125,7 @@ tests:
       - {series: 'tidemark_shard_bad_blocks_found_total{site="west"}', values: 0 0 1x8 2x10}
       - {series: 'tidemark_shard_bad_blocks{site="west"}', values: 0 0 1 0x7 1x10}
       - {series: 'tidemark_shard_disputed_files{site="west"}', values: 0x9 2x10}
-      - {series: 'tidemark_shard_scrub_age_seconds{site="west"}', values: 5183500+60x20}
+      - {series: 'tidemark_shard_scrub_age_seconds{site="west"}', values: 2591500+60x20}
     promql_expr_test:
       - expr: *firing
         eval_time: 5m

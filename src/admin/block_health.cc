@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/quantity.h"
+#include "store/blocks.h"
 
 namespace tidemark::admin {
 
@@ -43,6 +44,12 @@ std::vector<std::string> block_problems(const proto::ShardStatus& shard) {
     problems.push_back(fmt::format(
         "has {} bad blocks in {} that are not mended yet, the first in {}", blocks.bad(),
         shard.name(), blocks.first_bad().empty() ? "a removed volume" : blocks.first_bad()));
+  }
+  if (const Nanos age{blocks.scrub_age_ns()}; age > store::kScrubPeriod) {
+    problems.push_back(fmt::format(
+        "is behind with the scrub of {}: a volume was last read {} ago, so rot may go unseen. If "
+        "this lasts, its disk is too slow or too busy",
+        shard.name(), config::format_duration(age)));
   }
   if (blocks.disputed_files() > 0) {
     problems.push_back(

@@ -18,8 +18,26 @@ struct Pace {
   int pause_per_step;
 };
 constexpr Pace kSlow{8 * kMiB, 19};
-constexpr Pace kBrisk{64 * kMiB, 3};  // For blocks with no checksum, and near damage.
+constexpr Pace kBrisk{64 * kMiB, 3};  // For blocks with no checksum, near damage, and when late.
 constexpr Pace kAmidDamage{kGiB, 0};
+
+// The least pace reads all volumes in a third of the period. On a disk that is too slow or too busy
+// for that, a volume gets late, and the rest of the period is left to catch up.
+constexpr std::chrono::seconds kTimeForAll =
+    std::chrono::floor<std::chrono::seconds>(kScrubPeriod / 3);
+constexpr Nanos kLate = kScrubPeriod / 2;
+
+std::uint64_t least_bytes_per_second(const Volumes::Table& table) {
+  std::uint64_t rate = 0;
+  for (const auto& [id, volume] : table) rate += volume->size() / kTimeForAll.count();
+  return rate;
+}
+
+// A time in the future came from a wrong clock, and must not put the next pass off.
+Nanos age_of(const pb::Checksums& record, Nanos now) {
+  if (record.has_unknown() || !record.has_scrubbed_at()) return Nanos::max();
+  return std::chrono::abs(now - Nanos(record.scrubbed_at()));
+}
 
 // By path, what is amiss with files. True if one is being put back.
 bool keep_up(const Volumes::Table& table, std::map<std::string, std::string>& troubles) {
@@ -103,22 +121,32 @@ void Scrubber::watch() {
       });
 }
 
+// The oldest stays the oldest until its pass ends. Those that are hurried or late may be so for
+// ever, so they take turns: each that is hurried, the oldest, and one that lacks checksums.
 std::shared_ptr<Volume> Scrubber::choose() {
-  std::shared_ptr<Volume> chosen;
-  int highest = 0;
+  Volumes::Table turns;
+  std::shared_ptr<Volume> oldest;
+  std::shared_ptr<Volume> first_pass;
+  Nanos greatest_age = Nanos::min();
+  std::erase_if(failed_, [&](const auto& entry) { return entry.second <= env_.clock.steady(); });
   for (const auto& [id, volume] : volumes_->present()) {
     if (volume->take_suspicion()) hurried_[volume->serial()] = blocks_to_hold(volume->size());
+    if (failed_.contains(volume->serial())) continue;
     const pb::Checksums record = volume->record();
-    const Nanos rested = env_.clock.wall() - Nanos(record.scrubbed_at());
-    const bool is_due = record.scrub_next() != 0 || !record.has_scrubbed_at() ||
-                        std::chrono::abs(rested) > kRestBetweenPasses;
-    int urgency = is_due ? 1 : 0;
-    if (record.has_unknown()) urgency = 2;
-    // Those that are hurried take turns, as one of them may be for ever.
-    if (hurried_.contains(volume->serial())) urgency = id > last_chosen_ ? 4 : 3;
-    if (urgency > highest) std::tie(chosen, highest) = std::pair(volume, urgency);
+    const Nanos age = age_of(record, env_.clock.wall());
+    if (hurried_.contains(volume->serial())) {
+      turns[id] = volume;
+    } else if (age == Nanos::max()) {
+      if (!first_pass) first_pass = turns[id] = volume;
+    } else if (age > greatest_age && (age > kRestBetweenPasses || record.scrub_next() != 0)) {
+      std::tie(oldest, greatest_age) = std::pair(volume, age);
+    }
   }
-  if (chosen) last_chosen_ = chosen->id();
+  if (oldest && (turns.empty() || greatest_age > kLate)) turns[oldest->id()] = oldest;
+  if (turns.empty()) return nullptr;
+  const auto next = turns.upper_bound(last_chosen_);
+  const std::shared_ptr<Volume> chosen = (next == turns.end() ? turns.begin() : next)->second;
+  last_chosen_ = chosen->id();
   return chosen;
 }
 
@@ -177,7 +205,8 @@ void Scrubber::finish_step(Volume& volume, const Result<Step>& step, Nanos took)
   if (!step) {
     volume.doubt_files();
     env_.log.warn("cannot scrub volume {}: {}", volume.name(), step.error().message);
-    return pause_->set(kPauseAfterFailure);
+    failed_[volume.serial()] = env_.clock.steady() + kPauseAfterFailure;
+    return pause_->set(0ns);
   }
   scrubbed_bytes_ += step->read_bytes;
   const auto hurried = hurried_.find(volume.serial());
@@ -188,8 +217,10 @@ void Scrubber::finish_step(Volume& volume, const Result<Step>& step, Nanos took)
   } else if (is_hurried) {
     hurried->second -= step->blocks;
   }
-  Pace pace = is_hurried || volume.record().has_unknown() ? kBrisk : kSlow;
+  Pace pace = is_hurried || age_of(volume.record(), env_.clock.wall()) > kLate ? kBrisk : kSlow;
   if (step->found_damage && !volume.is_list_full()) pace = kAmidDamage;
+  pace.bytes_per_second =
+      std::max(pace.bytes_per_second, least_bytes_per_second(volumes_->present()));
   pause_->set(std::max(Nanos(1s) * static_cast<std::int64_t>(step->read_bytes) /
                            static_cast<std::int64_t>(pace.bytes_per_second),
                        std::min(took * pace.pause_per_step, kPauseAfterFailure)));

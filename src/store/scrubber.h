@@ -1,5 +1,5 @@
-// Reads every volume now and then, to find bad blocks while another copy still has them, and gives
-// checksums to blocks that have none. Also watches for a file that changes under the store.
+// Reads every volume within kScrubPeriod, to find bad blocks while another copy still has them, and
+// gives checksums to blocks that have none. Also watches for a file that changes under the store.
 // Loop thread only.
 #pragma once
 
@@ -37,6 +37,7 @@ class Scrubber {
   std::shared_ptr<Volumes> volumes_;
   Hooks hooks_;
   std::map<std::uint64_t, std::uint64_t> hurried_;  // By serial: blocks still to pass briskly.
+  std::map<std::uint64_t, Nanos> failed_;           // By serial: when to try again.
   std::uint64_t scrubbed_bytes_ = 0;
   Troubles troubles_;
   VolumeId last_chosen_{};

@@ -407,5 +407,40 @@ TEST_F(Checksums, TheScrubFindsRotByItselfAndResumesAfterARestart) {
   EXPECT_LT(scrubbed(), 160 * piece.size());
 }
 
+// A day passes while 1 MiB is read, as with volumes of 700 GB.
+TEST_F(Checksums, TheScrubReachesEveryVolumeThoughEachTakesDays) {
+  for (const VolumeId volume : {kLog, kData}) {
+    for (std::uint64_t at = 0; at < 3 * kMiB; at += kMaxRecordPayload) {
+      write(volume, at, pattern(at, kMaxRecordPayload));
+      apply();
+    }
+  }
+  options.volumes.push_back({"third", 8 * kMiB});
+  restart();
+  write(volume_id("third"), 0, content_);
+  drain();
+  for (int day = 0; day < 60; ++day) {
+    machine.clock().step_wall(24h);
+    world.run_for(125ms);
+    ASSERT_LT((machine.clock().wall() - *store->blocks().counts().last_scrub) / 24h, 30);
+  }
+}
+
+TEST_F(Checksums, TheScrubIsAsFastAsItsPeriodNeeds) {
+  options.volumes[1].size = 200 * kTiB;
+  restart();
+  for (std::uint64_t at = 0; at < 64 * kMiB; at += kMaxRecordPayload) {
+    write(kData, at, pattern(at, kMaxRecordPayload));
+    apply();
+  }
+  drain();
+  machine.clock().step_wall(25h);
+  const auto scrubbed = [&] { return store->blocks().counts().scrubbed_bytes; };
+  ASSERT_TRUE(wait_until([&] { return scrubbed() > 0; }));
+  const Nanos began = world.now();
+  ASSERT_TRUE(wait_until([&] { return scrubbed() >= 64 * kMiB; }));
+  EXPECT_LT(to_seconds(world.now() - began), to_seconds(kScrubPeriod) * 64 * kMiB / (200 * kTiB));
+}
+
 }  // namespace
 }  // namespace tidemark::store

@@ -153,6 +153,14 @@ TEST_F(Watching, BadBlocksAreAProblemAndAScrubThatNeverEndedHasNoAge) {
   EXPECT_THAT(metrics(view), Not(HasSubstr("scrub_age")));
 }
 
+TEST_F(Watching, AScrubThatIsBehindIsAProblem) {
+  answer("a", 0, 1).mutable_blocks()->set_scrub_age_ns(Nanos(29 * 24h).count());
+  answer("b", 0, 1).mutable_blocks()->set_scrub_age_ns(Nanos(31 * 24h).count());
+  const auto problems = view_at(0s).outlook->here.problems;
+  EXPECT_THAT(problems, testing::Contains(HasSubstr("behind with the scrub of b")));
+  EXPECT_THAT(problems, Not(testing::Contains(HasSubstr("behind with the scrub of a"))));
+}
+
 TEST_F(Watching, NameCannotBreakOutOfItsLabel) {
   config_.group = "x\"} 1\nforged\\";
   EXPECT_THAT(metrics({}), HasSubstr(R"({group="x\"} 1\nforged\\",site="east")"));
