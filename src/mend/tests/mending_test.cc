@@ -107,12 +107,12 @@ TEST_P(Mending, AWriteThatIsNotAlignedMendsItsBadBlockFirst) {
     client.write({1, kSpot + at, 100}, false, [&] { ++answers; });
   }
   ASSERT_OK(cluster().await("the answers", [&] { return answers == 2; }));
+  ASSERT_OK(await_mended("east-0"));
   if (GetParam() % 2 != 0) {
     cluster().machine("east-0").power_cut();
     cluster().hosts().start("east-0");
     cluster().run_for(10s);
   }
-  ASSERT_OK(await_mended("east-0"));
   ASSERT_OK(cluster().read_back("east"));
   ASSERT_OK(cluster().catch_up());
   cluster().run_for(20s);

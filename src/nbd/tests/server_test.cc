@@ -249,7 +249,7 @@ TEST_F(NbdServer, AResentAndOverwrittenWriteDoesNotComeBackAfterAStall) {
       volume_.stalled = true;
     });
     RawSocket dropped = connect_raw(hello() + go("vol"));
-    asio::write(dropped, asio::buffer(repeated(request(Command::kTrim, 9, 1),
+    asio::write(dropped, asio::buffer(repeated(request(Command::kTrim, 512, 512),
                                                kTrimsThatFillAConnection + 1) +
                                       write_request(0, "old") +
                                       (goodbye ? request(Command::kDisconnect, 0, 0) : "")));
@@ -268,7 +268,7 @@ TEST_F(NbdServer, AResentAndOverwrittenWriteDoesNotComeBackAfterAStall) {
 TEST_F(NbdServer, WritesBeforeADisconnectAreDoneThoughAnotherConnectionGoesOn) {
   on_loop([&] { volume_.stalled = true; });
   const Client leaving = connect();
-  for (int i = 0; i <= kTrimsThatFillAConnection; ++i) nbd_aio_trim(leaving.get(), 1, 9, {}, 0);
+  for (int i = 0; i <= kTrimsThatFillAConnection; ++i) nbd_aio_trim(leaving.get(), 512, 512, {}, 0);
   const std::int64_t last = nbd_aio_pwrite(leaving.get(), "last", 4, 0, {}, 0);
   ASSERT_EQ(nbd_aio_disconnect(leaving.get(), 0), 0);
   while (nbd_aio_get_direction(leaving.get()) != LIBNBD_AIO_DIRECTION_READ) {

@@ -288,7 +288,7 @@ TEST_F(Checksums, AMarkFailsReadsInTheJournalAndAtRestUntilItIsOverwritten) {
   write(kData, kBlock, block(1).substr(0, kBlock - 3));
   drain();
   EXPECT_TRUE(fails(2 * kBlock - 1, 1)) << "a scrap of the mark passed for data";
-  write(kData, 2 * kBlock - 3, block(1).substr(kBlock - 3));
+  write(kData, 2 * kBlock - 512, block(1).substr(kBlock - 512));
   drain();
   EXPECT_EQ(read({kData, 0, content_.size()}), content_);
 }
@@ -427,7 +427,7 @@ TEST_F(Checksums, TheScrubReachesEveryVolumeThoughEachTakesDays) {
 }
 
 TEST_F(Checksums, TheScrubIsAsFastAsItsPeriodNeeds) {
-  options.volumes[1].size = 200 * kTiB;
+  disk.faults().largest_file = options.volumes[1].size = 200 * kTiB;
   restart();
   for (std::uint64_t at = 0; at < 64 * kMiB; at += kMaxRecordPayload) {
     write(kData, at, pattern(at, kMaxRecordPayload));
