@@ -69,7 +69,7 @@ void prefill(Mayhem& m, const Part& part) {
 
 void stop_for_good(Mayhem& m, Chore& chore, const std::string& node) {
   m.say("removes " + node);
-  m.cluster.hosts().install(node, false);
+  m.cluster.hosts().retire(node);
   m.cluster.hosts().stop(node);
   chore.sleep(m.any_duration());
   m.cluster.machine(node).kill();

@@ -121,7 +121,7 @@ const config::Document& Hosts::file_on(const std::string& name) const {
 
 void Hosts::start(const std::string& name) {
   Host& host = hosts_.at(name);
-  if (!host.is_installed) return;
+  if (!host.is_installed || host.is_retired) return;
   machine(name).restart();
   ++host.starts;
   host.is_stopping = false;

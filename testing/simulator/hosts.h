@@ -55,6 +55,7 @@ class Hosts {
   void install(const std::string& name, bool is_installed) {
     hosts_.at(name).is_installed = is_installed;
   }
+  void retire(const std::string& name) { hosts_.at(name).is_retired = true; }  // Nor will it again.
   bool is_stopping(const std::string& name) const { return hosts_.at(name).is_stopping; }
 
   // These harm a disk, which excuses a copy that is missing from it. The first two kill the node.
@@ -87,6 +88,7 @@ class Hosts {
     const config::Document* own_file = nullptr;
     std::unique_ptr<node::Host> process;
     bool is_installed = false;
+    bool is_retired = false;
     std::uint64_t starts = 0;
     bool is_damaged = false;
     Nanos swapped_at = Nanos::min();
