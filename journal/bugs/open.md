@@ -13,11 +13,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
-| W34 | A device that is no volume of the node, and [agrees in the whole sample](w34-swapped-content.md) with an adopted one that has no serial number, passes for it during its first pass. | `ANearCopyThatIsNoVolumeDoesNotPassForADevice` |
-| W39 | A standby's copy drops the bytes of an unaligned write that [cuts a mark](r01-mark-replaces-good-copy.md) of the same cycle, if that cycle spills to staging. The block reads as an error there until the source sends it again. | `AMarkThatIsCutInACycleThatSpillsCanStillBeMended` |
-| W3c | A block that is [unreadable for over 2 s](t-passing-read-errors.md) under a small write stays an error unless another copy has it: if it held zeroes and had no checksum yet, or if the write was not aligned to 16 bytes and either the block had no checksum or another write to it and a crash came before the checkpoint. | `test_a_block_that_was_unreadable_outlasts_a_small_write` |
-| W40 | Only in a group that has run a build between 0.1.0 and keyed marks, or for a client that has the authority's public key: a block cannot hold [12 chosen bytes](w40-data-like-a-mark.md). A write with them is refused. In an adopted file, or put together by unaligned writes, they read as an error. | `AWriteThatLooksLikeAMarkCanBeRead` |
-| W20 | Through a TCP proxy that outlives it, [a dead client's write](w20-dead-clients-write.md) can land after its successor has read. No fix is possible. | `test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
 | W25 | A time that was listed while one standby node was away [can name the point before](w25-drill-time.md) once that node is back and the other, which had been slow, is away. The command prints the cut that it takes. | `test_a_time_keeps_its_point_though_the_copies_are_away_in_turn` |
 
