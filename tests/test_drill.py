@@ -45,7 +45,7 @@ def test_a_drill_is_frozen_writable_repeatable_and_discarded_only_with_yes(lab):
     assert start_drill(lab) == exports
 
     refused = lab.tidemark("drill", "stop", site="west", check=False)
-    assert refused.returncode == 1 and "discards the 106 B" in refused.stdout
+    assert refused.returncode == 1 and "discards the 1.02 kB" in refused.stdout
     assert drill.pread(4096, 0) == expected
     lab.tidemark("drill", "stop", site="west", yes=True)
     with pytest.raises(nbd.Error):

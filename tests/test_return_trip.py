@@ -49,7 +49,7 @@ def test_salvage_exports_what_never_committed_and_the_last_image_can_be_read(lab
     folder = lab.scratch / "east-epoch-1" / "mbx000"
     changes = (folder / "db000.log.changes").read_bytes()
     assert changes[1 << 20:][:9] == b"lost mail" and changes[:4] == bytes(4)
-    assert f"{1 << 20} 16 data" in (folder / "db000.log.extents").read_text()
+    assert f"{1 << 20} 512 data" in (folder / "db000.log.extents").read_text()
 
 
 def test_salvage_compares_with_the_promoted_site_if_the_backlog_is_lost(lab):

@@ -8,12 +8,6 @@ from expected import shows
 from harness import BIN, run
 
 SCENARIOS = {
-    "ANearCopyThatIsNoVolumeDoesNotPassForADevice":
-        "W34: before the first pass, a near copy passes for a device with no serial number.",
-    "AMarkThatIsCutInACycleThatSpillsCanStillBeMended":
-        "W39: an unaligned write that cuts a mark in a cycle that spills is not kept.",
-    "AWriteThatLooksLikeAMarkCanBeRead":
-        "W40: where marks have the public key, 12 chosen bytes are taken for one.",
     "ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt":
         "W29: a source disk passes as current if it lacks only writes that nobody heard of.",
     "ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown":

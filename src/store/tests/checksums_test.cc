@@ -409,15 +409,14 @@ TEST_F(Checksums, TheScrubFindsRotByItselfAndResumesAfterARestart) {
 
 // A day passes while 1 MiB is read, as with volumes of 700 GB.
 TEST_F(Checksums, TheScrubReachesEveryVolumeThoughEachTakesDays) {
-  for (const VolumeId volume : {kLog, kData}) {
+  options.volumes.push_back({"third", 8 * kMiB});
+  restart();
+  for (const VolumeId volume : {kLog, kData, volume_id("third")}) {
     for (std::uint64_t at = 0; at < 3 * kMiB; at += kMaxRecordPayload) {
       write(volume, at, pattern(at, kMaxRecordPayload));
       apply();
     }
   }
-  options.volumes.push_back({"third", 8 * kMiB});
-  restart();
-  write(volume_id("third"), 0, content_);
   drain();
   for (int day = 0; day < 60; ++day) {
     machine.clock().step_wall(24h);
