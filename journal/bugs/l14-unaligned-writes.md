@@ -25,4 +25,4 @@ the last bytes of a mark would pass for data. A block that format 2 left with a 
 | Reading, and trying again if the sector has changed | A busy sector could starve a write, and a successor's read could pass a dead client's write. |
 
 **Cost.** An aligned request pays a virtual call and a look at an empty list. An unaligned write is copied once, takes up to 1,022 more bytes of journal, and waits for a read,
-which waits for earlier writes of that sector to be durable. Those that queue meanwhile take the sector from each other, and share a sync. An unaligned trim is up to three records.
+which waits for earlier writes of that sector to be durable. Those that queue meanwhile take the sector from each other, and share a sync. An unaligned trim of up to 1 MiB is a write of zeroes: as three changes, which a longer one still is, 7 of 12 cuts tore it.

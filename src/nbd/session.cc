@@ -17,6 +17,9 @@ std::size_t cost_of(const Request& request) {
   if (request.command == Command::kBlockStatus) {
     return kRequestOverheadBytes + kMaxRunsInReply * sizeof(Run);
   }
+  if (request.command != Command::kWrite && request.changes_data()) {
+    return kRequestOverheadBytes + bytes_to_write_for_zeroes(request.offset, request.length);
+  }
   return kRequestOverheadBytes + request.payload_bytes();
 }
 

@@ -60,9 +60,12 @@ class Widener::Front final : public Export {
                        volume.zero(offset, length, fua, std::move(done));
                      });
     }
+    if (bytes_to_write_for_zeroes(offset, length) != 0) {
+      return write(offset, Bytes(length, '\0'), fua, std::move(done));
+    }
     const std::uint64_t end = offset + length;
-    const std::uint64_t whole_begin = std::min(round_up(offset), end);
-    const std::uint64_t whole_end = std::max(round_down(end), whole_begin);
+    const std::uint64_t whole_begin = round_up(offset);
+    const std::uint64_t whole_end = round_down(end);
     // The answer waits for all three parts, so that none lands after it.
     const auto outcome = std::make_shared<Status>();
     const auto one_done =
@@ -75,8 +78,7 @@ class Widener::Front final : public Export {
       from == to ? one_done() : write(from, Bytes(to - from, '\0'), fua, part_done);
     };
     write_zeroes(offset, whole_begin);
-    whole_begin == whole_end ? one_done()
-                             : zero(whole_begin, whole_end - whole_begin, fua, part_done);
+    zero(whole_begin, whole_end - whole_begin, fua, part_done);
     write_zeroes(whole_end, end);
   }
 

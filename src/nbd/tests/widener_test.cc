@@ -72,6 +72,16 @@ TEST_F(Widening, AnAlignedWriteReadsNothingAndWaitsForNoOtherSector) {
   volume_->end_stall();
 }
 
+TEST_F(Widening, AZeroingIsOneChangeUnlessItIsLarge) {
+  volume_->content.assign(2 * kMiB, 'x');
+  front_->zero(100, 8000, false, counted());
+  EXPECT_EQ(volume_->calls, 3) << "two reads and a write";
+  front_->zero(99, 2 * kMiB - 100, false, counted());
+  EXPECT_EQ(volume_->zero_calls, 1);
+  EXPECT_EQ(succeeded_, 2);
+  EXPECT_TRUE(volume_->content == Bytes(99, 'x') + Bytes(2 * kMiB - 100, '\0') + "x");
+}
+
 TEST_F(Widening, ARowOfAppendsNeedsOneRead) {
   volume_->stalled = true;
   for (std::uint64_t at = 0; at < 100; ++at) front_->write(at, "a", false, counted());
