@@ -112,6 +112,10 @@ class Deployment:
     def tidemark(self, *arguments: object, check: bool = True, **options: object) -> Finished:
         return run(self.command_program, *arguments, check=check, config=self.config, **options)
 
+    def confirm(self, site: str) -> None:
+        """As in Lab."""
+        wait_until(lambda: self.tidemark("confirm", site=site, yes=True), f"{site} to be confirmed")
+
     def status(self, site: str) -> dict:
         return json.loads(self.tidemark("status", site=site, json=True, check=False).stdout)
 

@@ -45,6 +45,7 @@ def restart(lab: Lab, while_stopped=lambda: None) -> nbd.NBD:
     lab.stop("east-0")
     while_stopped()
     lab.start("east-0")
+    lab.confirm("east")
     lab.wait_for_status("east", serving=True)
     return lab.connect("east", VOLUME)
 
@@ -105,6 +106,7 @@ def test_a_power_cut_amid_partial_writes_leaves_no_bad_block(lab: Lab) -> None:
     lab.kill("west")
     lab.power_cut("east-0")
     lab.start("east-0")
+    lab.confirm("east")
     lab.wait_for_status("east", serving=True)
     assert lab.connect("east", VOLUME).pread(len(expected), 0) == expected
     assert lab.status("east")["bad_blocks_found"] == 0

@@ -329,6 +329,7 @@ def test_site_promoted_without_etcd_takes_an_empty_cluster(lab):
     write_mail(lab, site="west")
     lab.stop("west")
     lab.start("west")
+    lab.confirm("west")
     lab.wait_for_status("west", serving=True, epoch=2)
     lab.check("west", expect_all=True)
 

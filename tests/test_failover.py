@@ -90,6 +90,7 @@ def test_half_received_cycle_is_dropped_whole(lab):
         assert lab.connect("west", "db000.data").pread(13, 0) == bytes(13)
         lab.kill("west")
         lab.start("west")
+        lab.confirm("west")
         lab.wait_for_status("west", serving=True)
 
 
@@ -159,6 +160,7 @@ def test_promote_without_etcd_when_it_is_gone(lab):
 
     lab.kill("west")
     lab.start("west")  # With a new, empty etcd.
+    lab.confirm("west")
     lab.wait_for_status("west", serving=True, epoch=2)
     lab.check(expect_all=True)
 

@@ -7,6 +7,8 @@ import pytest
 
 from harness import Lab, run, wait_until
 
+UNCONFIRMED = "failover.start_unconfirmed=true"  # So that a deposed site can take stray writes.
+
 
 def digests(lab: Lab, site: str) -> dict[str, str]:
     found = {}
@@ -35,7 +37,7 @@ def await_refusal_of_writes(lab: Lab) -> None:
 
 @pytest.mark.parametrize("west_meanwhile", ["runs", "restarts", "loses its etcd"])
 def test_old_primary_returns_with_its_backlog_and_changes_nothing(lab, west_meanwhile):
-    lab.up(split=True, volume_size="16MiB")
+    lab.up(split=True, volume_size="16MiB", set=UNCONFIRMED)
     lab.load(rate=500, duration="1s")
     lab.wait_until_replicated()
     lab.link("down")
@@ -77,7 +79,7 @@ def test_promote_fences_a_source_that_only_the_command_reaches(lab):
 
 
 def test_promote_refuses_a_source_that_has_not_heard_that_it_is_deposed(lab):
-    lab.up(volume_size="16MiB")
+    lab.up(volume_size="16MiB", set=UNCONFIRMED)
     assert "Site west is its standby" in lab.promote("east").stdout
     lab.link("down")
     lab.kill("east")

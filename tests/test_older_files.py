@@ -135,6 +135,7 @@ paths = {{ east-0 = "{archive}" }}
     assert "will be withheld: archive." in lab.promote().stdout
     lab.stop("west-0")
     lab.start("west-0")
+    lab.confirm("west")
     lab.wait_for_status("west", serving=True)
     with pytest.raises(nbd.Error):
         nbd.NBD().connect_uri(lab.exports("west")["archive@stale"].replace("@stale", ""))

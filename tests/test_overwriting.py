@@ -298,6 +298,7 @@ def test_an_old_folder_at_a_fenced_site_waits_for_etcd(lab, is_behind_standby):
 def test_an_old_folder_that_nobody_can_judge_sets_aside_what_its_journal_overwrites(lab):
     file, mail = put_back_a_folder_with_an_old_journal(lab, with_etcd=True)
     lab.start("east")
+    lab.confirm("east")
     wait_until(lambda: differing_blocks(file, mail), "the replay")
     lab.stop("east-0")
     kept = lab.dir / "data/east-0/shards/mbx000/salvage/archive.newer"
@@ -306,6 +307,7 @@ def test_an_old_folder_that_nobody_can_judge_sets_aside_what_its_journal_overwri
 
 def test_a_restore_sets_aside_what_only_the_old_disk_had(lab):
     revert_the_source(lab, "down")
+    lab.confirm("east")
     lab.wait_for_status("east", serving=True)
     lab.connect("east", "db000.log").pwrite(LATER, 4096)
     lab.link("up")

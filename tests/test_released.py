@@ -411,6 +411,7 @@ def test_a_shard_that_was_added_after_its_promotion_passes_for_no_lost_disk(old)
         old.processes[node].kill()
     old.tidemark("promote", site="west", yes=True)
     upgrade(old, *NODES[:3])
+    old.confirm("west")
     assert_holds(old, "west", 1)
     wait_until(lambda: reload_with(
         old, '[[shards.shard-0.volumes]]\nname = "more"\nsize = "4MiB"\n'
@@ -482,6 +483,7 @@ def test_a_site_that_it_promoted_restores_a_disk_beside_the_fenced_one(old):
             old.start_node(node)
     old.tidemark("promote", site="west", yes=True)
     upgrade(old, *NODES[:3])
+    old.confirm("west")
     assert_holds(old, "west", 1)
     lose_disk(old, "west-1")
     old.start_node("west-1")

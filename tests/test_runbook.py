@@ -17,8 +17,8 @@ def follow(lab: Lab, title: str) -> str:
 
 
 def test_every_section_in_turn(lab):
-    assert list(SECTIONS) == ["Disaster", "Failback", "Drill", "A dead host", "A full disk",
-                              "Lost etcd"]
+    assert list(SECTIONS) == ["Disaster", "The source was down", "Failback", "Drill", "A dead host",
+                              "A full disk", "Lost etcd"]
     lab.up(hosts=3, split=True, volume_size="32MiB")
     lab.load(rate=300, duration="1s")
     lab.wait_until_replicated()
@@ -33,6 +33,7 @@ def test_every_section_in_turn(lab):
     lab.wait_until_replicated()
     assert "drill-" in follow(lab, "Drill")
     follow(lab, "A full disk")
+    assert "takes writes" in follow(lab, "The source was down")
     lab.stop("east-1")
     assert "east-1" in follow(lab, "A dead host")
 

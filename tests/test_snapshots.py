@@ -42,6 +42,7 @@ def test_a_reverted_site_answers_nothing_with_the_link_up(lab):
 
 def test_what_a_reverted_site_answers_with_the_link_down_is_kept(lab):
     revert_the_source(lab, "down")
+    lab.confirm("east")
     lab.wait_for_status("east", serving=True)
     lab.connect("east", "db000.log").pwrite(LATER, 4096)
     lab.link("up")

@@ -85,6 +85,7 @@ def test_stored_standby_is_promoted_at_its_committed_cut(group, archive):
 def test_stored_source_serves_and_sends_its_backlog(group, archive):
     stored_data.unpack(archive, group, "east", "west")
     start_nodes(group, "east")
+    group.confirm("east")
     assert_holds(group, "east", UNSENT)
     # A change log that cannot be read is dropped in silence, and checksums take its place.
     assert group.status("east")["backlog_bytes"] >= 24 * stored_data.BLOCK
@@ -130,6 +131,8 @@ def test_unknown_disk_format_is_refused_by_name_and_kept(group, site, name, rewr
     if site == "west":
         wait_until(lambda: group.status("west")["promotable"], "the stored image")
         group.tidemark("promote", site="west", yes=True)
+    else:
+        group.confirm("east")
     assert_holds(group, site, COMMITTED if site == "west" else UNSENT)
 
 
@@ -150,6 +153,7 @@ def test_peer_of_an_unknown_version_is_refused_by_name(group):
         threading.Thread(target=server.serve_forever).start()
         try:
             start_nodes(group, "east")
+            group.confirm("east")
             for site in ("east", "west"):  # As a node sees it, and as a command does.
                 wait_for_problem(group, site, "channel version 2, and this program only version 1")
             assert_holds(group, "east", UNSENT)

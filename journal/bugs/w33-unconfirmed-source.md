@@ -1,25 +1,32 @@
 # W33: a source that starts with the link down serves, though it may be deposed
 
-**How it showed.** A review cut the link, promoted the standby and started the old source. It took mail, and `status` had no doubt.
+**How it showed.** The link was cut, the standby promoted, and the old source regained power. `map` started its Dovecot, which
+accepted mail 43 s later. The advice to keep its engines off could not be followed.
 
-**Why it still serves.** To that node, a promoted standby behind a dead link and a plain outage look the same. Waiting would
-fail writes because of the link, which P4 forbids.
+**Cause.** Silence passed for evidence: after 5 s without the standby, a shard served.
 
-**Fix.** It already asked its peers, etcd and the standby's copies, and a rejoin sets its writes aside. Now `status` also calls
-each such shard unconfirmed, until the node has reached the other site once.
+**The first decision, now reversed.** To a starting node, a promoted standby behind a dead link and a plain outage look the same, and
+P4 says that writes never fail because of the link. So it served, and `status` called it unconfirmed. But a site that was down as a whole
+is the very case in which somebody promotes, and its clients have had an outage already. P4 now has that exception.
 
-**Test.** `OldSourceDisk.OneThatStartsUnheardSaysThatItIsUnconfirmed`. It failed before.
+**Fix.** `source::Confirmation` holds one bit for each node and epoch, in memory only: somebody has said that this site is still
+the source. No shard serves without it. It comes from the other site, from the operator (`tidemark confirm`, or the orders of a promotion),
+or from a node of the same site that has it. So it lasts for as long as the nodes' runs overlap.
+`failover.start_unconfirmed` gives the old behaviour. This replaces each shard's own channels to the other site for the epoch.
 
-**Three more parts.** A starting shard asked only its own two copies, and now asks up to four nodes of the other site. An operator's
-`status` that reaches both sites passes a signed epoch on. A promoted site that starts unheard is unconfirmed too, as
-`--image before-rejoin` may have deposed it. The tests are `DeposedSource.*`.
+| Option | Why not |
+|---|---|
+| Excuse a short absence | A promotion takes about a second. |
+| Take any standby node's word | One that was cut off or frozen has missed the promotion. It now reads its etcd first, or else all nodes must answer. |
+| Ask only the shard's two peers | With both down, a host would wait though the site had run all along. |
+| Ask every node at once | 4,800 handshakes when 60 hosts start together. Each node asks four of each site, and others every 3 s. |
+| Excuse a shard that has just been promoted | A node that was down may learn of its promotion from etcd, long after the site was deposed again. |
+| Excuse a promoted site that has no standby | `promote --image before-rejoin` deposes it. |
 
-**What failed.** First, a node took a signed epoch from any request. Every survey then fenced, also within one site, and the test of a
-half-fenced site's status no longer had one. Now the command gives an order.
+`trust-this-disk` counts as the word for its one shard. It is read only when etcd does not know the disk, and its message says what it vouches for.
 
-**Cost.** `status` can change something: it fences.
+**Tests.** `Confirmation.*`, `DeposedSource.*` and `test_confirm.py`. The audit checks that a deposed site takes no stray write, and sets
+`start_unconfirmed` in every other round so that fencing still meets some.
 
-**Why the rest cannot be fixed.** Take two runs that agree until the link fails and the source stops. In one the standby is then
-promoted, which B15 allows with no word to the source. The source starts, and no message crosses. It sees the same in both, so it acts
-the same. In the plain outage P4 makes it serve. A lease would make it stop in both. A third site as a witness would only move the
-fault to its link, and the brief has two.
+**What is left.** A site in which one node ran on through the promotion, out of every reach, is a running source: P6 has that limit. An operator's
+`status` or `confirm` that reaches both sites fences it.

@@ -1,7 +1,8 @@
-// The commands that change or show which shards and volumes the group has.
+// The commands that change or show which shards and volumes the group has, and which of them serve.
 #include <ranges>
 #include <set>
 
+#include "admin/confirm.h"
 #include "admin/detachment.h"
 #include "admin/reload.h"
 #include "cli/command.h"
@@ -87,6 +88,13 @@ void add_group_commands(CLI::App& app) {
   attach.add_flag("--yes", options->yes, "Do it. Without this, only name them");
   attach.add_flag("--even-if-mixed", options->takes_a_mix,
                   "Also those that a carry-back has left part old and part new");
+
+  CLI::App& confirm =
+      add_errand(app, "confirm", "Let a source site that was down serve, while the other is silent",
+                 [options](admin::Desk& desk, const Invocation& invocation) {
+                   return admin::confirm(desk, invocation.site, options->yes);
+                 });
+  confirm.add_flag("--yes", options->yes, "Do it. Without this, only say what you vouch for");
 
   CLI::App& reload = add_site_command(
       app, "reload", "Make this file the config of every node in both sites",

@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "admin/confirm.h"
 #include "admin/promotion.h"
 #include "cli/command.h"
 #include "cli/drill_command.h"
@@ -117,6 +118,15 @@ Status rehearse(Session& session, const PromoteOptions& options) {
   return {};
 }
 
+// The nodes may all have restarted since a run that was interrupted, and lost its word.
+void finish_start(Session& session) {
+  const admin::SiteStatus status = session.look_at(session.site());
+  if (status.role == wire::Role::kSource && status.epoch.number() > 1 &&
+      status.state == admin::State::kStarting) {
+    std::ignore = admin::confirm(session.desk(), session.site(), true);  // The rest will say why.
+  }
+}
+
 Status promote(const Invocation& invocation, const PromoteOptions& options) {
   const auto opened = Session::open(invocation);
   TRY(opened);
@@ -126,6 +136,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
       return fail("site {} has no node \"{}\"", invocation.site, node);
     }
   }
+  if (options.yes) finish_start(session);
   const auto past = options.at ? reserve_point(session, *options.at, options.yes,
                                                [&] { return rehearse(session, options); })
                                : history::Reservation{};

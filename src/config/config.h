@@ -82,6 +82,14 @@ struct History {
   bool operator==(const History&) const = default;
 };
 
+struct Failover {
+  // Lets a source site that was down as a whole serve 5 s after its start, though the other site is
+  // silent, with no operator. Off, since it then takes writes though it may have been replaced. Set
+  // it if something else keeps a deposed site's engines off. See
+  // journal/bugs/w33-unconfirmed-source.md.
+  bool start_unconfirmed = false;
+};
+
 struct Config {
   std::string group;
   std::string first_source;  // The source site of epoch 1.
@@ -106,6 +114,7 @@ struct Config {
   // volumes. Set it if other programs share the disk. See journal/spool.md.
   std::uint64_t spool_size = UINT64_MAX;
   History history;
+  Failover failover;
 
   std::map<std::string, Site> sites;  // Exactly two.
   std::map<std::string, Node> nodes;

@@ -85,6 +85,11 @@ void read_history(const Field& table, History& history) {
   if (const Field field = table["view_memory"]) history.view_memory = field.size("1 MiB", "1 TiB");
 }
 
+void read_failover(const Field& table, Failover& failover) {
+  table.allow_only({"start_unconfirmed"});
+  if (const Field field = table["start_unconfirmed"]) failover.start_unconfirmed = field.boolean();
+}
+
 Config read_group(const Field& root, const Source& source, Claims& claims) {
   Config config{.group = root["group"].name()};
   const Field tls_dir = root["tls_dir"];
@@ -111,12 +116,13 @@ Result<Config> parse(std::string_view text, const std::string& path,
 Result<Config> parse_config(std::string_view text, const std::string& path) {
   return parse(text, path, [](const Field& root, const Source& source) {
     root.allow_only({"group", "first_source", "tls_dir", "replication", "storage", "history",
-                     "sites", "nodes", "shards"});
+                     "failover", "sites", "nodes", "shards"});
     Claims claims;
     Config config = read_group(root, source, claims);
     read_replication(root["replication"], config);
     read_storage(root["storage"], config);
     read_history(root["history"], config.history);
+    read_failover(root["failover"], config.failover);
     config.first_source = root["first_source"].one_of(names_in(config.sites), "a site");
     read_nodes(root["nodes"], claims, config);
     read_shards(root["shards"], claims, config);

@@ -57,11 +57,15 @@ Ruling judge(const Disk& disk, const Evidence& evidence) {
     return {.verdict = Verdict::kLost, .who_knows = *who};
   }
   if (!has_heard_the_site(disk, evidence)) return {Verdict::kWait, Awaited::kPeers};
-  if (disk.past == kJustPromoted) return {};
+  const bool lacks_word = !evidence.is_site_confirmed && !disk.has_operators_word;
+  const Ruling unconfirmed{Verdict::kWait, Awaited::kConfirmation};
+  if (disk.past == kJustPromoted) return lacks_word ? unconfirmed : Ruling{};
   if (evidence.etcd < Word::kNothing) return {Verdict::kWait, Awaited::kEtcd};
+  const bool is_known = is_vouched_for(disk, evidence);
+  const bool is_new = !is_known && all_say(evidence.copies, Word::kNothing);
+  if (lacks_word && (is_known || is_new)) return unconfirmed;
   if (!has_heard_the_standby(disk, evidence)) return {Verdict::kWait, Awaited::kStandby};
-  if (is_vouched_for(disk, evidence)) return {};
-  if (all_say(evidence.copies, Word::kNothing)) return {.is_new = true};
+  if (is_known || is_new) return {.is_new = is_new};
   return {Verdict::kWait, Awaited::kAnyoneWhoKnowsIt};
 }
 

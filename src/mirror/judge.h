@@ -15,6 +15,8 @@
 //   the operator vouches for it                                          | serve
 //   no copy has any position: it is new, which it must first tell them   | serve
 //   anything else                                                        | wait
+//
+// In place of serving it waits while its site is not confirmed, unless the operator vouches for it.
 #pragma once
 
 #include <optional>
@@ -63,10 +65,11 @@ struct Evidence {
   // Who else has met a position that it lacks: a mirror, a seal, or the standby in shipping.
   std::optional<std::string> accuser;
   Nanos waited{};
+  bool is_site_confirmed = true;  // See source/confirmation.h.
 };
 
 enum class Verdict { kServe, kWait, kLost };
-enum class Awaited { kNobody, kPeers, kEtcd, kStandby, kAnyoneWhoKnowsIt };
+enum class Awaited { kNobody, kPeers, kConfirmation, kEtcd, kStandby, kAnyoneWhoKnowsIt };
 
 struct Ruling {
   Verdict verdict = Verdict::kServe;

@@ -40,6 +40,7 @@ Notebook::Notebook(env::Env env, std::string path, Events events)
                {[](const env::Peer&) { return true; },
                 [this](wire::CallerId caller, const proto::ToNotebook& request, const Bytes&) {
                   if (request.version() != kNotebookVersion) return callers_.drop(caller);
+                  if (request.wants_word()) return give_word(caller);
                   if (request.note().is_beginning()) return take_beginning(caller, request);
                   request.has_note() ? take_note(caller, request) : answer(caller, request);
                 }}) {
@@ -89,6 +90,13 @@ void Notebook::answer(wire::CallerId caller, const proto::ToNotebook& question) 
     *testimony.add_notes() = read->second;
   }
   callers_.send(caller, wire::pack(testimony));
+}
+
+void Notebook::give_word(wire::CallerId caller) {
+  events_.give_word(is_node(caller, true),
+                    lifetime_.guard([this, caller](const proto::Testimony& word) {
+                      if (callers_.has(caller)) callers_.send(caller, wire::pack(word));
+                    }));
 }
 
 bool Notebook::is_in_touch(const std::string& shard) const {

@@ -24,6 +24,8 @@ class Notebook {
     // Gives the node's epoch, and what its own copy of the shard has received.
     std::function<proto::Testimony(const proto::ToNotebook& question)> testify;
     std::function<std::vector<std::string>()> wards;  // The shards whose peer this node is.
+    // As in source/confirmation.h.
+    std::function<void(bool is_for_this_site, Callback<proto::Testimony>)> give_word;
   };
 
   // Loads the file at `path`, which blocks.
@@ -32,6 +34,7 @@ class Notebook {
  private:
   void load();
   void answer(wire::CallerId caller, const proto::ToNotebook& question);
+  void give_word(wire::CallerId caller);
   void take_note(wire::CallerId caller, const proto::ToNotebook& request);
   void take_beginning(wire::CallerId caller, const proto::ToNotebook& request);
   void read_etcd();

@@ -12,6 +12,7 @@
 #include "admin/two_images.h"
 #include "base/join.h"
 #include "history/protocol.h"
+#include "site/stored_record.h"
 #include "wire/images.h"
 #include "wire/members.h"
 #include "wire/record.h"
@@ -62,7 +63,8 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
     };
     notebook_.emplace(
         env, self_.data_dir + "/notes",
-        mirror::Notebook::Events{is_of_this_site, std::bind_front(&Node::testify, this), wards});
+        mirror::Notebook::Events{is_of_this_site, std::bind_front(&Node::testify, this), wards,
+                                 std::bind_front(&Node::give_word, this)});
     room_.emplace(env, self_.data_dir,
                   RoomToKeep::Events{[this] { return unsaved(); },
                                      [this] { membership_->offers_changed(); }});
@@ -132,6 +134,29 @@ mirror::proto::Testimony Node::testify(const mirror::proto::ToNotebook& question
     testimony.mutable_fenced()->Assign(fenced.begin(), fenced.end());
   }
   return testimony;
+}
+
+// A node that was cut off or frozen may have missed a promotion, so its own record is not enough.
+void Node::give_word(bool is_for_this_site, Callback<mirror::proto::Testimony> done) {
+  auto answer = [this, done = std::move(done)](const Result<site::StoredRecord>& stored) mutable {
+    const bool has_missed_one =
+        stored && stored->record.epoch().number() > record().epoch().number();
+    mirror::proto::Testimony word;
+    *word.mutable_epoch() = has_missed_one ? stored->record.epoch() : record().epoch();
+    word.set_has_word(source_ && source_->confirmation().has_word());
+    word.set_is_unsure(!stored || !membership_->is_informed() || membership_->holds_commits());
+    done(std::move(word));
+  };
+  if (is_for_this_site) return answer(fail("etcd was not asked"));
+  site::read_record(env_.etcd, lifetime_.guard(std::move(answer)));
+}
+
+void Node::take_operators_word(const wire::Epoch& epoch) {
+  if (epoch.source_site() != self_.site) return;
+  ordered_epoch_ = std::max(ordered_epoch_, epoch.number());
+  if (source_ && epoch.number() == record().epoch().number()) {
+    source_->confirmation().take_operators_word();
+  }
 }
 
 site::Members Node::members() const {
@@ -215,6 +240,7 @@ source::SourceSite& Node::source() {
   if (!source_) {
     source_.emplace(env_, config_, self_, record(),
                     [this](const wire::SiteRecord& news) { membership_->learn(news); });
+    if (ordered_epoch_ == record().epoch().number()) source_->confirmation().take_operators_word();
     on_leader();
   }
   return *source_;
@@ -397,7 +423,10 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     } else if (request.has_freeze()) {
       events_.make_room();
       membership_->freeze_commits();
+    } else if (request.has_confirm()) {
+      if (request.confirm() == record().epoch().number()) take_operators_word(record().epoch());
     } else if (request.has_propose()) {
+      take_operators_word(request.propose().epoch());
       if (request.propose().is_without_etcd()) membership_->freeze_commits();
       suspense_->begin(request.propose(), kWaitForTheOrder);
       return vote(caller, request);
@@ -425,6 +454,8 @@ void Node::vote(wire::CallerId caller, const admin::proto::Request& request) {
 void Node::obey(const admin::proto::Request& order, const std::string& from) {
   if (order.has_enter()) {
     gate_.vouch_for(order.enter());
+    // Without --yes, `promote` gives this order to any site that takes itself for the source.
+    if (order.enter().number() > record().epoch().number()) take_operators_word(order.enter());
     return learn_epoch(order.enter());
   }
   if (order.has_skip_rollback()) {

@@ -63,6 +63,8 @@ class Node : public nbd::Catalog {
 
   void make_shards(bool may_block);
   mirror::proto::Testimony testify(const mirror::proto::ToNotebook& question) const;
+  void give_word(bool is_for_this_site, Callback<mirror::proto::Testimony> done);
+  void take_operators_word(const wire::Epoch& epoch);
   Result<std::shared_ptr<nbd::Export>> open_in_shard(const std::string& name);
   bool is_worth_keeping(const std::string& name) const;  // The client of that export.
   site::Members members() const;
@@ -91,6 +93,8 @@ class Node : public nbd::Catalog {
   Events events_;
   bool is_stopping_ = false;
   bool began_empty_ = true;  // No shard had a role before this start.
+  // The last that an operator has told this process of, with its site as the source.
+  std::uint64_t ordered_epoch_ = 0;
   wire::SiteRecord stored_record_;
   EpochGate gate_;
   std::optional<RoomToKeep> room_;

@@ -14,14 +14,6 @@ using mirror::Verdict;
 
 constexpr Nanos kTick = 50ms;
 constexpr Nanos kQuietWait = 1s;  // For the standby. It is no problem until then.
-constexpr std::size_t kMostAskedForTheEpoch = 4;
-
-std::vector<std::string> some_of(std::vector<std::string> nodes, std::uint64_t random) {
-  if (nodes.size() <= kMostAskedForTheEpoch) return nodes;
-  std::ranges::rotate(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(random % nodes.size()));
-  nodes.resize(kMostAskedForTheEpoch);
-  return nodes;
-}
 
 bool has_any_answer(const mirror::Witnesses& witnesses) {
   return std::ranges::any_of(witnesses.statements(),
@@ -41,10 +33,6 @@ Clearance::Clearance(env::Env env, store::Store& store, Options options, Site si
       peers_(ask(site_.peers, true)),
       copies_(ask(options_.past == Past::kJustPromoted ? std::vector<std::string>{} : site_.copies,
                   false)),
-      other_site_(ask(options_.past == Past::kJustPromoted || options_.has_run_all_along
-                          ? std::vector<std::string>{}
-                          : some_of(site_.other_site, env.loop.random()),
-                      false)),
       gap_timer_(env.loop.timer([this] { tell(gap_); })),
       timer_(env.loop.timer([this] { step(); })) {
   etcd_.set_interval(site_.note_interval);
@@ -76,7 +64,7 @@ mirror::Ruling Clearance::ruling() const {
   return mirror::judge({options_.past, options_.has_run_all_along, options_.is_newcomer(),
                         took_operators_word_, is_home_},
                        {etcd_.word(), peers_.statements(), std::move(copies), accuser_,
-                        env_.clock.steady() - began_at_});
+                        env_.clock.steady() - began_at_, options_.is_site_confirmed()});
 }
 
 bool Clearance::lacks_what_it_owes() const {
@@ -102,7 +90,6 @@ std::optional<mirror::proto::Note> Clearance::shortfall() const {
 void Clearance::step() {
   if (stage_ == Stage::kEnded) return;
   if (stage_ != Stage::kServing) timer_->set(kTick);
-  if (stage_ > Stage::kHearing && has_heard_the_other_site()) other_site_.hang_up();
   if (stage_ == Stage::kHearing && ruling().awaited == Awaited::kAnyoneWhoKnowsIt) {
     took_operators_word_ = take_operators_word();
   }
@@ -231,10 +218,6 @@ bool Clearance::has_started_unheard() const {
          !has_any_answer(copies_);
 }
 
-bool Clearance::has_heard_the_other_site() const {
-  return has_any_answer(copies_) || has_any_answer(other_site_);
-}
-
 std::string Clearance::problem() const {
   const std::string& etcd_problem =
       stage_ == Stage::kHome && homecoming_ ? homecoming_->etcd_problem() : etcd_.problem();
@@ -247,6 +230,13 @@ std::string Clearance::problem() const {
   }
   if (stage_ != Stage::kHearing) return homecoming_ ? homecoming_->problem() : "";
   const Awaited awaited = ruling().awaited;
+  if (awaited == Awaited::kConfirmation && env_.clock.steady() - began_at_ >= kQuietWait) {
+    return fmt::format(
+        "waits for site {1} to confirm that it has not been promoted, as no node of {0} has run "
+        "all "
+        "along. If you know that it has not, run `tidemark confirm --site {0}`",
+        site_.name, site_.other_name);
+  }
   if (awaited == Awaited::kStandby && env_.clock.steady() - began_at_ >= kQuietWait) {
     return fmt::format(
         "waits for the standby ({}), for up to {} s, to confirm that its disk is current",
@@ -255,8 +245,9 @@ std::string Clearance::problem() const {
   if (awaited != Awaited::kAnyoneWhoKnowsIt) return "";
   return fmt::format(
       "waits for the standby ({}) to confirm that its disk is new or current, as etcd does not "
-      "know it. If you are sure that it is, make the file {}/{} on its node",
-      fmt::join(site_.copies, ", "), options_.folder, kOperatorsWord);
+      "know it. If you are sure that it is, and that site {} has not been promoted, make the file "
+      "{}/{} on its node",
+      fmt::join(site_.copies, ", "), site_.other_name, options_.folder, kOperatorsWord);
 }
 
 }  // namespace tidemark::source

@@ -3,7 +3,8 @@
 //
 //   stage   | until
 //   --------|-----------------------------------------------------------------------------------
-//   hearing | etcd, two peers and the standby's copies have said what they know, or had their time
+//   hearing | etcd, two peers and the standby's copies have said what they know, or had their time,
+//           | and the site is confirmed as the source (confirmation.h)
 //   home    | it has got back what a power cut took, and unsealed its key (mirror/homecoming.h)
 //   new     | if it passed as new: a copy's node has saved that it has begun, so no other disk can
 //   noting  | etcd has this run's first record, and so have the disks of the peers that answer
@@ -29,13 +30,15 @@ class Clearance {
     Past past = Past::kAny;
     bool has_run_all_along = false;
     std::function<bool()> is_newcomer;
+    std::function<bool()> is_site_confirmed;
   };
   struct Site {
     std::vector<std::string> peers;
     std::vector<std::string> nodes;
     std::vector<std::string> copies;  // In the other site.
     Nanos note_interval{};
-    std::vector<std::string> other_site;  // Any of its nodes may know of a promotion.
+    std::string name;
+    std::string other_name;
   };
   // None may destroy the clearance.
   struct Events {
@@ -59,8 +62,7 @@ class Clearance {
   void accuse(const std::string& who);  // They have met a position that the disk lacks.
   void note_the_end() { etcd_.note_the_end(); }
   std::string problem() const;
-  bool has_started_unheard() const;       // By its copies in the other site.
-  bool has_heard_the_other_site() const;  // Any of its nodes, since it started.
+  bool has_started_unheard() const;  // By its copies in the other site.
 
  private:
   enum class Stage { kHearing, kHome, kNew, kNoting, kServing, kEnded };
@@ -97,7 +99,6 @@ class Clearance {
   mirror::EtcdNote etcd_;
   mirror::Witnesses peers_;
   mirror::Witnesses copies_;
-  mirror::Witnesses other_site_;  // Only for their epoch, until one has answered.
   std::unique_ptr<mirror::Homecoming> homecoming_;
   std::optional<Lsn> told_;
   Nanos gap_{};

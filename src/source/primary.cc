@@ -99,16 +99,17 @@ void Primary::follow_rejoin() {
 Clearance::Site Primary::clearance_site() const {
   const config::Config& config = site_->config();
   const group::Placement placement = placement_of(*site_, terms_);
-  return {placement.peers(), config.nodes_of(site_->node().site), placement.standby_copies(),
-          etcd_interval(config, kShortestNoteInterval),
-          config.nodes_of(config.other_site(site_->node().site))};
+  return {placement.peers(),          config.nodes_of(site_->node().site),
+          placement.standby_copies(), etcd_interval(config, kShortestNoteInterval),
+          site_->node().site,         config.other_site(site_->node().site)};
 }
 
 void Primary::seek_clearance(const Options& options) {
   clearance_ = std::make_unique<Clearance>(
       env_, store_,
       Clearance::Options{terms_, options.folder, options.owed, options.past,
-                         options.has_run_all_along, options.is_newcomer},
+                         options.has_run_all_along, options.is_newcomer,
+                         [this] { return site_->confirmation().may_serve(); }},
       clearance_site(),
       Clearance::Events{[this] { on_home(); }, [this] { return reached(); }, [this] { serve(); },
                         std::move(events_.on_noted), std::move(events_.on_lost),
@@ -171,10 +172,6 @@ cut::GateEvents Primary::gate_events() {
                 if (sender_ && interim.feeds_second_copies() && !interim.awaits_rejoin() &&
                     sender_->status().committed_cut != 0) {
                   site_->note_commit_at_standby();
-                }
-                if (!site_->is_confirmed() && sender_ && !interim.awaits_rejoin() &&
-                    sender_->status().is_connected) {
-                  site_->note_confirmed();
                 }
                 ship();
               },
@@ -319,11 +316,7 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
     describe_shipping(sender_->status(), status);
     site_->interim().correct(status);
     if (tap_) rejoin::Interim::describe_second_copy(tap_->status(), status);
-    // A deposed site takes no stream, so any answer of its must do.
-    const bool is_confirmed =
-        (terms_.epoch.number() > 1 && clearance_->has_heard_the_other_site()) ||
-        (!site_->interim().awaits_rejoin() && (status.is_connected() || site_->is_confirmed()));
-    if (!is_confirmed && clearance_->has_started_unheard()) {
+    if (!site_->confirmation().has_word()) {
       status.set_problem(fmt::format(
           "{}{}is unconfirmed: the other site has not answered since it started, and may have been "
           "promoted, or hold later writes",

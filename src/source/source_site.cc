@@ -6,6 +6,7 @@
 #include "group/placement.h"
 #include "source/far_cuts.h"
 #include "wire/members.h"
+#include "wire/record.h"
 
 namespace tidemark::source {
 namespace {
@@ -91,12 +92,17 @@ ship::Terms terms_of(const config::Shard& shard, const wire::Epoch& epoch) {
 }
 
 SourceSite::SourceSite(env::Env env, const config::Config& config, const config::Node& node,
-                       const wire::SiteRecord& record, Callback<const wire::SiteRecord&> on_news)
+                       const wire::SiteRecord& record,
+                       const std::function<void(const wire::SiteRecord&)>& on_news)
     : env_(env),
       config_(config),
       node_(node),
       epoch_(record.epoch()),
-      interim_(env, config, node, record, std::move(on_news)),
+      confirmation_(env, config, node.name, epoch_.number(),
+                    [on_news, site = node.site](const wire::Epoch& higher) {
+                      on_news(wire::record_entering(higher, site));
+                    }),
+      interim_(env, config, node, record, on_news),
       cuts_(start_far_cuts(env, cut_options(),
                            [this] { return config_.nodes_of(config_.other_site(node_.site)); })),
       pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
@@ -121,6 +127,7 @@ void SourceSite::follow(const wire::SiteRecord& record) {
 }
 
 void SourceSite::follow_config() {
+  confirmation_.follow_config();
   interim_.follow_config();
   cuts_->retune(cut_options());
   pacing_.set_group(config_.shards.size(), config_.bandwidth_cap.value_or(0));

@@ -13,6 +13,7 @@
 #include "pace/pacer.h"
 #include "rejoin/interim.h"
 #include "ship/protocol.h"
+#include "source/confirmation.h"
 
 namespace tidemark::source {
 
@@ -22,7 +23,8 @@ void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardSt
 class SourceSite {
  public:
   SourceSite(env::Env env, const config::Config& config, const config::Node& node,
-             const wire::SiteRecord& record, Callback<const wire::SiteRecord&> on_news);
+             const wire::SiteRecord& record,
+             const std::function<void(const wire::SiteRecord&)>& on_news);
 
   void follow(const wire::SiteRecord& record);
   void set_leader(const std::string& leader);
@@ -35,9 +37,7 @@ class SourceSite {
   const wire::Epoch& epoch() const { return epoch_; }
   const rejoin::Interim& interim() const { return interim_; }
   void note_commit_at_standby() { interim_.note_commit_at_standby(); }
-  // The other site has answered this node, and so knew of no later epoch or write.
-  bool is_confirmed() const { return is_confirmed_; }
-  void note_confirmed() { is_confirmed_ = true; }
+  Confirmation& confirmation() { return confirmation_; }
   cut::Cuts& cuts() const { return *cuts_; }
   pace::Client& pacing() { return pacing_; }
   mirror::Station& station() { return station_; }
@@ -51,7 +51,7 @@ class SourceSite {
   const config::Config& config_;
   const config::Node& node_;
   wire::Epoch epoch_;
-  bool is_confirmed_ = false;
+  Confirmation confirmation_;
   rejoin::Interim interim_;
   std::unique_ptr<cut::Cuts> cuts_;
   pace::Client pacing_;

@@ -144,6 +144,20 @@ Status Cluster::promote(const std::string& site, bool without_etcd) {
   return read_back(site);
 }
 
+Status Cluster::confirm(const std::string& site) {
+  admin::Desk there(console(site).env(), config(), await_in(world_), [](const std::string&) {});
+  for (int tries = 0; tries < 100; ++tries) {
+    admin::proto::Request order;
+    order.set_confirm(there.ask(site).highest.epoch().number());
+    const auto answers = there.order(site, order);
+    TRY(answers);
+    auto is_running = [this](const auto& entry) { return machine(entry.first).is_running(); };
+    if (std::ranges::none_of(answers->silent, is_running)) return oracle_.verdict();
+    run_for(20ms);
+  }
+  return fail("not every node of {} has taken the word", site);
+}
+
 Status Cluster::rejoin(const std::string& site) {
   console(site).begin_rejoin();
   return await_command(site);

@@ -54,6 +54,7 @@ class Cluster {
   Status catch_up(Nanos limit = 30s);
   // Runs one promotion to its end, and checks the image through the exports.
   Status promote(const std::string& site, bool without_etcd = false);
+  Status confirm(const std::string& site);  // Gives the operator's word to every node that runs.
   Status rejoin(const std::string& site);
   Status switch_over(const std::string& site);
   Status await_command(const std::string& site);  // Gives the outcome of its console's command.

@@ -31,6 +31,7 @@ config::Config config_of(const Shape& shape) {
   config.cut_period = shape.cut_period;
   config.standby_copies = shape.standby_copies;
   config.mirrors = shape.mirrors;
+  config.failover.start_unconfirmed = shape.start_unconfirmed;
   config.history.window = shape.history_window;
   config.history.interval = 500ms;
   config.journal_size = shape.journal_bytes;

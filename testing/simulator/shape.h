@@ -20,6 +20,7 @@ struct Shape {
   int standby_copies = 2;
   config::Mirrors mirrors = config::Mirrors::kAuto;
   Nanos history_window{};
+  bool start_unconfirmed = false;
   // The volume files exist before the first start, with other data in each site.
   bool is_prefilled = false;
   bool is_split = false;   // Each database has its log on one shard and its data on the one before.

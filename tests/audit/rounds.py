@@ -93,6 +93,7 @@ def await_fence(group: Group, old: str, exports: dict[str, str]) -> None:
 
 def return_old_source(saboteur: Saboteur, old: str, exports: dict[str, str]) -> None:
     """It is written to for as long as it will let us. The new source's readers must not notice."""
+    may_serve = saboteur.group.settings.get("failover", {}).get("start_unconfirmed")
     saboteur.do("link", "down")
     saboteur.do("start", "all")
     for _ in range(20):
@@ -100,6 +101,7 @@ def return_old_source(saboteur: Saboteur, old: str, exports: dict[str, str]) -> 
         if taken := count_stray_writes(exports):
             break
     saboteur.stint.note(f"the old source took {taken} stray writes")
+    assert may_serve or not taken, "P6: a deposed site served on its own word"
     saboteur.do("link", "up")
     await_fence(saboteur.group, old, exports)
 
@@ -120,7 +122,8 @@ def play_round(lab: Lab, seed: int, episodes: int) -> None:
     hardware = random.Random(f"hardware {seed}")
     backlog = random.Random(f"backlog {seed}")
     goes_back = extras.random() < 0.25
-    group = bring_up(lab, *HISTORY * goes_back, hosts=hosts, standby_nodes=dice.randint(3, 4),
+    settings = HISTORY * goes_back + ["failover.start_unconfirmed=true"] * (seed % 2 == 0)
+    group = bring_up(lab, *settings, hosts=hosts, standby_nodes=dice.randint(3, 4),
                      journal_size=dice.choice(["1MiB", "2MiB", "16MiB"]), bandwidth="10MB/s",
                      **DISKS)
     disaster = dice.choice(DISASTERS)

@@ -132,6 +132,10 @@ class Lab:
     def promote(self, site: str = "west", check: bool = True, **options: object) -> Finished:
         return self.tidemark("promote", check=check, site=site, yes=True, **options)
 
+    def confirm(self, site: str) -> None:
+        """For a source that was down as a whole, while the other site is silent."""
+        wait_until(lambda: self.tidemark("confirm", site=site, yes=True), f"{site} to be confirmed")
+
     def load(self, site: str = "east", check: bool = True, **options: object) -> Finished:
         """Runs the mail load to its end. Give it `rate` and `duration`."""
         return run(*self._workload("load", site, options), check=check)

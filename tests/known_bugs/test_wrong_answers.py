@@ -1,7 +1,5 @@
 """Open bugs that lose data or give a wrong answer, on real processes."""
 
-import time
-
 import nbd
 
 from expected import shows
@@ -18,17 +16,6 @@ def read(lab: Lab, site: str, volume: str, offset: int = 0, length: int = BLOCK)
         return bytes(lab.connect(site, volume).pread(length, offset))
     except (KeyError, nbd.Error):
         return None
-
-
-@shows("W33: a deposed source that starts with the link down takes writes.")
-def test_a_deposed_source_that_starts_unheard_does_not_serve(lab: Lab) -> None:
-    lab.up(volume_size="32MiB")
-    lab.link("down")
-    lab.kill("east")
-    lab.promote()
-    lab.start("east")
-    time.sleep(10)
-    assert not lab.status("east")["serving"]
 
 
 @shows("W35: `restore --yes` keeps a write that depended on a lost one.")

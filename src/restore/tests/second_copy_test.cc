@@ -200,6 +200,7 @@ TEST_F(SecondCopy, TheLostDiskDoesNotServeThoughOnlyEtcdKnowsOfItsRestore) {
   cluster->machine("west-1").kill();
   cluster->hosts().restore("west-0", lost);
   cluster->hosts().start("west-0");
+  ASSERT_OK(cluster->confirm("west"));
   EXPECT_FALSE(cluster->world().run_until(
       [&] { return cluster->hosts().node("west-0")->open("s0.log").has_value(); }, 8s));
   cluster->hosts().start("west-1");

@@ -45,6 +45,7 @@ TEST_F(Disks, ASourceThatReusesShippedPositionsIsFoundOutByTheStandby) {
   const std::uint64_t committed = cluster.oracle().committed_cut();
   cluster.world().etcd("east").roll_back(old_etcd);
   cluster.hosts().start("east-0");
+  ASSERT_OK(cluster.confirm("east"));
   cluster.run_for(mirror::kPatienceWithStandby + 1s);
   const auto volume = cluster.hosts().node("east-0")->open("s0.data");
   ASSERT_OK(volume);
@@ -163,6 +164,7 @@ TEST(DeposedSite, SaysSoIfItsBacklogNoLongerListsItsLastWrites) {
     cluster.hosts().note_damage("east-0");
     if (serves_again) {
       cluster.hosts().start("east-0");
+      ASSERT_OK(cluster.confirm("east"));
       ASSERT_OK(cluster.read_back("east"));
     }
     ASSERT_OK(cluster.promote("west"));

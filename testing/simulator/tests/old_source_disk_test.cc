@@ -67,41 +67,6 @@ TEST(OldSourceDisk, AShardThatStopsLeavesItsLastPositionInEtcd) {
   EXPECT_FALSE(group.ever_serves("east-0"));
 }
 
-TEST(OldSourceDisk, OneThatStartsUnheardSaysThatItIsUnconfirmed) {
-  Group group(kOnePair);
-  ASSERT_OK(group.start_and_rest());
-  auto is_unconfirmed_after = [&](Nanos time) {
-    group.run_for(time);
-    EXPECT_TRUE(group.fresh_status("east").is_serving);
-    return admin::causes_of(group.fresh_status("east")).contains("is unconfirmed");
-  };
-  group.cut_link();
-  EXPECT_FALSE(is_unconfirmed_after(15s));
-  group.hosts().start("east-0");
-  EXPECT_TRUE(is_unconfirmed_after(15s));
-  group.network().heal_all();
-  group.run_for(15s);
-  group.cut_link();
-  EXPECT_FALSE(is_unconfirmed_after(15s));
-}
-
-TEST(DeposedSource, APromotedSiteThatStartsUnheardSaysThatItIsUnconfirmed) {
-  Group group(kTwoShards);
-  ASSERT_OK(group.start_and_rest());
-  ASSERT_OK(group.promote("west"));
-  auto is_unconfirmed_after = [&](Nanos time) {
-    group.run_for(time);
-    EXPECT_TRUE(group.fresh_status("west").is_serving);
-    return admin::causes_of(group.fresh_status("west")).contains("is unconfirmed");
-  };
-  group.cut_link();
-  EXPECT_FALSE(is_unconfirmed_after(15s));
-  group.hosts().start("west-0");
-  EXPECT_TRUE(is_unconfirmed_after(15s));
-  group.network().heal_all();
-  EXPECT_FALSE(is_unconfirmed_after(15s));
-}
-
 TEST(DeposedSource, HearsOfItFromANodeThatHasNoCopyOfItsShard) {
   Group group({.east_nodes = 1, .west_nodes = 3, .shards = 1});
   ASSERT_OK(group.start_and_rest());
@@ -235,6 +200,7 @@ TEST_F(RevertedSite, AnswersNothingWithTheLinkUp) {
 TEST_F(RevertedSite, AnswersNothingIfTheLinkIsBackWithinFiveSeconds) {
   group.cut_link();
   group.hosts().start_the_dead();
+  ASSERT_OK(group.confirm("east"));
   group.run_for(4s);
   EXPECT_THAT(first_shard_of(group, "east-0").problem(), HasSubstr("for up to 5 s"));
   group.network().heal_all();
@@ -297,7 +263,7 @@ class StaleSeal : public testing::Test {
     }
   }
 
-  Group group{{.mirrors = config::Mirrors::kOff}};
+  Group group{{.mirrors = config::Mirrors::kOff, .start_unconfirmed = true}};  // For its isolation.
   std::string victim = "east-0";
   std::string shard = "s0";
 };
@@ -382,8 +348,10 @@ TEST(LostEtcd, AfterAPowerCutTheSitesOwnNotesTellCurrentDisksFromOld) {
   group.etcd().roll_back({});
   group.start_on("east-0", old);
   group.hosts().start("east-1");
+  ASSERT_OK(group.confirm("east"));
   EXPECT_FALSE(group.ever_serves("east-0"));
   group.start_on("east-0", current);
+  ASSERT_OK(group.confirm("east"));
   EXPECT_OK(group.read_back("east"));
 }
 
@@ -394,6 +362,7 @@ TEST(LostEtcd, AnIdleShardNotesItsPositionAgain) {
   group.etcd().roll_back({});
   group.run_for(3s);
   group.hosts().start("east-0");
+  ASSERT_OK(group.confirm("east"));
   EXPECT_OK(group.read_back("east"));
 }
 

@@ -233,6 +233,7 @@ TEST_F(Backlog, ASourceKilledInALongOutageReadsAndSendsOnlyWhatChanged) {
   cluster.network().partition("east", "west");
   for (int pass = 0; pass < 6; ++pass) ASSERT_OK(write_through(cluster, kMiB, 512 * kKiB));
   cluster.hosts().start("east-0");
+  ASSERT_OK(cluster.confirm("east"));
   ASSERT_OK(cluster.read_back("east"));
   const fake::DiskCounters& disk = cluster.machine("east-0").disk().counters();
   const auto [read_before, shipped_before] = std::pair(disk.bytes_read, bytes_shipped(cluster));

@@ -1,0 +1,12 @@
+// The operator's word that a source site which was down as a whole has not been replaced.
+#pragma once
+
+#include "admin/desk.h"
+
+namespace tidemark::admin {
+
+// Refuses if the other site answers and has been promoted. Returns once the shards that waited for
+// the word have started. Safe to repeat.
+Status confirm(Desk& desk, const std::string& site, bool is_meant);
+
+}  // namespace tidemark::admin

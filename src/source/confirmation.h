@@ -1,0 +1,63 @@
+// Whether this node has a word that its site is still the source of its epoch. A site that was down
+// as a whole is likely to have been replaced meanwhile, so it does not serve on its own word.
+//
+//   who                           | gives the word if
+//   ------------------------------|------------------------------------------------------------
+//   a node of this site           | it has the word, so some node has run ever since it was given
+//   a node of the other site      | neither it nor a majority of its etcd knows a later epoch
+//   every node of the other site  | none knows a later epoch
+//   the operator                  | they promote this site, or run `tidemark confirm`
+//
+// The word is never stored: no absence is too short for a promotion.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "config/config.h"
+#include "env/dialer.h"
+#include "mirror/notes.pb.h"
+
+namespace tidemark::source {
+
+class Confirmation {
+ public:
+  // `config` outlives it. `on_higher_epoch` runs in a turn of its own, and may destroy it.
+  Confirmation(env::Env env, const config::Config& config, std::string node, std::uint64_t epoch,
+               Callback<const wire::Epoch&> on_higher_epoch);
+
+  bool has_word() const { return has_word_; }
+  bool may_serve() const { return has_word_ || is_waived_; }
+  void take_operators_word() { take_word("the operator"); }
+  void follow_config();
+
+ private:
+  struct Line {
+    std::unique_ptr<env::Dialer> dialer;
+    std::unique_ptr<env::Timer> ask_again;
+  };
+
+  void ask_others();
+  std::vector<std::string> to_ask_in(const std::string& site) const;
+  void dial(const std::string& node);
+  void on_answer(const std::string& node, const env::Message& message);
+  void take_word(const std::string& from);
+
+  env::Env env_;
+  const config::Config& config_;
+  std::string node_;
+  std::string site_;
+  std::uint64_t epoch_;
+  Callback<const wire::Epoch&> on_higher_epoch_;
+  bool is_waived_;
+  bool has_word_ = false;
+  // Until then it goes on asking there, so that a deposed site hears of that at the first chance.
+  bool has_other_sites_word_ = false;
+  std::set<std::string> unsure_;  // Nodes of the other site that speak only for themselves.
+  std::size_t round_ = 0;
+  std::map<std::string, Line> lines_;
+  std::unique_ptr<env::Timer> timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::source

@@ -1,0 +1,189 @@
+// Who may serve after a source site was down as a whole.
+#include "admin/confirm.h"
+#include "admin/orders.h"
+#include "simulator/tests/scenario.h"
+
+namespace tidemark::simulator {
+namespace {
+
+using testing::HasSubstr;
+using testing::Not;
+
+class Group : public Cluster {
+ public:
+  using Cluster::Cluster;
+
+  Status start_and_rest() {
+    TRY(start(kLight));
+    TRY(catch_up());
+    run_for(2s);
+    return {};
+  }
+  void cut_link() { network().partition("east", "west"); }
+  void start_site(const std::string& site) {
+    for (const std::string& node : config().nodes_of(site)) hosts().start(node);
+  }
+  std::string causes(const std::string& site) { return admin::causes_of(fresh_status(site)); }
+
+  // Looks after every event, so that no moment is missed.
+  bool ever_serves(const std::string& site) {
+    auto serves = [&](const std::string& name) {
+      const node::Node* node = hosts().node(name);
+      return node != nullptr && std::ranges::any_of(node->status({}).shards(), [](const auto& one) {
+               return one.phase() == admin::proto::ShardStatus::SERVING;
+             });
+    };
+    return world().run_until([&] { return std::ranges::any_of(config().nodes_of(site), serves); },
+                             20s);
+  }
+  Status await_serving(const std::string& site) {
+    return await("serving", [&] { return console(site).status().serves_every_shard; });
+  }
+};
+
+TEST(Confirmation, ADeposedSiteThatStartsUnheardServesNothing) {
+  Group group(1, Shape{});
+  ASSERT_OK(group.start_and_rest());
+  group.cut_link();
+  cut_power(group, "east");
+  ASSERT_OK(group.promote("west"));
+  group.start_site("east");
+  EXPECT_FALSE(group.ever_serves("east"));
+  EXPECT_THAT(group.causes("east"), HasSubstr("run `tidemark confirm --site east`"));
+  group.network().heal_all();
+  EXPECT_FALSE(group.ever_serves("east"));
+  EXPECT_EQ(group.fresh_status("east").role, wire::Role::kDeposed);
+}
+
+TEST(Confirmation, NoAbsenceIsTooShortAndTheStandbysWordEndsTheWait) {
+  Group group(1, kOnePair);
+  ASSERT_OK(group.start_and_rest());
+  group.cut_link();
+  group.hosts().start("east-0");
+  EXPECT_FALSE(group.ever_serves("east"));
+  group.network().heal_all();
+  EXPECT_OK(group.await_serving("east"));
+  EXPECT_OK(group.catch_up());
+}
+
+TEST(Confirmation, TheOperatorsWordLastsOnlyWhileSomeNodeRuns) {
+  Group group(1, Shape{});
+  ASSERT_OK(group.start_and_rest());
+  group.cut_link();
+  cut_power(group, "east");
+  group.hosts().start("east-0");
+  auto desk = group.desk();
+  EXPECT_FALSE(admin::confirm(desk, "east", false));
+  EXPECT_FALSE(admin::confirm(desk, "west", true));
+  EXPECT_FALSE(group.ever_serves("east"));
+  ASSERT_OK(admin::confirm(desk, "east", true));
+  EXPECT_TRUE(group.fresh_status("east").serving_shards.contains("s0"));
+  group.hosts().start_the_dead();
+  ASSERT_OK(group.await_serving("east"));
+  EXPECT_THAT(group.causes("east"), Not(HasSubstr("confirm")));
+  cut_power(group, "east");
+  group.start_site("east");
+  EXPECT_FALSE(group.ever_serves("east"));
+}
+
+TEST(Confirmation, TheOperatorsWordIsRefusedIfTheOtherSiteIsSeenToBePromoted) {
+  Group group(1, kOnePair);
+  ASSERT_OK(group.start_and_rest());
+  cut_power(group, "east");
+  ASSERT_OK(group.promote("west"));
+  group.network().partition("east-0", "west-0");
+  group.start_site("east");
+  group.run_for(2s);
+  auto desk = group.desk();
+  const Status confirmed = admin::confirm(desk, "east", true);
+  ASSERT_FALSE(confirmed);
+  EXPECT_THAT(confirmed.error().message, HasSubstr("west was promoted"));
+  EXPECT_FALSE(group.ever_serves("east"));
+  EXPECT_EQ(group.hosts().node("east-0")->record().epoch().number(), 2);
+}
+
+TEST(Confirmation, ARollingRestartInAnOutageNeedsNoWord) {
+  Group group(1, Shape{});
+  ASSERT_OK(group.start_and_rest());
+  group.cut_link();
+  for (const std::string& node : group.config().nodes_of("east")) {
+    group.hosts().start(node);
+    group.run_for(2s);
+    ASSERT_OK(group.await_serving("east"));
+  }
+}
+
+TEST(Confirmation, OneNodeThatRanAllAlongIsFoundInALargeSite) {
+  Group group(1, Shape{.east_nodes = 12, .shards = 1});
+  ASSERT_OK(group.start_and_rest());
+  group.cut_link();
+  for (const std::string& node : group.config().nodes_of("east")) {
+    if (node != "east-7") group.machine(node).power_cut();
+  }
+  group.hosts().start("east-0");
+  EXPECT_OK(group.await_serving("east"));
+}
+
+TEST(Confirmation, AStandbyNodeThatMissedThePromotionGivesNoWord) {
+  Group group(1, Shape{.east_nodes = 1, .west_nodes = 3, .shards = 1});
+  ASSERT_OK(group.start_and_rest());
+  cut_power(group, "east");
+  for (const char* node : {"west-0", "west-1"}) {
+    group.network().partition("west-2", node);
+    group.network().partition("east", node);
+  }
+  group.world().etcd("west").faults().unreachable_from.insert("west-2");
+  group.machine("west-2").pause();
+  group.run_for(5s);
+  ASSERT_OK(group.promote("west"));
+  group.machine("west-2").kill();
+  group.hosts().start("west-2");
+  group.start_site("east");
+  EXPECT_FALSE(group.ever_serves("east"));
+  EXPECT_EQ(group.hosts().node("west-2")->record().epoch().number(), 1);
+}
+
+TEST(Confirmation, AStandbyGivesItsWordWithoutEtcdOrWithoutANode) {
+  Group group(1, Shape{.east_nodes = 1, .west_nodes = 3, .shards = 1});
+  ASSERT_OK(group.start_and_rest());
+  group.world().etcd("west").faults().down = true;
+  group.hosts().start("east-0");
+  EXPECT_TRUE(group.ever_serves("east"));
+  group.world().etcd("west").faults() = {};
+  group.machine("west-0").kill();
+  group.hosts().start("east-0");
+  EXPECT_TRUE(group.ever_serves("east"));
+}
+
+TEST(Confirmation, APromotedSiteNeedsAWordTooAndTakesTheDeposedSites) {
+  Group group(1, kTwoShards);
+  ASSERT_OK(group.start_and_rest());
+  ASSERT_OK(group.promote("west"));
+  group.cut_link();
+  cut_power(group, "west");
+  group.start_site("west");
+  EXPECT_FALSE(group.ever_serves("west"));
+  group.network().heal_all();
+  EXPECT_OK(group.await_serving("west"));
+}
+
+TEST(Confirmation, ASiteThatMayStartUnconfirmedSaysThatItIs) {
+  Group group(1, Shape{.east_nodes = 1, .west_nodes = 1, .shards = 1, .start_unconfirmed = true});
+  ASSERT_OK(group.start_and_rest());
+  auto is_unconfirmed_after = [&](Nanos time) {
+    group.run_for(time);
+    EXPECT_TRUE(group.fresh_status("east").is_serving);
+    return group.causes("east").contains("is unconfirmed");
+  };
+  group.cut_link();
+  EXPECT_FALSE(is_unconfirmed_after(15s));
+  group.hosts().start("east-0");
+  EXPECT_TRUE(is_unconfirmed_after(15s));
+  group.network().heal_all();
+  group.run_for(15s);
+  group.cut_link();
+  EXPECT_FALSE(is_unconfirmed_after(15s));
+}
+
+}  // namespace
+}  // namespace tidemark::simulator
