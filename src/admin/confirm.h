@@ -1,4 +1,5 @@
-// The operator's word that a source site which was down as a whole has not been replaced.
+// The operator's word that a source site which was down as a whole has not been replaced, and
+// that its etcd has not gone backwards.
 #pragma once
 
 #include "admin/desk.h"

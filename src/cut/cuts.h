@@ -36,8 +36,9 @@ struct Stats {
   // How many replies were held for up to 1 us << index. Each counts in its first bucket only.
   std::vector<std::uint64_t> holds;
   Nanos longest_hold{};
-  std::uint64_t long_holds = 0;  // Allowed past the limit, because no cut had completed for 15 s.
-  bool has_held_long_lately = false;  // In the last ten minutes.
+  std::uint64_t long_holds = 0;  // Replies that were held past the limit, for whatever reason.
+  // One was on purpose in the last ten minutes, because no cut had completed for long.
+  bool has_held_long_lately = false;
   // At the leader: the laggards, and once no cut has completed for 1 s, all that did not vouch.
   std::vector<std::string> blocking_shards;
   Nanos period{};

@@ -42,6 +42,9 @@ class Guard {
   Guard(env::Env env, store::Store& store, cut::Budget& budget, Options options, Events events);
   ~Guard() { store_.pin_from(Lsn{UINT64_MAX}); }
 
+  // Call at once if the key is this seal instead, all of which the disk holds durably.
+  void begin_under(const env::Entry& seal);
+
   Lsn answerable() const { return answerable_; }
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
   bool is_present() const { return is_present_; }
@@ -85,6 +88,7 @@ class Guard {
   bool advance();
   Links needed_links() const;
   bool was_just_away() const { return pulse_.last_gap() >= kChannel.silence_limit; }
+  bool mirrors_before_unsealing() const;
   bool is_too_starved() const;
   void watch_shipping();
   void watch_starvation();
@@ -109,13 +113,15 @@ class Guard {
   Lsn answerable_;
 
   wire::Register<Custody> key_;
-  std::optional<KeyState> adopted_;  // The last that it has seen.
-  std::uint64_t serial_ = 0;         // The highest seen.
-  bool is_displaced_ = false;        // The key's value is somebody else's, or stale.
-  Links registered_;                 // What the key names.
-  std::vector<Links> in_doubt_;      // What swaps from the key's revision have named.
-  Links proposed_;                   // For the next swap, once they hold all that was answered.
+  std::optional<KeyState> adopted_;    // The last that it has seen.
+  std::uint64_t serial_ = 0;           // The highest seen.
+  bool is_displaced_ = false;          // The key's value is somebody else's, or stale.
+  std::optional<Nanos> sealed_until_;  // While the seal that it began with stands. A running time.
+  Links registered_;                   // What the key names.
+  std::vector<Links> in_doubt_;        // What swaps from the key's revision have named.
+  Links proposed_;                     // For the next swap, once they hold all that was answered.
   bool is_busy_ = false;
+  bool is_hearing_etcd_ = false;  // Its answer has come in this turn.
   Nanos next_read_{};
   Nanos next_call_{};
 

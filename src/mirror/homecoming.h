@@ -10,6 +10,10 @@
 // etcd may have forgotten a takeover, so it also gets what is in the fenced tails of its peers.
 // The new key keeps the last one's tails on its trail. A disk that lacks what it had once made
 // durable leaves the key alone.
+//
+// A shard that was mirrored is left sealed instead, and seals itself if need be. Its guard then
+// goes from the seal straight to new mirrors, so that it can be stood in for whenever it crashes
+// again.
 #pragma once
 
 #include <deque>
@@ -38,7 +42,8 @@ class Homecoming {
   void on_store_progress();
   const std::string& etcd_problem() const { return key_.problem(); }
   std::string problem() const;
-  bool was_alone() const { return was_alone_; }  // So nobody could have stood in for it.
+  bool was_alone() const { return was_alone_; }     // So nobody could have stood in for it.
+  std::optional<env::Entry> standing_seal() const;  // Once it is home.
 
  private:
   void read();
@@ -48,6 +53,7 @@ class Homecoming {
   void await_tails();
   void put_back();
   void claim();
+  bool may_stay_sealed() const;
   void finish();
   void accuse(const std::string& who);
   bool lacks_sealed_records() const;
@@ -66,6 +72,7 @@ class Homecoming {
   std::deque<Record> fetched_;
   bool is_putting_back_ = false;  // The store writes as that incarnation.
   bool was_alone_ = true;
+  bool has_heard_its_tails_ = false;  // All that the key names.
   bool awaits_store_ = false;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;

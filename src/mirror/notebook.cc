@@ -83,7 +83,7 @@ void Notebook::answer(wire::CallerId caller, const proto::ToNotebook& question) 
   const auto known = notes_.by_shard().find(question.shard());
   if (known != notes_.by_shard().end() && known->second.epoch() >= question.epoch()) {
     *testimony.add_notes() = known->second;
-    testimony.set_is_firsthand(firsthand_.contains(question.shard()));
+    testimony.set_is_firsthand(watched_.contains(question.shard()));
   }
   const auto read = notes_.from_etcd().find(question.shard());
   if (read != notes_.from_etcd().end() && read->second.epoch() == question.epoch()) {
@@ -144,7 +144,7 @@ void Notebook::take_note(wire::CallerId caller, const proto::ToNotebook& request
   }
   note = request.note();
   notes_.mutable_from_etcd()->erase(request.shard());
-  firsthand_.insert(request.shard());
+  watched_[request.shard()] = note.epoch();
   is_changed_ = rule_holds("save-the-notes");
   if (!rest_timer_->is_set() || !owed_receipts_.empty()) save();
 }

@@ -48,10 +48,11 @@ class Notebook {
   Events events_;
   proto::Notes notes_;
   std::map<std::string, wire::CallerId> tellers_;  // Only a shard's last one is believed.
-  std::set<std::string> firsthand_;                // Shards that have told this process.
-  std::vector<wire::CallerId> owed_receipts_;      // For notes that are not being saved yet.
-  std::set<std::string> being_read_;               // In etcd.
-  bool is_urgent_ = false;                         // Something from there is not being saved yet.
+  // With the epoch: shards that have told this process, or whose stand-in has.
+  std::map<std::string, std::uint64_t> watched_;
+  std::vector<wire::CallerId> owed_receipts_;  // For notes that are not being saved yet.
+  std::set<std::string> being_read_;           // In etcd.
+  bool is_urgent_ = false;                     // Something from there is not being saved yet.
   bool is_changed_ = false;
   bool is_saving_ = false;
   std::unique_ptr<env::Timer> rest_timer_;

@@ -22,6 +22,9 @@ class Station {
   void set_lost(const std::string& shard, bool is_lost);
   void note_keeping_up() { keeper_.note_keeping_up(); }
   void note_key(const std::string& shard, const Custody& custody);
+  // The operator says that etcd has not gone backwards, so seals from before this node's start
+  // count.
+  void trust_seals();
   // Of the same epoch. A warden begins anew, as at a new leader.
   void set_group(Group group);
   std::vector<std::string> wards() const;  // The shards whose peer this node is.

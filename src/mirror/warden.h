@@ -42,6 +42,7 @@ class Warden {
     std::uint64_t highest_serial = 0;
     std::optional<Bytes> stale_value;  // What the key held when etcd was seen to go backwards.
     bool is_writing = false;
+    bool is_from_before = false;  // Its absence began before this node did.
     std::unique_ptr<Collector> collector;
     std::unique_ptr<StandIn> stand_in;
   };

@@ -35,8 +35,9 @@ class Witnesses {
   // Keeps the lines to those of `nodes` that it has.
   void aim_at(const std::vector<std::string>& nodes);
   void ask_again();
-  void hang_up();      // Keeps the answers that it has.
-  void weigh_again();  // Those answers.
+  void say_seal_is_trusted() { trusts_seal_ = true; }  // With each later question.
+  void hang_up();                                      // Keeps the answers that it has.
+  void weigh_again();                                  // Those answers.
   Statements statements() const;
   std::optional<proto::Note> furthest_lacked() const;
   std::vector<proto::Tail> fenced_tails() const;
@@ -65,6 +66,7 @@ class Witnesses {
   Events events_;
   std::list<Line> lines_;
   std::optional<proto::Note> told_;
+  bool trusts_seal_ = false;
 };
 
 }  // namespace tidemark::mirror

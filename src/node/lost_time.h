@@ -3,6 +3,8 @@
 //
 // A wall clock may also step for other reasons. So this measures nothing: it only withdraws the
 // ages that span such a moment. The last one is kept in a file, as ages outlast the process.
+// While no clock on another machine answers, nothing could show a freeze, so no age stands for
+// long.
 #pragma once
 
 #include <map>
@@ -18,7 +20,6 @@ class LostTime {
   // The references outlive it. Reads the file, which blocks.
   LostTime(env::Env env, const config::Config& config, const config::Node& self);
 
-  bool has_any() const { return noticed_at_ || has_stepped(); }
   void withdraw_ages(admin::proto::ShardStatus& status) const;
 
  private:
@@ -45,6 +46,7 @@ class LostTime {
   const config::Node& self_;
   std::string path_;
   std::optional<Nanos> noticed_at_;
+  Nanos compared_at_{};  // With a clock on another machine, or else when it started.
   Reading own_;
   std::map<std::size_t, Member> members_;
   std::unique_ptr<env::Timer> timer_;

@@ -143,7 +143,7 @@ void Node::give_word(bool is_for_this_site, Callback<mirror::proto::Testimony> d
         stored && stored->record.epoch().number() > record().epoch().number();
     mirror::proto::Testimony word;
     *word.mutable_epoch() = has_missed_one ? stored->record.epoch() : record().epoch();
-    word.set_has_word(source_ && source_->confirmation().has_word());
+    word.set_has_word(source_ && source_->confirmation().has_lasting_word());
     word.set_is_unsure(!stored || !membership_->is_informed() || membership_->holds_commits());
     done(std::move(word));
   };
@@ -151,11 +151,11 @@ void Node::give_word(bool is_for_this_site, Callback<mirror::proto::Testimony> d
   site::read_record(env_.etcd, lifetime_.guard(std::move(answer)));
 }
 
-void Node::take_operators_word(const wire::Epoch& epoch) {
+void Node::note_promotion(const wire::Epoch& epoch) {
   if (epoch.source_site() != self_.site) return;
   ordered_epoch_ = std::max(ordered_epoch_, epoch.number());
   if (source_ && epoch.number() == record().epoch().number()) {
-    source_->confirmation().take_operators_word();
+    source_->confirmation().note_promotion();
   }
 }
 
@@ -240,7 +240,7 @@ source::SourceSite& Node::source() {
   if (!source_) {
     source_.emplace(env_, config_, self_, record(),
                     [this](const wire::SiteRecord& news) { membership_->learn(news); });
-    if (ordered_epoch_ == record().epoch().number()) source_->confirmation().take_operators_word();
+    if (ordered_epoch_ == record().epoch().number()) source_->confirmation().note_promotion();
     on_leader();
   }
   return *source_;
@@ -377,7 +377,7 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   }
   if (source_) source_->describe(status);
   // Otherwise the site's figure rests on a second host.
-  if (lost_time_ && lost_time_->has_any() && is_alone()) {
+  if (lost_time_ && is_alone()) {
     for (auto& shard : *status.mutable_shards()) lost_time_->withdraw_ages(shard);
   }
   return status;
@@ -424,9 +424,11 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       events_.make_room();
       membership_->freeze_commits();
     } else if (request.has_confirm()) {
-      if (request.confirm() == record().epoch().number()) take_operators_word(record().epoch());
+      if (source_ && request.confirm() == record().epoch().number()) {
+        source_->confirmation().take_operators_word();
+      }
     } else if (request.has_propose()) {
-      take_operators_word(request.propose().epoch());
+      note_promotion(request.propose().epoch());
       if (request.propose().is_without_etcd()) membership_->freeze_commits();
       suspense_->begin(request.propose(), kWaitForTheOrder);
       return vote(caller, request);
@@ -455,7 +457,7 @@ void Node::obey(const admin::proto::Request& order, const std::string& from) {
   if (order.has_enter()) {
     gate_.vouch_for(order.enter());
     // Without --yes, `promote` gives this order to any site that takes itself for the source.
-    if (order.enter().number() > record().epoch().number()) take_operators_word(order.enter());
+    if (order.enter().number() > record().epoch().number()) note_promotion(order.enter());
     return learn_epoch(order.enter());
   }
   if (order.has_skip_rollback()) {

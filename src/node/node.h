@@ -64,7 +64,7 @@ class Node : public nbd::Catalog {
   void make_shards(bool may_block);
   mirror::proto::Testimony testify(const mirror::proto::ToNotebook& question) const;
   void give_word(bool is_for_this_site, Callback<mirror::proto::Testimony> done);
-  void take_operators_word(const wire::Epoch& epoch);
+  void note_promotion(const wire::Epoch& epoch);
   Result<std::shared_ptr<nbd::Export>> open_in_shard(const std::string& name);
   bool is_worth_keeping(const std::string& name) const;  // The client of that export.
   site::Members members() const;

@@ -5,7 +5,7 @@
 //   --------|-----------------------------------------------------------------------------------
 //   hearing | etcd, two peers and the standby's copies have said what they know, or had their time,
 //           | and the site is confirmed as the source (confirmation.h)
-//   home    | it has got back what a power cut took, and unsealed its key (mirror/homecoming.h)
+//   home    | it has got back what a power cut took, and claimed its key (mirror/homecoming.h)
 //   new     | if it passed as new: a copy's node has saved that it has begun, so no other disk can
 //   noting  | etcd has this run's first record, and so have the disks of the peers that answer
 //   serving | anyone turns out to know of a position that it lacks
@@ -42,7 +42,7 @@ class Clearance {
   };
   // None may destroy the clearance.
   struct Events {
-    Callback<> on_home;            // The key is its own. Nothing has been appended yet.
+    Callback<> on_home;            // The key is its own to change. Nothing has been appended yet.
     std::function<Lsn()> reached;  // From then on: what is durable and may be answered.
     Callback<> on_cleared;
     Callback<> on_noted;                // etcd knows this run.
@@ -61,6 +61,7 @@ class Clearance {
   void tell(Nanos gap);
   void accuse(const std::string& who);  // They have met a position that the disk lacks.
   void note_the_end() { etcd_.note_the_end(); }
+  std::optional<env::Entry> standing_seal() const;  // As in mirror::Homecoming.
   std::string problem() const;
   bool has_started_unheard() const;  // By its copies in the other site.
 

@@ -3,12 +3,13 @@
 //
 //   who                           | gives the word if
 //   ------------------------------|------------------------------------------------------------
-//   a node of this site           | it has the word, so some node has run ever since it was given
+//   a node of this site           | the site has served on a word, and some node has run ever since
 //   a node of the other site      | neither it nor a majority of its etcd knows a later epoch
 //   every node of the other site  | none knows a later epoch
 //   the operator                  | they promote this site, or run `tidemark confirm`
 //
-// The word is never stored: no absence is too short for a promotion.
+// The word is never stored: no absence is too short for a promotion. Nor does a site that serves
+// nothing look alive, so the word soon lapses unless a shard serves on it.
 #pragma once
 
 #include <map>
@@ -26,9 +27,12 @@ class Confirmation {
   Confirmation(env::Env env, const config::Config& config, std::string node, std::uint64_t epoch,
                Callback<const wire::Epoch&> on_higher_epoch);
 
-  bool has_word() const { return has_word_; }
-  bool may_serve() const { return has_word_ || is_waived_; }
-  void take_operators_word() { take_word("the operator"); }
+  bool has_word() const { return env_.clock.boot() < word_until_; }
+  bool has_lasting_word() const { return word_until_ == Nanos::max(); }
+  bool may_serve() const { return has_word() || is_waived_; }
+  void take_operators_word();
+  void note_promotion();  // By the operator, of this site.
+  void note_serving();
   void follow_config();
 
  private:
@@ -41,7 +45,7 @@ class Confirmation {
   std::vector<std::string> to_ask_in(const std::string& site) const;
   void dial(const std::string& node);
   void on_answer(const std::string& node, const env::Message& message);
-  void take_word(const std::string& from);
+  void take_word(const std::string& from, Nanos until);
 
   env::Env env_;
   const config::Config& config_;
@@ -50,7 +54,7 @@ class Confirmation {
   std::uint64_t epoch_;
   Callback<const wire::Epoch&> on_higher_epoch_;
   bool is_waived_;
-  bool has_word_ = false;
+  Nanos word_until_ = Nanos::min();
   // Until then it goes on asking there, so that a deposed site hears of that at the first chance.
   bool has_other_sites_word_ = false;
   std::set<std::string> unsure_;  // Nodes of the other site that speak only for themselves.

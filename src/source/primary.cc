@@ -185,6 +185,7 @@ void Primary::ship() {
 
 void Primary::serve() {
   if (frontend_ || is_sealing_) return;
+  site_->confirmation().note_serving();
   // Its whole site may have gone back, which only the standby can tell.
   if (clearance_->has_started_unheard()) store_.release_adopted_files_warily();
   store_.release_adopted_files();
