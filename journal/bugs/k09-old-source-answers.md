@@ -9,4 +9,4 @@ fenced, it gave outdated reads under the usual names.
 exports only `VOLUME@stale`.
 
 **Test.** `test_fencing.py::test_promote_fences_a_source_that_only_the_command_reaches`. A source that nobody reaches is
-[still open](open.md) (W33).
+[W33](w33-unconfirmed-source.md).

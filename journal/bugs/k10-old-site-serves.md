@@ -6,5 +6,4 @@
 
 **Fix.** Each start [asks the standby](../shard-states.md), for up to 5 s.
 
-**Test.** `test_snapshots.py::test_a_reverted_site_answers_nothing_with_the_link_up`. With the link down it is [still
-open](open.md) (W33).
+**Test.** `test_snapshots.py::test_a_reverted_site_answers_nothing_with_the_link_up`. With the link down it is [W33](w33-unconfirmed-source.md).

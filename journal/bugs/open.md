@@ -7,7 +7,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
-| W33 | A deposed source that [starts with the link down](w33-unconfirmed-source.md) serves, until a node or an operator's `status` reaches both sites. `status` calls it unconfirmed, and its writes can be salvaged. No more can be done under P4. | `test_a_deposed_source_that_starts_unheard_does_not_serve` |
 | W29 | An unmirrored source disk [from the last moment](w29-disk-from-the-last-moment.md) passes as current if no peer heard of its last writes, or all lost power with it. | `ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt` |
 | W42 | [The simulator found](simulated-seeds.md#the-products-faults) that blank volumes pass for new. | None: seed 4204165 of 493d7fa |
 | W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
