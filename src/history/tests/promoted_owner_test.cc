@@ -96,6 +96,7 @@ TEST_F(PromotedOwner, TheOtherCopyGoesBackIfTheOwnersHistoryIsDestroyed) {
   lose_the_east();
   EXPECT_THAT(error_of(promote({.back_to = point})), HasSubstr("cannot go back"));
   for (const char* node : {"west-0", "west-1"}) rig->hosts().start(node);
+  ASSERT_OK(rig->confirm("west"));
   rig->run_for(4s);
   EXPECT_THAT(rig->fresh_status("west").problems, Contains(HasSubstr("from its second copy")));
   ASSERT_OK(restore());

@@ -144,6 +144,7 @@ TEST_P(Mending, ABlockThatIsUnreadableForLongOutlastsWritesToPartsOfItWithNoOthe
   if (GetParam() % 2 != 0) {
     cluster().machine("east-0").power_cut();
     cluster().hosts().start("east-0");
+    ASSERT_OK(cluster().confirm("east"));
     cluster().run_for(20s);
   }
   ASSERT_EQ(health("east-0").bad(), 1);

@@ -8,6 +8,8 @@ namespace {
 config::Config config_with(config::Mirrors mode) {
   config::Config config = simulator::config_of({.east_nodes = kHosts, .shards = kHosts});
   config.mirrors = mode;
+  config.failover.start_unconfirmed =
+      true;  // So that a node can start and answer out of all reach.
   return config;
 }
 

@@ -146,6 +146,7 @@ class CarryBack : public testing::Test {
   void restart_west() {
     cut_power(cluster, "west");
     for (const auto& node : cluster.config().nodes_of("west")) cluster.hosts().start(node);
+    EXPECT_OK(cluster.confirm("west"));
     cluster.run_for(8s);
   }
   void damage_what_waits(const std::string& shard) {

@@ -100,6 +100,7 @@ TEST_P(OutageWithSpool, WritesGoOnAndShipWithNoInodeLeft) {
       cluster->machine("east-0").kill();
       disk().faults().free_inodes = 0;
       cluster->hosts().start("east-0");
+      ASSERT_OK(cluster->confirm("east"));
       ASSERT_OK(cluster->read_back("east"));
     }
     cluster->network().heal_all();

@@ -40,6 +40,7 @@ TEST(Withholding, EightThousandVolumesWithTheLongestNames) {
   ASSERT_OK(outcome.value_or(fail("no outcome")));
 
   cluster.hosts().start("west-0");
+  ASSERT_OK(cluster.confirm("west"));
   ASSERT_OK(cluster.read_back("west"));
   int withheld = 0;
   const auto status = cluster.hosts().node("west-0")->status({});
