@@ -50,6 +50,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The standby has room to keep the whole image for under 2 h. Run tidemark status."
+      - alert: TidemarkHistoryShort
+        expr: max by (group) (tidemark_site_history_problems) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The history has lost points, or gains none. Run tidemark status."
       - alert: TidemarkNotPromotable
         expr: max by (group, site) (tidemark_site_promotable) == 0
         for: 30s

@@ -42,7 +42,10 @@ def test_a_drill_is_frozen_writable_repeatable_and_discarded_only_with_yes(lab):
     drill.zero(6, 0)
     expected = bytes(6) + OLD[6:10] + REHEARSED + OLD[110:]
     assert drill.pread(4096, 0) == expected
-    assert start_drill(lab) == exports
+    refused = lab.tidemark("drill", "start", site="west", check=False)
+    assert refused.returncode == 1 and "was written to" in refused.stderr and not refused.stdout
+    listed = lab.tidemark("drill", "exports", site="west").stdout
+    assert dict(line.split() for line in listed.splitlines()) == exports
 
     refused = lab.tidemark("drill", "stop", site="west", check=False)
     assert refused.returncode == 1 and "discards the 1.02 kB" in refused.stdout
@@ -50,6 +53,15 @@ def test_a_drill_is_frozen_writable_repeatable_and_discarded_only_with_yes(lab):
     lab.tidemark("drill", "stop", site="west", yes=True)
     with pytest.raises(nbd.Error):
         drill.pread(4096, 0)
+    assert connect(start_drill(lab)["db000.data"]).pread(4096, 0) == NEW
+
+
+def test_a_forgotten_drill_does_not_pass_for_the_present(lab):
+    lab.up()
+    assert lab.tidemark("drill", "exports", site="west", check=False).returncode == 1
+    write_and_replicate(lab, OLD)
+    start_drill(lab)
+    write_and_replicate(lab, NEW)
     assert connect(start_drill(lab)["db000.data"]).pread(4096, 0) == NEW
 
 

@@ -57,6 +57,28 @@ def test_a_promotion_goes_back_only_with_yes_and_stays_there(lab):
     assert volume.pread(4096, 200 << 20) == bytes(4096)
 
 
+def test_a_second_promotion_fails_unless_it_asks_for_the_same(lab):
+    lab.up(set=HISTORY)
+    write_and_replicate(lab, GOOD)
+    earlier = next_point(lab)
+    write_and_replicate(lab, BAD)
+    taken = next_point(lab)
+    write_and_replicate(lab, GOOD)
+    later = next_point(lab)
+    assert lab.status("west")["history_seconds"] > 1 and lab.status("east")["history_seconds"] > 1
+    listed = lab.tidemark("drill", "status", site="west").stdout
+    cut = int(listed.split(f"{taken} cut ")[1].split()[0])
+    assert "has no point at cut" in lab.promote(at=10**9, check=False).stderr
+    lab.promote(at=cut)
+    assert lab.connect("west", "db000.data").pread(len(BAD), 0) == BAD
+    for other in {"at": earlier}, {"at": later}, {"at": cut + 1}, {"image": "newest"}, \
+            {"image": "whole"}, {"image": "before-rejoin"}:
+        refused = lab.promote(**other, check=False)
+        assert refused.returncode == 1 and f"cut {cut}" in refused.stderr, other
+    lab.promote(at=taken)
+    lab.promote(at=cut)
+
+
 def test_a_point_that_one_copy_was_away_for_is_promoted_from_the_other(lab):
     lab.up(set=HISTORY)
     lab.kill("west-0")

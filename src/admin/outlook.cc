@@ -142,6 +142,16 @@ void assess_images(Outlook& outlook) {
                                    name_a_few(here.newest->shards_left_behind)));
 }
 
+void assess_history(const config::Config& config, Outlook& outlook) {
+  const bool is_here = outlook.here.role == wire::Role::kStandby;
+  const SiteStatus* standby = is_here ? &outlook.here : outlook.there ? &*outlook.there : nullptr;
+  if (standby == nullptr || standby->role != wire::Role::kStandby || !answers(*standby)) return;
+  outlook.history =
+      history_health_of(config, *(is_here ? outlook.seen.here : outlook.seen.there).answers);
+  if (!is_here)
+    std::ranges::copy(outlook.history->problems, std::back_inserter(outlook.here.problems));
+}
+
 void assess_service(const config::Config& config, Outlook& outlook) {
   const SiteStatus& here = outlook.here;
   if (here.role != wire::Role::kSource || !answers(here)) return;
@@ -205,6 +215,7 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
     outlook.there = summarize(config, config.other_site(site), *outlook.seen.there.answers);
   }
   assess_images(outlook);
+  assess_history(config, outlook);
   assess_stall(config, outlook);
   const bool is_source_there = outlook.here.role != wire::Role::kSource && outlook.there &&
                                answers(*outlook.there) &&

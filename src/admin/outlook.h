@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "admin/history_health.h"
 #include "admin/observer.h"
 #include "admin/site_status.h"
 #include "admin/stall.h"
@@ -25,6 +26,7 @@ struct Outlook {
 
   std::optional<std::size_t> mirrored_shards;  // Known only from the source.
   std::optional<Keeping> keeping;              // Known only from the standby.
+  std::optional<HistoryHealth> history;        // Likewise. Its problems are among `here.problems`.
 
   // Whether the recovery point would go on after the loss of any one machine. Unknown if nothing
   // speaks against it but a site that was asked does not answer.

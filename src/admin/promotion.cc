@@ -153,6 +153,21 @@ std::string plan_of(const wire::Epoch& epoch) {
                      epoch.withheld_size());
 }
 
+bool has_taken(const wire::Epoch& epoch, Image image) {
+  const bool is_fork = epoch.number() > 1 && epoch.parent_cut().number() == 0;
+  switch (image) {
+    case Image::kCommitted:
+      return true;
+    case Image::kWhole:
+      return !epoch.has_back_to() && !is_fork && !epoch.took_newest();
+    case Image::kNewest:
+      return !epoch.has_back_to() && !is_fork && !epoch.has_newest_cut();
+    case Image::kBeforeRejoin:
+      return is_fork;
+  }
+  std::unreachable();
+}
+
 }  // namespace
 
 std::vector<std::string> withheld_by(const config::Config& config, const SiteStatus& status,
@@ -463,6 +478,8 @@ void Promotion::choose() {
         !older_image_) {
       *epoch.mutable_newest_cut() = answers.highest.committed();
     }
+    epoch.set_took_newest(wire::has_two_images(answers.highest) &&
+                          options_.image == Image::kNewest);
     whole_volumes_ = whole_at_their_partings(config_, picked, epoch);
     propose(epoch);
   });
@@ -601,6 +618,8 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
   epoch.set_ballot(ballot_);
   *epoch.mutable_parent_cut() = record.committed();
   if (options_.back_to.number() != 0) *epoch.mutable_back_to() = options_.back_to;
+  epoch.set_back_to_from_unix_ms(options_.back_to_unix_ms.first);
+  epoch.set_back_to_until_unix_ms(options_.back_to_unix_ms.second);
   epoch.set_promoted_by(options_.by);
   epoch.set_promoted_at_unix_s(env_.clock.wall() / 1s);
   epoch.set_is_planned(options_.planned_from_cut != 0);
@@ -633,7 +652,8 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
 
 void Promotion::enter(const wire::Epoch& epoch) {
   const bool has_plan = shown_cut_ || options_.back_to.number() != 0;
-  if (has_plan && epoch.back_to().number() != options_.back_to.number()) {
+  if ((has_plan && epoch.back_to().number() != options_.back_to.number()) ||
+      !has_taken(epoch, options_.image)) {
     return finish(
         fail("another promotion of site {} came first, which {}. `tidemark promote --yes` "
              "finishes that one",

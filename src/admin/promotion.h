@@ -36,6 +36,7 @@ struct PromotionOptions {
   // For a switchover: any cut from this on holds all that the source acknowledged.
   std::uint64_t planned_from_cut = 0;
   wire::CutName back_to;  // If set: a point of the history, from history::SiteDrill::reserve().
+  std::pair<std::int64_t, std::int64_t> back_to_unix_ms;  // The first and last time that name it.
   // What that point lacks. Such a shard is promoted as if it were detached.
   std::set<std::string> lacking_shards;
   std::set<std::string> lacking_volumes;

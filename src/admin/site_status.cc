@@ -11,6 +11,7 @@
 #include "admin/added_since.h"
 #include "admin/best_copies.h"
 #include "admin/block_health.h"
+#include "admin/history_health.h"
 #include "admin/lag.h"
 #include "admin/older_image.h"
 #include "config/quantity.h"
@@ -473,6 +474,8 @@ SiteStatus summarize(const config::Config& config, const std::string& site,
                           : summarize_one_image(config, site, answers);
   status.newest = newest_image_of(config, status, answers);
   status.keeping = keeping_of(answers);
+  std::ranges::move(history_health_of(config, answers).problems,
+                    std::back_inserter(status.problems));
   return status;
 }
 

@@ -27,19 +27,57 @@ std::string describe(const config::Config& config, const DrillStatus& drill) {
   return fmt::format("cut {}, which is not taken from the history", drill.point.cut().number());
 }
 
+void mention_partial_point(const std::vector<history::proto::Point>& partial,
+                           const history::proto::Point& taken, const history::PointName& at) {
+  const Nanos* time = std::get_if<Nanos>(&at);
+  if (time == nullptr) return;
+  const std::string mention = history::mention_partial_point(partial, taken, *time);
+  if (!mention.empty()) fmt::print(stderr, "{}\n", mention);
+}
+
+// A promotion that went back may be repeated, to finish it, but it cannot go anywhere else.
+Status check_same_point(const wire::Epoch& epoch, const history::PointName& at) {
+  const Nanos* time = std::get_if<Nanos>(&at);
+  const bool is_same = time != nullptr
+                           ? epoch.back_to_from_unix_ms() <= *time / 1ms &&
+                                 *time / 1ms <= epoch.back_to_until_unix_ms()
+                           : at == history::PointName{history::CutNumber{epoch.back_to().number()}};
+  if (is_same) return {};
+  return fail(
+      "nothing was changed: site {0} was already promoted at cut {1}, which discarded its history, "
+      "so it cannot go back to {2}. If that promotion has not ended, finish it with --at {1}",
+      epoch.source_site(), epoch.back_to().number(), history::format_point_name(at));
+}
+
 DrillStatus inspect(Session& session, SiteDrill& drill) {
   const auto status = session.await<DrillStatus>([&](auto done) { drill.inspect(done); });
   for (const std::string& problem : status.problems) fmt::print(stderr, "{}\n", problem);
   return status;
 }
 
+void print_exports(const config::Config& config, const DrillStatus& drill) {
+  for (const auto& [shard, node] : drill.node_of) {
+    for (const config::Volume& volume : config.shards.at(shard).volumes) {
+      const auto name = drill.export_name(shard, volume.name);
+      fmt::print("{} {}\n", volume.name, uri_of(config.nodes.at(node), name));
+    }
+  }
+}
+
+Status list(Session& session, SiteDrill& drill, const DrillOptions& /*options*/) {
+  const DrillStatus status = inspect(session, drill);
+  if (status.node_of.empty()) return fail("no drill is running where nodes answer");
+  print_exports(session.config(), status);
+  return status.is_whole ? Status{} : fail("the drill does not run on every shard of its cut");
+}
+
 Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
-  std::optional<Nanos> moment;
+  std::optional<history::PointName> at;
   if (options.at) {
-    const auto parsed = history::parse_moment(*options.at, session.env().clock.wall());
+    const auto parsed = history::parse_point_name(*options.at, session.env().clock.wall());
     TRY(parsed);
-    moment = *parsed;
-    fmt::print(stderr, "Reading the history back to {}...\n", history::format_moment(*moment));
+    at = *parsed;
+    fmt::print(stderr, "Reading the history back to {}...\n", history::format_point_name(*at));
   }
   const auto in_use = session.look_at(session.site()).fitness.exports_in_use;
   if (!options.yes && !in_use.empty()) {
@@ -47,20 +85,15 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
         {"nothing was changed: another drill is running, and has clients. Stop them, or add --yes" +
          admin::list_exports(in_use)});
   }
-  const auto status =
-      session.await<Result<DrillStatus>>([&](auto done) { drill.start(moment, done); });
+  const auto status = session.await<Result<DrillStatus>>([&](auto done) { drill.start(at, done); });
   TRY(status);
-  for (const auto& [shard, node] : status->node_of) {
-    for (const config::Volume& volume : session.config().shards.at(shard).volumes) {
-      const auto name = status->export_name(shard, volume.name);
-      fmt::print("{} {}\n", volume.name, uri_of(session.config().nodes.at(node), name));
-    }
-  }
+  print_exports(session.config(), *status);
   fmt::print(stderr, "A drill is running at {}. What is written to it will be thrown away.\n",
              describe(session.config(), *status));
   for (const auto& [name, shard] : session.config().shards) {
     if (!status->node_of.contains(name)) fmt::print(stderr, "That cut lacks shard {}.\n", name);
   }
+  if (at) mention_partial_point(status->partial_points, status->point, *at);
   return {};
 }
 
@@ -95,6 +128,13 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
   for (const auto& point : status.points) {
     fmt::print("{} cut {}\n", history::format_moment(point.unix_ms() * 1ms), point.cut().number());
   }
+  for (const auto& point : status.partial_points) {
+    std::vector<std::string> lacking;
+    for (const auto& [name, shard] : session.config().shards) {
+      if (!history::has_shard(point, name)) lacking.push_back(name);
+    }
+    fmt::print("Only for a drill: {}, without {}\n", describe(point), admin::name_a_few(lacking));
+  }
   return {};
 }
 
@@ -102,22 +142,23 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
 
 Result<history::Reservation> reserve_point(Session& session, const std::string& at, bool is_pledge,
                                            const std::function<Status()>& check_promotable) {
-  const auto moment = history::parse_moment(at, session.env().clock.wall());
-  TRY(moment);
+  const auto name = history::parse_point_name(at, session.env().clock.wall());
+  TRY(name);
   const wire::SiteRecord record = session.desk().ask(session.site()).highest;
   if (wire::role_of(record, session.site()) == wire::Role::kSource) {
     if (!record.epoch().has_back_to()) {
       return fail("site {} is already the source, and only a standby can go back", session.site());
     }
+    TRY(check_same_point(record.epoch(), *name));
     fmt::print("Site {} was already promoted, at cut {}.\n", session.site(),
                record.epoch().back_to().number());
     return history::Reservation{};
   }
   if (is_pledge) TRY(check_promotable());
-  fmt::print(stderr, "Checking the history back to {}...\n", history::format_moment(*moment));
+  fmt::print(stderr, "Checking the history back to {}...\n", history::format_point_name(*name));
   SiteDrill drill(session.env(), session.config(), session.site());
   const auto past = session.await<Result<history::Reservation>>(
-      [&](auto done) { drill.reserve(*moment, is_pledge, done); });
+      [&](auto done) { drill.reserve(*name, is_pledge, done); });
   TRY(past);
   fmt::print(
       "Site {} goes back to {}.\nPromoting it there discards its history, and every write since: "
@@ -126,6 +167,7 @@ Result<history::Reservation> reserve_point(Session& session, const std::string& 
       config::format_duration(session.env().clock.wall() - past->point.unix_ms() * 1ms),
       record.epoch().source_site());
   std::fflush(stdout);
+  mention_partial_point(past->partial_points, past->point, *name);
   return past;
 }
 
@@ -144,7 +186,8 @@ void add_drill_commands(CLI::App& app) {
   CLI::App& starting = add(
       "start", "Export the committed cut, writable, and list each volume with its NBD URI", start);
   starting.add_flag("--yes", options->yes, "Replace another drill even if it has clients");
-  starting.add_option("--at", options->at, R"(Go back to "2027-01-05T09:30:00Z" or "10min ago")");
+  starting.add_option("--at", options->at, kAtHelp);
+  add("exports", "List the running drill's volumes, whatever its cut", list);
   add("stop", "End the drill", stop)
       .add_flag("--yes", options->yes, "Discard what was written to it");
   add("status", "Show the drill, and the times that the site can go back to", show);

@@ -147,6 +147,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
                                        .without_etcd = options.without_etcd,
                                        .without_nodes = options.without_nodes,
                                        .back_to = past->point.cut(),
+                                       .back_to_unix_ms = past->named_by_unix_ms,
                                        .lacking_shards = past->lacking_shards,
                                        .lacking_volumes = past->lacking_volumes,
                                        .unknown_volumes = session.volumes_only_in_the_file(),
@@ -216,8 +217,7 @@ void add_promote_command(CLI::App& app) {
       app, "promote", "Make the standby the source, at its committed cut",
       [options](const Invocation& invocation) { return promote(invocation, *options); });
   command.add_flag("--yes", options->yes, "Do it. Without this, only say what would be lost");
-  CLI::Option* at = command.add_option("--at", options->at,
-                                       R"(Go back to "2027-01-05T09:30:00Z" or "10min ago")");
+  CLI::Option* at = command.add_option("--at", options->at, kAtHelp);
   auto take_image = [options](const std::string& name) {
     options->image = name == "whole"    ? admin::Image::kWhole
                      : name == "newest" ? admin::Image::kNewest

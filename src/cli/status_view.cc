@@ -156,6 +156,9 @@ std::string prospects_as_text(const admin::Outlook& outlook, bool shows_all) {
   if (const std::string keeping = describe_keeping(outlook); !keeping.empty()) {
     text += row("older cuts", keeping);
   }
+  if (outlook.history && outlook.history->reach > 0ns) {
+    text += row("history", "goes back " + config::format_duration(*outlook.history->reach));
+  }
   if (outlook.bandwidth_cap) text += row("link", describe_link(outlook));
   if (outlook.there) text += row("other site", describe_other_site(*outlook.there));
   if (outlook.here.state == admin::State::kUnreachable) return text;
@@ -188,6 +191,7 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
        {"left_behind", outlook.left_behind()},
        {"kept_bytes", outlook.keeping ? Json(outlook.keeping->bytes) : Json()},
        {"whole_image_seconds_left", outlook.keeping ? or_null(outlook.keeping->time_left) : Json()},
+       {"history_seconds", outlook.history ? or_null(outlook.history->reach) : Json()},
        {"mirrored_shards", or_null(outlook.mirrored_shards)},
        {"second_copy_lag_seconds", or_null(status.second_copy_lag)},
        {"backlog_bytes", status.backlog_bytes},

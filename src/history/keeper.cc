@@ -16,7 +16,7 @@ constexpr Nanos kWatchInterval = 250ms;
 constexpr int kMaxChecksBehind = 8;
 constexpr Nanos kRestInterval = 20ms;
 constexpr std::uint64_t kJournalsKeptFree = 4;
-constexpr int kMostMembersInPoint = 400;  // A layer's header has one page.
+constexpr Nanos kLongestCommitGap = 2s;  // Beyond it, some shard may lack the cuts between.
 
 bool reaches(const wire::CutName& cut, const wire::CutName& wanted) {
   return cut.number() >= wanted.number() &&
@@ -29,7 +29,11 @@ wire::Members members_of(const wire::SiteRecord& record) {
   const bool is_recorded = record.members().version() != 0;
   *members.mutable_shards() = is_recorded ? record.members().shards() : record.epoch().members();
   members.mutable_shards()->MergeFrom(record.members().whole().left_behind());
-  return members.shards_size() <= kMostMembersInPoint ? members : wire::Members{};
+  return members;
+}
+
+bool is_long_before(const wire::CutName& cut, const wire::CutName& later) {
+  return cut.term() == later.term() && Nanos{later.time_ns() - cut.time_ns()} > kLongestCommitGap;
 }
 
 }  // namespace
@@ -75,6 +79,7 @@ Status Keeper::follow(ship::Inbox& inbox, bool is_second_copy) {
   }
   inbox_ = &inbox;
   image_ = image;
+  whole_members_.reset();
   is_second_copy_ = is_second_copy;
   received_until_ = store_.head();
   watch_timer_->set(kWatchInterval);
@@ -150,24 +155,41 @@ void Keeper::on_stored(const ship::Commitment& stored, Callback<> apply) {
     };
     return;
   }
-  auto pass = [this, members = members_of(stored.record)](const ship::proto::HeldCut& held) {
-    // An earlier one has been folded into staging, or applied in a first copy.
-    if (Lsn{held.lsn()} < store_.scheduled()) return;
-    proto::Point point = point_of(held);
-    *point.mutable_members() = members;
-    if (!is_second_copy_) window_->on_cut(point, Lsn{held.lsn()});
-    offer(point, Lsn{held.lsn()});
-  };
-  const std::uint64_t number = stored.image->cut().name().number();
-  for (const ship::proto::HeldCut& held : inbox_->cuts()) {
-    if (held.cut().name().number() >= number) break;
-    pass(held);
-  }
-  // The inbox does not list a cut that came after its commit.
-  if (number != 0) pass(*stored.image);
+  pass_cuts(stored);
   image_ = stored.image;
   if (borrower_) borrower_->follow();
   apply();
+}
+
+void Keeper::pass_cuts(const ship::Commitment& stored) {
+  const wire::Members members = members_of(stored.record);
+  auto is_whole_image = [&](const ship::proto::HeldCut& held) {
+    return wire::has_two_images(stored.record) &&
+           wire::cut_of(held.cut().name()) == wire::cut_of(stored.record.members().whole().cut());
+  };
+  auto pass = [&](const ship::proto::HeldCut& held, const wire::Members& shards, bool is_stop) {
+    // An earlier one has been folded into staging, or applied in a first copy.
+    if (Lsn{held.lsn()} < store_.scheduled()) return;
+    proto::Point point = point_of(held);
+    *point.mutable_members() = shards;
+    if (!is_second_copy_) window_->on_cut(point, Lsn{held.lsn()}, is_stop);
+    offer(point, Lsn{held.lsn()});
+  };
+  if (image_ && whole_members_ &&
+      (is_whole_image(*image_) ||
+       is_long_before(image_->cut().name(), stored.image->cut().name()))) {
+    pass(*image_, *whole_members_, true);
+  }
+  const std::uint64_t number = stored.image->cut().name().number();
+  for (const ship::proto::HeldCut& held : inbox_->cuts()) {
+    if (held.cut().name().number() >= number) break;
+    pass(held, members, is_whole_image(held));
+  }
+  // The inbox does not list a cut that came after its commit.
+  if (number != 0) pass(*stored.image, members, is_whole_image(*stored.image));
+  const bool is_whole = number != 0 && number == stored.record.committed().number() &&
+                        !wire::has_two_images(stored.record);
+  whole_members_ = is_whole ? std::optional(members) : std::nullopt;
 }
 
 void Keeper::follow_second_copies(const wire::CutName* committed,
@@ -331,7 +353,6 @@ void Keeper::yield_to_replication() {
 }
 
 std::string Keeper::history_problem() const {
-  if (inbox_ == nullptr || is_second_copy_) return "";
   if (const std::string loss = window_->loss(); !loss.empty()) {
     return fmt::format("{} has lost history from inside the window: {}", node_, loss);
   }
@@ -423,8 +444,11 @@ std::uint64_t Keeper::unsaved_bytes(bool only_committed) const {
 
 void Keeper::describe(admin::proto::ShardStatus& status) const {
   if (received_at_) status.set_silence_ns((env_.clock.boot() - *received_at_).count());
-  if (status.problem().empty()) status.set_problem(history_problem());
   if (inbox_ != nullptr && config_.history.window != 0ns) {
+    if (!is_second_copy_) {
+      window_->describe(*status.mutable_history());
+      status.mutable_history()->set_problem(history_problem());
+    }
     // That is only since when this copy has had it. The layout tells better, unless it was
     // restored.
     for (const ship::proto::Volume& volume : layout_().volumes()) {

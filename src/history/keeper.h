@@ -91,6 +91,7 @@ class Keeper {
   void describe_volumes(Lsn source_lsn, proto::State& state, const std::string& only = {}) const;
   void describe_partings(proto::State& state) const;
 
+  void pass_cuts(const ship::Commitment& stored);  // Those up to its image.
   void note_applied_cut();
   void hold();
   void release();
@@ -129,8 +130,9 @@ class Keeper {
   HasOtherFile has_other_file_;
   std::unique_ptr<env::Worker> cleaner_;
   const ship::Inbox* inbox_ = nullptr;
-  std::optional<ship::proto::HeldCut> image_;  // The cut at the apply limit.
-  std::uint64_t applied_cut_ = 0;              // The volumes have reached it.
+  std::optional<ship::proto::HeldCut> image_;   // The cut at the apply limit.
+  std::uint64_t applied_cut_ = 0;               // The volumes have reached it.
+  std::optional<wire::Members> whole_members_;  // Of `image_`, if its commit left none behind.
   bool is_second_copy_ = false;
   Lsn received_until_{};
   std::optional<Nanos> received_at_;

@@ -67,7 +67,16 @@ Result<Layer> Layer::create(env::Disk& disk, const std::string& folder, proto::L
   layer.seal_.set_length(kFirstEntry);
   TRY(layer.file_->resize(0));
   TRY(layer.file_->resize(kFirstEntry));
-  TRY(layer.file_->write(0, frame(layer.header_, 0)));
+  proto::LayerHeader page = layer.header_;
+  if (page.point().has_members()) {
+    proto::LayerEntry first;
+    first.set_allocated_members(page.mutable_point()->release_members());
+    page.set_has_members_entry(true);
+    const Bytes entry = frame(first, kFirstEntry);
+    TRY(layer.file_->write(kFirstEntry, entry));
+    layer.seal_.set_length(layer.written_ += entry.size());
+  }
+  TRY(layer.file_->write(0, frame(page, 0)));
   TRY(layer.seal(Lsn{layer.header_.lsn()}));
   TRY(layer.take_name(disk, folder));
   return layer;
@@ -113,6 +122,11 @@ Result<Layer> Layer::open(env::Disk& disk, const std::string& path) {
   layer.file_ = *file;
   TRY(read_frame(*layer.file_, 0, layer.header_));
   TRY(wire::check_format(path, layer.header_.format(), kVersion));
+  if (layer.header_.has_members_entry()) {
+    proto::LayerEntry first;
+    TRY(read_frame(*layer.file_, kFirstEntry, first));
+    *layer.header_.mutable_point()->mutable_members() = first.members();
+  }
   for (const std::uint64_t slot : {0U, 1U}) {
     proto::LayerSeal seal;
     const auto read = read_frame(*layer.file_, slot_at(slot), seal);

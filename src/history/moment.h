@@ -3,11 +3,20 @@
 
 #include <string>
 #include <string_view>
+#include <variant>
 
 #include "base/result.h"
 #include "base/units.h"
 
 namespace tidemark::history {
+
+enum class CutNumber : std::uint64_t {};
+// A point of the history: the last that is no later than a moment, or exactly that of a cut.
+using PointName = std::variant<Nanos, CutNumber>;
+
+// A cut's number ("240"), or else a moment.
+Result<PointName> parse_point_name(std::string_view text, Nanos now);
+std::string format_point_name(const PointName& name);
 
 // RFC 3339 with its zone ("2027-01-05T09:30:00Z"), or a duration before `now` ("10min ago").
 Result<Nanos> parse_moment(std::string_view text, Nanos now);

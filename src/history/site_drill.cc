@@ -6,6 +6,7 @@
 #include <set>
 
 #include "admin/coverage.h"
+#include "admin/site_status.h"
 #include "base/rules.h"
 #include "history/protocol.h"
 #include "site/coordinator.h"
@@ -31,6 +32,16 @@ bool holds(const proto::State& state, const proto::Point& point) {
   if (state.has_whole() && is_same(state.whole().cut(), point.cut())) return true;
   return std::ranges::any_of(state.points(),
                              [&](const auto& held) { return is_same(held.cut(), point.cut()); });
+}
+
+std::pair<std::int64_t, std::int64_t> times_that_name(const proto::Point& point,
+                                                      const std::vector<proto::Point>& listed,
+                                                      const PointName& given) {
+  const auto next = std::ranges::upper_bound(listed, point.unix_ms(), {}, &proto::Point::unix_ms);
+  const Nanos* time = std::get_if<Nanos>(&given);
+  const std::int64_t given_ms = time != nullptr ? *time / 1ms : point.unix_ms();
+  return std::minmax(
+      {point.unix_ms(), given_ms, next == listed.end() ? given_ms : next->unix_ms() - 1});
 }
 
 }  // namespace
@@ -71,7 +82,9 @@ std::vector<std::string> SiteDrill::shards_of(const proto::Point* past) const {
 }
 
 DrillStatus SiteDrill::summarize() const {
-  DrillStatus status{.points = timetable().points(config_)};
+  const Timetable table = timetable();
+  DrillStatus status{.points = table.points(config_),
+                     .partial_points = table.partial_points(config_)};
   std::size_t drills = 0;
   for (std::size_t i = 0; i < states_.size(); ++i) {
     const Line& line = *lines_.all()[i];
@@ -97,11 +110,14 @@ DrillStatus SiteDrill::summarize() const {
     status.written_bytes += drill.written_bytes();
     status.used_bytes += drill.used_bytes();
   }
-  const auto listed = std::ranges::find_if(status.points, [&](const proto::Point& point) {
-    return is_same(point.cut(), status.point.cut());
-  });
-  status.is_listed = listed != status.points.end();
-  if (status.is_listed) status.point = *listed;
+  for (const auto* points : {&status.points, &status.partial_points}) {
+    const auto listed = std::ranges::find_if(*points, [&](const proto::Point& point) {
+      return is_same(point.cut(), status.point.cut());
+    });
+    if (listed == points->end()) continue;
+    status.is_listed = true;
+    status.point = *listed;
+  }
   // The drill's own point says which shards it needs also once the history has moved on.
   auto has_it = [&](const std::string& shard) { return status.node_of.contains(shard); };
   status.is_whole =
@@ -138,15 +154,18 @@ Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
   return lines;
 }
 
-void SiteDrill::start(std::optional<Nanos> unix_time, Callback<Result<DrillStatus>> done) {
-  unix_time_ = unix_time;
+void SiteDrill::start(std::optional<PointName> at, Callback<Result<DrillStatus>> done) {
+  at_ = at;
   past_.reset();
   attempts_ = 0;
   on_started_ = std::move(done);
   // etcd may know of a commit that no node has heard of yet. A drill can do without it.
   etcd_timer_ = env_.loop.timer([this] {
     etcd_read_.renew();
-    inspect([this](const DrillStatus& status) { begin(status); });
+    inspect([this](const DrillStatus& status) {
+      present_cut_ = newest_whole_cut();
+      begin(status);
+    });
   });
   etcd_timer_->set(kEtcdPatience);
   env_.etcd.get(site::kRecordKey, etcd_read_.guard([this](const Result<env::Entry>& entry) {
@@ -156,20 +175,47 @@ void SiteDrill::start(std::optional<Nanos> unix_time, Callback<Result<DrillStatu
   }));
 }
 
+// It has every shard, at a cut that was the latest when start() began, or with no write since.
+bool SiteDrill::shows_the_present(const DrillStatus& drill) const {
+  std::map<std::string, std::uint64_t> drill_lsn;
+  std::map<std::string, std::uint64_t> received_lsn;
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    const proto::State* state = state_of(i);
+    if (state == nullptr) continue;
+    const std::string& shard = lines_.all()[i]->shard();
+    if (state->has_drill()) drill_lsn[shard] = state->drill().point().source_lsn();
+    if (state->is_in_step()) {
+      received_lsn[shard] = std::max(received_lsn[shard], state->received_lsn());
+    }
+  }
+  return drill.node_of.size() == config_.shards.size() &&
+         (drill.point.cut().number() >= present_cut_ || drill_lsn == received_lsn);
+}
+
+std::uint64_t SiteDrill::newest_whole_cut() const {
+  std::uint64_t newest = committed_in_etcd_.number();
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    const proto::State* state = state_of(i);
+    if (state == nullptr) continue;
+    if (state->has_whole()) return state->whole().cut().number();
+    newest = std::max(newest, state->newest().number());
+  }
+  return newest;
+}
+
 void SiteDrill::begin(const DrillStatus& status) {
-  if (unix_time_ && !past_) {
-    const auto point = timetable().point_at(config_, site_, *unix_time_);
+  if (at_ && !past_) {
+    const auto point = timetable().point_at(config_, site_, *at_);
     if (!point) return finish(std::unexpected(point.error()));
     past_ = *point;
   }
-  std::optional<proto::Point> past = past_;
-  const bool fits = past ? is_same(past->cut(), status.point.cut())
-                         : status.node_of.size() == config_.shards.size();
-  if (status.is_whole && fits) return finish(status);
   if (status.written_bytes != 0) {
     return finish(fail("{} drill is running at cut {}, and was written to: stop it first",
                        status.is_whole ? "another" : "part of a", status.point.cut().number()));
   }
+  std::optional<proto::Point> past = past_;
+  const bool fits = past ? is_same(past->cut(), status.point.cut()) : shows_the_present(status);
+  if (status.is_whole && fits) return finish(status);
   if (refusal_ && !status.node_of.empty() && attempts_ == 0) {
     return finish(std::unexpected(*refusal_));
   }
@@ -226,6 +272,7 @@ void SiteDrill::export_views(const Lines& lines) {
     if (const Status started = check_all(answers); !started) return retry(started.error());
     DrillStatus status{.point = answers.front()->reply.state().drill().point(), .is_whole = true};
     status.is_listed = past_.has_value();
+    status.partial_points = timetable().partial_points(config_);
     if (past_) status.point = *past_;
     for (std::size_t i = 0; i < lines.size(); ++i) {
       status.node_of[lines[i]->shard()] = lines[i]->node();
@@ -271,11 +318,18 @@ bool SiteDrill::is_still_to_come(const proto::Point& point) const {
   });
 }
 
-void SiteDrill::reserve(Nanos unix_time, bool is_pledge, Callback<Result<Reservation>> done) {
-  inspect([this, unix_time, is_pledge, done = std::move(done)](const DrillStatus&) mutable {
-    const auto point = timetable().point_at(config_, site_, unix_time);
+void SiteDrill::reserve(PointName at, bool is_pledge, Callback<Result<Reservation>> done) {
+  inspect([this, at, is_pledge, done = std::move(done)](const DrillStatus& status) mutable {
+    const Timetable table = timetable();
+    const auto point = table.point_at(config_, site_, at);
     if (!point) return done(std::unexpected(point.error()));
-    reservation_ = {*point};
+    if (const auto missing = table.missing_from(config_, point->cut()); !missing.empty()) {
+      return done(fail("no copy of {} that answers holds cut {}, so only a drill can go back to it",
+                       admin::name_a_few(missing), point->cut().number()));
+    }
+    reservation_ = {.point = *point,
+                    .named_by_unix_ms = times_that_name(*point, status.points, at),
+                    .partial_points = status.partial_points};
     for (const std::string& shard : std::views::keys(config_.shards)) {
       if (has_shard(*point, shard)) continue;
       reservation_.lacking_shards.insert(shard);

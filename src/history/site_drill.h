@@ -22,6 +22,7 @@ struct DrillStatus {
   std::size_t silent_copies = 0;
   std::vector<std::string> problems;  // Copies that are silent, or whose drill has ended.
   std::vector<proto::Point> points;   // As Timetable lists them.
+  std::vector<proto::Point> partial_points;
   std::uint64_t history_bytes = 0;
 
   std::string export_name(const std::string& shard, const std::string& volume) const;
@@ -31,7 +32,9 @@ struct DrillStatus {
 struct Reservation {
   proto::Point point;
   std::set<std::string> lacking_shards;
-  std::set<std::string> lacking_volumes;  // Those of `lacking_shards` too.
+  std::set<std::string> lacking_volumes;                   // Those of `lacking_shards` too.
+  std::pair<std::int64_t, std::int64_t> named_by_unix_ms;  // The first and last time that name it.
+  std::vector<proto::Point> partial_points;
 };
 
 class SiteDrill {
@@ -39,17 +42,17 @@ class SiteDrill {
   SiteDrill(env::Env env, const config::Config& config, std::string site);
 
   void inspect(Callback<DrillStatus> done);
-  // At the committed cut, or at the last point no later than `unix_time`. A whole drill that fits
-  // is left as it is, and any other is replaced, unless something was written to it.
-  void start(std::optional<Nanos> unix_time, Callback<Result<DrillStatus>> done);
+  // At the committed cut, or at a point of the history. A whole drill of just that is left as it
+  // is, and any other is replaced. Fails if something was written to either.
+  void start(std::optional<PointName> at, Callback<Result<DrillStatus>> done);
   // From now on start() fails with this, rather than replace a drill.
   void forbid_replacing(Error refusal) { refusal_ = std::move(refusal); }
   // On every copy that answered inspect(). Without `may_discard`, not where something was written.
   void stop(bool may_discard, Callback<Status> done);
-  // Finds the last point no later than `unix_time`, has its layers checked and keeps them for some
+  // Finds the point, which must not be partial, has its layers checked and keeps them for some
   // minutes, for a promotion. One copy of each shard is enough, once it is in step.
   // A promotion needs `is_pledge`; see Window::pledge().
-  void reserve(Nanos unix_time, bool is_pledge, Callback<Result<Reservation>> done);
+  void reserve(PointName at, bool is_pledge, Callback<Result<Reservation>> done);
 
  private:
   const proto::State* state_of(std::size_t line) const;
@@ -58,6 +61,8 @@ class SiteDrill {
   Timetable timetable() const;
   std::vector<std::string> shards_of(const proto::Point* past) const;
   bool is_still_to_come(const proto::Point& point) const;  // On some copy that is in step.
+  bool shows_the_present(const DrillStatus& drill) const;
+  std::uint64_t newest_whole_cut() const;
   void begin(const DrillStatus& status);
   void agree_on_cut(const Lines& lines);
   void pin(const Lines& lines, const proto::Pin& pin, const wire::CutName& cut);
@@ -74,8 +79,9 @@ class SiteDrill {
   std::string site_;
   SiteLines lines_;
   Answers states_;
-  std::optional<Nanos> unix_time_;
-  std::optional<proto::Point> past_;  // That `unix_time_` names.
+  std::optional<PointName> at_;
+  std::optional<proto::Point> past_;  // That `at_` names.
+  std::uint64_t present_cut_ = 0;     // Of every shard, when start() began.
   Reservation reservation_;
   std::set<std::string> held_in_step_;  // The shards that were seen so since reserve().
   std::optional<Error> refusal_;

@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <ranges>
 
-#include "history/moment.h"
 #include "history/window.h"
 #include "wire/members.h"
 
 namespace tidemark::history {
 namespace {
+
+constexpr Nanos kLeastClockStep = 5s;
 
 std::uint64_t id_of(const std::string& shard) { return std::to_underlying(wire::shard_id(shard)); }
 
@@ -17,6 +18,15 @@ std::uint64_t id_of(const std::string& shard) { return std::to_underlying(wire::
 bool has_shard(const proto::Point& point, const std::string& shard) {
   const auto& shards = point.members().shards();
   return shards.empty() || std::ranges::count(shards, id_of(shard)) > 0;
+}
+
+std::string mention_partial_point(const std::vector<proto::Point>& partial,
+                                  const proto::Point& taken, Nanos unix_time) {
+  const auto next = std::ranges::upper_bound(partial, unix_time / 1ms, {}, &proto::Point::unix_ms);
+  if (next == partial.begin() || std::prev(next)->cut().number() < taken.cut().number()) return "";
+  return fmt::format("Some shards can go back to {}: `tidemark drill start --at {}` shows those.",
+                     format_moment(std::prev(next)->unix_ms() * 1ms),
+                     std::prev(next)->cut().number());
 }
 
 void Timetable::add(const std::string& shard, const proto::State& state) {
@@ -35,22 +45,73 @@ void Timetable::add(const std::string& shard, const proto::State& state) {
   }
 }
 
-std::vector<proto::Point> Timetable::whole_points(const config::Config& config) const {
-  std::vector<std::uint64_t> shards;
-  for (const std::string& name : std::views::keys(config.shards)) shards.push_back(id_of(name));
+// Within a term, dates keep their distance from the cuts' own times. Where they leave it and then
+// come back, a wall clock was wrong for a while, and the cuts' times stand in.
+std::map<Timetable::Key, std::int64_t> Timetable::dates_ms() const {
+  struct Dated {
+    Key key;
+    Nanos time;
+    Nanos offset;
+  };
+  std::vector<Dated> all;
+  all.reserve(entries_.size());
+  for (const auto& [key, entry] : entries_) {
+    const Nanos time{entry.cut.time_ns()};
+    all.push_back({key, time, *entry.dates_ms.rbegin() * 1ms - time});
+  }
+  std::map<Key, std::int64_t> dates;
+  for (auto one = all.begin(); one != all.end(); ++one) {
+    dates[one->key] = (one->time + one->offset) / 1ms;
+    const auto back = std::find_if(one + 1, all.end(), [&](const Dated& later) {
+      return later.key.second != one->key.second ||
+             abs(later.offset - one->offset) < kLeastClockStep;
+    });
+    if (back == all.end() || back->key.second != one->key.second) continue;
+    for (Dated& between : std::ranges::subrange(one + 1, back)) {
+      between.offset = std::max(one->offset, back->offset);
+    }
+  }
+  return dates;
+}
+
+std::vector<std::string> Timetable::missing_from(const config::Config& config,
+                                                 const wire::CutName& cut) const {
+  const Entry& entry = entries_.at(key_of(cut));
+  std::vector<std::string> missing;
+  for (const std::string& name : std::views::keys(config.shards)) {
+    const std::uint64_t shard = id_of(name);
+    if (!entry.holders.contains(shard) && (entry.needs_all || entry.needed.contains(shard))) {
+      missing.push_back(name);
+    }
+  }
+  return missing;
+}
+
+std::vector<proto::Point> Timetable::points_where(const config::Config& config,
+                                                  bool is_whole) const {
   std::vector<proto::Point> points;
-  for (const Entry& entry : std::views::values(entries_)) {
-    auto is_missing = [&](std::uint64_t shard) {
-      return !entry.holders.contains(shard) && (entry.needs_all || entry.needed.contains(shard));
-    };
-    if (std::ranges::any_of(shards, is_missing)) continue;
+  for (const auto& [key, date_ms] : dates_ms()) {
+    const Entry& entry = entries_.at(key);
+    if (missing_from(config, entry.cut).empty() != is_whole) continue;
     const std::int64_t free_ms = points.empty() ? 0 : points.back().unix_ms() + 1;
     proto::Point& point = points.emplace_back();
     *point.mutable_cut() = entry.cut;
-    point.set_unix_ms(std::max(*entry.dates_ms.rbegin(), free_ms));
+    point.set_unix_ms(std::max(date_ms, free_ms));
     point.mutable_members()->mutable_shards()->Assign(entry.holders.begin(), entry.holders.end());
   }
   return points;
+}
+
+std::vector<proto::Point> Timetable::partial_points(const config::Config& config) const {
+  const std::vector<proto::Point> whole = points_where(config, true);
+  const std::int64_t turn_ms = longest_gap(config.history) / 1ms;
+  std::vector<proto::Point> partial = points_where(config, false);
+  std::erase_if(partial, [&](const proto::Point& point) {
+    const auto near =
+        std::ranges::lower_bound(whole, point.unix_ms() - turn_ms, {}, &proto::Point::unix_ms);
+    return near != whole.end() && near->unix_ms() <= point.unix_ms() + turn_ms;
+  });
+  return partial;
 }
 
 std::vector<proto::Point> Timetable::points(const config::Config& config) const {
@@ -62,14 +123,36 @@ std::vector<proto::Point> Timetable::points(const config::Config& config) const 
                                 [&](int copy) { return copies.contains(copy); });
   };
   std::vector<proto::Point> listed;
-  for (proto::Point& point : whole_points(config)) {
+  for (proto::Point& point : points_where(config, true)) {
     if (listed.empty() || !is_second(listed.back(), point)) listed.push_back(std::move(point));
   }
   return listed;
 }
 
 Result<proto::Point> Timetable::point_at(const config::Config& config, const std::string& site,
-                                         Nanos unix_time) const {
+                                         const PointName& name) const {
+  const Nanos* time = std::get_if<Nanos>(&name);
+  if (time == nullptr) return point_of(config, site, std::get<CutNumber>(name));
+  auto point = last_until(config, site, *time);
+  if (point || silence_) return point;
+  const std::string more = mention_partial_point(partial_points(config), {}, *time);
+  return fail("{}{}{}", point.error().message, more.empty() ? "" : ". ", more);
+}
+
+Result<proto::Point> Timetable::point_of(const config::Config& config, const std::string& site,
+                                         CutNumber number) const {
+  for (const bool is_whole : {true, false}) {
+    for (proto::Point& point : points_where(config, is_whole)) {
+      if (CutNumber{point.cut().number()} == number) return std::move(point);
+    }
+  }
+  return fail("the history of site {} has no point at {}{}", site, format_point_name(number),
+              silence_ ? ", as far as its nodes answer: " + silence_->message
+                       : ": `tidemark drill status` lists its points");
+}
+
+Result<proto::Point> Timetable::last_until(const config::Config& config, const std::string& site,
+                                           Nanos unix_time) const {
   const std::vector<proto::Point> listed = points(config);
   if (listed.empty()) {
     return fail("site {} has no point in time that every shard can go back to{}", site,
@@ -80,7 +163,7 @@ Result<proto::Point> Timetable::point_at(const config::Config& config, const std
   const std::int64_t ms = unix_time / 1ms;
   const auto next = std::ranges::upper_bound(listed, ms, {}, &proto::Point::unix_ms);
   if (next != listed.begin() && std::prev(next)->unix_ms() == ms) return *std::prev(next);
-  for (const proto::Point& point : whole_points(config)) {
+  for (const proto::Point& point : points_where(config, true)) {
     if (point.unix_ms() >= ms && entries_.at(key_of(point.cut())).dates_ms.contains(ms))
       return point;
   }

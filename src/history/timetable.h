@@ -4,6 +4,8 @@
 // the same one. A time that was listed, also while a copy was away, names the point that it stood
 // for. A copy that has missed cuts makes its point of a turn later than its partner does. Nothing
 // would tell of that one once the copy is away, so only the first of a turn is listed.
+//
+// A *partial* point is held of some shards only. No time names it, but its number does.
 #pragma once
 
 #include <map>
@@ -12,6 +14,7 @@
 #include "base/result.h"
 #include "config/config.h"
 #include "history/history.pb.h"
+#include "history/moment.h"
 
 namespace tidemark::history {
 
@@ -22,10 +25,14 @@ class Timetable {
 
   // Those that are held of every shard that they need, oldest first. `members` has the holders.
   std::vector<proto::Point> points(const config::Config& config) const;
-  // The last that is no later than `unix_time`. Fails rather than pass over one that a silent copy
-  // may hold.
+  // Those that are further than a turn from any of the above, oldest first.
+  std::vector<proto::Point> partial_points(const config::Config& config) const;
+  // Fails rather than pass over one that a silent copy may hold.
   Result<proto::Point> point_at(const config::Config& config, const std::string& site,
-                                Nanos unix_time) const;
+                                const PointName& name) const;
+  // The shards that a point of this timetable needs to be whole, but that do not hold it.
+  std::vector<std::string> missing_from(const config::Config& config,
+                                        const wire::CutName& cut) const;
 
  private:
   struct Entry {
@@ -39,7 +46,12 @@ class Timetable {
   using Key = std::pair<std::uint64_t, std::uint64_t>;  // A cut's number and term.
 
   static Key key_of(const wire::CutName& cut) { return {cut.number(), cut.term()}; }
-  std::vector<proto::Point> whole_points(const config::Config& config) const;
+  std::map<Key, std::int64_t> dates_ms() const;
+  std::vector<proto::Point> points_where(const config::Config& config, bool is_whole) const;
+  Result<proto::Point> point_of(const config::Config& config, const std::string& site,
+                                CutNumber number) const;
+  Result<proto::Point> last_until(const config::Config& config, const std::string& site,
+                                  Nanos unix_time) const;
   bool may_hide_a_point(const config::History& settings, const proto::Point& point,
                         const proto::Point* next, Nanos unix_time) const;
   Nanos gap_after(const proto::Point& point, const proto::Point* next, Nanos unix_time) const;
@@ -49,6 +61,10 @@ class Timetable {
   wire::CutName committed_;
   std::optional<Error> silence_;
 };
+
+// For a time that names `taken`, or none: a sentence on a later point that is partial, if any is.
+std::string mention_partial_point(const std::vector<proto::Point>& partial,
+                                  const proto::Point& taken, Nanos unix_time);
 
 // Whether a listed point has that shard. Otherwise the shard was new then, or detached.
 bool has_shard(const proto::Point& point, const std::string& shard);

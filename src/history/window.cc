@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/rules.h"
+#include "config/quantity.h"
 #include "wire/pack.h"
 
 namespace tidemark::history {
@@ -14,6 +15,8 @@ namespace {
 constexpr std::int64_t kMaxPoints = 500;  // A view of the past keeps a file open for each.
 constexpr Nanos kLongestCutPeriod = 250ms;
 constexpr std::uint64_t kMaxStride = 32;  // A source that is behind keeps such cuts longest.
+constexpr std::size_t kMaxSteps = 2 * kMaxPoints + 8;  // A round cut and a stop in each turn.
+constexpr Nanos kLongestWaitForStop = 20s;
 constexpr Nanos kPauseAfterDrop = 10s;
 constexpr const char* kPledgeName = "pledged";
 constexpr std::size_t kMostReasonBytes = 400;  // A layer's header has one page.
@@ -63,7 +66,7 @@ Result<std::unique_ptr<Window>> Window::open(env::Env env, store::Store& store,
   }
   auto newest = window->load();
   if (newest) {
-    window->last_chosen_ = newest->header().point().cut();
+    window->last_round_ = newest->header().point().cut();
     window->record(std::move(*newest));
     return window;
   }
@@ -164,7 +167,44 @@ std::optional<proto::Point> Window::point_at(const wire::CutName& cut) const {
 }
 
 std::string Window::loss() const {
-  return loss_.unix_ms() * 1ms + settings_.window > env_.clock.wall() ? loss_.reason() : "";
+  const bool is_recent = loss_.unix_ms() * 1ms + settings_.window > env_.clock.wall();
+  return is_recent && !is_past_window(0) ? loss_.reason() : "";
+}
+
+void Window::describe(admin::proto::History& history) const {
+  if (is_dropping_ || steps_.empty()) return;
+  const Nanos reach = std::max(0ns, env_.clock.wall() - steps_[0].point.unix_ms() * 1ms);
+  history.set_reach_ns(reach.count());
+  // A history's first point may be in mid-turn, and so no other shard's.
+  Nanos left = longest_gap(settings_) + kLongestWaitForStop;
+  if (reach < left) return;
+  for (std::size_t step = steps_.size(); step-- > 0 && left >= 0ns;) {
+    history.add_recent_cuts(steps_[step].point.cut().number());
+    // Another copy may have yet to make the newest.
+    if (step > 0 && step + 1 < steps_.size()) left -= time_before(step);
+  }
+}
+
+// Two terms have two clocks. Only the dates tell then, so they are believed for one turn at most.
+Nanos Window::time_before(std::size_t step) const {
+  const proto::Point& before = steps_[step - 1].point;
+  const proto::Point& point = steps_[step].point;
+  if (before.cut().term() == point.cut().term()) {
+    return Nanos{point.cut().time_ns() - before.cut().time_ns()};
+  }
+  return std::clamp<Nanos>((point.unix_ms() - before.unix_ms()) * 1ms, 0ns, longest_gap(settings_));
+}
+
+bool Window::is_past_window(std::size_t step) const {
+  Nanos by_cuts{};
+  Nanos by_wall = Nanos::min();
+  const Nanos now = env_.clock.wall();
+  for (std::size_t later = step; later < steps_.size(); ++later) {
+    if (later > step) by_cuts += time_before(later);
+    // A later point counts too, in case this one was dated by a clock that was ahead.
+    by_wall = std::max<Nanos>(by_wall, now - steps_[later].point.unix_ms() * 1ms);
+  }
+  return by_wall >= settings_.window && by_cuts >= settings_.window;
 }
 
 std::uint64_t Window::bytes() const {
@@ -173,15 +213,18 @@ std::uint64_t Window::bytes() const {
   return bytes;
 }
 
-void Window::on_cut(const proto::Point& point, Lsn lsn) {
+void Window::on_cut(const proto::Point& point, Lsn lsn, bool is_stop) {
   if (settings_.window == 0ns || is_dropping_ || env_.clock.steady() < paused_until_) return;
   if (!end_pledge_if_due()) return;
   const wire::CutName& cut = point.cut();
-  if (cut.number() % stride_of(settings_.interval) != 0 || cut.number() <= last_chosen_.number() ||
-      is_same_turn(settings_, cut, last_chosen_)) {
-    return;
+  const std::uint64_t newest = std::max(last_round_.number(), last_stop_.number());
+  if (cut.number() < newest) return;
+  if (cut.number() % stride_of(settings_.interval) == 0 &&
+      !is_same_turn(settings_, cut, last_round_)) {
+    last_round_ = cut;
   }
-  last_chosen_ = cut;
+  if (is_stop && !is_same_turn(settings_, cut, last_stop_)) last_stop_ = cut;
+  if (std::max(last_round_.number(), last_stop_.number()) == newest) return;
   if (!recorder_) record(std::nullopt);
   proto::LayerHeader header;
   header.set_store_id(store_.id());
@@ -258,9 +301,12 @@ void Window::expire() {
   if (!recorder_) return;
   if (const Status health = recorder_->health(); !health) return lose_all(health.error().message);
   if (pledged_until_ || env_.clock.steady() < reserved_until_) return;
-  const std::int64_t oldest_ms = (env_.clock.wall() - settings_.window) / 1ms;
-  while (steps_.size() > 1 && (steps_[1].point.unix_ms() <= oldest_ms || bytes() > settings_.size ||
-                               std::ssize(steps_) > 2 * kMaxPoints)) {
+  while (steps_.size() > 1 && is_past_window(1)) drop_oldest();
+  while (steps_.size() > 1 && (bytes() > settings_.size || steps_.size() > kMaxSteps)) {
+    note_loss(bytes() > settings_.size
+                  ? fmt::format("more was overwritten than history.size ({}) holds",
+                                config::format_size(settings_.size))
+                  : "it has too many points");
     drop_oldest();
   }
 }

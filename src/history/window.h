@@ -1,11 +1,14 @@
 // A standby shard's history: the points that it can go back to, each with a layer on disk.
 //
 // Copies choose their points without talking to each other, yet choose the same ones: the first
-// cut with a round number in each interval of the source's clock. Loop thread only.
+// cut with a round number in each interval of the source's clock. A far or slow shard may lack that
+// cut, so they also take each interval's first *stop*: a commit of every shard after which such
+// commits paused. Loop thread only.
 #pragma once
 
 #include <deque>
 
+#include "admin/admin.pb.h"
 #include "config/config.h"
 #include "history/recorder.h"
 #include "history/rewind.h"
@@ -42,10 +45,12 @@ class Window {
   std::uint64_t bytes() const;
   // Why it has lost points that would still be inside the window. Empty if it has not.
   std::string loss() const;
+  void describe(admin::proto::History& history) const;
 
   // The apply limit is about to pass this cut, which the applier has not passed.
-  void on_cut(const proto::Point& point, Lsn lsn);
-  // Drops what is too old or too much, unless it is reserved. Call it often.
+  void on_cut(const proto::Point& point, Lsn lsn, bool is_stop);
+  // Drops what is too much, or too old by both the wall clock and the cuts' own times, unless it is
+  // reserved. Call it often.
   void expire();
   void reserve(Nanos duration);
   // Until `duration` has passed, also after a restart, nothing is dropped and no point is added:
@@ -66,7 +71,9 @@ class Window {
   };
 
   Result<Layer> load();
-  bool end_pledge_if_due();  // False if one still stands.
+  bool end_pledge_if_due();                   // False if one still stands.
+  Nanos time_before(std::size_t step) const;  // Since the step before, by the source's clock.
+  bool is_past_window(std::size_t step) const;
   void note_loss(const std::string& reason);
   void lose_all(const std::string& reason);
   void drop_oldest();
@@ -80,7 +87,8 @@ class Window {
   std::string folder_;
   std::uint64_t epoch_;
   std::deque<Step> steps_;
-  wire::CutName last_chosen_;
+  wire::CutName last_round_;
+  wire::CutName last_stop_;
   proto::Loss loss_;
   std::shared_ptr<Recorder> recorder_;  // Null while nothing is recorded.
   bool is_dropping_ = false;

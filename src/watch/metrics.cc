@@ -177,6 +177,12 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
               "Until a disk has no room for that. Absent if none grows.",
               outlook.keeping->time_left);
   }
+  if (outlook.history) {
+    sheet.add("site_history_seconds", "How far back every shard can go. Absent if unknown.",
+              outlook.history->reach);
+    sheet.add("site_history_problems", "Reasons why the history is less than was configured.",
+              outlook.history->problems.size());
+  }
   sheet.add("site_unprotected_volumes", "Volumes that a promotion would withhold.",
             site.coverage.unprotected_volumes.size());
   sheet.add("site_committed_cut", "Number of the newest committed cut.", site.committed_cut);

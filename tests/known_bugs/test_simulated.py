@@ -41,12 +41,6 @@ def test_scenario(scenario: str) -> None:
     expect_to_pass(BIN / "known-bug-scenarios", f"KnownBug.{scenario}")
 
 
-@shows("W25: a listed time can name an earlier point if two standby nodes are away in turn.")
-def test_a_time_keeps_its_point_though_the_copies_are_away_in_turn() -> None:
-    expect_to_pass(BIN.parent / "src/history/history_tests",
-                   "UnevenPoints.DISABLED_ATimeKeepsItsPointThoughTheCopiesAreAwayInTurn")
-
-
 @shows("W32: two clock faults that cancel give a wrong cut.")
 def test_clock_faults_that_cancel_give_no_wrong_cut() -> None:
     run(BIN / "tidemark-sim", "--with=upset-clock-often", seeds="1..150", most_failures=1, jobs=2)

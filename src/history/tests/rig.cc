@@ -31,10 +31,18 @@ DrillStatus Rig::inspect() {
 }
 
 Result<DrillStatus> Rig::start_drill(const proto::Point* past) {
+  return past != nullptr ? start_drill_at(past->unix_ms() * 1ms) : start_drill_at(std::nullopt);
+}
+
+Result<DrillStatus> Rig::start_drill_at(std::optional<PointName> at) {
   SiteDrill drill(env(), config(), "west");
-  std::optional<Nanos> moment;
-  if (past != nullptr) moment = past->unix_ms() * 1ms;
-  return wait_for<Result<DrillStatus>>([&](auto done) { drill.start(moment, done); });
+  return wait_for<Result<DrillStatus>>([&](auto done) { drill.start(at, done); });
+}
+
+admin::Outlook Rig::outlook() {
+  admin::Observation seen;
+  seen.here.answers = desk().ask("west");
+  return assess(config(), "west", std::move(seen));
 }
 
 Status Rig::stop_drill() {

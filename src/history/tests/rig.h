@@ -1,6 +1,7 @@
 // A simulated group under load, with an operator who runs drills. The oracle judges what they show.
 #pragma once
 
+#include "admin/outlook.h"
 #include "base/check.h"
 #include "history/site_drill.h"
 #include "history/verification.h"
@@ -35,7 +36,9 @@ class Rig : public simulator::Cluster {
   env::Env env() { return console("west").env(); }
   DrillStatus inspect();
   Result<DrillStatus> start_drill(const proto::Point* past = nullptr);
+  Result<DrillStatus> start_drill_at(std::optional<PointName> at);
   Status stop_drill();
+  admin::Outlook outlook();  // From the standby.
   Result<std::shared_ptr<nbd::Export>> open(const DrillStatus& drill, const std::string& shard,
                                             const std::string& volume);
   Result<Images> read(const DrillStatus& drill);

@@ -1,0 +1,20 @@
+// What the standby's copies say of its history as a whole.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "admin/survey.h"
+
+namespace tidemark::admin {
+
+struct HistoryHealth {
+  // How far back every shard can go. Zero without a history, and none if no copy of one answers.
+  std::optional<Nanos> reach;
+  std::vector<std::string> problems;  // Why it is, or will be, less than the config asks for.
+};
+
+HistoryHealth history_health_of(const config::Config& config, const Answers& standby);
+
+}  // namespace tidemark::admin
