@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "admin/versions.h"
 #include "config/quantity.h"
 
 namespace tidemark::admin {
@@ -77,6 +78,11 @@ void assess_stall(const config::Config& config, Outlook& outlook) {
   std::optional<SiteView> there;
   if (outlook.there) there.emplace(*outlook.there, *outlook.seen.there.answers);
   outlook.stall = find_stall(config, {here, *outlook.seen.here.answers}, there ? &*there : nullptr);
+  const std::string versions =
+      describe_unlike_versions(*outlook.seen.here.answers, outlook.seen.there.answers.get());
+  if (!versions.empty() && !(outlook.stall && outlook.stall->text == versions)) {
+    here.problems.insert(here.problems.begin(), versions);
+  }
   if (!outlook.stall || !outlook.stall->is_fault()) return;
   here.problems.insert(here.problems.begin(),
                        "the recovery point is held up: " + outlook.stall->text);
@@ -154,20 +160,25 @@ void assess_history(const config::Config& config, Outlook& outlook) {
 
 void assess_service(const config::Config& config, Outlook& outlook) {
   const SiteStatus& here = outlook.here;
-  if (here.role != wire::Role::kSource || !answers(here)) return;
+  const bool is_there = here.role == wire::Role::kStandby && outlook.there &&
+                        outlook.there->epoch.number() == here.epoch.number();
+  const SiteStatus& source = is_there ? *outlook.there : here;
+  if (source.role != wire::Role::kSource || !answers(source)) return;
   std::vector<std::string> all;
   std::vector<std::string> idle;
   for (const auto& [name, shard] : config.shards) {
     all.push_back(name);
-    if (!here.serving_shards.contains(name)) idle.push_back(name);
+    if (!source.serving_shards.contains(name)) idle.push_back(name);
   }
   std::set<std::string> unserved = volumes_of(config, idle);
-  unserved.insert(here.coverage.withheld_volumes.begin(), here.coverage.withheld_volumes.end());
-  for (const auto* more : {&here.coverage.missing_volumes, &here.coverage.half_restored_volumes}) {
+  const Coverage& coverage = source.coverage;
+  unserved.insert(coverage.withheld_volumes.begin(), coverage.withheld_volumes.end());
+  for (const auto* more : {&coverage.missing_volumes, &coverage.half_restored_volumes}) {
     unserved.insert(more->begin(), more->end());
   }
   outlook.databases = databases_with(config, volumes_of(config, all)).size();
   outlook.unserved_databases = databases_with(config, unserved);
+  if (is_there) return;
   const bool has_rejoined =
       outlook.there && answers(*outlook.there) && outlook.there->role == wire::Role::kStandby;
   outlook.has_no_standby = here.epoch.number() > 1 && !here.lag && !has_rejoined &&
@@ -240,7 +251,9 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
   return outlook;
 }
 
-std::string headline(const Outlook& outlook) {
+namespace {
+
+std::string describe_failover(const Outlook& outlook) {
   const SiteStatus& status = outlook.here;
   if (!answers(status)) return fmt::format("No node of site {} answers.", status.site);
   if (status.state == State::kFencing) {
@@ -311,6 +324,16 @@ std::string headline(const Outlook& outlook) {
                      loss);
 }
 
+}  // namespace
+
+std::string headline(const Outlook& outlook) {
+  if (outlook.here.role == wire::Role::kSource || outlook.unserved_databases.empty()) {
+    return describe_failover(outlook);
+  }
+  return fmt::format("{} Site {} {}.", describe_failover(outlook), outlook.here.epoch.source_site(),
+                     describe_service(outlook));
+}
+
 std::string describe_keeping(const Outlook& outlook) {
   if (!outlook.keeping || outlook.keeping->bytes == 0) return "";
   const auto& [bytes, time_left, node] = *outlook.keeping;
@@ -370,6 +393,9 @@ Verdict judge(const Outlook& outlook, Nanos max_lag) {
   }
   if (status.lag.value_or(outlook.unconfirmed_lag.value_or(0ns)) > max_lag) {
     return {kCritical, "the lag is over " + config::format_duration(max_lag)};
+  }
+  if (!outlook.unserved_databases.empty()) {
+    return {kCritical, "these databases are not served: " + name_a_few(outlook.unserved_databases)};
   }
   if (!status.lag) return {kUnknown, "the lag is unknown"};
   if (in_doubt != nullptr) return {kUnknown, in_doubt->promotion_doubt};

@@ -216,7 +216,7 @@ class Reload {
   void describe() {
     for (const std::string& line : changes_) desk_.say("Will " + line + ".");
     for (const std::string& line : removals_) desk_.say("Will " + line + ".");
-    if (!removals_.empty()) {
+    if (!removed_.volumes.empty() || !removed_.shards.empty()) {
       desk_.say("What is removed is no longer served or protected. No volume's file is deleted.");
     }
     if (changes_.empty() && removals_.empty()) desk_.say("The file changes nothing.");

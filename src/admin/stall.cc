@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/versions.h"
 #include "config/quantity.h"
 
 namespace tidemark::admin {
@@ -60,10 +61,14 @@ Found blame_machine(const config::Config& config, const SiteView& site) {
     auto is_unwell = [&](const std::string& node) { return examine(site, node, name).has_value(); };
     if (std::ranges::all_of(nodes, is_unwell)) return examine(site, nodes.front(), name);
   }
+  return {};
+}
+
+Found blame_laggard(const config::Config& config, const SiteView& site) {
   for (const auto& [node, answer] : site.answers.nodes) {
     for (const std::string& name : answer.cuts().blocking_shards()) {
       if (!config.shards.contains(name)) continue;
-      return blame(config.shards.at(name).home.at(status.site),
+      return blame(config.shards.at(name).home.at(site.status.site),
                    "it misses every cut, so its network or its processor is slow");
     }
   }
@@ -129,18 +134,27 @@ Found find_stall(const config::Config& config, const SiteView& here, const SiteV
     if (site->status.role != wire::Role::kStandby) continue;
     if (Found found = blame_etcd(*site)) return found;
   }
+  // Between unlike versions, silence tells nothing of a network or a processor.
+  const std::string versions =
+      describe_unlike_versions(here.answers, there != nullptr ? &there->answers : nullptr);
+  auto unless_versions_differ = [&](Stall guess) {
+    return versions.empty() ? std::move(guess) : Stall{"version", versions};
+  };
   for (const SiteView* site : sites) {
     if (here.status.state == State::kDisconnected && has_well_machine(*site)) continue;
     if (Found found = blame_machine(config, *site)) return found;
+    if (Found found = blame_laggard(config, *site)) return unless_versions_differ(*found);
   }
   if (here.status.state == State::kDisconnected) {
+    if (!versions.empty() && (there == nullptr || sites.size() == 2))
+      return Stall{"version", versions};
     const std::string& other = config.other_site(here.status.site);
     return Stall{"link", fmt::format("the link to {} is down{}", other,
                                      sites.size() == 1 ? ", or that site is" : "")};
   }
   for (const SiteView* site : sites) {
     if (Found found = blame_path(*site)) return found;
-    if (Found found = blame_network(*site)) return found;
+    if (Found found = blame_network(*site)) return unless_versions_differ(*found);
   }
   for (const SiteView* site : sites) {
     const SiteStatus& status = site->status;
@@ -151,8 +165,8 @@ Found find_stall(const config::Config& config, const SiteView& here, const SiteV
   for (const SiteView* site : sites) {
     if (Found found = blame_etcd(*site)) return found;
   }
-  return Stall{"unknown",
-               sites.size() == 1 ? "the cause is not in this site" : "no node knows of a cause"};
+  return unless_versions_differ({"unknown", sites.size() == 1 ? "the cause is not in this site"
+                                                              : "no node knows of a cause"});
 }
 
 }  // namespace tidemark::admin

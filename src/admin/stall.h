@@ -11,7 +11,7 @@ namespace tidemark::admin {
 inline constexpr Nanos kStallAfter = 5s;
 
 struct Stall {
-  std::string cause;  // A node's name, or "etcd", "link", "backlog" or "unknown".
+  std::string cause;  // A node's name, or "etcd", "link", "version", "backlog" or "unknown".
   std::string text;
   bool stops_commits = true;  // Else they may only be slow.
 

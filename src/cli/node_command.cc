@@ -147,6 +147,7 @@ Status run_node(const NodeOptions& options) {
                          before_change, after_change,
                          [&](admin::proto::Fitness& fitness) {
                            sentry.describe(fitness);
+                           fitness.set_version(TIDEMARK_VERSION);
                            fitness.set_has_no_room_to_promote(reserve.is_missing());
                            if (host->has_node() && is_standby(host->node(), self.site)) {
                              fitness.set_lacks_to_go_back_bytes(reserve.lacks_to_go_back());

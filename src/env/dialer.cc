@@ -14,9 +14,7 @@ Dialer::Dialer(Env env, std::string service, ChannelOptions options, Events even
       options_(options),
       events_(std::move(events)),
       retry_(env.loop.timer([this] { dial(); })),
-      back_off_(kFirstBackOff) {
-  options_.waits_its_turn = true;
-}
+      back_off_(kFirstBackOff) {}
 
 void Dialer::aim_at(const std::string& node) {
   if (node == node_) return;
@@ -48,6 +46,7 @@ void Dialer::dial() {
     back_off_ = std::min(back_off_ * 2, kLongestBackOff);
     if (events_.on_close) events_.on_close(std::move(error));
   };
+  options_.waits_its_turn = true;
   channel_ = env_.network.connect(node_, service_, options_, {on_message, on_close});
   events_.on_dial();
 }

@@ -5,12 +5,12 @@
 #pragma GCC diagnostic ignored "-Wmaybe-uninitialized"
 #endif
 
-#include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <list>
 #include <optional>
 #include <utility>
 
@@ -52,6 +52,7 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   void close() {
     done_ = nullptr;
     query_.reset();
+    end_attempts();
     socket_ = tcp::socket(socket_.get_executor());
   }
 
@@ -91,8 +92,26 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   void connect(const Result<os::Endpoints>& found) {
     if (!done_) return;
     if (!found) return finish(fail("cannot resolve: {}", found.error().message));
-    asio::async_connect(socket_, *found,
-                        then("connect", [this](const tcp::endpoint&) { shake_hands(); }));
+    // All at once, as one may be silent for minutes.
+    const auto attempts = std::make_shared<std::list<tcp::socket>>();
+    attempts_ = attempts;
+    for (const tcp::endpoint& to : *found) {
+      const auto one = attempts->emplace(attempts->end(), socket_.get_executor());
+      one->async_connect(to, [self = shared_from_this(), attempts, one](error_code error) {
+        if (self->attempts_.lock() != attempts) return;
+        if (!error) self->socket_ = std::move(*one);
+        attempts->erase(one);
+        if (error && !attempts->empty()) return;
+        self->end_attempts();
+        self->then("connect", [&exchange = *self] { exchange.shake_hands(); })(error);
+      });
+    }
+  }
+
+  void end_attempts() {
+    const auto attempts = std::exchange(attempts_, {}).lock();
+    if (!attempts) return;
+    for (tcp::socket& one : *attempts) one = tcp::socket(one.get_executor());
   }
 
   void shake_hands() {
@@ -137,6 +156,7 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   config::Address member_;
   Credentials credentials_;
   std::optional<os::Names::Query> query_;
+  std::weak_ptr<std::list<tcp::socket>> attempts_;
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_;
   boost::beast::flat_buffer buffer_;

@@ -267,7 +267,10 @@ std::vector<std::string> Keeper::choose_peers() {
     const auto all = std::views::keys(config_.nodes);
     return {all.begin(), all.end()};
   }
-  if (++polls_ % kPollsForEachPeer == 0) peer_in_.clear();
+  if (++polls_ % kPollsForEachPeer == 0) {
+    std::erase_if(peer_in_,
+                  [this](const auto& entry) { return !lines_.is_greeting(entry.second); });
+  }
   std::vector<std::string> peers;
   for (const auto& [site, unused] : config_.sites) {
     std::vector<std::string> nodes = config_.nodes_of(site);
@@ -287,8 +290,15 @@ void Keeper::on_replies(const Replies& replies) {
   const auto other_site = config_.nodes_of(config_.other_site(seat_.self().site));
   const bool has_heard_it =
       std::ranges::any_of(other_site, [&](const auto& node) { return replies.contains(node); });
-  polls_without_the_other_site_ = has_heard_it ? 0 : polls_without_the_other_site_ + 1;
-  std::erase_if(peer_in_, [&](const auto& entry) { return !replies.contains(entry.second); });
+  auto is_greeting = std::bind_front(&Lines::is_greeting, &lines_);
+  if (has_heard_it) {
+    polls_without_the_other_site_ = 0;
+  } else if (std::ranges::none_of(other_site, is_greeting)) {
+    ++polls_without_the_other_site_;
+  }
+  std::erase_if(peer_in_, [&](const auto& entry) {
+    return !replies.contains(entry.second) && !is_greeting(entry.second);
+  });
   Replies usable;
   std::vector<std::string> unlike;
   std::size_t running = 0;

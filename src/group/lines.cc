@@ -17,12 +17,14 @@ Lines::Lines(env::Env env) : env_(env), timer_(env.loop.timer([this] { on_timer(
 
 void Lines::ask(const std::vector<std::string>& nodes, const proto::Request& request,
                 Patience patience, Callback<Replies> done) {
-  round_.renew();
-  // Requests would pile up behind one that is still open.
+  ++round_;
+  request_ = request;
   std::erase_if(callers_, [&](const auto& entry) {
-    return entry.second.is_closed() || awaited_.contains(entry.first) ||
-           std::ranges::count(nodes, entry.first) == 0;
+    const auto& [node, caller] = entry;
+    return caller.is_closed() || (!caller.is_idle() && !is_greeting(node)) ||
+           std::ranges::count(nodes, node) == 0;
   });
+  std::erase_if(greeted_, [&](const std::string& node) { return !callers_.contains(node); });
   awaited_ = {nodes.begin(), nodes.end()};
   replies_.clear();
   done_ = std::move(done);
@@ -32,11 +34,22 @@ void Lines::ask(const std::vector<std::string>& nodes, const proto::Request& req
   timer_->set(nodes.empty() ? 0ns : patience.in_all);
   for (const std::string& node : awaited_) {
     const Caller::Callee callee{kService, node, kService, kProtocolVersion};
-    callers_.try_emplace(node, env_, callee)
-        .first->second.ask(request, {}, round_.guard([this, node](Result<Caller::Answer> answer) {
-          on_answer(node, std::move(answer));
-        }));
+    if (callers_.try_emplace(node, env_, callee).first->second.is_idle()) send(node);
   }
+}
+
+bool Lines::is_greeting(const std::string& node) const {
+  const auto caller = callers_.find(node);
+  return caller != callers_.end() && caller->second.is_taken() && !greeted_.contains(node);
+}
+
+// One at a time, or they would pile up. An answer to an earlier round may be out of date.
+void Lines::send(const std::string& node) {
+  callers_.at(node).ask(request_, {}, [this, node, round = round_](Result<Caller::Answer> answer) {
+    greeted_.insert(node);
+    if (!done_) return;
+    round == round_ ? on_answer(node, std::move(answer)) : send(node);
+  });
 }
 
 void Lines::on_answer(const std::string& node, Result<Caller::Answer> answer) {
@@ -57,7 +70,6 @@ void Lines::on_timer() {
     deadline_ = stall_deadline_;
     return timer_->set(std::max(deadline_ - env_.clock.steady(), 0ns));
   }
-  round_.renew();
   std::exchange(done_, {})(std::exchange(replies_, {}));
 }
 

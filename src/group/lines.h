@@ -26,26 +26,33 @@ class Lines {
 
   explicit Lines(env::Env env);
 
-  // Ends any earlier round unanswered, and hangs up on the nodes that are not named.
+  // Ends any earlier round unanswered, and hangs up on the nodes that are not named, or that owe
+  // an answer and are not being greeted.
   void ask(const std::vector<std::string>& nodes, const proto::Request& request, Patience patience,
            Callback<Replies> done);
+  // Its machine has taken the call, and its first answer is still to come. To call it anew would
+  // cost a busy machine another handshake, at the end of the queue.
+  bool is_greeting(const std::string& node) const;
 
  private:
   using Caller = wire::Caller<proto::Request, proto::Reply>;
 
+  void send(const std::string& node);
   void on_answer(const std::string& node, Result<Caller::Answer> answer);
   void on_timer();
 
   env::Env env_;
   std::map<std::string, Caller> callers_;
+  std::set<std::string> greeted_;  // Of those.
   std::set<std::string> awaited_;
+  proto::Request request_;
+  std::uint64_t round_ = 0;
   Replies replies_;
   Nanos deadline_{};
   Nanos stall_deadline_{};
   Nanos grace_{};
   Callback<Replies> done_;
   std::unique_ptr<env::Timer> timer_;
-  Lifetime round_;
 };
 
 }  // namespace tidemark::group

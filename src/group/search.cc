@@ -15,6 +15,7 @@ namespace {
 constexpr Lines::Patience kPatience{.in_all = 1s, .after_an_edition = 100ms};
 constexpr Lines::Patience kPatienceForAll{.in_all = 1s};
 constexpr Nanos kRetryDelay = 200ms;
+constexpr Nanos kLongestTimeWithPeers = 16s;
 constexpr std::size_t kPeersInEachSite = 4;
 
 bool has_shards(env::Disk& disk, const Seat& seat) {
@@ -56,7 +57,9 @@ void Search::ask() {
   ask_etcd(one_done);
   const Lines::Patience patience = stored_ ? kPatienceForAll : kPatience;
   lines_.ask(choose_peers(), {}, patience, [this, one_done](const Replies& replies) {
+    answering_.clear();
     for (const auto& [node, reply] : replies) {
+      answering_.insert(node);
       if (reply.is_searching() && !is_accepted(reply.edition().version())) continue;
       heard_.insert(node);
       const bool is_here = seat_.config.nodes.at(node).site == seat_.self().site;
@@ -94,16 +97,25 @@ void Search::ask_about_outsiders(Callback<> done) {
       }));
 }
 
-std::vector<std::string> Search::choose_peers() const {
+// Each new peer costs both machines a handshake, and a whole site may be searching. So those that
+// answer give way to others ever more seldom, and those that are being greeted never.
+std::vector<std::string> Search::choose_peers() {
+  if (const Nanos now = env_.clock.steady(); now >= peers_due_at_) {
+    answering_.clear();
+    peers_due_at_ = now + time_with_peers_;
+    time_with_peers_ = std::min(2 * time_with_peers_, kLongestTimeWithPeers);
+  }
   std::vector<std::string> peers;
   for (const auto& [site, unused] : seat_.config.sites) {
     std::vector<std::string> nodes = seat_.config.nodes_of(site);
     std::erase(nodes, seat_.node);
-    const std::size_t first = env_.loop.random();
-    const std::size_t count = stored_ ? nodes.size() : std::min(nodes.size(), kPeersInEachSite);
-    for (std::size_t index = 0; index < count; ++index) {
-      peers.push_back(nodes[(first % nodes.size() + index) % nodes.size()]);
-    }
+    const std::size_t first = env_.loop.random() % std::max<std::size_t>(nodes.size(), 1);
+    std::ranges::rotate(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(first));
+    std::ranges::stable_partition(nodes, [this](const std::string& node) {
+      return answering_.contains(node) || lines_.is_greeting(node);
+    });
+    if (!stored_) nodes.resize(std::min(nodes.size(), kPeersInEachSite));
+    peers.insert(peers.end(), nodes.begin(), nodes.end());
   }
   return peers;
 }

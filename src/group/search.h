@@ -45,7 +45,7 @@ class Search {
   void ask();
   void ask_etcd(Callback<> done);
   void ask_about_outsiders(Callback<> done);
-  std::vector<std::string> choose_peers() const;
+  std::vector<std::string> choose_peers();
   Result<Edition> choose();
   Result<Edition> choose_for_missing_files(const Edition& latest) const;
   std::vector<std::string> unheard_sources(const config::Config& config) const;
@@ -59,8 +59,11 @@ class Search {
   Follower& follower_;
   Callback<Edition> done_;
   std::optional<Stored> stored_;
-  Findings findings_;            // Of this round.
-  std::set<std::string> heard_;  // Nodes that have sent their config, in any round.
+  Findings findings_;                // Of this round.
+  std::set<std::string> heard_;      // Nodes that have sent their config, in any round.
+  std::set<std::string> answering_;  // In the last round.
+  Nanos peers_due_at_ = Nanos::min();
+  Nanos time_with_peers_ = 1s;
   std::string logged_;
   Lines lines_{env_};
   std::unique_ptr<env::Timer> timer_;

@@ -12,6 +12,7 @@
 #include <boost/asio/local/stream_protocol.hpp>
 #include <filesystem>
 #include <list>
+#include <set>
 
 #include "nbd/rota.h"
 #include "nbd/session.h"
@@ -232,8 +233,20 @@ class SocketServer final : public Server {
 
   void listen_tcp(const TcpEndpoint& where) {
     asio::ip::tcp::resolver resolver(context_);
-    asio::ip::tcp::endpoint address =
-        *resolver.resolve(where.host, std::to_string(where.port), resolver.passive).begin();
+    const auto found = resolver.resolve(where.host, std::to_string(where.port), resolver.passive);
+    std::set<asio::ip::tcp::endpoint> addresses(found.begin(), found.end());
+    while (!addresses.empty()) {
+      try {
+        listen_at(addresses.extract(addresses.begin()).value());
+      } catch (const boost::system::system_error& error) {
+        const int code = error.code().value();
+        const bool is_elsewhere = code == EADDRNOTAVAIL || code == EAFNOSUPPORT;
+        if (!is_elsewhere || (addresses.empty() && tcp_port_ == 0)) throw;
+      }
+    }
+  }
+
+  void listen_at(asio::ip::tcp::endpoint address) {
     Listener& listener = listeners_.emplace_back(context_, address.protocol());
     listener.acceptor.set_option(Acceptor::reuse_address(true));
     listener.acceptor.bind(address);
@@ -241,6 +254,9 @@ class SocketServer final : public Server {
     std::memcpy(address.data(), listener.acceptor.local_endpoint().data(), address.size());
     tcp_port_ = address.port();
     start_accepting(listener, true);
+    log_.info(
+        "NBD listens on {} port {}{}", address.address().to_string(), tcp_port_,
+        address.address().is_loopback() ? ", which is loopback: no other host reaches it" : "");
   }
 
   void disconnect(const std::string& export_name) override {

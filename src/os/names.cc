@@ -5,7 +5,6 @@
 #include <utility>
 
 namespace tidemark::os {
-namespace {
 
 namespace ip = boost::asio::ip;
 
@@ -21,8 +20,6 @@ Result<Names::Addresses> ask_the_system(const std::string& host) {
     return fail("{}", error.code().message());
   }
 }
-
-}  // namespace
 
 std::shared_ptr<Names> Names::of_the_system() {
   static const auto names = std::make_shared<Names>(ask_the_system);

@@ -58,4 +58,6 @@ class Names : public std::enable_shared_from_this<Names> {
   std::map<std::string, Host> hosts_;
 };
 
+Result<Names::Addresses> ask_the_system(const std::string& host);  // Blocks.
+
 }  // namespace tidemark::os

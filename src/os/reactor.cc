@@ -4,6 +4,7 @@
 #include <boost/asio/signal_set.hpp>
 #include <list>
 
+#include "os/listening.h"
 #include "os/names.h"
 #include "os/side_thread.h"
 
@@ -21,20 +22,19 @@ class TcpSocket final : public Socket {
  public:
   explicit TcpSocket(Reactor& reactor) : reactor_(reactor) {}
 
-  void adopt(int descriptor) {
-    watch_.reset();
-    socket_ = Descriptor(descriptor);
-    watch_ = reactor_.watch(descriptor);
+  void adopt(Descriptor socket) {
+    socket_ = std::move(socket);
+    watch_ = reactor_.watch(socket_.get());
     const int yes = 1;
-    setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
+    setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
   }
 
   void connect(const config::Address& address, Callback<Status> done) override {
     on_connect_ = std::move(done);
     auto on_found = lifetime_.guard([this](const Result<Endpoints>& found) {
-      untried_.clear();
-      if (found) untried_.assign(found->begin(), found->end());
-      try_next(found ? "the host has no address" : found.error().message);
+      if (!found) return std::exchange(on_connect_, nullptr)(std::unexpected(found.error()));
+      for (const tcp::endpoint& to : *found) begin_attempt(to);
+      go_on_connecting();
     });
     query_.emplace(Names::of_the_system(), address,
                    [&reactor = reactor_, on_found](const Result<Endpoints>& found) {
@@ -47,58 +47,66 @@ class TcpSocket final : public Socket {
   void when_writable(Callback<> ready) override { watch_->when_writable(std::move(ready)); }
 
  private:
-  void try_next(const std::string& last_failure) {
-    if (untried_.empty()) return std::exchange(on_connect_, nullptr)(fail("{}", last_failure));
-    const int made = ::socket(untried_.front().protocol().family(), SOCK_STREAM | kSocketFlags, 0);
-    if (made < 0) return give_up_address(errno);
-    adopt(made);
-    go_on_connecting();
+  struct Attempt {
+    tcp::endpoint to;
+    Descriptor socket;
+    std::unique_ptr<env::Watch> watch;
+  };
+
+  void begin_attempt(const tcp::endpoint& to) {
+    Descriptor made(::socket(to.protocol().family(), SOCK_STREAM | kSocketFlags, 0));
+    if (made.is_open()) {
+      attempts_.push_back({to, std::move(made)});
+    } else {
+      last_failure_ = errno;
+    }
   }
 
   // Called again, connect(2) tells how the first call went.
   void go_on_connecting() {
-    const tcp::endpoint& to = untried_.front();
-    if (::connect(socket_.get(), to.data(), to.size()) == 0 || errno == EISCONN) {
-      return std::exchange(on_connect_, nullptr)({});
+    for (auto one = attempts_.begin(); one != attempts_.end();) {
+      if (::connect(one->socket.get(), one->to.data(), one->to.size()) == 0 || errno == EISCONN) {
+        Descriptor won = std::move(one->socket);
+        attempts_.clear();
+        adopt(std::move(won));
+        return std::exchange(on_connect_, nullptr)({});
+      }
+      if (errno != EINPROGRESS && errno != EALREADY) {
+        last_failure_ = errno;
+        one = attempts_.erase(one);
+        continue;
+      }
+      one->watch.reset();
+      one->watch = reactor_.watch(one->socket.get());
+      one->watch->when_writable([this] { go_on_connecting(); });
+      ++one;
     }
-    if (errno != EINPROGRESS && errno != EALREADY) return give_up_address(errno);
-    when_writable([this] { go_on_connecting(); });
-  }
-
-  void give_up_address(int code) {
-    untried_.pop_front();
-    try_next(std::generic_category().message(code));
+    if (!attempts_.empty()) return;
+    std::exchange(on_connect_, nullptr)(fail("{}", std::generic_category().message(last_failure_)));
   }
 
   Reactor& reactor_;
   Descriptor socket_{-1};
   std::unique_ptr<env::Watch> watch_;
   std::optional<Names::Query> query_;
-  std::deque<tcp::endpoint> untried_;
+  std::list<Attempt> attempts_;
+  int last_failure_ = EADDRNOTAVAIL;
   Callback<Status> on_connect_;
   Lifetime lifetime_;
 };
 
-class TcpListener final : public Listener {
+class Port {
  public:
-  // Throws what Asio throws.
-  TcpListener(Reactor& reactor, asio::io_context& side, const tcp::endpoint& endpoint,
-              Reactor::Accept accept)
+  Port(Reactor& reactor, int descriptor, std::shared_ptr<Reactor::Accept> accept)
       : reactor_(reactor),
-        socket_(listen_on(side, endpoint)),
+        socket_(descriptor),
         watch_(reactor.watch(socket_.get())),
-        accept_(std::make_shared<Reactor::Accept>(std::move(accept))),
+        accept_(std::move(accept)),
         pause_(reactor.timer([this] { wait(); })) {
     wait();
   }
 
  private:
-  static int listen_on(asio::io_context& side, const tcp::endpoint& endpoint) {
-    tcp::acceptor acceptor(side, endpoint);
-    acceptor.non_blocking(true);
-    return acceptor.release();
-  }
-
   void wait() {
     watch_->when_readable([this] {
       const int accepted = accept4(socket_.get(), nullptr, nullptr, kSocketFlags);
@@ -106,7 +114,7 @@ class TcpListener final : public Listener {
       if (accepted < 0) return errno == EAGAIN ? wait() : pause_->set(kAcceptPause);
       wait();
       auto socket = std::make_unique<TcpSocket>(reactor_);
-      socket->adopt(accepted);
+      socket->adopt(Descriptor(accepted));
       const auto accept = accept_;  // It may destroy this listener.
       (*accept)(std::move(socket));
     });
@@ -117,6 +125,10 @@ class TcpListener final : public Listener {
   std::unique_ptr<env::Watch> watch_;
   std::shared_ptr<Reactor::Accept> accept_;
   std::unique_ptr<env::Timer> pause_;
+};
+
+struct TcpListener final : Listener {
+  std::list<Port> ports;
 };
 
 class SignalWatch {
@@ -151,15 +163,16 @@ class SystemReactor final : public Reactor {
   std::unique_ptr<Socket> socket() override { return std::make_unique<TcpSocket>(*this); }
 
   Result<std::unique_ptr<Listener>> listen(const config::Address& address, Accept accept) override {
-    try {
-      const auto found =
-          tcp::resolver(side_.context())
-              .resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service);
-      return std::make_unique<TcpListener>(*this, side_.context(), *found.begin(),
-                                           std::move(accept));
-    } catch (const boost::system::system_error& error) {
-      return fail("cannot listen on {}:{}: {}", address.host, address.port, error.code().message());
+    auto acceptors = listen_on(side_.context(), address);
+    if (!acceptors) {
+      return fail("cannot listen on {}:{}: {}", address.host, address.port,
+                  acceptors.error().message);
     }
+    auto listener = std::make_unique<TcpListener>();
+    const auto shared = std::make_shared<Accept>(std::move(accept));
+    for (tcp::acceptor& one : *acceptors)
+      listener->ports.emplace_back(*this, one.release(), shared);
+    return listener;
   }
 
   void on_signal(int number, Callback<> handler) override {

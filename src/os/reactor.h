@@ -13,7 +13,8 @@ namespace tidemark::os {
 // A non-blocking TCP connection with Nagle's algorithm off.
 class Socket : public env::Watch {
  public:
-  // For a socket from Reactor::socket(). Tries each address that the host resolves to.
+  // For a socket from Reactor::socket(). Calls all the host's addresses at once, as one may be
+  // silent for minutes, and keeps the first that answers.
   virtual void connect(const config::Address& address, Callback<Status> done) = 0;
   virtual int descriptor() = 0;
 };

@@ -117,6 +117,18 @@ Status add_to_bundle(const Holder& holder, const config::Config& config, const f
   return fs::exists(settings) ? Status{} : replace_file(settings, holder.etcd_settings);
 }
 
+// A host would start etcd on it, as a member that its site no longer has.
+Status drop_former_etcd_settings(const std::vector<Holder>& holders) {
+  os::Disk disk;
+  for (const Holder& holder : holders) {
+    const bool runs_etcd = std::ranges::any_of(holders, [&](const Holder& other) {
+      return other.bundle == holder.bundle && !other.etcd_settings.empty();
+    });
+    if (!runs_etcd) TRY(disk.remove(holder.bundle / "etcd.env"));
+  }
+  return {};
+}
+
 // In the form of Prometheus's file-based service discovery.
 Status write_scrape_targets(const config::Config& config, const fs::path& dir) {
   std::string targets;
@@ -183,6 +195,7 @@ Result<config::Config> renew_bundles(const std::string& dir, std::chrono::days l
         "`tidemark config` prints the group's",
         dir, kConfig);
   }
+  TRY(drop_former_etcd_settings(*holders));
   TRY(write_scrape_targets(*config, folder));
   return config;
 }

@@ -129,6 +129,10 @@ void check_sync_time(const fs::path& folder, Report& report) {
                       folder.string());
   }
   const auto times = time_syncs(folder);
+  if (!times && times.error().code == EACCES) {
+    return report.add(kFailure, kTopic, "{}. Give it to the node's user: chown tidemark: {}",
+                      times.error().message, folder.string());
+  }
   if (!times) {
     return report.add(kFailure, kTopic, "{}. The node's user needs a folder on ext4 or XFS",
                       times.error().message);

@@ -144,7 +144,7 @@ void check_commits(const config::Config& config, const std::vector<Visit>& visit
   for (const std::size_t here : {0U, 1U}) {
     const admin::Outlook outlook =
         admin::assess(config, visits[here].site, {{side(here)}, {side(1 - here)}});
-    if (!outlook.unserved_databases.empty()) {
+    if (outlook.here.role == wire::Role::kSource && !outlook.unserved_databases.empty()) {
       report.add(kFailure, "databases", "these are not served: {}",
                  fmt::join(outlook.unserved_databases, ", "));
     }

@@ -1,8 +1,8 @@
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 tidemark_subsystem(
-  USES tm_admin tm_nbd Boost::headers nlohmann_json::nlohmann_json PkgConfig::prometheus
+  USES tm_admin tm_nbd tm_os Boost::headers nlohmann_json::nlohmann_json PkgConfig::prometheus
        Threads::Threads)
-target_compile_definitions(tm_watch PRIVATE TIDEMARK_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(tm_watch PRIVATE TIDEMARK_VERSION="${TIDEMARK_VERSION}")
 
 # The page's files become string literals.
 foreach(kind html css js)

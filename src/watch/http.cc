@@ -10,6 +10,8 @@
 #include <deque>
 #include <thread>
 
+#include "os/listening.h"
+
 namespace tidemark::watch {
 namespace {
 
@@ -83,32 +85,38 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
 
 class Server final : public HttpServer {
  public:
-  // Throws if it cannot listen.
-  Server(const config::Address& address, Handler handler)
-      : handler_(std::move(handler)),
-        acceptor_(context_, tcp::resolver(context_)
-                                .resolve(address.host, std::to_string(address.port))
-                                .begin()
-                                ->endpoint()) {
-    accept();
+  explicit Server(Handler handler) : handler_(std::move(handler)) {}
+
+  Status start(const config::Address& address) {
+    auto acceptors = os::listen_on(context_, address);
+    TRY(acceptors);
+    for (tcp::acceptor& one : *acceptors) {
+      accept(ports_.emplace_back(std::move(one), asio::steady_timer(context_)));
+    }
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "http");
       std::ignore = nice(kNice);  // On Linux, of this thread alone.
       context_.run();
     });
+    return {};
   }
 
   ~Server() override {
     context_.stop();
-    thread_.join();
+    if (thread_.joinable()) thread_.join();
   }
 
  private:
-  void accept() {
-    acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+  struct Port {
+    tcp::acceptor acceptor;
+    asio::steady_timer pause;
+  };
+
+  void accept(Port& port) {
+    port.acceptor.async_accept([this, &port](error_code error, tcp::socket socket) {
       if (!error) admit(std::move(socket));
-      pause_.expires_after(kPauseBetweenAccepts);
-      pause_.async_wait([this](error_code) { accept(); });
+      port.pause.expires_after(kPauseBetweenAccepts);
+      port.pause.async_wait([this, &port](error_code) { accept(port); });
     });
   }
 
@@ -125,8 +133,7 @@ class Server final : public HttpServer {
 
   Handler handler_;
   asio::io_context context_{1};
-  tcp::acceptor acceptor_;
-  asio::steady_timer pause_{context_};
+  std::deque<Port> ports_;
   std::deque<std::weak_ptr<Exchange>> open_;
   std::thread thread_;
 };
@@ -134,11 +141,12 @@ class Server final : public HttpServer {
 }  // namespace
 
 Result<std::unique_ptr<HttpServer>> HttpServer::listen(const config::Address& address,
-                                                       Handler handler) try {
-  return std::make_unique<Server>(address, std::move(handler));
-} catch (const boost::system::system_error& error) {
+                                                       Handler handler) {
+  auto server = std::make_unique<Server>(std::move(handler));
+  const Status started = server->start(address);
+  if (started) return server;
   return fail("cannot listen on http_address {}:{}: {}", address.host, address.port,
-              error.code().message());
+              started.error().message);
 }
 
 }  // namespace tidemark::watch

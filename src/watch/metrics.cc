@@ -202,7 +202,7 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
   sheet.add("site_silent_etcd_members", "Members of the site's etcd that do not answer.",
             site.fitness.silent_etcd_members);
   if (outlook.stall) {
-    sheet.add("site_held_up", "1 while the lag is over 5 s, by a node, etcd, link or backlog.", 1,
+    sheet.add("site_held_up", "1 while the lag is over 5 s, by its cause.", 1,
               {"cause", outlook.stall->cause});
   }
   sheet.add("site_problems", "How many problems `tidemark status` lists.", site.problems.size());
