@@ -210,3 +210,17 @@ tests:
           - {labels: '{alertname="TidemarkLeftBehind"}', value: 1}
           - {labels: '{alertname="TidemarkNewestLagHigh"}', value: 1}
           - {labels: '{alertname="TidemarkWholeImageRunsOut"}', value: 1}
+  - name: a flood of writes evicts the history
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x20}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1x20}
+      - {series: 'tidemark_site_history_problems{site="west"}', values: 0x10 1x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 13m
+        exp_samples:
+          - {labels: '{alertname="TidemarkHistoryShort"}', value: 1}

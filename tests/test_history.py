@@ -1,5 +1,7 @@
 """Going back in time, to before a mistake that was faithfully replicated."""
 
+import json
+
 from drills import check_drill, connect, next_point, points, start_drill, write_and_replicate
 from harness import wait_until
 
@@ -65,7 +67,9 @@ def test_a_second_promotion_fails_unless_it_asks_for_the_same(lab):
     taken = next_point(lab)
     write_and_replicate(lab, GOOD)
     later = next_point(lab)
-    assert lab.status("west")["history_seconds"] > 1 and lab.status("east")["history_seconds"] > 1
+    for site in "east", "west":
+        status = json.loads(lab.tidemark("status", site=site, json=True).stdout)
+        assert status["history_seconds"] > 1
     listed = lab.tidemark("drill", "status", site="west").stdout
     cut = int(listed.split(f"{taken} cut ")[1].split()[0])
     assert "has no point at cut" in lab.promote(at=10**9, check=False).stderr

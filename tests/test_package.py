@@ -63,6 +63,18 @@ def test_install_starts_nothing_and_purge_keeps_the_data(package):
     assert said.splitlines() == ["tidemark 750", "tidemark 750", "mail", "mail"]
 
 
+def test_a_disk_that_was_mounted_beforehand_goes_to_the_service_user(package):
+    said = once_installed(package, """
+        mount -t tmpfs -o mode=755 none /var/lib/tidemark
+        mkdir /var/lib/tidemark/lost+found
+        dpkg --install "$1" >&2
+        stat -c %U /var/lib/tidemark
+        dpkg-query --show --showformat '${Version}\\n' tidemark
+    """)
+    owner, version = said.split()
+    assert owner == "tidemark" and "-" not in version and not version.startswith("0.1.0")
+
+
 def test_doctor_run_as_root_checks_what_the_service_user_may_do(package):
     said = once_installed(package, """
         truncate --size 1M /run/roots.img

@@ -81,6 +81,47 @@ def test_nodes_upgrade_one_at_a_time_under_load(old):
     run(*old.workload("check", "west", expect_all=True))
 
 
+def test_a_group_that_restarts_together_keeps_its_recovery_point(group):
+    group.program = group.command_program = BIN.parent / "release-format-2" / "bin" / "tidemark"
+    group.init()
+    group.start()
+    wait_until(lambda: group.status("east")["serving"], "the east to serve")
+    with subprocess.Popen(group.workload("load", "east", rate=500, duration="10min")) as load:
+        try:
+            wait_until(lambda: list(group.scratch.glob("record/*")), "the load to start")
+            group.program = group.command_program = BIN / "tidemark"
+            began = time.monotonic()
+            group.wait_until_replicated()
+            for node in NODES:
+                group.processes[node].terminate()
+            for node in NODES:
+                assert group.processes[node].wait() == 0
+                group.start_node(node)
+            group.wait_until_replicated()
+            assert time.monotonic() - began < 30, "the promised lag"
+            wait_until(lambda: group.status("east")["problems"] == [], "no problem")
+        finally:
+            load.send_signal(signal.SIGINT)
+    assert load.returncode == 0
+    group.wait_until_replicated()
+    group.kill("east")
+    group.tidemark("promote", site="west", yes=True)
+    run(*group.workload("check", "west", expect_all=True))
+
+
+def test_status_blames_a_stall_on_unlike_versions(old):
+    old.init()
+    old.start()
+    upgrade(old, *NODES[:-1])
+
+    def names_the_versions(site):
+        first = old.status(site)["problems"][0]
+        assert "held up: the nodes' versions differ (0.1.0 on east-2; 0." in first, first
+        return True
+    for site in "east", "west":
+        wait_until(lambda: names_the_versions(site), f"{site} to name the versions")
+
+
 def test_a_half_upgraded_standby_keeps_its_whole_image(old):
     old.init()
     old.start()

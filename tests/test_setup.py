@@ -288,6 +288,17 @@ def test_certificates_are_renewed_under_load_with_no_restart(group):
     run(*group.workload("check", "west", expect_all=True))
 
 
+def test_renewal_takes_etcd_from_a_host_that_has_left_it(group):
+    group.init()
+    stays, _, leaves = group.hosts["east"]
+    config = group.dir / "cluster.toml"
+    config.write_text(config.read_text().replace(f"{leaves}:7401", "192.0.2.9:7401"))
+    run(BIN / "tidemark", "certs", "renew", dir=group.dir)
+    hosts = (stays, leaves, "192.0.2.9")
+    assert [(group.dir / "hosts" / host / "etcd.env").exists() for host in hosts] == [
+        True, False, True]
+
+
 def test_renewal_needs_the_authority(group):
     group.init()
     before = files_in(group.dir)

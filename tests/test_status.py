@@ -134,6 +134,15 @@ def test_the_text_says_what_to_do_about_a_dead_host(lab):
     wait_until(lambda: "tidemark detach" in lab.tidemark("status", site="east").stdout, "advice")
 
 
+def test_databases_that_are_down_are_critical_in_both_sites(lab):
+    lab.up(hosts=3, set=["replication.mirrors=on"])
+    wait_for_check(lab, "east", 0)
+    lab.kill("east-1")
+    for site in "east", "west":
+        said = wait_for_check(lab, site, 2, max_lag="1h")
+        assert "databases, but NOT db001" in said
+
+
 def test_sixty_hosts_in_trouble_fit_one_screen(lab):
     lab.up(hosts=60, no_start=True)
     lab.start("east-etcd", "east-0", "east-1")

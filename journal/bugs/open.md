@@ -13,7 +13,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
 | W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
 | R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
-| W25 | A time that was listed while one standby node was away [can name the point before](w25-drill-time.md) once that node is back and the other, which had been slow, is away. The command prints the cut that it takes. | `test_a_time_keeps_its_point_though_the_copies_are_away_in_turn` |
 
 ## The recovery point stands still, or there is no image
 

@@ -23,8 +23,8 @@ That is judged from the cuts' numbers, as if they had come evenly: a change of t
 
 **Tests.** `UnevenPoints.*`, whose first failed before, and `Timetable.RefusesATime…`.
 
-**Open.** While the healthy copy is away, 284 and 292 are listed, as they are all there is. If it returns and the slow one leaves, their times give 270 and 290.
-It is `UnevenPoints.DISABLED_…AwayInTurn`. The healthy copy cannot tell such a time from any other. Refusing every unlisted time in milliseconds
+**What a time cannot do.** While the healthy copy is away, 284 and 292 are listed, as they are all there is. If it returns and the slow one leaves, their times give 270 and 290.
+So `--at` takes a cut's number, which names its point or is refused: `UnevenPoints.ANumberNamesItsPointOrNone…`. The healthy copy cannot tell such a time from any other. Refusing every unlisted time in milliseconds
 while a copy is silent would end it, but scripts pass such times, and would then fail with one node missing.
 
 **Not chosen.** Refusing a time with two close points while a copy is silent: at an interval of 1 s that is a fair share of all times.

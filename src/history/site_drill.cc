@@ -184,9 +184,9 @@ bool SiteDrill::shows_the_present(const DrillStatus& drill) const {
     if (state == nullptr) continue;
     const std::string& shard = lines_.all()[i]->shard();
     if (state->has_drill()) drill_lsn[shard] = state->drill().point().source_lsn();
-    if (state->is_in_step()) {
-      received_lsn[shard] = std::max(received_lsn[shard], state->received_lsn());
-    }
+    const auto received = state->received_lsns().find(state->epoch());
+    if (!state->is_in_step() || received == state->received_lsns().end()) continue;
+    received_lsn[shard] = std::max(received_lsn[shard], received->second);
   }
   return drill.node_of.size() == config_.shards.size() &&
          (drill.point.cut().number() >= present_cut_ || drill_lsn == received_lsn);

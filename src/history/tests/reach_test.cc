@@ -15,7 +15,7 @@ using testing::IsEmpty;
 config::Config three_hosts(Nanos interval) {
   config::Config config = simulator::config_of(
       {.east_nodes = 3, .west_nodes = 2, .shards = 3, .mirrors = config::Mirrors::kOff});
-  config.history.window = 1h;
+  config.history.window = 10min;
   config.history.interval = interval;
   return config;
 }
@@ -118,7 +118,7 @@ TEST(Reach, AFloodOfOneShardIsAProblemAndCostsTheOthersNoPoint) {
   EXPECT_THAT(rig.outlook().here.problems, Contains(HasSubstr("than history.size")));
   const auto by_time = rig.start_drill(&before);
   ASSERT_FALSE(by_time);
-  EXPECT_THAT(by_time.error().message, HasSubstr(fmt::format("--at {} ", before.cut().number())));
+  EXPECT_THAT(by_time.error().message, HasSubstr(fmt::format("--at {}`", before.cut().number())));
   const auto drill = rig.start_drill_at(CutNumber{before.cut().number()});
   ASSERT_OK(drill);
   EXPECT_FALSE(drill->node_of.contains("s0"));

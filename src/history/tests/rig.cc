@@ -41,7 +41,7 @@ Result<DrillStatus> Rig::start_drill_at(std::optional<PointName> at) {
 
 admin::Outlook Rig::outlook() {
   admin::Observation seen;
-  seen.here.answers = desk().ask("west");
+  seen.here.answers = std::make_shared<admin::Answers>(desk().ask("west"));
   return assess(config(), "west", std::move(seen));
 }
 

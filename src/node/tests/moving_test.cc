@@ -94,5 +94,14 @@ TEST_P(Moving, NoCopyLacksAWrite) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Moving, testing::Values(24, 103));
 
+TEST(MovedCopy, IsNotSaidToEndAnyVolumesProtection) {
+  Group group(1, {.west_nodes = 2});
+  ASSERT_OK(group.start_all());
+  simulator::add_node(group.file, "west", "west-2");
+  ASSERT_OK(group.reload({.is_dry_run = true}));
+  EXPECT_THAT(group.said, testing::HasSubstr("give up the copy"));
+  EXPECT_THAT(group.said, testing::Not(testing::HasSubstr("no longer served")));
+}
+
 }  // namespace
 }  // namespace tidemark::node

@@ -105,6 +105,7 @@ TEST_F(Watching, TheNewestImageAgesToo) {
 
 TEST_F(Watching, UnknownLagIsNeitherZeroNorHealthy) {
   answer("a", 0, 1);
+  answer("b", 0, 1);
   const View view = view_at(0s);
   EXPECT_THAT(metrics(view), Not(HasSubstr("tidemark_site_lag_seconds")));
   EXPECT_EQ(judge(*view.outlook, 30s).health, admin::Health::kUnknown);
