@@ -3,7 +3,7 @@
 ## The problem
 
 An owner is to change within an epoch, and a source site is to hold a local copy. But the owner was worked out in
-about 20 places, each from an epoch and a home that the caller picked: some took their own site's home, and some the source's.
+15 places, each from an epoch and a home that the caller picked: some took their own site's home, and some the source's.
 "The next by name" was written three times, for second copies, mirrors and the peers that keep notes. And hosts with
 neighbouring names usually share a rack, so the loss of one rack took a host with both its mirrors, or both copies of a shard.
 
@@ -56,3 +56,7 @@ Adding or removing a node is not refused for the last two, since a promoted site
 ## Tests
 
 `src/config/tests/racks_test.cc` fixes the order, `src/node/tests/racks_test.cc` has the reloads, and `tests/test_racks.py` loses racks of real processes under load.
+Without `--racks`, its source test fails: not every shard of the three lost hosts is stood in for.
+
+Two wrong guesses showed in the simulated reloads. The standby's leader took every source node for away, and a standby's record never says that the rejoin has ended.
+So a node judges both only for its own site.
