@@ -86,9 +86,7 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
 }
 
 std::string Keeper::partner() const {
-  auto copies = config_.copies_of(config_.shards.at(shard_), config_.nodes.at(node_).site);
-  std::erase(copies, node_);
-  return copies.empty() ? "" : copies.front();
+  return config_.partner_of(config_.shards.at(shard_), config_.nodes.at(node_));
 }
 
 Status Keeper::use_view(wire::CallerId id, const proto::Request& request, Bytes body) {
