@@ -35,7 +35,7 @@ def test_drill_start_does_not_end_a_drill_that_is_in_use(lab):
     backup.connect_uri(started.split()[1])
     assert lab.tidemark("drill", "start", site="west").stdout == started
     assert lab.status("west")["drill"] and not lab.status("east")["drill"]
-    cut = started.split("drill-")[1].split("/")[0]
+    cut = started.split("drill-")[1].split("/")[0].split(".")[0]
 
     def has_a_later_point() -> bool:
         last = lab.tidemark("drill", "status", site="west").stdout.splitlines()[-1].split()

@@ -115,7 +115,7 @@ def test_status_blames_a_stall_on_unlike_versions(old):
     upgrade(old, *NODES[:-1])
 
     def names_the_versions(site):
-        first = old.status(site)["problems"][0]
+        first = "".join(old.status(site)["problems"][:1])
         assert "held up: the nodes' versions differ (0.1.0 on east-2; 0." in first, first
         return True
     for site in "east", "west":

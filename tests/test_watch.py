@@ -111,6 +111,19 @@ def test_reads_writes_errors_and_clients_are_counted_and_logged(lab):
                                   lab.log("east-0")) == lives, f"{lives}")
 
 
+def test_the_standbys_page_does_not_call_a_host_down_that_only_it_cannot_reach(lab):
+    nodes = up(lab)
+    lab.part(["east-1"], ["west-0", "west-1"])
+
+    def headline_without(*silent):
+        outlook = json.loads(get(nodes["west-0"], "/page.json"))["outlook"]
+        assert outlook and len(outlook["sites"]) == 2
+        hosts = outlook["sites"][1]["hosts"]
+        assert tuple(host["name"] for host in hosts if host["condition"] == "silent") == silent
+        return outlook["headline"]
+    assert "but NOT" not in wait_until(lambda: headline_without("east-1"), "east-1 to be silent")
+
+
 def test_a_dead_hosts_databases_are_counted_as_down(lab):
     nodes = up(lab)
 

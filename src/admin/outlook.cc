@@ -158,6 +158,12 @@ void assess_history(const config::Config& config, Outlook& outlook) {
     std::ranges::copy(outlook.history->problems, std::back_inserter(outlook.here.problems));
 }
 
+bool is_spoken_of(const Answers& answers, const std::string& shard) {
+  return std::ranges::any_of(answers.nodes, [&](const auto& node) {
+    return std::ranges::count(node.second.shards(), shard, &proto::ShardStatus::name) > 0;
+  });
+}
+
 void assess_service(const config::Config& config, Outlook& outlook) {
   const SiteStatus& here = outlook.here;
   const bool is_there = here.role == wire::Role::kStandby && outlook.there &&
@@ -168,7 +174,9 @@ void assess_service(const config::Config& config, Outlook& outlook) {
   std::vector<std::string> idle;
   for (const auto& [name, shard] : config.shards) {
     all.push_back(name);
-    if (!source.serving_shards.contains(name)) idle.push_back(name);
+    // From afar, a node's silence may be that of one route.
+    const bool is_known = !is_there || is_spoken_of(*outlook.seen.there.answers, name);
+    if (is_known && !source.serving_shards.contains(name)) idle.push_back(name);
   }
   std::set<std::string> unserved = volumes_of(config, idle);
   const Coverage& coverage = source.coverage;

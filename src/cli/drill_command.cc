@@ -1,5 +1,7 @@
 #include "cli/drill_command.h"
 
+#include <fmt/ranges.h>
+
 #include "config/quantity.h"
 #include "history/moment.h"
 #include "history/site_drill.h"
@@ -91,7 +93,10 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
   fmt::print(stderr, "A drill is running at {}. What is written to it will be thrown away.\n",
              describe(session.config(), *status));
   for (const auto& [name, shard] : session.config().shards) {
-    if (!status->node_of.contains(name)) fmt::print(stderr, "That cut lacks shard {}.\n", name);
+    if (status->node_of.contains(name)) continue;
+    const auto volumes = admin::volumes_of(session.config(), {name});
+    fmt::print(stderr, "That cut lacks shard {}, and so all or part of these databases: {}.\n",
+               name, fmt::join(admin::databases_with(session.config(), volumes), ", "));
   }
   if (at) mention_partial_point(status->partial_points, status->point, *at);
   return {};
