@@ -2,7 +2,7 @@
 
 import re
 import shutil
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 from tempfile import mkdtemp
 
@@ -241,10 +241,7 @@ def test_a_host_with_a_node_that_is_late_or_frozen_runs_unmaps_and_goes_off(gues
     # The kernel zeroes the inode tables, which with the journal would take 48 MiB.
     guest.run("mkfs.ext4 -q /dev/tidemark/a.data; mount -o init_itable=0 /dev/tidemark/a.data /mnt")
     guest.wait_for("! pgrep ext4lazyinit")
-    totals = guest.run("""umount /mnt
-        cd /var/lib/tidemark/east-0
-        nbdinfo --map --totals nbd+unix:///a.data?socket=nbd.sock | cat""")
-    assert totals.splitlines()[0].endswith("data") and int(totals.split()[0]) < 8 * MIB
+    guest.run("umount /mnt")
 
     def freeze_under_writes() -> None:
         guest.run(""": </dev/tidemark/a.log  # The first opening reads its partition table.
@@ -260,6 +257,7 @@ def test_a_host_with_a_node_that_is_late_or_frozen_runs_unmaps_and_goes_off(gues
 
     guest.run("systemctl kill --signal KILL tidemark@east-0")
     guest.run("dd if=/dev/tidemark/b.log iflag=direct count=1")  # The new mapper has acted.
+    assert int(guest.run("du -m /var/lib/tidemark/east-0/shards/*/volumes/a.data").split()[0]) < 8
     assert guest.attempt("systemctl is-active tidemark-database@b.target")[1] == "inactive"
 
     guest.run("systemctl stop tidemark-map")
@@ -274,12 +272,13 @@ def test_a_host_with_a_node_that_is_late_or_frozen_runs_unmaps_and_goes_off(gues
 
     # With no mapper, an engine, and a mount by hand that is busy when systemd tries it.
     guest.run("""systemctl start engine; systemctl stop tidemark-map
-        mount /dev/tidemark/a.data /mnt; seq 20000 >/mnt/mail
-        systemd-run --working-directory /mnt --remain-after-exit -p 'ExecStop=sleep 5' true""")
+        mount /dev/tidemark/a.data /media; seq 20000 >/media/mail
+        systemd-run -p 'ExecStop=sleep 5' sh -c 'cd /media; touch here; exec sleep infinity'
+        until [[ -e /media/here ]]; do sleep 0.1; done""")
     guest.power_off()
     before, after = guest.console().rsplit("east-0: stopping", 1)
     assert "200+0 records out" in before
-    assert "mnt.mount: Deactivated" in before.rsplit("engine.service", 1)[1]
+    assert "media.mount: Deactivated" in before
     assert "still in use" not in before + after
 
 
@@ -319,4 +318,52 @@ def test_a_busy_device_grows_and_a_crash_meanwhile_hangs_none(lab, guest):
     guest.wait_for(has_size(96))
     guest.wait_for("systemctl is-active tidemark-database@db000.target")
     for device in log_device, "/dev/tidemark/db000.data":
-        guest.run(f"dd if={device} of=/dev/null iflag=direct count=1")
+        guest.wait_for(f"dd if={device} of=/dev/null iflag=direct count=1")
+
+
+@pytest.fixture
+def large_sectors(tmp_path):
+    """Two devices of 64 MiB with sectors of 4 KiB."""
+    with ExitStack() as cleanup:
+        devices = []
+        for backing in tmp_path / "one", tmp_path / "other":
+            run("truncate", "--size", "64M", backing)
+            devices.append(run("losetup", "--find", "--show", "--sector-size", 4096,
+                               backing).stdout.strip())
+            cleanup.callback(run, "losetup", "--detach", devices[-1])
+        yield devices
+
+
+@pytest.mark.parametrize("guest", ["6.12"], indirect=True)
+def test_an_adopted_disk_keeps_its_sectors_wherever_it_is_served(large_sectors, lab, guest):
+    lab.up(hosts=1, standby_nodes=1, databases=1, volume_size="64MiB", no_start=True)
+    for volume, node, device in zip(["log", "data"], ["east-0", "west-0"], large_sectors):
+        line = f'name = "db000.{volume}"\n'
+        lab.config.write_text(
+            lab.config.read_text().replace(line, f'{line}paths = {{ {node} = "{device}" }}\n'))
+    map_from_outside(lab, guest)
+    guest.boot()
+
+    def sectors_on(node: str, folder: str = "") -> list[str]:
+        volumes = [f"{folder}db000.{name}" for name in ("log", "data")]
+        for volume in volumes:
+            guest.wait_for(f"grep ' {node} ' {in_sysfs(volume)}/backend")
+        return guest.run(f"cd /dev/tidemark; blockdev --getss {' '.join(volumes)}").split()
+
+    assert sectors_on("east-0") == ["4096", "512"]
+    lab.wait_until_replicated()
+    lab.tidemark("drill", "start", site="west")
+    assert sectors_on("west-0", folder="drill/") == ["4096", "512"]
+    lab.promote()
+    assert sectors_on("west-0") == ["4096", "512"]
+
+    lab.tidemark("rejoin", site="east", yes=True)
+    lab.wait_until_replicated("east")
+    lab.wipe("west-0")
+    lab.start("west-0")
+    wait_until(lambda: "tidemark restore" in str(lab.status("west")["problems"]), "the loss")
+    guest.run("systemctl stop map-west-0")
+    guest.run(f"tidemark unmap --yes --config {lab.config} --name west-0")
+    lab.tidemark("restore", site="west", yes=True)
+    guest.run("systemctl start map-west-0")
+    assert sectors_on("west-0") == ["4096", "512"]

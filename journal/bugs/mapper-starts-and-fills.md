@@ -7,6 +7,6 @@ Tests: `Mapping.WhatTheOperatorStopped*` and `Mapping.ANewProcess*`.
 
 **Zeroes.** `mkfs.ext4` and a mount took 388 MiB of a blank 16 GiB, in each copy. The mapper now offers `WRITE_ZEROES`, but Linux 6.1 ignores
 that, and 6.12 adds `NO_HOLE` for some callers. So the node also takes a large write of zeroes from the kernel as a hole.
-A new ext4 of 1 GiB then holds 0.6 MB. Other clients' zeroes are stored as before.
+The same 16 GiB then take 4 MiB. Other clients' zeroes are stored as before.
 
 `test_a_host_with_a_node_that_is_late_or_frozen_runs_unmaps_and_goes_off` has both, on both kernels.
