@@ -53,8 +53,9 @@ def test_flushes_and_wakeups(lab: Lab, host: Path) -> None:
     began, flushed, woken = time.monotonic(), flushes(), wakeups()
     write(lab)
     assert flushes() - flushed >= WRITES
-    assert_within(flushes() - flushed, began, each_write=2.1, each_second=30)
-    assert_within(wakeups() - woken, began, each_write=7.5, each_second=600)
+    # Each pause of 20 ms may cost a last word.
+    assert_within(flushes() - flushed, began, each_write=1.1, each_second=80)
+    assert_within(wakeups() - woken, began, each_write=6, each_second=800)
 
 
 def test_system_calls(lab: Lab, host: Path) -> None:
@@ -67,4 +68,4 @@ def test_system_calls(lab: Lab, host: Path) -> None:
     tracer.wait()
     print(summary.read_text())
     calls = int(summary.read_text().split()[-2])
-    assert_within(calls, began, each_write=20, each_second=2500)
+    assert_within(calls, began, each_write=18, each_second=2500)
