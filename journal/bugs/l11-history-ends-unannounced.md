@@ -18,6 +18,9 @@ patient cuts, whose numbers are any. A point counted only if every shard held it
 Letting a time name a partial point: a backup would lack databases and exit 0. Promoting one: it would withhold the other databases
 as they are now, and discard the earlier points that they do have.
 
+**A wrong test.** The first test of a far host passed without the fix, as a host with no requests is part of every cut. With a reader it got 3 points
+in five turns of 15 s. Each was a whole image; the whole image itself had stood still for 32 s, which is a fault of [far hosts' cuts](t-bad-paths.md). The test now asks for a point in each turn in which the whole image stops. A turn in which the host returns and stays may have none.
+
 **Limit.** `history_seconds` is the least of any shard, so it also falls when a shard is added. That is no problem in `status`.
 
-**Tests.** `Reach.AFarHostCostsNoInterval`, `…AFloodOfOneShard…`, `…ALostHost…`, `…IsReportedAndASoundHistoryHasNoProblem`, and `alerts_test.yml`.
+**Tests.** `Reach.WithAFarHostEachTurn…`, `…AFloodOfOneShard…`, `…ALostHost…`, `…IsReportedAndASoundHistoryHasNoProblem`, and `alerts_test.yml`.

@@ -3,6 +3,7 @@
 
 #include "history/layer.h"
 #include "history/tests/rig.h"
+#include "history/window.h"
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::history {
@@ -125,16 +126,34 @@ TEST(Reach, AFloodOfOneShardIsAProblemAndCostsTheOthersNoPoint) {
   EXPECT_TRUE(drill->node_of.contains("s1"));
 }
 
-TEST(Reach, AFarHostCostsNoInterval) {
-  Rig rig(1, three_hosts(30s));
+TEST(Reach, WithAFarHostEachTurnInWhichTheWholeImageStopsHasAPoint) {
+  Rig rig(1, three_hosts(15s));
   ASSERT_OK(rig.start(simulator::kLight));
-  rig.run_for(5s);
-  const std::string far = rig.fresh_status("east").leader == "east-2" ? "east-1" : "east-2";
-  rig.machine(far).timing().network = 30ms;
-  const std::size_t before = rig.inspect().points.size();
-  rig.run_for(125s);
-  EXPECT_GE(rig.inspect().points.size(), before + 4);
-  EXPECT_THAT(rig.outlook().history.value().problems, IsEmpty());
+  const int far = rig.fresh_status("east").leader == "east-2" ? 1 : 2;
+  fake::Timing& timing = rig.machine(fmt::format("east-{}", far)).timing();
+  timing.network = 30ms;
+  std::map<std::uint64_t, wire::CutName> whole_images;
+  std::map<std::uint64_t, Nanos> stood;
+  for (Nanos passed{}; whole_images.size() < 3; passed += 8ms) {
+    ASSERT_LT(passed, 2min);
+    // A host with no requests would be part of every cut, however far it is.
+    simulator::Client& client = rig.traffic().client("east", fmt::format("s{}", far));
+    if (client.is_ready()) client.read({0, 0, 512});
+    rig.run_for(8ms);
+    const wire::Whole whole = rig.hosts().node("west-0")->status({}).record().members().whole();
+    // One that gives way at once is no stop: the host then takes part in the next turn's cut.
+    if (whole.has_cut() && (stood[whole.cut().number()] += 8ms) > 1s) {
+      whole_images[whole.cut().number()] = whole.cut();
+    }
+  }
+  timing.network = {};
+  rig.run_for(1s);
+  const std::vector<proto::Point> points = rig.inspect().points;
+  for (const auto& [number, cut] : whole_images) {
+    EXPECT_TRUE(std::ranges::any_of(points, [&](const proto::Point& point) {
+      return is_same_turn(rig.config().history, point.cut(), cut);
+    })) << number;
+  }
   EXPECT_OK(rig.check_every_point());
 }
 
