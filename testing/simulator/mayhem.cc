@@ -1,5 +1,7 @@
 #include "simulator/mayhem.h"
 
+#include <ranges>
+
 #include "simulator/commands.h"
 
 namespace tidemark::simulator {
@@ -78,6 +80,19 @@ bool Mayhem::was_promoted_unasked(const std::string& shard, const wire::Epoch& e
          !epoch.owners().contains(shard);
 }
 
+// A restore waits for it. Only a fault of its disk excuses the stop.
+bool Mayhem::has_stopped_second_copy(const std::string& name,
+                                     const admin::proto::NodeStatus& status) const {
+  const config::Config& config = cluster.config();
+  if (config.nodes.at(name).site != cluster.source() || !cluster.hosts().may_fail(name))
+    return false;
+  return std::ranges::any_of(std::views::keys(config.shards), [&](const std::string& shard) {
+    auto is_its_own = [&](const auto& one) { return one.name() == shard && !one.is_absent(); };
+    return cluster.hosts().node(name)->why_stopped(shard) &&
+           std::ranges::none_of(status.shards(), is_its_own);
+  });
+}
+
 bool Mayhem::has_lost_every_image_of_a_shard() {
   for (const std::string& name : cluster.config().nodes_of(cluster.source())) {
     const node::Node* node = cluster.hosts().node(name);
@@ -100,6 +115,10 @@ void Mayhem::mend() {
     const node::Node* node = hosts.node(name);
     if (node == nullptr || hosts.is_stopping(name) || node->is_reloading()) continue;
     const admin::proto::NodeStatus status = node->status({});
+    if (is_restoring && has_stopped_second_copy(name, status) && restarted_.insert(name).second) {
+      hosts.start(name);
+      continue;
+    }
     for (const admin::proto::ShardStatus& shard : status.shards()) {
       if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_absent()) continue;
       const node::StopReason reason = node->why_stopped(shard.name()).value().reason;

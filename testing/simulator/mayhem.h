@@ -57,6 +57,8 @@ class Mayhem {
 
  private:
   bool has_lost_neighbour(const std::string& shard) const;
+  bool has_stopped_second_copy(const std::string& name,
+                               const admin::proto::NodeStatus& status) const;
   bool was_promoted_unasked(const std::string& shard, const wire::Epoch& epoch) const;
 
   Tails tails_{cluster.hosts()};
