@@ -39,6 +39,7 @@ class Restorer {
     bool had_plan = false;
     auto confirm = [&](const restore::Plan& plan) -> Status {
       had_work = true;
+      TRY(check_passes_over_no_image(plan));
       TRY(check_has_images(plan));
       had_plan = true;
       const Parts parts = parts_of(config);
@@ -85,6 +86,17 @@ class Restorer {
     }
     own_views_[{part.name, pinned->reply.pinned().cut().number()}] = std::move(image);
     return {};
+  }
+
+  // However long its node is silent.
+  Status check_passes_over_no_image(const restore::Plan& plan) {
+    for (const restore::ShardPlan& shard : plan.shards) {
+      const bool has_one = shard.has_image() && !shard.is_from_before_rejoin;
+      if (has_one || shard.epoch != oracle_.epoch().number() || !m_.has_image_of(shard.shard))
+        continue;
+      oracle_.report(fmt::format("a restore passes over a copy's image of {}", shard.shard));
+    }
+    return oracle_.verdict();
   }
 
   // A plan may go without an image only if there has never been one.

@@ -122,6 +122,11 @@ const config::Document& Hosts::file_on(const std::string& name) const {
 void Hosts::start(const std::string& name) {
   Host& host = hosts_.at(name);
   if (!host.is_installed || host.is_retired) return;
+  const std::string& site = machine(name).site();
+  auto runs_there = [&](const auto& other) {
+    return other.first != name && other.second.process && machine(other.first).site() == site;
+  };
+  if (std::ranges::none_of(hosts_, runs_there)) dark_until_[site] = world_.now();
   machine(name).restart();
   ++host.starts;
   host.is_stopping = false;

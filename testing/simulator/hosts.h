@@ -75,6 +75,8 @@ class Hosts {
 
   // Its own disk has given this run of it a reason to fail requests, or it was told to stop.
   bool may_fail(const std::string& name) const;
+  // When a node of the site last started while no other ran.
+  Nanos dark_until(const std::string& site) const { return dark_until_.at(site); }
   // When a machine, a disk, the network or etcd inside the site was last seen to have a fault.
   Nanos troubled_at(const std::string& site) const { return troubled_at_.at(site); }
 
@@ -106,6 +108,7 @@ class Hosts {
   std::deque<File> files_;
   std::map<std::string, Host> hosts_;
   std::map<std::string, Nanos> troubled_at_;
+  std::map<std::string, Nanos> dark_until_;
   Wounds wounds_;
 };
 

@@ -99,8 +99,7 @@ bool Mayhem::has_lost_every_image_of_a_shard() {
     if (node == nullptr) continue;
     const admin::proto::NodeStatus status = node->status({});
     for (const admin::proto::ShardStatus& shard : status.shards()) {
-      if (node->why_stopped(shard.name()) &&
-          !survivors_.has_image(shard.name(), cluster.oracle().epoch().number())) {
+      if (node->why_stopped(shard.name()) && !has_image_of(shard.name())) {
         return true;
       }
     }

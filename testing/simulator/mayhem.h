@@ -39,6 +39,10 @@ class Mayhem {
   bool may_hand_over();
   bool has_harmed_disk(const std::string& site);
   bool has_lost_every_image_of_a_shard();  // One that has stopped.
+  // A sound disk, other than its owner's, holds an image of it in the present epoch.
+  bool has_image_of(const std::string& shard) const {
+    return survivors_.has_image(shard, cluster.oracle().epoch().number());
+  }
   void give_up_source() { has_lost_source_ = true; }
   void say(std::string_view what);
 

@@ -35,7 +35,7 @@ void Oracle::begin(const std::string& part, Image image) {
 }
 
 Oracle::EpochLog& Oracle::log_of(const wire::Epoch& epoch) {
-  EpochLog& log = epochs_.try_emplace(epoch.number(), EpochLog{epoch}).first->second;
+  EpochLog& log = epochs_.try_emplace(epoch.number(), epoch, hosts_.world().now()).first->second;
   if (log.epoch.source_site() != epoch.source_site() ||
       wire::cut_of(log.epoch.parent_cut()) != wire::cut_of(epoch.parent_cut())) {
     report(fmt::format("epoch {} begins both at cut {} and at cut {}", epoch.number(),
@@ -217,6 +217,12 @@ void Oracle::check_unlisted_set_aside(const wire::Epoch& epoch, const Part& part
 History& Oracle::reopen(const wire::Epoch& epoch, const Part& part, const std::string& node,
                         const Image& found) {
   EpochLog& log = log_of(epoch);
+  if (const auto next = epochs_.upper_bound(epoch.number());
+      expects_no_false_word_ && next != epochs_.end() &&
+      hosts_.dark_until(epoch.source_site()) > next->second.known_since) {
+    report(fmt::format("{} serves {}, though its whole site has started since it was deposed", node,
+                       part.name));
+  }
   Served& known = served(log, part, found);
   const Holes lost = marks_in(found, part);
   const Image image = lost.empty() ? found : known.history.filled(found, lost);

@@ -31,6 +31,8 @@ class Oracle {
   // After the faults, an operator overwrites the blocks that no copy at the standby has either.
   void allow_overwriting_lost_blocks() { may_overwrite_lost_blocks_ = true; }
   bool may_overwrite_lost_blocks() const { return may_overwrite_lost_blocks_; }
+  // No operator vouches for a deposed site, so one that was down as a whole must never serve.
+  void expect_no_false_word() { expects_no_false_word_ = true; }
   bool is_lost_everywhere(const Part& part, const Holes& blocks) const;
   void note_withheld(const wire::Epoch& epoch, const Part& part);  // A client found it so.
   void note_attached(const std::string& database);  // An operator is about to order that.
@@ -103,6 +105,7 @@ class Oracle {
   };
   struct EpochLog {
     wire::Epoch epoch;
+    Nanos known_since{};
     std::map<std::string, Served> parts;
     std::map<std::uint64_t, CommittedCut> cuts;  // By number.
     std::uint64_t latest = 0;                    // What etcd committed last.
@@ -160,6 +163,7 @@ class Oracle {
   Status verdict_;
   bool is_handover_expected_ = false;
   bool may_overwrite_lost_blocks_ = false;
+  bool expects_no_false_word_ = false;
   std::uint64_t stamps_ = 0;
   std::uint64_t cuts_checked_ = 0;
   std::map<std::uint64_t, EpochLog> epochs_;
