@@ -76,6 +76,14 @@ void stop_for_good(Mayhem& m, Chore& chore, const std::string& node) {
   chore.sleep(20ms);  // Hosts::troubled_at() must see it while the config still has it.
 }
 
+// A new node that etcd told of an epoch from before the promotion withholds its shard.
+bool began_in_a_forgotten_epoch(Mayhem& m, const std::string& shard) {
+  const std::string site = m.cluster.source();
+  return m.cluster.oracle().epoch().number() > 1 && m.rolled_back_etcds.contains(site) &&
+         m.cluster.hosts().parts().at(shard).is_among(
+             m.cluster.console(site).status().coverage.withheld_volumes);
+}
+
 void remove_source_host(Mayhem& m, Chore& chore, config::Config file) {
   const std::string site = m.cluster.source();
   const std::string node = m.any_node(site);
@@ -183,8 +191,10 @@ void add_host(Mayhem& m) {
       m.cluster.hosts().start(node);
     }
     // Until it has served, an empty disk is as good as its own.
-    chore.wait_until(
-        [&] { return m.cluster.traffic().client(m.cluster.source(), name).is_ready(); });
+    chore.wait_until([&] {
+      return m.cluster.traffic().client(m.cluster.source(), name).is_ready() ||
+             (m.chores.is_calm() && began_in_a_forgotten_epoch(m, name));
+    });
   });
 }
 

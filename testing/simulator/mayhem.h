@@ -55,6 +55,7 @@ class Mayhem {
   bool is_restoring = false;
   bool is_editing = false;  // The config file has a change that is not yet reloaded.
   int names_given = 0;
+  std::set<std::string> rolled_back_etcds;  // By site.
   Handover handover{cluster};
   Auditor auditor{cluster};
   Loans loans{cluster};

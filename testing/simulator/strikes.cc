@@ -297,6 +297,7 @@ void roll_back_etcd(Mayhem& m, const std::string& site) {
     const bool forgets_epoch = !old.entries.contains(site::kRecordKey);
     if (forgets_epoch && must_remember_epoch(m, site) && m.has_harmed_disk(site)) return;
     m.say("etcd goes back");
+    m.rolled_back_etcds.insert(site);
     etcd.roll_back(old);
   });
 }
