@@ -48,7 +48,7 @@ class Run {
 
   Status play(const Forced& forced, bool leaves_behind, bool has_lasting_fault) {
     draw_conditions(cluster_);
-    cluster_.oracle().expect_no_false_word();
+    if (!cluster_.config().failover.start_unconfirmed) cluster_.oracle().expect_no_false_word();
     cluster_.hosts().start_the_dead();
     cluster_.traffic().start(draw_load(random_));
     if (random_.chance(0.8)) {

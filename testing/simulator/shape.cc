@@ -20,6 +20,8 @@ Shape draw_shape(fake::Random& random) {
           .mirrors =
               random.one_of({config::Mirrors::kAuto, config::Mirrors::kOn, config::Mirrors::kOff}),
           .history_window = random.one_of({0s, 0s, 3s}),
+          // From a copy, like the racks. Then old disks are judged with the link down too.
+          .start_unconfirmed = fake::Random(~fake::Random(random).next()).chance(0.3),
           .is_prefilled = random.chance(0.3),
           .is_split = random.chance(0.3),
           // From a copy, which leaves the seed's other draws as they are.
