@@ -175,6 +175,21 @@ TEST(Oracle, LetsARestoreEmptyOnlyAVolumeThatIsNewerThanItsCut) {
   EXPECT_FALSE(oracle.verdict());
 }
 
+TEST(Oracle, NoticesADeposedSiteThatStartsAndServes) {
+  Shape shape = kOnePair;
+  shape.start_unconfirmed = true;
+  Cluster cluster(1, shape);
+  cluster.oracle().expect_no_false_word();
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east", "west");
+  cut_power(cluster, "east");
+  ASSERT_OK(cluster.promote("west"));
+  cluster.hosts().start("east-0");
+  const Status served = cluster.read_back("east");
+  ASSERT_FALSE(served);
+  EXPECT_THAT(served.error().message, HasSubstr("since it was deposed"));
+}
+
 TEST(Oracle, NoticesALagThatIsTooSmall) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
