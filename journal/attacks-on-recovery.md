@@ -1,0 +1,51 @@
+# Attacks on the fixes to recovery
+
+Each fix was read line by line, and each suspicion was tried as a scenario of the simulator. None was tried on real processes.
+Reading found every fault below. Random runs on the same builds found none of them.
+
+## Who may serve ([W33](bugs/w33-unconfirmed-source.md))
+
+East loses power, west is promoted behind a dead link, and east starts again, unless a row says otherwise.
+
+| Id | Attack | Outcome | State |
+|---|---|---|---|
+| C1 | `promote --site east`, without `--yes` | East served. The order that finishes a promotion counted as the operator's word. | Fixed |
+| C2 | With no etcd, one standby node answers before the promotion, and the other long after it, having missed it | East served. The two answers counted as the whole site's. | Fixed |
+| C3 | After `promote --without-etcd`, the old etcd and a node that missed it come up first | East served. | Open |
+| C4 | East gets the word, but its etcd is down. The link fails, west is promoted, and that etcd returns. | East served, on a word that no shard had used. | Fixed |
+| C5 | The same, with the etcd failing after the hearing | East served, though the word had lapsed. | Open |
+| C6 | The same with `confirm`, and no promotion | One node served, and the next one to start waited. | Open |
+| C7 | West loses power just after etcd has its epoch, and `promote` is run again | It fails each time with "no answer in time". `confirm` works, but is not named. | Open |
+| C8 | Six standby nodes with no etcd, over a round trip of 1 s | A rightful site needs `confirm`, since the fix of C2. | Open |
+
+**Held:** `switchover`, `switchover --cancel` and a reload that adds a shard give no word. A node without replication needs none. The word outlasts a reload.
+Twelve standby nodes whose etcd hangs give it.
+
+**A wait makes tests pass for the wrong reason.** Two that expected an old disk never to serve went on passing, since its site now waited for a word.
+
+## A restore's choice of image ([L1](bugs/l01-silent-second-copy.md))
+
+| Id | Attack | Outcome | State |
+|---|---|---|---|
+| R1 | The rejoin commits its first cut, and the link fails before the source hears. The second copy goes on for 20 s, and the owner loses its disk. | The plan took the standby's cut, 16 MB of journal behind the second copy. | Open |
+| R2 | The second copy has stopped on a passing error (seed 4203706) | The restore rightly waited. But status did not name the copy, and the message suggested an empty disk. | Open |
+| R4 | The owner has lost its disk, and a reload adds a node, or sets one standby copy | The second copy with the only image was given up, with no racks even without a word. The plan then took the deposed site's. | Open |
+
+**Held:** a second copy that is paused, stopping, cut off, unreadable at its start, back from an empty mount, or restarted at six moments of the plan.
+A dead one bars no restore after the rejoin, and a stale one is not taken while the standby is silent.
+
+## Reloads ([L8](bugs/l08-promotion-overtakes-a-reload.md), [racks](placement.md))
+
+| Id | Attack | Outcome | State |
+|---|---|---|---|
+| R3 | A node stores a config, refuses it as the promotion has come, and restarts | It served the new volume before its site's etcd or a peer had that config. | Open |
+
+**Held:** a config that one node takes just before the promotion, at six timings. The last member removed by a reload while the other is detached, or replaced by a new shard.
+Five changes of racks under load, each followed by a power cut. A host that dies at six moments of such a change.
+
+## What the simulator gained
+
+- The oracle reports a plan that goes without an image which a sound disk holds. L1 had shown only as a handover that never ended.
+- It reports a site that has started as a whole since it was deposed, and serves. Three runs in ten set `start_unconfirmed`, so that old disks are still judged with the link down.
+- The operator restarts a stopped second copy that a restore waits for.
+- It attaches a new shard that is withheld, if etcd has gone back at the promoted site. That shard's node was first told of the epoch before the promotion. It is on the safe side, and status says what to do.
