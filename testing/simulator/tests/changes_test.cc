@@ -452,8 +452,16 @@ TEST(Changes, ASiteWithoutMembersIsNotPromotableAndGetsThemBack) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
   cluster.machine("east-0").kill();
-  admin::Desk desk = cluster.desk();
-  ASSERT_OK(admin::dismiss(desk, "west", {std::to_underlying(wire::shard_id("s0"))}));
+  cluster.run_for(1s);
+  // The leader keeps the last member, but an earlier release may have left this record.
+  fake::Etcd& etcd = cluster.world().etcd("west");
+  wire::SiteRecord record = wire::parse_record(etcd.get(site::kRecordKey).value).value();
+  wire::remove_member(record, wire::shard_id("s0"));
+  cluster.machine("west-0").kill();
+  etcd.put(site::kRecordKey, record.SerializeAsString());
+  cluster.hosts().start("west-0");
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.fresh_status("west").coverage.outside_shards, Contains("s0"));
   EXPECT_FALSE(cluster.fresh_status("west").is_promotable);
   cluster.hosts().start("east-0");
   EXPECT_OK(cluster.catch_up());

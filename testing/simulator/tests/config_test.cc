@@ -222,11 +222,16 @@ class OvertakenReload : public GroupConfig {
     with.shards.at("s0").volumes.push_back({"new", 16 * kKiB, "new"});
     cluster.edit(with);
     Client& client = cluster.traffic().client("west", "new");
+    // A promoted node refuses it, so it is on the disk as if from just before the promotion.
+    const Bytes in_etcd = cluster.world().etcd("west").get(group::kKey).value;
+    cluster.machine("west-0").kill();
     ASSERT_OK(hosts.hand("west-0"));
+    hosts.start("west-0");
     ASSERT_OK(cluster.await("its client", [&] { return client.is_ready(); }));
     client.write({0, 0, 512}, true);
     cluster.run_for(1s);
     cluster.machine("west-0").kill();
+    cluster.world().etcd("west").put(group::kKey, in_etcd);  // It had no time to tell etcd.
   }
 };
 
