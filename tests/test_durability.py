@@ -71,10 +71,10 @@ def test_wide_damage_in_the_last_sync_stops_the_shard(lab, length, copies):
     written = os.urandom(length)
     if copies == 1:
         write_and_lose_power(lab, written)
-    else:  # Only the last word can then tell it from a tear.
-        journal = lab.dir / "data" / "east-0" / "shards" / "mbx000" / "journal"
+    else:  # Only the witness can then tell it from a tear.
+        witness = lab.dir / "data" / "east-0" / "shards" / "mbx000" / "witness"
         lab.connect("east", "db000.log").pwrite(written, 0)
-        wait_until(lambda: has_last_word(journal, written), "the last word")
+        wait_until(lambda: witnessed(witness) > length, "the witness's word")
         lab.kill("east-0")
     spoil_two_sectors(lab, written, copies)
     lab.start("east-0")
@@ -82,10 +82,9 @@ def test_wide_damage_in_the_last_sync_stops_the_shard(lab, length, copies):
     assert not lab.status("east")["serving"]
 
 
-def has_last_word(journal, written):
-    content = journal.read_bytes()
-    behind = -(-(content.index(written) + len(written)) // 4096) * 4096
-    return any(content[behind:behind + 64])
+def witnessed(witness):
+    words = witness.read_bytes()
+    return max(int.from_bytes(words[at + 8:at + 16], "little") for at in (0, 8192))
 
 
 def test_log_that_nobody_reads_delays_neither_a_write_nor_a_stop(group):

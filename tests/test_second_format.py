@@ -54,7 +54,6 @@ def test_every_answered_write_is_kept(group, last, bad_sectors):
     upgrade(group)
     wait_until(lambda: group.status("east")["serving"], "the east to serve")
     assert group.connect("east", VOLUME).pread(len(written), 0) == written
-    assert not (shard / "witness").exists()
     group.wait_until_replicated()
     group.kill("east")
     group.tidemark("promote", site="west", yes=True)

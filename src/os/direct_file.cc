@@ -67,6 +67,8 @@ class DirectFile final : public env::File {
     }
     AlignedBuffer buffer;
     const int code = write_at_once(direct_.get(), offsets, aligned(data, buffer));
+    // Other programs may have used up fs.aio-max-nr.
+    if (code == EAGAIN) return File::write_twice_durably(offsets, data);
     return code == 0 ? sync() : cannot("write", path_, code);
   }
 

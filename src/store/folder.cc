@@ -7,7 +7,6 @@
 #include "store/journal_writes.h"
 #include "store/lineage.h"
 #include "store/rebirth.h"
-#include "store/second_format.h"
 
 namespace tidemark::store {
 namespace {
@@ -18,6 +17,7 @@ constexpr std::uint64_t kMostLogBytes = 2 * kMiB;
 constexpr const char* kSuperblock = "superblock";
 constexpr const char* kUnfinished = "superblock.new";
 constexpr const char* kJournal = "journal";
+constexpr const char* kWitness = "witness";
 
 std::string path_of(const Options& options, const char* name) {
   return options.folder + "/" + name;
@@ -48,6 +48,7 @@ Status make_store(env::Env env, const Options& options) {
   const std::string unfinished = path_of(options, kUnfinished);
   const auto file = env.disk.open(unfinished, env::OpenMode::kCreate);
   TRY(file);
+  TRY(env.disk.remove(path_of(options, kWitness)));
   TRY(env.disk.sync_folder(options.folder));
 
   pb::Superblock superblock;
@@ -127,7 +128,9 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
 
   auto ring = open_ring(env.disk, path_of(options, kJournal), *superblock);
   TRY(ring);
-  auto journal = recover_journal(env.disk, options.folder, *ring, *superblock);
+  auto witness = Witness::open(env.disk, path_of(options, kWitness));
+  TRY(witness);
+  auto journal = recover_journal(*ring, *witness, *superblock);
   TRY(journal);
   if (journal->was_mended) {
     env.log.warn(
@@ -135,8 +138,7 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
         "there was none, replace the disk",
         ring->path());
   }
-  const bool is_older_format = superblock->log_size() == 0 || !superblock->has_two_logs();
-  if (is_older_format) {
+  if (superblock->log_size() == 0 || !superblock->has_two_logs()) {
     TRY(add_logs(ring->file(), *superblock));
     ring = open_ring(env.disk, ring->path(), *superblock);
     TRY(ring);
@@ -159,7 +161,6 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   superblock->set_durable(std::to_underlying(journal->head.lsn));
   TRY(begin_incarnation(*superblock, journal->head.lsn, env.loop.random()));
   TRY(slots.write(superblock->SerializeAsString()));
-  if (is_older_format) TRY(env.disk.remove(path_of(options, kWitness)));
   TRY(begin_log(*ring, superblock->log_key(), journal->tail.lsn, journal->head.lsn));
   // In its first lap, the ring is written with zeroes ahead of the head.
   const std::uint64_t used = round_up(std::to_underlying(journal->head.lsn), kPageBytes);
@@ -167,7 +168,8 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
     TRY(ring->file().allocate({used, superblock->journal_size() - used}));
   }
   return OpenedFolder{std::move(slots),    std::move(*superblock), std::move(*ring),
-                      std::move(*journal), std::move(*volumes),    std::move(*staging)};
+                      std::move(*witness), std::move(*journal),    std::move(*volumes),
+                      std::move(*staging)};
 }
 
 }  // namespace tidemark::store

@@ -14,6 +14,7 @@ struct OpenedFolder {
   SuperblockFile superblock_file;
   pb::Superblock superblock;
   Ring ring;
+  Witness witness;
   RecoveredJournal journal;
   std::shared_ptr<Volumes> volumes;
   Stagings staging;

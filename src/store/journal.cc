@@ -45,11 +45,12 @@ struct Journal::Pins {
   std::multiset<Lsn> held;
 };
 
-Journal::Journal(env::Env env, Host& host, Ring ring, RecoveredJournal found,
+Journal::Journal(env::Env env, Host& host, Ring ring, Witness witness, RecoveredJournal found,
                  const pb::Superblock& superblock)
     : env_(env),
       host_(host),
       ring_(std::move(ring)),
+      witness_(std::move(witness)),
       tail_(found.tail),
       records_(std::move(found.records)),
       pins_(std::make_shared<Pins>()),
@@ -63,7 +64,7 @@ void Journal::begin(Boundary head, const pb::Superblock& superblock) {
   prepared_.clear();
   warm_from_ = head.lsn;
   ring_.recent().restart(head.lsn);
-  syncer_.emplace(env_, host_, ring_, superblock.log_key(), tail(), head.lsn);
+  syncer_.emplace(env_, host_, ring_, witness_, superblock.log_key(), tail(), head.lsn);
 }
 
 bool Journal::has_room(std::uint64_t payload_bytes, std::uint64_t records) const {

@@ -19,7 +19,7 @@ class Journal {
   // The ring is not reused from a pinned lsn on. Any thread may drop one.
   using Pin = std::shared_ptr<const void>;
 
-  Journal(env::Env env, Host& host, Ring ring, RecoveredJournal found,
+  Journal(env::Env env, Host& host, Ring ring, Witness witness, RecoveredJournal found,
           const pb::Superblock& superblock);
 
   const Ring& ring() const { return ring_; }
@@ -70,6 +70,7 @@ class Journal {
   env::Env env_;
   Host& host_;
   Ring ring_;
+  Witness witness_;
   std::uint64_t incarnation_ = 0;
   Boundary head_;
   Boundary tail_;

@@ -50,28 +50,36 @@ Result<Replayed> replay_log(const Ring& ring, std::uint64_t key, Lsn tail, Lsn d
   return replayed;
 }
 
-Result<Replayed> replay(env::Disk& disk, const std::string& folder, const Ring& ring,
-                        const pb::Superblock& superblock, Boundary tail) {
-  const Lsn durable = std::max(Lsn{superblock.durable()}, tail.lsn);
+Result<Replayed> replay(const Ring& ring, const pb::Superblock& superblock, Boundary tail,
+                        Lsn durable) {
   if (superblock.log_size() == 0) {
     const Result<Lsn> end = end_of_first_format(ring, superblock, tail, durable);
     TRY(end);
     return Replayed{*end};
   }
-  return superblock.has_two_logs() ? replay_log(ring, superblock.log_key(), tail.lsn, durable)
-                                   : replay_second_format(disk, folder, ring, superblock, durable);
+  const auto replay_logs = superblock.has_two_logs() ? replay_log : replay_second_format;
+  return replay_logs(ring, superblock.log_key(), tail.lsn, durable);
+}
+
+// A word that was torn follows a whole sync of this incarnation, which no other word speaks of.
+bool may_be_torn(const Witness::Testimony& testimony, const pb::Lineage& lineage, Lsn end) {
+  const Lsn begun{lineage.first_lsns().empty() ? 0 : *lineage.first_lsns().rbegin()};
+  return testimony.gaps == 1 && end > std::max(begun, testimony.durable);
 }
 
 }  // namespace
 
-Result<RecoveredJournal> recover_journal(env::Disk& disk, const std::string& folder,
-                                         const Ring& ring, const pb::Superblock& superblock) {
+Result<RecoveredJournal> recover_journal(const Ring& ring, Witness& witness,
+                                         const pb::Superblock& superblock) {
   const pb::Point& checkpoint = superblock.checkpoint();
   RecoveredJournal found{.tail = {Lsn{checkpoint.lsn()}, checkpoint.hash()}};
   if (checkpoint.note_end() != 0) {
     found.notes.push_back({Lsn{checkpoint.note_end()}, checkpoint.note()});
   }
-  const Result<Replayed> replayed = replay(disk, folder, ring, superblock, found.tail);
+  const auto testimony = witness.read(superblock.log_key());
+  TRY(testimony);
+  const Lsn durable = std::max({Lsn{superblock.durable()}, found.tail.lsn, testimony->durable});
+  const Result<Replayed> replayed = replay(ring, superblock, found.tail, durable);
   TRY(replayed);
 
   const auto take = [&](const Record& record, const Header& header, ByteView payload) {
@@ -84,6 +92,13 @@ Result<RecoveredJournal> recover_journal(env::Disk& disk, const std::string& fol
       ring.scan(found.tail, std::min(replayed->end, found.tail.lsn + ring.capacity()), take);
   TRY(head);
   if (head->lsn != replayed->end) return ring.damaged_at(head->lsn);
+  if (testimony->gaps > 0 && !may_be_torn(*testimony, superblock.lineage(), head->lsn)) {
+    return fail(
+        "{} is damaged, so the journal may have lost its last sync; this copy of the shard must be "
+        "rebuilt from another. To take the journal as it is, delete that file",
+        witness.path());
+  }
+  TRY(witness.renew(superblock.log_key(), *testimony));
   found.head = *head;
   found.was_mended = replayed->was_mended;
   return found;

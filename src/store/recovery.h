@@ -7,6 +7,7 @@
 #include "store/ring.h"
 #include "store/store.h"
 #include "store/superblock.pb.h"
+#include "store/witness.h"
 
 namespace tidemark::store {
 
@@ -20,7 +21,7 @@ struct RecoveredJournal {
 
 // Reads from the checkpoint to the end of the last sync that is intact or can be mended, and leaves
 // all of it durable in the ring. Fails if anything is missing that is known to have been durable.
-Result<RecoveredJournal> recover_journal(env::Disk& disk, const std::string& folder,
-                                         const Ring& ring, const pb::Superblock& superblock);
+Result<RecoveredJournal> recover_journal(const Ring& ring, Witness& witness,
+                                         const pb::Superblock& superblock);
 
 }  // namespace tidemark::store

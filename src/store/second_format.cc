@@ -3,16 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 
 namespace tidemark::store {
 namespace {
 
 constexpr std::uint64_t kMostSectors = 32;  // Of a frame.
 constexpr std::size_t kChecksumBytes = offsetof(FrameHeader, facts);
-// The witness has two places, which took turns. Each holds its word twice, a sector apart.
-constexpr std::uint64_t kPlaceBytes = 2 * kSectorBytes;
-constexpr std::uint64_t kWitnessBytes = 2 * kPlaceBytes;
 
 void xor_into(std::span<char> target, ByteView bytes) {
   for (std::size_t at = 0; at < target.size(); ++at) {
@@ -64,8 +60,13 @@ Result<std::vector<Frame>> read_frames(const Ring& ring, std::uint64_t key) {
   return frames;
 }
 
+}  // namespace
+
 // A frame was flushed together with the sectors of the ring that it names, one sync at a time.
-Result<Replayed> replay(const Ring& ring, std::vector<Frame> frames, Lsn tail, Lsn durable) {
+Result<Replayed> replay_second_format(const Ring& ring, std::uint64_t key, Lsn tail, Lsn durable) {
+  auto found = read_frames(ring, key);
+  TRY(found);
+  std::vector<Frame>& frames = *found;
   for (const Frame& frame : frames) durable = std::max(durable, frame.facts.before);
   for (; !frames.empty(); frames.pop_back()) {
     const Frame& last = frames.back();
@@ -84,67 +85,6 @@ Result<Replayed> replay(const Ring& ring, std::vector<Frame> frames, Lsn tail, L
     return Replayed{std::max(durable, last.facts.to), was_mended};
   }
   return Replayed{durable};
-}
-
-struct Testimony {
-  Lsn durable{};  // Zero if there is no word with the key.
-  int gaps = 0;   // Places with no word left.
-};
-
-Result<Testimony> read_witness(env::Disk& disk, const std::string& path, std::uint64_t key) {
-  const auto file = disk.open(path, env::OpenMode::kDirect);
-  if (!file && file.error().code == ENOENT) return Testimony{};
-  TRY(file);
-  const auto size = (*file)->size();
-  TRY(size);
-  if (*size < kWitnessBytes) return Testimony{};
-  const auto bytes = read_despite_one_sector(
-      kWitnessBytes, [&](std::uint64_t at, std::span<char> out) { return (*file)->read(at, out); });
-  TRY(bytes);
-  Testimony found;
-  for (std::uint64_t place = 0; place < kWitnessBytes; place += kPlaceBytes) {
-    bool has_word = false;
-    for (const std::uint64_t at : {place, place + kSectorBytes}) {
-      struct Word {
-        std::uint64_t key;
-        Lsn durable;
-        Checksum seal;
-      } word{};
-      std::memcpy(&word, &(*bytes)[at], sizeof word);
-      if (word.seal != checksum_of(ByteView(*bytes).substr(at, offsetof(Word, seal)))) continue;
-      has_word = true;
-      if (word.key == key) found.durable = std::max(found.durable, word.durable);
-    }
-    if (!has_word) ++found.gaps;
-  }
-  return found;
-}
-
-// A word that was torn follows a whole sync of this incarnation, which no other word speaks of.
-bool may_be_torn(const Testimony& testimony, const pb::Lineage& lineage, Lsn end) {
-  const Lsn begun{lineage.first_lsns().empty() ? 0 : *lineage.first_lsns().rbegin()};
-  return testimony.gaps == 1 && end > std::max(begun, testimony.durable);
-}
-
-}  // namespace
-
-Result<Replayed> replay_second_format(env::Disk& disk, const std::string& folder, const Ring& ring,
-                                      const pb::Superblock& superblock, Lsn durable) {
-  const std::string path = fmt::format("{}/{}", folder, kWitness);
-  const auto testimony = read_witness(disk, path, superblock.log_key());
-  TRY(testimony);
-  auto frames = read_frames(ring, superblock.log_key());
-  TRY(frames);
-  const auto replayed = replay(ring, std::move(*frames), Lsn{superblock.checkpoint().lsn()},
-                               std::max(durable, testimony->durable));
-  TRY(replayed);
-  if (testimony->gaps == 0 || may_be_torn(*testimony, superblock.lineage(), replayed->end)) {
-    return replayed;
-  }
-  return fail(
-      "{} is damaged, so the journal may have lost its last sync; this copy of the shard must be "
-      "rebuilt from another. To take the journal as it is, delete that file",
-      path);
 }
 
 }  // namespace tidemark::store

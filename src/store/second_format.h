@@ -1,16 +1,11 @@
-// A journal of version 2 has one log, whose frames end in a parity sector. A file beside it, the
-// witness, says how far it was synced.
+// A journal of version 2 has one log, whose frames end in a parity sector.
 #pragma once
 
 #include "store/ring_repair.h"
-#include "store/superblock.pb.h"
 
 namespace tidemark::store {
 
-inline constexpr const char* kWitness = "witness";
-
 // All up to `durable` is known to have been so. Blocks.
-Result<Replayed> replay_second_format(env::Disk& disk, const std::string& folder, const Ring& ring,
-                                      const pb::Superblock& superblock, Lsn durable);
+Result<Replayed> replay_second_format(const Ring& ring, std::uint64_t key, Lsn tail, Lsn durable);
 
 }  // namespace tidemark::store

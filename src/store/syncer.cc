@@ -11,14 +11,16 @@ constexpr std::size_t kLanes = 4;
 // Each frame costs a flush and wake-ups, so on a quick disk it is cheaper to wait for the last.
 constexpr Nanos kStagger = 300us;
 constexpr std::uint64_t kMostFrameBytes = 64 * kKiB;  // More is not worth writing three times.
-constexpr Nanos kQuiet = 20ms;  // The last word follows after one to two of these.
+constexpr Nanos kVouchDelay = 40ms;                   // Each word costs a flush.
 
 }  // namespace
 
-Syncer::Syncer(env::Env env, Host& host, Ring ring, std::uint64_t key, Lsn tail, Lsn head)
+Syncer::Syncer(env::Env env, Host& host, Ring ring, Witness witness, std::uint64_t key, Lsn tail,
+               Lsn head)
     : clock_(env.clock),
       host_(host),
       ring_(std::move(ring)),
+      witness_(std::move(witness)),
       key_(key),
       head_(head),
       launched_(head),
@@ -28,7 +30,7 @@ Syncer::Syncer(env::Env env, Host& host, Ring ring, std::uint64_t key, Lsn tail,
       settled_(head),
       filled_(Filled::nothing_at(in_ring_)),
       space_(ring_.log_size()),
-      quiet_(env.loop.timer([this] { on_quiet(); })),
+      vouch_timer_(env.loop.timer([this] { vouch(); })),
       lanes_(kLanes),
       filler_{.worker = env.loop.worker("journal-fill", env::Priority::kUrgent)} {
   for (Lane& lane : lanes_) lane.worker = env.loop.worker("journal-sync", env::Priority::kUrgent);
@@ -46,7 +48,7 @@ void Syncer::sync(Lsn head) {
 
 void Syncer::pump() {
   if (is_held_) return;
-  while ((launched_ < head_ || owes_word_) && advance()) {
+  while (launched_ < head_ && advance()) {
   }
   if (!is_filling_ && !by_ring_ && logged_bytes_ >= ring_.log_size() / 4) fill(launched_);
 }
@@ -84,10 +86,8 @@ bool Syncer::fits(const FrameFacts& facts) const {
 void Syncer::launch(const FrameFacts& facts) {
   Flight& flight = flights_.emplace_back(facts, space_.take(facts), clock_.steady());
   launched_ = facts.to;
-  vouched_ = facts.before;
   logged_bytes_ += facts.frame_bytes();
   by_ring_.reset();
-  owes_word_ = false;
   Lane& lane = lanes_[launches_++ % lanes_.size()];
   lane.worker->compute(
       [this, &lane, facts, offset = space_.offset_of(flight.place),
@@ -107,19 +107,26 @@ void Syncer::land(Flight& flight) {
     durable_ = std::max(durable_, flights_.front().facts.to);
   }
   pump();
-  if (vouched_ < durable_ && !quiet_->is_set()) {
-    quiet_at_ = launched_;
-    quiet_->set(kQuiet);
-  }
+  vouch_soon();
   host_.wake();
 }
 
-void Syncer::on_quiet() {
-  if (vouched_ == durable_ || host_.is_halted()) return;
-  if (std::exchange(quiet_at_, launched_) != launched_) return quiet_->set(kQuiet);
-  // Otherwise a frame is under way, whose landing sets the timer.
-  owes_word_ = durable_ == head_ && rule_holds("vouch-for-the-last-sync");
-  pump();
+void Syncer::vouch_soon() {
+  if (vouched_ == durable_ || is_vouching_ || vouch_timer_->is_set()) return;
+  if (rule_holds("vouch-for-the-last-sync")) vouch_timer_->set(kVouchDelay);
+}
+
+void Syncer::vouch() {
+  if (host_.is_halted()) return;
+  is_vouching_ = true;
+  vouched_ = durable_;
+  filler_.worker->compute([this, lsn = durable_] { return witness_.vouch_for(key_, lsn); },
+                          [this](const Status& status) {
+                            if (!goes_on(status)) return;
+                            is_vouching_ = false;
+                            vouch_soon();
+                            host_.wake();
+                          });
 }
 
 void Syncer::fill(Lsn head) {
@@ -142,9 +149,10 @@ void Syncer::fill(Lsn head) {
 }
 
 bool Syncer::settle() {
-  if (is_held_ || is_filling_ || !flights_.empty() || durable_ < head_) return false;
+  if (is_held_ || is_filling_ || is_vouching_ || !flights_.empty() || durable_ < head_)
+    return false;
   if (settled_ == head_) {
-    quiet_->cancel();
+    vouch_timer_->cancel();  // The next incarnation would take a torn word for damage.
     return true;
   }
   settled_ = head_;

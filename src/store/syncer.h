@@ -6,7 +6,7 @@
 // and its frame has only the rest. That takes two flushes.
 //
 // Only a later write can tell a damaged frame from a torn one. So each says what was durable when
-// it was made, and the last is followed by an empty one. See journal/one-flush.md.
+// it was made, and so does the witness, soon after. See journal/one-flush.md.
 #pragma once
 
 #include <deque>
@@ -16,6 +16,7 @@
 #include "store/host.h"
 #include "store/journal_writes.h"
 #include "store/log_space.h"
+#include "store/witness.h"
 
 namespace tidemark::store {
 
@@ -23,7 +24,8 @@ class Syncer {
  public:
   // The ring's file has all up to `head`. The log has no frame with `key` but that of begin_log().
   // The first failure halts the host.
-  Syncer(env::Env env, Host& host, Ring ring, std::uint64_t key, Lsn tail, Lsn head);
+  Syncer(env::Env env, Host& host, Ring ring, Witness witness, std::uint64_t key, Lsn tail,
+         Lsn head);
 
   // If nobody has called begin_log() yet. Call it first.
   void begin_log_later(Lsn tail);
@@ -58,16 +60,18 @@ class Syncer {
   void fill(Lsn head);
   void hold_for(std::move_only_function<Status()> work);
   bool goes_on(const Status& status);
-  void on_quiet();
+  void vouch_soon();
+  void vouch();
 
   const env::Clock& clock_;
   Host& host_;
   const Ring ring_;
+  Witness witness_;  // The filler's.
   const std::uint64_t key_;
   Lsn head_;
   Lsn launched_;  // Frames have all before this, or say that the ring has it.
   Lsn durable_;
-  Lsn vouched_;  // A frame says that all before this was durable.
+  Lsn vouched_;  // By the witness.
   Lsn in_ring_;
   Lsn settled_;    // The head when the ring's file last had everything.
   Filled filled_;  // What no frame has the parity of yet. It ends at in_ring_.
@@ -75,13 +79,12 @@ class Syncer {
   std::optional<Lsn> by_ring_;
   bool is_filling_ = false;
   bool is_held_ = false;
-  bool owes_word_ = false;
+  bool is_vouching_ = false;
   std::uint64_t logged_bytes_ = 0;  // Since the last filling began.
-  Lsn quiet_at_{};
   LogSpace space_;
   std::deque<Flight> flights_;
   std::uint64_t launches_ = 0;
-  std::unique_ptr<env::Timer> quiet_;
+  std::unique_ptr<env::Timer> vouch_timer_;
   std::vector<Lane> lanes_;
   Lane filler_;
 };

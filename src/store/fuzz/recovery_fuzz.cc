@@ -41,6 +41,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto file = disk.open("/journal", env::OpenMode::kCreate).value();
   const Ring ring(file, "/journal", kRingBytes, kLogBytes);
 
+  Witness witness = Witness::open(disk, "/witness").value();
   const Lsn tail{number_below(kRingBytes) * kRecordAlignment};
   pb::Superblock superblock;
   superblock.set_log_size(kLogBytes);
@@ -50,7 +51,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
 
   ring.recent().restart(tail);
   SoundHost host;
-  Syncer syncer(machine.env(), host, ring, superblock.log_key(), tail, tail);
+  Syncer syncer(machine.env(), host, ring, witness, superblock.log_key(), tail, tail);
   Boundary head{tail, 0};
   std::vector<Record> written;
   for (auto count = number_below(16); count > 0; --count) {
@@ -76,13 +77,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
 
   const auto found =
-      recover_journal(disk, "/", Ring(file, "/journal", kRingBytes, kLogBytes), superblock);
+      recover_journal(Ring(file, "/journal", kRingBytes, kLogBytes), witness, superblock);
   if (bad_sectors.empty() ||
       (bad_sectors.size() == 1 && *bad_sectors.begin() >= kRingBytes / kSectorBytes)) {
     CHECK(found && found->head == head);
   }
-  // Without the last word, a last sync that is bad in both copies passes for torn.
-  if (!found || (bad_sectors.size() >= 2 * kLogCopies && found->head != head)) return 0;
+  if (!found) return 0;
   CHECK(found->records.size() == written.size());
   for (std::size_t index = 0; index < found->records.size(); ++index) {
     CHECK(found->records[index].hash == written[index].hash);

@@ -8,6 +8,7 @@ namespace tidemark::store {
 namespace {
 
 const std::string kJournal = "/shard/journal";
+const std::string kWitness = "/shard/witness";
 constexpr std::uint64_t kLogBytes = 128 * kKiB;  // Of each copy, behind a ring of 1 MiB.
 constexpr Nanos kUntilTheLastWord = 100ms;
 
@@ -25,6 +26,21 @@ class LastSync : public StoreTest {
 
   void spoil(const std::string& path, const std::vector<std::uint64_t>& pages) {
     for (const std::uint64_t page : pages) disk.spoil_sector(path, page * kPageBytes);
+  }
+
+  // Gives the sectors of the journal that have changed by the time of the witness's word.
+  std::vector<std::uint64_t> append_and_wait_for_the_word(std::uint64_t length) {
+    const Bytes before = read_file(kJournal, 0, kMiB + 2 * kLogBytes);
+    append(length);
+    sync();
+    world.run_for(kUntilTheLastWord);
+    const Bytes after = read_file(kJournal, 0, before.size());
+    std::vector<std::uint64_t> pages;
+    for (std::uint64_t at = 0; at < after.size(); at += kPageBytes) {
+      if (after.compare(at, kPageBytes, before, at, kPageBytes) != 0)
+        pages.push_back(at / kPageBytes);
+    }
+    return pages;
   }
 
   void expect_kept_or_refused(Lsn end) {
@@ -160,10 +176,8 @@ TEST_P(LastSyncOfSize, IsNotDroppedForWideDamageAnywhere) {
 
 // vouch-for-the-last-sync
 TEST_P(LastSyncOfSize, IsNotDroppedForDamageToAllThatItWroteOnceItHasALastWord) {
-  append(GetParam());
-  const Lsn end = sync();
-  const auto pages = disk.peek(kJournal)->last_synced_pages();
-  world.run_for(kUntilTheLastWord);
+  const auto pages = append_and_wait_for_the_word(GetParam());
+  const Lsn end = store->head();
   cut_power();
   for (const std::uint64_t page : pages) {
     spoil(kJournal, {page});
@@ -179,9 +193,9 @@ TEST_P(LastSyncOfSize, SurvivesATornLastWordAndAPowerCutAnywhereInTheNextStart) 
   append(GetParam());
   sync();
   world.run_for(kUntilTheLastWord);
-  const auto word = disk.peek(kJournal)->last_synced_pages();
+  const auto word = disk.peek(kWitness)->last_synced_pages();
   cut_power();
-  spoil(kJournal, word);
+  spoil(kWitness, word);
   const fake::Disk::Snapshot torn = disk.snapshot();
   disk.faults().garbage_chance = 1;
   for (std::uint64_t operations = 0; operations < 60; ++operations) {
@@ -201,6 +215,23 @@ TEST_P(LastSyncOfSize, SurvivesAnyBadSectorOfTheRing) {
   std::vector<std::uint64_t> pages(2 + std::to_underlying(end) / kPageBytes);
   std::iota(pages.begin(), pages.end(), 0);
   expect_mended(pages);
+}
+
+TEST_P(LastSyncOfSize, IsNotDroppedWhenItsWitnessIsDamagedToo) {
+  append(1000);
+  sync();
+  world.run_for(kUntilTheLastWord);
+  const auto pages = append_and_wait_for_the_word(GetParam());
+  const auto words = disk.peek(kWitness)->last_synced_pages();
+  cut_power();
+  spoil(kJournal, pages);
+  spoil(kWitness, words);
+  EXPECT_THAT(open_error(), testing::HasSubstr("witness is damaged"));
+  spoil(kWitness, {0, 1, 2, 3});
+  EXPECT_THAT(open_error(), testing::HasSubstr("witness is damaged"));
+  ASSERT_TRUE(disk.remove(kWitness));
+  restart();
+  EXPECT_TRUE(keeps(1000));
 }
 
 INSTANTIATE_TEST_SUITE_P(, LastSyncOfSize, testing::Values(1, 4096, 50'000, 300'000));
@@ -276,6 +307,40 @@ TEST_F(LastSync, VouchesForTheOneBeforeEvenIfItIsTorn) {
     for (const int sector : {0, 1, 4, 5}) disk.spoil_sector(kJournal, log + sector * kPageBytes);
   }
   EXPECT_THAT(open_error(), testing::HasSubstr("is damaged at position 0"));
+}
+
+TEST_F(LastSync, SurvivesAnyBadSectorOfItsWitnessAndTheLossOfThat) {
+  const auto survives = [&](auto mishap) {
+    append(1000);
+    sync();
+    world.run_for(kUntilTheLastWord);
+    machine.restart();
+    mishap();
+    restart();
+    return keeps(data.size());
+  };
+  for (std::uint64_t page = 0; page < 4; ++page) {
+    EXPECT_TRUE(survives([&] { spoil(kWitness, {page}); }));
+  }
+  EXPECT_TRUE(survives([&] { CHECK(disk.remove(kWitness)); }));
+  EXPECT_TRUE(survives([&] {
+    disk.faults().read_errors_in = kWitness;
+    disk.faults().unreadable_offset = 0;
+  }));
+}
+
+// vouch-for-the-last-sync
+TEST_F(LastSync, TheLossOfBothLogsIsNoticedThoughSyncsNeverPause) {
+  append(100);
+  const Lsn first = sync();
+  for (Nanos passed{}; passed < kUntilTheLastWord; passed += 5ms) {
+    append(100);
+    world.run_for(5ms);
+  }
+  cut_power();
+  machine.restart();
+  write_file(kJournal, kMiB, Bytes(2 * kLogBytes, '\0'));
+  EXPECT_TRUE(!open() || store->head() >= first);
 }
 
 TEST_F(LastSync, IsNotDroppedWhenNeitherCopyCanBeRead) {
