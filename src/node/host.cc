@@ -114,10 +114,19 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
         "host, when it starts, and they differ: stop it, change them there too, and reload");
   }
   // Only the leader hears from every node.
-  TRY(check_racks(config_, next.config, config_.nodes.at(name()).site, node_->record(),
-                  [this](const std::string& node) {
-                    return standing().leads && !node_->membership()->knows_to_be_running(node);
-                  }));
+  const auto is_away = [this](const std::string& node) {
+    return standing().leads && !node_->membership()->knows_to_be_running(node);
+  };
+  const auto is_down = [&](const std::string& shard, const std::string& owner) {
+    if (owner != name()) return is_away(owner);
+    const admin::proto::NodeStatus status = node_->status({});
+    return std::ranges::none_of(status.shards(), [&](const admin::proto::ShardStatus& own) {
+      return own.name() == shard && own.phase() == admin::proto::ShardStatus::SERVING;
+    });
+  };
+  const std::string& site = config_.nodes.at(name()).site;
+  TRY(check_racks(config_, next.config, site, node_->record(), is_away));
+  TRY(check_second_copies(config_, next.config, site, node_->record(), is_down));
   auto check_room = check(next.config, true);
   TRY(check_room);
   group::proto::Changes changes;

@@ -29,7 +29,6 @@ struct MovedCopy {
 std::vector<MovedCopy> copies_moved_in(const std::string& site, const config::Config& running,
                                        const config::Config& next) {
   std::vector<MovedCopy> moved;
-  if (!has_racks(running, site) && !has_racks(next, site)) return moved;
   for (const auto& [name, shard] : running.shards) {
     for (const std::string& node : running.copies_of(shard, site)) {
       if (next.shards.contains(name) && next.nodes.contains(node) &&
@@ -50,6 +49,7 @@ Status check_racks(const config::Config& running, const config::Config& next,
   const std::string& source = epoch.source_site();
   const bool is_rejoined = !record.deposed() && !wire::feeds_second_copies(record, own_site);
   for (const auto& [site, unused] : running.sites) {
+    if (!has_racks(running, site) && !has_racks(next, site)) continue;
     for (const auto& [shard, node] : copies_moved_in(site, running, next)) {
       // The owner would say so too, but it may be away.
       if (node == group::Placement(running, epoch, *shard).owner()) {
@@ -77,9 +77,25 @@ Status check_racks(const config::Config& running, const config::Config& next,
   return {};
 }
 
+Status check_second_copies(const config::Config& running, const config::Config& next,
+                           const std::string& own_site, const wire::SiteRecord& record,
+                           const IsDown& is_down) {
+  if (!wire::feeds_second_copies(record, own_site)) return {};
+  for (const auto& [shard, node] : copies_moved_in(own_site, running, next)) {
+    const std::string owner = group::Placement(running, record.epoch(), *shard).owner();
+    if (node == owner || !is_down(shard->name, owner)) continue;
+    return fail(
+        "this would give up the copy of {} on {}, which may be the only one while {} does not "
+        "serve it: start that node, or run `tidemark restore`, first",
+        shard->name, node, owner);
+  }
+  return {};
+}
+
 void add_local_copies_given_up(const config::Config& running, const config::Config& next,
                                const wire::Epoch& epoch, group::proto::Changes& changes) {
   if (epoch.number() == 1) return;  // The site has never held any.
+  if (!has_racks(running, epoch.source_site()) && !has_racks(next, epoch.source_site())) return;
   for (const auto& [shard, node] : copies_moved_in(epoch.source_site(), running, next)) {
     changes.add_removals(fmt::format("give up the copy of {} on {}", shard->name, node));
   }

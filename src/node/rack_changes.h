@@ -1,4 +1,4 @@
-// What a reload that changes racks may move. Does no I/O.
+// Which copies a reload may move, by racks or by nodes. Does no I/O.
 #pragma once
 
 #include <functional>
@@ -17,6 +17,13 @@ namespace tidemark::node {
 Status check_racks(const config::Config& running, const config::Config& next,
                    const std::string& own_site, const wire::SiteRecord& record,
                    const std::function<bool(const std::string& node)>& is_away);
+
+// Until the other site has rejoined, a second copy is all that backs its owner. So it may move only
+// while that serves. `is_down` is true if this node knows that it does not.
+using IsDown = std::function<bool(const std::string& shard, const std::string& owner)>;
+Status check_second_copies(const config::Config& running, const config::Config& next,
+                           const std::string& own_site, const wire::SiteRecord& record,
+                           const IsDown& is_down);
 
 // Notes each second copy that racks move in the source site.
 void add_local_copies_given_up(const config::Config& running, const config::Config& next,
