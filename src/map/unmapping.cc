@@ -92,10 +92,16 @@ Status unmount_all(KernelDevices& kernel, std::vector<Device>& devices) {
   std::map<std::string, Pulse> pulses;
   std::map<std::string, Child> unmounts;
   const Time deadline = now() + kUnmountPatience;
+  Status outcome;
   while (!devices.empty() && now() < deadline) {
     for (const Device& device : devices) {
-      TRY(pulses[device.name].check(device));
-      TRY(kernel.release(device));
+      // One device's failure must not cut the others' time short.
+      if (const Status well = pulses[device.name].check(device); !well) {
+        const Status removed = kernel.remove(device);
+        outcome = removed ? well : removed;
+      } else if (const auto released = kernel.release(device); !released) {
+        outcome = std::unexpected(released.error());
+      }
     }
     std::this_thread::sleep_for(500ms);
     TRY(forget_those_that_went(kernel, devices));
@@ -107,7 +113,7 @@ Status unmount_all(KernelDevices& kernel, std::vector<Device>& devices) {
       unmounts[device.name] = std::move(*unmount);
     }
   }
-  if (devices.empty()) return {};
+  if (devices.empty()) return outcome;
   auto sync = Child::run({"sync"});
   TRY(sync);
   sync->wait_for(kSyncPatience);
