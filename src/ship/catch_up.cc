@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "store/block.h"
 #include "store/cut_cells.h"
 
 namespace tidemark::ship {
@@ -12,6 +13,7 @@ using backlog::Place;
 using Hashes = std::map<Place, std::pair<std::uint64_t, std::uint64_t>>;
 
 constexpr std::size_t kMaxPieces = 1024;
+constexpr std::uint64_t kWidestGap = 64 * kKiB;  // That one read spans.
 constexpr std::uint64_t kMaxOwedWhileComparing = 64 * kMiB;
 
 Place end_of(const proto::Digests& digests) {
@@ -28,6 +30,26 @@ Hashes hashes_before(const proto::Digests& digests, Place end) {
     }
   }
   return hashes;
+}
+
+// `first`, which is the start of `owed`, and what follows closely: all within `most_bytes`, and cut
+// at the ends of blocks.
+std::vector<Extent> parts_to_read(const backlog::ExtentSet& owed, const Extent& first,
+                                  std::uint64_t most_bytes) {
+  std::vector<Extent> parts;
+  const std::uint64_t limit = first.offset + most_bytes;
+  std::uint64_t at = first.offset;
+  backlog::ExtentSet::Reader reader(owed);
+  for (auto next = reader.next(); next && parts.size() < kMaxPieces; next = reader.next()) {
+    const Extent extent = store::whole_cells(*next);
+    if (extent.volume != first.volume || extent.offset >= std::min(at + kWidestGap, limit)) break;
+    for (at = std::max(at, extent.offset); at < std::min(extent.end(), limit);) {
+      const std::uint64_t block_end = (at / store::kBlockBytes + 1) * store::kBlockBytes;
+      parts.push_back({first.volume, at, std::min({extent.end(), limit, block_end}) - at});
+      at = parts.back().end();
+    }
+  }
+  return parts;
 }
 
 }  // namespace
@@ -150,14 +172,29 @@ void CatchUp::read_more() {
 void CatchUp::read_run(const Extent& extent, const std::vector<Extent>& runs) {
   const std::uint64_t data_begin = runs.empty() ? extent.end() : runs.front().offset;
   if (data_begin > extent.offset) {
-    return add({extent.volume, extent.offset, data_begin - extent.offset}, {});
+    add({extent.volume, extent.offset, data_begin - extent.offset}, {});
+    return loop_.post(lifetime_.guard([this] { read_more(); }));
   }
-  const Extent part{extent.volume, extent.offset,
-                    std::min(runs.front().length, kMaxBatchBytes - content_.data.size())};
-  original_.read_mended(part, lifetime_.guard([this, part](const Result<Bytes>& data) {
-    if (!data) return finish_read(std::unexpected(data.error()));
-    add(part, *data);
-  }));
+  auto add_read = [this](const Extent& span, std::vector<Extent> parts) {
+    auto on_read = [this, span, parts = std::move(parts)](const Result<Bytes>& data) {
+      if (!data) return finish_read(std::unexpected(data.error()));
+      for (const Extent& part : parts) {
+        const ByteView bytes = ByteView(*data).substr(part.offset - span.offset, part.length);
+        add(part, bytes.find_first_not_of('\0') == ByteView::npos ? ByteView{} : bytes);
+      }
+      loop_.post(lifetime_.guard([this] { read_more(); }));
+    };
+    original_.read_mended(span, lifetime_.guard(std::move(on_read)));
+  };
+  const std::uint64_t room = kMaxBatchBytes - content_.data.size();
+  // Commits wait only a moment for the partner, so small changes that lie close share a read.
+  if (runs.front().length < kWidestGap && !compare_from_) {
+    std::vector<Extent> parts = parts_to_read(owed_, extent, room);
+    const Extent span{extent.volume, extent.offset, parts.back().end() - extent.offset};
+    return add_read(span, std::move(parts));
+  }
+  const Extent part{extent.volume, extent.offset, std::min(runs.front().length, room)};
+  add_read(part, {part});
 }
 
 void CatchUp::add(const Extent& extent, ByteView data) {
@@ -166,7 +203,6 @@ void CatchUp::add(const Extent& extent, ByteView data) {
   // A comparison adds only further on, so nothing before this extent is still owed.
   read_until_ = backlog::end_of(extent);
   owed_.take_before(read_until_);
-  loop_.post(lifetime_.guard([this] { read_more(); }));
 }
 
 void CatchUp::finish_read(Result<Content> content) {
