@@ -34,10 +34,6 @@ Nanos Holds::longest_allowed(bool patient, Nanos round_trip) const {
 }
 
 void Holds::add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callback<> reply) {
-  if (until - now > limit_) {
-    ++long_holds_;
-    last_long_hold_ = now;
-  }
   held_.push_back({&owner, ticket, now, until, std::move(reply)});
   if (!timer_->is_set() || until < timer_due_) set_timer(until, now);
 }
@@ -57,6 +53,10 @@ void Holds::release_if(Predicate is_due) {
     const Nanos length = env_.clock.steady() - held.since;
     ++histogram_[bucket_of(length)];
     longest_ = std::max(longest_, length);
+    if (length > limit_) {
+      ++long_holds_;
+      if (held.until - held.since > limit_) last_long_hold_ = held.since;
+    }
     // A wait for the processor would have delayed this reply anyway.
     budget_.note_hold(std::min(length, held.until - held.since + kLeastLateness));
     on_release_(held.ticket);

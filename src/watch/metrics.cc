@@ -130,7 +130,7 @@ void add_node(Sheet& sheet, const View& view) {
   if (!own.has_cuts()) return;
   const admin::proto::CutStatus& cuts = own.cuts();
   sheet.add("node_cuts_marked_total", "Cuts that the node marked.", cuts.marked());
-  sheet.add("node_long_holds_total", "Cuts that held writes past the limit.", cuts.long_holds());
+  sheet.add("node_long_holds_total", "Replies that cuts held past the limit.", cuts.long_holds());
   sheet.add("node_longest_hold_seconds", "The longest that a cut has held a write.",
             Nanos(cuts.longest_hold_ns()));
   if (cuts.has_bound_width_ns()) {

@@ -102,6 +102,19 @@ TEST(Cuts, BoundsTooWideCostOneLongHoldEveryFifteenSeconds) {
   site.expect_right();
 }
 
+TEST(Cuts, AHoldThatALateTimerMakesLongIsCounted) {
+  Site site(3);
+  site.start_load({});
+  ASSERT_GT(site.whole_cuts_during(1s), 0);
+  EXPECT_EQ(site.nodes[1].cuts->stats().long_holds, 0);
+  site.nodes[1].machine.starve(300us, 5ms);
+  site.world.run_for(5s);
+  const Stats stats = site.nodes[1].cuts->stats();
+  ASSERT_GT(stats.longest_hold, 2ms);
+  EXPECT_GT(stats.long_holds, 0);
+  EXPECT_FALSE(stats.has_held_long_lately);
+}
+
 TEST(Cuts, APausedNodeIsNamedAndCostsTheOthersNothing) {
   Site site(4);
   site.start_load({});
