@@ -1,4 +1,4 @@
-# R4c: a frozen site of one host understated its lag (narrowed)
+# R4c: a frozen site of one host understated its lag
 
 **How it showed.** A virtual machine that is frozen without knowing it loses that time on every clock. The simulator showed a lag of
 under 1 s for an image that was a minute old.
@@ -16,6 +16,9 @@ over a restart.
 **Cost.** In a site of up to three nodes, two reads a second from each node to each member. A forward step of a wall clock makes a lone
 host's lag unknown until the next commit.
 
-**What is left.** A freeze of under about 2 s, and the half second after one. And a host that reaches no clock that ran on: it reads all
-that it would have read with no freeze, so only a lag that is always unknown could be right in both runs.
-`ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` is expected to fail.
+**Second fix.** A host that reached no clock that ran on still gave a figure. It reads all that it would have read with no freeze, so only "unknown" is
+right in both runs. It now says that of any age over 1.5 s, once no etcd member on another machine has answered for as long.
+`FrozenHost.SaysUnknownWhileNoOtherClockIsInReach` shows it. A site of one machine thus shows no lag in an outage.
+
+**Limits, in docs/guarantees.md.** A freeze of under about 2 s, since etcd's clock shows whole seconds; one while the node is stopped; and the 1.5 s after one.
+Adding 2 s to each lone figure would cover the first, and overstate every figure that `test_clocks.py` holds to 0.2%.

@@ -11,16 +11,21 @@ constexpr std::uint64_t kMostCutsBehind = 8;
 std::optional<Nanos> site_lag(std::span<const LagFigure> figures) {
   if (figures.empty()) return std::nullopt;
   const LagFigure& least = *std::ranges::min_element(figures, {}, &LagFigure::lag);
-  auto least_without = [&](std::string_view host) {
+  auto least_without = [&](auto is_suspect) {
     std::optional<Nanos> other;
     for (const LagFigure& figure : figures) {
-      if (figure.dated_by == host || figure.told_by == host) continue;
+      if (is_suspect(figure)) continue;
       if (figure.cut + kMostCutsBehind < least.cut) continue;
       other = std::min(other.value_or(Nanos::max()), figure.lag);
     }
     return other.value_or(least.lag);
   };
-  return std::max(least_without(least.dated_by), least_without(least.told_by));
+  auto of_node = [](std::string_view node) {
+    return [node](const LagFigure& one) { return one.dated_by == node || one.told_by == node; };
+  };
+  auto of_machine = [&](const LagFigure& one) { return one.dated_on == least.dated_on; };
+  return std::max({least_without(of_node(least.dated_by)), least_without(of_node(least.told_by)),
+                   least_without(of_machine)});
 }
 
 }  // namespace tidemark::admin

@@ -118,8 +118,8 @@ std::optional<Nanos> lag_of(const config::Config& config, const SiteStatus& stat
     const std::string& source = home == homes.end() ? name : home->second;
     for (const auto& [node, shard] : all) {
       if (!shard->has_lag_ns() || !shard->is_in_step()) continue;
-      figures.push_back(
-          {is_standby ? source : node, node, shard->committed_cut(), Nanos{shard->lag_ns()}});
+      figures.push_back({is_standby ? source : node, node, shard->committed_cut(),
+                         Nanos{shard->lag_ns()}, shard->dated_on()});
     }
   }
   std::optional<Nanos> lag = site_lag(figures);

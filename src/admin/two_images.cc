@@ -39,9 +39,9 @@ void swap_images(Shard& copy) {
     std::vector<const google::protobuf::FieldDescriptor*> fields;
     for (const int number :
          {Shard::kIsInStepFieldNumber, Shard::kCommittedCutFieldNumber, Shard::kLagNsFieldNumber,
-          Shard::kLiveCutsFieldNumber, Shard::kIncompleteVolumesFieldNumber,
-          Shard::kWithheldVolumesFieldNumber, Shard::kPendingVolumesFieldNumber,
-          Shard::kWholeSinceCutFieldNumber}) {
+          Shard::kDatedOnFieldNumber, Shard::kLiveCutsFieldNumber,
+          Shard::kIncompleteVolumesFieldNumber, Shard::kWithheldVolumesFieldNumber,
+          Shard::kPendingVolumesFieldNumber, Shard::kWholeSinceCutFieldNumber}) {
       fields.push_back(Shard::descriptor()->FindFieldByNumber(number));
     }
     return fields;

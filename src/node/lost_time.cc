@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "base/rules.h"
 #include "env/whole_file.h"
 #include "mirror/checked_file.h"
 #include "ship/protocol.h"
@@ -11,11 +12,17 @@ namespace tidemark::node {
 namespace {
 
 constexpr Nanos kInterval = 500ms;
+constexpr Nanos kLongestUncompared = 3 * kInterval;
 constexpr Nanos kEtcdsTick = 1s;
 constexpr Nanos kOwnSlack = 10ms;
 constexpr int kSlewDivisor = 8;  // chrony slews by up to a twelfth.
 // A larger site is not left with one host, and its nodes would burden etcd.
 constexpr std::size_t kMostNodesToAsk = 3;
+
+bool is_beside(const config::Address& member, const config::Node& node) {
+  return member.host == node.address.host || member.host == "localhost" ||
+         member.host.starts_with("127.") || member.host == "::1";
+}
 
 }  // namespace
 
@@ -28,6 +35,7 @@ LostTime::LostTime(env::Env env, const config::Config& config, const config::Nod
       config_(config),
       self_(self),
       path_(self.data_dir + "/lost-time"),
+      compared_at_(env.clock.boot()),
       own_(own_reading()),
       timer_(env.loop.timer([this] { look(); })) {
   const auto file = env::read_file(env.disk, path_, kKiB);
@@ -60,10 +68,14 @@ void LostTime::look() {
 void LostTime::ask(std::size_t index) {
   Member& member = members_[index];
   if (std::exchange(member.is_asked, true)) return;
-  auto on_time = [this, &member, asked_at = env_.clock.boot()](const Result<Nanos>& time) {
+  const std::vector<config::Address>& addresses = config_.sites.at(self_.site).etcd;
+  const bool is_elsewhere = index >= addresses.size() || !is_beside(addresses[index], self_);
+  auto on_time = [this, &member, is_elsewhere,
+                  asked_at = env_.clock.boot()](const Result<Nanos>& time) {
     member.is_asked = false;
     if (!time) return;
     if (member.last && member.last->is_outrun_by(*time, env_.clock.boot())) note("etcd's clock");
+    if (is_elsewhere) compared_at_ = std::max(compared_at_, asked_at);
     member.last = {*time + kEtcdsTick, asked_at};
   };
   env_.etcd.read_clock(index, lifetime_.guard(on_time));
@@ -84,9 +96,12 @@ void LostTime::note(const std::string& witness) {
 }
 
 void LostTime::withdraw_ages(admin::proto::ShardStatus& status) const {
-  const bool is_new = has_stepped();
-  if (!noticed_at_ && !is_new) return;
-  const std::int64_t sound = is_new ? 0 : (env_.clock.boot() - *noticed_at_).count();
+  const Nanos now = env_.clock.boot();
+  Nanos oldest = noticed_at_ ? now - *noticed_at_ : Nanos::max();
+  if (now - compared_at_ > kLongestUncompared && rule_holds("a-lone-clock-is-no-evidence")) {
+    oldest = std::min(oldest, kLongestUncompared);
+  }
+  const std::int64_t sound = has_stepped() ? 0 : oldest.count();
   if (status.lag_ns() >= sound) status.clear_lag_ns();
   if (status.image_age_ns() >= sound) status.clear_image_age_ns();
   if (status.second_copy_lag_ns() >= sound) status.clear_second_copy_lag_ns();

@@ -416,6 +416,7 @@ void Receiving::describe_parting(const wire::Parting& parting, const ship::KeptC
 }
 
 void Receiving::describe_image(const HeldCut& held, admin::proto::ShardStatus& status) const {
+  status.set_dated_on(held.cut().at_source().boot_id());
   auto is_whole = [&](const Volume& then, const Volume& stored) {
     if (!then.has_whole_from() || was_always_whole(state(), stored)) return then.has_whole_from();
     // The stored image may be older than the cut that this speaks of.

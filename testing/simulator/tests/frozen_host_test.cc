@@ -44,6 +44,17 @@ TEST_P(FrozenHost, LearnsOfItWhenItsWallClockIsSet) {
   EXPECT_GE(lag(cluster), 1min);
 }
 
+TEST_P(FrozenHost, SaysUnknownWhileNoOtherClockIsInReach) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_NO_FATAL_FAILURE(freeze_in_an_outage(cluster));
+  cluster.world().etcd(site).faults().down = true;
+  cluster.run_for(2s);
+  EXPECT_GE(lag(cluster), 1min);
+  cluster.world().etcd(site).faults() = {};
+  cluster.run_for(3s);
+  EXPECT_GE(lag(cluster), 1min);
+}
+
 TEST_P(FrozenHost, RemembersItWhenItsOnlyPeerDies) {
   Cluster cluster(1, kTwoShards);
   ASSERT_NO_FATAL_FAILURE(freeze_in_an_outage(cluster));
@@ -54,6 +65,53 @@ TEST_P(FrozenHost, RemembersItWhenItsOnlyPeerDies) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EitherSite, FrozenHost, testing::Values("east", "west"));
+
+// The cuts that it had marked before then cross slowly, dated by a clock that lacks a minute.
+void freeze_with_a_backlog(Cluster& cluster, const std::string& node) {
+  cluster.traffic().start(
+      {.chain_gap = 50ms, .longest_chain = 5, .bulk_bytes_per_second = 256 * kKiB});
+  cluster.run_for(2s);
+  cluster.network().partition("east", "west");
+  cluster.run_for(1200ms);
+  cluster.traffic().stop();
+  cluster.run_for(50ms);
+  cluster.machine(node).pause();
+  cluster.machine(node).clock().freeze(1min);
+  cluster.run_for(1min);
+  cluster.machine(node).resume();
+  cluster.network().between_sites().bytes_per_second = 64 * kKiB;
+  cluster.network().heal_all();
+  for (int look = 0; look < 40; ++look) {
+    cluster.run_for(150ms);
+    cluster.fresh_status(cluster.standby());
+    ASSERT_OK(cluster.oracle().verdict());
+  }
+}
+
+TEST(FrozenOwner, OfTwoShardsCountsAsOneClock) {
+  Cluster cluster(1, Shape{.west_nodes = 3, .mirrors = config::Mirrors::kOff});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.machine("west-0").kill();
+  cluster.run_for(3s);
+  ASSERT_OK(cluster.promote("west"));
+  cluster.hosts().start("west-0");
+  cluster.run_for(3s);
+  ASSERT_OK(cluster.rejoin("east"));
+  ASSERT_OK(cluster.catch_up());
+  ASSERT_EQ(cluster.fresh_status("east").epoch.owners().at("s0"), "west-1");
+  freeze_with_a_backlog(cluster, "west-1");
+}
+
+TEST(FrozenOwner, ThatStandsInForAnotherCountsAsOneClock) {
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  const std::string leader = cluster.fresh_status("east").leader;
+  cluster.hosts().stop(leader == "east-0" ? "east-1" : "east-0");
+  cluster.run_for(4s);
+  freeze_with_a_backlog(cluster, leader);
+}
 
 }  // namespace
 }  // namespace tidemark::simulator
