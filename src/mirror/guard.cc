@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/rules.h"
 #include "ship/voucher.h"
 
@@ -10,9 +11,10 @@ namespace {
 
 constexpr Nanos kSealingTick = 10ms;
 constexpr Nanos kRetryDelay = 50ms;
-constexpr Nanos kLongestWait = 250ms;    // For either neighbour. Then it goes alone.
-constexpr Nanos kShortHandedLimit = 1s;  // To find a new neighbour. Then it goes alone.
-constexpr Nanos kLeastTimeBehind = 2s;   // So that a load near the bound does not flap.
+constexpr Nanos kLongestWait = 250ms;         // For either neighbour. Then it goes alone.
+constexpr Nanos kShortHandedLimit = 1s;       // To find a new neighbour. Then it goes alone.
+constexpr Nanos kLongestSealedStart = 500ms;  // To find neighbours. Then it unseals alone.
+constexpr Nanos kLeastTimeBehind = 2s;        // So that a load near the bound does not flap.
 constexpr Nanos kLongestSleep = 560ms;   // A starved node that wakes less often misses its cuts.
 constexpr Nanos kLongestUnshipped = 5s;  // By a starved node, while a neighbour keeps up.
 constexpr Nanos kPromptlyShipped = 1s;
@@ -66,6 +68,17 @@ Guard::Guard(env::Env env, store::Store& store, cut::Budget& budget, Options opt
   timer_->set(0ns);
 }
 
+void Guard::begin_under(const env::Entry& seal) {
+  CHECK(key_.take(seal));
+  adopt();
+  is_present_ = false;
+  sealed_until_ = pulse_.running_time() + kLongestSealedStart;
+}
+
+bool Guard::mirrors_before_unsealing() const {
+  return sealed_until_ > pulse_.running_time() && trail_ && neighbours_.obstacle().empty();
+}
+
 void Guard::set_options(Options options) {
   if (options.terms != options_.terms) trail_.reset();
   options_ = std::move(options);
@@ -84,6 +97,7 @@ void Guard::on_store_progress() {
   const std::uint64_t head = std::to_underlying(store_.head());
   const Lsn oldest{head - std::min(head, options_.tail_bytes / 4 * 5)};
   neighbours_.pump(std::max(delivered(), std::min(oldest, store_.durable())));
+  if (sealed_until_) timer_->set(0ns);
   advance();
 }
 
@@ -147,7 +161,8 @@ void Guard::step() {
   watch_shipping();
   watch_starvation();
   const Lsn begin = rule_holds("mirror-from-the-standby") ? tails_begin() : store_.durable();
-  const bool may_mirror = !behind_until_ && !is_displaced_ && !is_aside_ && !sealing_since_;
+  const bool may_mirror = !behind_until_ && (!is_displaced_ || mirrors_before_unsealing()) &&
+                          !is_aside_ && !sealing_since_;
   neighbours_.tend(may_mirror ? std::optional(begin) : std::nullopt, needed_links());
   sealing_since_ ? step_sealing() : change_key();
   const bool is_alone = !is_displaced_ && needed_links().empty() && neighbours_.all().empty();
@@ -282,8 +297,9 @@ Links Guard::wanted_links() {
   // A starved node's wait is its own, and it will need its mirrors to be taken over.
   const bool is_stuck =
       waiting_since_ && now - *waiting_since_ >= kLongestWait && !pulse_.is_starved();
-  const bool may_mirror = !behind_until_ && !is_displaced_ && !is_stuck && key_.problem().empty() &&
-                          neighbours_.obstacle().empty();
+  const bool may_mirror = !behind_until_ &&
+                          (is_displaced_ ? mirrors_before_unsealing() : !is_stuck) &&
+                          key_.problem().empty() && neighbours_.obstacle().empty();
   Links links = may_mirror ? neighbours_.best() : Links{};
   const Nanos short_handed =
       lasted(short_handed_since_, links.empty() && !registered_.empty() && is_replaceable(), now);
@@ -310,11 +326,17 @@ void Guard::change_key() {
     if (end_of(proposed_) >= answerable_) write(Custody::MIRRORED, std::exchange(proposed_, {}));
     return;
   }
+  if (mirrors_before_unsealing()) return;
   // To unseal ends the stand-in, and a sick node would take long to ship again.
   if (is_displaced_ && (pulse_.is_starved() || was_just_away() || !disk_.has_recovered())) return;
   // The standby may hold all before a seal, so a power cut must not take that from this disk.
   if (is_displaced_ && store_.durable() < std::min(Lsn{key_.value().end()}, store_.head())) {
     return timer_->set(kSealingTick);
+  }
+  // If it is this node that hears nobody, it would not hear of the swap either. It would then
+  // answer no write, and nobody could take over.
+  if (binds(registered_) && !is_hearing_etcd_ && rule_holds("hear-etcd-before-going-alone")) {
+    return read();
   }
   write(Custody::ALONE, {});
 }
@@ -385,6 +407,7 @@ void Guard::adopt() {
   registered_.clear();
   in_doubt_.clear();
   proposed_.clear();
+  if (std::exchange(sealed_until_, std::nullopt)) waiting_since_.reset();
   for (const proto::TailName& name : custody.tails()) {
     const auto link =
         std::ranges::find(known, name.id(), [](auto& one) { return one->name().id(); });
@@ -416,7 +439,9 @@ void Guard::on_etcd_answer() {
   const Nanos now = env_.clock.steady();
   next_read_ = now + options_.read_interval;
   if (!key_.is_known()) next_call_ = now + kRetryDelay;
+  is_hearing_etcd_ = key_.is_known();
   step();
+  is_hearing_etcd_ = false;
 }
 
 bool Guard::is_mirrored() const { return binds(registered_) && in_doubt_.empty(); }

@@ -9,6 +9,7 @@ namespace {
 constexpr Nanos kRetryDelay = 200ms;
 constexpr Nanos kSyncWait = 5ms;
 constexpr Nanos kPatience = 1s;
+constexpr Nanos kStandInsTurn = 400ms;
 constexpr Nanos kPatienceWithLostTails = 10s;
 }  // namespace
 
@@ -31,6 +32,7 @@ void Homecoming::read() {
 void Homecoming::on_key() {
   if (!key_.is_known()) return timer_->set(kRetryDelay);
   const Custody& custody = key_.value();
+  has_heard_its_tails_ = false;
   was_alone_ &= custody.state() == Custody::ALONE;
   proto::Note note;
   note.set_epoch(custody.epoch());
@@ -111,6 +113,7 @@ void Homecoming::collect() {
   if (lacks_sealed_records()) return await_tails();
   const Nanos patience = patient_until_ - env_.clock.steady();
   if (!has_heard_all && patience > 0ns) return timer_->set(patience);
+  has_heard_its_tails_ = collector_->has_all_tails();
   collector_.reset();
   timer_->cancel();
   if (!std::exchange(is_putting_back_, false)) return claim();
@@ -162,16 +165,43 @@ void Homecoming::claim() {
   // If the store stayed open, a power cut could still take records that a stand-in has shipped.
   if (store_.durable() < store_.head()) return timer_->set(kSyncWait);
   if (!events_.may_unseal()) return finish();
+  const bool stays_sealed = may_stay_sealed();
+  if (stays_sealed && key_.value().state() == Custody::SEALED) {
+    finish();
+    return events_.on_home();
+  }
   Custody next = alone_after(key_.value(), terms_.epoch.number());
-  *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
-  if (auto trail = trail_after(key_.value(), store_, terms_.epoch.number())) {
+  if (stays_sealed) {
+    next = key_.value();
+    next.set_serial(next.serial() + 1);
+    next.set_state(Custody::SEALED);
+    next.set_end(std::to_underlying(store_.head()));
+  } else if (auto trail = trail_after(key_.value(), store_, terms_.epoch.number())) {
     *next.mutable_trail() = std::move(*trail);
   }
+  *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
   key_.swap(next, [this](wire::Swap outcome) {
     if (outcome != wire::Swap::kDone) return on_key();
+    // A node that comes back faster than it is taken over would else never let a cut through.
+    if (standing_seal()) return timer_->set(kStandInsTurn);
     finish();
     events_.on_home();
   });
+}
+
+bool Homecoming::may_stay_sealed() const {
+  const Custody& key = key_.value();
+  if (key.tails().empty() || !trail_after(key, store_, terms_.epoch.number()) ||
+      !rule_holds("mirror-before-unsealing")) {
+    return false;
+  }
+  return key.state() == Custody::SEALED ||
+         (has_heard_its_tails_ &&
+          key.durable().incarnation() == store_.position(store_.head()).incarnation);
+}
+
+std::optional<env::Entry> Homecoming::standing_seal() const {
+  return key_.value().state() == Custody::SEALED ? std::optional(key_.entry()) : std::nullopt;
 }
 
 void Homecoming::finish() {

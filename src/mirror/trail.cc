@@ -40,7 +40,13 @@ std::optional<proto::Trail> trail_after(const Custody& last, const store::Store&
     proto::Trail::Earlier& newest = *trail.add_earlier();
     *newest.mutable_key() = last;
     newest.mutable_key()->clear_trail();
-    newest.set_end(std::to_underlying(store.head()));
+    // Runs may have begun and ended under a seal.
+    Lsn end = store.head();
+    while (last.state() == Custody::SEALED && end > Lsn{last.end()} &&
+           store.position(end).incarnation != last.durable().incarnation()) {
+      end = end_of_run_before(store, end);
+    }
+    newest.set_end(std::to_underlying(end));
   }
   // Not so if etcd has gone back to before a restart.
   auto is_in_history = [&](const proto::Trail::Earlier& earlier) {

@@ -107,7 +107,9 @@ void Clearance::step() {
     tell(0ns);
     events_.on_noted();
   }
-  if (stage_ == Stage::kNoting && are_peers_told()) serve();
+  // The word may have lapsed since the hearing.
+  const bool has_word = took_operators_word_ || options_.is_site_confirmed();
+  if (stage_ == Stage::kNoting && has_word && are_peers_told()) serve();
 }
 
 // Else a power cut of the site, and an etcd that goes back, could bring the seal to life again.
@@ -213,6 +215,10 @@ mirror::proto::Note Clearance::note_of(Lsn lsn) const {
   return note;
 }
 
+std::optional<env::Entry> Clearance::standing_seal() const {
+  return homecoming_ ? homecoming_->standing_seal() : std::nullopt;
+}
+
 bool Clearance::has_started_unheard() const {
   return options_.past != Past::kJustPromoted && !options_.has_run_all_along &&
          !has_any_answer(copies_);
@@ -228,8 +234,13 @@ std::string Clearance::problem() const {
     return fmt::format("waits for the standby ({}) to save that it has begun",
                        fmt::join(site_.copies, ", "));
   }
-  if (stage_ != Stage::kHearing) return homecoming_ ? homecoming_->problem() : "";
-  const Awaited awaited = ruling().awaited;
+  if (stage_ != Stage::kHearing && stage_ != Stage::kNoting) {
+    return homecoming_ ? homecoming_->problem() : "";
+  }
+  const bool has_word = took_operators_word_ || options_.is_site_confirmed();
+  const Awaited awaited = stage_ == Stage::kHearing ? ruling().awaited
+                          : has_word                ? Awaited::kNobody
+                                                    : Awaited::kConfirmation;
   if (awaited == Awaited::kConfirmation && env_.clock.steady() - began_at_ >= kQuietWait) {
     return fmt::format(
         "waits for site {1} to confirm that it has not been promoted, as no node of {0} has run "

@@ -140,6 +140,7 @@ void Primary::on_home() {
           [this] { return sender_ && sender_->is_shipping(); },
           [this] { return sender_ && sender_->is_held_by_the_link(); },
           [this] { site_->station().note_keeping_up(); }});
+  if (const auto seal = clearance_->standing_seal()) guard_->begin_under(*seal);
 }
 
 mirror::Guard::Options Primary::guard_options() const {
@@ -311,7 +312,7 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
   describe_backlog(*outbox_, status);
   if (frontend_) status.set_exposure(guard_->exposure());
   if (frontend_) status.set_is_mirrored(guard_->is_mirrored());
-  if (frontend_) status.set_sickness(guard_->sickness());
+  if (guard_) status.set_sickness(guard_->sickness());
   if (frontend_) status.set_holds_writes(!guard_->takes_writes());
   if (sender_) {
     describe_shipping(sender_->status(), status);

@@ -95,6 +95,10 @@ class Etcd::Client final : public env::Etcd {
             const Nanos wait = scheduler_.random().between(1ms, kTimeout);
             return answer_with_error(start + wait, std::move(done));
           }
+          if (etcd_.faults_.deaf.contains(process_.machine)) {
+            operation();
+            return answer_with_error(start + kTimeout, std::move(done));
+          }
           scheduler_.at(answer, &process_,
                         [result = operation(), done = std::move(done)]() mutable {
                           done(std::move(result));

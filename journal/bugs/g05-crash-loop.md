@@ -1,0 +1,19 @@
+# G5: a host in a crash loop held the whole image back
+
+**How it showed.** A host that was killed again and again soon after its start took the lag to 32 s.
+
+**Cause.** Each start unsealed by writing `ALONE`, and only then looked for mirrors. A crash in between left a key that nobody may stand in on, until
+some later run lived long enough.
+
+**Fix.** A shard that was mirrored starts under its seal. If the leader has not sealed it yet, it seals itself at the end of its journal. Its guard opens
+new tails meanwhile, and swaps the seal straight for `MIRRORED`. After 0.5 s without two neighbours it unseals alone, as before.
+
+That alone left the lag at 25 s if the host lost power every 1.5 s: silence takes 3 s to notice, so nobody ever stood in. A shard that seals itself
+now gives the stand-in 0.4 s first.
+
+**Not chosen.** Making a node stay up for a second before it unseals. That only moves the gap, and slows every restart. Backing off after a short run comes too
+late: the first one has already left the key `ALONE`.
+
+**Cost.** A start after a crash waits for its neighbours' handshakes, and for up to 0.5 s if one is dead. One that beats the takeover waits 0.4 s.
+
+**Tests.** `CrashLoop.*`: kills and power cuts at the key's first change, at the first moment of serving, and at random.
