@@ -52,7 +52,8 @@ def cut_from_other_nodes(lab: Lab, node: str) -> None:
 
 
 def test_no_cut_passes_on_a_seal_that_only_a_stale_read_shows(lab):
-    lab.up(hosts=3, databases=3, set="replication.mirrors=off")
+    lab.up(hosts=3, databases=3, set=["replication.mirrors=off",
+                                      "failover.start_unconfirmed=true"])
     flag = lab.scratch / "revision"
     put_proxies_before_etcd(lab, flag)
     leader = int(lab.status("east")["leader"].removeprefix("east-"))
@@ -66,8 +67,7 @@ def test_no_cut_passes_on_a_seal_that_only_a_stale_read_shows(lab):
     freeze_plain_reads(lab, flag)
     cut_from_other_nodes(lab, f"east-{victim}")
     lab.start(f"east-{victim}")
-    wait_until(lambda: f"mbx{victim:03}" in str(lab.status("east")["exposures"])
-               or f"east-{victim}" in str(lab.status("east")["exposures"]), "it to serve again")
+    wait_until(lambda: run("nbdinfo", "--size", lab.exports("east")[sealed]), "it to serve again")
     lab.connect("east", sealed).pwrite(FIRST, 0)
     lab.connect("east", other).pwrite(SECOND, 0)
 

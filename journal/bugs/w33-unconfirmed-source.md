@@ -25,8 +25,20 @@ or from a node of the same site that has it. So it lasts for as long as the node
 
 `trust-this-disk` counts as the word for its one shard. It is read only when etcd does not know the disk, and its message says what it vouches for.
 
+**What the first version got wrong.** The simulator showed each.
+
+| Hole | Now |
+|---|---|
+| Any `enter` order was the operator's word, and `promote` gives one to a source even without `--yes` | Only one that raises the epoch. |
+| Answers from before and after a promotion added up to "every node" | Only those of one pass count together. |
+| An interrupted promotion then never ended, once its nodes had restarted | The promotion itself gives the word again, with `--yes`. |
+| A site got the word, served nothing for want of etcd, and was replaced meanwhile | A word lapses after 10 s, the operator's after a minute, unless a shard serves on it. |
+
 **Tests.** `Confirmation.*`, `DeposedSource.*` and `test_confirm.py`. The audit checks that a deposed site takes no stray write, and sets
 `start_unconfirmed` in every other round so that fencing still meets some.
 
 **What is left.** A site in which one node ran on through the promotion, out of every reach, is a running source: P6 has that limit. An operator's
 `status` or `confirm` that reaches both sites fences it.
+
+After `promote --without-etcd`, a node that missed it can vouch for the old source if the old etcd returns while every promoted node is down. To need all copies of a shard instead
+would make a source wait whenever one standby node is down. The runbook says to start an empty etcd.

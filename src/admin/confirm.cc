@@ -46,6 +46,13 @@ Status confirm(Desk& desk, const std::string& site, bool is_meant) {
       "You vouch that site {1} has not been promoted in place of {0}. If it has, both will take "
       "writes, and those of {0} will be set aside.",
       site, other));
+  if (!status.absent_shards.empty()) {
+    desk.say(
+        fmt::format("You also vouch that the etcd of {} has not been put back from a backup. If it "
+                    "has, cuts may "
+                    "pass the last writes of a host that is away.",
+                    site));
+  }
   if (!is_meant) return fail("nothing was changed: add --yes to confirm");
 
   proto::Request order;

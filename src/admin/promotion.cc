@@ -27,6 +27,13 @@ constexpr Nanos kPatience = 2s;
 constexpr Nanos kVotePatience = 4s;  // It takes two syncs. Both rounds fit in one freeze.
 constexpr const char* kAddYes = "nothing was changed: add --yes to promote";
 
+bool is_any_starting(const Answers& answers) {
+  return std::ranges::any_of(answers.nodes, [](const auto& entry) {
+    return std::ranges::count(entry.second.shards(), proto::ShardStatus::STARTING,
+                              &proto::ShardStatus::phase) > 0;
+  });
+}
+
 bool is_any_connected(const Answers& answers) {
   return std::ranges::any_of(answers.nodes, [](const auto& entry) {
     return std::ranges::any_of(entry.second.shards(), &proto::ShardStatus::is_connected);
@@ -229,7 +236,22 @@ void Promotion::inspect() {
     const SiteStatus status = summarize(config_, options_.site, answers);
     if (!answers.nodes.empty() && status.role == wire::Role::kSource) {
       const Status begun = check_begun(status.epoch, answers);
-      return begun ? enter_unless_deposed(status.epoch) : finish(std::unexpected(begun.error()));
+      if (!begun) return finish(std::unexpected(begun.error()));
+      if (status.epoch.number() == 1 || !is_any_starting(answers)) {
+        return enter_unless_deposed(status.epoch);
+      }
+      // The nodes may all have restarted since a run that was interrupted, and lost its word.
+      return other_site_.look([this, status](const Answers& other) {
+        const wire::Epoch& epoch = status.epoch;
+        if (other.highest.epoch().number() > epoch.number()) return enter_unless_deposed(epoch);
+        if (!events_.confirm(status)) {
+          return epoch.is_planned() ? enter_unless_deposed(epoch) : finish(fail(kAddYes));
+        }
+        proto::Request word;
+        word.set_confirm(epoch.number());
+        survey_.ask(word, kPatience,
+                    [this, epoch](const Answers&) { enter_unless_deposed(epoch); });
+      });
     }
     if (options_.image != Image::kBeforeRejoin || answers.nodes.empty()) return offer(answers);
     other_site_.look([this, answers, status](const Answers& live) {

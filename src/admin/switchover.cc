@@ -208,8 +208,8 @@ void Switchover::promote() {
       awaits_a_copy ? call_off(lacks_volumes(standby)) : give_up(why);
     });
   };
-  // Not asked if the promotion is only being finished.
   auto confirm = [this](const SiteStatus& standby) {
+    if (standby.role == wire::Role::kSource) return false;  // The old source gives it the word.
     is_overtaken_ = standby.epoch.number() != epoch_;
     return !is_overtaken_;
   };

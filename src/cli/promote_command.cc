@@ -3,7 +3,6 @@
 
 #include <ranges>
 
-#include "admin/confirm.h"
 #include "admin/promotion.h"
 #include "cli/command.h"
 #include "cli/drill_command.h"
@@ -118,15 +117,6 @@ Status rehearse(Session& session, const PromoteOptions& options) {
   return {};
 }
 
-// The nodes may all have restarted since a run that was interrupted, and lost its word.
-void finish_start(Session& session) {
-  const admin::SiteStatus status = session.look_at(session.site());
-  if (status.role == wire::Role::kSource && status.epoch.number() > 1 &&
-      status.state == admin::State::kStarting) {
-    std::ignore = admin::confirm(session.desk(), session.site(), true);  // The rest will say why.
-  }
-}
-
 Status promote(const Invocation& invocation, const PromoteOptions& options) {
   const auto opened = Session::open(invocation);
   TRY(opened);
@@ -136,7 +126,6 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
       return fail("site {} has no node \"{}\"", invocation.site, node);
     }
   }
-  if (options.yes) finish_start(session);
   const auto past = options.at ? reserve_point(session, *options.at, options.yes,
                                                [&] { return rehearse(session, options); })
                                : history::Reservation{};
@@ -155,6 +144,11 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
                                        .takes_one_nodes_word = options.yes};
   std::vector<std::string> lacking;
   auto confirm = [&](const admin::SiteStatus& status) {
+    if (status.role == wire::Role::kSource) {
+      fmt::print("Site {} is promoted, and starting. This does what `tidemark confirm` does.\n",
+                 status.site);
+      return options.yes;
+    }
     if (options.image == admin::Image::kBeforeRejoin) {
       say_what_a_fork_loses(status, session.env().clock.wall());
     } else if (!options.at) {

@@ -72,7 +72,8 @@ Ruling judge(const Disk& disk, const Evidence& evidence) {
 Verdict judge_seal(const Statements& peers, bool saw_it_made, Nanos waited) {
   if (!rule_holds("ask-peers-before-standing-in")) return Verdict::kServe;
   if (any_says(peers, Word::kLacks)) return Verdict::kLost;
-  if (all_say(peers, Word::kNothing)) return Verdict::kServe;
+  if (all_say(peers, Word::kNothing) && !rule_holds("a-seal-needs-a-watcher"))
+    return Verdict::kServe;
   const bool has_run_all_along =
       saw_it_made || std::ranges::any_of(peers, &Statement::is_firsthand);
   const bool has_tried_all = all_say(peers, Word::kUnreachable) || waited >= kPatienceWithPeers;

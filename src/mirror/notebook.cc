@@ -72,7 +72,12 @@ void Notebook::answer(wire::CallerId caller, const proto::ToNotebook& question) 
   if (question.will_tell() && is_node(caller, true) && std::ssize(tellers_) < kMaxNotes) {
     tellers_[question.shard()] = caller;
   }
+  if (question.trusts_seal() && is_node(caller, true) && std::ssize(watched_) < kMaxNotes) {
+    watched_[question.shard()] = question.epoch();
+  }
   proto::Testimony testimony = events_.testify(question);
+  const auto watched = watched_.find(question.shard());
+  testimony.set_is_firsthand(watched != watched_.end() && watched->second >= question.epoch());
   // A disk forgets its oldest runs, so the beginning counts only until the copy has received more.
   const auto begun = notes_.beginnings().find(question.shard());
   if (begun != notes_.beginnings().end() && begun->second.epoch() == question.epoch() &&
@@ -83,7 +88,6 @@ void Notebook::answer(wire::CallerId caller, const proto::ToNotebook& question) 
   const auto known = notes_.by_shard().find(question.shard());
   if (known != notes_.by_shard().end() && known->second.epoch() >= question.epoch()) {
     *testimony.add_notes() = known->second;
-    testimony.set_is_firsthand(watched_.contains(question.shard()));
   }
   const auto read = notes_.from_etcd().find(question.shard());
   if (read != notes_.from_etcd().end() && read->second.epoch() == question.epoch()) {

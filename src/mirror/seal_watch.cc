@@ -52,7 +52,11 @@ void SealWatch::on_checked(std::vector<cut::CompleteCut> cuts) {
     return key_.swap(voided, [this](wire::Swap) { events_.on_end(); });
   }
   timer_->set(unchecked_.empty() ? kReadInterval : 0ns);
-  if (verdict() == Verdict::kServe) events_.on_cuts(std::move(cuts));
+  if (verdict() != Verdict::kServe) return;
+  // The watch is handed on, so that the site's nodes may restart one at a time.
+  options_.saw_it_made = true;
+  if (rule_holds("hand-the-watch-on")) peers_.say_seal_is_trusted();
+  events_.on_cuts(std::move(cuts));
 }
 
 Verdict SealWatch::verdict() const {
@@ -62,8 +66,10 @@ Verdict SealWatch::verdict() const {
 std::string SealWatch::obstacle() const {
   if (verdict() != Verdict::kWait || env_.clock.steady() - began_at_ < kPatienceWithPeers)
     return "";
-  return fmt::format("not all of the nodes that would know of later writes ({}) answer",
-                     fmt::join(options_.peers, ", "));
+  return fmt::format(
+      "none of the nodes that would know of later writes ({}) has run ever since it went (if the "
+      "site's etcd has not been put back from a backup, run `tidemark confirm`)",
+      fmt::join(options_.peers, ", "));
 }
 
 }  // namespace tidemark::mirror

@@ -30,6 +30,14 @@ void Station::read_first_keys() {
   }));
 }
 
+void Station::trust_seals() {
+  constexpr env::Revision kBeforeAll{-1};
+  if (std::exchange(began_at_, kBeforeAll) == kBeforeAll) return;
+  lifetime_.renew();
+  first_read_timer_->cancel();
+  set_group(group_);
+}
+
 void Station::set_leader(const std::string& leader) {
   if (leader != node_) {
     warden_.reset();

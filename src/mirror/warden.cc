@@ -64,6 +64,7 @@ void Warden::on_reports() {
       continue;
     }
     state.absent_since.reset();
+    state.is_from_before = false;
     state.collector.reset();
     state.stand_in.reset();
   }
@@ -136,6 +137,7 @@ void Warden::on_keys(std::map<std::string, env::Entry> entries) {
 void Warden::act(const std::string& shard, Case& absent) {
   Custody custody = absent.key.custody;
   if (custody.epoch() != group_.epoch || custody.is_void()) return;
+  absent.is_from_before |= absent.key.entry.revision <= began_at_;
   const StandIn::Shard& configured = group_.shards.at(shard);
   const auto orphaned = std::ranges::count_if(
       custody.tails(), [this](const auto& tail) { return orphans_.contains(tail.id()); });
@@ -152,12 +154,11 @@ void Warden::act(const std::string& shard, Case& absent) {
         Collector::Events{[this, &shard, &absent] { seal_if_fenced(shard, absent); }});
   } else if (custody.state() == Custody::SEALED && !absent.stand_in) {
     env_.log.info("{}: its last writes are safe; standing in for its node", shard);
-    absent.stand_in =
-        std::make_unique<StandIn>(env_, cuts_, configured, absent.key,
-                                  absent.key.entry.revision > began_at_, [this, &absent] {
-                                    look_soon();
-                                    absent.stand_in.reset();
-                                  });
+    absent.stand_in = std::make_unique<StandIn>(env_, cuts_, configured, absent.key,
+                                                !absent.is_from_before, [this, &absent] {
+                                                  look_soon();
+                                                  absent.stand_in.reset();
+                                                });
   }
 }
 

@@ -139,6 +139,7 @@ void Witnesses::send(Line& line, const std::optional<proto::Note>& note) {
   } else {
     request.set_epoch(question_.epoch);
     request.set_will_tell(question_.will_tell);
+    request.set_trusts_seal(trusts_seal_);
   }
   line.dialer->send(wire::pack(request));
 }

@@ -426,6 +426,7 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     } else if (request.has_confirm()) {
       if (source_ && request.confirm() == record().epoch().number()) {
         source_->confirmation().take_operators_word();
+        source_->station().trust_seals();
       }
     } else if (request.has_propose()) {
       note_promotion(request.propose().epoch());
@@ -462,6 +463,7 @@ void Node::obey(const admin::proto::Request& order, const std::string& from) {
   }
   if (order.has_skip_rollback()) {
     if (order.skip_rollback() != record().epoch().number()) return;
+    note_promotion(record().epoch());
     for (auto& [name, shard] : shards_) shard->skip_rollback();
     return;
   }

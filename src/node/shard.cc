@@ -303,7 +303,11 @@ Error Shard::why_not_serving() const {
     return {fmt::format("another node serves shard {}: see `tidemark exports`", shard.name), EPERM};
   }
   if (is_quiesced()) return {fmt::format("site {} is being switched over", node.site), ESHUTDOWN};
-  return {fmt::format("shard {} is starting", shard.name), EAGAIN};
+  ShardStatus start;
+  if (as<Serving>() != nullptr && !is_serving()) role().describe(record, start);
+  return {fmt::format("shard {} is starting{}{}", shard.name, start.problem().empty() ? "" : ": ",
+                      start.problem()),
+          EAGAIN};
 }
 
 bool Shard::is_exported_here() const {

@@ -91,7 +91,7 @@ void Console::begin_promotion(bool without_etcd, const std::set<std::string>& wi
   if (must_choose && image == admin::Image::kCommitted) image = admin::Image::kWhole;
   begin(without_etcd ? "promote --without-etcd" : "promote");
   auto confirm = [this, image, asked_at = hosts_.world().now()](const admin::SiteStatus& shown) {
-    if (image == admin::Image::kBeforeRejoin) return true;
+    if (image == admin::Image::kBeforeRejoin || shown.role == wire::Role::kSource) return true;
     if (!shown.has_image) oracle_.report("a promotion went ahead without every shard");
     if (shown.epoch.number() != oracle_.epoch().number()) return true;
     oracle_.note_promised(shown.committed_cut);

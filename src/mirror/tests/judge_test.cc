@@ -80,11 +80,12 @@ TEST(Judge, OneAccuserOutweighsEveryoneElse) {
             lost("a mirror"));
 }
 
-TEST(Judge, ASealNeedsEveryPeerOrOneWhoHasRunAllAlong) {
+TEST(Judge, ASealNeedsOneWhoHasRunAllAlong) {
   using enum Verdict;
   const Statements firsthand = {{"first", kHolds, true}, {"second", kSilent}};
-  EXPECT_EQ(judge_seal({}, false, 0s), kServe);
-  EXPECT_EQ(judge_seal(two(kHolds, kNothing), false, 0s), kServe);
+  EXPECT_EQ(judge_seal({}, true, 0s), kServe);
+  EXPECT_EQ(judge_seal(two(kHolds, kNothing), true, 0s), kServe);
+  EXPECT_EQ(judge_seal(two(kHolds, kNothing), false, 1h), kWait);
   EXPECT_EQ(judge_seal(two(kHolds, kLacks), true, 1h), kLost);
   EXPECT_EQ(judge_seal(two(kHolds, kUnreachable), false, 1h), kWait);
   EXPECT_EQ(judge_seal(two(kUnreachable, kUnreachable), true, 0s), kServe);

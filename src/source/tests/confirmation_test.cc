@@ -1,6 +1,7 @@
 // Who may serve after a source site was down as a whole.
 #include "admin/confirm.h"
 #include "admin/orders.h"
+#include "admin/promotion.h"
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::simulator {
@@ -165,6 +166,58 @@ TEST(Confirmation, APromotedSiteNeedsAWordTooAndTakesTheDeposedSites) {
   EXPECT_FALSE(group.ever_serves("west"));
   group.network().heal_all();
   EXPECT_OK(group.await_serving("west"));
+}
+
+TEST(Confirmation, APromotionThatOnlyLooksIsNoWord) {
+  Group group(1, kOnePair);
+  ASSERT_OK(group.start_and_rest());
+  group.cut_link();
+  cut_power(group, "east");
+  ASSERT_OK(group.promote("west"));
+  group.start_site("east");
+  group.run_for(7s);
+  const admin::Promotion promotion(
+      group.console("east").env(), group.config(), {.site = "east"},
+      {[](const admin::SiteStatus&) { return false; }, [](const auto&) {}});
+  EXPECT_FALSE(group.ever_serves("east"));
+}
+
+TEST(Confirmation, AnAnswerFromBeforeThePromotionDoesNotCount) {
+  Group group(1, Shape{.east_nodes = 1, .west_nodes = 2, .shards = 1});
+  ASSERT_OK(group.start_and_rest());
+  group.machine("west-1").power_cut();
+  group.world().etcd("west").faults().down = true;
+  group.hosts().start("east-0");
+  ASSERT_FALSE(group.ever_serves("east"));
+  group.cut_link();
+  group.oracle().expect_handover(true);
+  group.console("west").begin_promotion(true, {"west-1"});
+  ASSERT_OK(group.await_command("west"));
+  group.run_for(10s);
+  group.machine("west-0").power_cut();
+  group.network().heal_all();
+  group.hosts().start("west-1");
+  EXPECT_FALSE(group.ever_serves("east"));
+}
+
+// an-unused-word-lapses
+TEST(Confirmation, AWordThatNoShardCouldUseDoesNotOutlastAPromotion) {
+  for (const Nanos until_etcd_fails : {0s, 7s}) {  // In the hearing, and past it.
+    Group group(1, kOnePair);
+    ASSERT_OK(group.start_and_rest());
+    group.cut_link();
+    group.hosts().start("east-0");
+    group.run_for(until_etcd_fails);
+    group.world().etcd("east").faults().down = true;
+    group.network().heal_all();
+    ASSERT_FALSE(group.ever_serves("east"));
+    group.cut_link();
+    ASSERT_OK(group.promote("west"));
+    group.run_for(10s);
+    group.world().etcd("east").faults() = {};
+    EXPECT_FALSE(group.ever_serves("east"));
+    EXPECT_THAT(group.causes("east"), HasSubstr("tidemark confirm"));
+  }
 }
 
 TEST(Confirmation, ASiteThatMayStartUnconfirmedSaysThatItIs) {

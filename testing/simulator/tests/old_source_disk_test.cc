@@ -1,4 +1,5 @@
 // Who can tell that a source's disk is old, empty, current or new, when some of them are away.
+#include "admin/confirm.h"
 #include "admin/observer.h"
 #include "admin/orders.h"
 #include "fake/strand.h"
@@ -64,6 +65,7 @@ TEST(OldSourceDisk, AShardThatStopsLeavesItsLastPositionInEtcd) {
   group.run_for(1s);
   group.disk("east-0").faults() = {};
   group.start_on("east-0", old);
+  ASSERT_OK(group.confirm("east"));
   EXPECT_FALSE(group.ever_serves("east-0"));
 }
 
@@ -165,6 +167,7 @@ TEST(OldSourceDisk, ACopyFromJustBeforeAPromotionIsNotPromotedAgain) {
   ASSERT_OK(group.save());
   group.run_for(1s);
   group.start_on("west-0", old);
+  ASSERT_OK(group.confirm("west"));
   EXPECT_FALSE(group.ever_serves("west-0"));
 }
 
@@ -289,12 +292,48 @@ TEST_F(StaleSeal, LetsNoCutPassThoughItWasBrokenOutOfEveryPeersReach) {
   expect_no_cut_passes_until_it_is_back();
 }
 
-TEST_F(StaleSeal, IsNotFearedIfNothingWasWrittenSince) {
+// a-seal-needs-a-watcher
+TEST_F(StaleSeal, LetsNoCutPassThoughItWasBrokenWhileItsPeersWereDown) {
+  const auto sealed = group.etcd().snapshot();
+  cut_power(group, "east");
+  fake::strand(group.network(), victim, "west");
+  group.hosts().start(victim);
+  group.run_for(2s);
+  auto desk = group.desk();
+  ASSERT_OK(admin::confirm(desk, "east", true));
+  ASSERT_OK(
+      group.await("a client", [&] { return group.traffic().client("east", shard).is_ready(); }));
+  ASSERT_OK(group.save(shard));
+  restart_the_site_on(sealed);
+  expect_no_cut_passes_until_it_is_back();
+}
+
+TEST_F(StaleSeal, IsTrustedOnTheOperatorsWordAfterTheWholeSiteWasDown) {
   restart_the_site_on(group.etcd().snapshot());
-  group.run_for(8s);
-  const std::uint64_t before = group.oracle().committed_cut();
+  group.run_for(10s);
+  const std::uint64_t stalled = group.oracle().whole_cut();
+  const std::uint64_t newest = group.oracle().committed_cut();
   group.run_for(1s);
-  EXPECT_GT(group.oracle().committed_cut(), before);
+  EXPECT_EQ(group.oracle().whole_cut(), stalled);
+  EXPECT_GT(group.oracle().committed_cut(), newest);
+  EXPECT_THAT(admin::causes_of(group.fresh_status("east")), HasSubstr("`tidemark confirm`"));
+  auto desk = group.desk();
+  ASSERT_OK(admin::confirm(desk, "east", true));
+  EXPECT_OK(group.await("whole cuts", [&] { return group.oracle().whole_cut() > newest; }, 8s));
+}
+
+// hand-the-watch-on
+TEST_F(StaleSeal, IsNotFearedWhileTheOtherNodesRestartOneAtATime) {
+  for (int round = 0; round < 2; ++round) {
+    for (const std::string& node : group.config().nodes_of("east")) {
+      if (node == victim) continue;
+      group.hosts().start(node);
+      group.run_for(8s);
+      const std::uint64_t before = group.oracle().committed_cut();
+      group.run_for(1s);
+      ASSERT_GT(group.oracle().whole_cut(), before) << node;
+    }
+  }
   EXPECT_OK(group.oracle().verdict());
 }
 
