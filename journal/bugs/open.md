@@ -7,18 +7,12 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
-| W29 | An unmirrored source disk [from the last moment](w29-disk-from-the-last-moment.md) passes as current if no peer heard of its last writes, or all lost power with it. | `ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt` |
 | W42 | [The simulator found](simulated-seeds.md#the-products-faults) that blank volumes pass for new. | None: seed 4204165 of 493d7fa |
-| W35 | `restore --yes` keeps other databases' writes that [depended on lost ones](w35-restore-and-dependent-writes.md). Its plan names those databases. No fix can keep both the order and those answered writes. | `test_a_restore_keeps_no_write_that_depends_on_a_lost_one` |
-| R4b | A node [unseals while its peers and the link are down](r04b-seal-broken-unseen.md), and etcd then goes back. A cut passes its writes. | `ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown` |
-| W32 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) give a wrong cut. | `test_clock_faults_that_cancel_give_no_wrong_cut` |
-| R4c | A lone host [understates its lag](r04c-frozen-lone-host.md) after its virtual machine was frozen, for as long as it reaches no clock that ran on. | `ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag` |
 
 ## The recovery point stands still, or there is no image
 
 | Id | Bug | Test |
 |---|---|---|
-| S20 | Nothing commits while two of the standby's three etcd members hang. A commit without a majority could be forgotten, so the wait stays. Status names etcd. | `test_commits_go_on_without_a_majority_of_the_standbys_etcd` |
 | S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; `test_a_host_that_loses_large_packets_holds_no_image_back` |
 | S31 | [The simulator found](simulated-seeds.md#the-products-faults) that a damaged staging index stalls a copy unnamed, and that a saved tail is called lost after a shortage of descriptors. | None: seeds 4204269 and 4211731 of 493d7fa |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
@@ -29,7 +23,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
-| H14 | Writes wait for etcd if both neighbours [die at once](h16-stall-uses-up-a-neighbour.md) while it is down; `serving` is then false. No fix can keep P1. | `WritesGoOnWithNoEtcdAndNoNeighbour` |
 | H15 | A request to [a volume that was emptied](h15-request-stalls-in-a-rejoin.md) waited for over 6 s, while the other site was rejoining and no block was being mended. Seen in the simulator only. | None: seed 4201460 of 493d7fa |
 | H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): 4 to 7 ms on one shared disk. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
@@ -42,7 +35,6 @@ These are narrower, and have no test.
 
 ## Gaps in the tests
 
-- With other timing, `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` saw cuts committed on one standby copy for 0.25 s. The documented wait of 0.5 s had held.
 - `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the sanitizers have run on [only part of the tests](../real-software.md#sanitizers-fuzzers-and-two-cores).

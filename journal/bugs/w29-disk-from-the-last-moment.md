@@ -1,4 +1,4 @@
-# W29: an unmirrored source disk from the last moment passes as current (narrowed)
+# W29: an unmirrored source disk from the last moment passes as current (narrowed, and now a limit)
 
 **How it showed.** A copy of the disk lacked only writes that no peer had heard of yet, which was the last 5 ms. The node served
 without them.
@@ -21,4 +21,4 @@ peer had just been down.
 **What is left, and why.** Writes that no peer got, or that the peers had not saved when they too lost power. Such a disk is, byte for
 byte, one that lost power before those writes, and everything else in the group is as it would be then. That disk must serve, so
 this one does. The two differ only if an answer waits until another machine has saved something, and P4 forbids a write to depend on
-another host or the link. `ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt` is expected to fail.
+another host or the link. It is an assumption of P1 in docs/guarantees.md.

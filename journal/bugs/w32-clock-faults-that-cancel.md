@@ -1,4 +1,4 @@
-# W32: two clock faults that cancel give a wrong cut (open)
+# W32: two clock faults that cancel give a wrong cut (an assumption)
 
 **Found by** the simulator, with `upset-clock-often`.
 
@@ -25,4 +25,4 @@ of one host precedes an inside request of another, and clients talk unseen. So f
 inside request to the other's first outside answer, and answers wait meanwhile. On busy hosts that is the worst one-way delay of 3,540 pairs,
 stalls included, within 2 ms. The barrier takes two such delays, with 60 messages each. Sending to all would take one, with 3,540; that was not measured.
 
-**Left.** It is an assumption in docs/concepts.md. `test_clock_faults_that_cancel_give_no_wrong_cut` is expected to fail.
+**Left.** It is an assumption in docs/concepts.md. `tidemark-sim --with=upset-clock-often` shows what breaking it does.

@@ -24,6 +24,6 @@ cleanly. Both lost their disks. The second counted as losing nothing, so its vol
 where they had parted. It exited 0. Now a lost shard goes back if one of its parted volumes must.
 
 **Tests.** `LeftBehind.ALostShardThatCouldLoseNothingGoesBackWithItsDatabase` failed before.
-`test_a_restore_keeps_no_write_that_depends_on_a_lost_one` is expected to fail.
+The rest is a limit of P1 in docs/guarantees.md.
 
 **Cost.** Such a shard's other databases count as going back: they get new export names, and their volumes on other hosts return to the last cut.

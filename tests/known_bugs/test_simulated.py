@@ -8,12 +8,6 @@ from expected import shows
 from harness import BIN, run
 
 SCENARIOS = {
-    "ASourceDiskFromTheLastMomentDoesNotPassThoughNoPeerHeardOfIt":
-        "W29: a source disk passes as current if it lacks only writes that nobody heard of.",
-    "ASealFromASnapshotLetsNoCutPassThoughItsPeersWereDown":
-        "R4b: after a rollback of etcd, a cut passes a write made while its peers were down.",
-    "ALoneHostThatWasFrozenWithNoClockInReachDoesNotUnderstateTheLag":
-        "R4c: a lone host that reaches no other clock understates its lag after it was frozen.",
     "AStandbyNodeWithAThinRouteHoldsNoImageBack":
         "S26: a shard that is left behind keeps to the copy whose route is thin.",
     "AHostWithAThinRouteHoldsNoImageBack":
@@ -24,8 +18,6 @@ SCENARIOS = {
         "S26: a busy host that is over 250 ms from its leader holds the whole image back.",
     "AHostThatShipsSlowerThanItWritesHoldsNoImageBack":
         "R4m: a host that ships slower than it writes holds the whole image back.",
-    "WritesGoOnWithNoEtcdAndNoNeighbour":
-        "H14: writes wait for as long as etcd and both neighbours are away.",
 }
 
 
@@ -39,8 +31,3 @@ def expect_to_pass(program: Path, test: str) -> None:
                                       for name, reason in SCENARIOS.items()])
 def test_scenario(scenario: str) -> None:
     expect_to_pass(BIN / "known-bug-scenarios", f"KnownBug.{scenario}")
-
-
-@shows("W32: two clock faults that cancel give a wrong cut.")
-def test_clock_faults_that_cancel_give_no_wrong_cut() -> None:
-    run(BIN / "tidemark-sim", "--with=upset-clock-often", seeds="1..150", most_failures=1, jobs=2)

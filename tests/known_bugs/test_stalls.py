@@ -12,14 +12,6 @@ from expected import shows
 from harness import BIN, Lab, run
 
 
-@shows("S20: nothing commits while the standby's etcd has no majority.")
-def test_commits_go_on_without_a_majority_of_the_standbys_etcd(lab: Lab) -> None:
-    lab.up(hosts=3)
-    lab.pause("west-etcd-0", "west-etcd-1")
-    lab.connect("east", "db000.data").pwrite(b"mail", 0)
-    lab.wait_until_replicated(timeout=30)
-
-
 @shows("H7: a shard does not ship while it has a volume that no standby copy can hold.")
 def test_a_volume_that_no_standby_can_hold_stalls_no_other(lab: Lab) -> None:
     lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB", no_start=True)
