@@ -130,7 +130,7 @@ void Driver::tend_links(Nanos now) {
     std::string uri = shared_.exports[index].uri;
     lock.unlock();
     // Over TCP, reading under the plain name would end the connection of the part that writes.
-    if (volume.latency == nullptr) uri.insert(std::min(uri.find('?'), uri.size()), "@read-only");
+    if (volume.latency == nullptr && uri.starts_with("nbd://")) uri += "@read-only";
     if (link.state() == Link::State::kDown) {
       link.connect(uri);
     } else if (uri != link.uri()) {

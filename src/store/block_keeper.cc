@@ -87,17 +87,16 @@ BlockCounts BlockKeeper::counts() const {
                      .mended = volumes_->tally().mended,
                      .scrubbed_bytes = scrubber_.scrubbed_bytes()};
   Nanos oldest = env_.clock.wall();
-  bool has_unscrubbed = false;
   for (const auto& [id, volume] : volumes_->present()) {
     const pb::Checksums record = volume->record();
     counts.bad += volume->bad_blocks();
     if (record.has_unknown()) {
       counts.unknown_bytes += volume->size() - record.scrub_next() * kBlockBytes;
     }
-    has_unscrubbed |= !record.has_scrubbed_at();
     oldest = std::min(oldest, Nanos(record.scrubbed_at()));
   }
-  if (!has_unscrubbed) counts.last_scrub = oldest;
+  const bool is_behind = env_.clock.wall() - oldest > kScrubPeriod;
+  if (counts.unknown_bytes == 0 || is_behind) counts.last_scrub = oldest;
   return counts;
 }
 

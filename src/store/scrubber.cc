@@ -35,7 +35,7 @@ std::uint64_t least_bytes_per_second(const Volumes::Table& table) {
 
 // A time in the future came from a wrong clock, and must not put the next pass off.
 Nanos age_of(const pb::Checksums& record, Nanos now) {
-  if (record.has_unknown() || !record.has_scrubbed_at()) return Nanos::max();
+  if (record.has_unknown()) return Nanos::max();
   return std::chrono::abs(now - Nanos(record.scrubbed_at()));
 }
 

@@ -157,8 +157,9 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
     record.set_serial(++last_serial_);
     record.set_root(is_blank ? kKnownZeroes.bits : kNoSumYet.bits);
     record.set_has_unknown(!is_blank);
-    if (is_blank) record.set_scrubbed_at(env.clock.wall().count());
   }
+  // A first pass has a period too, from now.
+  if (!record.has_scrubbed_at()) record.set_scrubbed_at(env.clock.wall().count());
   const auto sums_file =
       KeptFile::open(env.disk, fmt::format("{}/{}", sums_folder(options.folder), record.serial()),
                      env::OpenMode::kCreate, KeptFile::Owner::kStore);

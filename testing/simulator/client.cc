@@ -142,15 +142,24 @@ void Client::connect() {
   node_starts_ = hosts_.starts(node_);
   epoch_ = epoch.number();
   open_exports();
-  fronts_.clear();
-  for (std::size_t volume = 0; volume < exports_.size(); ++volume) {
-    fronts_.push_back(
-        std::make_shared<nbd::Widener>()->in_front_of(std::make_shared<Wire>(*this, volume)));
-  }
+  make_fronts();
   part_.volumes.back().size = exports_.back()->size();
   std::exchange(has_met_bad_block_, false) && oracle_.may_overwrite_lost_blocks()
       ? read_each_block(epoch)
       : read_all(0, {}, epoch);
+}
+
+void Client::make_fronts() {
+  fronts_.clear();
+  for (std::size_t volume = 0; volume < exports_.size(); ++volume) {
+    const auto wire = std::make_shared<Wire>(*this, volume);
+    fronts_.push_back(widens_ ? std::make_shared<nbd::Widener>()->in_front_of(wire) : wire);
+  }
+}
+
+void Client::stop_widening() {
+  widens_ = false;
+  make_fronts();
 }
 
 void Client::look_for_stale_export() {

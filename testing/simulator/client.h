@@ -34,6 +34,8 @@ class Client {
   void write(Place place, bool fua, Callback<> done = {});
   void write_bytes(Place place, const Bytes& data, bool fua, Callback<> done = {});
   void set_echo_chance(double chance) { echo_chance_ = chance; }
+  // Later changes reach the journal as they are, as in earlier releases.
+  void stop_widening();
   void zero(Place place, bool fua, Callback<> done = {});
   void flush(Callback<> done = {});
   void read(Place place, Callback<> done = {});
@@ -57,6 +59,7 @@ class Client {
   std::optional<wire::Epoch> epoch_served_by(const std::string& name) const;
   void check_nobody_else_serves();
   void connect();
+  void make_fronts();
   void look_for_stale_export();
   void read_all(std::size_t volume, Image so_far, wire::Epoch epoch);
   void read_each_block(const wire::Epoch& epoch);
@@ -88,6 +91,7 @@ class Client {
   std::vector<std::shared_ptr<nbd::Export>> exports_;
   std::vector<std::shared_ptr<nbd::Export>> fronts_;  // As a session puts them before those.
   History* history_ = nullptr;                        // Once the part has been read.
+  bool widens_ = true;
   bool is_broken_ = false;
   bool has_met_bad_block_ = false;
   bool stays_away_ = false;

@@ -121,6 +121,20 @@ TEST_P(Mending, AWriteThatIsNotAlignedMendsItsBadBlockFirst) {
   EXPECT_TRUE(read_file("west-0", kVolume, kSpot) == mended);
 }
 
+TEST_P(Mending, ABadBlockIsMendedAfterAnEarlierReleasesWritesThatAreNotAligned) {
+  begin({.spool_bytes = 0});
+  simulator::Client& client = cluster().traffic().client("east", "s0");
+  client.stop_widening();
+  cluster().network().partition("east", "west");
+  rot("east-0", kSpot);
+  client.write({1, kSpot + 1001, 100}, false);
+  cluster().run_for(1s);
+  cluster().network().heal_all();
+  ASSERT_OK(await_mended("east-0"));
+  ASSERT_OK(cluster().read_back("east"));
+  EXPECT_OK(cluster().catch_up());
+}
+
 TEST_P(Mending, ABlockThatIsUnreadableForLongOutlastsWritesToPartsOfItWithNoOtherCopy) {
   begin({});
   simulator::Client& client = cluster().traffic().client("east", "s0");

@@ -425,6 +425,13 @@ TEST_F(Checksums, TheScrubReachesEveryVolumeThoughEachTakesDays) {
   }
 }
 
+TEST_F(Checksums, AFirstPassThatNeverEndsDoesNotHideThatTheScrubIsBehind) {
+  adopt(8 * kMiB, 0);
+  EXPECT_FALSE(store->blocks().counts().last_scrub);
+  machine.clock().step_wall(31 * 24h);
+  EXPECT_GT(machine.clock().wall() - store->blocks().counts().last_scrub.value(), kScrubPeriod);
+}
+
 TEST_F(Checksums, TheScrubIsAsFastAsItsPeriodNeeds) {
   disk.faults().largest_file = options.volumes[1].size = 200 * kTiB;
   restart();

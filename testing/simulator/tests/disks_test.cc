@@ -121,6 +121,7 @@ TEST(DeposedSite, KeepsItsLastWritesInTheJournalUntilItHasListedThem) {
   cluster.traffic().client("east", "s0").write({1, 0, 400 * kKiB}, true);  // It has no holes then.
   cluster.run_for(5s);
   cluster.network().partition("east", "west");
+  cluster.traffic().client("east", "s0").stop_widening();  // For a long list.
   for (std::uint64_t at = 0; at < 400 * kKiB; at += 64) {
     cluster.traffic().client("east", "s0").write({1, at, 8}, true);
   }

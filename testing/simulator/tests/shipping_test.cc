@@ -52,6 +52,7 @@ TEST(Shipping, ZeroesReplaceTheStandbysDataInAFirstCopyLiveAndAfterAnOverflow) {
   cluster.network().between_sites().bytes_per_second = 500 * kKiB;
   cluster.hosts().start_the_dead();
   ASSERT_OK(cluster.read_back("east"));
+  client.stop_widening();  // Or these would be writes.
   client.zero({1, 0, 50'000}, false);
   cluster.run_for(200ms);
   ASSERT_FALSE(cluster.console("west").status().is_promotable);

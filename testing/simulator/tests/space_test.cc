@@ -72,6 +72,7 @@ TEST_P(OutageWithSpool, OverwritesGoOnAndShipFromAFullDisk) {
   for (const bool restarts : {false, true}) {
     begin(pair());
     leave_free(0);
+    cluster->traffic().client("east", "s0").stop_widening();
     for (std::uint64_t at = 0; at < 4 * kMiB; at += kKiB) {
       cluster->traffic().client("east", "s0").write({1, at, 8}, false);
     }
