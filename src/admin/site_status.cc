@@ -79,6 +79,8 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
     if (status.cuts().has_held_long_lately()) {
       problems.add(node, "has held writes for over 2 ms, as its clock bound was too wide");
     }
+    std::uint64_t wanted = 0;
+    std::vector<std::string> waiting;
     for (const Shard& shard : status.shards()) {
       if (shard.is_absent() && !wire::is_member(answers.highest, shard.name())) continue;
       const bool is_untended = shard.is_absent() && !shard.is_stand_in();
@@ -94,10 +96,12 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
         problems.add(shard.name(), "takes no writes: finish the switchover, or --cancel it");
       }
       if (shard.space_wanted_bytes() == 0) continue;
-      problems.add(node,
-                   fmt::format("the disk is full: free {} for shard {}",
-                               config::format_size(shard.space_wanted_bytes()), shard.name()));
+      wanted += shard.space_wanted_bytes();
+      waiting.push_back(shard.name());
     }
+    if (wanted == 0) continue;
+    problems.add(node, fmt::format("the disk is full: free {} for shard {}",
+                                   config::format_size(wanted), fmt::join(waiting, ", ")));
   }
   return problems.lines();
 }

@@ -145,7 +145,9 @@ Status run_node(const NodeOptions& options) {
                            return end_on_failure(devices.claim(first));
                          },
                          before_change, after_change,
-                         [&](admin::proto::Fitness& fitness) {
+                         [&](admin::proto::NodeStatus& status) {
+                           reserve.add_to_space_wanted(status);
+                           admin::proto::Fitness& fitness = *status.mutable_fitness();
                            sentry.describe(fitness);
                            fitness.set_version(TIDEMARK_VERSION);
                            fitness.set_has_no_room_to_promote(reserve.is_missing());

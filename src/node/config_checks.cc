@@ -93,14 +93,17 @@ Status check_volumes(const config::Shard& shard, const config::Config& next,
   return {};
 }
 
-Status make_room_in(env::Disk& disk, const std::string& path, std::uint64_t size, bool is_dry_run) {
+Status make_room_in(env::Disk& disk, const std::string& path, std::uint64_t size, bool is_adopted,
+                    bool is_dry_run) {
   if (!is_dry_run) TRY(disk.make_folders(std::filesystem::path(path).parent_path()));
   const auto file = disk.open(path, is_dry_run ? env::OpenMode::kExisting : env::OpenMode::kCreate);
   if (!file && is_dry_run && file.error().code == ENOENT) return {};
   TRY(file);
   const auto present = (*file)->size();
   TRY(present);
-  if (*present > size) return fail("{} already has {} bytes, more than its volume", path, *present);
+  if (*present > size && !is_adopted) {
+    return fail("{} already has {} bytes, more than its volume", path, *present);
+  }
   // A device cannot grow, so a rehearsal may try that too.
   std::error_code ignored;
   const bool tries = !is_dry_run || std::filesystem::is_block_file(path, ignored);
@@ -297,8 +300,10 @@ Status make_room(env::Disk& disk, const config::Config& running, const config::C
         continue;
       // A mistyped path or an absent device must not become an empty volume.
       if (!adopted.empty()) TRY(disk.open(adopted, env::OpenMode::kExisting));
+      if (is_new)
+        TRY(check_may_be_larger(disk, self.data_dir, {volume.name, volume.size, adopted}));
       TRY(make_room_in(disk, adopted.empty() ? folder + "/volumes/" + volume.name : adopted,
-                       volume.size, is_dry_run));
+                       volume.size, !adopted.empty(), is_dry_run));
     }
   }
   return {};

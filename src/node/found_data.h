@@ -5,6 +5,7 @@
 
 #include "config/config.h"
 #include "env/disk.h"
+#include "store/store.h"
 
 namespace tidemark::node {
 
@@ -13,6 +14,10 @@ bool holds_data(env::Disk& disk, const std::string& path);
 
 // For a volume that holds data on that node.
 Status check_may_overwrite(env::Disk& disk, const config::Node& node, const config::Volume& volume);
+// For a file or device that is new to the node. If it is larger than its volume, what it holds may
+// go on past the volume's end, where nothing is served or replicated and a growth writes zeroes.
+Status check_may_be_larger(env::Disk& disk, const std::string& data_dir,
+                           const store::VolumeSpec& volume);
 // The word counts once, whether it was needed or not, so that it excuses no later mistake.
 Status use_up_the_word(env::Disk& disk, const config::Node& node, const config::Volume& volume);
 

@@ -71,7 +71,7 @@ void Host::follow_document() {
       status.mutable_fitness()->set_config_problem(keeper_.problem());
       status.mutable_fitness()->set_misses_the_other_site(keeper_.misses_the_other_site());
       status.mutable_fitness()->set_shows_mandates(true);
-      events_.describe(*status.mutable_fitness());
+      events_.describe(status);
       describe_unfit(unfit_, keeper_.seat().self().site, status);
     };
     auto has_group_config = [this] { return group::is_accepted(keeper_.edition().version()); };

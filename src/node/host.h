@@ -17,7 +17,7 @@ class Host : public nbd::Catalog, private group::Follower {
     std::function<Status(const config::Config&)> begin = check;
     std::function<void()> before_change = [] {};
     std::function<void()> after_change = [] {};  // The first config too.
-    std::function<void(admin::proto::Fitness&)> describe = [](auto&) {};
+    std::function<void(admin::proto::NodeStatus&)> describe = [](auto&) {};
     std::function<void()> make_room = [] {};  // These two as in Node::Events.
   };
 

@@ -357,7 +357,10 @@ std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
   status.set_journal_used_bytes(store.head() - store.tail());
   status.set_journal_capacity_bytes(store.capacity());
   status.set_staged_bytes(store.staged_bytes());
-  status.set_space_wanted_bytes(std::max(status.space_wanted_bytes(), store.space_wanted()));
+  if (store.space_wanted() != 0) {  // All that the journal holds is still to be applied.
+    status.set_space_wanted_bytes(std::max(
+        status.space_wanted_bytes(), store.space_wanted() + (store.head() - store.applied())));
+  }
   disk.mender().describe(*status.mutable_blocks());
   return status;
 }

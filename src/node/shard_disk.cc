@@ -1,9 +1,12 @@
 #include "node/shard_disk.h"
 
+#include <filesystem>
+
 #include "node/found_data.h"
 #include "node/layouts.h"
 #include "restore/protocol.h"
 #include "restore/waiting_room.h"
+#include "store/superblock.h"
 #include "wire/record.h"
 
 namespace tidemark::node {
@@ -13,6 +16,23 @@ constexpr std::uint32_t kStateFormat = 1;
 
 bool has_ended(const proto::Rebuild& rebuild, const store::Store& store) {
   return rebuild.has_end() && store.imaged() >= Lsn{rebuild.end()};
+}
+
+// Before the store opens, which notes each volume's size for good.
+Status check_new_sizes(env::Disk& disk, const store::Options& options) {
+  if (std::ranges::all_of(options.volumes, &std::string::empty, &store::VolumeSpec::path))
+    return {};
+  const std::string path = options.folder + "/superblock";
+  store::pb::Superblock known;
+  if (const auto file = disk.open(path, env::OpenMode::kExisting)) {
+    known = store::SuperblockFile(*file, path).peek().value_or(known);
+  }
+  const std::string data_dir = std::filesystem::path(options.folder).parent_path().parent_path();
+  for (const store::VolumeSpec& volume : options.volumes) {
+    if (std::ranges::count(known.volumes(), volume.name, &store::pb::Volume::name) > 0) continue;
+    TRY(check_may_be_larger(disk, data_dir, volume));
+  }
+  return {};
 }
 
 }  // namespace
@@ -50,6 +70,7 @@ env::Env ShardDisk::store_env() {
 }
 
 Result<ShardDisk::Opened> ShardDisk::open_files(env::Env env, const store::Options& options) {
+  TRY(check_new_sizes(env.disk, options));
   auto recovered = store::Store::recover(env, options);
   TRY(recovered);
   Opened opened{std::move(*recovered)};

@@ -132,7 +132,7 @@ class RegularFile final : public OpenFile {
       : OpenFile(std::move(path), std::move(descriptor), is_in_memory), keeps_floor_(keeps_floor) {}
 
   Status write(std::uint64_t offset, ByteView data) override {
-    TRY(check_floor({offset, data.size()}, "write"));
+    TRY(check_floor({offset, data.size()}, Use::kWrite, "write"));
     return OpenFile::write(offset, data);
   }
 
@@ -158,12 +158,12 @@ class RegularFile final : public OpenFile {
   }
 
   Status allocate(Range range) override {
-    TRY(check_floor(range, "reserve space for"));
+    TRY(check_floor(range, Use::kReserve, "reserve space for"));
     Status reserved = change_blocks(0, range, "reserve space for");
     // XFS asks for free space for the whole range, even if the file has every block of it.
     const bool is_needless = !reserved && reserved.error().code == ENOSPC &&
                              size().value_or(0) >= range.offset + range.length &&
-                             has_blocks(fd(), range);
+                             has_blocks(fd(), range, Use::kReserve);
     return is_needless ? Status{} : reserved;
   }
 
@@ -184,8 +184,8 @@ class RegularFile final : public OpenFile {
   }
 
  private:
-  Status check_floor(Range range, std::string_view action) {
-    if (!keeps_floor_ || floor_.admits(fd(), range)) return {};
+  Status check_floor(Range range, Use use, std::string_view action) {
+    if (!keeps_floor_ || floor_.admits(fd(), range, use)) return {};
     return cannot(action, path(), ENOSPC);
   }
 

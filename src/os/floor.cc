@@ -20,7 +20,7 @@ constexpr std::uint64_t kWritersAtOnce = 256;  // That share what lies above the
 }  // namespace
 
 // SEEK_DATA takes blocks that were reserved and never written for a hole, so it comes second.
-bool has_blocks(int descriptor, env::Range range) {
+bool has_blocks(int descriptor, env::Range range, Use use) {
   constexpr std::uint32_t kExtents = 32;
   alignas(fiemap) std::array<char, sizeof(fiemap) + kExtents * sizeof(fiemap_extent)> buffer{};
   auto* map = reinterpret_cast<fiemap*>(buffer.data());
@@ -36,6 +36,7 @@ bool has_blocks(int descriptor, env::Range range) {
     if (map->fm_mapped_extents == 0) return false;
     for (const fiemap_extent& extent : std::span(&map->fm_extents[0], map->fm_mapped_extents)) {
       if (extent.fe_logical > at) return false;
+      if (use == Use::kWrite && (extent.fe_flags & FIEMAP_EXTENT_SHARED) != 0) return false;
       at = extent.fe_logical + extent.fe_length;
     }
   }
@@ -44,7 +45,7 @@ bool has_blocks(int descriptor, env::Range range) {
 
 std::uint64_t floor_of(std::uint64_t capacity) { return std::min(capacity / 16, kGiB); }
 
-bool Floor::admits(int descriptor, env::Range range) {
+bool Floor::admits(int descriptor, env::Range range, Use use) {
   if (range.offset + range.length <= kSmallFileBytes) return true;
   const auto length = static_cast<std::int64_t>(range.length);
   if (allowance_.fetch_sub(length) >= length) return true;
@@ -53,7 +54,7 @@ bool Floor::admits(int descriptor, env::Range range) {
   if (fstatvfs(descriptor, &space) != 0) return true;
   const std::uint64_t free = space.f_bavail * space.f_frsize;
   const std::uint64_t needed = floor_of(space.f_blocks * space.f_frsize) + range.length;
-  if (free < needed) return has_blocks(descriptor, range);
+  if (free < needed) return has_blocks(descriptor, range, use);
   allowance_ =
       static_cast<std::int64_t>(std::min((free - needed) / kWritersAtOnce, kMostAllowance));
   return true;

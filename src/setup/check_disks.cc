@@ -38,16 +38,21 @@ std::uint64_t left_to_allocate(const fs::path& path, std::uint64_t size) {
   return size - std::min(size, facts.st_blocks * kStatBlockBytes);
 }
 
-void check_adopted(const config::Volume& volume, const std::string& path, Report& report) {
+void check_adopted(const config::Volume& volume, const std::string& path, bool is_first_taken,
+                   Report& report) {
   constexpr const char* kTopic = "adopted";
   const auto file = os::Disk().open(path, env::OpenMode::kExisting);
   const auto size = file ? (*file)->size() : std::unexpected(file.error());
   if (!size) {
     report.add(kFailure, kTopic, "{}: {}. Correct the path, or give it to the node's user",
                volume.name, size.error().message);
-  } else if (*size > volume.size || (*size < volume.size && fs::is_block_file(path))) {
+  } else if (*size < volume.size && fs::is_block_file(path)) {
     report.add(kFailure, kTopic, "{} has {} bytes: set the size of {} to that", path, *size,
                volume.name);
+  } else if (*size > volume.size) {
+    report.add(is_first_taken ? kWarning : kOk, kTopic,
+               "{} has {} bytes, and {} uses only the first {}", path, *size, volume.name,
+               volume.size);
   } else {
     report.add(kOk, kTopic, "{} is {}, of {}", volume.name, path, format_size(*size));
   }
@@ -64,7 +69,9 @@ Needs survey_shards(const config::Config& config, const config::Node& node, Repo
         config.save_size + config.journal_size;  // Staging leaves a journal's size free.
     for (const config::Volume& volume : shard.volumes) {
       if (const auto path = volume.paths.find(node.name); path != volume.paths.end()) {
-        check_adopted(volume, path->second, report);
+        std::error_code ignored;
+        check_adopted(volume, path->second,
+                      node.site == config.first_source && !fs::exists(folder, ignored), report);
       } else {
         needs.largest_file = std::max(needs.largest_file, volume.size);
         needs.in_all += left_to_allocate(folder / "volumes" / volume.name, volume.size);

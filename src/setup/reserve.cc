@@ -25,6 +25,11 @@ std::uint64_t size_for(std::uint64_t free) {
                   std::min(free / kShareForWanted, kWantedBytes));
 }
 
+std::uint64_t floor_at(const std::string& folder) {
+  std::error_code ignored;
+  return os::floor_of(std::filesystem::space(folder, ignored).capacity);
+}
+
 // For going back to the kept cuts.
 struct Room {
   std::uint64_t needed = 0;
@@ -54,7 +59,7 @@ std::uint64_t fit_room_to_go_back(env::Disk& disk, const std::string& folder, Ro
     return 0;
   }
   std::error_code ignored;
-  const std::uint64_t floor = os::floor_of(std::filesystem::space(folder, ignored).capacity);
+  const std::uint64_t floor = floor_at(folder);
   if (file && room.to_hold != 0) {
     const std::uint64_t wanted = room.to_hold + floor;
     const std::uint64_t held = std::min((*file)->size().value_or(wanted), wanted);
@@ -75,6 +80,7 @@ Reserve::Reserve(env::Env env, const std::string& data_dir)
     : env_(env),
       folder_(data_dir),
       path_(data_dir + kReserve),
+      floor_(floor_at(data_dir)),
       timer_(env.loop.timer([this] { take(); })) {
   // On XFS even the node's socket needs room.
   if (env_.disk.free_bytes(folder_) == 0U) release();
@@ -95,6 +101,13 @@ void Reserve::keep(const admin::proto::NodeStatus& status) {
                      is_fitting_ = false;
                      lacks_to_go_back_ = lacking;
                    });
+}
+
+void Reserve::add_to_space_wanted(admin::proto::NodeStatus& status) const {
+  for (admin::proto::ShardStatus& shard : *status.mutable_shards()) {
+    if (shard.space_wanted_bytes() == 0) continue;
+    return shard.set_space_wanted_bytes(shard.space_wanted_bytes() + floor_ + kWantedBytes);
+  }
 }
 
 void Reserve::take() {

@@ -21,6 +21,9 @@ class Reserve {
   bool is_missing() const { return is_missing_; }
   // What must be freed before a promotion can go back to the kept cuts.
   std::uint64_t lacks_to_go_back() const { return lacks_to_go_back_; }
+  // What is freed on a full disk goes first to the floor, which another program may have taken, and
+  // to this reserve. In either site, the first shard that waits asks for both too.
+  void add_to_space_wanted(admin::proto::NodeStatus& status) const;
 
  private:
   void take();
@@ -29,6 +32,7 @@ class Reserve {
   env::Env env_;
   std::string folder_;
   std::string path_;
+  std::uint64_t floor_;
   bool is_kept_ = false;
   bool is_fitting_ = false;
   std::optional<std::uint64_t> fitted_bytes_;

@@ -50,7 +50,7 @@ Result<std::uint64_t> fit(env::File& file, const VolumeSpec& spec, const std::st
   }
   const auto size = file.size();
   TRY(size);
-  if (before == nullptr && *size > spec.size) {
+  if (before == nullptr && spec.path.empty() && *size > spec.size) {
     return fail("{} already has {} bytes, more than the {} of volume {}", path, *size, spec.size,
                 spec.name);
   }

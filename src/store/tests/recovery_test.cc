@@ -246,7 +246,10 @@ TEST_F(Recovery, NewVolumeKeepsWhatItsFileHolds) {
   options.volumes.push_back({"adopted", 4, "/disk.img"});
   EXPECT_THAT(open_error(), HasSubstr("/disk.img: No such file"));
   ASSERT_TRUE(disk.open("/disk.img", env::OpenMode::kCreate).value()->write(5, "mail"));
+  options.volumes.push_back({"seed", 4});
+  ASSERT_TRUE(disk.open("/shard/volumes/seed", env::OpenMode::kCreate).value()->write(5, "mail"));
   EXPECT_THAT(open_error(), HasSubstr("already has 9 bytes"));
+  options.volumes.pop_back();
   options.volumes.back().size = kMiB;
   restart();
   EXPECT_EQ(read({volume_id("adopted"), 5, 4}), "mail");

@@ -1,0 +1,28 @@
+# U8: shared blocks, too little to free, and devices of other sizes
+
+Tests are in `tests/test_sizes.py`.
+
+## Shared blocks ate the floor
+
+**How it showed.** After `cp -a` of a volume on XFS, overwrites took the free space to 1.6 MB. The floor that protects etcd was 46 MB.
+
+**Cause.** A range that had its blocks was taken to need no space. A shared block needs a new one.
+
+**Fix.** For a write, an extent that the file system reports as shared counts as missing. For a reservation it still counts as there, or a copied journal would keep a full disk from starting.
+
+**Limit.** The journal's direct writes are not checked, since they cannot wait. A shared journal can take its size from the floor.
+
+## Status asked for too little
+
+**Cause.** The sum left out the floor, which another program may have taken, and the reserve that a standby takes first. Each shard had a line of its own, and a source asked only for the applier's next step.
+
+**Fix.** One line for each node, with the sum of its shards, each with what its journal still holds, plus the floor and the reserve.
+
+**Not chosen.** Measuring how much of the floor is gone: the disk may hang, so that needs a worker, and its first answer would come after the first status. Up to 1 GiB too much is asked instead.
+
+## A larger standby device was refused
+
+**Cause.** Any new file that was larger than its volume was refused, and so was a growth to less than the device's size. Two sites' devices rarely agree to the byte.
+
+**Fix.** Only a new one that is larger and holds data is refused, unless the operator has said that it may be overwritten. That check stays because a source would serve the beginning of a file
+system, and the growth that mends the size would zero its end. It comes before the store opens, which does not know its role.
