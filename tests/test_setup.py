@@ -309,7 +309,7 @@ def test_renewal_needs_the_authority(group):
 
 def test_doctor_names_what_is_wrong_on_a_host(group):
     large = group.scratch / "large.img"
-    large.write_bytes(bytes(2 * MIB))
+    large.write_bytes(b"mail".ljust(2 * MIB, b"\0"))
     host = group.hosts["east"][0]
     group.init("--adopt", "lost", "1MiB", host, group.scratch / "no such file",
                "--adopt", "large", "1MiB", host, large, data_size="1PiB", source_etcd=host)

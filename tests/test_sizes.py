@@ -1,5 +1,6 @@
 """Devices that differ in size between the sites, and disks that fill."""
 
+import json
 import os
 import re
 import shutil
@@ -71,7 +72,8 @@ def test_data_is_not_adopted_as_a_smaller_volume(make_device: MakeDevice, lab: L
     lab.start("all")
     wait_for_problem(lab, "east", "give the volume that size")
     lab.config.write_text(lab.config.read_text().replace('"9 MiB"', '"12 MiB"'))
-    lab.tidemark("reload", site="east")
+    # The group may be taking its first config just now.
+    wait_until(lambda: lab.tidemark("reload", site="east"), "the reload")
     lab.stop("east-0")
     lab.start("east-0")
     lab.wait_for_status("east", serving=True)
@@ -107,6 +109,8 @@ def test_freeing_what_status_asks_for_is_enough_for_all_of_a_nodes_shards(lab: L
     lab.link("up")
 
     def asked() -> float:
+        nodes = json.loads(lab.tidemark("status", site="west", json=True, details=True).stdout)
+        assert all(int(shard["backlog_bytes"]) for shard in nodes["nodes"]["west-0"]["shards"])
         problems = " ".join(lab.status("west")["problems"])
         found = re.search(r"free ([\d.]+) MB for shard mbx000, mbx001", problems)
         assert found, problems

@@ -8,6 +8,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | W42 | [The simulator found](simulated-seeds.md#the-products-faults) that blank volumes pass for new. | None: seed 4204165 of 493d7fa |
+| W40 | A group that has run format 2 keeps [a key of marks](w40-data-like-a-mark.md#the-key-was-no-secret-l19) that follows from `ca.crt`, so a crafted write is refused. | `test_a_group_that_had_no_secret_takes_any_write` |
 
 ## The recovery point stands still, or there is no image
 

@@ -23,3 +23,8 @@ These were weighed once more, by reading, and none was built:
 | Slow the host's writes to what it ships | The signal is the same for a sound host in a burst that its disk or one core bounds. And it comes after 5 to 10 s: a host that ships a third of what it writes is by then 20 s from caught up. |
 | Step aside, though not starved | It stops all the host's writes for seconds, again and again, on that same signal. |
 | A neighbour ships from its tail while the host serves | It harms no write, and is the one to build. It needs a stand-in that takes the owner's cuts and reports back what was delivered. |
+
+## The verdict came and went
+
+A slow shard's backlog shrinks whenever it folds by reference, so for 5 s in every 14 it was not called slow. `Stragglers.AHostThatShipsSlowerThanItWritesIsOne`
+showed it once its timing moved. The backlog must now shrink in two periods in a row to end the verdict.

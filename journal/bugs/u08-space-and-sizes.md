@@ -17,6 +17,7 @@ Tests are in `tests/test_sizes.py`.
 **Cause.** The sum left out the floor, which another program may have taken, and the reserve that a standby takes first. Each shard had a line of its own, and a source asked only for the applier's next step.
 
 **Fix.** One line for each node, with the sum of its shards, each with what its journal still holds, plus the floor and the reserve.
+A standby that does not hear its source says "at least": in 1 run of 12 it had to ask twice, most likely as it was asked before the link was back.
 
 **Not chosen.** Measuring how much of the floor is gone: the disk may hang, so that needs a worker, and its first answer would come after the first status. Up to 1 GiB too much is asked instead.
 

@@ -62,6 +62,15 @@ const Shard* find_starting(const Answers& answers, const std::string& name) {
   return nullptr;
 }
 
+// Only the source knows how much is still to come.
+bool hears_its_source(const std::string& name, const Answers& answers) {
+  return std::ranges::any_of(answers.nodes, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.shards(), [&](const Shard& shard) {
+      return shard.name() == name && shard.is_connected();
+    });
+  });
+}
+
 std::vector<std::string> problems_of(const std::string& site, const Answers& answers) {
   Problems problems;
   for (const auto& [node, reason] : answers.silent) problems.add(node, reason);
@@ -80,6 +89,7 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
       problems.add(node, "has held writes for over 2 ms, as its clock bound was too wide");
     }
     std::uint64_t wanted = 0;
+    bool is_all = true;
     std::vector<std::string> waiting;
     for (const Shard& shard : status.shards()) {
       if (shard.is_absent() && !wire::is_member(answers.highest, shard.name())) continue;
@@ -97,11 +107,13 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
       }
       if (shard.space_wanted_bytes() == 0) continue;
       wanted += shard.space_wanted_bytes();
+      is_all &= shard.phase() != Shard::RECEIVING || hears_its_source(shard.name(), answers);
       waiting.push_back(shard.name());
     }
     if (wanted == 0) continue;
-    problems.add(node, fmt::format("the disk is full: free {} for shard {}",
-                                   config::format_size(wanted), fmt::join(waiting, ", ")));
+    problems.add(node,
+                 fmt::format("the disk is full: free {}{} for shard {}", is_all ? "" : "at least ",
+                             config::format_size(wanted), fmt::join(waiting, ", ")));
   }
   return problems.lines();
 }

@@ -267,7 +267,7 @@ Status check_new_files(env::Disk& disk, const config::Config& running, const con
     for (const config::Volume& volume : shard.volumes) {
       const bool is_new =
           find_volume(running, name, volume.name) == nullptr || !running.has_copy_on(name, self);
-      if (is_new && volume.paths.contains(node) && holds_data(disk, volume.paths.at(node))) {
+      if (is_new && volume.paths.contains(node) && store::holds_data(disk, volume.paths.at(node))) {
         TRY(check_may_overwrite(disk, self, volume));
       }
     }

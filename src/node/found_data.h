@@ -5,12 +5,10 @@
 
 #include "config/config.h"
 #include "env/disk.h"
+#include "store/holds_data.h"
 #include "store/store.h"
 
 namespace tidemark::node {
-
-// By a sample of a few MiB, which has its beginning. What cannot be read counts as data.
-bool holds_data(env::Disk& disk, const std::string& path);
 
 // For a volume that holds data on that node.
 Status check_may_overwrite(env::Disk& disk, const config::Node& node, const config::Volume& volume);

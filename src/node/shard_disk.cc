@@ -75,7 +75,7 @@ Result<ShardDisk::Opened> ShardDisk::open_files(env::Env env, const store::Optio
   TRY(recovered);
   Opened opened{std::move(*recovered)};
   for (const store::VolumeSpec& volume : options.volumes) {
-    if (!volume.path.empty() && holds_data(env.disk, volume.path)) {
+    if (!volume.path.empty() && store::holds_data(env.disk, volume.path)) {
       opened.occupied.insert(volume.name);
     }
   }

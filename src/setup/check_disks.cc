@@ -12,6 +12,7 @@
 #include "setup/checks.h"
 #include "setup/devices.h"
 #include "setup/stamp.h"
+#include "store/holds_data.h"
 
 namespace tidemark::setup {
 namespace {
@@ -41,18 +42,19 @@ std::uint64_t left_to_allocate(const fs::path& path, std::uint64_t size) {
 void check_adopted(const config::Volume& volume, const std::string& path, bool is_first_taken,
                    Report& report) {
   constexpr const char* kTopic = "adopted";
-  const auto file = os::Disk().open(path, env::OpenMode::kExisting);
+  os::Disk disk;
+  const auto file = disk.open(path, env::OpenMode::kExisting);
   const auto size = file ? (*file)->size() : std::unexpected(file.error());
   if (!size) {
     report.add(kFailure, kTopic, "{}: {}. Correct the path, or give it to the node's user",
                volume.name, size.error().message);
-  } else if (*size < volume.size && fs::is_block_file(path)) {
+  } else if ((*size < volume.size && fs::is_block_file(path)) ||
+             (*size > volume.size && is_first_taken && store::holds_data(disk, path))) {
     report.add(kFailure, kTopic, "{} has {} bytes: set the size of {} to that", path, *size,
                volume.name);
   } else if (*size > volume.size) {
-    report.add(is_first_taken ? kWarning : kOk, kTopic,
-               "{} has {} bytes, and {} uses only the first {}", path, *size, volume.name,
-               volume.size);
+    report.add(kOk, kTopic, "{} has {} bytes, and {} uses only the first {}", path, *size,
+               volume.name, volume.size);
   } else {
     report.add(kOk, kTopic, "{} is {}, of {}", volume.name, path, format_size(*size));
   }

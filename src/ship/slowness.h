@@ -24,7 +24,10 @@ class Slowness {
     noted_at_ = now;
     if (now - began_at_ < kPeriod) return;
     const std::uint64_t before = std::exchange(waiting_bytes_, waiting_bytes());
-    loses_ground_ = worked_ >= (now - began_at_) / 10 * 9 && waiting_bytes_ >= before;
+    // A backlog also shrinks when it folds, so it must do so twice in a row to end a verdict.
+    const bool had_grown = std::exchange(has_grown_, waiting_bytes_ >= before);
+    loses_ground_ =
+        worked_ >= (now - began_at_) / 10 * 9 && (has_grown_ || (loses_ground_ && had_grown));
     began_at_ = now;
     worked_ = {};
   }
@@ -43,6 +46,7 @@ class Slowness {
   std::uint64_t waiting_bytes_;
   Nanos worked_{};
   bool is_at_work_ = false;
+  bool has_grown_ = false;
   bool loses_ground_ = false;
 };
 
