@@ -34,22 +34,25 @@ Holes marks_in(const Image& image, const Part& part) {
   return marks;
 }
 
+bool lacks_in_its_files(const Hosts& hosts, const std::string& node, const Part& part,
+                        const Holes& blocks) {
+  const Holes unverifiable = hosts.wounds().unverifiable(node, part);
+  return std::ranges::all_of(blocks, [&](std::uint64_t offset) {
+    const auto [volume, at] = volume_at(part, offset);
+    const Bytes block = block_on(hosts, node, volume_path(part, *volume), at);
+    return unverifiable.contains(offset) || store::find_mark(volume_id(volume->name), at, block);
+  });
+}
+
 bool has_no_second_copy_of(const Hosts& hosts, const std::string& source, const Part& part,
                            const Holes& blocks) {
   const config::Config& config = hosts.config();
-  if (!config.shards.contains(part.shard)) return false;
-  for (const std::string& node :
-       config.copies_of(config.shards.at(part.shard), config.nodes.at(source).site)) {
-    if (node == source) continue;
-    const Holes unverifiable = hosts.wounds().unverifiable(node, part);
-    for (const std::uint64_t offset : blocks) {
-      const auto [volume, at] = volume_at(part, offset);
-      const Bytes block = block_on(hosts, node, volume_path(part, *volume), at);
-      if (!unverifiable.contains(offset) && !store::find_mark(volume_id(volume->name), at, block))
-        return false;
-    }
-  }
-  return true;
+  return config.shards.contains(part.shard) &&
+         std::ranges::all_of(
+             config.copies_of(config.shards.at(part.shard), config.nodes.at(source).site),
+             [&](const std::string& node) {
+               return node == source || lacks_in_its_files(hosts, node, part, blocks);
+             });
 }
 
 Holes MarkWatch::holes_in(const std::string& node, const Part& part, const Image& held) const {

@@ -8,6 +8,9 @@
 namespace tidemark::simulator {
 
 Holes marks_in(const Image& image, const Part& part);
+// Each of the blocks is marked in the node's volume files, or has no checksum there.
+bool lacks_in_its_files(const Hosts& hosts, const std::string& node, const Part& part,
+                        const Holes& blocks);
 // For a source with no standby: whether the volume files of its second copy, if it has one, lack
 // those blocks too.
 bool has_no_second_copy_of(const Hosts& hosts, const std::string& source, const Part& part,

@@ -267,6 +267,8 @@ bool Oracle::is_lost_everywhere(const Part& part, const Holes& blocks) const {
       config.copies_of(config.shards.at(part.shard), standby), [&](const std::string& node) {
         const auto image = read_copy(node, part, log.cuts.at(log.latest).name);
         if (!image) return false;
+        // A first copy waits at a stretch that is lost, until that is overwritten.
+        if (image->empty()) return lacks_in_its_files(hosts_, node, part, blocks);
         Holes lost = marks_in(*image, part);
         lost.merge(hosts_.wounds().unverifiable(node, part));
         return std::ranges::includes(lost, blocks);
