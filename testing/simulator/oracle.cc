@@ -243,7 +243,7 @@ History& Oracle::reopen(const wire::Epoch& epoch, const Part& part, const std::s
     known.history.send_whole(image, *since);
     // What a restore took from the deposed site is not set aside there, so a salvage lies over it.
     const auto parent = epochs_.find(epoch.number() - 1);
-    if (!known.was_withheld && lost.empty() && parent != epochs_.end() &&
+    if (!known.was_withheld && parent != epochs_.end() &&
         parent->second.parts.contains(part.name)) {
       History deposed = parent->second.parts.at(part.name).history;
       if (deposed.reopen(deposed.filled(found, lost), now())) known.first_image = found;
