@@ -11,15 +11,16 @@ East loses power, west is promoted behind a dead link, and east starts again, un
 |---|---|---|---|
 | C1 | `promote --site east`, without `--yes` | East served. The order that finishes a promotion counted as the operator's word. | Fixed |
 | C2 | With no etcd, one standby node answers before the promotion, and the other long after it, having missed it | East served. The two answers counted as the whole site's. | Fixed |
-| C3 | After `promote --without-etcd`, the old etcd and a node that missed it come up first | East served. | Open |
+| C3 | After `promote --without-etcd`, the old etcd and a node that missed it come up first | East served. | Kept as a limit: the cure would make a source wait whenever one standby node is down |
 | C4 | East gets the word, but its etcd is down. The link fails, west is promoted, and that etcd returns. | East served, on a word that no shard had used. | Fixed |
-| C5 | The same, with the etcd failing after the hearing | East served, though the word had lapsed. | Open |
-| C6 | The same with `confirm`, and no promotion | One node served, and the next one to start waited. | Open |
-| C7 | West loses power just after etcd has its epoch, and `promote` is run again | It fails each time with "no answer in time". `confirm` works, but is not named. | Open |
-| C8 | Six standby nodes with no etcd, over a round trip of 1 s | A rightful site needs `confirm`, since the fix of C2. | Open |
+| C5 | The same, with the etcd failing after the hearing | East served, though the word had lapsed. | Fixed |
+| C6 | The same with `confirm`, and no promotion | One node served, and the next one to start waited. | Fixed |
+| C7 | West loses power just after etcd has its epoch, and `promote` is run again | It fails each time with "no answer in time". `confirm` works, but is not named. | Fixed |
+| C8 | Six standby nodes with no etcd, over a round trip of 1 s | A rightful site needs `confirm`, since the fix of C2. | Passes on 97d985d, with no fix known |
 
 **Held:** `switchover`, `switchover --cancel` and a reload that adds a shard give no word. A node without replication needs none. The word outlasts a reload.
-Twelve standby nodes whose etcd hangs give it.
+Twelve standby nodes whose etcd hangs give it. Sixty runs of ten crashes each, of a mirrored host or its neighbours on a link that comes and goes, lost nothing.
+At a site that was once promoted and is starting, `promote --yes` counts as `confirm --yes`, and says so.
 
 **A wait makes tests pass for the wrong reason.** Two that expected an old disk never to serve went on passing, since its site now waited for a word.
 
@@ -29,10 +30,12 @@ Twelve standby nodes whose etcd hangs give it.
 |---|---|---|---|
 | R1 | The rejoin commits its first cut, and the link fails before the source hears. The second copy goes on for 20 s, and the owner loses its disk. | The plan took the standby's cut, 16 MB of journal behind the second copy. | Open |
 | R2 | The second copy has stopped on a passing error (seed 4203706) | The restore rightly waited. But status did not name the copy, and the message suggested an empty disk. | Open |
-| R4 | The owner has lost its disk, and a reload adds a node, or sets one standby copy | The second copy with the only image was given up, with no racks even without a word. The plan then took the deposed site's. | Open |
+| R4 | The owner has lost its disk, and a reload adds a node, or sets one standby copy | The second copy with the only image was given up, with no racks even without a word. The plan then took the deposed site's. | Fixed |
+| R5 | After the fix of R1: the current standby copy is down, and the other is older than a stale second copy | The plan took the second copy, and did not wait. | Open |
 
 **Held:** a second copy that is paused, stopping, cut off, unreadable at its start, back from an empty mount, or restarted at six moments of the plan.
-A dead one bars no restore after the rejoin, and a stale one is not taken while the standby is silent.
+A dead one bars no restore after the rejoin, and a stale one is not taken while the standby is silent, nor after a switchover.
+Forty rejoins with a dead owner and three power cuts at random moments ended with equal sites.
 
 ## Reloads ([L8](bugs/l08-promotion-overtakes-a-reload.md), [racks](placement.md))
 
@@ -49,3 +52,5 @@ Five changes of racks under load, each followed by a power cut. A host that dies
 - It reports a site that has started as a whole since it was deposed, and serves. Three runs in ten set `start_unconfirmed`, so that old disks are still judged with the link down.
 - The operator restarts a stopped second copy that a restore waits for.
 - It attaches a new shard that is withheld, if etcd has gone back at the promoted site. That shard's node was first told of the epoch before the promotion. It is on the safe side, and status says what to do.
+- It overwrites blocks that no copy has, also where a first copy waits at them (seed 90 of one build). The oracle had taken an incomplete copy for one that may have them.
+  That seed then showed that an image with lost blocks did not count as restored from the deposed site.
