@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kService = "hearsay";
 constexpr Nanos kTick = 1s;
+constexpr int kCallsInTick = 8;  // At most, by all of a site's nodes.
 constexpr Nanos kFirstPleaInterval = kLongestStall + 1s;
 // It doubles up to this, so a node that no leader suits does not keep the lead moving.
 constexpr Nanos kLongestPleaInterval = 5min;
@@ -48,7 +49,10 @@ void Hearsay::tick() {
   const bool pleads = now >= next_plea_;
   if (!pleads && !election_.lacks_etcd()) return peer_.aim_at("");
   if (std::exchange(was_told_, false) && !pleads) return ask();
-  last_asked_ = next_peer(pleads ? leader_.node() : node_);
+  // Each new peer costs a handshake, and a whole site may be asking, so a large one moves on later.
+  const std::string& spared = pleads ? leader_.node() : node_;
+  const bool is_due = now / kTick % (1 + std::ssize(site_nodes_) / kCallsInTick) == 0;
+  if (is_due || peer_.node().empty() || peer_.node() == spared) last_asked_ = next_peer(spared);
   peer_.aim_at(last_asked_);
   if (peer_.has_answered()) ask();
 }

@@ -11,7 +11,8 @@ namespace {
 
 // A large site that starts together must not drown in handshakes, so each round asks other nodes.
 constexpr std::size_t kAskedInEachSite = 4;
-constexpr Nanos kRound = 3s;  // A node whose etcd hangs takes 2 s to answer.
+constexpr Nanos kRound = 3s;                 // A node whose etcd hangs takes 2 s to answer.
+constexpr std::size_t kRoundsWithPeers = 4;  // After the first. A greeting may take 10 s.
 constexpr Nanos kAskAgainAfter = 200ms;
 constexpr Nanos kOtherSitesWordLasts = 10s;
 constexpr Nanos kOperatorsWordLasts = 1min;
@@ -70,7 +71,9 @@ std::vector<std::string> Confirmation::to_ask_in(const std::string& site) const 
   std::erase(nodes, node_);
   if (nodes.size() <= kAskedInEachSite) return nodes;
   const std::size_t place = std::ranges::find(ours, node_) - ours.begin();
-  const std::size_t first = (place + round_ * kAskedInEachSite) % nodes.size();
+  const std::size_t turn =
+      site == site_ ? (round_ + kRoundsWithPeers - 1) / kRoundsWithPeers : round_;
+  const std::size_t first = (place + turn * kAskedInEachSite) % nodes.size();
   std::ranges::rotate(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(first));
   nodes.resize(kAskedInEachSite);
   return nodes;
