@@ -56,6 +56,8 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
     socket_ = tcp::socket(socket_.get_executor());
   }
 
+  void redirect(Callback<Result<std::string>> done) { done_ = std::move(done); }
+
   bool may_have_sent() const { return may_have_sent_; }
 
   std::chrono::seconds certificate_time_left() {
@@ -177,6 +179,10 @@ Connection::~Connection() { exchange_->close(); }
 
 void Connection::post(const Request& request, Callback<Result<std::string>> done) {
   exchange_->post(request, std::move(done));
+}
+
+void Connection::redirect(Callback<Result<std::string>> done) {
+  exchange_->redirect(std::move(done));
 }
 
 bool Connection::keep_handshake() { return exchange_->keep_handshake(); }

@@ -29,6 +29,7 @@ class Connection {
 
   // Dials if need be. Gives the body of a 200 reply. After an error, destroy the connection.
   void post(const Request& request, Callback<Result<std::string>> done);
+  void redirect(Callback<Result<std::string>> done);  // In place of that of the open request.
   // Whether any of the latest request may have reached the member.
   bool may_have_sent() const;
   // If the TLS handshake is under way, drops the request and lets the handshake go on for the next

@@ -19,6 +19,7 @@ constexpr Nanos kPatience = 300ms;
 constexpr Nanos kLongPatience = 1s;
 constexpr Nanos kCallLimit = 2s;
 constexpr std::size_t kMaxCalls = 8;
+constexpr std::size_t kMaxLate = 32;       // For each member. One more closes the oldest.
 constexpr std::size_t kMaxWaiting = 1024;  // A further call fails at once.
 
 }  // namespace
@@ -120,6 +121,10 @@ class Members::Call {
   void finish(Result<std::string> result) {
     auto done = std::move(job_.done);
     Members& owner = owner_;
+    for (Copy& copy : copies_) {
+      if (copy.connection->may_have_sent())
+        owner.await_late_reply(copy.member, std::move(copy.connection));
+    }
     owner.calls_.remove_if([this](const Call& call) { return &call == this; });
     owner.start_waiting_jobs();
     done(std::move(result));
@@ -176,11 +181,21 @@ void Members::refuse(Job job) {
 }
 
 std::unique_ptr<Connection> Members::connection_to(std::size_t member) {
-  auto& [address, idle] = members_[member];
+  auto& [address, idle, late] = members_[member];
   if (idle.empty()) return std::make_unique<Connection>(io_, address, credentials_);
   std::unique_ptr<Connection> connection = std::move(idle.back());
   idle.pop_back();
   return connection;
+}
+
+void Members::await_late_reply(std::size_t member, std::unique_ptr<Connection> connection) {
+  Member& owner = members_[member];
+  if (owner.late.size() == kMaxLate) owner.late.pop_front();
+  const auto place = owner.late.insert(owner.late.end(), std::move(connection));
+  (*place)->redirect([&owner, place](const Result<std::string>& reply) {
+    if (reply) owner.idle.push_back(std::move(*place));
+    owner.late.erase(place);
+  });
 }
 
 void Members::move_on_from(std::size_t member) {

@@ -4,7 +4,7 @@
 // goes to the next, and so on round. Earlier copies stay open, so a slow etcd still gets through.
 // Every request must therefore be safe to run twice.
 //
-// Hundreds of nodes must not keep a slow etcd slow. So a handshake outlives the call that began it,
+// Hundreds of nodes must not keep a slow etcd slow. So a connection outlives the call that used it,
 // and after a call that nobody answered, copies are a second apart.
 #pragma once
 
@@ -40,6 +40,7 @@ class Members {
   struct Member {
     config::Address address;
     std::vector<std::unique_ptr<Connection>> idle;
+    std::list<std::unique_ptr<Connection>> late;  // Idle once their replies have come.
   };
   struct Waiting {
     Job job;
@@ -49,6 +50,7 @@ class Members {
   void start_waiting_jobs();
   void refuse(Job job);
   std::unique_ptr<Connection> connection_to(std::size_t member);
+  void await_late_reply(std::size_t member, std::unique_ptr<Connection> connection);
   void move_on_from(std::size_t member);
 
   boost::asio::io_context& io_;

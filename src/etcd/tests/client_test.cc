@@ -6,6 +6,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/check.h"
 #include "etcd/members.h"
@@ -168,6 +169,25 @@ TEST_F(EtcdClient, ASlowWriteIsNeverTakenForALostRace) {
     const Swapped result = try_swap("k", before, std::to_string(round));
     EXPECT_TRUE(!result || *result == read("k").revision);
   }
+}
+
+std::set<std::string> open_sockets() {
+  std::set<std::string> sockets;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const std::string target = std::filesystem::read_symlink(entry);
+    if (target.starts_with("socket:")) sockets.insert(target);
+  }
+  return sockets;
+}
+
+TEST_F(EtcdClient, ACallThatEtcdIsTooSlowForCostsNoConnection) {
+  start(1);
+  const std::set<std::string> before = open_sockets();
+  cluster_->pause(0);
+  EXPECT_FALSE(get(*client_, "k"));
+  cluster_->resume(0);
+  read("k");
+  EXPECT_THAT(open_sockets(), testing::IsSupersetOf(before));
 }
 
 TEST_F(EtcdClient, WithoutAQuorumEveryCallEndsInAnError) {

@@ -142,7 +142,8 @@ TEST(Reach, WithAFarHostEachTurnInWhichTheWholeImageStopsHasAPoint) {
     rig.run_for(8ms);
     const wire::Whole whole = rig.hosts().node("west-0")->status({}).record().members().whole();
     // One that gives way at once is no stop: the host then takes part in the next turn's cut.
-    if (whole.has_cut() && (stood[whole.cut().number()] += 8ms) > 1s) {
+    stood[whole.cut().number()] += 8ms;
+    if (whole.has_cut() && stood[whole.cut().number()] > 1s) {
       whole_images[whole.cut().number()] = whole.cut();
     }
   }
