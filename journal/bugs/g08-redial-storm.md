@@ -10,4 +10,15 @@ config's poll stay with such a peer. Peers that answer give way to others after 
 
 **Sibling.** `Dialer::set_options` dropped `waits_its_turn`, so members hung up on a busy leader's handshakes.
 
-**Tests.** `Search.WaitsForPeersThatHaveTakenItsCall`, `Search.ChangesPeersThatAnswerEverMoreSeldom`.
+**That was not enough.** Sixty hosts on four cores of a busy machine, with each new connection counted by its service:
+
+| Build | Connections a second | Who made most | `tidemark-lab up` |
+|---|---|---|---|
+| 493d7fa | Not counted | | 48 s, one run |
+| With the above | 320 | The wait for a word, 100; `Hearsay`, 60; etcd's client, most of the rest. The search made 10. | Over 2 min, twice |
+| Those two stay longer with a peer in a large site | 230 | etcd's client, about 170: each reply that came too late cost a connection | Not run |
+| That client keeps such a connection | 140 to 230 | Not counted. The source had 21 leaders in a minute, and every node calls each. | 111 s, and over 2 min |
+
+**Open.** Why the lead keeps moving on a starved site is not traced. The longer stays have no test of their own.
+
+**Tests.** `EtcdClient.ACallThatEtcdIsTooSlowForCostsNoConnection`, `Search.WaitsForPeersThatHaveTakenItsCall`, `Search.ChangesPeersThatAnswerEverMoreSeldom`.

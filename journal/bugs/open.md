@@ -32,6 +32,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 These are narrower, and have no test.
 
+- [G8](g08-redial-storm.md): sixty hosts that start on four shared cores can still take over 2 min, while the lead keeps moving.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 
 ## Gaps in the tests
