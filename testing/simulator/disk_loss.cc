@@ -1,5 +1,7 @@
 // A source disk is lost for good, and an operator restores it. Only what a plan with --yes names
 // may lose anything, and it must then be exactly as at the plan's cut.
+#include "admin/confirm.h"
+#include "admin/orders.h"
 #include "history/protocol.h"
 #include "restore/restoration.h"
 #include "simulator/commands.h"
@@ -20,7 +22,8 @@ class Restorer {
   Restorer(Mayhem& m, Chore& chore) : m_(m), chore_(chore), oracle_(m.cluster.oracle()) {}
 
   void run() {
-    chore_.insist("restore", [this](admin::Desk&) {
+    chore_.insist("restore", [this](admin::Desk& desk) {
+      if (is_asked_to_confirm()) std::ignore = admin::confirm(desk, m_.cluster.source(), true);
       return run_once(m_.cluster.hosts().held_config(m_.cluster.source()));
     });
     if (m_.has_lost_source()) return;
@@ -31,6 +34,13 @@ class Restorer {
   }
 
  private:
+  // A stand-in then ships the lost shard's last writes. The operator vouches only for the truth.
+  bool is_asked_to_confirm() const {
+    const std::string site = m_.cluster.source();
+    return m_.chores.is_calm() && !m_.rolled_back_etcds.contains(site) &&
+           admin::causes_of(m_.cluster.console(site).status()).contains("run `tidemark confirm`)");
+  }
+
   // Succeeds once there is nothing left to restore.
   Status run_once(const config::Config& config) {
     for (const std::string& part : stopped_) chore_.stop_clients(part);
