@@ -8,8 +8,9 @@ namespace tidemark::store {
 namespace {
 
 constexpr std::size_t kLanes = 4;
-// Each frame costs a flush and wake-ups, so on a quick disk it is cheaper to wait for the last.
-constexpr Nanos kStagger = 300us;
+// Between frames in flight. Each costs a flush and wake-ups, so writes that come together share
+// one.
+constexpr Nanos kStagger = 50us;
 constexpr std::uint64_t kMostFrameBytes = 64 * kKiB;  // More is not worth writing three times.
 constexpr Nanos kVouchDelay = 40ms;                   // Each word costs a flush.
 
