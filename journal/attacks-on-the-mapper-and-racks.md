@@ -43,3 +43,12 @@ By reading, nodes with one config cannot differ on who holds a copy: the order r
 ## Not tried
 
 Linux 6.12, a growth, a real shutdown, and sectors of 4 KiB: that code was only read. Nor a switchover with a node of an earlier release, or racks at a promoted site.
+
+## What was done about the finds
+
+| Find | Fix | Test |
+|---|---|---|
+| An earlier release's mapper takes a mounted disk | A mapper says that it looks for users, and only such a one is told to release | `DeskOfEast.AMapperThatWouldTakeADeviceInUse…` |
+| A cancelled switchover waits on | It looks for a cancellation in each round of the wait | `StalledSwitchover.IsCancelledWhileItWaitsForABacklog…` |
+| `systemctl isolate` unmaps a live host | `IgnoreOnIsolate=yes` in the three units | None, and not tried |
+| A new host replaces both peers of one that is away | Refused, whatever the change | `Racks.NewNodesDoNotTakeThePlace…` |

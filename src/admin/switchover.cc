@@ -109,7 +109,9 @@ void Switchover::await_small_backlog() {
     events_.on_step(fmt::format("Waiting for {} to catch up: {}, with a backlog of {}", site_,
                                 to_string(standby.state),
                                 config::format_size(source.backlog_bytes)));
-    again(kBacklogPoll, &Switchover::await_small_backlog);
+    // A read that fails is passed over: it is repeated before any write is stopped.
+    check_not_cancelled(
+        [this](const Status&) { again(kBacklogPoll, &Switchover::await_small_backlog); });
   });
 }
 

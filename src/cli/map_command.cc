@@ -76,6 +76,7 @@ Status run_map(const MapOptions& options) {
   auto ask = [&](const std::vector<std::string>& in_use) {
     if (!caller || caller->is_closed()) caller.emplace(session.env(), hold->node.name);
     map::proto::Request request;
+    request.set_looks_for_users(true);
     request.mutable_in_use()->Assign(in_use.begin(), in_use.end());
     return session.await<Result<map::Caller::Answer>>(
         [&](auto done) { caller->ask(request, {}, done); });

@@ -146,13 +146,14 @@ void Desk::answer(wire::CallerId caller, const proto::Request& request) {
   report.set_id(request.id());
   Status usable = wire::check_format("the caller's map protocol", request.version(), kVersion);
   if (usable) usable = check_running();
-  if (!request.releases()) mappers_[caller] = request;
+  if (request.looks_for_users()) mappers_[caller] = request;
   if (usable && request.releases() && callers_.peer(caller).is_operator) {
     releasers_.insert(caller);
     usable = describe_release(report);
   }
   if (usable) {
-    report.set_is_released(!releasers_.empty());
+    report.set_is_released(!releasers_.empty() &&
+                           (request.releases() || request.looks_for_users()));
     std::map<std::string, std::uint32_t> sector_bytes;
     const admin::proto::NodeStatus status = host_.node().status({});
     for (const auto& shard : status.shards()) {

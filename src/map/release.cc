@@ -69,7 +69,9 @@ void Release::judge() {
     return refuse("these devices are still mounted or open. Unmount or close them", in_use);
   }
   if (!untended.empty()) {
-    return refuse("these devices are mapped, but `tidemark map` does not run. Start it", untended);
+    return refuse(
+        "these devices are mapped, but `tidemark map` of this release does not run. Start it",
+        untended);
   }
   refuse("these devices are still mapped: see the log of `tidemark map` there", mapped);
 }

@@ -63,14 +63,20 @@ Status check_racks(const config::Config& running, const config::Config& next,
           shard->name, node, running.other_site(source));
     }
   }
-  if (own_site != source || !changes_a_rack(running, next, source)) return {};
+  if (own_site != source) return {};
   for (const auto& [name, shard] : running.shards) {
     const group::Placement now(running, epoch, shard);
-    if (next.shards.contains(name) && is_away(now.owner()) &&
-        group::peers_of(next, now.owner()) != now.peers()) {
+    if (!next.shards.contains(name) || !next.nodes.contains(now.owner()) || !is_away(now.owner()))
+      continue;
+    const std::vector<std::string> coming = group::peers_of(next, now.owner());
+    std::vector<std::string> staying = now.peers();
+    std::erase_if(staying, [&](const std::string& peer) { return !next.nodes.contains(peer); });
+    const bool keeps_none =
+        !staying.empty() && std::ranges::find_first_of(coming, staying) == coming.end();
+    if (keeps_none || (changes_a_rack(running, next, source) && coming != now.peers())) {
       return fail(
-          "{} is away, and these racks would replace the nodes that know how far its disk had "
-          "come: start it first",
+          "{} is away, and this would replace the nodes that know how far its disk had come: "
+          "start it first",
           now.owner());
     }
   }

@@ -23,7 +23,9 @@ class DeskOfEast : public testing::Test {
   Result<proto::Report> ask(const std::string& from = "east-0") {
     Caller caller(cluster.machine(from).env(), "east-0");
     std::optional<Result<Caller::Answer>> answer;
-    caller.ask({}, {}, [&](auto given) { answer = std::move(given); });
+    proto::Request request;
+    request.set_looks_for_users(true);
+    caller.ask(request, {}, [&](auto given) { answer = std::move(given); });
     TRY(cluster.await("a report", [&] { return answer.has_value(); }));
     TRY(*answer);
     return (*answer)->reply;
@@ -85,6 +87,7 @@ TEST_F(DeskOfEast, AReleaseNamesADeviceThatIsInUse) {
   const auto attached = desk->open(volume.export_name());
   Caller mapper(cluster.machine("east-0").env(), "east-0");
   proto::Request request;
+  request.set_looks_for_users(true);
   request.add_in_use(volume.name());
   mapper.ask(request, {}, [](const auto&) {});
   EXPECT_THAT(refusal(), HasSubstr("Unmount or close them\n  east-0: " + volume.name()));
@@ -93,6 +96,23 @@ TEST_F(DeskOfEast, AReleaseNamesADeviceThatIsInUse) {
 TEST_F(DeskOfEast, AReleaseNamesADeviceThatHasNeitherAConnectionNorAMapper) {
   links.devices = {{.name = "mine", .node = "east-0"}, {.name = "other", .node = "east-1"}};
   EXPECT_THAT(refusal(), testing::EndsWith("does not run. Start it\n  east-0: mine"));
+}
+
+TEST_F(DeskOfEast, AMapperThatWouldTakeADeviceInUseIsNotToldToRelease) {
+  links.devices = {{.name = "mine", .node = "east-0"}};
+  Caller mapper(cluster.machine("east-0").env(), "east-0");
+  int answers = 0;
+  std::function<void()> poll = [&] {
+    mapper.ask({}, {}, [&](const Result<Caller::Answer>& answer) {
+      ASSERT_TRUE(answer);
+      EXPECT_FALSE(answer->reply.is_released());
+      ++answers;
+      cluster.world().after(100ms, poll);
+    });
+  };
+  poll();
+  EXPECT_THAT(refusal(), HasSubstr("of this release does not run"));
+  EXPECT_GT(answers, 5);
 }
 
 TEST_F(DeskOfEast, AReleaseThatARestartHasEndedIsNotConfirmed) {

@@ -78,6 +78,13 @@ TEST_P(Racks, ASourceNodeThatIsAwayKeepsItsPeers) {
   EXPECT_EQ(reload(), "");
 }
 
+TEST_P(Racks, NewNodesDoNotTakeThePlaceOfAllPeersOfOneThatIsAway) {
+  group.stop("east-0");
+  group.world.run_for(5s);
+  for (const char* name : {"east-0a", "east-0b"}) simulator::add_node(group.file, "east", name);
+  EXPECT_THAT(reload(), HasSubstr("east-0 is away"));
+}
+
 TEST_P(Racks, NoCopyOfEitherSiteMovesUntilTheRejoin) {
   ASSERT_OK(group.fail_over());
   name_racks("west", "aabb");

@@ -106,6 +106,23 @@ TEST_F(StalledSwitchover, StopsNoWritesUnlessItCouldNoticeACancellation) {
   EXPECT_TRUE(cluster.fresh_status("east").is_serving);
 }
 
+TEST_F(StalledSwitchover, IsCancelledWhileItWaitsForABacklogAndStopsNoEngine) {
+  cluster.network().between_sites().bytes_per_second = 100 * kKiB;
+  cluster.traffic().burst(cluster.traffic().client("east", "s0"), 8 * kMiB);
+  cluster.run_for(4s);
+  admin::Switchover waiting = make(west, "west", [](const auto&, Callback<Status> done) {
+    ADD_FAILURE() << "it stopped the engines";
+    done({});
+  });
+  waiting.run();
+  cluster.run_for(2s);
+  ASSERT_FALSE(outcome);
+  cluster.console("west").begin_switchover(true);
+  ASSERT_OK(cluster.await_command("west"));
+  cluster.network().between_sites().bytes_per_second = 100 * kMiB;
+  EXPECT_THAT(await_error(), HasSubstr("was cancelled"));
+}
+
 TEST_F(StalledSwitchover, IsCancelledWhileTheEnginesStop) {
   Callback<Status> stopped;
   admin::Switchover slow = make(west, "west", [&](const auto&, Callback<Status> done) {
