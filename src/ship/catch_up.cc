@@ -191,7 +191,7 @@ void CatchUp::read_run(const Extent& extent, const std::vector<Extent>& runs) {
   if (runs.front().length < kWidestGap && !compare_from_) {
     std::vector<Extent> parts = parts_to_read(owed_, extent, room);
     const Extent span{extent.volume, extent.offset, parts.back().end() - extent.offset};
-    return add_read(span, std::move(parts));
+    if (parts.size() > 1) return add_read(span, std::move(parts));
   }
   const Extent part{extent.volume, extent.offset, std::min(runs.front().length, room)};
   add_read(part, {part});

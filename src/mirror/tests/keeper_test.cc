@@ -13,7 +13,11 @@ TEST(Keeper, RemovesADamagedTailOnceNoKeyNamesIt) {
   Site site(1);
   ASSERT_OK(site.start_mirrored());
   const int victim = site.leader() + 1;
+  // Or the damaged tail could be the only place that has the last sealed record.
+  site.traffic().stop();
+  ASSERT_OK(site.await("answers", [&] { return site.traffic().is_idle(); }));
   site.machine(host(victim)).kill();
+  site.traffic().start(kLightLoad);
   ASSERT_OK(site.await_state(victim, Custody::SEALED));
   const proto::TailName named = site.key(victim).tails(0);
   fake::Disk& disk = site.machine(named.node()).disk();
