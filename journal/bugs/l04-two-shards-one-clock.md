@@ -11,4 +11,4 @@ After a promotion or a takeover that is another, so one clock vouched for itself
 **Not chosen.** Going by the boot id alone. Nodes in containers share one, and so do clones of a running virtual machine. With no second clock the least
 figure stands by itself, so that would have been weaker than before.
 
-**Tests.** `FrozenOwner.*`, for an owner and a stand-in.
+**Tests.** `FrozenOwner.OfTwoShardsCountsAsOneClock` fails without the fix. The one for a stand-in passes either way.

@@ -1,0 +1,13 @@
+# G9: a starved leader keeps the lead, and a lost one costs twice its takeover (open)
+
+**How it showed.** On 15 virtual machines at 37,500 writes a second, other tenants stole the leader's cores. It kept the lead while 27 to 34% of cuts failed, and the lag's
+p99 reached 1.8 s. Once, a leader's silent power cut cost 6.7 s of lag, though the takeover took 3.3.
+
+**Neither was reproduced,** so nothing was changed.
+
+| Tried | Seen |
+|---|---|
+| The simulator, five hosts, light load. The leader runs 3 ms of each 5, 5 of 15, or 10 of 40. | At least 120 of 121 cuts complete, as with a starved follower. The lag peaks at 50 to 115 ms. |
+| A lab of five hosts at 500 writes a second. The leader is cut off, alone or with each member of etcd in turn. | The lag peaks at 3.2 to 3.3 s, in four tries. |
+
+Both may need a load near the link's capacity. A leader steps down only for timers that are over 50 ms late (`site/stalls.h`), which a stolen core need not cause.
