@@ -14,11 +14,12 @@ config's poll stay with such a peer. Peers that answer give way to others after 
 
 | Build | Connections a second | Who made most | `tidemark-lab up` |
 |---|---|---|---|
-| 493d7fa | Not counted | | 48 s, one run |
+| 493d7fa | Not counted | | 48 s and 41 s |
 | With the above | 320 | The wait for a word, 100; `Hearsay`, 60; etcd's client, most of the rest. The search made 10. | Over 2 min, twice |
 | Those two stay longer with a peer in a large site | 230 | etcd's client, about 170: each reply that came too late cost a connection | Not run |
 | That client keeps such a connection | 140 to 230 | Not counted. The source had 21 leaders in a minute, and every node calls each. | 111 s, and over 2 min |
 
-**Open.** Why the lead keeps moving on a starved site is not traced. The longer stays have no test of their own.
+**Open.** This start is slower than that of 493d7fa, and no bisection has said which change made it so. With `failover.start_unconfirmed` it took over 90 s too, in one run at a load average near 200.
+Why the lead keeps moving on a starved site is not traced. The longer stays have no test of their own.
 
 **Tests.** `EtcdClient.ACallThatEtcdIsTooSlowForCostsNoConnection`, `Search.WaitsForPeersThatHaveTakenItsCall`, `Search.ChangesPeersThatAnswerEverMoreSeldom`.

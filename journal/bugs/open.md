@@ -32,7 +32,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 These are narrower, and have no test.
 
-- [G8](g08-redial-storm.md): sixty hosts that start on four shared cores can still take over 2 min, while the lead keeps moving.
+- [G8](g08-redial-storm.md): sixty hosts that start on four shared cores can take over 2 min, while the lead keeps moving. 493d7fa took under 50 s in two runs.
 - [G9](g09-starved-leader.md): on separate machines, a starved leader kept the lead while a third of the cuts failed, and a lost one cost 6.7 s of lag. Neither showed again.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 
