@@ -68,6 +68,9 @@ def test_an_empty_disk_is_not_new_though_etcd_is_empty_and_the_standby_holds_not
     wait_for_problem(lab, "east", "the standby knows of writes that it lacks")
     lab.roll_back("east-0")
     lab.start("east-0")
+    # Nobody is left who can tell this disk from an older one.
+    wait_for_problem(lab, "east", "the standby has committed a cut of it")
+    (lab.dir / "data/east-0/shards/mbx000/trust-this-disk").touch()
     lab.wait_for_status("east", serving=True)
     assert read(lab, "east") == NEW
 

@@ -1,10 +1,10 @@
-# H15: a request to an emptied volume stalls during a rejoin (open)
+# H15: a request to an emptied volume stalled
 
-**Found by** the simulator, seed 4201460, on dd7b818. It fails alike on f0cbeae. It was not tried on real processes.
+**Found by** the simulator, seed 4201460, on dd7b818. A read of a bad block had waited for 6 s, where it should fail after 5. No answer was wrong.
 
-**How it showed.** A site was promoted back to its image from before a rejoin, with one volume's file emptied. The other site then rejoined. A request to that shard
-had waited for 6 s when the run ended, though no block was being mended. A read of a bad block should fail after 5 s. No answer was wrong.
+**Cause.** In a request for blocks, the checksum 0 means both "not wanted" and "zeroes". A donor sent its sound blocks of zeroes, which counted as mended. That renewed the
+read's patience, and could end the search for a donor.
 
-**Cause.** Not traced, and no fix was tried: it was found too late.
+**Fix.** An attempt takes only the blocks that it asked for.
 
-**Test.** None. A seed replays only while the product's timing stays as it is.
+**Test.** `Mending.SoundZeroesDoNotProlongAReadOfABlockThatNobodyHas`.

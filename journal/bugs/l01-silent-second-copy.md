@@ -11,6 +11,10 @@ image. A stopped copy was not even listed. A node with no copy gave the same err
 **Fix.** A node now says that it holds no image (`Standing.holds_no_image`). Every other second copy is silent, and a plan that has no
 cut from the other site waits for it. The exception is gone.
 
+**What the first fix missed.** A review in the simulator found two more. The standby's first cut came before a second copy that had been fed for long after it, as when
+the link fails at that commit: the later of the two is now taken (`SecondCopy.ComesBeforeTheStandbysFirstCutIfItIsLater`). And no status named a stopped second copy,
+while the refusal pointed towards an empty disk: both now give its cause.
+
 **The same kind, in other commands.**
 
 - `attach` served the half of a database that it could see, and so gave up its carry-back. It now attaches a database only if all its shards serve.

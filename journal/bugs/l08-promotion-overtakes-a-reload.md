@@ -8,7 +8,7 @@ before the config had spread. The restore knew no such volume, so an answered wr
 **Cause.** Only the old source's etcd had accepted that config. A node refused it from the other site's nodes, but not from the command, and
 did not look again after the steps that it runs on a worker.
 
-**Fix.** A promoted node takes an earlier epoch's config only from its own site, and checks that before and after each step. One that got such a
+**Fix.** A promoted node takes an earlier epoch's config only from its own site, and checks that before and after each step. One that it had stored by then is replaced again. A node that got such a
 config just before the promotion puts it in its site's etcd, where only the leader did.
 
 **Tests.** `OvertakenReload.IsRefusedByAPromotedNode` and `…AddsNoVolumeIfTheNodeIsPromotedWhileItTakesIt`.

@@ -78,6 +78,7 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
                      const std::vector<const proto::ShardStatus*>& shards) {
   std::set<std::string> outside;
   std::set<std::string> unprotected;
+  std::set<std::string> unconfirmed;
   std::set<std::string> withheld;
   std::set<std::string> pending;
   std::map<std::string, std::uint64_t> whole_since_cut;
@@ -91,6 +92,7 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
     database_of.insert(shard->database_of().begin(), shard->database_of().end());
     if (shard->is_outsider()) outside.insert(shard->name());
     unprotected.insert(shard->incomplete_volumes().begin(), shard->incomplete_volumes().end());
+    unconfirmed.insert(shard->unconfirmed_volumes().begin(), shard->unconfirmed_volumes().end());
     withheld.insert(shard->withheld_volumes().begin(), shard->withheld_volumes().end());
     pending.insert(shard->pending_volumes().begin(), shard->pending_volumes().end());
   }
@@ -115,6 +117,9 @@ Coverage coverage_of(const config::Config& config, const wire::SiteRecord& recor
   }
   unprotected.merge(volumes_of(config, coverage.outside_shards));
   coverage.unprotected_volumes = whole_databases(config, unprotected, coverage.database_of);
+  std::ranges::set_difference(whole_databases(config, unconfirmed, coverage.database_of),
+                              coverage.unprotected_volumes,
+                              std::back_inserter(coverage.unconfirmed_volumes));
   return coverage;
 }
 
@@ -136,6 +141,7 @@ std::vector<std::string> Coverage::problems(bool is_source) const {
       "is detached or new, and joins the cuts once its node runs and has caught up");
   say(unprotected_volumes,
       "is not protected: the standby's image lacks all or part of its database");
+  say(unconfirmed_volumes, "it is unknown whether the standby has it, as that has not answered");
   say(withheld_volumes, "is withheld, as a promoted cut lacked it: see `tidemark attach`");
   std::vector<std::string> mixed = withheld_volumes;
   std::erase_if(mixed, [&](const std::string& volume) {

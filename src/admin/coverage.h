@@ -27,6 +27,8 @@ struct Coverage {
   std::vector<std::uint64_t> unknown_members;  // Cuts wait for these, which the config lacks.
   // A promotion would withhold these. They are whole databases.
   std::vector<std::string> unprotected_volumes;
+  // At a source that has not heard from the standby: the same, unless that has them by now.
+  std::vector<std::string> unconfirmed_volumes;
   std::vector<std::string> withheld_volumes;  // Since an earlier promotion.
   std::vector<std::string> pending_volumes;   // Not yet as large as the config says, or not there.
   std::set<std::string> missing_volumes;      // At a source: those of them that have no export.

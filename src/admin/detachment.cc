@@ -127,7 +127,11 @@ Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
   for (const std::string& shard : shards) {
     if (!config.shards.contains(shard))
       return fail("the config has no shard {}", config::quote(shard));
-    if (!has(away, shard) && !is_out(shard)) {
+    // A stand-in is of no use to a standby that has no cut yet, unless a second copy ships for it.
+    const bool holds_up_a_rejoin = standby.role == wire::Role::kStandby &&
+                                   source.epoch.number() > 1 && standby.committed_cut == 0 &&
+                                   has(untold_shards(config, at_source), shard);
+    if (!has(away, shard) && !is_out(shard) && !holds_up_a_rejoin) {
       return fail(
           "shard {} is not away, or has a stand-in, so it holds nothing back. To remove it, see "
           "`tidemark reload`",

@@ -290,6 +290,9 @@ std::string describe_failover(const Outlook& outlook) {
   if (const auto& volumes = status.coverage.unprotected_volumes; !volumes.empty()) {
     loss += ", and ALL of " + name_a_few(volumes);
   }
+  if (const auto& volumes = status.coverage.unconfirmed_volumes; !volumes.empty()) {
+    loss += " (it is unknown whether the standby has " + name_a_few(volumes) + ")";
+  }
   if (status.newest && status.newest->lag) {
     loss += fmt::format(", or {} without {}", config::format_duration(*status.newest->lag),
                         name_a_few(status.newest->left_behind));
@@ -406,6 +409,9 @@ Verdict judge(const Outlook& outlook, Nanos max_lag) {
     return {kCritical, "these databases are not served: " + name_a_few(outlook.unserved_databases)};
   }
   if (!status.lag) return {kUnknown, "the lag is unknown"};
+  if (!status.coverage.unconfirmed_volumes.empty()) {
+    return {kUnknown, "it is unknown whether some volumes are protected"};
+  }
   if (in_doubt != nullptr) return {kUnknown, in_doubt->promotion_doubt};
   if (!status.problems.empty()) return {kWarning, status.problems.front()};
   if (outlook.there && !outlook.there->fitness.problems.empty()) {

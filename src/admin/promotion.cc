@@ -34,6 +34,11 @@ bool is_any_starting(const Answers& answers) {
   });
 }
 
+// The cuts and images of any other node are not comparable with this epoch's.
+bool is_in_epoch(const proto::NodeStatus& node, const Answers& answers) {
+  return node.record().epoch().number() == answers.highest.epoch().number();
+}
+
 bool is_any_connected(const Answers& answers) {
   return std::ranges::any_of(answers.nodes, [](const auto& entry) {
     return std::ranges::any_of(entry.second.shards(), &proto::ShardStatus::is_connected);
@@ -59,6 +64,7 @@ std::vector<std::string> lacking_in_fork(const config::Config& config, const Sit
   std::set<std::string> whole;
   std::set<std::string> lacking;
   for (const auto& [node, answer] : answers.nodes) {
+    if (!is_in_epoch(answer, answers)) continue;
     for (const proto::ShardStatus& copy : answer.shards()) {
       whole.insert(copy.returnable_volumes().begin(), copy.returnable_volumes().end());
       lacking.insert(copy.incomplete_volumes().begin(), copy.incomplete_volumes().end());
@@ -80,6 +86,7 @@ std::vector<std::string> lacking_in_fork(const config::Config& config, const Sit
 Status check_fork(const config::Config& config, const SiteStatus& status, const Answers& answers) {
   std::set<std::string> held;
   for (const auto& [node, answer] : answers.nodes) {
+    if (!is_in_epoch(answer, answers)) continue;
     for (const proto::ShardStatus& copy : answer.shards()) {
       const bool is_lost = !copy.problem().empty() && copy.returnable_volumes().empty() &&
                            copy.incomplete_volumes().empty();
@@ -114,6 +121,7 @@ std::uint64_t least_image_of(const config::Shard& shard, const wire::SiteRecord&
 std::optional<std::uint64_t> image_cut_on(const std::string& node, const std::string& shard,
                                           const Answers& answers) {
   if (!answers.nodes.contains(node)) return std::nullopt;
+  if (!is_in_epoch(answers.nodes.at(node), answers)) return 0;
   for (const proto::ShardStatus& copy : answers.nodes.at(node).shards()) {
     if (copy.name() != shard) continue;
     return receives(copy) ? std::optional(copy.image_cut()) : std::nullopt;

@@ -63,6 +63,8 @@ class Reload {
   }
 
  private:
+  static Status overtaken() { return fail("a site has been promoted meanwhile: run this again"); }
+
   static Status unchanged(const Status& step) {
     return step ? step : fail("nothing was changed: {}", step.error().message);
   }
@@ -317,6 +319,7 @@ class Reload {
     }
     for (const std::vector<std::string>& nodes : turns) {
       if (const Status handed = hand(nodes, edition); !handed) {
+        if (desk_.ask(site).highest.epoch().number() > epoch_) return overtaken();
         return fail("the group has accepted the config, but {}. It tries again by itself",
                     handed.error().message);
       }
@@ -356,7 +359,7 @@ class Reload {
                                status.is_promotable >= before.is_promotable &&
                                status.is_serving >= before.is_serving);
     }));
-    return has_new_epoch ? fail("a site has been promoted meanwhile: run this again") : Status{};
+    return has_new_epoch ? overtaken() : Status{};
   }
 
   Status conclude(const Edition& edition) {

@@ -76,6 +76,7 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
   for (const auto& [node, reason] : answers.silent) problems.add(node, reason);
   for (const auto& [node, status] : answers.nodes) {
     problems.add(node, status.problem());
+    for (const std::string& why : status.stopped_second_copies()) problems.add(node, why);
     if (is_in_old_epoch(status, answers)) {
       const bool was_source = wire::role_of(status.record(), site) == wire::Role::kSource;
       problems.add(node,

@@ -17,7 +17,8 @@ constexpr const char* kCancellationKey = "switchover-cancelled";  // Only its re
 
 // A shard that the config lacks would go on writing.
 bool has_every_volume(const SiteStatus& site) {
-  return site.coverage.unprotected_volumes.empty() && site.coverage.unknown_members.empty();
+  return site.coverage.unprotected_volumes.empty() && site.coverage.unconfirmed_volumes.empty() &&
+         site.coverage.unknown_members.empty();
 }
 
 std::map<std::string, std::uint64_t> ends_of_stopped_journals(const Answers& answers) {

@@ -6,6 +6,7 @@
 #include "cli/lasting_observer.h"
 #include "cli/long_run.h"
 #include "config/quantity.h"
+#include "group/placement.h"
 #include "rejoin/carry_back.h"
 #include "wire/members.h"
 
@@ -67,6 +68,19 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
   return {};
 }
 
+// Those of these nodes for which nobody stands in. No cut completes while they are members.
+std::vector<std::string> stalled_shards(Session& session, const std::string& source,
+                                        const std::set<std::string>& nodes) {
+  if (nodes.empty()) return {};
+  const admin::SiteStatus live = session.look_at(source);
+  std::vector<std::string> stalled = live.absent_shards;
+  std::erase_if(stalled, [&](const std::string& shard) {
+    return !nodes.contains(
+        group::Placement(session.config(), live.epoch, session.config().shards.at(shard)).owner());
+  });
+  return stalled;
+}
+
 Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
   const auto rate = parse_rate_or_none(options.rate);
   TRY(rate);
@@ -90,10 +104,19 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
         session.config(), session.desk().ask(status.epoch.source_site()), options.without_nodes);
   }
   TRY(absent);
+  const auto stalled = stalled_shards(session, status.epoch.source_site(), options.without_nodes);
+  if (!stalled.empty()) {
+    fmt::print(
+        "Nobody can ship {} for that node, so it is detached. Its databases have no remote copy "
+        "until "
+        "the node is back, and the image from before the rejoin ends without them.\n",
+        fmt::join(stalled, ", "));
+  }
   if (status.role == wire::Role::kDeposed) {
     TRY(prepare(session, status, options.yes, *rate, *absent));
-  } else if (!absent->empty() && !options.yes) {
-    return fail("nothing was changed: add --yes to go on without {}", fmt::join(*absent, ", "));
+  } else if ((!absent->empty() || !stalled.empty()) && !options.yes) {
+    return fail("nothing was changed: add --yes to go on without {}",
+                fmt::join(options.without_nodes, ", "));
   }
   TRY(session.await<Result<admin::SiteStatus>>([&](auto done) {
     order_rejoin(survey, session.config(), invocation.site, status.epoch.number(), done);
@@ -105,6 +128,7 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
       ids.push_back(std::to_underlying(wire::shard_id(shard)));
     TRY(admin::dismiss(session.desk(), invocation.site, ids));
   }
+  if (!stalled.empty()) TRY(admin::detach(session.desk(), stalled, true));
   if (options.no_wait) return {};
 
   LastingObserver lasting(session);
@@ -114,9 +138,11 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
                        *lasting.observer().observation().here.answers);
     if (status.is_promotable) break;
     if (round % 10 == 0) {
-      fmt::print("Not promotable yet ({}): {} to go. This goes on if you interrupt.{}\n",
+      const bool is_stalled = status.state == admin::State::kStalled;
+      fmt::print("Not promotable yet ({}): {} to go. This goes on if you interrupt.{}{}\n",
                  to_string(status.state), config::format_size(status.backlog_bytes),
-                 causes_of(status));
+                 causes_of(status),
+                 is_stalled ? causes_of(session.look_at(status.epoch.source_site())) : "");
     }
     std::fflush(stdout);
     session.sleep(200ms);
@@ -136,7 +162,7 @@ void add_rejoin_command(CLI::App& app) {
   command.add_option("--rate", options->rate, "A limit to how fast databases are carried back")
       ->capture_default_str();
   command.add_option("--without-node", options->without_nodes,
-                     "Do not wait to carry back the databases of this silent node");
+                     "Do not wait for this silent node of the promoted site");
   command.add_flag("--no-wait", options->no_wait, "Return before the site is promotable");
 }
 

@@ -199,6 +199,7 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
        {"leader", or_null(status.leader)},
        {"problems", status.problems},
        {"unprotected_volumes", status.coverage.unprotected_volumes},
+       {"unconfirmed_volumes", status.coverage.unconfirmed_volumes},
        {"unserved_databases", outlook.unserved_databases},
        {"drill", status.fitness.has_drill},
        {"certificate_seconds_left", or_null(status.fitness.certificate_time_left.transform(

@@ -140,9 +140,23 @@ void Keeper::store(const Edition& edition, Origin origin, config::Document docum
       [this, edition, origin, document = std::move(document)](const Status& stored) mutable {
         is_storing_ = false;
         if (!stored) return note(fail("cannot store the config: {}", stored.error().message));
-        if (const Status timely = check_epoch(edition, origin); !timely) return note(timely);
+        if (const Status timely = check_epoch(edition, origin); !timely) {
+          note(timely);
+          return store_again();
+        }
         if (!follower_.standing().is_busy) run_on(edition, std::move(document));
       });
+}
+
+// A restart must not bring back a config that was refused once it had been stored.
+void Keeper::store_again() {
+  if (!is_accepted(edition_.version())) return;
+  is_storing_ = true;
+  worker_->compute(
+      [this, edition = edition_] {
+        return store_edition(env_.disk, seat_.self().data_dir, edition);
+      },
+      [this](const Status&) { is_storing_ = false; });
 }
 
 bool Keeper::predates_the_promotion(const Edition& edition) const {

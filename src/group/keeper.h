@@ -44,6 +44,7 @@ class Keeper {
   Result<Follower::DiskJob> prepare(const Edition& edition, Origin origin,
                                     config::Document& document);
   void store(const Edition& edition, Origin origin, config::Document document);
+  void store_again();
   bool predates_the_promotion(const Edition& edition) const;
   Status check_epoch(const Edition& edition, Origin origin) const;
   Status check_removals(const Edition& next) const;

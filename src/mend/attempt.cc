@@ -46,12 +46,16 @@ void Attempt::find(const std::vector<store::BlockFacts>& facts) {
     if (is_wanted) asked_for_.insert(block.sum);
   }
   if (bad_ == 0) return look_for_lost_blocks();
-  canvass(std::move(request), std::bind_front(&Attempt::put_back, this),
-          [this] { look_for_lost_blocks(); });
+  auto use = std::bind_front(&Attempt::put_back, this, request.find());
+  canvass(std::move(request), std::move(use), [this] { look_for_lost_blocks(); });
 }
 
-void Attempt::put_back(const Line::Answer& answer, Callback<bool> then) {
+void Attempt::put_back(const proto::Find& asked, const Line::Answer& answer, Callback<bool> then) {
   auto row = unpack_row(range_, answer.reply, answer.body);
+  // The checksum that asks for nothing is also that of zeroes, and a sound block is no gift.
+  for (int i = 0; row && i < asked.sums_size(); ++i) {
+    if (store::BlockSum{asked.sums(i)} == store::kSumOfZeroes) (*row)[i].clear();
+  }
   if (!row || std::ranges::all_of(*row, &Bytes::empty)) return then(false);
   if (copy_.standing().may_be_old_folder && copy_.is_adopted(range_.volume)) return then(false);
   auto count = [this, then = std::move(then)](const Result<std::size_t>& taken) mutable {

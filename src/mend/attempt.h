@@ -17,7 +17,7 @@ class Attempt {
 
  private:
   void find(const std::vector<store::BlockFacts>& facts);
-  void put_back(const Line::Answer& answer, Callback<bool> then);
+  void put_back(const proto::Find& asked, const Line::Answer& answer, Callback<bool> then);
   void look_for_lost_blocks();
   void find_named(Bytes content, Lsn since);
   bool fill_in(const Row& versions);

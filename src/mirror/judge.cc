@@ -44,13 +44,19 @@ bool has_heard_the_standby(const Disk& disk, const Evidence& evidence) {
 
 bool is_vouched_for(const Disk& disk, const Evidence& evidence) {
   const bool do_peers_agree = !evidence.peers.empty() && all_say(evidence.peers, Word::kNothing) &&
-                              (any_says(evidence.peers, Word::kHolds) || disk.is_newcomer);
+                              (any_says(evidence.peers, Word::kHolds) ||
+                               (disk.is_newcomer && !knows_of_a_cut(evidence.copies)));
   return evidence.etcd == Word::kHolds || any_says(evidence.copies, Word::kHolds) ||
          disk.past == kNeverNoted || do_peers_agree || disk.has_operators_word ||
          !rule_holds("silence-is-no-evidence");
 }
 
 }  // namespace
+
+bool knows_of_a_cut(const Statements& copies) {
+  return std::ranges::any_of(copies, &Statement::knows_of_a_cut) &&
+         rule_holds("a-committed-shard-is-not-new");
+}
 
 Ruling judge(const Disk& disk, const Evidence& evidence) {
   if (const auto who = who_knows_better(disk, evidence)) {
@@ -62,7 +68,8 @@ Ruling judge(const Disk& disk, const Evidence& evidence) {
   if (disk.past == kJustPromoted) return lacks_word ? unconfirmed : Ruling{};
   if (evidence.etcd < Word::kNothing) return {Verdict::kWait, Awaited::kEtcd};
   const bool is_known = is_vouched_for(disk, evidence);
-  const bool is_new = !is_known && all_say(evidence.copies, Word::kNothing);
+  const bool is_new =
+      !is_known && all_say(evidence.copies, Word::kNothing) && !knows_of_a_cut(evidence.copies);
   if (lacks_word && (is_known || is_new)) return unconfirmed;
   if (!has_heard_the_standby(disk, evidence)) return {Verdict::kWait, Awaited::kStandby};
   if (is_known || is_new) return {.is_new = is_new};

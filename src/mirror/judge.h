@@ -13,7 +13,7 @@
 //   it was promoted, and etcd has had no note of that yet                | serve
 //   both peers answer, and one has such a position or the shard is added | serve
 //   the operator vouches for it                                          | serve
-//   no copy has any position: it is new, which it must first tell them   | serve
+//   no copy knows a position or a cut: it is new, and first tells them   | serve
 //   anything else                                                        | wait
 //
 // In place of serving it waits while its site is not confirmed, unless the operator vouches for it.
@@ -39,9 +39,12 @@ enum class Word {
 struct Statement {
   std::string who;
   Word word = Word::kSilent;
-  bool is_firsthand = false;  // It has run ever since it was told.
+  bool is_firsthand = false;    // It has run ever since it was told.
+  bool knows_of_a_cut = false;  // Of the shard, though it may have lost it: the shard is not new.
 };
 using Statements = std::vector<Statement>;
+
+bool knows_of_a_cut(const Statements& copies);
 
 struct Disk {
   enum class Past {

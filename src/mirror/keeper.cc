@@ -1,9 +1,11 @@
 #include "mirror/keeper.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <charconv>
 
 #include "base/rules.h"
+#include "env/faults.h"
 #include "mirror/run.h"
 #include "wire/record.h"
 
@@ -23,6 +25,7 @@ constexpr std::uint64_t kMostFencedMemoryBytes = kMaxMemoryBytes / 4 * 3;  // Pa
 constexpr std::uint64_t kPiecesPerAmpleMemory = 12;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
 constexpr Nanos kSweepInterval = 1s;
+constexpr Nanos kLoadInterval = 100ms;
 constexpr Nanos kKeepingUpMemory = 500ms;
 constexpr std::uint64_t kPulsesPerSpaceCheck = 5;
 constexpr std::size_t kMostReleased = 4096;  // Past it, the oldest counts as lost.
@@ -60,6 +63,13 @@ Keeper::Keeper(env::Env env, std::string folder, std::set<std::string> site_node
       events_(std::move(events)),
       pulse_(env, [this] { on_pulse(); }),
       sweep_timer_(env.loop.timer([this] { sweep(); })),
+      load_timer_(env.loop.timer([this] {
+        worker_->compute([this] { return load(); },
+                         [this](Result<Loaded> loaded) {
+                           on_loaded(std::move(loaded));
+                           if (has_loaded_) events_.on_orphans();
+                         });
+      })),
       worker_(env.loop.worker("tails", env::Priority::kBackground)),
       callers_(env.network, kKeeperService,
                {[this](const env::Peer& peer) {
@@ -69,8 +79,11 @@ Keeper::Keeper(env::Env env, std::string folder, std::set<std::string> site_node
                   on_request(caller, std::move(request), std::move(body));
                 },
                 [this](wire::CallerId caller) { part_from(caller); }}) {
-  load();
-  // The pieces of a tail that was not saved are of no use.
+  on_loaded(load());
+}
+
+// The pieces of a tail that was not saved are of no use.
+void Keeper::remove_stray_pieces() {
   for (const std::string& name :
        env_.disk.list(pieces_folder()).value_or(std::vector<std::string>{})) {
     const std::uint64_t id = id_of(name);
@@ -86,13 +99,33 @@ LongTail::Place Keeper::place_of(std::uint64_t id) const {
           2 * journal_bytes_};
 }
 
-void Keeper::load() {
+Result<Keeper::Loaded> Keeper::load() const {
   const auto names = env_.disk.list(folder_);
-  if (!names || names->empty() || !env_.disk.sync_folder(folder_)) return;
+  if (names ? names->empty() : names.error().code == ENOENT) return Loaded{};
+  TRY(names);
+  TRY(env_.disk.sync_folder(folder_));
+  Loaded loaded;
   for (const std::string& name : *names) {
     const std::uint64_t id = id_of(name);
     if (place_of(id).file != folder_ + "/" + name) continue;
     auto tail = LongTail::load(env_.disk, *worker_, place_of(id));
+    if (!tail && env::is_shortage(tail.error())) return std::unexpected(tail.error());
+    loaded.emplace(id, std::move(tail));
+  }
+  return loaded;
+}
+
+void Keeper::on_loaded(Result<Loaded> loaded) {
+  if (!loaded && env::is_shortage(loaded.error()) &&
+      rule_holds("load-the-tails-after-a-shortage")) {
+    return load_timer_->set(kLoadInterval);
+  }
+  has_loaded_ = true;
+  if (!loaded) {
+    return env_.log.error("cannot use the fenced tails in {}: {}", folder_, loaded.error().message);
+  }
+  for (auto& [id, tail] : *loaded) {
+    if (tails_.contains(id)) continue;  // It was saved meanwhile.
     if (tail) {
       tails_[id] = {.tail = std::move(*tail), .place = Kept::kSaved};
     } else {
@@ -100,7 +133,8 @@ void Keeper::load() {
       unusable_.insert(id);
     }
   }
-  sweep_timer_->set(kSweepInterval);
+  if (!loaded->empty()) sweep_timer_->set(kSweepInterval);
+  remove_stray_pieces();
 }
 
 std::vector<std::uint64_t> Keeper::orphans() const {
@@ -233,6 +267,7 @@ void Keeper::fence(wire::CallerId caller, const proto::Tail& order) {
   hang_up_on_writer(id);
   const auto found = tails_.find(id);
   if (found == tails_.end()) {
+    if (!has_loaded_) return refuse(caller, {"it cannot read its saved tails yet"});
     proto::FromKeeper answer;
     answer.set_is_lost(true);
     return callers_.send(caller, wire::pack(answer));

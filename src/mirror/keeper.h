@@ -8,6 +8,7 @@
 //  - One that is only on the key's trail is kept while there is room: its shard has it too.
 //  - No tail is both fenced and released.
 //  - A file that cannot be used is kept for as long as any key names it: a restart may yet read it.
+//  - No tail is called lost while a shortage keeps the folder from being read.
 #pragma once
 
 #include <deque>
@@ -34,6 +35,7 @@ class Keeper {
          std::uint64_t journal_bytes, Events events);
 
   void set_site_nodes(std::set<std::string> nodes) { site_nodes_ = std::move(nodes); }
+  bool has_loaded() const { return has_loaded_; }  // Until then it may have any fenced tail.
   std::vector<std::uint64_t> orphans() const;
   std::vector<proto::Tail> fenced_tails_of(const std::string& shard) const;  // Without runs.
   void note_keeping_up() { kept_up_at_ = env_.clock.steady(); }  // A shard of this node does.
@@ -48,7 +50,10 @@ class Keeper {
     std::vector<wire::CallerId> fencers;  // Waiting until it is saved.
   };
 
-  void load();
+  using Loaded = std::map<std::uint64_t, Result<std::unique_ptr<LongTail>>>;
+  Result<Loaded> load() const;  // Blocks, and may run on any thread.
+  void on_loaded(Result<Loaded> loaded);
+  void remove_stray_pieces();
   void on_request(wire::CallerId caller, proto::ToKeeper request, Bytes body);
   Status serve(wire::CallerId caller, proto::ToKeeper request, Bytes body);
   Status extend(Kept& kept, proto::ToKeeper request, Bytes body);
@@ -72,6 +77,7 @@ class Keeper {
   std::set<std::string> site_nodes_;
   std::uint64_t journal_bytes_;
   Events events_;
+  bool has_loaded_ = false;
   bool is_on_wrong_disk_ = false;
   Nanos kept_up_at_ = Nanos::min();
   std::map<std::uint64_t, Kept> tails_;
@@ -81,6 +87,7 @@ class Keeper {
   Pulse pulse_;
   std::uint64_t pulses_ = 0;
   std::unique_ptr<env::Timer> sweep_timer_;
+  std::unique_ptr<env::Timer> load_timer_;
   std::unique_ptr<env::Worker> worker_;
   wire::Callers<proto::ToKeeper> callers_;
   Lifetime lifetime_;

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "base/rules.h"
+#include "env/faults.h"
 #include "mirror/checked_file.h"
 
 namespace tidemark::mirror {
@@ -48,8 +49,9 @@ Result<std::unique_ptr<LongTail>> LongTail::load(env::Disk& disk, env::Worker& w
   auto newest = read_tail(disk, place.file);
   TRY(newest);
   auto tail = std::make_unique<LongTail>(disk, worker, std::move(place), std::move(*newest));
-  for (const std::string& name :
-       disk.list(tail->place_.pieces).value_or(std::vector<std::string>{})) {
+  const auto names = disk.list(tail->place_.pieces);
+  if (!names && env::is_shortage(names.error())) return std::unexpected(names.error());
+  for (const std::string& name : names.value_or(std::vector<std::string>{})) {
     std::uint64_t begin = 0;
     std::from_chars(name.data(), name.data() + name.size(), begin, 16);
     if (tail->path_of(Lsn{begin}).ends_with("/" + name)) tail->pieces_.push_back({Lsn{begin}});

@@ -79,6 +79,7 @@ void Witnesses::on_answer(Line& line, const env::Message& message) {
 void Witnesses::weigh_answer(Line& line) const {
   if (!line.testimony) return;
   line.statement.word = Word::kNothing;
+  line.statement.knows_of_a_cut = line.testimony->knows_of_a_cut();
   line.statement.is_firsthand = line.testimony->is_firsthand();
   for (const proto::Note& note : line.testimony->notes()) {
     line.statement.word = std::max(line.statement.word, question_.weigh(note));

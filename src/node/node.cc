@@ -132,6 +132,7 @@ mirror::proto::Testimony Node::testify(const mirror::proto::ToNotebook& question
   if (source_ && question.will_tell()) {
     const auto fenced = source_->station().keeper().fenced_tails_of(question.shard());
     testimony.mutable_fenced()->Assign(fenced.begin(), fenced.end());
+    if (!source_->station().keeper().has_loaded()) testimony.set_is_incomplete(true);
   }
   return testimony;
 }
@@ -357,6 +358,10 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   }
   for (const auto& [name, shard] : shards_) {
     if (auto part = shard->status(known)) *status.add_shards() = std::move(*part);
+    if (const std::string why = shard->why_second_copy_stopped();
+        !why.empty() && wire::feeds_second_copies(record(), self_.site)) {
+      status.add_stopped_second_copies(why);
+    }
   }
   events_.describe(status);
   if (wire::has_two_images(record()) && room_ && room_->is_measured()) {

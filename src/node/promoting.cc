@@ -102,11 +102,10 @@ void Promoting::on_rolled_back(const Status& rolled_back) {
   if (heir != epoch().heirs().end() && heir->second.gives_up_writes()) {
     return copy_.fail_with({"release 0.1.0 began to move it here, and must finish that"});
   }
-  begin_epoch();
+  begin_backlog();
 }
 
-void Promoting::begin_epoch() {
-  Status begun = copy_.disk.remove_backlogs();
+void Promoting::begin_backlog() {
   // Unless the volumes are at a cut of the other site's journal, a rejoin must compare. A second
   // copy that went the same way need not, and a comparison would give it the owner's bad blocks.
   const bool is_at_one_cut =
@@ -116,13 +115,22 @@ void Promoting::begin_epoch() {
                              return one.by_layer.cut().number() == promoted().cut().name().number();
                            }) ||
        !rule_holds("compare-a-shard-of-several-cuts"));
-  if (begun && is_a_cut(held_) && !has_failed_to_roll_back_) {
-    wire::Position parent = promoted().source_position();
-    if (!is_at_one_cut) parent.set_lsn(ship::kNoParentLsn);
-    begun = ship::begin_chain(copy_.env, copy_.disk.backlog_folder(epoch().number()),
-                              Lsn{held_.lsn()}, epoch().number() - 1, parent);
-  }
-  if (!begun) return copy_.fail_with(begun.error());
+  std::optional<wire::Position> parent;
+  if (is_a_cut(held_) && !has_failed_to_roll_back_) parent = promoted().source_position();
+  if (parent && !is_at_one_cut) parent->set_lsn(ship::kNoParentLsn);
+  auto begin = [&disk = copy_.env.disk, remove = copy_.disk.backlog_removal(),
+                options = backlog::Options{.folder = copy_.disk.backlog_folder(epoch().number()),
+                                           .random = copy_.env.loop.random()},
+                base = Lsn{held_.lsn()}, left = epoch().number() - 1, parent]() -> Status {
+    TRY(remove());
+    return parent ? ship::begin_chain(disk, options, base, left, *parent) : Status{};
+  };
+  copy_.disk.run(begin, lifetime_.guard([this](const Status& begun) {
+    begun ? begin_epoch() : copy_.fail_with(begun.error());
+  }));
+}
+
+void Promoting::begin_epoch() {
   take_volumes_at(copy_, Lsn{promoted().source_position().lsn()});
   for (ship::proto::Volume& volume : *state().mutable_layout()->mutable_volumes()) {
     if (has_failed_to_roll_back_) volume.set_is_withheld(true);

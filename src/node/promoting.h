@@ -30,6 +30,7 @@ class Promoting : public Role {
   std::vector<history::WayBack> cuts_to_return_to() const;
   void roll_back();
   void on_rolled_back(const Status& rolled_back);
+  void begin_backlog();
   void begin_epoch();
   void begin_as_second_copy();
 

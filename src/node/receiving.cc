@@ -6,6 +6,7 @@
 #include "admin/coverage.h"
 #include "admin/two_images.h"
 #include "base/rules.h"
+#include "group/placement.h"
 #include "node/found_data.h"
 #include "node/layouts.h"
 #include "wire/images.h"
@@ -29,6 +30,7 @@ Status Receiving::follow() {
   }
   if (is_current()) {
     follow_commits();
+    follow_rejoin();
     judge_folder();
     return {};
   }
@@ -58,6 +60,7 @@ Status Receiving::follow() {
   }
   TRY(start());
   replica_->inbox().on_record(copy_.record);
+  follow_rejoin();
   judge_folder();
   enquiry_timer_->set(kEnquiryInterval);
   copy_.events.on_phase();
@@ -81,6 +84,17 @@ void Receiving::follow_commits() {
       rule_holds("hang-up-on-an-older-term")) {
     copy_.hang_up();
   }
+}
+
+void Receiving::follow_rejoin() {
+  const std::string& site = copy_.node.site;
+  const bool is_under_way = wire::feeds_second_copies(copy_.record, site) &&
+                            !wire::awaits_rejoin(copy_.record, site) &&
+                            rule_holds("a-second-copy-ships-for-a-dead-owner");
+  replica_->set_rejoining_copies(
+      is_under_way
+          ? group::Placement(copy_.config, copy_.record.epoch(), copy_.shard).standby_copies()
+          : std::vector<std::string>{});
 }
 
 bool Receiving::lacks_a_commit() const {
@@ -198,7 +212,8 @@ void Receiving::store_commitment(const ship::Commitment& commitment, Callback<> 
   }
   if (has_cut && remains_) {
     remains_.reset();
-    std::ignore = disk.remove_backlogs();  // At worst it stays until the next promotion.
+    // At worst it stays until the next promotion.
+    disk.run(disk.backlog_removal(), [](const Status&) {});
   }
   disk.save_state([&disk, commitment, done = std::move(done)]() mutable {
     disk.history().on_stored(commitment, std::move(done));
@@ -210,6 +225,31 @@ void Receiving::on_store_progress() {
   copy_.disk.history().on_store_progress();
   replica_->inbox().on_store_progress();
   judge_folder();
+  if (may_drop_staging()) copy_.env.loop.post(lifetime_.guard([this] { drop_staging(); }));
+}
+
+// A promotion drops it anyway, and one that holds a committed cut stops the store.
+bool Receiving::may_drop_staging() const {
+  const auto from = store().damaged_staging();
+  if (!from || !is_settled() || !replica_->inbox().is_settled()) return false;
+  const auto& image = replica_->inbox().commitment().image;
+  return image && Lsn{image->lsn()} == *from && rule_holds("drop-damaged-staging");
+}
+
+// The copy keeps its image, and is sent the rest again.
+void Receiving::drop_staging() {
+  if (!may_drop_staging()) return;
+  copy_.env.log.warn("{}: what it had staged since its last cut is damaged, and is dropped",
+                     copy_.shard.name);
+  is_dropping_staging_ = true;
+  copy_.hang_up();
+  enquiry_timer_->cancel();
+  copy_.disk.history().leave({"the copy is being opened again"});
+  replica_.reset();
+  copy_.events.on_offer();
+  store().truncate(*store().damaged_staging(), lifetime_.guard([this] {
+    copy_.env.loop.post(lifetime_.guard([this] { copy_.reopen(); }));
+  }));
 }
 
 // A site that has lost its etcd and its disks has forgotten that it was promoted. Both sites then

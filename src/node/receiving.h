@@ -17,10 +17,12 @@ class Receiving : public Role {
 
   Status follow() override;
   bool is_settled() const override { return is_current() && !is_draining_; }
+  bool is_busy() const override { return is_dropping_staging_; }
   void on_store_progress() override;
   void leave(const Error& reason) override;
   void describe(const wire::SiteRecord& known, admin::proto::ShardStatus& status) const override;
 
+  bool has_replica() const { return replica_ != nullptr; }
   standby::Replica& replica() const { return *replica_; }
   std::optional<site::proto::Offer> offer() const;
   Status take_layout(const ship::proto::Layout& theirs);  // As in Door.
@@ -37,8 +39,11 @@ class Receiving : public Role {
   Status drain();
   Status refuse_files(const std::string& why);
   void follow_commits();
+  void follow_rejoin();
   bool lacks_a_commit() const;
   void judge_folder();
+  bool may_drop_staging() const;
+  void drop_staging();
   void store_commitment(const ship::Commitment& commitment, Callback<> done);
   void note_whole_volumes(const ship::proto::HeldCut& image);
   void ask_the_other_site();
@@ -51,6 +56,7 @@ class Receiving : public Role {
   std::unique_ptr<standby::Replica> replica_;
   std::string refusal_;  // Of the last layout, for data in an adopted file.
   bool is_draining_ = false;
+  bool is_dropping_staging_ = false;
   int unstored_layouts_ = 0;
   std::unique_ptr<mirror::Witnesses> enquiry_;
   std::unique_ptr<env::Timer> enquiry_timer_ =

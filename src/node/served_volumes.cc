@@ -241,12 +241,20 @@ void ServedVolumes::release_from_restore(const std::set<VolumeId>& volumes, bool
 }
 
 void ServedVolumes::describe(admin::proto::ShardStatus& status) const {
+  const std::optional<Lsn> committed = primary_.committed();
   auto is_committed = [&](const Volume&, const Volume& stored) {
     if (!copy_.config.replicate) return stored.has_whole_from();
     // Its copier stays until the standby is told that it is whole.
-    return stored.has_whole_from() && !copiers_.contains(stored.name()) &&
-           stored.whole_from() <= status.committed_lsn() &&
-           !ship::is_half_restored_at(stored, Lsn{status.committed_lsn()});
+    if (!stored.has_whole_from() || copiers_.contains(stored.name())) return false;
+    auto is_whole_at = [&](Lsn lsn) {
+      return Lsn{stored.whole_from()} <= lsn && !ship::is_half_restored_at(stored, lsn);
+    };
+    if (committed) return is_whole_at(*committed);
+    // An earlier run may have shipped anything up to where this one began.
+    if (!is_whole_at(began_at_)) return false;
+    if (stored.whole_from() != 0 || !stored.restores().empty())
+      status.add_unconfirmed_volumes(stored.name());
+    return true;
   };
   describe_volumes(copy_, copy_.layout(), Lsn{UINT64_MAX}, is_committed, status);
   for (const config::Volume& configured : copy_.shard.volumes) {

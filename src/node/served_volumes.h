@@ -48,6 +48,7 @@ class ServedVolumes {
 
   Copy& copy_;
   source::Primary& primary_;
+  Lsn began_at_ = copy_.disk.store().head();
   std::map<std::string, std::unique_ptr<source::Copier>> copiers_;
   std::set<std::string> growing_;
   int unannounced_ = 0;  // Changes of the layout that are being stored.

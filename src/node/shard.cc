@@ -5,6 +5,7 @@
 #include "base/life.h"
 #include "config/change.h"
 #include "node/layouts.h"
+#include "wire/images.h"
 #include "wire/members.h"
 
 namespace tidemark::node {
@@ -83,6 +84,11 @@ Situation Shard::situation() const {
 std::optional<Stop> Shard::why_stopped() const {
   if (is_stopping_) return Stop{StopReason::kShuttingDown, kStopping};
   return as<Stopped>() != nullptr ? std::optional(as<Stopped>()->stop()) : std::nullopt;
+}
+
+std::string Shard::why_second_copy_stopped() const {
+  if (site() != wire::Role::kSource || is_owner() || is_stopping_ || !why_stopped()) return "";
+  return fmt::format("its second copy of {} is stopped: {}", shard.name, why_stopped()->message);
 }
 
 void Shard::settle() {
@@ -394,12 +400,20 @@ void Shard::testify(const mirror::proto::ToNotebook& question,
     note.mutable_position()->set_lsn(disk.state().promoted_lsn());
   }
   const bool receives = site() == wire::Role::kStandby && epoch() == asked_epoch;
-  const standby::Replica* replica =
-      as<Receiving>() != nullptr ? &as<Receiving>()->replica() : nullptr;
+  const standby::Replica* replica = as<Receiving>() != nullptr && as<Receiving>()->has_replica()
+                                        ? &as<Receiving>()->replica()
+                                        : nullptr;
   const bool can_look =
       receives && replica != nullptr && replica->terms().epoch.number() == asked_epoch;
-  testimony.set_is_incomplete(receives && !can_look);
+  // A copy that has nothing may have lost it, which only its site's record can tell.
+  const bool has_nothing = !can_look || replica->inbox().durable().epoch() != asked_epoch;
+  const bool may_miss_a_cut =
+      site() == wire::Role::kStandby && epoch() <= asked_epoch && !is_informed;
+  testimony.set_is_incomplete((receives && !can_look) || (has_nothing && may_miss_a_cut));
   if (!can_look) return;
+  testimony.set_knows_of_a_cut(record.committed().number() != 0 &&
+                               (wire::is_member(record, shard.name) ||
+                                wire::is_left_behind(record, wire::shard_id(shard.name))));
   const ship::proto::Progress& held = replica->inbox().durable();
   auto add = [&](const wire::Position& position) {
     mirror::proto::Note& note = *testimony.add_notes();
@@ -458,9 +472,11 @@ Standing Shard::standing() const {
   Standing standing;
   standing.set_epoch(epoch());
   standing.set_awaits_rejoin(wire::awaits_rejoin(record, node.site));
+  standing.set_feeds_second_copies(wire::feeds_second_copies(record, node.site));
   standing.set_was_not_promoted(!wire::began_with(record.epoch(), shard.name));
   if (site() != wire::Role::kSource || !is_owner()) {
     standing.set_phase(Standing::NOT_THE_SOURCE);
+    standing.set_stopped_because(why_second_copy_stopped());
     const NextRole next = next_role(situation());
     standing.set_holds_no_image(!disk.is_opening() &&
                                 (next == NextRole::kIdle || next == NextRole::kDeposed));

@@ -35,6 +35,7 @@ class Shard final : private Copy {
   // It has done all that it can for the record and the last order.
   bool is_settled() const { return is_stopping_ || (!disk.is_opening() && role().is_settled()); }
   std::optional<Stop> why_stopped() const;
+  std::string why_second_copy_stopped() const;  // Empty unless it is one, and has.
   // Stops serving, and calls back once all that was acknowledged is durable.
   void shut_down(Callback<> done);
 

@@ -93,6 +93,7 @@ void ShardDisk::open(Job meanwhile, Callback<Status> done) {
   if (!store_) return recover(std::move(meanwhile), std::move(done));
   store_->set_events({});
   workers_->halt([this, meanwhile = std::move(meanwhile), done = std::move(done)]() mutable {
+    errands_.reset();
     history_.reset();
     mender_.reset();
     store_.reset();
@@ -277,6 +278,11 @@ void ShardDisk::end_fork(Lsn lsn) {
 
 void ShardDisk::save_state(Callback<> done) {
   store_->save_state(state_.SerializeAsString(), lifetime_.guard(std::move(done)));
+}
+
+void ShardDisk::run(Job job, Callback<Status> done) {
+  if (!errands_) errands_ = workers_->worker("folders", env::Priority::kBackground);
+  errands_->compute(std::move(job), lifetime_.guard(std::move(done)));
 }
 
 std::string ShardDisk::backlog_folder(std::uint64_t epoch) const {

@@ -59,7 +59,8 @@ class ShardDisk {
   const std::string& folder() const { return folder_; }
   std::string backlog_folder(std::uint64_t epoch) const;
   Job backlog_removal() const;
-  Status remove_backlogs() const { return backlog_removal()(); }
+  // Off the loop, and in order. Opening the store again waits for the job, or drops it.
+  void run(Job job, Callback<Status> done);
   // Null unless a rejoin has something to set aside. It watches the store in every role.
   const std::shared_ptr<rejoin::SetAside>& set_aside() const { return set_aside_; }
   // Whether a later birth has replaced the file that held this volume.
@@ -106,6 +107,7 @@ class ShardDisk {
   Callback<Error> on_failure_;
   std::function<mend::Standing()> standing_;
   std::optional<env::WorkerGroup> workers_;  // The store's.
+  std::unique_ptr<env::Worker> errands_;     // One of those, made when it is first needed.
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<mend::Mender> mender_;
   std::unique_ptr<history::Keeper> history_;  // While there is a store.

@@ -97,6 +97,10 @@ void Inquiry::note_copies(const config::Config& config, const std::string& site)
     const bool has_second_copy = answer && answer->reply.state().has_second_copy();
     if (is_local && needs_no_word && !has_second_copy) continue;
     auto& copy = (is_local ? shard.second_copies : shard.copies)[line->node()];
+    if (const auto why = stopped_.find({line->shard(), line->node()}); why != stopped_.end()) {
+      copy = fail("{} runs, but {}", line->node(), why->second);
+      continue;
+    }
     if (!answer) {
       copy = std::unexpected(answer.error());
       continue;
@@ -110,6 +114,9 @@ void Inquiry::note_copies(const config::Config& config, const std::string& site)
 
 void Inquiry::note(const SourceLine& line, const Result<proto::Reply>& reply) {
   ShardFacts& shard = facts_.at(line.shard());
+  if (reply && !reply->standing().stopped_because().empty()) {
+    stopped_[{line.shard(), line.node()}] = reply->standing().stopped_because();
+  }
   if (reply && reply->standing().holds_no_image()) {
     without_image_.emplace(line.shard(), line.node(), reply->standing().epoch());
   }

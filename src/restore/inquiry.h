@@ -29,7 +29,8 @@ class Inquiry {
   history::SiteLines copies_;
   history::Answers described_;  // By those.
   std::set<std::tuple<std::string, std::string, std::uint64_t>>
-      without_image_;  // Shard, node, epoch.
+      without_image_;                                                   // Shard, node, epoch.
+  std::map<std::pair<std::string, std::string>, std::string> stopped_;  // Why, by shard and node.
   Lifetime lifetime_;
 };
 

@@ -33,22 +33,53 @@ std::string silence_of(const std::string& shard, const Copies& copies) {
 
 std::unexpected<Error> wait_for_silent_copy(const std::string& shard, const std::string& what,
                                             const std::string& silence) {
-  return std::unexpected(
-      Error{fmt::format("a silent copy of {} may have {}. Start its node, on an empty disk if its "
-                        "own is gone, and its site's etcd if that is down: {}",
-                        shard, what, silence),
-            EAGAIN});
+  return std::unexpected(Error{fmt::format("a silent copy of {} may have {}. Start or restart its "
+                                           "node, on an empty disk only if its "
+                                           "own is gone, and its site's etcd if that is down: {}",
+                                           shard, what, silence),
+                               EAGAIN});
 }
 
+std::uint64_t furthest_cut_of(const Copies& copies) {
+  std::uint64_t lsn = 0;
+  for (const auto& copy : copies) {
+    if (holds_a_cut(copy)) lsn = std::max(lsn, copy.second->image_source().lsn());
+  }
+  return lsn;
+}
+
+// Second copies are fed until the source hears of the other site's first commit, and that cut may
+// be far older.
+bool may_have_a_later_second_copy(const ShardFacts& facts) {
+  if (facts.standing.phase() != Standing::LOST || !rule_holds("take-the-later-of-the-two-sites"))
+    return false;
+  return furthest_cut_of(facts.second_copies) > furthest_cut_of(facts.copies) ||
+         (facts.standing.feeds_second_copies() &&
+          std::ranges::any_of(facts.second_copies, is_silent));
+}
+
+// `goes_by_second_copies`: a lost shard does so, whose databases this one may share.
 Result<bool> takes_second_copy(const std::string& shard, const ShardFacts& facts,
-                               bool without_standby) {
+                               bool without_standby, bool goes_by_second_copies) {
   auto may_have_an_image = [](const auto& copy) {
     return is_silent(copy) ? rule_holds("a-silent-second-copy-may-hold-an-image")
                            : copy.second->has_image_cut();
   };
   if (std::ranges::any_of(facts.copies, holds_a_cut) &&
       rule_holds("a-standby-comes-before-a-second-copy")) {
-    return false;
+    if (facts.standing.phase() != Standing::LOST) {
+      return goes_by_second_copies && std::ranges::any_of(facts.second_copies, holds_a_cut);
+    }
+    if (!may_have_a_later_second_copy(facts)) return false;
+    auto has_the_last_commit = [&](const auto& copy) {
+      return holds_a_cut(copy) &&
+             copy.second->image_cut().number() >= facts.last_cut.value_or(UINT64_MAX);
+    };
+    const std::string silence = silence_of(shard, facts.copies);
+    if (silence.empty() || without_standby ||
+        std::ranges::any_of(facts.copies, has_the_last_commit))
+      return true;
+    return wait_for_silent_copy(shard, "a later image than its second copy", silence);
   }
   if (facts.standing.awaits_rejoin() && !facts.second_copies.empty()) return true;
   if (std::ranges::none_of(facts.second_copies, may_have_an_image)) {
@@ -96,11 +127,13 @@ void fall_back_on_the_deposed_site(const ShardFacts& facts, ShardPlan& plan) {
 // A copy that holds neither the committed cut nor the whole image will do only if no other can be
 // better.
 Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& facts,
-                            bool without_standby, bool with_partings) {
+                            bool without_standby, bool with_partings,
+                            bool goes_by_second_copies = false) {
   const std::string& shard = configured.name;
   ShardPlan plan{.shard = shard, .node = facts.node, .epoch = facts.standing.epoch()};
   plan.key = facts.key;
-  const auto is_second_copy = takes_second_copy(shard, facts, without_standby);
+  const auto is_second_copy =
+      takes_second_copy(shard, facts, without_standby, goes_by_second_copies);
   TRY(is_second_copy);
   plan.is_second_copy = *is_second_copy;
   for (const Copies* copies : {&facts.copies, &facts.second_copies}) {
@@ -384,9 +417,14 @@ bool Plan::loses_writes() const {
 }
 
 Result<Plan> make_plan(const config::Config& config, const Facts& facts, bool without_standby) {
+  const bool goes_by_second_copies = std::ranges::any_of(facts, [](const auto& one) {
+    return std::ranges::any_of(one.second.copies, holds_a_cut) &&
+           may_have_a_later_second_copy(one.second);
+  });
   Pulls pulls;
   for (const auto& [name, shard] : facts) {
-    pulls[name] = plan_pull(config.shards.at(name), shard, without_standby, true);
+    pulls[name] =
+        plan_pull(config.shards.at(name), shard, without_standby, true, goes_by_second_copies);
   }
   Plan plan;
   // A database that goes back may take another lost shard with it, and that one further databases.

@@ -99,8 +99,9 @@ struct Plan {
   bool loses_writes() const;  // Or withholds a volume.
 };
 
-// A shard's second copy is used if the other site has no cut of it. If that site is silent and may
-// have one, this takes `without_standby`. Code EAGAIN if a refusal may end by itself.
+// A shard's second copy is used if the other site has no cut of it, or an older one. If that site
+// is silent and may have one, this takes `without_standby`. Code EAGAIN if a refusal may end by
+// itself.
 Result<Plan> make_plan(const config::Config& config, const Facts& facts,
                        bool without_standby = false);
 

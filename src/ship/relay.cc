@@ -33,7 +33,7 @@ bool is_where_acked(proto::Progress ours, const proto::Progress& acked) {
 }  // namespace
 
 Relay::Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Vitals& vitals,
-             const Terms& terms, const std::string& partner, Callback<> on_confirmed)
+             const Terms& terms, std::vector<std::string> partners, Callback<> on_confirmed)
     : env_(env),
       inbox_(inbox),
       changes_(changes),
@@ -48,7 +48,7 @@ Relay::Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Vitals& v
             {[this] { partner_clock_ = {}; },
              [this](proto::ToSource message) { on_message(std::move(message)); },
              [this](const Error& error) { end_session(error); }, [](const wire::Epoch&) {}}) {
-  line_.aim_at({partner});
+  line_.aim_at(std::move(partners));
 }
 
 const proto::Progress* Relay::confirmed() const {

@@ -26,9 +26,10 @@ namespace tidemark::ship {
 
 class Relay {
  public:
-  // `on_confirmed`: confirmed() changed. All references must outlive the relay.
+  // Whichever of `partners` takes the stream is the partner. `on_confirmed`: confirmed() changed.
+  // All references must outlive the relay.
   Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Vitals& vitals,
-        const Terms& terms, const std::string& partner, Callback<> on_confirmed);
+        const Terms& terms, std::vector<std::string> partners, Callback<> on_confirmed);
 
   // Call right after the batch was appended to the inbox.
   void forward(const Pieces& pieces, ByteView data, const proto::Batch& head);

@@ -141,10 +141,9 @@ Result<proto::Comparison> mark_differences(backlog::Chain& chain, const Differen
 
 }  // namespace
 
-Status begin_chain(env::Env env, const std::string& folder, Lsn base, std::uint64_t parent_epoch,
-                   const wire::Position& parent) {
-  const auto chain =
-      backlog::Chain::open(env.disk, {.folder = folder, .random = env.loop.random()}, base);
+Status begin_chain(env::Disk& disk, const backlog::Options& options, Lsn base,
+                   std::uint64_t parent_epoch, const wire::Position& parent) {
+  const auto chain = backlog::Chain::open(disk, options, base);
   TRY(chain);
   proto::Comparison memo;
   *memo.mutable_parent() = parent;

@@ -20,8 +20,8 @@ inline constexpr std::uint64_t kNoParentLsn = UINT64_MAX;
 
 // Starts the chain of a shard that was just promoted at `base`, which was `parent` in the journal
 // of the source of `parent_epoch`. Blocks.
-Status begin_chain(env::Env env, const std::string& folder, Lsn base, std::uint64_t parent_epoch,
-                   const wire::Position& parent);
+Status begin_chain(env::Disk& disk, const backlog::Options& options, Lsn base,
+                   std::uint64_t parent_epoch, const wire::Position& parent);
 
 class Resume {
  public:

@@ -254,6 +254,14 @@ std::string Clearance::problem() const {
         fmt::join(site_.copies, ", "), mirror::kPatienceWithStandby / 1s);
   }
   if (awaited != Awaited::kAnyoneWhoKnowsIt) return "";
+  if (mirror::knows_of_a_cut(copies_.statements())) {
+    return fmt::format(
+        "is not new, as the standby has committed a cut of it, but nobody who answers has its data "
+        "or knows this disk. Put its own disk back, here or on {}. To serve this one as it is, "
+        "even "
+        "blank, make the file {}/{} on its node",
+        fmt::join(site_.copies, " or "), options_.folder, kOperatorsWord);
+  }
   return fmt::format(
       "waits for the standby ({}) to confirm that its disk is new or current, as etcd does not "
       "know it. If you are sure that it is, and that site {} has not been promoted, make the file "

@@ -85,6 +85,7 @@ void Primary::follow_standby() {
   const auto former_nodes =
       std::exchange(standby_nodes_, interim.outbox_aim_of(site_->config().shards.at(terms_.shard)));
   if (sender_) former_nodes != standby_nodes_ ? start_sender() : follow_rejoin();
+  if (former_nodes != standby_nodes_) last_committed_.reset();
 }
 
 void Primary::follow_rejoin() {
@@ -241,7 +242,16 @@ void Primary::append_owed_note() {
   store_.append_note({});
 }
 
+std::optional<Lsn> Primary::committed() const {
+  if (site_ == nullptr || site_->interim().awaits_rejoin()) return Lsn{};
+  if (!sender_) return last_committed_;
+  const ship::SenderStatus shipping = sender_->status();
+  const bool has_heard = shipping.committed_cut != 0 || shipping.standby_lacks_image;
+  return has_heard ? std::optional(Lsn{shipping.committed_lsn}) : last_committed_;
+}
+
 void Primary::stop_sender() {
+  if (sender_) last_committed_ = committed();
   sender_.reset();
   tap_.reset();
 }

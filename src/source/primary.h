@@ -64,6 +64,9 @@ class Primary {
   void note_the_end();
   void close(const Error& reason);
   void describe(admin::proto::ShardStatus& status) const;
+  // Where the standby's committed cut lay in the journal, as it last said in this run. None if it
+  // has not said.
+  std::optional<Lsn> committed() const;
 
  private:
   void seek_clearance(const Options& options);
@@ -96,6 +99,7 @@ class Primary {
   refer::Finder finder_{refer::window_bytes(store_.capacity())};
   std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts, unless it is paused.
   std::unique_ptr<rejoin::Tap> tap_;      // Beside it, during a rejoin.
+  std::optional<Lsn> last_committed_;     // As an earlier sender heard.
   bool is_paused_ = false;
   bool owes_note_ = false;
   bool is_sealing_ = false;

@@ -11,6 +11,8 @@
 namespace tidemark::standby {
 namespace {
 
+using Sender = Replica::Sender;
+
 // Several cuts, and less than the owner's own site takes to give it up.
 constexpr Nanos kOwnersSilence = 200ms;
 
@@ -50,7 +52,8 @@ Status Door::check_stand_in(wire::CallerId caller, const ship::proto::Hello& hel
   const std::string& site = config_.nodes.at(callers_.peer(caller).name).site;
   if (hello.has_layout() || site != events_.epoch().source_site())
     return fail("only {} may ship shard {}", owner(), shard_.name);
-  if (sender_ && !is_sender_a_stand_in_ && env_.clock.steady() - heard_at_ < kOwnersSilence) {
+  if (sender_ && sender_kind_ != Sender::kStandIn &&
+      env_.clock.steady() - heard_at_ < kOwnersSilence) {
     return std::unexpected(Error{fmt::format("{} still ships it", owner()), EAGAIN});
   }
   return ship::check_mandate(replica.inbox().newest(), events_.epoch().number(), hello.mandate());
@@ -60,8 +63,24 @@ const std::string& Door::owner() const {
   return group::Placement(config_, events_.epoch(), shard_).owner();
 }
 
-bool Door::is_stand_in(wire::CallerId caller) const {
-  return !is_partner(caller) && callers_.peer(caller).name != owner();
+Sender Door::kind_of(wire::CallerId caller, const ship::proto::Hello& hello) const {
+  if (is_partner(caller)) return Sender::kPartner;
+  const std::string& name = callers_.peer(caller).name;
+  if (name == owner()) return Sender::kOwner;
+  const bool is_second_copy = hello.has_layout() && !is_at_source() &&
+                              config_.has_copy_on(shard_.name, config_.nodes.at(name));
+  return is_second_copy ? Sender::kSecondCopy : Sender::kStandIn;
+}
+
+// It is trusted no further than by a restore, which takes the shard from it until that commit.
+Status Door::check_second_copy(const Replica& replica) const {
+  if (!rule_holds("ship-only-your-own")) return {};
+  if (!events_.epoch().feeds_second_copies() ||
+      replica.inbox().commitment().record.committed().number() != 0) {
+    return fail("only {} may ship shard {}", owner(), shard_.name);
+  }
+  if (!sender_ || sender_kind_ != Sender::kOwner) return {};
+  return std::unexpected(Error{fmt::format("{} still ships it", owner()), EAGAIN});
 }
 
 void Door::hang_up() {
@@ -89,19 +108,19 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
   last_refusal_.clear();
   sender_ = caller;
   has_had_sender_ = true;
-  is_sender_a_stand_in_ = is_stand_in(caller);
+  sender_kind_ = kind_of(caller, message.hello());
   heard_at_ = env_.clock.steady();
   partner_layout_.reset();
   if (is_partner(caller) && message.hello().has_layout())
     partner_layout_ = message.hello().layout();
   replica_ = *replica;
   secret_.reset();
-  if (!is_partner(caller) && !is_sender_a_stand_in_)
+  if (sender_kind_ == Sender::kOwner)
     secret_ = message.hello().secret().substr(0, ship::kSecretBytes);
   mandate_ = message.hello().mandate();
   stood_in_to_.reset();
   replica_->connect(
-      is_partner(caller), message.hello().is_other_copy_sick(),
+      sender_kind_, message.hello().is_other_copy_sick(),
       [this, caller](env::Message reply) { callers_.send(caller, std::move(reply)); },
       [this](const Error& error) { turn_sender_away(error); });
 }
@@ -109,7 +128,10 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
 void Door::pass_on(ship::proto::ToStandby message, Bytes body) {
   if (secret_ && message.has_batch())
     message.mutable_batch()->mutable_after()->set_secret(*secret_);
-  if (is_sender_a_stand_in_ && rule_holds("ship-only-your-own")) {
+  if (sender_kind_ == Sender::kSecondCopy && !check_second_copy(*replica_)) {
+    return turn_sender_away({"the rejoin has ended, so a stand-in takes over", EAGAIN});
+  }
+  if (sender_kind_ == Sender::kStandIn && rule_holds("ship-only-your-own")) {
     if (!stood_in_to_) stood_in_to_ = replica_->inbox().newest();
     const Status taken =
         ship::take_from_stand_in(*stood_in_to_, events_.epoch().number(), mandate_, message, body);
@@ -144,7 +166,9 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   }
   TRY(wire::check_format("the source's shipping protocol", hello.version(),
                          ship::kProtocolVersion));
-  if (is_stand_in(caller)) TRY(check_stand_in(caller, hello, **replica));
+  const Sender kind = kind_of(caller, hello);
+  if (kind == Sender::kStandIn) TRY(check_stand_in(caller, hello, **replica));
+  if (kind == Sender::kSecondCopy) TRY(check_second_copy(**replica));
   if (hello.has_layout() && !is_partner(caller)) TRY(events_.take_layout(hello.layout()));
   return replica;
 }

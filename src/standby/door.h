@@ -1,7 +1,8 @@
 // Where a shard is called by the other site's source, or by its partner copy, whatever the shard's
 // role. This is the fence: a caller from an older epoch is told of the newer one, and nothing of
 // its is taken. Of the source's nodes only the shard's owner may name its volumes, and another may
-// stand in for it only while it is silent, and only as ship/voucher.h allows.
+// stand in for it only while it is silent, and only as ship/voucher.h allows. Until a rejoin's
+// first commit, the node of the shard's second copy may take the place of an owner that is away.
 #pragma once
 
 #include <string>
@@ -34,7 +35,8 @@ class Door {
   bool is_at_source() const { return events_.epoch().source_site() == node_.site; }
   bool is_partner(wire::CallerId caller) const;
   const std::string& owner() const;
-  bool is_stand_in(wire::CallerId caller) const;
+  Replica::Sender kind_of(wire::CallerId caller, const ship::proto::Hello& hello) const;
+  Status check_second_copy(const Replica& replica) const;
   Status check_stand_in(wire::CallerId caller, const ship::proto::Hello& hello,
                         const Replica& replica) const;
   void pass_on(ship::proto::ToStandby message, Bytes body);
@@ -51,7 +53,7 @@ class Door {
   mutable Events events_;
   std::optional<wire::CallerId> sender_;
   bool has_had_sender_ = false;
-  bool is_sender_a_stand_in_ = false;
+  Replica::Sender sender_kind_ = Replica::Sender::kOwner;
   Nanos heard_at_{};                                   // From the sender.
   Replica* replica_ = nullptr;                         // While there is a sender.
   std::optional<ship::proto::Layout> partner_layout_;  // Until its first message.

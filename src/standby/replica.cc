@@ -84,6 +84,7 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
 
 void Replica::disconnect() {
   receiver_.reset();
+  rejoin_relay_.reset();
   is_source_falling_behind_ = false;
   // At random, so that two uncalled copies do not keep displacing each other.
   uncalled_->set(kUncalledDelay + Nanos(env_.loop.random() % kUncalledDelay.count()) / 2);
@@ -127,8 +128,10 @@ void Replica::give_way(const std::string& reason) {
   receiver_->refuse({reason, ship::kSick});
 }
 
-void Replica::connect(bool is_partner, bool is_partner_sick, Callback<env::Message> send,
+void Replica::connect(Sender sender, bool is_partner_sick, Callback<env::Message> send,
                       Callback<Error> on_error) {
+  const bool is_partner = sender == Sender::kPartner;
+  is_from_stand_in_ = sender == Sender::kStandIn;
   is_from_partner_ = is_partner;
   is_relieving_ = is_partner_sick;
   vitals_->watch();
@@ -180,7 +183,7 @@ void Replica::start_relay() {
   confirmed_cut_.reset();
   std::exchange(is_relieving_, false) ? grace_->cancel() : start_grace();
   relay_ = std::make_unique<ship::Relay>(
-      env_, *inbox_, *changes_, *vitals_, terms_, partner_,
+      env_, *inbox_, *changes_, *vitals_, terms_, std::vector{partner_},
       [this] { env_.loop.post(lifetime_.guard([this] { on_confirmed(); })); });
 }
 
@@ -194,7 +197,27 @@ void Replica::on_message(ship::proto::ToStandby message, Bytes body) {
   if (receiver_) receiver_->on_message(std::move(message), std::move(body));
 }
 
+void Replica::set_rejoining_copies(std::vector<std::string> nodes) {
+  if (std::exchange(rejoining_copies_, std::move(nodes)) != rejoining_copies_)
+    rejoin_relay_.reset();
+}
+
+// A stand-in's cut shows that this copy has every write of the owner, and that the owner is silent.
+void Replica::relay_to_rejoining_site(const ship::Pieces& pieces, ByteView data,
+                                      const ship::proto::Batch& head) {
+  if (rejoin_relay_) {
+    changes_since_seal_->add(pieces, head.after());
+    return rejoin_relay_->forward(pieces, data, head);
+  }
+  if (!is_from_stand_in_ || rejoining_copies_.empty() || !head.after().has_cut()) return;
+  env_.log.info("{}: its owner is away, so this copy ships it for the rejoin", terms_.shard);
+  changes_since_seal_.emplace(inbox_->newest());
+  rejoin_relay_ = std::make_unique<ship::Relay>(env_, *inbox_, *changes_since_seal_, *vitals_,
+                                                terms_, rejoining_copies_, [] {});
+}
+
 void Replica::on_batch(const ship::Pieces& pieces, ByteView data, const ship::proto::Batch& head) {
+  relay_to_rejoining_site(pieces, data, head);
   if (!changes_) return;
   if (head.is_catch_up()) {
     changes_.emplace(head.after());

@@ -2,6 +2,8 @@
 // the stream, relays it to its partner, and offers cuts for commit. The other only follows.
 // A leading copy that is sick gives the stream up, if its partner is sound. So does one that is
 // cut off from its site, where only the source can tell whether the partner runs.
+// A promoted site's second copy relays to the other site while a stand-in feeds it during a rejoin,
+// since a stand-in can only follow on from a complete copy.
 #pragma once
 
 #include <memory>
@@ -15,6 +17,7 @@ namespace tidemark::standby {
 
 class Replica {
  public:
+  enum class Sender { kOwner, kPartner, kStandIn, kSecondCopy };
   struct Events {
     Callback<const ship::Commitment&, Callback<>> store;
     Callback<> on_offer;    // offer() changed.
@@ -33,8 +36,10 @@ class Replica {
   ship::Inbox& inbox() const { return *inbox_; }
   const ship::Terms& terms() const { return terms_; }
   void set_layout(ship::proto::Layout layout);  // Of the same volumes.
+  // The other site's copies, if this is a second copy and that site is rejoining. Else empty.
+  void set_rejoining_copies(std::vector<std::string> nodes);
   // A sender whose hello was in order. It replaces any earlier one.
-  void connect(bool is_partner, bool is_partner_sick, Callback<env::Message> send,
+  void connect(Sender sender, bool is_partner_sick, Callback<env::Message> send,
                Callback<Error> on_error);
   void disconnect();
   bool is_connected() const { return receiver_ != nullptr; }
@@ -58,6 +63,8 @@ class Replica {
   void check_reach();
   void give_way(const std::string& reason);
   void on_batch(const ship::Pieces& pieces, ByteView data, const ship::proto::Batch& head);
+  void relay_to_rejoining_site(const ship::Pieces& pieces, ByteView data,
+                               const ship::proto::Batch& head);
   void on_confirmed();
   void note_standing();
   // For a moment after the copies part, only cuts that both hold are offered. Else each short
@@ -77,7 +84,11 @@ class Replica {
   std::unique_ptr<env::Timer> grace_;
   std::unique_ptr<env::Timer> reach_timer_;
   std::unique_ptr<ship::Relay> relay_;
+  std::vector<std::string> rejoining_copies_;
+  std::optional<ship::RecentChanges> changes_since_seal_;
+  std::unique_ptr<ship::Relay> rejoin_relay_;  // No commit waits for it.
   std::unique_ptr<ship::Receiver> receiver_;
+  bool is_from_stand_in_ = false;
   bool was_exact_ = false;  // After the last batch.
   bool is_from_partner_ = false;
   bool is_relieving_ = false;  // The source has come from a sick partner.

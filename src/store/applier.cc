@@ -336,16 +336,19 @@ void Applier::start_spill() {
 // Staging that cannot be loaded stops the store only once a commit or new records need it. Until
 // then a promotion may drop it.
 void Applier::start_load(bool is_needed) {
-  const auto has_failed = std::make_shared<bool>();
-  start({.work = [staging = layers_.back().staging, is_needed, has_failed](const Stagings&,
-                                                                           Image&) -> Status {
+  const auto failure = std::make_shared<std::optional<Error>>();
+  start({.work = [staging = layers_.back().staging, is_needed, failure](const Stagings&,
+                                                                        Image&) -> Status {
            Status loaded = staging->load_some();
-           *has_failed = !loaded && !env::is_shortage(loaded.error()) && !is_needed;
-           return *has_failed ? Status{} : loaded;
+           if (loaded || env::is_shortage(loaded.error()) || is_needed) return loaded;
+           *failure = loaded.error();
+           return {};
          },
          .on_success =
-             [this, has_failed] {
-               if (*has_failed) load_failed_at_ = journal_.head();
+             [this, failure] {
+               if (!*failure) return;
+               load_failed_at_ = journal_.head();
+               is_index_damaged_ = (*failure)->code == 0 || (*failure)->code == ENOENT;
              },
          .space_needed = step_bytes_});
 }

@@ -314,10 +314,11 @@ class JournaledStore final : public Store, private Host {
   }
 
  private:
-  using Progress = std::tuple<Lsn, Lsn, Lsn, Lsn, Lsn, std::uint64_t, std::uint64_t>;
+  using Progress = std::tuple<Lsn, Lsn, Lsn, Lsn, Lsn, std::uint64_t, std::uint64_t, bool>;
 
   Progress progress() const {
-    return {head(), durable(), scheduled(), applied(), tail(), space_wanted(), staged_bytes()};
+    return {head(), durable(),      scheduled(),    applied(),
+            tail(), space_wanted(), staged_bytes(), damaged_staging().has_value()};
   }
 
   void set_wary_until(std::optional<Lsn> end) {

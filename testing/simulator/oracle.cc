@@ -715,6 +715,7 @@ void Oracle::check_coverage(EpochLog& log, const admin::SiteStatus& status, Comm
     const auto part = hosts_.parts().find(name);
     if (part == hosts_.parts().end() ||
         part->second.is_among(status.coverage.unprotected_volumes) ||
+        part->second.is_among(status.coverage.unconfirmed_volumes) ||
         part->second.is_among(status.coverage.pending_volumes) || !windows_of(log, cut)) {
       continue;
     }

@@ -31,3 +31,9 @@ def expect_to_pass(program: Path, test: str) -> None:
                                       for name, reason in SCENARIOS.items()])
 def test_scenario(scenario: str) -> None:
     expect_to_pass(BIN / "known-bug-scenarios", f"KnownBug.{scenario}")
+
+
+@shows("U6: a change of role reads files on the loop that serves the node's other shards.")
+def test_no_change_of_role_uses_the_disk_on_the_loop() -> None:
+    expect_to_pass(BIN.parent / "src/node/node_tests",
+                   "LoopAndBacklog.DISABLED_NoChangeOfRoleUsesTheDiskOnTheLoop")

@@ -21,13 +21,13 @@ constexpr std::uint64_t kSpot = 7 * kBlockBytes;
 
 class Mending : public testing::TestWithParam<std::uint64_t> {
  protected:
-  // Leaves every block of s0.data with content, in the files of every copy.
-  void begin(simulator::Shape shape) {
+  // Leaves that many blocks of s0.data with content, in the files of every copy.
+  void begin(simulator::Shape shape, std::uint64_t blocks = kBlocks) {
     shape.east_nodes = shape.shards = 1;
     cluster_.emplace(GetParam(), shape);
     ASSERT_OK(cluster().start({.bulk_bytes_per_second = 0}));
     cluster().traffic().stop();
-    cluster().traffic().client("east", "s0").write({1, 0, kBlocks * kBlockBytes}, false);
+    cluster().traffic().client("east", "s0").write({1, 0, blocks * kBlockBytes}, false);
     ASSERT_OK(cluster().catch_up());
     // Until no journal has it.
     for (int i = 0; i < 40; ++i) {
@@ -205,6 +205,18 @@ TEST_P(Mending, ASilentPartnerDoesNotKeepAReadFromTheOtherCopy) {
   cluster().run_for(1s);
   ASSERT_TRUE(read && *read);
   EXPECT_EQ(**read, good);
+}
+
+TEST_P(Mending, SoundZeroesDoNotProlongAReadOfABlockThatNobodyHas) {
+  begin({}, kSpot / kBlockBytes + 1);
+  for (const char* node : {"east-0", "west-0", "west-1"}) rot(node, kSpot);
+  std::optional<Result<Bytes>> read;
+  cluster().hosts().host("east-0")->open("s0.data").value()->read(
+      kSpot, kBlocks * kBlockBytes - kSpot,
+      [&](Result<Bytes> content) { read = std::move(content); });
+  cluster().world().run_until([&] { return read.has_value(); }, 6s);
+  ASSERT_TRUE(read);
+  EXPECT_FALSE(*read);
 }
 
 TEST_P(Mending, TheFirstComparisonFindsNothingInABusyVolume) {

@@ -1,3 +1,5 @@
+#include "mirror/keeper.h"
+
 #include "mirror/checked_file.h"
 #include "mirror/run.h"
 #include "mirror/tests/site.h"
@@ -36,6 +38,47 @@ TEST(Keeper, RemovesADamagedTailOnceNoKeyNamesIt) {
   site.run_for(3s);
   EXPECT_EQ(disk.peek(tail_file(named.id())), nullptr);
   EXPECT_NE(disk.peek("/data/tails/7.txt"), nullptr);
+}
+
+// load-the-tails-after-a-shortage
+TEST(Keeper, CallsNoSavedTailLostThoughItStartedShortOfDescriptors) {
+  Site site(1);
+  ASSERT_OK(site.start_mirrored());
+  const int victim = site.leader() + 1;
+  site.machine(host(victim)).kill();
+  ASSERT_OK(site.await_state(victim, Custody::SEALED));
+  const proto::TailName named = site.key(victim).tails(0);
+  fake::Machine& machine = site.machine(named.node());
+  machine.kill();
+  fake::Machine& spare = site.world().add_machine("spare", machine.site());
+  const auto saved = read_file(machine.disk(), tail_file(named.id()), kMiB * 128);
+  ASSERT_OK(saved);
+  ASSERT_OK(spare.disk().make_folders("/data/tails"));
+  ASSERT_OK(write_file(spare.disk(), tail_file(named.id()), *saved));
+
+  spare.disk().faults().descriptor_shortage_chance = 1;
+  const Keeper keeper(spare.env(), "/data/tails", {host(site.leader())}, kMiB,
+                      {[] {}, [](const std::string&, const Custody&) {}});
+  auto fence = [&] {
+    proto::ToKeeper request;
+    request.set_version(kTailVersion);
+    request.mutable_fence()->set_id(named.id());
+    proto::FromKeeper answer;
+    const auto channel =
+        site.machine(host(site.leader()))
+            .env()
+            .network.connect(
+                "spare", kKeeperService, {},
+                {[&](const env::Message& reply) { answer.ParseFromString(reply.head); },
+                 [](const Error&) {}});
+    channel->send(wire::pack(request));
+    site.run_for(300ms);
+    return answer;
+  };
+  EXPECT_NE(fence().refusal(), "");
+  spare.disk().faults() = {};
+  site.run_for(300ms);
+  EXPECT_TRUE(fence().has_tail());
 }
 
 TEST(Keeper, SaysThatATailWithNoRecordIsLostWhenItIsFenced) {

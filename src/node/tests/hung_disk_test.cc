@@ -41,5 +41,27 @@ TEST_F(LoopAndDisk, ARehearsalWritesNothing) {
   EXPECT_EQ(disk.counters().bytes_written, written);
 }
 
+TEST(LoopAndBacklog, NeitherAPromotionNorTheEndOfARejoinDeletesOneOnTheLoop) {
+  Group group(1);
+  ASSERT_OK(group.start_all());
+  ASSERT_OK(group.fail_over());
+  ASSERT_OK(group.rejoin_east());
+  for (const auto& [name, node] : group.file.nodes) {
+    EXPECT_THAT(group.world.machine(name).paths_used_on_loop(),
+                testing::Not(testing::Contains(testing::EndsWith("/carried"))))
+        << name;
+  }
+}
+
+// U6, which is open.
+TEST(LoopAndBacklog, DISABLED_NoChangeOfRoleUsesTheDiskOnTheLoop) {
+  Group group(1);
+  ASSERT_OK(group.start_all());
+  std::set<std::string>& used = group.world.machine("west-0").paths_used_on_loop();
+  used.clear();
+  ASSERT_OK(group.fail_over());
+  EXPECT_THAT(used, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tidemark::node

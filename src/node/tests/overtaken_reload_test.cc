@@ -52,5 +52,17 @@ TEST_F(OvertakenReload, AddsNoVolumeIfTheNodeIsPromotedWhileItTakesIt) {
       [&] { return group.open("west", "new.data") && !etcd_has_the_volume(); }, 10s));
 }
 
+TEST_F(OvertakenReload, ThatWasStoredTooLateDoesNotComeBackWithARestart) {
+  group.world.machine("west-1").timing().background_job = {1s, 1s};
+  ASSERT_OK(hand_a_volume_to("west-1", false));
+  group.world.run_for(1001ms);
+  group.world.machine("west-1").timing() = {};
+  ASSERT_OK(group.fail_over());
+  group.world.run_for(5s);
+  group.start("west-1");
+  EXPECT_FALSE(group.world.run_until(
+      [&] { return group.open("west", "new.data") && !etcd_has_the_volume(); }, 10s));
+}
+
 }  // namespace
 }  // namespace tidemark::node

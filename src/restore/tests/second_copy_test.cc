@@ -66,12 +66,15 @@ class SecondCopy : public testing::Test {
   }
   void speed_up_the_link() { cluster->network().between_sites().bytes_per_second = 100 * kMiB; }
   void empty_in_mid_rejoin(const std::string& node) {
+    // Or the second copy would ship for the node, and the rejoin would end.
+    cluster->world().etcd("east").faults().down = true;
     cluster->hosts().wipe(node);
     speed_up_the_link();  // The command must get its answers across.
     empty(node);
     ASSERT_EQ(cluster->oracle().committed_cut(), 0);
   }
   void end_the_rejoin() {
+    cluster->world().etcd("east").faults() = {};
     speed_up_the_link();
     ASSERT_OK(cluster->catch_up());
   }
@@ -344,7 +347,10 @@ TEST_F(SecondCopy, IsWaitedForInMidRejoinWhileItIsStopped) {
   empty_in_mid_rejoin("west-0");
   const auto refused = plan();
   ASSERT_FALSE(refused);
-  EXPECT_THAT(refused.error().message, HasSubstr("s0 on west-1 is stopped"));
+  EXPECT_THAT(refused.error().message,
+              HasSubstr("west-1 runs, but its second copy of s0 is stopped"));
+  EXPECT_THAT(cluster->fresh_status("west").problems,
+              testing::Contains(HasSubstr("west-1: its second copy of s0 is stopped")));
 }
 
 TEST_F(SecondCopy, ThatIsEmptyLeavesTheDeposedSitesImageInMidRejoin) {
@@ -381,6 +387,28 @@ TEST_F(SecondCopy, AMirroredShardLosesNothingInTheRejoinAfterASecondFailover) {
   EXPECT_FALSE(planned->loses_writes()) << planned->shards.front().loses_because;
   ASSERT_OK(restore());
   end_the_rejoin();
+}
+
+// take-the-later-of-the-two-sites
+TEST_F(SecondCopy, ComesBeforeTheStandbysFirstCutIfItIsLater) {
+  Shape shape = kSplit;
+  shape.west_nodes = shape.east_nodes = shape.shards = 3;
+  shape.mirrors = config::Mirrors::kOff;
+  promote(shape);
+  cluster->hosts().start_the_dead();
+  cluster->run_for(3s);
+  cluster->console("east").begin_rejoin();
+  ASSERT_TRUE(
+      cluster->world().run_until([&] { return cluster->oracle().committed_cut() != 0; }, 30s));
+  cluster->network().partition("east", "west");
+  cluster->run_for(10s);
+  empty("west-0");
+  cluster->network().heal_all();
+  cluster->run_for(3s);
+  const auto planned = plan();
+  ASSERT_OK(planned);
+  for (const ShardPlan& shard : planned->shards) EXPECT_TRUE(shard.is_second_copy) << shard.shard;
+  EXPECT_LT(planned->shards.front().last_lag.value(), 1s);
 }
 
 // a-copy-speaks-only-of-its-epoch

@@ -62,6 +62,26 @@ TEST_F(StoppedCopy, MayHaveALaterImageThanTheSecondCopy) {
   EXPECT_EQ(copy_or_refusal(true), "east-1");
 }
 
+TEST_F(StoppedCopy, MayBeLaterThanASecondCopyThatIsLaterThanItsPartner) {
+  lost.copies = {{"west-0", State{}}, {"west-1", with_image(3)}};
+  lost.second_copies = {{"east-1", with_image(4)}};
+  lost.second_copies["east-1"]->set_is_in_step(true);
+  lost.second_copies["east-1"]->mutable_image_source()->set_lsn(40);
+  EXPECT_THAT(copy_or_refusal(), HasSubstr("west-0 is stopped or starting"));
+  lost.last_cut = 3;
+  EXPECT_EQ(copy_or_refusal(), "east-1");
+}
+
+TEST_F(StoppedCopy, NorDoesOneThatRunsSayAnythingOfAnotherEpochsJournal) {
+  lost.standing.set_epoch(3);
+  lost.copies = {{"west-0", with_image(5)}};
+  lost.copies["west-0"]->set_is_in_step(true);
+  (*lost.copies["west-0"]->mutable_received_lsns())[2] = 900;
+  EXPECT_EQ(make_plan(config, {{"s", lost}})->shards.front().received, Lsn{});
+  (*lost.copies["west-0"]->mutable_received_lsns())[3] = 70;
+  EXPECT_EQ(make_plan(config, {{"s", lost}})->shards.front().received, Lsn{70});
+}
+
 TEST_F(StoppedCopy, OfAPartnerWithNoSecondCopyCanBeGivenUp) {
   config.shards["p"] = {.name = "p", .volumes = {{"w", kMiB, "v"}}};
   lost.copies = {{"west-0", fail("no answer")}};

@@ -221,6 +221,31 @@ TEST(Changes, TheSourceCallsANewVolumeProtectedOnlyOnceItIsCommitted) {
   EXPECT_OK(cluster.catch_up());
 }
 
+TEST(Changes, ASourceThatRestartsUnheardDoesNotKnowWhetherANewVolumeIsProtected) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  edit(cluster, add_volume);
+  ASSERT_OK(reload(cluster));
+  ASSERT_OK(cluster.catch_up());
+  cut_power(cluster, "west");
+  cluster.hosts().start("east-0");
+  cluster.run_for(8s);
+  EXPECT_THAT(cluster.fresh_status("east").coverage.unprotected_volumes, testing::IsEmpty());
+  EXPECT_THAT(cluster.fresh_status("east").coverage.unconfirmed_volumes, Contains("new"));
+
+  edit(cluster, [](config::Config& file) {
+    file.shards.at("s0").volumes.push_back({"newer", 64 * kKiB, "newer"});
+  });
+  hand_to(cluster, "east-0");
+  EXPECT_THAT(cluster.fresh_status("east").coverage.unprotected_volumes,
+              testing::ElementsAre("newer"));
+  cluster.hosts().start_the_dead();
+  cluster.run_for(3s);
+  ASSERT_OK(reload(cluster));
+  ASSERT_OK(cluster.catch_up());
+  EXPECT_THAT(cluster.fresh_status("east").coverage.unconfirmed_volumes, testing::IsEmpty());
+}
+
 TEST(Changes, ADrillRefusesAVolumeThatJoinedAfterItsCut) {
   Cluster cluster(1, {.east_nodes = 1, .west_nodes = 1, .shards = 1, .history_window = 30s});
   ASSERT_OK(cluster.start(kLight));

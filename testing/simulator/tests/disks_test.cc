@@ -320,5 +320,24 @@ TEST_F(Disks, AFullStandbyKeepsItsImageAndGoesOnOnceSpaceIsFreed) {
   EXPECT_OK(cluster.catch_up());
 }
 
+// drop-damaged-staging
+TEST(DamagedStaging, IsDroppedAndSentAgainIfItIsNotCommitted) {
+  Cluster cluster(1, with_data_bytes(kOnePair, 8 * kMiB));
+  ASSERT_OK(cluster.start(kLight));
+  cluster.world().etcd("west").faults().down = true;
+  cluster.traffic().burst(cluster.traffic().client("east", "s0"), 4 * kMiB);
+  ASSERT_OK(cluster.await("staging",
+                          [&] { return first_shard_of(cluster, "west-0").staged_bytes() > kMiB; }));
+  cluster.run_for(3s);
+  cluster.machine("west-0").kill();
+  ASSERT_TRUE(cluster.machine("west-0").disk().flip_random_bit("index-"));
+  cluster.hosts().start("west-0");
+  cluster.run_for(3s);
+  EXPECT_EQ(first_shard_of(cluster, "west-0").phase(), admin::proto::ShardStatus::RECEIVING);
+  EXPECT_TRUE(cluster.fresh_status("west").has_image);
+  cluster.world().etcd("west").faults() = {};
+  EXPECT_OK(cluster.catch_up());
+}
+
 }  // namespace
 }  // namespace tidemark::simulator

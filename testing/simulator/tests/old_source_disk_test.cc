@@ -418,6 +418,29 @@ TEST(FirstStart, WithoutTheStandbyTakesTheOperatorsWordOnce) {
   EXPECT_OK(group.catch_up());
 }
 
+// a-committed-shard-is-not-new
+TEST(OldSourceDisk, AnEmptyDiskIsNotNewIfTheStandbysEtcdRecordsACutOfIt) {
+  Group group(kOnePair);
+  ASSERT_OK(group.start_and_rest());
+  for (const char* node : {"east-0", "west-0"}) group.hosts().wipe(node);
+  group.etcd().wipe();
+  group.hosts().start_the_dead();
+  ASSERT_FALSE(group.ever_serves("east-0"));
+  EXPECT_THAT(first_shard_of(group, "east-0").problem(), HasSubstr("has committed a cut of it"));
+}
+
+TEST(OldSourceDisk, NorIfTheStandbysCopyRestartsWithoutItsEtcd) {
+  Group group(kOnePair);
+  ASSERT_OK(group.start_and_rest());
+  for (const char* node : {"east-0", "west-0"}) group.hosts().wipe(node);
+  group.etcd().wipe();
+  group.hosts().start_the_dead();
+  group.run_for(3s);
+  group.world().etcd("west").faults().down = true;
+  for (const char* node : {"east-0", "west-0"}) group.hosts().start(node);
+  EXPECT_FALSE(group.ever_serves("east-0"));
+}
+
 // The link fails at the instant of the first answer, so nothing has crossed.
 class OnlyJustBegun : public testing::Test {
  protected:
