@@ -1,7 +1,7 @@
 # Attacks on the fixes to recovery
 
 Each fix was read line by line, and each suspicion was tried as a scenario of the simulator. None was tried on real processes.
-Reading found every fault below. Random runs on the same builds found none of them.
+Reading found every fault with an id below but R2, which an old seed showed.
 
 ## Who may serve ([W33](bugs/w33-unconfirmed-source.md))
 
@@ -28,10 +28,10 @@ At a site that was once promoted and is starting, `promote --yes` counts as `con
 
 | Id | Attack | Outcome | State |
 |---|---|---|---|
-| R1 | The rejoin commits its first cut, and the link fails before the source hears. The second copy goes on for 20 s, and the owner loses its disk. | The plan took the standby's cut, 16 MB of journal behind the second copy. | Open |
-| R2 | The second copy has stopped on a passing error (seed 4203706) | The restore rightly waited. But status did not name the copy, and the message suggested an empty disk. | Open |
+| R1 | The rejoin commits its first cut, and the link fails before the source hears. The second copy goes on for 20 s, and the owner loses its disk. | The plan took the standby's cut, 16 MB of journal behind the second copy. | Fixed with the rejoin past a dead node |
+| R2 | The second copy has stopped on a passing error (seed 4203706) | The restore rightly waited. But status did not name the copy, and the message suggested an empty disk. | Fixed with the rejoin past a dead node |
 | R4 | The owner has lost its disk, and a reload adds a node, or sets one standby copy | The second copy with the only image was given up, with no racks even without a word. The plan then took the deposed site's. | Fixed |
-| R5 | After the fix of R1: the current standby copy is down, and the other is older than a stale second copy | The plan took the second copy, and did not wait. | Open |
+| R5 | After the fix of R1: the current standby copy is down, and the other is older than a stale second copy | The plan took the second copy, and did not wait. | Fixed with the rejoin past a dead node |
 
 **Held:** a second copy that is paused, stopping, cut off, unreadable at its start, back from an empty mount, or restarted at six moments of the plan.
 A dead one bars no restore after the rejoin, and a stale one is not taken while the standby is silent, nor after a switchover.
@@ -41,7 +41,7 @@ Forty rejoins with a dead owner and three power cuts at random moments ended wit
 
 | Id | Attack | Outcome | State |
 |---|---|---|---|
-| R3 | A node stores a config, refuses it as the promotion has come, and restarts | It served the new volume before its site's etcd or a peer had that config. | Open |
+| R3 | A node stores a config, refuses it as the promotion has come, and restarts | It served the new volume before its site's etcd or a peer had that config. | Fixed with the rejoin past a dead node; not tried again |
 
 **Held:** a config that one node takes just before the promotion, at six timings. The last member removed by a reload while the other is detached, or replaced by a new shard.
 Five changes of racks under load, each followed by a power cut. A host that dies at six moments of such a change.
@@ -54,3 +54,16 @@ Five changes of racks under load, each followed by a power cut. A host that dies
 - It attaches a new shard that is withheld, if etcd has gone back at the promoted site. That shard's node was first told of the epoch before the promotion. It is on the safe side, and status says what to do.
 - It overwrites blocks that no copy has, also where a first copy waits at them (seed 90 of one build). The oracle had taken an incomplete copy for one that may have them.
   That seed then showed that an image with lost blocks did not count as restored from the deposed site.
+- It runs `confirm` when a stand-in asks for that, unless the site's etcd has gone back.
+
+## Fresh seeds
+
+7,000 from 5000001 on, on eight builds up to b2c042d, of which six failed. None ran with the rejoin past a dead node.
+
+| Seed | Build | The verdict | Cause | State |
+|---|---|---|---|---|
+| 5002091 | Before the oracle's mends | The operator never agrees to a restore | As [4200462](bugs/simulated-seeds.md) | Passes with them |
+| 5003302, 5004220 | 97d985d, 3085b42 | A restore takes too long | A lost host's peers had all restarted, so its stand-in waited for `confirm`. Each `restore` waits 30 s and then offers a loss. Only status names `confirm`. | Pass once the operator confirms |
+| 5004111 | 3085b42 | A cut is wrong | The source's file was emptied during the first copy to a seeded standby. At one lost block the standby's file keeps its seed, with no mark, and its status counts that block as bad. The oracle knows only marks and strikes. | Open. Probably the oracle's fault, but no read of that block was tried. |
+| 5005495 | 3085b42 with that operator | A volume does not serve within 30 s | By the log, its first copy took 30 s to pass 19 blocks that nobody had. | Open |
+| 5005670 | The same | A switchover never ends | By the log, shards were detached before their host had first run, or the group had a config. That host then waits for a `reload`, which only its log says. | Open |

@@ -36,6 +36,7 @@ These are narrower, and have no test.
 
 ## Gaps in the tests
 
+- Three of 7,000 [fresh seeds](../attacks-on-recovery.md#fresh-seeds) fail, and are traced only in part: one wrong block that its copy counts as bad, and two stalls.
 - `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the sanitizers have run on [only part of the tests](../real-software.md#sanitizers-fuzzers-and-two-cores).
