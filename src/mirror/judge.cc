@@ -64,7 +64,7 @@ Ruling judge(const Disk& disk, const Evidence& evidence) {
   }
   if (!has_heard_the_site(disk, evidence)) return {Verdict::kWait, Awaited::kPeers};
   const bool lacks_word = !evidence.is_site_confirmed && !disk.has_operators_word;
-  const Ruling unconfirmed{Verdict::kWait, Awaited::kConfirmation};
+  Ruling unconfirmed{Verdict::kWait, Awaited::kConfirmation};
   if (disk.past == kJustPromoted) return lacks_word ? unconfirmed : Ruling{};
   if (evidence.etcd < Word::kNothing) return {Verdict::kWait, Awaited::kEtcd};
   const bool is_known = is_vouched_for(disk, evidence);

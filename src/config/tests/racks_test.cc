@@ -80,9 +80,11 @@ TEST(Racks, EveryOtherNodeComesOnceAndOtherRacksComeFirst) {
 
 TEST(Racks, NoNodeIsTheChoiceOfAWholeRack) {
   const std::string a(20, 'a'), b(20, 'b'), c(20, 'c');
+  const std::string even = a + b + c;
+  const std::string uneven = a + "x" + b + c;
   for (const std::size_t choice : {0, 1}) {
-    EXPECT_EQ(greatest_load(site_with(a + b + c), choice), 1);
-    EXPECT_LE(greatest_load(site_with(a + "x" + b + c), choice), 2);
+    EXPECT_EQ(greatest_load(site_with(even), choice), 1);
+    EXPECT_LE(greatest_load(site_with(uneven), choice), 2);
   }
 }
 
