@@ -52,6 +52,14 @@ bool is_in_old_epoch(const proto::NodeStatus& node, const Answers& answers) {
   return node.record().epoch().number() != answers.highest.epoch().number();
 }
 
+// A site that lost its etcd and disks numbers its cuts afresh, so an old disk may know another cut
+// by the committed number. The two make no image.
+bool holds_a_rival_cut(const Shard& copy, const Answers& answers) {
+  const wire::CutName& committed = answers.highest.committed();
+  return receives(copy) && copy.is_in_step() && committed.number() != 0 &&
+         copy.image().number() == committed.number() && copy.image().term() != committed.term();
+}
+
 // As its own node describes it.
 const Shard* find_starting(const Answers& answers, const std::string& name) {
   for (const auto& [node, status] : answers.nodes) {
@@ -414,7 +422,7 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
     for (const Shard& shard : answer.shards()) {
       if (!config.shards.contains(shard.name())) continue;
       const Shard* judged = &shard;
-      if (is_in_doubt(answer, shard, answers)) {
+      if (is_in_doubt(answer, shard, answers) || holds_a_rival_cut(shard, answers)) {
         judged = &doubted.emplace_back(shard);
         doubted.back().set_is_in_step(false);
       }
