@@ -91,7 +91,10 @@ gets each batch unpacked, as it did before, so it reads and unpacks nothing.
 ## Slow reads at the standby
 
 At first a batch that waited 100 ms for its reads stopped references to the volumes for 1 s. On a cold disk and
-a busy machine, InnoDB's 0.412 then became 0.586. The pause is now twice the wait, which gave 0.422.
+a busy machine, InnoDB's 0.412 then became 0.586. A pause of twice the wait gave 0.422.
+But on a disk that takes 110 ms for everything, that pause could end while the stream was still stalled:
+`References.SpareADiskThatIsSlowToRead` sent 0.57 to 0.66 in full, where it asks for over 0.7. The pause is now four
+times the wait, which passes. InnoDB has not been measured with it.
 
 ## On real processes
 

@@ -38,7 +38,7 @@ void Resolver::on_read() {
   const Nanos since = waiting_.front().since;
   const Nanos held_up = now - std::max(since, std::exchange(ready_at_, now));
   if (now - since > kSlowReads) {
-    slow_until_ = std::min(std::max(slow_until_, now) + 2 * held_up, now + kLongestRespite);
+    slow_until_ = std::min(std::max(slow_until_, now) + 4 * held_up, now + kLongestRespite);
   }
   while (!waiting_.empty() && waiting_.front().assembly->is_ready()) waiting_.pop_front();
   on_ready_();
