@@ -324,11 +324,13 @@ TEST_F(Disks, AFullStandbyKeepsItsImageAndGoesOnOnceSpaceIsFreed) {
 TEST(DamagedStaging, IsDroppedAndSentAgainIfItIsNotCommitted) {
   Cluster cluster(1, with_data_bytes(kOnePair, 8 * kMiB));
   ASSERT_OK(cluster.start(kLight));
-  cluster.world().etcd("west").faults().down = true;
   cluster.traffic().burst(cluster.traffic().client("east", "s0"), 4 * kMiB);
   ASSERT_OK(cluster.await("staging",
                           [&] { return first_shard_of(cluster, "west-0").staged_bytes() > kMiB; }));
+  // No sooner: staging never passes a cut that waits to be committed.
+  cluster.world().etcd("west").faults().down = true;
   cluster.run_for(3s);
+  ASSERT_GT(first_shard_of(cluster, "west-0").staged_bytes(), kMiB);
   cluster.machine("west-0").kill();
   ASSERT_TRUE(cluster.machine("west-0").disk().flip_random_bit("index-"));
   cluster.hosts().start("west-0");
