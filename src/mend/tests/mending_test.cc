@@ -207,16 +207,19 @@ TEST_P(Mending, ASilentPartnerDoesNotKeepAReadFromTheOtherCopy) {
   EXPECT_EQ(**read, good);
 }
 
+// A silent peer keeps each round of a read waiting, for as long as other reads seem to get help.
 TEST_P(Mending, SoundZeroesDoNotProlongAReadOfABlockThatNobodyHas) {
   begin({}, kSpot / kBlockBytes + 1);
   for (const char* node : {"east-0", "west-0", "west-1"}) rot(node, kSpot);
-  std::optional<Result<Bytes>> read;
-  cluster().hosts().host("east-0")->open("s0.data").value()->read(
-      kSpot, kBlocks * kBlockBytes - kSpot,
-      [&](Result<Bytes> content) { read = std::move(content); });
-  cluster().world().run_until([&] { return read.has_value(); }, 6s);
-  ASSERT_TRUE(read);
-  EXPECT_FALSE(*read);
+  cluster().machine("west-1").timing().disk = fake::kHung;
+  const auto volume = cluster().hosts().host("east-0")->open("s0.data").value();
+  const auto has_failed = std::make_shared<bool>();
+  volume->read(kSpot, kBlockBytes, [=](const Result<Bytes>& content) { *has_failed = !content; });
+  for (int i = 0; i < 60 && !*has_failed; ++i) {
+    volume->read(kSpot, kBlocks * kBlockBytes - kSpot, [](const Result<Bytes>&) {});
+    cluster().run_for(100ms);
+  }
+  EXPECT_TRUE(*has_failed);
 }
 
 TEST_P(Mending, TheFirstComparisonFindsNothingInABusyVolume) {
