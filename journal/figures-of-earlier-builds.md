@@ -170,3 +170,41 @@ in a 32-core AMD EPYC virtual machine:
 | `load --rate 150000 --duration 10s --threads 8`, three runs | 149,990 writes/s and 405 MB/s; p99 from due 0.43, 0.50 and 1.9 ms; 7.5 cores, 87% of it in the kernel |
 | `load --rate 150000 --duration 67s --threads 8` | The rate held; p99 6.2 ms; 50 MB of memory |
 | `check` of those 10 million writes (27 GB written) | 5.0 s; 490 MB of memory |
+
+## Format 2 (commit 493d7fa)
+
+Each row is three runs on one quiet virtual AMD EPYC machine of 32 cores, in turn with the other rows. The volumes fit in memory, and the checker passed each image.
+
+### On a real disk
+
+Six source and two standby nodes share one virtual disk with ext4. The script gives the disk space.
+
+```sh
+tidemark-lab bench steady --node-program NODE-PROGRAM --duration 10s \
+    --hosts 6 --standby-nodes 2 --rate 5000 --volume-size 256MiB [OPTION]
+experiments/peak/disk-space build/bin/tidemark-lab NODE-PROGRAM
+```
+
+| Settings | Shards mirrored | Write p50, ms | Write p99, ms | Lag p99, ms | Nodes' cores | Disk at the source and the standby, MiB |
+|---|---|---|---|---|---|---|
+| Defaults | 6 | 1.9, 1.7, 1.7 | 12, 8.3, 8.9 | 81, 77, 79 | 3.3, 3.2, 3.2 | 543 and 1,112 |
+| `--set replication.mirrors=off` | 0 | 1.7, 1.5, 2.0 | 7.2, 7.8, 11 | 74, 74, 80 | 2.5, 2.5, 2.7 | |
+| `--no-replication` | | 0.93, 0.91, 1.0 | 4.1, 4.0, 4.0 | | 1.1, 1.1, 1.1 | |
+| Release 0.1.0, defaults | 6 | 0.85, 0.82, 0.83 | 3.3, 4.6, 4.7 | 71, 72, 72 | 2.6, 2.6, 2.6 | 490 and 975 |
+
+**The promise of 1 ms is missed here**, where both sites share the disk. Release 0.1.0 does less: it keeps no checksums, and answers plain writes before they are durable.
+
+### At the design's peak
+
+The same machine runs 60 source and 12 standby nodes, the link and the load. The 800 volumes are on tmpfs, and 150,000 writes are due each second.
+
+```sh
+TMPDIR=/dev/shm tidemark-lab bench steady --duration 10s [OPTION]
+```
+
+| Settings | Shards mirrored | Thousands of writes/s | Write p99, ms | Lag p99, s |
+|---|---|---|---|---|
+| Defaults | 58, 60, 60 | 103, 131, 114 | 13,020, 5,838, 11,010 | 7.7, 1.0, 3.3 |
+| `--no-replication` | | 150, 150, 150 | 2.1, 2.6, 3.6 | |
+
+**One such machine cannot carry that load with replication**, so the writes queue. This does not tell what 72 machines would do.

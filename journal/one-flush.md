@@ -52,6 +52,16 @@ All rows but the first have [paced writeback](paced-writeback.md) too. A second 
 So one flush gains about a quarter where the loop has time to spare. **On a replicated host at 13,500 writes a second it gains nothing,** and the median was 0.2 ms worse in
 the second sitting. The guess for that: the old syncer began its next sync without the loop, and a frame now waits for a turn.
 
+A third sitting gave [the manual's figures](../docs/performance.md). "Before" had, in turn with those:
+
+| | p50; p99 | All nodes' µs | Unreplicated: p50; p99 | Its µs |
+|---|---|---|---|---|
+| 2,500/s | .78 .76 .71; 1.8 1.9 1.8 | 459 482 448 | .57 .52 .48; 1.7 1.4 1.4 | 153 150 149 |
+| 13,500/s | 1.18 1.11 1.06; 3.9 4.3 4.3 | 194 193 186 | .71 .71 .59; 3.0 3.0 2.8 | 61 62 60 |
+| 60 hosts at 150,000/s, which held 131, 140 and 146 thousand | 78 14 9; 6,170 3,490 2,750 | 211 185 180 | | |
+
+The worse median repeated. Frames in flight cost an unreplicated host at 13,500/s half as much processor time again, for a p99 that is a third lower.
+
 ## The next limit is the loop
 
 At 13,500/s the loop takes about 70 µs a write, which is 95% of a core. One profile of it, on two cores of a busy machine:

@@ -23,3 +23,5 @@ config's poll stay with such a peer. Peers that answer give way to others after 
 Why the lead keeps moving on a starved site is not traced. The longer stays have no test of their own.
 
 **Tests.** `EtcdClient.ACallThatEtcdIsTooSlowForCostsNoConnection`, `Search.WaitsForPeersThatHaveTakenItsCall`, `Search.ChangesPeersThatAnswerEverMoreSeldom`.
+
+The comparison is noisy. Started by hand side by side, on four cores each, 493d7fa was not ready after 60 s in two runs, with 25,000 and 27,000 connections. Nor was this build, with 19,000.

@@ -7,6 +7,8 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
+| W33 | After `promote --without-etcd`, [the old etcd and a stale node](w33-unconfirmed-source.md) can vouch for the deposed site. | None: [C3](../attacks-on-recovery.md) |
+| W43 | `restore` offers a loss without naming `confirm`, which would ship the saved writes. | None: [S1](../attacks-on-recovery.md) |
 | W40 | A group that has run format 2 keeps [a key of marks](w40-data-like-a-mark.md#the-key-was-no-secret-l19) that follows from `ca.crt`, so a crafted write is refused. | `test_a_group_that_had_no_secret_takes_any_write` |
 
 ## The recovery point stands still, or there is no image
@@ -23,7 +25,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | U6 | A [change of role](u06-role-changes-block-the-loop.md) reads some files on the loop, and waits there for a running job. The node's other shards wait meanwhile, for ever on a hung disk. | `test_no_change_of_role_uses_the_disk_on_the_loop` |
-| H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): 4 to 7 ms on one shared disk. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
+| H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): so does one host at 13,500 writes a second. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 
 ## What fixes left
@@ -31,6 +33,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 These are narrower, and have no test.
 
 - [G8](g08-redial-storm.md): sixty hosts that start on four shared cores can take over 2 min, while the lead keeps moving. 493d7fa took under 50 s in two runs.
+- In the simulator, an unmirrored host 30 ms from its leader, with a read every 8 ms, held the whole image for 32 s. It was not traced.
 - [G9](g09-starved-leader.md): on separate machines, a starved leader kept the lead while a third of the cuts failed, and a lost one cost 6.7 s of lag. Neither showed again.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 
@@ -38,6 +41,10 @@ These are narrower, and have no test.
 
 - Three of 7,000 [fresh seeds](../attacks-on-recovery.md#fresh-seeds) fail, and are traced only in part: one wrong block that its copy counts as bad, and two stalls.
 - `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
+- With other timing, `SickMachine…LoneLeaderRuns2In500` and `CrashLoop.AsSoonAsItServes…` each passed its limit once, by a fifth. Neither was traced.
+- At a load average over 200, these failed once each and were not traced: `test_backlog_and_half_filled_staging_open_whole`, `test_no_cut_passes_on_a_seal_that_only_a_stale_read_shows`,
+  `test_logs_warn_of_an_outage_but_not_of_a_start`, `test_a_withheld_shard_outlasts_its_owners_disk…`, `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`.
+- The simulator's oracle sees writes only after they are widened to sectors. A unit test alone checks the merge.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the sanitizers have run on [only part of the tests](../real-software.md#sanitizers-fuzzers-and-two-cores).
 - No tester attacked the last fixes on real processes: the history's turns, the link's silence, the starved copy, far hosts, `attach --even-if-mixed` and `rejoin --without-node`.
