@@ -96,6 +96,7 @@ Status KeyRing::keep_in(env::Disk& disk, const std::string& data_dir, const Bund
   disk_ = &disk;
   path_ = path;
   stored_ = stored.sound;
+  encoded_ = encode(keys_);
   if (is_sound && stored.keys == keys_) return {};
   const Status saved = save(keys_);
   // A full disk must not keep a node from starting. The next start finds these keys again.
@@ -119,7 +120,8 @@ Status KeyRing::add(Keys keys) {
   if (disk_ != nullptr) TRY(save(keys));
   for (const MarkKey key : keys) on_key_(key);
   keys_ = std::move(keys);
-  encoded_ = encode(keys_);
+  // Nobody takes keys from a command, so it has no news to tell.
+  if (disk_ != nullptr) encoded_ = encode(keys_);
   return {};
 }
 
