@@ -76,8 +76,10 @@ class Guest:
             listener.bind(str(self._folder / "shell"))
             listener.listen()
             self._qemu = subprocess.Popen(
-                ["qemu-system-x86_64", "-accel", "tcg", "-smp", "2", "-m", "2G", "-no-reboot",
-                 "-display", "none", "-serial", f"file:{self._folder}/console",
+                # With a thread for each processor, one can run code that the other has patched
+                # since, and the kernel panics on a stale int3.
+                ["qemu-system-x86_64", "-accel", "tcg,thread=single", "-smp", "2", "-m", "2G",
+                 "-no-reboot", "-display", "none", "-serial", f"file:{self._folder}/console",
                  "-serial", f"unix:{self._folder}/shell",
                  "-nic", "user,model=virtio-net-pci,ipv6=off",
                  "-kernel", kernel / "vmlinuz", "-initrd", kernel / "initrd", "-append",
