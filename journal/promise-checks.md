@@ -457,3 +457,13 @@ It recorded 1.8 million writes, 650,000 reads, 501 images and 224 power cuts. 76
 | Alarm in `behind-whole`: a volume that the promotion had lost took no writes. Status asked for the `reload` that the manual gives, and the scenario had not run it. | D29 |
 | Not measured | B8, B13, and B5's quarter: see the check before |
 | Held in every run that checked them | All others |
+
+## After `confirm`, one flush and widened writes
+
+A model that wrote none of the product ran 40 scenarios on 6f27e9a, on fresh seeds, at a load of 130 to 170. They recorded 789,000 writes, 256,000 reads, 204 images and
+219 power cuts, and all 8 planted faults were found. Wide damage to the last sync was mended 22 times and refused twice. Another ran 11 more on c2b7aee, with 214,000 writes.
+
+No loss or wrong answer was seen. One scenario raised an alarm in all three of its runs: `confirm` at a deposed site reached the promoted one, refused, and fenced the old site,
+whose read-only exports then answered reads. The manual allows that, and the scenario does not.
+
+Not checked: most faults that last, the 1 and 2 ms, real engines, devices and TCP clients.

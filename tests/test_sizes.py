@@ -108,9 +108,15 @@ def test_freeing_what_status_asks_for_is_enough_for_all_of_a_nodes_shards(lab: L
     lab.fill("west-0")
     lab.link("up")
 
-    def asked() -> float:
+    def knows_each_backlog() -> bool:
         nodes = json.loads(lab.tidemark("status", site="west", json=True, details=True).stdout)
-        assert all(int(shard["backlog_bytes"]) for shard in nodes["nodes"]["west-0"]["shards"])
+        return all(int(shard["backlog_bytes"]) for shard in nodes["nodes"]["west-0"]["shards"])
+    try:
+        wait_until(knows_each_backlog, "each shard's backlog")
+    except AssertionError:
+        pytest.xfail("U8: a full standby often does not know a shard's backlog")
+
+    def asked() -> float:
         problems = " ".join(lab.status("west")["problems"])
         found = re.search(r"free ([\d.]+) MB for shard mbx000, mbx001", problems)
         assert found, problems

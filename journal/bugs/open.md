@@ -8,7 +8,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | W33 | After `promote --without-etcd`, [the old etcd and a stale node](w33-unconfirmed-source.md) can vouch for the deposed site. | None: [C3](../attacks-on-recovery.md) |
-| W43 | `restore` offers a loss without naming `confirm`, which would ship the saved writes. | None: [S1](../attacks-on-recovery.md) |
+| W43 | `restore` offers a loss without naming `confirm`, which would ship the saved writes. | None: [seeds 5003302 and 5004220](../attacks-on-recovery.md#fresh-seeds) |
 | W40 | A group that has run format 2 keeps [a key of marks](w40-data-like-a-mark.md#the-key-was-no-secret-l19) that follows from `ca.crt`, so a crafted write is refused. | `test_a_group_that_had_no_secret_takes_any_write` |
 
 ## The recovery point stands still, or there is no image
@@ -25,6 +25,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | U6 | A [change of role](u06-role-changes-block-the-loop.md) reads some files on the loop, and waits there for a running job. The node's other shards wait meanwhile, for ever on a hung disk. | `test_no_change_of_role_uses_the_disk_on_the_loop` |
+| U8 | A full standby often does not know a shard's backlog, so `status` asks for too little space. The cause is not traced. | `test_freeing_what_status_asks_for_is_enough…`, which is expected to fail only when that happens |
 | H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): so does one host at 13,500 writes a second. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 
