@@ -41,7 +41,7 @@ These are narrower, and have no test.
 ## Gaps in the tests
 
 - Three of 7,000 [fresh seeds](../attacks-on-recovery.md#fresh-seeds) fail, and are traced only in part: one wrong block that its copy counts as bad, and two stalls.
-- `test_certificates_warn_before_they_expire…` failed once at a load average over 100, and was not traced. Its lookout may have had to call the expired node anew.
+- `test_certificates_warn_before_they_expire…` failed twice. The second time, the watching node took its first config just as the certificate was replaced. The test now waits for that config.
 - With other timing, `SickMachine…LoneLeaderRuns2In500` and `CrashLoop.AsSoonAsItServes…` each passed its limit once, by a fifth. Neither was traced.
 - At a load average over 200, these failed once each and were not traced: `test_backlog_and_half_filled_staging_open_whole`, `test_no_cut_passes_on_a_seal_that_only_a_stale_read_shows`,
   `test_logs_warn_of_an_outage_but_not_of_a_start`, `test_a_withheld_shard_outlasts_its_owners_disk…`, `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`.
