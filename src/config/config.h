@@ -103,6 +103,10 @@ struct Config {
   std::optional<std::uint64_t> bandwidth_cap;
   Nanos cut_period = 25ms;
   int standby_copies = 2;  // One or two. A site of one node keeps one.
+  // With two, each shard has a current copy on another host of the source site. One, since that
+  // doubles the site's disk writes, and nothing serves from such a copy yet. Set it to have them
+  // seeded, and to learn what they cost your hosts. See journal/local-copies.md.
+  int source_copies = 1;
   Nanos cut_hold_limit = 2ms;
   Mirrors mirrors = Mirrors::kAuto;
 

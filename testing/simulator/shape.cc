@@ -32,6 +32,7 @@ config::Config config_of(const Shape& shape) {
   config::Config config{.group = "simulated", .first_source = "east"};
   config.cut_period = shape.cut_period;
   config.standby_copies = shape.standby_copies;
+  config.source_copies = shape.source_copies;
   config.mirrors = shape.mirrors;
   config.failover.start_unconfirmed = shape.start_unconfirmed;
   config.history.window = shape.history_window;

@@ -18,6 +18,7 @@ struct Shape {
   std::uint64_t spool_bytes = UINT64_MAX;
   Nanos cut_period = 25ms;
   int standby_copies = 2;
+  int source_copies = 1;
   config::Mirrors mirrors = config::Mirrors::kAuto;
   Nanos history_window{};
   bool start_unconfirmed = false;
