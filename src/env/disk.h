@@ -22,6 +22,11 @@ struct Range {
   std::uint64_t length = 0;
 };
 
+struct Write {
+  std::uint64_t offset = 0;
+  ByteView data;
+};
+
 // Of an open file, towards the path by which it was opened.
 enum class Standing { kInPlace, kMoved, kDeleted };
 
@@ -38,7 +43,13 @@ class File {
   virtual void evict(Range /*range*/) {}
   // Writes all of `data`. A full disk gives code ENOSPC.
   virtual Status write(std::uint64_t offset, ByteView data) = 0;
-  // The same in two places, in any order, and then sync(). Several such calls may overlap.
+  // The same for disjoint runs of whole sectors within the file, in any order. It may pass the
+  // cache by and wait for the device, with many in flight. No other write may run meanwhile.
+  virtual Status write_scattered(std::span<const Write> writes) {
+    for (const auto& [offset, data] : writes) TRY(write(offset, data));
+    return {};
+  }
+  // One write in two places, in any order, and then sync(). Several such calls may overlap.
   virtual Status write_twice_durably(std::array<std::uint64_t, 2> offsets, ByteView data) {
     for (const std::uint64_t offset : offsets) TRY(write(offset, data));
     return sync();
