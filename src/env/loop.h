@@ -50,6 +50,7 @@ class Worker {
 };
 
 enum class Priority {
+  kBrief,       // Urgent, over in microseconds, and never blocks. So the loop may run it in a turn.
   kUrgent,      // Requests wait for it.
   kBackground,  // The standby waits for it. It never preempts the loop or an urgent worker.
   kLeisurely,   // Only journal space waits for it. It also gets less of a busy core.

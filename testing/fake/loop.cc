@@ -32,7 +32,7 @@ class Loop::Timer final : public env::Timer {
 class Loop::Worker final : public env::Worker {
  public:
   Worker(Loop& loop, env::Priority priority)
-      : loop_(loop), is_urgent_(priority == env::Priority::kUrgent) {}
+      : loop_(loop), is_urgent_(priority <= env::Priority::kUrgent) {}
   ~Worker() override {
     for (const Scheduler::EventId event : events_) loop_.scheduler_.cancel(event);
     loop_.scheduler_.cancel(wait_);
