@@ -46,8 +46,8 @@ class Lab {
   // Fails with the end of its log if one is not.
   Status check_running(const Members& members) const;
 
-  // Until the west is promotable (if there is replication) and the east's exports answer. Fails
-  // with the end of its log if a member is not running.
+  // Until the east's exports answer and, with replication, the west is promotable and every node
+  // runs on the group's config. Fails with the end of its log if a member is not running.
   Status wait_until_ready(Nanos limit) const;
 
   // `PROGRAM VERB --config FILE --site SITE EXTRA...`, for `tidemark` or `tidemark-lab`.

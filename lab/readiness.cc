@@ -21,6 +21,17 @@ Status check_export(const std::string& socket, const std::string& volume) {
   return fail("{} cannot be opened for writing at {}", volume, socket);
 }
 
+// Until then a node runs on its own file, and as it takes the config it calls the others anew.
+Status check_configs(const Layout& layout) {
+  for (const Member& member : layout.everyone()) {
+    if (member.is_node() &&
+        !read_file(layout.log_of(member.name)).contains("runs on the group's config")) {
+      return fail("{} does not run on the group's config", member.name);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status Lab::wait_until_ready(Nanos limit) const {
@@ -33,6 +44,7 @@ Status Lab::wait_until_ready(Nanos limit) const {
       TRY(west);
       if (west->value("promotable", nlohmann::json()) != true)
         return fail("the west says {}", west->dump());
+      TRY(check_configs(layout_));
     }
     for (; !unseen.empty(); unseen.erase(unseen.begin())) {
       const config::Shard& shard = unseen.begin()->second;

@@ -19,6 +19,7 @@ import nbd
 
 from harness import BIN, run, wait_until
 from harness.programs import Finished, words
+from harness.settling import wait_until_settled
 
 
 def claim_network(claim: socket.socket) -> str:
@@ -79,7 +80,7 @@ class Deployment:
                                 name=node), Path("/"), settings)
 
     def start(self, but: str = "") -> None:
-        """Starts every etcd member, and every node but the one named."""
+        """Starts every etcd member, and every node but the one named. Waits for them to settle."""
         self.copy_bundles_out()
         for site, hosts in self.hosts.items():
             for index in range(len(hosts)):
@@ -87,6 +88,13 @@ class Deployment:
                 if f"{site}-{index}" != but:
                     self.start_node(f"{site}-{index}")
         wait_until(lambda: self.status("west")["promotable"], "a first image")
+        wait_until(lambda: self.status("east")["serving"], "the east to serve")
+        wait_until(lambda: all(copy["is_in_step"] for copy in self.shards("west")), "every copy")
+        if "release-0.1.0" in self.program.parts:  # Its groups hold no config.
+            return
+        wait_until(lambda: all("runs on the group's config" in log.read_text()
+                               for log in self.scratch.glob("*-?.log")), "the group's config")
+        wait_until_settled(self.command_program, self.config)
 
     def kill(self, prefix: str) -> None:
         for name, process in self.processes.items():

@@ -32,7 +32,7 @@ def map_from_outside(lab: Lab, guest: Guest) -> None:
             guest.add_unit(name, settings, is_enabled=name != f"{node}.service")
     lab.config.write_text(text)
     lab.start("all")
-    lab.command("wait")
+    lab.wait()
 
 
 class MailHost:

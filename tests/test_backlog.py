@@ -82,7 +82,7 @@ def test_seeded_standby_gets_only_what_differs(lab):
     content = seed(lab, "east-0", shipped_disk | since)
     seed(lab, "west-0", shipped_disk | {150 * MIB: rng.randbytes(MIB)})
     lab.start("all")
-    lab.command("wait")
+    lab.wait()
     assert 3 * 4096 <= total(lab, "shipped_bytes") <= MIB
     assert_promoted_copy_is(lab, content)
 

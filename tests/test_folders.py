@@ -84,7 +84,6 @@ def test_a_trials_folder_with_no_stamp_is_not_taken(make_lab, node, is_promoted,
     trial.kill("all")
     lab.up(hosts=3, databases=3, volume_size="4MiB")
     folder = lab.dir / "data" / node
-    wait_until((lab.dir / "data/west-1/config").exists, "the group's config")
     assert_replicates(lab)
     lab.kill(node)
     if is_link_down:
@@ -141,7 +140,6 @@ def test_a_trials_folder_with_no_stamp_is_not_taken_while_the_nodes_are_silent(m
 
 def test_the_operator_vouches_for_a_folder_that_nobody_knows(lab):
     lab.up(hosts=1, volume_size="4MiB")
-    wait_until((lab.dir / "data/west-1/config").exists, "the group's config")
     lab.kill("west-0")
     lab.link("down")
     folder = lab.dir / "data/west-0"
@@ -197,7 +195,6 @@ def test_a_node_whose_folder_is_covered_ends_and_leaves_the_new_one_alone(lab):
 def test_a_clone_does_not_start_beside_its_original(lab, is_paused):
     lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
     folder, copy = lab.dir / "data/east-0", lab.scratch / "clone"
-    wait_until((folder / "config").exists, "the group's config")
     member = lab.members()["east-0"]
     lab.pause("east-0")
     run("cp", "-a", "--sparse=always", folder, copy)

@@ -33,7 +33,7 @@ def test_a_drill_goes_back_to_before_a_deletion_after_a_restart(lab):
     next_point(lab)
     lab.kill("west")
     lab.start("west")
-    lab.command("wait")
+    lab.wait()
     write_and_replicate(lab, BAD)
     drill = connect(start_drill(lab, at=before)["db000.data"])
     write_and_replicate(lab, BAD, 8192)

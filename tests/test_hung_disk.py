@@ -8,7 +8,6 @@ from test_takeover import (HOSTS, assert_a_failover_loses_nothing, end_load, hos
 def test_a_new_config_does_not_silence_it(lab):
     load = start_under_load(lab, disks="ext4", disk_size="512MiB", journal_size="16MiB")
     nodes = [f"east-{number}" for number in range(HOSTS)]
-    wait_until(lambda: all("group's config 1" in lab.log(node) for node in nodes), "a config")
     victim = nodes.pop(host_number(lab, 2))
     edited = lab.dir / "edited.toml"
     edited.write_text(lab.config.read_text().replace(

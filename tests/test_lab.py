@@ -148,7 +148,7 @@ def test_members_pause_die_and_return(lab):
     assert {name for name, member in before.items() if runs(member["pid"])} == {
         name for name in before if name.startswith("west")}
     lab.start("east")
-    lab.command("wait")
+    lab.wait()
 
     lab.pause("west-0")
     lab.stop("west-0")

@@ -25,7 +25,6 @@ def test_commands_go_by_the_nodes_file_until_the_group_has_accepted_one(lab):
 
 def test_a_switchover_on_an_older_file_takes_every_host_along(lab):
     lab.up(volume_size="16MiB")
-    wait_until(lambda: len(list(lab.dir.glob("data/*/config"))) == 4, "a config")
     volumes = list(lab.exports("east"))
     for volume in volumes:
         lab.connect("east", volume).pwrite(b"mail", 0)
@@ -86,7 +85,6 @@ def test_an_empty_disk_does_not_serve_with_replication_off(lab, keeps_its_config
     lab.connect("east", "db000.log").pwrite(b"mail", 0)
     lab.wait_until_replicated()
     uri, folder = lab.exports("east")["db000.log"], lab.dir / "data/east-0"
-    wait_until((folder / "config").exists, "the group's config")
     lab.stop("east-0")
     shutil.rmtree(folder / "shards") if keeps_its_config else lab.wipe("east-0")
     lab.config.write_text(lab.config.read_text().replace("enabled = true", "enabled = false"))
@@ -98,7 +96,6 @@ def test_an_empty_disk_does_not_serve_with_replication_off(lab, keeps_its_config
 
 def test_an_empty_disk_with_replication_off_takes_no_silence_for_a_first_start(lab):
     lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
-    wait_until((lab.dir / "data/west-0/config").exists, "the group's config")
     uri, folder = lab.exports("east")["db000.log"], lab.dir / "data/east-0"
 
     def serves() -> bool:
@@ -143,7 +140,6 @@ paths = {{ east-0 = "{archive}" }}
 
 def test_a_database_whose_reload_never_reached_the_standby_is_withheld_and_carried_back(lab):
     lab.up(hosts=1, standby_nodes=1, volume_size="16MiB")
-    wait_until((lab.dir / "data/west-0/config").exists, "the group's config")
     lab.stop("west-0")
     lab.config.write_text(
         lab.config.read_text() + '\n[[shards.mbx000.volumes]]\nname = "archive"\nsize = "1MiB"\n')

@@ -157,9 +157,6 @@ def test_certificates_warn_before_they_expire_and_end_promotability_when_they_do
 
     group.init(http=True)
     group.start()
-    # With a new config a node calls the others anew, which an expired certificate would fail.
-    wait_until(lambda: all("runs on the group's config" in log.read_text()
-                           for log in group.scratch.glob("west-?.log")), "the group's config")
     renew(10)
     status = wait_for_problem(group, "west", "certificates expire, the first in")
     assert status["promotable"] and status["health"] == "WARNING"

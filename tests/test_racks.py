@@ -54,8 +54,7 @@ def test_a_standby_that_loses_a_rack_stays_promotable(lab: Lab, named: str) -> N
     if named == "by a reload":
         lab.config.write_text(re.sub(r"(?m)^rack = .*\n", "", with_racks))
     lab.start("all")
-    lab.command("wait")
-    lab.wait_until_on_every_copy()
+    lab.wait()
     load = start_load(lab)
     if named == "by a reload":
         assert holders_of(lab, "mbx000") == ["west-0", "west-1"]

@@ -209,7 +209,7 @@ def test_a_growth_that_a_device_lacks_is_refused_and_changes_nothing(device, lab
     right = lab.config.read_text().replace('name = "db000.data"\n', adopted)
     lab.config.write_text(right)
     lab.start("all")
-    lab.wait_until_on_every_copy()
+    lab.wait()
     lab.config.write_text(re.sub(f'({re.escape(adopted)}size = )".*"', r'\1"16MiB"', right))
     for is_dry in True, False:
         refused = lab.tidemark("reload", site="east", dry_run=is_dry, check=False)

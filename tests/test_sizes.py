@@ -50,6 +50,7 @@ def test_a_larger_standby_device_takes_a_volume_and_its_growth(
         lab.tidemark("reload", site="east")
     else:
         lab.start("all")
+        lab.wait()
     lab.wait_for_status("east", serving=True)
     lab.wait_for_status("west", promotable=True, unprotected_volumes=[])
     fitting = lab.config.read_text().replace('"9 MiB"', '"10 MiB"')
@@ -72,8 +73,7 @@ def test_data_is_not_adopted_as_a_smaller_volume(make_device: MakeDevice, lab: L
     lab.start("all")
     wait_for_problem(lab, "east", "give the volume that size")
     lab.config.write_text(lab.config.read_text().replace('"9 MiB"', '"12 MiB"'))
-    # The group may be taking its first config just now.
-    wait_until(lambda: lab.tidemark("reload", site="east"), "the reload")
+    lab.tidemark("reload", site="east")
     lab.stop("east-0")
     lab.start("east-0")
     lab.wait_for_status("east", serving=True)

@@ -5,12 +5,6 @@ from harness import Lab, run, wait_until
 EPOCH_2_AT_WEST = "\x08\x01\x12\x08\x08\x02\x12\x04west"  # A SiteRecord of wire/common.proto.
 
 
-def start_on_the_groups_config(lab: Lab) -> None:
-    lab.up(volume_size="16MiB")
-    for node in "east-0", "east-1", "west-0", "west-1":
-        wait_until(lambda: "runs on the group's config" in lab.log(node), "the group's config")
-
-
 def forge_an_epoch(lab: Lab) -> None:
     etcd, tls = lab.members()["west-etcd-0"], lab.dir / "tls"
 
@@ -26,7 +20,7 @@ def forge_an_epoch(lab: Lab) -> None:
 
 
 def test_a_nodes_key_begins_no_epoch_through_etcd(lab):
-    start_on_the_groups_config(lab)
+    lab.up(volume_size="16MiB")
     forge_an_epoch(lab)
     assert [lab.status(site)["epoch"] for site in ("east", "west")] == [1, 1]
     lab.connect("east", "db000.log").pwrite(b"mail", 0)
@@ -35,7 +29,7 @@ def test_a_nodes_key_begins_no_epoch_through_etcd(lab):
 
 
 def test_promote_finishes_no_unsigned_epoch_unasked(lab):
-    start_on_the_groups_config(lab)
+    lab.up(volume_size="16MiB")
     lab.kill("east-1")  # Until every node denies it, the record stays in etcd.
     forge_an_epoch(lab)
     refused = lab.tidemark("promote", site="west", check=False)
@@ -44,7 +38,7 @@ def test_promote_finishes_no_unsigned_epoch_unasked(lab):
 
 
 def test_one_node_fences_the_old_source_with_the_operators_signature(lab):
-    start_on_the_groups_config(lab)
+    lab.up(volume_size="16MiB")
     lab.wait_until_on_every_copy()
     lab.kill("east", "west-1")
     lab.promote()

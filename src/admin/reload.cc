@@ -62,6 +62,9 @@ class Reload {
     return conclude(*edition);
   }
 
+  // The group took its first config meanwhile, as it does by itself. Nothing was changed.
+  bool has_lost_to_the_first() const { return has_lost_to_the_first_; }
+
  private:
   static Status overtaken() { return fail("a site has been promoted meanwhile: run this again"); }
 
@@ -263,7 +266,7 @@ class Reload {
 
   Result<Edition> accept(env::Etcd& etcd) {
     std::vector<Edition> earlier;
-    std::uint64_t serial = 0;
+    std::uint64_t serial = 1;  // The leader's first, which only silent nodes may hold.
     if (accepted_.edition) {
       serial = accepted_.edition->version().serial();
       if (accepted_.edition->version().epoch() == epoch_ && is_genuine(*accepted_.edition)) {
@@ -280,6 +283,7 @@ class Reload {
     if (!swapped) {
       return fail("etcd did not confirm the config ({}): run this again", swapped.error().message);
     }
+    has_lost_to_the_first_ = !*swapped && !accepted_.edition;
     if (!*swapped) return fail("nothing was changed: another reload came first. Run this again");
     return edition;
   }
@@ -413,13 +417,16 @@ class Reload {
   std::set<std::string> changes_;
   std::set<std::string> removals_;
   group::Removals removed_;
+  bool has_lost_to_the_first_ = false;
 };
 
 }  // namespace
 
 Status reload(Desk& desk, const config::Document& file,
               const std::function<env::Etcd&(const std::string&)>& etcd_of, ReloadOptions options) {
-  return Reload(desk, file, options).run(etcd_of);
+  Reload attempt(desk, file, options);
+  const Status outcome = attempt.run(etcd_of);
+  return attempt.has_lost_to_the_first() ? Reload(desk, file, options).run(etcd_of) : outcome;
 }
 
 }  // namespace tidemark::admin

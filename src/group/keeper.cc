@@ -81,7 +81,8 @@ void Keeper::run_on(Edition edition, config::Document document) {
   problem_.clear();
   is_in_etcd_ = false;
   if (is_accepted(edition_.version())) {
-    env_.log.info("runs on the group's config {}", edition_.version().serial());
+    env_.log.info("runs on the group's config {}, of epoch {}", edition_.version().serial(),
+                  edition_.version().epoch());
   }
   follower_.run_on(std::move(document));
   if (!is_first) {

@@ -13,6 +13,7 @@ from typing import Any
 import nbd
 
 from .programs import BIN, Finished, run, wait_until, words
+from .settling import wait_until_settled
 
 Status = dict[str, Any]
 
@@ -40,7 +41,12 @@ class Lab:
         options = {"hosts": 2, "volume_size": "256MiB", **options}
         self.command("up", **options)
         if not options.get("no_start") and not options.get("no_replication"):
-            self.wait_until_on_every_copy()  # The lab is ready as soon as one copy is.
+            wait_until_settled(BIN / "tidemark", self.config)
+
+    def wait(self) -> None:
+        """As `up` does, for a lab that the test has started."""
+        self.command("wait")
+        wait_until_settled(BIN / "tidemark", self.config)
 
     link = partialmethod(command, "link")
     kill = partialmethod(command, "kill")

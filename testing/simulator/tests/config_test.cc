@@ -288,6 +288,40 @@ TEST_F(GroupConfig, AGroupWithNoneAdoptsOnlyAFileThatAllHave) {
   EXPECT_EQ(cap_on("west-1"), 0);
 }
 
+TEST_F(GroupConfig, AReloadThatTheFirstConfigOvertakesGoesOn) {
+  forget_the_config();
+  config::Config other = first;
+  other.bandwidth_cap = 40'000'000;
+  for (const auto& [name, node] : first.nodes) {
+    hosts.give_own_file(name, name == "west-1" ? other : first);
+  }
+  hosts.start_the_dead();
+  ASSERT_OK(cluster.catch_up());
+  set_cap(50'000'000);
+  admin::Desk desk(cluster.console("east").env(), cluster.config(), await_in(cluster.world()),
+                   [&](const std::string& line) {
+                     if (!line.starts_with("Will ") || serial("east-0") != 0) return;
+                     hosts.give_own_file("west-1", first);
+                     hosts.start("west-1");
+                     ASSERT_OK(cluster.await("a config", [&] { return serial("west-1") == 1; }));
+                   });
+  EXPECT_OK(hosts.reload(desk));
+  EXPECT_EQ(cap_on("west-1"), 50'000'000);
+}
+
+TEST_F(GroupConfig, ASiteThatWasPromotedBeforeItGotTheFirstDoesNotReuseItsNumber) {
+  cut_power(cluster, "east");
+  for (const std::string& name : first.nodes_of("west")) {
+    cluster.machine(name).kill();
+    ASSERT_OK(cluster.machine(name).disk().remove("/data/config"));
+  }
+  for (const std::string& name : first.nodes_of("west")) hosts.start(name);
+  ASSERT_OK(cluster.await("an image", [&] { return cluster.fresh_status("west").is_promotable; }));
+  ASSERT_OK(cluster.promote("west"));
+  set_cap(50'000'000);
+  EXPECT_THAT(reload_from("west"), HasSubstr("Handing config 2 "));
+}
+
 TEST(FirstConfig, IsAdoptedWithNoShardChangingItsVolumes) {
   Cluster cluster(1, kTwoShards);
   cluster.hosts().start_the_dead();
