@@ -76,7 +76,9 @@ void Drill::read(const Extent& extent, Callback<Result<Bytes>> done) {
     is_lost && self->partner_ ? self->read_with_partner(extent, std::move(done))
                               : done(std::move(content));
   };
-  snapshot_->read(extent, store::OnBad::kFail, std::move(on_read));
+  snapshot_->warm(extent, [this, extent, on_read = std::move(on_read)](const Status&) mutable {
+    snapshot_->read(extent, store::OnBad::kFail, std::move(on_read));
+  });
 }
 
 void Drill::read_with_partner(const Extent& extent, Callback<Result<Bytes>> done) {

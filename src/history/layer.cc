@@ -249,7 +249,10 @@ Result<Layer::Entry> Layer::entry_at(std::uint64_t at) const {
 
 Result<std::vector<std::uint64_t>> Layer::list(std::uint64_t end, EntryVisitor visit) const {
   std::vector<std::uint64_t> places;
-  for (std::uint64_t at = kFirstEntry; at < end;) {
+  for (std::uint64_t at = kFirstEntry, started = at; at < end;) {
+    // Each entry says where the next is, so only reading it all spares a wait for each.
+    const std::uint64_t from = std::exchange(started, std::min(at + kAheadBytes, end));
+    file_->prefetch({from, started - from});
     const auto entry = entry_at(at);
     TRY(entry);
     TRY(visit(entry->parts));
@@ -261,6 +264,7 @@ Result<std::vector<std::uint64_t>> Layer::list(std::uint64_t end, EntryVisitor v
 Status Layer::read_entry(std::uint64_t at, PieceVisitor visit) const {
   const auto entry = entry_at(at);
   TRY(entry);
+  file_->prefetch({at, entry->end - at});
   Bytes data;
   for (const auto& [extent, patch] : entry->parts) {
     data.resize(patch->piece_bytes);

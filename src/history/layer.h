@@ -47,7 +47,7 @@ class Layer {
   // Goes on in a copy of its file, which appears whole and durably. Drops what is unsynced.
   Status put_back(env::Disk& disk, const std::string& folder);
 
-  // Visits the entries up to `end`, oldest first, and gives where each begins. Reads no content.
+  // Visits the entries up to `end`, oldest first, and gives where each begins. Checks no content.
   Result<std::vector<std::uint64_t>> list(std::uint64_t end, EntryVisitor visit) const;
   // Reads and checks the content of the entry at `at`.
   Status read_entry(std::uint64_t at, PieceVisitor visit) const;

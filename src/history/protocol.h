@@ -13,6 +13,8 @@ namespace tidemark::history {
 inline constexpr std::uint32_t kVersion = 1;
 // The most that one turn on the applier's worker reads or writes for a view.
 inline constexpr std::uint64_t kTurnBytes = 4 * kMiB;
+// Of reads in flight: what a disk of 3 GB/s needs if each takes 5 ms.
+inline constexpr std::uint64_t kAheadBytes = 16 * kMiB;
 
 inline std::string service_of(const std::string& shard) { return "history/" + shard; }
 

@@ -32,19 +32,31 @@ void Snapshot::end(const Error& reason) {
   cleaner_.run([view = std::exchange(view_, nullptr)]() mutable { view.reset(); }, {});
   for (auto& done : std::exchange(running_, {})) done(std::unexpected(reason));
   for (Task& task : std::exchange(waiting_, {})) task.done(std::unexpected(reason));
-  for (auto& done : std::exchange(mending_, {})) done(std::unexpected(reason));
+  for (auto& done : std::exchange(awaiting_store_, {})) done(std::unexpected(reason));
+}
+
+Callback<> Snapshot::await_store(Callback<Status> done) {
+  const auto place = awaiting_store_.insert(awaiting_store_.end(), std::move(done));
+  return lifetime_.guard([this, place] {
+    const auto self = shared_from_this();
+    Callback<Status> waiting = std::move(*place);
+    awaiting_store_.erase(place);
+    waiting({});
+  });
 }
 
 void Snapshot::mend(const std::vector<Extent>& extents, Callback<Status> done) {
   if (!view_) return done(std::unexpected(ended_because_));
-  const auto place = mending_.insert(mending_.end(), std::move(done));
-  const auto one_done = join(extents.size(), lifetime_.guard([this, place](const Status& mended) {
-    const auto self = shared_from_this();
-    Callback<Status> waiting = std::move(*place);
-    mending_.erase(place);
-    waiting(mended);
-  }));
+  const auto one_done = join(
+      extents.size(), [then = await_store(std::move(done))](const Status&) mutable { then(); });
   for (const Extent& extent : extents) store_.mend(extent, one_done);
+}
+
+void Snapshot::warm(const Extent& extent, Callback<Status> done) {
+  if (!view_) return done(std::unexpected(ended_because_));
+  store_.read(
+      extent, [then = await_store(std::move(done))](const Result<Bytes>&) mutable { then(); },
+      store::OnBad::kMark);
 }
 
 void Snapshot::read(const Extent& extent, store::OnBad on_bad, Callback<Result<Bytes>> done) {
@@ -57,7 +69,7 @@ void Snapshot::read(const Extent& extent, store::OnBad on_bad, Callback<Result<B
         mend({extent}, [=, this, done = std::move(done)](const Status&) mutable {
           run(extent.length, reading(on_bad), std::move(done));
         });
-      });
+      }, extent);
 }
 
 void Snapshot::enqueue(Task task) {
@@ -68,6 +80,12 @@ void Snapshot::enqueue(Task task) {
 
 void Snapshot::take_turn() {
   if (!running_.empty() || waiting_.empty()) return;
+  std::vector<Extent> reads;
+  std::uint64_t ahead = 0;
+  for (auto task = waiting_.begin(); task != waiting_.end() && ahead < kAheadBytes; ++task) {
+    ahead += std::max(task->bytes, kLeastTaskBytes);
+    if (task->unstarted.length != 0) reads.push_back(std::exchange(task->unstarted, {}));
+  }
   std::vector<Callback<View&, store::Image&>> works;
   for (std::uint64_t bytes = 0; !waiting_.empty() && bytes < kTurnBytes; waiting_.pop_front()) {
     bytes += std::max(waiting_.front().bytes, kLeastTaskBytes);
@@ -75,10 +93,11 @@ void Snapshot::take_turn() {
     running_.push_back(std::move(waiting_.front().done));
   }
   // An applier that waits for disk space runs no job, so a job must not keep the view's space.
-  auto work_all = [weak = std::weak_ptr(view_),
+  auto work_all = [weak = std::weak_ptr(view_), reads = std::move(reads),
                    works = std::move(works)](store::Image& image) mutable {
     const auto view = weak.lock();
     if (!view) return;
+    view->prefetch(image, reads);
     for (auto& work : works) work(*view, image);
   };
   store_.run_at(std::max(lsn_, store_.scheduled()), std::move(work_all), lifetime_.guard([this] {

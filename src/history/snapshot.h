@@ -27,9 +27,9 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   void end(const Error& reason);
 
   // Calls work(view, image) on the applier's worker, in order, and `done` exactly once with its
-  // Result. `bytes` is about how much it reads or writes.
+  // Result. `bytes` is about how much it reads or writes. The disk starts on `reads` ahead of it.
   template <typename Work, typename Done>
-  void run(std::uint64_t bytes, Work work, Done done) {
+  void run(std::uint64_t bytes, Work work, Done done, const Extent& reads = {}) {
     auto result = std::make_shared<std::invoke_result_t<Work&, View&, store::Image&>>();
     enqueue({bytes,
              [result, work = std::move(work)](View& view, store::Image& image) mutable {
@@ -38,10 +38,14 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
              [result, done = std::move(done)](const Status& ran) mutable {
                if (!ran) return done(std::unexpected(ran.error()));
                done(std::move(*result));
-             }});
+             },
+             reads});
   }
   // Has the store mend these from other copies. `done` runs exactly once.
   void mend(const std::vector<Extent>& extents, Callback<Status> done);
+  // Has the store's readers bring `extent` into the cache, so that a read() of it holds up neither
+  // other reads nor the applier. `done` runs exactly once.
+  void warm(const Extent& extent, Callback<Status> done);
   // `on_bad` is for what cannot be mended.
   void read(const Extent& extent, store::OnBad on_bad, Callback<Result<Bytes>> done);
 
@@ -50,8 +54,10 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
     std::uint64_t bytes = 0;
     Callback<View&, store::Image&> work;
     Callback<Status> done;
+    Extent unstarted;  // What it will read.
   };
 
+  Callback<> await_store(Callback<Status> done);
   void enqueue(Task task);
   void take_turn();
 
@@ -63,7 +69,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   Error ended_because_;
   std::deque<Task> waiting_;  // Its callers bound them: the NBD server, or one a channel.
   std::vector<Callback<Status>> running_;
-  std::list<Callback<Status>> mending_;
+  std::list<Callback<Status>> awaiting_store_;
   Lifetime lifetime_;
 };
 

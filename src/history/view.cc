@@ -2,9 +2,11 @@
 
 #include <cerrno>
 
+#include "backlog/read_ahead.h"
 #include "base/rules.h"
 #include "config/quantity.h"
 #include "history/layer.h"
+#include "history/protocol.h"
 #include "store/cut_cells.h"
 
 namespace tidemark::history {
@@ -27,13 +29,21 @@ Status View::before_apply(store::Image& image, std::span<const store::Record> re
   if (!health() || !rule_holds("save-for-views")) return {};
   const backlog::ExtentSet changed = changed_by(records);
   backlog::ExtentSet::Reader reader(changed, {needed_from_.first, needed_from_.second});
+  std::vector<Extent> unsaved;
   while (const auto extent = reader.next()) {
     written_.add(*extent);
-    if (!break_on_error(save(image, store::whole_cells(*extent)))) break;
+    for (const Patchwork::Part& part : patches_.cover(store::whole_cells(*extent))) {
+      if (!part.patch) unsaved.push_back(part.extent);
+    }
+  }
+  backlog::start_reading(image, unsaved, kAheadBytes);
+  for (const Extent& extent : unsaved) {
+    if (!break_on_error(save(image, extent))) break;
   }
   return {};
 }
 
+// Two extents may share a cell, which the first has saved.
 Status View::save(store::Image& image, Extent extent) {
   for (const Patchwork::Part& part : patches_.cover(extent)) {
     if (part.patch) continue;
@@ -79,6 +89,20 @@ Result<Bytes> View::read(store::Image& image, const Extent& extent, store::OnBad
   TRY(cut.finish(wide, out, on_bad));  // A bad block may have been saved.
   if (wide == extent) return out;
   return out.substr(extent.offset - wide.offset, extent.length);
+}
+
+void View::prefetch(store::Image& image, std::span<const Extent> extents) const {
+  std::vector<Extent> live;
+  for (const Extent& extent : extents) {
+    for (const auto& [part, patch] : patches_.cover(extent)) {
+      if (!patch) {
+        live.push_back(part);
+      } else if (patch->file != nullptr) {
+        patch->file->prefetch({patch->at, std::max<std::uint64_t>(patch->piece_bytes, part.length)});
+      }
+    }
+  }
+  if (!live.empty()) image.prefetch(live);
 }
 
 Result<std::optional<Extent>> View::next_data(store::Image& image, Extent extent) {

@@ -37,6 +37,7 @@ class View final : public store::ApplyObserver {
 
   Result<Bytes> read(store::Image& image, const Extent& extent,
                      store::OnBad on_bad = store::OnBad::kFail);
+  void prefetch(store::Image& image, std::span<const Extent> extents) const;  // As an Image's.
   // The first run within `extent` that may hold data.
   Result<std::optional<Extent>> next_data(store::Image& image, Extent extent);
   Status write(store::Image& image, const Extent& extent,

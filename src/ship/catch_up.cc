@@ -3,17 +3,12 @@
 #include <algorithm>
 #include <map>
 
-#include "store/block.h"
-#include "store/cut_cells.h"
-
 namespace tidemark::ship {
 namespace {
 
 using backlog::Place;
 using Hashes = std::map<Place, std::pair<std::uint64_t, std::uint64_t>>;
 
-constexpr std::size_t kMaxPieces = 1024;
-constexpr std::uint64_t kWidestGap = 64 * kKiB;  // That one read spans.
 constexpr std::uint64_t kMaxOwedWhileComparing = 64 * kMiB;
 
 Place end_of(const proto::Digests& digests) {
@@ -32,41 +27,21 @@ Hashes hashes_before(const proto::Digests& digests, Place end) {
   return hashes;
 }
 
-// `first`, which is the start of `owed`, and what follows closely: all within `most_bytes`, and cut
-// at the ends of blocks.
-std::vector<Extent> parts_to_read(const backlog::ExtentSet& owed, const Extent& first,
-                                  std::uint64_t most_bytes) {
-  std::vector<Extent> parts;
-  const std::uint64_t limit = first.offset + most_bytes;
-  std::uint64_t at = first.offset;
-  backlog::ExtentSet::Reader reader(owed);
-  for (auto next = reader.next(); next && parts.size() < kMaxPieces; next = reader.next()) {
-    const Extent extent = store::whole_cells(*next);
-    if (extent.volume != first.volume || extent.offset >= std::min(at + kWidestGap, limit)) break;
-    for (at = std::max(at, extent.offset); at < std::min(extent.end(), limit);) {
-      const std::uint64_t block_end = (at / store::kBlockBytes + 1) * store::kBlockBytes;
-      parts.push_back({first.volume, at, std::min({extent.end(), limit, block_end}) - at});
-      at = parts.back().end();
-    }
-  }
-  return parts;
-}
-
 }  // namespace
 
 CatchUp::CatchUp(env::Loop& loop, Original original, const VolumeSizes& volumes,
                  std::optional<backlog::ExtentSet> changes, Events events)
-    : loop_(loop), original_(std::move(original)), volumes_(volumes), events_(std::move(events)) {
-  if (changes) {
-    owed_ = std::move(*changes);
-  } else {
-    compare_from_ = Place{};
-    ask_if_idle();
-  }
+    : loop_(loop),
+      original_(std::move(original)),
+      volumes_(volumes),
+      events_(std::move(events)),
+      mover_(loop, original_, changes ? std::move(*changes) : backlog::ExtentSet{}) {
+  if (!changes) compare_from_ = Place{};
+  ask_if_idle();
 }
 
 void CatchUp::ask_if_idle() {
-  if (!compare_from_ || asked_ || owed_.bytes() > kMaxOwedWhileComparing) return;
+  if (!compare_from_ || asked_ || mover_.owed_bytes() > kMaxOwedWhileComparing) return;
   asked_.emplace();
   *asked_->mutable_from() = to_wire({{}, compare_from_->volume, compare_from_->offset});
   asked_->set_seed(loop_.random());
@@ -123,7 +98,7 @@ void CatchUp::note_differences(const proto::Digests& ours, const proto::Digests&
   for (const auto& [place, hash] : differing) {
     const auto volume = volumes_.find(place.volume);
     if (volume == volumes_.end() || place.offset >= volume->second) continue;
-    owed_.add(digest_block_at(place.volume, volume->second, place.offset));
+    mover_.owe(digest_block_at(place.volume, volume->second, place.offset));
   }
   compare_from_ = end;
   // A promotion leaves a shard no volume if all are newer than its cut.
@@ -147,68 +122,10 @@ std::uint64_t CatchUp::compared_bytes() const {
 }
 
 void CatchUp::read(Callback<Result<Content>> done) {
-  is_reading_ = true;
-  on_content_ = std::move(done);
-  loop_.post(lifetime_.guard([this] { read_more(); }));
-}
-
-void CatchUp::read_more() {
-  auto extent = backlog::ExtentSet::Reader(owed_).next();
-  if (extent) extent = store::whole_cells(*extent);
-  if (!extent || content_.pieces.size() >= kMaxPieces || content_.data.size() >= kMaxBatchBytes) {
-    return finish_read(std::exchange(content_, {}));
-  }
-  // A run may end inside a cell. Going back to the cell's start would find that run for ever.
-  if (backlog::begin_of(*extent) < read_until_) {
-    extent = {extent->volume, read_until_.offset, extent->end() - read_until_.offset};
-  }
-  original_.data_runs(*extent, 1,
-                      lifetime_.guard([this, extent](const Result<std::vector<Extent>>& runs) {
-                        if (!runs) return finish_read(std::unexpected(runs.error()));
-                        read_run(*extent, *runs);
-                      }));
-}
-
-void CatchUp::read_run(const Extent& extent, const std::vector<Extent>& runs) {
-  const std::uint64_t data_begin = runs.empty() ? extent.end() : runs.front().offset;
-  if (data_begin > extent.offset) {
-    add({extent.volume, extent.offset, data_begin - extent.offset}, {});
-    return loop_.post(lifetime_.guard([this] { read_more(); }));
-  }
-  auto add_read = [this](const Extent& span, std::vector<Extent> parts) {
-    auto on_read = [this, span, parts = std::move(parts)](const Result<Bytes>& data) {
-      if (!data) return finish_read(std::unexpected(data.error()));
-      for (const Extent& part : parts) {
-        const ByteView bytes = ByteView(*data).substr(part.offset - span.offset, part.length);
-        add(part, bytes.find_first_not_of('\0') == ByteView::npos ? ByteView{} : bytes);
-      }
-      loop_.post(lifetime_.guard([this] { read_more(); }));
-    };
-    original_.read_mended(span, lifetime_.guard(std::move(on_read)));
-  };
-  const std::uint64_t room = kMaxBatchBytes - content_.data.size();
-  // Commits wait only a moment for the partner, so small changes that lie close share a read.
-  if (runs.front().length < kWidestGap && !compare_from_) {
-    std::vector<Extent> parts = parts_to_read(owed_, extent, room);
-    const Extent span{extent.volume, extent.offset, parts.back().end() - extent.offset};
-    if (parts.size() > 1) return add_read(span, std::move(parts));
-  }
-  const Extent part{extent.volume, extent.offset, std::min(runs.front().length, room)};
-  add_read(part, {part});
-}
-
-void CatchUp::add(const Extent& extent, ByteView data) {
-  content_.pieces.push_back({extent, data.empty(), store::checksum_of(data)});
-  content_.data.append(data);
-  // A comparison adds only further on, so nothing before this extent is still owed.
-  read_until_ = backlog::end_of(extent);
-  owed_.take_before(read_until_);
-}
-
-void CatchUp::finish_read(Result<Content> content) {
-  is_reading_ = false;
-  ask_if_idle();
-  std::exchange(on_content_, {})(std::move(content));
+  mover_.read([this, done = std::move(done)](Result<Content> content) mutable {
+    if (content) ask_if_idle();
+    done(std::move(content));
+  });
 }
 
 }  // namespace tidemark::ship

@@ -6,16 +6,11 @@
 #include <memory>
 #include <optional>
 
-#include "backlog/extent_set.h"
 #include "ship/digest.h"
+#include "ship/mover.h"
 #include "store/blocks.h"
 
 namespace tidemark::ship {
-
-struct Content {
-  std::vector<backlog::Piece> pieces;
-  Bytes data;
-};
 
 class CatchUp {
  public:
@@ -31,33 +26,24 @@ class CatchUp {
           std::optional<backlog::ExtentSet> changes, Events events);
 
   void on_digests(proto::Digests theirs);
-  bool has_content() const { return !is_reading_ && !owed_.empty(); }
-  bool is_done() const { return !is_reading_ && owed_.empty() && !compare_from_; }
+  bool has_content() const { return mover_.has_content(); }
+  bool is_done() const { return mover_.is_done() && !compare_from_; }
   std::uint64_t compared_bytes() const;
-  // One batch's worth, no older than the store is at this call. `done` runs later.
-  void read(Callback<Result<Content>> done);
+  void read(Callback<Result<Content>> done);  // As Mover's.
 
  private:
   void ask_if_idle();
   void on_both_digests(proto::Digests ours, proto::Digests theirs);
   void note_differences(const proto::Digests& ours, const proto::Digests& theirs);
-  void read_more();
-  void read_run(const Extent& extent, const std::vector<Extent>& runs);
-  void add(const Extent& extent, ByteView data);
-  void finish_read(Result<Content> content);
 
   env::Loop& loop_;
   Original original_;
   const VolumeSizes& volumes_;
   Events events_;
-  backlog::ExtentSet owed_;
-  backlog::Place read_until_;
+  Mover mover_;
   std::optional<backlog::Place> compare_from_;
   std::optional<proto::DigestRequest> asked_;
   std::unique_ptr<DigestScan> scan_;
-  bool is_reading_ = false;
-  Content content_;
-  Callback<Result<Content>> on_content_;
   Lifetime lifetime_;
 };
 

@@ -13,7 +13,7 @@ constexpr Nanos kPatience = 350ms;
 constexpr Nanos kPatienceWhileSick = 5s;  // The delay may then be this copy's own.
 constexpr Nanos kPrompt = 100ms;
 constexpr Nanos kLendAfter = 500ms;
-constexpr std::uint64_t kCatchUpWindowBytes = 4 * kMiB;
+constexpr std::uint64_t kCatchUpWindowBytes = 32 * kMiB;  // With what is being read.
 constexpr std::size_t kCatchUpWindowBatches = 256;
 // Past either of these the partner is let go.
 constexpr std::uint64_t kMaxPendingBytes = 56 * kMiB;
@@ -203,13 +203,15 @@ void Relay::pump() {
     first_shared_cut_ = inbox_.newest().next_cut();
     send({.after = inbox_.newest(), .attaches = true});
     attach_count_ = confirmed_count_ + unconfirmed_.size();
-  } else if (catch_up_->has_content() && pending_bytes_ < kCatchUpWindowBytes &&
-             unconfirmed_.size() < kCatchUpWindowBatches) {
+  }
+  while (catch_up_->has_content() && pending_bytes_ < kCatchUpWindowBytes &&
+         unconfirmed_.size() < kCatchUpWindowBatches) {
     // Its place is kept, so that batches which come during the read are sent after it.
     queue_.push_back({.is_ready = false});
+    pending_bytes_ += kMaxBatchBytes;
     catch_up_->read([this](Result<Content> content) {
       if (!content) return line_.hang_up(content.error());
-      pending_bytes_ += content->data.size();
+      pending_bytes_ -= kMaxBatchBytes - content->data.size();
       queue_.front() = {.content = std::move(*content)};
       pump();
     });

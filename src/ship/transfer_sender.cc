@@ -56,8 +56,7 @@ Original TransferSender::counting(Original original) {
 
 void TransferSender::charge(Nanos& due, std::uint64_t bytes) const {
   // A little may be made up for, since timers are late.
-  if (rate_ != 0)
-    due = std::max(due, env_.clock.steady() - 20ms) + Nanos{bytes * (1s / 1ns) / rate_};
+  if (rate_ != 0) due = std::max(due, env_.clock.steady() - 20ms) + time_for(bytes);
 }
 
 void TransferSender::pump() {
@@ -66,13 +65,18 @@ void TransferSender::pump() {
   const Nanos now = env_.clock.steady();
   if (unasked_ && now >= scan_due_) ask_digests(*std::exchange(unasked_, std::nullopt));
   Nanos next = unasked_ ? scan_due_ : Nanos::max();
-  const bool has_room = encoding_ < kMostEncoding && link_bytes_ < window_.bytes() &&
-                        open_batches_ < kMostTransferBatches &&
-                        open_bytes_ + kMaxBatchBytes <= kMostTransferBytes;
-  if (has_room && catch_up_.has_content() && now < send_due_) {
-    next = std::min(next, send_due_);
-  } else if (has_room && catch_up_.has_content()) {
+  while (catch_up_.has_content() && encoding_ < kMostEncoding && link_bytes_ < window_.bytes() &&
+         open_batches_ < kMostTransferBatches &&
+         open_bytes_ + kMaxBatchBytes <= kMostTransferBytes) {
+    if (rate_ != 0 && now < send_due_ + time_for(reading_ * kMaxBatchBytes)) {
+      next = std::min(next, send_due_ + time_for(reading_ * kMaxBatchBytes));
+      break;
+    }
+    ++reading_;
+    ++open_batches_;
+    open_bytes_ += kMaxBatchBytes;
     catch_up_.read([this](Result<Content> content) {
+      --reading_;
       if (!content) return finish(std::unexpected(content.error()));
       encode(order_.skips_marks ? without_marks(*content) : std::move(*content));
       pump();
@@ -103,8 +107,7 @@ void TransferSender::encode(Content content) {
   const std::uint64_t plain_bytes = content.data.size();
   charge(send_due_, plain_bytes);
   ++encoding_;
-  ++open_batches_;
-  open_bytes_ += plain_bytes;
+  open_bytes_ -= kMaxBatchBytes - plain_bytes;
   worker_->compute(
       [this, content = std::move(content), level = effort_.zstd_level()]() mutable {
         const Nanos began = env_.clock.steady();

@@ -30,6 +30,7 @@ class TransferSender {
 
  private:
   Original counting(Original original);
+  Nanos time_for(std::uint64_t bytes) const { return Nanos{bytes * (1s / 1ns) / rate_}; }
   void charge(Nanos& due, std::uint64_t bytes) const;
   void pump();
   void ask_digests(const proto::DigestRequest& wanted);
@@ -44,6 +45,7 @@ class TransferSender {
   Nanos scan_due_ = Nanos::min();
   Nanos send_due_ = Nanos::min();
   std::optional<proto::DigestRequest> unasked_;
+  std::size_t reading_ = 0;
   std::size_t encoding_ = 0;
   std::size_t open_batches_ = 0;  // These two count from the reading on.
   std::uint64_t open_bytes_ = 0;
