@@ -63,13 +63,15 @@ void Snapshot::read(const Extent& extent, store::OnBad on_bad, Callback<Result<B
   auto reading = [extent](store::OnBad how) {
     return [extent, how](View& view, store::Image& image) { return view.read(image, extent, how); };
   };
-  run(extent.length, reading(store::OnBad::kFail),
+  run(
+      extent.length, reading(store::OnBad::kFail),
       [=, this, done = std::move(done)](Result<Bytes> content) mutable {
         if (content || content.error().code != store::kBadBlock) return done(std::move(content));
         mend({extent}, [=, this, done = std::move(done)](const Status&) mutable {
           run(extent.length, reading(on_bad), std::move(done));
         });
-      }, extent);
+      },
+      extent);
 }
 
 void Snapshot::enqueue(Task task) {

@@ -98,7 +98,8 @@ void View::prefetch(store::Image& image, std::span<const Extent> extents) const 
       if (!patch) {
         live.push_back(part);
       } else if (patch->file != nullptr) {
-        patch->file->prefetch({patch->at, std::max<std::uint64_t>(patch->piece_bytes, part.length)});
+        patch->file->prefetch(
+            {patch->at, std::max<std::uint64_t>(patch->piece_bytes, part.length)});
       }
     }
   }

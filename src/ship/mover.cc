@@ -13,8 +13,9 @@ using store::kBlockBytes;
 constexpr std::size_t kMostParts = 448;  // Each may become two pieces, and each block one more.
 // A caller on a source keeps one batch open, which leaves half of the store's readers to clients.
 constexpr std::size_t kMostReadsOfBatch = 16;
-constexpr std::size_t kMostUnfinishedReads = 128;    // Live batches may be queued behind them.
-constexpr std::uint64_t kLongestUnsurveyed = 64 * kKiB;  // Looking for holes costs as much as a read.
+constexpr std::size_t kMostUnfinishedReads = 128;  // Live batches may be queued behind them.
+constexpr std::uint64_t kLongestUnsurveyed =
+    64 * kKiB;  // Looking for holes costs as much as a read.
 // No read starts during a survey, so after a long run of data, more is taken on trust.
 constexpr std::uint64_t kLongRun = 1 * kMiB;
 constexpr std::uint64_t kTrustedPerRun = 16;
@@ -53,7 +54,8 @@ void Mover::read(Callback<Result<Content>> done) {
 
 void Mover::plan() {
   Batch& batch = batches_.back();
-  while (!owed_.empty() && batch.parts < kMostParts && batch.bytes + kBlockBytes <= kMaxBatchBytes) {
+  while (!owed_.empty() && batch.parts < kMostParts &&
+         batch.bytes + kBlockBytes <= kMaxBatchBytes) {
     Extent next = store::whole_cells(*backlog::ExtentSet::Reader(owed_).next());
     if (next.volume == likely_data_.volume && next.offset >= likely_data_.offset &&
         next.offset < likely_data_.end()) {
@@ -113,7 +115,8 @@ void Mover::start_reads(Batch& batch) {
       --unfinished_reads_;
       start_reads(batch);
     };
-    read.is_hole ? on_read(read.data) : original_.read_mended(read.span(), lifetime_.guard(on_read));
+    read.is_hole ? on_read(read.data)
+                 : original_.read_mended(read.span(), lifetime_.guard(on_read));
   }
   batch.is_starting = false;
   if (batch.finished == batch.reads.size()) loop_.post(lifetime_.guard([this] { deliver(); }));

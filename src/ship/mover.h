@@ -65,7 +65,7 @@ class Mover {
   Extent likely_data_{};  // Is read without looking for holes first.
   std::deque<Batch> batches_;
   bool is_planning_ = false;  // The last batch still takes parts.
-  std::size_t depth_ = 2;  // In batches. It grows only while reads have to wait.
+  std::size_t depth_ = 2;     // In batches. It grows only while reads have to wait.
   std::size_t unfinished_reads_ = 0;
   Lifetime lifetime_;
 };
