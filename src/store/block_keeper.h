@@ -12,6 +12,7 @@ class BlockKeeper final : public Blocks {
   struct Hooks {
     std::function<bool()> has_replayed;                            // As for the scrubber.
     Callback<const Extent&, Callback<Result<Bytes>>> read_newest;  // With marks for what is bad.
+    std::function<Lsn()> last_write;                               // Zero until there is one.
   };
 
   BlockKeeper(env::Env env, Host& host, std::string folder, std::shared_ptr<Volumes> volumes,

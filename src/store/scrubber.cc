@@ -8,8 +8,10 @@ namespace {
 constexpr Nanos kWatchInterval = 1s;
 constexpr Nanos kRestBetweenPasses = 24h;
 constexpr Nanos kPauseAfterFailure = 5s;
-constexpr std::size_t kMostUnwrittenSums = 1U << 19;
+constexpr std::size_t kMostUnwrittenSums = 1U << 20;
 constexpr std::uint64_t kStepBlocks = 256;
+constexpr std::uint64_t kAheadBytes = 24 * kMiB;
+constexpr Nanos kPauseForCheckpoint = 50ms;
 constexpr std::uint64_t kBlocksBetweenSaves = 256 * kStepBlocks;
 
 // A pause is a multiple of what the step took, so a busy disk gets longer ones.
@@ -68,11 +70,11 @@ Status look_at(Volume& volume) {
 
 // Gives how many bytes of data there were.
 Result<std::uint64_t> check(Volume& volume, std::uint64_t first, std::uint64_t end,
-                            bool has_replayed) {
+                            bool has_replayed, bool is_read_ahead) {
   const env::Range range{first * kBlockBytes, (end - first) * kBlockBytes};
   Bytes content;
   resize_unfilled(content, range.length);
-  const bool was_cached = volume.file().read_cached(range.offset, content);
+  const bool was_cached = !is_read_ahead && volume.file().read_cached(range.offset, content);
   const auto all = volume.read_blocks(first, content);
   TRY(all);
   if (std::ranges::count(*all, BlockState::kUnknown, &BlockFacts::state) != 0) {
@@ -154,18 +156,40 @@ void Scrubber::start_step() {
   const std::shared_ptr<Volume> volume = choose();
   if (!volume) return;
   is_stepping_ = true;
-  worker_->compute([volume, has_replayed = hooks_.has_replayed(),
-                    now = env_.clock.wall()] { return take_step(*volume, has_replayed, now); },
-                   [this, volume, began = env_.clock.steady()](const Result<Step>& step) {
-                     finish_step(*volume, step, env_.clock.steady() - began);
-                   });
+  is_flat_out_ =
+      !lull_.is_broken(hooks_.last_write(), env_.clock.steady()) && volume->record().has_unknown();
+  if (is_flat_out_) read_ahead(volume);
+  worker_->compute(
+      [volume, has_replayed = hooks_.has_replayed(), is_read_ahead = is_flat_out_,
+       now = env_.clock.wall()] { return take_step(*volume, has_replayed, is_read_ahead, now); },
+      [this, volume, began = env_.clock.steady()](const Result<Step>& step) {
+        finish_step(*volume, step, env_.clock.steady() - began);
+      });
 }
 
-Result<Scrubber::Step> Scrubber::take_step(Volume& volume, bool has_replayed, Nanos now) {
+void Scrubber::read_ahead(const std::shared_ptr<Volume>& volume) {
+  const std::uint64_t at = volume->record().scrub_next() * kBlockBytes;
+  const auto [serial, until] = started_until_;
+  const std::uint64_t from = serial == volume->serial() ? std::max(at, until) : at;
+  const std::uint64_t to = std::min(at + kAheadBytes, volume->size());
+  if (from >= to) return;
+  started_until_ = {volume->serial(), to};
+  if (!ahead_) ahead_ = env_.loop.worker("scrub-ahead", env::Priority::kLeisurely);
+  ahead_->run(
+      [=] {
+        if (volume->record().scrub_next() * kBlockBytes >= to) return;  // The steps were quicker.
+        const auto data = volume->file().next_data(from).value_or(std::nullopt);
+        if (data && data->offset < to) volume->file().prefetch({data->offset, to - data->offset});
+      },
+      {});
+}
+
+Result<Scrubber::Step> Scrubber::take_step(Volume& volume, bool has_replayed, bool is_read_ahead,
+                                           Nanos now) {
   const std::uint64_t blocks = blocks_to_hold(volume.size());
   const std::uint64_t first = std::min(volume.record().scrub_next(), blocks);
   if (volume.record().has_unknown() && volume.sums().unwritten_runs() > kMostUnwrittenSums) {
-    return fail("its new checksums wait for a checkpoint");
+    return Step{.awaits_checkpoint = true};
   }
   Step step;
   std::uint64_t end = first;
@@ -177,7 +201,7 @@ Result<Scrubber::Step> Scrubber::take_step(Volume& volume, bool has_replayed, Na
     if (end == first) {
       // Within one leaf of checksums, so that each leaf is healed.
       end = std::min((first / kStepBlocks + 1) * kStepBlocks, blocks);
-      const auto bytes = check(volume, first, end, has_replayed);
+      const auto bytes = check(volume, first, end, has_replayed, is_read_ahead);
       TRY(bytes);
       step.read_bytes = *bytes;
     }
@@ -208,6 +232,7 @@ void Scrubber::finish_step(Volume& volume, const Result<Step>& step, Nanos took)
     failed_[volume.serial()] = env_.clock.steady() + kPauseAfterFailure;
     return pause_->set(0ns);
   }
+  if (step->awaits_checkpoint) return pause_->set(kPauseForCheckpoint);
   scrubbed_bytes_ += step->read_bytes;
   const auto hurried = hurried_.find(volume.serial());
   const bool is_hurried = hurried != hurried_.end();
@@ -221,9 +246,10 @@ void Scrubber::finish_step(Volume& volume, const Result<Step>& step, Nanos took)
   if (step->found_damage && !volume.is_list_full()) pace = kAmidDamage;
   pace.bytes_per_second =
       std::max(pace.bytes_per_second, least_bytes_per_second(volumes_->present()));
-  pause_->set(std::max(Nanos(1s) * static_cast<std::int64_t>(step->read_bytes) /
-                           static_cast<std::int64_t>(pace.bytes_per_second),
-                       std::min(took * pace.pause_per_step, kPauseAfterFailure)));
+  pause_->set(is_flat_out_ ? 0ns
+                           : std::max(Nanos(1s) * static_cast<std::int64_t>(step->read_bytes) /
+                                          static_cast<std::int64_t>(pace.bytes_per_second),
+                                      std::min(took * pace.pause_per_step, kPauseAfterFailure)));
   hooks_.on_step();
 }
 

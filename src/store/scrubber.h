@@ -1,8 +1,9 @@
 // Reads every volume within kScrubPeriod, to find bad blocks while another copy still has them, and
-// gives checksums to blocks that have none. Also watches for a file that changes under the store.
-// Loop thread only.
+// gives checksums to blocks that have none: as fast as the disk allows while nothing is written.
+// Also watches for a file that changes under the store. Loop thread only.
 #pragma once
 
+#include "store/lull.h"
 #include "store/volumes.h"
 
 namespace tidemark::store {
@@ -11,6 +12,7 @@ class Scrubber {
  public:
   struct Hooks {
     std::function<bool()> has_replayed;  // All that the last crash interrupted is applied again.
+    std::function<Lsn()> last_write;
     Callback<> on_step;
   };
 
@@ -25,12 +27,14 @@ class Scrubber {
     std::uint64_t blocks = 0;      // Passed, holes too.
     std::uint64_t read_bytes = 0;  // Of data.
     bool found_damage = false;
+    bool awaits_checkpoint = false;
   };
 
-  static Result<Step> take_step(Volume& volume, bool has_replayed, Nanos now);
+  static Result<Step> take_step(Volume& volume, bool has_replayed, bool is_read_ahead, Nanos now);
   void watch();
   std::shared_ptr<Volume> choose();
   void start_step();
+  void read_ahead(const std::shared_ptr<Volume>& volume);
   void finish_step(Volume& volume, const Result<Step>& step, Nanos took);
 
   env::Env env_;
@@ -42,9 +46,13 @@ class Scrubber {
   Troubles troubles_;
   VolumeId last_chosen_{};
   bool is_stepping_ = false;
+  Lull lull_{Lsn{}};
+  bool is_flat_out_ = false;
+  std::pair<std::uint64_t, std::uint64_t> started_until_;  // A serial, and an offset.
   std::unique_ptr<env::Timer> watch_timer_;
   std::unique_ptr<env::Timer> pause_;
   std::unique_ptr<env::Worker> worker_;
+  std::unique_ptr<env::Worker> ahead_;  // Made when first needed.
 };
 
 }  // namespace tidemark::store

@@ -38,7 +38,8 @@ class JournaledStore final : public Store, private Host {
                 {[this, found = head()] { return applied() >= found && !applier_.has_staging(); },
                  [this](const Extent& extent, Callback<Result<Bytes>> done) {
                    read(extent, std::move(done), OnBad::kMark);
-                 }}),
+                 },
+                 [this] { return last_write_; }}),
         reported_(progress()) {
     wake();
   }
@@ -177,7 +178,7 @@ class JournaledStore final : public Store, private Host {
     volumes_->note_use();
     journal_.append_prepared();
     for (std::size_t record = 0; record < count; ++record) overlay_.on_append();
-    return head();
+    return last_write_ = head();
   }
   void drop_prepared() override { journal_.drop_prepared(); }
 
@@ -338,7 +339,7 @@ class JournaledStore final : public Store, private Host {
     volumes_->note_use();
     const Lsn end = journal_.append(kind, extent, payload).end;
     overlay_.on_append();
-    return end;
+    return last_write_ = end;
   }
 
   void read_once(const Extent& extent, Callback<Result<Bytes>> done) {
@@ -405,6 +406,7 @@ class JournaledStore final : public Store, private Host {
   Lsn kept_from_{UINT64_MAX};
   Lsn pinned_from_{UINT64_MAX};
   bool is_turn_posted_ = false;
+  Lsn last_write_{};
   bool is_halted_ = false;
   bool is_held_ = false;
   std::optional<Lsn> wary_until_;
