@@ -163,13 +163,15 @@ Status restore_shards(Session& session, const RestoreOptions& options) {
   bool withholds = false;
   std::optional<restore::Restoration> restoration;
   std::optional<Ticker> ticker;
+  Forecast forecast;
   auto say_progress = [&] {
     const restore::Progress& progress = restoration->progress();
     if (progress.total_bytes == 0) return;
-    fmt::print(stderr, "{:.1f}% compared, {} moved\n",
-               100 * static_cast<double>(progress.passed_bytes) /
-                   static_cast<double>(progress.total_bytes),
-               config::format_size(progress.moved_bytes));
+    const double share =
+        static_cast<double>(progress.passed_bytes) / static_cast<double>(progress.total_bytes);
+    fmt::print(stderr, "{:.1f}% compared, {} moved{}\n", 100 * share,
+               config::format_size(progress.moved_bytes),
+               forecast.time_left(share, session.env().clock.steady()));
   };
   auto confirm = [&](const restore::Plan& plan) -> Status {
     needs_check =

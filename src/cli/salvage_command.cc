@@ -40,8 +40,10 @@ Status export_differences(Session& session, const admin::SiteStatus& deposed,
   };
   auto finish = [&](const std::string& shard) { return outputs.at(shard).finish(); };
   std::optional<history::Divergence> divergence;
-  const Ticker ticker(session.env().loop,
-                      [&] { fmt::print(stderr, "{:.1f}% compared\n", 100 * divergence->share()); });
+  const Ticker ticker(session.env().loop, [&, forecast = Forecast()]() mutable {
+    fmt::print(stderr, "{:.1f}% compared{}\n", 100 * divergence->share(),
+               forecast.time_left(divergence->share(), session.env().clock.steady()));
+  });
   return session.await<Status>([&](auto done) {
     divergence.emplace(session.env(), session.config(), pairs,
                        history::Divergence::Events{save, finish, done});

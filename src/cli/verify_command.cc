@@ -15,11 +15,12 @@ constexpr std::uint64_t kMostLines = 1000;
 constexpr int kSitesDiffer = 2;
 
 struct VerifyOptions {
-  std::string rate = "50MB/s";
+  std::string rate = "none";
   std::vector<std::string> volumes;
   bool repair = false;
   bool trust_source = false;
   bool yes = false;
+  bool from_start = false;
 };
 
 std::string verdict_on(const history::Finding& finding) {
@@ -59,14 +60,17 @@ struct Tally {
 
 Result<history::CheckOptions> check_options(const config::Config& config,
                                             const VerifyOptions& options) {
-  const auto rate = parse_rate_option(options.rate);
+  const auto rate = parse_rate_or_none(options.rate);
   TRY(rate);
   std::set<std::string> unknown(options.volumes.begin(), options.volumes.end());
   for (const auto& [name, shard] : config.shards) {
     for (const config::Volume& volume : shard.volumes) unknown.erase(volume.name);
   }
   if (!unknown.empty()) return fail("the config has no volume {}", config::quote(*unknown.begin()));
-  return history::CheckOptions{*rate, options.repair && options.yes, options.trust_source};
+  return history::CheckOptions{.rate = *rate,
+                               .repair = options.repair && options.yes,
+                               .trust_source = options.trust_source,
+                               .resumes = !options.from_start};
 }
 
 void say_what_is_left(const Tally& tally, const VerifyOptions& options) {
@@ -93,10 +97,12 @@ Status verify(const Invocation& invocation, const VerifyOptions& options) {
 
   Tally tally;
   std::optional<history::Verification> verification;
+  Forecast forecast;
   const Ticker ticker(session.env().loop, [&] {
     const history::Progress progress = verification->progress();
-    fmt::print(stderr, "{:.1f}% compared, {} read\n", 100 * progress.share,
-               config::format_size(progress.read_bytes));
+    fmt::print(stderr, "{:.1f}% compared, {} read{}\n", 100 * progress.share,
+               config::format_size(progress.read_bytes),
+               forecast.time_left(progress.share, session.env().clock.steady()));
     if (!progress.awaited.empty()) fmt::print(stderr, "Waiting for {}\n", progress.awaited.front());
   });
   const auto outcome = session.await<history::Outcome>([&](auto done) {
@@ -110,6 +116,10 @@ Status verify(const Invocation& invocation, const VerifyOptions& options) {
     fmt::print("Compared {} of data at cut {}.\n",
                config::format_size(verification->progress().read_bytes),
                fmt::join(outcome.cuts, ", then "));
+  }
+  if (const double resumed = verification->progress().resumed_share; resumed > 0) {
+    fmt::print("An interrupted run had found {:.1f}% equal. --from-start reads that again.\n",
+               100 * resumed);
   }
   for (const std::string& problem : outcome.problems) fmt::print("Not compared: {}\n", problem);
   if (tally.ranges != 0) say_what_is_left(tally, options);
@@ -130,8 +140,11 @@ void add_verify_command(CLI::App& app) {
   CLI::App& command = add_site_command(
       app, "verify", "Compare the sites at one cut by checksums, while writes go on",
       [options](const Invocation& invocation) { return verify(invocation, *options); });
-  command.add_option("--rate", options->rate, "How fast each shard is read")->capture_default_str();
+  command.add_option("--rate", options->rate, "A limit to how fast each shard is read")
+      ->capture_default_str();
   command.add_option("--volume", options->volumes, "Compare only this one; may be repeated");
+  command.add_flag("--from-start", options->from_start,
+                   "Do not go on where an interrupted run stopped");
   auto* repair =
       command.add_flag("--repair", options->repair, "Send the standby the ranges that differ");
   command.add_flag("--trust-source", options->trust_source, "Even where the source may be wrong")

@@ -1,6 +1,7 @@
 #include "history/disputed.h"
 
-#include "history/scan.h"
+#include <xxhash.h>
+
 #include "store/displaced.h"
 
 namespace tidemark::history {
@@ -8,10 +9,10 @@ namespace tidemark::history {
 Status set_aside(env::Disk& disk, const std::string& shard_folder, const Disputed& version) {
   const std::string folder = store::disputed_folder(shard_folder);
   TRY(disk.make_folders(folder));
-  const auto file =
-      disk.open(fmt::format("{}/{}.{}.{}.{:016x}", folder, version.volume, version.offset,
-                            version.holder, checksum_of(version.content, 0)),
-                env::OpenMode::kCreate);
+  const auto file = disk.open(
+      fmt::format("{}/{}.{}.{}.{:016x}", folder, version.volume, version.offset, version.holder,
+                  XXH3_64bits(version.content.data(), version.content.size())),
+      env::OpenMode::kCreate);
   TRY(file);
   TRY((*file)->write(0, version.content));
   TRY((*file)->sync());

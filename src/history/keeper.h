@@ -14,6 +14,7 @@
 #include "history/drill.h"
 #include "history/kept_cuts.h"
 #include "history/last_commit.h"
+#include "history/scan.h"
 #include "history/sending.h"
 #include "history/window.h"
 #include "ship/inbox.h"
@@ -72,8 +73,10 @@ class Keeper {
     bool owes_reply = false;
     std::optional<wire::CutName> awaited;
     bool wants_partings = false;
+    Lsn head_at_pin{};
     std::shared_ptr<Snapshot> snapshot;
-    std::unique_ptr<Sending> sending;  // Of that.
+    std::unique_ptr<Sending> sending;  // These two are of that.
+    std::unique_ptr<Scanner> scanner;
   };
 
   void on_request(wire::CallerId id, const proto::Request& request, Bytes body);
@@ -81,7 +84,7 @@ class Keeper {
   std::string partner() const;  // The node with the shard's other copy in this site, or empty.
   Status use_view(wire::CallerId id, const proto::Request& request, Bytes body);
   Status send_view(wire::CallerId id, const proto::Send& order, store::OnBad on_bad);
-  void scan(wire::CallerId id, const proto::Scan& order, bool has_mended);
+  void scan(wire::CallerId id, const proto::Scan& order);
   void repair(wire::CallerId id, const Extent& extent, Bytes content);
   Status lend(wire::CallerId id, const proto::Borrow& order);
   void send(wire::CallerId id, proto::Reply message, Bytes body = {});
@@ -148,6 +151,8 @@ class Keeper {
   // The first commit that it stored in this epoch. An earlier process may have had drills up to it.
   std::optional<std::uint64_t> first_commit_;
   std::map<wire::CallerId, Caller> callers_;
+  proto::Bookmark bookmark_;
+  Nanos bookmark_ends_at_{};
   Callback<> held_back_;
   KeptCuts kept_;
   std::optional<Borrower> borrower_;

@@ -6,8 +6,8 @@
 #include "history/disputed.h"
 #include "history/keeper.h"
 #include "history/protocol.h"
-#include "history/scan.h"
 #include "ship/layout.h"
+#include "store/lull.h"
 #include "wire/images.h"
 #include "wire/pack.h"
 #include "wire/record.h"
@@ -15,6 +15,8 @@
 namespace tidemark::history {
 
 namespace {
+
+constexpr Nanos kBookmarkLife = 24h;
 
 store::OnBad on_bad_of(const proto::Request& request) {
   return request.marks_lost_blocks() ? store::OnBad::kMark : store::OnBad::kFail;
@@ -41,6 +43,10 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
   TRY(wire::check_format("the command's protocol", request.version(), kVersion));
   const bool reads_the_past =
       request.pin().has_back_to() || request.has_read() || request.has_borrow();
+  if (request.has_bookmark() && service_.peer(id).is_operator) {
+    bookmark_ = request.bookmark();
+    bookmark_ends_at_ = env_.clock.boot() + kBookmarkLife;
+  }
   proto::Reply answer;
   if (request.order_case() == proto::Request::ORDER_NOT_SET) {
     Bytes members;
@@ -118,7 +124,7 @@ Status Keeper::use_view(wire::CallerId id, const proto::Request& request, Bytes 
     return fail("it has no such range: give the command and the nodes the same config");
   }
   if (request.has_scan()) {
-    scan(id, request.scan(), false);
+    scan(id, request.scan());
   } else if (request.has_read()) {
     snapshot->read(extent, on_bad, [this, id](Result<Bytes> content) {
       content ? send(id, {}, std::move(*content)) : reply(id, std::unexpected(content.error()));
@@ -171,26 +177,20 @@ Status Keeper::lend(wire::CallerId id, const proto::Borrow& order) {
   return {};
 }
 
-void Keeper::scan(wire::CallerId id, const proto::Scan& order, bool has_mended) {
-  auto work = [order](View& view, store::Image& image) { return scan_view(view, image, order); };
-  Snapshot& snapshot = *callers_.at(id).snapshot;
-  snapshot.run(kTurnBytes, work, [=, this, &snapshot](Result<proto::Digests> digests) {
+void Keeper::scan(wire::CallerId id, const proto::Scan& order) {
+  Caller& caller = callers_.at(id);
+  if (!caller.scanner) {
+    // A standby need not yield: the command asks it no faster than the source answers.
+    auto has_clients = [this, lull = store::Lull(caller.head_at_pin)]() mutable {
+      return inbox_ == nullptr && lull.is_broken(store_.head(), env_.clock.steady());
+    };
+    caller.scanner = std::make_unique<Scanner>(env_, caller.snapshot, has_clients);
+  }
+  caller.scanner->scan(order, [this, id](Result<proto::Digests> digests) {
     if (!digests) return reply(id, std::unexpected(digests.error()));
-    if (digests->unreadable().empty() || has_mended) {
-      proto::Reply answer;
-      *answer.mutable_digests() = std::move(*digests);
-      return send(id, std::move(answer));
-    }
-    std::vector<Extent> unreadable;
-    for (const std::uint64_t offset : digests->unreadable()) {
-      if (unreadable.empty() || unreadable.back().end() != offset) {
-        unreadable.push_back({VolumeId{order.range().volume()}, offset});
-      }
-      unreadable.back().length += std::min(order.block_bytes(), digests->end() - offset);
-    }
-    snapshot.mend(unreadable, [=, this](const Status& mended) {
-      mended&& callers_.contains(id) ? scan(id, order, true) : reply(id, mended);
-    });
+    proto::Reply answer;
+    *answer.mutable_digests() = std::move(*digests);
+    send(id, std::move(answer));
   });
 }
 
@@ -214,6 +214,8 @@ void Keeper::repair(wire::CallerId id, const Extent& extent, Bytes content) {
 
 Status Keeper::pin(wire::CallerId id, const proto::Pin& pin) {
   Caller& caller = callers_.at(id);
+  caller.head_at_pin = store_.head();
+  caller.scanner.reset();
   caller.sending.reset();
   caller.snapshot.reset();
   const bool awaits_limit =
@@ -365,6 +367,9 @@ void Keeper::send(wire::CallerId id, proto::Reply message, Bytes body) {
   caller.awaited.reset();
   message.set_id(caller.request);
   message.mutable_state()->MergeFrom(state());
+  if (caller.snapshot && !caller.scanner && env_.clock.boot() < bookmark_ends_at_) {
+    *message.mutable_bookmark() = bookmark_;
+  }
   if (caller.snapshot) *message.mutable_pinned() = caller.snapshot->point();
   service_.send(id, wire::pack(message, std::move(body)));
 }

@@ -6,42 +6,125 @@
 #include "history/protocol.h"
 
 namespace tidemark::history {
+namespace {
+constexpr std::uint64_t kGentleTurnBytes = 512 * kKiB;  // A client's write may queue behind these.
+constexpr Nanos kLongestScan = 2s;
+}  // namespace
 
-std::uint64_t checksum_of(ByteView block, std::uint64_t seed) {
-  return XXH3_64bits_withSeed(block.data(), block.size(), seed);
+// The blocks of a range that hold data.
+struct Scanner::Course {
+  Extent left;  // Not hashed yet.
+  std::uint64_t block_bytes = 0;
+  std::deque<Extent> started;
+  std::uint64_t started_until = 0;
+  std::uint64_t data_end = 0;
+
+  Status start_reading(View& view, store::Image& image, std::uint64_t bytes) {
+    std::vector<Extent> blocks;
+    while (started_until < left.end() && started.size() * block_bytes < bytes) {
+      if (started_until >= data_end) {
+        const auto run =
+            view.next_data(image, {left.volume, started_until, left.end() - started_until});
+        TRY(run);
+        data_end = *run ? (*run)->end() : left.end();
+        started_until =
+            *run ? (*run)->offset - ((*run)->offset - started_until) % block_bytes : left.end();
+        if (!*run) break;
+      }
+      started.push_back(
+          {left.volume, started_until, std::min(block_bytes, left.end() - started_until)});
+      started_until = blocks.emplace_back(started.back()).end();
+    }
+    view.prefetch(image, blocks);
+    return {};
+  }
+
+  Result<proto::Digests> hash(View& view, store::Image& image, std::uint64_t bytes,
+                              std::uint64_t seed) {
+    proto::Digests digests;
+    for (; !started.empty() && digests.read_bytes() < bytes; started.pop_front()) {
+      const Extent& block = started.front();
+      const auto content = view.read(image, block);
+      TRY(view.health());
+      if (!content) {
+        digests.add_unreadable(block.offset);
+      } else if (!is_zeroes(*content)) {
+        digests.add_offsets(block.offset);
+        digests.add_hashes(XXH3_64bits_withSeed(content->data(), content->size(), seed));
+      }
+      digests.set_read_bytes(digests.read_bytes() + block.length);
+    }
+    digests.set_end(started.empty() ? started_until : started.front().offset);
+    left = {left.volume, digests.end(), left.end() - digests.end()};
+    return digests;
+  }
+};
+
+Scanner::Scanner(env::Env env, std::shared_ptr<Snapshot> snapshot,
+                 std::function<bool()> has_clients)
+    : clock_(env.clock),
+      snapshot_(std::move(snapshot)),
+      has_clients_(std::move(has_clients)),
+      timer_(env.loop.timer([this] { take_turn(); })) {}
+
+void Scanner::scan(const proto::Scan& order, Callback<Result<proto::Digests>> done) {
+  if (order.block_bytes() != kCoarseBlockBytes && order.block_bytes() != kFineBlockBytes) {
+    return done(fail("checksums are not made of blocks of {} bytes", order.block_bytes()));
+  }
+  order_ = order;
+  order_.set_most_bytes(
+      std::clamp(order.most_bytes(), kTurnBytes, kMostBlocksInScan * order.block_bytes()));
+  digests_.Clear();
+  digests_.set_end(order.range().offset());
+  ends_at_ = clock_.steady() + kLongestScan;
+  done_ = std::move(done);
+  take_turn();
 }
 
-Result<proto::Digests> scan_view(View& view, store::Image& image, const proto::Scan& scan) {
-  const Extent range = extent_of(scan.range());
-  const std::uint64_t block_bytes = scan.block_bytes();
-  if (block_bytes != kCoarseBlockBytes && block_bytes != kFineBlockBytes) {
-    return fail("checksums are not made of blocks of {} bytes", block_bytes);
+void Scanner::take_turn() {
+  const Extent range = extent_of(order_.range());
+  const Extent left{range.volume, digests_.end(), range.end() - digests_.end()};
+  if (!course_ || course_->left != left || course_->block_bytes != order_.block_bytes()) {
+    course_ = std::make_shared<Course>(
+        Course{.left = left, .block_bytes = order_.block_bytes(), .started_until = left.offset});
   }
-  proto::Digests digests;
-  std::uint64_t at = range.offset;
-  std::uint64_t data_end = 0;
-  while (at < range.end() && digests.read_bytes() < kTurnBytes) {
-    if (at >= data_end) {
-      const auto run = view.next_data(image, {range.volume, at, range.end() - at});
-      TRY(run);
-      at = *run ? (*run)->offset - ((*run)->offset - at) % block_bytes : range.end();
-      if (!*run) break;
-      data_end = (*run)->end();
-    }
-    const Extent block{range.volume, at, std::min(block_bytes, range.end() - at)};
-    const auto content = view.read(image, block);
-    TRY(view.health());
-    if (!content) {
-      digests.add_unreadable(at);
-    } else if (!is_zeroes(*content)) {
-      digests.add_offsets(at);
-      digests.add_hashes(checksum_of(*content, scan.seed()));
-    }
-    digests.set_read_bytes(digests.read_bytes() + block.length);
-    at = block.end();
+  const bool is_gentle = has_clients_();
+  const std::uint64_t ahead =
+      is_gentle ? kGentleTurnBytes : std::min(kAheadBytes, order_.most_bytes());
+  const std::uint64_t bytes = std::min(ahead, kTurnBytes);
+  snapshot_->run(
+      bytes,
+      [=, course = course_, seed = order_.seed()](View& view,
+                                                  store::Image& image) -> Result<proto::Digests> {
+        TRY(course->start_reading(view, image, ahead));
+        return course->hash(view, image, bytes, seed);
+      },
+      lifetime_.guard([this, is_gentle, began = clock_.steady()](Result<proto::Digests> digests) {
+        on_turn(std::move(digests), is_gentle ? clock_.steady() - began : 0ns);
+      }));
+}
+
+void Scanner::on_turn(Result<proto::Digests> digests, Nanos rest) {
+  if (!digests) {
+    course_.reset();
+    return std::exchange(done_, {})(std::move(digests));
   }
-  digests.set_end(at);
-  return digests;
+  has_mended_ = !has_mended_ && !digests->unreadable().empty();
+  if (has_mended_) {
+    std::vector<Extent> unreadable;
+    for (const std::uint64_t offset : digests->unreadable()) {
+      if (unreadable.empty() || unreadable.back().end() != offset) {
+        unreadable.push_back({course_->left.volume, offset});
+      }
+      unreadable.back().length += std::min(order_.block_bytes(), digests->end() - offset);
+    }
+    return snapshot_->mend(unreadable, lifetime_.guard([this](const Status&) { take_turn(); }));
+  }
+  digests->set_read_bytes(digests->read_bytes() + digests_.read_bytes());
+  digests_.MergeFrom(*digests);
+  const bool is_over = course_->left.length == 0 || digests_.read_bytes() >= order_.most_bytes() ||
+                       clock_.steady() >= ends_at_;
+  is_over ? std::exchange(done_, {})(std::move(digests_)) : timer_->set(rest);
 }
 
 }  // namespace tidemark::history

@@ -8,7 +8,8 @@
 namespace tidemark::history {
 namespace {
 constexpr Nanos kPatience = 60s;
-}
+constexpr Nanos kStepTime = 500ms;  // Beside which a round trip counts for little.
+}  // namespace
 
 ShardCheck::ShardCheck(env::Env env, std::vector<config::Volume> volumes, CheckOptions options,
                        Callback<const Finding&> on_finding)
@@ -34,6 +35,7 @@ std::vector<std::string> ShardCheck::limit_to(
     if (size == sizes.end() && volume.size != 0) lacking.push_back(volume.name);
     volume.size = size == sizes.end() ? 0 : std::min(volume.size, size->second);
   }
+  if (!lacking.empty()) is_clean_ = false;
   pass_finished_volumes();
   return lacking;
 }
@@ -47,27 +49,54 @@ bool ShardCheck::is_to_compare(const std::string& name) const {
 void ShardCheck::pass_finished_volumes() {
   while (!is_done() && offset_ >= volumes_[volume_].size) {
     ++volume_;
-    offset_ = fine_until_ = 0;
+    offset_ = 0;
   }
+}
+
+proto::Bookmark ShardCheck::bookmark() const {
+  proto::Bookmark bookmark;
+  for (const auto& volume : volumes_)
+    bookmark.add_volumes(std::to_underlying(volume_id(volume.name)));
+  bookmark.set_finished_volumes(volume_);
+  bookmark.set_offset(offset_);
+  return bookmark;
+}
+
+void ShardCheck::resume(const Answers& pinned) {
+  if (!std::exchange(options_.resumes, false)) return;
+  std::pair<std::size_t, std::uint64_t> place{volumes_.size(), 0};
+  for (const auto& answer : pinned) {
+    const proto::Bookmark& kept = answer->reply.bookmark();
+    if (!std::ranges::equal(kept.volumes(), bookmark().volumes())) return;
+    place = std::min(place, {kept.finished_volumes(), kept.offset()});
+  }
+  std::tie(volume_, offset_) = std::max(place, {volume_, offset_});
+  pass_finished_volumes();
+  resumed_bytes_ = passed_bytes();
 }
 
 void ShardCheck::run(Lines lines, Callback<Status> done) {
   lines_ = std::move(lines);
   done_ = std::move(done);
+  suspects_.clear();
   unsettled_.clear();
   timer_->set(0ns);
 }
 
 void ShardCheck::scan() {
   pass_finished_volumes();
-  if (is_done()) return finish({});
-  const config::Volume& volume = volumes_[volume_];
-  fine_until_ = std::min(fine_until_, volume.size);
-  const bool is_fine = offset_ < fine_until_;
   proto::Request request;
+  if (is_clean_) *request.mutable_bookmark() = bookmark();
+  if (is_done()) return ask_all(lines_, request, kPatience, [this](const Answers&) { finish({}); });
+  const config::Volume& volume = volumes_[volume_];
+  const bool is_fine = !suspects_.empty();
   proto::Scan& scan = *request.mutable_scan();
-  *scan.mutable_range() =
-      range_of({volume_id(volume.name), offset_, (is_fine ? fine_until_ : volume.size) - offset_});
+  *scan.mutable_range() = range_of({volume_id(volume.name), offset_,
+                                    (is_fine ? suspects_.front().end() : volume.size) - offset_});
+  if (!is_fine) {
+    scan.set_most_bytes(options_.rate == 0 ? step_bytes_
+                                           : std::min(step_bytes_, options_.rate / 4));
+  }
   scan.set_block_bytes(is_fine ? kFineBlockBytes : kCoarseBlockBytes);
   scan.set_seed(env_.loop.random());
   next_scan_at_ = env_.clock.steady();
@@ -80,23 +109,33 @@ void ShardCheck::on_digests(const Answers& answers, const proto::Scan& scan) {
   std::vector<const proto::Digests*> digests;
   const Extent asked = extent_of(scan.range());
   std::uint64_t read = 0;
-  scanned_to_ = asked.end();
+  std::uint64_t end = asked.end();
   for (const auto& answer : answers) {
     digests.push_back(&answer->reply.digests());
-    scanned_to_ = std::min(scanned_to_, digests.back()->end());
+    end = std::min(end, digests.back()->end());
     read = std::max(read, digests.back()->read_bytes());
   }
-  if (scanned_to_ <= offset_) return finish(fail("a node sent checksums of another range"));
+  if (end <= offset_) return finish(fail("a node sent checksums of another range"));
+  read = std::min({read, end - offset_, 2 * kMostBlocksInScan * kCoarseBlockBytes});
   read_bytes_ += read;
-  next_scan_at_ += Nanos{std::min(read, 2 * kTurnBytes) * (1s / 1ns) / options_.rate};
+  const Nanos took = std::max(env_.clock.steady() - next_scan_at_, kStepTime / 8);
+  if (options_.rate != 0) next_scan_at_ += Nanos{read * (1s / 1ns) / options_.rate};
 
   const auto differences =
-      judge(digests, {asked.volume, offset_, scanned_to_ - offset_}, scan.block_bytes());
+      judge(digests, {asked.volume, offset_, end - offset_}, scan.block_bytes());
   if (scan.block_bytes() == kFineBlockBytes) {
     unsettled_.assign(differences.begin(), differences.end());
-  } else if (!differences.empty()) {
-    scanned_to_ = differences.front().extent.offset;
-    fine_until_ = differences.back().extent.end();
+    suspects_.front() = {asked.volume, end, asked.end() - end};
+    if (end == asked.end()) suspects_.pop_front();
+    return settle_next();
+  }
+  if (end < asked.end()) step_bytes_ = read * kStepTime.count() / took.count();
+  scanned_to_ = end;
+  for (const Difference& difference : differences) {
+    if (suspects_.empty() || difference.extent.end() - suspects_.back().offset > kTurnBytes) {
+      suspects_.push_back(difference.extent);
+    }
+    suspects_.back().length = difference.extent.end() - suspects_.back().offset;
   }
   settle_next();
 }
@@ -114,7 +153,7 @@ void ShardCheck::settle_next() {
         doubt == Doubt::kStandby || (options_.trust_source && doubt != Doubt::kSourceUnreadable);
     if (options_.repair && has_good_source) return repair(unsettled_.front());
   }
-  offset_ = scanned_to_;
+  offset_ = suspects_.empty() ? scanned_to_ : suspects_.front().offset;
   timer_->set(std::max(next_scan_at_ - env_.clock.steady(), 0ns));
 }
 
@@ -159,6 +198,7 @@ void ShardCheck::report(bool is_repaired, Bytes content) {
   for (const std::size_t copy : found.copies) finding.copies.push_back(lines_[copy]->node());
   for (const std::size_t party : found.unreadable)
     finding.unreadable.push_back(lines_[party]->node());
+  is_clean_ &= is_repaired;
   offset_ = found.extent.end();
   unsettled_.pop_front();
   on_finding_(finding);

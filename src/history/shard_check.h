@@ -10,10 +10,11 @@
 namespace tidemark::history {
 
 struct CheckOptions {
-  std::uint64_t rate = 50'000'000;  // Bytes a second that each copy of a shard reads.
-  bool repair = false;              // Where the source is not in doubt,
-  bool trust_source = false;        // or there too.
-  bool fetch = false;               // In place of a repair, each finding gets the source's bytes.
+  std::uint64_t rate = 0;     // Bytes a second that each copy of a shard reads. Zero: no limit.
+  bool repair = false;        // Where the source is not in doubt,
+  bool trust_source = false;  // or there too.
+  bool fetch = false;         // In place of a repair, each finding gets the source's bytes.
+  bool resumes = false;       // Leaves out what an interrupted run has found equal.
 };
 
 struct Finding {
@@ -36,15 +37,20 @@ class ShardCheck {
   // Leaves out what is yet to be compared beyond these sizes. Gives the volumes that they lack.
   std::vector<std::string> limit_to(const google::protobuf::Map<std::string, std::uint64_t>& sizes);
   bool is_to_compare(const std::string& name) const;
+  // Goes to the earliest of the bookmarks in the answers to a pin, if each has one.
+  void resume(const Answers& pinned);
+  void leave_no_more_bookmarks() { is_clean_ = false; }
   // `lines` begin with the source's. It hangs them up before `done`.
   void run(Lines lines, Callback<Status> done);
   bool is_done() const { return volume_ == volumes_.size(); }
-  std::uint64_t passed_bytes() const;  // Of the volumes, holes included.
+  std::uint64_t passed_bytes() const;                             // Of the volumes, holes included.
+  std::uint64_t resumed_bytes() const { return resumed_bytes_; }  // Of those.
   std::uint64_t read_bytes() const { return read_bytes_; }
 
  private:
   void pass_finished_volumes();
   void scan();
+  proto::Bookmark bookmark() const;
   void on_digests(const Answers& answers, const proto::Scan& scan);
   void settle_next();
   void repair(const Difference& difference);
@@ -60,10 +66,13 @@ class ShardCheck {
   Callback<Status> done_;
   std::size_t volume_ = 0;
   std::uint64_t offset_ = 0;      // All before it is compared and reported.
-  std::uint64_t scanned_to_ = 0;  // Where offset_ goes once unsettled_ is empty.
-  std::uint64_t fine_until_ = 0;  // Up to here, small blocks are compared.
+  std::uint64_t scanned_to_ = 0;  // Up to here, all is equal but for the two below.
+  std::deque<Extent> suspects_;   // To be compared in small blocks.
   std::deque<Difference> unsettled_;
   std::uint64_t read_bytes_ = 0;
+  std::uint64_t resumed_bytes_ = 0;
+  std::uint64_t step_bytes_ = 32 * kMiB;  // Of one scan.
+  bool is_clean_ = true;                  // All so far was compared, and is equal.
   Nanos next_scan_at_{};
   std::unique_ptr<env::Timer> timer_;
 };

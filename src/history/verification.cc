@@ -48,6 +48,7 @@ Progress Verification::progress() const {
   Progress progress;
   for (const Job& job : std::views::values(jobs_)) {
     progress.share += static_cast<double>(job.check->passed_bytes()) / total_bytes_;
+    progress.resumed_share += static_cast<double>(job.check->resumed_bytes()) / total_bytes_;
     progress.read_bytes += job.check->read_bytes();
     if (job.is_waiting) progress.awaited.push_back(job.absent.front());
   }
@@ -150,10 +151,14 @@ void Verification::start(Job& job, const Answers& pinned) {
     const auto& whole = pinned[i]->reply.state().whole_sizes();
     for (const auto& [volume, size] : pinned.front()->reply.state().whole_sizes()) {
       if (whole.contains(volume) || !job.check->is_to_compare(volume)) continue;
+      job.check->leave_no_more_bookmarks();
       outcome_.problems.push_back(
           fmt::format("{}: it is not protected on {}", volume, job.lines[i]->node()));
     }
   }
+  if (!job.absent.empty()) job.check->leave_no_more_bookmarks();
+  job.source = job.lines.front();
+  job.check->resume(pinned);
   job.check->run(job.lines, [this, &job](const Status& outcome) { end_job(job, outcome); });
 }
 
@@ -177,7 +182,15 @@ void Verification::end_round() {
   if (!unfinished.empty() && clock_.steady() - progressed_at_ < kTimeWithoutProgress)
     return pause_->set(kPause);
   for (const Job& job : unfinished) outcome_.problems.push_back(job.problem);
-  std::exchange(events_.done, {})(std::move(outcome_));
+  // The next run must begin anew, and does unless every copy has a bookmark.
+  Lines sources;
+  for (const Job& job : std::views::values(jobs_)) {
+    if (job.source != nullptr) sources.push_back(job.source);
+  }
+  auto finish = [this](const Answers&) { std::exchange(events_.done, {})(std::move(outcome_)); };
+  proto::Request request;
+  request.mutable_bookmark();
+  sources.empty() ? finish({}) : ask_all(sources, request, kPatience, finish);
 }
 
 }  // namespace tidemark::history

@@ -16,7 +16,8 @@ struct Outcome {
 };
 
 struct Progress {
-  double share = 0;  // Of the volumes' sizes.
+  double share = 0;          // Of the volumes' sizes.
+  double resumed_share = 0;  // An interrupted run had found so much of that equal.
   std::uint64_t read_bytes = 0;
   std::vector<std::string> awaited;  // The copies that shards are waiting for, and why.
 };
@@ -38,6 +39,7 @@ class Verification {
     std::unique_ptr<ShardCheck> check;
     Lines lines;                      // Of this round: the source's first.
     std::vector<std::string> absent;  // Why copies took no part.
+    Line* source = nullptr;           // Once it has begun.
     std::string problem;
     bool is_waiting = false;
   };

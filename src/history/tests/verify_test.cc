@@ -98,6 +98,41 @@ TEST(Verify, KeepsToItsRate) {
   EXPECT_GT(rig.world().now() - began, 10s);
 }
 
+constexpr simulator::Shape kOneLargeShard{
+    .east_nodes = 1, .shards = 1, .data_bytes = 16 * kMiB, .is_prefilled = true};
+
+// Interrupts it once it has read `most_bytes`, and has had the time to say so.
+Progress verify_up_to(Rig& rig, std::uint64_t most_bytes, bool resumes = true) {
+  bool is_done = false;
+  const Verification verification(
+      rig.env(), rig.config(), {}, {.rate = kMiB, .resumes = resumes},
+      {[](const Finding&) { ADD_FAILURE(); },
+       [&](const Outcome& outcome) { is_done = outcome.problems.empty(); }});
+  EXPECT_TRUE(rig.world().run_until(
+      [&] { return is_done || verification.progress().read_bytes > most_bytes; }, 1min));
+  return verification.progress();
+}
+
+TEST(Verify, GoesOnOnceWhereItWasInterrupted) {
+  Rig rig(1, kOneLargeShard);
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.catch_up());
+  const std::uint64_t all = verify_up_to(rig, UINT64_MAX).read_bytes;
+  ASSERT_GT(all, 5 * kMiB);
+  verify_up_to(rig, 5 * kMiB);
+  const Progress resumed = verify_up_to(rig, UINT64_MAX);
+  EXPECT_GT(resumed.resumed_share, 0);
+  EXPECT_LE(resumed.read_bytes, all - kTurnBytes);
+  EXPECT_EQ(verify_up_to(rig, UINT64_MAX).read_bytes, all);
+
+  verify_up_to(rig, 5 * kMiB);
+  EXPECT_EQ(verify_up_to(rig, UINT64_MAX, false).read_bytes, all);
+
+  verify_up_to(rig, 5 * kMiB);
+  rig.hosts().start("west-1");  // Its disk may be another now.
+  EXPECT_EQ(verify_up_to(rig, UINT64_MAX).read_bytes, all);
+}
+
 TEST(Verify, SaysSoWhenTheSourceIsGone) {
   Rig rig;
   ASSERT_OK(rig.start());
