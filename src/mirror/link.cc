@@ -1,6 +1,5 @@
 #include "mirror/link.h"
 
-#include "mirror/run.h"
 #include "wire/pack.h"
 
 namespace tidemark::mirror {
@@ -18,17 +17,15 @@ bool RunSource::has_records_from(Lsn lsn) const {
   return lsn >= store_.in_memory_from() && store_.head() - lsn <= kRecentBytes;
 }
 
-Result<const RunSource::Packed*> RunSource::run_from(Lsn lsn) {
-  if (last_ && last_->begin == lsn) return &*last_;
+Result<RunSource::Packed> RunSource::run_from(Lsn lsn) {
   if (lsn < store_.tail()) return fail("it fell behind the journal");
-  auto run = read_run(store_, lsn, secret_);
+  auto run = reader_.read(lsn);
   TRY(run);
   const Lsn end = end_of(*run);
   Bytes body = std::exchange(*run->mutable_data(), {});
   proto::ToKeeper request;
   *request.mutable_run() = std::move(*run);
-  last_ = {lsn, end, pack(request, std::move(body))};
-  return &*last_;
+  return Packed{end, pack(request, std::move(body))};
 }
 
 env::Message RunSource::pack(proto::ToKeeper& request, Bytes body) const {
@@ -131,10 +128,10 @@ void Link::pump() {
   const store::Store& store = source_.store();
   while (*sent_ < store.head()) {
     if (*sent_ - received_ >= kWindowBytes) return;
-    const auto run = source_.run_from(*sent_);
+    auto run = source_.run_from(*sent_);
     if (!run) return close(run.error());
-    channel_->send((*run)->message);
-    sent_ = (*run)->end;
+    channel_->send(std::move(run->message));
+    sent_ = run->end;
   }
   if (*sent_ >= live_from_) return;
   live_from_ = *sent_;

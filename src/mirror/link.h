@@ -7,31 +7,30 @@
 
 #include "env/dialer.h"
 #include "mirror/custody.h"
+#include "mirror/run.h"
 #include "store/store.h"
 
 namespace tidemark::mirror {
 
-// Reads each run once, however many links send it.
+// Makes the messages of all a shard's links.
 class RunSource {
  public:
   struct Packed {
-    Lsn begin{};
     Lsn end{};
     env::Message message;
   };
 
-  RunSource(store::Store& store, Bytes secret) : store_(store), secret_(std::move(secret)) {}
+  RunSource(store::Store& store, Bytes secret) : store_(store), reader_(store, std::move(secret)) {}
   const store::Store& store() const { return store_; }
   void set_trim(Lsn trim) { trim_ = trim; }
   bool has_records_from(Lsn lsn) const;  // And will for a while yet.
-  Result<const Packed*> run_from(Lsn lsn);
+  Result<Packed> run_from(Lsn lsn);
   env::Message pack(proto::ToKeeper& request, Bytes body = {}) const;
 
  private:
   store::Store& store_;
-  Bytes secret_;
+  RunReader reader_;
   Lsn trim_{};
-  std::optional<Packed> last_;
 };
 
 class Link {

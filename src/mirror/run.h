@@ -1,6 +1,7 @@
 // Journal records as they travel to a neighbour and back: the journal's own bytes.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "mirror/mirror.pb.h"
@@ -21,9 +22,26 @@ struct Record {
   std::uint64_t voucher = 0;
 };
 
-// The next records after `from`, which is before head(). Fails if they have left memory.
-Result<proto::Run> read_run(const store::Store& store, Lsn from, const Bytes& secret);
-// The same for records that have. They get other hashes, and need vouch_for(). Blocks.
+// Reads the journal's memory, and vouches for each record once, however many neighbours get it.
+class RunReader {
+ public:
+  RunReader(const store::Store& store, Bytes secret) : store_(store), secret_(std::move(secret)) {}
+  // The next records after `from`, which is before head(). Fails if they have left memory.
+  Result<proto::Run> read(Lsn from);
+
+ private:
+  struct Vouched {
+    Lsn begin{};
+    std::uint64_t voucher = 0;
+  };
+
+  const store::Store& store_;
+  Bytes secret_;
+  std::deque<Vouched> newest_;  // Consecutive records,
+  Lsn newest_end_{};            // which end here.
+};
+
+// For records that have left memory. They get other hashes, and need vouch_for(). Blocks.
 Result<proto::Run> read_run(store::JournalReader& reader, Lsn from);
 Status vouch_for(proto::Run& run, const store::Store& store, const Bytes& secret);
 inline Lsn end_of(const proto::Run& run) { return Lsn{run.begin() + run.data().size()}; }

@@ -8,10 +8,22 @@
 namespace tidemark::os {
 namespace {
 
-constexpr std::size_t kSliceBytes = 64 * kKiB;  // The work of one turn.
-constexpr std::size_t kSmallBytes = 8 * kKiB;   // Cheaper to copy, or to send, than to put off.
+constexpr std::size_t kSliceBytes = 64 * kKiB;  // The most that the loop reads at a time.
+constexpr std::size_t kSmallBytes = 8 * kKiB;   // Cheaper to copy than to encrypt apart.
+constexpr std::size_t kJobBytes = 40 * kKiB;    // Less costs the loop no more than a job does.
 constexpr int kFramesOfStream = 4;  // Within one read delay. A question and its sequel are fewer.
 constexpr std::size_t kFrameCostBytes = kKiB;  // Counts tiny frames against a slice too.
+
+// Stops at the end of the frame. False if the socket runs dry first.
+Result<bool> read_payload(TlsStream& tls, FrameParser& parser) {
+  while (parser.state() == FrameParser::State::kReading) {
+    const auto count = tls.read(parser.space());
+    TRY(count);
+    if (*count == 0) return false;
+    TRY(parser.advance(*count));
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -41,6 +53,20 @@ Connection::Connection(Transport& transport, Owner& owner, std::unique_ptr<Socke
   socket_->when_readable([this] { start_tls(TlsStream::Side::kAcceptor); });
 }
 
+// The socket must be destroyed on the loop, so `done` holds it and not `work`.
+void Connection::lend(auto& worker, bool reads, auto work, auto done) {
+  loan_ = Loan{reads, heard()};
+  worker.compute(std::move(work), lifetime_.guard([this, done, socket = socket_, tls = tls_,
+                                                   parser = parser_](const Result<bool>& outcome) {
+    loan_.reset();
+    done(outcome);
+  }));
+}
+
+Connection::Heard Connection::heard() const {
+  return loan_ ? loan_->before : Heard{tls_->bytes_heard(), tls_->arrival()};
+}
+
 void Connection::start_tls(TlsStream::Side side) {
   tls_ = std::make_shared<TlsStream>(transport_.identity.context(), socket_->descriptor(), side,
                                      transport_.clock);
@@ -49,19 +75,15 @@ void Connection::start_tls(TlsStream::Side side) {
 }
 
 void Connection::shake_hands() {
-  is_in_handshake_step_ = true;
   auto step = [&tls = *tls_, alive = std::weak_ptr(alive_)] {
     return alive.expired() ? Result<bool>(false) : tls.shake_hands();
   };
-  transport_.handshakes->compute(step, [this, alive = std::weak_ptr(alive_), socket = socket_,
-                                        tls = tls_](const auto& is_done) {
-    if (!alive.expired()) on_handshake_step(is_done);
-  });
+  lend(*transport_.handshakes, true, step,
+       [this](const Result<bool>& is_done) { on_handshake_step(is_done); });
 }
 
 void Connection::on_handshake_step(const Result<bool>& is_done) {
-  is_in_handshake_step_ = false;
-  const auto is_flushed = tls_->flush();  // After a failure, this sends the alert.
+  const auto is_flushed = tls_->push();  // After a failure, this sends the alert.
   if (!is_done) return end(is_done.error());
   if (!*is_done) {
     if (!is_flushed) return end(is_flushed.error());
@@ -72,8 +94,8 @@ void Connection::on_handshake_step(const Result<bool>& is_done) {
     if (!dialled_) refuse(passed.error().message);
     return end(passed.error());
   }
-  write_in_turn();
-  read_in_turn();
+  writing_ = Writing::kDue;
+  write_then_read();
 }
 
 Status Connection::check_peer() {
@@ -120,49 +142,64 @@ void Connection::let_stream_gather() {
 
 bool Connection::has_heard() {
   if (!tls_) return false;
-  if (is_in_handshake_step_) return true;  // The wait is ours, not the peer's.
-  if (std::exchange(bytes_heard_, tls_->bytes_heard()) != tls_->bytes_heard()) return true;
+  if (loan_ && loan_->reads) return true;  // The wait is ours, not the peer's.
+  if (std::exchange(bytes_heard_, heard().bytes) != heard().bytes) return true;
   pollfd unread{.fd = socket_->descriptor(), .events = POLLIN};
   return poll(&unread, 1, 0) != 0;
 }
 
 void Connection::resume() {
-  if (std::exchange(is_paused_, false)) read_in_turn();
+  if (std::exchange(is_paused_, false)) read_soon();
 }
 
 void Connection::wait_to_read() {
-  socket_->when_readable([this] { bulk_ ? read_in_turn() : read_slice(); });
+  is_flooded_ = false;
+  socket_->when_readable(lifetime_.guard([this] { read_slice(); }));
 }
 
-void Connection::read_in_turn() {
-  transport_.turns.take(lifetime_.guard([this] { read_slice(); }));
+void Connection::read_soon() {
+  transport_.reactor.post(lifetime_.guard([this] { read_slice(); }));
 }
 
 void Connection::read_slice() {
   const std::weak_ptr alive = alive_;
-  for (std::size_t spent = 0;;) {
-    if (parser_.state() == FrameParser::State::kHasHeader) {
-      is_paused_ = !owner_->admit(*this, parser_.header());
+  FrameParser& parser = *parser_;
+  is_read_due_ = false;
+  for (std::size_t spent = 0; !loan_;) {
+    if (parser.state() == FrameParser::State::kHasHeader) {
+      is_paused_ = !owner_->admit(*this, parser.header());
       if (is_paused_) return;
-      parser_.admit();
+      parser.admit();
     }
-    if (parser_.state() == FrameParser::State::kHasFrame) {
+    if (parser.state() == FrameParser::State::kHasFrame) {
       greeting_timer_.reset();
       if (gather_timer_ && ++recent_frames_ == 1 && !is_gathering_) gather_timer_->set(read_delay_);
-      Frame frame = parser_.take();
+      Frame frame = parser.take();
       frame.message.arrived = tls_->arrival();
-      owner_->on_frame(*this, std::move(frame));
+      const bool has_more = tls_->has_read_ahead();
+      owner_->on_frame(*this, std::move(frame));  // What it sends may begin a loan.
       if (alive.expired()) return;
-      if (!tls_->has_read_ahead()) return wait_to_read();  // Saves a read that finds nothing.
+      if (!has_more) return wait_to_read();  // Saves a read that finds nothing.
       spent += kFrameCostBytes;
+      continue;
     }
-    if (spent >= kSliceBytes) return read_in_turn();
-    const auto count = tls_->read(parser_.space());
+    is_flooded_ |= spent >= kSliceBytes;
+    if (is_flooded_ && parser.space().size() >= 2 * kSliceBytes) return read_in_job();
+    if (spent >= kSliceBytes) return read_soon();
+    const auto count = tls_->read(parser.space());
     if (!count) return end(count.error());
     if (*count == 0) return wait_to_read();
-    if (const Status parsed = parser_.advance(*count); !parsed) return end(parsed.error());
+    if (const Status parsed = parser.advance(*count); !parsed) return end(parsed.error());
     spent += *count;
   }
+  is_read_due_ = true;
+}
+
+void Connection::read_in_job() {
+  lend(
+      transport_.crew, true,
+      [&tls = *tls_, &parser = *parser_] { return read_payload(tls, parser); },
+      [this](const Result<bool>& read) { read ? write_then_read() : end(read.error()); });
 }
 
 void Connection::enqueue(Frame frame) {
@@ -181,9 +218,7 @@ void Connection::enqueue(Frame frame) {
 }
 
 void Connection::flush() {
-  if (!is_idle() || pieces_.empty()) return;
-  const bool is_small = pieces_.size() == 1 && pieces_.front().size() <= kSmallBytes;
-  is_small ? write_slice() : write_in_turn();
+  if (is_idle() && !pieces_.empty()) write();
 }
 
 void Connection::send(Frame frame) {
@@ -192,49 +227,54 @@ void Connection::send(Frame frame) {
 }
 
 void Connection::refuse(const std::string& reason) {
-  CHECK(!is_in_handshake_step_);
+  CHECK(!loan_);
   enqueue({.kind = FrameKind::kRefusal, .message = {reason.substr(0, kMaxControlBytes)}});
-  std::ignore = push_slice();
+  for (Bytes& piece : pieces_) tls_->enqueue(std::move(piece));
+  std::ignore = tls_->push();
 }
 
-void Connection::write_in_turn() {
-  writing_ = Writing::kInTurn;
-  transport_.turns.take(lifetime_.guard([this] {
-    write_slice();
-    if (is_idle() || is_blocked()) owner_->on_written(*this);
-  }));
+void Connection::write() {
+  writing_ = Writing::kDue;
+  if (loan_) return;
+  for (Bytes& piece : pieces_) tls_->enqueue(std::move(piece));
+  pieces_.clear();
+  if (tls_->queued_bytes() < kJobBytes) return note_push(tls_->push());
+  lend(
+      transport_.crew, false, [&tls = *tls_] { return tls.push(); },
+      [this](const Result<bool>& is_unblocked) {
+        // Reading comes first, or a steady sender would never hear its peer.
+        const std::weak_ptr alive = alive_;
+        note_push(is_unblocked);
+        if (is_read_due_) read_slice();
+        if (!alive.expired()) go_on_writing();
+      });
 }
 
-void Connection::write_slice() {
-  const auto is_flushed = push_slice();
-  if (!is_flushed) {
+void Connection::note_push(const Result<bool>& is_unblocked) {
+  if (!is_unblocked) {
     // The reader meets the end as well, after whatever the peer said last, and reports it.
     writing_ = Writing::kBroken;
     shutdown(socket_->descriptor(), SHUT_RDWR);
-  } else if (!*is_flushed) {
+  } else if (!*is_unblocked) {
     writing_ = Writing::kBlocked;
-    socket_->when_writable([this] { write_in_turn(); });
-  } else if (pieces_.empty()) {
+    socket_->when_writable(lifetime_.guard([this] {
+      writing_ = Writing::kDue;
+      go_on_writing();
+    }));
+  } else if (tls_->queued_bytes() == 0 && pieces_.empty()) {
     writing_ = Writing::kIdle;
-  } else {
-    write_in_turn();
   }
 }
 
-// Encrypts more only when the last slice has left. True if this one has too.
-Result<bool> Connection::push_slice() {
-  for (std::size_t room = tls_->unsent_bytes() == 0 ? kSliceBytes : 0;
-       room > 0 && !pieces_.empty();) {
-    const ByteView part = ByteView(pieces_.front()).substr(encrypted_, room);
-    TRY(tls_->write(part));
-    room -= part.size();
-    encrypted_ += part.size();
-    if (encrypted_ == pieces_.front().size()) {
-      pieces_.pop_front();
-      encrypted_ = 0;
-    }
-  }
-  return tls_->flush();
+void Connection::go_on_writing() {
+  if (writing_ == Writing::kDue) write();
+  if (is_idle() || is_blocked()) owner_->on_written(*this);
+}
+
+void Connection::write_then_read() {
+  const std::weak_ptr alive = alive_;
+  if (writing_ == Writing::kDue) go_on_writing();
+  if (!alive.expired()) read_slice();
 }
 
 }  // namespace tidemark::os

@@ -2,18 +2,21 @@
 // either way before the peer's certificate has passed, bar a refusal.
 //
 // The owner is never called from inside its own calls, and may destroy the connection when called.
+//
+// The loop encrypts and decrypts only what is too little to wake a thread for. For more, and for a
+// handshake, it *lends* the stream to a job, and does not touch it until that is done.
 #pragma once
 
-#include <deque>
 #include <optional>
+#include <vector>
 
 #include "os/beat.h"
+#include "os/crew.h"
 #include "os/frame.h"
 #include "os/introducer.h"
 #include "os/reactor.h"
 #include "os/tcp_flow.h"
 #include "os/tls_stream.h"
-#include "os/turns.h"
 
 namespace tidemark::os {
 
@@ -23,7 +26,7 @@ struct Transport {
   Reactor& reactor;
   std::string group;
   TlsIdentity identity;
-  Turns turns;
+  Crew crew;
   std::unique_ptr<env::Worker> handshakes;  // One takes a millisecond, and callers come in crowds.
   Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
   Introducer* introducer = nullptr;
@@ -49,7 +52,7 @@ class Connection {
   Connection(Transport& transport, Owner& owner, std::unique_ptr<Socket> accepted);
 
   void hand_to(Owner& owner) { owner_ = &owner; }
-  // Reads only in turns, and leaves little unsent in the kernel, where no other stripe can take it.
+  // Leaves little unsent in the kernel, where no other stripe can take it.
   void set_bulk(Congestion congestion);
   // See env::ChannelOptions.
   void set_read_delay(Nanos delay);
@@ -57,7 +60,7 @@ class Connection {
   const env::Peer& peer() const { return peer_; }
 
   void enqueue(Frame frame);
-  void flush();  // A few bytes go at once; more go in turns.
+  void flush();  // A few bytes go at once; more go later.
   void send(Frame frame);
   // Tells the peer why, as far as the socket takes it now. Destroy the connection next.
   void refuse(const std::string& reason);
@@ -68,7 +71,7 @@ class Connection {
   bool is_paused() const { return is_paused_; }
   // Whether anything has arrived since the last call, read or not.
   bool has_heard();
-  std::optional<Nanos> heard_at() const { return tls_ ? tls_->arrival() : std::nullopt; }
+  std::optional<Nanos> heard_at() const { return tls_ ? heard().at : std::nullopt; }
   // Whether a message has been queued since the last call.
   bool has_spoken() { return std::exchange(has_spoken_, false); }
   bool is_established() const { return tls_ != nullptr; }  // As far as TCP goes.
@@ -76,9 +79,20 @@ class Connection {
   bool awaits_greeting() const { return tls_ && greeting_timer_; }
 
  private:
-  enum class Writing { kNotYet, kIdle, kInTurn, kBlocked, kBroken };
+  // kDue: it goes on as soon as the loop has the stream back.
+  enum class Writing { kNotYet, kIdle, kDue, kBlocked, kBroken };
+  struct Heard {
+    std::uint64_t bytes = 0;
+    std::optional<Nanos> at;
+  };
+  struct Loan {
+    bool reads = false;
+    Heard before;
+  };
 
   Connection(Transport& transport, Owner& owner);
+  void lend(auto& worker, bool reads, auto work, auto done);
+  Heard heard() const;
   void start_tls(TlsStream::Side side);
   void shake_hands();
   void on_handshake_step(const Result<bool>& is_done);
@@ -86,12 +100,14 @@ class Connection {
 
   void wait_to_read();
   void let_stream_gather();
-  void read_in_turn();
+  void read_soon();
   void read_slice();
+  void read_in_job();
 
-  void write_in_turn();
-  void write_slice();
-  Result<bool> push_slice();
+  void write();
+  void note_push(const Result<bool>& is_unblocked);
+  void go_on_writing();
+  void write_then_read();
 
   void end(Error error) { owner_->on_end(*this, std::move(error)); }
 
@@ -99,14 +115,16 @@ class Connection {
   Owner* owner_;
   std::optional<std::string> dialled_;
   env::Peer peer_;
-  // A step of the handshake shares these two, and nothing else may use the stream meanwhile.
+  // A loan is of these three, and may outlast the connection.
   std::shared_ptr<Socket> socket_;
   std::shared_ptr<TlsStream> tls_;
-  bool is_in_handshake_step_ = false;
+  std::shared_ptr<FrameParser> parser_ = std::make_shared<FrameParser>();
+  std::optional<Loan> loan_;
   std::unique_ptr<env::Timer> greeting_timer_;
   std::optional<Congestion> bulk_;
 
-  FrameParser parser_;
+  bool is_read_due_ = false;  // Once the loan ends.
+  bool is_flooded_ = false;   // A slice was not enough, and the socket has not run dry since.
   bool is_paused_ = false;
   std::uint64_t bytes_heard_ = 0;
   Nanos read_delay_{};
@@ -116,8 +134,7 @@ class Connection {
 
   bool has_spoken_ = false;
   Writing writing_ = Writing::kNotYet;
-  std::deque<Bytes> pieces_;   // Not yet encrypted.
-  std::size_t encrypted_ = 0;  // Of the first piece.
+  std::vector<Bytes> pieces_;  // Not yet given to the stream.
 
   Lifetime lifetime_;
   std::shared_ptr<char> alive_ = std::make_shared<char>();

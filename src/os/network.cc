@@ -16,6 +16,8 @@ namespace {
 
 using Acceptor = Callback<std::unique_ptr<env::Channel>>;
 
+constexpr std::size_t kTlsThreads = 4;  // Each moves over 1 GB a second.
+
 // In a process with threads, each doubling of the descriptor table stops the caller for an RCU
 // grace period, some 20 ms. A new leader's callers would double it again and again.
 void grow_descriptor_table() {
@@ -42,7 +44,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
                    reactor,
                    config.group,
                    std::move(identity),
-                   {clock, reactor},
+                   {reactor, "tls", kTlsThreads},
                    reactor.worker("handshakes", env::Priority::kBackground),
                    limits.greeting,
                    introducer} {}

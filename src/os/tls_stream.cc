@@ -13,6 +13,8 @@ namespace tidemark::os {
 namespace {
 
 constexpr std::size_t kReadAheadBytes = 64 * kKiB;
+constexpr std::size_t kSliceBytes = 256 * kKiB;
+constexpr int kSlicesPerPush = 4;  // Nothing is read meanwhile.
 // One AES-GCM key is good for 2^24 records (RFC 8446, 5.5), which a busy stream sends in minutes.
 constexpr std::uint64_t kWritesPerKey = 1 << 14;
 
@@ -100,20 +102,44 @@ Result<std::size_t> TlsStream::read(std::span<char> out) {
   return 0;
 }
 
-Status TlsStream::write(ByteView data) {
-  if (++writes_ % kWritesPerKey == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
-  std::size_t count = 0;
-  if (SSL_write_ex(ssl_.get(), data.data(), data.size(), &count) == 1) return {};
-  return fail("TLS: {}", pki::take_openssl_error());
+void TlsStream::enqueue(Bytes piece) {
+  plain_bytes_ += piece.size();
+  plain_.push_back(std::move(piece));
+}
+
+// Encrypts more only when the last slice has left.
+Result<bool> TlsStream::push() {
+  for (int slices = 0; slices < kSlicesPerPush && queued_bytes() > 0; ++slices) {
+    if (unsent_.empty()) TRY(encrypt_slice());
+    if (auto has_left = flush(); !has_left || !*has_left) return has_left;
+  }
+  return true;
+}
+
+Status TlsStream::encrypt_slice() {
+  for (std::size_t room = kSliceBytes; room > 0 && !plain_.empty();) {
+    if (++writes_ % kWritesPerKey == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    const ByteView part = ByteView(plain_.front()).substr(encrypted_, room);
+    if (std::size_t count = 0; SSL_write_ex(ssl_.get(), part.data(), part.size(), &count) != 1) {
+      return fail("TLS: {}", pki::take_openssl_error());
+    }
+    room -= part.size();
+    plain_bytes_ -= part.size();
+    encrypted_ += part.size();
+    if (encrypted_ == plain_.front().size()) {
+      plain_.pop_front();
+      encrypted_ = 0;
+    }
+  }
+  return {};
 }
 
 Result<bool> TlsStream::flush() {
-  if (unsent_bytes() == 0) return true;
-  const ssize_t count =
-      TEMP_FAILURE_RETRY(send(socket_, unsent_.data() + sent_, unsent_bytes(), MSG_NOSIGNAL));
+  const ssize_t count = TEMP_FAILURE_RETRY(
+      send(socket_, unsent_.data() + sent_, unsent_.size() - sent_, MSG_NOSIGNAL));
   if (count < 0 && errno != EAGAIN) return fail("{}", std::generic_category().message(errno));
   if (count > 0) sent_ += count;
-  if (unsent_bytes() > 0) return false;
+  if (sent_ < unsent_.size()) return false;
   unsent_.clear();
   sent_ = 0;
   return true;

@@ -1,7 +1,8 @@
-// OpenSSL on a non-blocking socket. No call waits. Output gathers in a buffer until flush(), so
-// that one system call carries several TLS records.
+// OpenSSL on a non-blocking socket. No call waits. Output is encrypted a slice at a time, so that
+// one system call carries several TLS records. One thread at a time may use it.
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include "base/units.h"
@@ -19,7 +20,7 @@ class TlsStream {
   TlsStream(const TlsStream&) = delete;
   TlsStream& operator=(const TlsStream&) = delete;
 
-  Result<bool> shake_hands();         // False: flush, and call again once the socket is readable.
+  Result<bool> shake_hands();         // False: push, and call again once the socket is readable.
   Result<pki::Subject> peer() const;  // After the handshake.
 
   Result<std::size_t> read(std::span<char> out);  // Zero: wait until the socket is readable.
@@ -27,17 +28,23 @@ class TlsStream {
   std::uint64_t bytes_heard() const { return BIO_number_read(SSL_get_rbio(ssl_.get())); }
   std::optional<Nanos> arrival() const { return arrivals_.arrival(); }  // Of all read so far.
 
-  Status write(ByteView data);  // Encrypts all of it into the buffer.
-  Result<bool> flush();         // False: call again once the socket is writable.
-  std::size_t unsent_bytes() const { return unsent_.size() - sent_; }
+  void enqueue(Bytes piece);
+  std::size_t queued_bytes() const { return plain_bytes_ + unsent_.size() - sent_; }
+  // Sends what is queued, or about a MiB of it. False: call again once the socket is writable.
+  Result<bool> push();
 
  private:
   static const BIO_METHOD* method();
   int receive(std::span<char> out);
+  Status encrypt_slice();
+  Result<bool> flush();
   Status check_only_waiting(int outcome) const;
 
   int socket_;
   ArrivalClock arrivals_;
+  std::deque<Bytes> plain_;
+  std::size_t encrypted_ = 0;    // Of the first of them.
+  std::size_t plain_bytes_ = 0;  // The rest.
   Bytes unsent_;
   std::size_t sent_ = 0;  // Of unsent_.
   std::uint64_t writes_ = 0;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "mirror/checked_file.h"
 #include "mirror/tail.h"
 #include "store/tests/rig.h"
@@ -42,7 +44,7 @@ class Runs : public store::StoreTest {
 // check-each-run
 TEST_F(Runs, AFlippedBitIsNeitherKeptNorHandedOn) {
   proto::Tail part;
-  *part.add_runs() = read_run(*store, begin, "secret").value();
+  *part.add_runs() = RunReader(*store, "secret").read(begin).value();
   expect_the_records(part);
   Bytes& data = *part.mutable_runs(0)->mutable_data();
   for (std::size_t at = 0; at < data.size(); ++at) {
@@ -51,6 +53,20 @@ TEST_F(Runs, AFlippedBitIsNeitherKeptNorHandedOn) {
     EXPECT_EQ(Tail("s", 1).append(part.runs(0)).has_value(), is_padding) << at;
     EXPECT_EQ(records_of(part, begin, kVolumes).has_value(), is_padding) << at;
     data[at] ^= 4;
+  }
+}
+
+TEST_F(Runs, RememberedVouchersEqualFreshOnesWhereverARunBegins) {
+  std::mt19937 random(1);
+  RunReader reader(*store, "secret");
+  std::vector<Lsn> begins{begin};
+  for (int step = 0; step < 300; ++step) {
+    begins.push_back(store->head());
+    store->append_write(kLog, 0, ByteView(Bytes(1 + random() % 600, 'x')));
+    if (random() % 3 == 0) continue;
+    const Lsn from = begins[begins.size() - 1 - random() % std::min<std::size_t>(begins.size(), 9)];
+    EXPECT_EQ(reader.read(from).value().SerializeAsString(),
+              RunReader(*store, "secret").read(from).value().SerializeAsString());
   }
 }
 

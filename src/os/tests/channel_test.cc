@@ -113,6 +113,16 @@ TEST_F(Channel, StripesKeepTheAcceptorsOrder) {
   stripe_from(callee_, caller_);
 }
 
+TEST_F(Channel, LargeMessagesCrossOnOneConnectionAndAnswerEachOther) {
+  dial("a", "b");
+  ASSERT_TRUE(passes_a_message());
+  callee_.received.clear();
+  callee_.after_message = [&] { callee_.channel->send(callee_.received.back()); };
+  send_numbered(caller_, 300);
+  ASSERT_TRUE(run_until([&] { return caller_.received.size() == 300; }));
+  expect_numbered_prefix(caller_);
+}
+
 TEST_F(Channel, ClosingAtAnyMomentLeavesAPrefixAndNoSocket) {
   std::mt19937 random(1);
   for (int round = 0; round < 60; ++round) {

@@ -100,14 +100,14 @@ class BadCaller : public Refusal {
     tls_stream_.emplace(context.get(), socket_.get(), TlsStream::Side::kDialler, *clock_);
     ASSERT_TRUE(run_until([&] {
       const bool is_done = tls_stream_->shake_hands().value();
-      return tls_stream_->flush().value() && is_done;
+      return tls_stream_->push().value() && is_done;
     }));
   }
 
   void say(const Bytes& bytes) {
     if (!tls_stream_) open(make_tls_context(tls_.path(), "a").value());
-    ASSERT_TRUE(tls_stream_->write(bytes));
-    ASSERT_TRUE(tls_stream_->flush().value());
+    tls_stream_->enqueue(Bytes(bytes));
+    ASSERT_TRUE(tls_stream_->push().value());
   }
 
   static Bytes greeting(bool joins = false) {
@@ -150,7 +150,7 @@ TEST_F(BadCaller, OlderTls) {
   fcntl(socket_.get(), F_SETFL, O_NONBLOCK);
   TlsStream stream(context.get(), socket_.get(), TlsStream::Side::kDialler, *clock_);
   Result<bool> is_done = stream.shake_hands();
-  ASSERT_TRUE(stream.flush().value());
+  ASSERT_TRUE(stream.push().value());
   ASSERT_TRUE(
       run_until([&] { return (is_done = is_done ? stream.shake_hands() : is_done) != false; }));
   ASSERT_FALSE(is_done);
