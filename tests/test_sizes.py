@@ -99,24 +99,20 @@ def test_overwriting_blocks_that_a_copy_shares_leaves_the_floor(lab: Lab) -> Non
     assert shutil.disk_usage(disk).free > shutil.disk_usage(disk).total // 32
 
 
-def test_freeing_what_status_asks_for_is_enough_for_all_of_a_nodes_shards(lab: Lab) -> None:
+@pytest.mark.parametrize("mebibytes", [5, 24])  # All of the first waits in the standby's memory.
+def test_freeing_what_status_asks_for_is_enough_for_all_of_a_nodes_shards(
+        lab: Lab, mebibytes: int) -> None:
     lab.up(hosts=2, standby_nodes=1, databases=2, volume_size="32MiB", journal_size="4MiB",
            disk_size="1GiB")
     lab.link("down")
     for volume in "db000.data", "db001.data":
-        lab.connect("east", volume).pwrite(os.urandom(24 * MIB), 0)
+        lab.connect("east", volume).pwrite(os.urandom(mebibytes * MIB), 0)
     lab.fill("west-0")
     lab.link("up")
 
-    def knows_each_backlog() -> bool:
-        nodes = json.loads(lab.tidemark("status", site="west", json=True, details=True).stdout)
-        return all(int(shard["backlog_bytes"]) for shard in nodes["nodes"]["west-0"]["shards"])
-    try:
-        wait_until(knows_each_backlog, "each shard's backlog")
-    except AssertionError:
-        pytest.xfail("U8: a full standby often does not know a shard's backlog")
-
     def asked() -> float:
+        nodes = json.loads(lab.tidemark("status", site="west", json=True, details=True).stdout)
+        assert all(int(shard["backlog_bytes"]) for shard in nodes["nodes"]["west-0"]["shards"])
         problems = " ".join(lab.status("west")["problems"])
         found = re.search(r"free ([\d.]+) MB for shard mbx000, mbx001", problems)
         assert found, problems

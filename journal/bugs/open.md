@@ -25,7 +25,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | U6 | A [change of role](u06-role-changes-block-the-loop.md) reads some files on the loop, and waits there for a running job. The node's other shards wait meanwhile, for ever on a hung disk. | `test_no_change_of_role_uses_the_disk_on_the_loop` |
-| U8 | A full standby often does not know a shard's backlog, so `status` asks for too little space. The cause is not traced. | `test_freeing_what_status_asks_for_is_enough…`, which is expected to fail only when that happens |
 | H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): so does one host at 13,500 writes a second. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 
@@ -41,7 +40,6 @@ These are narrower, and have no test.
 ## Gaps in the tests
 
 - Three of 7,000 [fresh seeds](../attacks-on-recovery.md#fresh-seeds) fail, and are traced only in part: one wrong block that its copy counts as bad, and two stalls.
-- `test_certificates_warn_before_they_expire…` failed twice. The second time, the watching node took its first config just as the certificate was replaced. The test now waits for that config.
 - With other timing, `SickMachine…LoneLeaderRuns2In500` and `CrashLoop.AsSoonAsItServes…` each passed its limit once, by a fifth. Neither was traced.
 - At a load average over 200, these failed once each and were not traced: `test_backlog_and_half_filled_staging_open_whole`, `test_no_cut_passes_on_a_seal_that_only_a_stale_read_shows`,
   `test_logs_warn_of_an_outage_but_not_of_a_start`, `test_a_withheld_shard_outlasts_its_owners_disk…`, `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`.

@@ -21,6 +21,14 @@ A standby that does not hear its source says "at least": in 1 run of 12 it had t
 
 **Not chosen.** Measuring how much of the floor is gone: the disk may hang, so that needs a worker, and its first answer would come after the first status. Up to 1 GiB too much is asked instead.
 
+## A full standby showed no backlog
+
+**How it showed.** In 2 runs of 6 a shard's backlog was 0 at a standby that lacked 20 MB of it. The guess was that it had not heard, and so asked for too little space. That was wrong: the sum was right.
+
+**Cause.** A batch tells what its source has not sent yet. When all the rest fitted in the sender's window, it waited in the standby's memory, and nobody counted it.
+
+**Fix.** A full copy counts those batches too. **Test.** `test_freeing_what_status_asks_for_is_enough…[5]`.
+
 ## A larger standby device was refused
 
 **Cause.** Any new file that was larger than its volume was refused, and so was a growth to less than the device's size. Two sites' devices rarely agree to the byte.

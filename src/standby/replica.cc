@@ -309,9 +309,10 @@ std::optional<ship::proto::HeldCut> Replica::describe(const wire::SiteRecord& kn
     }
   }
   status.set_next_cut(inbox_->durable().next_cut());
-  status.set_backlog_bytes(source_backlog_bytes_);
-  status.set_space_wanted_bytes(space_to_catch_up(
-      inbox_->store(), source_backlog_bytes_ + (receiver_ ? receiver_->waiting_bytes() : 0)));
+  // The source counts only what it has not sent. At a full copy the rest waits in memory.
+  const std::uint64_t lacked = source_backlog_bytes_ + (receiver_ ? receiver_->waiting_bytes() : 0);
+  status.set_backlog_bytes(receiver_ && receiver_->is_full() ? lacked : source_backlog_bytes_);
+  status.set_space_wanted_bytes(space_to_catch_up(inbox_->store(), lacked));
   status.set_is_by_reference(inbox_->durable().has_newest() || inbox_->durable().round() != 0);
   status.set_sickness(vitals_->complaint());
   status.set_is_standby_full(receiver_ && receiver_->is_full());
