@@ -1,4 +1,4 @@
-# `reload` gave up on an etcd that stalled
+# Commands gave up on an etcd that stalled
 
 **Found by** the system tests under slow syncs, on 5fa821a: five of them failed so.
 
@@ -8,6 +8,9 @@
 
 **Fix.** It tries the read and the swap four times, as `promote` does. If a repeated swap loses, it looks whether its own earlier try has landed.
 
-**Test.** `GroupConfig.AReloadOutlastsAStallOfEtcd`.
+`restore` failed in the same way later, in `test_a_withheld_shard_outlasts_its_owners_disk…`. It and `switchover` now read as often (`wire/etcd_stall.h`).
+A cancellation still asks once, since the writes stay stopped until it ends.
+
+**Tests.** `GroupConfig.AReloadOutlastsAStallOfEtcd`, `Lossless.OutlastsAStallOfEtcd`, `Switchover.OutlastsAStallOfEtcd`.
 
 **Cost.** With etcd down, the refusal takes up to 8 s.

@@ -6,6 +6,7 @@
 #include "admin/best_copies.h"
 #include "admin/orders.h"
 #include "group/lines.h"
+#include "wire/etcd_stall.h"
 #include "wire/members.h"
 
 namespace tidemark::admin {
@@ -16,7 +17,6 @@ using group::Replies;
 
 constexpr Nanos kPatience = 60s;
 constexpr Nanos kLevellingPatience = 1s;
-constexpr int kEtcdTries = 4;  // One call ends before an everyday stall of its disks may.
 constexpr Nanos kPollInterval = 20ms;
 constexpr group::Lines::Patience kAnswerPatience{.in_all = 5s};
 
@@ -95,11 +95,10 @@ class Reload {
   }
 
   Result<group::Accepted> read_accepted(env::Etcd& etcd) {
-    for (int tries = 1;; ++tries) {
-      auto accepted = desk_.await<Result<group::Accepted>>(
-          [&](auto done) { group::read_accepted(etcd, std::move(done)); });
-      if (accepted || tries == kEtcdTries) return accepted;
-    }
+    return desk_.await<Result<group::Accepted>>([&](auto done) {
+      wire::read_through_stall<group::Accepted>(
+          std::bind_front(group::read_accepted, std::ref(etcd)), std::move(done));
+    });
   }
 
   // False if another came first. A try that failed may have landed all the same.
@@ -111,7 +110,7 @@ class Reload {
       });
       if (swapped && (*swapped || tries == 1)) return swapped->has_value();
       if (swapped) break;
-      if (tries == kEtcdTries) return std::unexpected(swapped.error());
+      if (tries == wire::kEtcdTries) return std::unexpected(swapped.error());
     }
     const auto accepted = read_accepted(etcd);
     TRY(accepted);

@@ -5,6 +5,7 @@
 #include "admin/orders.h"
 #include "base/rules.h"
 #include "config/quantity.h"
+#include "wire/etcd_stall.h"
 
 namespace tidemark::admin {
 namespace {
@@ -30,6 +31,12 @@ std::map<std::string, std::uint64_t> ends_of_stopped_journals(const Answers& ans
     }
   }
   return ends;
+}
+
+void read_cancellations(env::Etcd& etcd, Callback<Result<env::Entry>> done) {
+  wire::read_through_stall<env::Entry>(
+      [&etcd](auto on_read) { etcd.get_latest(kCancellationKey, std::move(on_read)); },
+      std::move(done));
 }
 
 }  // namespace
@@ -121,7 +128,7 @@ Status Switchover::lacks_volumes(const SiteStatus& as_seen) const {
 }
 
 void Switchover::note_cancellations() {
-  env_.etcd.get_latest(kCancellationKey, lifetime_.guard([this](const Result<env::Entry>& entry) {
+  read_cancellations(env_.etcd, lifetime_.guard([this](const Result<env::Entry>& entry) {
     if (!entry) {
       return finish(fail("nothing was changed: a switchover needs the etcd of site {}: {}", site_,
                          entry.error().message));
@@ -136,7 +143,7 @@ void Switchover::check_not_cancelled(Callback<Status> done) {
     if (!entry) return done(std::unexpected(entry.error()));
     entry->revision == cancellations_ ? done({}) : give_up("the switchover was cancelled");
   };
-  env_.etcd.get_latest(kCancellationKey, lifetime_.guard(std::move(judge)));
+  read_cancellations(env_.etcd, lifetime_.guard(std::move(judge)));
 }
 
 // Also on nodes that had no client at the last look: a device may have come, or lost its

@@ -2,6 +2,7 @@
 
 #include "base/join.h"
 #include "base/rules.h"
+#include "wire/etcd_stall.h"
 #include "wire/images.h"
 
 namespace tidemark::restore {
@@ -32,6 +33,14 @@ Result<history::proto::State> as_witness(const history::Line& line,
   return state;
 }
 
+using Keys = std::map<std::string, env::Entry>;
+
+void read_keys(env::Etcd& etcd, Callback<Result<Keys>> done) {
+  wire::read_through_stall<Keys>(
+      [&etcd](auto on_read) { etcd.get_prefix(mirror::kKeyPrefix, std::move(on_read)); },
+      std::move(done));
+}
+
 }  // namespace
 
 Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& site,
@@ -52,7 +61,7 @@ Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& 
   // The keys come last: a seal that still stands then was not broken by a disk that came back.
   const auto one_done =
       join(sources_.size() + 1, [this, env, on_keys = std::move(on_keys)](const Status&) mutable {
-        env.etcd.get_prefix(mirror::kKeyPrefix, lifetime_.guard(std::move(on_keys)));
+        read_keys(env.etcd, lifetime_.guard(std::move(on_keys)));
       });
   for (SourceLine& line : sources_) {
     line.ask({}, {}, [this, &line, one_done](const Result<proto::Reply>& reply) {

@@ -46,6 +46,18 @@ TEST(Lossless, AnEmptyDiskIsRebuiltWhileCutsGoOn) {
   expect_nothing_is_lost(rig);
 }
 
+TEST(Lossless, OutlastsAStallOfEtcd) {
+  Rig rig(1, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  rig.lose_disk("east-1");
+  rig.cluster().run_for(3s);
+  fake::EtcdFaults& faults = rig.cluster().world().etcd("east").faults();
+  const fake::Delay usual = std::exchange(faults.latency, {1200ms, 1200ms});
+  rig.cluster().world().after(3s, [&] { faults.latency = usual; });
+  ASSERT_OK(rig.restore(false));
+  expect_nothing_is_lost(rig);
+}
+
 // No cut commits until all of the tail has crossed.
 TEST(Lossless, WaitsForATailThatCrossesSlowly) {
   Rig rig(1, Mirrors::kOn, 9 * kMiB);

@@ -277,6 +277,16 @@ TEST(Switchover, InterruptedAtEachStepLosesNothing) {
   }
 }
 
+TEST(Switchover, OutlastsAStallOfEtcd) {
+  Cluster cluster;
+  ASSERT_OK(cluster.start());
+  cluster.oracle().expect_handover(true);
+  fake::EtcdFaults& faults = cluster.world().etcd("west").faults();
+  const fake::Delay usual = std::exchange(faults.latency, {1200ms, 1200ms});
+  cluster.world().after(3s, [&] { faults.latency = usual; });
+  EXPECT_OK(cluster.switch_over("west"));
+}
+
 TEST(Status, ADeposedSiteHasAProblemUntilEveryNodeIsFenced) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));

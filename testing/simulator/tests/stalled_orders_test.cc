@@ -1,5 +1,6 @@
 // Commands that stall, and go on when what they had decided on is no longer so.
 #include "simulator/tests/scenario.h"
+#include "wire/etcd_stall.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -17,10 +18,10 @@ class StallingEtcd : public env::Etcd {
 
   bool stalls_a_read = false;
   bool stalls_a_swap = false;
-  bool fails_a_read = false;
+  int failing_reads = 0;
 
   void get(const std::string& key, Callback<Result<env::Entry>> done) override {
-    if (std::exchange(fails_a_read, false)) return done(fail("no answer"));
+    if (failing_reads-- > 0) return done(fail("no answer"));
     pass(stalls_a_read,
          [this, key, done = std::move(done)]() mutable { env_.etcd.get(key, std::move(done)); });
   }
@@ -99,7 +100,7 @@ TEST_F(StalledSwitchover, DoesNotPromoteAfterItWasCancelled) {
 }
 
 TEST_F(StalledSwitchover, StopsNoWritesUnlessItCouldNoticeACancellation) {
-  west.fails_a_read = true;
+  west.failing_reads = wire::kEtcdTries;
   admin::Switchover blind = make(west, "west");
   blind.run();
   EXPECT_THAT(await_error(), HasSubstr("nothing was changed"));
