@@ -2,7 +2,7 @@
 
 from harness import BIN, wait_until
 from test_takeover import (HOSTS, assert_a_failover_loses_nothing, end_load, host_number,
-                           start_under_load, stood_in_for)
+                           needless_stand_ins, start_under_load)
 
 
 def test_a_new_config_does_not_silence_it(lab):
@@ -19,7 +19,7 @@ def test_a_new_config_does_not_silence_it(lab):
                or all("group's config 2" in lab.log(node) for node in nodes), "the new config")
     wait_until(lambda: f"{victim}: its disk hangs" in lab.status("east")["problems"],
                "the node to say that its disk hangs", timeout=20)
-    assert stood_in_for(lab) == []
+    assert needless_stand_ins(lab) == []
 
     lab.slow(victim)
     assert reload.wait() == 0, lab.log("reload")

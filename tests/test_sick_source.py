@@ -6,7 +6,7 @@ import pytest
 
 from harness import wait_until
 from test_takeover import (assert_a_failover_loses_nothing, end_load, host_number,
-                           start_under_load, stood_in_for)
+                           needless_stand_ins, start_under_load, stood_in_for)
 
 
 @pytest.mark.parametrize("after_leader", [0, 2], ids=["leader", "follower"])
@@ -20,7 +20,7 @@ def test_cuts_commit_past_a_sick_node(lab, sickness, after_leader):
         time.sleep(1)
         lab.wait_until_replicated(timeout=30)
     if sickness.get("disk") == "hung":
-        assert stood_in_for(lab) == []
+        assert needless_stand_ins(lab) == []
         lab.stop("west-0")  # Its senders need new channels, and the hung one a stand-in for that.
         lab.start("west-0")
         lab.stop("west-1")

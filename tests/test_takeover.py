@@ -1,6 +1,7 @@
 """The loss of source machines, under load with chains across hosts."""
 
 import json
+import re
 import signal
 import time
 
@@ -28,6 +29,13 @@ def wait_until_mirrored(lab: Lab, count: int = HOSTS) -> None:
 def stood_in_for(lab: Lab) -> list[str]:
     return [shard["name"] for shard in east_shards(lab)
             if shard["is_stand_in"] and shard["is_connected"]]
+
+
+def needless_stand_ins(lab: Lab) -> list[str]:
+    """A shard whose disk hangs ships by itself, until a standby node whose own disk is slow sends
+    it to the other copy."""
+    return [shard for shard in stood_in_for(lab) if not re.search(
+        f"{shard}: refused east-.: its disk is slow", lab.log("west-0") + lab.log("west-1"))]
 
 
 def start_under_load(lab: Lab, mirrors: str = "on", **options):
