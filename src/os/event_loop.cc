@@ -123,8 +123,8 @@ class EventLoop::Worker final : public env::Worker {
 
   void run(Callback<> work, Callback<> done) override {
     if (!jobs_->add(std::move(work), std::move(done))) return;
-    is_urgent_&& running_callbacks_of == &loop_ ? loop_.offers_.push_back(jobs_)
-                                                : jobs_->leave_to_own_thread();
+    const bool is_offered = is_urgent_ && jobs_->is_quick() && running_callbacks_of == &loop_;
+    is_offered ? loop_.offers_.push_back(jobs_) : jobs_->leave_to_own_thread();
   }
 
  private:

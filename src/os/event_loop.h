@@ -2,9 +2,9 @@
 // a time, so each write pays in full for every wake-up on its way.
 //
 // Two threads take turns at being *the loop*, and only one runs its callbacks at any time. With
-// nothing else to do, that thread runs an urgent worker's job itself. The other, the *spare*, wakes
-// only if an event comes meanwhile, and is the loop from then on. So a sync costs no hand-over, and
-// still holds up nothing however long it takes.
+// nothing else to do, that thread runs an urgent worker's job itself, if the last ones were quick.
+// The other, the *spare*, wakes only if an event comes meanwhile, and is the loop from then on. So
+// a quick sync costs no hand-over, and one that turns out slow still holds up nothing.
 #pragma once
 
 #include <map>

@@ -25,7 +25,7 @@ void prepare_process() {
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
   prctl(PR_SET_TIMERSLACK, kTimerSlack.count());
-  schedule_as(env::Priority::kUrgent);
+  schedule_as_loop();
 }
 
 class SystemRuntime final : public Runtime {

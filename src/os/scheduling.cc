@@ -12,7 +12,9 @@ namespace {
 // does not change its share of the core. Older kernels ignore it.
 // The kernel's own, of up to 3 ms: with a shorter one the loop preempts its clients too, at each
 // request, and a busy machine gets far less done.
-constexpr Nanos kUrgentSlice = 0ms;
+constexpr Nanos kLoopSlice = 0ms;
+// The kernel may wake a worker on the loop's core, though others are idle.
+constexpr Nanos kUrgentSlice = 100us;
 constexpr Nanos kBackgroundSlice = 30ms;
 constexpr Nanos kLeisurelySlice = 4ms;  // A background thread that wakes waits for it to end.
 constexpr int kLeisurelyNiceness = 10;  // A tenth of a usual thread's share, so it never starves.
@@ -29,14 +31,12 @@ struct Attributes {
   std::uint64_t period_ns = 0;
 };
 
-}  // namespace
-
-void schedule_as(env::Priority priority) {
+void schedule(env::Priority priority, Nanos urgent_slice) {
   // An operator's own choice, such as a real-time policy, stands.
   if (sched_getscheduler(0) != SCHED_OTHER) return;
   Attributes wanted{.policy = SCHED_OTHER,
                     .niceness = getpriority(PRIO_PROCESS, 0),
-                    .slice_ns = kUrgentSlice.count()};
+                    .slice_ns = urgent_slice.count()};
   if (priority != env::Priority::kUrgent) {
     wanted.policy = SCHED_BATCH;  // When it wakes, it does not preempt the running thread.
     wanted.slice_ns = kBackgroundSlice.count();
@@ -47,5 +47,10 @@ void schedule_as(env::Priority priority) {
   }
   syscall(SYS_sched_setattr, 0, &wanted, 0);
 }
+
+}  // namespace
+
+void schedule_as(env::Priority priority) { schedule(priority, kUrgentSlice); }
+void schedule_as_loop() { schedule(env::Priority::kUrgent, kLoopSlice); }
 
 }  // namespace tidemark::os

@@ -7,5 +7,6 @@ namespace tidemark::os {
 
 // For the calling thread. Needs no privilege, and a kernel that refuses costs only latency.
 void schedule_as(env::Priority priority);
+void schedule_as_loop();
 
 }  // namespace tidemark::os

@@ -2,11 +2,14 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+
 #include "os/scheduling.h"
 
 namespace tidemark::os {
 namespace {
 constexpr std::size_t kLongestThreadName = 15;
+constexpr Nanos kLongestQuickJob = 80us;
 }  // namespace
 
 JobQueue::JobQueue(env::Loop& loop, std::string_view name, env::Priority priority)
@@ -52,7 +55,10 @@ Callback<> JobQueue::run_one() {
   jobs_.pop_front();
   is_running_ = true;
   lock.unlock();
+  const auto began = std::chrono::steady_clock::now();
   std::exchange(job.work, nullptr)();
+  const bool was_slow = std::chrono::steady_clock::now() - began > kLongestQuickJob;
+  slowness_ = std::clamp(slowness_ + (was_slow ? 1 : -1), 0, kMostSlowness);
   lock.lock();
   is_running_ = false;
   if (is_closed_) changed_.notify_all();

@@ -20,6 +20,8 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
   // True if it was idle: the caller is now in charge.
   [[nodiscard]] bool add(Callback<> work, Callback<> done);
   void leave_to_own_thread();
+  // Whether its recent jobs took less time than going to another thread and back does.
+  bool is_quick() const { return slowness_ < kMostSlowness / 2; }
   void close();  // As the destructor of an env::Worker.
 
   // --- For whoever is in charge.
@@ -34,6 +36,7 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
     bool reports = false;
   };
   enum class Charge { kNobody, kLoop, kOwnThread };
+  static constexpr int kMostSlowness = 8;
 
   void serve();
   void report();
@@ -44,6 +47,7 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
   std::thread thread_;
   std::deque<Callback<>> dones_;  // Loop only.
   std::atomic<std::size_t> finished_ = 0;
+  std::atomic<int> slowness_ = 0;
 
   std::mutex mutex_;  // Guards the rest.
   std::deque<Job> jobs_;

@@ -7,7 +7,6 @@
 namespace tidemark::store {
 namespace {
 
-constexpr std::uint64_t kRingWriteBytes = 1 * kMiB;
 constexpr std::uint64_t kMostGuardedBytes = 4 * kMiB;  // Well over a log.
 
 Lsn at_most_before(Lsn end, std::uint64_t bytes) {
@@ -24,13 +23,14 @@ void Filled::add(ByteView sectors) {
   to = to + sectors.size();
 }
 
-Result<Filled> fill_ring(const Ring& ring, Filled filled, Lsn to, AlignedBuffer& buffer) {
+Result<Filled> fill_ring(const Ring& ring, Filled filled, Lsn to, std::uint64_t step_bytes,
+                         AlignedBuffer& buffer) {
   // Anything older has left the journal, and would be overwritten by these very writes.
   if (const Lsn oldest = at_most_before(to, ring.capacity()); filled.from < oldest) {
     filled = Filled::nothing_at(std::max(filled.to, oldest));
   }
   while (filled.to < to) {
-    const std::span<char> out = buffer.get(std::min(kRingWriteBytes, to - filled.to));
+    const std::span<char> out = buffer.get(std::min(step_bytes, to - filled.to));
     const ByteView sectors(out.data(), out.size());
     TRY(ring.read(filled.to, out));
     TRY(ring.write(filled.to, sectors));

@@ -20,7 +20,8 @@ struct Filled {
 };
 
 // Writes the ring's sectors from the end of `filled` up to `to`, and adds them to it.
-Result<Filled> fill_ring(const Ring& ring, Filled filled, Lsn to, AlignedBuffer& buffer);
+Result<Filled> fill_ring(const Ring& ring, Filled filled, Lsn to, std::uint64_t step_bytes,
+                         AlignedBuffer& buffer);
 
 // To `offset` in both copies of the log, with one flush.
 Status write_frame(const Ring& ring, std::uint64_t key, std::uint64_t offset,

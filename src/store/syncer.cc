@@ -10,9 +10,13 @@ namespace {
 constexpr std::size_t kLanes = 4;
 // Between frames in flight. Each costs a flush and wake-ups, so writes that come together share
 // one.
-constexpr Nanos kStagger = 50us;
-constexpr std::uint64_t kMostFrameBytes = 64 * kKiB;  // More is not worth writing three times.
-constexpr Nanos kVouchDelay = 40ms;                   // Each word costs a flush.
+constexpr Nanos kStagger = 150us;
+constexpr std::uint64_t kMostFrameBytes = 256 * kKiB;  // More is not worth writing three times.
+constexpr Nanos kVouchDelay = 40ms;                    // Each word costs a flush.
+
+// Of one write to the ring. Frames that are in flight meanwhile queue behind it.
+constexpr std::uint64_t kFillBytes = 1 * kMiB;
+constexpr std::uint64_t kFillBytesBesideFrames = 128 * kKiB;
 
 }  // namespace
 
@@ -135,9 +139,9 @@ void Syncer::fill(Lsn head) {
   if (sector_of(head) <= in_ring_) return;
   is_filling_ = true;
   filler_.worker->compute(
-      [this, to = sector_of(head),
+      [this, to = sector_of(head), step = by_ring_ ? kFillBytes : kFillBytesBesideFrames,
        filled = std::exchange(filled_, Filled::nothing_at(in_ring_))]() mutable {
-        return fill_ring(ring_, std::move(filled), to, filler_.buffer);
+        return fill_ring(ring_, std::move(filled), to, step, filler_.buffer);
       },
       [this](Result<Filled> filled) {
         if (!goes_on(filled ? Status{} : std::unexpected(filled.error()))) return;

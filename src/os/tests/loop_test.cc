@@ -146,13 +146,27 @@ TEST_F(Worker, AnUrgentJobThatWaitsForTheLoopHoldsUpNothing) {
   const auto timer = reactor_->timer([&] { released.release(); });
   int rounds = 0;
   std::function<void()> round = [&] {
-    if (++rounds == 200) return reactor_->stop();
-    timer->set(rounds * 3us);
+    if (++rounds == 2000) return reactor_->stop();
+    if (rounds % 10 != 0) return worker->run([] {}, round);  // So that it passes for quick.
+    timer->set(rounds * 300ns);
     worker->run([&] { released.acquire(); }, round);
   };
   reactor_->post(round);
   reactor_->run();
-  EXPECT_EQ(rounds, 200);
+  EXPECT_EQ(rounds, 2000);
+}
+
+TEST_F(Worker, JobsThatAreAlwaysSlowBeginWhileTheLoopIsBusy) {
+  const auto worker = reactor_->worker("test", Priority::kUrgent);
+  std::binary_semaphore began(0);
+  int rounds = 0;
+  std::function<void()> round = [&] {
+    if (++rounds < 10) return worker->run([] { std::this_thread::sleep_for(1ms); }, round);
+    worker->run([&] { began.release(); }, [&] { reactor_->stop(); });
+    EXPECT_TRUE(began.try_acquire_for(120s));
+  };
+  reactor_->post(round);
+  reactor_->run();
 }
 
 TEST_F(Worker, CallbacksNeverOverlapAndEachWorkerKeepsItsOrder) {
