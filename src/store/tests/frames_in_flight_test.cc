@@ -57,7 +57,8 @@ class Stream : public Rig {
 
  private:
   void append(std::uint64_t length) {
-    if (!store->has_room(length, 2) || data_.size() + length > 8 * kMiB) length = 0;
+    const std::uint64_t records = 2 + length / kMaxRecordPayload;  // With the note.
+    if (!store->has_room(length, records) || data_.size() + length > 8 * kMiB) length = 0;
     if (!store->has_room(0, 1)) return;
     const Bytes more = pattern(random_.next(), length);
     for (std::uint64_t at = 0; at < length; at += kMaxRecordPayload) {
