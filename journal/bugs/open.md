@@ -41,8 +41,8 @@ These are narrower, and have no test.
 
 - Three of 7,000 [fresh seeds](../attacks-on-recovery.md#fresh-seeds) fail, and are traced only in part: one wrong block that its copy counts as bad, and two stalls.
 - With other timing, `SickMachine…LoneLeaderRuns2In500` and `CrashLoop.AsSoonAsItServes…` each passed its limit once, by a fifth. Neither was traced.
-- At a load average over 200, these failed once each and were not traced: `test_backlog_and_half_filled_staging_open_whole`, `test_no_cut_passes_on_a_seal_that_only_a_stale_read_shows`,
-  `test_logs_warn_of_an_outage_but_not_of_a_start`, `test_a_withheld_shard_outlasts_its_owners_disk…`, `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`.
+- [On a crowded machine](tests-on-a-crowded-machine.md), these failed in one run each, and not again: `test_backlog_and_half_filled_staging_open_whole`,
+  `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`.
 - The simulator's oracle sees writes only after they are widened to sectors. A unit test alone checks the merge.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the sanitizers have run on [only part of the tests](../real-software.md#sanitizers-fuzzers-and-two-cores).
