@@ -40,17 +40,6 @@ Status fragment(const fs::path& path, std::uint64_t bytes) {
   return {};
 }
 
-// Files come and go meanwhile, so errors mean nothing.
-void evict(const fs::path& shards) {
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(shards, error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (entry.depth() < 2) continue;  // The journal and the superblock, which are not large.
-    const os::Descriptor file(::open(entry->path().c_str(), O_RDONLY | O_CLOEXEC));
-    if (file.is_open()) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
-  }
-}
-
 Status set_read_time(const lab::Layout& layout, Nanos time) {
   for (const lab::Member& member : layout.active()) {
     if (member.is_node()) TRY(lab::set_read_delay(layout, member, time));
@@ -59,6 +48,18 @@ Status set_read_time(const lab::Layout& layout, Nanos time) {
 }
 
 }  // namespace
+
+// Files come and go meanwhile, so errors mean nothing.
+void evict_volumes(const lab::Layout& layout, const lab::Member& node) {
+  const fs::path shards = layout.data_of(node) / "shards";
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(shards, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (entry.depth() < 2) continue;  // The journal and the superblock, which are not large.
+    const os::Descriptor file(::open(entry->path().c_str(), O_RDONLY | O_CLOEXEC));
+    if (file.is_open()) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+}
 
 Status fragment_volumes(const lab::Layout& layout, std::uint64_t bytes) {
   const auto config = config::load_config(layout.config_file());
@@ -86,7 +87,7 @@ ColdDisks::ColdDisks(lab::Layout layout)
     : layout_(std::move(layout)), evictor_([this](const std::stop_token& stop) {
         for (; !stop.stop_requested(); std::this_thread::sleep_for(kEvictionPeriod)) {
           for (const lab::Member& member : layout_.active()) {
-            if (member.is_node()) evict(layout_.data_of(member) / "shards");
+            if (member.is_node()) evict_volumes(layout_, member);
           }
         }
       }) {}

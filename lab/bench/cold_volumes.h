@@ -17,6 +17,9 @@ struct Coldness {
 // Before the nodes first start. The files have no holes in that part, and read as zeroes.
 Status fragment_volumes(const lab::Layout& layout, std::uint64_t bytes);
 
+// Takes out of the page cache what the node holds of volumes, backlogs and staging, unless dirty.
+void evict_volumes(const lab::Layout& layout, const lab::Member& node);
+
 // While it lives, the nodes' disks are slow to read, and what they hold of volumes, backlogs and
 // staging leaves the page cache five times a second.
 class ColdDisks {

@@ -25,7 +25,9 @@ struct Setup {
   double databases_per_host = 2;  // Unless `lab` says how many there are.
   Placement placement = Placement::kTogether;
   std::vector<std::string> servers;  // For a contest.
+  bool fits_few_cores = false;
 
+  bool is_scaled() const { return placement != Placement::kOneHost && !fits_few_cores; }
   double link_bytes_per_second() const { return static_cast<double>(lab.link.bytes_per_second); }
 };
 

@@ -78,7 +78,7 @@ Figures method_of(const std::string& summary, const Setup& setup) {
     method["fragmented_of_each_volume"] = setup.volumes.fragmented;
   }
   if (setup.duration > 0ns) method["duration_seconds"] = to_seconds(setup.duration);
-  if (machine_scale() < 1 && setup.placement != Placement::kOneHost) {
+  if (machine_scale() < 1 && setup.is_scaled()) {
     method["scaled_down"] = fmt::format("default hosts and rates are {:.0f}% of those for 32 cores",
                                         machine_scale() * 100);
   }
@@ -103,7 +103,7 @@ CLI::App& add_scenario(CLI::App& bench, const std::string& name, const std::stri
                        std::string (*in_words)(const Figures&)) {
   const auto setup = std::make_shared<Setup>(std::move(defaults));
   const auto as_json = std::make_shared<bool>();
-  if (setup->placement != Placement::kOneHost) scale_down(setup->lab);
+  if (setup->is_scaled()) scale_down(setup->lab);
   CLI::App& command = *lab::add_command(bench, name, summary, [=]() -> Status {
     setup->lab.databases =
         setup->lab.databases.value_or(std::lround(setup->lab.hosts * setup->databases_per_host));

@@ -1,0 +1,293 @@
+// bulk: each job that reads or moves a whole volume, on one host with one full volume. The disks
+// are slow, and each job begins with nothing in the page cache.
+#include <fmt/chrono.h>
+
+#include "bench/full_volume.h"
+#include "bench/scenario.h"
+#include "config/quantity.h"
+#include "lab/commands.h"
+#include "lab/examiner.h"
+#include "lab/scratch.h"
+#include "lab/sickness.h"
+
+namespace tidemark::bench {
+namespace {
+
+using enum lab::Site;
+
+constexpr Nanos kPatience = 30min;
+constexpr std::uint64_t kColdReads = 2000;
+const std::string kVolume = "db000.data";
+
+struct Plan {
+  Nanos disk = 5ms;
+  std::uint64_t pages = 20'000;
+  std::vector<std::string> rows{"copy",   "adopt",   "verify",  "quick",
+                                "missed", "rebuild", "restore", "past"};
+
+  bool has(const std::string& row) const { return std::ranges::count(rows, row) > 0; }
+};
+
+Result<std::string> uri_in(const Result<workload::Exports>& exports) {
+  TRY(exports);
+  const auto found = std::ranges::find(*exports, kVolume, &workload::Export::volume);
+  if (found == exports->end()) return fail("{} has no export", kVolume);
+  return found->uri;
+}
+
+class Bulk {
+ public:
+  Bulk(const lab::Lab& lab, const Plan& plan, std::uint64_t bytes)
+      : lab_(lab), plan_(plan), examiner_(lab, {}, kPatience), volume_(bytes) {}
+
+  Result<Figures> measure() {
+    TRY(begin());
+    for (const auto& [row, step] : {std::pair{"adopt", &Bulk::adopt},
+                                    {"verify", &Bulk::verify},
+                                    {"quick", &Bulk::verify_quickly},
+                                    {"missed", &Bulk::miss_writes},
+                                    {"rebuild", &Bulk::rebuild},
+                                    {"restore", &Bulk::restore}}) {
+      if (lab::is_interrupted()) return fail("interrupted");
+      if (plan_.has(row)) TRY((this->*step)());
+    }
+    TRY(plan_.has("past") ? go_back() : order({"promote", "--yes"}, kWest));
+    TRY(check_export(kWest));
+    figures_["image"] = "passed";
+    return figures_;
+  }
+
+ private:
+  lab::Members members(const std::string& name) const { return *lab_.select({name}); }
+  lab::Path file_on(const std::string& node) const {
+    return lab_.layout().data_folder() / node / "shards/mbx000/volumes" / kVolume;
+  }
+  double read_bytes() const {
+    return disk_reads(lab_.layout(), kEast).bytes + disk_reads(lab_.layout(), kWest).bytes;
+  }
+
+  // From inside the site, so that the command's own round trips count.
+  Status order(const std::vector<std::string>& words, lab::Site site) const {
+    lab::Command command =
+        lab_.site_command("tidemark", words.front(), site, {words.begin() + 1, words.end()});
+    command.network = lab_.layout().slot.namespace_path(site);
+    TRY(lab::run(command, {}, kPatience));
+    return {};
+  }
+
+  // `pages` is what the work is about, or else zero for the whole volume.
+  Status row(const std::string& name, std::uint64_t pages, const std::function<Status()>& work) {
+    for (const lab::Member& member : lab_.layout().active()) {
+      if (!member.is_node()) continue;
+      TRY(lab::run({{"sync", "--file-system", lab_.layout().data_of(member)}}, {}, kPatience));
+      evict_volumes(lab_.layout(), member);
+      TRY(lab::set_sickness(lab_.layout(), member, {.disk = plan_.disk}));
+    }
+    const double read_before = read_bytes();
+    const Nanos began = workload::boot_time();
+    TRY(work());
+    note(name, pages, began);
+    figures_[name]["disks_read_bytes"] = read_bytes() - read_before;
+    return {};
+  }
+
+  void note(const std::string& name, std::uint64_t pages, Nanos began) {
+    const double seconds = to_seconds(workload::boot_time() - began);
+    figures_[name] = {{"took_seconds", seconds}};
+    figures_[name][pages == 0 ? "at_bytes_per_second" : "pages_a_second"] =
+        std::llround(static_cast<double>(pages == 0 ? volume_.bytes() : pages) / seconds);
+  }
+
+  Status await_both_copies() const {
+    const auto are_in_step = [](const nlohmann::json& status) {
+      return std::ranges::count_if(status.at("nodes"), [](const nlohmann::json& node) {
+               return node.value("/shards/0/is_in_step"_json_pointer, false);
+             }) == 2;
+    };
+    return examiner_.wait_for(kWest, "in step on both copies", are_in_step, true);
+  }
+
+  Status check_export(lab::Site site) const {
+    TRY(examiner_.wait_until_serving(site));
+    const auto uri = uri_in(examiner_.exports_of(site));
+    TRY(uri);
+    return volume_.check_all(*uri);
+  }
+
+  // A copy that is in step may still have some of it in its journal.
+  Status check_second_copy() const {
+    Status checked;
+    TRY(lab::poll_until(1min, 500ms, [&]() -> Result<bool> {
+      return (checked = volume_.check_file(file_on("west-1"))).has_value();
+    }));
+    return checked;
+  }
+
+  Status overwrite() {
+    const auto uri = uri_in(examiner_.exports_of(kEast));
+    TRY(uri);
+    for (const char* node : {"east-0", "west-0", "west-1"}) {
+      TRY(lab::set_sickness(lab_.layout(), members(node).front(), {}));
+    }
+    TRY(volume_.overwrite(*uri, plan_.pages));
+    return examiner_.wait_until_caught_up(kWest);
+  }
+
+  Status begin() {
+    for (const std::string node : {"east-0", "west-0", "west-1"}) {
+      if (node == "east-0" || !plan_.has("copy")) TRY(volume_.write_file(file_on(node)));
+    }
+    TRY(lab_.start(*lab_.select({"east-etcd", "west-etcd"})));
+    return row(plan_.has("copy") ? "first_copy" : "equal_seed", 0, [&]() -> Status {
+      started_at_ = workload::boot_time();
+      TRY(lab_.start(lab_.layout().active()));
+      return await_both_copies();
+    });
+  }
+
+  Status adopt() {
+    TRY(examiner_.wait_for(kEast, "done with its checksums", [](const nlohmann::json& status) {
+      return status.at("bytes_without_checksums") == 0;
+    }));
+    note("checksums_since_the_start", 0, started_at_);
+    const auto has_compared = lab::poll_until(kPatience, 100ms, [&]() -> Result<bool> {
+      return lab::read_file(lab_.layout().log_of("east-0")).contains("has compared its volumes");
+    });
+    if (!has_compared.value_or(false)) return fail("the first comparison did not end");
+    note("first_comparison_since_the_start", 0, started_at_);
+    return {};
+  }
+
+  // Earlier releases have a limit unless they are given one.
+  Status verify() {
+    return row("verify", 0, [&] { return order({"verify", "--rate", "100GB/s"}, kWest); });
+  }
+  Status verify_quickly() {
+    return row("quick_verify", 0, [&] { return order({"verify", "--quick"}, kWest); });
+  }
+
+  // Its partner restarts meanwhile, and so has no list of them in memory.
+  Status miss_writes() {
+    TRY(lab_.stop(members("west-1")));
+    TRY(overwrite());
+    TRY(lab_.stop(members("west-0")));
+    TRY(lab_.start(members("west-0")));
+    TRY(examiner_.wait_until_caught_up(kWest));
+    TRY(row("missed_writes", plan_.pages, [&]() -> Status {
+      TRY(lab_.start(members("west-1")));
+      TRY(examiner_.wait_until_caught_up(kWest));
+      return await_both_copies();
+    }));
+    figures_["missed_writes"]["missed_bytes"] = plan_.pages * FullVolume::kPageBytes;
+    return check_second_copy();
+  }
+
+  Status rebuild() {
+    TRY(lab_.wipe(members("west-1")));
+    TRY(row("rebuilt_standby_node", 0, [&]() -> Status {
+      TRY(lab_.start(members("west-1")));
+      return await_both_copies();
+    }));
+    return check_second_copy();
+  }
+
+  Status restore() {
+    TRY(lab_.wipe(members("east-0")));
+    TRY(lab_.start(members("east-0")));
+    TRY(examiner_.wait_for(kEast, "asking for a restore", [](const nlohmann::json& status) {
+      return status.at("problems").dump().contains("restore");
+    }));
+    TRY(row("restore", 0, [&] { return order({"restore", "--yes"}, kEast); }));
+    TRY(check_export(kEast));
+    TRY(examiner_.wait_until_protected(kWest));
+    return await_both_copies();
+  }
+
+  Status cold_reads(const std::string& name, const Result<std::string>& uri) {
+    TRY(uri);
+    const std::uint64_t reads = std::min(kColdReads, plan_.pages);
+    return row(name, reads, [&] { return volume_.check_some(*uri, reads); });
+  }
+
+  Status go_back() {
+    const auto drill = examiner_.order({"drill", "start"}, kWest);
+    TRY(drill);
+    TRY(cold_reads("reads_of_a_drill", uri_in(workload::parse_exports(*drill))));
+    TRY(examiner_.order({"drill", "stop"}, kWest));
+    // The history has a point each second, and one of them must follow the last write.
+    const auto moment =
+        std::chrono::ceil<std::chrono::seconds>(std::chrono::system_clock::now() + 2s);
+    std::this_thread::sleep_until(moment);
+    TRY(examiner_.wait_until_caught_up(kWest));
+    const FullVolume then = volume_;
+    TRY(overwrite());
+    const auto is_applied = lab::poll_until(kPatience, 500ms, [&]() -> Result<bool> {
+      return volume_.check_file(file_on("west-0")).has_value();
+    });
+    if (!is_applied.value_or(false)) return fail("the writes did not reach the standby's volume");
+    volume_ = then;
+    TRY(lab_.kill(members("east")));
+    TRY(row("promotion_into_the_past", plan_.pages, [&]() -> Status {
+      TRY(order({"promote", "--yes", "--at", fmt::format("{:%FT%TZ}", fmt::gmtime(moment))},
+                kWest));
+      return examiner_.wait_until_serving(kWest);
+    }));
+    return cold_reads("reads_once_promoted", uri_in(examiner_.exports_of(kWest)));
+  }
+
+  const lab::Lab& lab_;
+  const Plan& plan_;
+  lab::Examiner examiner_;
+  FullVolume volume_;
+  Nanos started_at_{};
+  Figures figures_;
+};
+
+Result<Figures> run_bulk(const Setup& setup, const Plan& plan) {
+  const auto bytes = config::parse_size(setup.lab.volume_size);
+  TRY(bytes);
+  if (setup.lab.hosts != 1 || setup.lab.shards_per_host != 1 || setup.lab.standby_nodes != 2) {
+    return fail("this scenario has one host with one shard, and two standby nodes");
+  }
+  if (plan.pages > *bytes / FullVolume::kPageBytes)
+    return fail("the volume has fewer than --pages");
+  Result<Figures> figures;
+  TRY(lab::in_scratch_folder("bench", [&](const lab::Path& dir) -> Status {
+    const auto lab = lab::Lab::create(dir, setup.lab);
+    TRY(lab);
+    TRY(figures = Bulk(*lab, plan, *bytes).measure());
+    return {};
+  }));
+  return Figures{
+      {"method", {{"volume_bytes", *bytes}, {"disk_request_seconds", to_seconds(plan.disk)}}},
+      {"rows", *figures}};
+}
+
+}  // namespace
+
+void add_bulk(CLI::App& bench) {
+  const auto plan = std::make_shared<Plan>();
+  const Setup defaults{
+      .lab = {.hosts = 1, .databases = 1, .journal_size = "256MiB", .file_system = "ext4"},
+      .load = {.content = workload::Content::kEncrypted},
+      .fits_few_cores = true};
+  CLI::App& command = add_scenario(
+      bench, "bulk", "Each job that reads or moves a whole volume", defaults, [plan](Setup setup) {
+        if (plan->has("past")) {
+          setup.lab.settings.insert(setup.lab.settings.end(),
+                                    {"history.window=8min", "history.interval=1s"});
+        }
+        return run_bulk(setup, *plan);
+      });
+  lab::add_duration_option(command, "--disk", plan->disk, "What each request to a disk takes");
+  command.add_option("--pages", plan->pages, "That a copy misses, or a promotion takes back")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command
+      .add_option("--rows", plan->rows, "Those to measure. Without `copy`, the standby is seeded")
+      ->delimiter(',')
+      ->check(CLI::IsMember(Plan().rows))
+      ->capture_default_str();
+}
+
+}  // namespace tidemark::bench
