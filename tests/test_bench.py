@@ -56,3 +56,11 @@ def test_ceilings_fill_every_cell() -> None:
         server = report["servers"][name]
         rates = [rate for row in server["rates"].values() for rate in row.values()]
         assert len(rates) == 18 and min(rates) > 0 and server["image"] == "passed"
+
+
+def test_bulk_rows_end_in_a_checked_image() -> None:
+    report = json.loads(bench("bulk", json=True, volume_size="16MiB", journal_size="4MiB",
+                              pages=200, disk="1ms"))
+    assert report["rows"].pop("image") == "passed"
+    assert {"first_copy", "verify", "missed_writes", "rebuilt_standby_node", "restore",
+            "reads_of_a_drill", "promotion_into_the_past"} <= set(report["rows"])
