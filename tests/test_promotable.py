@@ -149,7 +149,9 @@ def test_certificates_warn_before_they_expire_and_end_promotability_when_they_do
     def metric(name: str) -> float:
         with urllib.request.urlopen(f"http://{group.hosts['west'][0]}:7403/metrics") as page:
             lines = page.read().decode().splitlines()
-        return min(float(line.split()[-1]) for line in lines if line.startswith(f"tidemark_{name}"))
+        values = [float(line.split()[-1]) for line in lines if line.startswith(f"tidemark_{name}")]
+        assert values, "the node has no fresh view of its site"
+        return min(values)
 
     def renew(days: int) -> None:
         run(BIN / "tidemark", "certs", "renew", dir=group.dir, days=days)

@@ -158,8 +158,6 @@ def test_bad_and_idle_clients_keep_no_scrape_out(lab):
 
 def test_a_scrape_outlasts_a_change_of_config(lab):
     address = up(lab)["east-0"]
-    stored = lab.dir / "data/east-0/config"
-    wait_until(stored.exists, "the first config")
     edited = lab.scratch / "edited.toml"
     edited.write_text(lab.config.read_text().replace('mirrors = "on"', 'mirrors = "off"'))
     # The server closes a connection after 10 s, so each one here lives for only a moment.
