@@ -31,6 +31,9 @@ class LatchedFile final : public File {
   }
 
   Status write(std::uint64_t offset, ByteView data) override { return file_->write(offset, data); }
+  Status write_scattered(std::span<const Write> writes) override {
+    return file_->write_scattered(writes);
+  }
   Status zero(Range range) override { return file_->zero(range); }
   Status allocate(Range range) override { return file_->allocate(range); }
   Status resize(std::uint64_t size) override { return file_->resize(size); }

@@ -13,7 +13,7 @@
 #include "env/latched_file.h"
 #include "os/descriptor.h"
 #include "os/file.h"
-#include "os/writes_at_once.h"
+#include "os/write_queue.h"
 #include "os/zeroer.h"
 
 namespace tidemark::os {
@@ -66,8 +66,11 @@ class DirectFile final : public env::File {
       if (zeroer_) zeroer_->keep_clear_of({offset, data.size()});
     }
     AlignedBuffer buffer;
-    const int code = write_at_once(direct_.get(), offsets, aligned(data, buffer));
-    // Other programs may have used up fs.aio-max-nr.
+    data = aligned(data, buffer);
+    WriteQueue queue(direct_.get(), offsets.size());
+    queue.start(std::array{env::Write{offsets[0], data}, env::Write{offsets[1], data}});
+    queue.await(0);
+    const int code = queue.failure();
     if (code == EAGAIN) return File::write_twice_durably(offsets, data);
     return code == 0 ? sync() : cannot("write", path_, code);
   }

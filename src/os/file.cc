@@ -21,6 +21,7 @@
 #include "os/floor.h"
 #include "os/identity.h"
 #include "os/paced_writeback.h"
+#include "os/scattered_writes.h"
 
 namespace tidemark::os {
 namespace {
@@ -128,12 +129,23 @@ class OpenFile : public env::File {
 
 class RegularFile final : public OpenFile {
  public:
-  RegularFile(std::string path, Descriptor descriptor, bool is_in_memory, bool keeps_floor)
-      : OpenFile(std::move(path), std::move(descriptor), is_in_memory), keeps_floor_(keeps_floor) {}
+  RegularFile(std::string path, Descriptor descriptor, long file_system, bool keeps_floor)
+      : OpenFile(std::move(path), std::move(descriptor), file_system == TMPFS_MAGIC),
+        keeps_floor_(keeps_floor),
+        may_pass_cache_by_(file_system == EXT4_SUPER_MAGIC || file_system == XFS_SUPER_MAGIC) {}
 
   Status write(std::uint64_t offset, ByteView data) override {
     TRY(check_floor({offset, data.size()}, Use::kWrite, "write"));
     return OpenFile::write(offset, data);
+  }
+
+  // After any trouble all are written again in the usual way, which names the cause.
+  Status write_scattered(std::span<const env::Write> writes) override {
+    const auto admits = [this](Range range) {
+      return check_floor(range, Use::kWrite, "write").has_value();
+    };
+    if (may_pass_cache_by_ && write_past_cache(fd(), writes, direct_depth_, admits)) return {};
+    return OpenFile::write_scattered(writes);
   }
 
   Status zero(Range range) override {
@@ -245,6 +257,9 @@ class RegularFile final : public OpenFile {
   }
 
   bool keeps_floor_;
+  // These drop what a read has cached during a direct write, when that ends. A device does not.
+  bool may_pass_cache_by_;
+  QueueDepth direct_depth_;
   Floor floor_;
   std::mutex mutex_;
   std::pair<off_t, off_t> long_run_;  // Held data when it was last asked about.
@@ -337,8 +352,7 @@ Result<std::shared_ptr<env::File>> open_file(const std::string& path, env::OpenM
   fcntl(file.get(), F_SETFL, O_NOATIME);  // Only the file's owner may; others do without.
   if (S_ISBLK(facts.st_mode)) return std::make_shared<BlockDevice>(path, std::move(file), false);
   if (!S_ISREG(facts.st_mode)) return fail("{} is neither a file nor a block device", path);
-  return std::make_shared<RegularFile>(path, std::move(file), file_system.f_type == TMPFS_MAGIC,
-                                       keeps_floor);
+  return std::make_shared<RegularFile>(path, std::move(file), file_system.f_type, keeps_floor);
 }
 
 }  // namespace tidemark::os

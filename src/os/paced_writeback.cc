@@ -5,18 +5,13 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <chrono>
 #include <utility>
 
 namespace tidemark::os {
 namespace {
 
 using env::Range;
-using std::chrono::steady_clock;
 
-constexpr std::size_t kLeastDepth = 4;
-constexpr std::size_t kMostDepth = 256;
-constexpr Nanos kDoublingTime = 20ms;
 constexpr std::uint64_t kLargestWrite = 1 * kMiB;
 constexpr std::size_t kMostNoted = 16384;  // The rest is started all at once.
 
@@ -63,15 +58,10 @@ void PacedWriteback::start() {
   std::vector<Range> dirty = take_dirty();
   const bool is_all_noted = dirty.size() < kMostNoted;
   const std::vector<Range> writes = writes_for(std::move(dirty));
-  if (!writes.empty()) depth_ = std::max(kLeastDepth, depth_ / 2);
-  auto doubles_at = steady_clock::now() + kDoublingTime;
+  if (!writes.empty()) depth_.begin_round();
   for (std::size_t next = 0, awaited = 0; next < writes.size(); ++next) {
-    if (next - awaited == depth_) await(writes[awaited++]);
+    if (next - awaited == depth_.now()) await(writes[awaited++]);
     sync_range(descriptor_, writes[next], SYNC_FILE_RANGE_WRITE);  // Leaves a failure to be told.
-    if (const auto now = steady_clock::now(); now >= doubles_at) {
-      depth_ = std::min(kMostDepth, 2 * depth_);
-      doubles_at = now + kDoublingTime;
-    }
   }
   if (!is_all_noted) sync_range(descriptor_, {}, SYNC_FILE_RANGE_WRITE);
 }

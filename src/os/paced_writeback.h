@@ -1,14 +1,12 @@
 // Hands a file's dirty pages to the device a few writes at a time. A journal's sync on the same
 // device then waits behind those few, and not behind thousands. Any thread may call.
-//
-// The depth follows the device: it doubles while a round takes long, and halves after a quick one.
-// See journal/paced-writeback.md.
 #pragma once
 
 #include <mutex>
 #include <vector>
 
 #include "env/disk.h"
+#include "os/queue_depth.h"
 
 namespace tidemark::os {
 
@@ -34,7 +32,7 @@ class PacedWriteback {
   std::mutex dirty_mutex_;
   std::vector<env::Range> dirty_;
   std::mutex round_mutex_;  // Held for a round, and guards the depth.
-  std::size_t depth_ = 0;
+  QueueDepth depth_;
   std::mutex waiting_mutex_;  // Held by whoever may be told of a failure, and guards that.
   int failure_ = 0;
 };

@@ -17,6 +17,11 @@ constexpr std::size_t kMostLayers = 16;  // Beyond these, records wait for the o
 // Ahead of the device. A checkpoint waits for them, and the journal's room for that.
 constexpr std::uint64_t kMostDirtyBytes = 8 * kMiB;
 constexpr Nanos kRush = 1s;
+constexpr Nanos kPastCacheTime = 10s;  // After the disk was last behind.
+// A step waits for the device a few times with little in its queue, so it should be long. But
+// records and reads wait for it.
+constexpr Nanos kDrainStepTime = 200ms;
+constexpr std::uint64_t kMostDrainBytes = 32 * kMiB;
 constexpr Nanos kRetryPause = 100ms;
 
 std::vector<Record> widened(std::span<const Record> exact, ApplyObserver::Rounding rounding,
@@ -47,15 +52,16 @@ Status show(std::vector<std::shared_ptr<ApplyObserver>>& observers, Image& image
 }
 
 // Older layers forget first, so that a reader never meets their content.
-Status apply_under(const Stagings& layers, Volumes& volumes, std::span<const Change> exact) {
-  if (layers.empty()) return volumes.apply(exact);
+Status apply_under(const Stagings& layers, Volumes& volumes, std::span<const Change> exact,
+                   Route route) {
+  if (layers.empty()) return volumes.apply(exact, route);
   CutCells cut;
   const std::shared_ptr<Image> staged = staged_over(nullptr, layers);
   TRY(cut.look_under(exact, [&](const Extent& cell, std::span<char> out) {
     return staged->read_marking(cell.volume, cell.offset, out);
   }));
   const std::vector<Change> changes = cut.lay_over(exact);
-  TRY(volumes.apply(changes));
+  TRY(volumes.apply(changes, route));
   for (const auto& layer : layers) {
     for (const Change& change : changes) TRY(layer->forget(change.extent));
   }
@@ -185,7 +191,10 @@ void Applier::pump() {
   if (may_apply && should_divert(limit)) return start_apply(limit, true);
   if (is_loaded && should_spill()) return start_spill();
   if (volumes_->fullness() >= 1) return;  // A checkpoint is due.
-  if (is_disk_behind()) return;
+  if (is_disk_behind()) {
+    past_cache_until_ = env_.clock.steady() + kPastCacheTime;
+    return;
+  }
 
   const bool has_slack = limit - std::min(limit, scheduled_) <= journal_.ring().capacity() / 8;
   const bool is_rushed = rush_->is_set() && layers_.size() < kMostLayers;
@@ -275,6 +284,7 @@ void Applier::start_apply(Lsn limit, bool diverts) {
   if (diverts && (!has_staging() || layers_.back().has_drained())) add_layer(true);
   const auto is_staged = std::make_shared<bool>();
   is_drains_turn_ = true;
+  const Route route = env_.clock.steady() < past_cache_until_ ? Route::kPastCache : Route::kByCache;
   // Staging that is not needed takes at most half of what the disk can spare.
   const std::uint64_t least_free = 2 * journal_.ring().capacity() + staged_bytes() + step_bytes_;
   start({.work = [=, this, displaced = DisplacedByBatch(env_.disk, folder_)](
@@ -286,7 +296,7 @@ void Applier::start_apply(Lsn limit, bool diverts) {
            TRY(displaced.keep(*batch, *volumes_, layers));
            *is_staged = tries && env_.disk.free_bytes(folder_).value_or(0) >= least_free &&
                         layers.back()->stage(batch->changes());
-           if (!*is_staged) TRY(apply_under(layers, *volumes_, batch->changes()));
+           if (!*is_staged) TRY(apply_under(layers, *volumes_, batch->changes(), route));
            batch->shrink();
            return {};
          },
@@ -388,11 +398,19 @@ void Applier::start_commit() {
 
 void Applier::start_drain() {
   is_drains_turn_ = false;
-  start(
-      {.work = [this, staging = next_to_drain()](
-                   const Stagings&, Image&) { return staging->drain_some(*volumes_, step_bytes_); },
-       .on_success = [] {},
-       .space_needed = step_bytes_});
+  auto work = [this, staging = next_to_drain(), most = drain_bytes_](const Stagings&, Image&) {
+    // Only a whole step gives space back.
+    const std::uint64_t spare = env_.disk.free_bytes(folder_).value_or(0) / 4;
+    return staging->drain_some(*volumes_, std::clamp(spare, step_bytes_, most));
+  };
+  auto size_the_next = [this, began = env_.clock.steady()] {
+    const Nanos took = env_.clock.steady() - began;
+    if (took < kDrainStepTime) drain_bytes_ *= 2;
+    if (took > 2 * kDrainStepTime) drain_bytes_ /= 2;
+    const std::uint64_t most = std::min(journal_.ring().capacity() / 2, kMostDrainBytes);
+    drain_bytes_ = std::max(std::min(drain_bytes_, most), step_bytes_);
+  };
+  start({.work = std::move(work), .on_success = size_the_next, .space_needed = step_bytes_});
 }
 
 void Applier::start(Step step) {

@@ -165,6 +165,7 @@ class Applier {
   std::shared_ptr<Image> newest_;
   std::uint64_t drained_bytes_ = 0;
   std::atomic<std::uint64_t> shown_bytes_ = 0;  // Of the filling layer.
+  std::uint64_t drain_bytes_ = step_bytes_;     // In one step.
   bool is_drains_turn_ = false;
   std::optional<Lsn> load_failed_at_;  // The journal's head then.
   bool is_index_damaged_ = false;      // Rather than unreadable, which may pass.
@@ -177,6 +178,7 @@ class Applier {
   std::unique_ptr<env::Timer> retry_;
   std::unique_ptr<env::Timer> rush_;   // While it is set, the volumes are left alone.
   Nanos diverts_from_ = Nanos::min();  // The disk lately had no room for that.
+  Nanos past_cache_until_ = Nanos::min();
   env::HurriedWorker worker_;
 };
 

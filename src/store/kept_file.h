@@ -44,6 +44,9 @@ class KeptFile final : public env::File {
   Status write(std::uint64_t offset, ByteView data) override {
     return change([&](env::File& file) { return file.write(offset, data); });
   }
+  Status write_scattered(std::span<const env::Write> writes) override {
+    return change([&](env::File& file) { return file.write_scattered(writes); });
+  }
   Status zero(env::Range range) override {
     return change([&](env::File& file) { return file.zero(range); });
   }

@@ -233,10 +233,12 @@ Status Staging::drain_some(Volumes& volumes, std::uint64_t max_bytes) {
   auto entries = index_.extents().list({}, PagedExtents::kLast, kMaxDrainedExtents);
   TRY(entries);
   std::size_t count = 0;
-  for (std::uint64_t cost = 0; count < entries->size() && cost < max_bytes; ++count) {
+  const std::uint64_t max_zeroed = std::min(kZeroesForAByte * max_bytes, kMostZeroedInStep);
+  for (std::uint64_t bytes = 0, zeroed = 0;
+       count < entries->size() && bytes < max_bytes && zeroed < max_zeroed; ++count) {
     StagedEntry& entry = (*entries)[count];
     if (entry.staged.is_zero()) cut_to_one_step(volumes, entry);
-    cost += entry.staged.length / (entry.staged.is_zero() ? kZeroesForAByte : 1);
+    (entry.staged.is_zero() ? zeroed : bytes) += entry.staged.length;
   }
   entries->resize(count);
   std::deque<Bytes> contents;
@@ -247,7 +249,7 @@ Status Staging::drain_some(Volumes& volumes, std::uint64_t max_bytes) {
     TRY(data);
     changes.push_back({entry.extent(), contents.emplace_back(std::move(*data))});
   }
-  TRY(volumes.apply(changes));
+  TRY(volumes.apply(changes, Route::kPastCache));
   for (const Change& change : changes) TRY(forget(change.extent));
   return {};
 }

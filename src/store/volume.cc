@@ -12,6 +12,9 @@ namespace {
 constexpr std::size_t kMostBadRuns = 16384;
 constexpr std::uint64_t kLongestDataRun = 2 * kSumsInPage;  // In blocks, to bound next_data().
 
+constexpr std::uint64_t kLargestPage = 64 * kKiB;
+constexpr std::size_t kLeastPagesPastCache = 16;  // Fewer are not worth a wait for the device.
+
 std::span<char> block_in(std::span<char> blocks, std::uint64_t index) {
   return blocks.subspan(index * kBlockBytes, kBlockBytes);
 }
@@ -438,11 +441,14 @@ void Volume::encode_intents(const BlockWrite& write, bool is_replayed, Bytes& ou
   }
 }
 
+Status Volume::keep_strangers(env::Range range, ByteView data) {
+  if (!is_adopted() || (!strangers_->is_wary() && record().doubted_passes() == 0)) return {};
+  return strangers_->keep(*file_, sums_, size_, range, data);
+}
+
 Status Volume::write_raw(env::Range range, ByteView data) {
   TRY(check_length());  // A write would make the file long again, and a device would seem full.
-  if (is_adopted() && (strangers_->is_wary() || record().doubted_passes() > 0)) {
-    TRY(strangers_->keep(*file_, sums_, size_, range, data));
-  }
+  TRY(keep_strangers(range, data));
   const Status status = data.empty() ? file_->zero(range) : file_->write(range.offset, data);
   tally_->dirty_bytes += data.size();
   dirty_bytes_ += data.size();
@@ -451,7 +457,43 @@ Status Volume::write_raw(env::Range range, ByteView data) {
   return status;
 }
 
-Status Volume::carry_out(const BlockWrite& write) {
+// The pages go first: a direct write would wait for a dirty neighbour in the cache.
+Status Volume::carry_out(std::span<const BlockWrite> writes, Route route) {
+  // Never the last block, which would hide that the file was cut short meanwhile.
+  const auto is_page = [size = size()](const BlockWrite& write) {
+    return !write.sum && !write.data.empty() && write.data.size() <= kLargestPage &&
+           write.data.size() % kBlockBytes == 0 && write.range.offset + write.range.length < size;
+  };
+  std::vector<env::Write> pages;
+  for (const BlockWrite& write : writes) {
+    if (route == Route::kPastCache && is_page(write))
+      pages.push_back({write.range.offset, write.data});
+  }
+  const bool are_together = pages.size() >= kLeastPagesPastCache;
+  if (are_together) TRY(carry_out_pages(pages));
+  for (const BlockWrite& write : writes) {
+    if (!are_together || !is_page(write)) TRY(carry_out_one(write));
+  }
+  return {};
+}
+
+Status Volume::carry_out_pages(std::span<const env::Write> pages) {
+  const std::scoped_lock lock(changing_);
+  TRY(check_length());
+  for (const auto& [offset, data] : pages) TRY(keep_strangers({offset, data.size()}, data));
+  const Status status = file_->write_scattered(pages);
+  is_unsynced_ = true;
+  note_news();
+  for (const auto& [offset, data] : pages) {
+    const SumRun run{offset / kBlockBytes, blocks_to_hold(offset + data.size()), kUnsettled};
+    unread_blocks_.erase(run.first, run.end);
+    status ? note_written({{offset, data.size()}, data}) : sums_.set(run);
+  }
+  TRY(status);
+  return check_length();
+}
+
+Status Volume::carry_out_one(const BlockWrite& write) {
   const std::uint64_t first = write.range.offset / kBlockBytes;
   const std::uint64_t end = blocks_to_hold(write.range.offset + write.range.length);
   const std::scoped_lock lock(changing_);
@@ -468,11 +510,17 @@ Status Volume::carry_out(const BlockWrite& write) {
     if (!write.sum) sums_.set({first, end, kUnsettled});  // Some of it may have been written.
     return status;
   }
+  note_written(write);
+  return {};
+}
+
+void Volume::note_written(const BlockWrite& write) {
+  const std::uint64_t first = write.range.offset / kBlockBytes;
+  const std::uint64_t end = blocks_to_hold(write.range.offset + write.range.length);
   unplaced_.forget(first, end, std::nullopt);
   if (write.data.empty()) {
     sums_.set({first, end, kKnownZeroes});
-    unlist(first, end);
-    return {};
+    return unlist(first, end);
   }
   for (std::uint64_t block = first; block < end; ++block) {
     const ByteView data = write.data.substr((block - first) * kBlockBytes, kBlockBytes);
@@ -484,8 +532,8 @@ Status Volume::carry_out(const BlockWrite& write) {
       unlist(block, block + 1);
     }
   }
-  if (!is_hole) edit_record([&](pb::Checksums& record) { record.set_watched_block(end - 1); });
-  return {};
+  if (write.sum && write.sum->is_zeroes()) return;
+  edit_record([&](pb::Checksums& record) { record.set_watched_block(end - 1); });
 }
 
 Status Volume::redo(std::span<const Intent> intents) {

@@ -37,6 +37,10 @@ struct BlockWrite {
   bool is_unplaced = false;  // Volume::keep_out_of_place() has taken it.
 };
 
+// The cache spares later reads. But a device that is behind takes scattered pages far faster past
+// it.
+enum class Route : std::uint8_t { kByCache, kPastCache };
+
 class Volume {
  public:
   struct Parts {
@@ -109,7 +113,7 @@ class Volume {
   Result<bool> keep_out_of_place(std::uint64_t block, ByteView data);
   // A write that is not `replayed` after a crash names its checksums, or rot would pass for it.
   void encode_intents(const BlockWrite& write, bool is_replayed, Bytes& out) const;
-  Status carry_out(const BlockWrite& write);
+  Status carry_out(std::span<const BlockWrite> writes, Route route);  // No two share a block.
   // As the store opens, with all that the checkpoint lacks. It replaces no data of an adopted file,
   // which may be newer than the intents: reads see those pieces, and write_pieces() writes them.
   Status redo(std::span<const Intent> intents);
@@ -154,6 +158,10 @@ class Volume {
   Result<BlockFacts> look_again(std::uint64_t block, std::span<char> out, Unreadable unreadable);
   void name_what_was_unread(std::uint64_t block, ByteView found, Bytes& content) const;
   Status write_raw(env::Range range, ByteView data);
+  Status keep_strangers(env::Range range, ByteView data);
+  Status carry_out_one(const BlockWrite& write);
+  Status carry_out_pages(std::span<const env::Write> pages);
+  void note_written(const BlockWrite& write);
   env::Range range_of(std::uint64_t block) const;
   void list_as_bad(std::uint64_t first, std::uint64_t end, bool is_damage);
   bool is_listed(std::uint64_t block) const;

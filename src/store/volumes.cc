@@ -137,17 +137,17 @@ Status Volumes::write_pieces() {
   return {};
 }
 
-Status Volumes::apply(std::span<const Change> changes) {
+Status Volumes::apply(std::span<const Change> changes, Route route) {
   std::vector<Change> held;
   held.reserve(changes.size());
   for (const Change& change : changes) {
     const Extent part = held_part(change.extent);
     if (part.length != 0) held.push_back(change.slice(part.offset, part.end()));
   }
-  return write(held, true);
+  return write(held, true, route);
 }
 
-Status Volumes::write(std::span<const Change> changes, bool are_replayed) {
+Status Volumes::write(std::span<const Change> changes, bool are_replayed, Route route) {
   TRY(write_pieces());
   std::deque<WritePlan> plans;
   while (!changes.empty()) {
@@ -176,9 +176,7 @@ Status Volumes::write(std::span<const Change> changes, bool are_replayed) {
   if (rule_holds("log-intents-before-writing")) TRY(intents_.append(intents));
   intent_bytes_ += std::max<std::uint64_t>(intents.size(), kBlockBytes);
 
-  for (const WritePlan& plan : plans) {
-    for (const BlockWrite& write : plan.writes()) TRY(plan.volume().carry_out(write));
-  }
+  for (const WritePlan& plan : plans) TRY(plan.volume().carry_out(plan.writes(), route));
   measure_fullness();
   return {};
 }
@@ -201,7 +199,7 @@ Status Volumes::apply_mends() {
   std::vector<Change> changes;
   changes.reserve(mends.size());
   for (const auto& [extent, data] : mends) changes.push_back({extent, data});
-  return write(changes, false);
+  return write(changes, false, Route::kByCache);
 }
 
 Status Volumes::sync() {

@@ -77,7 +77,7 @@ class Volumes final : public Image {
 
   // `changes` are sorted and disjoint. Each call costs a sync. After ENOSPC or EAGAIN, call again.
   // A crash may leave any of their bytes old, so they must be applied again after it.
-  Status apply(std::span<const Change> changes);
+  Status apply(std::span<const Change> changes, Route route);
 
   // --- Checkpoints
   // On the applier's worker, before a snapshot: what a crash left of its intents must be written.
@@ -95,7 +95,7 @@ class Volumes final : public Image {
   Result<Opened::Entry> open_one(env::Env env, const Options& options, const VolumeSpec& spec,
                                  const class RollCall& roll_call);
   Status recover(std::span<const Intent> intents);
-  Status write(std::span<const Change> changes, bool are_replayed);
+  Status write(std::span<const Change> changes, bool are_replayed, Route route);
   Status apply_mends();
   void measure_fullness();
 

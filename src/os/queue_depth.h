@@ -1,0 +1,38 @@
+// How many of a file's writes may be at its device at once. A journal's sync on the same device
+// waits behind them, so they are few unless the device needs more: the depth doubles while a round
+// takes long, and halves after a quick one. See journal/paced-writeback.md.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+
+#include "base/units.h"
+
+namespace tidemark::os {
+
+class QueueDepth {
+ public:
+  static constexpr std::size_t kMost = 256;
+
+  void begin_round() {
+    depth_ = std::max(kLeast, depth_ / 2);
+    doubles_at_ = Clock::now() + kDoublingTime;
+  }
+  std::size_t now() {
+    if (const auto time = Clock::now(); time >= doubles_at_) {
+      depth_ = std::min(kMost, 2 * depth_);
+      doubles_at_ = time + kDoublingTime;
+    }
+    return depth_;
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  static constexpr std::size_t kLeast = 4;
+  static constexpr Nanos kDoublingTime = 20ms;
+
+  std::size_t depth_ = kLeast;
+  Clock::time_point doubles_at_;
+};
+
+}  // namespace tidemark::os
