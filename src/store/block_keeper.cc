@@ -7,6 +7,7 @@ namespace tidemark::store {
 namespace {
 
 constexpr Nanos kWarningInterval = 1min;
+constexpr int kJournalLookUpsInTurn = 4096;
 
 struct AtRest {
   Bytes content;
@@ -30,6 +31,15 @@ bool is_unvouched(const BlockFacts& facts) {
   return facts.state == BlockState::kAdopted || facts.state == BlockState::kUnknown;
 }
 
+// By the checksums alone.
+bool is_all_vouched(const Volumes& volumes, const Extent& extent) {
+  const auto volume = volumes.holder_of(extent);
+  const std::uint64_t first = extent.offset / kBlockBytes;
+  std::vector<Sum> sums(blocks_to_hold(extent.end()) - first);
+  return volume && (*volume)->sums().get(first, sums) &&
+         std::ranges::all_of(sums, [](Sum sum) { return sum.has_checksum() && !sum.is_adopted(); });
+}
+
 // Fills those of `found` that are empty.
 void take_wanted(ByteView content, std::span<const BlockSum> wanted, std::vector<Bytes>& found) {
   for (std::size_t index = 0; index < found.size(); ++index) {
@@ -48,7 +58,8 @@ BlockKeeper::BlockKeeper(env::Env env, Host& host, std::string folder,
       volumes_(std::move(volumes)),
       hooks_(std::move(hooks)),
       scrubber_(env, volumes_, {hooks_.has_replayed, hooks_.last_write, [this] { host_.wake(); }}),
-      worker_(env.loop.worker("blocks", env::Priority::kBackground)) {}
+      worker_(env.loop.worker("blocks", env::Priority::kBackground)),
+      refresher_(env, *worker_, folder_, volumes_) {}
 
 void BlockKeeper::set_on_bad(Callback<> on_bad) {
   on_bad_ = on_bad ? std::make_shared<Callback<>>(std::move(on_bad)) : nullptr;
@@ -173,12 +184,32 @@ void BlockKeeper::put_back(VolumeId volume, std::uint64_t offset, std::vector<By
       });
 }
 
+void BlockKeeper::digests(std::vector<DigestPage> pages,
+                          Callback<Result<std::vector<DigestPage>>> done) {
+  std::vector<Cover> covers;
+  for (int look_ups = 0; covers.size() < pages.size() && look_ups < kJournalLookUpsInTurn;) {
+    covers.emplace_back(pages[covers.size()], [&](const Extent& rest) {
+      ++look_ups;
+      return hooks_.first_in_journal(rest);
+    });
+  }
+  pages.resize(covers.size());
+  auto fill = [below = hooks_.below_journal(), pages = std::move(pages),
+               covers = std::move(covers)]() mutable -> Result<std::vector<DigestPage>> {
+    TRY(below->fill_digests(pages));
+    for (std::size_t index = 0; index < pages.size(); ++index) covers[index].lay_over(pages[index]);
+    return std::move(pages);
+  };
+  worker_->compute(std::move(fill), std::move(done));
+}
+
 void BlockKeeper::list_unvouched(std::vector<Extent> extents,
                                  Callback<Result<std::vector<FoundBlock>>> done) {
   auto list = [volumes = volumes_,
                extents = std::move(extents)]() -> Result<std::vector<FoundBlock>> {
     std::vector<FoundBlock> found;
     for (const Extent& extent : extents) {
+      if (is_all_vouched(*volumes, extent)) continue;
       const auto at_rest =
           read_at_rest(*volumes, whole_blocks(extent, volumes->size(extent.volume).value_or(0)));
       TRY(at_rest);

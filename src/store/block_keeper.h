@@ -2,6 +2,8 @@
 #pragma once
 
 #include "store/blocks.h"
+#include "store/digest.h"
+#include "store/digest_refresher.h"
 #include "store/host.h"
 #include "store/scrubber.h"
 
@@ -13,6 +15,8 @@ class BlockKeeper final : public Blocks {
     std::function<bool()> has_replayed;                            // As for the scrubber.
     Callback<const Extent&, Callback<Result<Bytes>>> read_newest;  // With marks for what is bad.
     std::function<Lsn()> last_write;                               // Zero until there is one.
+    std::function<std::optional<Cover::Part>(const Extent&)> first_in_journal;
+    std::function<std::shared_ptr<Image>()> below_journal;
   };
 
   BlockKeeper(env::Env env, Host& host, std::string folder, std::shared_ptr<Volumes> volumes,
@@ -30,6 +34,8 @@ class BlockKeeper final : public Blocks {
             Callback<Result<std::vector<Bytes>>> done) override;
   void put_back(VolumeId volume, std::uint64_t offset, std::vector<Bytes> blocks,
                 Callback<Result<std::size_t>> done) override;
+  void digests(std::vector<DigestPage> pages,
+               Callback<Result<std::vector<DigestPage>>> done) override;
   void list_unvouched(std::vector<Extent> extents,
                       Callback<Result<std::vector<FoundBlock>>> done) override;
   void keep_rivals_of(std::vector<FoundBlock> theirs, Callback<Status> done) override;
@@ -46,6 +52,7 @@ class BlockKeeper final : public Blocks {
   Nanos next_warning_ = Nanos::min();
   Scrubber scrubber_;
   std::unique_ptr<env::Worker> worker_;
+  DigestRefresher refresher_;
   Lifetime lifetime_;
 };
 

@@ -11,6 +11,8 @@
 
 namespace tidemark::store {
 
+struct DigestPage;
+
 enum class BlockState : std::uint8_t {
   kKnown,    // It matches a checksum that came from writes.
   kAdopted,  // It matches a checksum of what was found there, which no write vouches for.
@@ -67,6 +69,9 @@ class Blocks {
   // expected there now. Skips empty strings. Gives how many it took. Safe with any content.
   virtual void put_back(VolumeId volume, std::uint64_t offset, std::vector<Bytes> blocks,
                         Callback<Result<std::size_t>> done) = 0;
+  // As Image::fill_digests(), for the newest content.
+  virtual void digests(std::vector<DigestPage> pages,
+                       Callback<Result<std::vector<DigestPage>>> done) = 0;
   // Those of the extents' blocks that are adopted, or have no checksum yet.
   virtual void list_unvouched(std::vector<Extent> extents,
                               Callback<Result<std::vector<FoundBlock>>> done) = 0;

@@ -3,12 +3,15 @@
 
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/result.h"
 #include "store/block.h"
 #include "store/record.h"
 
 namespace tidemark::store {
+
+struct DigestPage;
 
 // New content for an extent.
 struct Change {
@@ -35,6 +38,9 @@ class Image {
   virtual void prefetch(std::span<const Extent> /*extents*/) {}
   // The first run within `extent` that may hold data. The rest before it reads as zeroes.
   virtual Result<std::optional<Extent>> next_data(const Extent& extent) = 0;
+  // Fills in what is known without reading a block; see store/digest.h. To bound its work it may
+  // drop pages from the end, but never the first.
+  virtual Status fill_digests(std::vector<DigestPage>& /*pages*/) { return {}; }
   // Changes the image behind the journal's back, unseen by observers, for a repair or a rollback.
   // Empty `data` stands for zeroes. It shows and is durable after sync(), unless a restart replays
   // records over it.

@@ -171,6 +171,16 @@ void Overlay::retire(Lsn applied) {
   unmapped_ = journal_.records().end() - journal_.record_after(applied);
 }
 
+std::optional<Cover::Part> Overlay::first_change(const Extent& extent) {
+  map_records(kAll);
+  std::optional<Cover::Part> first;
+  map_.cover(extent, [&](const Piece& piece) {
+    if (piece.source != kBelow) first = {piece.extent, piece.source == kZero};
+    return !first;
+  });
+  return first;
+}
+
 void Overlay::truncate(Lsn lsn, Callback<> done) {
   if (lsn == journal_.head()) return done();
   compute(

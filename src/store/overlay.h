@@ -8,6 +8,7 @@
 
 #include <array>
 
+#include "store/digest.h"
 #include "store/extent_map.h"
 #include "store/journal.h"
 #include "store/volumes.h"
@@ -23,6 +24,7 @@ class Overlay {
   // Forgets records up to `applied`, a bounded number in each turn.
   void retire(Lsn applied);
   Lsn retired() const { return retired_; }
+  std::optional<Cover::Part> first_change(const Extent& extent);
   // Forgets the records after `lsn`, and shows again what they hid. Until `done`, the journal's
   // records must not change, and retire() must not be called.
   void truncate(Lsn lsn, Callback<> done);

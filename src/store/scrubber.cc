@@ -239,6 +239,7 @@ void Scrubber::finish_step(Volume& volume, const Result<Step>& step, Nanos took)
   if (step->found_damage && (!is_hurried || volume.is_list_full())) volume.suspect();
   if (is_hurried && hurried->second <= step->blocks) {
     hurried_.erase(hurried);
+    volume.end_doubt();
   } else if (is_hurried) {
     hurried->second -= step->blocks;
   }

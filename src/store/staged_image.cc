@@ -39,6 +39,18 @@ class StagedImage final : public Image {
     return stored;
   }
 
+  Status fill_digests(std::vector<DigestPage>& pages) override {
+    std::vector<Cover> covers;
+    for (const DigestPage& page : pages) {
+      const auto cover = staging_->cover_of(page);
+      TRY(cover);
+      covers.push_back(*cover);
+    }
+    TRY(below_->fill_digests(pages));
+    for (std::size_t index = 0; index < pages.size(); ++index) covers[index].lay_over(pages[index]);
+    return {};
+  }
+
  private:
   Status read(const Extent& extent, std::span<char> out, OnBad on_bad) {
     const auto others = staging_->read(extent, out);

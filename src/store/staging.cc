@@ -326,6 +326,19 @@ Result<std::vector<Extent>> Staging::read(const Extent& extent, std::span<char> 
   return others;
 }
 
+Result<Cover> Staging::cover_of(const DigestPage& page) {
+  const std::scoped_lock lock(mutex_);
+  Status status;
+  const Cover cover(page, [&](const Extent& rest) -> std::optional<Cover::Part> {
+    const auto first = overlapping(rest, 1);
+    if (!first) status = std::unexpected(first.error());
+    if (!first || first->empty()) return std::nullopt;
+    return Cover::Part{first->front().extent(), first->front().staged.is_zero()};
+  });
+  TRY(status);
+  return cover;
+}
+
 Result<std::optional<Extent>> Staging::next_data(const Extent& extent) {
   const std::scoped_lock lock(mutex_);
   for (Extent rest = extent;;) {

@@ -14,6 +14,7 @@
 #include <mutex>
 
 #include "store/cut_cells.h"
+#include "store/digest.h"
 #include "store/staging_index.h"
 #include "store/volumes.h"
 
@@ -64,6 +65,7 @@ class Staging {
   // Fills the staged parts of `out`, and returns the other parts.
   Result<std::vector<Extent>> read(const Extent& extent, std::span<char> out);
   Result<std::optional<Extent>> next_data(const Extent& extent);
+  Result<Cover> cover_of(const DigestPage& page);
 
  private:
   Status load_some_locked();

@@ -39,7 +39,9 @@ class JournaledStore final : public Store, private Host {
                  [this](const Extent& extent, Callback<Result<Bytes>> done) {
                    read(extent, std::move(done), OnBad::kMark);
                  },
-                 [this] { return last_write_; }}),
+                 [this] { return last_write_; },
+                 [this](const Extent& extent) { return overlay_.first_change(extent); },
+                 [this] { return applier_.newest(); }}),
         reported_(progress()) {
     wake();
   }

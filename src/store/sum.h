@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "store/block.h"
@@ -40,6 +41,13 @@ inline constexpr Sum kNoSumYet{1};
 inline constexpr Sum kSumLost{2};
 // A crash met a write of the whole block, which the journal or staging will make again.
 inline constexpr Sum kUnsettled{3};
+
+inline constexpr std::uint64_t kSumsInPage = kBlockBytes / sizeof(Sum);
+inline constexpr int kSumTreeLevels = 4;
+// Of an entry at that level of the tree. Level zero is one block.
+constexpr std::uint64_t blocks_below(int level) {
+  return 1ULL << (level * std::countr_zero(kSumsInPage));
+}
 
 struct SumRun {
   std::uint64_t first = 0;

@@ -14,6 +14,13 @@ Sum SumTable::root() {
   return root_;
 }
 
+Sum SumTable::visit_changes(absl::FunctionRef<void(const SumRuns&)> visit) {
+  const std::scoped_lock lock(mutex_);
+  visit(frozen_);
+  visit(recent_);
+  return root_;
+}
+
 // In both of these, later checkpoints may have reused the slots of an outdated root.
 
 Status SumTable::get(std::uint64_t first, std::span<Sum> out, SumTree::Wait wait) {

@@ -2,6 +2,8 @@
 // writing, over the tree. Any thread may call; all but set() and freeze() may block.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "store/sum_tree.h"
 
 namespace tidemark::store {
@@ -16,6 +18,10 @@ class SumTable {
   Result<SumRun> run_at(std::uint64_t first, std::uint64_t end);
   void prefetch(std::span<const SumRun> sorted);
   void set(const SumRun& run);
+  const SumTree& tree() const { return tree_; }
+  Sum root();
+  // Shows each set of changes that the tree lacks, oldest first, and gives the root below them.
+  Sum visit_changes(absl::FunctionRef<void(const SumRuns&)> visit);
   std::size_t unfrozen_runs();
   std::size_t unwritten_runs();
   // True if it wrote a damaged page above `block` again. `read` fills whole blocks from the volume.
@@ -37,7 +43,6 @@ class SumTable {
     std::vector<SumRun> changes;
   };
   View view(std::uint64_t first, std::uint64_t end, std::size_t max_runs = SIZE_MAX);
-  Sum root();
 
   std::shared_ptr<env::File> file_;
   SumTree tree_;

@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include <bit>
-
 #include "base/rules.h"
 
 namespace tidemark::store {
@@ -54,41 +52,6 @@ void SumPageCache::keep(Sum entry, std::shared_ptr<const SumPage> page) {
   kept.swap(page);
 }
 
-// An entry, and the place of the page that it may name. Pages lie in pre-order, so that the file
-// is no longer than the volume needs.
-struct SumTree::Node {
-  Sum entry;
-  int level = kSumTreeLevels;  // Zero is one block.
-  std::uint64_t first = 0;
-  std::uint64_t place = 0;
-
-  std::uint64_t blocks() const { return 1ULL << (level * std::countr_zero(kSumsInPage)); }
-  std::uint64_t end() const { return first + blocks(); }
-  std::uint64_t offset(bool slot) const { return (2 * place + (slot ? 1 : 0)) * sizeof(SumPage); }
-  std::uint64_t index_of(std::uint64_t block) const {
-    return (block - first) / (blocks() / kSumsInPage);
-  }
-  Node child(const SumPage& page, std::uint64_t index) const {
-    const std::uint64_t child_blocks = blocks() / kSumsInPage;
-    const std::uint64_t child_pages = (child_blocks - 1) / (kSumsInPage - 1);
-    return {page[index], level - 1, first + index * child_blocks, place + 1 + index * child_pages};
-  }
-
-  // Calls visit(index, its runs) for each child that any of the sorted `runs` reaches.
-  Status for_each_reached(std::span<const SumRun> runs, auto visit) const {
-    for (std::uint64_t at = first; !runs.empty() && at < end();) {
-      const std::uint64_t index = index_of(std::max(at, runs.front().first));
-      at = first + (index + 1) * (blocks() / kSumsInPage);
-      std::size_t count = 1;
-      while (count < runs.size() && runs[count].first < at) ++count;
-      TRY(visit(index, runs.first(count)));
-      runs = runs.subspan(runs[count - 1].end > at ? count - 1 : count);
-    }
-    return {};
-  }
-};
-
-// Null if the page is damaged.
 Result<std::shared_ptr<const SumPage>> SumTree::load(const Node& node, Wait wait) const {
   if (auto cached = cache_->find(node.entry)) return cached;
   auto page = std::make_shared<SumPage>();
@@ -105,6 +68,10 @@ Result<std::shared_ptr<const SumPage>> SumTree::load(const Node& node, Wait wait
   if (!is_named_by(*page, node.entry)) return nullptr;
   cache_->keep(node.entry, page);
   return page;
+}
+
+void SumTree::start_loading(const Node& node) const {
+  if (!cache_->find(node.entry)) file_->prefetch({node.offset(node.entry.slot()), sizeof(SumPage)});
 }
 
 Result<SumTree::Leaf> SumTree::leaf_of(Sum root, std::uint64_t block, Wait wait) const {
@@ -131,10 +98,7 @@ void SumTree::prefetch(Sum root, std::span<const SumRun> runs) const {
 
 void SumTree::prefetch_level(const Node& node, int level, std::span<const SumRun> runs) const {
   if (!node.entry.is_page()) return;
-  if (node.level == level) {
-    if (cache_->find(node.entry)) return;
-    return file_->prefetch({node.offset(node.entry.slot()), sizeof(SumPage)});
-  }
+  if (node.level == level) return start_loading(node);
   const auto page = load(node, Wait::kYes).value_or(nullptr);
   if (!page) return;
   std::ignore = node.for_each_reached(runs, [&](std::uint64_t index, auto reaching) {

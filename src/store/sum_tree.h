@@ -14,9 +14,7 @@
 
 namespace tidemark::store {
 
-inline constexpr std::uint64_t kSumsInPage = kBlockBytes / sizeof(Sum);
-inline constexpr int kSumTreeLevels = 4;
-inline constexpr std::uint64_t kMostBlocks = kSumsInPage * kSumsInPage * kSumsInPage * kSumsInPage;
+inline constexpr std::uint64_t kMostBlocks = blocks_below(kSumTreeLevels);
 
 using SumPage = std::array<Sum, kSumsInPage>;
 
@@ -36,6 +34,41 @@ class SumPageCache {
 class SumTree {
  public:
   enum class Wait : std::uint8_t { kYes, kNo };
+
+  // An entry, and the place of the page that it may name. Pages lie in pre-order, so that the file
+  // is no longer than the volume needs.
+  struct Node {
+    Sum entry;
+    int level = kSumTreeLevels;  // Zero is one block.
+    std::uint64_t first = 0;
+    std::uint64_t place = 0;
+
+    std::uint64_t blocks() const { return blocks_below(level); }
+    std::uint64_t end() const { return first + blocks(); }
+    std::uint64_t offset(bool slot) const { return (2 * place + (slot ? 1 : 0)) * sizeof(SumPage); }
+    std::uint64_t index_of(std::uint64_t block) const {
+      return (block - first) / (blocks() / kSumsInPage);
+    }
+    Node child(const SumPage& page, std::uint64_t index) const {
+      const std::uint64_t child_blocks = blocks() / kSumsInPage;
+      const std::uint64_t child_pages = (child_blocks - 1) / (kSumsInPage - 1);
+      return {page[index], level - 1, first + index * child_blocks,
+              place + 1 + index * child_pages};
+    }
+
+    // Calls visit(index, its runs) for each child that any of the sorted `runs` reaches.
+    Status for_each_reached(std::span<const SumRun> runs, auto visit) const {
+      for (std::uint64_t at = first; !runs.empty() && at < end();) {
+        const std::uint64_t index = index_of(std::max(at, runs.front().first));
+        at = first + (index + 1) * (blocks() / kSumsInPage);
+        std::size_t count = 1;
+        while (count < runs.size() && runs[count].first < at) ++count;
+        TRY(visit(index, runs.first(count)));
+        runs = runs.subspan(runs[count - 1].end > at ? count - 1 : count);
+      }
+      return {};
+    }
+  };
 
   // The entries of blocks [first, end): those of `page`, or else `sum` for each.
   struct Leaf {
@@ -62,10 +95,11 @@ class SumTree {
   // it or `guess` finds it. True if it did. Not during a merge().
   Result<bool> heal(Sum root, std::uint64_t block, const Guess& guess);
 
- private:
-  struct Node;
+  // The page that a node names. Null if it is damaged, or its slot has been used again.
+  Result<std::shared_ptr<const SumPage>> load(const Node& node, Wait wait = Wait::kYes) const;
+  void start_loading(const Node& node) const;
 
-  Result<std::shared_ptr<const SumPage>> load(const Node& node, Wait wait) const;
+ private:
   void prefetch_level(const Node& node, int level, std::span<const SumRun> runs) const;
   Result<Sum> merge_below(const Node& node, std::span<const SumRun> runs);
 

@@ -60,7 +60,22 @@ Volume::Volume(Parts parts)
           std::to_underlying(checksum_of(fmt::format("{}/{}", parts.store_id, serial_))))),
       unplaced_(std::move(parts.unplaced)),
       is_suspect_(parts.record.had_bad_blocks()),
+      is_doubted_(parts.record.had_bad_blocks()),
       record_(std::move(parts.record)) {}
+
+void Volume::suspect() {
+  is_suspect_ = true;
+  is_doubted_ = true;
+}
+
+bool Volume::is_in_doubt() const {
+  return is_doubted_ || (is_adopted() && (strangers_->is_wary() || record().doubted_passes() > 0));
+}
+
+void Volume::end_doubt() {
+  is_doubted_ = is_list_full();
+  if (is_suspect_) is_doubted_ = true;
+}
 
 pb::Checksums Volume::record() const {
   const std::scoped_lock lock(mutex_);
@@ -89,7 +104,7 @@ void Volume::note_lost_from(std::uint64_t offset) {
     record.set_lost_first(std::min(earlier, offset / kBlockBytes));
     record.set_lost_end(blocks_to_hold(size_));
   });
-  is_suspect_ = true;
+  suspect();
 }
 
 Status Volume::check_length() {
@@ -140,14 +155,14 @@ bool Volume::is_list_full() const {
 void Volume::list_as_bad(std::uint64_t first, std::uint64_t end, bool is_damage) {
   const std::scoped_lock lock(mutex_);
   if (bad_.size() >= kMostBadRuns && bad_.within(first, end).empty()) {
-    is_suspect_ = true;
+    suspect();
     return;
   }
   const std::uint64_t added = end - first - bad_.set({first, end});
   if (added == 0) return;
   bad_blocks_ += added;
   tally_->found += added;
-  if (is_damage) is_suspect_ = true;
+  if (is_damage) suspect();
   if (!record_.had_bad_blocks()) note_news();
   record_.set_had_bad_blocks(true);
 }

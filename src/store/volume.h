@@ -83,7 +83,11 @@ class Volume {
   // Has a checkpoint sync both files, which stops the store if a sync of one has failed.
   void doubt_files();
   bool is_in_use() const { return tally_->is_in_use; }
-  void suspect() { is_suspect_ = true; }
+  void suspect();
+  // The file may differ from its checksums in places that are not listed as bad. Suspicion begins
+  // that, and the scrub calls end_doubt() once it has read all of the file since.
+  bool is_in_doubt() const;
+  void end_doubt();
   bool is_list_full() const;
   pb::Checksums record() const;
   // The next checkpoint stores the change. With `is_news`, that makes one due.
@@ -189,6 +193,7 @@ class Volume {
   std::atomic<std::uint64_t> dirty_bytes_ = 0;  // Since writeback was last started.
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> is_suspect_ = false;
+  std::atomic<bool> is_doubted_ = false;
   std::atomic<bool> has_left_ = false;
 
   mutable std::mutex mutex_;  // For the rest. Never held while blocking.

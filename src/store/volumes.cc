@@ -6,6 +6,7 @@
 
 #include "base/rules.h"
 #include "store/displaced.h"
+#include "store/tree_digests.h"
 
 namespace tidemark::store {
 namespace {
@@ -128,6 +129,30 @@ Result<std::optional<Extent>> Volumes::next_data(const Extent& extent) {
   TRY(run);
   if (!*run) return std::nullopt;
   return Extent{extent.volume, (*run)->offset, (*run)->length};
+}
+
+Status Volumes::fill_digests(std::vector<DigestPage>& pages) {
+  std::int64_t pages_left = TreeDigests::kPagesInStep;
+  const Table all = table();
+  // One at a time, as each holds a descriptor.
+  std::optional<TreeDigests> digests;
+  auto of = [&, last = VolumeId{}](const DigestPage& page) mutable -> TreeDigests& {
+    if (std::exchange(last, page.volume) != page.volume || !digests) {
+      digests.emplace(disk_, folder_, *all.at(page.volume), pages_left);
+    }
+    return *digests;
+  };
+  for (const DigestPage& page : pages) {
+    if (!all.contains(page.volume)) {
+      return fail("no volume has the id {:08x}", std::to_underlying(page.volume));
+    }
+    of(page).prefetch(page);
+  }
+  std::size_t filled = 0;
+  for (; filled < pages.size() && pages_left > 0; ++filled)
+    TRY(of(pages[filled]).fill(pages[filled]));
+  pages.resize(filled);
+  return {};
 }
 
 Status Volumes::write_pieces() {

@@ -72,6 +72,7 @@ class Volumes final : public Image {
   bool read_cached(VolumeId volume, std::uint64_t offset, std::span<char> out);
   void prefetch(std::span<const Extent> extents) override;
   Result<std::optional<Extent>> next_data(const Extent& extent) override;
+  Status fill_digests(std::vector<DigestPage>& pages) override;
   Status mend(const Extent& extent, ByteView data) override;
   Status sync() override;
 

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "store/roll_call.h"
+#include "store/tree_digests.h"
 #include "store/volumes.h"
 
 namespace tidemark::store {
@@ -272,6 +273,7 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
   std::set<std::string> listed{"intents-0", "intents-1"};
   for (const pb::Volume& volume : superblock.volumes()) {
     listed.insert(std::to_string(volume.checksums().serial()));
+    listed.insert(digests_name(volume.checksums().serial()));
     listed.insert(unplaced_name(volume.checksums().serial()));
     listed.insert(RollCall::attachment_name(volume.checksums().serial()));
   }

@@ -1,0 +1,184 @@
+#include "store/tree_digests.h"
+
+#include <xxhash.h>
+
+#include "base/rules.h"
+
+namespace tidemark::store {
+namespace {
+
+// Blocks with no checksum yet are told apart until find_holes(), since they may lie in a hole.
+Sum digest_of_run(Sum entry) {
+  if (entry.has_checksum()) return Sum::known(entry.checksum());
+  return entry == kNoSumYet ? kNoSumYet : kNoDigest;
+}
+
+Sum fold(const SumPage& digests) {
+  const Sum front = digests.front();
+  if (!front.is_page() && std::ranges::count(digests, front) == kSumsInPage) return front;
+  if (!std::ranges::all_of(digests, is_known)) return kNoDigest;
+  return Sum::page(XXH3_64bits(digests.data(), sizeof digests), false);
+}
+
+std::uint64_t seal_of(Sum entry, Sum digest) {
+  const std::array both{entry, digest};
+  return XXH3_64bits(both.data(), sizeof both);
+}
+
+// Among the pages above the leaves, in pre-order.
+std::uint64_t inner_place(const SumTree::Node& node) {
+  return node.place - node.first / kSumsInPage;
+}
+
+std::optional<Cover::Part> part_of(VolumeId volume, const std::vector<SumRun>& runs,
+                                   bool may_be_zeroes) {
+  if (runs.empty()) return std::nullopt;
+  const auto& [first, end, sum] = runs.front();
+  return Cover::Part{{volume, first * kBlockBytes, (end - first) * kBlockBytes},
+                     may_be_zeroes && sum.is_zeroes()};
+}
+
+}  // namespace
+
+std::string digests_name(std::uint64_t serial) { return fmt::format("{}.digests", serial); }
+
+TreeDigests::TreeDigests(env::Disk& disk, const std::string& store_folder, Volume& volume,
+                         std::int64_t& pages_left)
+    : disk_(disk),
+      path_(fmt::format("{}/checksums/{}", store_folder, digests_name(volume.serial()))),
+      volume_(volume),
+      tree_(volume.sums().tree()),
+      pages_left_(pages_left) {}
+
+// Null if it cannot be opened, which costs only time.
+env::File* TreeDigests::file() {
+  if (file_ || !file_status_) return file_.get();
+  const auto opened = disk_.open(path_, env::OpenMode::kCreate);
+  if (!opened) file_status_ = std::unexpected(opened.error());
+  file_ = opened.value_or(nullptr);
+  return file_.get();
+}
+
+// The page's own node, or one above it whose entry stands for all its blocks.
+Result<TreeDigests::Node> TreeDigests::find(Sum root, const DigestPage& page) const {
+  Node node{root};
+  while (node.entry.is_page() && node.level > page.level) {
+    const auto entries = tree_.load(node);
+    TRY(entries);
+    node = *entries ? node.child(**entries, node.index_of(page.first)) : Node{kSumLost};
+  }
+  return node;
+}
+
+void TreeDigests::prefetch(const DigestPage& page) {
+  const auto node = find(volume_.sums().root(), page);
+  if (!node || !node->entry.is_page()) return;
+  tree_.start_loading(*node);
+  if (node->level > 1 && file() != nullptr) {
+    file()->prefetch({inner_place(*node) * sizeof(Memos), sizeof(Memos)});
+  }
+}
+
+Result<Sum> TreeDigests::digest_page(const Node& node) {
+  --pages_left_;
+  SumPage digests;
+  TRY(digest_children(node, digests));
+  return fold(digests);
+}
+
+Status TreeDigests::digest_children(const Node& node, std::span<Sum> out) {
+  std::ranges::fill(out, digest_of_run(node.entry));
+  if (!node.entry.is_page()) return {};
+  const auto loaded = tree_.load(node);
+  TRY(loaded);
+  if (!*loaded) {
+    ++gaps_;
+    return {};
+  }
+  const SumPage& entries = **loaded;
+  std::ranges::transform(entries, out.begin(), digest_of_run);
+  if (node.level == 1) return {};
+
+  Memos memos;
+  const std::span bytes(reinterpret_cast<char*>(memos.data()), sizeof memos);
+  const std::uint64_t offset = inner_place(node) * sizeof memos;
+  if (file() != nullptr) std::ignore = file()->read(offset, bytes);
+  std::vector<std::uint64_t> missing;
+  for (std::uint64_t index = 0; index < kSumsInPage; ++index) {
+    if (!entries[index].is_page()) continue;
+    if (memos[index].seal == seal_of(entries[index], memos[index].digest)) {
+      out[index] = memos[index].digest;
+    } else {
+      missing.push_back(index);
+      if (node.level == 2 || pages_left_ > 0) tree_.start_loading(node.child(entries, index));
+    }
+  }
+  bool has_news = false;
+  for (const std::uint64_t index : missing) {
+    if (node.level > 2 && pages_left_ <= 0) {
+      ++gaps_;
+      break;
+    }
+    const std::uint64_t gaps_before = gaps_;
+    const auto digest = digest_page(node.child(entries, index));
+    TRY(digest);
+    out[index] = *digest;
+    if (gaps_ != gaps_before) continue;
+    memos[index] = {*digest, seal_of(entries[index], *digest)};
+    has_news = true;
+  }
+  if (has_news && file_status_) file_status_ = file()->write(offset, {bytes.data(), bytes.size()});
+  return {};
+}
+
+Status TreeDigests::find_holes(DigestPage& page) {
+  std::uint64_t data_end = 0;
+  for (std::uint64_t index = 0; index < kSumsInPage; ++index) {
+    if (page.children[index] != kNoSumYet) continue;
+    page.children[index] = kNoDigest;
+    const Extent child = page.child(index);
+    const std::uint64_t end = std::min(child.end(), volume_.size());
+    if (child.offset < data_end || child.offset >= end) continue;
+    const auto data = volume_.next_data({child.offset, end - child.offset});
+    TRY(data);
+    if (*data) {
+      data_end = (*data)->offset + (*data)->length;
+    } else {
+      page.children[index] = kKnownZeroes;
+    }
+  }
+  return {};
+}
+
+Status TreeDigests::fill(DigestPage& page) {
+  std::vector<Cover> covers;
+  const Sum root = volume_.sums().visit_changes([&](const SumRuns& changes) {
+    covers.emplace_back(page, [&](const Extent& rest) {
+      return part_of(page.volume,
+                     changes.within(rest.offset / kBlockBytes, rest.end() / kBlockBytes, 1), true);
+    });
+  });
+  covers.emplace_back(page, [&](const Extent& rest) {
+    return part_of(page.volume, volume_.bad_runs(rest.offset / kBlockBytes, 1), false);
+  });
+  const std::uint64_t gaps_before = gaps_;
+  const auto node = find(root, page);
+  TRY(node);
+  TRY(digest_children(*node, page.children));
+  // Later checkpoints may have reused the slots of that root.
+  const bool has_gap = node->entry == kSumLost || (gaps_ != gaps_before && pages_left_ > 0);
+  if (has_gap && volume_.sums().root() != root) return fill(page);
+  TRY(find_holes(page));
+  if (volume_.is_in_doubt() && rule_holds("read-a-doubted-volume")) {
+    std::ranges::replace_if(page.children, std::not_fn(&Sum::is_zeroes), kNoDigest);
+  }
+  for (const Cover& cover : covers) cover.lay_over(page);
+  return {};
+}
+
+Status TreeDigests::refresh(Sum root) {
+  TRY(digest_page({root}));
+  return file_status_;
+}
+
+}  // namespace tidemark::store

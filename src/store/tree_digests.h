@@ -1,0 +1,55 @@
+// The digests of one volume at rest. Make one for a bounded piece of work. Calls block.
+//
+// Those of the tree's pages are remembered in a file beside it. Each record there vouches for
+// itself, and for the entry that it was worked out from. So the file is never synced, and whatever
+// is missing, old or damaged in it is worked out again from the tree.
+#pragma once
+
+#include "store/digest.h"
+#include "store/volume.h"
+
+namespace tidemark::store {
+
+std::string digests_name(std::uint64_t serial);
+
+class TreeDigests {
+ public:
+  static constexpr std::int64_t kPagesInStep = 2048;
+
+  // `pages_left` counts down the pages that are worked out. It may end below zero.
+  TreeDigests(env::Disk& disk, const std::string& store_folder, Volume& volume,
+              std::int64_t& pages_left);
+
+  // Starts reading what fill() needs first.
+  void prefetch(const DigestPage& page);
+  // Once no pages are left, children above the leaves that are not remembered stay unknown.
+  Status fill(DigestPage& page);
+  // Brings the file up to date with `root`, if the pages last.
+  Status refresh(Sum root);
+
+ private:
+  using Node = SumTree::Node;
+  struct Memo {
+    Sum digest;
+    std::uint64_t seal = 0;
+  };
+  using Memos = std::array<Memo, kSumsInPage>;
+
+  Result<Node> find(Sum root, const DigestPage& page) const;
+  Status digest_children(const Node& node, std::span<Sum> out);
+  Result<Sum> digest_page(const Node& node);
+  Status find_holes(DigestPage& page);
+  env::File* file();
+
+  env::Disk& disk_;
+  std::string path_;
+  Volume& volume_;
+  const SumTree& tree_;
+  std::int64_t& pages_left_;
+  std::uint64_t gaps_ =
+      0;  // Pages that were damaged or left out. What needs one is not remembered.
+  std::shared_ptr<env::File> file_;
+  Status file_status_;
+};
+
+}  // namespace tidemark::store
