@@ -68,6 +68,15 @@ void Patchwork::split_at(VolumeId volume, std::uint64_t offset) {
   patches_[{volume, offset}] = rest;
 }
 
+void Patchwork::hide_in(store::DigestPage& page) const {
+  const store::Cover cover(page, [&](const Extent& rest) -> std::optional<store::Cover::Part> {
+    const auto first = store::first_reaching(patches_, rest);
+    if (!store::starts_before_end(patches_, first, rest)) return std::nullopt;
+    return store::Cover::Part{store::extent_of(*first), first->second.file == nullptr};
+  });
+  cover.lay_over(page);
+}
+
 void Patchwork::lay_over(const Extent& extent, Patch patch) {
   split_at(extent.volume, extent.offset);
   split_at(extent.volume, extent.end());

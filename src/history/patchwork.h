@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "env/disk.h"
+#include "store/digest.h"
 #include "store/extent_map.h"
 
 namespace tidemark::history {
@@ -29,6 +30,7 @@ class Patchwork {
 
   // Tiles `extent` in order, or its beginning if that takes more than `most` parts.
   std::vector<Part> cover(const Extent& extent, std::size_t most = SIZE_MAX) const;
+  void hide_in(store::DigestPage& page) const;  // Of what lies below the patches.
   void lay_over(const Extent& extent, Patch patch);
   void lay_under(const Extent& extent, Patch patch);  // Fills only the gaps.
   void lay_under(const Patchwork& other);

@@ -18,6 +18,14 @@ ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnB
     };
     snapshot->run(0, work, std::move(done));
   };
+  original.digests = [=](compare::Pages pages, Callback<Result<compare::Pages>> done) {
+    auto work = [pages = std::move(pages)](View& view,
+                                           store::Image& image) mutable -> Result<compare::Pages> {
+      TRY(view.fill_digests(image, pages));
+      return std::move(pages);
+    };
+    snapshot->run(0, std::move(work), std::move(done));
+  };
   return original;
 }
 

@@ -120,6 +120,13 @@ Result<std::optional<Extent>> View::next_data(store::Image& image, Extent extent
   return std::nullopt;
 }
 
+Status View::fill_digests(store::Image& image, std::vector<store::DigestPage>& pages) {
+  TRY(health());
+  TRY(image.fill_digests(pages));
+  for (store::DigestPage& page : pages) patches_.hide_in(page);
+  return {};
+}
+
 Status View::write(store::Image& image, const Extent& extent, ByteView data) {
   TRY(health());
   for (const std::uint64_t edge : {extent.offset, extent.end()}) {

@@ -40,6 +40,7 @@ class View final : public store::ApplyObserver {
   void prefetch(store::Image& image, std::span<const Extent> extents) const;  // As an Image's.
   // The first run within `extent` that may hold data.
   Result<std::optional<Extent>> next_data(store::Image& image, Extent extent);
+  Status fill_digests(store::Image& image, std::vector<store::DigestPage>& pages);
   Status write(store::Image& image, const Extent& extent,
                ByteView data);  // Empty `data` stands for zeroes.
   // Moves the view back in time. `older` must reach at least to the view's moment.

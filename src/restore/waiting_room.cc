@@ -78,7 +78,7 @@ class WaitingRoom::Files {
   }
 
   Result<Bytes> lay_over(const Extent& extent, Bytes own) {
-    for (const auto& [part, patch] : cover(extent, SIZE_MAX)) {
+    for (const auto& [part, patch] : cover(extent)) {
       if (!patch) continue;
       const auto out = std::span(own).subspan(part.offset - extent.offset, part.length);
       TRY(drop_if_damaged(extent.volume, patch->read(out)));
@@ -86,21 +86,12 @@ class WaitingRoom::Files {
     return own;
   }
 
-  // As in store::Store::data_runs().
-  std::vector<Extent> join_runs(const Extent& extent, std::size_t most, std::vector<Extent> own) {
-    if (own.size() < most) own.push_back({extent.volume, extent.end(), 0});
-    std::vector<Extent> runs;
-    std::uint64_t at = extent.offset;
-    for (const Extent& run : own) {
-      for (const auto& part : cover({extent.volume, at, run.offset - at}, 2 * most + 1)) {
-        if (part.patch) runs.push_back(part.extent);
-      }
-      if (run.length != 0) runs.push_back(run);
-      if (runs.size() >= most) break;
-      at = run.end();
+  compare::Pages hide_in(compare::Pages own) const {
+    for (store::DigestPage& page : own) {
+      const auto volume = volumes_.find(page.volume);
+      if (volume != volumes_.end()) volume->second.earlier.hide_in(page);
     }
-    runs.resize(std::min(most, runs.size()));
-    return runs;
+    return own;
   }
 
   Status remove(VolumeId id) {
@@ -167,10 +158,10 @@ class WaitingRoom::Files {
     return volume.layer.sync();
   }
 
-  std::vector<Patchwork::Part> cover(const Extent& extent, std::size_t most) const {
+  std::vector<Patchwork::Part> cover(const Extent& extent) const {
     const auto volume = volumes_.find(extent.volume);
     if (volume == volumes_.end()) return {};
-    return volume->second.earlier.cover(extent, most);
+    return volume->second.earlier.cover(extent);
   }
 
   env::Disk& disk_;
@@ -217,13 +208,15 @@ ship::Original WaitingRoom::over(const ship::Original& own) {
                on_files(std::move(lay_over), std::move(done));
              }));
   };
-  both.data_runs = [this, own](const Extent& extent, std::size_t most,
-                               Callback<Result<std::vector<Extent>>> done) {
-    auto on_runs = [=, this, done = std::move(done)](Result<std::vector<Extent>> runs) mutable {
-      if (!runs) return done(std::move(runs));
-      on_files([=](Files& files) { return files.join_runs(extent, most, *runs); }, std::move(done));
+  both.digests = [this, own](compare::Pages asked, Callback<Result<compare::Pages>> done) {
+    auto on_pages = [this, done = std::move(done)](Result<compare::Pages> pages) mutable {
+      if (!pages) return done(std::move(pages));
+      auto hide = [pages = std::move(*pages)](Files& files) mutable {
+        return files.hide_in(std::move(pages));
+      };
+      on_files(std::move(hide), std::move(done));
     };
-    own.data_runs(extent, most, lifetime_.guard(std::move(on_runs)));
+    own.digests(std::move(asked), lifetime_.guard(std::move(on_pages)));
   };
   return both;
 }

@@ -9,13 +9,46 @@ void on_image(store::Store& store, Lsn lsn, Work work, Callback<Result<T>> done)
   if (store.imaged() != lsn) return done(moved());
   auto result = std::make_shared<Result<T>>();
   store.run_at(
-      store.scheduled(), [result, work](store::Image& image) { *result = work(image); },
+      store.scheduled(),
+      [result, work = std::move(work)](store::Image& image) mutable { *result = work(image); },
       [=, &store, done = std::move(done)]() mutable {
         done(store.imaged() == lsn ? std::move(*result) : moved());
       });
 }
 
+template <typename T, typename Work>
+void between_steps(store::Store& store, Work work, Callback<Result<T>> done) {
+  auto result = std::make_shared<Result<T>>();
+  store.run_between_steps(
+      [result, work = std::move(work)](store::Image& image) mutable { *result = work(image); },
+      [result, done = std::move(done)]() mutable { done(std::move(*result)); });
+}
+
+auto reading(const Extent& extent) {
+  return [extent](store::Image& image) -> Result<Bytes> {
+    Bytes data(extent.length, '\0');
+    TRY(image.read_marking(extent.volume, extent.offset, data));
+    return data;
+  };
+}
+
+auto digesting(compare::Pages pages) {
+  return [pages = std::move(pages)](store::Image& image) mutable -> Result<compare::Pages> {
+    TRY(image.fill_digests(pages));
+    return std::move(pages);
+  };
+}
+
 }  // namespace
+
+compare::Copy moving_image(store::Store& store) {
+  return {[&store](compare::Pages pages, Callback<Result<compare::Pages>> done) {
+            between_steps(store, digesting(std::move(pages)), std::move(done));
+          },
+          [&store](const Extent& extent, Callback<Result<Bytes>> done) {
+            between_steps(store, reading(extent), std::move(done));
+          }};
+}
 
 Result<std::vector<Extent>> data_runs_of(
     Extent extent, std::size_t max_runs,
@@ -34,12 +67,11 @@ Result<std::vector<Extent>> data_runs_of(
 Original::Original(store::Store& store, std::optional<Lsn> image) {
   read = [&store, image](const Extent& extent, Callback<Result<Bytes>> done) {
     if (!image) return store.read(extent, std::move(done), store::OnBad::kMark);
-    auto work = [extent](store::Image& volumes) -> Result<Bytes> {
-      Bytes data(extent.length, '\0');
-      TRY(volumes.read_marking(extent.volume, extent.offset, data));
-      return data;
-    };
-    on_image(store, *image, work, std::move(done));
+    on_image(store, *image, reading(extent), std::move(done));
+  };
+  digests = [&store, image](compare::Pages pages, Callback<Result<compare::Pages>> done) {
+    if (!image) return store.blocks().digests(std::move(pages), std::move(done));
+    on_image(store, *image, digesting(std::move(pages)), std::move(done));
   };
   read_mended = [&store, marking = read](const Extent& extent, Callback<Result<Bytes>> done) {
     marking(extent, [=, &store, done = std::move(done)](Result<Bytes> data) mutable {

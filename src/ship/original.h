@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "compare/answerer.h"
 #include "store/store.h"
 
 namespace tidemark::ship {
@@ -12,12 +13,18 @@ Result<std::vector<Extent>> data_runs_of(
     Extent extent, std::size_t max_runs,
     const std::function<Result<std::optional<Extent>>(const Extent&)>& next_data);
 
+// A store's image, wherever that stands at each call.
+compare::Copy moving_image(store::Store& store);
+
 struct Original {
   Original() = default;
   // A store's newest content. With `image`, its image instead, and a call fails unless that stands
   // there throughout.
   explicit Original(store::Store& store, std::optional<Lsn> image = {});
 
+  compare::Copy compared() const { return {digests, read}; }
+
+  std::function<void(compare::Pages, Callback<Result<compare::Pages>>)> digests;
   // Bad blocks may come as marks.
   std::function<void(const Extent&, Callback<Result<Bytes>>)> read;
   // For what is sent: only those that no copy can mend now, and so not the receiver either.

@@ -13,7 +13,7 @@
 namespace tidemark::ship {
 
 inline constexpr std::uint32_t kVersion = 1;  // Of Progress, which is stored.
-inline constexpr std::uint32_t kProtocolVersion = 3;
+inline constexpr std::uint32_t kProtocolVersion = 4;
 // A standby journals a batch whole, so the largest must fit the free half of the smallest journal.
 inline constexpr std::uint64_t kMaxBatchBytes = store::kMaxRecordPayload;
 // Clocks of two machines are trusted to keep within this of each other's rate.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "ship/digest_line.h"
+#include "ship/original.h"
 #include "store/blocks.h"
 #include "wire/images.h"
 #include "wire/pack.h"
@@ -95,16 +97,17 @@ void Receiver::answer(const proto::DigestRequest& request) {
     for (const auto& block : request.unvouched()) {
       theirs.push_back({VolumeId{block.volume()}, block.offset(), store::BlockSum{block.sum()}});
     }
-    auto on_kept = [this, rest = request](const Status& kept) mutable {
-      rest.clear_unvouched();
-      kept ? answer(rest) : events_.on_error(kept.error());
+    auto on_kept = [reply](const Status& kept) {
+      reply(kept.transform([] { return proto::Digests{}; }));
     };
     return inbox_.store().blocks().keep_rivals_of(std::move(theirs), lifetime_.guard(on_kept));
   }
   if (!request.has_changes()) {
-    scan_ = std::make_unique<DigestScan>(env_.loop, Original(inbox_.store()), terms_.volumes,
-                                         request, reply);
-    return;
+    if (!answerer_)
+      answerer_.emplace(env_.loop, Original(inbox_.store()).compared(), terms_.volumes);
+    return answerer_->answer(request.question(), [reply](Result<compare::proto::Answer> answer) {
+      reply(std::move(answer).transform(as_digests));
+    });
   }
   events_.changes(request.changes(), lifetime_.guard([reply](proto::Changes changes) {
     proto::Digests digests;

@@ -4,9 +4,9 @@
 
 #include <deque>
 
+#include "compare/answerer.h"
 #include "refer/resolver.h"
 #include "ship/codec.h"
-#include "ship/digest.h"
 #include "ship/inbox.h"
 
 namespace tidemark::ship {
@@ -74,7 +74,7 @@ class Receiver {
   std::size_t unpacking_ = 0;
   std::deque<Batch> unpacked_;        // Waiting for room in the journal.
   std::optional<Question> question_;  // It waits for the batches that came before it.
-  std::unique_ptr<DigestScan> scan_;
+  std::optional<compare::Answerer> answerer_;
   // What the last ack said: batches taken, lowest live cut, committed cut, full, sick.
   std::optional<std::tuple<std::uint64_t, std::uint64_t, std::uint64_t, bool, bool>> acknowledged_;
   proto::Progress acknowledged_progress_;

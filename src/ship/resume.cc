@@ -4,7 +4,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
-#include "ship/digest.h"
+#include "ship/original.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {
@@ -121,24 +121,6 @@ Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& 
   return Plan{generation, memo};
 }
 
-Result<Differences> listed_differences(const proto::Changes& changes, const VolumeSizes& volumes) {
-  auto extents = extents_of(changes, volumes);
-  TRY(extents);
-  Differences listed{std::move(*extents)};
-  if (changes.has_next()) listed.next = from_wire(changes.next());
-  return listed;
-}
-
-Result<proto::Comparison> mark_differences(backlog::Chain& chain, const Differences& found,
-                                           proto::Comparison comparison) {
-  comparison.set_is_done(!found.next);
-  if (found.next) *comparison.mutable_next() = to_wire(*found.next);
-  TRY(chain.mark(found.extents, comparison.SerializeAsString()));
-  // A batch of this round tells the standby that the chain knows every difference.
-  if (comparison.is_done()) TRY(chain.sync());
-  return comparison;
-}
-
 }  // namespace
 
 Status begin_chain(env::Disk& disk, const backlog::Options& options, Lsn base,
@@ -156,13 +138,15 @@ Status begin_chain(env::Disk& disk, const backlog::Options& options, Lsn base,
 
 Resume::Resume(env::Env env, Outbox& outbox, const VolumeSizes& volumes, std::uint64_t epoch,
                const proto::Ack& first_ack, Events events)
-    : outbox_(outbox),
+    : loop_(env.loop),
+      outbox_(outbox),
       volumes_(volumes),
       standby_store_(first_ack.store_id()),
       channel_(env.loop.random() | 1U),
       standby_(first_ack.durable()),
       epoch_(epoch),
-      events_(std::move(events)) {
+      line_(std::move(events.ask_digests)),
+      done_(std::move(events.done)) {
   plan(true);
 }
 
@@ -185,16 +169,7 @@ void Resume::plan(bool may_list_changes) {
 
 void Resume::compare(proto::Comparison comparison) {
   comparison_ = std::move(comparison);
-  if (!comparison_->is_done()) {
-    asked_.emplace();
-    *asked_->mutable_from() = comparison_->next();
-    asked_->set_seed(comparison_->round());
-    if (comparison_->has_parent()) {
-      *asked_->mutable_changes()->mutable_from() = comparison_->next();
-      *asked_->mutable_changes()->mutable_since() = comparison_->parent();
-    }
-    return events_.ask_digests(*asked_);
-  }
+  if (!comparison_->is_done()) return comparison_->has_parent() ? list_changes() : walk_trees();
   proto::Progress start;
   start.set_epoch(epoch_);
   start.set_batches(comparison_->session());
@@ -204,26 +179,54 @@ void Resume::compare(proto::Comparison comparison) {
   finish(start);
 }
 
-void Resume::on_digests(proto::Digests digests) {
-  if (!asked_) return finish(fail("the standby sent checksums that were not asked for"));
-  if (asked_->has_changes() && !digests.changes().is_known()) {
-    asked_.reset();
-    return plan(false);
+void Resume::list_changes() {
+  proto::DigestRequest request;
+  *request.mutable_changes()->mutable_from() = comparison_->next();
+  *request.mutable_changes()->mutable_since() = comparison_->parent();
+  line_.ask(std::move(request), [this](const proto::Digests& digests) {
+    const proto::Changes& changes = digests.changes();
+    if (!changes.is_known()) return plan(false);
+    auto extents = extents_of(changes, volumes_);
+    if (!extents) return finish(std::unexpected(extents.error()));
+    mark(std::move(*extents),
+         changes.has_next() ? std::optional(from_wire(changes.next())) : std::nullopt);
+  });
+}
+
+// The image, as a crash may take back what is only in the journal. The chain has all its changes.
+void Resume::walk_trees() {
+  if (!comparer_) {
+    const backlog::Cursor from = from_wire(comparison_->next());
+    comparer_.emplace(
+        loop_, volumes_, compare::ask_of(loop_, moving_image(outbox_.store()), volumes_),
+        line_.as_side(), compare::Comparer::Options{{from.volume, from.offset}, true});
   }
+  comparer_->next([this](Result<compare::Differences> found) {
+    if (!found) return finish(std::unexpected(found.error()));
+    mark(std::move(found->extents), comparer_->place().transform([](backlog::Place place) {
+      return backlog::Cursor{.volume = place.volume, .offset = place.offset};
+    }));
+  });
+}
+
+void Resume::mark(std::vector<Extent> extents, std::optional<backlog::Cursor> next) {
+  proto::Comparison after = *comparison_;
+  after.set_is_done(!next);
+  if (next) *after.mutable_next() = to_wire(*next);
   outbox_.with_chain(
-      [volumes = volumes_, request = *std::exchange(asked_, std::nullopt),
-       digests = std::move(digests), comparison = *comparison_](
-          backlog::Chain& chain, store::Image& image) -> Result<proto::Comparison> {
-        const auto found = request.has_changes()
-                               ? listed_differences(digests.changes(), volumes)
-                               : find_differences(image, volumes, request, digests);
-        TRY(found);
-        return mark_differences(chain, *found, comparison);
+      [extents = std::move(extents), after](backlog::Chain& chain, store::Image&) -> Status {
+        TRY(chain.mark(extents, after.SerializeAsString()));
+        // A batch of this round tells the standby that the chain knows every difference.
+        return after.is_done() ? chain.sync() : Status{};
       },
-      lifetime_.guard([this](Result<proto::Comparison> comparison) {
-        if (!comparison) return finish(std::unexpected(comparison.error()));
-        compare(std::move(*comparison));
+      lifetime_.guard([this, after](const Status& marked) {
+        marked ? compare(after) : finish(std::unexpected(marked.error()));
       }));
+}
+
+void Resume::on_digests(proto::Digests digests) {
+  const Status taken = line_.on_digests(std::move(digests));
+  if (!taken) finish(std::unexpected(taken.error()));
 }
 
 std::optional<double> Resume::compared() const {
@@ -240,7 +243,7 @@ std::optional<double> Resume::compared() const {
 
 void Resume::finish(Result<proto::Progress> progress) {
   if (progress) progress->set_channel(channel_);
-  std::exchange(events_.done, {})(std::move(progress));
+  std::exchange(done_, {})(std::move(progress));
 }
 
 }  // namespace tidemark::ship

@@ -5,11 +5,12 @@
 //   all that the chain has delivered, for certain     | go on from there
 //   maybe less, but nothing older than its base       | send again all that changed since base
 //   what it served in the epoch before                | send what either site changed since
-//   nothing, another epoch, or something older        | compare by checksums, then send
+//   nothing, another epoch, or something older        | compare the checksum trees, then send
 //
 // A comparison survives the loss of the channel and of either process.
 #pragma once
 
+#include "ship/digest_line.h"
 #include "ship/outbox.h"
 #include "ship/protocol.h"
 
@@ -41,8 +42,12 @@ class Resume {
  private:
   void plan(bool may_list_changes);
   void compare(proto::Comparison comparison);
+  void list_changes();
+  void walk_trees();
+  void mark(std::vector<Extent> extents, std::optional<backlog::Cursor> next);
   void finish(Result<proto::Progress> progress);
 
+  env::Loop& loop_;
   Outbox& outbox_;
   const VolumeSizes& volumes_;
   std::uint64_t standby_store_;
@@ -50,8 +55,9 @@ class Resume {
   proto::Progress standby_;
   std::uint64_t epoch_;
   std::optional<proto::Comparison> comparison_;
-  std::optional<proto::DigestRequest> asked_;
-  Events events_;
+  DigestLine line_;
+  std::optional<compare::Comparer> comparer_;
+  Callback<Result<proto::Progress>> done_;
   Lifetime lifetime_;
 };
 

@@ -1,6 +1,7 @@
 #include "ship/transfer_receiver.h"
 
 #include "base/join.h"
+#include "ship/digest_line.h"
 #include "wire/record.h"
 
 namespace tidemark::ship {
@@ -30,28 +31,28 @@ Status TransferReceiver::obey(Asker asker, proto::TransferRequest request, Bytes
     sender_ = asker.caller;
     decompressor_ = std::make_shared<Decompressor>();
   }
-  if (request.has_digests()) return scan(asker, request);
+  if (request.has_digests()) return answer(asker, request);
   return take(asker, std::move(*request.mutable_batch()), std::move(body));
 }
 
-Status TransferReceiver::scan(Asker asker, const proto::TransferRequest& request) {
-  scan_.reset();
-  compared_.clear();
+Status TransferReceiver::answer(Asker asker, const proto::TransferRequest& request) {
+  VolumeSizes sizes;
   for (const auto& [id, size] : request.sizes()) {
     if (!is_writable({VolumeId{id}, 0, size}, terms_.volumes)) {
       return fail("it has no such range: give the command and the nodes the same config");
     }
-    compared_[VolumeId{id}] = size;
+    sizes[VolumeId{id}] = size;
   }
-  scan_ = std::make_unique<DigestScan>(env_.loop, own_, compared_, request.digests(),
-                                       [this, asker](Result<proto::Digests> digests) {
-                                         if (!digests) {
-                                           return reply(asker, std::unexpected(digests.error()));
-                                         }
-                                         proto::TransferReply message;
-                                         *message.mutable_digests() = std::move(*digests);
-                                         reply(asker, {}, std::move(message));
-                                       });
+  if (std::exchange(compared_, sizes) != sizes || !answerer_) {
+    answerer_.emplace(env_.loop, own_.compared(), compared_);
+  }
+  auto on_answer = [this, asker](Result<compare::proto::Answer> answer) {
+    if (!answer) return reply(asker, std::unexpected(answer.error()));
+    proto::TransferReply message;
+    *message.mutable_digests() = as_digests(std::move(*answer));
+    reply(asker, {}, std::move(message));
+  };
+  answerer_->answer(request.digests().question(), on_answer);
   return {};
 }
 

@@ -6,7 +6,7 @@
 
 #include "ship/batch.h"
 #include "ship/codec.h"
-#include "ship/digest.h"
+#include "ship/original.h"
 #include "ship/transfer_protocol.h"
 #include "wire/callers.h"
 
@@ -39,7 +39,7 @@ class TransferReceiver {
   };
 
   Status obey(Asker asker, proto::TransferRequest request, Bytes body);
-  Status scan(Asker asker, const proto::TransferRequest& request);
+  Status answer(Asker asker, const proto::TransferRequest& request);
   Status take(Asker asker, proto::Batch head, Bytes body);
   void write_all(const Unpacked& batch, Callback<Status> done);
   void reply(Asker asker, const Status& outcome, proto::TransferReply message = {});
@@ -51,7 +51,7 @@ class TransferReceiver {
   std::optional<wire::CallerId> sender_;  // The newest. The others are dropped.
   std::shared_ptr<Decompressor> decompressor_;
   VolumeSizes compared_;
-  std::unique_ptr<DigestScan> scan_;
+  std::optional<compare::Answerer> answerer_;
   std::size_t open_batches_ = 0;
   std::uint64_t open_bytes_ = 0;
   std::unique_ptr<env::Worker> worker_;

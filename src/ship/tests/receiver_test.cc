@@ -56,7 +56,9 @@ class ReceiverTest : public store::StoreTest {
   Bytes checksums() {
     answer.reset();
     proto::ToStandby message;
-    message.mutable_digest_request()->set_seed(1);
+    auto& page = *message.mutable_digest_request()->mutable_question()->add_pages();
+    page.set_volume(std::to_underlying(store::kData));
+    page.set_level(1);
     receiver->on_message(std::move(message), {});
     EXPECT_TRUE(wait_until([&] { return answer.has_value(); }));
     return answer.value_or(proto::Digests{}).SerializeAsString();

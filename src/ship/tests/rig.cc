@@ -3,8 +3,8 @@
 #include <xxhash.h>
 
 #include "base/zeroes.h"
+#include "compare/tests/copies.h"
 #include "ship/batch.h"
-#include "ship/digest.h"
 
 namespace tidemark::ship {
 namespace {
@@ -15,25 +15,6 @@ constexpr std::uint64_t kEpoch = 1;
 constexpr std::size_t kMostBatches = 1000;  // Besides one for each cut.
 
 std::uint64_t hash_of(ByteView content) { return XXH3_64bits(content.data(), content.size()); }
-
-proto::Digests digests_of(ByteView content, const proto::DigestRequest& request) {
-  proto::Digests digests;
-  proto::DigestRange& range = *digests.add_ranges();
-  range.set_volume(std::to_underlying(kData));
-  range.set_begin(request.from().offset());
-  range.set_end(content.size());
-  for (std::uint64_t at = range.begin(); at < content.size();) {
-    const ByteView block = content.substr(at, digest_block_at(kData, content.size(), at).length);
-    if (!is_zeroes(block)) {
-      const auto hash = XXH3_128bits_withSeed(block.data(), block.size(), request.seed());
-      range.add_block_offsets(at);
-      range.add_hashes(hash.low64);
-      range.add_hashes(hash.high64);
-    }
-    at += block.size();
-  }
-  return digests;
-}
 
 }  // namespace
 
@@ -127,8 +108,10 @@ void Rig::connect(Copy& copy, bool is_mute) {
   };
   Resume resume(machine.env(), *outbox, volumes_, kEpoch, first,
                 {[&](proto::DigestRequest request) { asked = std::move(request); }, begin});
+  compare::Answerer answerer(machine.env().loop, compare::copy_of_bytes(copy.content), volumes_);
   while (wait_until([&] { return asked || feed; }) && asked && !is_mute) {
-    resume.on_digests(digests_of(copy.content, *std::exchange(asked, std::nullopt)));
+    answerer.answer(std::exchange(asked, std::nullopt)->question(),
+                    [&](const auto& answer) { resume.on_digests(as_digests(answer.value())); });
   }
 }
 

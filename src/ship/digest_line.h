@@ -1,0 +1,45 @@
+// Asks the copy at the other end of a channel about its content, one request at a time.
+#pragma once
+
+#include "compare/comparer.h"
+#include "ship/ship.pb.h"
+
+namespace tidemark::ship {
+
+inline proto::Digests as_digests(compare::proto::Answer answer) {
+  proto::Digests digests;
+  *digests.mutable_answer() = std::move(answer);
+  return digests;
+}
+
+class DigestLine {
+ public:
+  explicit DigestLine(Callback<proto::DigestRequest> send) : send_(std::move(send)) {}
+
+  void ask(proto::DigestRequest request, Callback<proto::Digests> done) {
+    done_ = std::move(done);
+    send_(std::move(request));
+  }
+  // For a comparer that this outlives.
+  compare::Ask as_side() {
+    return
+        [this](compare::proto::Question question, Callback<Result<compare::proto::Answer>> done) {
+          proto::DigestRequest request;
+          *request.mutable_question() = std::move(question);
+          ask(std::move(request), [done = std::move(done)](proto::Digests digests) mutable {
+            done(std::move(*digests.mutable_answer()));
+          });
+        };
+  }
+  Status on_digests(proto::Digests digests) {
+    if (!done_) return fail("the other copy sent checksums that were not asked for");
+    std::exchange(done_, {})(std::move(digests));
+    return {};
+  }
+
+ private:
+  Callback<proto::DigestRequest> send_;
+  Callback<proto::Digests> done_;
+};
+
+}  // namespace tidemark::ship
