@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "ship/digest.h"
+#include "ship/digest_line.h"
 #include "ship/mover.h"
 #include "store/blocks.h"
 
@@ -21,29 +21,30 @@ class CatchUp {
     store::Blocks* unvouched_in = nullptr;
   };
 
-  // Without `changes`, it compares. `volumes` must outlive it.
-  CatchUp(env::Loop& loop, Original original, const VolumeSizes& volumes,
+  // Without `changes`, it compares.
+  CatchUp(env::Loop& loop, const Original& original, const VolumeSizes& volumes,
           std::optional<backlog::ExtentSet> changes, Events events);
 
   void on_digests(proto::Digests theirs);
   bool has_content() const { return mover_.has_content(); }
-  bool is_done() const { return mover_.is_done() && !compare_from_; }
-  std::uint64_t compared_bytes() const;
+  bool is_done() const { return mover_.is_done() && (!comparer_ || has_compared_); }
+  std::uint64_t compared_bytes() const;            // Less those that are still owed.
+  void set_most_read_bytes(std::uint64_t bytes) {  // As the comparer's.
+    if (comparer_) comparer_->set_most_read_bytes(bytes);
+  }
   void read(Callback<Result<Content>> done);  // As Mover's.
 
  private:
-  void ask_if_idle();
-  void on_both_digests(proto::Digests ours, proto::Digests theirs);
-  void note_differences(const proto::Digests& ours, const proto::Digests& theirs);
+  void compare_if_idle();
+  void on_differences(compare::Differences found);
+  void owe(const std::vector<Extent>& extents);
 
-  env::Loop& loop_;
-  Original original_;
-  const VolumeSizes& volumes_;
   Events events_;
   Mover mover_;
-  std::optional<backlog::Place> compare_from_;
-  std::optional<proto::DigestRequest> asked_;
-  std::unique_ptr<DigestScan> scan_;
+  DigestLine line_;
+  std::optional<compare::Comparer> comparer_;
+  bool is_comparing_ = false;
+  bool has_compared_ = false;
   Lifetime lifetime_;
 };
 

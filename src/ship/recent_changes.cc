@@ -5,7 +5,8 @@
 namespace tidemark::ship {
 namespace {
 constexpr std::size_t kMaxListed = 65536;
-constexpr std::uint64_t kMaxOlderBytes = 8 * kMiB;  // Beyond this the set covers more than changed.
+// Some 5 million scattered writes. Beyond that the trees tell more than a coarser list would.
+constexpr std::uint64_t kMaxOlderBytes = 32 * kMiB;
 }  // namespace
 
 void RecentChanges::restart(const proto::Progress& held) {
@@ -29,7 +30,7 @@ void RecentChanges::add(const Pieces& pieces, const proto::Progress& after) {
     listed_ -= batches_.front().extents.size();
     batches_.pop_front();
   }
-  if (older_.memory_bytes() > kMaxOlderBytes) older_.coarsen(kMaxOlderBytes / 2);
+  if (older_.memory_bytes() > kMaxOlderBytes) forget_up_to(older_reach_);
 }
 
 void RecentChanges::forget_up_to(Lsn lsn) {

@@ -1,5 +1,5 @@
 // The extents that one copy of a shard has received and its partner may lack. It lives in memory:
-// without it, the partner is brought up to date by checksums instead.
+// without it, the partner is brought up to date by the checksum trees instead.
 //
 // Invariant: every extent that the source changed after `known_from` and has sent here is listed.
 #pragma once

@@ -31,7 +31,8 @@ Sender::Sender(env::Env env, Outbox& outbox, refer::Finder& finder, pace::Client
                {[this] { on_dial(); },
                 [this](proto::ToSource message) { on_message(std::move(message)); },
                 [this](const Error& error) { end_session(error); },
-                [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); }}) {}
+                [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
+                [this] { return outbox_.summary().base; }}) {}
 
 void Sender::on_progress() {
   if (transmitter_) transmitter_->pump();

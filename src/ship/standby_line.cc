@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/rules.h"
 #include "ship/detour.h"
 #include "wire/pack.h"
 
@@ -13,8 +14,10 @@ constexpr Nanos kOtherCopyDelay = 100ms;
 constexpr Nanos kLookAroundDelay = 10ms;
 constexpr int kMaxBriefRefusals = 50;
 constexpr int kUnusable = -1;
-constexpr int kSickButInStep = 3;
-constexpr int kInStep = 4;
+constexpr int kBehind = 2;
+constexpr int kExact = 3;
+constexpr int kSickButInStep = 4;
+constexpr int kInStep = 5;
 
 }  // namespace
 
@@ -35,7 +38,11 @@ StandbyLine::StandbyLine(env::Env env, Terms terms, Events events)
                  tried_in_vain_.insert(this->node());
                  note_unusable();
                  if (nodes_.size() > 1) try_next_copy(kOtherCopyDelay);
-               }}) {}
+               }}),
+      lookout_(env, terms_, [this] {
+        events_.on_close({"the other copy is current, and this one is not"});
+        try_next_copy(0ns);
+      }) {}
 
 StandbyLine::~StandbyLine() = default;
 
@@ -46,18 +53,36 @@ void StandbyLine::set_carriers(std::vector<std::string> nodes) {
 std::string StandbyLine::carrier() const { return detour_->carrier(); }
 
 void StandbyLine::aim_at(std::vector<std::string> nodes) {
+  lookout_.stop();
   nodes_ = std::move(nodes);
   home_ = nodes_.front();
   dialer_.aim_at(nodes_.front());
 }
 
-bool StandbyLine::is_best_copy(const proto::Ack& first_ack) {
-  const proto::Progress& held = first_ack.durable();
+StandbyLine::Rank StandbyLine::rank_of(const proto::Ack& ack) const {
+  const proto::Progress& held = ack.durable();
   const bool is_this_epoch = held.epoch() == terms_.epoch.number();
-  int rank = is_this_epoch || held.diverged_epoch() != 0 ? 1 : 0;
-  if (is_this_epoch && is_exact(held)) rank = first_ack.has_committed() ? kInStep : 2;
-  if (rank == kInStep && first_ack.is_sick()) rank = kSickButInStep;
-  if (rank == kInStep || nodes_.size() == 1) return true;
+  if (!is_this_epoch || !is_exact(held)) {
+    return {is_this_epoch || held.diverged_epoch() != 0 ? 1 : 0, {}};
+  }
+  // One that is cut off from its site takes an old cut for the committed one.
+  const Lsn exact{held.exact().lsn()};
+  if (events_.listed_from && exact < events_.listed_from()) return {kBehind, exact};
+  if (!ack.has_committed()) return {kExact, {}};
+  return {ack.is_sick() ? kSickButInStep : kInStep, {}};
+}
+
+void StandbyLine::look_out(const proto::Ack& ack) {
+  if (nodes_.size() == 1 || !rule_holds("look-out-for-a-current-copy")) return;
+  const int fitness = rank_of(ack).first;
+  if (fitness >= kSickButInStep) return lookout_.on_in_step();
+  const Lsn exact{ack.durable().exact().lsn()};
+  lookout_.watch(nodes_.back(), fitness >= kBehind ? std::optional(exact) : std::nullopt);
+}
+
+bool StandbyLine::is_best_copy(const proto::Ack& first_ack) {
+  const Rank rank = rank_of(first_ack);
+  if (rank.first == kInStep || nodes_.size() == 1) return true;
   ranks_[node()] = rank;
   const auto other = ranks_.find(nodes_.back());
   return other != ranks_.end() &&
@@ -67,7 +92,7 @@ bool StandbyLine::is_best_copy(const proto::Ack& first_ack) {
 // Only a copy that fails while the other answers counts as unusable: else it may be the link.
 void StandbyLine::note_unusable() {
   if (ranks_.empty() || ranks_.contains(node())) return ranks_.clear();
-  ranks_[node()] = kUnusable;
+  ranks_[node()] = {kUnusable, {}};
 }
 
 void StandbyLine::note_image(const proto::ToSource& message) {
@@ -83,6 +108,7 @@ void StandbyLine::note_image(const proto::ToSource& message) {
 }
 
 void StandbyLine::try_next_copy(Nanos delay) {
+  lookout_.stop();
   std::ranges::rotate(nodes_, nodes_.begin() + 1);
   dialer_.aim_at(nodes_.front());
   dialer_.redial(delay);
@@ -125,12 +151,13 @@ void StandbyLine::on_message(const env::Message& message) {
     members_.clear();
   }
   note_image(*parsed);
+  if (parsed->has_ack()) look_out(parsed->ack());
   if (!parsed->has_refusal()) return events_.on_message(std::move(*parsed));
   const proto::Refusal& refusal = parsed->refusal();
   events_.on_close(Error{refusal.reason()});
   if (refusal.is_sick() && nodes_.size() > 1 && std::exchange(sick_, node()).empty()) {
     closes_ = 0;
-    ranks_[node()] = kUnusable;
+    ranks_[node()] = {kUnusable, {}};
     return try_next_copy(0ns);
   }
   const bool has_other_choice = !ranks_.empty();

@@ -1,5 +1,6 @@
 // The source's channel to a shard's standby: finds the copy that takes the stream, and greets it.
-// It takes a sound one that holds the committed cut at once, and else the better of the two.
+// It takes a sound one that holds the committed cut at once, and else the better of the two. It
+// leaves a copy that is not in step as soon as the other is current and further on.
 #pragma once
 
 #include <set>
@@ -7,6 +8,7 @@
 #include <vector>
 
 #include "env/dialer.h"
+#include "ship/lookout.h"
 #include "ship/protocol.h"
 
 namespace tidemark::ship {
@@ -20,6 +22,7 @@ class StandbyLine {
     Callback<proto::ToSource> on_message;   // Never a refusal.
     Callback<Error> on_close;               // Also after hang_up(). A redial follows.
     Callback<wire::Epoch> on_higher_epoch;  // May not destroy the line.
+    std::function<Lsn()> listed_from;       // If given: a copy that holds less must be compared.
   };
 
   StandbyLine(env::Env env, Terms terms, Events events);
@@ -38,8 +41,13 @@ class StandbyLine {
   const std::vector<std::uint64_t>& members() const { return members_; }
 
  private:
+  // How fit a copy is to take the stream, and among those that are behind, how far it has come.
+  using Rank = std::pair<int, Lsn>;
+
   void greet();
   void on_message(const env::Message& message);
+  Rank rank_of(const proto::Ack& ack) const;
+  void look_out(const proto::Ack& ack);
   bool is_best_copy(const proto::Ack& first_ack);
   void note_unusable();
   void note_image(const proto::ToSource& message);
@@ -50,7 +58,7 @@ class StandbyLine {
   std::vector<std::string> nodes_;
   std::string home_;
   bool has_chosen_ = false;
-  std::map<std::string, int> ranks_;  // Of the copies seen since the last choice.
+  std::map<std::string, Rank> ranks_;  // Of the copies seen since the last choice.
   int brief_refusals_ = 0;
   std::string sick_;  // The copy that last refused for that reason, until another is chosen.
   std::string last_chosen_;
@@ -60,6 +68,7 @@ class StandbyLine {
   bool has_heard_doubt_ = false;
   std::unique_ptr<Detour> detour_;
   env::Dialer dialer_;
+  Lookout lookout_;
 };
 
 }  // namespace tidemark::ship

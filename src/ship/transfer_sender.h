@@ -23,8 +23,11 @@ class TransferSender {
   // `done` runs later, at most once, and may not destroy this.
   TransferSender(env::Env env, const Original& original, Order order, Callback<Status> done);
 
-  // Bytes a second that are compared, and as many that are sent. Zero for no limit.
-  void set_rate(std::uint64_t rate) { rate_ = rate; }
+  // Bytes a second that are read, and as many that are sent. Zero for no limit.
+  void set_rate(std::uint64_t rate) {
+    rate_ = rate;
+    catch_up_.set_most_read_bytes((rate + 3) / 4);
+  }
   std::uint64_t passed_bytes() const { return catch_up_.compared_bytes(); }
   std::uint64_t moved_bytes() const { return moved_bytes_; }
 

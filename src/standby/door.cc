@@ -102,6 +102,7 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
     return pass_on(std::move(message), std::move(body));
   }
   if (!message.has_hello()) return;  // The rest of a stream that was refused.
+  if (message.hello().only_asks()) return say_if_current(caller, message.hello());
   const auto replica = admit(caller, message.hello());
   if (!replica) return refuse(caller, replica.error());
   hang_up();
@@ -178,6 +179,18 @@ bool Door::vouches_for_image() const {
   const auto replica = events_.replica();
   if (replica) return (*replica)->inbox().is_in_step();
   return has_had_sender_ && replica.error().code == EAGAIN;
+}
+
+void Door::say_if_current(wire::CallerId caller, const ship::proto::Hello& hello) {
+  ship::proto::ToSource message;
+  ship::proto::Refusal& answer = *message.mutable_refusal();
+  if (const auto replica = events_.replica(); replica && vouches_for_image()) {
+    const ship::proto::Progress& held = (*replica)->inbox().durable();
+    if (held.epoch() == hello.epoch().number() && ship::is_exact(held) && !(*replica)->is_sick()) {
+      answer.set_current_at(held.exact().lsn());
+    }
+  }
+  callers_.send(caller, wire::pack(message));
 }
 
 // The caller hangs up when it has read this.

@@ -44,6 +44,7 @@ class Door {
   void on_request(wire::CallerId caller, ship::proto::ToStandby message, Bytes body);
   Result<Replica*> admit(wire::CallerId caller, const ship::proto::Hello& hello);
   bool vouches_for_image() const;
+  void say_if_current(wire::CallerId caller, const ship::proto::Hello& hello);
   void refuse(wire::CallerId caller, const Error& reason);
 
   env::Env env_;

@@ -34,6 +34,7 @@ class Replica {
   Replica(env::Env env, ship::Terms terms, std::string partner, Events events);
 
   ship::Inbox& inbox() const { return *inbox_; }
+  bool is_sick() const { return vitals_ && vitals_->is_sick(); }
   const ship::Terms& terms() const { return terms_; }
   void set_layout(ship::proto::Layout layout);  // Of the same volumes.
   // The other site's copies, if this is a second copy and that site is rejoining. Else empty.
