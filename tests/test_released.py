@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 import tomllib
+from collections.abc import Callable
 from contextlib import suppress
 
 import nbd
@@ -563,3 +564,30 @@ def test_a_blank_volume_is_read_from_folders_that_were_copied_at_the_upgrade(old
     wait_until(lambda: old.status("east")["serving"], "the east to serve")
     assert old.connect("east", "db000.data").pread(SIZE, 0) == bytes(SIZE)
     assert old.connect("east", "db000.log").pread(SIZE, 0) == content("db000.log", 1)
+
+
+@pytest.mark.parametrize("release", ["release-0.1.0", "release-format-2"])
+def test_a_stored_copy_that_missed_a_write_is_found_to_lack_it(group, release):
+    group.program = group.command_program = BIN.parent / release / "bin" / "tidemark"
+    group.init(log_size=SIZE, data_size=SIZE)
+    group.start()
+    fill(group, "east", 1)
+
+    def copies_hold(wanted: Callable[[str], bytes]) -> bool:
+        return all([path.read_bytes() for path in group.scratch.glob(f"data/**/volumes/{volume}")]
+                   == [wanted(volume)] * 3 for volume in VOLUMES)
+    wait_until(lambda: copies_hold(lambda volume: content(volume, 1)), "full copies")
+    group.processes["west-0"].terminate()
+    group.processes["west-0"].wait()
+    for volume in VOLUMES:
+        group.connect("east", volume).pwrite(b"missed", SIZE - 6)
+    group.wait_until_replicated()
+    for node in NODES:
+        group.processes[node].terminate()
+    for node in NODES:
+        group.processes[node].wait()
+    upgrade(group, *NODES)
+    wait_until(lambda: copies_hold(lambda volume: content(volume, 1)[:-6] + b"missed"),
+               "every copy to have the write")
+    wait_until(lambda: len(list(group.scratch.glob("data/**/checksums/*.digests")))
+               == 3 * len(VOLUMES), "every tree to have its digests")

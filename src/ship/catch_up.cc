@@ -63,7 +63,7 @@ std::uint64_t CatchUp::compared_bytes() const {
 
 void CatchUp::read(Callback<Result<Content>> done) {
   mover_.read([this, done = std::move(done)](Result<Content> content) mutable {
-    if (content) ask_if_idle();
+    if (content) compare_if_idle();
     done(std::move(content));
   });
 }

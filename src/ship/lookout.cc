@@ -1,5 +1,6 @@
 #include "ship/lookout.h"
 
+#include "ship/tunnel.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {

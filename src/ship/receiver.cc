@@ -98,7 +98,7 @@ void Receiver::answer(const proto::DigestRequest& request) {
       theirs.push_back({VolumeId{block.volume()}, block.offset(), store::BlockSum{block.sum()}});
     }
     auto on_kept = [reply](const Status& kept) {
-      reply(kept.transform([] { return proto::Digests{}; }));
+      kept ? reply({}) : reply(std::unexpected(kept.error()));
     };
     return inbox_.store().blocks().keep_rivals_of(std::move(theirs), lifetime_.guard(on_kept));
   }
@@ -106,7 +106,7 @@ void Receiver::answer(const proto::DigestRequest& request) {
     if (!answerer_)
       answerer_.emplace(env_.loop, Original(inbox_.store()).compared(), terms_.volumes);
     return answerer_->answer(request.question(), [reply](Result<compare::proto::Answer> answer) {
-      reply(std::move(answer).transform(as_digests));
+      answer ? reply(as_digests(std::move(*answer))) : reply(std::unexpected(answer.error()));
     });
   }
   events_.changes(request.changes(), lifetime_.guard([reply](proto::Changes changes) {

@@ -272,7 +272,8 @@ TEST(Comparer, RefusesMalformedQuestionsAndAnswers) {
   const auto error_of = [&](Ask theirs) {
     Comparer comparer(loop, pair.volumes, ask_of(loop, copy_of_bytes(content), pair.volumes),
                       std::move(theirs), {});
-    return pair.step(comparer).error_or(Error{}).message;
+    const Result<Differences> found = pair.step(comparer);
+    return found ? "" : found.error().message;
   };
   using Page = proto::Question::Page;
   for (const auto spoil :

@@ -23,7 +23,7 @@ class StaleCopy : public testing::Test {
 
   Status await_both_copies() {
     TRY(group.await_protection());
-    return group.await("west", [](const auto& status) { return status.survives_one_loss; });
+    return group.await("west", [](const auto& status) { return status.exposures.empty(); });
   }
   std::uint64_t bytes_read() {
     std::uint64_t bytes = 0;
