@@ -54,20 +54,23 @@ def source_reaches_only_the_stale_copy(lab: Lab) -> str:
     return "west"
 
 
-def switchover(lab: Lab) -> str:
-    lab.tidemark("switchover", site="west", yes=True)
-    scatter(lab, "west", 2)
-    return "east"
+def switchover_back(lab: Lab) -> str:
+    lab.tidemark("switchover", site="east", yes=True)
+    scatter(lab, "east", 2)
+    return "west"
 
 
 @pytest.mark.parametrize(
-    "event", [partner_forgot_what_it_missed, source_reaches_only_the_stale_copy, switchover])
+    "event", [partner_forgot_what_it_missed, source_reaches_only_the_stale_copy, switchover_back])
 def test_copies_become_equal_without_being_read(lab: Lab, event: Callable[[Lab], str]) -> None:
     lab.up(hosts=2, databases=2, volume_size=SIZE, journal_size="4MiB")
     run("fio", "--name=fill", "--ioengine=nbd", f"--uri={lab.exports('east')['db000.data']}",
         "--rw=write", "--bs=256k", "--iodepth=4", "--refill_buffers=1", f"--size={SIZE}")
     lab.wait_until_replicated()
     lab.wait_until_on_every_copy()
+    if event is switchover_back:  # The first one has a whole second copy to make.
+        lab.tidemark("switchover", site="west", yes=True)
+        lab.wait_until_on_every_copy("east")
 
     def are_equal() -> bool:
         first, *others = lab.dir.glob("data/*/shards/*/volumes/db000.data")
