@@ -73,9 +73,10 @@ def test_copies_become_equal_without_being_read(lab: Lab, event: Callable[[Lab],
         lab.wait_until_on_every_copy("east")
 
     def are_equal() -> bool:
-        first, *others = lab.dir.glob("data/*/shards/*/volumes/db000.data")
+        first, *others = (next(lab.dir.glob(f"data/{node}/shards/*/volumes/db000.data"))
+                          for node in ("east-0", "west-0", "west-1"))
         filecmp.clear_cache()
-        return len(others) >= 2 and all(filecmp.cmp(first, other, shallow=False) for other in others)
+        return all(filecmp.cmp(first, other, shallow=False) for other in others)
     wait_until(are_equal, "the first content to reach every volume file")
 
     before, began = bytes_read(lab), time.monotonic()

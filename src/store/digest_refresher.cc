@@ -5,7 +5,7 @@
 namespace tidemark::store {
 namespace {
 // Short enough that the pages which checkpoints wrote meanwhile are still in the page cache.
-constexpr Nanos kRestBetweenRounds = 10s;
+constexpr Nanos kRestBetweenRounds = 4s;
 constexpr int kPausePerStep = 3;  // As a multiple of what the step took.
 }  // namespace
 

@@ -13,6 +13,7 @@ constexpr std::uint64_t kDataBytes = 16 * kMiB;
 class StaleCopy : public testing::Test {
  protected:
   void SetUp() override {
+    group.machine("east-0");
     for (const config::Volume& volume : group.file.shards.at("s0").volumes) {
       group.prefill("east-0", "s0", volume);
     }

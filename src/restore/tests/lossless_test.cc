@@ -143,7 +143,7 @@ TEST(Lossless, AnOldDiskGetsOnlyWhatDiffers) {
   Rig rig(2, Mirrors::kOn);
   ASSERT_OK(go_back_by_one_write(rig));
   ASSERT_OK(rig.restore(false));
-  EXPECT_EQ(rig.moved_bytes(), 64 * kKiB);
+  EXPECT_EQ(rig.moved_bytes(), 4 * kKiB);
   expect_nothing_is_lost(rig);
 }
 
