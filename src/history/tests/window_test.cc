@@ -149,9 +149,10 @@ TEST(Window, APromotionTakesTheCopyWhoseHistoryIsSound) {
   Rig rig(1, with_history());
   ASSERT_OK(rig.start());
   rig.run_for(3s);
-  const proto::Point oldest = rig.inspect().points.at(0);
+  // The first point may be older than the second copy.
+  const proto::Point early = rig.inspect().points.at(1);
   damage_a_layer(rig, "west-0");
-  const auto reserved = rig.reserve(oldest);  // Two points may be of one millisecond.
+  const auto reserved = rig.reserve(early);  // Two points may be of one millisecond.
   ASSERT_OK(reserved);
   const auto epoch = rig.promote_at(reserved->cut());
   ASSERT_OK(epoch);

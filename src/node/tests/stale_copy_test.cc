@@ -13,6 +13,7 @@ constexpr std::uint64_t kDataBytes = 16 * kMiB;
 class StaleCopy : public testing::Test {
  protected:
   void SetUp() override {
+    group.file.bandwidth_cap = 2 * kMiB;
     group.machine("east-0");
     for (const config::Volume& volume : group.file.shards.at("s0").volumes) {
       group.prefill("east-0", "s0", volume);
@@ -40,25 +41,22 @@ class StaleCopy : public testing::Test {
     EXPECT_OK(group.check_image("west"));
   }
 
+  std::uint64_t sent = 0;
   Group group{1, {.west_nodes = 3, .shards = 1, .data_bytes = 2 * kDataBytes}};
 };
 
 TEST_F(StaleCopy, IsComparedWithoutReadingItsVolumes) {
-  std::uint64_t before = bytes_read();
   group.stop("west-0");
-  group.start("west-0");
   ASSERT_OK(group.await_commit());
-  ASSERT_OK(await_both_copies());
-  const std::uint64_t for_a_restart = bytes_read() - before;
-  group.stop("west-0");
+  group.stop_writes();
   group.world.run_for(5s);
   group.stop("west-1");
-  before = bytes_read();
+  const std::uint64_t before = bytes_read();
   group.start("west-0");
   ASSERT_OK(group.await_commit());
   group.start("west-1");
   ASSERT_OK(await_both_copies());
-  EXPECT_LT(bytes_read() - before, 2 * for_a_restart + kDataBytes / 2);
+  EXPECT_LT(bytes_read() - before, kDataBytes);
   expect_whole_image_on("west-1");
 }
 
@@ -68,17 +66,14 @@ TEST_F(StaleCopy, IsLeftOnceTheCurrentOneAnswers) {
   group.machine("west-0").disk().wipe();
   ASSERT_OK(group.await_commit());
   group.stop("west-1");
-  std::uint64_t sent = 0;
   group.world.network().tap([&](const auto& route, const env::Message& message) {
     if (route.service == "ship/s0" && route.from == "east-0") sent += message.body.size();
   });
-  group.world.network().between_sites().bytes_per_second = 256 * kKiB;
   group.start("west-0");
   ASSERT_TRUE(group.world.run_until([&] { return sent > 0; }));
   group.start("west-1");
   ASSERT_OK(group.await_commit());
   EXPECT_LT(sent, kDataBytes / 2);
-  group.world.network().tap({});
   expect_whole_image_on("west-0");
 }
 

@@ -433,6 +433,7 @@ TEST_F(Checksums, AFirstPassThatNeverEndsDoesNotHideThatTheScrubIsBehind) {
 }
 
 TEST_F(Checksums, TheScrubIsAsFastAsItsPeriodNeeds) {
+  machine.timing().slow_job_chance = 0;  // The scrub rests long after a slow step, as it should.
   disk.faults().largest_file = options.volumes[1].size = 200 * kTiB;
   restart();
   for (std::uint64_t at = 0; at < 64 * kMiB; at += kMaxRecordPayload) {
