@@ -199,7 +199,11 @@ void Connection::read_in_job() {
   lend(
       transport_.crew, true,
       [&tls = *tls_, &parser = *parser_] { return read_payload(tls, parser); },
-      [this](const Result<bool>& read) { read ? write_then_read() : end(read.error()); });
+      [this](const Result<bool>& is_whole) {
+        if (!is_whole) return end(is_whole.error());
+        is_flooded_ = *is_whole;
+        write_then_read();
+      });
 }
 
 void Connection::enqueue(Frame frame) {
