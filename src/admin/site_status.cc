@@ -15,6 +15,7 @@
 #include "admin/lag.h"
 #include "admin/older_image.h"
 #include "config/quantity.h"
+#include "group/placement.h"
 #include "wire/images.h"
 #include "wire/pack.h"
 #include "wire/sickness.h"
@@ -177,6 +178,25 @@ std::pair<bool, bool> aptness(const Copy& copy, const std::string& home, const S
   return {!hangs, copy.node == home};
 }
 
+// For a moment both an owner and its stand-in may speak of a copy. Then both must call it current.
+void note_local_copies(const config::Config& config, const Copies& copies, SiteStatus& status,
+                       Problems& exposures) {
+  for (const auto& [name, shard] : config.shards) {
+    const std::string node = group::Placement(config, status.epoch, shard).lasting_copy();
+    if (node.empty()) continue;
+    std::optional<std::string> problem;
+    for (const Copy& copy : copies.contains(name) ? copies.at(name) : std::vector<Copy>{}) {
+      const proto::LocalCopy& told = copy.shard->local_copy();
+      if (told.node() == node) problem = std::max(problem.value_or(""), told.problem());
+    }
+    proto::LocalCopy& local = status.local_copies[name];
+    local.set_node(node);
+    local.set_problem(problem.value_or("nothing feeds it"));
+    if (!local.problem().empty())
+      exposures.add(name, "has no current local copy: " + local.problem());
+  }
+}
+
 void locate_shards(const config::Config& config, const Copies& copies, const Answers& answers,
                    SiteStatus& status) {
   Problems exposures;
@@ -205,6 +225,7 @@ void locate_shards(const config::Config& config, const Copies& copies, const Ans
       exposures.add(*nodes.begin(), kOnlyGoodCopy);
     }
   }
+  if (status.role == wire::Role::kSource) note_local_copies(config, copies, status, exposures);
   status.exposures = exposures.lines();
 }
 

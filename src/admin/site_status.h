@@ -61,7 +61,8 @@ struct SiteStatus {
   std::vector<std::string> absent_shards;
   // Machines whose loss would now stall the recovery point or leave no image, each with the reason.
   std::vector<std::string> exposures;
-  std::map<std::string, std::string> node_of_shard;  // At a standby: of a copy that is in step.
+  std::map<std::string, proto::LocalCopy> local_copies;  // At a source that keeps them, by shard.
+  std::map<std::string, std::string> node_of_shard;      // At a standby: of a copy that is in step.
   // At a standby: a later cut than the committed one that some copy of every shard holds.
   std::optional<wire::CutName> complete_cut;
 

@@ -6,6 +6,7 @@
 
 #include "admin/versions.h"
 #include "config/quantity.h"
+#include "group/placement.h"
 
 namespace tidemark::admin {
 namespace {
@@ -54,7 +55,8 @@ Found blame_machine(const config::Config& config, const SiteView& site) {
     if (std::ranges::binary_search(status.coverage.outside_shards, name)) continue;
     if (status.role == wire::Role::kSource) {
       if (has_stand_in(site, name)) continue;
-      if (Found found = examine(site, shard.home.at(status.site), name)) return found;
+      const std::string& owner = group::Placement(config, status.epoch, shard).owner();
+      if (Found found = examine(site, owner, name)) return found;
       continue;
     }
     const auto nodes = config.copies_of(shard, status.site);
@@ -68,7 +70,7 @@ Found blame_laggard(const config::Config& config, const SiteView& site) {
   for (const auto& [node, answer] : site.answers.nodes) {
     for (const std::string& name : answer.cuts().blocking_shards()) {
       if (!config.shards.contains(name)) continue;
-      return blame(config.shards.at(name).home.at(site.status.site),
+      return blame(group::Placement(config, site.status.epoch, config.shards.at(name)).owner(),
                    "it misses every cut, so its network or its processor is slow");
     }
   }

@@ -79,6 +79,12 @@ std::string_view describe_survival(const admin::Outlook& outlook) {
                        : "the group would survive the loss of any one in this site";
 }
 
+std::string describe_local_copies(const admin::SiteStatus& status) {
+  const auto current = std::ranges::count_if(
+      status.local_copies, [](const auto& entry) { return entry.second.problem().empty(); });
+  return fmt::format("{} of {} current", current, status.local_copies.size());
+}
+
 Json json_of(const admin::proto::NodeStatus& answer) {
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
@@ -94,6 +100,16 @@ Json or_null(const std::optional<T>& value) {
 }
 Json or_null(const std::optional<Nanos>& time) { return time ? Json(to_seconds(*time)) : Json(); }
 Json or_null(const std::string& name) { return name.empty() ? Json() : Json(name); }
+
+Json local_copies_of(const admin::SiteStatus& status) {
+  Json copies = Json::object();
+  for (const auto& [shard, copy] : status.local_copies) {
+    copies[shard] = {{"node", copy.node()},
+                     {"current", copy.problem().empty()},
+                     {"problem", or_null(copy.problem())}};
+  }
+  return copies;
+}
 
 // Scripts know the roles by these names.
 std::string_view json_name_of(wire::Role role) {
@@ -143,6 +159,12 @@ std::string answer_as_text(const admin::Outlook& outlook, bool shows_all) {
     text += row("nodes", fmt::format("{} of {} answer{}", answers.nodes.size(),
                                      answers.nodes.size() + answers.silent.size(),
                                      status.leader.empty() ? "" : "; " + status.leader + " leads"));
+    if (!status.local_copies.empty()) text += row("local copies", describe_local_copies(status));
+    for (const auto& [shard, copy] : status.local_copies) {
+      if (!shows_all) break;
+      text += row("local copy", fmt::format("{} on {}: {}", shard, copy.node(),
+                                            copy.problem().empty() ? "current" : copy.problem()));
+    }
     text += row("blocks", describe(admin::total_blocks(answers)));
   }
   return text + list_problems(outlook, shows_all).text;
@@ -193,6 +215,7 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
        {"whole_image_seconds_left", outlook.keeping ? or_null(outlook.keeping->time_left) : Json()},
        {"history_seconds", outlook.history ? or_null(outlook.history->reach) : Json()},
        {"mirrored_shards", or_null(outlook.mirrored_shards)},
+       {"local_copies", local_copies_of(status)},
        {"second_copy_lag_seconds", or_null(status.second_copy_lag)},
        {"backlog_bytes", status.backlog_bytes},
        {"slowest_shard", or_null(status.slowest_shard)},

@@ -45,7 +45,7 @@ Result<toml::table> parse_toml(std::string_view text, const std::string& path) {
 
 void read_replication(const Field& table, Config& config) {
   table.allow_only({"enabled", "bandwidth_cap", "cut_period", "cut_hold_limit", "cut_method",
-                    "mirrors", "target_copies"});
+                    "mirrors", "source_copies", "target_copies"});
   if (const Field field = table["enabled"]) config.replicate = field.boolean();
   if (const Field field = table["bandwidth_cap"]) {
     config.bandwidth_cap = field.rate("10 kB/s", "1 TB/s");
@@ -53,6 +53,13 @@ void read_replication(const Field& table, Config& config) {
   if (const Field field = table["target_copies"]) {
     config.standby_copies = field.number() == 1 ? 1 : 2;
     if (field.number() != config.standby_copies) field.refuse("write 1 or 2");
+  }
+  if (const Field field = table["source_copies"]) {
+    config.source_copies = field.number() == 2 ? 2 : 1;
+    if (field.number() != config.source_copies) field.refuse("write 1 or 2");
+    if (config.source_copies > config.standby_copies) {
+      field.refuse("write 1, or set target_copies to 2, since the sites can change roles");
+    }
   }
   if (const Field field = table["cut_period"]) config.cut_period = field.duration("1 ms", "10 s");
   if (const Field field = table["cut_hold_limit"]) {

@@ -19,6 +19,12 @@ std::vector<std::string> Placement::local_copies() const {
   return copies;
 }
 
+std::string Placement::lasting_copy() const {
+  if (config_.source_copies == 1 || !config_.replicate) return "";
+  const std::vector<std::string> copies = local_copies();
+  return copies.empty() ? "" : copies.front();
+}
+
 std::vector<std::string> Placement::standby_copies() const {
   return config_.copies_of(shard_, config_.other_site(epoch_.source_site()));
 }

@@ -19,8 +19,10 @@ class Placement {
 
   // The one node of the source site that may serve it.
   const std::string& owner() const;
-  // Its other copies in the source site. Only a promoted site keeps them current.
+  // Its other copies in the source site. A promoted site keeps them current until the rejoin.
   std::vector<std::string> local_copies() const;
+  // The one that is kept current for good. Empty unless the config asks for that.
+  std::string lasting_copy() const;
   // Its copies in the other site, home first.
   std::vector<std::string> standby_copies() const;
   // The source site's other nodes, in the order in which they are asked to mirror it.

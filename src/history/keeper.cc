@@ -63,7 +63,7 @@ Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, 
 Keeper::~Keeper() { leave({"the node is stopping", ESHUTDOWN}); }
 
 Status Keeper::follow(ship::Inbox& inbox, bool is_second_copy) {
-  const auto& [record, image, kept] = inbox.commitment();
+  const auto& [record, image, kept, takes_cuts] = inbox.commitment();
   // A restart in mid-promotion finds the new epoch's record, with the old one's image and history.
   const bool is_being_promoted =
       image && image->cut().name().number() != 0 && record.committed().number() == 0;

@@ -96,7 +96,9 @@ void Guard::on_store_progress() {
   // While etcd is away it cannot go alone. A tail then loses its front, which a takeover notices.
   const std::uint64_t head = std::to_underlying(store_.head());
   const Lsn oldest{head - std::min(head, options_.tail_bytes / 4 * 5)};
-  neighbours_.pump(std::max(delivered(), std::min(oldest, store_.durable())));
+  const Lsn trim = std::max(delivered_to_all(), std::min(oldest, store_.durable()));
+  trimmed_ = std::max(trimmed_, trim);
+  neighbours_.pump(trim);
   if (sealed_until_) timer_->set(0ns);
   advance();
 }
@@ -203,6 +205,19 @@ bool Guard::is_replaceable() const { return neighbours_.has_records_from(tails_b
 Lsn Guard::delivered() const {
   const std::optional<Lsn> told = events_.delivered();
   return (told || !trail_ ? told : trail_->delivered()).value_or(Lsn{});
+}
+
+Lsn Guard::delivered_to_all() const {
+  if (!rule_holds("tails-wait-for-the-local-copy")) return delivered();
+  return std::min(delivered(), events_.local_copy_needs().value_or(Lsn{UINT64_MAX}));
+}
+
+std::optional<HeldTail> Guard::tail_on(const std::string& node) const {
+  for (const auto& link : neighbours_.all()) {
+    if (link->name().node() != node || !link->is_live() || !link->is_sound()) continue;
+    return HeldTail{link->name().id(), std::max(link->begin(), trimmed_), link->end()};
+  }
+  return std::nullopt;
 }
 
 Lsn Guard::tails_begin() const {
@@ -366,7 +381,7 @@ void Guard::step_sealing() {
   if (is_sealed || is_displaced_ || now - *sealing_since_ >= kLongestSealing) {
     return env_.loop.post(std::exchange(on_sealed_, {}));
   }
-  const bool is_draining = delivered() < store_.head();
+  const bool is_draining = delivered_to_all() < store_.head();
   if (is_busy_ || now < next_call_ || store_.durable() < store_.head() ||
       (is_draining && now - *sealing_since_ < kLongestDrain)) {
     return;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "mirror/disk_watch.h"
+#include "mirror/held_tail.h"
 #include "mirror/neighbours.h"
 #include "mirror/pulse.h"
 #include "mirror/trail.h"
@@ -36,6 +37,7 @@ class Guard {
     std::function<bool()> is_shipping;     // It has a channel to the standby.
     std::function<bool()> is_held_by_the_link;
     Callback<> on_keeping_up;
+    std::function<std::optional<Lsn>()> local_copy_needs;  // The tails keep all from there on.
   };
 
   // The key must be ALONE or of an earlier epoch, and this run must have appended nothing yet.
@@ -54,6 +56,7 @@ class Guard {
   std::string exposure() const;
   // What is wrong with this machine, for the status. Empty if nothing is.
   std::string sickness() const;
+  std::optional<HeldTail> tail_on(const std::string& node) const;  // If it follows the journal.
 
   // Call after appending each write.
   void time_write() {
@@ -67,7 +70,7 @@ class Guard {
   void go_alone(Callback<> done);
   // Tails may begin again once the standby has more than `lsn`.
   void mirror_after(Lsn lsn) { changed_at_ = lsn; }
-  // Seals the shard at its head, once the standby has that or has had its time. Nothing may be
+  // Seals the shard at its head, once its copies have that or have had their time. Nothing may be
   // appended after this call. `done` runs from the loop, also if etcd could not be reached.
   void seal(Callback<> done);
 
@@ -79,6 +82,7 @@ class Guard {
   bool is_replaceable() const;
   Lsn delivered() const;
   Lsn tails_begin() const;
+  Lsn delivered_to_all() const;
   void follow_standby();
   void take_trail(proto::Trail trail);
   void inherit_trail(const Custody& key);
@@ -111,6 +115,7 @@ class Guard {
   std::unique_ptr<Trail> trail_;   // Without one it is alone.
   Neighbours neighbours_;
   Lsn answerable_;
+  Lsn trimmed_{};  // The most that any tail was told to drop.
 
   wire::Register<Custody> key_;
   std::optional<KeyState> adopted_;    // The last that it has seen.

@@ -154,6 +154,17 @@ std::vector<proto::Tail> Keeper::fenced_tails_of(const std::string& shard) const
   return fenced;
 }
 
+void Keeper::read(const std::string& shard, std::uint64_t id, Lsn from, Lsn to,
+                  Callback<Result<proto::Tail>> done) const {
+  const auto kept = tails_.find(id);
+  if (kept == tails_.end() || kept->second.tail->newest().shard() != shard) {
+    return done(fail("it has gone"));
+  }
+  // A run counts for more than its records.
+  const std::uint64_t bytes = std::min(to - from, kPartBytes);
+  kept->second.tail->fetch(from, bytes + bytes / 8, std::move(done));
+}
+
 void Keeper::on_request(wire::CallerId caller, proto::ToKeeper request, Bytes body) {
   if (const Status served = serve(caller, std::move(request), std::move(body)); !served) {
     refuse(caller, served.error());

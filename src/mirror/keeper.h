@@ -38,6 +38,10 @@ class Keeper {
   bool has_loaded() const { return has_loaded_; }  // Until then it may have any fenced tail.
   std::vector<std::uint64_t> orphans() const;
   std::vector<proto::Tail> fenced_tails_of(const std::string& shard) const;  // Without runs.
+  // Some runs from `from` on, and few past `to`. `done` may run before the call returns, or never
+  // if the tail goes meanwhile.
+  void read(const std::string& shard, std::uint64_t id, Lsn from, Lsn to,
+            Callback<Result<proto::Tail>> done) const;
   void note_keeping_up() { kept_up_at_ = env_.clock.steady(); }  // A shard of this node does.
   // It then takes no more records: a tail that it saved would go when the right disk comes back.
   void set_on_wrong_disk(bool is_wrong) { is_on_wrong_disk_ = is_wrong; }

@@ -1,164 +1,33 @@
 #include "mirror/stand_in.h"
 
 #include "base/rules.h"
-#include "ship/batch.h"
-#include "ship/voucher.h"
-#include "wire/pack.h"
 
 namespace tidemark::mirror {
-namespace {
-
-constexpr std::uint64_t kMaxBytesInFlight = 8 * kMiB;
-constexpr std::uint64_t kMaxBatchesInFlight = 512;
-constexpr int kMaxPieces = 4096;
-
-ship::Terms with_mandate(ship::Terms terms, const Custody& seal) {
-  terms.mandate.emplace().set_incarnation(seal.durable().incarnation());
-  terms.mandate->set_mark(seal.mandate());
-  return terms;
-}
-
-}  // namespace
 
 StandIn::StandIn(env::Env env, cut::Cuts& cuts, const Shard& shard, const KeyState& seal,
                  bool saw_it_made, Callback<> on_end)
-    : env_(env),
-      terms_(with_mandate(shard.terms, seal.custody)),
-      seal_(seal.custody),
-      watch_(env, cuts, {terms_.shard, seal, shard.peers, saw_it_made},
-             {[this](const std::vector<cut::CompleteCut>& checked) {
-                for (const cut::CompleteCut& cut : checked) cuts_.add(cut);
-                pump();
-              },
-              std::move(on_end)}),
-      standby_(env, terms_,
-               {[this] { standby_clock_ = {}; },
-                [this](const ship::proto::ToSource& message) { on_message(message); },
-                [this](const Error& error) {
-                  link_problem_ = error.message;
-                  sent_.reset();
-                },
-                // The node's own shards, or its leader, bring that news.
-                [](const wire::Epoch&) {}}) {
-  standby_.set_carriers(shard.peers);
-  standby_.aim_at(shard.standby_nodes);
+    : watch_(
+          env, cuts, {shard.terms.shard, seal, shard.peers, saw_it_made},
+          {[this](const std::vector<cut::CompleteCut>& checked) { to_standby_.add_cuts(checked); },
+           std::move(on_end)}),
+      to_standby_(env, shard.terms, seal.custody, {"the standby", shard.standby_nodes, shard.peers},
+                  [this](std::uint64_t number) { watch_.raise_number(number); }) {
+  if (shard.local_copy.empty() || !rule_holds("bring-the-local-copy-to-the-seal")) return;
+  to_local_copy_.emplace(env, shard.terms, seal.custody,
+                         Courier::Route{shard.local_copy, {shard.local_copy}},
+                         [](std::uint64_t) {});
 }
 
-Status StandIn::check_standby(const ship::proto::Progress& held) const {
-  if (held.epoch() != terms_.epoch.number() || held.round() != 0) {
-    return fail("the standby's copy of it is not complete");
-  }
-  if (Lsn{held.exact().lsn()} > end() || Lsn{held.newest().lsn()} > end()) {
-    return fail("the standby holds writes that its neighbours do not");
-  }
-  auto is_in_history = [this](const wire::Position& position) {
-    return position.incarnation() == incarnation_at(seal_, Lsn{position.lsn()});
-  };
-  if (!is_in_history(held.exact()) || (held.has_newest() && !is_in_history(held.newest()))) {
-    return fail("the standby lacks writes that only its disk holds");
-  }
-  return {};
+std::string StandIn::obstacle() const {
+  return to_standby_.obstacle().empty() ? watch_.obstacle() : to_standby_.obstacle();
 }
 
-void StandIn::on_message(const ship::proto::ToSource& message) {
-  if (!message.has_ack()) return standby_.hang_up({"the standby sent something unexpected"});
-  last_ack_ = message.ack();
-  standby_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
-  const std::uint64_t lowest_live = last_ack_->lowest_live_cut();
-  cuts_.drop_below(lowest_live);
-  if (!sent_) {
-    const Status usable = check_standby(last_ack_->durable());
-    obstacle_ = usable ? "" : usable.error().message;
-    if (!usable) return standby_.hang_up(usable.error());
-    link_problem_.clear();
-    sent_ = last_ack_->durable();
-  }
-  sent_->set_next_cut(std::max(sent_->next_cut(), lowest_live));
-  if (sent_->next_cut() > 0) watch_.raise_number(sent_->next_cut() - 1);
-  pump();
-}
-
-void StandIn::pump() {
-  if (!sent_ || last_ack_->is_full()) return;
-  auto has_room = [this] {
-    const ship::proto::Progress& held = last_ack_->durable();
-    return sent_->batches() - held.batches() < kMaxBatchesInFlight &&
-           position() - Lsn{held.exact().lsn()} < kMaxBytesInFlight;
-  };
-  if (position() < end() && has_room()) fetch();
-  while (position() == end() && has_room()) {
-    const cut::CompleteCut* cut = cuts_.first_from(end(), sent_->next_cut());
-    if (cut == nullptr) return;
-    sent_->set_next_cut(cut->cut.number + 1);
-    ship::proto::ToStandby message;
-    *message.mutable_batch()->mutable_after()->mutable_cut() =
-        ship::dated(*cut, env_.clock, standby_clock_);
-    send(message, {});
-  }
-}
-
-void StandIn::fetch() {
-  if (!collector_) {
-    auto on_change = [this] { pump(); };
-    auto on_records = [this](const std::vector<Record>& records) {
-      if (sent_ && records.front().begin == position()) send_records(records);
-      pump();
-    };
-    collector_ = std::make_unique<Collector>(env_, seal_, terms_.volumes,
-                                             Collector::Events{on_change, on_records});
-    trail_ = std::make_unique<Trail>(env_, seal_.trail(), terms_.volumes, on_change, on_records);
-  }
-  if (collector_->fetch(position()) || trail_->fetch(position())) return obstacle_.clear();
-  obstacle_ = trail_->problem(position());
-  if (obstacle_.empty()) obstacle_ = collector_->problem();
-  if (!obstacle_.empty()) return;
-  obstacle_ = "the standby lacks writes that only its disk holds";
-  if (!rule_holds("mirror-from-the-standby"))
-    ship::advance(*sent_, {incarnation_at(seal_, end()), end()});
-}
-
-void StandIn::send_records(const std::vector<Record>& records) {
-  ship::proto::ToStandby message;
-  Bytes data;
-  for (const Record& record : records) {
-    if (record.end > end()) break;
-    const std::uint64_t run = incarnation_at(seal_, record.end);
-    const bool ends_a_run = message.has_batch() && run != sent_->exact().incarnation();
-    if (ends_a_run || data.size() + record.payload.size() > ship::kMaxBatchBytes ||
-        message.batch().vouchers_size() == kMaxPieces) {
-      send(message, std::exchange(data, {}));
-      message.Clear();
-    }
-    ship::advance(*sent_, {run, record.end});
-    ship::proto::Voucher& voucher = *message.mutable_batch()->add_vouchers();
-    voucher.set_mark(record.voucher);
-    if (record.kind == store::RecordKind::kNote) {
-      voucher.set_note_bytes(record.payload.size());
-      continue;
-    }
-    ship::add_piece(*message.mutable_batch(),
-                    {record.extent, record.kind == store::RecordKind::kZero, record.checksum});
-    data += record.payload;
-  }
-  send(message, std::move(data));
-}
-
-void StandIn::send(ship::proto::ToStandby& message, Bytes data) {
-  sent_->set_batches(sent_->batches() + 1);
-  message.mutable_batch()->mutable_after()->MergeFrom(*sent_);
-  message.mutable_batch()->set_backlog_bytes(end() - position());
-  standby_.send(wire::pack(message, std::move(data)));
-}
-
-ship::SenderStatus StandIn::status() const {
-  ship::SenderStatus status{.is_connected = sent_ && obstacle_.empty(), .problem = link_problem_};
-  if (!last_ack_) return status;
-  const ship::proto::Progress& held = last_ack_->durable();
-  status.note(*last_ack_, standby_, env_.clock);
-  status.is_standby_full = last_ack_->is_full();
-  status.backlog_bytes = end() - std::min(end(), Lsn{held.exact().lsn()});
-  status.oldest_waiting_cut = held.next_cut();
-  return status;
+std::string StandIn::why_local_copy_is_not_current() const {
+  if (!to_local_copy_) return "nothing feeds it";
+  if (to_local_copy_->has_delivered()) return watch_.obstacle();
+  if (!to_local_copy_->obstacle().empty()) return to_local_copy_->obstacle();
+  const std::string problem = to_local_copy_->status().problem;
+  return problem.empty() ? "it is taking the shard's last writes" : problem;
 }
 
 }  // namespace tidemark::mirror

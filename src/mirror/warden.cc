@@ -210,7 +210,9 @@ std::vector<AbsentShard> Warden::absent_shards() const {
     if (!state.stand_in && !is_overdue) continue;
     shards.push_back({shard,
                       state.stand_in ? std::optional(state.stand_in->status()) : std::nullopt,
-                      is_overdue ? obstacle_of(state) : ""});
+                      is_overdue ? obstacle_of(state) : "",
+                      state.stand_in ? state.stand_in->why_local_copy_is_not_current()
+                                     : "nobody knows where the shard's writes end"});
   }
   return shards;
 }

@@ -22,6 +22,7 @@ struct AbsentShard {
   std::string name;
   std::optional<ship::SenderStatus> shipping;  // If it has a stand-in.
   std::string obstacle;                        // Why it stalls the recovery point, if it does.
+  std::string why_local_copy_is_not_current;
 };
 
 class Warden {

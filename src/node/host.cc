@@ -6,6 +6,7 @@
 #include "config/change.h"
 #include "mirror/etcd_note.h"
 #include "node/config_checks.h"
+#include "node/local_copies.h"
 #include "node/rack_changes.h"
 
 namespace tidemark::node {
@@ -139,6 +140,7 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   changes.set_removes_from_a_shard(change->removes_from_a_shard);
   add_copies_given_up(config_, next.config, node_->record(), changes);
   add_local_copies_given_up(config_, next.config, node_->record().epoch(), changes);
+  add_local_copies(config_, next.config, node_->record().epoch(), changes);
   add_adopters(config_, next.config, changes);
   add_hosts_of_namesakes(config_, next.config, keeper_.edition(), node_->record().epoch(), changes);
   return Rehearsal{std::move(changes), std::move(*check_room)};
@@ -158,13 +160,14 @@ Result<Host::DiskJob> Host::check(config::Config& next, bool is_dry_run) const {
   const bool receives =
       wire::role_of(node_->record(), config_.nodes.at(name()).site) != wire::Role::kSource;
   return [&disk = env_.disk, running = config_, next, node = name(), is_dry_run, receives,
-          known = unfit_, prepared = prepared_]() -> Status {
+          epoch = node_->record().epoch(), known = unfit_, prepared = prepared_]() -> Status {
     const UnfitVolumes unfit = find_unfit(disk, &running, next, node);
     for (const UnfitVolume& volume : unfit) {
       if (is_dry_run && std::ranges::count(known, volume) == 0) return fail("{}", volume.problem);
     }
     if (!is_dry_run) *prepared = unfit;
     if (is_dry_run && receives) TRY(check_new_files(disk, running, next, node));
+    if (is_dry_run) TRY(check_new_local_copies(disk, running, next, epoch, node));
     return make_room(disk, running, without(unfit, next), node, is_dry_run);
   };
 }

@@ -6,8 +6,9 @@ namespace tidemark::node {
 namespace {
 
 NextRole beside_the_owner(const Situation& now) {
+  const bool may_hold_data = now.has_disk && (now.epoch > 1 || now.stored_epoch != 0);
   const bool is_of_use =
-      now.epoch > 1 && now.replicates && (now.has_disk || now.feeds_second_copies);
+      now.replicates && (may_hold_data || now.feeds_second_copies || now.is_local_copy);
   // What it has from another owner of this epoch would pass for writes that this one has lost.
   if (!is_of_use || now.is_overruled || now.served_epoch == now.epoch) return NextRole::kIdle;
   if (now.served_epoch != 0) return NextRole::kDeposed;

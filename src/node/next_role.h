@@ -62,6 +62,7 @@ struct Situation {
   bool was_promoted = false;  // From that cut, or from the last image of a shard that it lacks.
   bool feeds_second_copies = false;
   // --- The copy
+  bool is_local_copy = false;  // The source site keeps it current for good.
   bool has_disk = true;
   std::uint64_t stored_epoch = 0;  // Zero on a new disk.
   std::uint64_t served_epoch = 0;  // Zero if it has never served, or has rejoined since.

@@ -100,9 +100,11 @@ Status check_second_copies(const config::Config& running, const config::Config& 
 
 void add_local_copies_given_up(const config::Config& running, const config::Config& next,
                                const wire::Epoch& epoch, group::proto::Changes& changes) {
-  if (epoch.number() == 1) return;  // The site has never held any.
-  if (!has_racks(running, epoch.source_site()) && !has_racks(next, epoch.source_site())) return;
-  for (const auto& [shard, node] : copies_moved_in(epoch.source_site(), running, next)) {
+  const std::string& site = epoch.source_site();
+  const bool may_have_left_any =
+      epoch.number() > 1 && (has_racks(running, site) || has_racks(next, site));
+  if (running.source_copies == 1 && !may_have_left_any) return;
+  for (const auto& [shard, node] : copies_moved_in(site, running, next)) {
     changes.add_removals(fmt::format("give up the copy of {} on {}", shard->name, node));
   }
 }

@@ -9,6 +9,7 @@
 #include "group/placement.h"
 #include "node/found_data.h"
 #include "node/layouts.h"
+#include "source/source_site.h"
 #include "wire/images.h"
 #include "wire/members.h"
 #include "wire/pack.h"
@@ -98,6 +99,7 @@ void Receiving::follow_rejoin() {
 }
 
 bool Receiving::lacks_a_commit() const {
+  if (!takes_cuts()) return first_channel_.has_value();
   const ship::Inbox& inbox = replica_->inbox();
   const wire::SiteRecord& record = copy_.record;
   if (wire::is_member(record, copy_.shard.name)) {
@@ -159,6 +161,10 @@ Status Receiving::start() {
   if (!is_a_cut(state().image())) state().clear_kept();
   TRY(disk.history().kept().open(*state().mutable_kept()));
   stored.kept = state().kept();
+  const bool is_second_copy = copy_.site() == wire::Role::kSource && !copy_.is_owner();
+  // By what is stored alone: its journal may still name cuts that the volumes have passed.
+  stored.takes_cuts = !is_second_copy || state().has_image() || is_of_last_epoch() ||
+                      wire::feeds_second_copies(state().record(), copy_.node.site);
 
   standby::Replica::Events events;
   events.store = std::bind_front(&Receiving::store_commitment, this);
@@ -167,7 +173,14 @@ Status Receiving::start() {
   events.on_settled = [this] {
     if (is_draining_) copy_.settle_soon();
   };
-  const bool is_second_copy = copy_.site() == wire::Role::kSource && !copy_.is_owner();
+  if (is_second_copy) {
+    events.read_tail = [this](std::uint64_t id, Lsn from, Lsn to,
+                              Callback<Result<mirror::proto::Tail>> done) {
+      if (!is_current()) return done(fail("the epoch has ended"));
+      copy_.events.source().station().keeper().read(copy_.shard.name, id, from, to,
+                                                    std::move(done));
+    };
+  }
   events.changes = [this, is_second_copy](const ship::proto::ChangesRequest& request,
                                           Callback<ship::proto::Changes> done) {
     auto needs_refill = std::bind_front(&ShardDisk::needs_refill, &copy_.disk);
@@ -196,6 +209,7 @@ Status Receiving::start() {
                                          std::move(stored), std::move(events));
   TRY(replica);
   replica_ = std::move(*replica);
+  if (!takes_cuts()) first_channel_ = replica_->inbox().durable().channel();
   return disk.history().follow(replica_->inbox(), is_second_copy);
 }
 
@@ -203,27 +217,63 @@ void Receiving::store_commitment(const ship::Commitment& commitment, Callback<> 
   ShardDisk& disk = copy_.disk;
   *state().mutable_record() = commitment.record;
   *state().mutable_kept() = commitment.kept;
-  const bool has_cut = commitment.image && is_a_cut(*commitment.image);
-  if (has_cut) {
+  if (commitment.image && is_a_cut(*commitment.image)) {
     *state().mutable_image() = *commitment.image;
     note_whole_volumes(*commitment.image);
-    disk.end_refill();
-    disk.end_fork(Lsn{commitment.image->lsn()});
-  }
-  if (has_cut && remains_) {
-    remains_.reset();
-    // At worst it stays until the next promotion.
-    disk.run(disk.backlog_removal(), [](const Status&) {});
+    end_old_content(Lsn{commitment.image->lsn()});
   }
   disk.save_state([&disk, commitment, done = std::move(done)]() mutable {
     disk.history().on_stored(commitment, std::move(done));
   });
 }
 
+// From `lsn` of its journal on, the copy holds nothing but the source's content.
+void Receiving::end_old_content(Lsn lsn) {
+  ShardDisk& disk = copy_.disk;
+  disk.end_refill();
+  disk.end_fork(lsn);
+  // At worst it stays until the next promotion.
+  if (std::exchange(remains_, nullptr)) disk.run(disk.backlog_removal(), [](const Status&) {});
+}
+
+Status Receiving::follow_owner(const ship::proto::Follow& order) {
+  auto later = [](const char* why) { return std::unexpected(Error{why, EAGAIN}); };
+  const bool sets_aside = state().has_unpromoted() && !state().unpromoted().has_end();
+  const bool must_set_aside =
+      order.is_foreign() && !sets_aside && rule_holds("a-local-copy-sets-lost-writes-aside");
+  if (!takes_cuts() && !must_set_aside) return {};
+  // A restore takes the later of the two images.
+  const std::uint64_t image =
+      is_a_cut(state().image()) ? state().image().source_position().lsn() : 1;
+  if (wire::feeds_second_copies(copy_.record, copy_.node.site) ||
+      (state().has_image() && order.committed() < image)) {
+    return later("it keeps its image until the other site has a later one");
+  }
+  if (must_set_aside) {
+    copy_.disk.keep_writes_of_lost_disk();
+    copy_.env.log.warn("{}: its local copy may hold writes that the owner lacks, which go to {}/{}",
+                       copy_.shard.name, copy_.disk.folder(), state().unpromoted().folder());
+  }
+  *state().mutable_record() = copy_.record;
+  state().clear_image();
+  copy_.change_role({"it is becoming a local copy"});
+  return later("it is becoming a local copy");
+}
+
+// Only the owner names a channel, and it calls a copy exact only once that has its own content.
+void Receiving::note_catching_up() {
+  const ship::proto::Progress& held = replica_->inbox().durable();
+  if (!first_channel_ || held.channel() == first_channel_ || !ship::is_exact(held)) return;
+  first_channel_.reset();
+  end_old_content(store().durable());
+  copy_.disk.save_state([] {});
+}
+
 void Receiving::on_store_progress() {
   if (!replica_) return;
   copy_.disk.history().on_store_progress();
   replica_->inbox().on_store_progress();
+  note_catching_up();
   judge_folder();
   if (may_drop_staging()) copy_.env.loop.post(lifetime_.guard([this] { drop_staging(); }));
 }

@@ -1,6 +1,7 @@
 // The role of a standby's copy: runs a Replica on the disk, and stores what is committed. When its
 // site is promoted it takes no more, and drains. Unless it becomes the owner, it then goes on as
-// the second copy, to which the owner ships until the other site has rejoined.
+// the second copy, to which the owner ships until the other site has rejoined. A local copy is
+// the same for good, but has no image: it applies whatever its owner has called answerable.
 #pragma once
 
 #include "mirror/witnesses.h"
@@ -26,6 +27,7 @@ class Receiving : public Role {
   standby::Replica& replica() const { return *replica_; }
   std::optional<site::proto::Offer> offer() const;
   Status take_layout(const ship::proto::Layout& theirs);  // As in Door.
+  Status follow_owner(const ship::proto::Follow& order);  // As in Door.
   bool is_drained() const { return is_draining_ && replica_->inbox().is_settled(); }
   // None if it lacks the cut where the site's epoch begins.
   std::optional<Promoting::Cuts> cut_to_promote() const;
@@ -38,6 +40,9 @@ class Receiving : public Role {
   Status take_new_files(const ship::proto::Layout& next);
   Status drain();
   Status refuse_files(const std::string& why);
+  bool takes_cuts() const { return replica_->inbox().commitment().takes_cuts; }
+  void note_catching_up();
+  void end_old_content(Lsn lsn);
   void follow_commits();
   void follow_rejoin();
   bool lacks_a_commit() const;
@@ -54,7 +59,8 @@ class Receiving : public Role {
 
   std::unique_ptr<rejoin::Remains> remains_;  // From a rejoin until its first cut.
   std::unique_ptr<standby::Replica> replica_;
-  std::string refusal_;  // Of the last layout, for data in an adopted file.
+  std::string refusal_;                         // Of the last layout, for data in an adopted file.
+  std::optional<std::uint64_t> first_channel_;  // Its last at the start, until it has caught up.
   bool is_draining_ = false;
   bool is_dropping_staging_ = false;
   int unstored_layouts_ = 0;

@@ -25,6 +25,10 @@ bool Copy::is_owner() const {
   return group::Placement(config, record.epoch(), shard).owner() == node.name;
 }
 
+bool Copy::is_local_copy() const {
+  return group::Placement(config, record.epoch(), shard).lasting_copy() == node.name;
+}
+
 std::string Copy::other_copy() const { return config.partner_of(shard, node); }
 
 ship::proto::Layout Copy::layout() const {

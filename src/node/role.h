@@ -38,6 +38,7 @@ class Copy {
   wire::Role site() const { return wire::role_of(record, node.site); }
   std::uint64_t epoch() const { return record.epoch().number(); }
   bool is_owner() const;
+  bool is_local_copy() const;  // As in Situation.
   bool is_quiesced() const { return disk.state().quiesced_epoch() == epoch(); }
   std::string other_copy() const;  // Its node. Empty if there is none.
   ship::proto::Layout layout() const;

@@ -25,8 +25,9 @@ Shard::Shard(env::Env world, const config::Config& group, const config::Node& se
             {[this]() -> const wire::Epoch& { return record.epoch(); },
              [this] { return replica_for_door(); },
              [this](wire::Epoch higher) { events.on_higher_epoch(std::move(higher)); },
-             [this](const auto& theirs) { return as<Receiving>()->take_layout(theirs); }}) {
-  // A second copy takes no disk space until its site is a standby.
+             [this](const auto& theirs) { return as<Receiving>()->take_layout(theirs); },
+             [this](const auto& order) { return as<Receiving>()->follow_owner(order); }}) {
+  // A second copy takes no disk space until it has a role.
   if (shard.home.at(node.site) != node.name && !disk.exists()) return;
   may_block ? on_opened(disk.open_now()) : reopen();
 }
@@ -73,6 +74,7 @@ Situation Shard::situation() const {
           .was_promoted = record.epoch().parent_cut().number() != 0 &&
                           record.epoch().owners().contains(shard.name),
           .feeds_second_copies = wire::feeds_second_copies(record, node.site),
+          .is_local_copy = is_local_copy(),
           .has_disk = disk.is_open(),
           .stored_epoch = stored.number(),
           .served_epoch = disk.state().served_epoch(),

@@ -184,6 +184,16 @@ std::shared_ptr<rejoin::SetAside> ShardDisk::watch(const proto::Rebuild& rebuild
 }
 
 void ShardDisk::keep_unpromoted(std::uint64_t epoch, Lsn lsn) {
+  keep_in(fmt::format("salvage/epoch-{}-unpromoted", epoch), lsn);
+}
+
+void ShardDisk::keep_writes_of_lost_disk() { keep_in(lost_disk_folder(), store_->head()); }
+
+std::string ShardDisk::lost_disk_folder() const {
+  return fmt::format("salvage/lost-disk-{}", env_.clock.wall() / 1ms);
+}
+
+void ShardDisk::keep_in(const std::string& folder, Lsn lsn) {
   proto::Rebuild& kept = *state_.mutable_unpromoted();
   if (unpromoted_ && !has_ended(kept, *store_)) {
     kept.clear_end();
@@ -191,7 +201,7 @@ void ShardDisk::keep_unpromoted(std::uint64_t epoch, Lsn lsn) {
   }
   kept.Clear();
   kept.set_begin(std::to_underlying(lsn));
-  kept.set_folder(fmt::format("salvage/epoch-{}-unpromoted", epoch));
+  kept.set_folder(folder);
   unpromoted_ = watch(kept);
 }
 
@@ -205,7 +215,7 @@ void ShardDisk::begin_rebuild() {
   proto::Rebuild& rebuild = *state_.mutable_rebuild();
   rebuild.Clear();
   rebuild.set_begin(std::to_underlying(store_->head()));
-  rebuild.set_folder(fmt::format("salvage/lost-disk-{}", env_.clock.wall() / 1ms));
+  rebuild.set_folder(lost_disk_folder());
   rebuild.mutable_occupied()->Assign(occupied_.begin(), occupied_.end());
 }
 

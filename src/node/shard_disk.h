@@ -74,6 +74,8 @@ class ShardDisk {
   void end_fork(Lsn lsn);
   // Sets aside what the records from `lsn` on overwrite of its image of `epoch`, until end_fork().
   void keep_unpromoted(std::uint64_t epoch, Lsn lsn);
+  // The same for a local copy that may hold writes which a restore has given up.
+  void keep_writes_of_lost_disk();
   // These note a restore in the state. From the next opening, what it overwrites is set aside.
   void begin_rebuild();
   void abandon_rebuild();
@@ -93,6 +95,8 @@ class ShardDisk {
   env::Env store_env();
   void recover(Job meanwhile, Callback<Status> done);
   Status adopt(Result<Opened> opened);
+  void keep_in(const std::string& folder, Lsn lsn);
+  std::string lost_disk_folder() const;
   void watch_fork();
   void watch_rebuilds();
   std::shared_ptr<rejoin::SetAside> watch(const proto::Rebuild& rebuild);

@@ -63,6 +63,18 @@ std::vector<std::string> Interim::outbox_aim_of(const config::Shard& shard) cons
   return awaits_rejoin() ? standby_of(shard) : placement_of(shard).standby_copies();
 }
 
+void Interim::describe_local_copy(const std::string& why_not_current,
+                                  admin::proto::ShardStatus& status) const {
+  const std::string node = placement_of(config_.shards.at(status.name())).lasting_copy();
+  if (node.empty()) return;
+  const bool has_a_recent_cut =
+      status.has_second_copy_lag_ns() && Nanos{status.second_copy_lag_ns()} <= kCurrentLag;
+  status.mutable_local_copy()->set_node(node);
+  status.mutable_local_copy()->set_problem(!feeds_second_copies() ? why_not_current
+                                           : has_a_recent_cut     ? ""
+                                                                  : "it has no recent cut");
+}
+
 void Interim::describe_second_copy(const ship::SenderStatus& feeding,
                                    admin::proto::ShardStatus& status) {
   const auto lag = feeding.standby_lacks_image ? std::nullopt : feeding.lag;

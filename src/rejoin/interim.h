@@ -4,8 +4,10 @@
 //   the other site    | the outbox goes to | mirrors and stand-ins rest on
 //   ------------------|--------------------|------------------------------------------
 //   has not rejoined  | the second copy    | the second copy
-//   is rejoining      | the other site     | the second copy, which rejoin/tap.h feeds
+//   is rejoining      | the other site     | the second copy, which mirror/local_feed.h feeds
 //   has committed     | the other site     | the other site
+//
+// With `source_copies = 2`, that goes on feeding it in the last row too, as the local copy.
 //
 // Until the rejoin the node calls the other site with nothing but hellos, which fences it and shows
 // when it has become a standby.
@@ -40,6 +42,9 @@ class Interim {
                                    admin::proto::ShardStatus& status);
   // Takes out of a shard's status what would pass a second copy off as the other site.
   void correct(admin::proto::ShardStatus& status) const;
+  // Call it last. While cuts are committed among those copies, their lag decides instead.
+  void describe_local_copy(const std::string& why_not_current,
+                           admin::proto::ShardStatus& status) const;
 
  private:
   struct Call {

@@ -63,9 +63,11 @@ void check_adopted(const config::Volume& volume, const std::string& path, bool i
 // Also checks the adopted files, which take nothing from the data folder.
 Needs survey_shards(const config::Config& config, const config::Node& node, Report& report) {
   Needs needs;
+  std::uint64_t for_others = 0;
   for (const auto& [name, shard] : config.shards) {
     if (std::ranges::count(config.copies_of(shard, node.site), node.name) == 0) continue;
     const fs::path folder = fs::path(node.data_dir) / "shards" / name;
+    const std::uint64_t before = needs.journals + needs.in_all;
     needs.journals += left_to_allocate(folder / "journal", config.journal_size);
     needs.in_all +=
         config.save_size + config.journal_size;  // Staging leaves a journal's size free.
@@ -79,6 +81,14 @@ Needs survey_shards(const config::Config& config, const config::Node& node, Repo
         needs.in_all += left_to_allocate(folder / "volumes" / volume.name, volume.size);
       }
     }
+    if (shard.home.at(node.site) != node.name) for_others += needs.journals + needs.in_all - before;
+  }
+  if (config.source_copies > 1 && config.nodes_of(node.site).size() == 1) {
+    report.add(kWarning, "local copies", "{} has no other node to keep them: add one", node.site);
+  } else if (config.source_copies > 1) {
+    report.add(kOk, "local copies",
+               "those of other hosts may take {} more here, which is counted below",
+               format_size(for_others));
   }
   needs.in_all += needs.journals;
   return needs;

@@ -130,6 +130,7 @@ void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
     stale_below_ = number_of(cuts_.back()) + 1;
   }
   if (!progress.has_cut() || progress.epoch() != stored_.record.epoch().number()) return;
+  if (!stored_.takes_cuts) return;
   proto::HeldCut held;
   *held.mutable_cut() = progress.cut();
   *held.mutable_source_position() = progress.exact();

@@ -24,6 +24,7 @@ struct Commitment {
   wire::SiteRecord record;
   std::optional<proto::HeldCut> image;  // The newest committed cut that this copy holds.
   KeptCuts kept;                        // Earlier ones that the record names.
+  bool takes_cuts = true;  // Or else it never has an image, and applies all that is durable.
 
   const proto::HeldCut* whole() const;  // Of two images. Null if this copy lacks it.
 };

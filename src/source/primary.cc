@@ -84,17 +84,26 @@ void Primary::follow_standby() {
   outbox_->set_keeps_changes(interim.awaits_rejoin());
   const auto former_nodes =
       std::exchange(standby_nodes_, interim.outbox_aim_of(site_->config().shards.at(terms_.shard)));
-  if (sender_) former_nodes != standby_nodes_ ? start_sender() : follow_rejoin();
+  if (sender_) former_nodes != standby_nodes_ ? start_sender() : aim_local_feed();
   if (former_nodes != standby_nodes_) last_committed_.reset();
 }
 
-void Primary::follow_rejoin() {
-  auto copies = site_->interim().standby_of(site_->config().shards.at(terms_.shard));
-  if (copies == standby_nodes_ || !rule_holds("feed-the-second-copies-through-the-rejoin")) {
-    tap_.reset();
-  } else if (!tap_) {
-    tap_ = std::make_unique<rejoin::Tap>(env_, *outbox_, terms_, std::move(copies));
+void Primary::aim_local_feed() {
+  mirror::LocalFeed::Aim aim{placement_of(*site_, terms_).lasting_copy()};
+  if (const rejoin::Interim& interim = site_->interim(); interim.feeds_second_copies()) {
+    const auto copies = interim.standby_of(site_->config().shards.at(terms_.shard));
+    const bool is_fed =
+        copies != standby_nodes_ && rule_holds("feed-the-second-copies-through-the-rejoin");
+    aim = {is_fed ? copies.front() : "", true};
   }
+  if (local_feed_ && local_feed_->aim() == aim) return;
+  local_feed_.reset();
+  if (aim.node.empty()) return;
+  local_feed_ = std::make_unique<mirror::LocalFeed>(
+      env_, *outbox_, terms_, std::move(aim),
+      mirror::LocalFeed::Events{[this](const std::string& node) { return guard_->tail_on(node); },
+                                [this] { return committed().value_or(Lsn{}); },
+                                [this] { return sender_->is_shipping(); }});
 }
 
 Clearance::Site Primary::clearance_site() const {
@@ -127,10 +136,13 @@ void Primary::on_home() {
       env_, store_, site_->cuts().budget(), guard_options(),
       mirror::Guard::Events{
           [this] {
-            if (tap_) return tap_->delivered();
+            if (rests_on_local_copy()) return local_feed_->delivered();
             return sender_ ? sender_->delivered() : std::nullopt;
           },
-          [this] { return tap_ ? tap_->is_compared() : sender_ && sender_->is_compared(); },
+          [this] {
+            return rests_on_local_copy() ? local_feed_->is_compared()
+                                         : sender_ && sender_->is_compared();
+          },
           [this] { on_answerable(); }, [this] { set_present(frontend_ && guard_->is_present()); },
           [this](const mirror::Custody& key) { site_->station().note_key(terms_.shard, key); },
           [this] {
@@ -140,7 +152,8 @@ void Primary::on_home() {
           [this] { return sender_ && sender_->is_left_behind(); },
           [this] { return sender_ && sender_->is_shipping(); },
           [this] { return sender_ && sender_->is_held_by_the_link(); },
-          [this] { site_->station().note_keeping_up(); }});
+          [this] { site_->station().note_keeping_up(); },
+          [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; }});
   if (const auto seal = clearance_->standing_seal()) guard_->begin_under(*seal);
 }
 
@@ -169,7 +182,7 @@ cut::GateEvents Primary::gate_events() {
               [this](const cut::CompleteCut& cut) {
                 if (on_cut_) on_cut_(cut);
                 outbox_->cuts().add(cut);
-                if (tap_) tap_->on_complete(cut);
+                if (local_feed_) local_feed_->on_complete(cut);
                 const rejoin::Interim& interim = site_->interim();
                 if (sender_ && interim.feeds_second_copies() && !interim.awaits_rejoin() &&
                     sender_->status().committed_cut != 0) {
@@ -181,7 +194,7 @@ cut::GateEvents Primary::gate_events() {
 }
 
 void Primary::ship() {
-  if (tap_) tap_->pump();
+  if (local_feed_) local_feed_->pump();
   if (sender_) sender_->on_progress();
 }
 
@@ -253,7 +266,7 @@ std::optional<Lsn> Primary::committed() const {
 void Primary::stop_sender() {
   if (sender_) last_committed_ = committed();
   sender_.reset();
-  tap_.reset();
+  local_feed_.reset();
 }
 
 void Primary::start_sender() {
@@ -265,7 +278,7 @@ void Primary::start_sender() {
                            [this] { clearance_->accuse("the standby"); }});
   sender_->set_carriers(placement_of(*site_, terms_).neighbours());
   sender_->aim_at(standby_nodes_);
-  follow_rejoin();
+  aim_local_feed();
 }
 
 void Primary::on_store_progress() {
@@ -327,7 +340,8 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
   if (sender_) {
     describe_shipping(sender_->status(), status);
     site_->interim().correct(status);
-    if (tap_) rejoin::Interim::describe_second_copy(tap_->status(), status);
+    if (rests_on_local_copy()) rejoin::Interim::describe_second_copy(local_feed_->status(), status);
+    site_->interim().describe_local_copy(local_feed_ ? local_feed_->why_not_current() : "", status);
     if (!site_->confirmation().has_word()) {
       status.set_problem(fmt::format(
           "{}{}is unconfirmed: the other site has not answered since it started, and may have been "

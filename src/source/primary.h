@@ -6,8 +6,8 @@
 
 #include "admin/admin.pb.h"
 #include "mirror/guard.h"
+#include "mirror/local_feed.h"
 #include "mirror/switched_gate.h"
-#include "rejoin/tap.h"
 #include "source/clearance.h"
 #include "source/frontend.h"
 #include "source/source_site.h"
@@ -78,7 +78,8 @@ class Primary {
   void set_present(bool is_present);
   void start_sender();
   void stop_sender();
-  void follow_rejoin();
+  void aim_local_feed();
+  bool rests_on_local_copy() const { return local_feed_ && local_feed_->aim().sends_cuts; }
   void ship();
   void append_owed_note();
   void on_answerable();
@@ -98,8 +99,8 @@ class Primary {
   // Outlasts each sender, since freeing it would hold up writes.
   refer::Finder finder_{refer::window_bytes(store_.capacity())};
   std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts, unless it is paused.
-  std::unique_ptr<rejoin::Tap> tap_;      // Beside it, during a rejoin.
-  std::optional<Lsn> last_committed_;     // As an earlier sender heard.
+  std::unique_ptr<mirror::LocalFeed> local_feed_;  // Beside it, unless that feeds the same copy.
+  std::optional<Lsn> last_committed_;              // As an earlier sender heard.
   bool is_paused_ = false;
   bool owes_note_ = false;
   bool is_sealing_ = false;

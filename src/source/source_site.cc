@@ -22,8 +22,9 @@ mirror::Group group_of(const config::Config& config, const std::string& site,
   mirror::Group group{epoch.number(), {nodes.begin(), nodes.end()}};
   group.journal_bytes = config.journal_size;
   for (const auto& [name, shard] : config.shards) {
-    group.shards[name] = {terms_of(shard, epoch), interim.standby_of(shard),
-                          group::Placement(config, epoch, shard).peers()};
+    const group::Placement placement(config, epoch, shard);
+    group.shards[name] = {terms_of(shard, epoch), interim.standby_of(shard), placement.peers(),
+                          interim.feeds_second_copies() ? "" : placement.lasting_copy()};
   }
   return group;
 }
@@ -153,8 +154,10 @@ void SourceSite::set_leader(const std::string& leader) {
 
 void SourceSite::describe(admin::proto::NodeStatus& status) const {
   for (const auto& shard : station_.absent_shards()) {
-    describe_absent(shard, *status.add_shards());
-    interim_.correct(*status.mutable_shards()->rbegin());
+    admin::proto::ShardStatus& absent = *status.add_shards();
+    describe_absent(shard, absent);
+    interim_.correct(absent);
+    interim_.describe_local_copy(shard.why_local_copy_is_not_current, absent);
   }
   status.set_bandwidth_cap(pacing_.cap());
   const cut::Stats stats = cuts_->stats();

@@ -127,6 +127,11 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
 }
 
 void Door::pass_on(ship::proto::ToStandby message, Bytes body) {
+  if (message.has_follow() && sender_kind_ == Sender::kOwner && is_at_source()) {
+    const Status follows = events_.follow_owner(message.follow());
+    if (!follows && sender_) turn_sender_away(follows.error());
+    return;
+  }
   if (secret_ && message.has_batch())
     message.mutable_batch()->mutable_after()->set_secret(*secret_);
   if (sender_kind_ == Sender::kSecondCopy && !check_second_copy(*replica_)) {

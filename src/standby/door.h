@@ -22,6 +22,8 @@ class Door {
     Callback<wire::Epoch> on_higher_epoch;
     // Fails unless the replica stays, and has this layout.
     std::move_only_function<Status(const ship::proto::Layout&)> take_layout;
+    // Fails unless the replica stays, and does as that says.
+    std::move_only_function<Status(const ship::proto::Follow&)> follow_owner;
   };
 
   Door(env::Env env, const config::Config& config, const config::Node& node,

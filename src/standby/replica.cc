@@ -46,6 +46,7 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
   Replica* self = replica.get();
   auto on_change = [self] {
     if (self->receiver_) self->receiver_->on_inbox_change();
+    if (self->tail_reader_) self->tail_reader_->on_room();
     if (self->inbox_->is_settled()) self->events_.on_settled();
   };
   auto on_cuts = [self] {
@@ -83,6 +84,7 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
 }
 
 void Replica::disconnect() {
+  tail_reader_.reset();
   receiver_.reset();
   rejoin_relay_.reset();
   is_source_falling_behind_ = false;
@@ -151,7 +153,16 @@ void Replica::connect(Sender sender, bool is_partner_sick, Callback<env::Message
           .changes = [this](const auto& request,
                             auto done) { events_.changes(request, std::move(done)); },
           .is_sick = [this] { return vitals_->is_sick(); }});
+  if (events_.read_tail) start_tail_reader();
   receiver_->on_inbox_change();
+}
+
+void Replica::start_tail_reader() {
+  tail_reader_ = std::make_unique<mirror::TailReader>(
+      env_.loop, *worker_, terms_.volumes,
+      mirror::TailReader::Events{events_.read_tail, [this] { return receiver_->is_full(); },
+                                 std::bind_front(&ship::Receiver::on_message, receiver_.get()),
+                                 std::bind_front(&ship::Receiver::refuse, receiver_.get())});
 }
 
 void Replica::set_layout(ship::proto::Layout layout) {
@@ -194,6 +205,7 @@ void Replica::on_message(ship::proto::ToStandby message, Bytes body) {
   }
   if (!is_from_partner_) lead(true);
   vitals_->watch();
+  if (tail_reader_) return tail_reader_->on_message(std::move(message), std::move(body));
   if (receiver_) receiver_->on_message(std::move(message), std::move(body));
 }
 

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "admin/admin.pb.h"
+#include "mirror/tail_reader.h"
 #include "ship/receiver.h"
 #include "ship/relay.h"
 #include "site/site.pb.h"
@@ -25,6 +26,7 @@ class Replica {
     // What this copy changed while it was a source, if it can tell.
     Callback<const ship::proto::ChangesRequest&, Callback<ship::proto::Changes>> changes;
     std::move_only_function<bool()> is_cut_off;  // Nothing that its node offers can be committed.
+    mirror::TailReader::Fetch read_tail;         // Only in the source site.
   };
 
   // `partner` is the node of the other copy. Empty if there is none.
@@ -57,6 +59,7 @@ class Replica {
  private:
   void lead(bool leads);
   void lead_if_uncalled();
+  void start_tail_reader();
   void start_relay();
   void start_grace();
   void end_grace();
@@ -89,6 +92,7 @@ class Replica {
   std::optional<ship::RecentChanges> changes_since_seal_;
   std::unique_ptr<ship::Relay> rejoin_relay_;  // No commit waits for it.
   std::unique_ptr<ship::Receiver> receiver_;
+  std::unique_ptr<mirror::TailReader> tail_reader_;  // In front of it, in the source site.
   bool is_from_stand_in_ = false;
   bool was_exact_ = false;  // After the last batch.
   bool is_from_partner_ = false;

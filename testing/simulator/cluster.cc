@@ -130,7 +130,22 @@ Status Cluster::catch_up(Nanos limit) {
       limit);
   if (!awaited && oracle_.verdict())
     return fail("{}\n  {}", awaited.error().message, equal.error().message);
-  return awaited;
+  TRY(awaited);
+  return config().source_copies > 1 ? await_local_copies(limit) : Status{};
+}
+
+Status Cluster::await_local_copies(Nanos limit) {
+  auto check = [&]() -> Status {
+    for (const auto& [shard, copy] : fresh_status(source()).local_copies) {
+      if (!copy.problem().empty()) return fail("{} on {}: {}", shard, copy.node(), copy.problem());
+    }
+    return oracle_.check_local_copies_are_current();
+  };
+  Status current;
+  const Status awaited =
+      await("current local copies", [&] { return (current = check()).has_value(); }, limit);
+  if (awaited || !oracle_.verdict()) return awaited;
+  return fail("{}\n  {}", awaited.error().message, current.error().message);
 }
 
 Status Cluster::await_command(const std::string& site) {

@@ -52,6 +52,8 @@ class Cluster {
 
   // Stops the load, and waits until both sites say streaming and every copy equals the source.
   Status catch_up(Nanos limit = 30s);
+  // Waits until the status calls each current, and its disk shows that. The load must have stopped.
+  Status await_local_copies(Nanos limit = 30s);
   // Runs one promotion to its end, and checks the image through the exports.
   Status promote(const std::string& site, bool without_etcd = false);
   Status confirm(const std::string& site);  // Gives the operator's word to every node that runs.

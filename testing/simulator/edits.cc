@@ -234,6 +234,7 @@ void misplace_file(Mayhem& m) {
 void change_setting(Mayhem& m) {
   begin_edit(m, [&m](Chore& chore, config::Config file) {
     file.cut_period += 1ms;
+    if (file.standby_copies == 2) file.source_copies = 3 - file.source_copies;
     apply(m, chore, std::move(file));
   });
 }

@@ -11,6 +11,7 @@ const fake::Process kOperator{.machine = "an operator", .is_operator = true};
 std::map<std::string, std::string> settings_of(const config::Config& config) {
   std::map<std::string, std::string> settings{
       {"replication.cut_period", std::to_string(config.cut_period.count())},
+      {"replication.source_copies", std::to_string(config.source_copies)},
       {"replication.bandwidth_cap", std::to_string(config.bandwidth_cap.value_or(0))}};
   for (const auto& [name, node] : config.nodes) settings["nodes." + name + ".site"] = node.site;
   return settings;

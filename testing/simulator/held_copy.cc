@@ -84,6 +84,13 @@ class Reader {
     return std::move(image_);
   }
 
+  // Where it ends, and its bytes.
+  std::pair<std::uint64_t, Bytes> find_last_note() {
+    last_note_ = {superblock_.checkpoint().note_end(), superblock_.checkpoint().note()};
+    lay_journal({}, UINT64_MAX);
+    return last_note_;
+  }
+
   Lsn source_lsn() const { return source_lsn_; }  // Of the cut, if a note named it.
   bool has_every_file() const { return has_every_file_; }
 
@@ -244,6 +251,7 @@ class Reader {
         return false;
       }
       if (record.kind == store::RecordKind::kNote) {
+        last_note_ = {std::to_underlying(record.end), Bytes(payload)};
         is_reached = end ? record.end == Lsn{*end} : note_names(Bytes(payload), cut);
       } else {
         const std::span<char> out = part(record.extent);
@@ -270,6 +278,7 @@ class Reader {
   const store::pb::Superblock& superblock_;
   Image image_;
   Lsn source_lsn_{};
+  std::pair<std::uint64_t, Bytes> last_note_;
   bool has_every_file_ = true;
 };
 
@@ -327,6 +336,23 @@ std::optional<Image> read_held_cut(const fake::Disk& disk, const std::string& fo
   ship::proto::Layout layout = state->layout();
   for (ship::proto::Volume& volume : *layout.mutable_volumes()) volume.clear_restores();
   return as_laid_out(std::move(*image), part, ship::layout_at(layout, at));
+}
+
+std::optional<Received> read_received(const fake::Disk& disk, const std::string& folder,
+                                      const Part& part) {
+  const auto superblock = read_superblock(disk, folder);
+  if (!superblock) return std::nullopt;
+  const auto state = wire::unpack<node::proto::ShardState>(superblock->state());
+  if (!state || state->served_epoch() != 0) return std::nullopt;
+  const auto [end, note] = Reader(disk, folder, part, *superblock).find_last_note();
+  const auto progress = wire::unpack<ship::proto::Progress>(note);
+  if (!progress || progress->epoch() != state->record().epoch().number()) return std::nullopt;
+  Reader reader(disk, folder, part, *superblock);
+  auto image = ship::is_exact(*progress) ? reader.read({}, end) : std::nullopt;
+  if (!image || progress->has_newest() || !reader.has_every_file()) return Received{*progress};
+  return Received{*progress,
+                  as_laid_out(std::move(*image), part,
+                              ship::layout_at(state->layout(), Lsn{progress->exact().lsn()}))};
 }
 
 }  // namespace tidemark::simulator

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "fake/disk.h"
+#include "ship/ship.pb.h"
 #include "simulator/image.h"
 #include "store/superblock.pb.h"
 #include "wire/common.pb.h"
@@ -21,5 +22,13 @@ std::optional<store::pb::Superblock> read_superblock(const fake::Disk& disk,
 // Empty if it does, but does not claim to have the part whole at that cut.
 std::optional<Image> read_held_cut(const fake::Disk& disk, const std::string& folder,
                                    const Part& part, const wire::CutName& cut);
+
+struct Received {
+  ship::proto::Progress progress;
+  Image image;  // Empty unless the copy is exact, and claims to have the part whole.
+};
+// What a copy holds after its last durable batch. None if it has had none.
+std::optional<Received> read_received(const fake::Disk& disk, const std::string& folder,
+                                      const Part& part);
 
 }  // namespace tidemark::simulator

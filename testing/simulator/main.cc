@@ -26,7 +26,8 @@ int main(int argc, char** argv) try {
     }
   };
   simulator::Forced kinds{std::string(simulator::kLeaveBehind),
-                          std::string(simulator::kLastingFault)};
+                          std::string(simulator::kLastingFault),
+                          std::string(simulator::kLocalCopies)};
   for (const auto table : {simulator::all_strikes(), simulator::all_commands()}) {
     for (const simulator::Strike& strike : table) kinds.emplace_back(strike.name);
   }

@@ -665,6 +665,7 @@ void Oracle::check_status(const admin::SiteStatus& status, Nanos asked_at) {
     report("a deposed site is called promotable");
   }
   check_switchovers();
+  if (status.role == wire::Role::kSource) check_local_copies();
   if (status.newest && status.newest->lag) {
     check_lag(log_of(status.epoch), status.site, status.newest->cut, *status.newest->lag);
   }

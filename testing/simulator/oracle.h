@@ -75,6 +75,8 @@ class Oracle {
   std::uint64_t cuts_checked() const { return cuts_checked_; }
   // Every copy at the standby holds the committed cut, and that has all that was ever sent.
   Status check_sites_are_equal();
+  // Each local copy of the shard, or of all, durably has every change that was answered or seen.
+  Status check_local_copies_are_current(const std::string& shard = "");
   // Whether `epoch` began without a change that was answered or seen in the one before.
   bool began_with_loss(const wire::Epoch& epoch);
 
@@ -121,6 +123,9 @@ class Oracle {
 
   void check_is_no_older(EpochLog& log, CommittedCut& cut, const CommittedCut& before);
   void check_switchovers();
+  // One for each prefix of the history that the local copy holds. None if it claims no content.
+  std::optional<std::vector<Window>> windows_of_local_copy(const Part& part);
+  void check_local_copies();
   void check_images(EpochLog& log, const std::string& site, const wire::SiteRecord& record);
   void check_latecomers(EpochLog& log, const std::string& site, const wire::SiteRecord& record);
   void check_parted(const EpochLog& log, const Part& part, Image image);

@@ -142,13 +142,15 @@ class Run {
 
 RunOutcome run_seed(std::uint64_t seed, const Forced& forced) {
   fake::Random random(seed);
-  const Shape shape = draw_shape(random);
+  Shape shape = draw_shape(random);
+  if (std::ranges::count(forced, kLocalCopies) > 0) shape.source_copies = shape.standby_copies = 2;
   Cluster cluster(random.next(), shape);
   cluster.console("east").env().log.info(
-      "{} + {} nodes, {} shards of {} KiB, {} KiB for saves{}{}{}", shape.east_nodes,
+      "{} + {} nodes, {} shards of {} KiB, {} KiB for saves{}{}{}{}", shape.east_nodes,
       shape.west_nodes, shape.shards, (shape.log_bytes + shape.data_bytes) / kKiB,
       shape.save_bytes / kKiB, shape.is_prefilled ? ", prefilled" : "",
-      shape.is_split ? ", split" : "", shape.has_racks ? ", racks" : "");
+      shape.is_split ? ", split" : "", shape.has_racks ? ", racks" : "",
+      shape.source_copies > 1 ? ", local copies" : "");
   Run run(cluster);
   // That takes longer than a whole run of strikes, so only some runs begin so.
   const bool leaves_behind = random.chance(0.15) || std::ranges::count(forced, kLeaveBehind) > 0;

@@ -22,6 +22,8 @@ struct RunOutcome {
 // The names of strikes and commands that a run uses, whatever else its seed picks.
 using Forced = std::vector<std::string>;
 
+inline constexpr std::string_view kLocalCopies = "local-copies";
+
 RunOutcome run_seed(std::uint64_t seed, const Forced& forced = {});
 
 }  // namespace tidemark::simulator

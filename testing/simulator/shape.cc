@@ -7,25 +7,28 @@
 namespace tidemark::simulator {
 
 Shape draw_shape(fake::Random& random) {
-  return {.east_nodes = random.one_of({1, 2, 2, 3, 3, 3}),
-          .west_nodes = random.one_of({1, 2, 2, 3}),
-          .shards = random.one_of({1, 2, 2, 2, 3, 3, 4}),
-          .log_bytes = random.one_of({8, 32, 64}) * kKiB,
-          .data_bytes = random.one_of({32, 64, 128, 128, 320, 704}) * kKiB,
-          .journal_bytes = random.one_of({1024, 1024, 1024, 1536}) * kKiB,
-          .save_bytes = random.one_of({16, 64, 256, 4096}) * kKiB,
-          .spool_bytes = random.one_of({0, 64, 512, 65536, 65536}) * kKiB,
-          .cut_period = random.one_of({25ms, 25ms, 50ms, 100ms}),
-          .standby_copies = random.one_of({1, 2, 2, 2}),
-          .mirrors =
-              random.one_of({config::Mirrors::kAuto, config::Mirrors::kOn, config::Mirrors::kOff}),
-          .history_window = random.one_of({0s, 0s, 3s}),
-          // From a copy, like the racks. Then old disks are judged with the link down too.
-          .start_unconfirmed = fake::Random(~fake::Random(random).next()).chance(0.3),
-          .is_prefilled = random.chance(0.3),
-          .is_split = random.chance(0.3),
-          // From a copy, which leaves the seed's other draws as they are.
-          .has_racks = fake::Random(random).chance(0.3)};
+  Shape shape{.east_nodes = random.one_of({1, 2, 2, 3, 3, 3}),
+              .west_nodes = random.one_of({1, 2, 2, 3}),
+              .shards = random.one_of({1, 2, 2, 2, 3, 3, 4}),
+              .log_bytes = random.one_of({8, 32, 64}) * kKiB,
+              .data_bytes = random.one_of({32, 64, 128, 128, 320, 704}) * kKiB,
+              .journal_bytes = random.one_of({1024, 1024, 1024, 1536}) * kKiB,
+              .save_bytes = random.one_of({16, 64, 256, 4096}) * kKiB,
+              .spool_bytes = random.one_of({0, 64, 512, 65536, 65536}) * kKiB,
+              .cut_period = random.one_of({25ms, 25ms, 50ms, 100ms}),
+              .standby_copies = random.one_of({1, 2, 2, 2}),
+              .mirrors = random.one_of(
+                  {config::Mirrors::kAuto, config::Mirrors::kOn, config::Mirrors::kOff}),
+              .history_window = random.one_of({0s, 0s, 3s}),
+              // From a copy, like the racks. Then old disks are judged with the link down too.
+              .start_unconfirmed = fake::Random(~fake::Random(random).next()).chance(0.3),
+              .is_prefilled = random.chance(0.3),
+              .is_split = random.chance(0.3),
+              // From a copy, which leaves the seed's other draws as they are.
+              .has_racks = fake::Random(random).chance(0.3)};
+  if (fake::Random(fake::Random(random).next() + 1).chance(0.4))
+    shape.source_copies = shape.standby_copies;
+  return shape;
 }
 
 config::Config config_of(const Shape& shape) {

@@ -1,0 +1,59 @@
+// Brings one complete copy of a sealed shard up to the seal, from the neighbours' tails, and from
+// then on sends it the cuts that it is given.
+//
+// Invariant: a batch names a cut only if the copy's content after it is exactly the seal.
+#pragma once
+
+#include "mirror/collector.h"
+#include "mirror/trail.h"
+#include "ship/cut_list.h"
+#include "ship/sender.h"
+
+namespace tidemark::mirror {
+
+class Courier {
+ public:
+  struct Route {
+    std::string name;                // Of the copy, for people.
+    std::vector<std::string> nodes;  // It takes the best of these.
+    std::vector<std::string> carriers;
+  };
+
+  // `on_number` gets a number that later cuts must exceed.
+  Courier(env::Env env, const ship::Terms& terms, Custody seal, Route route,
+          Callback<std::uint64_t> on_number);
+
+  void add_cuts(const std::vector<cut::CompleteCut>& cuts);
+  ship::SenderStatus status() const;
+  // Why the copy cannot reach the seal until the shard's node is back. Empty if it can.
+  const std::string& obstacle() const { return obstacle_; }
+  // The copy is connected, and durably holds exactly the seal.
+  bool has_delivered() const { return sent_ && Lsn{last_ack_->durable().exact().lsn()} == end(); }
+
+ private:
+  void on_message(const ship::proto::ToSource& message);
+  Status check_copy(const ship::proto::Progress& held) const;
+  void pump();
+  void fetch();
+  void send_records(const std::vector<Record>& records);
+  void send(ship::proto::ToStandby& message, Bytes data);
+  Lsn position() const { return Lsn{sent_->exact().lsn()}; }
+  Lsn end() const { return Lsn{seal_.end()}; }
+
+  env::Env env_;
+  Custody seal_;
+  ship::Terms terms_;
+  std::string name_;
+  Callback<std::uint64_t> on_number_;
+  ship::CutList cuts_;
+  std::unique_ptr<Collector> collector_;
+  std::unique_ptr<Trail> trail_;
+  ship::PeerClock copy_clock_;
+  std::optional<ship::proto::Ack> last_ack_;
+  std::optional<ship::proto::Progress> sent_;  // On this channel, once the copy can follow on.
+  std::string obstacle_;
+  std::string link_problem_;
+  ship::StandbyLine line_;
+};
+
+}  // namespace tidemark::mirror

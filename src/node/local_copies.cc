@@ -1,0 +1,77 @@
+#include "node/local_copies.h"
+
+#include <algorithm>
+
+#include "config/quantity.h"
+#include "group/placement.h"
+#include "node/found_data.h"
+#include "node/shard_disk.h"
+
+namespace tidemark::node {
+namespace {
+
+// By node.
+std::map<std::string, std::vector<const config::Shard*>> new_copies(const config::Config& running,
+                                                                    const config::Config& next,
+                                                                    const wire::Epoch& epoch) {
+  std::map<std::string, std::vector<const config::Shard*>> copies;
+  for (const auto& [name, shard] : next.shards) {
+    const std::string node = group::Placement(next, epoch, shard).lasting_copy();
+    const bool is_there =
+        running.shards.contains(name) &&
+        group::Placement(running, epoch, running.shards.at(name)).lasting_copy() == node;
+    if (!node.empty() && !is_there) copies[node].push_back(&shard);
+  }
+  return copies;
+}
+
+}  // namespace
+
+void add_local_copies(const config::Config& running, const config::Config& next,
+                      const wire::Epoch& epoch, group::proto::Changes& changes) {
+  if (next.source_copies < running.source_copies) {
+    changes.add_changes(
+        "stop feeding the local copies; their files stay, for when the site is the standby");
+  }
+  std::uint64_t in_all = 0;
+  std::pair<std::uint64_t, std::string> most;
+  for (const auto& [node, shards] : new_copies(running, next, epoch)) {
+    std::uint64_t bytes = shards.size() * next.journal_size;
+    for (const config::Shard* shard : shards) {
+      for (const config::Volume& volume : shard->volumes) {
+        if (!volume.paths.contains(node)) bytes += volume.size;
+      }
+    }
+    in_all += bytes;
+    if (bytes > most.first) most = {bytes, node};
+  }
+  if (in_all == 0) return;
+  changes.add_changes(fmt::format(
+      "make local copies in {}, which may take {} of disk, {} of it on {}", epoch.source_site(),
+      config::format_size(in_all), config::format_size(most.first), most.second));
+}
+
+Status check_new_local_copies(env::Disk& disk, const config::Config& running,
+                              const config::Config& next, const wire::Epoch& epoch,
+                              const std::string& node) {
+  const config::Node& self = running.nodes.at(node);
+  auto copies = new_copies(running, next, epoch);
+  std::uint64_t journals = 0;
+  for (const config::Shard* shard : copies[node]) {
+    if (disk.list(ShardDisk::folder_of(self, shard->name))) continue;
+    journals += next.journal_size;
+    for (const config::Volume& volume : shard->volumes) {
+      if (volume.paths.contains(node) && store::holds_data(disk, volume.paths.at(node))) {
+        TRY(check_may_overwrite(disk, self, volume));
+      }
+    }
+  }
+  if (journals == 0) return {};
+  const auto free = disk.free_bytes(self.data_dir);
+  TRY(free);
+  if (*free >= journals) return {};
+  return fail("{} has {} free, and the journals of its local copies alone need {}: add space",
+              self.data_dir, config::format_size(*free), config::format_size(journals));
+}
+
+}  // namespace tidemark::node

@@ -1,0 +1,22 @@
+// What a reload says and checks when it gives nodes of the source site local copies.
+#pragma once
+
+#include "base/result.h"
+#include "config/config.h"
+#include "env/disk.h"
+#include "group/group.pb.h"
+#include "wire/common.pb.h"
+
+namespace tidemark::node {
+
+// The disk that new ones may take, or that those which are given up go on taking.
+void add_local_copies(const config::Config& running, const config::Config& next,
+                      const wire::Epoch& epoch, group::proto::Changes& changes);
+
+// Refuses new ones on `node` whose journals would not fit, or that would overwrite data in an
+// adopted file. Blocks.
+Status check_new_local_copies(env::Disk& disk, const config::Config& running,
+                              const config::Config& next, const wire::Epoch& epoch,
+                              const std::string& node);
+
+}  // namespace tidemark::node
