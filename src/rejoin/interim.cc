@@ -63,9 +63,9 @@ std::vector<std::string> Interim::outbox_aim_of(const config::Shard& shard) cons
   return awaits_rejoin() ? standby_of(shard) : placement_of(shard).standby_copies();
 }
 
-void Interim::describe_local_copy(const std::string& why_not_current,
+void Interim::describe_local_copy(const std::string& shard, const std::string& why_not_current,
                                   admin::proto::ShardStatus& status) const {
-  const std::string node = placement_of(config_.shards.at(status.name())).lasting_copy();
+  const std::string node = placement_of(config_.shards.at(shard)).lasting_copy();
   if (node.empty()) return;
   const bool has_a_recent_cut =
       status.has_second_copy_lag_ns() && Nanos{status.second_copy_lag_ns()} <= kCurrentLag;

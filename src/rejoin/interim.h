@@ -43,7 +43,7 @@ class Interim {
   // Takes out of a shard's status what would pass a second copy off as the other site.
   void correct(admin::proto::ShardStatus& status) const;
   // Call it last. While cuts are committed among those copies, their lag decides instead.
-  void describe_local_copy(const std::string& why_not_current,
+  void describe_local_copy(const std::string& shard, const std::string& why_not_current,
                            admin::proto::ShardStatus& status) const;
 
  private:

@@ -341,7 +341,8 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
     describe_shipping(sender_->status(), status);
     site_->interim().correct(status);
     if (rests_on_local_copy()) rejoin::Interim::describe_second_copy(local_feed_->status(), status);
-    site_->interim().describe_local_copy(local_feed_ ? local_feed_->why_not_current() : "", status);
+    site_->interim().describe_local_copy(terms_.shard,
+                                         local_feed_ ? local_feed_->why_not_current() : "", status);
     if (!site_->confirmation().has_word()) {
       status.set_problem(fmt::format(
           "{}{}is unconfirmed: the other site has not answered since it started, and may have been "

@@ -157,7 +157,7 @@ void SourceSite::describe(admin::proto::NodeStatus& status) const {
     admin::proto::ShardStatus& absent = *status.add_shards();
     describe_absent(shard, absent);
     interim_.correct(absent);
-    interim_.describe_local_copy(shard.why_local_copy_is_not_current, absent);
+    interim_.describe_local_copy(shard.name, shard.why_local_copy_is_not_current, absent);
   }
   status.set_bandwidth_cap(pacing_.cap());
   const cut::Stats stats = cuts_->stats();

@@ -114,7 +114,9 @@ void Mayhem::mend() {
     const node::Node* node = hosts.node(name);
     if (node == nullptr || hosts.is_stopping(name) || node->is_reloading()) continue;
     const admin::proto::NodeStatus status = node->status({});
-    if (is_restoring && has_stopped_second_copy(name, status) && restarted_.insert(name).second) {
+    const bool needs_second_copies = is_restoring || cluster.config().source_copies > 1;
+    if (needs_second_copies && has_stopped_second_copy(name, status) &&
+        restarted_.insert(name).second) {
       hosts.start(name);
       continue;
     }
