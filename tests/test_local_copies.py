@@ -79,7 +79,7 @@ def test_a_reload_seeds_them_under_load_and_the_next_source_keeps_them(lab: Lab)
     with_one = lab.config.read_text()
     lab.config.write_text(with_one.replace("source_copies = 1", "source_copies = 2"))
     said = lab.tidemark("reload", site="east")
-    assert "make local copies in east, which may take 432 MiB" in said.stdout + said.stderr
+    assert "make local copies in east, which may take 453 MB" in said.stdout + said.stderr
     for shard in SHARDS:
         await_writes(lab, await_current(lab, "east", shard), shard)
     end(lab, load)
