@@ -37,7 +37,8 @@ def await_writes(lab: Lab, node: str, shard: str) -> None:
 
 
 def volumes_of(lab: Lab, shard: str) -> list[str]:
-    return [one["name"] for one in tomllib.loads(lab.config.read_text())["shards"][shard]["volumes"]]
+    configured = tomllib.loads(lab.config.read_text())["shards"][shard]
+    return [volume["name"] for volume in configured["volumes"]]
 
 
 def await_equal(lab: Lab, shard: str, one: str, other: str) -> None:
@@ -77,6 +78,9 @@ def test_a_reload_seeds_them_under_load_and_the_next_source_keeps_them(lab: Lab)
     await_writes(lab, "east-0", "mbx000")
     assert lab.status("east")["local_copies"] == {}
     with_one = lab.config.read_text()
+    for mistake, advice in ("3", "write 1 or 2"), ("2\ntarget_copies = 1", "target_copies to 2"):
+        lab.config.write_text(with_one.replace("source_copies = 1", f"source_copies = {mistake}"))
+        assert advice in lab.tidemark("reload", site="east", check=False).stderr
     lab.config.write_text(with_one.replace("source_copies = 1", "source_copies = 2"))
     said = lab.tidemark("reload", site="east")
     assert "make local copies in east, which may take 453 MB" in said.stdout + said.stderr

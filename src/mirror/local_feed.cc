@@ -52,6 +52,7 @@ void LocalFeed::on_close(const Error& error) {
   if (sent_) carry_until_ = std::max(carry_until_, std::min(position(), store_.head()));
   sent_.reset();
   catch_up_.reset();
+  reads_.clear();
   in_flight_.clear();
   bytes_in_flight_ = taken_ = 0;
   is_reading_ = false;
@@ -146,7 +147,8 @@ void LocalFeed::on_complete(const cut::CompleteCut& cut) {
 }
 
 bool LocalFeed::has_room_for_a_body() const {
-  return !last_ack_->is_full() && bytes_in_flight_ < kMaxBytesInFlight;
+  return !last_ack_->is_full() &&
+         bytes_in_flight_ + reads_.size() * kBatchBytes < kMaxBytesInFlight;
 }
 
 void LocalFeed::time_the_copy() {
@@ -172,7 +174,8 @@ void LocalFeed::pump() {
       catch_up_ ? nullptr : cuts_.first_from(std::max(position(), exact_from_), sent_->next_cut());
   const Lsn answerable =
       rule_holds("a-local-copy-takes-only-answerable-writes") ? outbox_.settled() : store_.head();
-  const Lsn wanted = std::clamp(answerable, position(), cut != nullptr ? cut->lsn : store_.head());
+  const Lsn unread = reads_.empty() ? store_.head() : reads_.front();
+  const Lsn wanted = std::clamp(answerable, position(), cut != nullptr ? cut->lsn : unread);
   // What the applier has taken may soon leave the journal, so that waits for no mirror.
   const bool is_urgent = position() < store_.scheduled();
   std::optional<HeldTail> tail = events_.tail_on(aim_.node);
@@ -192,19 +195,17 @@ void LocalFeed::pump() {
     return send_up_to(to, reaches_cut && to == limit ? cut : nullptr, tail);
   }
   if (wanted > position() && !trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);
-  if (catch_up_ && catch_up_->has_content() && has_room_for_a_body()) send_differences();
+  while (catch_up_ && catch_up_->has_content() && has_room_for_a_body()) send_differences();
 }
 
 ship::proto::ToStandby LocalFeed::next_batch() {
   sent_->set_batches(sent_->batches() + 1);
   ship::proto::ToStandby head;
   *head.mutable_batch()->mutable_after() = *sent_;
-  is_reading_ = true;
   return head;
 }
 
 void LocalFeed::send(env::Message message) {
-  is_reading_ = false;
   in_flight_.push_back({position(), message.body.size()});
   bytes_in_flight_ += message.body.size();
   line_.send(std::move(message));
@@ -212,8 +213,9 @@ void LocalFeed::send(env::Message message) {
 }
 
 void LocalFeed::send_differences() {
-  is_reading_ = true;
+  reads_.push_back(store_.head());
   catch_up_->read([this](Result<ship::Content> content) {
+    reads_.pop_front();
     if (!content) return line_.hang_up(content.error());
     ship::proto::ToStandby head = next_batch();
     for (const auto& piece : content->pieces) ship::add_piece(*head.mutable_batch(), piece);
@@ -239,9 +241,11 @@ void LocalFeed::send_up_to(Lsn to, const cut::CompleteCut* cut,
     return send(wire::pack(head));
   }
   std::shared_ptr<store::JournalReader> journal = store_.read_journal(from, to);
+  is_reading_ = true;
   reader_->compute([journal = std::move(journal),
                     head]() mutable { return read_batch(*std::exchange(journal, nullptr), head); },
                    channel_.guard([this](Result<env::Message> message) {
+                     is_reading_ = false;
                      message ? send(std::move(*message)) : line_.hang_up(message.error());
                    }));
 }

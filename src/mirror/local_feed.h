@@ -85,13 +85,14 @@ class LocalFeed {
   std::optional<ship::proto::Ack> last_ack_;
   std::optional<ship::proto::Progress> sent_;  // On this channel, once the copy has answered.
   std::unique_ptr<ship::CatchUp> catch_up_;
+  std::deque<Lsn> reads_;  // The head when each of its open reads began. Later records follow it.
   Lsn needs_from_{};
   Lsn exact_from_{};   // What a comparison has sent may be as new as this.
   Lsn carry_until_{};  // An earlier channel failed before this, perhaps for want of the tail.
   std::deque<InFlight> in_flight_;
   std::uint64_t bytes_in_flight_ = 0;
   std::uint64_t taken_ = 0;  // Batches, on this channel.
-  bool is_reading_ = false;
+  bool is_reading_ = false;  // The journal.
   bool is_trickle_due_ = false;
   Lsn awaited_{};  // Where the answerable records ended at `awaited_since_`.
   Nanos awaited_since_{};
