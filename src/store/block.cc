@@ -40,9 +40,12 @@ Cell mark_cell(MarkKey key, VolumeId volume, std::uint64_t offset, BlockSum name
   return cell;
 }
 
+bool has_magic(const char* bytes) {
+  return std::memcmp(bytes, kMarkMagic.data(), kMarkMagic.size()) == 0;
+}
+
 bool is_mark_cell(VolumeId volume, std::uint64_t offset, const char* bytes) {
-  return std::memcmp(bytes, kMarkMagic.data(), kMarkMagic.size()) == 0 &&
-         std::ranges::any_of(mark_keys(), [&](MarkKey key) {
+  return has_magic(bytes) && std::ranges::any_of(mark_keys(), [&](MarkKey key) {
            return std::memcmp(bytes, mark_cell(key, volume, offset).data(), kSignatureBytes) == 0;
          });
 }
@@ -111,10 +114,14 @@ void fill_in_mark(VolumeId volume, std::uint64_t offset, std::span<char> block, 
   }
 }
 
+// Every byte that is written or read comes this way, so a cell costs one comparison and no call.
 std::optional<std::uint64_t> find_mark(VolumeId volume, std::uint64_t offset, ByteView data) {
-  for (std::uint64_t at = -offset % kMarkCellBytes; at + kMarkCellBytes <= data.size();
-       at += kMarkCellBytes) {
-    if (is_mark_cell(volume, offset + at, &data[at])) {
+  const std::uint64_t skip = std::min(-offset % kMarkCellBytes, data.size());
+  const std::uint64_t cells = (data.size() - skip) / kMarkCellBytes;
+#pragma GCC unroll 8
+  for (std::uint64_t cell = 0; cell < cells; ++cell) {
+    const std::uint64_t at = skip + cell * kMarkCellBytes;
+    if (has_magic(&data[at]) && is_mark_cell(volume, offset + at, &data[at])) {
       return (offset + at) / kBlockBytes * kBlockBytes;
     }
   }
