@@ -15,9 +15,9 @@ namespace {
 constexpr unsigned kConnections = 4;  // Each to a volume of its own.
 constexpr std::array kDepths{1U, 16U, 128U};
 constexpr std::array kSizes{4 * kKiB, 32 * kKiB};
-constexpr std::array kKinds{"cached_reads", "cold_reads", "durable_writes"};
 constexpr std::size_t kLargest = kSizes.back();
 
+using Kinds = std::vector<std::string>;
 using Hammers = std::vector<Hammer>;
 
 Status connect(Hammers& hammers, const workload::Exports& exports) {
@@ -55,14 +55,14 @@ void drop_from_cache(const lab::Path& folder) {
   }
 }
 
-Result<Figures> measure(const Contender& server, const Setup& setup) {
+Result<Figures> measure(const Contender& server, const Setup& setup, const Kinds& kinds) {
   const Hammer::Blows read_all{.is_write = false, .bytes = kLargest, .depth = kDepths.back()};
   Hammers hammers;
   while (hammers.size() < kConnections) hammers.emplace_back(setup.load.content);
   TRY(connect(hammers, server.exports));
   TRY(run_all(hammers, {.is_write = true, .bytes = kLargest, .depth = kDepths.back()}));
   Figures figures;
-  for (const std::string kind : kKinds) {
+  for (const std::string& kind : kinds) {
     // What a server has cached may be in pieces of any size, unless it is read in afresh.
     drop_from_cache(server.metered.disk);
     if (kind != "cold_reads") TRY(run_all(hammers, read_all));
@@ -116,12 +116,12 @@ std::string in_words(const Figures& report) {
   return text + '\n';
 }
 
-Result<Figures> compare(const Setup& setup) {
+Result<Figures> compare(const Setup& setup, const Kinds& kinds) {
   const auto size = config::parse_size(setup.lab.volume_size);
   TRY(size);
   if (*size == 0 || *size % kLargest != 0) return fail("--volume-size must be a multiple of 32KiB");
   const auto servers =
-      run_contest(setup, [&](const Contender& server) { return measure(server, setup); });
+      run_contest(setup, [&](const Contender& server) { return measure(server, setup, kinds); });
   TRY(servers);
   return Figures{{"servers", *servers}};
 }
@@ -134,9 +134,16 @@ void add_ceilings(CLI::App& bench) {
   defaults.lab.volume_size = "256MiB";
   defaults.lab.link.bytes_per_second = 2'000'000'000;
   defaults.load.durability = workload::Durability::kFua;
-  add_scenario(bench, "ceilings",
-               "Durable writes and reads at fixed depths, against nbdkit and qemu-storage-daemon",
-               defaults, compare, in_words);
+  const Kinds all{"cached_reads", "cold_reads", "durable_writes"};
+  const auto kinds = std::make_shared<Kinds>(all);
+  CLI::App& command = add_scenario(
+      bench, "ceilings",
+      "Durable writes and reads at fixed depths, against nbdkit and qemu-storage-daemon", defaults,
+      [kinds](const Setup& setup) { return compare(setup, *kinds); }, in_words);
+  command.add_option("--kinds", *kinds, "The requests to measure")
+      ->delimiter(',')
+      ->check(CLI::IsMember(all))
+      ->capture_default_str();
 }
 
 }  // namespace tidemark::bench
