@@ -36,6 +36,7 @@ std::span<iovec> Outbox::gather(std::span<iovec> pieces, std::size_t most) {
     most -= length;
     skip = 0;
   }
+  last_is_shared_ = false;
   return pieces.first(filled);
 }
 

@@ -19,7 +19,8 @@ class Outbox {
   // A segment counts until the whole of it is sent.
   std::size_t held() const { return held_; }
 
-  // Points `pieces` at the first `most` unsent bytes, and returns those that it filled.
+  // Points `pieces` at the first `most` unsent bytes, and returns those that it filled. The bytes
+  // stay where they are until they are dropped, whatever is added.
   std::span<iovec> gather(std::span<iovec> pieces, std::size_t most);
   void drop_sent(std::size_t count);
 

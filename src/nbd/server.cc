@@ -14,6 +14,8 @@
 #include <list>
 #include <set>
 
+#include "env/crew.h"
+#include "nbd/parcel.h"
 #include "nbd/rota.h"
 #include "nbd/session.h"
 
@@ -33,6 +35,9 @@ constexpr Nanos kLongestWaitOfARead = 250ms;
 constexpr int kUnixSendBufferBytes = 4 * kMiB;  // TCP sizes its own.
 // Later ones keep the default, as that memory is the kernel's, and the loop has to fill it.
 constexpr std::size_t kConnectionsWithLargeBuffers = 64;
+// Less is sent at once, so the replies of writes alone wait for no job.
+constexpr std::size_t kLeastParcelBytes = 4 * kKiB;
+constexpr std::size_t kParcelsAtOnce = 8;
 
 // Asio only opens, tunes and closes the sockets here. The loop does the waiting.
 
@@ -40,10 +45,11 @@ constexpr std::size_t kConnectionsWithLargeBuffers = 64;
 class Connection final : public Link, public std::enable_shared_from_this<Connection> {
  public:
   // `on_closed` is given the reason, or nothing if the client left or the node asked for it.
-  Connection(env::Poller& loop, Rota& rota, Socket socket, bool is_tcp, Catalog& catalog,
-             std::shared_ptr<Commons> commons, Callback<const Status&> on_closed)
+  Connection(env::Poller& loop, Rota& rota, env::Crew& senders, Socket socket, bool is_tcp,
+             Catalog& catalog, std::shared_ptr<Commons> commons, Callback<const Status&> on_closed)
       : loop_(loop),
         rota_(rota),
+        senders_(senders),
         socket_(std::move(socket)),
         watch_(loop.watch(socket_.native_handle())),
         is_tcp_(is_tcp),
@@ -87,6 +93,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   const Session& session() const { return *session_; }
 
   void send_and_close() {
+    finish_parcel();
     send();
     close({});
   }
@@ -122,7 +129,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     const Wants wants = session_->wants();
     if (wants == Wants::kTurn || (wants == Wants::kRoom && sent)) wake();
     if (wants == Wants::kInput) turn_when(readable_, &env::Watch::when_readable);
-    if (session_->has_output()) turn_when(writable_, &env::Watch::when_writable);
+    if (session_->has_output() && !parcel_) turn_when(writable_, &env::Watch::when_writable);
   }
 
   void turn_when(Ready& ready, void (env::Watch::*event)(Callback<>)) {
@@ -151,25 +158,43 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     return session_->received(std::max<ssize_t>(count, 0));
   }
 
+  // True if anything has left.
   bool send() {
-    if (!socket_.is_open() || writable_ != Ready::kYes || !session_->has_output()) return false;
+    if (!socket_.is_open() || writable_ != Ready::kYes || !session_->has_output() || parcel_) {
+      return false;
+    }
     std::array<iovec, 256> room;
     const std::span<iovec> pieces = session_->output(room);
-    const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
-    const ssize_t count = ::sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (count < 0) {
+    std::size_t bytes = 0;
+    for (const iovec& piece : pieces) bytes += piece.iov_len;
+    if (bytes < kLeastParcelBytes) return note_sent(send_now(socket_.native_handle(), pieces));
+    parcel_ = std::make_shared<Parcel>(socket_.native_handle(), pieces);
+    senders_.run([parcel = parcel_] { std::ignore = parcel->send_once(); },
+                 [self = shared_from_this()] {
+                   self->finish_parcel();
+                   self->wake();
+                 });
+    return false;
+  }
+
+  void finish_parcel() {
+    if (parcel_) note_sent(std::exchange(parcel_, nullptr)->send_once());
+  }
+
+  bool note_sent(Sent sent) {
+    if (!sent) {
       writable_ = Ready::kNo;
-      if (errno != EAGAIN) close({});
+      if (sent.error() != EAGAIN) close({});
       return false;
     }
     silent_sweeps_ = 0;
-    turn_bytes_ += count;
-    session_->sent(count);
+    session_->sent(*sent);
     return true;
   }
 
   void close(const Status& why) {
     if (!socket_.is_open()) return;
+    if (parcel_) std::ignore = std::exchange(parcel_, nullptr)->send_once();
     watch_.reset();
     error_code ignored;
     std::ignore = socket_.close(ignored);
@@ -179,6 +204,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
 
   env::Poller& loop_;
   Rota& rota_;
+  env::Crew& senders_;
   Socket socket_;
   std::unique_ptr<env::Watch> watch_;
   std::unique_ptr<env::Timer> read_patience_ = loop_.timer([this] {
@@ -188,6 +214,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   bool is_tcp_;
   std::shared_ptr<Session> session_;
   Callback<const Status&> on_closed_;
+  std::shared_ptr<Parcel> parcel_;  // The front of the output, while a sender has it.
   Ready readable_ = Ready::kNo;
   Ready writable_ = Ready::kYes;
   bool turn_posted_ = false;
@@ -323,7 +350,7 @@ class SocketServer final : public Server {
     }
     const auto place = connections_.emplace(connections_.end());
     *place = std::make_shared<Connection>(
-        loop_, rota_, std::move(socket), is_tcp, catalog_, commons_,
+        loop_, rota_, senders_, std::move(socket), is_tcp, catalog_, commons_,
         [this, place](const Status& why) {
           if (!why) {
             warn(fmt::format("closed a connection to {:?}: {:?}", (*place)->session().export_name(),
@@ -353,6 +380,7 @@ class SocketServer final : public Server {
   Limits limits_;
   std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
   Rota rota_{loop_};
+  env::Crew senders_{loop_, "nbd-send", env::Priority::kBrief, kParcelsAtOnce};
   std::list<Listener> listeners_;
   std::list<std::shared_ptr<Connection>> connections_;
   std::unique_ptr<env::Timer> sweeper_ = loop_.timer([this] { sweep(); });

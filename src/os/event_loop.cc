@@ -166,6 +166,7 @@ std::unique_ptr<env::Timer> EventLoop::timer(Callback<> on_fire) {
 }
 
 std::unique_ptr<env::Worker> EventLoop::worker(std::string_view name, env::Priority priority) {
+  if (priority == env::Priority::kBrief) return helpers_.worker();
   return std::make_unique<Worker>(*this, name, priority);
 }
 

@@ -13,6 +13,7 @@
 
 #include "env/poller.h"
 #include "os/descriptor.h"
+#include "os/helpers.h"
 #include "os/worker.h"
 
 namespace tidemark::os {
@@ -76,6 +77,8 @@ class EventLoop : public env::Poller {
 
   std::mutex posted_mutex_;
   std::vector<Callback<>> posted_;  // From other threads.
+
+  Helpers helpers_{*this, clock_};
 };
 
 }  // namespace tidemark::os

@@ -30,18 +30,30 @@ Status check_share(const Extent& extent, ByteView data, std::uint64_t part_bytes
 
 }  // namespace
 
+// A store that is destroyed drops its callbacks, so close() must be able to answer instead.
 template <typename T>
 Callback<Result<T>> Frontend::when_showable(const Extent& extent, Callback<Result<T>> done) {
-  // A store that is destroyed drops its callbacks, so close() must be able to answer instead.
-  auto shared = std::make_shared<Callback<Result<T>>>(std::move(done));
-  reading_[++last_read_] = [shared](const Error& error) { (*shared)(std::unexpected(error)); };
-  return [self = shared_from_this(), id = last_read_, extent, shared](Result<T> found) {
-    if (self->reading_.erase(id) == 0) return;
-    if (!found) return (*shared)(std::move(found));
-    self->await_showable(extent, [found = std::move(found), shared](const Status& shown) mutable {
-      (*shared)(shown ? std::move(found) : std::unexpected(shown.error()));
-    });
+  const auto place = reading_.insert(reading_.end(), {extent, std::move(done)});
+  return [self = shared_from_this(), place](Result<T> found) {
+    if (self->store_ == nullptr) return;
+    const Extent shown = place->extent;
+    auto reply = std::get<Callback<Result<T>>>(std::move(place->done));
+    self->reading_.erase(place);
+    if (!found) return reply(std::move(found));
+    self->await_showable(
+        shown, [found = std::move(found), reply = std::move(reply)](const Status& open) mutable {
+          reply(open ? std::move(found) : std::unexpected(open.error()));
+        });
   };
+}
+
+// A write's client may have died, and its successor must not see the range change under it.
+void Frontend::when_unblocked(const Extent& extent, auto read) {
+  if (store_ == nullptr) return read(std::unexpected(closed_because_));
+  const auto last = std::find_if(blocked_.rbegin(), blocked_.rend(), [&](const Blocked& blocked) {
+    return overlap(blocked.change.extent, extent);
+  });
+  last == blocked_.rend() ? read({}) : last->readers.push_back(std::move(read));
 }
 
 class Frontend::Volume : public nbd::Export {
@@ -132,15 +144,6 @@ void Frontend::withdraw(VolumeId volume) {
     }
   }
   for (Callback<Status>& done : refused) done(withdrawn());
-}
-
-// A write's client may have died, and its successor must not see the range change under it.
-void Frontend::when_unblocked(const Extent& extent, Callback<Status> read) {
-  if (store_ == nullptr) return read(std::unexpected(closed_because_));
-  const auto last = std::find_if(blocked_.rbegin(), blocked_.rend(), [&](const Blocked& blocked) {
-    return overlap(blocked.change.extent, extent);
-  });
-  last == blocked_.rend() ? read({}) : last->readers.push_back(std::move(read));
 }
 
 void Frontend::change(Change change) {
@@ -246,7 +249,9 @@ void Frontend::close(const Error& reason) {
   gate_ = nullptr;
   guard_ = nullptr;
   closed_because_ = reason;
-  for (auto& [id, refuse] : std::exchange(reading_, {})) refuse(reason);
+  for (Reading& reading : std::exchange(reading_, {})) {
+    std::visit([&](auto& done) { done(std::unexpected(reason)); }, reading.done);
+  }
   for (Blocked& blocked : std::exchange(blocked_, {})) {
     blocked.change.done(std::unexpected(reason));
     for (Callback<Status>& read : blocked.readers) read(std::unexpected(reason));

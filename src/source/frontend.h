@@ -3,8 +3,10 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <map>
 #include <memory>
+#include <variant>
 
 #include "mirror/guard.h"
 #include "mirror/switched_gate.h"
@@ -44,6 +46,10 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
     std::unique_ptr<Bytes> copy;            // What change.data points into, unless that is lent.
     std::vector<Callback<Status>> readers;  // Told when it is journaled, or refused.
   };
+  struct Reading {
+    Extent extent;
+    std::variant<Callback<Result<Bytes>>, Callback<Result<std::vector<Extent>>>> done;
+  };
   struct Pending {
     Lsn until{};
     Extent extent;  // Of a write; else empty.
@@ -51,7 +57,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
     Callback<Status> done;  // Empty for a write of which more is to come.
   };
 
-  void when_unblocked(const Extent& extent, Callback<Status> read);
+  void when_unblocked(const Extent& extent, auto read);
   void change(Change change);
   bool try_append(Change& change);
   bool prepare(Change& change, ByteView part);
@@ -66,9 +72,8 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   mirror::SwitchedGate* gate_;
   mirror::Guard* guard_;
   Error closed_because_;
-  std::map<VolumeId, std::uint64_t> withdrawals_;            // How many there have been.
-  std::map<std::uint64_t, Callback<const Error&>> reading_;  // In the store.
-  std::uint64_t last_read_ = 0;
+  std::map<VolumeId, std::uint64_t> withdrawals_;  // How many there have been.
+  std::list<Reading> reading_;                     // In the store.
   std::deque<Blocked> blocked_;  // Waiting for room, or for a turn. The NBD server bounds them.
   std::deque<Pending> pending_;  // In journal order.
 };

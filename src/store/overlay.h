@@ -1,16 +1,15 @@
 // Serves reads: records that are not yet applied, over staging, over the volumes.
-// Loop thread only. What the page cache cannot answer at once goes to a worker.
+// Loop thread only. It only plans a read and pins its records, and calls on no file.
 //
 // Invariant: the map covers exactly the records from retired() to `mapped_`, and the journal's
 // tail does not pass retired(). The newest records are mapped only when a read comes, so most of a
 // standby's never are.
 #pragma once
 
-#include <array>
-
 #include "store/digest.h"
 #include "store/extent_map.h"
 #include "store/journal.h"
+#include "store/readers.h"
 #include "store/volumes.h"
 
 namespace tidemark::store {
@@ -36,26 +35,16 @@ class Overlay {
                  Callback<Result<std::vector<Extent>>> done);
 
  private:
-  struct Reader {
-    std::unique_ptr<env::Worker> worker;  // Made when first needed.
-    std::size_t jobs = 0;
-  };
-
   void map_records(std::ptrdiff_t most);
-  void after_earlier_reads(std::size_t first_reader, Callback<> done);
-  template <typename Work, typename Done>
-  void compute(Work work, Done done);
 
-  env::Loop& loop_;
   Host& host_;
   Journal& journal_;
   std::shared_ptr<Volumes> volumes_;
   ExtentMap map_;
   Lsn retired_;
   Lsn mapped_;
-  std::ptrdiff_t unmapped_ = 0;     // About how many records follow `mapped_`.
-  std::size_t jobs_ = 0;            // Of all readers.
-  std::array<Reader, 32> readers_;  // As many reads as a device needs to be busy.
+  std::ptrdiff_t unmapped_ = 0;  // About how many records follow `mapped_`.
+  Readers readers_;
 };
 
 }  // namespace tidemark::store

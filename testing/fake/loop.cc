@@ -31,8 +31,7 @@ class Loop::Timer final : public env::Timer {
 
 class Loop::Worker final : public env::Worker {
  public:
-  Worker(Loop& loop, env::Priority priority)
-      : loop_(loop), is_urgent_(priority <= env::Priority::kUrgent) {}
+  Worker(Loop& loop, env::Priority priority) : loop_(loop), priority_(priority) {}
   ~Worker() override {
     for (const Scheduler::EventId event : events_) loop_.scheduler_.cancel(event);
     loop_.scheduler_.cancel(wait_);
@@ -41,9 +40,11 @@ class Loop::Worker final : public env::Worker {
   void run(Callback<> work, Callback<> done) override {
     Scheduler& scheduler = loop_.scheduler_;
     while (!events_.empty() && !scheduler.is_pending(events_.front())) events_.pop_front();
-    last_job_ = std::max(last_job_, scheduler.now()) +
-                draw(is_urgent_ ? loop_.timing_.urgent_job : loop_.timing_.background_job);
+    last_job_ = std::max(last_job_, scheduler.now()) + draw(priority_ <= env::Priority::kUrgent
+                                                                ? loop_.timing_.urgent_job
+                                                                : loop_.timing_.background_job);
     schedule(last_job_, [this, work = std::move(work)]() mutable {
+      if (priority_ == env::Priority::kBrief) return work();  // It may do what the loop may.
       const DiskCounters before = loop_.disk_.counters();
       loop_.is_in_job_ = true;
       work();
@@ -86,13 +87,13 @@ class Loop::Worker final : public env::Worker {
   Nanos draw(Delay usual) {
     Random& random = loop_.scheduler_.random();
     const Nanos delay = random.draw(usual);
-    if (is_urgent_ && loop_.timing_.spares_urgent_jobs) return delay;
+    if (priority_ <= env::Priority::kUrgent && loop_.timing_.spares_urgent_jobs) return delay;
     const bool slow = random.chance(loop_.timing_.slow_job_chance);
     return slow ? delay + random.draw(loop_.timing_.slow_job) : delay;
   }
 
   Loop& loop_;
-  bool is_urgent_;
+  env::Priority priority_;
   Nanos last_job_{};
   Nanos last_done_{};
   std::deque<Scheduler::EventId> events_;

@@ -350,6 +350,45 @@ TEST_F(NbdServer, ManyClientsThatAskAtOnceKeepNoTimerWaiting) {
   EXPECT_LE(most_between_ticks, 16);
 }
 
+TEST_F(NbdServer, RepliesThatOtherThreadsSendArriveWholeBetweenThoseOfWrites) {
+  constexpr std::size_t kDepth = 64;
+  const Bytes data = repeated("seven b", kMiB / 7);
+  on_loop([&] { volume_.content.replace(0, data.size(), data); });
+  const auto hammer = [&] {
+    const Client client = connect();
+    for (std::size_t round = 0; round < 20; ++round) {
+      std::array<Bytes, kDepth> got;
+      for (std::size_t i = 0; i < kDepth; ++i) {
+        got[i].resize(1 + (round + i) * (round + i) * 37);
+        nbd_aio_pread(client.get(), got[i].data(), got[i].size(), i, {}, 0);
+        nbd_aio_pwrite(client.get(), data.data(), 512, 2 * kMiB, {}, 0);
+      }
+      while (nbd_aio_in_flight(client.get()) > 0) ASSERT_EQ(nbd_poll(client.get(), -1), 1);
+      for (std::size_t i = 0; i < kDepth; ++i) ASSERT_TRUE(got[i] == data.substr(i, got[i].size()));
+    }
+  };
+  std::array<std::jthread, 4> clients;
+  for (std::jthread& client : clients) client = std::jthread(hammer);
+}
+
+TEST_F(NbdServer, ADisconnectStillSendsWhatWasHandedOverAndWhatFollowsIt) {
+  constexpr std::size_t kReplyBytes = 16 + 64 * kKiB;
+  on_loop([&] { volume_.stalled = true; });
+  RawSocket client = connect_raw(hello() + option(Option::kExportName, "vol") +
+                                 repeated(request(Command::kRead, 0, 64 * kKiB), 2));
+  await([&] { return volume_.calls == 2; });
+  on_loop([&] {
+    volume_.held[0]();
+    loop_.post([&] {  // Behind the connection's turn, and before the job that this hands over.
+      volume_.held[1]();
+      server_.reset();
+    });
+  });
+  Bytes all;
+  boost::system::error_code end;
+  EXPECT_EQ(asio::read(client, asio::dynamic_buffer(all), end), 18 + 10 + 2 * kReplyBytes);
+}
+
 TEST_F(NbdServer, ConnectionsAreLimited) {
   restart({.connections = 1});
   const Client first = connect();
