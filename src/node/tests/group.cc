@@ -232,9 +232,11 @@ Result<std::map<std::string, std::uint64_t>> Group::check_image(const std::strin
   std::map<std::string, Bytes> found;
   std::map<std::string, Bytes> expected;
   std::map<std::string, std::uint64_t> sizes;
+  std::map<std::string, std::size_t> ended_before_read;  // Writes go on while the volumes are read.
   for (const auto& [name, volume] : volumes_) {
     const auto opened = open(site, name);
     if (!opened) continue;
+    ended_before_read[name] = chain_.size() - (chain_.empty() || chain_.back().is_answered ? 0 : 1);
     auto content = read_all(**opened);
     TRY(content);
     sizes[name] = content->size();
@@ -253,7 +255,7 @@ Result<std::map<std::string, std::uint64_t>> Group::check_image(const std::strin
                     *first_missing, chain_[*first_missing].volume);
       expected[write.volume].replace(write.offset, kSlotBytes, content_of(index));
       writes_in_image = index + 1;
-    } else if (write.is_answered && !first_missing) {
+    } else if (write.is_answered && index < ended_before_read[write.volume] && !first_missing) {
       first_missing = index;
     }
   }
