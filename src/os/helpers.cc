@@ -132,15 +132,21 @@ void Helpers::help() {
     if (is_stopping_) return;
     is_one_called_ = false;
     ++awake_;
-    lock.unlock();
-    for (Nanos idle_since = clock_.steady(); clock_.steady() - idle_since < kLinger;) {
-      if (run_oldest()) {
-        idle_since = clock_.steady();
-      } else {
-        sched_yield();
-      }
+    do {  // The loop may not know of an offer that a helper has made.
+      lock.unlock();
+      run_until_idle();
+      lock.lock();
+    } while (!offers_.empty());
+  }
+}
+
+void Helpers::run_until_idle() {
+  for (Nanos idle_since = clock_.steady(); clock_.steady() - idle_since < kLinger;) {
+    if (run_oldest()) {
+      idle_since = clock_.steady();
+    } else {
+      sched_yield();
     }
-    lock.lock();
   }
 }
 

@@ -39,6 +39,7 @@ class Helpers {
   void offer(Jobs jobs);
   bool run_oldest();
   void help();
+  void run_until_idle();
 
   env::Poller& loop_;
   const env::Clock& clock_;
