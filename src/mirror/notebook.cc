@@ -97,10 +97,27 @@ void Notebook::answer(wire::CallerId caller, const proto::ToNotebook& question) 
 }
 
 void Notebook::give_word(wire::CallerId caller) {
-  events_.give_word(is_node(caller, true),
-                    lifetime_.guard([this, caller](const proto::Testimony& word) {
-                      if (callers_.has(caller)) callers_.send(caller, wire::pack(word));
-                    }));
+  if (is_node(caller, true)) {
+    return events_.give_word(true, lifetime_.guard([this, caller](const proto::Testimony& word) {
+      if (callers_.has(caller)) callers_.send(caller, wire::pack(word));
+    }));
+  }
+  if (std::ranges::count(owed_words_, caller) > 0) return;
+  owed_words_.push_back(caller);
+  if (owed_words_.size() == 1) give_word_to_the_other_site();
+}
+
+// A read vouches only to those who asked before it began. That it failed goes for all.
+void Notebook::give_word_to_the_other_site() {
+  auto on_word = [this, in_time = std::ssize(owed_words_)](const proto::Testimony& word) {
+    const auto end = word.is_unsure() ? owed_words_.end() : owed_words_.begin() + in_time;
+    for (const wire::CallerId caller : std::span(owed_words_.begin(), end)) {
+      if (callers_.has(caller)) callers_.send(caller, wire::pack(word));
+    }
+    owed_words_.erase(owed_words_.begin(), end);
+    if (!owed_words_.empty()) give_word_to_the_other_site();
+  };
+  events_.give_word(false, lifetime_.guard(on_word));
 }
 
 bool Notebook::is_in_touch(const std::string& shard) const {

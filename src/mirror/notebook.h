@@ -35,6 +35,7 @@ class Notebook {
   void load();
   void answer(wire::CallerId caller, const proto::ToNotebook& question);
   void give_word(wire::CallerId caller);
+  void give_word_to_the_other_site();
   void take_note(wire::CallerId caller, const proto::ToNotebook& request);
   void take_beginning(wire::CallerId caller, const proto::ToNotebook& request);
   void read_etcd();
@@ -51,6 +52,7 @@ class Notebook {
   // With the epoch: shards that have told this process, or whose stand-in has.
   std::map<std::string, std::uint64_t> watched_;
   std::vector<wire::CallerId> owed_receipts_;  // For notes that are not being saved yet.
+  std::vector<wire::CallerId> owed_words_;     // To the other site. They share a read of etcd.
   std::set<std::string> being_read_;           // In etcd.
   bool is_urgent_ = false;                     // Something from there is not being saved yet.
   bool is_changed_ = false;

@@ -83,6 +83,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
         site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, fill_report,
                                  [this] { check_leading(); },
                                  std::bind_front(&EpochGate::judge, &gate_)});
+    vigil_.emplace(env, config, name, *membership_);
     suspense_.emplace(env, config, name, *membership_);
     suspense_->begin(voter_->accepted_before_start(), 0ns);
     if (wire::role_of(stored_record_, self_.site) == wire::Role::kStandby) {
@@ -146,6 +147,7 @@ void Node::give_word(bool is_for_this_site, Callback<mirror::proto::Testimony> d
     *word.mutable_epoch() = has_missed_one ? stored->record.epoch() : record().epoch();
     word.set_has_word(source_ && source_->confirmation().has_lasting_word());
     word.set_is_unsure(!stored || !membership_->is_informed() || membership_->holds_commits());
+    word.set_needs_other_copies(stored && !vigil_->speaks_for_its_site(stored->record));
     done(std::move(word));
   };
   if (is_for_this_site) return answer(fail("etcd was not asked"));

@@ -17,6 +17,7 @@
 #include "node/room_to_keep.h"
 #include "node/shard.h"
 #include "node/suspense.h"
+#include "node/vigil.h"
 #include "ship/carrier.h"
 #include "site/membership.h"
 
@@ -101,6 +102,7 @@ class Node : public nbd::Catalog {
   std::unique_ptr<site::Membership> membership_;   // Null without replication.
   std::optional<admin::Voter> voter_;              // With replication.
   std::optional<Suspense> suspense_;               // With replication.
+  std::optional<Vigil> vigil_;                     // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.
   std::optional<source::SourceSite> source_;       // Of that epoch.
   std::map<std::string, std::unique_ptr<Shard>> shards_;

@@ -13,9 +13,13 @@ namespace {
 constexpr std::size_t kAskedInEachSite = 4;
 constexpr Nanos kRound = 3s;                 // A node whose etcd hangs takes 2 s to answer.
 constexpr std::size_t kRoundsWithPeers = 4;  // After the first. A greeting may take 10 s.
+constexpr std::size_t kNodesInShift = 8;     // So many pass through the other site at a time.
 constexpr Nanos kAskAgainAfter = 200ms;
 constexpr Nanos kOtherSitesWordLasts = 10s;
 constexpr Nanos kOperatorsWordLasts = 1min;
+
+std::size_t rounds_in_a_pass(std::size_t nodes) { return 1 + (nodes - 1) / kAskedInEachSite; }
+std::size_t shifts_of(std::size_t nodes) { return 1 + (nodes - 1) / kNodesInShift; }
 
 }  // namespace
 
@@ -54,7 +58,7 @@ void Confirmation::ask_others() {
   timer_->set(kRound);
   // A promotion may follow any answer, so only those of one pass through the site count together.
   const std::size_t others = config_.nodes_of(config_.other_site(site_)).size();
-  if (round_ % (1 + (others - 1) / kAskedInEachSite) == 0) unsure_.clear();
+  if (round_ % rounds_in_a_pass(others) == 0) heard_.clear();
   for (const auto& [name, site] : config_.sites) {
     if (name == site_ && has_lasting_word()) continue;
     for (const std::string& node : to_ask_in(name)) {
@@ -71,8 +75,11 @@ std::vector<std::string> Confirmation::to_ask_in(const std::string& site) const 
   std::erase(nodes, node_);
   if (nodes.size() <= kAskedInEachSite) return nodes;
   const std::size_t place = std::ranges::find(ours, node_) - ours.begin();
-  const std::size_t turn =
-      site == site_ ? (round_ + kRoundsWithPeers - 1) / kRoundsWithPeers : round_;
+  const std::size_t pass = round_ / rounds_in_a_pass(nodes.size());
+  const bool is_its_shift = (place + pass) % shifts_of(ours.size()) == 0;
+  const std::size_t turn = site == site_  ? (round_ + kRoundsWithPeers - 1) / kRoundsWithPeers
+                           : is_its_shift ? round_
+                                          : 0;
   const std::size_t first = (place + turn * kAskedInEachSite) % nodes.size();
   std::ranges::rotate(nodes, nodes.begin() + static_cast<std::ptrdiff_t>(first));
   nodes.resize(kAskedInEachSite);
@@ -90,7 +97,7 @@ void Confirmation::dial(const std::string& node) {
   Line& line = lines_[node];
   line.ask_again = env_.loop.timer(ask);
   line.dialer = std::make_unique<env::Dialer>(
-      env_, mirror::kNotebookService, env::ChannelOptions{},
+      env_, mirror::kNotebookService, env::ChannelOptions{.silence_limit = 10s},
       env::Dialer::Events{ask,
                           [this, node](const env::Message& answer) { on_answer(node, answer); }});
   line.dialer->aim_at(node);
@@ -106,17 +113,40 @@ void Confirmation::on_answer(const std::string& node, const env::Message& messag
   } else if (config_.nodes.at(node).site == site_) {
     if (is_ours && answer->has_word()) return take_word(node, Nanos::max());
   } else if (is_ours || theirs.number() < epoch_) {
-    unsure_.insert(node);
-    const bool is_a_word =
-        !answer->is_unsure() || !rule_holds("one-node-needs-its-etcd-to-confirm") ||
-        std::ranges::all_of(config_.nodes_of(config_.other_site(site_)),
-                            [this](const std::string& one) { return unsure_.contains(one); });
+    const bool is_a_word = adds_up_to_a_word(node, *answer);
+    if (!is_a_word && !answer->is_unsure()) ask_the_copies_of_a_shard();
     has_other_sites_word_ |= is_a_word;
     // With the wait turned off, its shards may be serving already.
     const bool lasts = is_waived_ || !rule_holds("an-unused-word-lapses");
     if (is_a_word) take_word(node, lasts ? Nanos::max() : env_.clock.boot() + kOtherSitesWordLasts);
   }
-  lines_.at(node).ask_again->set(has_word() ? kRound : kAskAgainAfter);
+  const auto shifts = static_cast<std::int64_t>(shifts_of(config_.nodes_of(site_).size()));
+  lines_.at(node).ask_again->set(has_word() ? kRound : std::min(kRound, kAskAgainAfter * shifts));
+}
+
+bool Confirmation::adds_up_to_a_word(const std::string& node,
+                                     const mirror::proto::Testimony& answer) {
+  const bool is_sure = !answer.is_unsure() || !rule_holds("one-node-needs-its-etcd-to-confirm");
+  heard_[node] = is_sure;
+  if (is_sure && !(answer.needs_other_copies() && rule_holds("a-word-takes-a-whole-shard")))
+    return true;
+  const std::string& other = config_.other_site(site_);
+  auto was_heard = [this](const std::string& one) { return heard_.contains(one); };
+  auto was_sure = [&](const std::string& one) { return was_heard(one) && heard_.at(one); };
+  return std::ranges::all_of(config_.nodes_of(other), was_heard) ||
+         std::ranges::any_of(config_.shards, [&](const auto& shard) {
+           return std::ranges::all_of(config_.copies_of(shard.second, other), was_sure);
+         });
+}
+
+// The few that a round asks need not share one.
+void Confirmation::ask_the_copies_of_a_shard() {
+  const auto place = std::distance(config_.nodes.begin(), config_.nodes.find(node_));
+  const auto turn = (place + static_cast<std::ptrdiff_t>(round_)) % std::ssize(config_.shards);
+  const config::Shard& shard = std::next(config_.shards.begin(), turn)->second;
+  for (const std::string& node : config_.copies_of(shard, config_.other_site(site_))) {
+    if (!lines_.contains(node)) dial(node);
+  }
 }
 
 void Confirmation::take_word(const std::string& from, Nanos until) {

@@ -4,7 +4,8 @@
 //   who                           | gives the word if
 //   ------------------------------|------------------------------------------------------------
 //   a node of this site           | the site has served on a word, and some node has run ever since
-//   a node of the other site      | neither it nor a majority of its etcd knows a later epoch
+//   each copy of a shard there    | neither they nor a majority of their etcd know a later epoch
+//   one node of the other site    | the same, and it speaks for its site (node/vigil.h)
 //   every node of the other site  | none knows a later epoch
 //   the operator                  | they promote this site, or run `tidemark confirm`
 //
@@ -45,6 +46,8 @@ class Confirmation {
   std::vector<std::string> to_ask_in(const std::string& site) const;
   void dial(const std::string& node);
   void on_answer(const std::string& node, const env::Message& message);
+  bool adds_up_to_a_word(const std::string& node, const mirror::proto::Testimony& answer);
+  void ask_the_copies_of_a_shard();
   void take_word(const std::string& from, Nanos until);
 
   env::Env env_;
@@ -57,7 +60,7 @@ class Confirmation {
   Nanos word_until_ = Nanos::min();
   // Until then it goes on asking there, so that a deposed site hears of that at the first chance.
   bool has_other_sites_word_ = false;
-  std::set<std::string> unsure_;  // Nodes of the other site that speak only for themselves.
+  std::map<std::string, bool> heard_;  // Nodes of the other site, and whether each had its etcd.
   std::size_t round_ = 0;
   std::map<std::string, Line> lines_;
   std::unique_ptr<env::Timer> timer_;

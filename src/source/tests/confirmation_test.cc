@@ -2,6 +2,7 @@
 #include "admin/confirm.h"
 #include "admin/orders.h"
 #include "admin/promotion.h"
+#include "mirror/notebook.h"
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::simulator {
@@ -142,6 +143,74 @@ TEST(Confirmation, AStandbyNodeThatMissedThePromotionGivesNoWord) {
   group.start_site("east");
   EXPECT_FALSE(group.ever_serves("east"));
   EXPECT_EQ(group.hosts().node("west-2")->record().epoch().number(), 1);
+}
+
+// a-word-takes-a-whole-shard
+TEST(Confirmation, AnEtcdAndANodeThatBothMissedThePromotionGiveNoWord) {
+  for (const auto& [nodes, is_frozen] : {std::pair(2, false), {2, true}, {3, false}, {3, true}}) {
+    SCOPED_TRACE(fmt::format("{} nodes, frozen: {}", nodes, is_frozen));
+    Group group(1, Shape{.east_nodes = 1, .west_nodes = nodes});
+    ASSERT_OK(group.start_and_rest());
+    cut_power(group, "east");
+    is_frozen ? group.machine("west-1").pause() : group.machine("west-1").power_cut();
+    group.network().partition("west-1", "west");
+    group.world().etcd("west").faults().down = true;
+    group.oracle().expect_handover(true);
+    group.console("west").begin_promotion(
+        true, nodes == 2 ? std::set<std::string>{"west-1"} : std::set<std::string>{});
+    ASSERT_OK(group.await_command("west"));
+    group.run_for(10s);
+    for (const std::string& node : group.config().nodes_of("west")) {
+      if (node != "west-1") group.machine(node).power_cut();
+    }
+    group.network().heal_all();
+    group.network().partition("west-1", "west");
+    group.world().etcd("west").faults() = {};
+    is_frozen ? group.machine("west-1").resume() : group.hosts().start("west-1");
+    group.start_site("east");
+    EXPECT_FALSE(group.ever_serves("east"));
+    EXPECT_EQ(group.hosts().node("west-1")->record().epoch().number(), 1);
+  }
+}
+
+TEST(Confirmation, NoOneDeadStandbyNodeKeepsTheSourceWaiting) {
+  for (const int nodes : {2, 3, 12}) {
+    for (const char* dead : {"west-0", "west-1"}) {
+      SCOPED_TRACE(fmt::format("{} of {}", dead, nodes));
+      Group group(1, Shape{.east_nodes = 1, .west_nodes = nodes});
+      ASSERT_OK(group.start_and_rest());
+      group.machine(dead).power_cut();
+      group.run_for(10s);
+      group.hosts().start("east-0");
+      EXPECT_TRUE(group.ever_serves("east"));
+    }
+  }
+}
+
+TEST(Confirmation, ALargeSiteThatWaitsAsksNoMoreOftenThanASmallOne) {
+  Group group(1, Shape{.east_nodes = 32, .west_nodes = 12, .shards = 1});
+  ASSERT_OK(group.start_and_rest());
+  cut_power(group, "east");
+  group.world().etcd("west").faults().down = true;
+  group.machine("west-5").kill();
+  int questions = 0;
+  std::set<std::pair<std::string, std::string>> pairs;
+  group.network().tap([&](const fake::Network::Route& route, const env::Message& message) {
+    if (route.service != mirror::kNotebookService || route.is_reply ||
+        !route.to.starts_with("west") ||
+        !wire::unpack<mirror::proto::ToNotebook>(message.head)->wants_word()) {
+      return;
+    }
+    ++questions;
+    pairs.emplace(route.from, route.to);
+  });
+  group.start_site("east");
+  group.run_for(8s);
+  EXPECT_LE(pairs.size(), 8 * 12 + 24 * 4);
+  EXPECT_LE(questions, 8 * 4 * 5 * 10);  // As many as eight nodes would ask in ten seconds.
+  group.hosts().start("west-5");
+  EXPECT_OK(group.await(
+      "its shift", [&] { return group.console("east").status().serves_every_shard; }, 1min));
 }
 
 TEST(Confirmation, AStandbyGivesItsWordWithoutEtcdOrWithoutANode) {
