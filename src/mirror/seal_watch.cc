@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/rules.h"
+#include "mirror/advice.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -67,9 +68,8 @@ std::string SealWatch::obstacle() const {
   if (verdict() != Verdict::kWait || env_.clock.steady() - began_at_ < kPatienceWithPeers)
     return "";
   return fmt::format(
-      "none of the nodes that would know of later writes ({}) has run ever since it went (if the "
-      "site's etcd has not been put back from a backup, run `tidemark confirm`)",
-      fmt::join(options_.peers, ", "));
+      "none of the nodes that would know of later writes ({}) has run ever since it went ({})",
+      fmt::join(options_.peers, ", "), kAdviceToConfirm);
 }
 
 }  // namespace tidemark::mirror

@@ -2,6 +2,7 @@
 
 #include "base/join.h"
 #include "base/rules.h"
+#include "mirror/advice.h"
 #include "wire/etcd_stall.h"
 #include "wire/images.h"
 
@@ -19,6 +20,16 @@ void note_fences(const admin::Answers& standby, Facts& facts) {
         return copy.name() != name || copy.phase() == admin::proto::ShardStatus::FENCED;
       });
       if (is_fenced) shard.fenced_by[node] = status.record().epoch().number();
+    }
+  }
+}
+
+void note_shipping(const admin::Answers& source, Facts& facts) {
+  for (const auto& [node, status] : source.nodes) {
+    for (const admin::proto::ShardStatus& shard : status.shards()) {
+      if (!facts.contains(shard.name())) continue;
+      facts[shard.name()].backlog_bytes += shard.backlog_bytes();
+      facts[shard.name()].awaits_confirm |= shard.problem().contains(mirror::kAdviceToConfirm);
     }
   }
 }
@@ -45,7 +56,8 @@ void read_keys(env::Etcd& etcd, Callback<Result<Keys>> done) {
 
 Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& site,
                  Callback<Result<Facts>> done)
-    : standby_(env, config, config.other_site(site), 0ns),
+    : source_(env, config, site, 0ns),
+      standby_(env, config, config.other_site(site), 0ns),
       copies_(env, config, {config.other_site(site), site}) {
   for (const auto& [name, shard] : config.shards) {
     facts_.try_emplace(name);
@@ -60,7 +72,7 @@ Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& 
   };
   // The keys come last: a seal that still stands then was not broken by a disk that came back.
   const auto one_done =
-      join(sources_.size() + 1, [this, env, on_keys = std::move(on_keys)](const Status&) mutable {
+      join(sources_.size() + 2, [this, env, on_keys = std::move(on_keys)](const Status&) mutable {
         read_keys(env.etcd, lifetime_.guard(std::move(on_keys)));
       });
   for (SourceLine& line : sources_) {
@@ -69,6 +81,10 @@ Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& 
       one_done(Status{});
     });
   }
+  source_.ask({}, kPatience, [this, one_done](const admin::Answers& source) {
+    note_shipping(source, facts_);
+    one_done(Status{});
+  });
   // The record comes first, so a copy that keeps up has reached its cut.
   standby_.ask({}, kPatience, [this, one_done](const admin::Answers& standby) {
     note(standby);

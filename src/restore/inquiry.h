@@ -25,6 +25,7 @@ class Inquiry {
 
   Facts facts_;
   std::deque<SourceLine> sources_;
+  admin::Survey source_;
   admin::Survey standby_;
   history::SiteLines copies_;
   history::Answers described_;  // By those.

@@ -5,6 +5,7 @@
 
 #include "base/life.h"
 #include "base/rules.h"
+#include "mirror/advice.h"
 #include "ship/protocol.h"
 
 namespace tidemark::restore {
@@ -228,10 +229,10 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
   return plan;
 }
 
-void judge_loss(ShardPlan& plan, bool has_served) {
+void judge_loss(ShardPlan& plan, const ShardFacts& facts) {
   const Custody& custody = plan.key.custody;
   const wire::Position& held = plan.cut_position;
-  if (!has_served && plan.has_image()) {
+  if (facts.standing.has_lost_only_history() && plan.has_image()) {
     plan.goes_on_at = ship::beyond_lost_writes(plan.received);
     return;
   }
@@ -243,6 +244,9 @@ void judge_loss(ShardPlan& plan, bool has_served) {
   } else if (!plan.has_image() || held.incarnation() != custody.durable().incarnation() ||
              held.lsn() != custody.end()) {
     plan.loses_because = "its last writes were saved, but no committed cut holds them so far";
+    if (facts.awaits_confirm) {
+      plan.loses_because += fmt::format(". They can be kept: {} first", mirror::kAdviceToConfirm);
+    }
     plan.may_get_better = true;
   } else if (plan.received > Lsn{custody.end()} && rule_holds("go-on-past-what-was-shipped")) {
     plan.loses_because = "the standby has unanswered writes of it, which must be taken back";
@@ -319,16 +323,16 @@ std::string parted_database(const ShardPlan& pull, const std::set<std::string>& 
 }
 
 // `lost` is planned for its last image, which will do unless its databases must go back.
-Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost, bool has_served,
-                Plan& plan) {
+Status add_lost(const config::Config& config, const Pulls& pulls, ShardPlan lost,
+                const ShardFacts& facts, Plan& plan) {
   const std::string parted = parted_database(*pulls.at(lost.shard), plan.databases);
   const std::string cause = parted.empty() ? "" : "its database " + parted + " goes back";
   lost.loses_because = cause;
-  judge_loss(lost, has_served);
+  judge_loss(lost, facts);
   if (!lost.loses_because.empty()) {
     lost = *pulls.at(lost.shard);
     lost.loses_because = cause;
-    judge_loss(lost, has_served);
+    judge_loss(lost, facts);
     if (lost.may_be_older) {
       return wait_for_silent_copy(lost.shard, "a later image than " + lost.copy, lost.silence);
     }
@@ -436,7 +440,7 @@ Result<Plan> make_plan(const config::Config& config, const Facts& facts, bool wi
       TRY(pulls.at(name));
       const auto last = plan_pull(config.shards.at(name), shard, without_standby, false);
       TRY(last);
-      TRY(add_lost(config, pulls, *last, !shard.standing.has_lost_only_history(), plan));
+      TRY(add_lost(config, pulls, *last, shard, plan));
     }
   }
   mark_missed_carry_backs(config, facts, pulls, plan);

@@ -25,6 +25,8 @@ struct ShardFacts {
   // Nodes of `copies` that say that they are fenced, and by which epoch: they hold no cut of it.
   std::map<std::string, std::uint64_t> fenced_by;
   mirror::KeyState key;
+  bool awaits_confirm = false;  // Its stand-in passes on no cut until the operator trusts the seal.
+  std::uint64_t backlog_bytes = 0;
   // The last commit of the other site that covered it. Unknown unless a node there follows a leader
   // that has etcd.
   std::optional<std::uint64_t> last_cut;

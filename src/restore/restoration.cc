@@ -119,7 +119,7 @@ Status Restoration::on_facts(Facts facts) {
     return entry.second.standing.phase() == Standing::NOT_SERVING || entry.second.node.empty();
   });
   const bool may_change =
-      (plan ? is_worth_waiting(*plan) : plan.error().code == kPlanAgain) || is_any_starting;
+      (plan ? is_worth_waiting(*plan, facts) : plan.error().code == kPlanAgain) || is_any_starting;
   const Nanos more = is_any_starting ? mirror::kPatienceWithStandby : 0ns;
   if (may_change && env_.clock.steady() < patient_until_ + more) {
     timer_->set(kPollInterval);
@@ -139,7 +139,7 @@ Status Restoration::on_facts(Facts facts) {
 }
 
 // A tail may take long to cross, and no cut that holds a part of it need commit meanwhile.
-bool Restoration::is_worth_waiting(const Plan& plan) {
+bool Restoration::is_worth_waiting(const Plan& plan, const Facts& facts) {
   std::uint64_t delivered = 0;
   Nanos patience = kTakeoverPatience;
   for (const ShardPlan& shard : plan.shards) {
@@ -152,7 +152,12 @@ bool Restoration::is_worth_waiting(const Plan& plan) {
   }
   if (std::ranges::none_of(plan.shards, &ShardPlan::may_get_better)) return false;
   delivered += patience / 1s;  // The seal is progress too.
-  if (std::exchange(delivered_, delivered) != delivered) {
+  // The cut that holds the tail also needs what the other shards had written by then.
+  std::uint64_t backlog = 0;
+  for (const auto& [name, shard] : facts) backlog += shard.backlog_bytes;
+  const bool is_draining = patience == kTailPatience && backlog < least_backlog_;
+  if (is_draining) least_backlog_ = backlog;
+  if (std::exchange(delivered_, delivered) != delivered || is_draining) {
     patient_until_ = env_.clock.steady() + patience;
   }
   return true;

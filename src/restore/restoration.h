@@ -51,7 +51,7 @@ class Restoration {
   void inquire();
   Status on_facts(Facts facts);
   void plan_again();
-  bool is_worth_waiting(const Plan& plan);
+  bool is_worth_waiting(const Plan& plan, const Facts& facts);
   void pin();
   void check_pins();
   bool needs_common_cut(const ShardPlan& shard) const;
@@ -88,6 +88,7 @@ class Restoration {
   int plans_ = 0;
   // Shards that were revived, and then met someone who knew of more. Their seals are worthless.
   std::set<std::string> refused_;
+  std::uint64_t least_backlog_ = UINT64_MAX;
   std::uint64_t delivered_ = 0;
   Nanos patient_until_{};
   Step timed_step_ = &Restoration::inquire;

@@ -73,6 +73,30 @@ TEST(Lossless, WaitsForATailThatCrossesSlowly) {
   EXPECT_EQ(rig.plan().shards.front().loses_because, "");
 }
 
+TEST(Lossless, APlanNamesTheWordThatWouldShipTheSavedWrites) {
+  Rig rig(1, Mirrors::kOn);
+  simulator::Cluster& cluster = rig.cluster();
+  ASSERT_OK(start_mirrored(rig));
+  ASSERT_OK(cluster.catch_up());
+  cluster.network().partition("east", "west");
+  cluster.traffic().client("east", "s1.data").write({0, 70'000, 100}, true);
+  rig.run_for(1s);
+  rig.hosts().wipe("east-1");
+  rig.run_for(5s);
+  for (const std::string& node : cluster.config().nodes_of("east")) cluster.machine(node).kill();
+  cluster.network().heal_all();
+  rig.hosts().start_the_dead();
+  rig.run_for(5s);
+  rig.begin(false);
+  rig.run_for(40s);
+  EXPECT_FALSE(rig.await_outcome());
+  ASSERT_FALSE(rig.plan().is_empty());
+  EXPECT_THAT(rig.plan().shards.front().loses_because, HasSubstr("`tidemark confirm`"));
+  ASSERT_OK(cluster.confirm("east"));
+  ASSERT_OK(rig.restore(false));
+  expect_nothing_is_lost(rig);
+}
+
 void put_note(Rig& rig, std::uint64_t incarnation, std::uint64_t era) {
   mirror::proto::StoredNote note;
   note.set_format(mirror::kStoredNoteFormat);
