@@ -305,12 +305,19 @@ void Receiving::drop_staging() {
 // A site that has lost its etcd and its disks has forgotten that it was promoted. Both sites then
 // wait as standbys, and neither would ever call the other.
 void Receiving::ask_the_other_site() {
-  enquiry_.reset();
+  auto earlier = std::move(enquiry_);
   if (copy_.site() != wire::Role::kStandby) return;
   enquiry_timer_->set(kEnquiryInterval);
   if (replica_->is_connected() || !rule_holds("an-uncalled-standby-asks-for-the-epoch")) return;
   const std::string& site = copy_.node.site;
+  const auto nodes = copy_.config.copies_of(copy_.shard, copy_.config.other_site(site));
+  if (earlier) {  // Every copy may be waiting for a source that starts, and handshakes slow that.
+    enquiry_ = std::move(earlier);
+    enquiry_->aim_at(nodes);
+    return enquiry_->ask_again();
+  }
   auto on_higher_epoch = [this, site](const wire::Epoch& higher) {
+    copy_.env.loop.post(lifetime_.guard([this] { enquiry_.reset(); }));
     // A disk with that very cut may be an old one, which must not serve on this news alone.
     if (higher.source_site() != site || replica_->inbox().find(higher.parent_cut())) return;
     copy_.learn_soon(higher);
@@ -319,8 +326,7 @@ void Receiving::ask_the_other_site() {
       copy_.env,
       mirror::Witnesses::Question{copy_.shard.name, copy_.epoch(),
                                   [](const auto&) { return mirror::Word::kNothing; }},
-      copy_.config.copies_of(copy_.shard, copy_.config.other_site(site)),
-      mirror::Witnesses::Events{[] {}, on_higher_epoch});
+      nodes, mirror::Witnesses::Events{[] {}, on_higher_epoch});
 }
 
 // A rejoin sets aside what the volumes of its fork hold.

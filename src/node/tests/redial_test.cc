@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "group/lines.h"
+#include "mirror/notebook.h"
 #include "node/tests/group.h"
 #include "simulator/expect.h"
 
@@ -47,6 +48,24 @@ TEST(Search, ChangesPeersThatAnswerEverMoreSeldom) {
   group.world.run_for(60s);
   EXPECT_GT(calls, 8);
   EXPECT_LE(calls, 8 * 8);
+}
+
+TEST(UncalledStandby, AsksForTheEpochOnTheLinesThatItHas) {
+  Group group(1, {.east_nodes = 2, .west_nodes = 2, .shards = 12});
+  for (const auto& [name, node] : group.file.nodes) group.start(name);
+  group.world.run_for(5s);
+  group.world.etcd("east").faults().down = true;
+  for (const char* node : {"east-0", "east-1"}) {
+    group.machine(node).kill();
+    group.start(node);
+  }
+  group.world.run_for(10s);
+  int on_new_lines = 0;  // A tap sees no earlier channel.
+  group.world.network().tap([&](const auto& route, const env::Message&) {
+    on_new_lines += route.service == mirror::kNotebookService ? 1 : 0;
+  });
+  group.world.run_for(20s);
+  EXPECT_EQ(on_new_lines, 0);
 }
 
 }  // namespace
