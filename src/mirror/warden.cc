@@ -42,8 +42,17 @@ Warden::Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::R
 
 // Most reports bring only a new serial, which needs no pass over every shard.
 void Warden::on_report(wire::CallerId caller, proto::Report report) {
+  // After a power cut the node's old channel lingers, and would keep its shards present.
+  bool replaces = false;
+  if (!reports_.contains(caller)) {
+    const auto old = std::ranges::find_if(reports_, [&](const auto& other) {
+      return callers_.peer(other.first).name == callers_.peer(caller).name;
+    });
+    replaces = old != reports_.end();
+    if (replaces) callers_.drop(reports_.extract(old).key());
+  }
   proto::Report& known = reports_[caller];
-  const bool is_same = std::ranges::equal(known.present(), report.present()) &&
+  const bool is_same = !replaces && std::ranges::equal(known.present(), report.present()) &&
                        std::ranges::equal(known.orphans(), report.orphans());
   known = std::move(report);
   is_same ? look_soon() : on_reports();

@@ -44,6 +44,7 @@ TEST_P(CrashLoop, AsSoonAsItServesHoldsNoImageBack) {
     EXPECT_TRUE(
         site.world().run_until([&] { return site.exposure(victim) != "it does not serve"; }, 5s));
   });
+  EXPECT_LT(site.peak_lag(), 3s);  // Each life lets a cut through.
 }
 
 TEST_P(CrashLoop, AtAnyMomentOfItsStartHoldsNoImageBack) {
