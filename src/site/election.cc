@@ -18,6 +18,10 @@ constexpr Nanos kWatchfulIntervalPerNode = 3ms;
 constexpr Nanos kAbstention = 2 * kTakeOverAfter;  // Starved followers wait all of that.
 constexpr Nanos kLongestSeizing = 2s;
 constexpr Nanos kCalmIntervalPerNode = 20ms;  // Bounds etcd's load, however many nodes there are.
+// Every node calls a new leader at once. In a large site that can make it look silent or starved,
+// and its successor would fare no better.
+constexpr Nanos kTimeToSettlePerNode = 500ms;
+constexpr std::int64_t kSmallSite = 16;
 
 }  // namespace
 
@@ -37,6 +41,7 @@ void Election::set_site_size(std::size_t nodes) {
   beat_interval_ = std::max<Nanos>(kBeatInterval, kBeatIntervalPerNode * count);
   calm_interval_ = std::max<Nanos>(1s, kCalmIntervalPerNode * count);
   watchful_interval_ = std::max<Nanos>(kWatchfulInterval, kWatchfulIntervalPerNode * count);
+  time_to_settle_ = std::max<Nanos>(0s, kTimeToSettlePerNode * (count - kSmallSite));
 }
 
 // The nodes of a large site look in turn, or the leader's own rewrites would queue behind them.
@@ -77,6 +82,14 @@ void Election::pulse() {
 
 void Election::hear_of(const std::string& leader) {
   if (lacks_etcd() && leader != node_) learn(leader);
+}
+
+void Election::hear_of_successor(const std::string& leader) {
+  const bool is_leaving = !pulse_timer_->is_set();
+  if (leader_ != node_ || is_leaving) return;
+  lifetime_.renew();  // What etcd has yet to answer may be older news.
+  timer_->set(watchful_interval_);
+  learn(leader);
 }
 
 void Election::note_etcd(bool has_answered) {
@@ -126,8 +139,8 @@ void Election::read() {
     const bool moved = !changed_at_ || entry->revision != revision_;
     if (moved) changed_at_ = now;
     revision_ = entry->revision;
-    const bool is_eager =
-        now >= silent_from_ && entry->value == leader_ && !stalls_.is_starved(now);
+    const bool is_eager = now >= std::max(silent_from_, leader_settled_at_) &&
+                          entry->value == leader_ && !stalls_.is_starved(now);
     const Nanos free_at = *changed_at_ + (is_eager ? 2 * beat_interval_ : kTakeOverAfter);
     const bool is_free =
         entry->value.empty() || entry->value == node_ || now >= free_at || now < seizes_until_;
@@ -154,6 +167,7 @@ void Election::write() {
 
 void Election::learn(const std::string& leader) {
   if (leader == leader_) return;
+  if (!leader_.empty()) leader_settled_at_ = env_.clock.steady() + time_to_settle_;
   leader_ = leader;
   seizes_until_ = Nanos::min();
   hear_beat(false);

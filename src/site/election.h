@@ -31,7 +31,8 @@ class Election {
   void suspect_leader();
   // A peer that has etcd follows `leader`. That counts only while this node lacks etcd.
   void hear_of(const std::string& leader);
-  bool lacks_etcd() const;  // For longer than a stall.
+  void hear_of_successor(const std::string& leader);  // From that node itself.
+  bool lacks_etcd() const;                            // For longer than a stall.
   bool is_starved() const { return stalls_.is_starved(env_.clock.steady()); }
   // Takes the key from a leader that still rewrites it, unless this node is unfit to lead.
   void seize();
@@ -57,11 +58,13 @@ class Election {
   Nanos beat_interval_{};
   Nanos calm_interval_{};
   Nanos watchful_interval_{};
+  Nanos time_to_settle_{};
   Events events_;
   std::string leader_;
   env::Revision revision_{};
   std::optional<Nanos> changed_at_;  // When `revision_` was first seen.
   Nanos abstain_until_ = Nanos::min();
+  Nanos leader_settled_at_ = Nanos::min();
   Nanos seizes_until_ = Nanos::min();
   std::optional<Nanos> etcd_fails_since_;
   Nanos silent_from_ = Nanos::max();

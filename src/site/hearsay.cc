@@ -39,7 +39,14 @@ Hearsay::Hearsay(env::Env env, std::string node, const std::set<std::string>& si
 
 bool Hearsay::pleads_in_vain() const { return env_.clock.steady() >= next_plea_ + kTick; }
 
+void Hearsay::tell_predecessor(const std::string& node) {
+  predecessor_ = node;
+  timer_->set(kTick);
+  peer_.aim_at(node);
+}
+
 void Hearsay::tick() {
+  predecessor_.clear();
   timer_->set(kTick);
   const Nanos now = env_.clock.steady();
   if (leader_.node().empty() || leader_.has_answered() || election_.is_starved()) {
@@ -69,10 +76,12 @@ std::string Hearsay::next_peer(const std::string& spared) const {
 void Hearsay::ask() {
   proto::Question question;
   if (env_.clock.steady() >= next_plea_) question.set_unreachable_leader(leader_.node());
+  question.set_has_taken_the_lead(peer_.node() == predecessor_ && leader_.node() == node_);
   peer_.send(wire::pack(question));
 }
 
 void Hearsay::on_question(wire::CallerId caller, const proto::Question& question) {
+  if (question.has_taken_the_lead()) return election_.hear_of_successor(callers_.peer(caller).name);
   proto::Hearsay answer;
   if (!election_.lacks_etcd() && leader_.has_answered()) {
     answer.set_leader(leader_.node());

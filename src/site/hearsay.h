@@ -20,6 +20,8 @@ class Hearsay {
 
   // It has lost the leader, and no peer answers that could lead instead, as in a site of two.
   bool pleads_in_vain() const;
+  // This node has taken its lead. If it is starved, it would take seconds to learn that from etcd.
+  void tell_predecessor(const std::string& node);
 
  private:
   void tick();
@@ -34,7 +36,8 @@ class Hearsay {
   Election& election_;
   const env::Dialer& leader_;
   std::string last_asked_;
-  bool was_told_ = false;  // Since the last tick.
+  std::string predecessor_;  // Until the next tick.
+  bool was_told_ = false;    // Since the last tick.
   Nanos next_plea_{};
   Nanos plea_interval_{};
   std::unique_ptr<env::Timer> timer_;

@@ -78,6 +78,7 @@ void Membership::follow(const std::string& leader) {
   coordinator_.reset();
   if (leader == node_) {
     env_.log.info("leading site {}", members_.site);
+    if (!leader_.node().empty()) hearsay_->tell_predecessor(leader_.node());
     coordinator_ = std::make_unique<Coordinator>(
         env_, members_, record_, [this] { election_.make_way(); }, events_.judge);
   }

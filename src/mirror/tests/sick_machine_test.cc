@@ -329,6 +329,21 @@ TEST(AutoMirrors, StayWhenNeighboursAreOftenLateSoADeadHostIsStoodInFor) {
   EXPECT_OK(site.await_commits());
 }
 
+TEST(Election, AStarvedLeaderHearsOfItsSuccessorAsSoonAsItRuns) {
+  for (std::uint64_t seed = 20; seed < 24; ++seed) {
+    Site site(seed, config::Mirrors::kOff);
+    ASSERT_OK(site.start(kLightLoad));
+    const int victim = site.leader();
+    auto is_followed_by = [&](int index) {
+      return site.hosts().node(host(index))->membership()->leader() == host(victim);
+    };
+    site.machine(host(victim)).starve(2ms, 500ms);
+    ASSERT_OK(site.await("a successor", [&] { return !is_followed_by(victim + 1); }));
+    site.run_for(510ms);
+    EXPECT_FALSE(is_followed_by(victim)) << seed;
+  }
+}
+
 TEST(Election, LeavesTheKeyWhereItIsWhileEveryNodeIsStarved) {
   Site site(13, config::Mirrors::kOff);
   ASSERT_OK(site.start(kLightLoad));
