@@ -1,6 +1,7 @@
 #include "simulator/marks.h"
 
 #include "base/zeroes.h"
+#include "simulator/held_copy.h"
 #include "simulator/shape.h"
 #include "store/displaced.h"
 
@@ -20,6 +21,27 @@ Bytes block_on(const Hosts& hosts, const std::string& node, const std::string& p
   if (const fake::SparseFile* file = hosts.machine(node).disk().peek(path))
     file->read(offset, content);
   return content;
+}
+
+// Those that are kept out of a place that could not be read: see docs/formats/checksums.md.
+Holes unplaced_marks(const Hosts& hosts, const std::string& node, const Part& part) {
+  const fake::Disk& disk = hosts.machine(node).disk();
+  Holes marks;
+  for (const std::string& path : disk.files()) {
+    if (!path.contains(".unplaced/") || path.ends_with(".new")) continue;
+    const auto superblock = read_superblock(disk, folder_of(part.shard));
+    if (!superblock) break;
+    for (const store::pb::Volume& volume : superblock->volumes()) {
+      const std::string folder = fmt::format("{}/checksums/{}.unplaced/", folder_of(part.shard),
+                                             volume.checksums().serial());
+      const auto place = place_of(part, volume_id(volume.name()));
+      if (!place || !path.starts_with(folder)) continue;
+      const std::uint64_t at = std::stoull(path.substr(folder.size())) * kBlockBytes;
+      if (hosts.wounds().may_have_cost(volume.name(), {at, kBlockBytes}))
+        marks.insert(place->offset + at);
+    }
+  }
+  return marks;
 }
 
 }  // namespace
@@ -57,6 +79,7 @@ bool has_no_second_copy_of(const Hosts& hosts, const std::string& source, const 
 
 Holes MarkWatch::holes_in(const std::string& node, const Part& part, const Image& held) const {
   Holes holes = marks_in(held, part);
+  holes.merge(unplaced_marks(hosts_, node, part));
   holes.merge(hosts_.wounds().unreliable(node, part));
   return holes;
 }

@@ -1,4 +1,5 @@
 // The group holds its config: what a host's file, a restart and a reload can and cannot change.
+#include "admin/detachment.h"
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::simulator {
@@ -320,6 +321,24 @@ TEST_F(GroupConfig, ASiteThatWasPromotedBeforeItGotTheFirstDoesNotReuseItsNumber
   ASSERT_OK(cluster.promote("west"));
   set_cap(50'000'000);
   EXPECT_THAT(reload_from("west"), HasSubstr("Handing config 2 "));
+}
+
+TEST(FirstConfig, AReloadAdmitsAHostThatWasDetachedBeforeItFirstRan) {
+  Cluster cluster(1, kTwoShards);
+  for (const auto& [name, node] : cluster.config().nodes) {
+    if (name != "east-0") cluster.hosts().start(name);
+  }
+  cluster.run_for(5s);
+  auto desk = cluster.desk();
+  ASSERT_OK(admin::detach(desk, {"s0"}, true));
+  cluster.hosts().start("east-0");
+  cluster.run_for(5s);
+  ASSERT_EQ(cluster.hosts().node("east-0"), nullptr);
+  ASSERT_OK(cluster.hosts().reload(desk, {}));
+  EXPECT_OK(cluster.await("its shard in the cuts", [&] {
+    return cluster.console("west").status().coverage.outside_shards.empty();
+  }));
+  EXPECT_OK(cluster.switch_over("west"));
 }
 
 TEST(FirstConfig, IsAdoptedWithNoShardChangingItsVolumes) {
