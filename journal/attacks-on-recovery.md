@@ -11,7 +11,7 @@ East loses power, west is promoted behind a dead link, and east starts again, un
 |---|---|---|---|
 | C1 | `promote --site east`, without `--yes` | East served. The order that finishes a promotion counted as the operator's word. | Fixed |
 | C2 | With no etcd, one standby node answers before the promotion, and the other long after it, having missed it | East served. The two answers counted as the whole site's. | Fixed |
-| C3 | After `promote --without-etcd`, the old etcd and a node that missed it come up first | East served. | Kept as a limit: the cure would make a source wait whenever one standby node is down |
+| C3 | After `promote --without-etcd`, the old etcd and a node that missed it come up first | East served. | Fixed |
 | C4 | East gets the word, but its etcd is down. The link fails, west is promoted, and that etcd returns. | East served, on a word that no shard had used. | Fixed |
 | C5 | The same, with the etcd failing after the hearing | East served, though the word had lapsed. | Fixed |
 | C6 | The same with `confirm`, and no promotion | One node served, and the next one to start waited. | Fixed |
@@ -63,7 +63,7 @@ Five changes of racks under load, each followed by a power cut. A host that dies
 | Seed | Build | The verdict | Cause | State |
 |---|---|---|---|---|
 | 5002091 | Before the oracle's mends | The operator never agrees to a restore | As [4200462](bugs/simulated-seeds.md) | Passes with them |
-| 5003302, 5004220 | 97d985d, 3085b42 | A restore takes too long | A lost host's peers had all restarted, so its stand-in waited for `confirm`. Each `restore` waits 30 s and then offers a loss. Only status names `confirm`. | Pass once the operator confirms |
-| 5004111 | 3085b42 | A cut is wrong | The source's file was emptied during the first copy to a seeded standby. At one lost block the standby's file keeps its seed, with no mark, and its status counts that block as bad. The oracle knows only marks and strikes. | Open. Probably the oracle's fault, but no read of that block was tried. |
-| 5005495 | 3085b42 with that operator | A volume does not serve within 30 s | By the log, its first copy took 30 s to pass 19 blocks that nobody had. | Open |
-| 5005670 | The same | A switchover never ends | By the log, shards were detached before their host had first run, or the group had a config. That host then waits for a `reload`, which only its log says. | Open |
+| 5003302, 5004220 | 97d985d, 3085b42 | A restore takes too long | A lost host's peers had all restarted, so its stand-in waited for `confirm`. Each `restore` waits 30 s and then offers a loss. Only status named `confirm`. | Pass once the operator confirms. [W43](bugs/w43-restore-gives-up-saved-writes.md) is fixed. |
+| 5004111 | 3085b42 | A cut is wrong | The source's file was emptied during the first copy to a seeded standby. At one lost block the standby's file keeps its seed, with no mark, and its status counts that block as bad. The oracle knows only marks and strikes. | The oracle's fault. The standby's reads were failing when the mark came, so it kept the mark out of place, by design: a debugger showed `Unplaced::keep` for that block. A read of such a block fails (`UnreadableBlock.*`). The oracle now knows those files. |
+| 5005495 | 3085b42 with that operator | A volume does not serve within 30 s | By the log, its first copy took 30 s to pass 19 blocks that nobody had. | Passes on dea177f, so it could not be traced further |
+| 5005670 | The same | A switchover never ends | By the log, shards were detached before their host had first run, or the group had a config. That host then waits for a `reload`, which only its log says. | A limit: to that host, its shard looks like one that an edited file has added, which it must not serve blank. `FirstConfig.AReloadAdmits…` shows that the advice works. |

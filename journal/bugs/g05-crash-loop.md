@@ -17,3 +17,10 @@ late: the first one has already left the key `ALONE`.
 **Cost.** A start after a crash waits for its neighbours' handshakes, and for up to 0.5 s if one is dead. One that beats the takeover waits 0.4 s.
 
 **Tests.** `CrashLoop.*`: kills and power cuts at the key's first change, at the first moment of serving, and at random.
+
+## The stand-in seldom got its turn
+
+`AsSoonAsItServes…` passed by luck: with power cuts, 7 of 20 seeds were over its limit of 10 s. The lag peaked at 5.6 to 19.7 s, against 0.1 s with kills.
+
+The dead process's channel to the warden lingered for 3 s, and its last report kept the shard present. So nobody stood in during the 0.4 s, unless that channel happened to end then.
+A node's first report on a new channel now replaces the old one. Those seven seeds peak at 1.6 s, and the test now also demands under 3 s.

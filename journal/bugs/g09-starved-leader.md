@@ -11,3 +11,15 @@ p99 reached 1.8 s. Once, a leader's silent power cut cost 6.7 s of lag, though t
 | A lab of five hosts at 500 writes a second. The leader is cut off, alone or with each member of etcd in turn. | The lag peaks at 3.2 to 3.3 s, in four tries. |
 
 Both may need a load near the link's capacity. A leader steps down only for timers that are over 50 ms late (`site/stalls.h`), which a stolen core need not cause.
+
+## A starved leader was slow to hear of its successor (fixed)
+
+`SickMachine…LoneLeaderRuns2In500` passed by luck: 13 of 40 seeds were over its limit of 2 s, and the worst reached 2.9 s.
+The old leader learnt from etcd that it was replaced, by a failed swap and a read. That took up to four of its wake-ups, and no cut completes until it follows.
+
+| Tried | Peak lag |
+|---|---|
+| A member that has slept claims its shards after one exchange, not four | Unchanged in 20 seeds |
+| The new leader tells the old one | 1.1 to 1.8 s in those 40 |
+
+**Test.** `Election.AStarvedLeaderHearsOfItsSuccessor…`.

@@ -7,8 +7,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 | Id | Bug | Test |
 |---|---|---|
-| W33 | After `promote --without-etcd`, [the old etcd and a stale node](w33-unconfirmed-source.md) can vouch for the deposed site. | None: [C3](../attacks-on-recovery.md) |
-| W43 | `restore` offers a loss without naming `confirm`, which would ship the saved writes. | None: [seeds 5003302 and 5004220](../attacks-on-recovery.md#fresh-seeds) |
 | W40 | A group that has run format 2 keeps [a key of marks](w40-data-like-a-mark.md#the-key-was-no-secret-l19) that follows from `ca.crt`, so a crafted write is refused. | `test_a_group_that_had_no_secret_takes_any_write` |
 
 ## The recovery point stands still, or there is no image
@@ -33,16 +31,16 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 These are narrower, and have no test.
 
 - [G8](g08-redial-storm.md): sixty hosts that start on four shared cores can take over 2 min, while the lead keeps moving. 493d7fa took under 50 s in two runs.
+- A host that is [detached before it has ever run](../attacks-on-recovery.md#fresh-seeds), in a group with no config yet, waits for a `reload`. Only its log says so.
 - In the simulator, an unmirrored host 30 ms from its leader, with a read every 8 ms, held the whole image for 32 s. It was not traced.
 - [G9](g09-starved-leader.md): on separate machines, a starved leader kept the lead while a third of the cuts failed, and a lost one cost 6.7 s of lag. Neither showed again.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 
 ## Gaps in the tests
 
-- Three of 7,000 [fresh seeds](../attacks-on-recovery.md#fresh-seeds) fail, and are traced only in part: one wrong block that its copy counts as bad, and two stalls.
-- With other timing, `SickMachine…LoneLeaderRuns2In500` and `CrashLoop.AsSoonAsItServes…` each passed its limit once, by a fifth. Neither was traced.
 - [On a crowded machine](tests-on-a-crowded-machine.md), these failed in one run each, and not again: `test_backlog_and_half_filled_staging_open_whole`,
   `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`.
+- In one of 7,000 [fresh seeds](../attacks-on-recovery.md#fresh-seeds), a first copy took 30 s to pass blocks that nobody had. That seed has moved, and was traced only in part.
 - The simulator's oracle sees writes only after they are widened to sectors. A unit test alone checks the merge.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the sanitizers have run on [only part of the tests](../real-software.md#sanitizers-fuzzers-and-two-cores).

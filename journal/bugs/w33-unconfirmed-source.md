@@ -40,5 +40,19 @@ or from a node of the same site that has it. So it lasts for as long as the node
 **What is left.** A site in which one node ran on through the promotion, out of every reach, is a running source: P6 has that limit. An operator's
 `status` or `confirm` that reaches both sites fences it.
 
-After `promote --without-etcd`, a node that missed it can vouch for the old source if the old etcd returns while every promoted node is down. To need all copies of a shard instead
-would make a source wait whenever one standby node is down. The runbook says to start an empty etcd.
+## An etcd that missed the promotion
+
+After `promote --without-etcd`, the old etcd and a node that had missed it came up first, and vouched for the old source.
+
+A promotion takes a copy of every shard, so the word now takes all the copies of one. In a site of three or more, that outlasts any one node.
+In a site of two it would not, which is why this was first left open. There `node::Vigil` lets a node speak for the other, if it has
+neither stopped nor lacked etcd since it saw that one run. A site that has nothing to promote speaks through any node.
+
+| Option | Why not |
+|---|---|
+| Trust a node that has seen a commit since its start | It can commit one more cut of what it holds, with the source long dead. |
+| Take all nodes but one | In a site of two, that is the stale node. |
+
+**Cost.** If one of two standby nodes is dead, the other restarts, and then the whole source does, it takes `confirm`.
+
+**Tests.** `Confirmation.AnEtcdAndANodeThatBothMissed…` and `NoOneDeadStandbyNode…`.
