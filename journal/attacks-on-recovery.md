@@ -67,3 +67,4 @@ Five changes of racks under load, each followed by a power cut. A host that dies
 | 5004111 | 3085b42 | A cut is wrong | The source's file was emptied during the first copy to a seeded standby. At one lost block the standby's file keeps its seed, with no mark, and its status counts that block as bad. The oracle knows only marks and strikes. | The oracle's fault. The standby's reads were failing when the mark came, so it kept the mark out of place, by design: a debugger showed `Unplaced::keep` for that block. A read of such a block fails (`UnreadableBlock.*`). The oracle now knows those files. |
 | 5005495 | 3085b42 with that operator | A volume does not serve within 30 s | By the log, its first copy took 30 s to pass 19 blocks that nobody had. | Passes on dea177f, so it could not be traced further |
 | 5005670 | The same | A switchover never ends | By the log, shards were detached before their host had first run, or the group had a config. That host then waits for a `reload`, which only its log says. | A limit: to that host, its shard looks like one that an edited file has added, which it must not serve blank. `FirstConfig.AReloadAdmits…` shows that the advice works. |
+| 6004378, of a later sweep | dea177f | The source never serves again | One node a site. The standby lost its disk, the source's etcd went back, and the source restarted, so nobody knew its disk. Status names `trust-this-disk`. | On the safe side. The simulated operator does not take that step. |

@@ -20,8 +20,25 @@ config's poll stay with such a peer. Peers that answer give way to others after 
 | That client keeps such a connection | 140 to 230 | Not counted. The source had 21 leaders in a minute, and every node calls each. | 111 s, and over 2 min |
 
 **Open.** This start is slower than that of 493d7fa, and no bisection has said which change made it so. With `failover.start_unconfirmed` it took over 90 s too, in one run at a load average near 200.
-Why the lead keeps moving on a starved site is not traced. The longer stays have no test of their own.
+The longer stays have no test of their own.
 
 **Tests.** `EtcdClient.ACallThatEtcdIsTooSlowForCostsNoConnection`, `Search.WaitsForPeersThatHaveTakenItsCall`, `Search.ChangesPeersThatAnswerEverMoreSeldom`.
 
 The comparison is noisy. Started by hand side by side, on four cores each, 493d7fa was not ready after 60 s in two runs, with 25,000 and 27,000 connections. Nor was this build, with 19,000.
+
+## Counted again
+
+Sixty hosts and 20 standby nodes on four cores of a shared machine. Handshakes took half of all processor time, and etcd got too little to answer. Each row adds to the one before.
+
+| Change | What it saved | `tidemark-lab up` |
+|---|---|---|
+| None | | Not ready after 80 s. 13 hosts had their word. |
+| Only eight nodes at a time pass through the other site for a word, and all ask less often. Questions share a read of etcd. | 80 calls a second, by design, became 5 | Not ready after 80 s. 51 had it. |
+| A standby copy with no caller keeps its lines to the source. It had dialled both nodes anew every 2 s. | 5,657 calls in a minute became 245 | Not ready after 80 s |
+| A line for the word may be silent for 10 s | Not counted alone | Not ready after 60 s, but etcd answered. Then the lead moved every second, at 240 calls each time. |
+| A new leader of a large site is not replaced in haste | Not counted | 62 s, still with 46 leaders; and not ready after 100 s, with etcd starved |
+
+**Still open.** The config's polls make 30 calls a second while it is a draft, and the word's questions inside the site 20. etcd's client loads its
+keys anew for each connection, and took a sixth of the nodes' time. Four services each dial every new leader. One connection for each pair of nodes would end most of this.
+
+**Tests.** `Confirmation.ALargeSiteThatWaits…` and `UncalledStandby.*`. The last two rows have none.

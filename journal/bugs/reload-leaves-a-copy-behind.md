@@ -14,3 +14,10 @@ hid that, and was undone. The cause was [another](e01-a-nodes-key-began-an-epoch
 
 **Seen again**, with seed 4, when a start made one more read of etcd. Both copies were opened again twice, and the lead changed between them. The
 relay attached after 0.74 s without having been turned away, so for 0.25 s cuts were committed on one copy.
+
+## The config can overtake the reload (open)
+
+The same test failed again when timings moved. `reload` hands the config to the standby's nodes one by one, and to the source last. But nodes also poll each other,
+and a source node fetched it from the first. The second copy refused its new size, and was left behind for a second.
+
+Counting that refusal as brief did not help: the source takes any copy that is in step. A source node could instead wait a few seconds before it takes a config from etcd or the other site. That was not tried.

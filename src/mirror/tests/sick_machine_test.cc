@@ -334,13 +334,12 @@ TEST(Election, AStarvedLeaderHearsOfItsSuccessorAsSoonAsItRuns) {
     Site site(seed, config::Mirrors::kOff);
     ASSERT_OK(site.start(kLightLoad));
     const int victim = site.leader();
-    auto is_followed_by = [&](int index) {
-      return site.hosts().node(host(index))->membership()->leader() == host(victim);
-    };
+    const auto& own = *site.hosts().node(host(victim))->membership();
+    const auto& other = *site.hosts().node(host(victim + 1))->membership();
     site.machine(host(victim)).starve(2ms, 500ms);
-    ASSERT_OK(site.await("a successor", [&] { return !is_followed_by(victim + 1); }));
+    ASSERT_OK(site.await("a successor", [&] { return other.leader() != host(victim); }));
     site.run_for(510ms);
-    EXPECT_FALSE(is_followed_by(victim)) << seed;
+    EXPECT_NE(own.leader(), host(victim)) << seed;
   }
 }
 
