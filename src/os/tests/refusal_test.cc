@@ -188,6 +188,13 @@ TEST_F(BadCaller, BrokenFramesCloseTheChannel) {
   }
 }
 
+TEST_F(BadCaller, OneThatFallsSilentInsideALargeMessageIsDropped) {
+  say(greeting() + encode_header({FrameKind::kMessage, 0, 0, 30 * kMiB}));
+  tls_stream_->enqueue(Bytes(8 * kMiB, 'x'));
+  ASSERT_TRUE(run_until([&] { return !tls_stream_->push() || tls_stream_->queued_bytes() == 0; }));
+  EXPECT_THAT(why_closed(callee_), HasSubstr("silent for 2 s"));
+}
+
 TEST_F(BadCaller, MuteCallersAreDroppedByAgeAndByNumber) {
   auto is_dropped = [](const Descriptor& caller) {
     char byte = 0;
