@@ -51,8 +51,7 @@ was not built or measured: it offers no such control.
 | Processor time of one stretch of turns (one run, instrumented) | p50 63 us, p99 149 us, p99.9 480 us |
 
 The last row is why the tails of milliseconds are put down to the busy machine. At 300 MB/s the
-transport takes 30 to 55% of the loop's core. If that becomes the limit, the next step is to move
-bulk connections to a thread of their own.
+transport takes 30 to 55% of the loop's core. That became the limit, and [jobs replaced the turns](off-the-loop.md).
 
 One of the four runs had glibc's trim and mmap thresholds raised, on the guess that page faults in
 fresh buffers were the cost. Sending went from 562 to 653 MB/s a core for small messages, and from
