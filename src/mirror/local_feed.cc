@@ -212,6 +212,8 @@ void LocalFeed::send(env::Message message) {
   env_.loop.post(channel_.guard([this] { pump(); }));
 }
 
+// Such a batch may overtake records that are being read, and claim them. That counts for nothing,
+// since it has `round` set, and only a batch after both clears that.
 void LocalFeed::send_differences() {
   reads_.push_back(store_.head());
   catch_up_->read([this](Result<ship::Content> content) {
