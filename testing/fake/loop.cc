@@ -40,9 +40,14 @@ class Loop::Worker final : public env::Worker {
   void run(Callback<> work, Callback<> done) override {
     Scheduler& scheduler = loop_.scheduler_;
     while (!events_.empty() && !scheduler.is_pending(events_.front())) events_.pop_front();
-    last_job_ = std::max(last_job_, scheduler.now()) + draw(priority_ <= env::Priority::kUrgent
-                                                                ? loop_.timing_.urgent_job
-                                                                : loop_.timing_.background_job);
+    last_job_ = std::max(last_job_, scheduler.now());
+    const Delay& delay = priority_ <= env::Priority::kUrgent ? loop_.timing_.urgent_job
+                                                             : loop_.timing_.background_job;
+    if (const auto& [least, most] = delay; least < kLeastHang) {
+      last_job_ += draw(delay);
+    } else {
+      schedule(last_job_, [this, &length = most] { wait_out(length, loop_.scheduler_.now()); });
+    }
     schedule(last_job_, [this, work = std::move(work)]() mutable {
       if (priority_ == env::Priority::kBrief) return work();  // It may do what the loop may.
       const DiskCounters before = loop_.disk_.counters();
@@ -50,7 +55,7 @@ class Loop::Worker final : public env::Worker {
       work();
       loop_.is_in_job_ = false;
       if (loop_.timing_.disk > Nanos{} && loop_.disk_.counters() != before) {
-        wait_for_disk(loop_.scheduler_.now());
+        wait_out(loop_.timing_.disk, loop_.scheduler_.now());
       }
     });
     if (!done) return;
@@ -59,6 +64,9 @@ class Loop::Worker final : public env::Worker {
   }
 
  private:
+  // Such a delay is a fault, so lifting it also frees the jobs that are queued.
+  static constexpr Nanos kLeastHang = 15s;
+
   void schedule(Nanos time, Callback<> step) {
     events_.push_back(loop_.at(time, [this, step = std::move(step)]() mutable {
       if (!loop_.scheduler_.is_pending(wait_)) return step();
@@ -66,13 +74,14 @@ class Loop::Worker final : public env::Worker {
     }));
   }
 
-  void wait_for_disk(Nanos since) {
+  // `length` is a setting, which may change meanwhile.
+  void wait_out(const Nanos& length, Nanos since) {
     Scheduler& scheduler = loop_.scheduler_;
     scheduler.cancel(wait_);
-    const Nanos left = loop_.timing_.disk - (scheduler.now() - since);
+    const Nanos left = length - (scheduler.now() - since);
     if (left <= Nanos{}) return release_one();
     wait_ = loop_.at(scheduler.now() + std::min<Nanos>(left, 20ms),
-                     [this, since] { wait_for_disk(since); });
+                     [this, &length, since] { wait_out(length, since); });
   }
 
   // The step comes last, since it may destroy the worker or begin another wait.

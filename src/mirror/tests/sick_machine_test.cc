@@ -156,10 +156,7 @@ TEST_F(SickDisk, OneThatLetsTheJournalFillUpIsNotCalledServing) {
     EXPECT_FALSE(serves()) << is_full;
     disk.faults() = {};
     timing() = {.disk = 1ns};
-    const auto is_idle = [&] { return site.client(victim).is_idle(); };
-    // The fault lasts until the jobs that are queued, four on one worker, have each had their 15 s.
-    if (!is_full) std::ignore = site.world().run_until(is_idle, 4 * 15s);
-    ASSERT_OK(site.await("its writes", is_idle));
+    ASSERT_OK(site.await("its writes", [&] { return site.client(victim).is_idle(); }));
     EXPECT_TRUE(serves());
   }
 }
