@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "group/placement.h"
 #include "simulator/commands.h"
 
 namespace tidemark::simulator {
@@ -107,6 +108,26 @@ bool Mayhem::has_lost_every_image_of_a_shard() {
   return false;
 }
 
+namespace {
+
+// As docs/machine-loss.md says. The disk cannot be wiped like a standby's: it has shards of its
+// own.
+bool discard_damaged_local_copy(Hosts& hosts, const std::string& name) {
+  const node::Node& node = *hosts.node(name);
+  if (!hosts.is_damaged(name)) return false;
+  for (const auto& [shard, configured] : hosts.config().shards) {
+    const group::Placement placement(hosts.config(), node.record().epoch(), configured);
+    if (placement.lasting_copy() != name || !node.why_stopped(shard)) continue;
+    hosts.machine(name).kill();
+    std::ignore = hosts.machine(name).disk().remove(folder_of(shard));
+    hosts.start(name);
+    return true;
+  }
+  return false;
+}
+
+}  // namespace
+
 void Mayhem::mend() {
   Hosts& hosts = cluster.hosts();
   hosts.start_the_dead();
@@ -120,6 +141,7 @@ void Mayhem::mend() {
       hosts.start(name);
       continue;
     }
+    if (restarted_.contains(name) && discard_damaged_local_copy(hosts, name)) continue;
     for (const admin::proto::ShardStatus& shard : status.shards()) {
       if (shard.phase() != admin::proto::ShardStatus::STOPPED || shard.is_absent()) continue;
       const node::StopReason reason = node->why_stopped(shard.name()).value().reason;
