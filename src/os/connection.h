@@ -10,8 +10,8 @@
 #include <optional>
 #include <vector>
 
+#include "env/crew.h"
 #include "os/beat.h"
-#include "os/crew.h"
 #include "os/frame.h"
 #include "os/introducer.h"
 #include "os/reactor.h"
@@ -26,7 +26,7 @@ struct Transport {
   Reactor& reactor;
   std::string group;
   TlsIdentity identity;
-  Crew crew;
+  env::Crew crew;
   std::unique_ptr<env::Worker> handshakes;  // One takes a millisecond, and callers come in crowds.
   Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
   Introducer* introducer = nullptr;

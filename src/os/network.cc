@@ -44,7 +44,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
                    reactor,
                    config.group,
                    std::move(identity),
-                   {reactor, "tls", kTlsThreads},
+                   {reactor, "tls", env::Priority::kUrgent, kTlsThreads},
                    reactor.worker("handshakes", env::Priority::kBackground),
                    limits.greeting,
                    introducer} {}
