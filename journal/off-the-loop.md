@@ -62,6 +62,13 @@ The likely cause, by reading, is that a guest's kernel does not take a halted vi
 
 Kernels before 6.12 ignore the slice. None was measured.
 
+With that in place, writeback in pieces of 64 KiB was tried again, for the spool's bursts. It gained nothing steady, so what a backlog adds is still untraced.
+
+| p99 | Calm | Outage | Resync | 2,500/s |
+|---|---|---|---|---|
+| **1 MiB** | 1.8 1.9 1.8 | 2.6 2.7 3.1 | 3.6 3.3 3.6 | 1.4 1.8 1.8 |
+| 64 KiB | 1.6 1.7 1.9 | 2.8 2.7 2.6 | 3.6 3.2 3.7 | 1.5 1.5 1.8 |
+
 ## Sixty hosts on one machine
 
 `bench peak --rate 100000 --volume-size 32MiB --duration 3s`, on tmpfs. Two runs each; in a third the machine was starved.
@@ -78,5 +85,5 @@ Kernels before 6.12 ignore the slice. None was measured.
 | `SCHED_IDLE` | 121 with 9 shards mirrored, 14 | 1,575, 747 |
 | Real-time priority | Half the rate | |
 
-No setting comes near 5 ms. The three better rows ran together, apart from the others, so they need another sitting. One of them says that the changes above cost a crowded machine a quarter of its p99.
+No setting comes near 5 ms. The three better rows ran together, apart from the others, and a second sitting was starved throughout. One of them says that the changes above cost a crowded machine a quarter of its p99.
 A write costs 255 µs there, and the profile is flat: of the loops' time, TLS reads take 16%, NBD 12%, sending runs 10% and keeping them 7%.
