@@ -10,7 +10,9 @@
 namespace tidemark::ship {
 namespace {
 
-constexpr std::uint64_t kWorthwhileBytes = 64 * kKiB;
+// Each batch costs wake-ups at both ends. But all shards send what is left at the same cut, which
+// then waits for the link to carry it.
+constexpr std::uint64_t kWorthwhileBytes = 128 * kKiB;
 constexpr std::uint64_t kSpoolAheadBytes = 8 * kMiB;
 constexpr std::uint64_t kBehindCuts = 8;
 // A read waits for the applier, which moves in steps of up to 4 MiB. To catch up with a busy shard

@@ -19,6 +19,8 @@ static_assert(kMaxUnpacked <= refer::Window::kMostUnstored);
 constexpr std::uint64_t kMaxArrivedBytes = 64 * kMiB;
 constexpr std::size_t kMaxArrivedBatches = 2048;
 constexpr std::size_t kMaxProgressBytes = 400;
+constexpr std::uint64_t kMostGatheredBytes = 384 * kKiB;  // A cut waits while they are unpacked.
+constexpr Nanos kLongestGathering = 30ms;                 // Usually a cut comes first.
 
 std::vector<std::uint64_t> whole_members(const wire::SiteRecord& record) {
   wire::SiteRecord bare;
@@ -134,9 +136,23 @@ Status Receiver::take(proto::Batch head, Bytes body) {
     return fail("the source sent far more than was acknowledged");
   }
   ++arrived_count_;
+  ++gathered_;
+  gathered_bytes_ += pieces->data_bytes;
+  const bool waits =
+      head.may_wait() && gathered_ < kMaxUnpacked && gathered_bytes_ < kMostGatheredBytes;
   arrived_.push_back({std::move(head), std::move(*pieces), std::move(body)});
-  on_inbox_change();
+  if (!waits) {
+    stop_gathering();
+  } else if (!gather_timer_->is_set()) {
+    gather_timer_->set(kLongestGathering);
+  }
   return {};
+}
+
+void Receiver::stop_gathering() {
+  gather_timer_->cancel();
+  gathered_ = gathered_bytes_ = 0;
+  on_inbox_change();
 }
 
 void Receiver::on_inbox_change() {
@@ -148,6 +164,7 @@ void Receiver::on_inbox_change() {
       inbox_.append(batch.pieces, batch.data, batch.head.after());
       ++appended_;
       if (batch.head.wants_receipt()) receipt.set_receipt(batch.head.after().batches());
+      batch.head.set_may_wait(unpacked_.size() > 1);
       events_.on_batch(batch.pieces, batch.data, batch.head);
       unpacked_.pop_front();
     }
@@ -183,12 +200,14 @@ Status Receiver::Batch::unpack(Decompressor& decompressor) {
 }
 
 void Receiver::unpack_more() {
-  for (; admitted_ < arrived_.size() && admitted_ + unpacking_ + unpacked_.size() < kMaxUnpacked;
+  for (; admitted_ + gathered_ < arrived_.size() &&
+         admitted_ + unpacking_ + unpacked_.size() < kMaxUnpacked;
        ++admitted_) {
     Batch& batch = arrived_[admitted_];
     if (!batch.head.has_references()) continue;
     batch.assembly = resolver_.admit(batch.pieces.list, batch.head.references());
   }
+  std::vector<Batch> packed;
   while (admitted_ > 0 && (!arrived_.front().assembly || arrived_.front().assembly->is_ready())) {
     Batch batch = std::move(arrived_.front());
     arrived_.pop_front();
@@ -196,23 +215,30 @@ void Receiver::unpack_more() {
     arrived_bytes_ -= batch.data.size();
     if (!batch.is_packed() && unpacking_ == 0) {
       unpacked_.push_back(std::move(batch));
-      continue;
+    } else {
+      ++unpacking_;
+      packed.push_back(std::move(batch));
     }
-    ++unpacking_;
-    const bool refers = batch.head.references().gaps_size() > 0;
-    worker_.compute(
-        [batch = std::move(batch), decompressor = decompressor_]() mutable -> Result<Batch> {
-          TRY(batch.unpack(*decompressor));
-          return std::move(batch);
-        },
-        lifetime_.guard([this, refers](Result<Batch> unpacked) {
-          --unpacking_;
-          if (!unpacked && refers) return refuse_references(unpacked.error());
-          if (!unpacked) return events_.on_error(unpacked.error());
-          unpacked_.push_back(std::move(*unpacked));
-          on_inbox_change();
-        }));
   }
+  if (!packed.empty()) unpack_together(std::move(packed));
+}
+
+void Receiver::unpack_together(std::vector<Batch> batches) {
+  const bool refers = std::ranges::any_of(
+      batches, [](const Batch& batch) { return batch.head.references().gaps_size() > 0; });
+  worker_.compute(
+      [batches = std::move(batches),
+       decompressor = decompressor_]() mutable -> Result<std::vector<Batch>> {
+        for (Batch& batch : batches) TRY(batch.unpack(*decompressor));
+        return std::move(batches);
+      },
+      lifetime_.guard([this, refers](Result<std::vector<Batch>> unpacked) {
+        if (!unpacked && refers) return refuse_references(unpacked.error());
+        if (!unpacked) return events_.on_error(unpacked.error());
+        unpacking_ -= unpacked->size();
+        std::ranges::move(*unpacked, std::back_inserter(unpacked_));
+        on_inbox_change();
+      }));
 }
 
 void Receiver::refuse_references(const Error& error) {
@@ -236,10 +262,12 @@ void Receiver::acknowledge() {
     if (held->batches() < acknowledged_progress_.batches()) held = &acknowledged_progress_;
   }
   const std::uint64_t taken = appended_ - inbox_.unsynced_batches();
+  const bool tells_of_commits = !events_.is_from_partner || committed == 0 || is_full();
   // While a partner confirms, a batch is news only once it has. Neither term of the sum falls.
-  const auto news = std::tuple(held == &inbox_.durable() ? taken : std::get<0>(*acknowledged_),
-                               lowest_live + commitment.record.members().version(), committed,
-                               is_full(), events_.is_sick());
+  const auto news =
+      std::tuple(held == &inbox_.durable() ? taken : std::get<0>(*acknowledged_),
+                 (tells_of_commits ? lowest_live : 0) + commitment.record.members().version(),
+                 tells_of_commits ? committed : UINT64_MAX, is_full(), events_.is_sick());
   const bool moved = held->batches() != acknowledged_progress_.batches();
   if (std::exchange(acknowledged_, news) == news && !moved) return;
   acknowledged_progress_ = *held;

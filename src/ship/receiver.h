@@ -21,6 +21,7 @@ class Receiver {
     std::move_only_function<const proto::Progress*()> confirmed;
     Callback<const proto::ChangesRequest&, Callback<proto::Changes>> changes;
     std::move_only_function<bool()> is_sick;
+    bool is_from_partner = false;  // That hears of commits by itself.
   };
 
   // `worker` decompresses. `terms` must outlive it.
@@ -56,7 +57,9 @@ class Receiver {
   void answer_in_turn();
   void answer(const proto::DigestRequest& request);
   void drop_removed_volumes(Batch& batch) const;
+  void stop_gathering();
   void unpack_more();
+  void unpack_together(std::vector<Batch> batches);
   void refuse_references(const Error& error);
   void acknowledge();
 
@@ -71,6 +74,9 @@ class Receiver {
   std::deque<Batch> arrived_;
   std::size_t admitted_ = 0;  // The first so many that have arrived are in the resolver's hands.
   std::uint64_t arrived_bytes_ = 0;
+  std::size_t gathered_ = 0;  // The last so many wait for another, to share its wake-ups and sync.
+  std::uint64_t gathered_bytes_ = 0;
+  std::unique_ptr<env::Timer> gather_timer_ = env_.loop.timer([this] { stop_gathering(); });
   std::size_t unpacking_ = 0;
   std::deque<Batch> unpacked_;        // Waiting for room in the journal.
   std::optional<Question> question_;  // It waits for the batches that came before it.

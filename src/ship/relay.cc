@@ -67,6 +67,7 @@ void Relay::forward(const Pieces& pieces, ByteView data, const proto::Batch& hea
   if (stage_ == Stage::kCatchingUp && pieces.list.empty()) return;
   Outgoing& outgoing = queue_.emplace_back(true, Content{pieces.list, Bytes(data)});
   if (stage_ != Stage::kCatchingUp) outgoing.after = head.after();
+  outgoing.may_wait = head.may_wait();
   pending_bytes_ += data.size();
   pump();
 }
@@ -222,6 +223,7 @@ void Relay::send(Outgoing outgoing) {
   proto::ToStandby message;
   proto::Batch& batch = *message.mutable_batch();
   for (const backlog::Piece& piece : outgoing.content.pieces) add_piece(batch, piece);
+  batch.set_may_wait(outgoing.may_wait);
   batch.set_is_catch_up(!outgoing.after || outgoing.attaches);
   const proto::Progress& ours = inbox_.newest();
   if (!outgoing.after && behind_.has_exact() && reach_of(ours) > reach_of(behind_)) {

@@ -57,6 +57,7 @@ class Relay {
     Content content;
     std::optional<proto::Progress> after;  // None while catching up.
     bool attaches = false;                 // It ends a catching up.
+    bool may_wait = false;
   };
   struct Unconfirmed {
     std::uint64_t bytes = 0;

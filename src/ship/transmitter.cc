@@ -35,7 +35,6 @@ Result<env::Message> read_and_compress(Draft& draft, refer::Finder& finder, refe
   draft.bytes = draft.data.size();
   TRY(take_out_references(draft, finder, reach));
   draft.head.set_is_compressed(compressor.compress(draft.data, level));
-  draft.head.set_wants_receipt(true);
   proto::ToStandby head;
   *head.mutable_batch() = std::move(draft.head);
   return wire::pack(head, std::move(draft.data));
@@ -82,9 +81,15 @@ void Transmitter::pump() {
                  [this] { return feed_.waiting_bytes(); });
 }
 
-bool Transmitter::lacks_a_receipt() const {
-  return received_ < in_flight_.size() &&
-         env_.clock.steady() - in_flight_[received_].sent_at > kLongestWithoutReceipt;
+Nanos Transmitter::unreceived_for() const {
+  return received_ < in_flight_.size() ? env_.clock.steady() - in_flight_[received_].sent_at : 0ns;
+}
+
+bool Transmitter::lacks_a_receipt() const { return unreceived_for() > kLongestWithoutReceipt; }
+
+bool Transmitter::are_acks_prompt() const {
+  return least_round_trip_ &&
+         std::max(last_ack_took_, unreceived_for()) <= *least_round_trip_ + *least_round_trip_ / 4;
 }
 
 bool Transmitter::may_start_batch() {
@@ -116,6 +121,9 @@ void Transmitter::encode(Draft draft) {
   }
   draft.head.set_is_falling_behind(is_falling_behind());
   const std::uint64_t batches = draft.head.after().batches();
+  const bool is_calm = allowance_.is_open() && !feed_.is_behind();
+  draft.head.set_may_wait(is_calm && !draft.cut);
+  draft.head.set_wants_receipt(!is_calm || !are_acks_prompt());
   const std::uint64_t reserved = draft.bytes;
   ++encoding_;
   in_flight_bytes_ += reserved;
@@ -155,7 +163,9 @@ void Transmitter::note_received(std::uint64_t batches) {
     if (lacks_a_receipt()) held_by_the_link_at_ = env_.clock.steady();
     const InFlight& batch = in_flight_[received_];
     received_bytes_ += batch.bytes;
-    allowance_.on_delivered(batch.bytes, env_.clock.steady() - batch.sent_at);
+    const Nanos round_trip = env_.clock.steady() - batch.sent_at;
+    least_round_trip_ = std::min(round_trip, least_round_trip_.value_or(round_trip));
+    allowance_.on_delivered(batch.bytes, round_trip);
   }
 }
 
@@ -173,6 +183,7 @@ void Transmitter::on_ack(const proto::Ack& ack) {
   note_received(ack.durable().batches());
   while (!in_flight_.empty() && in_flight_.front().batches <= ack.durable().batches()) {
     const InFlight& done = in_flight_.front();
+    last_ack_took_ = env_.clock.steady() - done.sent_at;
     in_flight_bytes_ -= done.bytes;
     in_flight_plain_bytes_ -= done.plain_bytes;
     received_bytes_ -= done.bytes;

@@ -2,7 +2,8 @@
 // Destroying it cancels it.
 //
 // The pacer is told only of the link: for it a batch is over with its receipt, so that the
-// standby's syncs neither use up the window nor pass for a queue.
+// standby's syncs neither use up the window nor pass for a queue. While the link is open and acks
+// are prompt, they serve as receipts.
 #pragma once
 
 #include <deque>
@@ -59,6 +60,8 @@ class Transmitter {
 
   std::uint64_t on_link_bytes() const { return in_flight_bytes_ - received_bytes_; }
   void note_received(std::uint64_t batches);
+  Nanos unreceived_for() const;
+  bool are_acks_prompt() const;
   bool may_start_batch();
   void encode(Draft draft);
   void send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes);
@@ -79,6 +82,8 @@ class Transmitter {
   std::uint64_t in_flight_plain_bytes_ = 0;
   std::size_t received_ = 0;  // The first so many in flight have their receipts.
   std::uint64_t received_bytes_ = 0;
+  std::optional<Nanos> least_round_trip_;
+  Nanos last_ack_took_{};
   Nanos held_by_the_link_at_ = Nanos::min();
   bool is_standby_full_ = false;
   bool is_outsider_ = false;

@@ -152,7 +152,8 @@ void Replica::connect(Sender sender, bool is_partner_sick, Callback<env::Message
           .confirmed = [this] { return confirmed(); },
           .changes = [this](const auto& request,
                             auto done) { events_.changes(request, std::move(done)); },
-          .is_sick = [this] { return vitals_->is_sick(); }});
+          .is_sick = [this] { return vitals_->is_sick(); },
+          .is_from_partner = is_partner});
   if (events_.read_tail) start_tail_reader();
   receiver_->on_inbox_change();
 }

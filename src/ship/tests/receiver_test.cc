@@ -26,6 +26,7 @@ class ReceiverTest : public store::StoreTest {
     store->set_events({.on_progress = [this] { inbox->on_store_progress(); }});
     auto on_reply = [this](const env::Message& message) {
       const auto reply = wire::unpack<proto::ToSource>(message.head).value();
+      if (reply.has_ack()) taken.push_back(reply.ack().batches_taken());
       if (reply.has_digests()) answer = reply.digests();
     };
     receiver.emplace(
@@ -39,13 +40,14 @@ class ReceiverTest : public store::StoreTest {
   }
 
   // A batch that fills the start of the volume.
-  void send(char filler, bool is_compressed = false) {
+  void send(char filler, bool is_compressed = false, bool may_wait = false) {
     Bytes data(64 * kKiB, filler);
     proto::ToStandby message;
     proto::Batch& batch = *message.mutable_batch();
     add_piece(batch, {{kData, 0, data.size()}, false, store::checksum_of(data)});
     batch.mutable_after()->set_format(kVersion);
     batch.mutable_after()->set_epoch(terms.epoch.number());
+    batch.set_may_wait(may_wait);
     if (is_compressed) {
       ASSERT_TRUE(compressor.compress(data, 1));
       batch.set_is_compressed(true);
@@ -74,6 +76,7 @@ class ReceiverTest : public store::StoreTest {
   Commitment stored{wire::first_record("east")};
   Terms terms;
   Compressor compressor;
+  std::vector<std::uint64_t> taken;  // As each ack said.
   std::optional<proto::Digests> answer;
   std::unique_ptr<env::Worker> worker =
       machine.env().loop.worker("unpack", env::Priority::kBackground);
@@ -94,6 +97,23 @@ TEST_F(ReceiverTest, ChecksumsCoverABatchThatIsBeingUnpacked) {
   send('b', true);
   machine.timing().background_job = usual;
   expect_checksums_of_all_that_was_sent();
+}
+
+TEST_F(ReceiverTest, BatchesThatMayWaitShareTheAckOfTheNext) {
+  taken.clear();
+  for (const char filler : {'a', 'b', 'c'}) {
+    send(filler, true, filler != 'c');
+    world.run_for(10ms);
+  }
+  world.run_for(1s);
+  EXPECT_THAT(taken, testing::ElementsAre(3));
+  EXPECT_EQ(read({kData, 0, 2}).value(), "cc");
+}
+
+TEST_F(ReceiverTest, ABatchWaitsOnlyAMomentForTheNext) {
+  send('a', true, true);
+  world.run_for(100ms);
+  EXPECT_EQ(taken.back(), 1U);
 }
 
 }  // namespace
