@@ -91,7 +91,7 @@ Result<std::deque<SpoolEntry>> SpoolFiles::load() {
 
 Status SpoolFiles::append(SpoolEntry& entry, ByteView stored) {
   entry.stored.length = stored.size();
-  entry.checksum = XXH3_64bits(stored.data(), stored.size());
+  entry.checksum = std::to_underlying(store::checksum_of(stored));
   if (!stored.empty()) {
     TRY(data_->write(entry.stored.offset, stored));
     data_->start_writeback();
@@ -110,7 +110,7 @@ Result<Span> SpoolFiles::read(const SpoolEntry& entry) {
   // The kernel's own read-ahead keeps too little in flight for a disk that takes time.
   data_->prefetch({entry.stored.offset, entry.stored.length + kMaxSpanBytes});
   TRY(data_->read(entry.stored.offset, stored));
-  if (XXH3_64bits(stored.data(), stored.size()) != entry.checksum) {
+  if (std::to_underlying(store::checksum_of(stored)) != entry.checksum) {
     return fail("{}/spool is damaged at offset {}", folder_, entry.stored.offset);
   }
   return Span::decode(stored, entry.begin, entry.end);

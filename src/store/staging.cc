@@ -1,7 +1,5 @@
 #include "store/staging.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cerrno>
 
@@ -21,7 +19,7 @@ constexpr std::uint64_t kZeroesForAByte = 4;  // In what they cost a step.
 std::string folder_name(std::uint64_t id) { return fmt::format("{:016x}", id); }
 
 StagedExtent describe(ByteView data, std::uint64_t position) {
-  return {data.size(), position, XXH3_64bits(data.data(), data.size())};
+  return {data.size(), position, std::to_underlying(checksum_of(data))};
 }
 
 // Bytes [skip, skip + length) of a staged extent whose content is `data`.
