@@ -42,6 +42,7 @@ def apply(lab: Lab, size: int, has_history: bool) -> None:
     lab.wait_until_replicated(timeout=600)
     left, committed = staged(lab), time.monotonic()
     wait_until(lambda: staged(lab) == 0, "staging to drain", 600)
+    run("sync", lab.volume_file("west-0", "mbx000", "db000.data"))
     ended = time.monotonic()
     print(f"committed after {committed - began:.1f} s with {left / 1e6:.0f} MB staged; in the "
           f"volume after {ended - began:.1f} s: {size / PAGE / (ended - began):.0f} pages/s")
