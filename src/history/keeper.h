@@ -153,6 +153,7 @@ class Keeper {
   std::map<wire::CallerId, Caller> callers_;
   proto::Bookmark bookmark_;
   Nanos bookmark_ends_at_{};
+  Bytes bookmarked_layout_;  // A restore, or another volume of the same name, changes it.
   Callback<> held_back_;
   KeptCuts kept_;
   std::optional<Borrower> borrower_;

@@ -46,6 +46,7 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
   if (request.has_bookmark() && service_.peer(id).is_operator) {
     bookmark_ = request.bookmark();
     bookmark_ends_at_ = env_.clock.boot() + kBookmarkLife;
+    bookmarked_layout_ = layout_().SerializeAsString();
   }
   proto::Reply answer;
   if (request.order_case() == proto::Request::ORDER_NOT_SET) {
@@ -367,7 +368,8 @@ void Keeper::send(wire::CallerId id, proto::Reply message, Bytes body) {
   caller.awaited.reset();
   message.set_id(caller.request);
   message.mutable_state()->MergeFrom(state());
-  if (caller.snapshot && !caller.scanner && env_.clock.boot() < bookmark_ends_at_) {
+  if (caller.snapshot && !caller.scanner && env_.clock.boot() < bookmark_ends_at_ &&
+      !bookmark_.volumes().empty() && bookmarked_layout_ == layout_().SerializeAsString()) {
     *message.mutable_bookmark() = bookmark_;
   }
   if (caller.snapshot) *message.mutable_pinned() = caller.snapshot->point();

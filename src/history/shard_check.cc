@@ -55,8 +55,10 @@ void ShardCheck::pass_finished_volumes() {
 
 proto::Bookmark ShardCheck::bookmark() const {
   proto::Bookmark bookmark;
-  for (const auto& volume : volumes_)
+  for (const config::Volume& volume : volumes_) {
     bookmark.add_volumes(std::to_underlying(volume_id(volume.name)));
+    bookmark.add_sizes(volume.size);
+  }
   bookmark.set_finished_volumes(volume_);
   bookmark.set_offset(offset_);
   return bookmark;
@@ -68,6 +70,7 @@ void ShardCheck::resume(const Answers& pinned) {
   for (const auto& answer : pinned) {
     const proto::Bookmark& kept = answer->reply.bookmark();
     if (!std::ranges::equal(kept.volumes(), bookmark().volumes())) return;
+    if (!std::ranges::equal(kept.sizes(), bookmark().sizes())) return;
     place = std::min(place, {kept.finished_volumes(), kept.offset()});
   }
   std::tie(volume_, offset_) = std::max(place, {volume_, offset_});
@@ -86,7 +89,7 @@ void ShardCheck::run(Lines lines, Callback<Status> done) {
 void ShardCheck::scan() {
   pass_finished_volumes();
   proto::Request request;
-  if (is_clean_) *request.mutable_bookmark() = bookmark();
+  *request.mutable_bookmark() = is_clean_ ? bookmark() : proto::Bookmark{};
   if (is_done()) return ask_all(lines_, request, kPatience, [this](const Answers&) { finish({}); });
   const config::Volume& volume = volumes_[volume_];
   const bool is_fine = !suspects_.empty();

@@ -133,6 +133,23 @@ TEST(Verify, GoesOnOnceWhereItWasInterrupted) {
   EXPECT_EQ(verify_up_to(rig, UINT64_MAX).read_bytes, all);
 }
 
+TEST(Verify, ARunThatLacksACopyVoidsWhatAnEarlierOneFoundEqual) {
+  Rig rig(1, kOneLargeShard);
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.catch_up());
+  verify_up_to(rig, 5 * kMiB);
+  rig.network().partition("west-0", "west-1");
+  rig.run_for(2s);
+  {
+    const Verification lacking(rig.env(), rig.config(), {}, {.rate = kMiB},
+                               {[](const Finding&) {}, [](const Outcome&) {}});
+    ASSERT_TRUE(rig.world().run_until([&] { return !lacking.progress().awaited.empty(); }, 1min));
+    ASSERT_TRUE(rig.world().run_until([&] { return lacking.progress().read_bytes > 0; }, 2min));
+  }
+  rig.network().heal_all();
+  EXPECT_EQ(verify_up_to(rig, UINT64_MAX).resumed_share, 0);
+}
+
 TEST(Verify, SaysSoWhenTheSourceIsGone) {
   Rig rig;
   ASSERT_OK(rig.start());
