@@ -7,7 +7,7 @@ namespace {
 
 // Beyond the chunk. Enough to fill a deep queue, and few enough that the engine's reads get a turn.
 constexpr std::size_t kExtentsAhead = 128;
-constexpr std::uint64_t kBytesAhead = 2 * kMiB;
+constexpr std::uint64_t kBytesAhead = 4 * kMiB;
 
 }  // namespace
 

@@ -9,7 +9,7 @@ namespace tidemark::ship {
 
 inline constexpr std::uint32_t kTransferVersion = 2;
 // Sent and not yet answered, before compression.
-inline constexpr std::uint64_t kMostTransferBytes = 32 * kMiB;
+inline constexpr std::uint64_t kMostTransferBytes = 64 * kMiB;
 inline constexpr std::size_t kMostTransferBatches = 1024;
 
 using TransferLine = wire::Caller<proto::TransferRequest, proto::TransferReply>;

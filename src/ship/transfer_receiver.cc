@@ -32,7 +32,9 @@ Status TransferReceiver::obey(Asker asker, proto::TransferRequest request, Bytes
     decompressor_ = std::make_shared<Decompressor>();
   }
   if (request.has_digests()) return answer(asker, request);
-  return take(asker, std::move(*request.mutable_batch()), std::move(body));
+  if (request.has_batch()) return take(asker, std::move(*request.mutable_batch()), std::move(body));
+  reply(asker, {});  // A receipt for all that came before.
+  return {};
 }
 
 Status TransferReceiver::answer(Asker asker, const proto::TransferRequest& request) {

@@ -126,22 +126,29 @@ void TransferSender::encode(Content content) {
 }
 
 void TransferSender::send(proto::Batch head, Bytes body, std::uint64_t plain_bytes) {
-  proto::TransferRequest request;
-  request.set_ticket(order_.ticket);
+  proto::TransferRequest bare;
+  bare.set_ticket(order_.ticket);
+  proto::TransferRequest request = bare;
   *request.mutable_batch() = std::move(head);
   link_bytes_ += body.size();
-  auto on_written = [this, plain_bytes, bytes = body.size(),
-                     sent_at = env_.clock.steady()](const Result<TransferLine::Answer>& answer) {
+  auto on_written = [this, plain_bytes](const Result<TransferLine::Answer>& answer) {
     if (!answer) return finish(std::unexpected(answer.error()));
-    const Nanos now = env_.clock.steady();
-    window_.add_delivered(bytes, now - sent_at, now);
-    link_bytes_ -= bytes;
     --open_batches_;
     open_bytes_ -= plain_bytes;
     moved_bytes_ += plain_bytes;
     pump();
   };
+  // The window goes by receipts, so that the receiver's syncs do not pass for a queue on the link.
+  auto on_received = [this, bytes = body.size(),
+                      sent_at = env_.clock.steady()](const Result<TransferLine::Answer>& answer) {
+    if (!answer) return finish(std::unexpected(answer.error()));
+    const Nanos now = env_.clock.steady();
+    window_.add_delivered(bytes, now - sent_at, now);
+    link_bytes_ -= bytes;
+    pump();
+  };
   line_.ask(std::move(request), std::move(body), on_written);
+  line_.ask(std::move(bare), {}, on_received);
 }
 
 void TransferSender::finish(Status outcome) {
