@@ -22,7 +22,8 @@ const std::string kVolume = "db000.data";
 struct Plan {
   Nanos disk = 5ms;
   std::uint64_t pages = 20'000;
-  std::vector<std::string> rows{"copy", "adopt", "verify", "missed", "rebuild", "restore", "past"};
+  std::vector<std::string> rows{"copy",   "adopt",   "verify",  "quick",
+                                "missed", "rebuild", "restore", "past"};
 
   bool has(const std::string& row) const { return std::ranges::count(rows, row) > 0; }
 };
@@ -43,6 +44,7 @@ class Bulk {
     TRY(begin());
     for (const auto& [row, step] : {std::pair{"adopt", &Bulk::adopt},
                                     {"verify", &Bulk::verify},
+                                    {"quick", &Bulk::verify_quickly},
                                     {"missed", &Bulk::miss_writes},
                                     {"rebuild", &Bulk::rebuild},
                                     {"restore", &Bulk::restore}}) {
@@ -159,6 +161,9 @@ class Bulk {
   // Earlier releases have a limit unless they are given one.
   Status verify() {
     return row("verify", 0, [&] { return order({"verify", "--rate", "100GB/s"}, kWest); });
+  }
+  Status verify_quickly() {
+    return row("quick_verify", 0, [&] { return order({"verify", "--quick"}, kWest); });
   }
 
   // Its partner restarts meanwhile, and so has no list of them in memory.

@@ -21,6 +21,7 @@ struct VerifyOptions {
   bool trust_source = false;
   bool yes = false;
   bool from_start = false;
+  bool quick = false;
 };
 
 std::string verdict_on(const history::Finding& finding) {
@@ -70,7 +71,8 @@ Result<history::CheckOptions> check_options(const config::Config& config,
   return history::CheckOptions{.rate = *rate,
                                .repair = options.repair && options.yes,
                                .trust_source = options.trust_source,
-                               .resumes = !options.from_start};
+                               .resumes = !options.from_start,
+                               .is_quick = options.quick};
 }
 
 void say_what_is_left(const Tally& tally, const VerifyOptions& options) {
@@ -112,7 +114,9 @@ Status verify(const Invocation& invocation, const VerifyOptions& options) {
                              [&](const history::Finding& finding) { tally.add(finding); }, done});
   });
 
-  if (!outcome.cuts.empty()) {
+  if (!outcome.cuts.empty() && options.quick) {
+    fmt::print("Compared the stored checksums at cut {}.\n", fmt::join(outcome.cuts, ", then "));
+  } else if (!outcome.cuts.empty()) {
     fmt::print("Compared {} of data at cut {}.\n",
                config::format_size(verification->progress().read_bytes),
                fmt::join(outcome.cuts, ", then "));
@@ -143,6 +147,7 @@ void add_verify_command(CLI::App& app) {
   command.add_option("--rate", options->rate, "A limit to how fast each shard is read")
       ->capture_default_str();
   command.add_option("--volume", options->volumes, "Compare only this one; may be repeated");
+  command.add_flag("--quick", options->quick, "Read only blocks whose stored checksums differ");
   command.add_flag("--from-start", options->from_start,
                    "Do not go on where an interrupted run stopped");
   auto* repair =

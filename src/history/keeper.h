@@ -75,8 +75,9 @@ class Keeper {
     bool wants_partings = false;
     Lsn head_at_pin{};
     std::shared_ptr<Snapshot> snapshot;
-    std::unique_ptr<Sending> sending;  // These two are of that.
+    std::unique_ptr<Sending> sending;  // These three are of that.
     std::unique_ptr<Scanner> scanner;
+    compare::Ask answerer;
   };
 
   void on_request(wire::CallerId id, const proto::Request& request, Bytes body);
@@ -84,6 +85,9 @@ class Keeper {
   std::string partner() const;  // The node with the shard's other copy in this site, or empty.
   Status use_view(wire::CallerId id, const proto::Request& request, Bytes body);
   Status send_view(wire::CallerId id, const proto::Send& order, store::OnBad on_bad);
+  Result<ship::VolumeSizes> sizes_of(
+      const google::protobuf::Map<std::uint32_t, std::uint64_t>& asked) const;
+  Status compare_view(wire::CallerId id, const proto::Compare& order);
   void scan(wire::CallerId id, const proto::Scan& order);
   void repair(wire::CallerId id, const Extent& extent, Bytes content);
   Status lend(wire::CallerId id, const proto::Borrow& order);

@@ -63,7 +63,8 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
     return fail("only an operator's certificate may give orders");
   } else if (request.has_pin()) {
     return pin(id, request.pin());
-  } else if (request.has_scan() || request.has_read() || request.has_send()) {
+  } else if (request.has_scan() || request.has_read() || request.has_send() ||
+             request.has_compare()) {
     return use_view(id, request, {});
   } else if (request.has_stop_drill()) {
     if (drill_ && drill_->written_bytes() > request.stop_drill()) {
@@ -115,6 +116,7 @@ Status Keeper::use_view(wire::CallerId id, const proto::Request& request, Bytes 
   }
   const store::OnBad on_bad = on_bad_of(request);
   if (request.has_send()) return send_view(id, request.send(), on_bad);
+  if (request.has_compare()) return compare_view(id, request.compare());
   const Extent extent = extent_of(request.has_scan()   ? request.scan().range()
                                   : request.has_read() ? request.read()
                                                        : request.mend());
@@ -137,13 +139,36 @@ Status Keeper::use_view(wire::CallerId id, const proto::Request& request, Bytes 
   return {};
 }
 
-Status Keeper::send_view(wire::CallerId id, const proto::Send& order, store::OnBad on_bad) {
-  Caller& caller = callers_.at(id);
-  for (const auto& [volume, size] : order.sizes()) {
+Result<ship::VolumeSizes> Keeper::sizes_of(
+    const google::protobuf::Map<std::uint32_t, std::uint64_t>& asked) const {
+  ship::VolumeSizes sizes;
+  for (const auto& [volume, size] : asked) {
     if (size == 0 || size > store_.volume_size(VolumeId{volume}).value_or(0)) {
       return fail("it has no such range: give the command and the nodes the same config");
     }
+    sizes[VolumeId{volume}] = size;
   }
+  return sizes;
+}
+
+Status Keeper::compare_view(wire::CallerId id, const proto::Compare& order) {
+  const auto sizes = sizes_of(order.sizes());
+  TRY(sizes);
+  Caller& caller = callers_.at(id);
+  caller.answerer = compare::ask_of(
+      env_.loop, original_of(caller.snapshot, store::OnBad::kMark).compared(), *sizes);
+  caller.answerer(order.question(), [this, id](Result<compare::proto::Answer> compared) {
+    if (!compared) return reply(id, std::unexpected(compared.error()));
+    proto::Reply answer;
+    *answer.mutable_compared() = std::move(*compared);
+    send(id, std::move(answer));
+  });
+  return {};
+}
+
+Status Keeper::send_view(wire::CallerId id, const proto::Send& order, store::OnBad on_bad) {
+  Caller& caller = callers_.at(id);
+  TRY(sizes_of(order.sizes()));
   if (!config_.nodes.contains(order.node())) return fail("it knows no node {}", order.node());
   if (!caller.sending) {
     caller.sending = std::make_unique<Sending>(env_, shard_, caller.snapshot, order, on_bad);
@@ -216,6 +241,7 @@ void Keeper::repair(wire::CallerId id, const Extent& extent, Bytes content) {
 Status Keeper::pin(wire::CallerId id, const proto::Pin& pin) {
   Caller& caller = callers_.at(id);
   caller.head_at_pin = store_.head();
+  caller.answerer = {};
   caller.scanner.reset();
   caller.sending.reset();
   caller.snapshot.reset();

@@ -5,6 +5,14 @@ namespace {
 
 constexpr Nanos kReportInterval = 250ms;
 
+ship::TransferSender::Order order_of(const std::string& shard, const proto::Send& order) {
+  ship::VolumeSizes volumes;
+  for (const auto& [id, size] : order.sizes()) volumes[VolumeId{id}] = size;
+  return {shard, order.node(), order.ticket(), std::move(volumes), order.skips_marks()};
+}
+
+}  // namespace
+
 ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnBad on_bad) {
   ship::Original original;
   original.read = original.read_mended = [=](const Extent& extent, Callback<Result<Bytes>> done) {
@@ -28,14 +36,6 @@ ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnB
   };
   return original;
 }
-
-ship::TransferSender::Order order_of(const std::string& shard, const proto::Send& order) {
-  ship::VolumeSizes volumes;
-  for (const auto& [id, size] : order.sizes()) volumes[VolumeId{id}] = size;
-  return {shard, order.node(), order.ticket(), std::move(volumes), order.skips_marks()};
-}
-
-}  // namespace
 
 Sending::Sending(env::Env env, const std::string& shard, const std::shared_ptr<Snapshot>& snapshot,
                  const proto::Send& order, store::OnBad on_bad)

@@ -7,6 +7,8 @@
 
 namespace tidemark::history {
 
+ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnBad on_bad);
+
 class Sending {
  public:
   Sending(env::Env env, const std::string& shard, const std::shared_ptr<Snapshot>& snapshot,

@@ -7,8 +7,25 @@
 
 namespace tidemark::history {
 namespace {
+
 constexpr Nanos kPatience = 60s;
 constexpr Nanos kStepTime = 500ms;  // Beside which a round trip counts for little.
+
+compare::Ask ask_of(Line& line, const compare::VolumeSizes& sizes) {
+  proto::Request request;
+  for (const auto& [volume, size] : sizes) {
+    (*request.mutable_compare()->mutable_sizes())[std::to_underlying(volume)] = size;
+  }
+  return [&line, request](compare::proto::Question question,
+                          Callback<Result<compare::proto::Answer>> done) mutable {
+    *request.mutable_compare()->mutable_question() = std::move(question);
+    line.ask(request, {}, kPatience, [done = std::move(done)](Result<Answer> answer) mutable {
+      if (!answer) return done(std::unexpected(answer.error()));
+      done(std::move(*answer->reply.mutable_compared()));
+    });
+  };
+}
+
 }  // namespace
 
 ShardCheck::ShardCheck(env::Env env, std::vector<config::Volume> volumes, CheckOptions options,
@@ -65,7 +82,7 @@ proto::Bookmark ShardCheck::bookmark() const {
 }
 
 void ShardCheck::resume(const Answers& pinned) {
-  if (!std::exchange(options_.resumes, false)) return;
+  if (!std::exchange(options_.resumes, false) || is_quick()) return;
   std::pair<std::size_t, std::uint64_t> place{volumes_.size(), 0};
   for (const auto& answer : pinned) {
     const proto::Bookmark& kept = answer->reply.bookmark();
@@ -81,6 +98,7 @@ void ShardCheck::resume(const Answers& pinned) {
 void ShardCheck::run(Lines lines, Callback<Status> done) {
   lines_ = std::move(lines);
   done_ = std::move(done);
+  dissent_.reset();
   suspects_.clear();
   unsettled_.clear();
   timer_->set(0ns);
@@ -89,10 +107,13 @@ void ShardCheck::run(Lines lines, Callback<Status> done) {
 void ShardCheck::scan() {
   pass_finished_volumes();
   proto::Request request;
-  *request.mutable_bookmark() = is_clean_ ? bookmark() : proto::Bookmark{};
+  if (!is_quick() || !suspects_.empty()) {
+    *request.mutable_bookmark() = is_clean_ && !is_quick() ? bookmark() : proto::Bookmark{};
+  }
   if (is_done()) return ask_all(lines_, request, kPatience, [this](const Answers&) { finish({}); });
   const config::Volume& volume = volumes_[volume_];
   const bool is_fine = !suspects_.empty();
+  if (is_quick() && !is_fine) return find_suspect();
   proto::Scan& scan = *request.mutable_scan();
   *scan.mutable_range() = range_of({volume_id(volume.name), offset_,
                                     (is_fine ? suspects_.front().end() : volume.size) - offset_});
@@ -105,6 +126,25 @@ void ShardCheck::scan() {
   next_scan_at_ = env_.clock.steady();
   ask_all(lines_, request, kPatience,
           [this, scan](const Answers& answers) { on_digests(answers, scan); });
+}
+
+void ShardCheck::find_suspect() {
+  const config::Volume& volume = volumes_[volume_];
+  const Extent rest{volume_id(volume.name), offset_, volume.size - offset_};
+  if (!dissent_) {
+    compare::VolumeSizes sizes;
+    for (const config::Volume& left : std::span(volumes_).subspan(volume_)) {
+      if (left.size != 0) sizes[volume_id(left.name)] = left.size;
+    }
+    dissent_.emplace(env_.loop, sizes, backlog::begin_of(rest), lines_.size(),
+                     [&](std::size_t party) { return ask_of(*lines_[party], sizes); });
+  }
+  if (const auto suspect = dissent_->first_in(rest, kTurnBytes)) {
+    if (suspect->length != 0) suspects_.push_back(*suspect);
+    scanned_to_ = suspect->end();
+    return settle_next();
+  }
+  dissent_->walk(kTurnBytes, [this](const Status& walked) { walked ? scan() : finish(walked); });
 }
 
 void ShardCheck::on_digests(const Answers& answers, const proto::Scan& scan) {

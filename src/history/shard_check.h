@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "history/dissent.h"
 #include "history/line.h"
 #include "history/verdict.h"
 
@@ -15,6 +16,7 @@ struct CheckOptions {
   bool trust_source = false;  // or there too.
   bool fetch = false;         // In place of a repair, each finding gets the source's bytes.
   bool resumes = false;       // Leaves out what an interrupted run has found equal.
+  bool is_quick = false;      // Leaves out where the stored checksums agree.
 };
 
 struct Finding {
@@ -39,6 +41,7 @@ class ShardCheck {
   bool is_to_compare(const std::string& name) const;
   // Goes to the earliest of the bookmarks in the answers to a pin, if each has one.
   void resume(const Answers& pinned);
+  bool is_quick() const { return options_.is_quick; }  // It neither uses nor leaves bookmarks.
   void leave_no_more_bookmarks() { is_clean_ = false; }
   // `lines` begin with the source's. It hangs them up before `done`.
   void run(Lines lines, Callback<Status> done);
@@ -50,6 +53,7 @@ class ShardCheck {
  private:
   void pass_finished_volumes();
   void scan();
+  void find_suspect();
   proto::Bookmark bookmark() const;
   void on_digests(const Answers& answers, const proto::Scan& scan);
   void settle_next();
@@ -69,6 +73,7 @@ class ShardCheck {
   std::uint64_t scanned_to_ = 0;  // Up to here, all is equal but for the two below.
   std::deque<Extent> suspects_;   // To be compared in small blocks.
   std::deque<Difference> unsettled_;
+  std::optional<Dissent> dissent_;
   std::uint64_t read_bytes_ = 0;
   std::uint64_t resumed_bytes_ = 0;
   std::uint64_t step_bytes_ = 32 * kMiB;  // Of one scan.

@@ -157,7 +157,7 @@ void Verification::start(Job& job, const Answers& pinned) {
     }
   }
   if (!job.absent.empty()) job.check->leave_no_more_bookmarks();
-  job.source = job.lines.front();
+  if (!job.check->is_quick()) job.source = job.lines.front();
   job.check->resume(pinned);
   job.check->run(job.lines, [this, &job](const Status& outcome) { end_job(job, outcome); });
 }

@@ -39,7 +39,7 @@ class Verification {
     std::unique_ptr<ShardCheck> check;
     Lines lines;                      // Of this round: the source's first.
     std::vector<std::string> absent;  // Why copies took no part.
-    Line* source = nullptr;           // Once it has begun.
+    Line* source = nullptr;           // Once it may hold a bookmark.
     std::string problem;
     bool is_waiting = false;
   };

@@ -189,6 +189,48 @@ TEST_P(VerifySeeds, RepairsWithoutUndoingNewerWrites) {
   EXPECT_THAT(findings, IsEmpty());
 }
 
+TEST_P(VerifySeeds, AQuickRunRaisesNoFalseAlarmUnderLoad) {
+  Rig rig(GetParam(), simulator::Shape{.is_prefilled = true});
+  ASSERT_OK(rig.start());
+  rig.run_for(1s);
+  std::vector<Finding> findings;
+  EXPECT_THAT(rig.verify({.is_quick = true}, findings).problems, IsEmpty());
+  EXPECT_THAT(findings, IsEmpty());
+}
+
+TEST(Verify, AQuickRunFindsWhatAFullOneDoesAndReadsLittleElse) {
+  Rig rig(1, kOneLargeShard);
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.catch_up());
+  rig.run_for(10s);
+  const std::string folder = simulator::folder_of("s0");
+  std::uint64_t offset = 0;
+  for (const std::string node : {"west-1", "west-0"}) {
+    rig.machine(node).kill();
+    fake::Disk& disk = rig.machine(node).disk();
+    for (const std::uint64_t gap : {6 * kMiB + 5, 20 * kKiB}) {
+      disk.flip_bit(folder + "/volumes/s0.data", offset += gap);
+    }
+    ASSERT_OK(disk.open(folder + "/trust-volume-s0.data", env::OpenMode::kCreate));
+    rig.hosts().start(node);
+    rig.run_for(20s);
+  }
+  const auto found_by = [&](const CheckOptions& options) {
+    std::vector<Finding> findings;
+    EXPECT_THAT(rig.verify(options, findings).problems, IsEmpty());
+    std::vector<std::tuple<std::uint64_t, std::uint64_t, std::vector<std::string>>> all;
+    all.reserve(findings.size());
+    for (const Finding& one : findings) all.emplace_back(one.offset, one.length, one.copies);
+    return all;
+  };
+  const auto expected = found_by({});
+  ASSERT_EQ(expected.size(), 4);
+  const fake::DiskCounters& counters = rig.machine("east-0").disk().counters();
+  const std::uint64_t read_before = counters.bytes_read;
+  EXPECT_EQ(found_by({.is_quick = true}), expected);
+  EXPECT_LT(counters.bytes_read - read_before, kMiB);
+}
+
 // What each party read in one block: a hash, 0 for zeroes, or -1 for an error.
 std::optional<Doubt> doubt_among(const std::vector<int>& opinions) {
   std::vector<proto::Digests> digests(opinions.size());
