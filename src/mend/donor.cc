@@ -1,6 +1,7 @@
 #include "mend/donor.h"
 
 #include "history/protocol.h"
+#include "ship/original.h"
 #include "store/blocks.h"
 #include "wire/record.h"
 
@@ -64,6 +65,8 @@ void Donor::on_request(wire::CallerId caller, const proto::Request& request) {
   }
   const Extent range = history::extent_of(request.range());
   if (request.has_find()) return find(range, request.find(), std::move(answer));
+  if (request.has_question())
+    return give_digests(range.volume, request.question(), std::move(answer));
   if (request.has_resend()) return resend(range, request.resend(), std::move(answer));
   fetches_.push_back({range, request.fetch(), std::move(answer),
                       copy_.env.clock.steady() + kLongestWaitForTheStream});
@@ -113,26 +116,25 @@ void Donor::read_for(Fetch fetch) {
     *reply.add_held() = progress.exact();
     if (progress.has_newest()) *reply.add_held() = progress.newest();
     const Row row = row_of(fetch.range, *content);
-    if (fetch.order.only_sums()) {
-      pack_sums(row, reply);
-      return add_next_data(fetch.range, std::move(reply), std::move(fetch.answer));
-    }
-    Bytes body = pack_row(row, reply);
+    if (fetch.order.only_sums()) pack_sums(row, reply);
+    Bytes body = fetch.order.only_sums() ? Bytes() : pack_row(row, reply);
     fetch.answer(std::pair(std::move(reply), std::move(body)));
   };
   copy_.store.read(range, lifetime_.guard(std::move(on_read)), store::OnBad::kMark);
 }
 
-void Donor::add_next_data(const Extent& range, proto::Reply reply, Answer answer) {
-  auto on_runs = [reply = std::move(reply),
-                  answer = std::move(answer)](const Result<std::vector<Extent>>& runs) mutable {
-    if (!runs) return answer(std::unexpected(runs.error()));
-    if (!runs->empty()) reply.set_next_data(runs->front().offset);
+void Donor::give_digests(VolumeId volume, const compare::proto::Question& question, Answer answer) {
+  const auto answerer =
+      answerers_.emplace(answerers_.end(), copy_.env.loop, ship::Original(copy_.store).compared(),
+                         compare::VolumeSizes{{volume, *copy_.store.volume_size(volume)}});
+  answerer->answer(question, [this, answerer, answer = std::move(answer)](
+                                 Result<compare::proto::Answer> digests) mutable {
+    answerers_.erase(answerer);
+    if (!digests) return answer(std::unexpected(digests.error()));
+    proto::Reply reply;
+    *reply.mutable_answer() = std::move(*digests);
     answer(std::pair(std::move(reply), Bytes()));
-  };
-  const std::uint64_t size = copy_.store.volume_size(range.volume).value_or(0);
-  if (range.end() >= size) return on_runs(std::vector<Extent>());
-  copy_.store.data_runs({range.volume, range.end(), size - range.end()}, 1, std::move(on_runs));
+  });
 }
 
 void Donor::resend(const Extent& range, const proto::Resend& order, Answer answer) {

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "compare/answerer.h"
 #include "mend/copy.h"
 #include "wire/callers.h"
 
@@ -27,11 +28,12 @@ class Donor {
   void find(const Extent& range, const proto::Find& order, Answer answer);
   void serve_fetches();
   void read_for(Fetch fetch);
-  void add_next_data(const Extent& range, proto::Reply reply, Answer answer);
+  void give_digests(VolumeId volume, const compare::proto::Question& question, Answer answer);
   void resend(const Extent& range, const proto::Resend& order, Answer answer);
 
   const Copy& copy_;
   std::size_t open_ = 0;
+  std::list<compare::Answerer> answerers_;
   std::list<Fetch> fetches_;  // Until the stream has brought what they ask for.
   // Where the stream last outlasted a fetch. It may itself be waiting for the answers.
   std::optional<Lsn> stood_still_at_;

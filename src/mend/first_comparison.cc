@@ -4,6 +4,7 @@
 
 #include "mirror/checked_file.h"
 #include "ship/layout.h"
+#include "ship/original.h"
 #include "store/blocks.h"
 
 namespace tidemark::mend {
@@ -12,6 +13,8 @@ namespace {
 constexpr std::uint32_t kFormat = 1;
 constexpr const char* kFile = "/compared";
 constexpr Nanos kPause = 50ms;  // After each range.
+// Of blocks that have no checksum yet. The scrub is soon ahead, and the trees then spare all reads.
+constexpr std::uint64_t kMostWalkedBytes = kMiB;
 constexpr Nanos kRetryDelay = 3s;
 constexpr Nanos kPatience = 20s;
 constexpr Nanos kSaveInterval = 10s;
@@ -83,6 +86,7 @@ void FirstComparison::count_disputed() {
 
 void FirstComparison::try_later() {
   step_lifetime_.renew();
+  dissent_.reset();
   timer_->set(kRetryDelay);
 }
 
@@ -103,26 +107,53 @@ void FirstComparison::begin_step() {
   const std::uint64_t size = copy_.whole_size(id);
   step_.volume = volume->name();
   step_.range = {id, offset};
-  step_.next_data = UINT64_MAX;
   if (offset >= size) return end_step();  // Its first copy makes all copies the same.
-  step_.range.length = std::min(kMostRangeBytes, size - offset);
   const config::Config& config = copy_.config;
   step_.unasked = config.copies_of(config.shards.at(copy_.shard),
                                    config.other_site(config.nodes.at(copy_.node).site));
   timer_->set(kPatience);
-  auto on_runs = step_lifetime_.guard([this](const Result<std::vector<Extent>>& runs) {
-    if (!runs) return try_later();
-    if (!runs->empty()) step_.next_data = runs->front().offset;
-    ask(true);
-  });
-  auto on_read = [this, size, on_runs](const Result<Bytes>& content) mutable {
+  const Extent rest{id, offset, size - offset};
+  if (const compare::VolumeSizes sizes{{id, size}};
+      std::exchange(walked_, sizes) != sizes || !dissent_) {
+    dissent_.emplace(copy_.env.loop, sizes, backlog::begin_of(rest), 1 + step_.unasked.size(),
+                     [&](std::size_t party) {
+                       return party == 0
+                                  ? compare::ask_of(copy_.env.loop,
+                                                    ship::Original(copy_.store).compared(), sizes)
+                                  : ask_of(step_.unasked[party - 1], rest);
+                     });
+  }
+  const auto suspect = dissent_->first_in(rest, kMostRangeBytes);
+  if (!suspect) {
+    // Unless this ends in time, the next step begins a new walk.
+    auto on_walked = [this, sizes = std::exchange(walked_, {})](const Status& walked) {
+      walked_ = sizes;
+      walked ? timer_->set(kPause) : try_later();
+    };
+    return dissent_->walk(kMostWalkedBytes, step_lifetime_.guard(on_walked));
+  }
+  step_.range = *suspect;
+  if (suspect->length == 0) return end_step();
+  auto on_read = [this](const Result<Bytes>& content) {
     if (!content) return try_later();
-    const Extent& range = step_.range;
-    step_.own = row_of(range, *content);
-    if (range.end() == size) return ask(true);
-    copy_.store.data_runs({range.volume, range.end(), size - range.end()}, 1, on_runs);
+    step_.own = row_of(step_.range, *content);
+    ask(true);
   };
   copy_.store.read(step_.range, step_lifetime_.guard(on_read), store::OnBad::kMark);
+}
+
+compare::Ask FirstComparison::ask_of(const std::string& node, const Extent& rest) {
+  const Extent block{rest.volume, rest.offset, std::min(rest.length, store::kBlockBytes)};
+  return [this, node, block](compare::proto::Question question,
+                             Callback<Result<compare::proto::Answer>> done) {
+    proto::Request request;
+    *request.mutable_question() = std::move(question);
+    peers_.ask(node, block, std::move(request),
+               [done = std::move(done)](Result<Line::Answer> answer) mutable {
+                 if (!answer) return done(std::unexpected(answer.error()));
+                 done(std::move(*answer->reply.mutable_answer()));
+               });
+  };
 }
 
 void FirstComparison::ask(bool only_sums) {
@@ -148,9 +179,6 @@ void FirstComparison::ask(bool only_sums) {
 void FirstComparison::on_sums(const Line::Answer& answer) {
   const auto sums = unpack_sums(step_.range, answer.reply);
   if (!sums) return try_later();
-  if (answer.reply.has_next_data()) {
-    step_.next_data = std::min(step_.next_data, answer.reply.next_data());
-  }
   auto agrees = [](const Bytes& own, const std::optional<store::BlockSum>& theirs) {
     return own.empty() || !theirs || store::block_sum(own) == *theirs;
   };
@@ -183,8 +211,7 @@ void FirstComparison::end_step() {
   timer_->cancel();
   proto::Compared next = compared_;
   next.set_volume(std::to_underlying(step_.range.volume));
-  next.set_offset(
-      std::max(step_.range.end(), step_.next_data - step_.next_data % store::kBlockBytes));
+  next.set_offset(step_.range.end());
   const Nanos now = copy_.env.clock.steady();
   if (step_.disputed.empty() && !next.is_done() && now < next_save_) {
     compared_ = next;

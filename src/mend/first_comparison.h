@@ -4,6 +4,7 @@
 #pragma once
 
 #include "history/disputed.h"
+#include "history/dissent.h"
 #include "mend/peers.h"
 
 namespace tidemark::mend {
@@ -22,13 +23,13 @@ class FirstComparison {
     Lsn since{};
     std::uint64_t epoch = 0;
     Row own;
-    std::uint64_t next_data = 0;
     std::vector<std::string> unasked;
     std::vector<history::Disputed> disputed;
   };
 
   void count_disputed();
   void begin_step();
+  compare::Ask ask_of(const std::string& node, const Extent& rest);
   void ask(bool only_sums);
   void on_sums(const Line::Answer& answer);
   void on_content(const Line::Answer& answer);
@@ -39,6 +40,8 @@ class FirstComparison {
   Peers& peers_;
   proto::Compared compared_;
   Step step_;
+  compare::VolumeSizes walked_;  // One volume.
+  std::optional<history::Dissent> dissent_;
   Nanos next_save_{};
   std::size_t disputed_files_ = 0;
   std::unique_ptr<env::Timer> timer_;

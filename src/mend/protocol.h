@@ -9,7 +9,7 @@
 
 namespace tidemark::mend {
 
-inline constexpr std::uint32_t kVersion = 1;
+inline constexpr std::uint32_t kVersion = 2;
 inline constexpr std::uint64_t kMostRangeBytes = 4 * kMiB;
 
 inline std::string service_of(const std::string& shard) { return "mend/" + shard; }
