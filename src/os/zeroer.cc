@@ -7,7 +7,9 @@
 namespace tidemark::os {
 namespace {
 constexpr Nanos kLongestPause = 20ms;  // The destructor waits for it.
-}
+constexpr std::uint64_t kFloodWriteBytes = 2 * kMiB;
+constexpr std::uint64_t kWritesOfLead = 4;
+}  // namespace
 
 Zeroer::Zeroer(env::Range range, std::function<Status(env::Range)> zero)
     : end_(range.offset + range.length),
@@ -19,7 +21,9 @@ void Zeroer::keep_clear_of(env::Range write) {
   const std::uint64_t write_end = std::min(write.offset + write.length, end_);
   if (write.offset >= end_ || write_end <= next_) return;
   const std::scoped_lock lock(step_);
-  next_ = std::max(next_.load(), write_end);
+  // Each write of a flood would wait for a step just ahead of it, and gain nothing.
+  const std::uint64_t lead = write.length > kFloodWriteBytes ? kWritesOfLead * write.length : 0;
+  next_ = std::max(next_.load(), std::min(write_end + lead, end_));
 }
 
 void Zeroer::run(const std::stop_token& stop) {
