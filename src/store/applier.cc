@@ -16,6 +16,7 @@ constexpr std::ptrdiff_t kBatchRecords = 8192;  // Zeroes take little journal, a
 constexpr std::size_t kMostLayers = 16;  // Beyond these, records wait for the oldest to drain.
 // Ahead of the device. A checkpoint waits for them, and the journal's room for that.
 constexpr std::uint64_t kMostDirtyBytes = 8 * kMiB;
+constexpr std::uint64_t kLongestRunBytes = 24 * kMiB;
 constexpr Nanos kRush = 1s;
 constexpr Nanos kPastCacheTime = 10s;  // After the disk was last behind.
 // A step waits for the device a few times with little in its queue, so it should be long. But
@@ -256,7 +257,7 @@ void Applier::start_jobs() {
   }
 }
 
-std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit) {
+std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit, std::uint64_t bytes) {
   if (!jobs_.empty()) limit = std::min(limit, jobs_.begin()->first);
   for (const Watch& watch : watches_) {
     if (watch.from > scheduled_) limit = std::min(limit, watch.from);
@@ -266,7 +267,7 @@ std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit) {
     limit = std::min(limit, first[kBatchRecords].begin);
   }
   const auto from = journal_.boundary_at(scheduled_);
-  const auto to = journal_.boundary_at(journal_.boundary_within(scheduled_, limit, step_bytes_));
+  const auto to = journal_.boundary_at(journal_.boundary_within(scheduled_, limit, bytes));
   CHECK(from && to);
   scheduled_ = to->lsn;
   std::vector<Lsn> emptied;
@@ -277,14 +278,34 @@ std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit) {
   return std::make_shared<Batch>(*from, *to, std::move(emptied));
 }
 
+// A copy or a restore writes such runs. Each step waits for the device several times, whatever its
+// length, and the cache would only slow them down. See journal/moving.md.
+std::uint64_t Applier::long_run_bytes(Lsn limit) const {
+  const std::uint64_t most = std::min(journal_.ring().capacity() / 8, kLongestRunBytes);
+  std::optional<Extent> last;
+  Lsn end = scheduled_;
+  for (auto record = journal_.record_after(end); end < limit && end - scheduled_ < most; ++record) {
+    const Extent& extent = record->extent;
+    if (record->kind != RecordKind::kNote) {
+      const bool follows = !last || (last->volume == extent.volume && last->end() == extent.offset);
+      if (record->kind != RecordKind::kWrite || !follows) break;
+      last = extent;
+    }
+    end = record->end;
+  }
+  return end - scheduled_ > step_bytes_ ? end - scheduled_ : 0;
+}
+
 void Applier::start_apply(Lsn limit, bool diverts) {
   const Lsn from = scheduled_;
-  const std::shared_ptr<Batch> batch = schedule_batch(limit);
+  const bool was_behind = env_.clock.steady() < past_cache_until_;
+  const std::uint64_t run = was_behind || is_pressed() ? long_run_bytes(limit) : 0;
+  const std::shared_ptr<Batch> batch = schedule_batch(limit, std::max(run, step_bytes_));
   diverts = diverts || (has_layer_to_divert_to() && zeroes_too_much(from, scheduled_));
   if (diverts && (!has_staging() || layers_.back().has_drained())) add_layer(true);
   const auto is_staged = std::make_shared<bool>();
   is_drains_turn_ = true;
-  const Route route = env_.clock.steady() < past_cache_until_ ? Route::kPastCache : Route::kByCache;
+  const Route route = was_behind || run != 0 ? Route::kPastCache : Route::kByCache;
   // Staging that is not needed takes at most half of what the disk can spare.
   const std::uint64_t least_free = 2 * journal_.ring().capacity() + staged_bytes() + step_bytes_;
   start({.work = [=, this, displaced = DisplacedByBatch(env_.disk, folder_)](
@@ -314,7 +335,7 @@ void Applier::start_apply(Lsn limit, bool diverts) {
 void Applier::start_spill() {
   if (!is_filling()) add_layer(false);
   if (layers_.size() > 1) rush_->set(kRush);
-  const std::shared_ptr<Batch> batch = schedule_batch(spill_limit_);
+  const std::shared_ptr<Batch> batch = schedule_batch(spill_limit_, step_bytes_);
   const std::uint64_t bytes = scheduled_ - applied();
   start({.work = [this, batch, bytes, displaced = DisplacedByBatch(env_.disk, folder_)](
                      const Stagings& layers, Image&) mutable -> Status {

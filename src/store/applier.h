@@ -132,7 +132,9 @@ class Applier {
   bool zeroes_too_much(Lsn from, Lsn to) const;
   bool should_divert(Lsn limit);
   bool is_disk_behind() const;
-  std::shared_ptr<Batch> schedule_batch(Lsn limit);
+  // Of the journal: the next records, if they write one run that is longer than a step. Else zero.
+  std::uint64_t long_run_bytes(Lsn limit) const;
+  std::shared_ptr<Batch> schedule_batch(Lsn limit, std::uint64_t bytes);
 
   void start_jobs();
   void start_load(bool is_needed);

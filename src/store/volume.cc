@@ -13,6 +13,7 @@ constexpr std::size_t kMostBadRuns = 16384;
 constexpr std::uint64_t kLongestDataRun = 2 * kSumsInPage;  // In blocks, to bound next_data().
 
 constexpr std::uint64_t kLargestPage = 64 * kKiB;
+constexpr std::uint64_t kShortestLongRun = 1 * kMiB;
 constexpr std::size_t kLeastPagesPastCache = 16;  // Fewer are not worth a wait for the device.
 
 std::span<char> block_in(std::span<char> blocks, std::uint64_t index) {
@@ -487,9 +488,17 @@ Status Volume::carry_out(std::span<const BlockWrite> writes, Route route) {
   const bool are_together = pages.size() >= kLeastPagesPastCache;
   if (are_together) TRY(carry_out_pages(pages));
   for (const BlockWrite& write : writes) {
-    if (!are_together || !is_page(write)) TRY(carry_out_one(write));
+    if (are_together && is_page(write)) continue;
+    const bool is_long =
+        route == Route::kPastCache && !write.sum && write.data.size() >= kShortestLongRun;
+    TRY(is_long ? carry_out_long_run(write) : carry_out_one(write));
   }
   return {};
+}
+
+Status Volume::carry_out_long_run(const BlockWrite& write) {
+  if (write.range.offset + write.range.length == size_) return carry_out_one(write);
+  return carry_out_pages(std::array{env::Write{write.range.offset, write.data}});
 }
 
 Status Volume::carry_out_pages(std::span<const env::Write> pages) {

@@ -224,7 +224,7 @@ Status Volumes::apply_mends() {
   std::vector<Change> changes;
   changes.reserve(mends.size());
   for (const auto& [extent, data] : mends) changes.push_back({extent, data});
-  return write(changes, false, Route::kByCache);
+  return write(changes, false, Route::kPastCache);
 }
 
 Status Volumes::sync() {
