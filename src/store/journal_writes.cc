@@ -7,6 +7,7 @@
 namespace tidemark::store {
 namespace {
 
+constexpr std::uint64_t kMostKeptBufferBytes = 1 * kMiB;
 constexpr std::uint64_t kMostGuardedBytes = 4 * kMiB;  // Well over a log.
 
 Lsn at_most_before(Lsn end, std::uint64_t bytes) {
@@ -29,8 +30,10 @@ Result<Filled> fill_ring(const Ring& ring, Filled filled, Lsn to, std::uint64_t 
   if (const Lsn oldest = at_most_before(to, ring.capacity()); filled.from < oldest) {
     filled = Filled::nothing_at(std::max(filled.to, oldest));
   }
+  AlignedBuffer for_a_flood;
+  AlignedBuffer& room = to - filled.to > kMostKeptBufferBytes ? for_a_flood : buffer;
   while (filled.to < to) {
-    const std::span<char> out = buffer.get(std::min(step_bytes, to - filled.to));
+    const std::span<char> out = room.get(std::min(step_bytes, to - filled.to));
     const ByteView sectors(out.data(), out.size());
     TRY(ring.read(filled.to, out));
     TRY(ring.write(filled.to, sectors));

@@ -15,7 +15,7 @@ constexpr std::uint64_t kMostFrameBytes = 256 * kKiB;  // More is not worth writ
 constexpr Nanos kVouchDelay = 40ms;                    // Each word costs a flush.
 
 // Of one write to the ring. Frames that are in flight meanwhile queue behind it.
-constexpr std::uint64_t kFillBytes = 1 * kMiB;
+constexpr std::uint64_t kFillBytes = 16 * kMiB;  // The device gets all its parts at once.
 constexpr std::uint64_t kFillBytesBesideFrames = 128 * kKiB;
 
 }  // namespace
