@@ -589,5 +589,6 @@ def test_a_stored_copy_that_missed_a_write_is_found_to_lack_it(group, release):
     upgrade(group, *NODES)
     wait_until(lambda: copies_hold(lambda volume: content(volume, 1)[:-6] + b"missed"),
                "every copy to have the write")
-    wait_until(lambda: len(list(group.scratch.glob("data/**/checksums/*.digests")))
+    wait_until(lambda: sum(path.stat().st_size > 0
+                           for path in group.scratch.glob("data/**/checksums/digests-*"))
                == 3 * len(VOLUMES), "every tree to have its digests")

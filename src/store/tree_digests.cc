@@ -40,7 +40,7 @@ std::optional<Cover::Part> part_of(VolumeId volume, const std::vector<SumRun>& r
 
 }  // namespace
 
-std::string digests_name(std::uint64_t serial) { return fmt::format("{}.digests", serial); }
+std::string digests_name(std::uint64_t serial) { return fmt::format("digests-{}", serial); }
 
 TreeDigests::TreeDigests(env::Disk& disk, const std::string& store_folder, Volume& volume,
                          std::int64_t& pages_left)

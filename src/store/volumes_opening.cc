@@ -165,6 +165,10 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
       KeptFile::open(env.disk, fmt::format("{}/{}", sums_folder(options.folder), record.serial()),
                      env::OpenMode::kCreate, KeptFile::Owner::kStore);
   TRY(sums_file);
+  // While there may still be an inode for it. Without it, comparisons only take longer.
+  std::ignore = env.disk.open(
+      fmt::format("{}/{}", sums_folder(options.folder), digests_name(record.serial())),
+      env::OpenMode::kCreate);
   auto unplaced = Unplaced::open(
       env.disk, fmt::format("{}/{}", sums_folder(options.folder), unplaced_name(record.serial())));
   TRY(unplaced);

@@ -17,7 +17,7 @@ constexpr std::uint64_t kBlock = store::kBlockBytes;
 constexpr std::uint64_t kLeaf = store::kSumsInPage * kBlock;
 const std::string kFile = "/shard/volumes/data";
 const std::string kTree = "/shard/checksums/1";
-const std::string kDigests = kTree + ".digests";
+const std::string kDigests = "/shard/checksums/digests-1";
 
 // A store with one volume, on a machine of its own.
 class Holder {
