@@ -574,8 +574,9 @@ def test_a_stored_copy_that_missed_a_write_is_found_to_lack_it(group, release):
     fill(group, "east", 1)
 
     def copies_hold(wanted: Callable[[str], bytes]) -> bool:
-        return all([path.read_bytes() for path in group.scratch.glob(f"data/**/volumes/{volume}")]
-                   == [wanted(volume)] * 3 for volume in VOLUMES)
+        files = list(group.scratch.glob("data/*/shards/*/volumes/*"))
+        return len(files) == 3 * len(VOLUMES) and all(
+            path.read_bytes() == wanted(path.name) for path in files)
     wait_until(lambda: copies_hold(lambda volume: content(volume, 1)), "full copies")
     group.processes["west-0"].terminate()
     group.processes["west-0"].wait()
@@ -590,5 +591,5 @@ def test_a_stored_copy_that_missed_a_write_is_found_to_lack_it(group, release):
     wait_until(lambda: copies_hold(lambda volume: content(volume, 1)[:-6] + b"missed"),
                "every copy to have the write")
     wait_until(lambda: sum(path.stat().st_size > 0
-                           for path in group.scratch.glob("data/**/checksums/digests-*"))
+                           for path in group.scratch.glob("data/*/shards/*/checksums/digests-*"))
                == 3 * len(VOLUMES), "every tree to have its digests")
