@@ -94,6 +94,7 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
   if (!may_call(callers_.peer(caller)))
     return caller == sender_ ? hang_up() : callers_.drop(caller);
   if (caller == sender_) {
+    has_only_greeted_ = false;
     heard_at_ = env_.clock.steady();
     // A partner that is behind has an older layout, and sends nothing after its hello.
     if (const auto layout = std::exchange(partner_layout_, std::nullopt)) {
@@ -108,7 +109,7 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
   hang_up();
   last_refusal_.clear();
   sender_ = caller;
-  has_had_sender_ = true;
+  has_had_sender_ = has_only_greeted_ = true;
   sender_kind_ = kind_of(caller, message.hello());
   heard_at_ = env_.clock.steady();
   partner_layout_.reset();
@@ -168,7 +169,9 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
     return std::unexpected(Error{"the standby is entering the epoch", EAGAIN});
   }
   if (is_partner(caller) && sender_ && !is_partner(*sender_)) {
-    return std::unexpected(Error{"this copy takes the stream from the source itself", EBUSY});
+    // A source that has only greeted may be on its way to the partner, whose commits then wait.
+    return std::unexpected(Error{"this copy takes the stream from the source itself",
+                                 has_only_greeted_ ? EAGAIN : EBUSY});
   }
   TRY(wire::check_format("the source's shipping protocol", hello.version(),
                          ship::kProtocolVersion));

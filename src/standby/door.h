@@ -55,6 +55,7 @@ class Door {
   const config::Shard& shard_;
   mutable Events events_;
   std::optional<wire::CallerId> sender_;
+  bool has_only_greeted_ = false;
   bool has_had_sender_ = false;
   Replica::Sender sender_kind_ = Replica::Sender::kOwner;
   Nanos heard_at_{};                                   // From the sender.
