@@ -54,6 +54,14 @@ std::vector<wire::ShardId> Stragglers::find(const wire::SiteRecord& record, cons
   const std::uint64_t lowest = wire::lowest_live_number(record);
   const std::uint64_t committed = record.committed().number();
   const bool has_committed = std::exchange(committed_, committed) != committed;
+  // No offer comes while the link is down, so nothing has ended the waits that began before.
+  const auto is_still = [now](const auto& entry) {
+    return entry.second.progressed_at < now - kLongestStill;
+  };
+  if (std::ranges::all_of(shards_, is_still) &&
+      std::ranges::none_of(offers, [](const auto& entry) { return entry.second->is_full(); })) {
+    for (auto& [id, shard] : shards_) shard.awaited_since = shard.in_vain_since = std::nullopt;
+  }
   std::vector<std::pair<wire::ShardId, Shard*>> lacking;
   bool do_others_go_on = !rule_holds("leave-behind-only-while-others-go-on");
   for (const std::uint64_t member : record.members().shards()) {
