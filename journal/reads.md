@@ -73,8 +73,18 @@ The server had five cores, and the clients three others. In turn, three times.
 
 qemu-storage-daemon was far behind nbdkit past depth 1, and was not run again.
 
-**Depth 16 still misses, at 0.65 to 0.85 of nbdkit.** A read returns to the loop between its data and its sending, as only the loop can say that it may be shown.
+**Depth 16 still misses, at 0.65 to 0.85 of nbdkit by the medians, and so do cached reads of 32 KiB at depth 128, narrowly.** A read returns to the loop between its data and its sending, as only the loop can say that it may be shown.
 nbdkit's thread does all in one go. Cold reads of 32 KiB lost a little there, perhaps because the two of a job are answered together.
+
+`bench host --rate 13500 --duration 3s --servers replicated`, on tmpfs, with the host on two cores and each image checked. In turn; other work took the cores in the last two runs.
+
+| | Write p99, ms | Read p99 | The loop's µs for each write |
+|---|---|---|---|
+| Before, `--page-reads 0.6` | 8.1, 9.6, 8.7 | 5.1, 5.1, 4.9 | 65, 67, 65 |
+| After, with no reads | 7.4, 5.9, 9.2 | | 60, 60, 36 |
+| After, `--page-reads 0.6` | 5.8, 5.7, 84 | 5.4, 5.2, 73 | 65, 67, 40 |
+
+The two builds differ in other changes too, and the noise hides what reads add to the p99. **At this load the loop's time did not fall:** such reads take too little of it to wake a helper.
 
 ## What it costs
 
