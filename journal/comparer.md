@@ -31,7 +31,19 @@ A record is sealed with the tree entry that it came from, so an old one can neve
 
 ## Figures
 
-FIGURES
+`tests/test_compare.py`: one full volume of noise on tmpfs, 100 scattered pages missed, 4 cores of a shared machine at a load average of 80 to 140, one run each.
+MB are what all four nodes read, restarts included. Seconds run until both copies are in step, and are mostly restarts.
+
+| MB; seconds | Before, 200 MiB | Now, 200 MiB | Now, 2,000 MiB |
+|---|---|---|---|
+| The partner has forgotten what the copy missed | 443; 2.3 | 5.3; 1.4 | 5.8; 1.5 |
+| The source reaches only the stale copy | 436; 4.5 | 5.4; 3.8 | 5.7; 3.0 |
+| A switchover back | 427; 1.8 | 7.8; 1.8 | 4.5; 1.3 |
+
+A first switchover still moves all the data once inside the old source's site, if that has no second copy yet. Nothing was timed on a slow disk.
+
+A second copy that missed 3 million scattered writes of 64 bytes in 2 GB staged 1,032 MB. That looked like a list that had been dropped, but such a list takes only 12 MB.
+`nbd/widener` makes each of those writes a whole sector, and by arithmetic they touch 1,073 MB of sectors. So it is about what the journal changed, and 5.4 times the 192 MB that the client wrote.
 
 ## Lists of changes
 

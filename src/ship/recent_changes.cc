@@ -5,7 +5,7 @@
 namespace tidemark::ship {
 namespace {
 constexpr std::size_t kMaxListed = 65536;
-// Some 5 million scattered writes. Beyond that the trees tell more than a coarser list would.
+// Some 8 million scattered writes. Beyond that the trees tell more than a coarser list would.
 constexpr std::uint64_t kMaxOlderBytes = 32 * kMiB;
 }  // namespace
 
