@@ -25,6 +25,9 @@ run on the same four cores, where fio alone read 1,200 MB/s and wrote 520. Times
 | The first comparison walks the trees | Not timed alone | 26 MB/s | Ends 4 s after the first copy |
 | A first copy reads 4 MiB ahead, not 2 | Not timed alone | 55 MB/s | 45 to 56: no gain seen |
 
+With all of them, 2 GiB in a quieter minute gave: an equal seed 130 MB/s, `verify` 224, a rebuilt node 131, a restore 87, a drill 81% of the promoted reads, and `promote --at` 7,300 pages a second.
+The restore and the rebuild read twice the volume, probably because the applier was behind and read its journal back.
+
 ## Wrong guesses, and the limit
 
 Reads were not the only limit. With them in flight, samples of the receiver's kernel stacks showed three more, each near 70 MB/s, so that removing one gains nothing:
