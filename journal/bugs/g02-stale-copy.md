@@ -15,4 +15,4 @@ If the other copy then refuses the stream, the wait before the next look doubles
 
 **Not chosen.** An ordinary hello as the question: it would take the stream from that copy's partner. Letting the stale copy give way when its partner is ahead: it may not reach its partner.
 
-**Tests.** `tests/test_compare.py`, whose three cases read 427 to 443 MB of a 200 MiB volume before the fix, and fail. `StaleCopy.*` in the simulator, and `src/compare/tests`.
+**Tests.** `tests/test_compare.py`, whose three cases read 427 to 443 MB of a 200 MiB volume before the fix, and fail. `StaleCopy.IsLeftOnceTheCurrentOneAnswers`, which sends the whole volume across the link without the lookout. And `src/compare/tests`.
