@@ -18,22 +18,22 @@ Each step syncs its intents with the queue empty. So a step that drains staging 
 
 ## Measured
 
-One run each, on four cores of a shared machine at load averages of 80 to 200. The lab's device runs on the same cores. Pages a second:
+One figure a run, on four cores of a shared machine at load averages of 80 to 200. The lab's device runs on the same cores. Pages a second:
 
-| | Backlog | From the first batch until all is in the volume | While staging drains |
+| | Backlog | Without a history | With one |
 |---|---|---|---|
-| Before | 200 MB | 2,000 | Not taken |
-| Long steps and direct writes | 400 MiB | 4,500 | 9,400 |
-| The same with a history | 400 MiB | 4,400 | 9,600 |
-| Long steps alone | 200 MiB | 4,600 | 14,000 |
-| The same with a history | 200 MiB | 4,900 | 9,700 |
+| Before | 150 MiB | 2,450 | Not run |
+| Long steps alone | 150 MiB | 3,400 | 2,400, 3,400 |
+| And direct writes | 150 MiB | 3,600 | 3,300 |
+| | 400 MiB | 4,500 | 4,400 |
+| The same, only while staging drains | 400 MiB | 9,400 | 9,600 |
 
-All but the first are from `experiments/backlog/standby.py apply`; the first had half the journal. **The targets of 15,000 and 10,000 are not shown.**
+They are from `experiments/backlog/standby.py apply`, which counts from the first batch until the volume is synced. The runs of 400 MiB lacked that last sync.
+**The targets of 15,000 and 10,000 are not shown,** and neither is a clear gain from direct writes by themselves.
 
-- The last two rows came by a mistake that left direct writes off. They end when staging is empty, with an unknown part still dirty in the cache, so they flatter.
-  Even so, these runs do not show what direct writes gain by themselves.
-- Over half of the whole time was the journal's, which took the stream at 65 MB/s in writes of 1 MiB, one at a time.
-- The last column includes up to a second in which the volumes are [left alone](staging.md).
+- About half of the whole time was the journal's, which took the stream at 65 MB/s. It then wrote 1 MiB at a time.
+- Draining includes up to a second in which the volumes are [left alone](staging.md).
 - While draining, the applier was on a processor for 60% of the time, and that does not overlap the device's work. A fifth of it was `io_submit`, a seventh page faults
   in fresh buffers, and a tenth the search for marks. Preparing one step while the last is written is the next thing to try.
-- One more run with a history was stopped at its limit of 85 s, while it waited for the commit. Its phases were not timed, and two repeats ended normally.
+- Two of eleven runs with a history were stopped at about twice their usual time, one of them without direct writes. The other was waiting for the commit.
+  Five more, with a watch on that wait, ended normally. The cause is unknown.
