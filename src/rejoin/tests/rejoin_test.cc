@@ -111,8 +111,12 @@ TEST_F(Rejoin, KeepsWhatItSetAsideThoughTheOverwritingIsReplayed) {
     disk.peek(folder_of("s0") + "/volumes/s0.data")->read(0, bytes);
     return bytes;
   };
-  ASSERT_OK(cluster.await("a commit", [&] { return cluster.oracle().committed_cut() != 0; }));
-  ASSERT_OK(cluster.await("an overwrite", [&, old = volume()] { return volume() != old; }));
+  const Bytes old = volume();
+  // These look after every event, as all of the overwriting can pass between two polls.
+  ASSERT_TRUE(
+      cluster.world().run_until([&] { return cluster.oracle().committed_cut() != 0; }, 30s));
+  ASSERT_TRUE(volume() == old);
+  ASSERT_TRUE(cluster.world().run_until([&] { return volume() != old; }, 30s));
   cluster.hosts().start("east-0");
   ASSERT_OK(cluster.catch_up());
   EXPECT_OK(check_set_aside(cluster));
