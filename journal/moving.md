@@ -52,3 +52,17 @@ that holds no image write its volumes without the journal.
   left an older place standing, past a difference that it had reported. Such a run now erases it.
 
 `source::Copier`, for a volume that is added to a running shard, still has one read open.
+
+## On a quiet machine
+
+`bench bulk --volume-size 128MiB` on 32 cores, three runs of each build in turn. At this size a job's start is much of its time.
+
+| | Before | After |
+|---|---|---|
+| First copy, s | 7.5 7.3 6.9 | 5.2 5.8 4.6 |
+| Rebuilt standby node, s | 7.2 7.3 7.1 | 2.6 2.6 2.6 |
+| Restore, s | 8.7 8.7 8.5 | 3.6 5.3 5.1 |
+| `verify`; `--quick`, s | 5.8 6.1 2.7 | 1.5 1.3 1.3; 1.0 |
+| MB read after 82 MB were missed | 311 305 296 | 95 169 92 |
+| A drill's reads a second; 5,200 to 5,600 once promoted | 164 163 165 | 4,305 4,927 5,043 |
+| `promote --at`, pages a second | 3,400 3,251 3,399 | 6,157 6,204 5,607 |

@@ -69,6 +69,28 @@ With that in place, writeback in pieces of 64 KiB was tried again, for the spool
 | **1 MiB** | 1.8 1.9 1.8 | 2.6 2.7 3.1 | 3.6 3.3 3.6 | 1.4 1.8 1.8 |
 | 64 KiB | 1.6 1.7 1.9 | 2.8 2.7 2.6 | 3.6 3.2 3.7 | 1.5 1.5 1.8 |
 
+## All together
+
+With [reads on helpers](reads.md) and [one sync a cut](one-sync-a-cut.md) too, [the manual](../docs/performance.md) has the result. The build before all these had, in turn with it:
+
+| | p50 | p99 | All nodes' µs |
+|---|---|---|---|
+| 2,500/s | .62 .66 .58 | 1.6 1.8 1.7 | 489 487 461 |
+| 13,500/s | 1.43 1.43 1.28 | 4.1 4.4 4.0 | 200 204 196 |
+| 50,000/s, of which it held 41 to 43 thousand | 15 25 16 | 1,900 2,100 1,700 | 93 99 91 |
+| 60 hosts at 150,000/s: 134 to 142 thousand | 46 16 10 | 5,900 4,200 2,600 | 212 195 191 |
+
+Its durable writes at depth 128 were 22 to 24 thousand of 4 KiB, and 5 to 6 thousand of 32 KiB. **Processor time and the peak on one machine have not improved.**
+
+## Beside reads and backlogs
+
+| p99 at 13,500/s | nbdkit | Tidemark |
+|---|---|---|
+| 0.6 reads for each write | 1.9 2.0 1.8 | 2.6 3.3 2.2 |
+| A burst | 1.5 1.6 1.4 | 3.0 3.1 2.4 |
+| An outage | | 3.0 3.2 3.6 |
+| A resync | | 4.4 5.3 4.2 |
+
 ## Sixty hosts on one machine
 
 `bench peak --rate 100000 --volume-size 32MiB --duration 3s`, on tmpfs. Two runs each; in a third the machine was starved.

@@ -23,7 +23,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | U6 | A [change of role](u06-role-changes-block-the-loop.md) reads some files on the loop, and waits there for a running job. The node's other shards wait meanwhile, for ever on a hung disk. | `test_no_change_of_role_uses_the_disk_on_the_loop` |
-| H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): so does one host at 13,500 writes a second. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
+| H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): one host at 13,500 writes a second adds about 1 ms, and up to 4 with a backlog. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 
 ## What fixes left
@@ -35,6 +35,8 @@ These are narrower, and have no test.
 - A config can [overtake the `reload`](reload-leaves-a-copy-behind.md) that hands it out, and leave a standby copy behind for a second. `Reload.NoCutIsCommittedWithout…` shows it with some timings.
 - A host that is [detached before it has ever run](../attacks-on-recovery.md#fresh-seeds), in a group with no config yet, waits for a `reload`. Only its log says so.
 - In the simulator, an unmirrored host 30 ms from its leader, with a read every 8 ms, held the whole image for 32 s. It was not traced.
+- By reading, a batch of a local copy's catch-up can [overtake an earlier one](../attacks-on-the-data-path.md) from the journal. No harm was found.
+- Two of eleven drains [with a history](../applying.md) took over twice as long as the others. That was not traced.
 - [G9](g09-starved-leader.md): on separate machines, a starved leader kept the lead while a third of the cuts failed, and a lost one cost 6.7 s of lag. Neither showed again.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 
