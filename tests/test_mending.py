@@ -203,6 +203,7 @@ def test_a_copy_that_has_lost_its_checksums_still_gives_the_block_that_is_asked_
     flip(lab, "east-0")
     shutil.rmtree(path_on(lab, "west-0").parents[1] / "checksums")
     lab.start("west-0", "east-0")
+    lab.confirm("east")  # West may have been promoted on west-1, which stays away.
     assert read(lab, "east") == MAIL
 
 

@@ -1,6 +1,7 @@
 // bulk: each job that reads or moves a whole volume, on one host with one full volume. The disks
 // are slow, and each job begins with nothing in the page cache.
 #include <fmt/chrono.h>
+#include <fmt/ranges.h>
 
 #include "bench/full_volume.h"
 #include "bench/scenario.h"
@@ -284,10 +285,11 @@ void add_bulk(CLI::App& bench) {
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
   command
-      .add_option("--rows", plan->rows, "Those to measure. Without `copy`, the standby is seeded")
+      .add_option("--rows", plan->rows,
+                  fmt::format("Some of {}. Without `copy`, the standby is seeded",
+                              fmt::join(plan->rows, ", ")))
       ->delimiter(',')
-      ->check(CLI::IsMember(Plan().rows))
-      ->capture_default_str();
+      ->check(CLI::IsMember(Plan().rows).description(""));
 }
 
 }  // namespace tidemark::bench
