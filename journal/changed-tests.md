@@ -245,3 +245,20 @@ It is by reading only: nothing was built or run. Tests that were only added were
 `test_a_site_that_began_its_rejoin_before_the_upgrade_sets_its_writes_aside` began that rejoin with today's command, which [now refuses](bugs/rejoin-of-nodes-that-were-not-upgraded.md)
 nodes of 0.1.0. It uses 0.1.0's command for that step. Its limits and checks are the same.
 No second reader has answered for that change.
+
+## With the comparer, the mover and reads on helpers
+
+A second reader found each of these as strict as before, but for the last.
+
+| Test | Why it changed |
+|---|---|
+| The harness | It waits for a settled group, in place of ten tests' own waits. |
+| `test_sick_source[hung]`, `test_hung_disk` | They allow a stand-in if a standby logged that its disk was too slow for that shard. |
+| `StalledSwitchover…` | It fails all four tries of a read, where there was one. |
+| `GetsPastDataThatEndsInsideACell`, `AnOldDiskGetsOnlyWhatDiffers` | They demanded the old sizes of pieces. They check every byte, and exactly 4 KiB. |
+| `FramesInFlight…` | It asked for the room of two records, and appended three. |
+| `ReadsDuringATruncation…`, `Group::check_image` | A read of a volume is no longer answered inside the call. |
+| `TheScrubIsAsFast…`, `APromotionTakesTheCopyWhoseHistoryIsSound` | They relied on a lucky draw, and on a point that only one copy had. |
+| `KeepsWhatItSetAsideThough…` | It sampled the old content too late. |
+| `SickDisk.OneThatLetsTheJournalFillUp…` | A longer limit was refused. The simulated hang now ends when the test lifts it. |
+| The oracle of marks | It excuses a struck block whose mark is kept out of place. **That is a little looser than the product,** as a stale file of such marks counts too. |
