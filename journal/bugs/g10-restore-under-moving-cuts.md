@@ -1,11 +1,13 @@
-# G10: `restore` could not pin a cut while commits went on
+# G10: `restore` cannot pin a cut while commits go on (open)
 
 **How it showed.** In one simulated seed, 16 of 17 runs of `restore` ended with "the standby's committed cut is still moving".
 
-**Cause.** Two lost shards shared a database. One was left behind. The other was stood in for, so it stayed in the newest cuts, ten a second.
-It must go back all the same, and `Restoration::check_pins` then wanted the very cut that the inquiry described.
+**Cause, by the log and by reading.** The lost host had two shards, with databases split between shards. One was left behind. The other was stood in for, so it stayed in the newest cuts, ten a second.
+It must go back all the same, and `Restoration::check_pins` then wants the very cut that the inquiry described.
 
-**Fix.** A later cut will do if each lost shard in it has an image that ends at its seal, the shards that serve are all pinned at that cut, and every pin's reply
-shows the volumes that were planned for. Any other case is planned again, as before.
+**Likely fix.** Take a later cut if the pin's reply shows the same volumes, sizes and lives. Not tried.
 
-**Test.** `MovingCuts.ARestorePinsOneThoughEachRoundTripSeesAnother`, with and without a shard that serves and goes back too.
+**Tried and taken out:** `experiments/restore/later-cut.patch` lets a restore take a later cut while its lost shards end at their seals, and has two tests. A second reader found two holes, by reading:
+
+- A pin that had to wait is answered before the keeper takes the new image, so the reply describes the old volumes and the new cut. A volume that grew in between would be zeroed there.
+- A pin at the last commit ignores `not_before`, so the cut could move back.

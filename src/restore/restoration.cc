@@ -1,10 +1,7 @@
 #include "restore/restoration.h"
 
-#include <google/protobuf/util/message_differencer.h>
-
 #include <algorithm>
 #include <cerrno>
-#include <ranges>
 
 #include "base/join.h"
 #include "base/rules.h"
@@ -46,24 +43,6 @@ wire::Position position_of(std::uint64_t incarnation, Lsn lsn) {
   position.set_incarnation(incarnation);
   position.set_lsn(std::to_underlying(lsn));
   return position;
-}
-
-// All that a plan takes from a copy's state, but for cuts and positions.
-history::proto::State volumes_in(const history::proto::State& state) {
-  history::proto::State volumes;
-  volumes.set_epoch(state.epoch());
-  volumes.set_is_in_step(state.is_in_step());
-  *volumes.mutable_whole_sizes() = state.whole_sizes();
-  *volumes.mutable_withheld() = state.withheld();
-  *volumes.mutable_lives() = state.lives();
-  *volumes.mutable_sector_bytes() = state.sector_bytes();
-  *volumes.mutable_parted_at() = state.parted_at();
-  return volumes;
-}
-
-bool has_described_volumes(const ShardPlan& plan, const history::proto::State& state) {
-  return google::protobuf::util::MessageDifferencer::Equals(
-      volumes_in(plan.described), volumes_in(plan.is_second_copy ? state.second_copy() : state));
 }
 
 constexpr auto kBegin = [](auto& part, const auto& done) {
@@ -247,9 +226,6 @@ void Restoration::pin() {
       const auto [oldest, newest] = std::ranges::minmax_element(answers, {}, number_of);
       part.plan.point = (*newest)->reply.pinned();
       part.oldest_view = number_of(*oldest);
-      part.has_described_volumes = std::ranges::all_of(answers, [&](const auto& answer) {
-        return has_described_volumes(part.plan, answer->reply.state());
-      });
       done(Status{});
     };
     history::ask_all(part.pull.lines(), request, kPinPatience, on_pinned);
@@ -257,31 +233,7 @@ void Restoration::pin() {
   for_each(Which::kAll, pin_part, &Restoration::check_pins);
 }
 
-// Cuts go on while lost shards are stood in for, so the planned one may be gone before any pin
-// arrives. A later one will do, if the shards that serve are all pinned at it.
-void Restoration::follow_the_cuts() {
-  auto moving = parts_ | std::views::filter([&](auto& one) { return needs_common_cut(one.plan); });
-  auto may_move = [](const Part& part) {
-    return part.has_described_volumes && (part.plan.is_final || !part.plan.is_lost);
-  };
-  if (moving.empty() || !std::ranges::all_of(moving, may_move)) return;
-  const auto partner = std::ranges::find_if(moving, [](auto& one) { return !one.plan.is_lost; });
-  const wire::CutName cut = (partner != moving.end() ? *partner : moving.front()).plan.point.cut();
-  const std::uint64_t number = cut.number();
-  auto shows_it = [&](const Part& part) {
-    return part.plan.is_final ||
-           (part.oldest_view == number && part.plan.point.cut().number() == number);
-  };
-  if (!std::ranges::all_of(moving, shows_it)) return;
-  cut_ = cut;
-  for (Part& part : moving) {
-    *part.plan.described.mutable_image_cut() = *part.plan.point.mutable_cut() = cut_;
-    part.oldest_view = number;
-  }
-}
-
 void Restoration::check_pins() {
-  follow_the_cuts();
   for (const Part& part : parts_) {
     if (part.plan.has_only_parted_volumes() || part.plan.volumes_to_pull().empty()) continue;
     const std::uint64_t newest = part.plan.point.cut().number();
@@ -289,8 +241,8 @@ void Restoration::check_pins() {
     const bool is_sealed = part.plan.is_lost && part.plan.loses_because.empty();
     const std::uint64_t wanted = is_common ? cut_.number() : part.planned_cut;
     // A later cut may have other volumes, or other sizes.
-    const bool is_outdated = !is_sealed && newest != part.plan.described.image_cut().number() &&
-                             rule_holds("plan-for-the-pinned-cut");
+    const bool is_outdated =
+        !is_sealed && newest != part.plan.described_cut && rule_holds("plan-for-the-pinned-cut");
     const bool is_pinned =
         (is_sealed && !is_common) || (part.oldest_view == wanted && newest == wanted);
     if (is_pinned && !is_outdated) continue;

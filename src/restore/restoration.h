@@ -43,8 +43,7 @@ class Restoration {
     std::uint64_t incarnation;  // That is said to have written up to where it goes on.
     std::uint64_t planned_cut;
     bool uses_both_copies;
-    std::uint64_t oldest_view = 0;       // The plan has the newest.
-    bool has_described_volumes = false;  // In its views.
+    std::uint64_t oldest_view = 0;  // The plan has the newest.
   };
   using Step = void (Restoration::*)();
   enum class Which { kLost, kPartners, kAll };
@@ -54,7 +53,6 @@ class Restoration {
   void plan_again();
   bool is_worth_waiting(const Plan& plan, const Facts& facts);
   void pin();
-  void follow_the_cuts();
   void check_pins();
   bool needs_common_cut(const ShardPlan& shard) const;
   void abandon();

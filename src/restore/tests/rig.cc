@@ -7,8 +7,9 @@
 #include "wire/images.h"
 
 namespace tidemark::restore {
+namespace {
 
-config::Config split_group(config::Mirrors mirrors, std::uint64_t data_bytes) {
+config::Config config_of(config::Mirrors mirrors, std::uint64_t data_bytes) {
   config::Config config = simulator::config_of(
       {.east_nodes = 4, .west_nodes = 2, .shards = 4, .data_bytes = data_bytes});
   config.mirrors = mirrors;
@@ -16,6 +17,8 @@ config::Config split_group(config::Mirrors mirrors, std::uint64_t data_bytes) {
   config.shards.at("s2").volumes.at(1).database = "split";
   return config;
 }
+
+}  // namespace
 
 proto::Request begin_of_s1() {
   proto::Request request;
@@ -27,7 +30,7 @@ proto::Request begin_of_s1() {
 }
 
 Rig::Rig(std::uint64_t seed, config::Mirrors mirrors, std::uint64_t data_bytes)
-    : Rig(seed, split_group(mirrors, data_bytes)) {}
+    : cluster_(seed, config_of(mirrors, data_bytes)) {}
 
 void Rig::run_for(Nanos time) {
   cluster_.world().run_until([] { return false; }, time);
@@ -107,14 +110,6 @@ Result<std::shared_ptr<nbd::Export>> Rig::open(const std::string& volume) {
   node::Node* node = hosts().node("east-" + volume.substr(1, 1));
   if (node == nullptr) return fail("the node of {} is down", volume);
   return node->open(volume);
-}
-
-Result<Bytes> Rig::read(const Result<std::shared_ptr<nbd::Export>>& opened) {
-  TRY(opened);
-  std::optional<Result<Bytes>> data;
-  (*opened)->read(0, (*opened)->size(), [&](Result<Bytes> content) { data = std::move(content); });
-  TRY(await("a read", [&] { return data.has_value(); }));
-  return *data;
 }
 
 Result<Contents> Rig::served() {

@@ -19,9 +19,6 @@ inline Nanos fault_time(int step) {
 proto::Request begin_of_s1();  // As a lost shard.
 
 // Shard sN is on east-N. Database "split" is s1.log and s2.data; s0 and s3 are whole databases.
-inline constexpr std::uint64_t kUsualDataBytes = 448 * kKiB;
-config::Config split_group(config::Mirrors mirrors, std::uint64_t data_bytes = kUsualDataBytes);
-
 inline constexpr std::uint64_t kTicket = 7;
 
 inline proto::Request let_send(proto::Request begin, const std::string& sender) {
@@ -32,8 +29,7 @@ inline proto::Request let_send(proto::Request begin, const std::string& sender) 
 
 class Rig {
  public:
-  Rig(std::uint64_t seed, config::Mirrors mirrors, std::uint64_t data_bytes = kUsualDataBytes);
-  Rig(std::uint64_t seed, const config::Config& config) : cluster_(seed, config) {}
+  explicit Rig(std::uint64_t seed, config::Mirrors mirrors, std::uint64_t data_bytes = 448 * kKiB);
 
   simulator::Cluster& cluster() { return cluster_; }
   simulator::Hosts& hosts() { return cluster_.hosts(); }
@@ -57,8 +53,6 @@ class Rig {
   std::uint64_t moved_bytes() const { return moved_bytes_; }
 
   Result<std::shared_ptr<nbd::Export>> open(const std::string& volume);
-  Result<Bytes> read(const Result<std::shared_ptr<nbd::Export>>& opened);  // All of it.
-  Result<Bytes> read(const std::string& volume) { return read(open(volume)); }
   Result<Contents> served();  // By the source.
   // At the committed cut, from disk. Fails if copies differ, or none holds a shard.
   Result<Contents> committed();
