@@ -261,4 +261,5 @@ A second reader found each of these as strict as before, but for the last.
 | `TheScrubIsAsFast…`, `APromotionTakesTheCopyWhoseHistoryIsSound` | They relied on a lucky draw, and on a point that only one copy had. |
 | `KeepsWhatItSetAsideThough…` | It sampled the old content too late. |
 | `SickDisk.OneThatLetsTheJournalFillUp…` | A longer limit was refused. The simulated hang now ends when the test lifts it. |
+| `test_a_copy_that_has_lost_its_checksums…` | It runs `confirm`, which [a start with a standby node away](bugs/w33-unconfirmed-source.md) now needs. |
 | The oracle of marks | It excuses a struck block whose mark is kept out of place. **That is a little looser than the product,** as a stale file of such marks counts too. |

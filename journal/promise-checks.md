@@ -467,3 +467,9 @@ No loss or wrong answer was seen. One scenario raised an alarm in all three of i
 whose read-only exports then answered reads. The manual allows that, and the scenario does not.
 
 Not checked: most faults that last, the 1 and 2 ms, real engines, devices and TCP clients.
+
+## With the comparer, the mover and local copies
+
+On 510c87a, 23 of 24 runs with fresh seeds passed, and all 17 planted faults were found. The check now compares every copy's bytes itself.
+The one alarm was the check's, by arithmetic: a power cut met an unanswered write of over a quarter of the journal, and a part ended inside one of the check's 509-byte sectors.
+The manual did not say that such a write is stored in parts, and now does.
