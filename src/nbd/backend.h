@@ -24,6 +24,16 @@ struct Run {
   bool is_hole = false;  // A hole reads as zeroes.
 };
 
+// What has changed in an export since some earlier moment: the context "qemu:dirty-bitmap:NAME".
+class Bitmap {
+ public:
+  virtual ~Bitmap() = default;
+  virtual std::string name() const = 0;
+  // As Export::block_status(), where a hole is what has not changed.
+  virtual void status(std::uint64_t offset, std::uint64_t length,
+                      Callback<Result<std::vector<Run>>> done) = 0;
+};
+
 // Error::code is the errno for the client; 0 means EIO.
 class Export {
  public:
@@ -45,6 +55,7 @@ class Export {
   // Consecutive runs from `offset`: at least one, and no further than `length`.
   virtual void block_status(std::uint64_t offset, std::uint64_t length,
                             Callback<Result<std::vector<Run>>> done) = 0;
+  virtual std::shared_ptr<Bitmap> bitmap() { return nullptr; }
 };
 
 class Catalog {

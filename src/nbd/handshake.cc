@@ -1,5 +1,6 @@
 #include "nbd/handshake.h"
 
+#include <algorithm>
 #include <cerrno>
 
 namespace tidemark::nbd {
@@ -17,6 +18,10 @@ std::string without_suffix(const std::string& name) {
 
 bool is_read_only(const std::string& name, const Export& volume) {
   return name.ends_with(kReadOnlySuffix) || volume.read_only();
+}
+
+std::string context_of(const Bitmap& bitmap) {
+  return std::string(kBitmapContextPrefix) + bitmap.name();
 }
 
 }  // namespace
@@ -125,13 +130,11 @@ void Handshake::info(Unpacker data) {
 
 void Handshake::meta_context(Unpacker data) {
   const bool selecting = option_ == Option::kSetMetaContext;
-  if (selecting) context_export_.reset();  // Even if this attempt fails.
+  if (selecting) selected_ = {};  // Even if this attempt fails.
   const std::string name(data.string());
-  auto left = data.number<std::uint32_t>();
-  bool matches = !selecting && left == 0;
-  for (; left > 0 && !data.overran(); --left) {
-    const ByteView query = data.string();
-    matches |= query == kAllocationContext || (!selecting && query == "base:");
+  std::vector<ByteView> queries;
+  for (auto left = data.number<std::uint32_t>(); left > 0 && !data.overran(); --left) {
+    queries.push_back(data.string());
   }
   if (!data.ended_exactly() || !is_string(name)) {
     return reply(OptionReply::kInvalid, "malformed request for metadata contexts");
@@ -139,13 +142,30 @@ void Handshake::meta_context(Unpacker data) {
   if (selecting && !terms_.structured) {
     return reply(OptionReply::kInvalid, "negotiate structured replies first");
   }
-  // The export is not opened: every one has this context, and GO reports a refusal better.
-  if (matches) {
-    reply(OptionReply::kMetaContext,
-          Packed(selecting ? kAllocationContextId : 0) + kAllocationContext);
-    if (selecting) context_export_ = name;
-  }
+  Contexts found = match(name, queries);
+  auto offer = [&](std::uint32_t id, ByteView context) {
+    reply(OptionReply::kMetaContext, Packed(selecting ? id : 0) + context);
+  };
+  if (found.allocation) offer(kAllocationContextId, kAllocationContext);
+  if (found.bitmap) offer(kBitmapContextId, context_of(*found.bitmap));
+  if (selecting) selected_ = std::move(found);
   reply(OptionReply::kAck);
+}
+
+Handshake::Contexts Handshake::match(const std::string& name,
+                                     const std::vector<ByteView>& queries) {
+  const bool listing = option_ == Option::kListMetaContext;
+  auto asks = [&](ByteView query) { return std::ranges::count(queries, query) > 0; };
+  auto lists = [&](ByteView prefix) { return listing && (queries.empty() || asks(prefix)); };
+  Contexts found{name, asks(kAllocationContext) || lists("base:")};
+  const bool lists_bitmaps = lists("qemu:") || lists(kBitmapContextPrefix);
+  auto names_a_bitmap = [](ByteView query) { return query.starts_with(kBitmapContextPrefix); };
+  if (!lists_bitmaps && std::ranges::none_of(queries, names_a_bitmap)) return found;
+  // GO reports a refusal better.
+  const auto volume = catalog_.open(without_suffix(name));
+  const auto bitmap = volume ? (*volume)->bitmap() : nullptr;
+  if (bitmap && (lists_bitmaps || asks(context_of(*bitmap)))) found.bitmap = bitmap;
+  return found;
 }
 
 std::shared_ptr<Export> Handshake::open(const std::string& name) {
@@ -160,7 +180,9 @@ void Handshake::choose(const std::string& name, std::shared_ptr<Export> volume) 
   terms_.name = without_suffix(name);
   terms_.is_read_only = is_read_only(name, *volume);
   terms_.volume = std::move(volume);
-  terms_.block_status = context_export_ == name;
+  if (selected_.export_name != name) return;
+  terms_.allocation = selected_.allocation;
+  terms_.bitmap = selected_.bitmap;
 }
 
 std::uint16_t Handshake::flags_of(const std::string& name, const Export& volume) const {

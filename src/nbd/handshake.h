@@ -21,7 +21,9 @@ struct Terms {
   std::shared_ptr<Export> volume;  // Set when the handshake has succeeded.
   bool is_read_only = false;
   bool structured = false;
-  bool block_status = false;
+  // The contexts that were selected.
+  bool allocation = false;
+  std::shared_ptr<Bitmap> bitmap;
 };
 
 class Handshake {
@@ -36,11 +38,18 @@ class Handshake {
   Terms& terms() { return terms_; }
 
  private:
+  struct Contexts {
+    std::string export_name;
+    bool allocation = false;
+    std::shared_ptr<Bitmap> bitmap;
+  };
+
   Status answer(ByteView data);
   Status export_name(const std::string& name);
   void list();
   void info(Unpacker data);
   void meta_context(Unpacker data);
+  Contexts match(const std::string& name, const std::vector<ByteView>& queries);
   std::shared_ptr<Export> open(const std::string& name);
   void choose(const std::string& name, std::shared_ptr<Export> volume);
   std::uint16_t flags_of(const std::string& name, const Export& volume) const;
@@ -50,8 +59,8 @@ class Handshake {
   Outbox& outbox_;
   bool shares_writes_;
   std::optional<std::uint32_t> client_flags_;
-  Option option_{};                            // The one being answered.
-  std::optional<std::string> context_export_;  // For which base:allocation was selected.
+  Option option_{};  // The one being answered.
+  Contexts selected_;
   Terms terms_;
   bool aborted_ = false;
 };

@@ -85,6 +85,10 @@ inline constexpr std::uint16_t kLastChunk = 1 << 0;
 inline constexpr std::string_view kAllocationContext = "base:allocation";
 inline constexpr std::uint32_t kAllocationContextId = 1;
 inline constexpr std::uint32_t kHoleOfZeroes = 3;
+// From docs/interop/nbd of QEMU.
+inline constexpr std::string_view kBitmapContextPrefix = "qemu:dirty-bitmap:";
+inline constexpr std::uint32_t kBitmapContextId = 2;
+inline constexpr std::uint32_t kDirty = 1;
 
 template <typename T>
 T swap_order(T value) {

@@ -46,20 +46,21 @@ void put_simple(Outbox& outbox, const Request& request, std::uint32_t error) {
   outbox.append(Packed(kSimpleReplyMagic, error, request.cookie).view());
 }
 
-// Every structured reply is one chunk: `fields`, and then `tail_bytes` that the caller adds.
+// A chunk has `fields`, and then `tail_bytes` that the caller adds.
 template <typename... Fields>
-void put_chunk(Outbox& outbox, const Request& request, Chunk type, std::size_t tail_bytes,
-               Fields... fields) {
+void put_chunk(Outbox& outbox, const Request& request, bool is_last, Chunk type,
+               std::size_t tail_bytes, Fields... fields) {
   const auto length = static_cast<std::uint32_t>((sizeof fields + ... + tail_bytes));
+  const std::uint16_t flags = is_last ? kLastChunk : 0;
   outbox.append(
-      Packed(kStructuredReplyMagic, kLastChunk, type, request.cookie, length, fields...).view());
+      Packed(kStructuredReplyMagic, flags, type, request.cookie, length, fields...).view());
 }
 
 void put_error(Outbox& outbox, const Terms& terms, const Request& request, const Error& error) {
   const std::uint32_t code = wire_error(request, error.code);
   if (!terms.structured) return put_simple(outbox, request, code);
   const ByteView message = ByteView(error.message).substr(0, kMaxStringBytes);
-  put_chunk(outbox, request, Chunk::kError, message.size(), code,
+  put_chunk(outbox, request, true, Chunk::kError, message.size(), code,
             static_cast<std::uint16_t>(message.size()));
   outbox.append(message);
 }
@@ -100,7 +101,7 @@ Status check_request(const Request& request, const Terms& terms) {
   if (command == Command::kRead && request.length > kMaxPayloadBytes) {
     return refuse(EINVAL, "the read is longer than the maximum block size");
   }
-  if (command == Command::kBlockStatus && !terms.block_status) {
+  if (command == Command::kBlockStatus && !terms.allocation && !terms.bitmap) {
     return refuse(EINVAL, "no metadata context was selected for this export");
   }
   if (request.has(command_flag::kNoHole) && request.has(command_flag::kFastZero)) {
@@ -109,9 +110,25 @@ Status check_request(const Request& request, const Terms& terms) {
   return {};
 }
 
+void ask_block_status(const Request& request, const Terms& terms,
+                      Callback<Result<BlockStatus>> done) {
+  using Runs = Result<std::vector<Run>>;
+  auto add_bitmap = [request, bitmap = terms.bitmap, done = std::move(done)](Runs data) mutable {
+    if (!data) return done(std::unexpected(data.error()));
+    if (!bitmap) return done(BlockStatus{std::move(*data)});
+    bitmap->status(request.offset, request.length,
+                   [data = std::move(*data), done = std::move(done)](Runs changed) mutable {
+                     if (!changed) return done(std::unexpected(changed.error()));
+                     done(BlockStatus{std::move(data), std::move(*changed)});
+                   });
+  };
+  if (!terms.allocation) return add_bitmap({});
+  terms.volume->block_status(request.offset, request.length, std::move(add_bitmap));
+}
+
 void begin_data_reply(Outbox& outbox, const Terms& terms, const Request& request) {
   if (!terms.structured) return put_simple(outbox, request, 0);
-  put_chunk(outbox, request, Chunk::kData, request.length, request.offset);
+  put_chunk(outbox, request, true, Chunk::kData, request.length, request.offset);
 }
 
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, const Status& status) {
@@ -127,18 +144,25 @@ void put_reply(Outbox& outbox, const Terms& terms, const Request& request, Resul
 }
 
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request,
-               const Result<std::vector<Run>>& runs) {
-  if (!runs) return put_error(outbox, terms, request, runs.error());
-  CHECK(!runs->empty());
-  const std::size_t count =
-      std::min(runs->size(), request.has(command_flag::kRequestOne) ? 1 : kMaxRunsInReply);
-  constexpr std::size_t kRunBytes = 8;
-  put_chunk(outbox, request, Chunk::kBlockStatus, count * kRunBytes, kAllocationContextId);
-  for (const Run& run : std::span(*runs).first(count)) {
-    CHECK(run.length > 0 && run.length <= request.length);
-    outbox.append(
-        Packed(static_cast<std::uint32_t>(run.length), run.is_hole ? kHoleOfZeroes : 0).view());
+               const Result<BlockStatus>& status) {
+  if (!status) return put_error(outbox, terms, request, status.error());
+  auto put = [&](const std::vector<Run>& runs, std::uint32_t context, bool is_last,
+                 std::uint32_t of_data, std::uint32_t of_hole) {
+    CHECK(!runs.empty());
+    const std::size_t count =
+        std::min(runs.size(), request.has(command_flag::kRequestOne) ? 1 : kMaxRunsInReply);
+    constexpr std::size_t kRunBytes = 8;
+    put_chunk(outbox, request, is_last, Chunk::kBlockStatus, count * kRunBytes, context);
+    for (const Run& run : std::span(runs).first(count)) {
+      CHECK(run.length > 0 && run.length <= request.length);
+      outbox.append(
+          Packed(static_cast<std::uint32_t>(run.length), run.is_hole ? of_hole : of_data).view());
+    }
+  };
+  if (terms.allocation) {
+    put(status->allocation, kAllocationContextId, !terms.bitmap, 0, kHoleOfZeroes);
   }
+  if (terms.bitmap) put(status->bitmap, kBitmapContextId, true, kDirty, 0);
 }
 
 }  // namespace tidemark::nbd

@@ -24,16 +24,24 @@ struct Request {
   std::size_t payload_bytes() const { return command == Command::kWrite ? length : 0; }
 };
 
+// The answer to a block-status request. Those of a context that was not selected are empty.
+struct BlockStatus {
+  std::vector<Run> allocation;
+  std::vector<Run> bitmap;
+};
+
 // `input` holds at least a header. An error ends the connection: the stream cannot be followed.
 Result<Request> parse_request(ByteView input);
 // An error is the request's reply.
 Status check_request(const Request& request, const Terms& terms);
+void ask_block_status(const Request& request, const Terms& terms,
+                      Callback<Result<BlockStatus>> done);
 
 // The caller adds exactly the bytes that the read asked for.
 void begin_data_reply(Outbox& outbox, const Terms& terms, const Request& request);
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, const Status& status);
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, Result<Bytes> data);
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request,
-               const Result<std::vector<Run>>& runs);
+               const Result<BlockStatus>& status);
 
 }  // namespace tidemark::nbd

@@ -102,6 +102,7 @@ void Session::close() {
   outbox_ = {};
   handshake_.reset();
   terms_.volume.reset();
+  terms_.bitmap.reset();
   settle();
 }
 
@@ -350,7 +351,7 @@ void Session::pass_on(const Request& request, ByteView payload) {
     case Command::kFlush:
       return volume.flush(reply_when_done(request));
     case Command::kBlockStatus:
-      return volume.block_status(request.offset, request.length, reply_when_done(request));
+      return ask_block_status(request, terms_, reply_when_done(request));
     default:
       return volume.zero(request.offset, request.length, fua, reply_when_done(request));
   }

@@ -31,6 +31,7 @@ class ForwardingExport : public nbd::Export {
                     Callback<Result<std::vector<nbd::Run>>> done) override {
     inner_->block_status(offset, length, std::move(done));
   }
+  std::shared_ptr<nbd::Bitmap> bitmap() override { return inner_->bitmap(); }
 
  protected:
   nbd::Export& inner() const { return *inner_; }

@@ -53,12 +53,15 @@ class MemoryExport : public Export {
     answer<std::vector<Run>>(std::move(done), std::move(runs));
   }
 
+  std::shared_ptr<Bitmap> bitmap() override { return changes; }
+
   void end_stall() {
     stalled = false;
     for (auto& call : std::exchange(held, {})) call();
   }
 
   Bytes content;
+  std::shared_ptr<Bitmap> changes;
   bool is_read_only = false;
   bool stalled = false;
   std::optional<Error> failure;

@@ -214,6 +214,67 @@ TEST_F(NbdServer, ZeroesTrimsSyncsAndMaps) {
   EXPECT_EQ(nbd_get_errno(), ENOSPC);
 }
 
+class FirstSectorChanged : public Bitmap {
+ public:
+  std::string name() const override { return "monday"; }
+  void status(std::uint64_t /*offset*/, std::uint64_t length,
+              Callback<Result<std::vector<Run>>> done) override {
+    done(std::vector<Run>{{512, false}, {length - 512, true}});
+  }
+};
+
+TEST_F(NbdServer, ListsABitmapForTheQueriesThatQemuDoes) {
+  on_loop([&] { volume_.changes = std::make_shared<FirstSectorChanged>(); });
+  const Client client = client_for("vol");
+  nbd_set_opt_mode(client.get(), true);
+  connect(client);
+  auto listed = [&](const char* query) {
+    nbd_clear_meta_contexts(client.get());
+    if (query != nullptr) nbd_add_meta_context(client.get(), query);
+    std::vector<std::string> names;
+    auto keep = [](void* out, const char* name) {
+      static_cast<decltype(names)*>(out)->emplace_back(name);
+      return 0;
+    };
+    EXPECT_GE(nbd_opt_list_meta_context(client.get(), {keep, &names}), 0);
+    return names;
+  };
+  EXPECT_THAT(listed(nullptr), ElementsAre("base:allocation", "qemu:dirty-bitmap:monday"));
+  for (const char* query : {"qemu:", "qemu:dirty-bitmap:", "qemu:dirty-bitmap:monday"}) {
+    EXPECT_THAT(listed(query), ElementsAre("qemu:dirty-bitmap:monday"));
+  }
+  EXPECT_THAT(listed("qemu:dirty-bitmap:mon"), ElementsAre());
+  EXPECT_THAT(listed("base:"), ElementsAre("base:allocation"));
+}
+
+TEST_F(NbdServer, AnswersWithOneChunkForEachSelectedContext) {
+  on_loop([&] { volume_.changes = std::make_shared<FirstSectorChanged>(); });
+  using Maps = std::map<std::string, std::vector<std::uint32_t>>;
+  auto maps_of = [&](const std::vector<const char*>& contexts, std::uint32_t flags = 0) {
+    const Client client = client_for("vol");
+    nbd_clear_meta_contexts(client.get());
+    for (const char* context : contexts) nbd_add_meta_context(client.get(), context);
+    Maps maps;
+    const nbd_extent_callback keep{[](void* out, const char* context, std::uint64_t,
+                                      std::uint32_t* entries, std::size_t count, int*) {
+                                     (*static_cast<Maps*>(out))[context].assign(entries,
+                                                                                entries + count);
+                                     return 0;
+                                   },
+                                   &maps};
+    EXPECT_EQ(nbd_block_status(connect(client).get(), 2048, 0, keep, flags), 0);
+    return maps;
+  };
+  const char* const base = "base:allocation";
+  const char* const monday = "qemu:dirty-bitmap:monday";
+  EXPECT_EQ(maps_of({monday}), (Maps{{monday, {512, 1, 1536, 0}}}));
+  EXPECT_EQ(maps_of({monday, base}), (Maps{{base, {2048, 3}}, {monday, {512, 1, 1536, 0}}}));
+  EXPECT_EQ(maps_of({monday, base}, LIBNBD_CMD_FLAG_REQ_ONE),
+            (Maps{{base, {2048, 3}}, {monday, {512, 1}}}));
+  EXPECT_EQ(maps_of({"qemu:dirty-bitmap:", "qemu:dirty-bitmap:sunday", base}),
+            (Maps{{base, {2048, 3}}}));
+}
+
 TEST_F(NbdServer, ListsExportsAndRefusesOthers) {
   const Client client = client_for("missing");
   nbd_set_opt_mode(client.get(), true);
