@@ -90,7 +90,7 @@ Status Recorder::start_layer(proto::LayerHeader header) {
   } else {
     if (std::exchange(is_torn_, false)) TRY(layer_->drop_unsynced());
     TRY(layer_->seal(Lsn{header.lsn()}));
-    header.set_previous_cut(layer_->header().point().cut().number());
+    header.set_previous(layer_->header().point().cut().number());
   }
   auto layer = Layer::create(disk_, folder_, std::move(header));
   TRY(layer);

@@ -125,13 +125,13 @@ Result<Layer> Window::load() {
   if (const Status recovered = newest->recover_tail(); !recovered) return lose(recovered.error());
   loss_ = header.loss();
   steps_.push_back({header.point()});
-  std::string wanted = Layer::name_of(header.previous_cut());
+  std::string wanted = Layer::name_of(header.previous());
   for (const std::string& name : *names | std::views::reverse | std::views::drop(1)) {
     const auto layer = Layer::open(env_.disk, folder_ + "/" + name);
     if (pledged_until_ && is_disk_error(layer)) TRY(layer);
     if (layer && name == wanted) {
       steps_.push_front({layer->header().point(), layer->length()});
-      wanted = Layer::name_of(layer->header().previous_cut());
+      wanted = Layer::name_of(layer->header().previous());
       continue;
     }
     if (name == wanted) note_loss(layer.error().message);
