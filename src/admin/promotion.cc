@@ -677,6 +677,9 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
     (*epoch.mutable_owners())[name] = shard.home.at(options_.site);
   }
   for (const auto& [shard, node] : status.node_of_shard) (*epoch.mutable_owners())[shard] = node;
+  for (const auto& [shard, owner] : record.epoch().moves()) {
+    (*epoch.mutable_parent_owners())[shard] = owner.number();
+  }
   return epoch;
 }
 

@@ -88,6 +88,8 @@ struct Failover {
   // it if something else keeps a deposed site's engines off. See
   // journal/bugs/w33-unconfirmed-source.md.
   bool start_unconfirmed = false;
+  // A shard whose node has failed is handed to its local copy after this long. None: only by order.
+  std::optional<Nanos> move_after = 15s;
 };
 
 struct Config {
@@ -103,9 +105,9 @@ struct Config {
   std::optional<std::uint64_t> bandwidth_cap;
   Nanos cut_period = 25ms;
   int standby_copies = 2;  // One or two. A site of one node keeps one.
-  // With two, each shard has a current copy on another host of the source site. One, since that
-  // doubles the site's disk writes, and nothing serves from such a copy yet. Set it to have them
-  // seeded, and to learn what they cost your hosts. See journal/local-copies.md.
+  // With two, each shard has a current copy on another host of the source site, which serves within
+  // 30 s of that host's loss. One, since that doubles the site's disk space and writes. Set it if
+  // the hosts have the room. See journal/local-copies.md and journal/handover.md.
   int source_copies = 1;
   Nanos cut_hold_limit = 2ms;
   Mirrors mirrors = Mirrors::kAuto;

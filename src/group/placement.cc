@@ -1,11 +1,29 @@
 #include "group/placement.h"
 
+#include "wire/owners.h"
+
 namespace tidemark::group {
 namespace {
+
 constexpr std::size_t kPeers = 2;
+
+// The local copy comes first, since it applies what it holds as a mirror.
+std::vector<std::string> neighbours_for(const config::Config& config, const config::Shard& shard,
+                                        const std::string& owner, std::size_t most) {
+  std::vector<std::string> nodes = config.neighbours_of(owner, most);
+  if (config.source_copies == 1 || nodes.empty()) return nodes;
+  const std::string copy = config.partner_of(shard, config.nodes.at(owner));
+  if (std::erase(nodes, copy) == 0) nodes.pop_back();
+  nodes.insert(nodes.begin(), copy);
+  return nodes;
 }
 
+}  // namespace
+
 const std::string& Placement::owner() const {
+  if (const wire::Owner& moved = wire::last_move(epoch_, shard_.name); moved.number() != 0) {
+    return moved.node();
+  }
   if (const auto heir = epoch_.heirs().find(shard_.name); heir != epoch_.heirs().end()) {
     return heir->second.node();
   }
@@ -29,10 +47,15 @@ std::vector<std::string> Placement::standby_copies() const {
   return config_.copies_of(shard_, config_.other_site(epoch_.source_site()));
 }
 
-std::vector<std::string> Placement::peers() const { return peers_of(config_, owner()); }
+std::vector<std::string> Placement::neighbours() const {
+  return neighbours_for(config_, shard_, owner(), SIZE_MAX);
+}
 
-std::vector<std::string> peers_of(const config::Config& config, const std::string& node) {
-  return config.neighbours_of(node, kPeers);
+std::vector<std::string> Placement::peers() const { return peers_of(config_, shard_, owner()); }
+
+std::vector<std::string> peers_of(const config::Config& config, const config::Shard& shard,
+                                  const std::string& node) {
+  return neighbours_for(config, shard, node, kPeers);
 }
 
 }  // namespace tidemark::group

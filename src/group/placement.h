@@ -26,7 +26,7 @@ class Placement {
   // Its copies in the other site, home first.
   std::vector<std::string> standby_copies() const;
   // The source site's other nodes, in the order in which they are asked to mirror it.
-  std::vector<std::string> neighbours() const { return config_.neighbours_of(owner()); }
+  std::vector<std::string> neighbours() const;
   // Those that keep the notes of its position.
   std::vector<std::string> peers() const;
 
@@ -36,7 +36,8 @@ class Placement {
   const config::Shard& shard_;
 };
 
-// The peers of every shard that `node` owns, or has owned: its first two neighbours.
-std::vector<std::string> peers_of(const config::Config& config, const std::string& node);
+// The peers of `shard` while `node` owns it: the first two of its neighbours.
+std::vector<std::string> peers_of(const config::Config& config, const config::Shard& shard,
+                                  const std::string& node);
 
 }  // namespace tidemark::group

@@ -75,7 +75,8 @@ void Deposed::ask_witnesses() {
                             mirror::Witnesses::Events{[this] { on_testimony(); }});
   };
   const config::Config& config = copy_.config;
-  ask({copy_.shard.name, served, by_history}, group::peers_of(config, copy_.node.name));
+  ask({copy_.shard.name, served, by_history},
+      group::peers_of(config, copy_.shard, copy_.node.name));
   ask({copy_.shard.name, served + 1, by_length},
       config.copies_of(copy_.shard, config.other_site(copy_.node.site)));
   patience_->set(mirror::kPatienceWithPeers);

@@ -68,7 +68,8 @@ Status check_racks(const config::Config& running, const config::Config& next,
     const group::Placement now(running, epoch, shard);
     if (!next.shards.contains(name) || !next.nodes.contains(now.owner()) || !is_away(now.owner()))
       continue;
-    const std::vector<std::string> coming = group::peers_of(next, now.owner());
+    const std::vector<std::string> coming =
+        group::peers_of(next, next.shards.at(name), now.owner());
     std::vector<std::string> staying = now.peers();
     std::erase_if(staying, [&](const std::string& peer) { return !next.nodes.contains(peer); });
     const bool keeps_none =

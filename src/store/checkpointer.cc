@@ -40,7 +40,9 @@ Checkpointer::Checkpointer(env::Env env, Host& host, Journal& journal, Applier& 
       worker_(env.loop, "checkpoint") {}
 
 bool Checkpointer::is_due() {
-  if (applier_.has_drained()) return true;
+  if (applier_.has_drained() || (checkpoint_ < wanted_ && wanted_ <= applier_.applied())) {
+    return true;
+  }
   const std::uint64_t gain = (applier_.applied() - checkpoint_) + applier_.drained_bytes();
   if (gain == 0 && !is_overdue_ && !applier_.volumes().has_news()) return false;
   if (!is_overdue_ && !deadline_->is_set()) deadline_->set(kLongestWait);

@@ -19,6 +19,7 @@ class Checkpointer {
 
   // Starts writeback, and a checkpoint, if they are due.
   void pump();
+  void want_one_at(Lsn lsn) { wanted_ = lsn; }  // It is due as soon as that is applied.
   // The durable superblock has dropped `staging`, and with it all after `lsn`.
   void discard(std::shared_ptr<Staging> staging, Lsn lsn);
 
@@ -35,6 +36,7 @@ class Checkpointer {
   Applier& applier_;
   Superblock& superblock_;
   Lsn checkpoint_;
+  Lsn wanted_{};
   bool is_busy_ = false;
   bool is_overdue_ = false;
   std::uint64_t space_wanted_ = 0;

@@ -272,6 +272,12 @@ class JournaledStore final : public Store, private Host {
   }
   Lsn in_memory_from() const override { return journal_.in_memory_from(); }
 
+  void come_to_rest() override {
+    set_apply_limit(durable());
+    checkpointer_.want_one_at(durable());
+    wake();
+  }
+
   void set_apply_limit(Lsn limit) override {
     applier_.set_apply_limit(limit);
     if (limit > scheduled() || applier_.has_staging()) wake();

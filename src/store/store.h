@@ -180,6 +180,8 @@ class Store {
   // --- The applier. Limits are record boundaries; a lower one than before is ignored. It works in
   // batches and checkpoints in the background, sooner as the journal fills.
   virtual void set_apply_limit(Lsn limit) = 0;
+  // Applies all that is durable, and checkpoints that with no delay, so as to be at rest.
+  virtual void come_to_rest() = 0;
   // When the journal is over half full, records between the apply limit and this one may move to
   // staging, where they fold by extent. The caller promises that no later apply limit or
   // truncation falls strictly between the apply limit and this one, also after a restart. Once

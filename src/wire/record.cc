@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "wire/owners.h"
 #include "wire/pack.h"
 #include "wire/warrant.h"
 
@@ -83,8 +84,9 @@ CutName end_of_epoch(std::uint64_t epoch) {
 }
 
 bool feeds_second_copies(const SiteRecord& record, const std::string& site) {
+  // No shard is handed over before that has ended, and the news of it may come first.
   return role_of(record, site) == Role::kSource && record.epoch().feeds_second_copies() &&
-         !record.is_protected();
+         !record.is_protected() && record.epoch().moves().empty();
 }
 
 bool awaits_rejoin(const SiteRecord& record, const std::string& site) {
@@ -115,7 +117,8 @@ bool raise(SiteRecord& record, const SiteRecord& other) {
     (*record.mutable_epoch()->mutable_heirs())[shard] = heir;
     new_heir = true;
   }
-  return later_cut || higher_floor || new_standby || new_heir;
+  const bool new_move = other.has_epoch() && add_moves_of(*record.mutable_epoch(), other.epoch());
+  return later_cut || higher_floor || new_standby || new_heir || new_move;
 }
 
 bool changes_epoch(const SiteRecord& record, const SiteRecord& other) {
@@ -126,7 +129,8 @@ bool changes_epoch(const SiteRecord& record, const SiteRecord& other) {
 bool same(const SiteRecord& a, const SiteRecord& b) {
   return stage(a) == stage(b) && std::is_eq(compare_commits(a, b)) && a.floor() == b.floor() &&
          rejoin_of(a) == rejoin_of(b) && !lacks_heirs_of(a.epoch(), b.epoch()) &&
-         !lacks_heirs_of(b.epoch(), a.epoch());
+         !lacks_heirs_of(b.epoch(), a.epoch()) && !lacks_moves_of(a.epoch(), b.epoch()) &&
+         !lacks_moves_of(b.epoch(), a.epoch());
 }
 
 std::uint64_t lowest_live_number(const SiteRecord& record) {

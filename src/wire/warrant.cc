@@ -8,6 +8,7 @@ namespace {
 
 Bytes terms_of(Epoch epoch) {
   epoch.clear_warrant();
+  epoch.clear_moves();
   Bytes bytes;
   {
     google::protobuf::io::StringOutputStream stream(&bytes);

@@ -6,7 +6,7 @@
 
 namespace tidemark::wire {
 
-// Whatever their warrants.
+// Whatever their warrants and moves.
 bool has_same_terms(const Epoch& a, const Epoch& b);
 
 // Fails unless an operator of the group has signed exactly this.
