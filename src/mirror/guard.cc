@@ -128,10 +128,29 @@ bool Guard::advance() {
   wait_for(registered_);
   wait_for(proposed_);
   std::ranges::for_each(in_doubt_, wait_for);
-  if (limit <= answerable_) return false;
+  const bool has_regained_lease = is_lease_awaited_ && has_lease();
+  if (has_regained_lease) is_lease_awaited_ = false;
+  if (limit <= answerable_) return has_regained_lease;
   answerable_ = limit;
   waiting_since_.reset();
   return true;
+}
+
+bool Guard::has_lease() const {
+  if (!options_.needs_lease || !rule_holds("answer-under-a-lease")) return true;
+  if (is_displaced_ || sealing_since_) return false;
+  // A machine whose clocks were frozen learns of that first by its closed links.
+  auto grants = [now = env_.clock.boot()](const auto& link) {
+    return link->is_open() && now < link->leased_until();
+  };
+  auto grant = [&](const Links& all) { return !binds(all) || std::ranges::any_of(all, grants); };
+  return grant(registered_) && std::ranges::all_of(in_doubt_, grant);
+}
+
+bool Guard::check_lease() {
+  const bool has_it = has_lease();
+  is_lease_awaited_ |= !has_it;
+  return has_it;
 }
 
 void Guard::on_link_change() {

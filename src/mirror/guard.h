@@ -23,6 +23,7 @@ class Guard {
     std::uint64_t terms = 0;       // By sum_of().
     std::uint64_t tail_bytes = 0;  // It goes alone when the standby is further behind than this.
     Nanos read_interval{};         // Bounds how long a change that others made goes unnoticed.
+    bool needs_lease = false;      // The shard can be handed over; see mirror/lease.h.
   };
   // None may destroy the guard.
   struct Events {
@@ -48,6 +49,9 @@ class Guard {
   void begin_under(const env::Entry& seal);
 
   Lsn answerable() const { return answerable_; }
+  // Whether it is sure that no other node has answered for the shard by now. If it is not,
+  // on_answerable follows once it is.
+  bool check_lease();
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
   bool is_present() const { return is_present_; }
   bool is_mirrored() const;
@@ -90,6 +94,7 @@ class Guard {
   void watch_waiting();
   void pin_unsent();
   bool advance();
+  bool has_lease() const;
   Links needed_links() const;
   bool was_just_away() const { return pulse_.last_gap() >= kChannel.silence_limit; }
   bool mirrors_before_unsealing() const;
@@ -143,6 +148,7 @@ class Guard {
   DiskWatch disk_{store_};
   std::optional<Lsn> last_delivered_;  // It outlasts the sender.
   bool is_present_ = true;
+  bool is_lease_awaited_ = false;
   Callback<> on_alone_;
   Callback<> on_sealed_;
   std::optional<Nanos> sealing_since_;

@@ -1,5 +1,6 @@
 #include "mirror/link.h"
 
+#include "mirror/lease.h"
 #include "wire/pack.h"
 
 namespace tidemark::mirror {
@@ -145,13 +146,17 @@ void Link::pump() {
 void Link::tick() {
   const bool is_owed_answer = awaits_pong_ || received_ < sent_.value_or(Lsn{});
   if (is_owed_answer) ++unanswered_ticks_;
-  if (is_open() && !awaits_pong_ && env_.clock.steady() >= next_ping_) ping();
+  if (!is_open() || awaits_pong_) return;
+  // A suspend, or a stall before the answer was read, has used up some of the lease.
+  const bool is_lease_ending = leased_until_ < env_.clock.boot() + kPingInterval;
+  if (is_lease_ending || env_.clock.steady() >= next_ping_) ping();
 }
 
 void Link::ping() {
   proto::ToKeeper request;
   request.set_ping(true);
   awaits_pong_ = true;
+  pinged_at_ = env_.clock.boot();
   channel_->send(source_.pack(request));
 }
 
@@ -181,6 +186,7 @@ Status Link::on_message(const env::Message& message) {
   end_ = std::max(end_, Lsn{ack->end()});
   if (ack->is_pong() && std::exchange(awaits_pong_, false)) {
     has_answered_ = true;
+    leased_until_ = pinged_at_ + kLease;
     next_ping_ = env_.clock.steady() + kPingInterval;
   }
   return {};

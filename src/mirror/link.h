@@ -63,6 +63,8 @@ class Link {
   bool is_beyond_recovery() const { return !is_open() || !complaint_.empty(); }
   // Nobody has fenced the tail, and nobody can.
   bool is_released() const { return is_released_; }
+  // Until then, by Clock::boot(), no takeover that needs this tail has given the shard away.
+  Nanos leased_until() const { return leased_until_; }
   bool is_live() const { return is_open() && end_ >= live_from_; }
   std::optional<Lsn> sent() const { return is_open() && !is_copying_ ? sent_ : std::nullopt; }
   std::uint64_t unsent_bytes() const {
@@ -94,6 +96,8 @@ class Link {
   Lsn live_from_{UINT64_MAX};  // Where sending first caught up.
   bool awaits_pong_ = false;
   Nanos next_ping_{};
+  Nanos pinged_at_{};  // By Clock::boot().
+  Nanos leased_until_ = Nanos::min();
   bool is_copying_ = false;
   bool copies_from_disk_ = false;
   bool has_forwarded_ = false;

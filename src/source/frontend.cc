@@ -98,7 +98,7 @@ class Frontend::Volume : public nbd::Export {
   void flush(Callback<Status> done) override {
     if (is_withdrawn()) return done(withdrawn());
     if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
-    done({});
+    frontend_->answer_under_lease({.done = std::move(done)});
   }
 
   void block_status(std::uint64_t offset, std::uint64_t length,
@@ -209,7 +209,7 @@ void Frontend::await_showable(const Extent& extent, Callback<Status> done) {
     return overlap(write.extent, extent);
   });
   if (shown == pending_.rend() || shown->until <= safe) {
-    return answer({{}, {}, ticket, std::move(done)});
+    return answer_under_lease({{}, {}, ticket, std::move(done)});
   }
   pending_.insert(shown.base(), {shown->until, {}, ticket, std::move(done)});
 }
@@ -224,7 +224,11 @@ Lsn Frontend::answerable() const {
 }
 
 void Frontend::on_store_progress() {
-  while (!pending_.empty() && pending_.front().until <= answerable()) {
+  for (Pending& pending : std::exchange(unleased_, {})) answer_under_lease(std::move(pending));
+  auto is_due = [this] { return !pending_.empty() && pending_.front().until <= answerable(); };
+  // One look at the clock does for all that was due before it.
+  const bool may_answer = is_due() && has_lease();
+  while (may_answer && is_due()) {
     Pending pending = std::move(pending_.front());
     pending_.pop_front();
     if (pending.done) answer(std::move(pending));
@@ -236,6 +240,11 @@ void Frontend::on_store_progress() {
       read(store_ != nullptr ? Status{} : std::unexpected(closed_because_));
     }
   }
+}
+
+void Frontend::answer_under_lease(Pending pending) {
+  if (store_ == nullptr) return pending.done(std::unexpected(closed_because_));
+  has_lease() ? answer(std::move(pending)) : unleased_.push_back(std::move(pending));
 }
 
 void Frontend::answer(Pending pending) {
@@ -256,6 +265,7 @@ void Frontend::close(const Error& reason) {
     blocked.change.done(std::unexpected(reason));
     for (Callback<Status>& read : blocked.readers) read(std::unexpected(reason));
   }
+  for (Pending& pending : std::exchange(unleased_, {})) pending.done(std::unexpected(reason));
   for (Pending& pending : std::exchange(pending_, {})) {
     if (pending.done) pending.done(std::unexpected(reason));
   }

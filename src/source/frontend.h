@@ -1,5 +1,6 @@
 // A source shard's reads and writes: puts each in journal order, and answers it once it is
-// durable, a takeover would find it, and no cut holds it. Loop thread only.
+// durable, a takeover would find it, no other node can have the shard, and no cut holds it.
+// Loop thread only.
 #pragma once
 
 #include <deque>
@@ -66,6 +67,8 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   void await_showable(const Extent& extent, Callback<Status> done);
   std::optional<cut::Ticket> sequence();
   Lsn answerable() const;
+  bool has_lease() { return guard_ == nullptr || guard_->check_lease(); }
+  void answer_under_lease(Pending pending);
   void answer(Pending pending);
 
   store::Store* store_;  // Null once closed.
@@ -74,8 +77,9 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   Error closed_because_;
   std::map<VolumeId, std::uint64_t> withdrawals_;  // How many there have been.
   std::list<Reading> reading_;                     // In the store.
-  std::deque<Blocked> blocked_;  // Waiting for room, or for a turn. The NBD server bounds them.
-  std::deque<Pending> pending_;  // In journal order.
+  std::deque<Blocked> blocked_;    // Waiting for room, or for a turn. The NBD server bounds them.
+  std::deque<Pending> pending_;    // In journal order.
+  std::vector<Pending> unleased_;  // They wait only for the lease.
 };
 
 }  // namespace tidemark::source

@@ -172,7 +172,8 @@ mirror::Guard::Options Primary::guard_options() const {
       .terms = mirror::sum_of(terms_, site_->interim().standby_of(config.shards.at(terms_.shard))),
       .tail_bytes =
           kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
-      .read_interval = etcd_interval(config, 1s)};
+      .read_interval = etcd_interval(config, 1s),
+      .needs_lease = config.source_copies > 1};
 }
 
 cut::GateEvents Primary::gate_events() {

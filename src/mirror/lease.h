@@ -1,0 +1,15 @@
+// A mirrored shard that can be handed over answers only under a lease; see journal/lease.md.
+//
+// A neighbour's answer to a ping shows that its tail was not fenced when the ping left. A takeover
+// fences every tail that the key names, so any one of them grants the lease, from that moment.
+#pragma once
+
+#include "base/units.h"
+
+namespace tidemark::mirror {
+
+inline constexpr Nanos kLease = 3s;  // By Clock::boot(), which counts a suspend.
+// From a takeover's seal until another node may answer. The rest is for clocks that differ in rate.
+inline constexpr Nanos kLeaseOutwait = kLease + 1s;
+
+}  // namespace tidemark::mirror
