@@ -6,6 +6,7 @@
 #include "base/rules.h"
 #include "base/zeroes.h"
 #include "history/protocol.h"
+#include "map/mapper.h"
 #include "source/exports.h"
 
 namespace tidemark::map {
@@ -19,6 +20,13 @@ bool is_hole(ByteView data) { return data.size() >= kLeastHoleBytes && is_zeroes
 std::string without_life(const std::string& name) { return name.substr(0, name.find('@')); }
 
 std::string without_date(const std::string& name) { return name.substr(name.rfind(':') + 1); }
+
+bool concerns(const proto::Request& request, const std::string& target) {
+  return request.released_databases().empty() ||
+         std::ranges::any_of(request.released_databases(), [&](const std::string& database) {
+           return target_of(database, false) == target;
+         });
+}
 
 }  // namespace
 
@@ -46,12 +54,16 @@ class Desk::Attachment : public source::ForwardingExport {
   void widen(std::shared_ptr<nbd::Export> now) {
     if (now->size() > size()) forward_to(std::move(now));
   }
-  // A flush has nothing to wait for, and fails at once when the export has been closed.
+  // A flush fails at once when the export has been closed. One that waits is not sent again.
   bool is_broken() {
-    auto has_failed = std::make_shared<bool>();
-    flush([has_failed](const Status& flushed) { *has_failed = !flushed; });
-    return *has_failed;
+    if (std::exchange(*has_failed_, std::nullopt).has_value()) {
+      flush([has_failed = has_failed_](const Status& flushed) { *has_failed = !flushed; });
+    }
+    return has_failed_->value_or(false);
   }
+
+ private:
+  std::shared_ptr<std::optional<bool>> has_failed_ = std::make_shared<std::optional<bool>>(false);
 };
 
 Desk::Desk(env::Env env, const config::Config& config, const std::string& node, node::Host& host,
@@ -130,11 +142,11 @@ std::optional<proto::Volume> Desk::describe(const std::string& name) {
 }
 
 // A device that has lost its connection may still be mounted, with writes in its cache.
-Status Desk::describe_release(proto::Report& report) const {
+Status Desk::describe_release(const proto::Request& order, proto::Report& report) const {
   const auto links = read_devices_();
   TRY(links);
   for (const Device& device : links->devices) {
-    if (device.node == node_) report.add_mapped(device.name);
+    if (device.node == node_ && concerns(order, device.target)) report.add_mapped(device.name);
   }
   report.set_lacks_mapper(mappers_.empty());
   for (const auto& [caller, said] : mappers_) report.mutable_in_use()->MergeFrom(said.in_use());
@@ -147,13 +159,17 @@ void Desk::answer(wire::CallerId caller, const proto::Request& request) {
   Status usable = wire::check_format("the caller's map protocol", request.version(), kVersion);
   if (usable) usable = check_running();
   if (request.looks_for_users()) mappers_[caller] = request;
-  if (usable && request.releases() && callers_.peer(caller).is_operator) {
-    releasers_.insert(caller);
-    usable = describe_release(report);
+  const bool releases = request.releases() || !request.released_databases().empty();
+  if (usable && releases && callers_.peer(caller).is_operator) {
+    releasers_[caller] = request;
+    usable = describe_release(request, report);
   }
   if (usable) {
-    report.set_is_released(!releasers_.empty() &&
-                           (request.releases() || request.looks_for_users()));
+    for (const auto& [releaser, order] : releasers_) {
+      if (!releases && !request.looks_for_users()) break;
+      report.set_is_released(report.is_released() || order.releases());
+      report.mutable_released_databases()->MergeFrom(order.released_databases());
+    }
     std::map<std::string, std::uint32_t> sector_bytes;
     const admin::proto::NodeStatus status = host_.node().status({});
     for (const auto& shard : status.shards()) {
@@ -161,7 +177,8 @@ void Desk::answer(wire::CallerId caller, const proto::Request& request) {
     }
     for (const std::string& name : exports_.names()) {
       auto volume = describe(name);
-      if (!volume) continue;
+      const bool is_drill = history::is_drill_export(name);
+      if (!volume || !concerns(request, target_of(volume->database(), is_drill))) continue;
       volume->set_sector_bytes(sector_bytes[volume_of(name)->name]);
       *report.add_volumes() = std::move(*volume);
     }

@@ -5,7 +5,7 @@
 // the epoch and the volume's birth, and an earlier one is refused.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "map/protocol.h"
 #include "map/sysfs.h"
@@ -30,7 +30,7 @@ class Desk : public nbd::Catalog {
   class Attachment;
 
   void answer(wire::CallerId caller, const proto::Request& request);
-  Status describe_release(proto::Report& report) const;
+  Status describe_release(const proto::Request& order, proto::Report& report) const;
   Status check_running() const;
   std::optional<proto::Volume> describe(const std::string& name);
   const config::Volume* volume_of(const std::string& name) const;
@@ -42,7 +42,7 @@ class Desk : public nbd::Catalog {
   nbd::Catalog& exports_;
   std::function<Result<Links>()> read_devices_;
   std::map<std::string, std::weak_ptr<Attachment>> attachments_;  // By the device's name.
-  std::set<wire::CallerId> releasers_;
+  std::map<wire::CallerId, proto::Request> releasers_;
   std::map<wire::CallerId, proto::Request> mappers_;  // With what each said last.
   wire::Callers<proto::Request> callers_;
 };

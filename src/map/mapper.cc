@@ -53,10 +53,15 @@ Status Mapper::follow(const proto::Report& report) {
   // Devices must be reconnected even if this cannot be stored.
   Status outcome = note(owed);
   in_use_.clear();
-  if (!report.is_released()) released_.clear();
+  std::set<std::string> chosen;
+  for (const std::string& name : report.released_databases()) chosen.insert(target_of(name, false));
+  auto is_released = [&](const std::string& target) {
+    return report.is_released() || chosen.contains(target);
+  };
+  std::erase_if(released_, std::not_fn(is_released));
   std::vector<std::string> to_start;
   for (auto& [target, database] : databases) {
-    const auto is_whole = follow(target, database, report.is_released());
+    const auto is_whole = follow(target, database, is_released(target));
     if (!is_whole) outcome = std::unexpected(is_whole.error());
     if (is_whole.value_or(false) && owed_[target]) to_start.push_back(target);
   }
@@ -134,7 +139,7 @@ Status Mapper::release(const std::string& target, const Database& database) {
   if (!released_.contains(target)) {
     TRY(stop(target));
     released_.insert(target);
-    log_.info("stopping {} and unmapping its devices, for a switchover", target);
+    log_.info("stopping {} and unmapping its devices, as a command asks", target);
   }
   if (targets_.is_stopping(target)) return {};
   for (const auto& [name, device] : database.devices) {

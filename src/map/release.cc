@@ -20,7 +20,8 @@ std::set<std::string> devices_in(const proto::Report& report) {
 
 }  // namespace
 
-Release::Release(env::Env env) : env_(env), timer_(env.loop.timer([this] { ask(); })) {}
+Release::Release(env::Env env, std::set<std::string> databases)
+    : env_(env), databases_(std::move(databases)), timer_(env.loop.timer([this] { ask(); })) {}
 
 void Release::await(const std::set<std::string>& nodes, Callback<Status> done) {
   began_ = env_.clock.steady();
@@ -37,7 +38,8 @@ void Release::ask() {
     answered ? judge() : std::exchange(done_, {})(answered);
   });
   proto::Request request;
-  request.set_releases(true);
+  request.set_releases(databases_.empty());
+  request.mutable_released_databases()->Assign(databases_.begin(), databases_.end());
   for (auto& [node, caller] : callers_) {
     caller.ask(request, {}, [this, node, one_done](const Result<Caller::Answer>& answer) {
       if (answer) reports_[node] = answer->reply;

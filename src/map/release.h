@@ -1,4 +1,4 @@
-// Has nodes stop their databases and unmap them, before a switchover takes the volumes away. They
+// Has nodes stop their databases and unmap them, before a command takes the volumes away. They
 // stay so until this is destroyed or its process ends, so an interrupted run starts them again.
 #pragma once
 
@@ -11,7 +11,8 @@ namespace tidemark::map {
 
 class Release {
  public:
-  explicit Release(env::Env env);
+  // With no `databases`: all, and those of a drill.
+  explicit Release(env::Env env, std::set<std::string> databases = {});
 
   // Waits until these nodes have no device, and fails if one is in use. It may be called again, and
   // then also fails if a node's release has ended meanwhile.
@@ -22,6 +23,7 @@ class Release {
   void judge();
 
   env::Env env_;
+  std::set<std::string> databases_;
   Nanos began_{};
   Callback<Status> done_;
   std::map<std::string, Caller> callers_;         // By node.

@@ -1,5 +1,6 @@
 #include "map/desk.h"
 
+#include "map/mapper.h"
 #include "map/release.h"
 #include "node/export_names.h"
 #include "simulator/tests/scenario.h"
@@ -80,6 +81,22 @@ TEST_F(DeskOfEast, AReleaseWaitsForTheKernelAndEndsWithItsCommand) {
   command.reset();
   cluster.run_for(1s);
   EXPECT_FALSE(ask()->is_released());
+}
+
+TEST_F(DeskOfEast, AReleaseOfOtherDatabasesLeavesThisOneMapped) {
+  const Volume volume = first_volume();
+  const auto attached = desk->open(volume.export_name());
+  links.devices = {
+      {.name = volume.name(), .target = target_of(volume.database(), false), .node = "east-0"}};
+  for (const std::string& database : {std::string("other"), volume.database()}) {
+    Release some(cluster.console("west").env(), {database});
+    bool is_done = false;
+    some.await({"east-0"}, [&](const Status& outcome) { is_done = outcome.has_value(); });
+    cluster.run_for(1s);
+    EXPECT_EQ(is_done, database == "other");
+    EXPECT_FALSE(ask()->is_released());
+    EXPECT_THAT(ask()->released_databases(), testing::ElementsAre(database));
+  }
 }
 
 TEST_F(DeskOfEast, AReleaseNamesADeviceThatIsInUse) {

@@ -30,6 +30,7 @@ class Mapping : public testing::Test, private Devices, private Targets {
   std::vector<std::string> follow(bool is_released = false) {
     proto::Report report;
     report.set_is_released(is_released);
+    if (!released_database.empty()) report.add_released_databases(released_database);
     for (const auto& [name, volume] : volumes) *report.add_volumes() = volume;
     EXPECT_EQ(mapper->follow(report).has_value(), refused.empty());
     return std::exchange(steps_, {});
@@ -44,6 +45,7 @@ class Mapping : public testing::Test, private Devices, private Targets {
   std::set<std::string> running;
   std::set<std::string> mounted;
   Grown growth = Grown::kDone;
+  std::string released_database;
   std::string refused;  // The kernel cannot add this one.
 
  private:
@@ -163,6 +165,17 @@ TEST_F(Mapping, ASwitchoverLeavesAMountedDeviceAndNamesIt) {
   EXPECT_THAT(mapper->in_use(), ElementsAre("a.log"));
   EXPECT_THAT(follow(), ElementsAre("add a.data", "start " + target));
   EXPECT_THAT(mapper->in_use(), IsEmpty());
+}
+
+TEST_F(Mapping, AMoveStopsOnlyItsDatabasesAndOneThatStaysStartsAgain) {
+  serve("b.log", "b");
+  follow();
+  released_database = "a";
+  EXPECT_THAT(follow(), ElementsAre("stop " + target));
+  stopping.clear();
+  EXPECT_THAT(follow(), ElementsAre("remove a.data", "remove a.log"));
+  released_database.clear();
+  EXPECT_THAT(follow(), ElementsAre("add a.data", "add a.log", "start " + target));
 }
 
 TEST_F(Mapping, AGrowthThatBrokeRestartsTheDatabase) {
