@@ -17,6 +17,7 @@ class Lease : public testing::Test {
     cluster_->traffic().stop();
     ASSERT_OK(await_answers(*cluster_));
     volume_ = cluster_->hosts().node("east-0")->open("s0.data").value();
+    cluster_->machine("east-0").timing().slow_job_chance = 0;  // Only the lease may delay a read.
   }
 
   void cut_off() {
