@@ -1,0 +1,36 @@
+#include "group/companions.h"
+
+namespace tidemark::group {
+namespace {
+
+bool share_a_database(const config::Shard& a, const config::Shard& b) {
+  return std::ranges::find_first_of(a.volumes, b.volumes, {}, &config::Volume::database,
+                                    &config::Volume::database) != a.volumes.end();
+}
+
+}  // namespace
+
+std::set<std::string> companions_of(const config::Config& config, const wire::Epoch& epoch,
+                                    const config::Shard& shard) {
+  const Placement placement(config, epoch, shard);
+  std::vector<const config::Shard*> alike;
+  for (const auto& [name, other] : config.shards) {
+    const Placement its(config, epoch, other);
+    if (its.owner() == placement.owner() && its.lasting_copy() == placement.lasting_copy()) {
+      alike.push_back(&other);
+    }
+  }
+  std::set<std::string> names{shard.name};
+  for (std::vector<const config::Shard*> unseen{&shard}; !unseen.empty();) {
+    const config::Shard& next = *unseen.back();
+    unseen.pop_back();
+    for (const config::Shard* other : alike) {
+      if (share_a_database(next, *other) && names.insert(other->name).second) {
+        unseen.push_back(other);
+      }
+    }
+  }
+  return names;
+}
+
+}  // namespace tidemark::group
