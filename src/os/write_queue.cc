@@ -37,23 +37,41 @@ WriteQueue::~WriteQueue() {
   idle_contexts.emplace(capacity_, context_);
 }
 
+void WriteQueue::prepare(iocb& request, const env::Write& write) const {
+  io_prep_pwrite(&request, descriptor_, const_cast<char*>(write.data.data()), write.data.size(),
+                 static_cast<long long>(write.offset));
+  request.data = std::bit_cast<void*>(write.data.size());  // It comes back with the outcome.
+}
+
+std::size_t WriteQueue::submit(std::span<iocb*> requests) {
+  const int taken = io_submit(context_, std::ssize(requests), requests.data());
+  if (taken < 0) failure_ = -taken;
+  in_flight_ += std::max(taken, 0);
+  return std::max(taken, 0);
+}
+
 void WriteQueue::start(std::span<const env::Write> writes) {
   std::array<iocb, kMostInCall> requests{};
   std::array<iocb*, kMostInCall> list{};
   while (!writes.empty() && failure_ == 0) {
     const std::size_t count = std::min(writes.size(), kMostInCall);
     for (std::size_t index = 0; index < count; ++index) {
-      const auto& [offset, data] = writes[index];
       list[index] = &requests[index];
-      io_prep_pwrite(list[index], descriptor_, const_cast<char*>(data.data()), data.size(),
-                     static_cast<long long>(offset));
-      list[index]->data = std::bit_cast<void*>(data.size());  // It comes back with the outcome.
+      prepare(requests[index], writes[index]);
     }
-    const int taken = io_submit(context_, static_cast<long>(count), list.data());
-    if (taken < 0) failure_ = -taken;
-    in_flight_ += std::max(taken, 0);
-    writes = writes.subspan(std::max(taken, 0));
+    writes = writes.subspan(submit(std::span(list).first(count)));
   }
+}
+
+void WriteQueue::start_copy(const env::Write& write) {
+  if (failure_ != 0) return;
+  auto copy = std::make_unique<Copy>();
+  const std::span<char> room = copy->data.get(write.data.size());
+  iocb* request = &copy->request;
+  prepare(*request, {write.offset, {room.data(), write.data.copy(room.data(), room.size())}});
+  if (submit({&request, 1}) == 0) return;
+  copied_bytes_ += room.size();
+  copies_.emplace(request, std::move(copy));
 }
 
 void WriteQueue::await(std::size_t most) {
@@ -64,6 +82,7 @@ void WriteQueue::await(std::size_t most) {
     CHECK(ended >= 0 || ended == -EINTR);
     for (const io_event& end : std::span(ends).first(std::max(ended, 0))) {
       --in_flight_;
+      if (copies_.erase(end.obj) != 0) copied_bytes_ -= std::bit_cast<std::size_t>(end.data);
       if (failure_ != 0 || end.res == std::bit_cast<std::size_t>(end.data)) continue;
       const auto written = static_cast<long>(end.res);
       failure_ = written < 0 ? static_cast<int>(-written) : EIO;

@@ -132,8 +132,8 @@ class Applier {
   bool zeroes_too_much(Lsn from, Lsn to) const;
   bool should_divert(Lsn limit);
   bool is_disk_behind() const;
-  // Of the journal: the next records, if they write one run that is longer than a step. Else zero.
-  std::uint64_t long_run_bytes(Lsn limit) const;
+  // Of the journal: the next records, if most of them and at least `least` write runs. Else zero.
+  std::uint64_t long_run_bytes(Lsn limit, std::uint64_t least) const;
   std::shared_ptr<Batch> schedule_batch(Lsn limit, std::uint64_t bytes);
 
   void start_jobs();
@@ -181,6 +181,8 @@ class Applier {
   std::unique_ptr<env::Timer> rush_;   // While it is set, the volumes are left alone.
   Nanos diverts_from_ = Nanos::min();  // The disk lately had no room for that.
   Nanos past_cache_until_ = Nanos::min();
+  Nanos run_until_ = Nanos::min();
+  Bytes room_for_runs_;  // The worker's. Fresh memory would cost more than all else in such a step.
   env::HurriedWorker worker_;
 };
 

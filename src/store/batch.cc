@@ -5,8 +5,10 @@
 
 namespace tidemark::store {
 
-Status Batch::load(const Ring& ring) {
+Status Batch::load(const Ring& ring, Bytes room) {
   if (!records_.empty()) return {};
+  bytes_.swap(room);
+  bytes_.clear();
   resize_unfilled(bytes_, to_.lsn - from_.lsn);
   TRY(ring.read(from_.lsn, bytes_));
   std::vector<Record> records;
@@ -47,10 +49,10 @@ void Batch::advance(pb::Point& point) const {
   point.set_note(last_note_->bytes);
 }
 
-void Batch::shrink() {
+Bytes Batch::shrink() {
   changes_ = std::vector<Change>();
   records_ = std::vector<Record>();
-  Bytes().swap(bytes_);
+  return std::move(bytes_);
 }
 
 }  // namespace tidemark::store

@@ -18,8 +18,8 @@ class Batch {
   Batch(const Batch&) = delete;
   Batch& operator=(const Batch&) = delete;
 
-  // Does nothing once it has succeeded.
-  Status load(const Ring& ring);
+  // Does nothing once it has succeeded. It uses the memory of `room`.
+  Status load(const Ring& ring, Bytes room = {});
 
   std::span<const Record> records() const { return records_; }
   ByteView payload_of(const Record& record) const;  // Empty for zeroes.
@@ -27,8 +27,9 @@ class Batch {
   std::span<const Change> changes() const { return changes_; }
   // Moves `point` from the batch's beginning to its end.
   void advance(pb::Point& point) const;
-  // Frees all that advance() does not need, so that the loop does not have to.
-  void shrink();
+  // Frees all that advance() does not need, so that the loop does not have to. The result is
+  // room for another batch.
+  Bytes shrink();
 
  private:
   Boundary from_;

@@ -12,9 +12,9 @@ namespace {
 constexpr std::size_t kMostBadRuns = 16384;
 constexpr std::uint64_t kLongestDataRun = 2 * kSumsInPage;  // In blocks, to bound next_data().
 
-constexpr std::uint64_t kLargestPage = 64 * kKiB;
-constexpr std::uint64_t kShortestLongRun = 1 * kMiB;
-constexpr std::size_t kLeastPagesPastCache = 16;  // Fewer are not worth a wait for the device.
+// Less than either is not worth a wait for the device.
+constexpr std::size_t kLeastWritesPastCache = 16;
+constexpr std::uint64_t kLeastBytesPastCache = 256 * kKiB;
 
 std::span<char> block_in(std::span<char> blocks, std::uint64_t index) {
   return blocks.subspan(index * kBlockBytes, kBlockBytes);
@@ -477,28 +477,22 @@ Status Volume::write_raw(env::Range range, ByteView data) {
 Status Volume::carry_out(std::span<const BlockWrite> writes, Route route) {
   // Never the last block, which would hide that the file was cut short meanwhile.
   const auto is_page = [size = size()](const BlockWrite& write) {
-    return !write.sum && !write.data.empty() && write.data.size() <= kLargestPage &&
-           write.data.size() % kBlockBytes == 0 && write.range.offset + write.range.length < size;
+    return !write.sum && !write.data.empty() && write.data.size() % kBlockBytes == 0 &&
+           write.range.offset + write.range.length < size;
   };
   std::vector<env::Write> pages;
+  std::uint64_t bytes = 0;
   for (const BlockWrite& write : writes) {
-    if (route == Route::kPastCache && is_page(write))
-      pages.push_back({write.range.offset, write.data});
+    if (route != Route::kPastCache || !is_page(write)) continue;
+    pages.push_back({write.range.offset, write.data});
+    bytes += write.data.size();
   }
-  const bool are_together = pages.size() >= kLeastPagesPastCache;
+  const bool are_together = pages.size() >= kLeastWritesPastCache || bytes >= kLeastBytesPastCache;
   if (are_together) TRY(carry_out_pages(pages));
   for (const BlockWrite& write : writes) {
-    if (are_together && is_page(write)) continue;
-    const bool is_long =
-        route == Route::kPastCache && !write.sum && write.data.size() >= kShortestLongRun;
-    TRY(is_long ? carry_out_long_run(write) : carry_out_one(write));
+    if (!are_together || !is_page(write)) TRY(carry_out_one(write));
   }
   return {};
-}
-
-Status Volume::carry_out_long_run(const BlockWrite& write) {
-  if (write.range.offset + write.range.length == size_) return carry_out_one(write);
-  return carry_out_pages(std::array{env::Write{write.range.offset, write.data}});
 }
 
 Status Volume::carry_out_pages(std::span<const env::Write> pages) {

@@ -164,7 +164,6 @@ class Volume {
   Status write_raw(env::Range range, ByteView data);
   Status keep_strangers(env::Range range, ByteView data);
   Status carry_out_one(const BlockWrite& write);
-  Status carry_out_long_run(const BlockWrite& write);
   Status carry_out_pages(std::span<const env::Write> pages);
   void note_written(const BlockWrite& write);
   env::Range range_of(std::uint64_t block) const;

@@ -6,8 +6,14 @@
 namespace tidemark::store {
 namespace {
 
-bool continues(const Change& earlier, const Change& later) {
-  return earlier.data.empty() == later.data.empty() && earlier.extent.end() == later.extent.offset;
+// Joining copies the data, which is not worth while for longer runs than this.
+constexpr std::uint64_t kEnoughJoinedBytes = 128 * kKiB;
+
+// `earlier` ends a run that begins at `begin`.
+bool continues(std::uint64_t begin, const Change& earlier, const Change& later) {
+  const std::uint64_t end = earlier.extent.end();
+  if (earlier.data.empty() != later.data.empty() || end != later.extent.offset) return false;
+  return later.data.empty() || end % kBlockBytes != 0 || end - begin < kEnoughJoinedBytes;
 }
 
 // Lays the sorted `parts` over their block, which lies at `offset`.
@@ -30,11 +36,15 @@ WritePlan::WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> cha
     : volume_(std::move(volume)), size_(volume_->size()) {
   while (!changes.empty()) {
     std::size_t count = 1;
-    while (count < changes.size() && continues(changes[count - 1], changes[count])) ++count;
     Change run = changes.front();
+    while (count < changes.size() &&
+           continues(run.extent.offset, changes[count - 1], changes[count])) {
+      ++count;
+    }
     run.extent.length = changes[count - 1].extent.end() - run.extent.offset;
     if (count > 1) {
       Bytes& joined = buffers_.emplace_back();
+      if (!run.data.empty()) joined.reserve(run.extent.length);
       for (const Change& change : changes.first(count)) joined.append(change.data);
       run.data = joined;
     }
