@@ -4,6 +4,7 @@
 
 #include "base/life.h"
 #include "node/layouts.h"
+#include "store/copying.h"
 #include "store/graft.h"
 #include "wire/members.h"
 
@@ -41,7 +42,8 @@ void Stopped::rebuild(Callback<Status> on_ready) {
 }
 
 void Stopped::on_store_progress() {
-  if (primary_) primary_->on_store_progress();
+  if (primary_) store().set_apply_limit(store().durable());
+  if (primary_ && !store::should_hold_copy_back(store())) primary_->on_store_progress();
   if (on_rest_ && store().is_at_rest()) {
     copy_.env.loop.post(lifetime_.guard(std::exchange(on_rest_, {})));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "store/copying.h"
 #include "wire/images.h"
 #include "wire/pack.h"
 #include "wire/record.h"
@@ -77,6 +78,8 @@ Status Inbox::recover() {
 }
 
 bool Inbox::has_room(const Pieces& pieces) const {
+  const bool is_first_copy = newest_.round() != 0 && !known_.image && cuts_.empty();
+  if (is_first_copy && store::should_hold_copy_back(store_)) return false;
   return is_open_ && cuts_.size() < kMaxCuts &&
          store_.has_room(pieces.data_bytes + kNoteBytes, pieces.list.size() + 1);
 }

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/rules.h"
 #include "env/faults.h"
+#include "store/copying.h"
 #include "store/displaced.h"
 #include "store/staged_image.h"
 
@@ -283,30 +284,42 @@ std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit, std::uint64_t bytes) {
 std::uint64_t Applier::long_run_bytes(Lsn limit, std::uint64_t least) const {
   const std::uint64_t most = std::min(journal_.ring().capacity() / 8, kLongestRunBytes);
   if (std::min(most, limit - scheduled_) < least) return 0;
-  std::optional<Extent> last;
-  std::uint64_t scattered = 0;  // Live writes come between those of a copy.
+  Extent last{};
+  Extent last_large{};  // Live writes come between those of a copy.
+  std::uint64_t scattered = 0;
   Lsn end = scheduled_;
   for (auto record = journal_.record_after(end);
-       end < limit && record->end - scheduled_ <= most && scattered < step_bytes_; ++record) {
+       end < limit && end - scheduled_ < most && scattered < step_bytes_; ++record) {
     end = record->end;
     if (record->kind == RecordKind::kNote) continue;
     const Extent& extent = record->extent;
-    const bool follows = last && last->volume == extent.volume && last->end() == extent.offset;
-    if (!follows && extent.length < kMaxRecordPayload / 2) scattered += end - record->begin;
+    const auto follows = [&](const Extent& earlier) {
+      return earlier.volume == extent.volume && earlier.end() == extent.offset;
+    };
+    if (!follows(last) && !follows(last_large)) scattered += end - record->begin;
+    if (follows(last_large) || extent.length >= kMaxRecordPayload / 2) last_large = extent;
     last = extent;
   }
   const std::uint64_t bytes = end - scheduled_;
   return bytes - scattered >= std::max(least, scattered) ? bytes : 0;
 }
 
+Lsn Applier::wanted_in_memory_from() const {
+  const bool fits = journal_.durable() - applied() <= kMostCopyBytesInMemory;
+  return is_copying() && fits ? applied() : Lsn{UINT64_MAX};
+}
+
+void Applier::end_copying() {
+  worker_.run([this] { Bytes().swap(room_for_runs_); }, [this] { host_.wake(); });
+}
+
 void Applier::start_apply(Lsn limit, bool diverts) {
   const Lsn from = scheduled_;
-  const Nanos now = env_.clock.steady();
-  const bool was_behind = now < past_cache_until_;
+  const bool was_behind = env_.clock.steady() < past_cache_until_;
   // It must not wait until the journal is pressed: by then the records have left memory.
   const std::uint64_t least_run = was_behind || is_pressed() ? step_bytes_ : 2 * step_bytes_;
-  const std::uint64_t run = long_run_bytes(limit, now < run_until_ ? kMaxRecordPayload : least_run);
-  if (run > step_bytes_) run_until_ = now + kRush;
+  const std::uint64_t run = long_run_bytes(limit, is_copying() ? kMaxRecordPayload : least_run);
+  if (run >= step_bytes_ / 2) copying_->set(kRush);
   const std::shared_ptr<Batch> batch = schedule_batch(limit, std::max(run, step_bytes_));
   diverts = diverts || (has_layer_to_divert_to() && zeroes_too_much(from, scheduled_));
   if (diverts && (!has_staging() || layers_.back().has_drained())) add_layer(true);
@@ -319,8 +332,8 @@ void Applier::start_apply(Lsn limit, bool diverts) {
                      const Stagings& layers, Image& image) mutable -> Status {
            // A layer that stayed empty may be gone by the time of another try.
            const bool tries = std::exchange(diverts, false);
-           if (run != 0) room_for_runs_.reserve(kLongestRunBytes);
-           TRY(batch->load(journal_.ring(), std::move(room_for_runs_)));
+           if (run != 0) room_for_runs_.reserve(kLongestRunBytes + kMiB);
+           TRY(batch->load(journal_.ring(), run != 0 ? std::move(room_for_runs_) : Bytes()));
            TRY(show(step_->observers, image, *volumes_, batch->records()));
            TRY(displaced.keep(*batch, *volumes_, layers));
            *is_staged = tries && env_.disk.free_bytes(folder_).value_or(0) >= least_free &&
@@ -500,9 +513,8 @@ void Applier::take_snapshot(const pb::IntentPlace& durable, Callback<Result<Snap
     }
   }
   worker_.compute(
-      [this, durable, observers = std::move(observers), snapshot = std::move(snapshot),
-       has_more = scheduled_ < journal_.head()]() mutable -> Result<Snapshot> {
-        if (!has_more) Bytes().swap(room_for_runs_);
+      [this, durable, observers = std::move(observers),
+       snapshot = std::move(snapshot)]() mutable -> Result<Snapshot> {
         TRY(volumes_->write_pieces());
         for (const auto& observer : observers) {
           TRY(as_passing(observer->before_checkpoint(Lsn{snapshot.point.lsn()})));

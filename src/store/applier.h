@@ -59,6 +59,9 @@ class Applier {
   std::uint64_t drained_bytes() const { return drained_bytes_; }
   // The journal is filling up with records that may leave it.
   bool is_pressed() const;
+  // It has lately applied long runs, as a copy of whole volumes writes them.
+  bool is_copying() const { return copying_->is_set(); }
+  Lsn wanted_in_memory_from() const;
 
   void set_apply_limit(Lsn limit) { apply_limit_ = std::max(apply_limit_, limit); }
   void set_spill_limit(Lsn limit) {
@@ -136,6 +139,7 @@ class Applier {
   std::uint64_t long_run_bytes(Lsn limit, std::uint64_t least) const;
   std::shared_ptr<Batch> schedule_batch(Lsn limit, std::uint64_t bytes);
 
+  void end_copying();
   void start_jobs();
   void start_load(bool is_needed);
   void start_commit();
@@ -181,7 +185,7 @@ class Applier {
   std::unique_ptr<env::Timer> rush_;   // While it is set, the volumes are left alone.
   Nanos diverts_from_ = Nanos::min();  // The disk lately had no room for that.
   Nanos past_cache_until_ = Nanos::min();
-  Nanos run_until_ = Nanos::min();
+  std::unique_ptr<env::Timer> copying_ = env_.loop.timer([this] { end_copying(); });
   Bytes room_for_runs_;  // The worker's. Fresh memory would cost more than all else in such a step.
   env::HurriedWorker worker_;
 };

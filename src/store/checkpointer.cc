@@ -6,6 +6,7 @@ namespace tidemark::store {
 namespace {
 
 constexpr Nanos kLongestWait = 2s;
+constexpr Nanos kLongestWaitOfACopy = 300ms;  // A restore ends with a checkpoint.
 constexpr Nanos kRetryPause = 100ms;
 constexpr std::uint64_t kSpaceForRetry = 1 * kMiB;
 
@@ -45,7 +46,9 @@ bool Checkpointer::is_due() {
   }
   const std::uint64_t gain = (applier_.applied() - checkpoint_) + applier_.drained_bytes();
   if (gain == 0 && !is_overdue_ && !applier_.volumes().has_news()) return false;
-  if (!is_overdue_ && !deadline_->is_set()) deadline_->set(kLongestWait);
+  if (!is_overdue_ && !deadline_->is_set()) {
+    deadline_->set(applier_.is_copying() ? kLongestWaitOfACopy : kLongestWait);
+  }
   // A quarter of an empty journal, falling to nothing as it fills.
   const std::uint64_t room = journal_.ring().capacity() - (journal_.head() - checkpoint_);
   if (is_overdue_ || applier_.volumes().fullness() >= 0.25) return true;

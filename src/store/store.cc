@@ -400,7 +400,8 @@ class JournaledStore final : public Store, private Host {
       }
       overlay_.retire(applied());
       journal_.release(std::min({checkpointer_.checkpoint(), overlay_.retired(), pinned_from_}));
-      journal_.cool(std::min(overlay_.retired(), kept_from_), pinned_from_);
+      journal_.cool(std::min(overlay_.retired(), kept_from_),
+                    std::min(pinned_from_, applier_.wanted_in_memory_from()));
     }
     if (const Progress now = progress(); now != std::exchange(reported_, now)) {
       if (const auto events = events_; events->on_progress) events->on_progress();

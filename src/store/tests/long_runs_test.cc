@@ -1,5 +1,6 @@
 #include <set>
 
+#include "store/copying.h"
 #include "store/tests/rig.h"
 
 namespace tidemark::store {
@@ -31,6 +32,44 @@ std::size_t steps_for_a_flood(std::uint64_t gap) {
 TEST(LongRuns, TakeFewerStepsThanScatteredWrites) {
   EXPECT_LE(steps_for_a_flood(0), 4);
   EXPECT_GE(steps_for_a_flood(kBlockBytes), 8);
+}
+
+TEST(LongRuns, ACopyThatIsHeldBackIsNotReadFromTheJournal) {
+  constexpr std::uint64_t kCopiedBytes = 2 * kLeadOfACopy;
+  Rig rig(1, kCopiedBytes);
+  rig.options.journal_size = 256 * kMiB;
+  rig.restart();
+  const Bytes content = pattern(1, kCopiedBytes);
+  const std::uint64_t read_before = rig.disk.counters().bytes_read;
+  for (std::uint64_t at = 0; at < kCopiedBytes;) {
+    // It begins slowly, and then comes far faster than the volumes take it.
+    const std::uint64_t end = std::min(at == 0 ? 12 * kMiB : at + 44 * kMiB, kCopiedBytes);
+    for (; at < end; at += kMaxRecordPayload) {
+      rig.write(kData, at, ByteView(content).substr(at, kMaxRecordPayload));
+      rig.write(kLog, at, ByteView(content).substr(at, kBlockBytes));
+    }
+    rig.store->set_apply_limit(rig.sync());
+    ASSERT_TRUE(rig.wait_until([&] { return !should_hold_copy_back(*rig.store); }));
+  }
+  rig.drain();
+  EXPECT_LT(rig.disk.counters().bytes_read - read_before, 4 * kMiB);
+  rig.cut_power();
+  rig.restart();
+  EXPECT_TRUE(rig.read({kData, 0, kCopiedBytes}) == content);
+}
+
+TEST(LongRuns, RecordsThatEndInsideBlocksAreJoinedUpToABlocksEdge) {
+  Rig rig;
+  rig.options.journal_size = 8 * kMiB;
+  rig.restart();
+  const Bytes content = pattern(2, 3 * kMiB);
+  for (std::uint64_t at = 0; at < content.size(); at += 49 * kKiB) {
+    rig.write(kData, at, ByteView(content).substr(at, 49 * kKiB));
+  }
+  rig.drain();
+  rig.cut_power();
+  rig.restart();
+  EXPECT_TRUE(rig.read({kData, 0, content.size()}) == content);
 }
 
 }  // namespace
