@@ -15,7 +15,7 @@ namespace {
 
 constexpr std::size_t kMaxUnpacked = 8;
 static_assert(kMaxUnpacked <= refer::Window::kMostUnstored);
-// Twice what a sender keeps in flight, so only a broken one is ever refused.
+// More than a sender keeps in flight, so only a broken one is ever refused.
 constexpr std::uint64_t kMaxArrivedBytes = 64 * kMiB;
 constexpr std::size_t kMaxArrivedBatches = 2048;
 constexpr std::size_t kMaxProgressBytes = 400;

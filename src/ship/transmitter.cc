@@ -10,7 +10,7 @@ constexpr std::size_t kMaxEncoding = 4;  // Each pins its part of the journal.
 // A channel outlasts a stall of the standby. If the link has died, all that it takes is sent again.
 constexpr Nanos kLongestWithoutReceipt = 1s;
 constexpr std::size_t kMaxBatchesInFlight = 1024;
-constexpr std::uint64_t kMaxBytesInFlight = 32 * kMiB;
+constexpr std::uint64_t kMaxBytesInFlight = 48 * kMiB;
 constexpr std::uint64_t kMaxPlainBytesInFlight = 48 * kMiB;  // A relay holds them unpacked.
 constexpr std::uint64_t kOutsiderLeadCuts = 1024;
 constexpr Nanos kHeldMemory = 5s;
