@@ -2,12 +2,15 @@
 // are slow, and each job begins with nothing in the page cache.
 #include <fmt/chrono.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
+#include "bench/flow.h"
 #include "bench/full_volume.h"
 #include "bench/scenario.h"
 #include "config/quantity.h"
 #include "lab/commands.h"
 #include "lab/examiner.h"
+#include "lab/network.h"
 #include "lab/scratch.h"
 #include "lab/sickness.h"
 
@@ -23,8 +26,8 @@ const std::string kVolume = "db000.data";
 struct Plan {
   Nanos disk = 5ms;
   std::uint64_t pages = 20'000;
-  std::vector<std::string> rows{"copy",   "adopt",   "verify",  "quick",
-                                "missed", "rebuild", "restore", "past"};
+  std::vector<std::string> rows{"disk",   "copy",    "adopt",   "verify", "quick",
+                                "missed", "rebuild", "restore", "drain",  "past"};
 
   bool has(const std::string& row) const { return std::ranges::count(rows, row) > 0; }
 };
@@ -36,19 +39,26 @@ Result<std::string> uri_in(const Result<workload::Exports>& exports) {
   return found->uri;
 }
 
+double allocated_bytes(const lab::Path& file) {
+  struct stat facts{};
+  return ::stat(file.c_str(), &facts) == 0 ? S_BLKSIZE * static_cast<double>(facts.st_blocks) : 0;
+}
+
 class Bulk {
  public:
   Bulk(const lab::Lab& lab, const Plan& plan, std::uint64_t bytes)
       : lab_(lab), plan_(plan), examiner_(lab, {}, kPatience), volume_(bytes) {}
 
   Result<Figures> measure() {
+    if (plan_.has("disk")) TRY(try_disk());
     TRY(begin());
     for (const auto& [row, step] : {std::pair{"adopt", &Bulk::adopt},
                                     {"verify", &Bulk::verify},
                                     {"quick", &Bulk::verify_quickly},
                                     {"missed", &Bulk::miss_writes},
                                     {"rebuild", &Bulk::rebuild},
-                                    {"restore", &Bulk::restore}}) {
+                                    {"restore", &Bulk::restore},
+                                    {"drain", &Bulk::drain}}) {
       if (lab::is_interrupted()) return fail("interrupted");
       if (plan_.has(row)) TRY((this->*step)());
     }
@@ -63,9 +73,7 @@ class Bulk {
   lab::Path file_on(const std::string& node) const {
     return lab_.layout().data_folder() / node / "shards/mbx000/volumes" / kVolume;
   }
-  double read_bytes() const {
-    return disk_reads(lab_.layout(), kEast).bytes + disk_reads(lab_.layout(), kWest).bytes;
-  }
+  double read_bytes(lab::Site site) const { return disk_reads(lab_.layout(), site).bytes; }
 
   // From inside the site, so that the command's own round trips count.
   Status order(const std::vector<std::string>& words, lab::Site site) const {
@@ -84,12 +92,49 @@ class Bulk {
       evict_volumes(lab_.layout(), member);
       TRY(lab::set_sickness(lab_.layout(), member, {.disk = plan_.disk}));
     }
-    const double read_before = read_bytes();
+    const double east_before = read_bytes(kEast), west_before = read_bytes(kWest);
     const Nanos began = workload::boot_time();
     TRY(work());
     note(name, pages, began);
-    figures_[name]["disks_read_bytes"] = read_bytes() - read_before;
+    figures_[name]["east_read_bytes"] = read_bytes(kEast) - east_before;
+    figures_[name]["west_read_bytes"] = read_bytes(kWest) - west_before;
     return {};
+  }
+
+  // The work raises `count` by the volume's size.
+  Status whole_row(const std::string& name, const std::function<double()>& count,
+                   const std::function<Status()>& work) {
+    const Flow flow(count, static_cast<double>(volume_.bytes()));
+    TRY(row(name, 0, work));
+    figures_[name]["under_way_bytes_per_second"] = flow.bytes_per_second();
+    return {};
+  }
+  std::function<double()> filling_of(const std::string& node) const {
+    return [file = file_on(node)] { return allocated_bytes(file); };
+  }
+  std::function<double()> reading_of_the_source() const {
+    return [this] { return read_bytes(kEast); };
+  }
+
+  // What the other rows could reach, with one disk at work.
+  Status try_disk() {
+    const lab::Member node = members("west-1").front();
+    const lab::Path file = lab_.layout().data_of(node) / "fio";
+    TRY(lab::set_sickness(lab_.layout(), node, {.disk = plan_.disk}));
+    for (const auto& [name, order, block, direction, figure] :
+         {std::array{"writes_bytes_per_second", "--rw=write", "--bs=128k", "write", "bw_bytes"},
+          {"reads_bytes_per_second", "--rw=read", "--bs=128k", "read", "bw_bytes"},
+          {"written_pages_a_second", "--rw=randwrite", "--bs=4k", "write", "iops"}}) {
+      const auto report = lab::run({{"fio", "--name=disk", "--filename=" + file.string(),
+                                     "--size=256M", order, block, "--ioengine=libaio", "--direct=1",
+                                     "--iodepth=128", "--runtime=1", "--output-format=json"}},
+                                   {}, kPatience);
+      TRY(report);
+      figures_["disk"][name] = std::llround(
+          nlohmann::json::parse(*report).at("jobs").at(0).at(direction).at(figure).get<double>());
+    }
+    remove(file);
+    return lab::set_sickness(lab_.layout(), node, {});
   }
 
   void note(const std::string& name, std::uint64_t pages, Nanos began) {
@@ -116,12 +161,15 @@ class Bulk {
   }
 
   // A copy that is in step may still have some of it in its journal.
-  Status check_second_copy() const {
-    Status checked;
-    TRY(lab::poll_until(1min, 500ms, [&]() -> Result<bool> {
-      return (checked = volume_.check_file(file_on("west-1"))).has_value();
-    }));
-    return checked;
+  Status check_copies() const {
+    for (const char* node : {"west-0", "west-1"}) {
+      Status checked;
+      TRY(lab::poll_until(kPatience / 10, 500ms, [&]() -> Result<bool> {
+        return (checked = volume_.check_file(file_on(node))).has_value();
+      }));
+      TRY(checked);
+    }
+    return {};
   }
 
   Status overwrite() {
@@ -130,8 +178,7 @@ class Bulk {
     for (const char* node : {"east-0", "west-0", "west-1"}) {
       TRY(lab::set_sickness(lab_.layout(), members(node).front(), {}));
     }
-    TRY(volume_.overwrite(*uri, plan_.pages));
-    return examiner_.wait_until_caught_up(kWest);
+    return volume_.overwrite(*uri, plan_.pages);
   }
 
   Status begin() {
@@ -139,11 +186,13 @@ class Bulk {
       if (node == "east-0" || !plan_.has("copy")) TRY(volume_.write_file(file_on(node)));
     }
     TRY(lab_.start(*lab_.select({"east-etcd", "west-etcd"})));
-    return row(plan_.has("copy") ? "first_copy" : "equal_seed", 0, [&]() -> Status {
+    const auto start = [&]() -> Status {
       started_at_ = workload::boot_time();
       TRY(lab_.start(lab_.layout().active()));
       return await_both_copies();
-    });
+    };
+    return plan_.has("copy") ? whole_row("first_copy", filling_of("west-1"), start)
+                             : whole_row("equal_seed", reading_of_the_source(), start);
   }
 
   Status adopt() {
@@ -161,7 +210,9 @@ class Bulk {
 
   // Earlier releases have a limit unless they are given one.
   Status verify() {
-    return row("verify", 0, [&] { return order({"verify", "--rate", "100GB/s"}, kWest); });
+    TRY(check_copies());
+    return whole_row("verify", reading_of_the_source(),
+                     [&] { return order({"verify", "--rate", "100GB/s"}, kWest); });
   }
   Status verify_quickly() {
     return row("quick_verify", 0, [&] { return order({"verify", "--quick"}, kWest); });
@@ -171,6 +222,7 @@ class Bulk {
   Status miss_writes() {
     TRY(lab_.stop(members("west-1")));
     TRY(overwrite());
+    TRY(examiner_.wait_until_caught_up(kWest));
     TRY(lab_.stop(members("west-0")));
     TRY(lab_.start(members("west-0")));
     TRY(examiner_.wait_until_caught_up(kWest));
@@ -180,16 +232,16 @@ class Bulk {
       return await_both_copies();
     }));
     figures_["missed_writes"]["missed_bytes"] = plan_.pages * FullVolume::kPageBytes;
-    return check_second_copy();
+    return check_copies();
   }
 
   Status rebuild() {
     TRY(lab_.wipe(members("west-1")));
-    TRY(row("rebuilt_standby_node", 0, [&]() -> Status {
+    TRY(whole_row("rebuilt_standby_node", filling_of("west-1"), [&]() -> Status {
       TRY(lab_.start(members("west-1")));
       return await_both_copies();
     }));
-    return check_second_copy();
+    return check_copies();
   }
 
   Status restore() {
@@ -198,10 +250,25 @@ class Bulk {
     TRY(examiner_.wait_for(kEast, "asking for a restore", [](const nlohmann::json& status) {
       return status.at("problems").dump().contains("restore");
     }));
-    TRY(row("restore", 0, [&] { return order({"restore", "--yes"}, kEast); }));
+    TRY(whole_row("restore", filling_of("east-0"),
+                  [&] { return order({"restore", "--yes"}, kEast); }));
     TRY(check_export(kEast));
     TRY(examiner_.wait_until_protected(kWest));
     return await_both_copies();
+  }
+
+  // Scattered pages wait for the link.
+  Status drain() {
+    TRY(lab::set_link_cut(lab_.layout().slot, true));
+    TRY(overwrite());
+    const auto bytes = static_cast<double>(plan_.pages * FullVolume::kPageBytes);
+    const Flow stream([this] { return link_bytes(lab_); }, bytes);
+    TRY(row("drain", plan_.pages, [&]() -> Status {
+      TRY(lab::set_link_cut(lab_.layout().slot, false));
+      return examiner_.wait_until_caught_up(kWest);
+    }));
+    figures_["drain"]["stream_bytes_per_second"] = stream.bytes_per_second();
+    return check_copies();
   }
 
   Status cold_reads(const std::string& name, const Result<std::string>& uri) {
@@ -222,10 +289,8 @@ class Bulk {
     TRY(examiner_.wait_until_caught_up(kWest));
     const FullVolume then = volume_;
     TRY(overwrite());
-    const auto is_applied = lab::poll_until(kPatience, 500ms, [&]() -> Result<bool> {
-      return volume_.check_file(file_on("west-0")).has_value();
-    });
-    if (!is_applied.value_or(false)) return fail("the writes did not reach the standby's volume");
+    TRY(examiner_.wait_until_caught_up(kWest));
+    TRY(check_copies());
     volume_ = then;
     TRY(lab_.kill(members("east")));
     TRY(row("promotion_into_the_past", plan_.pages, [&]() -> Status {
