@@ -25,7 +25,8 @@ def usage_under(folder: str) -> Usage:
                 continue
             for task in (process / "task").iterdir():
                 io = dict(line.split(": ") for line in (task / "io").read_text().splitlines())
-                key = (words[words.index("--name") + 1], (task / "comm").read_text().strip(), task.name)
+                name = (task / "comm").read_text().strip()
+                key = (words[words.index("--name") + 1], name, task.name)
                 usage[key] = Counter(c=int((task / "schedstat").read_text().split()[0]) // 10,
                                      r=int(io["read_bytes"]), w=int(io["write_bytes"]))
         except (OSError, UnicodeDecodeError):
@@ -47,7 +48,8 @@ def report(at: float, seconds: float, before: Usage, now: Usage) -> None:
     for node, threads in nodes.items():
         cells = []
         for name, used in threads.items():
-            rates = [f"{kind}{count / seconds / 1e6:.0f}" for kind, count in used.items() if count / seconds > 3e6]
+            rates = [f"{kind}{count / seconds / 1e6:.0f}"
+                     for kind, count in used.items() if count / seconds > 3e6]
             cells += [f"{name} {' '.join(rates)}"] if rates else []
         if cells:
             print(f"{at:6.1f} {node}: {' | '.join(cells)}", flush=True)
@@ -68,7 +70,8 @@ def main(interval: float, command: list[str]) -> int:
             before, last = now, at
             for log in Path(folder).glob("*/logs/*st-[0-9].log"):
                 lines = log.read_text().splitlines()
-                print("".join(f"{at - began:6.1f} # {line[:150]}\n" for line in lines[shown[log]:]), end="")
+                for line in lines[shown[log]:]:
+                    print(f"{at - began:6.1f} # {line[:150]}")
                 shown[log] = len(lines)
         return child.returncode
 
