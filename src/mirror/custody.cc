@@ -14,11 +14,12 @@ Result<KeyState> parse_key(const std::string& shard, Result<env::Entry> entry) {
   return state;
 }
 
-Custody alone_after(const Custody& last, std::uint64_t epoch) {
+Custody alone_after(const Custody& last, std::uint64_t epoch, const wire::Owner& owner) {
   Custody next;
   next.set_format(kVersion);
   next.set_epoch(epoch);
   next.set_serial(last.serial() + 1);
+  if (owner.number() != 0) *next.mutable_owner() = owner;
   return next;
 }
 

@@ -7,6 +7,7 @@
 #include "env/network.h"
 #include "mirror/mirror.pb.h"
 #include "site/patience.h"
+#include "wire/owners.h"
 
 namespace tidemark::mirror {
 
@@ -33,7 +34,15 @@ struct KeyState {
 
 Result<KeyState> parse_key(const std::string& shard, Result<env::Entry> entry);
 
+inline bool is_sealed(const Custody& key) {
+  return key.state() == Custody::SEALED || key.state() == Custody::HANDING_OVER;
+}
+
+inline const wire::Owner& owner_in(const Custody& key, std::uint64_t epoch) {
+  return key.epoch() == epoch ? key.owner() : wire::Owner::default_instance();
+}
+
 // What replaces `last` when the shard's node answers by itself again, with no seal and no mirror.
-Custody alone_after(const Custody& last, std::uint64_t epoch);
+Custody alone_after(const Custody& last, std::uint64_t epoch, const wire::Owner& owner);
 
 }  // namespace tidemark::mirror

@@ -41,6 +41,10 @@ bool binds(const Links& links) {
   return !links.empty() && std::ranges::none_of(links, &Link::is_released);
 }
 
+bool names_an_heir(const Custody& key) {
+  return !key.bequest().heir().empty() && key.bequest().bar().empty();
+}
+
 // How long `holds` has been true, which `since` remembers.
 Nanos lasted(std::optional<Nanos>& since, bool holds, Nanos now) {
   since = holds ? since.value_or(now) : std::optional<Nanos>();
@@ -66,6 +70,21 @@ Guard::Guard(env::Env env, store::Store& store, cut::Budget& budget, Options opt
              }),
       timer_(env.loop.timer([this] { step(); })) {
   timer_->set(0ns);
+  ask_for_title();
+}
+
+void Guard::ask_for_title() {
+  if (rule_holds("ask-for-the-title")) title_ = events_.ask_for_title([this] { timer_->set(0ns); });
+}
+
+bool Guard::is_superseded() const {
+  return wire::is_later(owner_in(key_.value(), options_.epoch), options_.owner) &&
+         rule_holds("only-the-owner-unseals");
+}
+
+bool Guard::may_be_handed_over() const {
+  return has_named_an_heir_ &&
+         (is_displaced_ || binds(registered_) || std::ranges::any_of(in_doubt_, binds));
 }
 
 void Guard::begin_under(const env::Entry& seal) {
@@ -119,6 +138,7 @@ void Guard::pin_unsent() {
 bool Guard::advance() {
   pin_unsent();
   if (is_displaced_ && rule_holds("unseal-before-answering")) return false;
+  if (!has_title()) return false;
   Lsn limit = store_.durable();
   auto wait_for = [&](const Links& links) {
     if (binds(links) && (rule_holds("alone-before-answering") || count_open(links) > 0)) {
@@ -148,7 +168,7 @@ bool Guard::has_lease() const {
 }
 
 bool Guard::check_lease() {
-  const bool has_it = has_lease();
+  const bool has_it = has_lease() && has_title();
   is_lease_awaited_ |= !has_it;
   return has_it;
 }
@@ -345,12 +365,16 @@ Links Guard::wanted_links() {
 }
 
 void Guard::change_key() {
+  if (is_superseded()) return;
   const Nanos now = env_.clock.steady();
   const Links wanted = wanted_links();
   const bool holds_spent_tails =
       key_.value().trail().earlier_size() > (trail_ ? trail_->earlier_tails() : 0);
-  const bool is_settled = is_aside_ || (in_doubt_.empty() && !is_displaced_ &&
-                                        wanted == registered_ && !holds_spent_tails);
+  const bool has_old_bequest = !registered_.empty() && key_.value().bequest().SerializeAsString() !=
+                                                           events_.bequest().SerializeAsString();
+  const bool is_settled =
+      is_aside_ || (in_doubt_.empty() && !is_displaced_ && wanted == registered_ &&
+                    !holds_spent_tails && !has_old_bequest);
   proposed_ = is_settled || is_busy_ || in_doubt_.size() >= kMostInDoubt ? Links{} : wanted;
 
   if (is_busy_ || now < next_call_) return;
@@ -386,7 +410,8 @@ void Guard::step_aside_if_stuck() {
   write(Custody::SEALED, registered_, *end);
 }
 
-void Guard::seal(Callback<> done) {
+void Guard::seal(Custody::Cause cause, Callback<> done) {
+  cause_ = cause;
   on_sealed_ = std::move(done);
   sealing_since_ = env_.clock.steady();
   proposed_.clear();
@@ -415,7 +440,7 @@ void Guard::read() {
 }
 
 void Guard::write(Custody::State state, Links links, Lsn end) {
-  Custody next = alone_after({}, options_.epoch);
+  Custody next = alone_after({}, options_.epoch, options_.owner);
   next.set_serial(serial_ + 1);
   next.set_run(run_);
   next.set_state(state);
@@ -423,7 +448,12 @@ void Guard::write(Custody::State state, Links links, Lsn end) {
   if (state != Custody::ALONE) {
     next.set_mandate(
         ship::Notary(options_.neighbours.secret, next.durable().incarnation()).mandate());
+    if (auto bequest = events_.bequest(); !bequest.heir().empty()) {
+      *next.mutable_bequest() = std::move(bequest);
+    }
   }
+  if (state == Custody::SEALED && next.has_bequest()) next.set_cause(cause_);
+  has_named_an_heir_ |= names_an_heir(next);
   next.set_end(std::to_underlying(end));
   for (const auto& link : links) *next.add_tails() = link->name();
   if (trail_) *next.mutable_trail() = trail_->for_key(store_);
@@ -438,6 +468,9 @@ void Guard::adopt() {
   const Custody& custody = key_.value();
   const Links known = needed_links();
   const bool was_mirrored = !registered_.empty();
+  const bool had_lease = has_lease();
+  const bool is_of_this_owner = wire::same(owner_in(custody, options_.epoch), options_.owner);
+  has_named_an_heir_ = names_an_heir(custody);
   registered_.clear();
   in_doubt_.clear();
   proposed_.clear();
@@ -452,15 +485,22 @@ void Guard::adopt() {
                       (custody.state() == Custody::MIRRORED ||
                        (custody.state() == Custody::SEALED && sealing_since_));
   is_displaced_ = !is_own && custody.state() != Custody::ALONE && custody.epoch() >= options_.epoch;
+  is_displaced_ |= !is_of_this_owner;
   if (!is_own) registered_.clear();
-  if (is_displaced_ || !adopted_) inherit_trail(custody);
+  if (is_displaced_) {
+    title_.reset();
+  } else if (!had_lease && !sealing_since_) {
+    ask_for_title();
+  }
+  if ((is_displaced_ || !adopted_) && is_of_this_owner) inherit_trail(custody);
   serial_ = std::max(serial_, custody.serial());
   adopted_ = {key_.entry(), custody};
   events_.on_key(custody);
 
   const std::string& shard = options_.neighbours.shard;
   if (is_displaced_) {
-    env_.log.warn("{}: the site has taken over its key; taking it back", shard);
+    if (!is_superseded())
+      env_.log.warn("{}: the site has taken over its key; taking it back", shard);
     neighbours_.close_all({"it was fenced"});
   } else if (was_mirrored == registered_.empty() && !sealing_since_) {
     env_.log.info("{}: {}", shard, was_mirrored ? exposure() : "is mirrored");

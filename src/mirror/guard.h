@@ -3,13 +3,16 @@
 // Invariant: for every value that the key has, or may yet get from a swap whose outcome is not
 // known, each record up to answerable() is in one of the tails that the value names. A value that
 // names none is ALONE. So, in effect, is one that names a released tail: a takeover must fence them
-// all. While a value of somebody else's stands, answerable() does not move.
+// all. While a value of somebody else's stands, answerable() does not move. A later owner's
+// value is never replaced. If a swap came when it had no lease, the shard may have been handed over
+// and etcd have forgotten that, so it then answers nothing until its mirror/title.h is clear.
 #pragma once
 
 #include "mirror/disk_watch.h"
 #include "mirror/held_tail.h"
 #include "mirror/neighbours.h"
 #include "mirror/pulse.h"
+#include "mirror/title.h"
 #include "mirror/trail.h"
 #include "wire/register.h"
 
@@ -24,6 +27,7 @@ class Guard {
     std::uint64_t tail_bytes = 0;  // It goes alone when the standby is further behind than this.
     Nanos read_interval{};         // Bounds how long a change that others made goes unnoticed.
     bool needs_lease = false;      // The shard can be handed over; see mirror/lease.h.
+    wire::Owner owner;
   };
   // None may destroy the guard.
   struct Events {
@@ -39,6 +43,9 @@ class Guard {
     std::function<bool()> is_held_by_the_link;
     Callback<> on_keeping_up;
     std::function<std::optional<Lsn>()> local_copy_needs;  // The tails keep all from there on.
+    std::function<proto::Bequest()> bequest;
+    // Null if the shard cannot have been handed over.
+    std::function<std::unique_ptr<Title>(Callback<> on_clear)> ask_for_title;
   };
 
   // The key must be ALONE or of an earlier epoch, and this run must have appended nothing yet.
@@ -55,7 +62,11 @@ class Guard {
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
   bool is_present() const { return is_present_; }
   bool is_mirrored() const;
-  bool takes_writes() const { return is_present_ && !disk_.holds_writes(); }
+  // Whether the key has a value that allows that, or may get one from a swap in doubt.
+  bool may_be_handed_over() const;
+  std::string title_problem() const { return title_ ? title_->problem() : ""; }
+  const std::string& etcd_problem() const { return key_.problem(); }
+  bool takes_writes() const { return is_present_ && has_title() && !disk_.holds_writes(); }
   // Why a crash would now stall the recovery point. Empty if it would not.
   std::string exposure() const;
   // What is wrong with this machine, for the status. Empty if nothing is.
@@ -76,7 +87,7 @@ class Guard {
   void mirror_after(Lsn lsn) { changed_at_ = lsn; }
   // Seals the shard at its head, once its copies have that or have had their time. Nothing may be
   // appended after this call. `done` runs from the loop, also if etcd could not be reached.
-  void seal(Callback<> done);
+  void seal(Custody::Cause cause, Callback<> done);
 
  private:
   void on_link_change();
@@ -95,6 +106,9 @@ class Guard {
   void pin_unsent();
   bool advance();
   bool has_lease() const;
+  bool has_title() const { return !title_ || title_->is_clear(); }
+  void ask_for_title();
+  bool is_superseded() const;
   Links needed_links() const;
   bool was_just_away() const { return pulse_.last_gap() >= kChannel.silence_limit; }
   bool mirrors_before_unsealing() const;
@@ -147,6 +161,9 @@ class Guard {
   bool has_links_backlog_ = false;  // It arose while no neighbour could ship either.
   DiskWatch disk_{store_};
   std::optional<Lsn> last_delivered_;  // It outlasts the sender.
+  std::unique_ptr<Title> title_;
+  bool has_named_an_heir_ = false;             // With no bar, in the key or in a swap in doubt.
+  Custody::Cause cause_ = Custody::HUNG_DISK;  // Of a seal that it writes.
   bool is_present_ = true;
   bool is_lease_awaited_ = false;
   Callback<> on_alone_;

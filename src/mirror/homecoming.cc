@@ -25,7 +25,16 @@ Homecoming::Homecoming(env::Env env, store::Store& store, ship::Terms terms,
   timer_->set(0ns);
 }
 
+bool Homecoming::is_own(const Custody& key) const {
+  return wire::same(owner_in(key, terms_.epoch.number()), owner());
+}
+
+void Homecoming::claim_soon() {
+  if (awaits_accession_) timer_->set(0ns);
+}
+
 void Homecoming::read() {
+  awaits_accession_ = false;
   key_.read([this](const Status&) { on_key(); });
 }
 
@@ -34,10 +43,16 @@ void Homecoming::on_key() {
   const Custody& custody = key_.value();
   has_heard_its_tails_ = false;
   was_alone_ &= custody.state() == Custody::ALONE;
+  if (wire::is_later(owner_in(custody, terms_.epoch.number()), owner())) {
+    finish();
+    return events_.on_superseded(custody.owner());
+  }
   proto::Note note;
   note.set_epoch(custody.epoch());
   *note.mutable_position() = custody.durable();
-  const bool says_something = custody.has_durable() || custody.epoch() > terms_.epoch.number();
+  // An earlier owner's disk may have had more than it answered.
+  const bool says_something =
+      (custody.has_durable() && is_own(custody)) || custody.epoch() > terms_.epoch.number();
   if (says_something && weigh(note, store_, terms_.epoch.number()) == Word::kLacks) {
     return accuse("etcd");
   }
@@ -62,7 +77,8 @@ void Homecoming::on_key() {
 // Those that may go on from the end of the disk's last run.
 Custody Homecoming::tails_to_collect() const {
   auto is_of_last_run = [this](const Custody& key) {
-    return key.epoch() == terms_.epoch.number() && key.durable().incarnation() == last_run_;
+    return key.epoch() == terms_.epoch.number() && is_own(key) &&
+           key.durable().incarnation() == last_run_;
   };
   Custody sought;
   if (is_of_last_run(key_.value()) && key_.value().state() != Custody::SEALED)
@@ -92,8 +108,8 @@ ship::VolumeSizes Homecoming::open_volumes() const {
 bool Homecoming::lacks_sealed_records() const {
   const Custody& custody = key_.value();
   // A stand-in names no hash, and this end may be older than the journal's tail.
-  return custody.epoch() == terms_.epoch.number() && custody.state() == Custody::SEALED &&
-         custody.end() > custody.durable().lsn() &&
+  return custody.epoch() == terms_.epoch.number() && is_own(custody) &&
+         custody.state() == Custody::SEALED && custody.end() > custody.durable().lsn() &&
          !store_.has_in_history({custody.durable().incarnation(), Lsn{custody.end()}});
 }
 
@@ -165,18 +181,25 @@ void Homecoming::claim() {
   // If the store stayed open, a power cut could still take records that a stand-in has shipped.
   if (store_.durable() < store_.head()) return timer_->set(kSyncWait);
   if (!events_.may_unseal()) return finish();
+  const bool has_inherited = owner().number() != 0 && store_.head() == Lsn{owner().began().lsn()};
+  const bool is_forgotten = !is_own(key_.value());
+  awaits_accession_ =
+      has_inherited && (is_forgotten || key_.value().state() == Custody::HANDING_OVER) &&
+      rule_holds("the-standby-stores-an-heir") && !events_.has_acceded(is_forgotten);
+  if (awaits_accession_) return timer_->set(kRetryDelay);
   const bool stays_sealed = may_stay_sealed();
   if (stays_sealed && key_.value().state() == Custody::SEALED) {
     finish();
     return events_.on_home();
   }
-  Custody next = alone_after(key_.value(), terms_.epoch.number());
+  Custody next = alone_after(key_.value(), terms_.epoch.number(), owner());
   if (stays_sealed) {
     next = key_.value();
     next.set_serial(next.serial() + 1);
     next.set_state(Custody::SEALED);
     next.set_end(std::to_underlying(store_.head()));
-  } else if (auto trail = trail_after(key_.value(), store_, terms_.epoch.number())) {
+  } else if (auto trail = trail_after(key_.value(), store_, terms_.epoch.number());
+             trail && !is_forgotten) {
     *next.mutable_trail() = std::move(*trail);
   }
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
@@ -191,7 +214,7 @@ void Homecoming::claim() {
 
 bool Homecoming::may_stay_sealed() const {
   const Custody& key = key_.value();
-  if (key.tails().empty() || !trail_after(key, store_, terms_.epoch.number()) ||
+  if (key.tails().empty() || !is_own(key) || !trail_after(key, store_, terms_.epoch.number()) ||
       !rule_holds("mirror-before-unsealing")) {
     return false;
   }

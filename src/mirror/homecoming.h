@@ -6,6 +6,8 @@
 //   ALONE, absent, or of an older epoch | needs nothing
 //   MIRRORED or TAKING_OVER             | gets what the neighbours hand over within a second
 //   SEALED                              | holds all up to the seal, while a neighbour may have it
+//   HANDING_OVER, or an earlier owner's | if it has just inherited: waits for mirror/accession.h
+//   a later owner's                     | gives up
 //
 // etcd may have forgotten a takeover, so it also gets what is in the fenced tails of its peers.
 // The new key keeps the last one's tails on its trail. A disk that lacks what it had once made
@@ -25,11 +27,14 @@ namespace tidemark::mirror {
 
 class Homecoming {
  public:
-  // None may destroy this object before it returns. One of the last three ends it.
+  // None may destroy this object before it returns. Each but the first three ends it.
   struct Events {
     std::function<std::vector<proto::Tail>()> fenced_tails;  // As its peers have told of them.
     std::function<bool()> may_unseal;  // It has all that it can get. False ends it too.
+    // Asked of an heir until it is true, and again at each claim_soon().
+    std::function<bool(bool is_forgotten)> has_acceded;
     Callback<> on_home;
+    Callback<wire::Owner> on_superseded;
     Callback<std::string> on_lacks;  // With who knows of a position that the disk lacks.
     // The disk is sound, but lacks sealed records that no neighbour has either. Says which has not.
     Callback<std::string> on_stranded;
@@ -40,12 +45,15 @@ class Homecoming {
              Events events);
 
   void on_store_progress();
+  void claim_soon();
   const std::string& etcd_problem() const { return key_.problem(); }
   std::string problem() const;
   bool was_alone() const { return was_alone_; }     // So nobody could have stood in for it.
   std::optional<env::Entry> standing_seal() const;  // Once it is home.
 
  private:
+  const wire::Owner& owner() const { return wire::last_move(terms_.epoch, terms_.shard); }
+  bool is_own(const Custody& key) const;
   void read();
   void on_key();
   Custody tails_to_collect() const;
@@ -74,6 +82,7 @@ class Homecoming {
   bool was_alone_ = true;
   bool has_heard_its_tails_ = false;  // All that the key names.
   bool awaits_store_ = false;
+  bool awaits_accession_ = false;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;
 };

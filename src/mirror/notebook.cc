@@ -6,6 +6,7 @@
 #include "base/rules.h"
 #include "mirror/checked_file.h"
 #include "mirror/etcd_note.h"
+#include "wire/owners.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -69,13 +70,17 @@ bool Notebook::is_node(wire::CallerId caller, bool of_this_site) const {
 }
 
 void Notebook::answer(wire::CallerId caller, const proto::ToNotebook& question) {
-  if (question.will_tell() && is_node(caller, true) && std::ssize(tellers_) < kMaxNotes) {
+  proto::Testimony testimony = events_.testify(question);
+  const bool is_superseded =
+      testimony.epoch().number() == question.epoch() &&
+      wire::owner_number(testimony.epoch(), question.shard()) > question.owner_number();
+  if (question.will_tell() && !is_superseded && is_node(caller, true) &&
+      std::ssize(tellers_) < kMaxNotes) {
     tellers_[question.shard()] = caller;
   }
   if (question.trusts_seal() && is_node(caller, true) && std::ssize(watched_) < kMaxNotes) {
     watched_[question.shard()] = question.epoch();
   }
-  proto::Testimony testimony = events_.testify(question);
   const auto watched = watched_.find(question.shard());
   testimony.set_is_firsthand(watched != watched_.end() && watched->second >= question.epoch());
   // A disk forgets its oldest runs, so the beginning counts only until the copy has received more.

@@ -32,6 +32,8 @@ class SealWatch {
   void raise_number(std::uint64_t number) { gate_->raise_number(number); }
   // Why it passes on no cuts. Empty if it does.
   std::string obstacle() const;
+  bool is_trusted() const { return verdict() == Verdict::kServe; }
+  const Witnesses& peers() const { return peers_; }  // They are asked again at each cut.
 
  private:
   void on_complete(const cut::CompleteCut& cut);

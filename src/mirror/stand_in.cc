@@ -6,7 +6,9 @@ namespace tidemark::mirror {
 
 StandIn::StandIn(env::Env env, cut::Cuts& cuts, const Shard& shard, const KeyState& seal,
                  bool saw_it_made, Callback<> on_end)
-    : watch_(
+    : local_copy_(shard.local_copy),
+      end_(Lsn{seal.custody.end()}),
+      watch_(
           env, cuts, {shard.terms.shard, seal, shard.peers, saw_it_made},
           {[this](const std::vector<cut::CompleteCut>& checked) { to_standby_.add_cuts(checked); },
            std::move(on_end)}),
@@ -28,6 +30,23 @@ std::string StandIn::why_local_copy_is_not_current() const {
   if (!to_local_copy_->obstacle().empty()) return to_local_copy_->obstacle();
   const std::string problem = to_local_copy_->status().problem;
   return problem.empty() ? "it is taking the shard's last writes" : problem;
+}
+
+// An heir has no list of what changed before the seal, so no image may be older than that.
+std::string StandIn::why_standby_lacks_the_seal() const {
+  const ship::SenderStatus standby = status();
+  if (to_standby_.has_delivered() && Lsn{standby.committed_lsn} == end_) return "";
+  if (!to_standby_.obstacle().empty()) return to_standby_.obstacle();
+  if (!standby.problem.empty()) return standby.problem;
+  return standby.newest ? "its whole image waits for a shard that is left behind"
+                        : "they are on their way";
+}
+
+Estate StandIn::estate() const {
+  std::string doubt = watch_.obstacle();
+  if (doubt.empty() && !watch_.is_trusted()) doubt = "its peers have yet to vouch for its seal";
+  return {local_copy_, doubt, why_standby_lacks_the_seal(), why_local_copy_is_not_current(),
+          watch_.peers().readiness_of(local_copy_)};
 }
 
 }  // namespace tidemark::mirror

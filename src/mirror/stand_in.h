@@ -3,6 +3,7 @@
 #pragma once
 
 #include "mirror/courier.h"
+#include "mirror/handover.h"
 #include "mirror/seal_watch.h"
 
 namespace tidemark::mirror {
@@ -14,6 +15,8 @@ class StandIn {
     std::vector<std::string> standby_nodes;
     std::vector<std::string> peers;  // That keep its notes.
     std::string local_copy;          // Empty if it has none, or if that is the standby.
+    std::string owner;
+    std::set<std::string> companions;  // As in group/companions.h, if it has a local copy.
   };
 
   // `seal` has been read from etcd. The last two are SealWatch's.
@@ -25,8 +28,13 @@ class StandIn {
   std::string obstacle() const;
   // Empty if the local copy durably holds exactly the seal, and nothing speaks against that seal.
   std::string why_local_copy_is_not_current() const;
+  Estate estate() const;
 
  private:
+  std::string why_standby_lacks_the_seal() const;
+
+  std::string local_copy_;
+  Lsn end_;
   SealWatch watch_;
   Courier to_standby_;
   std::optional<Courier> to_local_copy_;

@@ -5,13 +5,17 @@
 #include "base/rules.h"
 
 namespace tidemark::mirror {
+namespace {
+constexpr Nanos kWordLasts = 30s;  // A shard that it releases may take a while to start.
+}
 
 Station::Station(env::Env env, cut::Cuts& cuts, std::string node, const std::string& data_dir,
-                 Group group)
+                 Group group, Callback<wire::Epoch> on_move)
     : env_(env),
       cuts_(cuts),
       node_(std::move(node)),
       group_(std::move(group)),
+      on_move_(std::move(on_move)),
       keeper_(env, data_dir + "/tails", group_.site_nodes, group_.journal_bytes,
               {[this] { on_change(); },
                [this](const std::string& shard, const Custody& key) { note_key(shard, key); }}),
@@ -31,6 +35,7 @@ void Station::read_first_keys() {
 }
 
 void Station::trust_seals() {
+  trusted_until_ = env_.clock.steady() + kWordLasts;
   constexpr env::Revision kBeforeAll{-1};
   if (std::exchange(began_at_, kBeforeAll) == kBeforeAll) return;
   lifetime_.renew();
@@ -42,7 +47,8 @@ void Station::set_leader(const std::string& leader) {
   if (leader != node_) {
     warden_.reset();
   } else if (!warden_) {
-    warden_ = std::make_unique<Warden>(env_, cuts_, group_, report_, began_at_);
+    warden_ = std::make_unique<Warden>(env_, cuts_, group_, report_, began_at_,
+                                       std::bind_front(&Station::note_owner, this));
   }
   leader_.aim_at(warden_ ? "" : leader);
 }
@@ -52,6 +58,18 @@ void Station::set_group(Group group) {
   group_ = std::move(group);
   keeper_.set_site_nodes(group_.site_nodes);
   if (leads) set_leader(node_);
+}
+
+void Station::set_owners(Group group) {
+  group_ = std::move(group);
+  if (warden_) warden_->on_owners();
+}
+
+void Station::note_owner(const std::string& shard, const Custody& custody) {
+  const wire::Epoch& epoch = group_.shards.at(shard).terms.epoch;
+  if (!wire::is_later(owner_in(custody, group_.epoch), wire::last_move(epoch, shard))) return;
+  env_.loop.post(news_.guard(
+      [this, news = wire::with_move(epoch, shard, custody.owner())] { on_move_(news); }));
 }
 
 void Station::set_present(const std::string& shard, bool is_present) {
@@ -65,6 +83,7 @@ void Station::set_lost(const std::string& shard, bool is_lost) {
 
 void Station::note_key(const std::string& shard, const Custody& custody) {
   if (!group_.shards.contains(shard)) return;
+  note_owner(shard, custody);
   std::uint64_t& highest = (*report_.mutable_serials())[shard];
   if (custody.serial() <= highest) return;
   highest = custody.serial();

@@ -10,9 +10,10 @@ namespace tidemark::mirror {
 
 class Station {
  public:
-  // Fenced tails are kept in `data_dir`. `cuts` outlives this.
-  Station(env::Env env, cut::Cuts& cuts, std::string node, const std::string& data_dir,
-          Group group);
+  // Fenced tails are kept in `data_dir`. `cuts` outlives this. `on_move` gets the epoch with an
+  // owner that a key has named, in a turn of its own.
+  Station(env::Env env, cut::Cuts& cuts, std::string node, const std::string& data_dir, Group group,
+          Callback<wire::Epoch> on_move);
 
   void set_leader(const std::string& leader);
   // Whether this node answers for `shard`. Set it before the shard joins the cuts, and clear it
@@ -25,21 +26,27 @@ class Station {
   // The operator says that etcd has not gone backwards, so seals from before this node's start
   // count.
   void trust_seals();
+  bool has_operators_word() const { return env_.clock.steady() < trusted_until_; }  // Of late.
   // Of the same epoch. A warden begins anew, as at a new leader.
   void set_group(Group group);
-  std::vector<std::string> wards() const;  // The shards whose peer this node is.
+  void set_owners(Group group);  // The same if nothing else differs, and the warden goes on.
+  Warden* warden() const { return warden_.get(); }  // Null, except at the leader.
+  std::vector<std::string> wards() const;           // The shards whose peer this node is.
   const Keeper& keeper() const { return keeper_; }
   // Empty, except at the leader.
   std::vector<AbsentShard> absent_shards() const;
 
  private:
   void on_change();
+  void note_owner(const std::string& shard, const Custody& custody);
   void read_first_keys();
 
   env::Env env_;
   cut::Cuts& cuts_;
   std::string node_;
   Group group_;
+  Callback<wire::Epoch> on_move_;
+  Nanos trusted_until_ = Nanos::min();
   std::set<std::string> present_;
   std::set<std::string> lost_;
   proto::Report report_;
@@ -49,6 +56,7 @@ class Station {
   std::unique_ptr<Warden> warden_;
   env::Dialer leader_;
   Lifetime lifetime_;
+  Lifetime news_;
 };
 
 }  // namespace tidemark::mirror

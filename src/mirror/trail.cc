@@ -34,6 +34,7 @@ std::uint64_t sum_of(const ship::Terms& terms, const std::vector<std::string>& s
 std::optional<proto::Trail> trail_after(const Custody& last, const store::Store& store,
                                         std::uint64_t epoch) {
   if (!last.has_trail() || last.epoch() != epoch || last.is_void()) return std::nullopt;
+  if (last.state() == Custody::HANDING_OVER) return std::nullopt;  // Those are another's marks.
   proto::Trail trail = last.trail();
   trail.clear_run_ends();
   if (!last.tails().empty()) {

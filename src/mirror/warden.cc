@@ -18,12 +18,13 @@ constexpr Nanos kNameAfter = 1500ms;  // A shard that has been absent for less m
 }  // namespace
 
 Warden::Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::Report& own,
-               const env::Revision& began_at)
+               const env::Revision& began_at, Callback<const std::string&, const Custody&> on_key)
     : env_(env),
       cuts_(cuts),
       group_(group),
       own_(own),
       began_at_(began_at),
+      on_key_(std::move(on_key)),
       timer_(env.loop.timer([this] { look(); })),
       callers_(env.network, kWardenService,
                {[this](const env::Peer& peer) {
@@ -80,6 +81,19 @@ void Warden::on_reports() {
   look_soon();
 }
 
+const wire::Owner& Warden::owner_of(const std::string& shard) const {
+  return wire::last_move(group_.shards.at(shard).terms.epoch, shard);
+}
+
+void Warden::on_owners() {
+  for (auto& [shard, state] : cases_) {
+    if (wire::same(state.key.custody.owner(), owner_of(shard))) continue;
+    state.collector.reset();
+    state.stand_in.reset();
+  }
+  look_soon();
+}
+
 void Warden::look_soon() {
   if (!std::exchange(has_news_, true) && !is_looking_) timer_->set(kLookDelay);
 }
@@ -120,6 +134,9 @@ void Warden::on_keys(std::map<std::string, env::Entry> entries) {
       const auto key = parse_key(shard, entry);
       if (!key) return void(etcd_problem_ = key.error().message);
       state.key = *key;
+      state.key_since = env_.clock.steady();
+      state.ordered_until = Nanos::min();
+      on_key_(shard, key->custody);
     }
     const std::uint64_t serial = state.key.custody.serial();
     went_back |= serial < state.highest_serial && state.stale_value != entry.value;
@@ -141,11 +158,14 @@ void Warden::on_keys(std::map<std::string, env::Entry> entries) {
     voided.set_is_void(true);
     write(shard, state, voided);
   }
+  hand_over();
 }
 
 void Warden::act(const std::string& shard, Case& absent) {
   Custody custody = absent.key.custody;
   if (custody.epoch() != group_.epoch || custody.is_void()) return;
+  // A later owner has other peers, and on_owners() follows. An earlier one's value is stale.
+  if (!wire::same(custody.owner(), owner_of(shard))) return;
   absent.is_from_before |= absent.key.entry.revision <= began_at_;
   const StandIn::Shard& configured = group_.shards.at(shard);
   const auto orphaned = std::ranges::count_if(
@@ -161,7 +181,7 @@ void Warden::act(const std::string& shard, Case& absent) {
     absent.collector = std::make_unique<Collector>(
         env_, custody, configured.terms.volumes,
         Collector::Events{[this, &shard, &absent] { seal_if_fenced(shard, absent); }});
-  } else if (custody.state() == Custody::SEALED && !absent.stand_in) {
+  } else if (is_sealed(custody) && !absent.stand_in) {
     env_.log.info("{}: its last writes are safe; standing in for its node", shard);
     absent.stand_in = std::make_unique<StandIn>(env_, cuts_, configured, absent.key,
                                                 !absent.is_from_before, [this, &absent] {
@@ -194,11 +214,13 @@ void Warden::write(const std::string& shard, Case& absent, Custody next) {
                              }));
 }
 
-std::string Warden::obstacle_of(const Case& absent) const {
+std::string Warden::obstacle_of(const std::string& shard, const Case& absent) const {
   const Custody& custody = absent.key.custody;
   if (absent.stand_in) return absent.stand_in->obstacle();
   if (!etcd_problem_.empty()) return "etcd failed: " + etcd_problem_;
-  if (custody.is_void()) return "etcd has gone backwards";
+  if (custody.is_void() || wire::is_later(owner_of(shard), custody.owner())) {
+    return "etcd has gone backwards";
+  }
   if (custody.epoch() != group_.epoch || custody.state() == Custody::ALONE) {
     return "it was not mirrored";
   }
@@ -219,9 +241,10 @@ std::vector<AbsentShard> Warden::absent_shards() const {
     if (!state.stand_in && !is_overdue) continue;
     shards.push_back({shard,
                       state.stand_in ? std::optional(state.stand_in->status()) : std::nullopt,
-                      is_overdue ? obstacle_of(state) : "",
+                      is_overdue ? obstacle_of(shard, state) : "",
                       state.stand_in ? state.stand_in->why_local_copy_is_not_current()
-                                     : "nobody knows where the shard's writes end"});
+                                     : "nobody knows where the shard's writes end",
+                      *prospect_of(shard)});
   }
   return shards;
 }

@@ -1,6 +1,7 @@
 // The source leader's care of shards whose nodes are away: takes over those that were mirrored,
-// and stands in for those that are sealed. All that it knows is in etcd and at the neighbours, so
-// a new leader carries on, and two leaders at once cost only time.
+// stands in for those that are sealed, and hands them over as mirror/handover.h says. All that it
+// knows is in etcd and at the neighbours, so a new leader carries on, and two leaders at once cost
+// only time.
 #pragma once
 
 #include <map>
@@ -16,6 +17,15 @@ struct Group {
   std::set<std::string> site_nodes;
   std::map<std::string, StandIn::Shard> shards;
   std::uint64_t journal_bytes = 0;
+  std::optional<Nanos> move_after;
+};
+
+// As in admin.proto's LocalCopy.
+struct Prospect {
+  std::string obstacle;
+  bool is_handing_over = false;
+  std::string why_not_unasked;
+  std::optional<Nanos> due_in;
 };
 
 struct AbsentShard {
@@ -23,23 +33,29 @@ struct AbsentShard {
   std::optional<ship::SenderStatus> shipping;  // If it has a stand-in.
   std::string obstacle;                        // Why it stalls the recovery point, if it does.
   std::string why_local_copy_is_not_current;
+  Prospect handover;
 };
 
 class Warden {
  public:
   // The references outlive it. `own` is this node's report. A key of a later revision than
-  // `began_at` was written while this node ran.
+  // `began_at` was written while this node ran. `on_key` gets each new value.
   Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::Report& own,
-         const env::Revision& began_at);
+         const env::Revision& began_at, Callback<const std::string&, const Custody&> on_key);
 
   // Call when `own` has changed. No shard that it names has a stand-in when this returns.
   void on_reports();
+  void on_owners();  // Call when the group has changed in nothing but those.
   std::vector<AbsentShard> absent_shards() const;
+  std::optional<Prospect> prospect_of(const std::string& shard) const;  // If it is absent.
+  void order_handover(const std::string& shard);  // At its present seal, or not at all.
 
  private:
   struct Case {
     KeyState key;
     std::optional<Nanos> absent_since;
+    Nanos key_since{};
+    Nanos ordered_until = Nanos::min();
     std::uint64_t highest_serial = 0;
     std::optional<Bytes> stale_value;  // What the key held when etcd was seen to go backwards.
     bool is_writing = false;
@@ -55,13 +71,23 @@ class Warden {
   void act(const std::string& shard, Case& absent);
   void seal_if_fenced(const std::string& shard, Case& absent);
   void write(const std::string& shard, Case& absent, Custody next);
-  std::string obstacle_of(const Case& absent) const;
+  std::string obstacle_of(const std::string& shard, const Case& absent) const;
+  const wire::Owner& owner_of(const std::string& shard) const;
+
+  // --- In warden_handovers.cc
+  void hand_over();
+  bool is_asked_for(const Case& absent) const;
+  bool is_due(const Case& absent) const;
+  std::optional<Nanos> due_in(const Case& absent) const;
+  std::string own_obstacle_of(const std::string& shard) const;
+  std::string obstacle_to_moving(const std::string& shard) const;
 
   env::Env env_;
   cut::Cuts& cuts_;
   const Group& group_;
   const proto::Report& own_;
   const env::Revision& began_at_;
+  Callback<const std::string&, const Custody&> on_key_;
   std::map<wire::CallerId, proto::Report> reports_;
   std::set<std::uint64_t> orphans_;
   std::map<std::string, Case> cases_;  // One for each shard.
@@ -70,6 +96,7 @@ class Warden {
   Nanos eager_until_ = Nanos::min();
   std::string etcd_problem_;
   std::unique_ptr<env::Timer> timer_;
+  std::unique_ptr<env::Timer> handover_timer_ = env_.loop.timer([this] { hand_over(); });
   wire::Callers<proto::Report> callers_;
   Lifetime lifetime_;
 };

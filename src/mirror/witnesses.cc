@@ -5,6 +5,7 @@
 #include "base/rules.h"
 #include "mirror/notebook.h"
 #include "ship/protocol.h"
+#include "wire/owners.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -64,7 +65,12 @@ void Witnesses::on_answer(Line& line, const env::Message& message) {
     line.has_receipt = true;
     return events_.on_change();
   }
-  if (testimony && testimony->epoch().number() > question_.epoch && events_.on_higher_epoch &&
+  auto is_higher = [this](const wire::Epoch& epoch) {
+    if (epoch.number() != question_.epoch) return epoch.number() > question_.epoch;
+    return question_.will_tell &&
+           wire::is_later(wire::last_move(epoch, question_.shard), question_.owner);
+  };
+  if (testimony && is_higher(testimony->epoch()) && events_.on_higher_epoch &&
       rule_holds("ask-peers-for-the-epoch")) {
     return events_.on_higher_epoch(testimony->epoch());
   }
@@ -124,6 +130,15 @@ std::vector<proto::Tail> Witnesses::fenced_tails() const {
   return all;
 }
 
+std::optional<proto::Readiness> Witnesses::readiness_of(const std::string& node) const {
+  for (const Line& line : lines_) {
+    if (line.statement.who == node && line.testimony && line.testimony->has_as_heir()) {
+      return line.testimony->as_heir();
+    }
+  }
+  return std::nullopt;
+}
+
 bool Witnesses::has_a_receipt() const { return std::ranges::any_of(lines_, &Line::has_receipt); }
 
 bool Witnesses::has_all_receipts() const {
@@ -140,6 +155,7 @@ void Witnesses::send(Line& line, const std::optional<proto::Note>& note) {
   } else {
     request.set_epoch(question_.epoch);
     request.set_will_tell(question_.will_tell);
+    request.set_owner_number(question_.owner.number());
     request.set_trusts_seal(trusts_seal_);
   }
   line.dialer->send(wire::pack(request));

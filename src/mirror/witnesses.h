@@ -23,6 +23,7 @@ class Witnesses {
     std::uint64_t epoch = 0;
     std::function<Word(const proto::Note&)> weigh;
     bool will_tell = false;
+    wire::Owner owner;  // The teller. An epoch with a later one counts as higher.
   };
   // Neither may destroy this object.
   struct Events {
@@ -41,6 +42,7 @@ class Witnesses {
   Statements statements() const;
   std::optional<proto::Note> furthest_lacked() const;
   std::vector<proto::Tail> fenced_tails() const;
+  std::optional<proto::Readiness> readiness_of(const std::string& node) const;
 
   // `note` is durable at the disk. No write waits for this.
   void tell(proto::Note note);

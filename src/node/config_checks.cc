@@ -12,6 +12,7 @@
 #include "node/found_data.h"
 #include "node/shard_disk.h"
 #include "node/stored_shards.h"
+#include "wire/owners.h"
 #include "wire/record.h"
 
 namespace tidemark::node {
@@ -180,7 +181,11 @@ Status check_harmless(const config::Config& running, const config::Config& next,
   };
   for (const auto& [name, shard] : next.shards) {
     const std::string& owner = owner_in(next, name);
-    if (is_accepted || running.shards.contains(name) || owner == shard.home.at(self.site)) continue;
+    if (is_accepted || running.shards.contains(name)) continue;
+    if (wire::owner_number(epoch, name) != 0) {
+      return fail("an earlier shard {} was handed over: give the new one another name", name);
+    }
+    if (owner == shard.home.at(self.site)) continue;
     return fail("an earlier shard {} was on {}: give the new one that home, or another name", name,
                 owner);
   }

@@ -15,7 +15,20 @@ constexpr const char* kLostDisk =
 
 }  // namespace
 
+// It may have been away since before the handover, and so take itself for the last owner.
+void Deposed::note_if_superseded() {
+  const wire::Epoch& served = state().record().epoch();
+  const auto& last = copy_.record.epoch().parent_owners();
+  if (served.number() == state().served_epoch() && served.number() + 1 == copy_.epoch() &&
+      last.contains(copy_.shard.name) &&
+      last.at(copy_.shard.name) > wire::owner_number(served, copy_.shard.name) &&
+      rule_holds("salvage-from-the-last-owner")) {
+    state().set_ceded_epoch(served.number());
+  }
+}
+
 Status Deposed::follow() {
+  note_if_superseded();
   if (is_fenced() && !wire::same(state().record(), copy_.record) && rule_holds("fence-durably")) {
     const Error why = copy_.why_not_serving();
     copy_.env.log.warn("{}: {}", copy_.shard.name, why.message);

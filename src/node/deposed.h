@@ -34,6 +34,7 @@ class Deposed : public Role {
   bool is_judged() const;
   bool is_lost_disk() const;
   bool is_held_back() const;
+  void note_if_superseded();
   Status open_remains();
   void ask_etcd();
   void ask_witnesses();

@@ -2,12 +2,17 @@
 //
 //   the site is | this copy                                     | role
 //   ------------|-----------------------------------------------|--------------------------------
-//   any         | is stopped, unless for an older epoch's loss  | stays Stopped
+//   any         | is stopped, unless for the loss of a shard    | stays Stopped
+//               | that it is no longer to serve                 |
 //   any         | is new, and the node knows only the config    | Idle
+//   source      | was the owner until a handover                | SteppingDown, and then Receiving
 //   source      | is not the owner, and served an earlier epoch | Deposed, until it has rejoined
 //   source      | is not the owner, and is the second copy      | Receiving from the owner, after
 //               |                                               | Promoting if it has the image
 //   source      | is not the owner, and anything else           | Idle, with its data left alone
+//   source      | was handed the shard, and has not served since| Receiving until all is durable,
+//               |                                               | Inheriting, and then Serving.
+//               |                                               | Lost, if it is no local copy.
 //   source      | served in this epoch                          | Serving, once judged current
 //   source      | is in epoch 1, or has no image of a shard     | Founding, and then Serving
 //               | of which no second copy can have one          |
@@ -48,6 +53,8 @@ enum class NextRole {
   kServing,
   kReceiving,
   kPromoting,
+  kInheriting,
+  kSteppingDown,
   kDeposed
 };
 
@@ -61,11 +68,13 @@ struct Situation {
   bool is_covered = true;     // The cut where the epoch begins has this shard.
   bool was_promoted = false;  // From that cut, or from the last image of a shard that it lacks.
   bool feeds_second_copies = false;
+  std::uint64_t owner_number = 0;  // As in wire/owners.h.
   // --- The copy
   bool is_local_copy = false;  // The source site keeps it current for good.
   bool has_disk = true;
   std::uint64_t stored_epoch = 0;  // Zero on a new disk.
   std::uint64_t served_epoch = 0;  // Zero if it has never served, or has rejoined since.
+  bool has_stored_owner = true;    // Its stored epoch has the last handover.
   bool is_overruled = false;       // Its stored epoch is a rival of the site's, with that number.
   bool is_drained = false;         // It takes no more, and all that it has received is durable.
   std::optional<StopReason> stop;

@@ -111,7 +111,8 @@ void Node::make_shards(bool may_block) {
               },
               [this] { env_.loop.post(lifetime_.guard([this] { answer_settled_orders(); })); },
               [this]() -> source::SourceSite& { return source(); },
-              [this] { return membership_ && membership_->is_cut_off(); }},
+              [this] { return membership_ && membership_->is_cut_off(); },
+              [this](const wire::SiteRecord& news) { membership_->learn(news); }},
           may_block);
       wire::raise(stored_record_, shard->stored_record());
       shards_[name] = std::move(shard);
@@ -125,6 +126,9 @@ void Node::make_shards(bool may_block) {
 mirror::proto::Testimony Node::testify(const mirror::proto::ToNotebook& question) const {
   mirror::proto::Testimony testimony;
   *testimony.mutable_epoch() = record().epoch();
+  // An heir acts only on its own record. At the standby, it may have told the other copy.
+  testimony.set_knows_the_owner(config_.source_copies > 1 && membership_->is_informed() &&
+                                (source_ || membership_->problem().empty()));
   if (const auto shard = shards_.find(question.shard()); shard != shards_.end()) {
     shard->second->testify(question, testimony);
   } else {  // Its disk may hold a copy that its config has yet to name.
@@ -436,6 +440,9 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
         source_->confirmation().take_operators_word();
         source_->station().trust_seals();
       }
+    } else if (request.has_move()) {
+      const Status begun = hand_over(request.move(), admin_.peer(caller).name);
+      if (!begun) refusal = begun.error().message;
     } else if (request.has_propose()) {
       note_promotion(request.propose().epoch());
       if (request.propose().is_without_etcd()) membership_->freeze_commits();

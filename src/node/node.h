@@ -86,6 +86,7 @@ class Node : public nbd::Catalog {
               const admin::proto::NodeStatus& more);
   void vote(wire::CallerId caller, const admin::proto::Request& request);
   void obey(const admin::proto::Request& order, const std::string& from);
+  Status hand_over(const admin::proto::Moves& order, const std::string& from);
   void answer_settled_orders();
 
   env::Env env_;

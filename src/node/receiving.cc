@@ -7,6 +7,7 @@
 #include "admin/two_images.h"
 #include "base/rules.h"
 #include "group/placement.h"
+#include "mirror/handover.h"
 #include "node/found_data.h"
 #include "node/layouts.h"
 #include "source/source_site.h"
@@ -21,6 +22,7 @@ using ship::proto::HeldCut;
 using ship::proto::Volume;
 
 constexpr Nanos kEnquiryInterval = 2s;
+constexpr Nanos kRoomInterval = 2s;
 constexpr std::size_t kMostCutsOnTheirWay = 16;
 
 }  // namespace
@@ -161,7 +163,9 @@ Status Receiving::start() {
   if (!is_a_cut(state().image())) state().clear_kept();
   TRY(disk.history().kept().open(*state().mutable_kept()));
   stored.kept = state().kept();
-  const bool is_second_copy = copy_.site() == wire::Role::kSource && !copy_.is_owner();
+  const bool is_second_copy =
+      copy_.site() == wire::Role::kSource && (!copy_.is_owner() || copy_.last_move().number() != 0);
+  stored_owner_ = wire::last_move(state().record().epoch(), copy_.shard.name);
   // By what is stored alone: its journal may still name cuts that the volumes have passed.
   stored.takes_cuts = !is_second_copy || state().has_image() || is_of_last_epoch() ||
                       wire::feeds_second_copies(state().record(), copy_.node.site);
@@ -209,7 +213,10 @@ Status Receiving::start() {
                                          std::move(stored), std::move(events));
   TRY(replica);
   replica_ = std::move(*replica);
-  if (!takes_cuts()) first_channel_ = replica_->inbox().durable().channel();
+  if (!takes_cuts()) {
+    first_channel_ = replica_->inbox().durable().channel();
+    room_timer_->set(kRoomInterval);
+  }
   return disk.history().follow(replica_->inbox(), is_second_copy);
 }
 
@@ -375,7 +382,10 @@ Status Receiving::take_layout(const ship::proto::Layout& theirs) {
   const ship::proto::Layout next = held.epoch() == copy_.epoch()
                                        ? with_past(theirs, state().layout(), held.exact().lsn())
                                        : theirs;
-  const bool is_as_assumed = ship::same(next, copy_.layout());
+  const bool is_same_owner =
+      wire::same(std::exchange(stored_owner_, copy_.last_move()), copy_.last_move());
+  wire::add_moves_of(*state().mutable_record()->mutable_epoch(), copy_.record.epoch());
+  const bool is_as_assumed = ship::same(next, copy_.layout()) && is_same_owner;
   const bool has_same_volumes = ship::same_but_for_restores(next, copy_.layout());
   *state().mutable_layout() = next;
   if (is_as_assumed && unstored_layouts_ == 0) return {};
@@ -389,6 +399,29 @@ Status Receiving::take_layout(const ship::proto::Layout& theirs) {
     copy_.disk.save_state(lifetime_.guard([this] { --unstored_layouts_; }));
   }
   return std::unexpected(Error{"the standby is storing the list of volumes", EAGAIN});
+}
+
+mirror::proto::Readiness Receiving::readiness() const {
+  mirror::proto::Readiness readiness;
+  readiness.set_layout(mirror::sum_for_heir(copy_.layout()));
+  if (replica_->is_sick()) readiness.set_problem("its disk is slow, or its processor is starved");
+  if (replica_->is_cramped() || store().space_wanted() != 0) {
+    readiness.set_problem("its disk has less free space than one journal takes");
+  }
+  return readiness;
+}
+
+// An owner that cannot apply its journal soon answers no write.
+void Receiving::measure_room() {
+  if (!copy_.is_local_copy()) return room_timer_->set(kRoomInterval);
+  auto measure = [&disk = copy_.env.disk, folder = copy_.disk.folder(),
+                  wanted = store().capacity()] {
+    return disk.free_bytes(folder).value_or(wanted) < wanted ? fail("too little") : Status{};
+  };
+  copy_.disk.run(measure, lifetime_.guard([this](const Status& is_enough) {
+    if (replica_) replica_->set_cramped(!is_enough);
+    room_timer_->set(kRoomInterval);
+  }));
 }
 
 void Receiving::note_whole_volumes(const HeldCut& image) {

@@ -28,6 +28,8 @@ class Receiving : public Role {
   std::optional<site::proto::Offer> offer() const;
   Status take_layout(const ship::proto::Layout& theirs);  // As in Door.
   Status follow_owner(const ship::proto::Follow& order);  // As in Door.
+  mirror::proto::Readiness readiness() const;             // Of a local copy, to inherit the shard.
+
   bool is_drained() const { return is_draining_ && replica_->inbox().is_settled(); }
   // None if it lacks the cut where the site's epoch begins.
   std::optional<Promoting::Cuts> cut_to_promote() const;
@@ -52,6 +54,7 @@ class Receiving : public Role {
   void store_commitment(const ship::Commitment& commitment, Callback<> done);
   void note_whole_volumes(const ship::proto::HeldCut& image);
   void ask_the_other_site();
+  void measure_room();
   void describe_image(const ship::proto::HeldCut& held, admin::proto::ShardStatus& status) const;
   void describe_kept(const wire::SiteRecord& record, admin::proto::ShardStatus& status) const;
   void describe_parting(const wire::Parting& parting, const ship::KeptCuts& kept,
@@ -64,9 +67,11 @@ class Receiving : public Role {
   bool is_draining_ = false;
   bool is_dropping_staging_ = false;
   int unstored_layouts_ = 0;
+  wire::Owner stored_owner_;  // Durably, once no layout is unstored.
   std::unique_ptr<mirror::Witnesses> enquiry_;
   std::unique_ptr<env::Timer> enquiry_timer_ =
       copy_.env.loop.timer([this] { ask_the_other_site(); });
+  std::unique_ptr<env::Timer> room_timer_ = copy_.env.loop.timer([this] { measure_room(); });
 };
 
 }  // namespace tidemark::node

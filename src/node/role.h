@@ -12,6 +12,7 @@
 #include "node/next_role.h"
 #include "node/shard_disk.h"
 #include "ship/layout.h"
+#include "wire/owners.h"
 
 namespace tidemark::source {
 class SourceSite;
@@ -33,11 +34,13 @@ class Copy {
     Callback<> on_phase;  // It may have become settled, or stopped.
     std::move_only_function<source::SourceSite&()> source;  // Of the record's epoch.
     std::move_only_function<bool()> is_cut_off;             // The node, from the rest of its site.
+    Callback<wire::SiteRecord> on_news;                     // A later record of the same epoch.
   };
 
   wire::Role site() const { return wire::role_of(record, node.site); }
   std::uint64_t epoch() const { return record.epoch().number(); }
   bool is_owner() const;
+  const wire::Owner& last_move() const { return wire::last_move(record.epoch(), shard.name); }
   bool is_local_copy() const;  // As in Situation.
   bool is_quiesced() const { return disk.state().quiesced_epoch() == epoch(); }
   std::string other_copy() const;  // Its node. Empty if there is none.

@@ -3,10 +3,16 @@
 #include <cerrno>
 
 #include "group/edition.h"
+#include "mirror/handover.h"
 #include "node/layouts.h"
+#include "ship/layout.h"
 #include "wire/members.h"
 
 namespace tidemark::node {
+namespace {
+constexpr Nanos kBarTick = 20ms;
+constexpr Nanos kLongestWaitForBar = 5s;
+}  // namespace
 
 Status Serving::follow() {
   if (primary_) {
@@ -50,7 +56,8 @@ Status Serving::start(bool is_just_promoted) {
                                 : Past::kAny,
        .has_run_all_along = copy_.served_in == copy_.epoch(),
        .is_newcomer = is_newcomer,
-       .owed = std::move(owed)},
+       .owed = std::move(owed),
+       .bar = [this] { return bar_to_handover(); }},
       {[this] { on_serving(); }, [this](const wire::Epoch& higher) { copy_.learn_soon(higher); },
        later([this](const std::string& who) { copy_.give_up_as_lost(who); }),
        later([this](const std::string& why) {
@@ -71,6 +78,34 @@ void Serving::follow_second_copies() {
   copy_.disk.history().follow_second_copies(feeds ? &copy_.record.committed() : nullptr,
                                             [this](Lsn lsn) { primary_->apply_up_to(lsn); });
   primary_->follow_standby();
+  // From now on it can be handed over, which it must know at its next start.
+  if (!feeds && copy_.config.source_copies > 1 &&
+      wire::feeds_second_copies(state().record(), copy_.node.site)) {
+    *state().mutable_record() = copy_.record;
+    copy_.disk.save_state([] {});
+  }
+}
+
+// An heir would lack what only this disk's state says.
+std::string Serving::bar_to_handover() const {
+  if (copy_.is_quiesced()) return "its site is being switched over";
+  if (wire::feeds_second_copies(copy_.record, copy_.node.site)) {
+    return "the other site has not rejoined since the promotion";
+  }
+  for (const ship::proto::Volume& volume : state().layout().volumes()) {
+    if (ship::is_being_restored(volume)) return "volume " + volume.name() + " is being restored";
+    if (!volume.has_whole_from()) return "volume " + volume.name() + " is in its first copy";
+  }
+  return volumes_->is_changing() || !state().unzeroed().empty() ? "its volumes are changing" : "";
+}
+
+void Serving::hand_over() {
+  move_timer_ = copy_.env.loop.timer([this] {
+    copy_.env.log.warn("{}: was not handed over in time, and serves again", copy_.shard.name);
+    copy_.change_role({});
+  });
+  volumes_->cancel();
+  primary_->hand_over(lifetime_.guard([this] { move_timer_->set(mirror::kLongestMove); }));
 }
 
 Status Serving::start_unreplicated() {
@@ -135,12 +170,22 @@ void Serving::quiesce(bool quiesced) {
   is_storing_quiesce_ = true;
   copy_.disk.save_state(lifetime_.guard([this] {
     is_storing_quiesce_ = false;
-    copy_.events.on_phase();
+    bar_timer_ = copy_.env.loop.timer(
+        [this, until = copy_.env.clock.steady() + kLongestWaitForBar] { await_bar(until); });
+    await_bar(Nanos::max());
   }));
 }
 
+void Serving::await_bar(Nanos until) {
+  if (primary_->may_be_handed_over() && copy_.env.clock.steady() < until) {
+    return bar_timer_->set(kBarTick);
+  }
+  copy_.events.on_phase();
+}
+
 bool Serving::is_settled() const {
-  return !is_storing_quiesce_ && is_serving() && volumes_->is_settled();
+  return !is_storing_quiesce_ && !(bar_timer_ && bar_timer_->is_set()) && is_serving() &&
+         volumes_->is_settled();
 }
 
 void Serving::on_store_progress() {
@@ -176,7 +221,9 @@ void Serving::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
   primary_->describe(status);
   volumes_->describe(status);
   if (copy_.is_quiesced() && !is_storing_quiesce_ && status.phase() == ShardStatus::SERVING) {
-    status.set_phase(ShardStatus::QUIESCED);
+    primary_->may_be_handed_over()
+        ? status.set_problem("waits for etcd, to rule out a handover during the switchover")
+        : status.set_phase(ShardStatus::QUIESCED);
   }
 }
 

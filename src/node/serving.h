@@ -31,10 +31,16 @@ class Serving : public Role {
   // As in Primary.
   void note_the_end();
   void shut_down(Callback<> done);
+  std::string obstacle_to_handover() const { return primary_->obstacle_to_handover(); }
+  bool is_present() const { return is_serving() && primary_->is_present(); }
+  bool is_handing_over() const { return primary_ && primary_->is_handing_over(); }
+  void hand_over();  // It serves again if that does not happen soon.
 
  private:
   Status start_unreplicated();
   void follow_second_copies();
+  std::string bar_to_handover() const;
+  void await_bar(Nanos until);
   void on_serving();
   void on_noted();
   void on_short(const mirror::proto::Note& owed);
@@ -43,6 +49,8 @@ class Serving : public Role {
   std::unique_ptr<source::Primary> primary_;
   std::optional<ServedVolumes> volumes_;  // While there is a primary.
   bool is_storing_quiesce_ = false;
+  std::unique_ptr<env::Timer> bar_timer_;
+  std::unique_ptr<env::Timer> move_timer_;
 };
 
 }  // namespace tidemark::node

@@ -26,7 +26,12 @@ Shard::Shard(env::Env world, const config::Config& group, const config::Node& se
              [this] { return replica_for_door(); },
              [this](wire::Epoch higher) { events.on_higher_epoch(std::move(higher)); },
              [this](const auto& theirs) { return as<Receiving>()->take_layout(theirs); },
-             [this](const auto& order) { return as<Receiving>()->follow_owner(order); }}) {
+             [this](const auto& order) { return as<Receiving>()->follow_owner(order); },
+             [this](const wire::Owner& heir) {
+               wire::SiteRecord news = record;
+               *news.mutable_epoch() = wire::with_move(record.epoch(), shard.name, heir);
+               events.on_news(news);
+             }}) {
   // A second copy takes no disk space until it has a role.
   if (shard.home.at(node.site) != node.name && !disk.exists()) return;
   may_block ? on_opened(disk.open_now()) : reopen();
@@ -65,22 +70,27 @@ Status Shard::go_on_as() {
 
 Situation Shard::situation() const {
   const wire::Epoch& stored = disk.state().record().epoch();
-  return {.site = site(),
-          .epoch = epoch(),
-          .replicates = config.replicate,
-          .is_informed = is_informed,
-          .is_owner = is_owner(),
-          .is_covered = wire::began_with(record.epoch(), shard.name),
-          .was_promoted = record.epoch().parent_cut().number() != 0 &&
-                          record.epoch().owners().contains(shard.name),
-          .feeds_second_copies = wire::feeds_second_copies(record, node.site),
-          .is_local_copy = is_local_copy(),
-          .has_disk = disk.is_open(),
-          .stored_epoch = stored.number(),
-          .served_epoch = disk.state().served_epoch(),
-          .is_overruled = stored.number() == epoch() && stored.ballot() != record.epoch().ballot(),
-          .is_drained = as<Receiving>() != nullptr && as<Receiving>()->is_drained(),
-          .stop = why_stopped().transform([](const Stop& stop) { return stop.reason; })};
+  const bool is_inheriting =
+      as<Inheriting>() != nullptr && is_owner() && stored.number() == epoch();
+  return {
+      .site = site(),
+      .epoch = epoch(),
+      .replicates = config.replicate,
+      .is_informed = is_informed,
+      .is_owner = is_owner(),
+      .is_covered = wire::began_with(record.epoch(), shard.name),
+      .was_promoted =
+          record.epoch().parent_cut().number() != 0 && record.epoch().owners().contains(shard.name),
+      .feeds_second_copies = wire::feeds_second_copies(record, node.site),
+      .owner_number = site() == wire::Role::kSource ? last_move().number() : 0,
+      .is_local_copy = is_local_copy(),
+      .has_disk = disk.is_open(),
+      .stored_epoch = stored.number(),
+      .served_epoch = disk.state().served_epoch(),
+      .has_stored_owner = wire::same(wire::last_move(stored, shard.name), last_move()),
+      .is_overruled = stored.number() == epoch() && stored.ballot() != record.epoch().ballot(),
+      .is_drained = is_inheriting || (as<Receiving>() != nullptr && as<Receiving>()->is_drained()),
+      .stop = why_stopped().transform([](const Stop& stop) { return stop.reason; })};
 }
 
 std::optional<Stop> Shard::why_stopped() const {
@@ -127,6 +137,10 @@ Status Shard::take(NextRole next) {
       return go_on_as<Deposed>();
     case NextRole::kFounding:
       return found();
+    case NextRole::kInheriting:
+      return inherit();
+    case NextRole::kSteppingDown:
+      return become<SteppingDown>(why_not_serving()).follow();
     case NextRole::kPromoting:
       if (const auto held = as<Receiving>()->cut_to_promote()) {
         return become<Promoting>({}, *held).follow();
@@ -152,6 +166,16 @@ Status Shard::found() {
   disk.state().set_served_epoch(epoch());
   take_volumes_at(*this, Lsn{UINT64_MAX});
   change_role({});
+  return {};
+}
+
+Status Shard::inherit() {
+  const bool has_begun = as<Inheriting>() != nullptr;
+  const ship::proto::Progress held =
+      has_begun ? as<Inheriting>()->held() : as<Receiving>()->replica().inbox().durable();
+  if (holds_the_seal(*this, held))
+    return has_begun ? Status{} : become<Inheriting>({}, held).follow();
+  give_up_as_lost("the handover");
   return {};
 }
 
@@ -311,6 +335,9 @@ Error Shard::why_not_serving() const {
     return {fmt::format("another node serves shard {}: see `tidemark exports`", shard.name), EPERM};
   }
   if (is_quiesced()) return {fmt::format("site {} is being switched over", node.site), ESHUTDOWN};
+  if (as<Serving>() != nullptr && as<Serving>()->is_handing_over()) {
+    return {fmt::format("shard {} is being handed over", shard.name), ESHUTDOWN};
+  }
   ShardStatus start;
   if (as<Serving>() != nullptr && !is_serving()) role().describe(record, start);
   return {fmt::format("shard {} is starting{}{}", shard.name, start.problem().empty() ? "" : ": ",
@@ -401,6 +428,9 @@ void Shard::testify(const mirror::proto::ToNotebook& question,
     note.set_epoch(epoch() - 1);
     note.mutable_position()->set_lsn(disk.state().promoted_lsn());
   }
+  if (as<Receiving>() != nullptr && as<Receiving>()->is_settled() && is_local_copy()) {
+    *testimony.mutable_as_heir() = as<Receiving>()->readiness();
+  }
   const bool receives = site() == wire::Role::kStandby && epoch() == asked_epoch;
   const standby::Replica* replica = as<Receiving>() != nullptr && as<Receiving>()->has_replica()
                                         ? &as<Receiving>()->replica()
@@ -473,6 +503,7 @@ restore::Service::Events Shard::restore_events() {
 Standing Shard::standing() const {
   Standing standing;
   standing.set_epoch(epoch());
+  if (last_move().number() != 0) *standing.mutable_owner() = last_move();
   standing.set_awaits_rejoin(wire::awaits_rejoin(record, node.site));
   standing.set_feeds_second_copies(wire::feeds_second_copies(record, node.site));
   standing.set_was_not_promoted(!wire::began_with(record.epoch(), shard.name));

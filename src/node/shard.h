@@ -6,9 +6,11 @@
 #include <variant>
 
 #include "node/deposed.h"
+#include "node/inheriting.h"
 #include "node/promoting.h"
 #include "node/receiving.h"
 #include "node/serving.h"
+#include "node/stepping_down.h"
 #include "node/stopped.h"
 #include "restore/service.h"
 #include "standby/door.h"
@@ -32,6 +34,10 @@ class Shard final : private Copy {
   void follow(const wire::SiteRecord& latest, bool is_the_sites);
   // Durably stops taking requests for the rest of the epoch, while shipping goes on; or resumes.
   void quiesce(bool quiesced);
+  // These are as in source::Primary. The last two need the first.
+  bool is_present() const { return as<Serving>() != nullptr && as<Serving>()->is_present(); }
+  std::string obstacle_to_handover() const { return as<Serving>()->obstacle_to_handover(); }
+  void hand_over() { as<Serving>()->hand_over(); }
   // It has done all that it can for the record and the last order.
   bool is_settled() const { return is_stopping_ || (!disk.is_opening() && role().is_settled()); }
   std::optional<Stop> why_stopped() const;
@@ -92,6 +98,7 @@ class Shard final : private Copy {
   void settle();
   Status take(NextRole next);
   Status found();
+  Status inherit();
   void on_opened(const Status& opened);
   void drain();
   Result<standby::Replica*> replica_for_door();
@@ -109,8 +116,9 @@ class Shard final : private Copy {
   void on_store_progress() override;
   mend::Standing standing_for_mending() const override;
 
-  mutable std::variant<Idle, Switching, Stopped, Serving, Promoting, Receiving, Deposed> role_{
-      std::in_place_type<Idle>, static_cast<Copy&>(*this)};
+  mutable std::variant<Idle, Switching, Stopped, Serving, Promoting, Receiving, Deposed, Inheriting,
+                       SteppingDown>
+      role_{std::in_place_type<Idle>, static_cast<Copy&>(*this)};
   std::string logged_stop_;
   bool is_stopping_ = false;
   Callback<> on_stopped_;

@@ -1,5 +1,7 @@
 #include "rejoin/interim.h"
 
+#include "wire/owners.h"
+
 namespace tidemark::rejoin {
 namespace {
 constexpr Nanos kCurrentLag = 1s;
@@ -16,7 +18,10 @@ Interim::Interim(env::Env env, const config::Config& config, const config::Node&
 }
 
 bool Interim::follow(const wire::SiteRecord& record) {
-  if (!feeds_second_copies()) return false;
+  if (!feeds_second_copies()) {
+    wire::add_moves_of(*record_.mutable_epoch(), record.epoch());
+    return false;
+  }
   wire::raise(record_, record);
   if (!awaits_rejoin()) calls_.clear();
   return !feeds_second_copies();

@@ -133,6 +133,7 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
   const std::string& shard = configured.name;
   ShardPlan plan{.shard = shard, .node = facts.node, .epoch = facts.standing.epoch()};
   plan.key = facts.key;
+  plan.owner = facts.standing.owner();
   const auto is_second_copy =
       takes_second_copy(shard, facts, without_standby, goes_by_second_copies);
   TRY(is_second_copy);
@@ -236,9 +237,10 @@ void judge_loss(ShardPlan& plan, const ShardFacts& facts) {
     plan.goes_on_at = ship::beyond_lost_writes(plan.received);
     return;
   }
-  if (custody.epoch() != plan.epoch || custody.is_void() || custody.state() == Custody::ALONE) {
+  if (custody.epoch() != plan.epoch || custody.is_void() || custody.state() == Custody::ALONE ||
+      wire::is_later(plan.owner, custody.owner())) {
     plan.loses_because = "no takeover saved its last writes";
-  } else if (custody.state() != Custody::SEALED) {
+  } else if (!mirror::is_sealed(custody)) {
     plan.loses_because = "its neighbours have not handed over its last writes";
     plan.may_get_better = true;
   } else if (!plan.has_image() || held.incarnation() != custody.durable().incarnation() ||

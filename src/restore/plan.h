@@ -63,6 +63,7 @@ struct ShardPlan {
   std::string loses_because;  // Empty if the cut holds every write that it answered.
   bool may_get_better = false;
   mirror::KeyState key;
+  wire::Owner owner;
   wire::Position cut_position;
   Lsn received{};  // The furthest that a copy has got, committed or not.
   Lsn goes_on_at{};

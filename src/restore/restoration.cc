@@ -271,8 +271,11 @@ void Restoration::fence() {
   auto swap = [this](const Part& part, const auto& done) {
     const ShardPlan& plan = part.plan;
     mirror::Custody next = plan.key.custody;
+    if (wire::is_later(mirror::owner_in(next, plan.epoch), plan.owner)) {
+      return done(Status(std::unexpected(Error{plan.shard + " was handed over", kPlanAgain})));
+    }
     if (!plan.loses_because.empty() && rule_holds("fence-the-lost-disk")) {
-      next = mirror::alone_after(next, plan.epoch);
+      next = mirror::alone_after(next, plan.epoch, plan.owner);
       *next.mutable_durable() = position_of(part.incarnation, plan.goes_on_at);
     }
     auto edit = [next, planned = plan.key.entry.value, shard = plan.shard](

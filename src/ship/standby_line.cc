@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "ship/detour.h"
+#include "wire/owners.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {
@@ -165,7 +166,9 @@ void StandbyLine::on_message(const env::Message& message) {
   try_next_copy(refusal.is_brief() || has_other_choice || (node() == home_ && nodes_.size() > 1)
                     ? kOtherCopyDelay
                     : kRetryDelay);
-  if (refusal.epoch().number() > terms_.epoch.number()) events_.on_higher_epoch(refusal.epoch());
+  if (wire::supersedes(refusal.epoch(), terms_.epoch, terms_.shard)) {
+    events_.on_higher_epoch(refusal.epoch());
+  }
 }
 
 }  // namespace tidemark::ship

@@ -21,7 +21,7 @@ class StandbyLine {
     Callback<> on_dial;
     Callback<proto::ToSource> on_message;   // Never a refusal.
     Callback<Error> on_close;               // Also after hang_up(). A redial follows.
-    Callback<wire::Epoch> on_higher_epoch;  // May not destroy the line.
+    Callback<wire::Epoch> on_higher_epoch;  // Or a later owner. May not destroy the line.
     std::function<Lsn()> listed_from;       // If given: a copy that holds less must be compared.
   };
 

@@ -42,14 +42,46 @@ Clearance::Clearance(env::Env env, store::Store& store, Options options, Site si
 mirror::Witnesses Clearance::ask(const std::vector<std::string>& nodes, bool will_tell) {
   const std::uint64_t epoch = options_.terms.epoch.number();
   auto weigh = [this, epoch](const auto& note) { return mirror::weigh(note, store_, epoch); };
-  auto on_higher_epoch = [this](const wire::Epoch& higher) {
-    stage_ = Stage::kEnded;
-    events_.on_higher_epoch(higher);
-  };
   return {env_,
-          {options_.terms.shard, epoch, weigh, will_tell},
+          {options_.terms.shard, epoch, weigh, will_tell,
+           wire::last_move(options_.terms.epoch, options_.terms.shard)},
           nodes,
-          {[this] { step(); }, on_higher_epoch}};
+          {[this] { step(); }, [this](const wire::Epoch& later) { give_way(later); }}};
+}
+
+void Clearance::give_way(const wire::Epoch& later) {
+  stage_ = Stage::kEnded;
+  events_.on_higher_epoch(later);
+}
+
+void Clearance::give_way_to(const wire::Owner& owner) {
+  give_way(wire::with_move(options_.terms.epoch, options_.terms.shard, owner));
+}
+
+// Such a disk lacks the heir's writes, and is not to blame for that.
+bool Clearance::may_have_been_handed_over() {
+  if (stage_ != Stage::kHearing || site_.other_owner.empty()) return false;
+  if (key_) return !has_read_key_;
+  const ship::Terms& terms = options_.terms;
+  key_.emplace(env_.etcd, mirror::key_of(terms.shard), mirror::kVersion);
+  key_->read([this, &terms](const Status&) {
+    has_read_key_ = true;
+    const wire::Owner& owner = mirror::owner_in(key_->value(), terms.epoch.number());
+    wire::is_later(owner, wire::last_move(terms.epoch, terms.shard)) ? give_way_to(owner) : step();
+  });
+  return true;
+}
+
+bool Clearance::has_acceded(bool is_forgotten) {
+  if (!accession_) {
+    accession_.emplace(
+        env_, options_.terms, mirror::Accession::Route{site_.copies, site_.peers},
+        mirror::Accession::Events{[this] { homecoming_->claim_soon(); },
+                                  [this](const wire::Epoch& later) { give_way(later); },
+                                  [this] { accuse("the standby"); }, options_.is_title_confirmed});
+  }
+  if (is_forgotten && !site_.other_owner.empty()) accession_->await_word_of(site_.other_owner);
+  return accession_->is_done();
 }
 
 void Clearance::set_site(Site site) {
@@ -95,6 +127,7 @@ void Clearance::step() {
   }
   const mirror::Ruling now = ruling();
   if (now.verdict == Verdict::kLost) {
+    if (may_have_been_handed_over()) return;
     const auto owed = now.who_knows == "the standby" ? shortfall() : std::nullopt;
     stage_ = Stage::kEnded;
     return owed ? events_.on_short(*owed) : events_.on_lost(now.who_knows);
@@ -142,10 +175,12 @@ void Clearance::come_home(bool is_new) {
   }
   homecoming_ = std::make_unique<mirror::Homecoming>(
       env_, store_, options_.terms, site_.nodes,
-      mirror::Homecoming::Events{[this] { return peers_.fenced_tails(); },
-                                 [this] { return may_unseal(); }, [this] { on_home(); },
-                                 [this](const std::string& who) { accuse(who); },
-                                 [this](const std::string& why) { events_.on_stranded(why); }});
+      mirror::Homecoming::Events{
+          [this] { return peers_.fenced_tails(); }, [this] { return may_unseal(); },
+          std::bind_front(&Clearance::has_acceded, this), [this] { on_home(); },
+          std::bind_front(&Clearance::give_way_to, this),
+          [this](const std::string& who) { accuse(who); },
+          [this](const std::string& why) { events_.on_stranded(why); }});
 }
 
 bool Clearance::may_unseal() {
@@ -234,6 +269,7 @@ std::string Clearance::problem() const {
     return fmt::format("waits for the standby ({}) to save that it has begun",
                        fmt::join(site_.copies, ", "));
   }
+  if (stage_ == Stage::kHome && accession_) return accession_->problem();
   if (stage_ != Stage::kHearing && stage_ != Stage::kNoting) {
     return homecoming_ ? homecoming_->problem() : "";
   }

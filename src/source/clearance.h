@@ -11,6 +11,7 @@
 //   serving | anyone turns out to know of a position that it lacks
 #pragma once
 
+#include "mirror/accession.h"
 #include "mirror/etcd_note.h"
 #include "mirror/homecoming.h"
 
@@ -31,6 +32,7 @@ class Clearance {
     bool has_run_all_along = false;
     std::function<bool()> is_newcomer;
     std::function<bool()> is_site_confirmed;
+    std::function<bool()> is_title_confirmed;  // By the operator; see mirror/title.h.
   };
   struct Site {
     std::vector<std::string> peers;
@@ -39,16 +41,17 @@ class Clearance {
     Nanos note_interval{};
     std::string name;
     std::string other_name;
+    std::string other_owner;  // Its copy in this site, if that has owned the shard or may come to.
   };
   // None may destroy the clearance.
   struct Events {
     Callback<> on_home;            // The key is its own to change. Nothing has been appended yet.
     std::function<Lsn()> reached;  // From then on: what is durable and may be answered.
     Callback<> on_cleared;
-    Callback<> on_noted;                // etcd knows this run.
-    Callback<std::string> on_lost;      // Says who knows.
-    Callback<std::string> on_stranded;  // As in mirror::Homecoming.
-    Callback<wire::Epoch> on_higher_epoch;
+    Callback<> on_noted;                    // etcd knows this run.
+    Callback<std::string> on_lost;          // Says who knows.
+    Callback<std::string> on_stranded;      // As in mirror::Homecoming.
+    Callback<wire::Epoch> on_higher_epoch;  // Or one in which the shard has a later owner.
     // It lacks what the standby holds, but a silent peer may have that. It must not be forgotten.
     Callback<mirror::proto::Note> on_short;
   };
@@ -73,6 +76,10 @@ class Clearance {
   bool lacks_what_it_owes() const;
   std::optional<mirror::proto::Note> shortfall() const;
   void step();
+  void give_way(const wire::Epoch& later);
+  void give_way_to(const wire::Owner& owner);
+  bool may_have_been_handed_over();
+  bool has_acceded(bool is_forgotten);
   void come_home(bool is_new);
   bool may_unseal();
   void on_home();
@@ -100,7 +107,10 @@ class Clearance {
   mirror::EtcdNote etcd_;
   mirror::Witnesses peers_;
   mirror::Witnesses copies_;
+  std::optional<wire::Register<mirror::Custody>> key_;
+  bool has_read_key_ = false;
   std::unique_ptr<mirror::Homecoming> homecoming_;
+  std::optional<mirror::Accession> accession_;
   std::optional<Lsn> told_;
   Nanos gap_{};
   std::unique_ptr<env::Timer> gap_timer_;

@@ -41,6 +41,7 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
   Primary* self = primary.get();
   const config::Config& config = site.config();
   self->site_ = &site;
+  self->bar_ = options.bar;
   self->terms_ = terms_of(options.shard, site.epoch());
   auto secret =
       env.network.secret_for(fmt::format("vouch {} {}", site.epoch().number(), options.shard.name));
@@ -79,6 +80,7 @@ void Primary::follow_config() {
 
 void Primary::follow_standby() {
   if (site_ == nullptr) return;
+  heir_ = placement_of(*site_, terms_).lasting_copy();
   if (guard_) guard_->set_options(guard_options());
   const rejoin::Interim& interim = site_->interim();
   outbox_->set_keeps_changes(interim.awaits_rejoin());
@@ -109,9 +111,14 @@ void Primary::aim_local_feed() {
 Clearance::Site Primary::clearance_site() const {
   const config::Config& config = site_->config();
   const group::Placement placement = placement_of(*site_, terms_);
-  return {placement.peers(),          config.nodes_of(site_->node().site),
-          placement.standby_copies(), etcd_interval(config, kShortestNoteInterval),
-          site_->node().site,         config.other_site(site_->node().site)};
+  const bool may_move = !heir_.empty() || wire::owner_number(terms_.epoch, terms_.shard) != 0;
+  return {placement.peers(),
+          config.nodes_of(site_->node().site),
+          placement.standby_copies(),
+          etcd_interval(config, kShortestNoteInterval),
+          site_->node().site,
+          config.other_site(site_->node().site),
+          may_move ? config.partner_of(config.shards.at(terms_.shard), site_->node()) : ""};
 }
 
 void Primary::seek_clearance(const Options& options) {
@@ -119,7 +126,8 @@ void Primary::seek_clearance(const Options& options) {
       env_, store_,
       Clearance::Options{terms_, options.folder, options.owed, options.past,
                          options.has_run_all_along, options.is_newcomer,
-                         [this] { return site_->confirmation().may_serve(); }},
+                         [this] { return site_->confirmation().may_serve(); },
+                         [this] { return site_->station().has_operators_word(); }},
       clearance_site(),
       Clearance::Events{[this] { on_home(); }, [this] { return reached(); }, [this] { serve(); },
                         std::move(events_.on_noted), std::move(events_.on_lost),
@@ -153,7 +161,8 @@ void Primary::on_home() {
           [this] { return sender_ && sender_->is_shipping(); },
           [this] { return sender_ && sender_->is_held_by_the_link(); },
           [this] { site_->station().note_keeping_up(); },
-          [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; }});
+          [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; },
+          [this] { return bequest(); }, std::bind_front(&Primary::ask_for_title, this)});
   if (const auto seal = clearance_->standing_seal()) guard_->begin_under(*seal);
 }
 
@@ -162,7 +171,7 @@ mirror::Guard::Options Primary::guard_options() const {
   const config::Node& node = site_->node();
   const std::uint64_t shards_here =
       std::ranges::count(config.shards, node.name, [&](const auto& entry) {
-        return group::Placement(config, terms_.epoch, entry.second).owner();
+        return group::Placement(config, site_->epoch(), entry.second).owner();
       });
   std::vector<std::string> keepers = placement_of(*site_, terms_).neighbours();
   keepers.push_back(node.name);  // As mirror/neighbours.cc expects.
@@ -173,7 +182,8 @@ mirror::Guard::Options Primary::guard_options() const {
       .tail_bytes =
           kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
       .read_interval = etcd_interval(config, 1s),
-      .needs_lease = config.source_copies > 1};
+      .needs_lease = config.source_copies > 1,
+      .owner = wire::last_move(terms_.epoch, terms_.shard)};
 }
 
 cut::GateEvents Primary::gate_events() {
@@ -226,6 +236,7 @@ void Primary::set_present(bool is_present) {
 void Primary::set_terms(ship::Terms terms) {
   terms.secret = std::move(terms_.secret);
   terms_ = std::move(terms);
+  if (terms_.layout) layout_sum_ = mirror::sum_for_heir(*terms_.layout);
   if (guard_) guard_->set_options(guard_options());
   if (sender_) start_sender();
 }
@@ -311,10 +322,14 @@ void Primary::shut_down(Callback<> done) {
     close(reason);
     return env_.loop.post(std::move(done));
   }
+  seal(mirror::Custody::STOP, reason, std::move(done));
+}
+
+void Primary::seal(mirror::Custody::Cause cause, const Error& reason, Callback<> done) {
   is_sealing_ = true;
   // The clearance goes on: a kill during the wait must find the last writes noted in etcd.
   if (frontend_) std::exchange(frontend_, nullptr)->close(reason);
-  guard_->seal(std::move(done));
+  guard_->seal(cause, std::move(done));
 }
 
 void Primary::note_the_end() {
@@ -354,11 +369,13 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
     status.set_problem("is not shipping while its volumes change");
     status.set_backlog_bytes(store_.head() - outbox_->limit());
   } else if (frontend_) {
-    if (!status.sickness().empty()) return;
-    status.set_problem("cannot answer writes until it reaches a neighbour or etcd");
+    if (status.sickness().empty()) {
+      status.set_problem("cannot answer writes until it reaches a neighbour or etcd");
+    }
   } else if (clearance_) {
     status.set_problem(clearance_->problem());
   }
+  describe_handover(status);
 }
 
 }  // namespace tidemark::source

@@ -24,7 +24,8 @@ class Primary {
     Clearance::Past past = Clearance::Past::kAny;
     bool has_run_all_along = false;
     std::function<bool()> is_newcomer;
-    mirror::proto::Note owed;  // As in Clearance, like on_short.
+    mirror::proto::Note owed;          // As in Clearance, like on_short.
+    std::function<std::string()> bar;  // Why it may not be handed over for now, or the empty text.
   };
   // None may destroy the primary before it returns.
   struct Events {
@@ -60,6 +61,13 @@ class Primary {
   bool is_paused() const { return is_paused_; }
   // Stops serving, and seals the shard so that another node can stand in for it.
   void shut_down(Callback<> done);
+  // Why a handover would now fail or be slow. Empty if it would not. Ask only while it serves.
+  std::string obstacle_to_handover() const;
+  // Stops serving for good, seals the shard, and leaves the rest to the leader.
+  void hand_over(Callback<> on_sealed);
+  bool is_present() const { return gate_.is_joined(); }  // As in mirror::Guard.
+  bool is_handing_over() const { return is_handing_over_; }
+  bool may_be_handed_over() const { return guard_ && guard_->may_be_handed_over(); }
   // Call before close(), unless the process is ending: etcd then learns of the last writes.
   void note_the_end();
   void close(const Error& reason);
@@ -74,6 +82,10 @@ class Primary {
   void on_home();
   Lsn reached() const;
   mirror::Guard::Options guard_options() const;
+  mirror::proto::Bequest bequest() const;
+  std::unique_ptr<mirror::Title> ask_for_title(Callback<> on_clear);
+  void seal(mirror::Custody::Cause cause, const Error& reason, Callback<> done);
+  void describe_handover(admin::proto::ShardStatus& status) const;
   void serve();
   void set_present(bool is_present);
   void start_sender();
@@ -92,6 +104,9 @@ class Primary {
   ship::Terms terms_;
   Callback<const cut::CompleteCut&> on_cut_;
   std::vector<std::string> standby_nodes_;
+  std::string heir_;  // Its local copy. Empty if it has none.
+  std::uint64_t layout_sum_ = 0;
+  std::function<std::string()> bar_;
   mirror::SwitchedGate gate_;
   std::unique_ptr<ship::Outbox> outbox_;
   std::unique_ptr<Clearance> clearance_;
@@ -104,7 +119,9 @@ class Primary {
   bool is_paused_ = false;
   bool owes_note_ = false;
   bool is_sealing_ = false;
+  bool is_handing_over_ = false;
   std::shared_ptr<Frontend> frontend_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::source

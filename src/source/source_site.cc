@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/rules.h"
+#include "group/companions.h"
 #include "group/placement.h"
 #include "source/far_cuts.h"
 #include "wire/members.h"
@@ -21,10 +23,15 @@ mirror::Group group_of(const config::Config& config, const std::string& site,
   const auto nodes = config.nodes_of(site);
   mirror::Group group{epoch.number(), {nodes.begin(), nodes.end()}};
   group.journal_bytes = config.journal_size;
+  group.move_after = config.failover.move_after;
   for (const auto& [name, shard] : config.shards) {
     const group::Placement placement(config, epoch, shard);
     group.shards[name] = {terms_of(shard, epoch), interim.standby_of(shard), placement.peers(),
-                          interim.feeds_second_copies() ? "" : placement.lasting_copy()};
+                          interim.feeds_second_copies() ? "" : placement.lasting_copy(),
+                          placement.owner()};
+    if (config.source_copies > 1 && rule_holds("companions-move-together")) {
+      group.shards[name].companions = group::companions_of(config, epoch, shard);
+    }
   }
   return group;
 }
@@ -43,6 +50,13 @@ void describe_absent(const mirror::AbsentShard& shard, admin::proto::ShardStatus
       "start that node again, rebuild it with `tidemark restore`, or give that image up with "
       "`tidemark detach`",
       shard.obstacle));
+}
+
+void describe_handover(const mirror::Prospect& prospect, admin::proto::LocalCopy& status) {
+  status.set_obstacle(prospect.obstacle);
+  status.set_is_handing_over(prospect.is_handing_over);
+  status.set_why_not_unasked(prospect.why_not_unasked);
+  if (prospect.due_in) status.set_due_in_ns(prospect.due_in->count());
 }
 
 }  // namespace
@@ -107,8 +121,10 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
       cuts_(start_far_cuts(env, cut_options(),
                            [this] { return config_.nodes_of(config_.other_site(node_.site)); })),
       pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
-      station_(env, *cuts_, node.name, node.data_dir,
-               group_of(config, node.site, epoch_, interim_)) {}
+      station_(env, *cuts_, node.name, node.data_dir, group_of(config, node.site, epoch_, interim_),
+               [on_news, site = node.site](const wire::Epoch& moved) {
+                 on_news(wire::record_entering(moved, site));
+               }) {}
 
 cut::Options SourceSite::cut_options() const {
   return {.node = node_.name,
@@ -122,9 +138,13 @@ cut::Options SourceSite::cut_options() const {
 }
 
 void SourceSite::follow(const wire::SiteRecord& record) {
-  if (!interim_.follow(record)) return;
-  cuts_->retune(cut_options());
-  station_.set_group(group_of(config_, node_.site, epoch_, interim_));
+  const bool has_moved = wire::add_moves_of(epoch_, record.epoch());
+  if (interim_.follow(record)) {
+    cuts_->retune(cut_options());
+    station_.set_group(group_of(config_, node_.site, epoch_, interim_));
+  } else if (has_moved) {
+    station_.set_owners(group_of(config_, node_.site, epoch_, interim_));
+  }
 }
 
 void SourceSite::follow_config() {
@@ -158,6 +178,7 @@ void SourceSite::describe(admin::proto::NodeStatus& status) const {
     describe_absent(shard, absent);
     interim_.correct(absent);
     interim_.describe_local_copy(shard.name, shard.why_local_copy_is_not_current, absent);
+    if (absent.has_local_copy()) describe_handover(shard.handover, *absent.mutable_local_copy());
   }
   status.set_bandwidth_cap(pacing_.cap());
   const cut::Stats stats = cuts_->stats();

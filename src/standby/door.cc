@@ -6,6 +6,7 @@
 #include "base/rules.h"
 #include "group/placement.h"
 #include "ship/voucher.h"
+#include "wire/owners.h"
 #include "wire/record.h"
 
 namespace tidemark::standby {
@@ -72,6 +73,22 @@ Sender Door::kind_of(wire::CallerId caller, const ship::proto::Hello& hello) con
   return is_second_copy ? Sender::kSecondCopy : Sender::kStandIn;
 }
 
+// Its certificate and the operator's config are the proof. A mark of the last owner's would add
+// nothing, since a local copy knows the secret that makes those.
+Status Door::check_heir(wire::CallerId caller, const wire::Owner& heir,
+                        const Replica& replica) const {
+  if (!rule_holds("only-a-local-copy-inherits")) return {};
+  const config::Node& node = config_.nodes.at(callers_.peer(caller).name);
+  if (node.name != heir.node() || node.site != events_.epoch().source_site() ||
+      !config_.has_copy_on(shard_.name, node)) {
+    return fail("only {} may ship shard {}", owner(), shard_.name);
+  }
+  const bool holds_nothing = replica.inbox().newest().epoch() != events_.epoch().number();
+  if (config_.source_copies > 1 || node.name == owner() || holds_nothing) return {};
+  return fail("{} may inherit shard {} only while replication.source_copies is 2", node.name,
+              shard_.name);
+}
+
 // It is trusted no further than by a restore, which takes the shard from it until that commit.
 Status Door::check_second_copy(const Replica& replica) const {
   if (!rule_holds("ship-only-your-own")) return {};
@@ -94,6 +111,10 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
   if (!may_call(callers_.peer(caller)))
     return caller == sender_ ? hang_up() : callers_.drop(caller);
   if (caller == sender_) {
+    if (sender_kind_ == Sender::kOwner && callers_.peer(caller).name != owner() &&
+        wire::owner_number(events_.epoch(), shard_.name) != 0) {
+      return turn_sender_away({"the shard was handed over to " + owner()});
+    }
     has_only_greeted_ = false;
     heard_at_ = env_.clock.steady();
     // A partner that is behind has an older layout, and sends nothing after its hello.
@@ -175,6 +196,18 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   }
   TRY(wire::check_format("the source's shipping protocol", hello.version(),
                          ship::kProtocolVersion));
+  if (hello.has_layout() && !is_partner(caller)) {
+    if (wire::supersedes(epoch, hello.epoch(), shard_.name)) {
+      return fail("the shard was handed over to {}", owner());
+    }
+    if (wire::supersedes(hello.epoch(), epoch, shard_.name)) {
+      const wire::Owner& heir = wire::last_move(hello.epoch(), shard_.name);
+      TRY(check_heir(caller, heir, **replica));
+      events_.on_heir(heir);
+      replica = events_.replica();
+      TRY(replica);
+    }
+  }
   const Sender kind = kind_of(caller, hello);
   if (kind == Sender::kStandIn) TRY(check_stand_in(caller, hello, **replica));
   if (kind == Sender::kSecondCopy) TRY(check_second_copy(**replica));

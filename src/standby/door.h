@@ -3,6 +3,7 @@
 // its is taken. Of the source's nodes only the shard's owner may name its volumes, and another may
 // stand in for it only while it is silent, and only as ship/voucher.h allows. Until a rejoin's
 // first commit, the node of the shard's second copy may take the place of an owner that is away.
+// The node of its local copy may say that it has inherited the shard, and no other may.
 #pragma once
 
 #include <string>
@@ -24,6 +25,7 @@ class Door {
     std::move_only_function<Status(const ship::proto::Layout&)> take_layout;
     // Fails unless the replica stays, and does as that says.
     std::move_only_function<Status(const ship::proto::Follow&)> follow_owner;
+    Callback<wire::Owner> on_heir;  // epoch() then has it, and take_layout() stores it.
   };
 
   Door(env::Env env, const config::Config& config, const config::Node& node,
@@ -38,6 +40,7 @@ class Door {
   bool is_partner(wire::CallerId caller) const;
   const std::string& owner() const;
   Replica::Sender kind_of(wire::CallerId caller, const ship::proto::Hello& hello) const;
+  Status check_heir(wire::CallerId caller, const wire::Owner& heir, const Replica& replica) const;
   Status check_second_copy(const Replica& replica) const;
   Status check_stand_in(wire::CallerId caller, const ship::proto::Hello& hello,
                         const Replica& replica) const;

@@ -152,7 +152,7 @@ void Replica::connect(Sender sender, bool is_partner_sick, Callback<env::Message
           .confirmed = [this] { return confirmed(); },
           .changes = [this](const auto& request,
                             auto done) { events_.changes(request, std::move(done)); },
-          .is_sick = [this] { return vitals_->is_sick(); },
+          .is_sick = [this] { return vitals_->is_sick() || is_cramped_; },
           .is_from_partner = is_partner});
   if (events_.read_tail) start_tail_reader();
   receiver_->on_inbox_change();
@@ -164,6 +164,11 @@ void Replica::start_tail_reader() {
       mirror::TailReader::Events{events_.read_tail, [this] { return receiver_->is_full(); },
                                  std::bind_front(&ship::Receiver::on_message, receiver_.get()),
                                  std::bind_front(&ship::Receiver::refuse, receiver_.get())});
+}
+
+void Replica::set_cramped(bool is_cramped) {
+  if (std::exchange(is_cramped_, is_cramped) != is_cramped && receiver_)
+    receiver_->on_inbox_change();
 }
 
 void Replica::set_layout(ship::proto::Layout layout) {

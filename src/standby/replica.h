@@ -37,6 +37,8 @@ class Replica {
 
   ship::Inbox& inbox() const { return *inbox_; }
   bool is_sick() const { return vitals_ && vitals_->is_sick(); }
+  bool is_cramped() const { return is_cramped_; }
+  void set_cramped(bool is_cramped);  // Its acks then call it sick, though it keeps the stream.
   const ship::Terms& terms() const { return terms_; }
   void set_layout(ship::proto::Layout layout);  // Of the same volumes.
   // The other site's copies, if this is a second copy and that site is rejoining. Else empty.
@@ -98,6 +100,7 @@ class Replica {
   bool is_from_partner_ = false;
   bool is_relieving_ = false;  // The source has come from a sick partner.
   bool leads_ = false;
+  bool is_cramped_ = false;
   bool may_extend_grace_ = false;
   std::optional<std::uint64_t> confirmed_cut_;
   std::uint64_t source_backlog_bytes_ = 0;  // As last heard.

@@ -1,0 +1,44 @@
+// What an heir waits for before it unseals: a copy at the standby has durably stored that it owns
+// the shard. If etcd has forgotten the handover, the old owner must have heard of it too, since it
+// could have unsealed meanwhile. Destroying it cancels it.
+#pragma once
+
+#include "mirror/title.h"
+#include "ship/standby_line.h"
+
+namespace tidemark::mirror {
+
+class Accession {
+ public:
+  struct Route {
+    std::vector<std::string> standby_copies;
+    std::vector<std::string> carriers;
+  };
+  // None may destroy it.
+  struct Events {
+    std::function<void()> on_change;
+    std::function<void(const wire::Epoch&)> on_superseded;
+    Callback<> on_lacks;  // The standby holds writes past the seal.
+    std::function<bool()> has_operators_word;
+  };
+
+  Accession(env::Env env, ship::Terms terms, Route route, Events events);
+
+  void await_word_of(const std::string& old_owner);
+  bool is_done() const { return is_stored_ && (!old_owners_word_ || old_owners_word_->is_clear()); }
+  std::string problem() const;
+
+ private:
+  void on_message(const ship::proto::ToSource& message);
+
+  env::Env env_;
+  ship::Terms terms_;
+  Events events_;
+  bool is_stored_ = false;
+  std::string link_problem_;
+  std::optional<ship::StandbyLine> line_;
+  std::optional<Title> old_owners_word_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::mirror

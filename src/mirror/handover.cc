@@ -1,0 +1,86 @@
+#include "mirror/handover.h"
+
+#include "base/rules.h"
+#include "mirror/lease.h"
+#include "ship/layout.h"
+
+namespace tidemark::mirror {
+namespace {
+
+constexpr std::uint32_t kMostUnaskedInARow = 2;  // There and back.
+constexpr Nanos kRest = 10min;                   // It ends a row.
+
+std::uint32_t unasked_in_a_row(const wire::Owner& owner, Nanos wall_time) {
+  const std::int64_t now = wall_time / 1s;
+  const bool has_rested =
+      owner.since_unix_s() <= now - kRest / 1s || owner.since_unix_s() >= now + kRest / 1s;
+  return has_rested ? 0 : owner.unasked_in_a_row();
+}
+
+}  // namespace
+
+std::uint64_t sum_for_heir(const ship::proto::Layout& layout) {
+  ship::proto::Layout now = ship::layout_at(layout, Lsn{UINT64_MAX});
+  for (ship::proto::Volume& volume : *now.mutable_volumes()) volume.clear_life();
+  return std::to_underlying(store::checksum_of(now.SerializeAsString()));
+}
+
+std::string obstacle_to_handover(const Custody& seal, const Estate& estate) {
+  const proto::Bequest& bequest = seal.bequest();
+  if (!bequest.bar().empty() && rule_holds("a-bar-stops-a-handover")) return bequest.bar();
+  if (estate.local_copy.empty()) return "it has no local copy";
+  if (bequest.heir() != estate.local_copy) {
+    return estate.local_copy + " was not its local copy when its node went";
+  }
+  if (!estate.why_seal_is_doubted.empty()) return estate.why_seal_is_doubted;
+  if (!estate.why_local_copy_lacks_it.empty()) {
+    return "its local copy lacks its last writes: " + estate.why_local_copy_lacks_it;
+  }
+  if (!estate.why_standby_lacks_it.empty() && rule_holds("hand-over-a-committed-seal")) {
+    return "the standby has not committed its last writes: " + estate.why_standby_lacks_it;
+  }
+  if (!estate.heir) return estate.local_copy + " has not said that it can serve";
+  if (!estate.heir->problem().empty() && rule_holds("no-handover-to-an-unfit-node")) {
+    return fmt::format("{} is unfit to serve: {}", estate.local_copy, estate.heir->problem());
+  }
+  return estate.heir->layout() == bequest.layout()
+             ? ""
+             : "its local copy does not know its volumes as they last were";
+}
+
+std::string why_not_unasked(const Custody& seal, std::optional<Nanos> move_after, Nanos wall_time) {
+  if (seal.cause() == Custody::STOP && rule_holds("a-planned-stop-moves-nothing")) {
+    return "its node was stopped on purpose";
+  }
+  if (!move_after) return "failover.move_after is \"never\"";
+  if (unasked_in_a_row(seal.owner(), wall_time) < kMostUnaskedInARow ||
+      !rule_holds("no-handover-back-and-forth")) {
+    return "";
+  }
+  return fmt::format("it was handed over and back less than {} minutes ago", kRest / 1min);
+}
+
+// An owner that seals its own shard has stopped answering by then.
+Nanos lease_after(const Custody& seal) {
+  const bool is_by_another = seal.state() == Custody::SEALED && seal.cause() == Custody::FAILURE;
+  return is_by_another && rule_holds("outwait-the-lease") ? kLeaseOutwait : 0ns;
+}
+
+Custody handed_over(Custody seal, const std::string& owner, bool is_asked, Nanos wall_time) {
+  wire::Owner heir;
+  heir.set_node(seal.bequest().heir());
+  heir.set_number(seal.owner().number() + 1);
+  *heir.mutable_began() =
+      ship::to_wire(store::Position{seal.durable().incarnation(), Lsn{seal.end()}});
+  heir.set_since_unix_s(wall_time / 1s);
+  if (!is_asked) heir.set_unasked_in_a_row(unasked_in_a_row(seal.owner(), wall_time) + 1);
+
+  seal.set_state(Custody::HANDING_OVER);
+  seal.clear_cause();
+  *seal.mutable_durable() = heir.began();  // The old disk may have had more than it answered.
+  *seal.mutable_owner() = std::move(heir);
+  seal.mutable_bequest()->set_heir(owner);
+  return seal;
+}
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,45 @@
+// When a sealed shard is handed to its local copy; see journal/handover.md. Does no I/O.
+//
+//   the seal is of                     | it is handed over
+//   -----------------------------------|---------------------------------------------------
+//   a move                             | at once
+//   a takeover, a crash or a hung disk | after `move_after`, or on an order
+//   a planned stop                     | only on an order
+//   an heir that has not unsealed      | back again, after `move_after` or on an order
+//
+// Invariant: a key becomes HANDING_OVER only by a swap from the very seal that the standby has
+// committed, and that the local copy durably holds exactly.
+#pragma once
+
+#include "mirror/custody.h"
+#include "mirror/notes.pb.h"
+#include "ship/ship.pb.h"
+
+namespace tidemark::mirror {
+
+// An owner that has sealed for a move waits this long, and then serves again.
+inline constexpr Nanos kLongestMove = 8s;
+
+// What an heir must know of the volumes. Their past and their lives are left out.
+std::uint64_t sum_for_heir(const ship::proto::Layout& layout);
+
+// What a stand-in has found.
+struct Estate {
+  std::string local_copy;
+  std::string why_seal_is_doubted;
+  std::string why_standby_lacks_it;
+  std::string why_local_copy_lacks_it;
+  std::optional<proto::Readiness> heir;
+};
+
+// These give the empty text if there is no such reason.
+std::string obstacle_to_handover(const Custody& seal, const Estate& estate);
+std::string why_not_unasked(const Custody& seal, std::optional<Nanos> move_after, Nanos wall_time);
+
+// For how long after `seal` was first seen its owner may still answer reads.
+Nanos lease_after(const Custody& seal);
+
+// The value that takes the shard from `owner`.
+Custody handed_over(Custody seal, const std::string& owner, bool is_asked, Nanos wall_time);
+
+}  // namespace tidemark::mirror

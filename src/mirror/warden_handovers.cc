@@ -1,0 +1,86 @@
+// The warden's part in a handover: when one is due, and what it waits for.
+#include "mirror/warden.h"
+
+namespace tidemark::mirror {
+namespace {
+constexpr Nanos kTick = 25ms;  // While one is due.
+}
+
+std::optional<Nanos> Warden::due_in(const Case& absent) const {
+  const Custody& key = absent.key.custody;
+  if (!why_not_unasked(key, group_.move_after, env_.clock.wall()).empty()) return std::nullopt;
+  const Nanos due_at = key.state() == Custody::HANDING_OVER
+                           ? absent.key_since + std::max(*group_.move_after, kLongestMove)
+                           : *absent.absent_since + *group_.move_after;
+  return std::max(due_at - env_.clock.steady(), 0ns);
+}
+
+bool Warden::is_asked_for(const Case& absent) const {
+  return absent.key.custody.cause() == Custody::MOVE || env_.clock.steady() < absent.ordered_until;
+}
+
+bool Warden::is_due(const Case& absent) const {
+  return absent.absent_since && is_sealed(absent.key.custody) && absent.key.custody.has_bequest() &&
+         (is_asked_for(absent) || due_in(absent) == 0ns);
+}
+
+std::string Warden::own_obstacle_of(const std::string& shard) const {
+  const Case& state = cases_.at(shard);
+  if (!state.absent_since) return "its node serves it";
+  if (state.stand_in) return obstacle_to_handover(state.key.custody, state.stand_in->estate());
+  const std::string why = obstacle_of(shard, state);
+  return why.empty() ? "the takeover has not finished" : why;
+}
+
+std::string Warden::obstacle_to_moving(const std::string& shard) const {
+  std::string why = own_obstacle_of(shard);
+  for (const std::string& other : group_.shards.at(shard).companions) {
+    if (!why.empty() || other == shard) continue;
+    // An order reaches the node that serves it too.
+    if (!is_due(cases_.at(shard)) && !cases_.at(other).absent_since) continue;
+    why = own_obstacle_of(other);
+    if (why.empty() && is_due(cases_.at(shard)) && !is_due(cases_.at(other))) {
+      why = "it is not due to be handed over";
+    }
+    if (!why.empty()) why = fmt::format("it shares a database with {}, and {}", other, why);
+  }
+  return why;
+}
+
+void Warden::hand_over() {
+  auto is_leased = [this](const std::string& shard) {
+    const Case& state = cases_.at(shard);
+    return env_.clock.steady() - state.key_since < lease_after(state.key.custody);
+  };
+  for (auto& [shard, state] : cases_) {
+    if (!is_due(state)) continue;
+    handover_timer_->set(kTick);
+    const StandIn::Shard& configured = group_.shards.at(shard);
+    if (state.is_writing || !obstacle_to_moving(shard).empty() || is_leased(shard) ||
+        std::ranges::any_of(configured.companions, is_leased)) {
+      continue;
+    }
+    const Custody& seal = state.key.custody;
+    write(shard, state,
+          handed_over(seal, configured.owner, is_asked_for(state), env_.clock.wall()));
+  }
+}
+
+std::optional<Prospect> Warden::prospect_of(const std::string& shard) const {
+  const Case& state = cases_.at(shard);
+  if (!state.absent_since) return std::nullopt;
+  const Custody& key = state.key.custody;
+  if (key.state() == Custody::HANDING_OVER &&
+      env_.clock.steady() - state.key_since < kLongestMove) {
+    return Prospect{key.owner().node() + " has yet to serve it", true};
+  }
+  return Prospect{obstacle_to_moving(shard), is_due(state),
+                  why_not_unasked(key, group_.move_after, env_.clock.wall()), due_in(state)};
+}
+
+void Warden::order_handover(const std::string& shard) {
+  cases_.at(shard).ordered_until = env_.clock.steady() + kLongestMove;
+  handover_timer_->set(0ns);
+}
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,36 @@
+// The role of a copy whose shard was handed over: makes the disk the new owner's local copy.
+//
+//   the disk has                     | so the copy
+//   ---------------------------------|------------------------------------------------------------
+//   exactly the seal's writes        | follows on from there
+//   fewer                            | is compared with the new owner
+//   more, or was judged old          | is compared, and what that overwrites is set aside
+//   nothing                          | begins as a new one
+//
+// Until the state is stored, a restart repeats all of it.
+#pragma once
+
+#include "node/role.h"
+
+namespace tidemark::node {
+
+class SteppingDown : public Role {
+ public:
+  using Role::Role;
+
+  Status follow() override;
+  void on_store_progress() override;
+  bool is_busy() const override { return true; }
+
+ private:
+  bool has_exactly(const store::Position& seal) const;
+  bool has_only_part_of(const store::Position& seal) const;
+  void append_note();
+  void finish();
+
+  wire::SiteRecord record_ = copy_.record;     // The site may go on to a later epoch meanwhile.
+  std::optional<ship::proto::Progress> note_;  // Once it may be appended.
+  std::optional<Lsn> noted_at_;
+};
+
+}  // namespace tidemark::node

@@ -1,0 +1,66 @@
+// An owner's part in a handover; see mirror/handover.h.
+#include "group/placement.h"
+#include "source/primary.h"
+
+namespace tidemark::source {
+namespace {
+constexpr Nanos kLongestLagToMove = 2s;  // Writes pause until the standby has committed the last.
+}
+
+mirror::proto::Bequest Primary::bequest() const {
+  mirror::proto::Bequest bequest;
+  if (heir_.empty()) return bequest;
+  bequest.set_heir(heir_);
+  bequest.set_bar(bar_());
+  bequest.set_layout(layout_sum_);
+  return bequest;
+}
+
+std::unique_ptr<mirror::Title> Primary::ask_for_title(Callback<> on_clear) {
+  if (heir_.empty() || site_->interim().feeds_second_copies()) return nullptr;
+  const config::Config& config = site_->config();
+  const group::Placement placement(config, terms_.epoch, config.shards.at(terms_.shard));
+  return std::make_unique<mirror::Title>(
+      env_, mirror::Title::Question{terms_.shard, terms_.epoch, heir_, placement.standby_copies()},
+      mirror::Title::Events{[this] { return site_->station().has_operators_word(); },
+                            std::move(on_clear),
+                            [this](const wire::Epoch& later) { events_.on_higher_epoch(later); }});
+}
+
+std::string Primary::obstacle_to_handover() const {
+  if (heir_.empty()) return "it has no local copy";
+  if (std::string bar = bar_(); !bar.empty()) return bar;
+  if (!guard_->etcd_problem().empty()) return "etcd failed: " + guard_->etcd_problem();
+  if (!sender_ || !local_feed_) return "its volumes are changing";
+  if (const std::string why = local_feed_->why_not_current(); !why.empty()) {
+    return "its local copy is not current: " + why;
+  }
+  if (local_feed_->is_unwell()) return heir_ + " is starved, or its disk is slow or full";
+  const ship::SenderStatus standby = sender_->status();
+  if (!standby.is_connected) return "it does not reach the standby";
+  if (standby.newest) return "the standby's whole image waits for a shard that is left behind";
+  if (standby.is_outsider) return "the standby's commits leave it out";
+  if (standby.lag && *standby.lag <= kLongestLagToMove) return "";
+  return fmt::format("the standby is more than {} s behind", kLongestLagToMove / 1s);
+}
+
+void Primary::hand_over(Callback<> on_sealed) {
+  is_handing_over_ = true;
+  seal(mirror::Custody::MOVE,
+       {fmt::format("shard {} is being handed over", terms_.shard), ESHUTDOWN},
+       lifetime_.guard([this, on_sealed = std::move(on_sealed)]() mutable {
+         set_present(false);
+         on_sealed();
+       }));
+}
+
+void Primary::describe_handover(admin::proto::ShardStatus& status) const {
+  if (guard_ && !guard_->title_problem().empty()) status.set_problem(guard_->title_problem());
+  // The leader speaks for one that it stands in for.
+  if (heir_.empty() || !is_present()) return;
+  if (is_paused_) site_->interim().describe_local_copy(terms_.shard, "nothing feeds it", status);
+  status.mutable_local_copy()->set_is_handing_over(is_handing_over_);
+  if (frontend_) status.mutable_local_copy()->set_obstacle(obstacle_to_handover());
+}
+
+}  // namespace tidemark::source
