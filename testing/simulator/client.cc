@@ -3,6 +3,7 @@
 #include "base/join.h"
 #include "nbd/widener.h"
 #include "store/block.h"
+#include "wire/owners.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -77,6 +78,10 @@ void Client::poll() {
   fake::World& world = hosts_.world();
   world.after(world.random().draw(kPollInterval), [this] { poll(); });
   if (!is_connected() || (is_broken_ && is_idle())) return connect();
+  const wire::Owner& heir = wire::last_move(oracle_.epoch(), part_.shard);
+  if (oracle_.epoch().number() == epoch_ && heir.number() != 0 && heir.node() != node_) {
+    return connect();
+  }
   check_nobody_else_serves();
   if (hosts_.machine(node_).timing().disk > 0ns) own_disk_slow_at_ = world.now();
   if (is_idle()) return;
@@ -108,6 +113,11 @@ Nanos Client::last_mended_at() {
 std::optional<wire::Epoch> Client::epoch_served_by(const std::string& name) const {
   node::Host* host = hosts_.host(name);
   if (host == nullptr) return std::nullopt;
+  if (const wire::Epoch& its = host->node().record().epoch();
+      its.number() == oracle_.epoch().number() &&
+      wire::supersedes(oracle_.epoch(), its, part_.shard)) {
+    return std::nullopt;
+  }
   for (const config::Volume& volume : part_.volumes) {
     const auto opened = host->open(volume.name);
     if (!opened || (*opened)->read_only()) return std::nullopt;

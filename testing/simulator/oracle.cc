@@ -6,6 +6,7 @@
 #include "simulator/shape.h"
 #include "site/coordinator.h"
 #include "wire/images.h"
+#include "wire/owners.h"
 #include "wire/pack.h"
 
 namespace tidemark::simulator {
@@ -41,6 +42,7 @@ Oracle::EpochLog& Oracle::log_of(const wire::Epoch& epoch) {
     report(fmt::format("epoch {} begins both at cut {} and at cut {}", epoch.number(),
                        log.epoch.parent_cut().number(), epoch.parent_cut().number()));
   }
+  wire::add_moves_of(log.epoch, epoch);
   return log;
 }
 
