@@ -1,5 +1,6 @@
 #include "mirror/accession.h"
 
+#include "mirror/judge.h"
 #include "wire/owners.h"
 
 namespace tidemark::mirror {
@@ -33,10 +34,19 @@ void Accession::await_word_of(const std::string& old_owner) {
       Title::Events{events_.has_operators_word, events_.on_change, events_.on_superseded});
 }
 
+bool Accession::is_done() const {
+  const bool is_excused =
+      env_.clock.steady() - began_at_ >= kPatienceWithStandby && events_.has_operators_word();
+  return (is_stored_ || is_excused) && (!old_owners_word_ || old_owners_word_->is_clear());
+}
+
 std::string Accession::problem() const {
   if (is_stored_) return old_owners_word_ ? old_owners_word_->problem() : "";
-  return link_problem_.empty() ? ""
-                               : "waits for the standby to store its new owner: " + link_problem_;
+  if (link_problem_.empty() || env_.clock.steady() - began_at_ < 1s) return "";
+  return fmt::format(
+      "waits for the standby to store its new owner: {}. If you know that the standby has not been "
+      "promoted, run `tidemark confirm --site {}`",
+      link_problem_, terms_.epoch.source_site());
 }
 
 }  // namespace tidemark::mirror

@@ -1,6 +1,6 @@
 // What an heir waits for before it unseals: a copy at the standby has durably stored that it owns
 // the shard. If etcd has forgotten the handover, the old owner must have heard of it too, since it
-// could have unsealed meanwhile. Destroying it cancels it.
+// could have unsealed meanwhile. The operator can stand in for either. Destroying it cancels it.
 #pragma once
 
 #include "mirror/title.h"
@@ -25,7 +25,7 @@ class Accession {
   Accession(env::Env env, ship::Terms terms, Route route, Events events);
 
   void await_word_of(const std::string& old_owner);
-  bool is_done() const { return is_stored_ && (!old_owners_word_ || old_owners_word_->is_clear()); }
+  bool is_done() const;
   std::string problem() const;
 
  private:
@@ -34,6 +34,7 @@ class Accession {
   env::Env env_;
   ship::Terms terms_;
   Events events_;
+  Nanos began_at_ = env_.clock.steady();
   bool is_stored_ = false;
   std::string link_problem_;
   std::optional<ship::StandbyLine> line_;

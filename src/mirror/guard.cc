@@ -156,12 +156,12 @@ bool Guard::advance() {
   return true;
 }
 
-bool Guard::has_lease() const {
+bool Guard::has_lease(bool needs_open_link) const {
   if (!options_.needs_lease || !rule_holds("answer-under-a-lease")) return true;
   if (is_displaced_ || sealing_since_) return false;
   // A machine whose clocks were frozen learns of that first by its closed links.
-  auto grants = [now = env_.clock.boot()](const auto& link) {
-    return link->is_open() && now < link->leased_until();
+  auto grants = [&, now = env_.clock.boot()](const auto& link) {
+    return (link->is_open() || !needs_open_link) && now < link->leased_until();
   };
   auto grant = [&](const Links& all) { return !binds(all) || std::ranges::any_of(all, grants); };
   return grant(registered_) && std::ranges::all_of(in_doubt_, grant);
@@ -468,7 +468,7 @@ void Guard::adopt() {
   const Custody& custody = key_.value();
   const Links known = needed_links();
   const bool was_mirrored = !registered_.empty();
-  const bool had_lease = has_lease();
+  const bool had_lease = has_lease(false);  // The death of its last neighbour holds up no write.
   const bool is_of_this_owner = wire::same(owner_in(custody, options_.epoch), options_.owner);
   has_named_an_heir_ = names_an_heir(custody);
   registered_.clear();

@@ -62,6 +62,7 @@ class Guard {
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
   bool is_present() const { return is_present_; }
   bool is_mirrored() const;
+  std::optional<Lsn> last_delivered() const { return last_delivered_; }
   // Whether the key has a value that allows that, or may get one from a swap in doubt.
   bool may_be_handed_over() const;
   std::string title_problem() const { return title_ ? title_->problem() : ""; }
@@ -105,7 +106,7 @@ class Guard {
   void watch_waiting();
   void pin_unsent();
   bool advance();
-  bool has_lease() const;
+  bool has_lease(bool needs_open_link = true) const;
   bool has_title() const { return !title_ || title_->is_clear(); }
   void ask_for_title();
   bool is_superseded() const;

@@ -80,6 +80,7 @@ class Warden {
   bool is_due(const Case& absent) const;
   std::optional<Nanos> due_in(const Case& absent) const;
   std::string own_obstacle_of(const std::string& shard) const;
+  std::string companion_that_stays(const std::string& shard) const;  // Or the empty text.
   std::string obstacle_to_moving(const std::string& shard) const;
 
   env::Env env_;

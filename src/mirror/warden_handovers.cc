@@ -35,16 +35,19 @@ std::string Warden::own_obstacle_of(const std::string& shard) const {
 std::string Warden::obstacle_to_moving(const std::string& shard) const {
   std::string why = own_obstacle_of(shard);
   for (const std::string& other : group_.shards.at(shard).companions) {
-    if (!why.empty() || other == shard) continue;
-    // An order reaches the node that serves it too.
-    if (!is_due(cases_.at(shard)) && !cases_.at(other).absent_since) continue;
+    // An order reaches a node that serves one too.
+    if (!why.empty() || other == shard || !cases_.at(other).absent_since) continue;
     why = own_obstacle_of(other);
-    if (why.empty() && is_due(cases_.at(shard)) && !is_due(cases_.at(other))) {
-      why = "it is not due to be handed over";
-    }
     if (!why.empty()) why = fmt::format("it shares a database with {}, and {}", other, why);
   }
   return why;
+}
+
+std::string Warden::companion_that_stays(const std::string& shard) const {
+  for (const std::string& other : group_.shards.at(shard).companions) {
+    if (!is_due(cases_.at(other))) return other;
+  }
+  return "";
 }
 
 void Warden::hand_over() {
@@ -56,7 +59,8 @@ void Warden::hand_over() {
     if (!is_due(state)) continue;
     handover_timer_->set(kTick);
     const StandIn::Shard& configured = group_.shards.at(shard);
-    if (state.is_writing || !obstacle_to_moving(shard).empty() || is_leased(shard) ||
+    if (state.is_writing || !companion_that_stays(shard).empty() ||
+        !obstacle_to_moving(shard).empty() || is_leased(shard) ||
         std::ranges::any_of(configured.companions, is_leased)) {
       continue;
     }
@@ -70,12 +74,22 @@ std::optional<Prospect> Warden::prospect_of(const std::string& shard) const {
   const Case& state = cases_.at(shard);
   if (!state.absent_since) return std::nullopt;
   const Custody& key = state.key.custody;
-  if (key.state() == Custody::HANDING_OVER &&
-      env_.clock.steady() - state.key_since < kLongestMove) {
+  const bool is_fresh = env_.clock.steady() - state.key_since < kLongestMove;
+  if (key.state() == Custody::HANDING_OVER && is_fresh) {
     return Prospect{key.owner().node() + " has yet to serve it", true};
   }
-  return Prospect{obstacle_to_moving(shard), is_due(state),
-                  why_not_unasked(key, group_.move_after, env_.clock.wall()), due_in(state)};
+  Prospect prospect{.obstacle = obstacle_to_moving(shard),
+                    .why_not_unasked = why_not_unasked(key, group_.move_after, env_.clock.wall()),
+                    .due_in = due_in(state)};
+  if (!is_due(state)) return prospect;
+  const std::string staying = companion_that_stays(shard);
+  if (!staying.empty()) {
+    prospect.why_not_unasked = "it shares a database with " + staying + ", which stays";
+    prospect.due_in.reset();
+  }
+  prospect.is_handing_over =
+      (prospect.obstacle.empty() && staying.empty()) || (is_asked_for(state) && is_fresh);
+  return prospect;
 }
 
 void Warden::order_handover(const std::string& shard) {

@@ -126,9 +126,9 @@ void Node::make_shards(bool may_block) {
 mirror::proto::Testimony Node::testify(const mirror::proto::ToNotebook& question) const {
   mirror::proto::Testimony testimony;
   *testimony.mutable_epoch() = record().epoch();
-  // An heir acts only on its own record. At the standby, it may have told the other copy.
+  // An heir may have told only the other copy, whose news comes by way of the leader.
   testimony.set_knows_the_owner(config_.source_copies > 1 && membership_->is_informed() &&
-                                (source_ || membership_->problem().empty()));
+                                !source_ && membership_->problem().empty());
   if (const auto shard = shards_.find(question.shard()); shard != shards_.end()) {
     shard->second->testify(question, testimony);
   } else {  // Its disk may hold a copy that its config has yet to name.

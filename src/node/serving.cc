@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "base/rules.h"
 #include "group/edition.h"
 #include "mirror/handover.h"
 #include "node/layouts.h"
@@ -97,6 +98,24 @@ std::string Serving::bar_to_handover() const {
     if (!volume.has_whole_from()) return "volume " + volume.name() + " is in its first copy";
   }
   return volumes_->is_changing() || !state().unzeroed().empty() ? "its volumes are changing" : "";
+}
+
+// The standby takes nothing from an owner once it has stored an heir, so that one never served.
+bool Serving::outbid() {
+  wire::Owner next = copy_.last_move();
+  if (!primary_ || !primary_->has_shipped_past(Lsn{next.began().lsn()}) ||
+      !rule_holds("outbid-a-forgotten-handover")) {
+    return false;
+  }
+  copy_.env.log.warn("{}: stays here, as it has gone past a handover to {} that etcd forgot",
+                     copy_.shard.name, next.node());
+  next.set_node(copy_.node.name);
+  next.set_number(next.number() + 1);
+  wire::SiteRecord& record = *state().mutable_record() = copy_.record;
+  *record.mutable_epoch() = wire::with_move(record.epoch(), copy_.shard.name, next);
+  copy_.learn_soon(record.epoch());
+  copy_.change_role({"the shard is starting again", ESHUTDOWN});
+  return true;
 }
 
 void Serving::hand_over() {

@@ -140,6 +140,7 @@ Status Shard::take(NextRole next) {
     case NextRole::kInheriting:
       return inherit();
     case NextRole::kSteppingDown:
+      if (as<Serving>() != nullptr && as<Serving>()->outbid()) return {};
       return become<SteppingDown>(why_not_serving()).follow();
     case NextRole::kPromoting:
       if (const auto held = as<Receiving>()->cut_to_promote()) {
@@ -430,6 +431,9 @@ void Shard::testify(const mirror::proto::ToNotebook& question,
   }
   if (as<Receiving>() != nullptr && as<Receiving>()->is_settled() && is_local_copy()) {
     *testimony.mutable_as_heir() = as<Receiving>()->readiness();
+    // An heir acts only on its own record. An empty disk may have replaced one that did.
+    testimony.set_knows_the_owner(is_informed &&
+                                  as<Receiving>()->replica().inbox().durable().epoch() == epoch());
   }
   const bool receives = site() == wire::Role::kStandby && epoch() == asked_epoch;
   const standby::Replica* replica = as<Receiving>() != nullptr && as<Receiving>()->has_replica()

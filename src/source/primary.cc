@@ -42,6 +42,7 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
   const config::Config& config = site.config();
   self->site_ = &site;
   self->bar_ = options.bar;
+  self->is_just_promoted_ = options.past == Clearance::Past::kJustPromoted;
   self->terms_ = terms_of(options.shard, site.epoch());
   auto secret =
       env.network.secret_for(fmt::format("vouch {} {}", site.epoch().number(), options.shard.name));

@@ -67,6 +67,7 @@ class Primary {
   void hand_over(Callback<> on_sealed);
   bool is_present() const { return gate_.is_joined(); }  // As in mirror::Guard.
   bool is_handing_over() const { return is_handing_over_; }
+  bool has_shipped_past(Lsn lsn) const { return guard_ && guard_->last_delivered() > lsn; }
   bool may_be_handed_over() const { return guard_ && guard_->may_be_handed_over(); }
   // Call before close(), unless the process is ending: etcd then learns of the last writes.
   void note_the_end();
@@ -120,6 +121,7 @@ class Primary {
   bool owes_note_ = false;
   bool is_sealing_ = false;
   bool is_handing_over_ = false;
+  bool is_just_promoted_ = false;  // Until it has a guard.
   std::shared_ptr<Frontend> frontend_;
   Lifetime lifetime_;
 };

@@ -17,6 +17,7 @@ mirror::proto::Bequest Primary::bequest() const {
 }
 
 std::unique_ptr<mirror::Title> Primary::ask_for_title(Callback<> on_clear) {
+  if (std::exchange(is_just_promoted_, false)) return nullptr;
   if (heir_.empty() || site_->interim().feeds_second_copies()) return nullptr;
   const config::Config& config = site_->config();
   const group::Placement placement(config, terms_.epoch, config.shards.at(terms_.shard));

@@ -121,6 +121,38 @@ TEST(HandoverFaults, AnHeirThatEtcdHasForgottenWaitsForTheOldOwnerOrTheOperator)
   EXPECT_OK(rig.catch_up());
 }
 
+// outbid-a-forgotten-handover
+TEST(HandoverFaults, AForgottenHandoverDoesNotDeposeAnOwnerThatHasGoneOn) {
+  HandoverRig rig;
+  ASSERT_OK(rig.start());
+  rig.machine("east-0").kill();
+  const auto before = rig.etcd().snapshot();
+  rig.at_the_swap([&] { rig.network().partition("east-1", "west"); });
+  rig.run_for(18s);
+  ASSERT_EQ(rig.key().state(), Custody::HANDING_OVER);
+  cut_power(rig, "east");
+  rig.etcd().roll_back(before);
+  rig.network().heal_all();
+  rig.hosts().start("east-0");
+  ASSERT_OK(rig.await_serving("east-0"));
+  rig.run_for(5s);
+
+  rig.hosts().start_the_dead();
+  ASSERT_OK(rig.await_movable());
+  EXPECT_TRUE(rig.serves("east-0"));
+  EXPECT_OK(rig.catch_up());
+}
+
+TEST(HandoverFaults, TheDeathOfBothMirrorsStopsNoWriteWhileTheLinkIsDown) {
+  HandoverRig rig;
+  ASSERT_OK(rig.start());
+  rig.network().partition("east", "west");
+  rig.machine("east-1").kill();
+  rig.machine("east-2").kill();
+  rig.run_for(100ms);
+  EXPECT_TRUE(rig.serves("east-0"));
+}
+
 TEST(HandoverFaults, AnOwnerStartsOnTheWordOfItsCopyOrTheStandbyOrTheOperator) {
   HandoverRig rig(1, {.east_nodes = 4, .shards = 1, .source_copies = 2});
   ASSERT_OK(rig.start());
@@ -139,7 +171,12 @@ TEST(HandoverFaults, AnOwnerStartsOnTheWordOfItsCopyOrTheStandbyOrTheOperator) {
   rig.network().heal_all();
   ASSERT_OK(rig.await_serving("east-0"));
   rig.network().partition("east", "west");
-  EXPECT_FALSE(restart());
+  rig.hosts().stop("east-0");
+  rig.run_for(6s);
+  rig.hosts().wipe("east-1");  // So it cannot tell whether it has served.
+  rig.hosts().start_the_dead();
+  rig.run_for(10s);
+  EXPECT_FALSE(rig.serves("east-0"));
   ASSERT_OK(rig.confirm("east"));
   EXPECT_OK(rig.await_serving("east-0"));
 }
@@ -180,8 +217,13 @@ TEST(HandoverFaults, SalvageGoesByTheLastOwner) {
   cut_power(rig, "east");
   rig.network().heal_all();
   ASSERT_OK(rig.promote("west"));
+  rig.etcd().faults().unreachable_from = {"east-0"};  // So it is deposed before it can step down.
+  rig.network().partition("east-0", "east");
   rig.hosts().start_the_dead();
-  rig.run_for(8s);
+  rig.run_for(3s);
+  rig.etcd().faults().unreachable_from.clear();
+  rig.network().heal_all();
+  rig.run_for(12s);
   EXPECT_EQ(rig.fresh_status("east").node_of_shard.at("s0"), "east-1");
   ASSERT_OK(rig.rejoin("east"));
   EXPECT_OK(rig.catch_up());

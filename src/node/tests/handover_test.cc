@@ -220,7 +220,7 @@ TEST(Handover, KeepsTheShardsOfADatabaseOnOneHost) {
   rig.etcd().put(mirror::key_of("s1"), stopped.SerializeAsString());
   rig.run_for(25s);
   EXPECT_EQ(rig.key("s0").state(), Custody::SEALED);
-  EXPECT_THAT(rig.prospect("s0").obstacle(), HasSubstr("shares a database with s1"));
+  EXPECT_THAT(rig.prospect("s0").why_not_unasked(), HasSubstr("shares a database with s1"));
 
   ASSERT_OK(rig.order({"s0", "s1"}));
   EXPECT_OK(rig.await_serving("east-1", "s0"));
