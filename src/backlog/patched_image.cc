@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/digest.h"
+
 namespace tidemark::backlog {
 
 using Source = store::Piece::Source;
@@ -64,6 +66,20 @@ Result<std::optional<Extent>> PatchedImage::next_data(const Extent& extent) {
     return found && !*found;
   });
   return found;
+}
+
+Status PatchedImage::fill_digests(std::vector<store::DigestPage>& pages) {
+  TRY(volumes_.fill_digests(pages));
+  auto first_patched = [this](const Extent& rest) {
+    std::optional<store::Cover::Part> found;
+    patch_.extents().cover(rest, [&](const store::Piece& piece) {
+      if (piece.source != Source::kBelow) found = {piece.extent, piece.source == Source::kZero};
+      return !found;
+    });
+    return found;
+  };
+  for (store::DigestPage& page : pages) store::Cover(page, first_patched).lay_over(page);
+  return {};
 }
 
 }  // namespace tidemark::backlog

@@ -34,6 +34,7 @@ class PatchedImage final : public store::Image {
   Status read_marking(VolumeId volume, std::uint64_t offset, std::span<char> out) override;
   void prefetch(std::span<const Extent> extents) override { volumes_.prefetch(extents); }
   Result<std::optional<Extent>> next_data(const Extent& extent) override;
+  Status fill_digests(std::vector<store::DigestPage>& pages) override;
 
  private:
   Status read(const Extent& extent, std::span<char> out, store::OnBad on_bad);

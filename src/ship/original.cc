@@ -1,5 +1,8 @@
 #include "ship/original.h"
 
+#include "base/rules.h"
+#include "ship/outbox.h"
+
 namespace tidemark::ship {
 namespace {
 
@@ -17,7 +20,16 @@ void on_image(store::Store& store, Lsn lsn, Work work, Callback<Result<T>> done)
 }
 
 template <typename T, typename Work>
-void between_steps(store::Store& store, Work work, Callback<Result<T>> done) {
+void between_steps(Outbox& outbox, Work work, Callback<Result<T>> done) {
+  store::Store& store = outbox.store();
+  // The applier waits for disk space, and the chain has gone on without it.
+  if (store.applied() < outbox.summary().base && rule_holds("compare-what-waits-for-space-too")) {
+    return outbox.with_chain(
+        [work = std::move(work)](backlog::Chain&, store::Image& image) mutable {
+          return work(image);
+        },
+        std::move(done));
+  }
   auto result = std::make_shared<Result<T>>();
   store.run_between_steps(
       [result, work = std::move(work)](store::Image& image) mutable { *result = work(image); },
@@ -41,12 +53,12 @@ auto digesting(compare::Pages pages) {
 
 }  // namespace
 
-compare::Copy moving_image(store::Store& store) {
-  return {[&store](compare::Pages pages, Callback<Result<compare::Pages>> done) {
-            between_steps(store, digesting(std::move(pages)), std::move(done));
+compare::Copy moving_image(Outbox& outbox) {
+  return {[&outbox](compare::Pages pages, Callback<Result<compare::Pages>> done) {
+            between_steps(outbox, digesting(std::move(pages)), std::move(done));
           },
-          [&store](const Extent& extent, Callback<Result<Bytes>> done) {
-            between_steps(store, reading(extent), std::move(done));
+          [&outbox](const Extent& extent, Callback<Result<Bytes>> done) {
+            between_steps(outbox, reading(extent), std::move(done));
           }};
 }
 

@@ -13,8 +13,9 @@ Result<std::vector<Extent>> data_runs_of(
     Extent extent, std::size_t max_runs,
     const std::function<Result<std::optional<Extent>>(const Extent&)>& next_data);
 
-// A store's image, wherever that stands at each call.
-compare::Copy moving_image(store::Store& store);
+class Outbox;
+// Its store's image, wherever that stands at each call, but never before the base of its changes.
+compare::Copy moving_image(Outbox& outbox);
 
 struct Original {
   Original() = default;

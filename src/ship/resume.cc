@@ -197,9 +197,9 @@ void Resume::list_changes() {
 void Resume::walk_trees() {
   if (!comparer_) {
     const backlog::Cursor from = from_wire(comparison_->next());
-    comparer_.emplace(
-        loop_, volumes_, compare::ask_of(loop_, moving_image(outbox_.store()), volumes_),
-        line_.as_side(), compare::Comparer::Options{{from.volume, from.offset}, true});
+    comparer_.emplace(loop_, volumes_, compare::ask_of(loop_, moving_image(outbox_), volumes_),
+                      line_.as_side(),
+                      compare::Comparer::Options{{from.volume, from.offset}, true});
   }
   comparer_->next([this](Result<compare::Differences> found) {
     if (!found) return finish(std::unexpected(found.error()));

@@ -177,5 +177,25 @@ TEST_F(Outage, TheImageAdvancesThroughTheBacklogAfterEveryNodeHasRestarted) {
   EXPECT_OK(cluster->catch_up());
 }
 
+// compare-what-waits-for-space-too
+TEST(FullSource, AComparisonFindsTheWritesThatItsVolumesHaveNoRoomFor) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start({.chain_gap = 1h, .longest_chain = 1, .bulk_bytes_per_second = 0}));
+  ASSERT_OK(cluster.catch_up());
+  fake::Disk& disk = cluster.machine("east-0").disk();
+  disk.faults().capacity = disk.bytes_used();
+  cluster.traffic().client("east", "s0").write({1, 0, kBlock}, false);
+  ASSERT_OK(cluster.await("the applier to want space", [&] {
+    return first_shard_of(cluster, "east-0").space_wanted_bytes() != 0;
+  }));
+  cluster.hosts().wipe("west-0");
+  cluster.hosts().start("west-0");
+  ASSERT_OK(cluster.await("commits", [&, before = cluster.oracle().cuts_checked()] {
+    return cluster.oracle().cuts_checked() > before + 10;
+  }));
+  disk.faults() = {};
+  EXPECT_OK(cluster.catch_up());
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
