@@ -33,7 +33,7 @@ These are narrower, and have no test.
 
 - [G8](g08-redial-storm.md): sixty hosts that start on four shared cores can take over 2 min, as handshakes starve etcd and the lead keeps moving. Two of its storms are gone, and the file counts the rest.
 - The simulated operator does not take two ways out that the product names: [seed 6004378](../attacks-on-recovery.md#fresh-seeds), and a lost file while the only other source node is being removed.
-- A config can [overtake the `reload`](reload-leaves-a-copy-behind.md) that hands it out, and leave a standby copy behind for a second. `Reload.NoCutIsCommittedWithout…` shows it with some timings.
+- A config can [overtake a `reload`](reload-leaves-a-copy-behind.md) that spends over 10 s at the standby, and leave a copy there behind for a second.
 - A host that is [detached before it has ever run](../attacks-on-recovery.md#fresh-seeds), in a group with no config yet, waits for a `reload`. Only its log says so.
 - In the simulator, an unmirrored host 30 ms from its leader, with a read every 8 ms, held the whole image for 32 s. It was not traced.
 - By reading, a batch of a local copy's catch-up can [overtake an earlier one](../attacks-on-the-data-path.md) from the journal. No harm was found.

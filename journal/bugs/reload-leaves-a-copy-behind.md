@@ -15,9 +15,13 @@ hid that, and was undone. The cause was [another](e01-a-nodes-key-began-an-epoch
 **Seen again**, with seed 4, when a start made one more read of etcd. Both copies were opened again twice, and the lead changed between them. The
 relay attached after 0.74 s without having been turned away, so for 0.25 s cuts were committed on one copy.
 
-## The config can overtake the reload (open)
+## The config could overtake the reload
 
 The same test failed again when timings moved. `reload` hands the config to the standby's nodes one by one, and to the source last. But nodes also poll each other,
 and a source node fetched it from the first. The second copy refused its new size, and was left behind for a second.
 
-Counting that refusal as brief did not help: the source takes any copy that is in step. A source node could instead wait a few seconds before it takes a config from etcd or the other site. That was not tried.
+Counting that refusal as brief did not help: the source takes any copy that is in step.
+
+**Fix.** `reload` keeps the channels of its rehearsal open. While one is, for up to ten polls, a source node takes no config from etcd or from another node.
+A reload that is killed closes them, so its config spreads as fast as before. The test failed for 7 of 200 seeds, and now for none.
+`Reload.TheSourceWaitsItsTurn…` checks the order itself. A standby that takes over 10 s to be handed a config is still overtaken.

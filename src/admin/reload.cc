@@ -156,7 +156,8 @@ class Reload {
     group::proto::Request order;
     order.set_rehearse(file_.text);
     *order.mutable_known() = latest() ? latest()->version() : group::proto::Version{};
-    rehearsed_ = ask(nodes_, order);
+    rehearsed_ = desk_.await<Replies>(
+        [&](auto done) { rehearsal_lines_.ask(nodes_, order, kAnswerPatience, std::move(done)); });
     for (const std::string& node : nodes_) {
       if (!rehearsed_.contains(node)) return fail("{} has stopped answering", node);
       const group::proto::Reply& reply = rehearsed_.at(node);
@@ -405,6 +406,7 @@ class Reload {
   const config::Config& config_;
   ReloadOptions options_;
   group::Lines lines_;
+  group::Lines rehearsal_lines_{desk_.env()};  // They stay open, which shows that this still runs.
   std::uint64_t epoch_ = 0;
   std::string source_;
   std::string standby_;

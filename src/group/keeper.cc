@@ -15,6 +15,7 @@ constexpr Lines::Patience kPatience{.in_all = 1s, .after_an_edition = 100ms};
 // A fixed choice could leave two nodes asking only each other.
 constexpr std::uint64_t kPollsForEachPeer = 10;
 constexpr std::uint64_t kPollsToMissASite = 5;  // Each silent peer is replaced by chance.
+constexpr std::uint64_t kPollsToAwaitAReload = 10;
 
 }  // namespace
 
@@ -221,6 +222,8 @@ void Keeper::on_request(wire::CallerId caller, const proto::Request& request) {
 }
 
 void Keeper::rehearse(wire::CallerId caller, const proto::Request& request) {
+  rehearsed_for_ = caller;
+  rehearsed_at_poll_ = polls_;
   auto document = seat_.read(request.rehearse());
   if (!document) return answer(caller, request, std::unexpected(document.error()));
   auto rehearsal = follower_.rehearse(std::move(*document));
@@ -257,6 +260,12 @@ void Keeper::poll() {
     timer_->set(is_accepted(edition_.version()) ? kPollInterval : kDraftPollInterval);
     on_replies(replies);
   });
+}
+
+// A reload hands its config to the standby first, whose copies refuse volumes that they lack.
+bool Keeper::awaits_its_turn() const {
+  return is_source() && callers_->has(rehearsed_for_) &&
+         polls_ - rehearsed_at_poll_ < kPollsToAwaitAReload && rule_holds("overtake-no-reload");
 }
 
 // With replication off. Only a group that replicates has a config, and its nodes may have been
@@ -330,6 +339,7 @@ void Keeper::on_replies(const Replies& replies) {
   }
   const bool leads = follower_.standing().leads && is_source();
   if (const Edition* latest = latest_in(usable)) {
+    if (awaits_its_turn()) return;
     auto holds_it_here = [&](const auto& entry) {
       return origin_of(entry.first) == Origin::kOwnSite &&
              !is_later(*latest, entry.second.edition());
@@ -389,6 +399,7 @@ void Keeper::consult_etcd(bool may_found) {
     }
     if (!is_source()) return;
     if (accepted->edition) {
+      if (awaits_its_turn()) return;
       const Status believed = check_hearsay(*accepted->edition);
       return believed ? take(*accepted->edition, Origin::kOwnSite) : note(believed);
     }

@@ -55,6 +55,7 @@ class Keeper {
               proto::Reply reply = {});
 
   void poll();
+  bool awaits_its_turn() const;
   void doubt_its_file();
   std::vector<std::string> choose_peers();
   void on_replies(const Replies& replies);
@@ -76,6 +77,8 @@ class Keeper {
   std::map<std::string, std::string> peer_in_;  // By site.
   std::uint64_t polls_ = 0;
   std::uint64_t polls_without_the_other_site_ = 0;
+  wire::CallerId rehearsed_for_{};
+  std::uint64_t rehearsed_at_poll_ = 0;
   std::optional<Search> search_;
   std::optional<wire::Callers<proto::Request>> callers_;
   Lines lines_{env_};

@@ -112,6 +112,26 @@ TEST_P(Reload, NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain) {
   EXPECT_THAT(left_behind, testing::IsEmpty());
 }
 
+// overtake-no-reload
+TEST_P(Reload, TheSourceWaitsItsTurnWhileASlowStandbyIsHandedTheConfig) {
+  group.world.run_for(2s);
+  for (const char* node : {"west-0", "west-1"})
+    group.world.machine(node).timing().background_job = {400ms, 400ms};
+  auto has_it = [&, old = group.host("west-1").keeper().fingerprint()](const std::string& node) {
+    return group.host(node).keeper().fingerprint() != old;
+  };
+  bool has_overtaken = false;
+  std::unique_ptr<env::Timer> watch = group.world.machine("console").env().loop.timer([&] {
+    has_overtaken |= std::ranges::any_of(group.file.nodes_of("east"), has_it) &&
+                     !std::ranges::all_of(group.file.nodes_of("west"), has_it);
+    watch->set(1ms);
+  });
+  watch->set(0ms);
+  volumes("s1")[1].size = 4 * kOldSize;
+  ASSERT_OK(reload());
+  EXPECT_FALSE(has_overtaken);
+}
+
 TEST_P(Reload, TheStandbyStaysPromotableWhileItsOnlyCopyIsOpenedAgain) {
   group.world.run_for(2s);
   group.world.machine("west-0").timing().urgent_job = {5ms, 10ms};
