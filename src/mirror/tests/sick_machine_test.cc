@@ -206,9 +206,14 @@ TEST_P(SeldomAwake, StaysTakenOverUntilItIsWell) {
   const int victim = site.leader() + 3;
   site.measure(victim);
   site.machine(host(victim)).starve(2ms, 900ms);
-  site.run_for(10s);
+  // The longest pause is its last sleep and the takeover, which a status may or may not fall into.
+  for (const Nanos end = site.world().now() + 10s; site.world().now() < end;) {
+    const std::uint64_t last = site.oracle().whole_cut();
+    ASSERT_OK(site.await("a commit", [&] { return site.oracle().whole_cut() > last; }, 1s));
+  }
   EXPECT_EQ(site.key(victim).state(), Custody::SEALED);
-  EXPECT_LT(site.peak_lag(), 1s);
+  EXPECT_LT(site.peak_lag(), 2s);  // It may not vouch for all the cuts of a sleep in one waking.
+  EXPECT_LT(site.fresh_status("west").lag.value_or(1h), 500ms);
   site.machine(host(victim)).starve({}, {});
   EXPECT_OK(site.recover());
 }
