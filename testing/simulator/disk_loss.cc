@@ -49,6 +49,7 @@ class Restorer {
     bool had_plan = false;
     auto confirm = [&](const restore::Plan& plan) -> Status {
       had_work = true;
+      if (m_.has_lost_source()) return fail("the operator has turned to the standby meanwhile");
       TRY(check_passes_over_no_image(plan));
       TRY(check_has_images(plan));
       had_plan = true;
