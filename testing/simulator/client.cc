@@ -66,8 +66,7 @@ Client::Client(Hosts& hosts, Oracle& oracle, std::string site, Part part)
 }
 
 bool Client::is_connected() const {
-  return !node_.empty() && hosts_.machine(node_).is_running() &&
-         hosts_.starts(node_) == node_starts_;
+  return !node_.empty() && hosts_.still_runs(node_, node_starts_);
 }
 
 bool Client::is_ready() const {
@@ -77,11 +76,7 @@ bool Client::is_ready() const {
 void Client::poll() {
   fake::World& world = hosts_.world();
   world.after(world.random().draw(kPollInterval), [this] { poll(); });
-  if (!is_connected() || (is_broken_ && is_idle())) return connect();
-  const wire::Owner& heir = wire::last_move(oracle_.epoch(), part_.shard);
-  if (oracle_.epoch().number() == epoch_ && heir.number() != 0 && heir.node() != node_) {
-    return connect();
-  }
+  if (!is_connected() || (is_broken_ && is_idle()) || has_new_owner_) return connect();
   check_nobody_else_serves();
   if (hosts_.machine(node_).timing().disk > 0ns) own_disk_slow_at_ = world.now();
   if (is_idle()) return;
@@ -113,11 +108,6 @@ Nanos Client::last_mended_at() {
 std::optional<wire::Epoch> Client::epoch_served_by(const std::string& name) const {
   node::Host* host = hosts_.host(name);
   if (host == nullptr) return std::nullopt;
-  if (const wire::Epoch& its = host->node().record().epoch();
-      its.number() == oracle_.epoch().number() &&
-      wire::supersedes(oracle_.epoch(), its, part_.shard)) {
-    return std::nullopt;
-  }
   for (const config::Volume& volume : part_.volumes) {
     const auto opened = host->open(volume.name);
     if (!opened || (*opened)->read_only()) return std::nullopt;
@@ -128,8 +118,12 @@ std::optional<wire::Epoch> Client::epoch_served_by(const std::string& name) cons
 void Client::check_nobody_else_serves() {
   for (const std::string& name : hosts_.config().nodes_of(site_)) {
     const auto its = name == node_ ? std::nullopt : epoch_served_by(name);
-    if (its && its->number() > epoch_) is_broken_ = true;
-    if (its && its->number() == epoch_) {
+    if (its && its->number() > epoch_.number()) is_broken_ = true;
+    if (!its || its->number() != epoch_.number()) continue;
+    // An old owner may still take requests. Ownership sees to it that it answers none.
+    if (wire::supersedes(*its, epoch_, part_.shard)) {
+      has_new_owner_ = true;
+    } else if (!wire::supersedes(epoch_, *its, part_.shard)) {
       oracle_.report(fmt::format("{} and {} both serve {}", node_, name, part_.name));
     }
   }
@@ -138,19 +132,24 @@ void Client::check_nobody_else_serves() {
 void Client::connect() {
   lifetime_.renew();
   outstanding_.clear();
+  if (std::exchange(has_new_owner_, false) || (is_connected() && tenancy_->may_be_refused)) {
+    tenancy_->exports = exports_;
+  }
   exports_.clear();
   node_.clear();
   history_ = nullptr;
   is_broken_ = false;
-  if (stays_away_) return;
+  if (stays_away_) return oracle_.ownership().close_stale_connections(part_.name);
   wire::Epoch epoch;
   for (const std::string& name : hosts_.config().nodes_of(site_)) {
     const auto its = epoch_served_by(name);
-    if (its && its->number() > epoch.number()) std::tie(node_, epoch) = std::pair(name, *its);
+    if (its && wire::supersedes(*its, epoch, part_.shard))
+      std::tie(node_, epoch) = std::pair(name, *its);
   }
   if (node_.empty()) return look_for_stale_export();
   node_starts_ = hosts_.starts(node_);
-  epoch_ = epoch.number();
+  epoch_ = epoch;
+  tenancy_ = &oracle_.ownership().begin_tenancy(epoch.number(), part_, node_);
   open_exports();
   make_fronts();
   part_.volumes.back().size = exports_.back()->size();
@@ -188,16 +187,22 @@ void Client::open_exports() {
 }
 
 template <typename T, typename Then>
-Callback<Result<T>> Client::expect(Then then, std::optional<Place> read) {
+Callback<Result<T>> Client::expect(Then then, std::optional<Place> read, History::Prefix written) {
   outstanding_[++requests_] = {hosts_.world().now(), read};
-  return lifetime_.guard([this, id = requests_, then = std::move(then)](Result<T> answer) mutable {
-    if (!is_connected()) return;
-    const auto request = outstanding_.extract(id);
-    if (!request) return oracle_.report("a request was answered twice");
-    if (!answer) return on_error(request.mapped(), answer.error());
-    ++answers_;
-    then(std::move(answer));
-  });
+  auto handle =
+      lifetime_.guard([this, id = requests_, then = std::move(then)](Result<T> answer) mutable {
+        if (!is_connected()) return;
+        const auto request = outstanding_.extract(id);
+        if (!request) return oracle_.report("a request was answered twice");
+        if (!answer) return on_error(request.mapped(), answer.error());
+        ++answers_;
+        then(std::move(answer));
+      });
+  return [on_success = oracle_.ownership().on_success(*tenancy_, written),
+          handle = std::move(handle)](Result<T> answer) mutable {
+    if (answer) on_success();
+    handle(std::move(answer));
+  };
 }
 
 bool Client::may_meet_bad_block(const Request& request) const {
@@ -209,17 +214,20 @@ bool Client::may_meet_bad_block(const Request& request) const {
 void Client::on_error(const Request& request, const Error& error) {
   is_broken_ = true;
   has_met_bad_block_ |= error.code == store::kBadBlock;
-  if (oracle_.is_handover_expected() || oracle_.epoch().number() > epoch_) return;
+  if (oracle_.is_handover_expected() || oracle_.epoch().number() > epoch_.number()) return;
   if (hosts_.may_fail(node_)) return;
   if (error.code == store::kBadBlock && may_meet_bad_block(request)) return;
+  if (oracle_.ownership().excuse_refusal(*tenancy_)) return;
   oracle_.report(fmt::format("a request to {} on {} failed: {}", part_.name, node_, error.message));
 }
 
+void Client::reopen(const wire::Epoch& epoch, const Image& image) {
+  history_ = &oracle_.reopen(epoch, part_, node_, image);
+  oracle_.ownership().note_reopened(*tenancy_, history_->head());
+}
+
 void Client::read_all(std::size_t volume, Image so_far, wire::Epoch epoch) {
-  if (volume == exports_.size()) {
-    history_ = &oracle_.reopen(epoch, part_, node_, so_far);
-    return;
-  }
+  if (volume == exports_.size()) return reopen(epoch, so_far);
   const auto length = static_cast<std::uint32_t>(part_.volumes[volume].size);
   exports_[volume]->read(
       0, length,
@@ -263,7 +271,7 @@ void Client::overwrite_lost_blocks(const wire::Epoch& epoch, const Image& image)
     is_broken_ = has_met_bad_block_ = true;
     return;
   }
-  history_ = &oracle_.reopen(epoch, part_, node_, image);
+  reopen(epoch, image);
   for (const std::uint64_t offset : lost) write(block_at(part_, offset), false);
 }
 

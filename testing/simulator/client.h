@@ -61,6 +61,7 @@ class Client {
   void connect();
   void make_fronts();
   void look_for_stale_export();
+  void reopen(const wire::Epoch& epoch, const Image& image);
   void read_all(std::size_t volume, Image so_far, wire::Epoch epoch);
   void read_each_block(const wire::Epoch& epoch);
   void overwrite_lost_blocks(const wire::Epoch& epoch, const Image& image);
@@ -73,7 +74,8 @@ class Client {
   void send_read(Place place, Callback<Result<Bytes>> done);
   // Wraps the handler of a successful answer.
   template <typename T, typename Then>
-  Callback<Result<T>> expect(Then then, std::optional<Place> read = {});
+  Callback<Result<T>> expect(Then then, std::optional<Place> read = {},
+                             History::Prefix written = 0);
   bool may_meet_bad_block(const Request& request) const;
   void on_error(const Request& request, const Error& error);
 
@@ -87,7 +89,9 @@ class Client {
   std::uint64_t mended_ = 0;  // Blocks of its shard, when it last looked.
   Nanos looked_at_{};
   Nanos mended_at_{};
-  std::uint64_t epoch_ = 0;
+  wire::Epoch epoch_;
+  Tenancy* tenancy_ = nullptr;
+  bool has_new_owner_ = false;
   std::vector<std::shared_ptr<nbd::Export>> exports_;
   std::vector<std::shared_ptr<nbd::Export>> fronts_;  // As a session puts them before those.
   History* history_ = nullptr;                        // Once the part has been read.

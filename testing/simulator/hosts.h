@@ -46,6 +46,9 @@ class Hosts {
   node::Host* host(const std::string& name) const;
   node::Node* node(const std::string& name) const;
   std::uint64_t starts(const std::string& name) const { return hosts_.at(name).starts; }
+  bool still_runs(const std::string& name, std::uint64_t starts_then) const {
+    return machine(name).is_running() && starts(name) == starts_then;
+  }
 
   // Kills it first if it runs.
   void start(const std::string& name);

@@ -128,19 +128,11 @@ Owed owed_despite(Mayhem& m, const Fault& fault, const std::string& node) {
         fault.loss == Loss::kEtcd || (fault.loss == Loss::kOnePeer && nodes > 2);
     return config.standby_copies > 1 || needs_no_copy ? Owed::kWholeImage : Owed::kNothing;
   }
-  const bool is_mirrored = config.mirrors == config::Mirrors::kOn ||
-                           (config.mirrors == config::Mirrors::kAuto && nodes > 2);
+  const bool is_mirrored = uses_mirrors(config, site);
   const bool is_needed =
       fault.loss == Loss::kOnePeer ? nodes == 2 : fault.loss == Loss::kAll && !is_mirrored;
   if (!is_needed) return Owed::kWholeImage;
   return config.shards.size() > 1 ? Owed::kNewestImage : Owed::kNothing;
-}
-
-Status await_health(Cluster& cluster) {
-  TRY(cluster.catch_up());
-  cluster.traffic().start(kFittingLoad);
-  cluster.run_for(2s);
-  return {};
 }
 
 Status await_progress(Cluster& cluster, Owed owed) {
@@ -167,6 +159,18 @@ Status await_progress(Cluster& cluster, Owed owed) {
 }
 
 }  // namespace
+
+Status await_health(Cluster& cluster) {
+  TRY(cluster.catch_up());
+  cluster.traffic().start(kFittingLoad);
+  cluster.run_for(2s);
+  return {};
+}
+
+bool uses_mirrors(const config::Config& config, const std::string& site) {
+  return config.mirrors == config::Mirrors::kOn ||
+         (config.mirrors == config::Mirrors::kAuto && config.nodes_of(site).size() > 2);
+}
 
 Status go_on_through_a_lasting_fault(Mayhem& m) {
   const Fault& fault = m.random.pick(kFaults);

@@ -11,4 +11,7 @@ inline constexpr std::string_view kLastingFault = "lasting-fault";
 // down again. Every other time, the fault then stays until Mayhem::heal().
 Status go_on_through_a_lasting_fault(Mayhem& m);
 
+Status await_health(Cluster& cluster);  // And leaves a light load running.
+bool uses_mirrors(const config::Config& config, const std::string& site);
+
 }  // namespace tidemark::simulator

@@ -5,6 +5,7 @@
 #include "base/units.h"
 #include "simulator/commands.h"
 #include "simulator/lasting.h"
+#include "simulator/moves.h"
 #include "simulator/strike.h"
 #include "simulator/sweep.h"
 #include "simulator/two_images.h"
@@ -27,7 +28,7 @@ int main(int argc, char** argv) try {
   };
   simulator::Forced kinds{std::string(simulator::kLeaveBehind),
                           std::string(simulator::kLastingFault),
-                          std::string(simulator::kLocalCopies)};
+                          std::string(simulator::kLocalCopies), std::string(simulator::kMoves)};
   for (const auto table : {simulator::all_strikes(), simulator::all_commands()}) {
     for (const simulator::Strike& strike : table) kinds.emplace_back(strike.name);
   }

@@ -54,6 +54,9 @@ class Mayhem {
   bool is_rebuilding = false;
   bool is_restoring = false;
   bool is_editing = false;  // The config file has a change that is not yet reloaded.
+  bool has_lost_host = false;
+  std::map<std::string, fake::Disk::Snapshot>
+      first_disks;  // Of some source nodes, before any move.
   int names_given = 0;
   std::set<std::string> rolled_back_etcds;  // By site.
   Handover handover{cluster};

@@ -11,6 +11,7 @@
 #include "admin/site_status.h"
 #include "simulator/history.h"
 #include "simulator/marks.h"
+#include "simulator/ownership.h"
 
 namespace tidemark::simulator {
 
@@ -22,6 +23,7 @@ class Oracle {
   const Status& verdict() const { return verdict_; }
   void report(const std::string& violation);
   Stamp now() { return {hosts_.world().now(), ++stamps_}; }
+  Ownership& ownership() { return ownership_; }
 
   void begin(const std::string& part, Image image);  // Its content when the group first starts.
   // A client found `node` serving this image of the part, with marks for what it could not read.
@@ -166,6 +168,7 @@ class Oracle {
   Hosts& hosts_;
   MarkWatch marks_{hosts_};
   Status verdict_;
+  Ownership ownership_{hosts_, [this](const std::string& violation) { report(violation); }};
   bool is_handover_expected_ = false;
   bool may_overwrite_lost_blocks_ = false;
   bool expects_no_false_word_ = false;

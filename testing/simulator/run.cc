@@ -2,6 +2,7 @@
 
 #include "simulator/commands.h"
 #include "simulator/lasting.h"
+#include "simulator/moves.h"
 #include "simulator/two_images.h"
 #include "simulator/way_back.h"
 
@@ -55,11 +56,18 @@ class Run {
       TRY(cluster_.read_back(cluster_.source()));
       mayhem_.has_served = true;
     }
+    if (std::ranges::count(forced, kMoves) > 0) ambush_.emplace(mayhem_);
     if (has_lasting_fault && mayhem_.has_served) TRY(go_on_through_a_lasting_fault(mayhem_));
     if (leaves_behind && mayhem_.has_served) leave_hosts_behind(mayhem_);
     auto strikes = draw_strikes(random_, forced);
     if (leaves_behind) strikes.insert(strikes.end(), strikes.size() / 8 + 1, &kPromoteEitherImage);
-    wreak(strikes);
+    if (ambush_) {
+      const bool is_healthy = mayhem_.has_served && !has_lasting_fault && !leaves_behind;
+      if (is_healthy && random_.chance(0.4)) TRY(survive_a_lost_host(mayhem_));
+      wreak_among_moves(strikes);
+    } else {
+      wreak(strikes);
+    }
     TRY(cluster_.oracle().verdict());
     mayhem_.heal();
     mayhem_.mend();
@@ -79,6 +87,15 @@ class Run {
       mayhem_.strike(*random_.pick(strikes));
     }
     cluster_.run_for(random_.between(0ns, gap));
+  }
+
+  // A handover needs some seconds of a healthy link, so the other faults are spread more thinly.
+  void wreak_among_moves(const std::vector<const Strike*>& strikes) {
+    ambush_->arm(strikes);
+    std::vector<const Strike*> mixed = strikes;
+    const std::size_t stress = strikes.size() / random_.one_of({1, 3, 9}) + 1;
+    for (const Strike& move : all_moves()) mixed.insert(mixed.end(), stress * move.weight, &move);
+    for (int rounds = random_.one_of({1, 2, 3}); rounds > 0; --rounds) wreak(mixed);
   }
 
   Status recover() {
@@ -136,6 +153,7 @@ class Run {
   Cluster& cluster_;
   Mayhem mayhem_;
   fake::Random& random_;
+  std::optional<Ambush> ambush_;
 };
 
 }  // namespace
@@ -144,6 +162,7 @@ RunOutcome run_seed(std::uint64_t seed, const Forced& forced) {
   fake::Random random(seed);
   Shape shape = draw_shape(random);
   if (std::ranges::count(forced, kLocalCopies) > 0) shape.source_copies = shape.standby_copies = 2;
+  if (std::ranges::count(forced, kMoves) > 0) fit_for_moves(shape, random);
   Cluster cluster(random.next(), shape);
   cluster.console("east").env().log.info(
       "{} + {} nodes, {} shards of {} KiB, {} KiB for saves{}{}{}{}", shape.east_nodes,
@@ -161,6 +180,7 @@ RunOutcome run_seed(std::uint64_t seed, const Forced& forced) {
           .cuts_checked = cluster.oracle().cuts_checked(),
           .answers = cluster.traffic().answers(),
           .promotions = cluster.oracle().epoch().number() - 1,
+          .changes_of_owner = cluster.oracle().ownership().changes_of_owner(),
           .simulated = cluster.world().now()};
 }
 

@@ -16,6 +16,7 @@ struct RunOutcome {
   std::uint64_t cuts_checked = 0;
   std::uint64_t answers = 0;
   std::uint64_t promotions = 0;
+  std::uint64_t changes_of_owner = 0;
   Nanos simulated{};
 };
 

@@ -38,6 +38,7 @@ config::Config config_of(const Shape& shape) {
   config.source_copies = shape.source_copies;
   config.mirrors = shape.mirrors;
   config.failover.start_unconfirmed = shape.start_unconfirmed;
+  config.failover.move_after = shape.move_after;
   config.history.window = shape.history_window;
   config.history.interval = 500ms;
   config.journal_size = shape.journal_bytes;

@@ -1,0 +1,223 @@
+#include "simulator/moves.h"
+
+#include <array>
+
+#include "group/placement.h"
+#include "simulator/lasting.h"
+#include "wire/owners.h"
+#include "wire/pack.h"
+
+namespace tidemark::simulator {
+namespace {
+
+using mirror::Custody;
+
+constexpr Nanos kPromisedReturn = 30s;
+constexpr std::size_t kKeptSnapshots = 10;
+
+group::Placement placement_of(Mayhem& m, const std::string& shard) {
+  return {m.cluster.config(), m.cluster.oracle().epoch(), m.cluster.config().shards.at(shard)};
+}
+
+std::string any_owner(Mayhem& m) {
+  return placement_of(m, m.random.pick(m.cluster.config().shards).first).owner();
+}
+
+// --- Ways to lose a host. Each gives what brings it back.
+
+using Loss = Callback<> (*)(Mayhem&, const std::string& node);
+
+Callback<> die(Mayhem& m, const std::string& node) {
+  m.random.chance(0.5) ? m.cluster.machine(node).kill() : m.cluster.machine(node).power_cut();
+  return [&m, node] {
+    if (!m.cluster.machine(node).is_running()) m.cluster.hosts().start(node);
+  };
+}
+
+Callback<> hang(Mayhem& m, const std::string& node) {
+  m.cluster.machine(node).pause();
+  return [&m, node] { m.cluster.machine(node).resume(); };
+}
+
+Callback<> cut_off(Mayhem& m, const std::string& node) {
+  const std::string site = m.cluster.source();
+  std::vector<std::string> places = m.cluster.config().nodes_of(site);
+  std::erase(places, node);
+  if (m.random.chance(0.7)) places.push_back(m.cluster.standby());
+  m.say(fmt::format("{} is cut off from etcd and {}", node, fmt::join(places, ", ")));
+  for (const std::string& place : places) m.cluster.network().partition(node, place);
+  fake::EtcdFaults& etcd = m.cluster.world().etcd(site).faults();
+  etcd.unreachable_from.insert(node);
+  return [&m, &etcd, node, places] {
+    etcd.unreachable_from.erase(node);
+    auto heal = [&m, node, places] {
+      for (const std::string& place : places) m.cluster.network().heal(node, place);
+    };
+    // Until then it has only etcd's word for who owns its shards.
+    m.chores.is_calm() ? heal() : m.undo(m.any_duration(), heal);
+  };
+}
+
+Callback<> hang_and_wake_cut_off(Mayhem& m, const std::string& node) {
+  return [wake = hang(m, node), connect = cut_off(m, node)]() mutable {
+    wake();
+    connect();
+  };
+}
+
+Callback<> hang_disk(Mayhem& m, const std::string& node) {
+  m.say(node + " has a hung disk");
+  m.cluster.machine(node).timing().disk = fake::kHung;
+  m.cluster.network().reset(node);  // A new channel needs the disk, so the node steps aside.
+  return [&m, node] { m.cluster.machine(node).timing().disk = {}; };
+}
+
+bool is_owner(Mayhem& m, const std::string& node) {
+  const Oracle& oracle = m.cluster.oracle();
+  return std::ranges::any_of(m.cluster.hosts().parts(), [&](const auto& part) {
+    return placement_of(m, part.second.shard).owner() == node ||
+           placement_of(m, part.second.shard).owner() !=
+               oracle.last_server(oracle.epoch().number(), part.first);
+  });
+}
+
+// If others serve all its shards by then, it may come back with an old disk or an empty one.
+Callback<> lose(Mayhem& m, const std::string& node, Loss loss) {
+  m.say(node + " is lost");
+  return [&m, node, old = m.first_disks[node], bring_back = loss(m, node)]() mutable {
+    Hosts& hosts = m.cluster.hosts();
+    if (m.random.chance(0.3) && m.handover.is_done() && !m.is_rebuilding &&
+        m.cluster.oracle().epoch().number() == 1 && !is_owner(m, node)) {
+      m.say(node + (old ? " returns with an old disk" : " returns with an empty disk"));
+      old ? hosts.restore(node, old) : hosts.wipe(node);
+      hosts.start(node);
+    }
+    bring_back();
+    m.cluster.oracle().ownership().pester(node);
+  };
+}
+
+void lose_host(Mayhem& m) {
+  if (std::exchange(m.has_lost_host, true) && m.random.chance(0.85)) return;
+  const Loss loss = m.random.one_of({die, die, hang, cut_off, hang_and_wake_cut_off, hang_disk});
+  Callback<> bring_back = lose(m, any_owner(m), loss);
+  m.undo(m.random.between(3s, 12s), [&m, bring_back = std::move(bring_back)]() mutable {
+    m.has_lost_host = false;
+    bring_back();
+  });
+}
+
+// The bare order, with none of the command's checks: the nodes must refuse what is not safe.
+void order_move(Mayhem& m) {
+  const std::string node = any_owner(m);
+  const bool takes_all = m.random.chance(0.6);
+  admin::proto::Request order;
+  for (const auto& [shard, unused] : m.cluster.config().shards) {
+    const group::Placement placement = placement_of(m, shard);
+    if (takes_all ? placement.owner() != node : m.random.chance(0.5)) continue;
+    wire::Owner& next = (*order.mutable_move()->mutable_to())[shard];
+    next.set_node(placement.lasting_copy());
+    next.set_number(wire::owner_number(m.cluster.oracle().epoch(), shard) + 1);
+    m.say(fmt::format("{} to {}", shard, next.node()));
+    m.cluster.oracle().ownership().expect_move(shard);
+  }
+  m.chores.begin([order, site = m.cluster.source()](Chore& chore) {
+    std::ignore = chore.attempt("a move's order", [&](admin::Desk& desk) -> Status {
+      TRY(desk.order(site, order));
+      return {};
+    });
+  });
+}
+
+constexpr auto kStrikes = std::to_array<Strike>({
+    {"lose-host", 1, lose_host},
+    {"order-move", 2, order_move},
+});
+
+}  // namespace
+
+void fit_for_moves(Shape& shape, fake::Random& random) {
+  shape.source_copies = shape.standby_copies = 2;
+  shape.east_nodes = random.one_of({2, 3, 3, 3, 4});
+  if (random.chance(0.8)) shape.mirrors = config::Mirrors::kOn;
+  shape.is_split = random.chance(0.5);
+  shape.move_after = random.one_of({1s, 1s, 1s, 5s});
+}
+
+std::span<const Strike> all_moves() { return kStrikes; }
+
+Status survive_a_lost_host(Mayhem& m) {
+  Cluster& cluster = m.cluster;
+  if (!uses_mirrors(cluster.config(), cluster.source())) return {};
+  TRY(await_health(cluster));
+  const std::string node = any_owner(m);
+  Callback<> bring_back = lose(m, node, m.random.one_of({die, hang, hang_and_wake_cut_off}));
+  auto is_served = [&](const auto& part) {
+    return cluster.traffic().client(cluster.source(), part.first).is_ready();
+  };
+  TRY(cluster.await(
+      fmt::format("the shards of {} to be served elsewhere", node),
+      [&] { return std::ranges::all_of(cluster.hosts().parts(), is_served); }, kPromisedReturn));
+  m.undo(m.random.between(0s, 5s), std::move(bring_back));
+  cluster.traffic().start(draw_load(m.random));
+  return {};
+}
+
+Ambush::Ambush(Mayhem& m) : m_(m) {
+  for (const std::string& node : m.cluster.config().nodes_of(m.cluster.source())) {
+    if (m.random.chance(0.5)) m.first_disks[node] = m.cluster.machine(node).disk().snapshot();
+  }
+  for (const auto& [site, unused] : m.cluster.config().sites) {
+    auto look = [this, site](const std::string& key, const env::Entry& entry) {
+      if (!key.starts_with(mirror::kKeyPrefix)) return;
+      on_key(site, key.substr(mirror::key_of("").size()),
+             wire::unpack<Custody>(entry.value).value_or(Custody{}));
+    };
+    m.cluster.world().etcd(site).on_write(lifetime_.guard(look));
+  }
+}
+
+void Ambush::arm(std::vector<const Strike*> strikes) {
+  strikes_ = std::move(strikes);
+  chance_ = m_.random.one_of({0.0, 0.1, 0.3, 0.6});
+  if (m_.random.chance(chance_)) m_.later(m_.any_duration(), [this] { roll_back_etcd(); });
+}
+
+void Ambush::on_key(const std::string& site, const std::string& shard, const Custody& key) {
+  auto& snapshots = snapshots_[key.epoch()];
+  snapshots.push_back(m_.cluster.world().etcd(site).snapshot());
+  if (snapshots.size() > kKeptSnapshots) snapshots.pop_front();
+  const bool is_step = std::exchange(states_[shard], key.state()) == Custody::HANDING_OVER ||
+                       key.state() == Custody::HANDING_OVER ||
+                       (key.state() == Custody::SEALED && key.cause() == Custody::MOVE);
+  if (!is_step || m_.chores.is_calm()) return;
+  while (m_.random.chance(chance_)) {
+    m_.later(m_.random.between(0ns, m_.random.one_of<Nanos>({2ms, 30ms, 200ms, 1s})),
+             [this, shard] { spring(shard); });
+  }
+}
+
+void Ambush::spring(const std::string& shard) {
+  if (!m_.cluster.config().shards.contains(shard)) return;
+  if (m_.random.chance(0.35)) return m_.strike(*m_.random.pick(strikes_));
+  if (m_.random.chance(0.3)) return roll_back_etcd();
+  const auto holders = m_.cluster.config().copies_of(
+      m_.cluster.config().shards.at(shard),
+      m_.random.chance(0.8) ? m_.cluster.source() : m_.cluster.standby());
+  const std::string& node = m_.random.pick(holders);
+  const bool is_at_source = m_.cluster.machine(node).site() == m_.cluster.source();
+  m_.say("an ambush for " + node);
+  Callback<> end = m_.random.one_of({die, die, hang, is_at_source ? cut_off : die})(m_, node);
+  m_.undo(m_.any_duration() * 2, std::move(end));
+}
+
+void Ambush::roll_back_etcd() {
+  const std::uint64_t epoch = m_.cluster.oracle().epoch().number();
+  if (snapshots_[epoch].empty() || !m_.handover.is_done()) return;
+  const fake::Etcd::Snapshot& old = m_.random.pick(snapshots_[epoch]);
+  m_.say("etcd goes back");
+  m_.rolled_back_etcds.insert(m_.cluster.source());
+  m_.cluster.world().etcd(m_.cluster.source()).roll_back(old);
+}
+
+}  // namespace tidemark::simulator

@@ -1,0 +1,37 @@
+// Changes of owner in random runs: ordered moves, lost hosts, and faults at each step of both.
+#pragma once
+
+#include "simulator/mayhem.h"
+
+namespace tidemark::simulator {
+
+inline constexpr std::string_view kMoves = "moves";  // As a kind that a run is made to use.
+
+void fit_for_moves(Shape& shape, fake::Random& random);
+std::span<const Strike> all_moves();
+// A host of a healthy group is lost, nobody acts, and its shards must be served again in time.
+Status survive_a_lost_host(Mayhem& m);
+
+// Watches the shards' keys, and keeps etcd's content from around each change for rolling it back.
+class Ambush {
+ public:
+  explicit Ambush(Mayhem& m);
+
+  // Until the faults heal, a step of a handover is often followed at once by a fault that is aimed
+  // at it, or by one of these.
+  void arm(std::vector<const Strike*> strikes);
+
+ private:
+  void on_key(const std::string& site, const std::string& shard, const mirror::Custody& key);
+  void spring(const std::string& shard);
+  void roll_back_etcd();
+
+  Mayhem& m_;
+  std::vector<const Strike*> strikes_;
+  double chance_ = 0;
+  std::map<std::string, mirror::Custody::State> states_;                 // By shard.
+  std::map<std::uint64_t, std::deque<fake::Etcd::Snapshot>> snapshots_;  // By epoch.
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::simulator
