@@ -6,7 +6,7 @@ from pathlib import Path
 import nbd
 import pytest
 
-from drills import connect, next_point, points, start_drill, write_and_replicate
+from drills import connect, next_point, start_drill, write_and_replicate
 from harness import Lab, wait_until
 from test_disks import wait_for_problem
 
@@ -55,13 +55,19 @@ def test_a_later_and_smaller_volume_of_the_same_name_is_not_the_past(lab: Lab,
     assert "tenant" in str(lab.status("west")["problems"])
 
 
-def test_a_switchover_discards_the_history_only_with_yes(lab: Lab) -> None:
+def test_a_point_outlasts_a_switchover_and_can_be_promoted_after_the_way_back(lab: Lab) -> None:
     lab.up(set=HISTORY)
+    write_and_replicate(lab, b"then")
     point = next_point(lab)
-    refused = lab.tidemark("switchover", site="west", check=False)
-    assert refused.returncode == 1 and "discards the history" in refused.stdout
-    assert lab.status("west")["role"] == "target" and points(lab)[0] <= point
     lab.tidemark("switchover", site="west", yes=True)
+    lab.connect("west", "db000.data").pwrite(b"west", 0)
+    lab.wait_until_replicated("east")
+    drill = wait_until(lambda: start_drill(lab, at=point), "a drill at the new source")
+    assert connect(drill["db000.data"]).pread(4, 0) == b"then"
+    lab.tidemark("switchover", site="east", yes=True)
+    write_and_replicate(lab, b"east", 4096)
+    lab.promote(at=point)
+    assert lab.connect("west", "db000.data").pread(8192, 0) == b"then".ljust(8192, b"\0")
 
 
 def test_a_promoted_site_does_not_finish_saving_for_the_history(lab: Lab) -> None:

@@ -1,4 +1,4 @@
-"""Journals that the release of format 2 left behind in a crash, and that this build takes over."""
+"""What the release of format 2 left behind in a crash, and this build takes over."""
 
 import os
 from pathlib import Path
@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from deployment import Deployment
+from drills import connect, next_point, start_drill
 from harness import BIN, wait_until
 
 RELEASED = BIN.parent / "release-format-2" / "bin" / "tidemark"
@@ -70,3 +71,35 @@ def test_wide_damage_in_the_last_sync_is_refused(group, loses_witness):
     said = "witness is damaged" if loses_witness else "is damaged at position"
     wait_until(lambda: said in str(group.status("east")["problems"]), "the refusal")
     assert not group.status("east")["serving"]
+
+
+def test_its_history_gives_drills_snapshots_and_promotions(group: Deployment) -> None:
+    def write(content: bytes) -> None:
+        group.connect("east", VOLUME).pwrite(content, 0)
+        group.wait_until_replicated()
+
+    group.program = group.command_program = RELEASED
+    group.init()
+    group.add_setting("history", 'window = "10min"\ninterval = "1s"')
+    group.start()
+    wait_until(lambda: group.status("east")["serving"], "the east to serve")
+    past = {}
+    for length in 200_000, 300_000:
+        write(content := os.urandom(length))
+        past[next_point(group)] = content.ljust(400_000, b"\0")
+    write(os.urandom(100_000))
+    group.program = group.command_program = BIN / "tidemark"
+    for node in (f"{site}-{index}" for site in ("west", "east") for index in range(3)):
+        group.processes[node].kill()
+        group.processes[node].wait()
+    upgrade(group)
+    wait_until(lambda: group.status("east")["serving"], "the east to serve")
+    write(os.urandom(400_000))
+    (first, oldest), (second, newer) = past.items()
+    assert connect(start_drill(group, at=second)[VOLUME]).pread(400_000, 0) == newer
+    group.tidemark("snapshot", "create", "old", site="west", at=first)
+    group.kill("east")
+    group.tidemark("promote", site="west", yes=True, at=second)
+    assert group.connect("west", VOLUME).pread(400_000, 0) == newer
+    lines = group.tidemark("snapshot", "exports", "old", site="west").stdout.splitlines()
+    assert connect(dict(line.split() for line in lines)[VOLUME]).pread(400_000, 0) == oldest

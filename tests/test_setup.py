@@ -71,6 +71,13 @@ def test_a_wrong_command_line_is_unknown_to_a_monitor():
     assert '"stauts" is not a command' in mistyped.stderr and "switchover" in mistyped.stderr
 
 
+def test_init_turns_the_history_on_and_says_what_disk_it_takes(group):
+    said = group.init(history="1000s", history_size="5GB").stdout
+    config = tomllib.loads((group.dir / "cluster.toml").read_text())
+    assert config["history"] == {"window": "1000s", "size": "5GB"}
+    assert "10 GB on a standby host" in said and "5 MB/s" in said
+
+
 def test_init_never_overwrites(group):
     group.init()
     before = files_in(group.dir)

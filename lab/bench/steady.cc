@@ -1,6 +1,8 @@
 // steady and promoted: a constant load, before a disaster and after one. The defaults are the
 // customer's peak.
 #include "bench/scenario.h"
+#include "lab/commands.h"
+#include "lab/examiner.h"
 #include "workload/choices.h"
 #include "workload/histogram.h"
 #include "workload/manifest.h"
@@ -24,11 +26,25 @@ Result<Figures> lag_after_warm_up(const std::string& record) {
   return figures_of(lags.summary());
 }
 
-Result<Figures> measure(Rig& rig, const Setup& setup, double rate) {
+// The first stays. Each later one replaces the one before, as those of a backup do.
+Result<Reading> take_snapshots(Rig& rig, const Setup& setup, Nanos gap) {
+  lab::Examiner examiner(rig.lab(), setup.load, 1min);
+  for (int made = 0; gap * made < setup.duration; ++made) {
+    TRY(examiner.order({"snapshot", "create", std::to_string(made)}, lab::Site::kWest));
+    if (made > 1) {
+      TRY(examiner.order({"snapshot", "delete", std::to_string(made - 1)}, lab::Site::kWest));
+    }
+    TRY(rig.wait_for(gap));
+  }
+  return rig.read();
+}
+
+Result<Figures> measure(Rig& rig, const Setup& setup, double rate, Nanos snapshot_gap) {
   const auto first = rig.read();
   TRY(first);
   TRY(rig.start_load(rate));
-  const auto last = rig.wait_for(setup.duration);
+  const auto last =
+      snapshot_gap > 0ns ? take_snapshots(rig, setup, snapshot_gap) : rig.wait_for(setup.duration);
   TRY(last);
   auto load = rig.end_load();
   TRY(load);
@@ -56,16 +72,22 @@ void add_peak(CLI::App& bench, const std::string& name, const std::string& summa
               bool promotes_first) {
   const auto rate =
       std::make_shared<std::string>(fmt::format("{:.0f}", kPeakWritesPerSecond * machine_scale()));
+  const auto snapshot_gap = std::make_shared<Nanos>();
   const auto run = [=](const Setup& setup) -> Result<Figures> {
     const auto writes = workload::parse_writes_per_second(*rate, setup.load.mix);
     TRY(writes);
     return Rig::with(setup, [&](Rig& rig) -> Result<Figures> {
       if (promotes_first) TRY(rig.promote());
-      return measure(rig, setup, *writes * workload::mean_write_bytes(setup.load.mix));
+      return measure(rig, setup, *writes * workload::mean_write_bytes(setup.load.mix),
+                     *snapshot_gap);
     });
   };
-  add_scenario(bench, name, summary, full_size(30s), run)
-      .add_option("--rate", *rate, "Writes a second, or bytes a second such as 250MB/s")
+  CLI::App& command = add_scenario(bench, name, summary, full_size(30s), run);
+  if (!promotes_first) {
+    lab::add_duration_option(command, "--snapshot-every", *snapshot_gap,
+                             "Replace a snapshot this often");
+  }
+  command.add_option("--rate", *rate, "Writes a second, or bytes a second such as 250MB/s")
       ->capture_default_str();
 }
 

@@ -35,7 +35,6 @@ std::vector<std::string> out_of_step(const std::map<std::string, Held>& shards) 
 }  // namespace
 
 HistoryHealth history_health_of(const config::Config& config, const Answers& standby) {
-  if (config.history.window == 0ns) return {.reach = 0ns};
   auto counts = [&](const std::string& shard) {
     return config.shards.contains(shard) &&
            (wire::is_member(standby.highest, shard) ||
@@ -55,6 +54,7 @@ HistoryHealth history_health_of(const config::Config& config, const Answers& sta
     }
   }
   HistoryHealth health;
+  if (config.history.window == 0ns) health.reach = 0ns;
   if (!shards.empty() &&
       std::ssize(shards) == std::ranges::count_if(std::views::keys(config.shards), counts)) {
     health.reach = std::ranges::min(std::views::values(shards), {}, &Held::reach).reach;

@@ -12,7 +12,8 @@ namespace tidemark::admin {
 struct HistoryHealth {
   // How far back every shard can go. Zero without a history, and none if no copy of one answers.
   std::optional<Nanos> reach;
-  std::vector<std::string> problems;  // Why it is, or will be, less than the config asks for.
+  std::vector<std::string>
+      problems;  // Why it, or a snapshot, is or will be less than was asked for.
 };
 
 HistoryHealth history_health_of(const config::Config& config, const Answers& standby);

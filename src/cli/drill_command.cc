@@ -5,6 +5,7 @@
 #include "config/quantity.h"
 #include "history/moment.h"
 #include "history/site_drill.h"
+#include "history/site_snapshots.h"
 #include "wire/record.h"
 
 namespace tidemark::cli {
@@ -15,6 +16,7 @@ using history::SiteDrill;
 
 struct DrillOptions {
   std::optional<std::string> at;
+  std::optional<std::string> snapshot;
   bool yes = false;
 };
 
@@ -46,7 +48,7 @@ Status check_same_point(const wire::Epoch& epoch, const history::PointName& at) 
                            : at == history::PointName{history::CutNumber{epoch.back_to().number()}};
   if (is_same) return {};
   return fail(
-      "nothing was changed: site {0} was already promoted at cut {1}, which discarded its history, "
+      "nothing was changed: site {0} was already promoted at cut {1}, "
       "so it cannot go back to {2}. If that promotion has not ended, finish it with --at {1}",
       epoch.source_site(), epoch.back_to().number(), history::format_point_name(at));
 }
@@ -60,6 +62,7 @@ DrillStatus inspect(Session& session, SiteDrill& drill) {
 void print_exports(const config::Config& config, const DrillStatus& drill) {
   for (const auto& [shard, node] : drill.node_of) {
     for (const config::Volume& volume : config.shards.at(shard).volumes) {
+      if (drill.lacking_volumes.contains(volume.name)) continue;
       const auto name = drill.export_name(shard, volume.name);
       fmt::print("{} {}\n", volume.name, uri_of(config.nodes.at(node), name));
     }
@@ -87,16 +90,30 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
         {"nothing was changed: another drill is running, and has clients. Stop them, or add --yes" +
          admin::list_exports(in_use)});
   }
-  const auto status = session.await<Result<DrillStatus>>([&](auto done) { drill.start(at, done); });
+  std::optional<history::SnapshotStatus> original;
+  if (options.snapshot) {
+    history::SiteSnapshots site(session.env(), session.config(), session.site());
+    const auto found = session.await<history::SnapshotList>([&](auto done) { site.list(done); })
+                           .find(*options.snapshot);
+    TRY(found);
+    TRY(found->check_readable(session.config()));
+    original = *found;
+  }
+  const auto status = session.await<Result<DrillStatus>>(
+      [&](auto done) { original ? drill.start_from(*original, done) : drill.start(at, done); });
   TRY(status);
   print_exports(session.config(), *status);
   fmt::print(stderr, "A drill is running at {}. What is written to it will be thrown away.\n",
              describe(session.config(), *status));
   for (const auto& [name, shard] : session.config().shards) {
-    if (status->node_of.contains(name)) continue;
+    if (status->node_of.contains(name) || original) continue;
     const auto volumes = admin::volumes_of(session.config(), {name});
     fmt::print(stderr, "That cut lacks shard {}, and so all or part of these databases: {}.\n",
                name, fmt::join(admin::databases_with(session.config(), volumes), ", "));
+  }
+  if (!status->lacking_volumes.empty() && !original) {
+    fmt::print(stderr, "The history no longer has that cut of these databases: {}.\n",
+               fmt::join(admin::databases_with(session.config(), status->lacking_volumes), ", "));
   }
   if (at) mention_partial_point(status->partial_points, status->point, *at);
   return {};
@@ -138,6 +155,9 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
     for (const auto& [name, shard] : session.config().shards) {
       if (!history::has_shard(point, name)) lacking.push_back(name);
     }
+    std::ranges::copy(
+        admin::databases_with(session.config(), {point.evicted().begin(), point.evicted().end()}),
+        std::back_inserter(lacking));
     fmt::print("Only for a drill: {}, without {}\n", describe(point), admin::name_a_few(lacking));
   }
   return {};
@@ -166,7 +186,8 @@ Result<history::Reservation> reserve_point(Session& session, const std::string& 
       [&](auto done) { drill.reserve(*name, is_pledge, done); });
   TRY(past);
   fmt::print(
-      "Site {} goes back to {}.\nPromoting it there discards its history, and every write since: "
+      "Site {} goes back to {}.\nPromoting it there discards every point, snapshot and write "
+      "since: "
       "those of the last {}.\nSite {} will be fenced, and refuse writes.\n",
       session.site(), describe(past->point),
       config::format_duration(session.env().clock.wall() - past->point.unix_ms() * 1ms),
@@ -191,7 +212,8 @@ void add_drill_commands(CLI::App& app) {
   CLI::App& starting = add(
       "start", "Export the committed cut, writable, and list each volume with its NBD URI", start);
   starting.add_flag("--yes", options->yes, "Replace another drill even if it has clients");
-  starting.add_option("--at", options->at, kAtHelp);
+  CLI::Option* at = starting.add_option("--at", options->at, kAtHelp);
+  starting.add_option("--snapshot", options->snapshot, "Clone this snapshot")->excludes(at);
   add("exports", "List the running drill's volumes, whatever its cut", list);
   add("stop", "End the drill", stop)
       .add_flag("--yes", options->yes, "Discard what was written to it");

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "config/quantity.h"
 #include "setup/bundles.h"
 #include "setup/plan.h"
 
@@ -11,6 +12,23 @@ struct InitOptions {
   std::vector<std::vector<std::string>> adoptions;
   std::vector<std::vector<std::string>> racks;
 };
+
+void say_what_the_history_takes(const config::Config& config) {
+  std::map<std::string, std::uint64_t> bytes_on;
+  std::uint64_t most = 0;
+  for (const auto& [name, shard] : config.shards) {
+    for (const auto& node : config.copies_of(shard, config.other_site(config.first_source))) {
+      most = std::max(most, bytes_on[node] += config.history.size);
+    }
+  }
+  const double rate = static_cast<double>(config.history.size) / to_seconds(config.history.window);
+  fmt::print(
+      "The history takes up to {} of disk for each copy of a shard, so {} on a standby host.\n"
+      "It reaches back {} while a shard overwrites up to {}/s. For more, raise --history-size.\n",
+      config::format_size(config.history.size), config::format_size(most),
+      config::format_duration(config.history.window),
+      config::format_size(static_cast<std::uint64_t>(rate)));
+}
 
 Status init(InitOptions options) {
   for (const auto& words : options.adoptions) {
@@ -33,6 +51,7 @@ Status init(InitOptions options) {
       "3. Run `tidemark doctor --config {0}/cluster.toml`.\n"
       "4. Keep a copy of {0}/operator in each site: a failover needs it.\n",
       options.dir, config->nodes.size(), config->shards.size());
+  if (config->history.window != 0ns) say_what_the_history_takes(*config);
   return {};
 }
 
@@ -82,6 +101,10 @@ void add_init_command(CLI::App& app) {
   command.add_option("--journal-size", plan.journal_size, "For each shard");
   command.add_option("--save-size", plan.save_size, "For each shard");
   command.add_option("--bandwidth-cap", plan.bandwidth_cap, "For the group, such as 300MB/s");
+  auto* history = command.add_option("--history", plan.history_window,
+                                     "Let the standby go back this far, such as 24h");
+  command.add_option("--history-size", plan.history_size, "Its disk for each copy of a shard")
+      ->needs(history);
   command.footer(
       "Example:\n"
       "  tidemark init --dir mail --group mail --source-hosts 192.0.2.{1..60} \\\n"

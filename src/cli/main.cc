@@ -50,6 +50,7 @@ int main(int argc, char** argv) try {
   add_group_commands(app);
   add_limit_command(app);
   add_drill_commands(app);
+  add_snapshot_commands(app);
   add_verify_command(app);
   return run(app, argc, argv);
 } catch (const std::exception& error) {

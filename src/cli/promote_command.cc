@@ -154,7 +154,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
     } else if (!options.at) {
       say_what_is_lost(status);
       if (session.config().history.window != 0ns) {
-        fmt::print("It also discards the site's history. To go back in that, use --at.\n");
+        fmt::print("To go back in the site's history, use --at.\n");
       }
     }
     if (status.newest && status.newest->cut > status.committed_cut) {

@@ -1,27 +1,14 @@
 #include "admin/switchover.h"
 #include "cli/command.h"
-#include "history/site_drill.h"
 #include "map/release.h"
 
 namespace tidemark::cli {
 namespace {
 
-// A site that becomes the source discards its history.
-Status check_history(Session& session, bool may_discard) {
-  if (session.config().history.window == 0ns) return {};
-  history::SiteDrill drill(session.env(), session.config(), session.site());
-  const auto status = session.await<history::DrillStatus>([&](auto done) { drill.inspect(done); });
-  if (status.history_bytes == 0) return {};
-  fmt::print("A switchover discards the history of site {}, with its {} points.\n", session.site(),
-             status.points.size());
-  return may_discard ? Status{} : fail("nothing was changed: add --yes to discard the history");
-}
-
 Status switch_over(const Invocation& invocation, bool cancel, bool yes) {
   const auto opened = Session::open(invocation);
   TRY(opened);
   Session& session = **opened;
-  if (!cancel) TRY(check_history(session, yes));
   auto say = [](const std::string& step) {
     fmt::print("{}.\n", step);
     std::fflush(stdout);
@@ -54,10 +41,10 @@ void add_switchover_command(CLI::App& app) {
         return switch_over(invocation, *cancel, *yes);
       });
   command.add_flag("--cancel", *cancel, "Let the old source write again, after an interrupted run");
-  command.add_flag("--yes", *yes,
-                   "Stop mapped databases, take the disks from other clients, and discard the "
-                   "history. With --cancel: even if a "
-                   "promotion cannot be ruled out");
+  command.add_flag(
+      "--yes", *yes,
+      "Stop mapped databases, and take the disks from other clients. With --cancel: even if a "
+      "promotion cannot be ruled out");
 }
 
 }  // namespace tidemark::cli

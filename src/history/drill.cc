@@ -28,7 +28,7 @@ class Drill::Volume : public nbd::Export {
       : drill_(std::move(drill)), id_(id), size_(size) {}
 
   std::uint64_t size() const override { return size_; }
-  bool read_only() const override { return false; }
+  bool read_only() const override { return drill_->access_ == Access::kReadOnly; }
 
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
     drill_->read({id_, offset, length}, std::move(done));
@@ -55,6 +55,7 @@ class Drill::Volume : public nbd::Export {
 
  private:
   void change(const Extent& extent, Bytes data, Callback<Status> done) {
+    if (read_only()) return done(std::unexpected(Error{"a snapshot is read-only", EPERM}));
     if (extent.length == 0) return done({});
     drill_->written_bytes_ += extent.length;
     const std::uint64_t bytes = data.size();

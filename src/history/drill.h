@@ -1,5 +1,5 @@
-// A snapshot's volumes as writable NBD exports. A flush promises nothing: a drill is thrown away,
-// and ends with its node. Loop thread only.
+// A snapshot's volumes as NBD exports. A flush promises nothing: what is written is thrown away,
+// at the latest with its node. Loop thread only.
 #pragma once
 
 #include "history/partner_view.h"
@@ -10,9 +10,11 @@ namespace tidemark::history {
 
 class Drill : public std::enable_shared_from_this<Drill> {
  public:
+  enum class Access { kWritable, kReadOnly };
+
   // `partner` is null if the shard has no other copy in this site.
-  Drill(std::shared_ptr<Snapshot> snapshot, std::unique_ptr<PartnerView> partner)
-      : snapshot_(std::move(snapshot)), partner_(std::move(partner)) {}
+  Drill(std::shared_ptr<Snapshot> snapshot, std::unique_ptr<PartnerView> partner, Access access)
+      : snapshot_(std::move(snapshot)), partner_(std::move(partner)), access_(access) {}
 
   // The export may outlive the snapshot's end, and then fails every request.
   std::shared_ptr<nbd::Export> open(VolumeId volume, std::uint64_t size);
@@ -27,6 +29,7 @@ class Drill : public std::enable_shared_from_this<Drill> {
 
   std::shared_ptr<Snapshot> snapshot_;
   std::unique_ptr<PartnerView> partner_;
+  Access access_;
   std::uint64_t written_bytes_ = 0;
 };
 

@@ -3,8 +3,13 @@
 
 #include <cerrno>
 
+#include "base/birth.h"
 #include "base/rules.h"
 #include "history/protocol.h"
+#include "history/scan.h"
+#include "history/sending.h"
+#include "history/shelf.h"
+#include "history/window.h"
 #include "ship/layout.h"
 #include "wire/images.h"
 
@@ -12,10 +17,6 @@ namespace tidemark::history {
 namespace {
 
 constexpr Nanos kLongestHold = 1500ms;
-constexpr Nanos kWatchInterval = 250ms;
-constexpr int kMaxChecksBehind = 8;
-constexpr Nanos kRestInterval = 20ms;
-constexpr std::uint64_t kJournalsKeptFree = 4;
 constexpr Nanos kLongestCommitGap = 2s;  // Beyond it, some shard may lack the cuts between.
 
 bool reaches(const wire::CutName& cut, const wire::CutName& wanted) {
@@ -40,7 +41,7 @@ bool is_long_before(const wire::CutName& cut, const wire::CutName& later) {
 
 Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, std::string node,
                std::string shard, std::string folder, LayoutSource layout,
-               HasOtherFile has_other_file)
+               HasOtherFile has_other_file, Keepers& neighbours)
     : env_(env),
       store_(store),
       config_(config),
@@ -49,6 +50,7 @@ Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, 
       folder_(std::move(folder)),
       layout_(std::move(layout)),
       has_other_file_(std::move(has_other_file)),
+      neighbours_(neighbours),
       cleaner_(env.loop.worker("history", env::Priority::kBackground)),
       kept_(env, store, folder_ + "/kept"),
       hold_timer_(env.loop.timer([this] { release(); })),
@@ -58,9 +60,48 @@ Keeper::Keeper(env::Env env, store::Store& store, const config::Config& config, 
                 [this](wire::CallerId id, const proto::Request& request, Bytes body) {
                   on_request(id, request, std::move(body));
                 },
-                [this](wire::CallerId id) { auto gone = callers_.extract(id); }}) {}
+                [this](wire::CallerId id) { auto gone = callers_.extract(id); }}) {
+  neighbours_.push_back(this);
+}
 
-Keeper::~Keeper() { leave({"the node is stopping", ESHUTDOWN}); }
+Keeper::~Keeper() {
+  leave({"the node is stopping", ESHUTDOWN});
+  std::erase(neighbours_, this);
+}
+
+Status Keeper::load(Origins origins) {
+  origins_ = std::move(origins);
+  auto upgrade = [this](proto::LayerHeader& header) {
+    header.mutable_point()->set_epoch(header.epoch());
+    *header.mutable_volumes() = volumes_by_layout(header.point(), false);
+    Shares shares;
+    for (const VolumeId volume : terms_of_view(false).volumes) shares[volume] = {header.number()};
+    set_shares(header, shares);
+  };
+  const UndoFolder folder{env_.disk, folder_ + "/history"};
+  // The journal's tail also passes what has only gone to staging.
+  const auto found = recover(
+      folder,
+      {store_.id(), origins_.grafted_at, store_.head(), std::min(store_.tail(), store_.imaged())},
+      upgrade);
+  TRY(found);
+  past_ = std::make_unique<Past>(env_, store_, folder, *found, origins_.grafted_at);
+  window_ = std::make_unique<Window>(
+      env_, *past_, *cleaner_, config_.history,
+      Window::Copy{[this]() -> const config::Shard& { return config_.shards.at(shard_); },
+                   std::bind_front(&Keeper::still_has, this),
+                   std::bind_front(&Keeper::has_changed_unseen, this)},
+      *found);
+  auto shelf = Shelf::open(
+      env_, *past_,
+      {shard_, folder_ + "/snapshots", store_.id(), std::bind_front(&Keeper::still_has, this),
+       std::bind_front(&Keeper::has_changed_unseen, this),
+       std::bind_front(&Keeper::make_view, this), std::bind_front(&Keeper::partner, this)});
+  TRY(shelf);
+  shelf_ = std::move(*shelf);
+  if (!found->spans.empty() || shelf_->is_unstored()) watch_soon();
+  return {};
+}
 
 Status Keeper::follow(ship::Inbox& inbox, bool is_second_copy) {
   const auto& [record, image, kept, takes_cuts] = inbox.commitment();
@@ -68,21 +109,17 @@ Status Keeper::follow(ship::Inbox& inbox, bool is_second_copy) {
   const bool is_being_promoted =
       image && image->cut().name().number() != 0 && record.committed().number() == 0;
   const std::uint64_t epoch = record.epoch().number() - (is_being_promoted ? 1 : 0);
-  if (!window_ || window_->epoch() != epoch) {
-    window_.reset();
+  if (const std::uint64_t before = std::exchange(epoch_, epoch); before != epoch) {
     pledged_cut_ = 0;
     first_commit_.reset();
-    auto window =
-        Window::open(env_, store_, *cleaner_, config_.history, folder_ + "/history", epoch);
-    TRY(window);
-    window_ = std::move(*window);
+    window_->enter_epoch(epoch);
+    if (!image || image->cut().name().number() == 0) window_->end_pledge();
   }
   inbox_ = &inbox;
   image_ = image;
   whole_members_.reset();
   is_second_copy_ = is_second_copy;
   received_until_ = store_.head();
-  watch_timer_->set(kWatchInterval);
   applied_cut_ = 0;
   const std::string borrowed = folder_ + "/borrowed";
   if (env_.disk.list(borrowed)) {
@@ -90,7 +127,7 @@ Status Keeper::follow(ship::Inbox& inbox, bool is_second_copy) {
   }
   if (is_second_copy || partner().empty()) return {};
   borrower_.emplace(env_, Borrower::Copy{inbox, kept_, image_, layout_, [this] { hold(); }},
-                    *cleaner_, shard_, partner(), borrowed, kJournalsKeptFree * store_.capacity());
+                    *cleaner_, shard_, partner(), borrowed, kept_free_bytes());
   borrower_->follow();
   return {};
 }
@@ -117,24 +154,22 @@ void Keeper::leave(const Error& reason) {
   hold_timer_->cancel();
   rest_timer_.reset();
   const Error why{reason.message.empty() ? "the site is being promoted" : reason.message, EIO};
-  end_views(why);
+  if (last_commit_) last_commit_->end_view(why);
+  end_drill(why);
+  for (auto& [id, caller] : callers_) {
+    if (caller.snapshot) caller.snapshot->end(why);
+  }
   last_commit_.reset();
   received_at_.reset();
   for (auto& [id, caller] : callers_) reply(id, std::unexpected(why));
   role_.renew();
 }
 
-void Keeper::discard_history() {
-  if (window_ && window_->bytes() != 0) window_->discard("the site is promoted");
-}
-
-void Keeper::forget_history() {
-  window_.reset();
+void Keeper::begin_serving() {
+  epoch_ = 0;
+  window_->enter_epoch(UINT64_MAX);
+  window_->end_pledge();
   kept_.follow({});
-  // What is left after a failure is of an earlier epoch, so it is never used.
-  cleaner_->run(
-      [&disk = env_.disk, folder = folder_ + "/history"] { std::ignore = disk.remove(folder); },
-      {});
 }
 
 void Keeper::hold() { hold_timer_->set(kLongestHold); }
@@ -172,7 +207,11 @@ void Keeper::pass_cuts(const ship::Commitment& stored) {
     if (Lsn{held.lsn()} < store_.scheduled()) return;
     proto::Point point = point_of(held);
     *point.mutable_members() = shards;
-    if (!is_second_copy_) window_->on_cut(point, Lsn{held.lsn()}, is_stop);
+    if (!is_second_copy_ && config_.history.window != 0ns && Lsn{held.lsn()} >= past_->earliest()) {
+      window_->on_cut(point, Lsn{held.lsn()}, is_stop,
+                      [&] { return volumes_by_layout(point, false); });
+      watch_soon();
+    }
     offer(point, Lsn{held.lsn()});
   };
   if (image_ && whole_members_ &&
@@ -218,30 +257,84 @@ void Keeper::on_complete(const cut::CompleteCut& cut) {
 proto::Point Keeper::point_of(const ship::proto::HeldCut& held) const {
   proto::Point point;
   *point.mutable_cut() = held.cut().name();
+  point.set_epoch(epoch_);
   point.set_source_lsn(held.source_position().lsn());
   point.set_unix_ms(ship::unix_ms_of(env_.clock, held.cut()));
   return point;
 }
 
-ship::VolumeSizes Keeper::volumes_at(const proto::Point& point) const {
+PastVolumes Keeper::volumes_by_layout(const proto::Point& point, bool with_withheld) const {
   const Lsn lsn{point.has_source_lsn() ? point.source_lsn() : UINT64_MAX};
   const ship::proto::Layout then = ship::layout_at(layout_(), lsn);
-  ship::VolumeSizes sizes;
+  PastVolumes volumes;
   for (const ship::proto::Volume& volume : then.volumes()) {
     const VolumeId id = volume_id(volume.name());
     const auto size = store_.volume_size(id);
     if (!size || !volume.has_whole_from() || has_other_file_(volume)) continue;
-    sizes[id] = std::min(*size, ship::size_of(volume));
+    if (volume.is_withheld() && !with_withheld) continue;
+    proto::PastVolume& past = *volumes.Add();
+    past.set_name(volume.name());
+    past.set_size(std::min(*size, ship::size_of(volume)));
+    past.set_born(volume.born());
+    past.set_reborn_as(store_.reborn_as(id));
+    past.set_serial(origins_.serial_of(id));
   }
-  return sizes;
+  return volumes;
+}
+
+bool Keeper::still_has(const proto::PastVolume& volume) const {
+  const VolumeId id = volume_id(volume.name());
+  const ship::proto::Volume* now = ship::find_volume(layout_(), volume.name());
+  return now != nullptr &&
+         std::ranges::count(config_.shards.at(shard_).volumes, volume.name(),
+                            &config::Volume::name) > 0 &&
+         known_birth(now->born()) == known_birth(volume.born()) &&
+         store_.reborn_as(id) == volume.reborn_as() && store_.volume_size(id) >= volume.size();
+}
+
+bool Keeper::has_changed_unseen(const proto::PastVolume& volume) const {
+  return origins_.serial_of(volume_id(volume.name())) != volume.serial() && still_has(volume) &&
+         origins_.serials.contains(volume_id(volume.name())) &&
+         rule_holds("a-trusted-file-has-no-past");
+}
+
+PastVolumes Keeper::volumes_at(const proto::Point& point) const {
+  if (point.epoch() == epoch_) return volumes_by_layout(point, true);
+  PastVolumes volumes;
+  if (const Window::Step* step = window_->find(point.cut())) {
+    for (const proto::PastVolume& volume : step->volumes) {
+      if (still_has(volume)) *volumes.Add() = volume;
+    }
+  }
+  return volumes;
+}
+
+PastVolumes Keeper::volumes_of_view(const Caller& caller) const {
+  PastVolumes volumes;
+  for (const proto::PastVolume& volume :
+       caller.volumes ? *caller.volumes : volumes_by_layout(caller.snapshot->point(), false)) {
+    if (caller.snapshot->hold()->has(volume_id(volume.name()))) *volumes.Add() = volume;
+  }
+  return volumes;
+}
+
+Status Keeper::check_whole(const wire::CutName& cut) const {
+  const Window::Step* step = window_->find(cut);
+  if (step == nullptr) return fail("its history does not hold cut {}", cut.number());
+  for (const proto::PastVolume& volume : volumes_at(step->point)) {
+    if (step->hold->has(volume_id(volume.name()))) continue;
+    return fail("its history no longer holds cut {} of {}", cut.number(), volume.name());
+  }
+  return {};
 }
 
 void Keeper::offer(const proto::Point& point, Lsn lsn) {
   for (auto& [id, caller] : callers_) {
     if (!caller.awaited || !reaches(point.cut(), *caller.awaited)) continue;
-    const auto snapshot = take_snapshot(point, lsn);
+    const auto snapshot = take_snapshot(point, lsn, caller.pin.is_lasting());
     caller.snapshot = snapshot.value_or(nullptr);
-    if (snapshot && caller.wants_partings) {
+    if (snapshot && inbox_ != nullptr) caller.snapshot->track_changes();
+    if (snapshot && inbox_ != nullptr && caller.pin.with_partings()) {
       caller.awaited.reset();
       go_back_to_kept(id, partings_before(point.cut()));
       continue;
@@ -250,25 +343,51 @@ void Keeper::offer(const proto::Point& point, Lsn lsn) {
   }
 }
 
-Result<std::shared_ptr<Snapshot>> Keeper::take_snapshot(const proto::Point& point, Lsn lsn) {
-  if (lsn < store_.imaged()) return fail("its volumes have passed cut {}", point.cut().number());
+Hold::Terms Keeper::terms_of_view(bool is_lasting) const {
+  Hold::Terms terms{.kind = is_lasting ? Hold::Kind::kSnapshot : Hold::Kind::kView};
+  for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
+    terms.volumes.insert(volume_id(volume.name));
+  }
+  return terms;
+}
+
+Result<std::shared_ptr<Snapshot>> Keeper::take_snapshot(const proto::Point& point, Lsn lsn,
+                                                        bool is_lasting) {
+  if (lsn < past_->earliest()) return fail("its volumes have passed cut {}", point.cut().number());
+  return make_view(past_->hold(lsn, terms_of_view(is_lasting)), point);
+}
+
+std::shared_ptr<Snapshot> Keeper::make_view(const Held& hold, proto::Point point) {
   // The file has no name, so nothing is left of it after a crash.
-  const std::string path = folder_ + "/view";
-  auto scratch = env_.disk.open(path, env::OpenMode::kCreate);
-  TRY(scratch);
-  TRY(env_.disk.remove(path));
+  auto make_scratch = [&disk = env_.disk,
+                       path = folder_ + "/view"]() -> Result<std::shared_ptr<env::File>> {
+    auto scratch = disk.open(path, env::OpenMode::kCreate);
+    TRY(scratch);
+    TRY(disk.remove(path));
+    return scratch;
+  };
   const ViewLimits limits{config_.history.view_size, config_.history.view_memory};
-  if (!watch_timer_->is_set()) watch_timer_->set(kWatchInterval);
+  watch_soon();
   return std::make_shared<Snapshot>(
-      store_, *cleaner_, std::make_shared<View>(std::move(*scratch), limits), lsn, point);
+      store_, *cleaner_, std::make_shared<View>(past_->log(), hold, make_scratch, limits),
+      std::move(point));
+}
+
+bool Keeper::follows_layout(const std::string& name) const {
+  return name == drill_export(volume_of_export(name)) && !drill_volumes_;
 }
 
 Result<std::shared_ptr<nbd::Export>> Keeper::open(const std::string& name) {
+  if (name.starts_with("snapshot-")) return shelf_->open(name);
   const std::string volume = volume_of_export(name);
   if (drill_ && name == drill_export(volume)) {
-    const ship::VolumeSizes sizes = volumes_at(drill_->snapshot().point());
-    const auto size = sizes.find(volume_id(volume));
-    if (size != sizes.end()) return drill_->open(size->first, size->second);
+    const Snapshot& view = drill_->snapshot();
+    for (const proto::PastVolume& past :
+         drill_volumes_ ? *drill_volumes_ : volumes_at(view.point())) {
+      if (past.name() == volume && view.hold()->has(volume_id(volume))) {
+        return drill_->open(volume_id(volume), past.size());
+      }
+    }
     return std::unexpected(Error{"the drill's cut lacks this volume", EPERM});
   }
   const bool has_ended = !drill_ended_because_.empty();
@@ -300,138 +419,6 @@ void Keeper::end_drill(const Error& reason) {
   std::exchange(drill_, nullptr)->snapshot().end({"the drill has ended: " + reason.message, EIO});
 }
 
-// False if there were none. A command's view that takes less than `spared_below` goes on.
-bool Keeper::end_views(const Error& reason, std::uint64_t spared_below) {
-  bool had_any = drill_ != nullptr || (last_commit_ && last_commit_->has_view());
-  if (last_commit_) last_commit_->end_view(reason);
-  end_drill(reason);
-  for (auto& [id, caller] : callers_) {
-    if (!caller.snapshot || !caller.snapshot->health()) continue;
-    if (caller.snapshot->used_bytes() < spared_below) continue;
-    had_any = true;
-    caller.snapshot->end(reason);
-  }
-  return had_any;
-}
-
-void Keeper::watch() {
-  if (drill_) {
-    if (const Status health = drill_->snapshot().health(); !health) end_drill(health.error());
-  }
-  if (inbox_ != nullptr) window_->expire();
-  const bool has_history = inbox_ != nullptr && window_->bytes() != 0;
-  const bool has_views = drill_ || !callers_.empty() || (last_commit_ && last_commit_->has_view());
-  if (has_views || has_history) {
-    yield_to_replication();
-  } else {
-    checks_behind_ = 0;
-  }
-  const bool keeps_history = inbox_ != nullptr && config_.history.window != 0ns;
-  if (has_views || keeps_history) watch_timer_->set(kWatchInterval);
-}
-
-void Keeper::yield_to_replication() {
-  const bool has_history = inbox_ != nullptr && window_->bytes() != 0;
-  const std::uint64_t capacity = store_.capacity();
-  const std::uint64_t free = env_.disk.free_bytes(folder_).value_or(UINT64_MAX);
-  if (store_.space_wanted() != 0 || free < kJournalsKeptFree * capacity) {
-    const std::string reason = "the disk is nearly full, and replication comes first";
-    // A restore's view of a shard that stands still takes nothing, so ending it frees nothing.
-    const std::uint64_t spared = store_.space_wanted() != 0 ? 1 : std::max<std::uint64_t>(free, 1);
-    if (!end_views({reason, ENOSPC}, spared) && has_history) window_->give_up_oldest(reason);
-    return;
-  }
-  // A source may apply whatever is durable; a standby, what is committed.
-  const Lsn limit = image_ ? Lsn{image_->lsn()} : store_.durable();
-  const bool is_behind =
-      store_.applied() < limit && store_.head() - store_.applied() > capacity / 4 * 3;
-  checks_behind_ = is_behind ? std::min(checks_behind_ + 1, kMaxChecksBehind) : 0;
-  if (checks_behind_ == kMaxChecksBehind &&
-      end_views({"the disk is too slow for it, and replication comes first", EIO})) {
-    checks_behind_ = 0;
-  }
-}
-
-std::string Keeper::history_problem() const {
-  if (const std::string loss = window_->loss(); !loss.empty()) {
-    return fmt::format("{} has lost history from inside the window: {}", node_, loss);
-  }
-  if (window_->is_pledged_for(0ns)) {
-    return node_ + " adds no points to the history for up to 10 min, as a `promote --at` has begun";
-  }
-  if (checks_behind_ < kMaxChecksBehind || window_->bytes() == 0) return "";
-  return node_ + " is slow to save old content for the history, and replication waits for that";
-}
-
-std::optional<Lsn> Keeper::source_lsn_of(const wire::CutName& cut) const {
-  const auto point = window_ ? window_->point_at(cut) : std::nullopt;
-  if (!point || !point->has_source_lsn()) return std::nullopt;
-  return Lsn{point->source_lsn()};
-}
-
-std::uint64_t Keeper::pledged_cut() const {
-  return window_ && window_->is_pledged_for(kReserveTime / 2) ? pledged_cut_ : 0;
-}
-
-void Keeper::roll_back(const wire::CutName& cut, Callback<Status> done) {
-  if (cut.number() == 0) return done({});
-  if (!window_) return done(fail("it keeps no history"));
-  auto restore = [this, cut, done = std::move(done)](Result<LayerFiles> layers) mutable {
-    if (!layers) return done(std::unexpected(layers.error()));
-    const auto point = window_->point_at(cut);
-    if (!point) return done(fail("its history does not hold cut {}", cut.number()));
-    // The layers know a volume only by its name, which a later one may have taken.
-    ship::VolumeSizes present = volumes_at(*point);
-    for (auto& [id, size] : present) size = *store_.volume_size(id);
-    rewrite(
-        [present, &disk = env_.disk, layers = std::move(*layers)](store::Image& image) {
-          auto mend = [&](const Extent& extent, ByteView data) {
-            const auto size = present.find(extent.volume);
-            const bool counts = size != present.end() && extent.offset < size->second;
-            if (!counts) return Status{};
-            const std::uint64_t length = std::min(extent.length, size->second - extent.offset);
-            return image.mend({extent.volume, extent.offset, length}, data.substr(0, length));
-          };
-          return replay_backwards(disk, layers, mend);
-        },
-        std::move(done));
-  };
-  when_at_rest([this, cut, restore = std::move(restore)]() mutable {
-    env_.log.info("{}: returning the volumes to cut {}", shard_, cut.number());
-    window_->find(cut, store_.head(), role_.guard(std::move(restore)));
-  });
-}
-
-void Keeper::return_to_kept(const std::vector<WayBack>& cuts, SetAside set_aside,
-                            Callback<Status> done) {
-  if (cuts.empty()) return done({});
-  when_at_rest([this, rollback = kept_.rollback(cuts, std::move(set_aside)),
-                done = std::move(done)]() mutable { rewrite(rollback, std::move(done)); });
-}
-
-// A record that a restart could replay would undo a rollback.
-void Keeper::when_at_rest(Callback<> then) {
-  rest_timer_ = env_.loop.timer([this, then = std::move(then)]() mutable {
-    if (!store_.is_at_rest() && rule_holds("roll-back-at-rest")) {
-      return rest_timer_->set(kRestInterval);
-    }
-    then();
-  });
-  rest_timer_->set(0ns);
-}
-
-void Keeper::rewrite(std::function<Status(store::Image&)> work, Callback<Status> done) {
-  auto outcome = std::make_shared<Status>();
-  store_.run_at(
-      store_.head(),
-      [outcome, work = std::move(work)](store::Image& image) {
-        *outcome = work(image);
-        // Also after a failure: an operator may take the volumes as they are.
-        if (Status synced = image.sync(); !synced) *outcome = std::move(synced);
-      },
-      role_.guard([outcome, done = std::move(done)]() mutable { done(*outcome); }));
-}
-
 Lsn Keeper::committed_lsn() const {
   return inbox_ != nullptr && inbox_->commitment().image ? Lsn{inbox_->commitment().image->lsn()}
                                                          : Lsn{};
@@ -445,16 +432,14 @@ std::uint64_t Keeper::unsaved_bytes(bool only_committed) const {
 void Keeper::describe(admin::proto::ShardStatus& status) const {
   if (received_at_) status.set_silence_ns((env_.clock.boot() - *received_at_).count());
   if (inbox_ != nullptr && config_.history.window != 0ns) {
-    if (!is_second_copy_) {
-      window_->describe(*status.mutable_history());
-      status.mutable_history()->set_problem(history_problem());
-    }
+    if (!is_second_copy_) window_->describe(*status.mutable_history());
     // That is only since when this copy has had it. The layout tells better, unless it was
     // restored.
     for (const ship::proto::Volume& volume : layout_().volumes()) {
       if (volume.restores().empty()) status.mutable_whole_since_cut()->erase(volume.name());
     }
   }
+  describe_problems(status);
   if (!status.has_keeping()) return;
   const bool is_elsewhere =
       std::ranges::any_of(config_.shards.at(shard_).volumes,

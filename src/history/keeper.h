@@ -1,7 +1,8 @@
-// One copy of a shard's views, drill and history, in either role, and the service that orders them.
+// One copy of a shard's snapshots, views, drill and history, in any role, and the service that
+// orders them.
 //
-// When the applier cannot keep up, views end, and replication waits for the history. When the disk
-// is short, views end first and then the oldest points, unless a promotion has been pledged those.
+// When the applier cannot keep up, views end, and replication waits for the rest. When the disk is
+// short, views end first, then points, and last named snapshots, unless they have been pledged.
 // Kept cuts are never given up. Loop thread only.
 #pragma once
 
@@ -9,18 +10,29 @@
 #include <memory>
 #include <set>
 
+#include "compare/comparer.h"
+#include "config/config.h"
 #include "cut/gate.h"
 #include "history/borrower.h"
-#include "history/drill.h"
+#include "history/hold.h"
 #include "history/kept_cuts.h"
 #include "history/last_commit.h"
-#include "history/scan.h"
-#include "history/sending.h"
-#include "history/window.h"
+#include "history/origins.h"
+#include "nbd/backend.h"
 #include "ship/inbox.h"
 #include "wire/callers.h"
 
 namespace tidemark::history {
+
+class Drill;
+class Keeper;
+class Past;
+class Scanner;
+class Sending;
+class Shelf;
+class Window;
+
+using Keepers = std::vector<const Keeper*>;  // Of one node, so they share its disk.
 
 class Keeper {
  public:
@@ -28,8 +40,17 @@ class Keeper {
   using HasOtherFile = std::function<bool(const ship::proto::Volume&)>;
 
   Keeper(env::Env env, store::Store& store, const config::Config& config, std::string node,
-         std::string shard, std::string folder, LayoutSource layout, HasOtherFile has_other_file);
+         std::string shard, std::string folder, LayoutSource layout, HasOtherFile has_other_file,
+         Keepers& neighbours);
   ~Keeper();
+  // Takes up what the disk holds. Call it first, before the store applies anything. Blocks.
+  Status load(Origins origins);
+
+  // A drill's or a snapshot's export. Code ENOENT if there is none of that name.
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& name);
+  // Whether that is of a drill whose cut the present layout describes.
+  bool follows_layout(const std::string& name) const;
+  void describe_problems(admin::proto::ShardStatus& status) const;
 
   // --- At a standby. Call follow() before the inbox sets a limit, and leave() before it goes.
   // The second copy of a promoted source is a standby to a restore alone.
@@ -41,30 +62,27 @@ class Keeper {
   void on_store_progress();
   // The inbox's commitment is durable. Calls `apply`, which lets it act on that, now or very soon.
   void on_stored(const ship::Commitment& stored, Callback<> apply);
-  // A drill's export. Code ENOENT if there is none of that name.
-  Result<std::shared_ptr<nbd::Export>> open(const std::string& name);
   std::string drill_export(const std::string& volume) const;  // Its name, or empty.
 
   // The point that its history was checked back to, and is kept for. Zero if there is none.
   std::uint64_t pledged_cut() const;
 
-  // --- In a promotion that does not go back in it, once that is durable.
-  void discard_history();
   // --- In a promotion, once the journal ends at the apply limit. Returns the volumes to `cut`,
   // durably, or calls back at once if that is no cut. May be repeated after a crash.
   void roll_back(const wire::CutName& cut, Callback<Status> done);
   // The same for kept cuts.
   void return_to_kept(const std::vector<WayBack>& cuts, SetAside set_aside, Callback<Status> done);
-  std::optional<Lsn> source_lsn_of(const wire::CutName& cut) const;  // If that is a point.
+  std::optional<ship::proto::Layout> layout_at(
+      const wire::CutName& cut) const;  // If that is a point.
 
   // --- At a source.
-  void forget_history();
+  void begin_serving();
   void on_complete(const cut::CompleteCut& cut);
   // What its second copies have committed. Null if it feeds none. Their commits do not move the
   // applier, so `apply` is told how far it must come for a view of that cut to be read.
   void follow_second_copies(const wire::CutName* committed, const std::function<void(Lsn)>& apply);
 
-  // Ends every view. The history stays, for roll_back().
+  // Ends every view. The history and the named snapshots stay.
   void leave(const Error& reason);
 
  private:
@@ -72,7 +90,9 @@ class Keeper {
     std::uint64_t request = 0;
     bool owes_reply = false;
     std::optional<wire::CutName> awaited;
-    bool wants_partings = false;
+    proto::Pin pin;
+    bool lists_snapshots = false;
+    std::optional<PastVolumes> volumes;  // Of its view, if the present layout does not tell them.
     Lsn head_at_pin{};
     std::shared_ptr<Snapshot> snapshot;
     std::unique_ptr<Sending> sending;  // These three are of that.
@@ -88,6 +108,8 @@ class Keeper {
   Result<ship::VolumeSizes> sizes_of(
       const google::protobuf::Map<std::uint32_t, std::uint64_t>& asked) const;
   Status compare_view(wire::CallerId id, const proto::Compare& order);
+  void start_drill(wire::CallerId id);
+  Status keep_snapshot(wire::CallerId id, proto::NamedSnapshot about);
   void scan(wire::CallerId id, const proto::Scan& order);
   void repair(wire::CallerId id, const Extent& extent, Bytes content);
   Status lend(wire::CallerId id, const proto::Borrow& order);
@@ -102,7 +124,7 @@ class Keeper {
   void note_applied_cut();
   void hold();
   void release();
-  Status pin(wire::CallerId id, const proto::Pin& pin);
+  Status pin(wire::CallerId id, const proto::Pin& pin, bool is_pledge);
   Status take_view(wire::CallerId id, const Result<std::shared_ptr<Snapshot>>& snapshot);
   Status pin_past(wire::CallerId id, const wire::CutName& cut);
   std::vector<wire::Parting> partings_before(const wire::CutName& cut) const;  // Newest first.
@@ -111,21 +133,39 @@ class Keeper {
   void reserve(const wire::CutName& cut, store::OnBad on_bad, Callback<Status> done);
   void pledge(const wire::CutName& cut, store::OnBad on_bad, Callback<Status> done);
   void offer(const proto::Point& point, Lsn lsn);
-  Result<std::shared_ptr<Snapshot>> take_snapshot(const proto::Point& point, Lsn lsn);
+  Result<std::shared_ptr<Snapshot>> take_snapshot(const proto::Point& point, Lsn lsn,
+                                                  bool is_lasting = false);
+  Hold::Terms terms_of_view(bool is_lasting) const;
+  std::shared_ptr<Snapshot> make_view(const Held& hold, proto::Point point);
   proto::Point point_of(const ship::proto::HeldCut& held) const;
   // The volumes that were whole at the point and still have the same file, with their sizes then.
-  ship::VolumeSizes volumes_at(const proto::Point& point) const;
-  std::string history_problem() const;
+  PastVolumes volumes_at(const proto::Point& point) const;
+  PastVolumes volumes_by_layout(const proto::Point& point, bool with_withheld) const;
+  PastVolumes volumes_of_view(const Caller& caller) const;  // None that is withheld.
+  bool still_has(const proto::PastVolume& volume) const;
+  bool has_changed_unseen(const proto::PastVolume& volume) const;
+  Status check_whole(const wire::CutName& cut) const;  // As a point of the history.
   Lsn committed_lsn() const;
 
+  void end_undone(IsUndone is_undone);
   void when_at_rest(Callback<> then);
   void rewrite(std::function<Status(store::Image&)> work, Callback<Status> done);
 
   std::string id_for_drill_at(std::uint64_t cut) const;
   void end_drill(const Error& reason);
   bool end_views(const Error& reason, std::uint64_t spared_below = 0);
+  std::vector<Snapshot*> views() const;
+  std::uint64_t used_bytes(const Snapshot& view) const;
+  std::uint64_t kept_free_bytes() const;
+  std::uint64_t room_for_snapshots() const;
+  void watch_soon();
   void watch();
-  void yield_to_replication();
+  bool stops_for_space() const;
+  void yield_space();
+  void yield_snapshot(const std::string& reason);
+  void yield_time();
+  std::string history_problem() const;
+  std::string snapshot_problem() const;
 
   env::Env env_;
   store::Store& store_;
@@ -135,7 +175,13 @@ class Keeper {
   std::string folder_;
   LayoutSource layout_;
   HasOtherFile has_other_file_;
+  Keepers& neighbours_;  // With this one.
+  Origins origins_;
   std::unique_ptr<env::Worker> cleaner_;
+  std::unique_ptr<Past> past_;
+  std::unique_ptr<Window> window_;
+  std::unique_ptr<Shelf> shelf_;
+  std::uint64_t epoch_ = 0;  // Whose cuts the layout describes, as a standby's. Or else zero.
   const ship::Inbox* inbox_ = nullptr;
   std::optional<ship::proto::HeldCut> image_;   // The cut at the apply limit.
   std::uint64_t applied_cut_ = 0;               // The volumes have reached it.
@@ -146,9 +192,9 @@ class Keeper {
   std::optional<LastCommit> last_commit_;
   wire::CutName newest_complete_;
   Lsn newest_complete_lsn_{};
-  std::unique_ptr<Window> window_;
   std::uint64_t pledged_cut_ = 0;
   std::shared_ptr<Drill> drill_;
+  std::optional<PastVolumes> drill_volumes_;  // As Caller::volumes.
   std::string drill_id_;
   std::string drill_ended_because_;
   std::set<std::uint64_t> written_drills_;  // The cuts of ended drills that were written to.
@@ -165,6 +211,11 @@ class Keeper {
   std::unique_ptr<env::Timer> watch_timer_;
   std::unique_ptr<env::Timer> rest_timer_;
   int checks_behind_ = 0;
+  int checks_saving_ = 0;  // Of those.
+  // At the last check.
+  std::uint64_t free_bytes_ = UINT64_MAX;
+  std::uint64_t log_bytes_ = UINT64_MAX;
+  bool log_has_grown_ = false;
   wire::Callers<proto::Request> service_;
   Lifetime role_;
 };

@@ -6,6 +6,10 @@
 #include "history/disputed.h"
 #include "history/keeper.h"
 #include "history/protocol.h"
+#include "history/scan.h"
+#include "history/sending.h"
+#include "history/shelf.h"
+#include "history/window.h"
 #include "ship/layout.h"
 #include "store/lull.h"
 #include "wire/images.h"
@@ -33,6 +37,7 @@ void Keeper::on_request(wire::CallerId id, const proto::Request& request, Bytes 
   }
   caller.request = request.id();
   caller.owes_reply = true;
+  caller.lists_snapshots = request.lists_snapshots();
   if (const Status taken = obey(id, request, std::move(body)); !taken) {
     reply(id, std::unexpected(taken.error()));
   }
@@ -41,8 +46,8 @@ void Keeper::on_request(wire::CallerId id, const proto::Request& request, Bytes 
 // Replies, now or later, unless it fails.
 Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body) {
   TRY(wire::check_format("the command's protocol", request.version(), kVersion));
-  const bool reads_the_past =
-      request.pin().has_back_to() || request.has_read() || request.has_borrow();
+  const bool reads_the_past = request.pin().has_back_to() || request.pin().snapshot() != 0 ||
+                              request.has_read() || request.has_borrow();
   if (request.has_bookmark() && service_.peer(id).is_operator) {
     bookmark_ = request.bookmark();
     bookmark_ends_at_ = env_.clock.boot() + kBookmarkLife;
@@ -51,8 +56,7 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
   proto::Reply answer;
   if (request.order_case() == proto::Request::ORDER_NOT_SET) {
     Bytes members;
-    for (proto::Point& point :
-         inbox_ != nullptr ? window_->points() : std::vector<proto::Point>{}) {
+    for (proto::Point& point : window_->points()) {
       const Bytes before = std::exchange(members, point.members().SerializeAsString());
       point.mutable_members();
       if (before == members) point.clear_members();
@@ -62,7 +66,7 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
              !(reads_the_past && service_.peer(id).name == partner())) {
     return fail("only an operator's certificate may give orders");
   } else if (request.has_pin()) {
-    return pin(id, request.pin());
+    return pin(id, request.pin(), request.is_pledge());
   } else if (request.has_scan() || request.has_read() || request.has_send() ||
              request.has_compare()) {
     return use_view(id, request, {});
@@ -72,7 +76,12 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
     }
     end_drill({"it was stopped"});
     drill_ended_because_.clear();
-  } else if (inbox_ == nullptr) {
+  } else if (request.has_delete_snapshots()) {
+    shelf_->remove(request.delete_snapshots(), [this, id](const Status& gone) { reply(id, gone); });
+    watch_soon();
+    return {};
+  } else if (inbox_ == nullptr && !(callers_.at(id).volumes &&
+                                    (request.has_start_drill() || request.has_keep_snapshot()))) {
     return fail("it is not a standby");
   } else if (request.has_borrow()) {
     return lend(id, request.borrow());
@@ -103,17 +112,10 @@ Status Keeper::use_view(wire::CallerId id, const proto::Request& request, Bytes 
   TRY(snapshot->health());
   if (request.has_start_drill()) {
     if (drill_) return fail("another drill is running");
-    const wire::CutName cut = snapshot->point().cut();
-    drill_id_ = id_for_drill_at(cut.number());
-    drill_ = std::make_shared<Drill>(
-        std::move(snapshot),
-        partner().empty() ? nullptr : std::make_unique<PartnerView>(env_, shard_, partner(), cut));
-    drill_ended_because_.clear();
-    env_.log.info("{}: {} starts a drill at cut {}", shard_, service_.peer(id).name,
-                  drill_->snapshot().point().cut().number());
-    reply(id, {});
+    start_drill(id);
     return {};
   }
+  if (request.has_keep_snapshot()) return keep_snapshot(id, request.keep_snapshot());
   const store::OnBad on_bad = on_bad_of(request);
   if (request.has_send()) return send_view(id, request.send(), on_bad);
   if (request.has_compare()) return compare_view(id, request.compare());
@@ -133,9 +135,60 @@ Status Keeper::use_view(wire::CallerId id, const proto::Request& request, Bytes 
       content ? send(id, {}, std::move(*content)) : reply(id, std::unexpected(content.error()));
     });
   } else {
+    if (!snapshot->tracks_changes()) return fail("a view of the past mends nothing");
     TRY(store::check_unmarked(extent.volume, extent.offset, body));
     repair(id, extent, std::move(body));
   }
+  return {};
+}
+
+void Keeper::start_drill(wire::CallerId id) {
+  Caller& caller = callers_.at(id);
+  const wire::CutName cut = caller.snapshot->point().cut();
+  caller.snapshot->stop_tracking();
+  shelf_->let_go_of(*caller.snapshot);
+  proto::Pin same;
+  *same.mutable_back_to() = cut;
+  same.set_snapshot(caller.pin.snapshot());
+  drill_volumes_ = caller.volumes;
+  drill_id_ = id_for_drill_at(cut.number());
+  drill_ = std::make_shared<Drill>(std::move(caller.snapshot),
+                                   PartnerView::of(env_, shard_, partner(), same),
+                                   Drill::Access::kWritable);
+  drill_ended_because_.clear();
+  env_.log.info("{}: {} starts a drill at cut {}", shard_, service_.peer(id).name, cut.number());
+  reply(id, {});
+}
+
+Status Keeper::keep_snapshot(wire::CallerId id, proto::NamedSnapshot about) {
+  const Caller& caller = callers_.at(id);
+  const Held hold = caller.snapshot->hold();
+  if (hold->terms().kind == Hold::Kind::kView) return fail("its view was not made to last");
+  free_bytes_ = env_.disk.free_bytes(folder_).value_or(UINT64_MAX);
+  if (room_for_snapshots() == 0) return fail("its disk has no room for a snapshot");
+  const std::int64_t listed_at = about.point().unix_ms();
+  *about.mutable_point() = caller.snapshot->point();
+  if (listed_at != 0) about.mutable_point()->set_unix_ms(listed_at);
+  about.clear_volumes();
+  const auto& configured = config_.shards.at(shard_).volumes;
+  for (const proto::PastVolume& volume : volumes_of_view(caller)) {
+    const auto known = std::ranges::find(configured, volume.name(), &config::Volume::name);
+    if (known != configured.end() && std::ranges::count(about.databases(), known->database) > 0) {
+      *about.add_volumes() = volume;
+    }
+  }
+  env_.log.info("{}: {} keeps cut {} as snapshot {}", shard_, service_.peer(id).name,
+                about.point().cut().number(), about.name());
+  caller.snapshot->run(
+      0,
+      [hold, recorder = past_->recorder()](View&, store::Image&) {
+        return recorder->reach(hold->lsn());
+      },
+      [this, id, about = std::move(about)](const Status& durable) {
+        if (!durable) return reply(id, durable);
+        shelf_->keep(about, callers_.at(id).snapshot,
+                     [this, id](const Status& kept) { reply(id, kept); });
+      });
   return {};
 }
 
@@ -226,36 +279,42 @@ void Keeper::repair(wire::CallerId id, const Extent& extent, Bytes content) {
   for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
     if (volume_id(volume.name) == extent.volume) version.volume = volume.name;
   }
-  auto work = [=, &disk = env_.disk, folder = folder_, content = std::move(content)](
-                  View& view, store::Image& image) mutable -> Status {
+  auto work = [=, &disk = env_.disk, folder = folder_, recorder = past_->recorder(),
+               content = std::move(content)](View& view, store::Image& image) mutable -> Status {
     if (auto held = view.read(image, extent); held && rule_holds("keep-what-a-repair-replaces")) {
       version.content = std::move(*held);
       TRY(set_aside(disk, folder, version));
     }
-    return view.mend(image, extent, content);
+    return view.mend(image, extent, content, *recorder);
   };
   callers_.at(id).snapshot->run(kTurnBytes, std::move(work),
                                 [this, id](const Status& mended) { reply(id, mended); });
 }
 
-Status Keeper::pin(wire::CallerId id, const proto::Pin& pin) {
+Status Keeper::pin(wire::CallerId id, const proto::Pin& pin, bool is_pledge) {
   Caller& caller = callers_.at(id);
   caller.head_at_pin = store_.head();
   caller.answerer = {};
   caller.scanner.reset();
   caller.sending.reset();
   caller.snapshot.reset();
+  caller.volumes.reset();
+  caller.pin = pin;
+  if (pin.snapshot() != 0) {
+    return take_view(id, shelf_->view_of(pin.snapshot(), is_pledge, caller.volumes.emplace()));
+  }
   const bool awaits_limit =
       store_.imaged() < store_.scheduled() && image_ && Lsn{image_->lsn()} >= store_.scheduled();
   if (awaits_limit) return fail("it is starting");
   if (pin.has_back_to()) return pin_past(id, pin.back_to());
   if (pin.as_applied() && inbox_ != nullptr) return fail("it is a standby");
-  if (pin.as_applied()) return take_view(id, take_snapshot({}, store_.scheduled()));
+  if (pin.as_applied()) {
+    return take_view(id, take_snapshot({}, std::max(store_.scheduled(), past_->earliest())));
+  }
   if (pin.at_last_commit() && !last_commit_) return fail("it feeds no second copy");
   if (pin.at_last_commit()) return take_view(id, last_commit_->view());
   if (inbox_ == nullptr && newest_complete_.number() == 0) return fail("it is not replicating");
   caller.awaited = pin.not_before();
-  caller.wants_partings = pin.with_partings() && inbox_ != nullptr;
   if (image_) offer(point_of(*image_), Lsn{image_->lsn()});
   release();
   return {};
@@ -268,45 +327,25 @@ Status Keeper::take_view(wire::CallerId id, const Result<std::shared_ptr<Snapsho
   return {};
 }
 
-// A view of the present takes over where the layers end.
 Status Keeper::pin_past(wire::CallerId id, const wire::CutName& cut) {
-  if (!image_) return fail("it holds no image");
-  if (const auto* whole = inbox_->commitment().whole();
-      whole && wire::cut_of(whole->cut().name()) == wire::cut_of(cut)) {
+  Caller& caller = callers_.at(id);
+  if (inbox_ == nullptr && epoch_ != 0) return fail("it is changing its role");
+  const auto* whole = image_ && !caller.pin.is_lasting() ? inbox_->commitment().whole() : nullptr;
+  if (whole != nullptr && wire::cut_of(whole->cut().name()) == wire::cut_of(cut)) {
+    // A view of the present takes over where that cut's layer ends.
     const auto snapshot = take_snapshot(point_of(*whole), Lsn{image_->lsn()});
     TRY(snapshot);
-    callers_.at(id).snapshot = *snapshot;
+    caller.snapshot = *snapshot;
     std::vector<wire::Parting> back;
     if (whole->lsn() != image_->lsn()) *back.emplace_back().mutable_cut() = cut;
     go_back_to_kept(id, back);
     return {};
   }
-  const auto point = window_->point_at(cut);
-  if (!point) return fail("its history does not hold cut {}", cut.number());
-  const auto snapshot = take_snapshot(*point, Lsn{image_->lsn()});
-  TRY(snapshot);
-  callers_.at(id).snapshot = *snapshot;
-
-  auto on_indexed = [this, id](Result<OlderContent> older) {
-    if (!older) return reply(id, std::unexpected(older.error()));
-    if (!callers_.contains(id)) return;
-    auto go_back = [older = std::move(*older)](View& view, store::Image&) mutable {
-      view.go_back(std::move(older));
-      return view.health();
-    };
-    callers_.at(id).snapshot->run(kTurnBytes, std::move(go_back),
-                                  [this, id](const Status& status) { reply(id, status); });
-  };
-  auto on_found = [this, on_indexed](Result<LayerFiles> layers) {
-    cleaner_->compute(
-        [&disk = env_.disk, layers, most = config_.history.view_memory]() -> Result<OlderContent> {
-          TRY(layers);
-          return index_layers(disk, *layers, most);
-        },
-        role_.guard(on_indexed));
-  };
-  window_->find(cut, Lsn{image_->lsn()}, role_.guard(on_found));
-  return {};
+  const Window::Step* step = window_->find(cut);
+  if (step == nullptr) return fail("its history does not hold cut {}", cut.number());
+  if (step->point.epoch() != epoch_) caller.volumes = volumes_at(step->point);
+  const Held hold = past_->log()->hold_like(*step->hold, terms_of_view(caller.pin.is_lasting()));
+  return take_view(id, make_view(hold, window_->point_of(*step)));
 }
 
 std::vector<wire::Parting> Keeper::partings_before(const wire::CutName& cut) const {
@@ -333,12 +372,13 @@ void Keeper::go_back_to_kept(wire::CallerId id, const std::vector<wire::Parting>
 
 void Keeper::reply_reserved(wire::CallerId id, const wire::CutName& cut, const Status& outcome) {
   if (!outcome) return reply(id, outcome);
-  const auto point = window_->point_at(cut);
-  if (!point) return reply(id, fail("its history does not hold cut {}", cut.number()));
-  const ship::VolumeSizes whole = volumes_at(*point);
+  if (const Status kept = check_whole(cut); !kept) return reply(id, kept);
+  const PastVolumes whole = volumes_at(window_->find(cut)->point);
   proto::Reply answer;
   for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
-    if (!whole.contains(volume_id(volume.name))) answer.add_lacking(volume.name);
+    if (std::ranges::count(whole, volume.name, &proto::PastVolume::name) == 0) {
+      answer.add_lacking(volume.name);
+    }
   }
   send(id, std::move(answer));
 }
@@ -349,32 +389,24 @@ void Keeper::reserve(const wire::CutName& cut, store::OnBad on_bad, Callback<Sta
     window_->reserve(kReserveTime);
     done(sound);
   };
-  auto on_found = [this, on_bad,
-                   on_checked = std::move(on_checked)](Result<LayerFiles> layers) mutable {
-    cleaner_->compute(
-        [&disk = env_.disk, layers, on_bad]() -> Status {
-          TRY(layers);
-          return replay_backwards(disk, *layers, [&](const Extent& extent, ByteView data) {
-            return on_bad == store::OnBad::kMark
-                       ? Status{}
-                       : store::check_unmarked(extent.volume, extent.offset, data);
-          });
-        },
-        role_.guard(std::move(on_checked)));
-  };
-  window_->find(cut, Lsn{}, role_.guard(std::move(on_found)));
+  if (const Status kept = check_whole(cut); !kept) return on_checked(kept);
+  cleaner_->compute(
+      [log = past_->log(), hold = window_->find(cut)->hold, on_bad] {
+        return Rewind(log, hold).replay([&](const Extent& extent, ByteView data) {
+          return on_bad == store::OnBad::kMark
+                     ? Status{}
+                     : store::check_unmarked(extent.volume, extent.offset, data);
+        });
+      },
+      role_.guard(std::move(on_checked)));
 }
 
 // The check may take long, so the pledge comes after it, and then the point is looked up again.
 void Keeper::pledge(const wire::CutName& cut, store::OnBad on_bad, Callback<Status> done) {
-  auto on_found = [this, cut, done = std::move(done)](const Result<LayerFiles>& layers) mutable {
-    if (!layers) return done(std::unexpected(layers.error()));
-    pledged_cut_ = cut.number();
-    done({});
-  };
-  auto on_pledged = [this, cut, on_found = std::move(on_found)](const Status& stored) mutable {
-    if (!stored) return on_found(std::unexpected(stored.error()));
-    window_->find(cut, Lsn{}, role_.guard(std::move(on_found)));
+  auto on_pledged = [this, cut, done = std::move(done)](const Status& stored) mutable {
+    const Status kept = stored ? check_whole(cut) : stored;
+    if (kept) pledged_cut_ = cut.number();
+    done(kept);
   };
   reserve(cut, on_bad, [this, on_pledged = std::move(on_pledged)](const Status& sound) mutable {
     sound ? window_->pledge(kReserveTime, role_.guard(std::move(on_pledged))) : on_pledged(sound);
@@ -399,6 +431,10 @@ void Keeper::send(wire::CallerId id, proto::Reply message, Bytes body) {
     *message.mutable_bookmark() = bookmark_;
   }
   if (caller.snapshot) *message.mutable_pinned() = caller.snapshot->point();
+  if (caller.snapshot && (caller.pin.is_lasting() || caller.pin.has_back_to() || caller.volumes)) {
+    *message.mutable_volumes() = volumes_of_view(caller);
+  }
+  if (caller.lists_snapshots) shelf_->describe(*message.mutable_state());
   service_.send(id, wire::pack(message, std::move(body)));
 }
 
@@ -443,6 +479,8 @@ proto::State Keeper::state_of_standby() const {
       std::to_underlying(ship::reach_of(inbox_->newest()));
   state.set_history_bytes(window_->bytes());
   state.set_is_outsider(!wire::is_member(inbox_->commitment().record, shard_));
+  state.set_is_left_behind(
+      wire::is_left_behind(inbox_->commitment().record, wire::shard_id(shard_)));
   if (!image_) return state;
   describe_volumes(Lsn{image_->source_position().lsn()}, state);
   describe_partings(state);
@@ -475,7 +513,13 @@ proto::State Keeper::state() const {
     *state.mutable_drill()->mutable_point() = drill_->snapshot().point();
     state.mutable_drill()->set_id(drill_id_);
     state.mutable_drill()->set_written_bytes(drill_->written_bytes());
-    state.mutable_drill()->set_used_bytes(drill_->snapshot().used_bytes());
+    state.mutable_drill()->set_used_bytes(used_bytes(drill_->snapshot()));
+    auto& lacking = *state.mutable_drill()->mutable_point()->mutable_evicted();
+    for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
+      if (drill_volumes_ && !drill_->snapshot().hold()->has(volume_id(volume.name))) {
+        *lacking.Add() = volume.name;
+      }
+    }
   }
   state.set_drill_ended_because(drill_ended_because_);
   return state;

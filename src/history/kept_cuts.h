@@ -9,8 +9,7 @@
 #include <memory>
 
 #include "admin/admin.pb.h"
-#include "history/layer.h"
-#include "history/rewind.h"
+#include "history/kept_layers.h"
 #include "history/unwind.h"
 #include "ship/inbox.h"
 

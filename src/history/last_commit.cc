@@ -1,6 +1,7 @@
 #include "history/last_commit.h"
 
 #include "base/rules.h"
+#include "history/snapshot.h"
 #include "wire/pack.h"
 
 namespace tidemark::history {
@@ -52,6 +53,8 @@ Result<std::shared_ptr<Snapshot>> LastCommit::view() {
   view_ = taken.value_or(nullptr);
   return taken;
 }
+
+bool LastCommit::has_view() const { return view_ && view_->health(); }
 
 void LastCommit::end_view(const Error& reason) {
   if (view_) view_->end(reason);

@@ -6,9 +6,12 @@
 #include <deque>
 
 #include "cut/gate.h"
-#include "history/snapshot.h"
+#include "history/history.pb.h"
+#include "store/store.h"
 
 namespace tidemark::history {
+
+class Snapshot;
 
 class LastCommit {
  public:
@@ -24,8 +27,8 @@ class LastCommit {
   std::optional<cut::CompleteCut> cut() const;
   // Taken by itself once commits stall, since the applier may soon pass the cut.
   Result<std::shared_ptr<Snapshot>> view();
-  bool has_view() const { return view_ && view_->health(); }
-  bool is_view(const Snapshot& snapshot) const { return &snapshot == view_.get(); }
+  bool has_view() const;
+  Snapshot& taken_view() const { return *view_; }
   void end_view(const Error& reason);
 
  private:

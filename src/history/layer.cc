@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include <array>
-#include <bit>
 #include <cerrno>
 
 #include "base/rules.h"
@@ -15,75 +13,63 @@ namespace tidemark::history {
 namespace {
 
 // The header and the two seals have a page each, so that writing one cannot tear another.
-constexpr std::uint64_t kPageBytes = 4 * kKiB;
-constexpr std::uint64_t kFirstEntry = 3 * kPageBytes;
+constexpr std::uint64_t kFirstEntry = 3 * kFilePageBytes;
 constexpr int kMaxEntryPieces = 4096;
-constexpr std::uint64_t kMaxFrameBytes = 256 * kKiB;
 
-struct FrameHead {
-  std::uint64_t length = 0;
-  std::uint64_t hash = 0;  // Seeded with the frame's offset.
-};
-using FrameHeadBytes = std::array<char, sizeof(FrameHead)>;
+std::uint32_t format_of(const proto::LayerHeader& header) { return header.number() == 0 ? 1 : 2; }
 
-Bytes frame(const google::protobuf::MessageLite& message, std::uint64_t at) {
-  const Bytes body = message.SerializeAsString();
-  const auto head = std::bit_cast<FrameHeadBytes>(
-      FrameHead{body.size(), XXH3_64bits_withSeed(body.data(), body.size(), at)});
-  return Bytes(head.data(), head.size()) + body;
-}
-
-// Gives where the frame ends.
-Result<std::uint64_t> read_frame(env::File& file, std::uint64_t at,
-                                 google::protobuf::MessageLite& message) {
-  FrameHeadBytes bytes{};
-  TRY(file.read(at, bytes));
-  const auto head = std::bit_cast<FrameHead>(bytes);
-  Bytes body(std::min(head.length, kMaxFrameBytes), '\0');
-  TRY(file.read(at + bytes.size(), body));
-  if (XXH3_64bits_withSeed(body.data(), body.size(), at) != head.hash ||
-      !message.ParseFromString(body)) {
-    return fail("the history is damaged at byte {} of one of its files", at);
-  }
-  return at + bytes.size() + body.size();
-}
-
-std::uint64_t slot_at(std::uint64_t slot) { return (1 + slot) * kPageBytes; }
+std::uint64_t slot_at(std::uint64_t slot) { return (1 + slot) * kFilePageBytes; }
 
 auto order_of(const proto::LayerSeal& seal) { return std::pair(seal.length(), seal.covered_lsn()); }
 
 }  // namespace
 
-std::string Layer::name_of(std::uint64_t cut_number) { return fmt::format("{:020}", cut_number); }
+std::string Layer::name_of(std::uint64_t number) { return fmt::format("{:020}", number); }
 
-Result<Layer> Layer::create(env::Disk& disk, const std::string& folder, proto::LayerHeader header) {
+std::uint64_t Layer::number() const {
+  return format_of(header_) == 1 ? header_.point().cut().number() : header_.number();
+}
+
+// In whole pages, each block can be freed by itself.
+std::uint64_t Layer::content_begin(std::uint64_t frame_end) const {
+  return format_of(header_) == 1 ? frame_end : whole_pages(frame_end);
+}
+
+Result<Layer> Layer::create(env::Disk& disk, const std::string& folder, proto::LayerHeader header,
+                            Lsn covered) {
   Layer layer;
   const auto file = disk.open(folder + "/new", env::OpenMode::kCreate);
   TRY(file);
   layer.file_ = *file;
   layer.header_ = std::move(header);
-  layer.header_.set_format(kVersion);
+  layer.header_.set_format(format_of(layer.header_));
   layer.written_ = kFirstEntry;
   layer.seal_.set_length(kFirstEntry);
   TRY(layer.file_->resize(0));
   TRY(layer.file_->resize(kFirstEntry));
   proto::LayerHeader page = layer.header_;
-  if (page.point().has_members()) {
-    proto::LayerEntry first;
+  proto::LayerEntry first;
+  if (format_of(page) == 2) {
+    first.mutable_header()->Swap(&page);
+    page.set_format(2);
+    page.set_number(layer.number());
+  } else if (page.point().has_members()) {
     first.set_allocated_members(page.mutable_point()->release_members());
     page.set_has_members_entry(true);
+  }
+  if (first.has_header() || first.has_members()) {
     const Bytes entry = frame(first, kFirstEntry);
     TRY(layer.file_->write(kFirstEntry, entry));
     layer.seal_.set_length(layer.written_ += entry.size());
   }
   TRY(layer.file_->write(0, frame(page, 0)));
-  TRY(layer.seal(Lsn{layer.header_.lsn()}));
+  TRY(layer.seal(std::max(covered, Lsn{layer.header_.lsn()})));
   TRY(layer.take_name(disk, folder));
   return layer;
 }
 
 Status Layer::take_name(env::Disk& disk, const std::string& folder) const {
-  TRY(disk.rename(folder + "/new", folder + "/" + name_of(header_.point().cut().number())));
+  TRY(disk.rename(folder + "/new", folder + "/" + name_of(number())));
   return disk.sync_folder(folder);
 }
 
@@ -121,11 +107,12 @@ Result<Layer> Layer::open(env::Disk& disk, const std::string& path) {
   TRY(file);
   layer.file_ = *file;
   TRY(read_frame(*layer.file_, 0, layer.header_));
-  TRY(wire::check_format(path, layer.header_.format(), kVersion));
-  if (layer.header_.has_members_entry()) {
+  TRY(wire::check_format(path, layer.header_.format(), format_of(layer.header_)));
+  if (layer.header_.has_members_entry() || format_of(layer.header_) == 2) {
     proto::LayerEntry first;
     TRY(read_frame(*layer.file_, kFirstEntry, first));
-    *layer.header_.mutable_point()->mutable_members() = first.members();
+    if (first.has_members()) *layer.header_.mutable_point()->mutable_members() = first.members();
+    if (first.has_header()) layer.header_ = first.header();
   }
   for (const std::uint64_t slot : {0U, 1U}) {
     proto::LayerSeal seal;
@@ -145,7 +132,7 @@ Result<Layer> Layer::open(env::Disk& disk, const std::string& path) {
   return layer;
 }
 
-Status Layer::recover_tail() {
+Status Layer::read_tail() {
   while (true) {
     const Status whole = read_entry(written_, [](const Extent&, ByteView) { return Status{}; });
     if (is_disk_error(whole) && rule_holds("a-failed-read-is-no-tear")) return whole;
@@ -154,6 +141,11 @@ Status Layer::recover_tail() {
     TRY(entry);
     written_ = entry->end;
   }
+  return {};
+}
+
+Status Layer::recover_tail() {
+  TRY(insist([this] { return read_tail(); }));
   TRY(file_->resize(written_));
   TRY(file_->sync());
   return seal(covered());
@@ -169,11 +161,19 @@ Status Layer::add(const Extent& extent, ByteView data) {
 
 Status Layer::flush() {
   if (pending_.hashes().empty()) return {};
-  const Bytes entry = frame(pending_, written_) + pending_data_;
+  Bytes entry = frame(pending_, written_);
+  if (!pending_data_.empty()) entry.resize(content_begin(written_ + entry.size()) - written_);
+  entry += pending_data_;
   TRY(file_->write(written_, entry));
   written_ += entry.size();
   pending_.Clear();
   pending_data_.clear();
+  return {};
+}
+
+Status Layer::write_out() {
+  TRY(flush());
+  seal_.set_length(written_);
   return {};
 }
 
@@ -237,6 +237,7 @@ Result<Layer::Entry> Layer::entry_at(std::uint64_t at) const {
     const std::uint64_t hash = *next_hash++;
     Patch patch{.length = extent.length};
     if (!is_zero) {
+      if (entry.end == *data_at) entry.end = content_begin(entry.end);
       patch = {extent.length, file_.get(), entry.end, hash,
                static_cast<std::uint32_t>(extent.length)};
       entry.end += extent.length;
@@ -247,12 +248,13 @@ Result<Layer::Entry> Layer::entry_at(std::uint64_t at) const {
   return entry;
 }
 
-Result<std::vector<std::uint64_t>> Layer::list(std::uint64_t end, EntryVisitor visit) const {
+Result<std::vector<std::uint64_t>> Layer::list(std::uint64_t end, EntryVisitor visit,
+                                               std::uint64_t from) const {
   std::vector<std::uint64_t> places;
-  for (std::uint64_t at = kFirstEntry, started = at; at < end;) {
+  for (std::uint64_t at = std::max(from, kFirstEntry), started = at; at < end;) {
     // Each entry says where the next is, so only reading it all spares a wait for each.
-    const std::uint64_t from = std::exchange(started, std::min(at + kAheadBytes, end));
-    file_->prefetch({from, started - from});
+    const std::uint64_t unread = std::exchange(started, std::min(at + kAheadBytes, end));
+    file_->prefetch({unread, started - unread});
     const auto entry = entry_at(at);
     TRY(entry);
     TRY(visit(entry->parts));

@@ -1,5 +1,5 @@
-// One file of the history: what the volumes held at a point, wherever they were overwritten before
-// the next point. Where entries overlap, the first is right. See docs/formats/history.md.
+// One file of old content: what the volumes held when it began, wherever they were overwritten
+// while it was the newest. Where entries overlap, the first is right. See docs/formats/history.md.
 //
 // Every call blocks. A layer is used from one thread at a time.
 #pragma once
@@ -7,36 +7,34 @@
 #include <memory>
 #include <string>
 
+#include "history/frames.h"
 #include "history/history.pb.h"
 #include "history/old_content.h"
 #include "history/patchwork.h"
 
 namespace tidemark::history {
 
-// As opposed to a fault in what the disk returned: it may be gone at the next try.
-template <typename T>
-bool is_disk_error(const Result<T>& result) {
-  return !result && result.error().code != 0;
-}
-
 class Layer {
  public:
   using EntryVisitor = absl::FunctionRef<Status(const std::vector<Patchwork::Part>&)>;
 
-  // The file appears whole, and is durable when this returns.
-  static Result<Layer> create(env::Disk& disk, const std::string& folder,
-                              proto::LayerHeader header);
+  // The file appears whole, and is durable when this returns. It has format 2 if it has a number.
+  static Result<Layer> create(env::Disk& disk, const std::string& folder, proto::LayerHeader header,
+                              Lsn covered = {});
   static Result<Layer> open(env::Disk& disk, const std::string& path);
-  static std::string name_of(std::uint64_t cut_number);
+  static std::string name_of(std::uint64_t number);
 
   const proto::LayerHeader& header() const { return header_; }
+  std::uint64_t number() const;  // In its name.
   const std::shared_ptr<env::File>& file() const { return file_; }
   std::uint64_t length() const { return seal_.length(); }
   Lsn covered() const { return Lsn{seal_.covered_lsn()}; }
 
   // Takes in the whole entries that follow the seal, and cuts off a torn one. Call before add().
   Status recover_tail();
+  Status read_tail();                               // The part of that which only reads.
   Status add(const Extent& extent, ByteView data);  // As a PieceVisitor.
+  Status write_out();                               // All that was added can be read.
   Status sync();                                    // All that was added is durable.
   Status seal(Lsn covered);                         // The same, and so is the seal.
   Status drop_unsynced();  // After one of those has failed, it can go on once this succeeds.
@@ -48,7 +46,9 @@ class Layer {
   Status put_back(env::Disk& disk, const std::string& folder);
 
   // Visits the entries up to `end`, oldest first, and gives where each begins. Checks no content.
-  Result<std::vector<std::uint64_t>> list(std::uint64_t end, EntryVisitor visit) const;
+  // `from` is zero, or an earlier `end`.
+  Result<std::vector<std::uint64_t>> list(std::uint64_t end, EntryVisitor visit,
+                                          std::uint64_t from = 0) const;
   // Reads and checks the content of the entry at `at`.
   Status read_entry(std::uint64_t at, PieceVisitor visit) const;
   // Reads about `bytes` of entries from `at` on, and gives where to go on. Zero is the beginning.
@@ -61,6 +61,7 @@ class Layer {
   };
 
   Result<Entry> entry_at(std::uint64_t at) const;
+  std::uint64_t content_begin(std::uint64_t frame_end) const;
   Status take_name(env::Disk& disk, const std::string& folder) const;
   Status flush();
   Status write_seal();

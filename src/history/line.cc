@@ -59,6 +59,15 @@ Status check_all(const Answers& answers) {
   return fail("{}{}", first->error().message, more == 0 ? "" : fmt::format(" (and {} more)", more));
 }
 
+wire::CutName highest_commit(const Answers& answers, wire::CutName known) {
+  for (const auto& answer : answers) {
+    if (answer && answer->reply.state().newest().number() > known.number()) {
+      known = answer->reply.state().newest();
+    }
+  }
+  return known;
+}
+
 SiteLines::SiteLines(env::Env env, const config::Config& config,
                      const std::vector<std::string>& sites) {
   for (const std::string& site : sites) {
@@ -70,8 +79,9 @@ SiteLines::SiteLines(env::Env env, const config::Config& config,
   }
 }
 
-void SiteLines::describe(Callback<Answers> done) const {
-  ask_all(all_, {}, kFirstPatience + kPatiencePerHandshake * std::ssize(all_), std::move(done));
+void SiteLines::describe(Callback<Answers> done, const proto::Request& request) const {
+  ask_all(all_, request, kFirstPatience + kPatiencePerHandshake * std::ssize(all_),
+          std::move(done));
 }
 
 }  // namespace tidemark::history

@@ -47,6 +47,8 @@ void ask_all(const Lines& lines, const proto::Request& request, Nanos patience,
              Callback<Answers> done, const Bytes& body = {});
 // Fails with the first error, and says how many more there are.
 Status check_all(const Answers& answers);
+// Of `known` and what the copies that answered take to be committed.
+wire::CutName highest_commit(const Answers& answers, wire::CutName known);
 
 // A line to every copy of every shard in some sites.
 class SiteLines {
@@ -54,7 +56,7 @@ class SiteLines {
   SiteLines(env::Env env, const config::Config& config, const std::vector<std::string>& sites);
   const Lines& all() const { return all_; }  // By site and shard, and then home first.
   // Asks each for its state, which also connects.
-  void describe(Callback<Answers> done) const;
+  void describe(Callback<Answers> done, const proto::Request& request = {}) const;
 
  private:
   std::vector<std::unique_ptr<Line>> owned_;

@@ -11,10 +11,15 @@ constexpr Nanos kIdleTime = 10s;
 
 }  // namespace
 
+std::unique_ptr<PartnerView> PartnerView::of(env::Env env, const std::string& shard,
+                                             const std::string& node, proto::Pin pin) {
+  return node.empty() ? nullptr : std::make_unique<PartnerView>(env, shard, node, std::move(pin));
+}
+
 PartnerView::PartnerView(env::Env env, const std::string& shard, const std::string& node,
-                         wire::CutName cut)
+                         proto::Pin pin)
     : line_(env, shard, node),
-      cut_(std::move(cut)),
+      pin_(std::move(pin)),
       step_timer_(env.loop.timer([this] { step(); })),
       idle_timer_(env.loop.timer([this] {
         line_.hang_up();
@@ -38,7 +43,7 @@ void PartnerView::step() {
                      std::min(errand.extent.end() - offset, kTurnBytes)};
   if (is_pinned_) return read(piece);
   proto::Request request;
-  *request.mutable_pin()->mutable_back_to() = cut_;
+  *request.mutable_pin() = pin_;
   line_.ask(request, {}, kPatience, [this, piece](const Result<Answer>& answer) {
     is_pinned_ = answer.has_value();
     is_pinned_ ? read(piece) : end_errand();

@@ -10,7 +10,10 @@ namespace tidemark::history {
 
 class PartnerView {
  public:
-  PartnerView(env::Env env, const std::string& shard, const std::string& node, wire::CutName cut);
+  // Null if `node` is empty.
+  static std::unique_ptr<PartnerView> of(env::Env env, const std::string& shard,
+                                         const std::string& node, proto::Pin pin);
+  PartnerView(env::Env env, const std::string& shard, const std::string& node, proto::Pin pin);
 
   // Replaces the marks in `content`, which is whole cells. Fails with kBadBlock if any is left.
   void fill_in(const Extent& extent, Bytes content, Callback<Result<Bytes>> done);
@@ -28,7 +31,7 @@ class PartnerView {
   void end_errand();
 
   Line line_;
-  wire::CutName cut_;
+  proto::Pin pin_;
   bool is_pinned_ = false;
   std::deque<Errand> errands_;  // The first is under way.
   std::unique_ptr<env::Timer> step_timer_;

@@ -9,8 +9,10 @@ namespace {
 
 constexpr std::uint64_t kBytesPerPatch = 80;
 
-// The part of `patch`, which lies at `whole`, that lies at `part`.
-Patch narrowed(Patch patch, const Extent& whole, const Extent& part) {
+}  // namespace
+
+Patch Patch::narrowed(const Extent& whole, const Extent& part) const {
+  Patch patch = *this;
   const std::uint64_t skipped = part.offset - whole.offset;
   if (patch.piece_bytes == 0) {
     patch.at += skipped;
@@ -20,8 +22,6 @@ Patch narrowed(Patch patch, const Extent& whole, const Extent& part) {
   patch.length = part.length;
   return patch;
 }
-
-}  // namespace
 
 Status Patch::read(std::span<char> out) const {
   if (file == nullptr) {
@@ -49,7 +49,7 @@ std::vector<Patchwork::Part> Patchwork::cover(const Extent& extent, std::size_t 
         part.extent.length = whole.offset - rest.offset;
       } else {
         part.extent = store::intersection(whole, rest);
-        part.patch = narrowed(entry->second, whole, part.extent);
+        part.patch = entry->second.narrowed(whole, part.extent);
         ++entry;
       }
     }
@@ -59,11 +59,22 @@ std::vector<Patchwork::Part> Patchwork::cover(const Extent& extent, std::size_t 
   return parts;
 }
 
+std::vector<Patchwork::Part> Patchwork::list(const Extent& extent, std::size_t most) const {
+  std::vector<Part> parts;
+  for (auto entry = store::first_reaching(patches_, extent);
+       store::starts_before_end(patches_, entry, extent) && parts.size() < most; ++entry) {
+    const Extent whole = store::extent_of(*entry);
+    const Extent part = store::intersection(whole, extent);
+    parts.push_back({part, entry->second.narrowed(whole, part)});
+  }
+  return parts;
+}
+
 void Patchwork::split_at(VolumeId volume, std::uint64_t offset) {
   const auto entry = store::first_reaching(patches_, {volume, offset, 0});
   if (!store::starts_before_end(patches_, entry, {volume, offset, 0})) return;
   const Extent whole = store::extent_of(*entry);
-  const Patch rest = narrowed(entry->second, whole, {volume, offset, whole.end() - offset});
+  const Patch rest = entry->second.narrowed(whole, {volume, offset, whole.end() - offset});
   entry->second.length = offset - whole.offset;
   patches_[{volume, offset}] = rest;
 }
@@ -89,16 +100,8 @@ void Patchwork::lay_over(const Extent& extent, Patch patch) {
 void Patchwork::lay_under(const Extent& extent, Patch patch) {
   for (const Part& part : cover(extent)) {
     if (part.patch) continue;
-    patches_[{extent.volume, part.extent.offset}] = narrowed(patch, extent, part.extent);
+    patches_[{extent.volume, part.extent.offset}] = patch.narrowed(extent, part.extent);
   }
-}
-
-void Patchwork::lay_under(const Patchwork& other) {
-  for (const auto& entry : other.patches_) lay_under(store::extent_of(entry), entry.second);
-}
-
-void Patchwork::erase_before(store::VolumeOffset place) {
-  patches_.erase(patches_.begin(), store::first_reaching(patches_, {place.first, place.second, 0}));
 }
 
 std::uint64_t Patchwork::memory_bytes() const { return patches_.size() * kBytesPerPatch; }

@@ -12,12 +12,16 @@ namespace tidemark::history {
 // Part of a piece of content that was stored whole.
 struct Patch {
   std::uint64_t length = 0;
-  env::File* file = nullptr;      // Null for zeroes.
+  env::File* file = nullptr;      // Null for zeroes, and in the undo log.
   std::uint64_t at = 0;           // Of the piece, in the file.
   std::uint64_t hash = 0;         // Of the piece.
   std::uint32_t piece_bytes = 0;  // Zero if it has no hash.
   std::uint32_t skip = 0;         // Where in the piece this part begins.
+  std::uint64_t layer = 0;        // In the undo log, which has too many files to keep them open.
 
+  bool is_zeroes() const { return file == nullptr && piece_bytes == 0; }
+  // What lies at `part` of it, if it lies at `whole`.
+  Patch narrowed(const Extent& whole, const Extent& part) const;
   Status read(std::span<char> out) const;  // `out` has its length. Blocks.
 };
 
@@ -30,11 +34,10 @@ class Patchwork {
 
   // Tiles `extent` in order, or its beginning if that takes more than `most` parts.
   std::vector<Part> cover(const Extent& extent, std::size_t most = SIZE_MAX) const;
+  std::vector<Part> list(const Extent& extent, std::size_t most) const;  // The same without gaps.
   void hide_in(store::DigestPage& page) const;  // Of what lies below the patches.
   void lay_over(const Extent& extent, Patch patch);
   void lay_under(const Extent& extent, Patch patch);  // Fills only the gaps.
-  void lay_under(const Patchwork& other);
-  void erase_before(store::VolumeOffset place);  // May leave a patch that straddles it.
   std::uint64_t memory_bytes() const;
 
  private:

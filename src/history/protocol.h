@@ -1,11 +1,14 @@
 // Constants and conversions that the nodes and the command line share.
 #pragma once
 
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <string>
 
 #include "base/ids.h"
+#include "base/result.h"
 #include "history/history.pb.h"
 
 namespace tidemark::history {
@@ -23,6 +26,23 @@ inline std::string service_of(const std::string& shard) { return "history/" + sh
 inline std::string drill_export_name(std::uint64_t cut_number, const std::string& id,
                                      const std::string& volume) {
   return fmt::format("drill-{}{}{}/{}", cut_number, id.empty() ? "" : ".", id, volume);
+}
+inline std::string snapshot_export_name(const proto::NamedSnapshot& snapshot,
+                                        const std::string& volume) {
+  return fmt::format("snapshot-{}.{:016x}/{}", snapshot.name(), snapshot.id(), volume);
+}
+inline Status check_snapshot_name(const std::string& name) {
+  constexpr std::size_t kLongest = 64;
+  auto is_plain = [](char one) {
+    return absl::ascii_isalnum(one) || std::string_view("._-:").contains(one);
+  };
+  if (name.size() <= kLongest && absl::ascii_isalnum(name[0]) &&
+      std::ranges::all_of(name, is_plain)) {
+    return {};
+  }
+  return fail(
+      "a snapshot's name begins with a letter or digit, and has up to {} of those or . _ - :",
+      kLongest);
 }
 inline bool is_drill_export(const std::string& name) { return name.contains('/'); }
 inline std::string volume_of_export(const std::string& name) {

@@ -1,59 +1,69 @@
-// Writes the history: before the applier overwrites anything, the old content is durable in the
-// newest layer.
+// Writes the undo log: before the applier overwrites what a hold needs, the old content is in the
+// newest layer, and durable unless only views need it. Each block is saved once for all holds.
 //
-// Invariant: while the folder has its mark, its layers miss no change since the first of them. A
-// recorder that cannot keep that up removes the mark, durably, and lets the applier go on, unless
-// the history is pledged to a promotion: then the applier waits.
+// Invariant: while the folder has its mark, its layers miss no change of the volumes that they
+// name. A recorder that cannot keep that up makes the applier wait for as long as Hold::Kind says,
+// or while it is pledged to a promotion. Then it removes the mark, durably, and ends every hold.
 // Calls block, and are made on the applier's worker, except where a declaration says otherwise.
 #pragma once
 
-#include <atomic>
-
-#include "history/layer.h"
+#include "history/undo_log.h"
 
 namespace tidemark::history {
 
-inline constexpr const char* kMarkName = "whole";
-
-// Makes the folder's history count for nothing, durably. Any thread.
-Status remove_mark(env::Disk& disk, const std::string& folder);
-
 class Recorder final : public store::ApplyObserver {
  public:
-  // Without a layer to go on with, it records nothing until begin_layer().
-  Recorder(env::Disk& disk, std::string folder, std::uint64_t max_layer_bytes,
+  // `newest` is the last layer of a log that was recovered.
+  Recorder(std::shared_ptr<UndoLog> log, std::uint64_t store_id, std::uint64_t layer_bytes,
            std::optional<Layer> newest);
 
   Rounding rounding() const override { return Rounding::kBlocks; }
   Status before_apply(store::Image& image, std::span<const store::Record> records) override;
   Status before_checkpoint(Lsn lsn) override;
-  // The image is exactly at the header's point. Gives the final length of the layer before, or
-  // none while it is pledged: a layer that is half made could not be taken back.
-  Result<std::optional<std::uint64_t>> begin_layer(proto::LayerHeader header);
+  // The image has reached `lsn`. Gives each hold up to there a layer, and stops keeping, durably,
+  // what no hold needs.
+  Status reach(Lsn lsn);
+  // The same, before these whole blocks are changed outside the journal.
+  Status before_mend(Lsn lsn, store::Image& image, std::span<const Extent> extents);
 
   // Any thread.
-  std::uint64_t layer_bytes() const { return layer_bytes_; }
-  Status health() const;
-  void abandon() { is_abandoned_ = true; }  // Once the mark is gone.
   void set_pledged(bool is_pledged) { is_pledged_ = is_pledged; }
+  std::optional<VolumeId> saving() const { return saving_; }  // At this moment.
 
  private:
-  Status save(store::Image& image, std::span<const store::Record> records);
-  Status start_layer(proto::LayerHeader header);
-  Status on_layer(absl::FunctionRef<Status()> write);
-  Status give_up_on_error(const Status& status);
+  Status attempt(int& failures, absl::FunctionRef<Status()> work);
+  Status give_up(const Error& reason);
+  Status follow_holds();
+  Status begin_layer(const Held& beginning);
+  Status set_mark(bool is_wanted);
+  Status stop();
+  void choose_lookups(const Spans& spans);
+  Status save(store::Image& image, const backlog::ExtentSet& changed);
+  // These two go as far as is wise for one sync, and advance `place`.
+  Result<std::vector<Extent>> find_unsaved(const backlog::ExtentSet& changed,
+                                           backlog::Place& place);
+  Status save_some(store::Image& image, const std::vector<Extent>& gaps, backlog::Place& place);
 
-  env::Disk& disk_;
-  std::string folder_;
-  std::uint64_t max_layer_bytes_;
+  const std::shared_ptr<UndoLog> log_;
+  const UndoFolder& folder_ = log_->folder();
+  const std::uint64_t store_id_;
+  const std::uint64_t layer_bytes_;
   std::optional<Layer> layer_;
-  backlog::ExtentSet saved_;  // Some of what the layer holds. Saving a range twice does no harm.
-  std::optional<Error> failure_;  // Fixed once has_failed_ is set.
-  bool is_torn_ = false;          // The layer may end in what a failed write left.
+  std::shared_ptr<Span> span_;  // Of that.
+  SpanReader saved_;            // Some of the spans. Saving a range twice does no harm.
+  std::uint64_t followed_version_ = 0;
+  Lsn reached_{};
+  Lsn next_hold_at_{};
+  Lsn covered_{};
+  std::optional<bool> is_marked_;  // Not known after a failure.
+  bool is_recovered_;              // The layer is, and takes no more entries.
+  bool is_torn_ = false;           // It may end in what a failed write left.
+  bool is_outdated_ = false;       // Nothing more counts until the next is made.
+  int failed_saves_ = 0;           // These count failures in a row.
+  int failed_seals_ = 0;
+  int failed_layers_ = 0;
   std::atomic<bool> is_pledged_ = false;
-  std::atomic<bool> has_failed_ = false;
-  std::atomic<bool> is_abandoned_ = false;
-  std::atomic<std::uint64_t> layer_bytes_ = 0;
+  std::atomic<std::optional<VolumeId>> saving_;
 };
 
 }  // namespace tidemark::history

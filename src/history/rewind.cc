@@ -1,44 +1,109 @@
 #include "history/rewind.h"
 
-#include <ranges>
-
-#include "config/quantity.h"
-#include "history/layer.h"
+#include <cerrno>
 
 namespace tidemark::history {
+namespace {
 
-Result<OlderContent> index_layers(env::Disk& disk, const LayerFiles& layers,
-                                  std::uint64_t max_memory_bytes) {
-  OlderContent older;
-  for (const LayerFile& file : layers) {
-    auto add = [&](const std::vector<Patchwork::Part>& parts) -> Status {
-      for (const auto& [extent, patch] : parts) {
-        if (!file.counts || file.counts(extent.volume)) older.patches.lay_under(extent, *patch);
-      }
-      if (older.patches.memory_bytes() <= max_memory_bytes) return {};
-      return fail("going back so far needs more memory than history.view_memory ({})",
-                  config::format_size(max_memory_bytes));
-    };
-    const auto layer = Layer::open(disk, file.path);
-    TRY(layer);
-    TRY(layer->list(file.length, add));
-    older.files.push_back(layer->file());
+constexpr std::size_t kMostOpenFiles = 64;
+constexpr std::size_t kPatchesAtOnce = 1024;
+
+Status check_has(const Hold& hold, VolumeId volume) {
+  if (const Status health = hold.health(); !health) {
+    return std::unexpected(Error{health.error().message, EIO});
   }
-  return older;
+  if (hold.has(volume)) return {};
+  return std::unexpected(Error{"nothing was kept of that volume for that cut", EPERM});
 }
 
-Status replay_backwards(env::Disk& disk, const LayerFiles& layers, PieceVisitor visit) {
-  for (const LayerFile& file : std::views::reverse(layers)) {
-    const auto layer = Layer::open(disk, file.path);
-    TRY(layer);
-    const auto entries = layer->list(file.length, [](const auto&) { return Status{}; });
-    TRY(entries);
-    auto pass = [&](const Extent& extent, ByteView data) {
-      return !file.counts || file.counts(extent.volume) ? visit(extent, data) : Status{};
-    };
-    for (const std::uint64_t at : std::views::reverse(*entries)) TRY(layer->read_entry(at, pass));
+}  // namespace
+
+Result<std::vector<Patchwork::Part>> Rewind::cover(const Extent& extent, std::size_t most) {
+  if (const std::uint64_t version = log_->version(); std::exchange(version_, version) != version) {
+    since_.set(log_->spans(hold_->layer()));
+  }
+  // Only now: spans are thinned once the hold has ended.
+  TRY(check_has(*hold_, extent.volume));
+  return since_.cover(extent, most);
+}
+
+Result<env::File*> Rewind::file_of(const Patch& patch) {
+  if (!files_.contains(patch.layer)) {
+    if (files_.size() == kMostOpenFiles) files_.erase(std::prev(files_.end()));
+    const UndoFolder& folder = log_->folder();
+    auto file = folder.disk.open(folder.layer(patch.layer), env::OpenMode::kExisting);
+    TRY(file);
+    files_[patch.layer] = std::move(*file);
+  }
+  return files_.at(patch.layer).get();
+}
+
+Status Rewind::read(Patch patch, std::span<char> out) {
+  if (!patch.is_zeroes() && patch.file == nullptr) {
+    const auto file = file_of(patch);
+    TRY(file);
+    patch.file = *file;
+  }
+  return patch.read(out);
+}
+
+void Rewind::prefetch(std::span<const Patchwork::Part> parts) {
+  std::vector<Patch> runs;
+  for (const auto& [extent, patch] : parts) {
+    if (!patch || patch->is_zeroes()) continue;
+    const bool follows = !runs.empty() && runs.back().layer == patch->layer &&
+                         runs.back().file == patch->file &&
+                         runs.back().at + runs.back().length == patch->at;
+    if (!follows) runs.emplace_back(*patch).length = 0;
+    runs.back().length += std::max<std::uint64_t>(patch->piece_bytes, extent.length);
+  }
+  for (const Patch& run : runs) {
+    const auto file = run.file != nullptr ? run.file : file_of(run);
+    if (file) (*file)->prefetch({run.at, run.length});
+  }
+}
+
+Status Rewind::replay(PieceVisitor visit) {
+  Bytes data;
+  for (const VolumeId volume : hold_->terms().volumes) {
+    for (std::uint64_t at = 0; at != UINT64_MAX;) {
+      const auto parts = cover({volume, at, UINT64_MAX - at}, kPatchesAtOnce);
+      TRY(parts);
+      prefetch(*parts);
+      for (const auto& [extent, patch] : *parts) {
+        at = extent.end();
+        if (!patch) continue;
+        data.resize(patch->is_zeroes() ? 0 : extent.length);
+        TRY(read(*patch, data));
+        TRY(visit(extent, data));
+      }
+    }
   }
   return {};
+}
+
+Result<std::vector<Extent>> Rewind::changed_since(const Hold& earlier, Extent extent,
+                                                  std::size_t most) {
+  if (earlier.layer() > hold_->layer()) return fail("the other snapshot is of a later cut");
+  before_.set(log_->spans(earlier.layer(), hold_->layer()));
+  for (const Hold* hold : {&earlier, hold_.get()}) TRY(check_has(*hold, extent.volume));
+  std::vector<Extent> changed;
+  while (extent.length != 0) {
+    const auto parts = before_.cover(extent, kPatchesAtOnce);
+    TRY(parts);
+    for (const auto& [part, patch] : *parts) {
+      extent = {extent.volume, part.end(), extent.end() - part.end()};
+      if (!patch) continue;
+      if (!changed.empty() && changed.back().end() == part.offset) {
+        changed.back().length += part.length;
+      } else if (changed.size() < most) {
+        changed.push_back(part);
+      } else {
+        return changed;
+      }
+    }
+  }
+  return changed;
 }
 
 }  // namespace tidemark::history

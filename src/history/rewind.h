@@ -1,25 +1,33 @@
-// Reading a run of layers, to see the volumes as they were at the first one's point. Blocks.
+// Reading the undo log from a hold on. Blocks.
 #pragma once
 
-#include <functional>
-#include <string>
-#include <vector>
-
-#include "history/view.h"
+#include "history/undo_log.h"
 
 namespace tidemark::history {
 
-struct LayerFile {
-  std::string path;
-  std::uint64_t length = 0;
-  std::function<bool(VolumeId)> counts;  // Empty: all its volumes do.
+// What has been overwritten since a hold's moment. One thread at a time. Only on the applier's
+// worker does it show all of that.
+class Rewind {
+ public:
+  Rewind(std::shared_ptr<UndoLog> log, Held hold) : log_(std::move(log)), hold_(std::move(hold)) {}
+
+  // As SpanReader::cover(). Only read() can read those patches.
+  Result<std::vector<Patchwork::Part>> cover(const Extent& extent, std::size_t most);
+  Status read(Patch patch, std::span<char> out);
+  void prefetch(std::span<const Patchwork::Part> parts);
+  Status replay(PieceVisitor visit);  // All of it, checked.
+  // The first `most` ranges within `extent` that may have changed from `earlier` to its moment.
+  Result<std::vector<Extent>> changed_since(const Hold& earlier, Extent extent, std::size_t most);
+
+ private:
+  Result<env::File*> file_of(const Patch& patch);
+
+  std::shared_ptr<UndoLog> log_;
+  Held hold_;
+  SpanReader since_;
+  SpanReader before_;
+  std::uint64_t version_ = 0;
+  std::map<std::uint64_t, std::shared_ptr<env::File>> files_;  // Of some layers.
 };
-using LayerFiles = std::vector<LayerFile>;  // Oldest first, with none missing.
-
-Result<OlderContent> index_layers(env::Disk& disk, const LayerFiles& layers,
-                                  std::uint64_t max_memory_bytes);
-
-// Visits all content, checked, in such an order that the last for each byte is the oldest.
-Status replay_backwards(env::Disk& disk, const LayerFiles& layers, PieceVisitor visit);
 
 }  // namespace tidemark::history

@@ -9,9 +9,8 @@
 #include "admin/site_status.h"
 #include "base/rules.h"
 #include "history/protocol.h"
-#include "site/coordinator.h"
+#include "wire/members.h"
 #include "wire/pack.h"
-#include "wire/record.h"
 
 namespace tidemark::history {
 namespace {
@@ -21,7 +20,6 @@ constexpr Nanos kWaitForPoint = 50ms;
 constexpr int kMostWaitsForPoint = 20;
 constexpr int kMostWaitsForHolder = 400;
 constexpr Nanos kHistoryPatience = 1h;  // A silent copy closes the channel long before.
-constexpr Nanos kEtcdPatience = 300ms;
 constexpr int kMaxAttempts = 4;
 
 bool is_same(const wire::CutName& a, const wire::CutName& b) {
@@ -30,8 +28,12 @@ bool is_same(const wire::CutName& a, const wire::CutName& b) {
 
 bool holds(const proto::State& state, const proto::Point& point) {
   if (state.has_whole() && is_same(state.whole().cut(), point.cut())) return true;
-  return std::ranges::any_of(state.points(),
-                             [&](const auto& held) { return is_same(held.cut(), point.cut()); });
+  return find_point(state, point.cut()) != nullptr;
+}
+
+int evicted_from(const proto::State& state, const proto::Point* past) {
+  const proto::Point* held = past != nullptr ? find_point(state, past->cut()) : nullptr;
+  return held != nullptr ? held->evicted_size() : 0;
 }
 
 std::pair<std::int64_t, std::int64_t> times_that_name(const proto::Point& point,
@@ -106,6 +108,7 @@ DrillStatus SiteDrill::summarize() const {
     if (is_same(drill.point().cut(), status.point.cut())) {
       status.node_of[line.shard()] = line.node();
       status.id_of[line.shard()] = drill.id();
+      status.lacking_volumes.insert(drill.point().evicted().begin(), drill.point().evicted().end());
     }
     status.written_bytes += drill.written_bytes();
     status.used_bytes += drill.used_bytes();
@@ -125,6 +128,13 @@ DrillStatus SiteDrill::summarize() const {
   return status;
 }
 
+bool SiteDrill::holds_past(std::size_t line, const proto::Point& past) const {
+  if (!original_) return holds(*state_of(line), past);
+  const auto nodes = original_->nodes_of.find(lines_.all()[line]->shard());
+  return nodes != original_->nodes_of.end() &&
+         std::ranges::count(nodes->second, lines_.all()[line]->node()) > 0;
+}
+
 // For each shard its home, or else another copy. After a failure, the one with the latest news.
 Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
   std::map<std::string, std::size_t> chosen;
@@ -134,13 +144,14 @@ Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
     const proto::State* state = state_of(i);
     if (state == nullptr) {
       objections.emplace(line.shard(), states_[i].error().message);
-    } else if (past != nullptr ? !holds(*state, *past) : !state->is_in_step()) {
+    } else if (past != nullptr ? !holds_past(i, *past) : !state->is_in_step()) {
       objections.emplace(
           line.shard(),
           fmt::format("{} on {} {}", line.shard(), line.node(),
                       state->is_standby() ? "does not hold that cut yet" : "is not a standby"));
     } else if (auto& best = chosen.emplace(line.shard(), i).first->second;
-               attempts_ > 0 && state->newest().number() > state_of(best)->newest().number()) {
+               evicted_from(*state, past) < evicted_from(*state_of(best), past) ||
+               (attempts_ > 0 && state->newest().number() > state_of(best)->newest().number())) {
       best = i;
     }
   }
@@ -159,20 +170,26 @@ void SiteDrill::start(std::optional<PointName> at, Callback<Result<DrillStatus>>
   past_.reset();
   attempts_ = 0;
   on_started_ = std::move(done);
-  // etcd may know of a commit that no node has heard of yet. A drill can do without it.
-  etcd_timer_ = env_.loop.timer([this] {
-    etcd_read_.renew();
+  original_.reset();
+  etcd_read_.emplace(env_, [this](const wire::CutName& committed) {
+    committed_in_etcd_ = committed;
     inspect([this](const DrillStatus& status) {
       present_cut_ = newest_whole_cut();
       begin(status);
     });
   });
-  etcd_timer_->set(kEtcdPatience);
-  env_.etcd.get(site::kRecordKey, etcd_read_.guard([this](const Result<env::Entry>& entry) {
-    const auto record = wire::parse_record(entry ? entry->value : Bytes{});
-    if (record) committed_in_etcd_ = record->committed();
-    etcd_timer_->set(0ns);
-  }));
+}
+
+void SiteDrill::start_from(const SnapshotStatus& snapshot, Callback<Result<DrillStatus>> done) {
+  at_.reset();
+  original_ = snapshot;
+  past_ = snapshot.about.point();
+  for (const std::string& shard : snapshot.about.shards()) {
+    past_->mutable_members()->add_shards(std::to_underlying(wire::shard_id(shard)));
+  }
+  attempts_ = 0;
+  on_started_ = std::move(done);
+  inspect([this](const DrillStatus& status) { begin(status); });
 }
 
 // It has every shard, at a cut that was the latest when start() began, or with no write since.
@@ -183,6 +200,7 @@ bool SiteDrill::shows_the_present(const DrillStatus& drill) const {
     const proto::State* state = state_of(i);
     if (state == nullptr) continue;
     const std::string& shard = lines_.all()[i]->shard();
+    if (state->has_drill() && state->drill().point().epoch() != state->epoch()) return false;
     if (state->has_drill()) drill_lsn[shard] = state->drill().point().source_lsn();
     const auto received = state->received_lsns().find(state->epoch());
     if (!state->is_in_step() || received == state->received_lsns().end()) continue;
@@ -215,7 +233,11 @@ void SiteDrill::begin(const DrillStatus& status) {
   }
   std::optional<proto::Point> past = past_;
   const bool fits = past ? is_same(past->cut(), status.point.cut()) : shows_the_present(status);
-  if (status.is_whole && fits) return finish(status);
+  // A clone of some databases is not all that its cut has.
+  auto has_it = [&](const std::string& shard) { return status.node_of.contains(shard); };
+  const bool has_all = status.lacking_volumes.empty() &&
+                       std::ranges::all_of(shards_of(past ? &*past : nullptr), has_it);
+  if (status.is_whole && fits && has_all && !original_) return finish(status);
   if (refusal_ && !status.node_of.empty() && attempts_ == 0) {
     return finish(std::unexpected(*refusal_));
   }
@@ -230,6 +252,7 @@ void SiteDrill::begin(const DrillStatus& status) {
     if (!past) return agree_on_cut(lines);
     proto::Pin order;
     *order.mutable_back_to() = past->cut();
+    if (original_) order.set_snapshot(original_->about.id());
     pin(lines, order, past->cut());
   });
 }
@@ -271,12 +294,14 @@ void SiteDrill::export_views(const Lines& lines) {
   ask_all(lines, request, kPatience, [this, lines](const Answers& answers) {
     if (const Status started = check_all(answers); !started) return retry(started.error());
     DrillStatus status{.point = answers.front()->reply.state().drill().point(), .is_whole = true};
-    status.is_listed = past_.has_value();
+    status.is_listed = past_ && !original_;
     status.partial_points = timetable().partial_points(config_);
     if (past_) status.point = *past_;
     for (std::size_t i = 0; i < lines.size(); ++i) {
       status.node_of[lines[i]->shard()] = lines[i]->node();
-      status.id_of[lines[i]->shard()] = answers[i]->reply.state().drill().id();
+      const proto::Drill& drill = answers[i]->reply.state().drill();
+      status.id_of[lines[i]->shard()] = drill.id();
+      status.lacking_volumes.insert(drill.point().evicted().begin(), drill.point().evicted().end());
     }
     finish(status);
   });
@@ -314,7 +339,8 @@ bool SiteDrill::is_still_to_come(const proto::Point& point) const {
   return std::ranges::any_of(states_, [&](const auto& answer) {
     if (!answer || !answer->reply.state().is_in_step()) return false;
     const auto& held = answer->reply.state().points();
-    return held.empty() || held.rbegin()->cut().number() < point.cut().number();
+    return held.empty() || (held.rbegin()->epoch() <= point.epoch() &&
+                            held.rbegin()->cut().number() < point.cut().number());
   });
 }
 
@@ -323,7 +349,7 @@ void SiteDrill::reserve(PointName at, bool is_pledge, Callback<Result<Reservatio
     const Timetable table = timetable();
     const auto point = table.point_at(config_, site_, at);
     if (!point) return done(std::unexpected(point.error()));
-    if (const auto missing = table.missing_from(config_, point->cut()); !missing.empty()) {
+    if (const auto missing = table.missing_from(config_, *point); !missing.empty()) {
       return done(fail("no copy of {} that answers holds cut {}, so only a drill can go back to it",
                        admin::name_a_few(missing), point->cut().number()));
     }

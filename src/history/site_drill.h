@@ -6,7 +6,8 @@
 
 #include <optional>
 
-#include "history/line.h"
+#include "history/committed_cut.h"
+#include "history/snapshot_list.h"
 #include "history/timetable.h"
 
 namespace tidemark::history {
@@ -15,8 +16,9 @@ struct DrillStatus {
   proto::Point point;                          // Of the drill, unless node_of is empty.
   std::map<std::string, std::string> node_of;  // By shard: where it runs at that point.
   std::map<std::string, std::string> id_of;    // By shard, as proto::Drill has it.
-  bool is_whole = false;   // Every shard of its cut has it, and no copy has another.
-  bool is_listed = false;  // Its cut is one of `points`, and has that date.
+  std::set<std::string> lacking_volumes;  // Of those shards, though they were whole at that cut.
+  bool is_whole = false;                  // Every shard of its cut has it, and no copy has another.
+  bool is_listed = false;                 // Its cut is one of `points`, and has that date.
   std::uint64_t written_bytes = 0;
   std::uint64_t used_bytes = 0;
   std::size_t silent_copies = 0;
@@ -45,6 +47,8 @@ class SiteDrill {
   // At the committed cut, or at a point of the history. A whole drill of just that is left as it
   // is, and any other is replaced. Fails if something was written to either.
   void start(std::optional<PointName> at, Callback<Result<DrillStatus>> done);
+  // The same for a writable clone of a snapshot, which always replaces another drill.
+  void start_from(const SnapshotStatus& snapshot, Callback<Result<DrillStatus>> done);
   // From now on start() fails with this, rather than replace a drill.
   void forbid_replacing(Error refusal) { refusal_ = std::move(refusal); }
   // On every copy that answered inspect(). Without `may_discard`, not where something was written.
@@ -63,6 +67,7 @@ class SiteDrill {
   bool is_still_to_come(const proto::Point& point) const;  // On some copy that is in step.
   bool shows_the_present(const DrillStatus& drill) const;
   std::uint64_t newest_whole_cut() const;
+  bool holds_past(std::size_t line, const proto::Point& past) const;
   void begin(const DrillStatus& status);
   void agree_on_cut(const Lines& lines);
   void pin(const Lines& lines, const proto::Pin& pin, const wire::CutName& cut);
@@ -79,6 +84,7 @@ class SiteDrill {
   std::string site_;
   SiteLines lines_;
   Answers states_;
+  std::optional<SnapshotStatus> original_;
   std::optional<PointName> at_;
   std::optional<proto::Point> past_;  // That `at_` names.
   std::uint64_t present_cut_ = 0;     // Of every shard, when start() began.
@@ -87,10 +93,9 @@ class SiteDrill {
   std::optional<Error> refusal_;
   int attempts_ = 0;
   wire::CutName committed_in_etcd_;
-  std::unique_ptr<env::Timer> etcd_timer_;
+  std::optional<CommittedCut> etcd_read_;
   std::unique_ptr<env::Timer> wait_timer_;
   Callback<Result<DrillStatus>> on_started_;
-  Lifetime etcd_read_;
 };
 
 }  // namespace tidemark::history

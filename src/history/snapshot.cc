@@ -8,14 +8,23 @@ namespace {
 constexpr std::uint64_t kLeastTaskBytes = 32 * kKiB;  // What a seek is worth.
 }
 
-Snapshot::Snapshot(store::Store& store, env::Worker& cleaner, std::shared_ptr<View> view, Lsn lsn,
+Snapshot::Snapshot(store::Store& store, env::Worker& cleaner, std::shared_ptr<View> view,
                    proto::Point point)
     : store_(store),
       cleaner_(cleaner),
       view_(std::move(view)),
-      lsn_(lsn),
-      point_(std::move(point)) {
-  store_.add_observer(view_, lsn_);
+      hold_(view_->hold()),
+      is_reached_(hold_->has_begun() && hold_->lsn() <= std::min(store.imaged(), store.applied()) &&
+                  (store.staged_bytes() == 0 || store.imaged() < store.scheduled())),
+      point_(std::move(point)) {}
+
+void Snapshot::track_changes() {
+  tracks_changes_ = true;
+  store_.add_observer(view_, hold_->lsn());
+}
+
+void Snapshot::stop_tracking() {
+  if (std::exchange(tracks_changes_, false)) store_.remove_observer(view_);
 }
 
 Status Snapshot::health() const {
@@ -27,7 +36,7 @@ void Snapshot::end(const Error& reason) {
   ended_because_ = reason;
   lifetime_.renew();
   view_->abandon();
-  store_.remove_observer(view_);
+  stop_tracking();
   // Closing a large file that has no name frees its blocks, which takes long.
   cleaner_.run([view = std::exchange(view_, nullptr)]() mutable { view.reset(); }, {});
   for (auto& done : std::exchange(running_, {})) done(std::unexpected(reason));
@@ -102,11 +111,15 @@ void Snapshot::take_turn() {
     view->prefetch(image, reads);
     for (auto& work : works) work(*view, image);
   };
-  store_.run_at(std::max(lsn_, store_.scheduled()), std::move(work_all), lifetime_.guard([this] {
+  auto done = lifetime_.guard([this] {
     const auto self = shared_from_this();
-    for (auto& done : std::exchange(running_, {})) done({});
+    is_reached_ = true;
+    for (auto& one : std::exchange(running_, {})) one({});
     take_turn();
-  }));
+  });
+  // What a step that waits has overwritten so far is in the undo log.
+  if (is_reached_ && !tracks_changes_) return store_.run_between_steps(std::move(work_all), done);
+  store_.run_at(std::max(hold_->lsn(), store_.scheduled()), std::move(work_all), done);
 }
 
 }  // namespace tidemark::history

@@ -14,15 +14,19 @@ namespace tidemark::history {
 
 class Snapshot : public std::enable_shared_from_this<Snapshot> {
  public:
-  // `lsn` is at least store.imaged(), and is never inside what spills to staging. The store and
-  // `cleaner`, which frees the disk, must last until end().
-  Snapshot(store::Store& store, env::Worker& cleaner, std::shared_ptr<View> view, Lsn lsn,
+  // The store and `cleaner`, which frees the disk, must last until end().
+  Snapshot(store::Store& store, env::Worker& cleaner, std::shared_ptr<View> view,
            proto::Point point);
   ~Snapshot() { end({"the view has ended"}); }
 
   const proto::Point& point() const { return point_; }
+  const Held& hold() const { return hold_; }
+  // So that it can mend. Call it before the applier passes the view's moment.
+  void track_changes();
+  void stop_tracking();
+  bool tracks_changes() const { return tracks_changes_; }
   Status health() const;
-  std::uint64_t used_bytes() const { return view_ ? view_->used_bytes() : 0; }
+  std::uint64_t scratch_bytes() const { return view_ ? view_->scratch_bytes() : 0; }
   // Fails all work that is not done yet, and all later work.
   void end(const Error& reason);
 
@@ -64,7 +68,9 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   store::Store& store_;
   env::Worker& cleaner_;
   std::shared_ptr<View> view_;  // Null once ended.
-  Lsn lsn_;
+  Held hold_;
+  bool tracks_changes_ = false;
+  bool is_reached_;  // The applier is known to have come to its moment.
   proto::Point point_;
   Error ended_because_;
   std::deque<Task> waiting_;  // Its callers bound them: the NBD server, or one a channel.

@@ -5,6 +5,7 @@
 
 #include "history/window.h"
 #include "wire/members.h"
+#include "wire/pack.h"
 
 namespace tidemark::history {
 namespace {
@@ -20,6 +21,27 @@ bool has_shard(const proto::Point& point, const std::string& shard) {
   return shards.empty() || std::ranges::count(shards, id_of(shard)) > 0;
 }
 
+const proto::Point* find_point(const proto::State& state, const wire::CutName& cut) {
+  const auto found = std::ranges::find(state.points(), wire::cut_of(cut),
+                                       [](const auto& held) { return wire::cut_of(held.cut()); });
+  return found == state.points().end() ? nullptr : &*found;
+}
+
+proto::State only_for(proto::State state, const config::Shard& shard) {
+  wire::Members members;
+  for (proto::Point& point : std::exchange(*state.mutable_points(), {})) {
+    if (point.has_members()) members = point.members();
+    auto is_evicted = [&](const config::Volume& volume) {
+      return std::ranges::count(point.evicted(), volume.name) > 0;
+    };
+    if (std::ranges::any_of(shard.volumes, is_evicted)) continue;
+    point.clear_evicted();
+    *point.mutable_members() = members;
+    *state.add_points() = std::move(point);
+  }
+  return state;
+}
+
 std::string mention_partial_point(const std::vector<proto::Point>& partial,
                                   const proto::Point& taken, Nanos unix_time) {
   const auto next = std::ranges::upper_bound(partial, unix_time / 1ms, {}, &proto::Point::unix_ms);
@@ -33,12 +55,15 @@ void Timetable::add(const std::string& shard, const proto::State& state) {
   if (state.newest().number() > committed_.number()) committed_ = state.newest();
   ++copies_;
   wire::Members members;
-  for (const proto::Point& point : state.points()) {
+  for (proto::Point point : state.points()) {
     if (point.has_members()) members = point.members();
-    Entry& entry = entries_[key_of(point.cut())];
+    if (point.epoch() == 0) point.set_epoch(state.epoch());
+    Entry& entry = entries_[key_of(point)];
     entry.cut = point.cut();
     entry.dates_ms.insert(point.unix_ms());
     entry.holders.insert(id_of(shard));
+    if (point.evicted().empty()) entry.whole_holders.insert(id_of(shard));
+    entry.evicted.insert(point.evicted().begin(), point.evicted().end());
     entry.copies.insert(copies_);
     entry.needed.insert(members.shards().begin(), members.shards().end());
     entry.needs_all |= members.shards().empty();
@@ -63,10 +88,9 @@ std::map<Timetable::Key, std::int64_t> Timetable::dates_ms() const {
   for (auto one = all.begin(); one != all.end(); ++one) {
     dates[one->key] = (one->time + one->offset) / 1ms;
     const auto back = std::find_if(one + 1, all.end(), [&](const Dated& later) {
-      return later.key.second != one->key.second ||
-             abs(later.offset - one->offset) < kLeastClockStep;
+      return later.key.term != one->key.term || abs(later.offset - one->offset) < kLeastClockStep;
     });
-    if (back == all.end() || back->key.second != one->key.second) continue;
+    if (back == all.end() || back->key.term != one->key.term) continue;
     for (Dated& between : std::ranges::subrange(one + 1, back)) {
       between.offset = std::max(one->offset, back->offset);
     }
@@ -75,12 +99,15 @@ std::map<Timetable::Key, std::int64_t> Timetable::dates_ms() const {
 }
 
 std::vector<std::string> Timetable::missing_from(const config::Config& config,
-                                                 const wire::CutName& cut) const {
-  const Entry& entry = entries_.at(key_of(cut));
+                                                 const proto::Point& point) const {
+  return missing_from(config, entries_.at(key_of(point)));
+}
+
+std::vector<std::string> Timetable::missing_from(const config::Config& config, const Entry& entry) {
   std::vector<std::string> missing;
   for (const std::string& name : std::views::keys(config.shards)) {
     const std::uint64_t shard = id_of(name);
-    if (!entry.holders.contains(shard) && (entry.needs_all || entry.needed.contains(shard))) {
+    if (!entry.whole_holders.contains(shard) && (entry.needs_all || entry.needed.contains(shard))) {
       missing.push_back(name);
     }
   }
@@ -92,10 +119,12 @@ std::vector<proto::Point> Timetable::points_where(const config::Config& config,
   std::vector<proto::Point> points;
   for (const auto& [key, date_ms] : dates_ms()) {
     const Entry& entry = entries_.at(key);
-    if (missing_from(config, entry.cut).empty() != is_whole) continue;
+    if (missing_from(config, entry).empty() != is_whole) continue;
     const std::int64_t free_ms = points.empty() ? 0 : points.back().unix_ms() + 1;
     proto::Point& point = points.emplace_back();
     *point.mutable_cut() = entry.cut;
+    point.set_epoch(key.epoch);
+    if (!is_whole) point.mutable_evicted()->Assign(entry.evicted.begin(), entry.evicted.end());
     point.set_unix_ms(std::max(date_ms, free_ms));
     point.mutable_members()->mutable_shards()->Assign(entry.holders.begin(), entry.holders.end());
   }
@@ -117,9 +146,9 @@ std::vector<proto::Point> Timetable::partial_points(const config::Config& config
 std::vector<proto::Point> Timetable::points(const config::Config& config) const {
   // A copy holds two of one turn only if the turns were shorter then.
   auto is_second = [&](const proto::Point& first, const proto::Point& point) {
-    const std::set<int>& copies = entries_.at(key_of(first.cut())).copies;
+    const std::set<int>& copies = entries_.at(key_of(first)).copies;
     return is_same_turn(config.history, first.cut(), point.cut()) &&
-           std::ranges::none_of(entries_.at(key_of(point.cut())).copies,
+           std::ranges::none_of(entries_.at(key_of(point)).copies,
                                 [&](int copy) { return copies.contains(copy); });
   };
   std::vector<proto::Point> listed;
@@ -141,11 +170,16 @@ Result<proto::Point> Timetable::point_at(const config::Config& config, const std
 
 Result<proto::Point> Timetable::point_of(const config::Config& config, const std::string& site,
                                          CutNumber number) const {
+  std::optional<proto::Point> latest;  // Each epoch numbers its cuts anew.
   for (const bool is_whole : {true, false}) {
     for (proto::Point& point : points_where(config, is_whole)) {
-      if (CutNumber{point.cut().number()} == number) return std::move(point);
+      if (CutNumber{point.cut().number()} == number &&
+          (!latest || point.epoch() > latest->epoch())) {
+        latest = std::move(point);
+      }
     }
   }
+  if (latest) return *latest;
   return fail("the history of site {} has no point at {}{}", site, format_point_name(number),
               silence_ ? ", as far as its nodes answer: " + silence_->message
                        : ": `tidemark drill status` lists its points");
@@ -164,8 +198,7 @@ Result<proto::Point> Timetable::last_until(const config::Config& config, const s
   const auto next = std::ranges::upper_bound(listed, ms, {}, &proto::Point::unix_ms);
   if (next != listed.begin() && std::prev(next)->unix_ms() == ms) return *std::prev(next);
   for (const proto::Point& point : points_where(config, true)) {
-    if (point.unix_ms() >= ms && entries_.at(key_of(point.cut())).dates_ms.contains(ms))
-      return point;
+    if (point.unix_ms() >= ms && entries_.at(key_of(point)).dates_ms.contains(ms)) return point;
   }
   if (next == listed.begin()) {
     return fail("the history of site {} begins later, at {}{}", site,

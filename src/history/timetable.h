@@ -5,7 +5,7 @@
 // for. A copy that has missed cuts makes its point of a turn later than its partner does. Nothing
 // would tell of that one once the copy is away, so only the first of a turn is listed.
 //
-// A *partial* point is held of some shards only. No time names it, but its number does.
+// A *partial* point is held of some shards or volumes only. No time names it, but its number does.
 #pragma once
 
 #include <map>
@@ -32,20 +32,30 @@ class Timetable {
                                 const PointName& name) const;
   // The shards that a point of this timetable needs to be whole, but that do not hold it.
   std::vector<std::string> missing_from(const config::Config& config,
-                                        const wire::CutName& cut) const;
+                                        const proto::Point& point) const;
 
  private:
   struct Entry {
     wire::CutName cut;
     std::set<std::int64_t> dates_ms;
     std::set<std::uint64_t> holders;
+    std::set<std::uint64_t> whole_holders;  // With every volume that they had then.
+    std::set<std::string> evicted;
     std::set<std::uint64_t> needed;
     std::set<int> copies;
     bool needs_all = false;
   };
-  using Key = std::pair<std::uint64_t, std::uint64_t>;  // A cut's number and term.
+  struct Key {
+    std::uint64_t epoch = 0;
+    std::uint64_t number = 0;
+    std::uint64_t term = 0;
+    auto operator<=>(const Key&) const = default;
+  };
 
-  static Key key_of(const wire::CutName& cut) { return {cut.number(), cut.term()}; }
+  static Key key_of(const proto::Point& point) {
+    return {point.epoch(), point.cut().number(), point.cut().term()};
+  }
+  static std::vector<std::string> missing_from(const config::Config& config, const Entry& entry);
   std::map<Key, std::int64_t> dates_ms() const;
   std::vector<proto::Point> points_where(const config::Config& config, bool is_whole) const;
   Result<proto::Point> point_of(const config::Config& config, const std::string& site,
@@ -65,6 +75,10 @@ class Timetable {
 // For a time that names `taken`, or none: a sentence on a later point that is partial, if any is.
 std::string mention_partial_point(const std::vector<proto::Point>& partial,
                                   const proto::Point& taken, Nanos unix_time);
+
+const proto::Point* find_point(const proto::State& state, const wire::CutName& cut);  // Or null.
+// With just the points that still have these volumes, as if they had no others.
+proto::State only_for(proto::State state, const config::Shard& shard);
 
 // Whether a listed point has that shard. Otherwise the shard was new then, or detached.
 bool has_shard(const proto::Point& point, const std::string& shard);

@@ -2,19 +2,49 @@
 
 #include <cerrno>
 
-#include "backlog/read_ahead.h"
 #include "base/rules.h"
 #include "config/quantity.h"
-#include "history/layer.h"
+#include "history/checked_scratch.h"
 #include "history/protocol.h"
 #include "store/cut_cells.h"
 
 namespace tidemark::history {
+namespace {
+
+// The shard's other copy may have what this one has lost of its old content.
+Status as_bad_block(Error error, const Extent& extent, std::span<char> out, store::OnBad on_bad) {
+  if (error.code != 0 && error.code != ENOENT) return std::unexpected(error);
+  error.code = store::kBadBlock;
+  if (on_bad == store::OnBad::kFail || store::whole_cells(extent) != extent) {
+    return std::unexpected(error);
+  }
+  store::fill_with_mark(extent.volume, extent.offset, out);
+  return {};
+}
+
+// An image as it will be after one change.
+class Mended final : public store::Image {
+ public:
+  Mended(store::Image& below, const store::Change& change) : below_(below), change_(change) {}
+
+  Status read(VolumeId volume, std::uint64_t offset, std::span<char> out) override {
+    const Extent part = store::intersection({volume, offset, out.size()}, change_.extent);
+    if (part.length < out.size()) TRY(below_.read_marking(volume, offset, out));
+    change_.slice(part.offset, part.end()).data.copy(&out[part.offset - offset], part.length);
+    return {};
+  }
+  Result<std::optional<Extent>> next_data(const Extent& extent) override { return extent; }
+
+ private:
+  store::Image& below_;
+  store::Change change_;
+};
+
+}  // namespace
 
 Status View::health() const {
   if (is_broken_) return std::unexpected(broken_because_);
-  if (is_abandoned_) return fail("the view has ended");
-  return {};
+  return hold_->health();
 }
 
 Status View::break_on_error(Status status) {
@@ -25,49 +55,52 @@ Status View::break_on_error(Status status) {
   return status;
 }
 
-Status View::before_apply(store::Image& image, std::span<const store::Record> records) {
-  if (!health() || !rule_holds("save-for-views")) return {};
+Status View::check_memory() const {
+  if (patches_.memory_bytes() + written_.memory_bytes() <= limits_.memory_bytes) return {};
+  return fail("it needs more memory than history.view_memory ({})",
+              config::format_size(limits_.memory_bytes));
+}
+
+Status View::before_apply(store::Image& /*image*/, std::span<const store::Record> records) {
+  if (!health()) return {};
   const backlog::ExtentSet changed = changed_by(records);
-  backlog::ExtentSet::Reader reader(changed, {needed_from_.first, needed_from_.second});
-  std::vector<Extent> unsaved;
-  while (const auto extent = reader.next()) {
+  for (backlog::ExtentSet::Reader reader(changed); const auto extent = reader.next();) {
     written_.add(*extent);
-    for (const Patchwork::Part& part : patches_.cover(store::whole_cells(*extent))) {
-      if (!part.patch) unsaved.push_back(part.extent);
-    }
   }
-  backlog::start_reading(image, unsaved, kAheadBytes);
-  for (const Extent& extent : unsaved) {
-    if (!break_on_error(save(image, extent))) break;
-  }
+  std::ignore = break_on_error(check_memory());
   return {};
 }
 
-// Two extents may share a cell, which the first has saved.
-Status View::save(store::Image& image, Extent extent) {
-  for (const Patchwork::Part& part : patches_.cover(extent)) {
-    if (part.patch) continue;
-    TRY(read_pieces(image, part.extent,
-                    [this](const Extent& piece, ByteView data) { return append(piece, data); }));
-  }
-  return {};
+Error too_large(const ViewLimits& limits) {
+  return {fmt::format("it needs more disk than history.view_size ({})",
+                      config::format_size(limits.disk_bytes)),
+          ENOSPC};
 }
 
 Status View::append(const Extent& extent, ByteView data) {
-  TRY(health());
-  if (used_bytes_ + data.size() > limits_.disk_bytes) {
-    return std::unexpected(Error{fmt::format("it needs more disk than history.view_size ({})",
-                                             config::format_size(limits_.disk_bytes)),
-                                 ENOSPC});
+  if (scratch_bytes_ + data.size() > limits_.disk_bytes) return std::unexpected(too_large(limits_));
+  TRY(check_memory());
+  if (!scratch_) {
+    auto file = make_scratch_();
+    TRY(file);
+    scratch_ = checked_scratch(std::move(*file));
   }
-  if (patches_.memory_bytes() + written_.memory_bytes() > limits_.memory_bytes) {
-    return fail("it needs more memory than history.view_memory ({})",
-                config::format_size(limits_.memory_bytes));
-  }
-  if (!data.empty()) TRY(scratch_->write(used_bytes_, data));
-  patches_.lay_over(extent, {.file = data.empty() ? nullptr : scratch_.get(), .at = used_bytes_});
-  used_bytes_ += data.size();
+  if (!data.empty()) TRY(scratch_->write(scratch_bytes_, data));
+  patches_.lay_over(extent,
+                    {.file = data.empty() ? nullptr : scratch_.get(), .at = scratch_bytes_});
+  scratch_bytes_ += data.size();
   return {};
+}
+
+Result<std::vector<Patchwork::Part>> View::cover(const Extent& extent, std::size_t most) {
+  std::vector<Patchwork::Part> parts;
+  for (const Patchwork::Part& own : patches_.cover(extent, most)) {
+    const auto below = own.patch ? std::vector{own} : rewind_.cover(own.extent, most);
+    TRY(below);
+    parts.insert(parts.end(), below->begin(), below->end());
+    if (parts.back().extent.end() < own.extent.end()) break;
+  }
+  return parts;
 }
 
 Result<Bytes> View::read(store::Image& image, const Extent& extent, store::OnBad on_bad) {
@@ -75,15 +108,14 @@ Result<Bytes> View::read(store::Image& image, const Extent& extent, store::OnBad
   const Extent wide = store::whole_cells(extent);
   Bytes out(wide.length, '\0');
   store::CutCells cut;
-  for (const auto& [part, patch] : patches_.cover(wide)) {
+  auto parts = cover(wide);
+  if (!parts) TRY(as_bad_block(std::exchange(parts, {}).error(), wide, out, on_bad));
+  for (const auto& [part, patch] : *parts) {
     const auto slice = std::span(out).subspan(part.offset - wide.offset, part.length);
-    Status read = patch ? patch->read(slice) : cut.read(image, part, slice, on_bad);
-    const bool is_damaged = patch && !read && !is_disk_error(read);
-    if (is_damaged) read.error().code = store::kBadBlock;
-    if (is_damaged && on_bad == store::OnBad::kMark && store::whole_cells(part) == part) {
-      store::fill_with_mark(part.volume, part.offset, slice);
-    } else {
-      TRY(read);
+    if (!patch) {
+      TRY(cut.read(image, part, slice, on_bad));
+    } else if (const Status read = rewind_.read(*patch, slice); !read) {
+      TRY(as_bad_block(read.error(), part, slice, on_bad));
     }
   }
   TRY(cut.finish(wide, out, on_bad));  // A bad block may have been saved.
@@ -91,16 +123,14 @@ Result<Bytes> View::read(store::Image& image, const Extent& extent, store::OnBad
   return out.substr(extent.offset - wide.offset, extent.length);
 }
 
-void View::prefetch(store::Image& image, std::span<const Extent> extents) const {
+void View::prefetch(store::Image& image, std::span<const Extent> extents) {
   std::vector<Extent> live;
   for (const Extent& extent : extents) {
-    for (const auto& [part, patch] : patches_.cover(extent)) {
-      if (!patch) {
-        live.push_back(part);
-      } else if (patch->file != nullptr) {
-        patch->file->prefetch(
-            {patch->at, std::max<std::uint64_t>(patch->piece_bytes, part.length)});
-      }
+    const auto parts = cover(extent);
+    if (!parts) continue;
+    rewind_.prefetch(*parts);
+    for (const auto& [part, patch] : *parts) {
+      if (!patch) live.push_back(part);
     }
   }
   if (!live.empty()) image.prefetch(live);
@@ -108,23 +138,43 @@ void View::prefetch(store::Image& image, std::span<const Extent> extents) const 
 
 Result<std::optional<Extent>> View::next_data(store::Image& image, Extent extent) {
   TRY(health());
-  while (extent.length != 0) {
-    const auto [part, patch] = patches_.cover(extent, 1).front();
-    if (patch && patch->file != nullptr) return part;
-    if (!patch) {
-      auto run = image.next_data(part);
-      if (!run || *run) return run;
+  auto is_data = [](const Patchwork::Part& part) { return part.patch && !part.patch->is_zeroes(); };
+  std::optional<Extent> run;  // Of patches, each of which may be just a block.
+  while (extent.length != 0 && (!run || run->length < kTurnBytes)) {
+    const auto parts = cover(extent, 1);
+    TRY(parts);
+    const auto& [part, patch] = parts->front();
+    if (is_data(parts->front())) {
+      run = run ? Extent{run->volume, run->offset, run->length + part.length} : part;
+    } else if (run) {
+      break;
+    } else if (!patch) {
+      auto live = image.next_data(part);
+      if (!live || *live) return live;
     }
     extent = {extent.volume, part.end(), extent.end() - part.end()};
   }
-  return std::nullopt;
+  return run;
 }
 
 Status View::fill_digests(store::Image& image, std::vector<store::DigestPage>& pages) {
   TRY(health());
   TRY(image.fill_digests(pages));
-  for (store::DigestPage& page : pages) patches_.hide_in(page);
-  return {};
+  Status listed;
+  auto first_patch = [&](Extent rest) -> std::optional<store::Cover::Part> {
+    while (rest.length != 0) {
+      const auto parts = cover(rest, 1);
+      if (!parts) listed = std::unexpected(parts.error());
+      if (!parts) break;
+      for (const auto& [part, patch] : *parts) {
+        if (patch) return store::Cover::Part{part, patch->is_zeroes()};
+        rest = {rest.volume, part.end(), rest.end() - part.end()};
+      }
+    }
+    return std::nullopt;
+  };
+  for (store::DigestPage& page : pages) store::Cover(page, first_patch).lay_over(page);
+  return listed;
 }
 
 Status View::write(store::Image& image, const Extent& extent, ByteView data) {
@@ -137,35 +187,26 @@ Status View::write(store::Image& image, const Extent& extent, ByteView data) {
   if (data.empty()) return break_on_error(append(extent, {}));
   for (const auto& [part, patch] : patches_.cover(extent)) {
     const ByteView slice = data.substr(part.offset - extent.offset, part.length);
-    const bool is_in_scratch = patch && patch->file == scratch_.get();
+    const bool is_in_scratch = patch && scratch_ && patch->file == scratch_.get();
     TRY(break_on_error(is_in_scratch ? scratch_->write(patch->at, slice) : append(part, slice)));
   }
   return {};
 }
 
 void View::go_back(OlderContent older) {
-  older.patches.lay_under(patches_);
   patches_ = std::move(older.patches);
-  history_files_ = std::move(older.files);
+  kept_files_ = std::move(older.files);
 }
 
-void View::forget_before(store::VolumeOffset place) {
-  needed_from_ = std::max(needed_from_, place);
-  patches_.erase_before(needed_from_);
-  written_.take_before({needed_from_.first, needed_from_.second});
-}
-
-Status View::mend(store::Image& image, const Extent& extent, ByteView data) {
+Status View::mend(store::Image& image, const Extent& extent, ByteView data, Recorder& recorder) {
   TRY(health());
-  if (store::VolumeOffset{extent.volume, extent.offset} < needed_from_) {
-    return fail("the view no longer knows what has changed in that range");
-  }
-  for (const auto& [part, patch] : patches_.cover(extent)) {
-    const bool is_changed = patch && rule_holds("mend-only-the-unchanged");
-    if (is_changed && !history_files_.empty()) continue;  // The history has no exact extents.
-    for (const Extent& gap : is_changed ? gaps_in(written_, part) : std::vector{part}) {
-      TRY(image.mend(gap, data.substr(gap.offset - extent.offset, gap.length)));
-    }
+  const bool spares = rule_holds("mend-only-the-unchanged");
+  for (const Extent& gap : spares ? gaps_in(written_, extent) : std::vector{extent}) {
+    const store::Change change = store::Change{extent, data}.slice(gap.offset, gap.end());
+    Mended mended(image, change);
+    const Extent cells = store::whole_cells(gap);
+    TRY(recorder.before_mend(hold_->lsn(), mended, {&cells, 1}));
+    TRY(image.mend(gap, change.data));
   }
   return image.sync();
 }

@@ -1,17 +1,15 @@
-// A shard's volumes as they were at one moment: the live image, under patches that hold what the
-// applier has overwritten since, and what was written to the view itself.
+// A shard's volumes as they were at a hold's moment: the live image, under what the undo log has
+// kept since, under what was written to the view itself. Those writes are not durable.
 //
-// It never fails the applier. When it cannot save old content it breaks, and every later call
-// fails. Nothing of it is durable. Calls block, and are made on the applier's worker, except
-// where a declaration says otherwise.
+// Calls block, and are made on the applier's worker, except where a declaration says otherwise.
 #pragma once
 
 #include <atomic>
 #include <memory>
 
-#include "history/checked_scratch.h"
-#include "history/old_content.h"
-#include "history/patchwork.h"
+#include "history/kept_layers.h"
+#include "history/recorder.h"
+#include "history/rewind.h"
 
 namespace tidemark::history {
 
@@ -20,54 +18,67 @@ struct ViewLimits {
   std::uint64_t memory_bytes = 0;
 };
 
-// Content from the history, and the files that it lies in.
-struct OlderContent {
-  Patchwork patches;
-  std::vector<std::shared_ptr<env::File>> files;
-};
+Error too_large(const ViewLimits& limits);
 
 class View final : public store::ApplyObserver {
  public:
-  View(std::shared_ptr<env::File> scratch, ViewLimits limits)
-      : scratch_(checked_scratch(std::move(scratch))), limits_(limits) {}
+  using MakeScratch = std::function<Result<std::shared_ptr<env::File>>()>;
 
+  // It takes the hold over. The scratch file is made for the first write.
+  View(const std::shared_ptr<UndoLog>& log, const Held& hold, MakeScratch make_scratch,
+       ViewLimits limits)
+      : log_(log),
+        hold_(hold),
+        rewind_(log, hold),
+        make_scratch_(std::move(make_scratch)),
+        limits_(limits) {}
+
+  // Only mend() needs it to observe.
   Rounding rounding() const override { return Rounding::kExact; }
   Status before_apply(store::Image& image, std::span<const store::Record> records) override;
   Status before_checkpoint(Lsn /*lsn*/) override { return {}; }
 
   Result<Bytes> read(store::Image& image, const Extent& extent,
                      store::OnBad on_bad = store::OnBad::kFail);
-  void prefetch(store::Image& image, std::span<const Extent> extents) const;  // As an Image's.
+  void prefetch(store::Image& image, std::span<const Extent> extents);  // As an Image's.
   // The first run within `extent` that may hold data.
   Result<std::optional<Extent>> next_data(store::Image& image, Extent extent);
   Status fill_digests(store::Image& image, std::vector<store::DigestPage>& pages);
   Status write(store::Image& image, const Extent& extent,
                ByteView data);  // Empty `data` stands for zeroes.
-  // Moves the view back in time. `older` must reach at least to the view's moment.
+  // Moves a view that was not written to back to kept cuts. `older` must reach to its moment.
   void go_back(OlderContent older);
-  // Nothing before `place` will be read again, so it need not be saved.
-  void forget_before(store::VolumeOffset place);
+  Result<std::vector<Extent>> changed_since(const Hold& earlier, const Extent& within,
+                                            std::size_t most) {
+    return rewind_.changed_since(earlier, within, most);
+  }
   // Gives the live image `data` wherever it has not changed since the view's moment, durably.
-  Status mend(store::Image& image, const Extent& extent, ByteView data);
+  // The undo log gets the mended blocks too, so that lists of changes name them.
+  Status mend(store::Image& image, const Extent& extent, ByteView data, Recorder& recorder);
 
   // Any thread.
   Status health() const;
-  void abandon() { is_abandoned_ = true; }
-  std::uint64_t used_bytes() const { return used_bytes_; }
+  const Held& hold() const { return hold_; }
+  void abandon() { log_->release(hold_); }
+  std::uint64_t scratch_bytes() const { return scratch_bytes_; }
 
  private:
-  Status save(store::Image& image, Extent extent);
+  // Tiles `extent` in order, or its beginning if that takes more than about `most` patches.
+  Result<std::vector<Patchwork::Part>> cover(const Extent& extent, std::size_t most = SIZE_MAX);
   Status append(const Extent& extent, ByteView data);
+  Status check_memory() const;
   Status break_on_error(Status status);
 
+  const std::shared_ptr<UndoLog> log_;
+  const Held hold_;
+  Rewind rewind_;
+  MakeScratch make_scratch_;
   std::shared_ptr<env::File> scratch_;
   ViewLimits limits_;
-  Patchwork patches_;
-  backlog::ExtentSet written_;  // By records. What is saved for them is whole cells.
-  std::vector<std::shared_ptr<env::File>> history_files_;
-  store::VolumeOffset needed_from_{};
-  std::atomic<std::uint64_t> used_bytes_ = 0;
-  std::atomic<bool> is_abandoned_ = false;
+  Patchwork patches_;           // Its own writes, and below those the kept cuts.
+  backlog::ExtentSet written_;  // By records.
+  std::vector<std::shared_ptr<env::File>> kept_files_;
+  std::atomic<std::uint64_t> scratch_bytes_ = 0;
   std::atomic<bool> is_broken_ = false;
   Error broken_because_;  // Fixed once is_broken_ is set.
 };

@@ -1,8 +1,9 @@
 #include "history/window.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <bit>
-#include <cerrno>
 #include <ranges>
 
 #include "base/rules.h"
@@ -18,8 +19,7 @@ constexpr std::uint64_t kMaxStride = 32;  // A source that is behind keeps such 
 constexpr std::size_t kMaxSteps = 2 * kMaxPoints + 8;  // A round cut and a stop in each turn.
 constexpr Nanos kLongestWaitForStop = 20s;
 constexpr Nanos kPauseAfterDrop = 10s;
-constexpr const char* kPledgeName = "pledged";
-constexpr std::size_t kMostReasonBytes = 400;  // A layer's header has one page.
+constexpr std::size_t kMostReasonBytes = 400;
 
 Nanos interval_of(const config::History& settings) {
   return std::max(settings.interval, settings.window / kMaxPoints);
@@ -55,130 +55,89 @@ bool has_later_turn_before(const config::History& settings, const wire::CutName&
   return !is_same_turn(settings, point, last);
 }
 
-Result<std::unique_ptr<Window>> Window::open(env::Env env, store::Store& store,
-                                             env::Worker& cleaner, const config::History& settings,
-                                             std::string folder, std::uint64_t epoch) {
-  auto window = std::make_unique<Window>(env, store, cleaner, settings, std::move(folder), epoch);
-  const auto names = env.disk.list(window->folder_);
-  if (!names && names.error().code == ENOENT) return window;
-  if (!names || std::ranges::count(*names, kPledgeName) > 0) {
-    window->pledged_until_ = env.clock.steady() + kReserveTime;
-  }
-  auto newest = window->load();
-  if (newest) {
-    window->last_round_ = newest->header().point().cut();
-    window->record(std::move(*newest));
-    return window;
-  }
-  if (std::exchange(window->pledged_until_, std::nullopt) && is_disk_error(newest)) {
-    return std::unexpected(
-        Error{fmt::format("{}. A promotion may need that history; if none does, remove {}",
-                          newest.error().message, window->folder_),
-              newest.error().code});
-  }
-  TRY(remove_mark(env.disk, window->folder_));
-  window->discard(newest.error().message);
-  window->steps_.clear();
-  return window;
-}
-
-Window::Window(env::Env env, store::Store& store, env::Worker& cleaner,
-               const config::History& settings, std::string folder, std::uint64_t epoch)
-    : env_(env),
-      store_(store),
-      cleaner_(cleaner),
-      settings_(settings),
-      folder_(std::move(folder)),
-      epoch_(epoch) {
+Window::Window(env::Env env, Past& past, env::Worker& cleaner, const config::History& settings,
+               Copy copy, const Recovered& found)
+    : env_(env), past_(past), cleaner_(cleaner), settings_(settings), copy_(std::move(copy)) {
   settings_.interval = interval_of(settings);
-}
-
-Window::~Window() {
-  if (recorder_) store_.remove_observer(recorder_);
-}
-
-// Keeps the newest layers, as far back as they are sound and follow each other.
-Result<Layer> Window::load() {
-  if (settings_.window == 0ns) return fail("history.window is not set");
-  auto lose = [this](Error error) {
-    note_loss(error.message);
-    return std::unexpected(std::move(error));
-  };
-  auto names = env_.disk.list(folder_);
-  if (!names) return lose(names.error());
-  const bool is_whole = std::erase(*names, kMarkName) != 0;
-  std::erase(*names, "new");
-  std::erase(*names, kPledgeName);
-  // The first layer comes before the mark.
-  if (!is_whole && names->size() <= 1) return fail("it had not begun");
-  if (!is_whole) return lose({"it is not whole"});
-  if (names->empty()) return lose({"it has no files"});
-  auto newest = Layer::open(env_.disk, folder_ + "/" + names->back());
-  if (!newest) return lose(newest.error());
-  const proto::LayerHeader& header = newest->header();
-  if (header.store_id() != store_.id() || header.epoch() != epoch_) {
-    return fail("it is of another disk or epoch");
-  }
-  if (Lsn{header.lsn()} > store_.head() || newest->covered() < store_.tail()) {
-    return lose({"the volumes have changed without it"});
-  }
-  if (const Status recovered = newest->recover_tail(); !recovered) return lose(recovered.error());
-  loss_ = header.loss();
-  steps_.push_back({header.point()});
-  std::string wanted = Layer::name_of(header.previous());
-  for (const std::string& name : *names | std::views::reverse | std::views::drop(1)) {
-    const auto layer = Layer::open(env_.disk, folder_ + "/" + name);
-    if (pledged_until_ && is_disk_error(layer)) TRY(layer);
-    if (layer && name == wanted) {
-      steps_.push_front({layer->header().point(), layer->length()});
-      wanted = Layer::name_of(layer->header().previous());
-      continue;
+  if (settings_.window == 0ns) return;
+  for (const auto& span : found.spans) {
+    const proto::LayerHeader& header = span->header();
+    loss_ = header.loss();
+    if (!header.has_point()) continue;
+    Hold::Terms terms = all_volumes();
+    for (const proto::PastVolume& volume : header.volumes()) {
+      if (copy_.has_changed_unseen(volume)) terms.volumes.erase(volume_id(volume.name()));
     }
-    if (name == wanted) note_loss(layer.error().message);
-    const Status removed = env_.disk.remove(folder_ + "/" + name);
-    if (!removed) return lose(removed.error());
+    if (Held hold = log_.hold_again(span->first(), std::move(terms))) {
+      steps_.push_back({header.point(), header.volumes(), std::move(hold)});
+    }
   }
-  return newest;
+  if (!found.loss.empty()) note_loss(found.loss);
+  if (!found.is_pledged) return;
+  pledged_until_ = env.clock.steady() + kReserveTime;
+  past_.recorder()->set_pledged(true);
 }
 
-void Window::record(std::optional<Layer> newest) {
-  // Records before the newest point may be applied again, but their old content is saved.
-  const Lsn from = std::max(store_.imaged(), Lsn{newest ? newest->header().lsn() : 0});
-  recorder_ = std::make_shared<Recorder>(env_.disk, folder_, settings_.size, std::move(newest));
-  recorder_->set_pledged(pledged_until_.has_value());
-  store_.add_observer(recorder_, from);
+Hold::Terms Window::all_volumes() const {
+  Hold::Terms terms{.kind = Hold::Kind::kPoint};
+  for (const config::Volume& volume : copy_.shard().volumes)
+    terms.volumes.insert(volume_id(volume.name));
+  return terms;
 }
 
-std::string Window::path_of(const Step& step) const {
-  return folder_ + "/" + Layer::name_of(step.point.cut().number());
+void Window::enter_epoch(std::uint64_t epoch) {
+  if (std::exchange(epoch_, epoch) == epoch) return;
+  last_round_.Clear();
+  last_stop_.Clear();
+  if (!steps_.empty() && steps_.back().point.epoch() == epoch)
+    last_round_ = steps_.back().point.cut();
+}
+
+proto::Point Window::point_of(const Step& step) const {
+  proto::Point point = step.point;
+  for (const proto::PastVolume& volume : step.volumes) {
+    if (!step.hold->has(volume_id(volume.name())) && copy_.still_has(volume)) {
+      point.add_evicted(volume.name());
+    }
+  }
+  return point;
 }
 
 std::vector<proto::Point> Window::points() const {
-  if (is_dropping_ || !recorder_ || !recorder_->health()) return {};
-  const auto points = std::views::transform(steps_, &Step::point);
-  return {points.begin(), points.end()};
+  std::vector<proto::Point> points;
+  for (const Step& step : steps_) {
+    if (step.hold->health()) points.push_back(point_of(step));
+  }
+  return points;
 }
 
-std::optional<proto::Point> Window::point_at(const wire::CutName& cut) const {
-  for (const proto::Point& point : points()) {
-    if (wire::cut_of(point.cut()) == wire::cut_of(cut)) return point;
+const Window::Step* Window::find(const wire::CutName& cut) const {
+  for (const Step& step : steps_) {
+    if (wire::cut_of(step.point.cut()) == wire::cut_of(cut) && step.hold->health()) return &step;
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+std::size_t Window::first_whole_step() const {
+  auto lacks_some = [&](const Step& step) { return !point_of(step).evicted().empty(); };
+  return std::ranges::partition_point(steps_, lacks_some) - steps_.begin();
 }
 
 std::string Window::loss() const {
   const bool is_recent = loss_.unix_ms() * 1ms + settings_.window > env_.clock.wall();
-  return is_recent && !is_past_window(0) ? loss_.reason() : "";
+  return is_recent && !is_past_window(first_whole_step()) ? loss_.reason() : "";
 }
 
 void Window::describe(admin::proto::History& history) const {
-  if (is_dropping_ || steps_.empty()) return;
-  const Nanos reach = std::max(0ns, env_.clock.wall() - steps_[0].point.unix_ms() * 1ms);
+  const std::size_t first = first_whole_step();
+  if (first == steps_.size()) return;
+  const Nanos reach = std::max(0ns, env_.clock.wall() - steps_[first].point.unix_ms() * 1ms);
   history.set_reach_ns(reach.count());
   // A history's first point may be in mid-turn, and so no other shard's.
   Nanos left = longest_gap(settings_) + kLongestWaitForStop;
   if (reach < left) return;
   for (std::size_t step = steps_.size(); step-- > 0 && left >= 0ns;) {
+    if (steps_[step].point.epoch() != epoch_) return history.clear_recent_cuts();
     history.add_recent_cuts(steps_[step].point.cut().number());
     // Another copy may have yet to make the newest.
     if (step > 0 && step + 1 < steps_.size()) left -= time_before(step);
@@ -208,13 +167,12 @@ bool Window::is_past_window(std::size_t step) const {
 }
 
 std::uint64_t Window::bytes() const {
-  std::uint64_t bytes = recorder_ ? recorder_->layer_bytes() : 0;
-  for (const Step& step : steps_) bytes += step.bytes;
-  return bytes;
+  return steps_.empty() ? 0 : log_.disk_bytes(steps_[0].hold->layer());
 }
 
-void Window::on_cut(const proto::Point& point, Lsn lsn, bool is_stop) {
-  if (settings_.window == 0ns || is_dropping_ || env_.clock.steady() < paused_until_) return;
+void Window::on_cut(const proto::Point& point, Lsn lsn, bool is_stop,
+                    absl::FunctionRef<PastVolumes()> volumes) {
+  if (settings_.window == 0ns || env_.clock.steady() < paused_until_) return;
   if (!end_pledge_if_due()) return;
   const wire::CutName& cut = point.cut();
   const std::uint64_t newest = std::max(last_round_.number(), last_stop_.number());
@@ -225,26 +183,17 @@ void Window::on_cut(const proto::Point& point, Lsn lsn, bool is_stop) {
   }
   if (is_stop && !is_same_turn(settings_, cut, last_stop_)) last_stop_ = cut;
   if (std::max(last_round_.number(), last_stop_.number()) == newest) return;
-  if (!recorder_) record(std::nullopt);
-  proto::LayerHeader header;
-  header.set_store_id(store_.id());
-  header.set_epoch(epoch_);
-  header.set_lsn(std::to_underlying(lsn));
-  *header.mutable_point() = point;
-  if (!loss().empty()) *header.mutable_loss() = loss_;
-  auto closed = std::make_shared<Result<std::optional<std::uint64_t>>>();
-  store_.run_at(
-      lsn,
-      [closed, header, recorder = recorder_](store::Image&) {
-        *closed = recorder->begin_layer(header);
-      },
-      lifetime_.guard([this, closed, point, recorder = std::weak_ptr(recorder_)] {
-        if (!recorder_ || recorder.lock() != recorder_) return;
-        if (!*closed) return lose_all(closed->error().message);
-        if (!**closed) return;
-        if (!steps_.empty()) steps_.back().bytes = ***closed;
-        steps_.push_back({point});
-      }));
+  proto::LayerHeader label;
+  *label.mutable_point() = point;
+  *label.mutable_volumes() = volumes();
+  if (!loss().empty()) *label.mutable_loss() = loss_;
+  const auto step = std::make_shared<Step>(Step{point, label.volumes()});
+  auto on_begun = [this, step](const Status& begun) {
+    if (begun) return steps_.push_back(std::move(*step));
+    log_.release(step->hold);
+    note_loss(begun.error().message);
+  };
+  step->hold = past_.hold(lsn, all_volumes(), std::move(label), lifetime_.guard(on_begun));
 }
 
 void Window::reserve(Nanos duration) {
@@ -253,13 +202,13 @@ void Window::reserve(Nanos duration) {
 
 void Window::pledge(Nanos duration, Callback<Status> done) {
   if (!rule_holds("pledge-the-history")) return done({});
-  if (points().empty()) return done(fail("it keeps no history"));
+  if (steps_.empty()) return done(fail("it keeps no history"));
   pledged_until_ = env_.clock.steady() + duration;
-  recorder_->set_pledged(true);
+  past_.recorder()->set_pledged(true);
   cleaner_.compute(
-      [&disk = env_.disk, folder = folder_]() -> Status {
-        TRY(disk.open(folder + "/" + kPledgeName, env::OpenMode::kCreate));
-        return disk.sync_folder(folder);
+      [folder = log_.folder()]() -> Status {
+        TRY(folder.disk.open(folder.pledge(), env::OpenMode::kCreate));
+        return folder.disk.sync_folder(folder.path);
       },
       lifetime_.guard(std::move(done)));
 }
@@ -269,98 +218,137 @@ bool Window::is_pledged_for(Nanos duration) const {
 }
 
 bool Window::end_pledge_if_due() {
-  if (!pledged_until_) return true;
-  if (env_.clock.steady() < *pledged_until_) return false;
-  pledged_until_.reset();
-  recorder_->set_pledged(false);
-  // If this fails or is lost, the next start only keeps the history for as long again.
-  cleaner_.run(
-      [&disk = env_.disk, path = folder_ + "/" + kPledgeName] { std::ignore = disk.remove(path); },
-      {});
+  if (is_pledged()) return false;
+  if (pledged_until_) end_pledge();
   return true;
 }
 
-void Window::give_up_oldest(const std::string& reason) {
-  if (!end_pledge_if_due()) return;
-  if (steps_.size() <= 1) return lose_all(reason);
-  note_loss(reason);
-  drop_oldest();
+void Window::end_pledge() {
+  reserved_until_ = Nanos::min();
+  if (!std::exchange(pledged_until_, std::nullopt)) return;
+  past_.recorder()->set_pledged(false);
+  // If this fails or is lost, the next start only keeps the history for as long again.
+  cleaner_.run([folder = log_.folder()] { std::ignore = folder.disk.remove(folder.pledge()); }, {});
 }
 
 void Window::note_loss(const std::string& reason) {
+  if (loss_.reason() != reason)
+    env_.log.warn("{}: history is lost: {}", copy_.shard().name, reason);
   loss_.set_reason(reason.substr(0, kMostReasonBytes));
   loss_.set_unix_ms(env_.clock.wall() / 1ms);
 }
 
-void Window::lose_all(const std::string& reason) {
-  if (!is_dropping_) note_loss(reason);
-  discard(reason);
-}
-
 void Window::expire() {
-  if (!recorder_) return;
-  if (const Status health = recorder_->health(); !health) return lose_all(health.error().message);
-  if (pledged_until_ || env_.clock.steady() < reserved_until_) return;
-  while (steps_.size() > 1 && is_past_window(1)) drop_oldest();
-  while (steps_.size() > 1 && (bytes() > settings_.size || steps_.size() > kMaxSteps)) {
-    note_loss(bytes() > settings_.size
-                  ? fmt::format("more was overwritten than history.size ({}) holds",
-                                config::format_size(settings_.size))
-                  : "it has too many points");
+  while (!steps_.empty() && !steps_[0].hold->health()) {
+    note_loss(steps_[0].hold->health().error().message);
+    paused_until_ = env_.clock.steady() + kPauseAfterDrop;
     drop_oldest();
   }
+  if (pledged_until_ || env_.clock.steady() < reserved_until_) return;
+  while (steps_.size() > 1 && is_past_window(1)) drop_oldest();
+  // No later cut tells the age of these.
+  for (Step& step : steps_) {
+    if (step.point.epoch() >= epoch_) break;
+    if (step.overdue.check(env_.clock, step.point.unix_ms(),
+                           settings_.window + longest_gap(settings_))) {
+      log_.release(std::exchange(step.hold, nullptr));
+    }
+  }
+  std::erase_if(steps_, [](const Step& step) { return !step.hold; });
+  while (steps_.size() > kMaxSteps) {
+    note_loss("it has too many points");
+    drop_oldest();
+  }
+  if (bytes() <= settings_.size) return;
+  shrink_to(settings_.size, fmt::format("more was overwritten than history.size ({}) holds",
+                                        config::format_size(settings_.size)));
 }
 
 void Window::drop_oldest() {
-  // If this fails or is lost, the next start finds the layer again or removes it.
-  cleaner_.run([&disk = env_.disk, path = path_of(steps_[0])] { std::ignore = disk.remove(path); },
-               {});
+  log_.release(steps_[0].hold);
   steps_.pop_front();
 }
 
-// The recorder goes on until the mark is gone.
-void Window::discard(const std::string& reason) {
-  if (std::exchange(is_dropping_, true)) return;
-  pledged_until_.reset();
-  env_.log.warn("{}: the history is dropped: {}", folder_, reason);
-  cleaner_.compute(
-      [&disk = env_.disk, folder = folder_, recorder = recorder_]() -> Status {
-        TRY(remove_mark(disk, folder));
-        if (recorder) recorder->abandon();
-        std::ignore = disk.remove(folder);
-        return {};
-      },
-      lifetime_.guard([this](const Status& unmarked) {
-        is_dropping_ = false;
-        if (!unmarked) return;
-        steps_.clear();
-        if (!recorder_) return;
-        store_.remove_observer(recorder_);
-        cleaner_.run([recorder = std::exchange(recorder_, nullptr)]() mutable { recorder.reset(); },
-                     {});
-        paused_until_ = env_.clock.steady() + kPauseAfterDrop;
-      }));
+// The frames and the index of a span are charged in proportion to its content.
+std::vector<StepCost> Window::costs() const {
+  std::vector<StepCost> costs(steps_.size());
+  for (std::size_t step = 0; step < steps_.size(); ++step) {
+    const Hold& hold = *steps_[step].hold;
+    const bool is_last = step + 1 == steps_.size();
+    for (const auto& span :
+         log_.spans(hold.layer(), is_last ? Hold::kNotBegun : steps_[step + 1].hold->layer())) {
+      if (span->content_bytes() == 0) {
+        costs[step].common += span->disk_bytes();
+        continue;
+      }
+      const double rate =
+          static_cast<double>(span->disk_bytes()) / static_cast<double>(span->content_bytes());
+      for (const config::Volume& volume : copy_.shard().volumes) {
+        const VolumeId id = volume_id(volume.name);
+        if (!hold.has(id)) continue;
+        costs[step].by_database[volume.database] +=
+            static_cast<std::uint64_t>(rate * static_cast<double>(span->content_bytes(id)));
+      }
+    }
+  }
+  return costs;
 }
 
-void Window::find(const wire::CutName& cut, Lsn lsn, Callback<Result<LayerFiles>> done) {
-  auto newest_bytes = std::make_shared<Result<std::uint64_t>>(fail("it keeps no history"));
-  auto measure = [newest_bytes, recorder = recorder_](store::Image&) {
-    if (recorder && recorder->health()) *newest_bytes = recorder->layer_bytes();
-  };
-  auto list = [this, cut, newest_bytes, recorder = recorder_, done = std::move(done)]() mutable {
-    if (!*newest_bytes) return done(std::unexpected(newest_bytes->error()));
-    LayerFiles layers;
-    for (const Step& step : steps_) {
-      if (layers.empty() && wire::cut_of(step.point.cut()) != wire::cut_of(cut)) continue;
-      layers.push_back({path_of(step), step.bytes});
+bool Window::shrink_to(std::uint64_t bytes, const std::string& reason) {
+  const Eviction eviction = evict_to(bytes, costs());
+  if (eviction.of_all == 0 && eviction.by_database.empty()) return false;
+  evict([&](std::size_t step, const config::Volume& volume) {
+    const auto own = eviction.by_database.find(volume.database);
+    return step < (own == eviction.by_database.end() ? eviction.of_all : own->second);
+  });
+  note_loss(eviction.of_all != 0
+                ? reason
+                : fmt::format("{}, so points of {} have ended", reason,
+                              fmt::join(std::views::keys(eviction.by_database), ", ")));
+  return true;
+}
+
+void Window::give_up(std::uint64_t bytes, const std::string& reason) {
+  if (steps_.empty() || !end_pledge_if_due()) return;
+  std::uint64_t total = 0;
+  for (const StepCost& cost : costs()) {
+    total += cost.common;
+    for (const auto& [database, own] : cost.by_database) total += own;
+  }
+  if (total <= bytes || !shrink_to(total - bytes, reason)) {
+    while (!steps_.empty()) drop_oldest();
+    note_loss(reason);
+  }
+  if (steps_.empty()) paused_until_ = env_.clock.steady() + kPauseAfterDrop;
+}
+
+void Window::give_up_database_of(VolumeId volume, const std::string& reason) {
+  if (steps_.empty() || !steps_.back().hold->has(volume) || !end_pledge_if_due()) return;
+  for (const config::Volume& slow : copy_.shard().volumes) {
+    if (volume_id(slow.name) != volume) continue;
+    evict([&](std::size_t, const config::Volume& one) { return one.database == slow.database; });
+    note_loss(fmt::format("{}, so the points of {} have ended", reason, slow.database));
+  }
+}
+
+void Window::end_those(IsUndone is_undone) {
+  evict([&](std::size_t step, const config::Volume& volume) {
+    return is_undone(steps_[step].point, volume_id(volume.name));
+  });
+}
+
+void Window::evict(absl::FunctionRef<bool(std::size_t step, const config::Volume&)> goes) {
+  for (std::size_t step = 0; step < steps_.size(); ++step) {
+    Held& hold = steps_[step].hold;
+    Hold::Terms left{.kind = Hold::Kind::kPoint};
+    for (const config::Volume& volume : copy_.shard().volumes) {
+      const VolumeId id = volume_id(volume.name);
+      if (hold->has(id) && !goes(step, volume)) left.volumes.insert(id);
     }
-    if (layers.empty() || is_dropping_ || recorder != recorder_) {
-      return done(fail("its history does not hold cut {}", cut.number()));
-    }
-    layers.back().length = **newest_bytes;
-    done(std::move(layers));
-  };
-  store_.run_at(std::max(lsn, store_.scheduled()), measure, lifetime_.guard(std::move(list)));
+    if (left.volumes == hold->terms().volumes) continue;
+    log_.release(std::exchange(hold, left.volumes.empty() ? nullptr : log_.hold_like(*hold, left)));
+  }
+  std::erase_if(steps_, [](const Step& step) { return !step.hold; });
 }
 
 }  // namespace tidemark::history

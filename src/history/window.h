@@ -1,4 +1,4 @@
-// A standby shard's history: the points that it can go back to, each with a layer on disk.
+// A standby shard's history: the points that it can go back to, each a hold on the undo log.
 //
 // Copies choose their points without talking to each other, yet choose the same ones: the first
 // cut with a round number in each interval of the source's clock. A far or slow shard may lack that
@@ -10,9 +10,9 @@
 
 #include "admin/admin.pb.h"
 #include "config/config.h"
-#include "history/recorder.h"
-#include "history/rewind.h"
-#include "store/store.h"
+#include "history/eviction.h"
+#include "history/overdue.h"
+#include "history/past.h"
 
 namespace tidemark::history {
 
@@ -30,25 +30,36 @@ bool has_later_turn_before(const config::History& settings, const wire::CutName&
 
 class Window {
  public:
-  // Loads what the folder holds of `epoch`, or drops it unless it is whole. Blocks. The store must
-  // have applied nothing unseen. An error means that a history could be neither kept nor dropped.
-  static Result<std::unique_ptr<Window>> open(env::Env env, store::Store& store,
-                                              env::Worker& cleaner, const config::History& settings,
-                                              std::string folder, std::uint64_t epoch);
-  Window(env::Env env, store::Store& store, env::Worker& cleaner, const config::History& settings,
-         std::string folder, std::uint64_t epoch);
-  ~Window();
+  struct Step {
+    proto::Point point;
+    PastVolumes volumes;  // That were whole then.
+    Held hold;            // Of the volumes that can still go back to it.
+    Overdue overdue;
+  };
 
-  std::uint64_t epoch() const { return epoch_; }
+  struct Copy {
+    std::function<const config::Shard&()> shard;
+    std::function<bool(const proto::PastVolume&)> still_has;
+    std::function<bool(const proto::PastVolume&)> has_changed_unseen;
+  };
+
+  // Takes up the points that the undo log has whole.
+  Window(env::Env env, Past& past, env::Worker& cleaner, const config::History& settings, Copy copy,
+         const Recovered& found);
+
+  // The copy gets no cut of an earlier epoch from now on.
+  void enter_epoch(std::uint64_t epoch);
   std::vector<proto::Point> points() const;
-  std::optional<proto::Point> point_at(const wire::CutName& cut) const;
+  const Step* find(const wire::CutName& cut) const;  // Or null.
+  proto::Point point_of(const Step& step) const;     // With what it has lost.
   std::uint64_t bytes() const;
   // Why it has lost points that would still be inside the window. Empty if it has not.
   std::string loss() const;
   void describe(admin::proto::History& history) const;
 
   // The apply limit is about to pass this cut, which the applier has not passed.
-  void on_cut(const proto::Point& point, Lsn lsn, bool is_stop);
+  void on_cut(const proto::Point& point, Lsn lsn, bool is_stop,
+              absl::FunctionRef<PastVolumes()> volumes);
   // Drops what is too much, or too old by both the wall clock and the cuts' own times, unless it is
   // reserved. Call it often.
   void expire();
@@ -56,42 +67,38 @@ class Window {
   // Until `duration` has passed, also after a restart, nothing is dropped and no point is added:
   // replication waits instead. It then lasts until a cut is applied or the history is in the way.
   void pledge(Nanos duration, Callback<Status> done);
+  bool is_pledged() const { return pledged_until_ > env_.clock.steady(); }
   bool is_pledged_for(Nanos duration) const;
-  void give_up_oldest(const std::string& reason);  // Does nothing while it is pledged.
-  // Drops all, and frees the applier from the old content that it is saving.
-  void discard(const std::string& reason);
-
-  // The layers from `cut` on, complete up to the applier's position when it reaches `lsn` or later.
-  void find(const wire::CutName& cut, Lsn lsn, Callback<Result<LayerFiles>> done);
+  void end_pledge();  // And any reservation.
+  // These two do nothing while it is pledged.
+  void give_up(std::uint64_t bytes, const std::string& reason);
+  void give_up_database_of(VolumeId volume, const std::string& reason);
+  void end_those(IsUndone is_undone);
 
  private:
-  struct Step {
-    proto::Point point;
-    std::uint64_t bytes = 0;  // Not known here for the newest.
-  };
-
-  Result<Layer> load();
+  Hold::Terms all_volumes() const;
   bool end_pledge_if_due();                   // False if one still stands.
   Nanos time_before(std::size_t step) const;  // Since the step before, by the source's clock.
   bool is_past_window(std::size_t step) const;
+  std::size_t first_whole_step() const;
   void note_loss(const std::string& reason);
-  void lose_all(const std::string& reason);
+  std::vector<StepCost> costs() const;
+  bool shrink_to(std::uint64_t bytes, const std::string& reason);
+  // Drops a point that is left with no volume.
+  void evict(absl::FunctionRef<bool(std::size_t step, const config::Volume&)> goes);
   void drop_oldest();
-  void record(std::optional<Layer> newest);
-  std::string path_of(const Step& step) const;
 
   env::Env env_;
-  store::Store& store_;
+  Past& past_;
+  UndoLog& log_ = *past_.log();
   env::Worker& cleaner_;
   config::History settings_;
-  std::string folder_;
-  std::uint64_t epoch_;
+  Copy copy_;
   std::deque<Step> steps_;
+  std::uint64_t epoch_ = 0;
   wire::CutName last_round_;
   wire::CutName last_stop_;
   proto::Loss loss_;
-  std::shared_ptr<Recorder> recorder_;  // Null while nothing is recorded.
-  bool is_dropping_ = false;
   Nanos reserved_until_ = Nanos::min();
   std::optional<Nanos> pledged_until_;
   Nanos paused_until_ = Nanos::min();

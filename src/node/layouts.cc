@@ -264,10 +264,9 @@ void take_volumes_at(Copy& copy, Lsn source_lsn) {
   }
   state.clear_unzeroed();
   // Where a volume has grown since, going back in time uncovers whatever its file held.
-  const auto point = copy.disk.history().source_lsn_of(epoch.back_to());
-  if (point && rule_holds("zero-a-later-growth-again")) {
-    const Layout then = ship::layout_at(copy.layout(), *point);
-    for (const Volume& old : then.volumes()) {
+  const auto then = copy.disk.history().layout_at(epoch.back_to());
+  if (then && rule_holds("zero-a-later-growth-again")) {
+    for (const Volume& old : then->volumes()) {
       const Volume* volume = ship::find_volume(next, old.name());
       if (volume == nullptr || ship::size_of(*volume) <= ship::size_of(old)) continue;
       state.mutable_unzeroed()->insert({old.name(), ship::size_of(old)});
@@ -280,7 +279,7 @@ void take_volumes_at(Copy& copy, Lsn source_lsn) {
 
 Result<std::shared_ptr<nbd::Export>> open_drill_of(const Copy& copy, const std::string& name) {
   auto opened = copy.disk.history().open(name);
-  TRY(opened);
+  if (!opened || !copy.disk.history().follows_layout(name)) return opened;
   const proto::ShardState& state = copy.disk.state();
   const Layout then = ship::layout_at(copy.layout(), Lsn{state.image().source_position().lsn()});
   const Volume* volume = ship::find_volume(then, history::volume_of_export(name));

@@ -112,7 +112,7 @@ void Node::make_shards(bool may_block) {
               [this] { env_.loop.post(lifetime_.guard([this] { answer_settled_orders(); })); },
               [this]() -> source::SourceSite& { return source(); },
               [this] { return membership_ && membership_->is_cut_off(); },
-              [this](const wire::SiteRecord& news) { membership_->learn(news); }},
+              [this](const wire::SiteRecord& news) { membership_->learn(news); }, keepers_},
           may_block);
       wire::raise(stored_record_, shard->stored_record());
       shards_[name] = std::move(shard);

@@ -106,6 +106,7 @@ class Node : public nbd::Catalog {
   std::optional<Vigil> vigil_;                     // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.
   std::optional<source::SourceSite> source_;       // Of that epoch.
+  history::Keepers keepers_;
   std::map<std::string, std::unique_ptr<Shard>> shards_;
   std::map<std::string, Shard*> shard_of_volume_;
   std::set<std::string> withdrawn_;

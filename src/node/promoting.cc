@@ -20,7 +20,6 @@ Status Promoting::follow() {
   *state().mutable_kept() = kept_;
   copy_.disk.save_state(lifetime_.guard([this] {
     copy_.disk.history().kept().follow(kept_);
-    if (!epoch().has_back_to() || !is_covered()) copy_.disk.history().discard_history();
     store().set_apply_limit(Lsn{held_.lsn()});
     store().truncate(Lsn{held_.lsn()}, lifetime_.guard([this] { roll_back(); }));
   }));

@@ -18,7 +18,7 @@ Copy::Copy(env::Env world, const config::Config& group, const config::Node& self
       disk(
           env, config, node, shard, [this] { on_store_progress(); },
           [this](const Error& error) { fail_with(error); },
-          [this] { return standing_for_mending(); }),
+          [this] { return standing_for_mending(); }, events.keepers),
       record(wire::first_record(config.first_source)) {}
 
 bool Copy::is_owner() const {

@@ -35,6 +35,7 @@ class Copy {
     std::move_only_function<source::SourceSite&()> source;  // Of the record's epoch.
     std::move_only_function<bool()> is_cut_off;             // The node, from the rest of its site.
     Callback<wire::SiteRecord> on_news;                     // A later record of the same epoch.
+    history::Keepers& keepers;
   };
 
   wire::Role site() const { return wire::role_of(record, node.site); }

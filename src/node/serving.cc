@@ -30,7 +30,7 @@ Status Serving::follow() {
 
 Status Serving::start(bool is_just_promoted) {
   ShardDisk& disk = copy_.disk;
-  disk.history().forget_history();
+  disk.history().begin_serving();
   auto later = [this](auto act) {
     return [this, act](const std::string& news) {
       copy_.env.loop.post(lifetime_.guard([act, news] { act(news); }));
@@ -239,6 +239,7 @@ void Serving::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
   if (!primary_) return;
   primary_->describe(status);
   volumes_->describe(status);
+  copy_.disk.history().describe_problems(status);
   if (copy_.is_quiesced() && !is_storing_quiesce_ && status.phase() == ShardStatus::SERVING) {
     primary_->may_be_handed_over()
         ? status.set_problem("waits for etcd, to rule out a handover during the switchover")

@@ -39,7 +39,7 @@ Status check_new_sizes(env::Disk& disk, const store::Options& options) {
 
 ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::Node& node,
                      const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure,
-                     std::function<mend::Standing()> standing)
+                     std::function<mend::Standing()> standing, history::Keepers& keepers)
     : env_(env),
       config_(config),
       node_(node.name),
@@ -48,7 +48,8 @@ ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::N
                .owner = fmt::format("{}/{}/{}", config.group, node.site, shard.name)},
       on_progress_(std::move(on_progress)),
       on_failure_(std::move(on_failure)),
-      standing_(std::move(standing)) {
+      standing_(std::move(standing)),
+      keepers_(keepers) {
   follow_config(node);
 }
 
@@ -73,7 +74,9 @@ Result<ShardDisk::Opened> ShardDisk::open_files(env::Env env, const store::Optio
   TRY(check_new_sizes(env.disk, options));
   auto recovered = store::Store::recover(env, options);
   TRY(recovered);
-  Opened opened{std::move(*recovered)};
+  auto origins = history::read_origins(env.disk, options.folder);
+  TRY(origins);
+  Opened opened{std::move(*recovered), std::move(*origins)};
   for (const store::VolumeSpec& volume : options.volumes) {
     if (!volume.path.empty() && store::holds_data(env.disk, volume.path)) {
       opened.occupied.insert(volume.name);
@@ -138,7 +141,13 @@ Status ShardDisk::adopt(Result<Opened> opened) {
   history_ = std::make_unique<history::Keeper>(
       env_, *store_, config_, node_, shard_, folder_,
       [this]() -> const auto& { return state_.layout(); },
-      std::bind_front(&ShardDisk::has_other_file, this));
+      std::bind_front(&ShardDisk::has_other_file, this), keepers_);
+  if (Status loaded = history_->load(std::move(opened->origins)); !loaded) {
+    history_.reset();
+    mender_.reset();
+    store_.reset();
+    return loaded;
+  }
   store_->set_events({[this] { on_progress_(); },
                       [this](const Error& error) {
                         env_.loop.post(lifetime_.guard([this, error] { on_failure_(error); }));

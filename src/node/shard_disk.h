@@ -20,7 +20,7 @@ class ShardDisk {
   // `on_failure` runs in a turn of its own, so it may close the store.
   ShardDisk(env::Env env, const config::Config& config, const config::Node& node,
             const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure,
-            std::function<mend::Standing()> standing);
+            std::function<mend::Standing()> standing, history::Keepers& keepers);
 
   static std::string folder_of(const config::Node& node, const std::string& shard) {
     return node.data_dir + "/shards/" + shard;
@@ -88,6 +88,7 @@ class ShardDisk {
  private:
   struct Opened {
     store::Store::Recovered recovered;
+    history::Origins origins;
     std::set<std::string> occupied;
   };
 
@@ -110,6 +111,7 @@ class ShardDisk {
   Callback<> on_progress_;
   Callback<Error> on_failure_;
   std::function<mend::Standing()> standing_;
+  history::Keepers& keepers_;
   std::optional<env::WorkerGroup> workers_;  // The store's.
   std::unique_ptr<env::Worker> errands_;     // One of those, made when it is first needed.
   std::unique_ptr<store::Store> store_;

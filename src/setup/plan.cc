@@ -245,7 +245,7 @@ toml::table describe_shards(const Plan& plan) {
 Result<std::string> write_out(Plan plan) {
   TRY(spell_out_lists(plan));
   TRY(check_plan(plan));
-  toml::table sites, nodes, replication, storage;
+  toml::table sites, nodes, replication, storage, history;
   for (const SitePlan* site : {&plan.source, &plan.standby}) {
     sites.insert(site->name, describe_site(plan, *site));
     add_nodes(plan, *site, nodes);
@@ -253,13 +253,16 @@ Result<std::string> write_out(Plan plan) {
   insert_if_given(replication, "bandwidth_cap", plan.bandwidth_cap);
   insert_if_given(storage, "journal_size", plan.journal_size);
   insert_if_given(storage, "save_size", plan.save_size);
-  const toml::table group{{"group", plan.group},
-                          {"first_source", plan.source.name},
-                          {"replication", std::move(replication)},
-                          {"storage", std::move(storage)},
-                          {"sites", std::move(sites)},
-                          {"nodes", std::move(nodes)},
-                          {"shards", describe_shards(plan)}};
+  insert_if_given(history, "window", plan.history_window);
+  insert_if_given(history, "size", plan.history_size);
+  toml::table group{{"group", plan.group},
+                    {"first_source", plan.source.name},
+                    {"replication", std::move(replication)},
+                    {"storage", std::move(storage)},
+                    {"sites", std::move(sites)},
+                    {"nodes", std::move(nodes)},
+                    {"shards", describe_shards(plan)}};
+  if (!history.empty()) group.insert("history", std::move(history));
   std::ostringstream text;
   text << toml::toml_formatter(group, toml::format_flags::allow_unicode_strings) << '\n';
   return text.str();

@@ -48,6 +48,8 @@ struct Plan {
   std::string journal_size;
   std::string save_size;
   std::string bandwidth_cap;
+  std::string history_window;
+  std::string history_size;
 };
 
 // The text of cluster.toml. It is not yet checked as a config. An item of the plan's lists may

@@ -10,7 +10,6 @@ void Auditor::begin_drill(Nanos age) {
   const env::Env env = cluster_.console(cluster_.standby()).env();
   lifetime_.renew();
   started_ = {};
-  drill_epoch_ = cluster_.oracle().epoch().number();
   drill_parts_ = &cluster_.hosts().parts();
   drill_ = std::make_unique<history::SiteDrill>(env, cluster_.config(), cluster_.standby());
   drill_->start(age > 0ns ? std::optional(env.clock.wall() - age) : std::nullopt,
@@ -24,24 +23,52 @@ void Auditor::read_drill() {
   if (started_.node_of.empty()) return;
   for (const auto& [name, part] : *drill_parts_) {
     if (!history::has_shard(started_.point, part.shard)) continue;
-    read(part, started_.node_of.at(part.shard), started_.point.cut(), 0, {});
+    read({part, started_.node_of.at(part.shard), started_.point.cut(),
+          started_.export_name(part.shard, "")});
   }
 }
 
-void Auditor::read(const Part& part, const std::string& node, const wire::CutName& cut,
-                   std::size_t volume, Image so_far) {
-  node::Node* host = cluster_.hosts().node(node);
-  if (host == nullptr || cluster_.oracle().epoch().number() != drill_epoch_) return;
-  if (volume == part.volumes.size()) return cluster_.oracle().check_view(cut, part.name, so_far);
-  if (!started_.id_of.contains(part.shard)) return;  // A later start has failed.
-  const auto view = host->open(history::drill_export_name(
-      cut.number(), started_.id_of.at(part.shard), part.volumes[volume].name));
+void Auditor::begin_snapshot(Nanos age) {
+  const env::Env env = cluster_.console(cluster_.standby()).env();
+  const Parts* parts = &cluster_.hosts().parts();
+  history::SnapshotOrder order{.name = std::to_string(++snapshots_begun_)};
+  if (age > 0ns && cluster_.config().history.window != 0ns) order.at = env.clock.wall() - age;
+  if (snapshots_begun_ % 3 == 2) order.databases = {parts->begin()->second.volumes[0].database};
+  site_snapshots_ =
+      std::make_unique<history::SiteSnapshots>(env, cluster_.config(), cluster_.standby());
+  site_snapshots_->create(order, [this, parts](const Result<history::SnapshotStatus>& made) {
+    if (made) snapshots_.push_back({*made, parts});
+    if (snapshots_.size() < 3) return;
+    site_snapshots_->remove(snapshots_.end()[-2].status.about.name(), false, [](const auto&) {});
+  });
+}
+
+void Auditor::read_snapshots() {
+  for (const auto& [status, parts] : snapshots_) {
+    for (const auto& [name, part] : *parts) {
+      if (!status.nodes_of.contains(part.shard)) continue;
+      for (const std::string& node : status.nodes_of.at(part.shard)) {
+        read({part, node, status.about.point().cut(),
+              history::snapshot_export_name(status.about, "")});
+      }
+    }
+  }
+}
+
+void Auditor::read(const Reading& reading, std::size_t volume, Image so_far) {
+  const Part& part = reading.part;
+  node::Node* host = cluster_.hosts().node(reading.node);
+  if (host == nullptr) return;
+  if (volume == part.volumes.size()) {
+    return cluster_.oracle().check_view(reading.cut, part.name, so_far);
+  }
+  const auto view = host->open(reading.prefix + part.volumes[volume].name);
   if (!view) return;
-  (*view)->read(
-      0, static_cast<std::uint32_t>((*view)->size()),
-      lifetime_.guard([=, this, &part, so_far = std::move(so_far)](const Result<Bytes>& data) {
-        if (data) read(part, node, cut, volume + 1, so_far + *data);
-      }));
+  (*view)->read(0, static_cast<std::uint32_t>((*view)->size()),
+                lifetime_.guard(
+                    [=, this, open = *view, so_far = std::move(so_far)](const Result<Bytes>& data) {
+                      if (data) read(reading, volume + 1, so_far + *data);
+                    }));
 }
 
 void Auditor::check(const history::Finding& found) {

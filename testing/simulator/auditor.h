@@ -1,8 +1,9 @@
-// Runs drills and verifies amid the faults. Either may fail, but a drill must show exactly its cut,
-// and a verify must find nothing but reads that a disk really failed.
+// Runs drills, snapshots and verifies amid the faults. Each may fail, but a drill or a snapshot
+// must show exactly its cut, and a verify must find nothing but reads that a disk really failed.
 #pragma once
 
 #include "history/site_drill.h"
+#include "history/site_snapshots.h"
 #include "history/verification.h"
 #include "simulator/cluster.h"
 
@@ -16,17 +17,32 @@ class Auditor {
   void begin_drill(Nanos age);
   void begin_verify();
   void read_drill();  // If one has started.
+  // Of one database or of all, in turn. It also deletes one, once there are several.
+  void begin_snapshot(Nanos age);
+  void read_snapshots();  // On every copy.
 
  private:
-  void read(const Part& part, const std::string& node, const wire::CutName& cut, std::size_t volume,
-            Image so_far);
+  struct Reading {
+    const Part& part;
+    std::string node;
+    wire::CutName cut;
+    std::string prefix;  // Of its exports' names.
+  };
+  struct Snapshot {
+    history::SnapshotStatus status;
+    const Parts* parts;
+  };
+
+  void read(const Reading& reading, std::size_t volume = 0, Image so_far = {});
   void check(const history::Finding& found);
 
   Cluster& cluster_;
   std::unique_ptr<history::SiteDrill> drill_;
   history::DrillStatus started_;
   const Parts* drill_parts_ = nullptr;
-  std::uint64_t drill_epoch_ = 0;
+  std::unique_ptr<history::SiteSnapshots> site_snapshots_;
+  std::vector<Snapshot> snapshots_;
+  std::size_t snapshots_begun_ = 0;
   std::unique_ptr<history::Verification> verification_;
   std::map<std::string, std::uint64_t> failed_reads_;  // By node, when it began.
   Lifetime lifetime_;

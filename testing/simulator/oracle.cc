@@ -46,6 +46,14 @@ Oracle::EpochLog& Oracle::log_of(const wire::Epoch& epoch) {
   return log;
 }
 
+Oracle::EpochLog& Oracle::log_with(const wire::CutName& cut, std::uint64_t latest) {
+  for (auto& [number, log] : std::views::reverse(epochs_)) {
+    auto is_of_term = [&](const auto& entry) { return entry.second.name.term() == cut.term(); };
+    if (number <= latest && std::ranges::any_of(log.cuts, is_of_term)) return log;
+  }
+  return epochs_.at(latest);
+}
+
 Oracle::Served& Oracle::served(EpochLog& log, const Part& part, const Image& first_seen) {
   if (const auto known = log.parts.find(part.name); known != log.parts.end()) return known->second;
   // The other site may have what a client could not read, as the epoch before left it.
@@ -107,7 +115,8 @@ bool Oracle::is_unknown(const EpochLog& log, const std::string& part) {
 }
 
 void Oracle::check_beginning(EpochLog& log, const Part& part, const Image& image) {
-  EpochLog& parent = epochs_.at(log.epoch.number() - 1);
+  EpochLog& parent = log.epoch.has_back_to() ? log_with(log.epoch.back_to(), log.epoch.number() - 1)
+                                             : epochs_.at(log.epoch.number() - 1);
   if (is_unknown(parent, part.name)) return;
   const Fingerprint content = fingerprint_of(image);
   const Holes lost = marks_in(image, part);
@@ -144,7 +153,7 @@ void Oracle::check_beginning(EpochLog& log, const Part& part, const Image& image
 }
 
 void Oracle::check_view(const wire::CutName& name, const std::string& part, const Image& image) {
-  EpochLog& log = epochs_.rbegin()->second;
+  EpochLog& log = log_with(name, epoch().number());
   if (is_unknown(log, part)) return;
   auto& cuts = log.cuts.contains(name.number()) ? log.cuts : log.leapt;
   CommittedCut& cut = cuts.try_emplace(name.number(), CommittedCut{name}).first->second;

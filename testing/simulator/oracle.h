@@ -48,7 +48,8 @@ class Oracle {
   void expect_any_content(const Part& part, bool is_expected);  // A restore is to withhold it.
   // An earlier order may yet end that restore. A part that nobody has seen is then simply new.
   void note_added_during_restore(const Part& part);
-  // A drill shows this image of the part as that cut, which the commit may have leapt over.
+  // A drill or a snapshot shows this image of the part as that cut, which the commit may have leapt
+  // over.
   void check_view(const wire::CutName& name, const std::string& part, const Image& image);
   // None unless the part has been seen in that epoch, and the promotion took it from its cut.
   std::optional<Image> promoted_image(const wire::Epoch& epoch, const std::string& part) const;
@@ -134,6 +135,8 @@ class Oracle {
   void check_lag(EpochLog& log, const std::string& site, std::uint64_t cut_number, Nanos lag);
   void on_record(const std::string& site, const Bytes& value);
   EpochLog& log_of(const wire::Epoch& epoch);
+  // Of the epoch that committed a cut of that term, if that came before `latest`.
+  EpochLog& log_with(const wire::CutName& cut, std::uint64_t latest);
   Served& served(EpochLog& log, const Part& part, const Image& first_seen);
   // Of the epoch that this one goes on from. Null if that never had the part.
   const History* history_before(const EpochLog& log, const std::string& part) const;

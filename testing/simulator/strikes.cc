@@ -338,9 +338,15 @@ void promote(Mayhem& m) {
 void switch_over(Mayhem& m) { hand_over(m, Handover::Kind::kSwitchover); }
 
 void drill(Mayhem& m) {
-  m.auditor.begin_drill(m.random.chance(0.5) ? m.random.between(0s, 2s) : 0s);
-  for (int reads = 0; reads < 3; ++reads)
-    m.later(m.any_duration(), [&m] { m.auditor.read_drill(); });
+  const Nanos age = m.random.chance(0.5) ? m.random.between(0s, 2s) : 0s;
+  m.auditor.begin_drill(age);
+  for (int reads = 0; reads < 3; ++reads) {
+    m.later(m.any_duration(), [&m, age] {
+      m.auditor.read_drill();
+      m.auditor.read_snapshots();
+      m.auditor.begin_snapshot(age);
+    });
+  }
 }
 
 void verify(Mayhem& m) { m.auditor.begin_verify(); }

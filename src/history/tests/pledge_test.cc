@@ -3,6 +3,7 @@
 
 #include "history/layer.h"
 #include "history/tests/rig.h"
+#include "history/window.h"
 
 namespace tidemark::history {
 namespace {

@@ -106,6 +106,49 @@ Result<wire::Epoch> Rig::promote_at(const wire::CutName& cut) {
   });
 }
 
+Result<SnapshotStatus> Rig::create(SnapshotOrder order, const std::string& site) {
+  SiteSnapshots all(console(site).env(), config(), site);
+  return wait_for<Result<SnapshotStatus>>([&](auto done) { all.create(std::move(order), done); });
+}
+
+SnapshotList Rig::snapshots() {
+  SiteSnapshots all(env(), config(), "west");
+  return wait_for<SnapshotList>([&](auto done) { all.list(done); });
+}
+
+Status Rig::remove(const std::string& name, bool keeps_changes) {
+  SiteSnapshots all(env(), config(), "west");
+  TRY(wait_for<Result<SnapshotList>>([&](auto done) { all.remove(name, keeps_changes, done); }));
+  return {};
+}
+
+Result<Bytes> Rig::read(const SnapshotStatus& snapshot, const std::string& node,
+                        const std::string& volume) {
+  const auto opened = hosts().node(node)->open(snapshot_export_name(snapshot.about, volume));
+  TRY(opened);
+  return wait_for<Result<Bytes>>(
+      [&](auto done) { (*opened)->read(0, static_cast<std::uint32_t>((*opened)->size()), done); });
+}
+
+Status Rig::check_snapshot(const std::string& name) {
+  const auto snapshot = snapshots().find(name);
+  TRY(snapshot);
+  TRY(snapshot->check_readable(config()));
+  for (const auto& [part_name, part] : hosts().parts()) {
+    if (std::ranges::count(snapshot->about.databases(), part.volumes[0].database) == 0) continue;
+    for (const std::string& node : snapshot->nodes_of.at(part.shard)) {
+      simulator::Image image;
+      for (const config::Volume& volume : part.volumes) {
+        const auto content = read(*snapshot, node, volume.name);
+        TRY(content);
+        image += *content;
+      }
+      oracle().check_view(snapshot->about.point().cut(), part_name, image);
+    }
+  }
+  return oracle().verdict();
+}
+
 Outcome Rig::verify(CheckOptions options, std::vector<Finding>& findings) {
   findings.clear();
   std::optional<Verification> verification;

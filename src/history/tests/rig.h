@@ -4,6 +4,7 @@
 #include "admin/outlook.h"
 #include "base/check.h"
 #include "history/site_drill.h"
+#include "history/site_snapshots.h"
 #include "history/verification.h"
 #include "simulator/cluster.h"
 #include "simulator/expect.h"
@@ -48,6 +49,14 @@ class Rig : public simulator::Cluster {
   Result<std::size_t> check_every_point();
   Result<proto::Point> reserve(const proto::Point& point);
   Result<wire::Epoch> promote_at(const wire::CutName& cut);
+
+  Result<SnapshotStatus> create(SnapshotOrder order, const std::string& site = "west");
+  SnapshotList snapshots();
+  Status remove(const std::string& name, bool keeps_changes = false);
+  Result<Bytes> read(const SnapshotStatus& snapshot, const std::string& node,
+                     const std::string& volume);
+  // Reads it on every copy that lists it, and has the oracle check that it is exactly its cut.
+  Status check_snapshot(const std::string& name);
 
   Outcome verify(CheckOptions options, std::vector<Finding>& findings);
   // Brings about a cycle too large for the journal, and waits until west-0 stages some of it.

@@ -7,7 +7,9 @@ namespace {
 TEST(View, NeverShowsWhatItsScratchFileHasLost) {
   fake::Disk disk;
   backlog::MemoryImage image;
-  View view(disk.open("/view", env::OpenMode::kCreate).value(), {kMiB, kMiB});
+  const auto log = std::make_shared<UndoLog>(UndoFolder{disk, "/history"}, Spans{}, 1);
+  View view(log, log->hold({}, {{VolumeId{}}}),
+            [&] { return disk.open("/view", env::OpenMode::kCreate); }, {kMiB, kMiB});
   const Extent extent = backlog::at(0, 6000);
   ASSERT_TRUE(view.write(image, extent, Bytes(6000, 'a')));
   ASSERT_TRUE(view.write(image, backlog::at(4090, 10), Bytes(10, 'b')));

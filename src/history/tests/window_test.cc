@@ -82,7 +82,7 @@ TEST(Window, TheNewestListedPointCanBeReservedThoughOneCopyIsSlow) {
   EXPECT_OK(rig.reserve(newest()));
 }
 
-TEST(Window, TheDeposedSiteRejoinsAPastAndEachSiteStartsANewHistory) {
+TEST(Window, TheDeposedSiteRejoinsAPastAndOnlyTheUndonePointsAreGone) {
   Rig rig(1, with_history());
   ASSERT_OK(rig.start());
   rig.run_for(4s);
@@ -95,7 +95,8 @@ TEST(Window, TheDeposedSiteRejoinsAPastAndEachSiteStartsANewHistory) {
   ASSERT_OK(rig.switch_over("east"));
   rig.traffic().start();
   rig.run_for(4s);
-  EXPECT_GT(rig.inspect().points.at(0).unix_ms(), old_points.back().unix_ms());
+  EXPECT_EQ(rig.inspect().points.at(1).unix_ms(), old_points.at(1).unix_ms());
+  EXPECT_GT(rig.inspect().points.at(2).unix_ms(), old_points.back().unix_ms());
   ASSERT_OK(rig.check_every_point());
 }
 
@@ -115,10 +116,13 @@ TEST_P(WindowSeeds, DamageIsRefusedAndNeverShown) {
   ASSERT_OK(rig.oracle().verdict());
 }
 
-void damage_a_layer(Rig& rig, const std::string& node) {
-  const std::string path = layer_files(rig, node).at(3);
+// A point needs all of its own layer, but perhaps nothing of a later one.
+void damage_early_layers(Rig& rig, const std::string& node) {
   fake::Disk& disk = rig.machine(node).disk();
-  disk.flip_bit(path, disk.peek(path)->size() - 1);
+  for (int layer = 0; layer < 4; ++layer) {
+    const std::string path = layer_files(rig, node).at(layer);
+    disk.flip_bit(path, disk.peek(path)->size() - 1);
+  }
 }
 
 TEST(Window, ADrillReadsFromThePartnerWhatItsOwnHistoryHasLost) {
@@ -139,7 +143,7 @@ TEST(Window, APromotionIsRefusedIfEveryCopysHistoryIsDamaged) {
   ASSERT_OK(rig.start());
   rig.run_for(3s);
   const proto::Point oldest = rig.inspect().points.at(0);
-  for (const char* node : {"west-0", "west-1"}) damage_a_layer(rig, node);
+  for (const char* node : {"west-0", "west-1"}) damage_early_layers(rig, node);
   const auto point = rig.reserve(oldest);
   ASSERT_FALSE(point);
   EXPECT_THAT(point.error().message, testing::HasSubstr("damaged"));
@@ -151,7 +155,7 @@ TEST(Window, APromotionTakesTheCopyWhoseHistoryIsSound) {
   rig.run_for(3s);
   // The first point may be older than the second copy.
   const proto::Point early = rig.inspect().points.at(1);
-  damage_a_layer(rig, "west-0");
+  damage_early_layers(rig, "west-0");
   const auto reserved = rig.reserve(early);  // Two points may be of one millisecond.
   ASSERT_OK(reserved);
   const auto epoch = rig.promote_at(reserved->cut());
@@ -201,9 +205,10 @@ TEST(Window, GivesWayOnAFullDiskAndBeginsAgain) {
   ASSERT_OK(rig.check_every_point());
 }
 
-class FullImage final : public store::Image {
+class FailingImage final : public store::Image {
  public:
-  Status read(VolumeId /*volume*/, std::uint64_t /*offset*/, std::span<char> out) override {
+  Status read(VolumeId /*volume*/, std::uint64_t offset, std::span<char> out) override {
+    if (offset >= kMiB) return std::unexpected(Error{"the disk fails", EIO});
     std::ranges::fill(out, 'x');
     return {};
   }
@@ -212,13 +217,15 @@ class FullImage final : public store::Image {
 
 TEST(Recorder, LetsTheApplierGoOnOnlyOnceAHistoryWithAGapIsVoid) {
   fake::Disk disk;
-  Recorder recorder(disk, "/history", 1 * kMiB, std::nullopt);
-  ASSERT_OK(recorder.begin_layer({}));
+  const auto log = std::make_shared<UndoLog>(UndoFolder{disk, "/history"}, Spans{}, 1);
+  Recorder recorder(log, 1, 1 * kMiB, std::nullopt);
+  const Held hold = log->hold({}, {{VolumeId{1}}, Hold::Kind::kPoint});
+  ASSERT_OK(recorder.reach({}));
   ASSERT_NE(disk.peek("/history/whole"), nullptr);
-  FullImage image;
+  FailingImage image;
   const store::Record trim{.kind = store::RecordKind::kZero, .extent = {VolumeId{1}, 0, 2 * kMiB}};
   EXPECT_OK(recorder.before_apply(image, {&trim, 1}));
-  EXPECT_FALSE(recorder.health());
+  EXPECT_FALSE(hold->health());
   disk.faults().keep_chance = 0;
   disk.power_cut();
   EXPECT_EQ(disk.peek("/history/whole"), nullptr);

@@ -1,0 +1,203 @@
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/drill_command.h"
+#include "config/quantity.h"
+#include "history/protocol.h"
+#include "history/site_snapshots.h"
+
+namespace tidemark::cli {
+namespace {
+
+using history::SiteSnapshots;
+using history::SnapshotList;
+using history::SnapshotStatus;
+using Json = nlohmann::ordered_json;
+
+constexpr Nanos kLongestKeep = 36'500 * 24h;
+
+struct SnapshotOptions {
+  std::string name;
+  std::set<std::string> databases;
+  std::optional<std::string> at;
+  std::optional<std::string> keep;
+  bool keeps_changes = false;
+  bool json = false;
+};
+
+std::string date_of(std::int64_t unix_ms) { return history::format_moment(unix_ms * 1ms); }
+
+std::string end_of(const SnapshotStatus& status) {
+  return date_of(status.about.created_unix_ms() + status.about.keep_ms());
+}
+
+std::vector<std::string> problems_of(const config::Config& config, SnapshotStatus status) {
+  std::vector<std::string> problems;
+  status.about.clear_keeps_only_changes();
+  if (const Status whole = status.check_readable(config); !whole) {
+    problems.push_back(whole.error().message);
+  }
+  if (!status.shards_on_one_copy.empty()) {
+    problems.push_back(fmt::format("snapshot {} is on only one copy of {}", status.about.name(),
+                                   admin::name_a_few(status.shards_on_one_copy)));
+  }
+  return problems;
+}
+
+Json json_of(const config::Config& config, const SnapshotStatus& status) {
+  const history::proto::NamedSnapshot& about = status.about;
+  return {{"name", about.name()},
+          {"time", date_of(about.point().unix_ms())},
+          {"epoch", about.point().epoch()},
+          {"cut", about.point().cut().number()},
+          {"created", date_of(about.created_unix_ms())},
+          {"expires", about.keep_ms() == 0 ? Json() : Json(end_of(status))},
+          {"databases", std::vector(about.databases().begin(), about.databases().end())},
+          {"used_bytes", status.bytes},
+          {"readable", status.check_readable(config).has_value()},
+          {"only_changes", about.keeps_only_changes()},
+          {"problems", problems_of(config, status)}};
+}
+
+void print(const Json& json) {
+  fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+void print_line(const config::Config& config, const SnapshotStatus& status) {
+  const history::proto::NamedSnapshot& about = status.about;
+  fmt::print("{} {} cut {}, {}{}, kept until {}, of {}\n", about.name(),
+             date_of(about.point().unix_ms()), about.point().cut().number(),
+             about.keeps_only_changes() ? "only its changes, " : "",
+             config::format_size(status.bytes), about.keep_ms() == 0 ? "deleted" : end_of(status),
+             admin::name_a_few({about.databases().begin(), about.databases().end()}));
+  for (const std::string& problem : problems_of(config, status))
+    fmt::print(stderr, "{}\n", problem);
+}
+
+Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
+  history::SnapshotOrder order{.name = options.name, .databases = options.databases};
+  if (options.at) {
+    const auto at = history::parse_point_name(*options.at, session.env().clock.wall());
+    TRY(at);
+    order.at = *at;
+  }
+  if (options.keep) {
+    const auto keep = config::parse_duration(*options.keep);
+    if (!keep) return fail("--keep: {}", keep.error().message);
+    if (*keep < 1s || *keep > kLongestKeep) return fail("--keep takes from 1s to 36500d");
+    order.keep = *keep;
+  }
+  const auto made =
+      session.await<Result<SnapshotStatus>>([&](auto done) { site.create(order, done); });
+  TRY(made);
+  options.json ? print(json_of(session.config(), *made)) : print_line(session.config(), *made);
+  std::set<std::string> lacking;
+  for (const auto& [name, shard] : session.config().shards) {
+    for (const config::Volume& volume : shard.volumes) lacking.insert(volume.database);
+  }
+  for (const std::string& database : made->about.databases()) lacking.erase(database);
+  if (options.databases.empty() && !lacking.empty()) {
+    fmt::print(stderr, "It lacks these databases, which were not protected at that cut: {}.\n",
+               fmt::join(lacking, ", "));
+  }
+  return {};
+}
+
+Status list(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
+  const auto listed = session.await<SnapshotList>([&](auto done) { site.list(done); });
+  for (const std::string& problem : listed.problems) fmt::print(stderr, "{}\n", problem);
+  Json all = Json::array();
+  for (const SnapshotStatus& one : listed.snapshots) {
+    options.json ? all.push_back(json_of(session.config(), one))
+                 : print_line(session.config(), one);
+  }
+  if (options.json) print(all);
+  if (listed.silent_shards.empty()) return {};
+  return fail("there may be more, since no copy of {} answers", *listed.silent_shards.begin());
+}
+
+Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
+  const config::Config& config = session.config();
+  const auto listed = session.await<SnapshotList>([&](auto done) { site.list(done); });
+  const auto status = listed.find(options.name);
+  TRY(status);
+  const Status whole = status->check_readable(config, options.databases);
+  if (status->about.keeps_only_changes()) return whole;
+  Json all = Json::array();
+  for (const auto& [shard, nodes] : status->nodes_of) {
+    const config::Node& node = config.nodes.at(nodes.front());
+    for (const config::Volume& volume : config.shards.at(shard).volumes) {
+      if (!status->sizes.contains(volume.name)) continue;
+      if (!options.databases.empty() && !options.databases.contains(volume.database)) continue;
+      const std::string name = history::snapshot_export_name(status->about, volume.name);
+      if (!options.json) fmt::print("{} {}\n", volume.name, uri_of(node, name));
+      all.push_back({{"export", name},
+                     {"uri", uri_of(node, name)},
+                     {"volume", volume.name},
+                     {"database", volume.database},
+                     {"size_bytes", status->sizes.at(volume.name)},
+                     {"shard", shard},
+                     {"node", node.name},
+                     {"host", node.address.host}});
+    }
+  }
+  if (options.json) print(all);
+  return whole;
+}
+
+Status remove(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
+  const auto before = session.await<Result<SnapshotList>>(
+      [&](auto done) { site.remove(options.name, options.keeps_changes, done); });
+  TRY(before);
+  for (const std::string& problem : before->problems) {
+    fmt::print(stderr, "{}. It may keep its part until a later `snapshot delete`.\n", problem);
+  }
+  if (options.json) {
+    print({{"name", options.name},
+           {"only_changes", options.keeps_changes},
+           {"problems", before->problems}});
+  } else {
+    fmt::print("Snapshot {} is deleted{}.\n", options.name,
+               options.keeps_changes ? ", but for the list of what has changed since" : "");
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_snapshot_commands(CLI::App& app) {
+  auto options = std::make_shared<SnapshotOptions>();
+  CLI::App& group = *app.add_subcommand("snapshot", "Keep and read named cuts at the standby");
+  group.require_subcommand(1);
+  using Act = Status (*)(Session&, SiteSnapshots&, const SnapshotOptions&);
+  auto add = [&](const std::string& name, const std::string& description, Act act) -> CLI::App& {
+    auto run = [=](const Invocation& invocation) -> Status {
+      const auto session = Session::open(invocation);
+      TRY(session);
+      SiteSnapshots site((*session)->env(), (*session)->config(), invocation.site);
+      return act(**session, site, *options);
+    };
+    CLI::App& command = add_site_command(group, name, description, run);
+    if (act != list) command.add_option("name", options->name, "The snapshot's name")->required();
+    command.add_flag("--json", options->json, "Answer in JSON");
+    return command;
+  };
+  auto add_databases = [&](CLI::App& command) {
+    command.add_option("--database", options->databases, "Only this database. May be repeated")
+        ->allow_extra_args(false);
+  };
+  CLI::App& creating = add("create", "Keep the committed cut under a name", create);
+  add_databases(creating);
+  creating.add_option("--at", options->at, kAtHelp);
+  creating.add_option("--keep", options->keep, R"(Delete it after this time, such as "30d")");
+  add("list", "List the snapshots, oldest first", list);
+  add_databases(
+      add("exports", "List a snapshot's volumes, each with its read-only NBD URI", list_exports));
+  CLI::App& deleting = add("delete", "End a snapshot, and free its space", remove);
+  deleting.add_flag("--keep-changes", options->keeps_changes,
+                    "Keep just the list of the blocks that have changed since");
+  deleting.add_flag("--yes")->description("Has no effect: the name is confirmation enough");
+}
+
+}  // namespace tidemark::cli

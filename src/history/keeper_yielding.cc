@@ -1,0 +1,187 @@
+// What the keeper gives up, and when, so that replication and clients can go on.
+#include <algorithm>
+#include <cerrno>
+
+#include "config/quantity.h"
+#include "history/keeper.h"
+#include "history/shelf.h"
+#include "history/window.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr Nanos kWatchInterval = 250ms;
+constexpr int kMaxChecksBehind = 8;
+// Staging stops with less than one journal free, and freeing part of a layer takes some room.
+constexpr std::uint64_t kJournalsFreeOfSnapshots = 2;
+constexpr std::uint64_t kJournalsKeptFree = 4;
+constexpr std::uint64_t kJournalsOfWarning = 8;
+constexpr std::uint64_t kLeastWorthASnapshot = 16;  // It frees at least this part of a journal.
+
+}  // namespace
+
+std::uint64_t Keeper::kept_free_bytes() const { return kJournalsKeptFree * store_.capacity(); }
+
+std::uint64_t Keeper::room_for_snapshots() const {
+  return free_bytes_ - std::min(free_bytes_, kJournalsFreeOfSnapshots * store_.capacity());
+}
+
+void Keeper::watch_soon() {
+  if (!watch_timer_->is_set()) watch_timer_->set(kWatchInterval);
+}
+
+void Keeper::watch() {
+  for (Snapshot* view : views()) {
+    if (used_bytes(*view) > config_.history.view_size)
+      view->end(too_large({config_.history.view_size}));
+  }
+  if (drill_) {
+    if (const Status health = drill_->snapshot().health(); !health) end_drill(health.error());
+  }
+  window_->expire();
+  shelf_->expire();
+  const bool holds = past_->log()->has_holds();
+  if (holds) {
+    yield_space();
+    yield_time();
+  } else {
+    checks_behind_ = 0;
+    log_has_grown_ = false;
+  }
+  if (holds || shelf_->is_unstored()) watch_soon();
+}
+
+// But for those of named snapshots, which keep nothing for themselves.
+std::vector<Snapshot*> Keeper::views() const {
+  std::vector<Snapshot*> all;
+  if (drill_) all.push_back(&drill_->snapshot());
+  if (last_commit_ && last_commit_->has_view()) all.push_back(&last_commit_->taken_view());
+  for (const auto& [id, caller] : callers_) {
+    if (caller.snapshot && caller.pin.snapshot() == 0) all.push_back(caller.snapshot.get());
+  }
+  std::erase_if(all, [](const Snapshot* view) { return !view->health(); });
+  return all;
+}
+
+std::uint64_t Keeper::used_bytes(const Snapshot& view) const {
+  return view.scratch_bytes() + past_->log()->bytes_only_for_views(*view.hold());
+}
+
+// False if there were none. A command's view that takes less than `spared_below` goes on.
+bool Keeper::end_views(const Error& reason, std::uint64_t spared_below) {
+  bool had_any = drill_ != nullptr || (last_commit_ && last_commit_->has_view());
+  if (last_commit_) last_commit_->end_view(reason);
+  end_drill(reason);
+  for (Snapshot* view : views()) {
+    if (used_bytes(*view) < spared_below) continue;
+    had_any = true;
+    view->end(reason);
+  }
+  return had_any;
+}
+
+// Cuts are committed for as long as the journal takes them.
+bool Keeper::stops_for_space() const {
+  const bool is_going_back = rest_timer_ && rest_timer_->is_set();
+  return store_.space_wanted() != 0 &&
+         (is_going_back || store_.head() - store_.tail() > store_.capacity() / 2);
+}
+
+void Keeper::yield_space() {
+  auto is_tidying = [](const Keeper* one) { return one->past_->is_tidying(); };
+  const bool may_gain_space = std::ranges::any_of(neighbours_, is_tidying);
+  const std::uint64_t log_bytes = past_->log()->disk_bytes();
+  log_has_grown_ = std::exchange(log_bytes_, log_bytes) < log_bytes;
+  free_bytes_ = env_.disk.free_bytes(folder_).value_or(UINT64_MAX);
+  const std::uint64_t wanted = store_.space_wanted();
+  const std::uint64_t lacking =
+      std::max(wanted, kept_free_bytes() - std::min(kept_free_bytes(), free_bytes_));
+  past_->set_pressed(lacking != 0);
+  if (lacking == 0) return;
+  const std::string reason = "the disk is nearly full, and replication comes first";
+  // A restore's view of a shard that stands still takes nothing, so ending it frees nothing.
+  const std::uint64_t spared = wanted != 0 ? 1 : std::max<std::uint64_t>(free_bytes_, 1);
+  if (!end_views({reason, ENOSPC}, spared) && !may_gain_space) {
+    // The largest history pays, so that one shard's flood spares the others.
+    auto spare_bytes = [](const Keeper* one) {
+      return one->window_->is_pledged() ? 0 : one->window_->bytes();
+    };
+    const Keeper* largest = std::ranges::max(neighbours_, {}, spare_bytes);
+    if (spare_bytes(largest) == 0) {
+      yield_snapshot(reason);
+    } else if (largest == this) {
+      window_->give_up(lacking, reason);
+    }
+  }
+  past_->tend();
+}
+
+// Another program may have filled the disk for a moment. So a snapshot ends only if old content is
+// taking the last of the space, or a shard is about to stop.
+void Keeper::yield_snapshot(const std::string& reason) {
+  auto spare_bytes = [](const Keeper* one) {
+    return one->shelf_->oldest().empty() ? 0 : one->shelf_->bytes();
+  };
+  const Keeper* largest = std::ranges::max(neighbours_, {}, spare_bytes);
+  const bool is_needed =
+      std::ranges::any_of(neighbours_, &Keeper::stops_for_space) ||
+      (room_for_snapshots() == 0 && std::ranges::any_of(neighbours_, &Keeper::log_has_grown_));
+  const bool frees_some = spare_bytes(largest) >= store_.capacity() / kLeastWorthASnapshot;
+  if (frees_some ? is_needed && largest == this : stops_for_space()) shelf_->give_up_oldest(reason);
+}
+
+void Keeper::yield_time() {
+  // A source may apply whatever is durable; a standby, what is committed.
+  const Lsn limit = image_ ? Lsn{image_->lsn()} : store_.durable();
+  const bool is_behind =
+      store_.applied() < limit && store_.head() - store_.applied() > store_.capacity() / 4 * 3;
+  if (!is_behind || store_.space_wanted() != 0) {
+    checks_behind_ = checks_saving_ = 0;
+    return;
+  }
+  checks_behind_ = std::min(checks_behind_ + 1, kMaxChecksBehind);
+  if (checks_behind_ == kMaxChecksBehind &&
+      end_views({"the disk is too slow for it, and replication comes first", EIO})) {
+    checks_behind_ = 0;
+  }
+  const auto volume = past_->recorder()->saving();
+  if (inbox_ != nullptr || !volume || ++checks_saving_ < kMaxChecksBehind) return;
+  checks_saving_ = 0;
+  window_->give_up_database_of(*volume, "the disk is too slow for it, and clients come first");
+}
+
+std::string Keeper::history_problem() const {
+  if (const std::string loss = window_->loss(); !loss.empty()) {
+    return fmt::format("{} has lost history from inside the window: {}", node_, loss);
+  }
+  if (window_->is_pledged()) {
+    return node_ + " adds no points to the history for up to 10 min, as a `promote --at` has begun";
+  }
+  if (!past_->damage().empty()) return fmt::format("on {}, {}", node_, past_->damage());
+  if (checks_behind_ < kMaxChecksBehind || window_->bytes() + shelf_->bytes() == 0) return "";
+  return fmt::format("{} is slow to save old content for {}, and {} for that", node_,
+                     window_->bytes() != 0 ? "the history" : "snapshots",
+                     inbox_ != nullptr ? "replication waits" : "writes wait");
+}
+
+// It warns once the snapshots take as much as is left for them.
+std::string Keeper::snapshot_problem() const {
+  std::string problem = shelf_->loss();
+  const std::uint64_t margin = std::max(shelf_->bytes(), kJournalsOfWarning * store_.capacity());
+  if (!shelf_->oldest().empty() && room_for_snapshots() < margin) {
+    problem += fmt::format(
+        "{}the disk is filling, and snapshot {} will end first: free space, or delete snapshots",
+        problem.empty() ? "" : "; ", shelf_->oldest());
+  }
+  return problem.empty() ? "" : fmt::format("on {}, {}", node_, problem);
+}
+
+void Keeper::describe_problems(admin::proto::ShardStatus& status) const {
+  for (const std::string& problem : {history_problem(), snapshot_problem()}) {
+    if (problem.empty()) continue;
+    std::string& all = *status.mutable_history()->mutable_problem();
+    all.append(all.empty() ? "" : "; ").append(problem);
+  }
+}
+
+}  // namespace tidemark::history

@@ -1,0 +1,361 @@
+#include "history/shelf.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "env/faults.h"
+#include "env/whole_file.h"
+#include "history/protocol.h"
+#include "wire/members.h"
+#include "wire/record.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr std::uint32_t kFormat = 1;
+constexpr std::ptrdiff_t kMostSnapshots = 500;
+constexpr std::ptrdiff_t kMostEnded = 100;  // That are remembered.
+constexpr std::uint64_t kMostFileBytes = 256 * kMiB;
+
+Hold::Terms terms_of(const proto::NamedSnapshot& about, Hold::Kind kind = Hold::Kind::kSnapshot) {
+  Hold::Terms terms{.kind = kind, .only_lists = about.keeps_only_changes()};
+  for (const auto& volume : about.volumes()) terms.volumes.insert(volume_id(volume.name()));
+  return terms;
+}
+
+std::unexpected<Error> refuse(int code, std::string message) {
+  return std::unexpected(Error{std::move(message), code});
+}
+
+}  // namespace
+
+bool Shelf::Entry::is_pledged() const {
+  return std::ranges::any_of(readers, [](const Reader& reader) {
+    const auto view = reader.view.lock();
+    return reader.is_pledge && view && view->health();
+  });
+}
+
+Status Shelf::Entry::check_readable() const {
+  const Status health = hold ? hold->health() : fail("{}", about.ended_because());
+  if (!health) {
+    return refuse(ENOENT,
+                  fmt::format("snapshot {} is gone: {}", about.name(), health.error().message));
+  }
+  if (!about.keeps_only_changes()) return {};
+  return refuse(
+      ENOENT,
+      fmt::format("snapshot {} is gone, but for the list of what has changed since", about.name()));
+}
+
+void Shelf::Entry::end_readers(const Error& reason) {
+  for (const Reader& reader : std::exchange(readers, {})) {
+    if (const auto view = reader.view.lock()) view->end(reason);
+  }
+}
+
+Result<std::unique_ptr<Shelf>> Shelf::open(env::Env env, Past& past, Copy copy) {
+  auto shelf = std::make_unique<Shelf>(env, past, std::move(copy));
+  const auto stored = insist([&] { return shelf->read_file(); });
+  if (!stored) {
+    if (env::is_shortage(stored.error())) TRY(stored);
+    shelf->damage_ = "its list of snapshots cannot be read: " + stored.error().message;
+    env.log.error("{}: {}", shelf->copy_.shard, shelf->damage_);
+    return shelf;
+  }
+  if (!stored->all().empty()) TRY(wire::check_format(shelf->copy_.path, stored->format(), kFormat));
+  if (stored->store_id() != shelf->copy_.store_id) return shelf;
+  for (const proto::NamedSnapshot& about : stored->all()) shelf->take_up(about);
+  return shelf;
+}
+
+Shelf::~Shelf() {
+  for (Entry& entry : entries_) entry.end_readers({"the copy is being closed", ESHUTDOWN});
+}
+
+// Each half of the file has it all.
+Result<proto::NamedSnapshots> Shelf::read_file() const {
+  proto::NamedSnapshots stored;
+  const auto file = env_.disk.open(copy_.path, env::OpenMode::kExisting);
+  if (!file && file.error().code == ENOENT) return stored;
+  TRY(file);
+  if (read_frame(**file, 0, stored, kMostFileBytes)) return stored;
+  const auto size = (*file)->size();
+  TRY(size);
+  TRY(read_frame(**file, *size / 2, stored, kMostFileBytes));
+  return stored;
+}
+
+void Shelf::take_up(const proto::NamedSnapshot& about) {
+  Entry& entry = entries_.emplace_back(Entry{about});
+  if (!about.ended_because().empty()) return;
+  entry.hold = past_.log()->hold_again(about.layer(), terms_of(about));
+  if (!entry.hold || past_.log()->spans(about.layer())[0]->header().lsn() != about.lsn() ||
+      std::ssize(entry.hold->terms().volumes) != about.volumes_size()) {
+    end(entry, "what it had kept is damaged or lost");
+  } else if (std::ranges::any_of(about.volumes(), copy_.has_changed_unseen)) {
+    end(entry, "the file of one of its volumes was taken as it was found");
+  }
+}
+
+void Shelf::store(Callback<Status> done) {
+  auto has_ended = [](const Entry& entry) { return !entry.hold; };
+  for (auto ended = std::ranges::count_if(entries_, has_ended); ended > kMostEnded; --ended) {
+    entries_.erase(std::ranges::find_if(entries_, has_ended));
+  }
+  proto::NamedSnapshots stored;
+  stored.set_format(kFormat);
+  stored.set_store_id(copy_.store_id);
+  for (const Entry& entry : entries_) *stored.add_all() = entry.about;
+  is_unstored_ = false;
+  if (!worker_) worker_ = env_.loop.worker("snapshots", env::Priority::kBackground);
+  worker_->compute(
+      [&disk = env_.disk, path = copy_.path, stored = std::move(stored)] {
+        Bytes content;
+        for (int half = 0; half < 2; ++half) {
+          content += frame(stored, content.size());
+          content.resize(whole_pages(content.size()));
+        }
+        return env::replace_file(disk, path, content);
+      },
+      [this, done = std::move(done)](const Status& written) mutable {
+        is_unstored_ |= !written;
+        if (done) done(written);
+      });
+}
+
+// The hold goes at once, since the file may need its space. If a crash comes first, the next start
+// finds the snapshot whole or knows that it is not.
+void Shelf::end(Entry& entry, const std::string& reason) {
+  env_.log.info("{}: snapshot {} ends: {}", copy_.shard, entry.about.name(), reason);
+  past_.log()->release(std::exchange(entry.hold, nullptr));
+  entry.about.set_ended_because(reason);
+  entry.about.clear_volumes();
+  entry.end_readers({entry.check_readable().error().message, EIO});
+  is_unstored_ = true;
+}
+
+void Shelf::keep(proto::NamedSnapshot about, const std::shared_ptr<Snapshot>& view,
+                 Callback<Status> done) {
+  if (const Status named = check_snapshot_name(about.name()); !named) return done(named);
+  if (hold_of(about.name())) return done(fail("it has another snapshot {}", about.name()));
+  auto is_kept = [](const Entry& entry) { return entry.hold != nullptr; };
+  if (std::ranges::count_if(entries_, is_kept) >= kMostSnapshots) {
+    return done(fail("it has {} snapshots, which is the most: delete some", kMostSnapshots));
+  }
+  Held hold = past_.log()->hold_like(*view->hold(), terms_of(about));
+  if (!hold->health()) return done(hold->health());
+  about.set_layer(hold->layer());
+  for (const auto& span : past_.log()->spans(hold->layer(), hold->layer() + 1)) {
+    about.set_lsn(span->header().lsn());
+  }
+  about.mutable_point()->clear_members();
+  about.mutable_point()->clear_evicted();
+  about.set_created_unix_ms(env_.clock.wall() / 1ms);
+  entries_.push_back({std::move(about), std::move(hold), view});
+  damage_.clear();
+  store(std::move(done));
+}
+
+void Shelf::remove(const proto::DeleteSnapshots& order, Callback<Status> done) {
+  for (Entry& entry : entries_) {
+    if (std::ranges::count(order.ids(), entry.about.id()) == 0) continue;
+    if (entry.is_pledged())
+      return done(fail("a rollback is using snapshot {}", entry.about.name()));
+    if (!order.keeps_changes()) {
+      entry.about.set_is_deleted(true);
+      end(entry, "it was deleted");
+    } else if (entry.hold) {
+      entry.about.set_keeps_only_changes(true);
+      const Held list = past_.log()->hold_like(*entry.hold, terms_of(entry.about));
+      past_.log()->release(std::exchange(entry.hold, list));
+      entry.end_readers({entry.check_readable().error().message, EIO});
+    }
+  }
+  damage_.clear();
+  past_.tend();
+  store(std::move(done));
+}
+
+void Shelf::expire() {
+  for (Entry& entry : entries_) {
+    if (!entry.hold) continue;
+    const Nanos time = entry.about.keep_ms() * 1ms;
+    if (const Status health = entry.hold->health(); !health) {
+      end(entry, "old content could not be saved: " + health.error().message);
+    } else if (time != 0ns &&
+               entry.overdue.check(env_.clock, entry.about.created_unix_ms(), time) &&
+               !entry.is_pledged()) {
+      entry.about.set_has_expired(true);
+      end(entry, "its --keep has passed");
+    }
+  }
+  if (is_unstored_) store();
+}
+
+void Shelf::give_up_oldest(const std::string& reason) {
+  const std::string name = oldest();
+  for (Entry& entry : entries_) {
+    if (entry.hold && entry.about.name() == name) end(entry, reason);
+  }
+}
+
+void Shelf::end_those(IsUndone is_undone) {
+  for (Entry& entry : entries_) {
+    auto loses = [&](VolumeId volume) { return is_undone(entry.about.point(), volume); };
+    if (!entry.hold || std::ranges::none_of(entry.hold->terms().volumes, loses)) continue;
+    entry.about.set_is_deleted(true);
+    end(entry, "a promotion went back past it");
+  }
+  if (is_unstored_) store();
+}
+
+// One that keeps only a list frees little, so it comes last.
+std::string Shelf::oldest() const {
+  const Entry* oldest = nullptr;
+  auto rank = [](const Entry& one) {
+    return std::pair(one.about.keeps_only_changes(), one.about.layer());
+  };
+  for (const Entry& entry : entries_) {
+    if (!entry.hold || entry.is_pledged()) continue;
+    if (oldest == nullptr || rank(entry) < rank(*oldest)) oldest = &entry;
+  }
+  return oldest != nullptr ? oldest->about.name() : "";
+}
+
+std::uint64_t Shelf::bytes() const {
+  std::uint64_t first = Hold::kNotBegun;
+  for (const Entry& entry : entries_) {
+    if (entry.hold) first = std::min(first, entry.about.layer());
+  }
+  return past_.log()->disk_bytes(first);
+}
+
+std::string Shelf::loss() const {
+  for (const Entry& entry : entries_) {
+    if (entry.hold || entry.about.is_deleted() || entry.about.has_expired()) continue;
+    return fmt::format("snapshot {0} is gone: {1}. `tidemark snapshot delete {0}` forgets it",
+                       entry.about.name(), entry.about.ended_because());
+  }
+  return damage_;
+}
+
+proto::NamedSnapshot Shelf::present_part_of(const Entry& entry) const {
+  proto::NamedSnapshot about = entry.about;
+  about.clear_volumes();
+  for (const proto::PastVolume& volume : entry.about.volumes()) {
+    if (copy_.still_has(volume)) {
+      *about.add_volumes() = volume;
+    } else {
+      about.mutable_point()->add_evicted(volume.name());
+    }
+  }
+  return about;
+}
+
+void Shelf::describe(proto::State& state) const {
+  std::set<std::uint64_t> layers{Hold::kNotBegun};
+  for (const Entry& entry : entries_) {
+    if (entry.hold) layers.insert(entry.about.layer());
+  }
+  const proto::NamedSnapshot* before = nullptr;
+  for (const Entry& entry : entries_) {
+    proto::NamedSnapshot& about = *state.add_snapshots() = present_part_of(entry);
+    if (entry.hold) {
+      about.set_is_being_made(!entry.maker.expired());
+      about.set_is_pledged(entry.is_pledged());
+      about.set_bytes(past_.log()->disk_bytes(about.layer(), *layers.upper_bound(about.layer())));
+    }
+    if (before != nullptr && std::ranges::equal(before->databases(), about.databases()) &&
+        std::ranges::equal(before->shards(), about.shards())) {
+      about.clear_databases();
+      about.clear_shards();
+    }
+    before = &entry.about;
+  }
+}
+
+Result<Shelf::Entry*> Shelf::find_readable(std::uint64_t id) {
+  for (Entry& entry : entries_) {
+    if (entry.about.id() != id) continue;
+    TRY(entry.check_readable());
+    return &entry;
+  }
+  return refuse(ENOENT, damage_.empty() ? "it has no such snapshot" : damage_);
+}
+
+Result<std::shared_ptr<Snapshot>> Shelf::view_of(std::uint64_t id, bool is_pledge,
+                                                 PastVolumes& volumes) {
+  const auto found = find_readable(id);
+  TRY(found);
+  Entry& entry = **found;
+  if (!past_.has_reached(*entry.hold)) return refuse(EAGAIN, "the copy is starting");
+  proto::NamedSnapshot about = present_part_of(entry);
+  for (const std::string& shard : about.shards()) {
+    about.mutable_point()->mutable_members()->add_shards(std::to_underlying(wire::shard_id(shard)));
+  }
+  volumes = about.volumes();
+  auto view = copy_.make_view(
+      past_.log()->hold_like(*entry.hold, terms_of(about, Hold::Kind::kView)), about.point());
+  std::erase_if(entry.readers, [](const Reader& reader) { return reader.view.expired(); });
+  entry.readers.push_back({view, is_pledge});
+  return view;
+}
+
+void Shelf::let_go_of(const Snapshot& view) {
+  for (Entry& entry : entries_) {
+    std::erase_if(entry.readers, [&](const Reader& one) { return one.view.lock().get() == &view; });
+  }
+}
+
+Result<std::shared_ptr<nbd::Export>> Shelf::open(const std::string& export_name) {
+  const std::string name = volume_of_export(export_name);
+  const auto entry = std::ranges::find(entries_, export_name, [&](const Entry& one) {
+    return snapshot_export_name(one.about, name);
+  });
+  TRY(find_readable(entry == entries_.end() ? 0 : entry->about.id()));
+  const proto::NamedSnapshot& about = entry->about;
+  const auto volume = std::ranges::find(about.volumes(), name, &proto::PastVolume::name);
+  if (volume == about.volumes().end() || !copy_.still_has(*volume)) {
+    return refuse(EPERM, fmt::format("snapshot {} lacks volume {}", about.name(), name));
+  }
+  std::shared_ptr<Drill> exports = entry->exports.lock();
+  if (!exports) {
+    PastVolumes all;
+    auto view = view_of(about.id(), false, all);
+    TRY(view);
+    proto::Pin pin;
+    pin.set_snapshot(about.id());
+    exports = std::make_shared<Drill>(std::move(*view),
+                                      PartnerView::of(env_, copy_.shard, copy_.partner(), pin),
+                                      Drill::Access::kReadOnly);
+    entry->exports = exports;
+  }
+  return exports->open(volume_id(name), volume->size());
+}
+
+std::vector<std::string> Shelf::earlier_than(std::uint64_t id, const std::string& volume) const {
+  const auto later =
+      std::ranges::find(entries_, id, [](const Entry& entry) { return entry.about.id(); });
+  std::vector<std::string> names;
+  for (const Entry& entry : entries_) {
+    if (later != entries_.end() && &entry != &*later && entry.hold &&
+        entry.about.layer() <= later->about.layer() && entry.hold->has(volume_id(volume)) &&
+        std::ranges::count(present_part_of(entry).point().evicted(), volume) == 0) {
+      names.push_back(entry.about.name());
+    }
+  }
+  return names;
+}
+
+Result<Held> Shelf::hold_of(const std::string& name) const {
+  Result<Held> found = refuse(ENOENT, fmt::format("it has no snapshot {}", name));
+  for (const Entry& entry : entries_) {
+    if (entry.about.name() != name) continue;
+    if (entry.hold && entry.hold->health()) return entry.hold;
+    found = std::unexpected(entry.check_readable().error());
+  }
+  return found;
+}
+
+}  // namespace tidemark::history

@@ -1,0 +1,88 @@
+// One copy's named snapshots: their file, their holds, and their exports. Loop thread only.
+#pragma once
+
+#include <list>
+
+#include "history/drill.h"
+#include "history/overdue.h"
+#include "history/past.h"
+
+namespace tidemark::history {
+
+class Shelf {
+ public:
+  struct Copy {
+    std::string shard;
+    std::string path;  // Of the file.
+    std::uint64_t store_id = 0;
+    std::function<bool(const proto::PastVolume&)> still_has;
+    std::function<bool(const proto::PastVolume&)> has_changed_unseen;
+    std::function<std::shared_ptr<Snapshot>(const Held&, proto::Point)> make_view;
+    std::function<std::string()> partner;  // Empty if there is none.
+  };
+
+  // Reads the file, and takes up the holds. Blocks.
+  static Result<std::unique_ptr<Shelf>> open(env::Env env, Past& past, Copy copy);
+  Shelf(env::Env env, Past& past, Copy copy) : env_(env), past_(past), copy_(std::move(copy)) {}
+  ~Shelf();
+
+  bool is_unstored() const { return is_unstored_; }  // Then expire() tries again.
+  void describe(proto::State& state) const;
+  std::uint64_t bytes() const;  // Of the undo log, from the oldest on.
+  std::string oldest() const;   // Its name. Empty if none is kept.
+  std::string loss() const;     // Of one that should still be there. Empty if there is none.
+
+  // `about` has its point and volumes, which `view` holds durably.
+  void keep(proto::NamedSnapshot about, const std::shared_ptr<Snapshot>& view,
+            Callback<Status> done);
+  void remove(const proto::DeleteSnapshots& order, Callback<Status> done);
+  void expire();  // Call it often.
+  void give_up_oldest(const std::string& reason);
+  void end_those(IsUndone is_undone);
+
+  // It ends with the snapshot. With `is_pledge`, the snapshot lasts for as long as it does.
+  Result<std::shared_ptr<Snapshot>> view_of(std::uint64_t id, bool is_pledge, PastVolumes& volumes);
+  void let_go_of(const Snapshot& view);  // That one no longer ends with its snapshot.
+  // Code ENOENT if there is no export of that name.
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& export_name);
+
+  // The names of those from which the changes of `volume` up to that snapshot can be listed.
+  std::vector<std::string> earlier_than(std::uint64_t id, const std::string& volume) const;
+  Result<Held> hold_of(const std::string& name) const;
+
+ private:
+  struct Reader {
+    std::weak_ptr<Snapshot> view;
+    bool is_pledge = false;
+  };
+  struct Entry {
+    proto::NamedSnapshot about;
+    Held hold;  // Null once it has ended.
+    std::weak_ptr<Snapshot> maker;
+    Overdue overdue;
+    std::vector<Reader> readers;
+    std::weak_ptr<Drill> exports;
+
+    bool is_pledged() const;
+    Status check_readable() const;
+    void end_readers(const Error& reason);
+  };
+
+  Result<proto::NamedSnapshots> read_file() const;
+  void take_up(const proto::NamedSnapshot& about);
+  void store(Callback<Status> done = {});
+  void end(Entry& entry, const std::string& reason);
+  // As it can be read now: `evicted` names the volumes that have been removed since.
+  proto::NamedSnapshot present_part_of(const Entry& entry) const;
+  Result<Entry*> find_readable(std::uint64_t id);
+
+  env::Env env_;
+  Past& past_;
+  Copy copy_;
+  std::list<Entry> entries_;  // Oldest first.
+  std::string damage_;        // Of the file, until the next order.
+  bool is_unstored_ = false;
+  std::unique_ptr<env::Worker> worker_;
+};
+
+}  // namespace tidemark::history

@@ -1,0 +1,325 @@
+#include "history/site_snapshots.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <ranges>
+
+#include "base/rules.h"
+#include "config/quantity.h"
+#include "history/protocol.h"
+#include "history/timetable.h"
+#include "wire/pack.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr Nanos kPatience = 5s;
+constexpr Nanos kDiskPatience = 1min;
+constexpr Nanos kTimeToRepeat = 1h;
+constexpr Nanos kRetryPause = 100ms;
+constexpr int kMostAttempts = 12;
+constexpr int kAttemptsForEveryCopy = 5;
+constexpr std::uint64_t kMostCutsBehind = 40;  // A copy that is further back is not waited for.
+
+}  // namespace
+
+SiteSnapshots::SiteSnapshots(env::Env env, const config::Config& config, std::string site)
+    : env_(env),
+      config_(config),
+      site_(std::move(site)),
+      lines_(env, config, {site_}),
+      retry_timer_(env.loop.timer([this] { look(); })) {}
+
+void SiteSnapshots::list(Callback<SnapshotList> done) {
+  proto::Request request;
+  request.set_lists_snapshots(true);
+  auto on_states = [this, done = std::move(done)](Answers states) mutable {
+    states_ = std::move(states);
+    done(list_snapshots(lines_.all(), states_));
+  };
+  lines_.describe(std::move(on_states), request);
+}
+
+void SiteSnapshots::create(SnapshotOrder order, Callback<Result<SnapshotStatus>> done) {
+  order_ = std::move(order);
+  on_created_ = std::move(done);
+  attempts_ = 0;
+  etcd_read_.emplace(env_, [this](const wire::CutName& committed) {
+    committed_in_etcd_ = committed;
+    const Status chosen = choose_volumes();
+    chosen ? look() : finish(std::unexpected(chosen.error()));
+  });
+}
+
+Status SiteSnapshots::choose_volumes() {
+  TRY(check_snapshot_name(order_.name));
+  std::set<std::string> unknown = order_.databases;
+  wanted_ = config_.shards;
+  for (auto& [name, shard] : wanted_) {
+    for (const config::Volume& volume : shard.volumes) unknown.erase(volume.database);
+    std::erase_if(shard.volumes, [&](const config::Volume& volume) {
+      return !order_.databases.empty() && !order_.databases.contains(volume.database);
+    });
+  }
+  std::erase_if(wanted_, [](const auto& entry) { return entry.second.volumes.empty(); });
+  if (unknown.empty()) return {};
+  return fail("the group has no database {}", config::quote(*unknown.begin()));
+}
+
+void SiteSnapshots::look() {
+  list([this](SnapshotList listed) {
+    // An older one may rather have lost its disks.
+    std::erase_if(listed.snapshots, [&](const SnapshotStatus& one) {
+      const bool is_interrupted =
+          one.is_unfinished && !one.about.is_being_made() && one.about.name() == order_.name &&
+          env_.clock.wall() - one.about.created_unix_ms() * 1ms < kTimeToRepeat;
+      if (is_interrupted) listed.leftovers.push_back(one.about.id());
+      return is_interrupted;
+    });
+    delete_ids(listed.leftovers, false, [this, listed](const Status&) {
+      const Status begun = begin(listed);
+      if (begun) return;
+      begun.error().code == EAGAIN ? retry(begun.error()) : finish(std::unexpected(begun.error()));
+    });
+  });
+}
+
+Status SiteSnapshots::begin(const SnapshotList& listed) {
+  if (const auto other = listed.find(order_.name); other && !other->nodes_of.empty()) {
+    if (other->is_unfinished && other->about.is_being_made()) {
+      return std::unexpected(Error{"another command is making one of that name", EAGAIN});
+    }
+    return std::unexpected(
+        Error{fmt::format("snapshot {} already exists, of {}: delete it, or take another name",
+                          order_.name, format_moment(other->about.point().unix_ms() * 1ms)),
+              EEXIST});
+  }
+  about_.Clear();
+  about_.set_name(order_.name);
+  about_.set_id(env_.loop.random() | 1);
+  about_.set_keep_ms(order_.keep / 1ms);
+  objections_.clear();
+  std::ignore = those_that_agreed(lines_.all(), states_);
+  const auto shards = std::views::keys(wanted_);
+  needed_shards_ = {shards.begin(), shards.end()};
+  return order_.at ? pin_the_past() : hold_the_present();
+}
+
+Status SiteSnapshots::pin_the_past() {
+  config::Config part = config_;
+  part.shards = wanted_;
+  Timetable timetable;
+  std::map<std::size_t, proto::State> states;  // With just the points that have all that is wanted.
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    const auto shard = wanted_.find(lines_.all()[i]->shard());
+    if (shard == wanted_.end()) continue;
+    if (!states_[i]) {
+      timetable.add_silent(states_[i].error());
+      continue;
+    }
+    states[i] = only_for(states_[i]->reply.state(), shard->second);
+    timetable.add(shard->first, states[i]);
+  }
+  const auto point = timetable.point_at(part, site_, *order_.at);
+  TRY(point);
+  if (const auto missing = timetable.missing_from(part, *point); !missing.empty()) {
+    return fail("no copy of {} that answers has all its databases at cut {}: name the others",
+                missing.front(), point->cut().number());
+  }
+  std::erase_if(needed_shards_, [&](const auto& shard) { return !has_shard(*point, shard); });
+  Lines lines;
+  for (const auto& [line, state] : states) {
+    if (find_point(state, point->cut()) != nullptr) lines.push_back(lines_.all()[line]);
+  }
+  about_.mutable_point()->set_unix_ms(point->unix_ms());
+  proto::Pin order;
+  *order.mutable_back_to() = point->cut();
+  pin(lines, order, point->cut());
+  return {};
+}
+
+Status SiteSnapshots::hold_the_present() {
+  std::map<std::string, const proto::State*> best_informed;
+  Lines lines;
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    Line* line = lines_.all()[i];
+    if (!states_[i] || !wanted_.contains(line->shard())) continue;
+    const proto::State& state = states_[i]->reply.state();
+    const proto::State*& best = best_informed[line->shard()];
+    if (best == nullptr || state.newest().number() > best->newest().number()) best = &state;
+    if (state.image_cut().number() != 0 && !state.is_outsider()) lines.push_back(line);
+    objections_[line->shard()] = fmt::format(
+        "{} on {} {}", line->shard(), line->node(),
+        !state.is_standby() ? "is not a standby"
+        : state.is_left_behind()
+            ? "is left behind by the committed cut: name the other databases, or an earlier time"
+            : "does not hold the committed cut yet");
+  }
+  for (const auto& [shard, state] : best_informed) {
+    if (state->is_outsider() && !state->is_left_behind()) needed_shards_.erase(shard);
+  }
+  TRY(check_every_shard(lines));
+  proto::Request hold;
+  hold.set_hold(true);
+  ask_all(lines, hold, kPatience, std::bind_front(&SiteSnapshots::agree_on_cut, this, lines));
+  return {};
+}
+
+// No copy has applied more than it knows to be committed, so all can still stop at the highest.
+void SiteSnapshots::agree_on_cut(const Lines& lines, const Answers& held) {
+  proto::Pin order;
+  *order.mutable_not_before() = highest_commit(held, std::exchange(committed_in_etcd_, {}));
+  Lines near;
+  for (std::size_t i = 0; i < lines.size(); ++i) {
+    if (!held[i]) objections_[lines[i]->shard()] = held[i].error().message;
+    if (held[i] && held[i]->reply.state().image_cut().number() + kMostCutsBehind >=
+                       order.not_before().number()) {
+      near.push_back(lines[i]);
+    }
+  }
+  const Status whole = check_every_shard(near);
+  whole ? pin(near, order, order.not_before()) : retry(whole.error());
+}
+
+void SiteSnapshots::pin(const Lines& lines, const proto::Pin& pin, const wire::CutName& cut) {
+  proto::Request request;
+  *request.mutable_pin() = pin;
+  request.mutable_pin()->set_is_lasting(true);
+  ask_all(lines, request, kPatience, [this, lines, cut](Answers answers) {
+    for (Result<Answer>& answer : answers) {
+      if (answer && wire::cut_of(answer->reply.pinned().cut()) != wire::cut_of(cut) &&
+          rule_holds("snapshot-at-one-cut")) {
+        answer = fail("a shard had already passed cut {}", cut.number());
+        if (attempts_ + 1 < kAttemptsForEveryCopy) return retry(answer.error());
+      }
+    }
+    Lines pinned = those_that_agreed(lines, answers);
+    if (const Status whole = check_every_shard(pinned); !whole) return retry(whole.error());
+    if (const Status chosen = choose_databases(answers); !chosen) {
+      return finish(std::unexpected(chosen.error()));
+    }
+    std::erase_if(pinned,
+                  [&](const Line* line) { return !needed_shards_.contains(line->shard()); });
+    keep(pinned);
+  });
+}
+
+// Part of a database is of no use.
+Status SiteSnapshots::choose_databases(const Answers& pinned) {
+  std::set<std::string> whole;
+  for (const auto& answer : pinned) {
+    if (!answer) continue;
+    for (const proto::PastVolume& volume : answer->reply.volumes()) whole.insert(volume.name());
+  }
+  std::set<std::string> lacking;
+  for (const auto& [name, shard] : wanted_) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (whole.contains(volume.name)) continue;
+      if (!order_.databases.empty()) {
+        return fail("that cut lacks volume {}, which was not protected then", volume.name);
+      }
+      lacking.insert(volume.database);
+    }
+  }
+  std::set<std::string> databases;
+  needed_shards_.clear();
+  for (const auto& [name, shard] : wanted_) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (lacking.contains(volume.database)) continue;
+      databases.insert(volume.database);
+      needed_shards_.insert(name);
+    }
+  }
+  if (databases.empty()) return fail("that cut has no whole database, or the nodes are too old");
+  about_.mutable_databases()->Assign(databases.begin(), databases.end());
+  about_.mutable_shards()->Assign(needed_shards_.begin(), needed_shards_.end());
+  return {};
+}
+
+void SiteSnapshots::keep(const Lines& lines) {
+  proto::Request request;
+  *request.mutable_keep_snapshot() = about_;
+  request.set_lists_snapshots(true);
+  ask_all(lines, request, kDiskPatience, [this, lines](const Answers& answers) {
+    const Status whole = check_every_shard(those_that_agreed(lines, answers));
+    if (!whole) {
+      return delete_ids({about_.id()}, false, [this, whole](const Status&) {
+        finish(fail("no snapshot was made: {}", whole.error().message));
+      });
+    }
+    for (std::size_t i = 0; i < lines.size(); ++i) {
+      states_[std::ranges::find(lines_.all(), lines[i]) - lines_.all().begin()] = answers[i];
+    }
+    const SnapshotList listed = list_snapshots(lines_.all(), states_);
+    const auto made = std::ranges::find(listed.snapshots, about_.id(),
+                                        [](const SnapshotStatus& one) { return one.about.id(); });
+    if (made == listed.snapshots.end()) return finish(fail("it was deleted at once"));
+    finish(*made);
+  });
+}
+
+Lines SiteSnapshots::those_that_agreed(const Lines& lines, const Answers& answers) {
+  Lines agreed;
+  for (std::size_t i = 0; i < lines.size(); ++i) {
+    if (answers[i]) {
+      agreed.push_back(lines[i]);
+    } else {
+      objections_[lines[i]->shard()] = answers[i].error().message;
+    }
+  }
+  return agreed;
+}
+
+Status SiteSnapshots::check_every_shard(const Lines& lines) const {
+  for (const std::string& shard : needed_shards_) {
+    if (std::ranges::count(lines, shard, &Line::shard) > 0) continue;
+    return std::unexpected(Error{objections_.at(shard), EAGAIN});
+  }
+  if (!lines.empty()) return {};
+  return std::unexpected(
+      Error{fmt::format("site {} has no committed cut of those", site_), EAGAIN});
+}
+
+void SiteSnapshots::retry(const Error& error) {
+  if (++attempts_ == kMostAttempts) return finish(fail("no snapshot was made: {}", error.message));
+  retry_timer_->set(kRetryPause * (attempts_ - 1));
+}
+
+// Hanging up ends the views.
+void SiteSnapshots::finish(Result<SnapshotStatus> outcome) {
+  for (Line* line : lines_.all()) line->hang_up();
+  std::exchange(on_created_, {})(std::move(outcome));
+}
+
+void SiteSnapshots::remove(const std::string& name, bool keeps_changes,
+                           Callback<Result<SnapshotList>> done) {
+  list([this, name, keeps_changes, done = std::move(done)](const SnapshotList& listed) mutable {
+    std::vector<std::uint64_t> ids = keeps_changes ? decltype(ids){} : listed.leftovers;
+    for (const SnapshotStatus& one : listed.snapshots) {
+      if (one.about.name() != name) continue;
+      if (one.about.is_pledged()) return done(fail("a rollback is using snapshot {}", name));
+      ids.push_back(one.about.id());
+    }
+    delete_ids(ids, keeps_changes,
+               [name, listed, done = std::move(done)](const Status& deleted) mutable {
+                 const auto found = listed.find(name);
+                 if (!found || !deleted) {
+                   return done(std::unexpected(found ? deleted.error() : found.error()));
+                 }
+                 done(listed);
+               });
+  });
+}
+
+void SiteSnapshots::delete_ids(const std::vector<std::uint64_t>& ids, bool keeps_changes,
+                               Callback<Status> done) {
+  const Lines lines = those_that_agreed(lines_.all(), states_);
+  if (ids.empty() || lines.empty()) return done({});
+  proto::Request request;
+  request.mutable_delete_snapshots()->mutable_ids()->Assign(ids.begin(), ids.end());
+  request.mutable_delete_snapshots()->set_keeps_changes(keeps_changes);
+  ask_all(lines, request, kDiskPatience,
+          [done = std::move(done)](const Answers& answers) mutable { done(check_all(answers)); });
+}
+
+}  // namespace tidemark::history

@@ -1,0 +1,67 @@
+// What commands do with a whole site's named snapshots. One call at a time; destroying the object
+// interrupts it. A creation that is interrupted in its last step may leave part of a snapshot,
+// which is listed as such.
+#pragma once
+
+#include "history/committed_cut.h"
+#include "history/moment.h"
+#include "history/snapshot_list.h"
+
+namespace tidemark::history {
+
+struct SnapshotOrder {
+  std::string name;
+  std::set<std::string> databases;  // None: all that the standby protects.
+  std::optional<PointName> at;      // Or else at the committed cut.
+  Nanos keep{};                     // Zero: until it is deleted.
+};
+
+class SiteSnapshots {
+ public:
+  SiteSnapshots(env::Env env, const config::Config& config, std::string site);
+
+  void list(Callback<SnapshotList> done);
+  // On every copy that has the cut, and at least one of each shard. Code EEXIST if the name is
+  // taken.
+  void create(SnapshotOrder order, Callback<Result<SnapshotStatus>> done);
+  // Gives the list from before. A copy that is silent loses it with a later creation or removal.
+  // Code ENOENT if there is none.
+  void remove(const std::string& name, bool keeps_changes, Callback<Result<SnapshotList>> done);
+
+ private:
+  Status choose_volumes();
+  void look();
+  Status begin(const SnapshotList& listed);
+  Status pin_the_past();
+  Status hold_the_present();
+  void agree_on_cut(const Lines& lines, const Answers& held);
+  void pin(const Lines& lines, const proto::Pin& pin, const wire::CutName& cut);
+  Status choose_databases(const Answers& pinned);
+  void keep(const Lines& lines);
+  // Of a shard that it needs and that is not among `lines`: why.
+  Status check_every_shard(const Lines& lines) const;
+  Lines those_that_agreed(const Lines& lines, const Answers& answers);
+  void delete_ids(const std::vector<std::uint64_t>& ids, bool keeps_changes, Callback<Status> done);
+  void retry(const Error& error);
+  void finish(Result<SnapshotStatus> outcome);
+
+  env::Env env_;
+  const config::Config& config_;
+  std::string site_;
+  SiteLines lines_;
+  Answers states_;
+
+  // Of a creation.
+  SnapshotOrder order_;
+  std::map<std::string, config::Shard> wanted_;    // With just the volumes of its databases.
+  std::map<std::string, std::string> objections_;  // By shard.
+  std::set<std::string> needed_shards_;
+  proto::NamedSnapshot about_;
+  wire::CutName committed_in_etcd_;
+  int attempts_ = 0;
+  std::optional<CommittedCut> etcd_read_;
+  std::unique_ptr<env::Timer> retry_timer_;
+  Callback<Result<SnapshotStatus>> on_created_;
+};
+
+}  // namespace tidemark::history

@@ -1,0 +1,41 @@
+// A site's named snapshots, from what its copies say.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "history/line.h"
+
+namespace tidemark::history {
+
+struct SnapshotStatus {
+  proto::NamedSnapshot about;                                // But for what is of one copy.
+  std::map<std::string, std::vector<std::string>> nodes_of;  // By shard: that have it, home first.
+  std::map<std::string, std::uint64_t> sizes;                // Of the volumes that those have.
+  std::set<std::string> removed_volumes;                     // From the group, since.
+  std::map<std::string, std::string> lacking_shards;         // With the reason.
+  bool is_unfinished = false;  // Every copy of some shard answers, and none has heard of it.
+  std::vector<std::string> shards_on_one_copy;  // Of two.
+  std::uint64_t bytes = 0;                      // On all copies, up to the next.
+
+  // Of these databases, or of all that it was made of.
+  Status check_readable(const config::Config& config,
+                        const std::set<std::string>& databases = {}) const;
+};
+
+struct SnapshotList {
+  std::vector<SnapshotStatus> snapshots;     // Oldest first. Some may be lost on every copy.
+  std::vector<std::string> problems;         // Copies that are silent.
+  std::set<std::string> silent_shards;       // Of which every copy is.
+  std::map<std::string, std::string> ended;  // By name: how the last one came to its due end.
+  // The ids of those that were deleted, but that a copy which was away still has.
+  std::vector<std::uint64_t> leftovers;
+
+  // The newest of that name. Code ENOENT if there is none.
+  Result<SnapshotStatus> find(const std::string& name) const;
+};
+
+// `answers` are to a request that `lists_snapshots`.
+SnapshotList list_snapshots(const Lines& lines, const Answers& answers);
+
+}  // namespace tidemark::history

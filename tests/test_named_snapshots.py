@@ -1,0 +1,82 @@
+"""Named snapshots at the standby, as other people's NBD clients read them."""
+
+import json
+import os
+
+import nbd
+import pytest
+
+from drills import connect, start_drill, wait_for_load, write_and_replicate
+from harness import BIN, Lab, run, wait_until
+
+SIZE = 8 << 20
+
+
+def exports_of(lab: Lab, name: str) -> dict[str, str]:
+    lines = lab.tidemark("snapshot", "exports", name, site="west").stdout.splitlines()
+    return dict(line.split(" ", 1) for line in lines)
+
+
+def copy_of(lab: Lab, name: str) -> bytes:
+    path = lab.scratch / "copy.raw"
+    run("qemu-img", "convert", "-f", "raw", "-O", "raw", exports_of(lab, name)["db000.data"], path)
+    return path.read_bytes()
+
+
+def test_snapshots_outlast_a_restart_a_lost_copy_and_a_promotion(lab: Lab) -> None:
+    lab.up(volume_size=SIZE)
+    images = {name: os.urandom(SIZE // 2) for name in ("mon", "tue", "wed")}
+    for name, content in images.items():
+        write_and_replicate(lab, content)
+        lab.wait_until_on_every_copy()
+        lab.tidemark("snapshot", "create", name, site="west", keep="30d")
+    lab.connect("east", "db000.data").trim(SIZE, 0)
+    lab.wait_until_on_every_copy()
+    tuesday = exports_of(lab, "tue")["db000.data"]
+    [export] = json.loads(run("nbdinfo", "--json", tuesday).stdout)["exports"]
+    assert export["is_read_only"] and export["export-size"] == SIZE
+
+    clone = connect(start_drill(lab, snapshot="mon")["db000.data"])
+    clone.pwrite(b"mail", 0)
+    assert clone.pread(512, 0) == b"mail" + images["mon"][4:512]
+    reader = connect(tuesday)
+    lab.tidemark("snapshot", "delete", "tue", site="west")
+    with pytest.raises(nbd.Error):
+        reader.pread(512, 0)
+    assert "it was deleted" in run("qemu-img", "info", tuesday, check=False).stderr
+
+    lab.kill("west-0")
+    lab.kill("west-1")
+    lab.start("west-1")
+    assert wait_until(lambda: copy_of(lab, "mon"), "west-1") == images["mon"].ljust(SIZE, b"\0")
+    lab.start("west-0")
+    lab.wait_until_on_every_copy()
+    lab.promote()
+    lab.connect("west", "db000.data").pwrite(os.urandom(SIZE), 0)
+    listed = json.loads(lab.tidemark("snapshot", "list", site="west", json=True).stdout)
+    assert [one["name"] for one in listed] == ["mon", "wed"]
+    for one in listed:
+        assert one["expires"] > one["created"]
+        assert copy_of(lab, one["name"]) == images[one["name"]].ljust(SIZE, b"\0")
+
+
+def test_one_made_under_load_is_consistent_and_bad_orders_say_why(lab: Lab) -> None:
+    lab.up(hosts=4, split=True)
+    load = lab.start_load(rate=2000, duration="5s", zeroing=0.05)
+    wait_for_load(lab)
+    lab.tidemark("snapshot", "create", "all", site="west")
+    lab.tidemark("snapshot", "create", "--database", "db001", "one", site="west")
+    assert load.wait() == 0
+    listing = lab.scratch / "exports"
+    listing.write_text(lab.tidemark("snapshot", "exports", "all", site="west").stdout)
+    run(BIN / "tidemark-lab", "check", exports=listing, record=lab.record)
+    assert exports_of(lab, "one").keys() == {"db001.log", "db001.data"}
+
+    for order, reason in [("create one", "already exists"), ("create a/b", "name"),
+                          ("create new --database db9", "no database"),
+                          ("create new --keep 0s", "--keep"), ("create new --keep soon", "--keep"),
+                          ("create new --at 2020-01-01T00:00:00Z", "history.window"),
+                          ("exports one --database db000", "lacks database"),
+                          ("exports new", "no snapshot"), ("delete new", "no snapshot")]:
+        refused = lab.tidemark("snapshot", *order.split(), site="west", check=False)
+        assert refused.returncode == 1 and reason in refused.stderr, order
