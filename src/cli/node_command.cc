@@ -13,6 +13,7 @@
 #include "nbd/server.h"
 #include "node/export_names.h"
 #include "node/provenance.h"
+#include "os/cores.h"
 #include "os/folder_lock.h"
 #include "os/held_disk.h"
 #include "setup/devices.h"
@@ -182,6 +183,7 @@ Status run_node(const NodeOptions& options) {
       sentry.watch_etcd(membership != nullptr && (is_needed || membership->leader() == self.name ||
                                                   !membership->problem().empty()));
       if (is_standby(host->node(), self.site)) reserve.keep(host->node().status({}));
+      os::set_cores_apart(!is_standby(host->node(), self.site));
       if (!is_ready && has_started(host->node())) {
         is_ready = true;
         setup::announce_ready();

@@ -10,6 +10,7 @@
 #include <span>
 
 #include "base/check.h"
+#include "os/cores.h"
 
 namespace tidemark::os {
 namespace {
@@ -263,6 +264,7 @@ bool EventLoop::run_jobs(Jobs jobs) {
 }
 
 void EventLoop::poll() {
+  keep_to_cores_of(env::Priority::kUrgent);  // Either of two threads may be the loop.
   std::array<epoll_event, 64> ready;
   const int timeout = tasks_.empty() ? -1 : 0;
   baton_.unlock();

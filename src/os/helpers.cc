@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "os/cores.h"
 
 namespace tidemark::os {
 namespace {
@@ -141,6 +142,7 @@ void Helpers::help() {
 }
 
 void Helpers::run_until_idle() {
+  keep_to_cores_of(env::Priority::kBrief);
   for (Nanos idle_since = clock_.steady(); clock_.steady() - idle_since < kLinger;) {
     if (run_oldest()) {
       idle_since = clock_.steady();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "os/cores.h"
 #include "os/scheduling.h"
 
 namespace tidemark::os {
@@ -82,6 +83,7 @@ void JobQueue::serve() {
       if (is_closed_) return;
     }
     for (bool goes_on = true; goes_on;) {
+      keep_to_cores_of(priority_);
       Callback<> finished = run_one();
       goes_on = has_more();  // First, so that a job which the report adds finds the queue idle.
       if (finished) loop_.post(std::move(finished));
