@@ -60,8 +60,10 @@ class OpenFile : public env::File {
 
   Status write(std::uint64_t offset, ByteView data) override {
     while (!data.empty()) {
+      // The cache may keep what one call wrote as one piece, which goes to the device whole.
+      const ByteView part = is_in_memory_ ? data : data.substr(0, kWritebackStepBytes);
       const ssize_t count =
-          TEMP_FAILURE_RETRY(pwrite(fd(), data.data(), data.size(), to_off(offset)));
+          TEMP_FAILURE_RETRY(pwrite(fd(), part.data(), part.size(), to_off(offset)));
       TRY(check(count >= 0, "write"));
       if (!is_in_memory_) writeback_.note_write({offset, static_cast<std::uint64_t>(count)});
       offset += count;
@@ -259,7 +261,7 @@ class RegularFile final : public OpenFile {
   bool keeps_floor_;
   // These drop what a read has cached during a direct write, when that ends. A device does not.
   bool may_pass_cache_by_;
-  QueueDepth direct_depth_;
+  QueueDepth direct_depth_{4};
   Floor floor_;
   std::mutex mutex_;
   std::pair<off_t, off_t> long_run_;  // Held data when it was last asked about.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <deque>
 #include <utility>
 
 namespace tidemark::os {
@@ -12,7 +13,6 @@ namespace {
 
 using env::Range;
 
-constexpr std::uint64_t kLargestWrite = 1 * kMiB;
 constexpr std::size_t kMostNoted = 16384;  // The rest is started all at once.
 
 int sync_range(int descriptor, Range range, unsigned flags) {
@@ -29,9 +29,7 @@ std::vector<Range> writes_for(std::vector<Range> dirty) {
   for (const Range& range : dirty) {
     std::uint64_t at = std::max(covered, range.offset / env::kSectorBytes * env::kSectorBytes);
     for (; at < range.offset + range.length; at += env::kSectorBytes) {
-      if (writes.empty() || at != covered || writes.back().length == kLargestWrite) {
-        writes.push_back({at, 0});
-      }
+      if (writes.empty() || at != covered) writes.push_back({at, 0});
       writes.back().length += env::kSectorBytes;
       covered = at + env::kSectorBytes;
     }
@@ -59,9 +57,16 @@ void PacedWriteback::start() {
   const bool is_all_noted = dirty.size() < kMostNoted;
   const std::vector<Range> writes = writes_for(std::move(dirty));
   if (!writes.empty()) depth_.begin_round();
-  for (std::size_t next = 0, awaited = 0; next < writes.size(); ++next) {
-    if (next - awaited == depth_.now()) await(writes[awaited++]);
-    sync_range(descriptor_, writes[next], SYNC_FILE_RANGE_WRITE);  // Leaves a failure to be told.
+  std::deque<Range> started;
+  for (Range rest : writes) {
+    while (rest.length > 0) {
+      const std::size_t depth = depth_.now();
+      for (; started.size() >= depth; started.pop_front()) await(started.front());
+      const Range step{rest.offset, std::min(rest.length, depth * kWritebackStepBytes)};
+      sync_range(descriptor_, step, SYNC_FILE_RANGE_WRITE);  // Leaves a failure to be told.
+      started.push_back(step);
+      rest = {rest.offset + step.length, rest.length - step.length};
+    }
   }
   if (!is_all_noted) sync_range(descriptor_, {}, SYNC_FILE_RANGE_WRITE);
 }

@@ -10,6 +10,9 @@
 
 namespace tidemark::os {
 
+// A write to the device has at most this, times the depth of the queue.
+inline constexpr std::uint64_t kWritebackStepBytes = 64 * kKiB;
+
 // In order, of whole pages, and each as large as it may be.
 std::vector<env::Range> writes_for(std::vector<env::Range> dirty);
 
@@ -32,7 +35,7 @@ class PacedWriteback {
   std::mutex dirty_mutex_;
   std::vector<env::Range> dirty_;
   std::mutex round_mutex_;  // Held for a round, and guards the depth.
-  QueueDepth depth_;
+  QueueDepth depth_{1};
   std::mutex waiting_mutex_;  // Held by whoever may be told of a failure, and guards that.
   int failure_ = 0;
 };

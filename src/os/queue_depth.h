@@ -14,8 +14,10 @@ class QueueDepth {
  public:
   static constexpr std::size_t kMost = 256;
 
+  explicit QueueDepth(std::size_t least) : least_(least), depth_(least) {}
+
   void begin_round() {
-    depth_ = std::max(kLeast, depth_ / 2);
+    depth_ = std::max(least_, depth_ / 2);
     doubles_at_ = Clock::now() + kDoublingTime;
   }
   std::size_t now() {
@@ -28,10 +30,10 @@ class QueueDepth {
 
  private:
   using Clock = std::chrono::steady_clock;
-  static constexpr std::size_t kLeast = 4;
   static constexpr Nanos kDoublingTime = 20ms;
 
-  std::size_t depth_ = kLeast;
+  std::size_t least_;
+  std::size_t depth_;
   Clock::time_point doubles_at_;
 };
 

@@ -30,7 +30,6 @@ TEST(PacedWriteback, WritesEachDirtyPageOnceAndNoOther) {
     }
     std::vector<int> written(kPages);
     for (const Range& write : writes_for(dirty)) {
-      ASSERT_LE(write.length, kMiB);
       for (std::uint64_t at = 0; at < write.length; at += kSectorBytes) {
         ++written[(write.offset + at) / kSectorBytes];
       }
