@@ -62,7 +62,7 @@ The likely cause, by reading, is that a guest's kernel does not take a halted vi
 
 Kernels before 6.12 ignore the slice. None was measured.
 
-With that in place, writeback in pieces of 64 KiB was tried again, for the spool's bursts. It gained nothing steady, so what a backlog adds is still untraced.
+With that in place, writeback in pieces of 64 KiB was tried again, for the spool's bursts. It gained nothing steady, for a [reason found later](paced-writeback.md#one-small-piece-at-a-time).
 
 | p99 | Calm | Outage | Resync | 2,500/s |
 |---|---|---|---|---|
