@@ -208,7 +208,10 @@ void Neighbours::feed() {
     usual_exchange_ += (std::min(now - exchange_->began, kMostPatience) - usual_exchange_) / 16;
     exchange_.reset();
     patience_timer_->cancel();
+    headway_.note_answer(first.end(), now);
   }
+  headway_.note_journal(store_.head(), store_.durable(), now);
+  if (!exchange_ && headway_.may_rest(usual_exchange_, now)) return send_batches();
   const bool is_asked =
       exchange_ && first.is_live() && first.unsent_bytes() <= store_.head() - exchange_->until;
   if (!is_asked) {

@@ -6,6 +6,7 @@
 
 #include "config/config.h"
 #include "cut/budget.h"
+#include "mirror/headway.h"
 #include "mirror/link.h"
 #include "mirror/stopwatch.h"
 
@@ -71,6 +72,7 @@ class Neighbours {
   std::string last_failure_;
   std::optional<Exchange> exchange_;
   Nanos usual_exchange_{};
+  Headway headway_;
   Stopwatch stopwatch_;
   std::unique_ptr<env::Timer> patience_timer_;
   bool is_reading_journal_ = false;

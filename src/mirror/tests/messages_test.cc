@@ -32,6 +32,37 @@ TEST(Messages, AMirroredWriteCostsLittleOverTwoAndACutFour) {
   site.network().tap([](const auto&, const auto&) {});
 }
 
+TEST(Messages, ABusyShardSpacesItsExchangesByItsDiskAndNoWriteWaitsForThat) {
+  constexpr Nanos kDisk = 500us;
+  constexpr int kWrites = 2000;
+  Site site(18);
+  std::string counted;
+  int runs = 0;
+  site.network().tap([&](const fake::Network::Route& route, const env::Message&) {
+    if (route.from == counted && route.service == kKeeperService && !route.is_reply) ++runs;
+  });
+  ASSERT_OK(site.start_mirrored());
+  site.traffic().stop();
+  site.network().inside_sites().delay = {30us, 70us};
+  const int writer = site.leader() + 1;
+  site.machine(host(writer)).timing() = {.slow_job_chance = 0, .disk = kDisk};
+  site.run_for(1s);
+  counted = host(writer);
+  std::vector<Nanos> took;
+  for (int write = 0; write < kWrites; ++write) {
+    site.client(writer).write({0, write % 64 * 512ULL, 512}, false, [&, sent = site.world().now()] {
+      took.push_back(site.world().now() - sent);
+    });
+    site.run_for(write % 5 * 37us);
+  }
+  site.run_for(1s);
+  ASSERT_EQ(took.size(), kWrites);
+  std::ranges::sort(took);
+  EXPECT_LT(runs, kWrites / 3);
+  EXPECT_LT(took[kWrites * 99 / 100], 2 * kDisk);
+  site.network().tap([](const auto&, const auto&) {});
+}
+
 TEST(Messages, ANeighbourThatHangsCostsAWriteUnderThreeMilliseconds) {
   for (const int neighbour : {1, 2}) {
     Site site(17);
