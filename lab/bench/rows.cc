@@ -16,6 +16,8 @@ namespace {
 constexpr Nanos kWarmUp = 1s;
 constexpr Nanos kDuration = 4s;  // With the warm-up, one period of the peak mix's surges.
 constexpr Nanos kPatience = 1min;
+// Each question for the lag is work for every standby node. This one drifts across the cuts.
+constexpr Nanos kLagInterval = 29ms;
 
 enum class Trouble { kCalm, kBurst, kOutage, kResync };
 const workload::Names<Trouble> kTroubles{{"calm", Trouble::kCalm},
@@ -105,6 +107,7 @@ Result<Figures> measure(const Contender& server, const Setup& setup, const Row& 
   if (server.is_replicating()) {
     options.config_path = server.rig->lab().layout().config_file();
     options.watch_lag = {name_of(lab::Site::kWest)};
+    options.lag_interval = kLagInterval;
   }
   RunningLoad running;
   TRY(running.start(options));
