@@ -198,6 +198,8 @@ void add_rows(CLI::App& bench) {
           13'500);
   Setup peak = full_size(kWarmUp + 2 * kDuration);
   peak.placement = Placement::kInMemory;
+  // With 64, the busiest volume could not be sent its writes once each took over 8 ms.
+  peak.load.most_in_flight = 1024;
   peak.servers = {"unreplicated", "replicated"};
   add_row(bench, "peak", "The customer's peak in memory, without replication and with it", peak,
           150'000 * machine_scale());

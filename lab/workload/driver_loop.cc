@@ -12,7 +12,6 @@ namespace {
 constexpr Nanos kTendingPeriod = 50ms;
 constexpr Nanos kConnectTimeout = 30s;
 constexpr Nanos kSilence = 1s;
-constexpr unsigned kMostInFlight = 64;           // On one volume. Further requests wait.
 constexpr std::size_t kMostWaiting = 1'000'000;  // On one thread. Further writes count as unsent.
 constexpr int kBatch = 64;  // Arrivals between two looks at the replies, when behind.
 
@@ -163,7 +162,7 @@ void Driver::enqueue(const Request& request) {
   if (request.is_write()) schedule_->advance();
   const bool is_of_page = request.step == Step::kPage || request.step == Step::kPageRead;
   Volume& volume = is_of_page ? *request.engine->data : *request.engine->log;
-  if (waiting_ >= kMostWaiting && volume.in_flight >= kMostInFlight) {
+  if (waiting_ >= kMostWaiting && volume.in_flight >= options_.most_in_flight) {
     ++tally_.counts.unsent;
     return;
   }
@@ -173,7 +172,7 @@ void Driver::enqueue(const Request& request) {
 }
 
 void Driver::pump(Volume& volume) {
-  while (!volume.waiting.empty() && volume.in_flight < kMostInFlight) {
+  while (!volume.waiting.empty() && volume.in_flight < options_.most_in_flight) {
     const Request request = volume.waiting.front();
     volume.waiting.pop_front();
     --waiting_;

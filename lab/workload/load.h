@@ -56,7 +56,8 @@ struct LoadOptions {
   double zeroing_share = 0;  // Of page writes: those replaced by a trim or write-zeroes.
   double page_reads = 0;     // For each write: checked reads of pages that this run has written.
   std::uint64_t seed = 0;    // 0: a fresh one. All parts of a run need the same.
-  unsigned threads = 0;      // 0: one for each 10,000 writes a second.
+  unsigned most_in_flight = 64;  // On one volume. Further requests wait, and that time counts.
+  unsigned threads = 0;          // 0: one for each 10,000 writes a second.
   Part part;
   Nanos drain_timeout = 5s;        // How long to wait for the last answers.
   const Window* window = nullptr;  // Null: the whole load.
