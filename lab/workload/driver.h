@@ -38,6 +38,7 @@ struct Tally {
   Histogram service;
   Histogram page_reads;
   std::map<std::string, Histogram> by_host;
+  std::map<std::string, Outage> outages;
   std::vector<Histogram> by_second;
 };
 
@@ -80,6 +81,8 @@ class Driver {
     Histogram* latency = nullptr;  // Its host's. Null for a volume of another part.
     unsigned in_flight = 0;
     Nanos last_progress{};
+    std::optional<Nanos> out_since;  // When the first write that failed was due.
+    Nanos failed_at{};
     std::deque<Request> waiting;
   };
   struct Command {
@@ -107,6 +110,8 @@ class Driver {
   void complete_all();
   void complete(Command& command);
   void count_failure(const Command& command);
+  void note_failed_write(Volume& volume, const Request& request);
+  void end_outage(Volume& volume, Nanos now);
   void count_write(const Command& command, Nanos now);
   WriteId verify_read(const Command& command, WriteId newest_allowed);
   void continue_chain(const Request& done, WriteId cause, Nanos now);

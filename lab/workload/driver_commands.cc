@@ -121,7 +121,10 @@ void Driver::complete(Command& command) {
   WriteId cause = command.id;
   if (request.is_write() && !command.flushing) {
     record_.settle(command.id, succeeded ? now : kNever);
-    if (succeeded) {
+    if (!succeeded) {
+      note_failed_write(volume, request);
+    } else {
+      if (command.submitted > volume.failed_at) end_outage(volume, now);
       ++tally_.counts.acknowledged;
       if (options_.is_measured(now)) ++tally_.counts.acknowledged_in_window;
       if (request.step == Step::kPage && options_.page_reads > 0) {

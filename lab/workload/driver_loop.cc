@@ -97,6 +97,7 @@ void Driver::run(Nanos start, Nanos end) {
   draining_ = true;
   const Nanos deadline = boot_time() + options_.drain_timeout;
   while (idle_.size() < commands_.size() && boot_time() < deadline) poll(deadline);
+  for (auto& [index, volume] : volumes_) end_outage(volume, boot_time());
 }
 
 Status Driver::finish(Manifest& manifest) {
@@ -123,7 +124,7 @@ void Driver::tend_links(Nanos now) {
   for (auto& [index, volume] : volumes_) {
     Link& link = volume.link;
     const bool silent = volume.in_flight > 0 && now - volume.last_progress > kSilence;
-    if (link.state() == Link::State::kUp && !silent) continue;
+    if (link.state() == Link::State::kUp && !silent && !volume.out_since) continue;
     if (!link.uri().empty() && volume.latency != nullptr) shared_.troubled = true;
     std::unique_lock lock(shared_.mutex);
     std::string uri = shared_.exports[index].uri;
@@ -180,8 +181,21 @@ void Driver::pump(Volume& volume) {
       submit(volume, request);
     } else if (request.is_write()) {
       ++tally_.counts.unsent;
+      note_failed_write(volume, request);
     }
   }
+}
+
+void Driver::note_failed_write(Volume& volume, const Request& request) {
+  ++tally_.outages[shared_.exports[volume.index].host].failed_writes;
+  volume.out_since = std::min(volume.out_since.value_or(request.due), request.due);
+  volume.failed_at = boot_time();
+}
+
+void Driver::end_outage(Volume& volume, Nanos now) {
+  if (!volume.out_since) return;
+  Nanos& longest = tally_.outages[shared_.exports[volume.index].host].longest;
+  longest = std::max(longest, now - *std::exchange(volume.out_since, std::nullopt));
 }
 
 }  // namespace tidemark::workload

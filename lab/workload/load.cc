@@ -163,6 +163,10 @@ LoadReport summarize(const LoadOptions& options, const Drivers& drivers, const M
     all.service.add(tally.service);
     all.page_reads.add(tally.page_reads);
     for (const auto& [host, histogram] : tally.by_host) all.by_host[host].add(histogram);
+    for (const auto& [host, outage] : tally.outages) {
+      Outage& sum = report.outages[host];
+      sum = {sum.failed_writes + outage.failed_writes, std::max(sum.longest, outage.longest)};
+    }
     all.by_second.resize(std::max(all.by_second.size(), tally.by_second.size()));
     for (std::size_t i = 0; i < tally.by_second.size(); ++i) {
       all.by_second[i].add(tally.by_second[i]);
@@ -231,7 +235,7 @@ Result<LoadReport> run_load(const LoadOptions& options) {
     if (!options.relocate || boot_time() < next_relocation) return;
     if (!shared.troubled.exchange(false)) return;
     relocate(shared);
-    next_relocation = boot_time() + 1s;
+    next_relocation = boot_time() + options.relocate_interval;
   });
   const Nanos elapsed = std::max(boot_time() - start, Nanos(1ms));
   shared.ended = true;

@@ -70,9 +70,10 @@ struct LoadOptions {
   // Set it from any thread to end the load early, such as when the site is gone.
   const std::atomic<bool>* stop = nullptr;
   // Called on the caller's thread: once all volumes are connected, and, while one is
-  // unreachable, about once a second to learn where it has moved.
+  // unreachable, at this interval to learn where it has moved.
   std::function<void()> on_started;
   std::function<Result<Exports>()> relocate;
+  Nanos relocate_interval = 1s;
 
   bool is_measured(Nanos time) const { return window == nullptr || window->contains(time); }
 };
@@ -117,6 +118,12 @@ inline constexpr std::pair<const char*, std::uint64_t LoadCounts::*> kLoadCounts
     {"wraps", &LoadCounts::wraps},
 };
 
+// Of the volumes that are at home on one host.
+struct Outage {
+  std::uint64_t failed_writes = 0;  // Refused, unanswered or unsent.
+  Nanos longest{};  // From when such a write was due, until its volume answered a later one.
+};
+
 struct LoadReport : LoadCounts {
   double seconds = 0;
   double writes_per_second = 0;
@@ -126,8 +133,9 @@ struct LoadReport : LoadCounts {
   Distribution service;       // From when it was submitted.
   Distribution read_latency;  // Of page reads, from when each was due.
   std::map<std::string, Distribution> by_host;
-  std::vector<Distribution> by_second;   // By the second in which each write was due.
-  std::map<std::string, LagReport> lag;  // By watched site.
+  std::map<std::string, Outage> outages;  // By host, of those that had any.
+  std::vector<Distribution> by_second;    // By the second in which each write was due.
+  std::map<std::string, LagReport> lag;   // By watched site.
 };
 
 // Blocks until the load ends. Faults met under way are counted in the report, not returned.

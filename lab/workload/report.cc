@@ -63,6 +63,11 @@ std::string to_json(const LoadReport& report) {
     json["newest_lag"][site] = json_of(lag.newest_lag);
   }
   for (const auto& [host, times] : report.by_host) json["by_host"][host] = json_of(times);
+  json["outages"] = Json::object();
+  for (const auto& [host, outage] : report.outages) {
+    json["outages"][host] = {{"failed_writes", outage.failed_writes},
+                             {"longest_seconds", to_seconds(outage.longest)}};
+  }
   json["by_second"] = Json::array();
   for (const Distribution& times : report.by_second) json["by_second"].push_back(json_of(times));
   return dump(json);
