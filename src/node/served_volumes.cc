@@ -24,6 +24,7 @@ std::shared_ptr<nbd::Export> ServedVolumes::export_of(const Volume& volume) cons
 void ServedVolumes::cancel() {
   lifetime_.renew();
   copiers_.clear();
+  renaming_.cancel();
 }
 
 void ServedVolumes::on_serving() {
@@ -45,6 +46,28 @@ void ServedVolumes::on_serving() {
     }
     if (!volume.has_whole_from()) start_copier(volume);
   }
+  follow_owners();
+}
+
+void ServedVolumes::follow_owners() {
+  const auto names = renaming_.follow();
+  if (!names) return;
+  for (Volume& volume : *state().mutable_layout()->mutable_volumes()) {
+    const std::string& name = volume.name();
+    // A restore has ended its clients, and given it a name that none has used.
+    if (!names->contains(name) || ship::is_being_restored(volume)) continue;
+    volume.set_life(new_life(copy_).append(carry_mark_of(volume.life())));
+    if (growing_.contains(name) || copy_.is_quiesced()) continue;  // It has no client.
+    const bool was_copying = copiers_.erase(name) > 0;
+    primary_.frontend()->withdraw(volume_id(name));
+    if (was_copying && !volume.has_whole_from()) start_copier(volume);
+  }
+  if (!names->empty()) {
+    copy_.env.log.info("{}: renaming {}, as their databases have moved", copy_.shard.name,
+                       fmt::join(*names, ", "));
+    announce_layout();
+  }
+  copy_.disk.save_state(lifetime_.guard([this] { renaming_.on_stored(); }));
 }
 
 void ServedVolumes::start_copier(const Volume& volume) {
@@ -119,6 +142,7 @@ Result<std::shared_ptr<nbd::Export>> ServedVolumes::open(const std::string& name
   if (half_restored(state().layout()).contains(volume_id(name)))
     return refuse("is being restored", EAGAIN);
   if (growing_.contains(name)) return refuse("is growing", EAGAIN);
+  if (const auto why = renaming_.why_refused(name); !why.empty()) return refuse(why, EAGAIN);
   if (takes_stale && !volume->is_withheld()) return refuse("is not stale", ENOENT);
   if (volume->is_withheld() && !takes_stale) {
     return refuse("was not part of the promoted cut: see `tidemark attach`", EPERM);
@@ -266,6 +290,7 @@ void ServedVolumes::describe(admin::proto::ShardStatus& status) const {
     }
   }
   for (const std::string& name : unattached_of(copy_)) status.add_returnable_volumes(name);
+  renaming_.describe(status);
 }
 
 }  // namespace tidemark::node

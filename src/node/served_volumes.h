@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "node/renaming.h"
 #include "node/role.h"
 #include "source/copier.h"
 #include "source/primary.h"
@@ -25,7 +26,8 @@ class ServedVolumes {
   void describe(admin::proto::ShardStatus& status) const;
   bool is_settled() const { return growing_.empty() && unannounced_ == 0; }
 
-  void change();  // To those of the config.
+  void follow_owners();  // As Renaming::follow().
+  void change();         // To those of the config.
   bool is_changing() const { return is_changing_; }
   bool is_growing() const { return !growing_.empty(); }  // Such a volume is refused.
   bool has_settled_files() const;
@@ -48,6 +50,7 @@ class ServedVolumes {
 
   Copy& copy_;
   source::Primary& primary_;
+  Renaming renaming_{copy_};
   Lsn began_at_ = copy_.disk.store().head();
   std::map<std::string, std::unique_ptr<source::Copier>> copiers_;
   std::set<std::string> growing_;

@@ -18,6 +18,7 @@ constexpr Nanos kLongestWaitForBar = 5s;
 Status Serving::follow() {
   if (primary_) {
     follow_second_copies();
+    if (is_serving()) volumes_->follow_owners();
     return {};
   }
   if (!copy_.take_store()) return {};

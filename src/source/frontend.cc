@@ -12,7 +12,9 @@ namespace {
 
 constexpr std::size_t kMaxDataRuns = 1024;
 
-std::unexpected<Error> withdrawn() { return fail("a restore has replaced the volume's content"); }
+std::unexpected<Error> withdrawn() {
+  return fail("the volume was restored or removed, or its database moved");
+}
 
 bool overlap(const Extent& a, const Extent& b) {
   return a.volume == b.volume && a.offset < b.end() && b.offset < a.end();
