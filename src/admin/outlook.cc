@@ -184,6 +184,10 @@ void assess_service(const config::Config& config, Outlook& outlook) {
   for (const auto* more : {&coverage.missing_volumes, &coverage.half_restored_volumes}) {
     unserved.insert(more->begin(), more->end());
   }
+  for (const auto& [node, answer] :
+       (is_there ? outlook.seen.there : outlook.seen.here).answers->nodes) {
+    for (const auto& shard : answer.shards()) unserved.merge(waiting_volumes(config, shard));
+  }
   outlook.databases = databases_with(config, volumes_of(config, all)).size();
   outlook.unserved_databases = databases_with(config, unserved);
   if (is_there) return;
@@ -253,6 +257,7 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
                                        outlook.here.state != State::kDisconnected)) {
     outlook.backlog_bytes = outlook.here.backlog_bytes;
   }
+  outlook.shards = whereabouts_of(config, outlook.here, *outlook.seen.here.answers);
   assess_service(config, outlook);
   doubt_last_word(outlook);
   assess_survival(config, outlook);

@@ -9,6 +9,7 @@
 #include "admin/observer.h"
 #include "admin/site_status.h"
 #include "admin/stall.h"
+#include "admin/whereabouts.h"
 
 namespace tidemark::admin {
 
@@ -34,6 +35,7 @@ struct Outlook {
   std::vector<std::string> exposures;  // Why not.
 
   // At a source.
+  std::map<std::string, Whereabouts> shards;
   std::size_t databases = 0;
   std::vector<std::string> unserved_databases;
   // The lag if the standby still has its disks. Set, in place of the lag, while nobody hears them.

@@ -14,6 +14,7 @@
 #include "admin/history_health.h"
 #include "admin/lag.h"
 #include "admin/older_image.h"
+#include "admin/whereabouts.h"
 #include "config/quantity.h"
 #include "group/placement.h"
 #include "wire/images.h"
@@ -111,6 +112,10 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
       problems.add(shard.name(), shard.problem());
       problems.add(shard.name(), shard.backlog_problem());
       problems.add(node, shard.sickness());
+      for (const std::string& partner : shard.awaited_shards()) {
+        problems.add(shard.name(), "has moved, and the databases that it shares with " + partner +
+                                       " wait for that shard to serve");
+      }
       for (const std::string& problem : block_problems(shard)) problems.add(node, problem);
       if (shard.phase() == Shard::QUIESCED) {
         problems.add(shard.name(), "takes no writes: finish the switchover, or --cancel it");
@@ -139,12 +144,10 @@ std::optional<Nanos> lag_of(const config::Config& config, const SiteStatus& stat
   const bool is_standby = status.role == wire::Role::kStandby;
   std::vector<LagFigure> figures;
   for (const auto& [name, all] : copies) {
-    const auto& homes = config.shards.at(name).home;
-    const auto home = homes.find(config.other_site(status.site));
-    const std::string& source = home == homes.end() ? name : home->second;
+    const group::Placement placement(config, status.epoch, config.shards.at(name));
     for (const auto& [node, shard] : all) {
       if (!shard->has_lag_ns() || !shard->is_in_step()) continue;
-      figures.push_back({is_standby ? source : node, node, shard->committed_cut(),
+      figures.push_back({is_standby ? placement.owner() : node, node, shard->committed_cut(),
                          Nanos{shard->lag_ns()}, shard->dated_on()});
     }
   }
@@ -178,23 +181,39 @@ std::pair<bool, bool> aptness(const Copy& copy, const std::string& home, const S
   return {!hangs, copy.node == home};
 }
 
-// For a moment both an owner and its stand-in may speak of a copy. Then both must call it current.
+// What becomes of a shard that takes no writes.
+std::string prospect_of(const proto::LocalCopy& copy) {
+  if (copy.is_handing_over()) {
+    return "is being handed over" + (copy.obstacle().empty() ? "" : ", but " + copy.obstacle());
+  }
+  if (!copy.obstacle().empty()) return "cannot be handed over now, as " + copy.obstacle();
+  if (!copy.why_not_unasked().empty()) {
+    return "is handed over only by `tidemark move`, as " + copy.why_not_unasked();
+  }
+  if (!copy.has_due_in_ns()) return "";
+  const auto wait = std::chrono::ceil<std::chrono::seconds>(Nanos{copy.due_in_ns()});
+  return fmt::format("is handed to {} in {} s, unless its node returns", copy.node(), wait.count());
+}
+
 void note_local_copies(const config::Config& config, const Copies& copies, SiteStatus& status,
                        Problems& exposures) {
+  Problems problems;
   for (const auto& [name, shard] : config.shards) {
     const std::string node = group::Placement(config, status.epoch, shard).lasting_copy();
     if (node.empty()) continue;
-    std::optional<std::string> problem;
+    std::vector<const Shard*> voices;
     for (const Copy& copy : copies.contains(name) ? copies.at(name) : std::vector<Copy>{}) {
-      const proto::LocalCopy& told = copy.shard->local_copy();
-      if (told.node() == node) problem = std::max(problem.value_or(""), told.problem());
+      voices.push_back(copy.shard);
     }
-    proto::LocalCopy& local = status.local_copies[name];
-    local.set_node(node);
-    local.set_problem(problem.value_or("nothing feeds it"));
-    if (!local.problem().empty())
+    const proto::LocalCopy& local = status.local_copies[name] = merge_local_copy(node, voices);
+    if (std::ranges::any_of(voices, &Shard::is_absent)) problems.add(name, prospect_of(local));
+    if (!local.problem().empty()) {
       exposures.add(name, "has no current local copy: " + local.problem());
+    } else if (!local.obstacle().empty()) {
+      exposures.add(name, "could not be handed over now, as " + local.obstacle());
+    }
   }
+  std::ranges::move(problems.lines(), std::back_inserter(status.problems));
 }
 
 void locate_shards(const config::Config& config, const Copies& copies, const Answers& answers,
@@ -485,8 +504,9 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
     }
   }
 
-  status.serves_every_shard =
-      status.is_serving && status.serving_shards.size() == config.shards.size();
+  status.serves_every_shard = status.is_serving &&
+                              status.serving_shards.size() == config.shards.size() &&
+                              std::ranges::none_of(merged, &Shard::awaited_shards_size);
   status.has_image = is_standby && members > 0 && status.shards_without_image.empty();
   if (is_standby && !status.has_image) status.older_image = older_image(config, answers);
   if (status.older_image) {

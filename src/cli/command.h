@@ -30,6 +30,7 @@ void add_init_command(CLI::App& app);
 void add_exports_command(CLI::App& app);
 void add_limit_command(CLI::App& app);
 void add_map_commands(CLI::App& app);
+void add_move_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_promote_command(CLI::App& app);
 void add_rejoin_command(CLI::App& app);

@@ -9,6 +9,7 @@
 #include "cli/reader.h"
 #include "config/address.h"
 #include "group/placement.h"
+#include "wire/owners.h"
 
 namespace tidemark::cli {
 
@@ -66,7 +67,10 @@ class Witnesses {
     if (own != nullptr && own->phase() != Shard::STOPPED && own->phase() != Shard::STARTING) {
       return &own_;
     }
-    const bool knows = standby_.role == wire::Role::kStandby &&
+    // A shard that was handed over has names that the standby's image may not have yet.
+    const bool is_moving = own != nullptr && own->phase() == Shard::STARTING &&
+                           wire::owner_number(own_.epoch, shard) != 0;
+    const bool knows = standby_.role == wire::Role::kStandby && !is_moving &&
                        standby_.epoch.number() == own_.epoch.number() &&
                        standby_.node_of_shard.contains(shard);
     if (knows) return &standby_;

@@ -7,6 +7,7 @@
 #include "admin/reload.h"
 #include "cli/command.h"
 #include "cli/reader.h"
+#include "group/placement.h"
 #include "rejoin/carry_back.h"
 
 namespace tidemark::cli {
@@ -29,20 +30,29 @@ CLI::App& add_errand(CLI::App& app, const std::string& name, const std::string& 
 }
 
 // An operator knows a dead host by its node or by its databases. Other names are left as they are.
-std::vector<std::string> shards_named(const config::Config& config,
-                                      const std::vector<std::string>& names) {
+Result<std::vector<std::string>> shards_named(admin::Desk& desk,
+                                              const std::vector<std::string>& names) {
+  const config::Config& config = desk.config();
+  wire::SiteRecord record = wire::first_record(config.first_source);
+  if (std::ranges::find_first_of(names, std::views::keys(config.nodes)) != names.end()) {
+    for (const auto& [name, site] : config.sites) wire::raise(record, desk.ask(name).highest);
+  }
   std::set<std::string> shards;
   for (const std::string& name : names) {
     std::set<std::string> found;
     for (const auto& [shard_name, shard] : config.shards) {
-      if (std::ranges::count(std::views::values(shard.home), name) > 0 ||
+      const group::Placement placement(config, record.epoch(), shard);
+      if (placement.owner() == name || placement.standby_copies().front() == name ||
           std::ranges::count(shard.volumes, name, &config::Volume::database) > 0) {
         found.insert(shard_name);
       }
     }
+    if (found.empty() && config.nodes.contains(name) && !config.shards.contains(name)) {
+      return fail("nothing was changed: node {} owns no shard, so it holds nothing back", name);
+    }
     shards.merge(found.empty() || config.shards.contains(name) ? std::set{name} : found);
   }
-  return {shards.begin(), shards.end()};
+  return std::vector(shards.begin(), shards.end());
 }
 
 Status reload_file(const Invocation& invocation, const Options& options) {
@@ -69,11 +79,12 @@ Status print_config(const Invocation& invocation) {
 
 void add_group_commands(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App& detach = add_errand(
-      app, "detach", "Let the group go on without shards that are away",
-      [options](admin::Desk& desk, const Invocation&) {
-        return admin::detach(desk, shards_named(desk.config(), options->names), options->yes);
-      });
+  CLI::App& detach = add_errand(app, "detach", "Let the group go on without shards that are away",
+                                [options](admin::Desk& desk, const Invocation&) -> Status {
+                                  const auto shards = shards_named(desk, options->names);
+                                  TRY(shards);
+                                  return admin::detach(desk, *shards, options->yes);
+                                });
   detach.add_option("shard", options->names,
                     "Or a node, or a database. Default: all that hold the recovery point back");
   detach.add_flag("--yes", options->yes, "Do it. Without this, only say which databases leave");

@@ -42,6 +42,7 @@ int main(int argc, char** argv) try {
   add_status_command(app);
   add_exports_command(app);
   add_map_commands(app);
+  add_move_command(app);
   add_promote_command(app);
   add_salvage_command(app);
   add_rejoin_command(app);

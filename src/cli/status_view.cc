@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "admin/block_health.h"
 #include "admin/older_image.h"
@@ -79,10 +80,26 @@ std::string_view describe_survival(const admin::Outlook& outlook) {
                        : "the group would survive the loss of any one in this site";
 }
 
-std::string describe_local_copies(const admin::SiteStatus& status) {
+std::string describe_local_copies(const admin::Outlook& outlook) {
+  const admin::SiteStatus& status = outlook.here;
   const auto current = std::ranges::count_if(
       status.local_copies, [](const auto& entry) { return entry.second.problem().empty(); });
-  return fmt::format("{} of {} current", current, status.local_copies.size());
+  const auto ready =
+      std::ranges::count_if(std::views::values(outlook.shards), &admin::Whereabouts::can_hand_over);
+  return fmt::format("{} of {} current; {} could take over now", current,
+                     status.local_copies.size(), ready);
+}
+
+std::string list_whereabouts(const admin::Outlook& outlook, bool shows_all) {
+  std::string text;
+  std::vector<std::string> moved;
+  for (const auto& [shard, place] : outlook.shards) {
+    if (place.node != place.home) moved.push_back(shard + " on " + place.node);
+    if (!shows_all || place.local_copy.empty()) continue;
+    text += row("shard", fmt::format("{} on {}, with {}: {}", shard, place.node,
+                                     fmt::join(place.databases, ", "), place.describe_handover()));
+  }
+  return moved.empty() ? text : row("not at home", admin::name_a_few(moved)) + text;
 }
 
 Json json_of(const admin::proto::NodeStatus& answer) {
@@ -109,6 +126,20 @@ Json local_copies_of(const admin::SiteStatus& status) {
                      {"problem", or_null(copy.problem())}};
   }
   return copies;
+}
+
+Json shards_of(const admin::Outlook& outlook) {
+  Json shards = Json::object();
+  for (const auto& [shard, place] : outlook.shards) {
+    shards[shard] = {{"node", place.node},
+                     {"home", place.home},
+                     {"databases", place.databases},
+                     {"serving", place.is_serving},
+                     {"can_hand_over", place.can_hand_over()},
+                     {"handing_over", place.is_handing_over},
+                     {"obstacle", or_null(place.obstacle)}};
+  }
+  return shards;
 }
 
 // Scripts know the roles by these names.
@@ -159,12 +190,13 @@ std::string answer_as_text(const admin::Outlook& outlook, bool shows_all) {
     text += row("nodes", fmt::format("{} of {} answer{}", answers.nodes.size(),
                                      answers.nodes.size() + answers.silent.size(),
                                      status.leader.empty() ? "" : "; " + status.leader + " leads"));
-    if (!status.local_copies.empty()) text += row("local copies", describe_local_copies(status));
+    if (!status.local_copies.empty()) text += row("local copies", describe_local_copies(outlook));
     for (const auto& [shard, copy] : status.local_copies) {
       if (!shows_all) break;
       text += row("local copy", fmt::format("{} on {}: {}", shard, copy.node(),
                                             copy.problem().empty() ? "current" : copy.problem()));
     }
+    text += list_whereabouts(outlook, shows_all);
     text += row("blocks", describe(admin::total_blocks(answers)));
   }
   return text + list_problems(outlook, shows_all).text;
@@ -216,6 +248,7 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
        {"history_seconds", outlook.history ? or_null(outlook.history->reach) : Json()},
        {"mirrored_shards", or_null(outlook.mirrored_shards)},
        {"local_copies", local_copies_of(status)},
+       {"shards", shards_of(outlook)},
        {"second_copy_lag_seconds", or_null(status.second_copy_lag)},
        {"backlog_bytes", status.backlog_bytes},
        {"slowest_shard", or_null(status.slowest_shard)},

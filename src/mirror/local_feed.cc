@@ -3,6 +3,7 @@
 #include "base/rules.h"
 #include "ship/batch.h"
 #include "wire/pack.h"
+#include "wire/sickness.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -261,7 +262,7 @@ std::optional<Lsn> LocalFeed::delivered() const {
 
 std::string LocalFeed::why_not_current() const {
   if (!sent_) return problem_.empty() ? aim_.node + " has not answered yet" : problem_;
-  if (sent_->round() != 0 || taken_ == 0 || !delivered()) return "it is catching up";
+  if (sent_->round() != 0 || taken_ == 0 || !delivered()) return wire::kCopyCatchesUp;
   const bool is_late =
       needs_from_ < awaited_ && env_.clock.steady() - awaited_since_ > kLongestCurrentLag;
   return is_late ? "its disk is slow or full" : "";

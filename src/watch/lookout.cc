@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "site/patience.h"
+
 namespace tidemark::watch {
 namespace {
 
@@ -54,6 +56,26 @@ View Lookout::look(Viewer viewer) {
 Timeline Lookout::timeline() const {
   const std::scoped_lock lock(mutex_);
   return timeline_;
+}
+
+bool Lookout::serves(const std::string& database) {
+  std::unique_lock lock(mutex_);
+  if (!is_served_wanted_ && env_.clock.boot() - served_at_ >= kLeastTimeBetweenLooks) {
+    is_served_wanted_ = true;
+    env_.loop.post(lifetime_.guard([this] { refresh_served(); }));
+    renewed_.wait_for(lock, kPatience, [this] { return !is_served_wanted_ || is_closed_; });
+  }
+  return served_.contains(database) && env_.clock.boot() - served_at_ < site::kLongestStall;
+}
+
+void Lookout::refresh_served() {
+  const auto view = own_view();
+  std::set<std::string> served = admin::databases_served_by(config_, view->own);
+  const std::scoped_lock lock(mutex_);
+  served_.swap(served);
+  served_at_ = view->own_at;
+  is_served_wanted_ = false;
+  renewed_.notify_all();
 }
 
 void Lookout::close() {

@@ -16,17 +16,20 @@ class Lookout {
  public:
   Lookout(env::Env env, const config::Config& config, const config::Node& node, Describe describe);
 
-  // These two are for any thread but the loop's, which must be done before this is destroyed.
+  // These three are for any thread but the loop's, which must be done before this is destroyed.
   // A look waits up to half a second for a new view, and otherwise gives the last one, aged.
   enum class Viewer { kScraper, kPage };
   View look(Viewer viewer);
   Timeline timeline() const;
+  // It asks no other node, and says no while the loop hangs.
+  bool serves(const std::string& database);
   // No look waits from now on, so the loop may wait for their thread.
   void close();
 
  private:
   std::shared_ptr<View> own_view() const;
   void refresh();
+  void refresh_served();
   bool should_survey();
   void on_answers();
 
@@ -44,6 +47,9 @@ class Lookout {
   Nanos wanted_at_{};  // When a look last asked the loop for a new view.
   bool is_wanted_ = false;
   bool is_closed_ = false;
+  std::set<std::string> served_;
+  Nanos served_at_{};
+  bool is_served_wanted_ = false;
 
   std::optional<admin::Observer> observer_;
   Nanos ask_there_at_{};

@@ -4,6 +4,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace tidemark::watch {
 namespace {
@@ -93,6 +94,10 @@ void add_shard(Sheet& sheet, const Shard& shard) {
   if (shard.phase() != Shard::SERVING && shard.phase() != Shard::QUIESCED && !shard.is_absent()) {
     return;
   }
+  if (shard.has_local_copy()) {
+    add("movable", "Whether it could be handed to its local copy now.",
+        shard.local_copy().obstacle().empty() && !shard.local_copy().is_handing_over());
+  }
   add("backlog_bytes", "Data that the standby lacks.", shard.backlog_bytes());
   add("shipped_bytes_total", "Data sent, before compression.", shard.shipped_bytes());
   add("wire_bytes_total", "Data sent, after compression.", shard.wire_bytes());
@@ -139,6 +144,15 @@ void add_node(Sheet& sheet, const View& view) {
   }
 }
 
+void add_whereabouts(Sheet& sheet, const admin::Outlook& outlook) {
+  if (outlook.here.local_copies.empty()) return;
+  const auto places = std::views::values(outlook.shards);
+  sheet.add("site_movable_shards", "Shards that could be handed to their local copies now.",
+            std::ranges::count_if(places, &admin::Whereabouts::can_hand_over));
+  sheet.add("site_moved_shards", "Shards that another node than their home owns.",
+            std::ranges::count_if(places, [](const auto& one) { return one.node != one.home; }));
+}
+
 void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& outlook) {
   const admin::SiteStatus& site = outlook.here;
   for (int index = 0; index <= std::to_underlying(admin::State::kUnreachable); ++index) {
@@ -170,6 +184,7 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
             outlook.left_behind().size());
   sheet.add("site_mirrored_shards", "Shards whose host can be stood in for.",
             outlook.mirrored_shards);
+  add_whereabouts(sheet, outlook);
   if (outlook.keeping) {
     sheet.add("site_kept_bytes", "Disk that the standby uses to keep the whole image.",
               outlook.keeping->bytes);
@@ -214,6 +229,10 @@ std::string metrics_of(const config::Config& config, const config::Node& node, c
   Sheet sheet({{"group", config.group}, {"site", node.site}, {"node", node.name}});
   add_node(sheet, view);
   add_volumes(sheet, view);
+  for (const std::string& database : admin::databases_served_by(config, view.own)) {
+    sheet.add("database_served", "1 for each database that takes writes on this node.", 1,
+              {"database", database});
+  }
   if (view.outlook) add_site(sheet, config, *view.outlook);
   return sheet.text();
 }

@@ -66,6 +66,19 @@ Json site_of(const config::Config& config, const admin::SiteStatus& site,
           {"hosts", std::move(hosts)}};
 }
 
+Json shards_of(const admin::Outlook& outlook) {
+  Json shards = Json::array();
+  for (const auto& [name, place] : outlook.shards) {
+    shards.push_back({{"name", name},
+                      {"node", place.node},
+                      {"home", place.home},
+                      {"databases", place.databases},
+                      {"serving", place.is_serving},
+                      {"handover", place.describe_handover()}});
+  }
+  return shards;
+}
+
 Json outlook_of(const config::Config& config, const admin::Outlook& outlook) {
   Json sites = Json::array(
       {site_of(config, outlook.here, *outlook.seen.here.answers, outlook.has_no_standby)});
@@ -89,6 +102,7 @@ Json outlook_of(const config::Config& config, const admin::Outlook& outlook) {
           {"survives", or_null(outlook.survives_one_loss)},
           {"exposures", outlook.exposures},
           {"problems", outlook.here.problems},
+          {"shards", shards_of(outlook)},
           {"sites", std::move(sites)}};
 }
 

@@ -20,6 +20,8 @@ constexpr const char* kScript =
 #include "watch/page.js.inc"
     ;
 
+constexpr std::string_view kServes = "/serves/";
+
 class Service final : public Watch {
  public:
   Service(env::Env env, const config::Config& config, std::string node, Describe describe)
@@ -64,6 +66,9 @@ class Service final : public Watch {
       const View view = lookout_->look(Lookout::Viewer::kPage);
       return Document{"application/json",
                       page_data_of(config_, node(), view, lookout_->timeline())};
+    }
+    if (path.starts_with(kServes) && lookout_->serves(std::string(path.substr(kServes.size())))) {
+      return Document{"text/plain", "served here\n"};
     }
     return std::nullopt;
   }

@@ -92,6 +92,13 @@ function drawSite(site) {
       element('div', {class: 'hosts'}, ...site.hosts.map((host) => drawHost(host, mostBacklog))));
 }
 
+function drawShard(shard) {
+  const node = shard.node === shard.home ? shard.node : `${shard.node}, in place of ${shard.home}`;
+  const cells = [shard.databases.join(', '), shard.serving ? node : `NOT served: ${node}`,
+                 `${shard.name} ${shard.handover}`];
+  return element('tr', {}, ...cells.map((text) => element('td', {}, text)));
+}
+
 function describeStanding(now) {
   const survival = now.survives === null ? 'The other site does not answer.' :
       `The group ${now.survives ? 'would' : 'might NOT'} survive the loss of one machine.`;
@@ -116,7 +123,7 @@ function describeLag(now) {
 function draw(outlook, points, excuse) {
   const now = outlook ?? {
     health: 'UNKNOWN', headline: excuse, lag: null, backlog: null, wire: null, shipped: null,
-    cap: null, progress: '', left_behind: [], problems: [], exposures: [], sites: []};
+    cap: null, progress: '', left_behind: [], problems: [], exposures: [], sites: [], shards: []};
   document.title = `${now.health} · Tidemark`;
   find('#answer').className = now.health;
   find('#headline').textContent = now.headline;
@@ -128,6 +135,8 @@ function draw(outlook, points, excuse) {
   drawChart('backlog', now.backlog, now.progress, series(2), size, 1e6);
   drawChart('link', now.wire, describeLink(now), series(3), rate, 1e6);
   find('#sites').replaceChildren(...now.sites.map(drawSite));
+  find('#shards').hidden = now.shards.length === 0;
+  find('#shards tbody').replaceChildren(...now.shards.map(drawShard));
 }
 
 let last = {points: [], at: 0};

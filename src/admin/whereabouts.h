@@ -1,0 +1,38 @@
+// Where a source site serves each shard, and whether it could be handed over now. No I/O.
+#pragma once
+
+#include "admin/site_status.h"
+
+namespace tidemark::admin {
+
+struct Whereabouts {
+  std::string node;  // Its owner.
+  std::string home;
+  std::string local_copy;  // Empty if it has none.
+  std::set<std::string> databases;
+  bool is_serving = false;  // All its volumes, as far as a handover goes.
+  bool is_handing_over = false;
+  // Why it could not be handed over now, or what its handover waits for. Empty if nothing.
+  std::string obstacle;
+
+  bool can_hand_over() const { return obstacle.empty() && !is_handing_over; }
+  std::string describe_handover() const;
+};
+
+// By shard. Empty unless the site is the source, and answers.
+std::map<std::string, Whereabouts> whereabouts_of(const config::Config& config,
+                                                  const SiteStatus& status, const Answers& answers);
+
+// What all who speak for a shard say of its local copy on `node`.
+proto::LocalCopy merge_local_copy(const std::string& node,
+                                  const std::vector<const proto::ShardStatus*>& voices);
+
+// Those that a shard which takes writes refuses, since they wait for other shards to be renamed.
+std::set<std::string> waiting_volumes(const config::Config& config,
+                                      const proto::ShardStatus& shard);
+
+// Those that have volumes on that node, all of which take writes.
+std::set<std::string> databases_served_by(const config::Config& config,
+                                          const proto::NodeStatus& node);
+
+}  // namespace tidemark::admin

@@ -1,0 +1,141 @@
+// `tidemark move`, and the names of a database that spans shards. Shard sN is on east-N, and its
+// local copy on the next node.
+#include "admin/move.h"
+
+#include <cerrno>
+
+#include "node/export_names.h"
+#include "simulator/tests/scenario.h"
+
+namespace tidemark::simulator {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class Move : public testing::Test {
+ protected:
+  void start(bool is_split = false) {
+    cluster_.emplace(1,
+                     Shape{.east_nodes = 4, .shards = 4, .source_copies = 2, .is_split = is_split});
+    ASSERT_OK(cluster_->start(kLight));
+    ASSERT_OK(cluster_->await("no exposure", [&] { return east().exposures.empty(); }));
+  }
+  const admin::SiteStatus& east() { return cluster_->fresh_status("east"); }
+
+  // Gives the error, if any.
+  std::string move(const admin::MoveWish& wish) {
+    admin::Desk desk = cluster_->desk();
+    auto plan = admin::plan_move(desk, "east", wish);
+    if (!plan) return plan.error().message;
+    auto stop_engines = [&](const auto&, const auto& nodes) {
+      stopped_on_ = nodes;
+      return engines_stop_;
+    };
+    const Status moved = admin::carry_out(desk, *plan, {[](const auto&) {}, stop_engines});
+    return moved ? "" : moved.error().message;
+  }
+
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& node, const std::string& name) {
+    return node::ExportNames(*cluster_->hosts().host(node), false).open(name);
+  }
+  bool reads(nbd::Export& volume) {
+    auto has_read = std::make_shared<bool>();
+    volume.read(0, 512, [has_read](const auto& data) { *has_read = data.has_value(); });
+    cluster_->run_for(200ms);
+    return *has_read;
+  }
+
+  std::optional<Cluster> cluster_;
+  std::set<std::string> stopped_on_;
+  Status engines_stop_;
+};
+
+TEST_F(Move, DrainsANodeAndBringsItsShardsHome) {
+  start();
+  EXPECT_EQ(move({{"east-0"}}), "");
+  EXPECT_THAT(stopped_on_, ElementsAre("east-0"));
+  EXPECT_OK(cluster_->hosts().node("east-1")->open("s0.log"));
+  EXPECT_EQ(move({.names = {"east-0"}, .is_homeward = true}), "");
+  EXPECT_OK(cluster_->hosts().node("east-0")->open("s0.log"));
+  EXPECT_FALSE(open("east-0", "s0.log"));
+  EXPECT_OK(open("east-1", "s1.log"));
+  EXPECT_OK(cluster_->catch_up());
+}
+
+TEST_F(Move, OfEveryShardAtOnceLeavesEverySpanningDatabaseServed) {
+  start(true);
+  EXPECT_EQ(move({{"s0", "s1", "s2", "s3"}}), "");
+  EXPECT_TRUE(east().serves_every_shard);
+  EXPECT_OK(cluster_->catch_up());
+}
+
+TEST_F(Move, TakesTheShardsOfANodeThatWasStopped) {
+  start();
+  cluster_->hosts().stop("east-0");
+  cluster_->run_for(20s);
+  EXPECT_THAT(east().problems, Contains(HasSubstr("s0: is handed over only by `tidemark move`")));
+  EXPECT_EQ(move({{"east-0"}}), "");
+  EXPECT_THAT(stopped_on_, testing::IsEmpty());
+  EXPECT_TRUE(east().serves_every_shard);
+}
+
+TEST_F(Move, ThatIsRefusedEndsNoClient) {
+  start();
+  const auto client = open("east-0", "s0.log").value();
+  cluster_->network().partition("east", "west");
+  cluster_->run_for(15s);
+  EXPECT_THAT(move({{"s0"}}), HasSubstr("nothing was moved: shard s0 cannot be handed over, as"));
+  EXPECT_THAT(east().exposures, Contains(HasSubstr("could not be handed over now")));
+  EXPECT_THAT(stopped_on_, testing::IsEmpty());
+  cluster_->network().heal_all();
+
+  engines_stop_ = fail("a device is mounted");
+  EXPECT_EQ(move({{"s0"}}), "nothing was moved: a device is mounted");
+  cluster_->machine("east-1").kill();
+  EXPECT_THAT(move({{"s0"}}), HasSubstr("as east-1 does not answer"));
+  EXPECT_TRUE(reads(*client));
+}
+
+// rename-a-moved-database-everywhere
+TEST_F(Move, RenamesTheDatabaseOnItsOtherHostsForGood) {
+  start(true);
+  const auto partner = open("east-3", "s3.data").value();
+  const auto stranger = open("east-3", "s3.log").value();
+  EXPECT_EQ(move({{"s0"}}), "");
+  EXPECT_THAT(stopped_on_, ElementsAre("east-0", "east-1", "east-3"));
+  EXPECT_FALSE(reads(*partner));
+  EXPECT_TRUE(reads(*stranger));
+  const std::string life = east().coverage.lives.at("s3.data");
+  cluster_->machine("east-3").power_cut();
+  cluster_->hosts().start("east-3");
+  EXPECT_OK(cluster_->catch_up());
+  EXPECT_FALSE(open("east-3", "s3.data"));
+  EXPECT_OK(open("east-3", "s3.data@" + life));
+}
+
+TEST_F(Move, WithholdsADatabaseWhoseOtherHostMayStillServeItsOldEngine) {
+  start(true);
+  cluster_->hosts().stop("east-3");
+  cluster_->run_for(5s);
+  cluster_->machine("east-0").kill();
+  auto await_service = [&] {
+    return cluster_->await("a new owner", [&] { return east().serving_shards.contains("s0"); });
+  };
+  ASSERT_OK(await_service());
+  cluster_->hosts().start("east-1");
+  ASSERT_OK(await_service());
+  EXPECT_OK(cluster_->hosts().node("east-1")->open("s0.data"));
+  const auto refused = cluster_->hosts().node("east-1")->open("s0.log");
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, EAGAIN);
+  EXPECT_THAT(east().problems, Contains(HasSubstr("shares with s3 wait")));
+  cluster_->hosts().start("east-3");
+  ASSERT_OK(cluster_->await("all", [&] { return east().serves_every_shard; }));
+  EXPECT_OK(cluster_->hosts().node("east-1")->open("s0.log"));
+  EXPECT_FALSE(open("east-3", "s3.data"));
+}
+
+}  // namespace
+}  // namespace tidemark::simulator
