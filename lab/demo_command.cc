@@ -1,9 +1,10 @@
-// demo: the rolling disaster, told as it happens.
+// demo: a lost host and then the rolling disaster, told as they happen.
 #include <atomic>
 #include <future>
 
 #include "config/quantity.h"
 #include "lab/commands.h"
+#include "lab/examiner.h"
 #include "lab/network.h"
 #include "lab/scratch.h"
 #include "workload/check.h"
@@ -14,7 +15,9 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Nanos kLinkToSite = 8s;  // From the loss of the link to the loss of the site.
+constexpr Nanos kLinkToSite = 8s;   // From the loss of the link to the loss of the site.
+constexpr int kHostsToLoseOne = 3;  // A smaller site has no mirrors.
+constexpr Nanos kLongestHandover = 2min;
 
 struct Request {
   Options options{.split = true};
@@ -42,8 +45,30 @@ Status show_lag(const Lab& lab, Nanos time) {
   return {};
 }
 
+Status lose_a_host(const Lab& lab) {
+  const Examiner examiner(lab, {}, kLongestHandover);
+  TRY(examiner.wait_until_movable(Site::kEast));
+  const Member host = lab.layout().nodes_of(Site::kEast).front();
+  say("\n   {} dies, with its disks. Nobody acts.", host.name);
+  const auto lost_at = Clock::now();
+  TRY(lab.wipe({host}));
+  for (;; std::this_thread::sleep_for(1s)) {
+    if (is_interrupted()) return fail("interrupted");
+    const auto east = lab.status(Site::kEast);
+    TRY(east);
+    if (east->at("serving")) break;
+    if (Clock::now() - lost_at > kLongestHandover) return fail("no handover: {}", east->dump());
+    say("    east: {} databases wait for it, the others take mail",
+        east->at("unserved_databases").size());
+  }
+  say("    After {} a neighbour serves them, with every write that was acknowledged.",
+      config::format_duration(Clock::now() - lost_at));
+  return show_lag(lab, 3s);
+}
+
 Status strike(const Lab& lab, const Request& request) {
   TRY(show_lag(lab, request.healthy));
+  if (request.options.hosts >= kHostsToLoseOne) TRY(lose_a_host(lab));
   say("\n3. The link drops. The east goes on taking mail.");
   TRY(set_link_cut(lab.layout().slot, true));
   TRY(show_lag(lab, kLinkToSite));
@@ -60,12 +85,14 @@ Status suffer_disaster(const Lab& lab, const Request& request, const Path& recor
   std::atomic<bool> over;
   auto load = std::async(
       std::launch::async, workload::run_load,
-      workload::LoadOptions{.exports = *exports,
-                            .record = record,
-                            .phases = {{request.writes_per_second, request.healthy + 5min}},
-                            .watch_lag = {name_of(Site::kWest)},
-                            .config_path = config,
-                            .stop = &over});
+      workload::LoadOptions{
+          .exports = *exports,
+          .record = record,
+          .phases = {{request.writes_per_second, request.healthy + 5min}},
+          .watch_lag = {name_of(Site::kWest)},
+          .config_path = config,
+          .stop = &over,
+          .relocate = [&] { return workload::site_exports(config, name_of(Site::kEast)); }});
   const Status struck = without_exceptions([&] { return strike(lab, request); });
   over = true;
   const auto report = load.get();
@@ -101,7 +128,8 @@ Status recover(const Lab& lab, const Path& record) {
 }
 
 Status tell(const Request& request, const Path& dir) {
-  const Options& options = request.options;
+  Options options = request.options;
+  options.settings.insert(options.settings.begin(), "replication.source_copies=2");
   say("1. Starting {} mailbox servers in the east and {} standby nodes in the west, {} apart.",
       options.hosts, options.standby_nodes,
       config::format_duration(options.link.passage.round_trip));
@@ -120,12 +148,13 @@ Status demo(const Request& request) {
 
 void add_demo_command(CLI::App& app) {
   const auto request = std::make_shared<Request>();
-  CLI::App* command = add_command(app, "demo", "Lose the link and then the east, under mail load",
-                                  [request] { return demo(*request); });
+  CLI::App* command =
+      add_command(app, "demo", "Lose a host, the link and the east, under mail load",
+                  [request] { return demo(*request); });
   command->add_option("--rate", request->writes_per_second, "Writes a second")
       ->check(CLI::Range(1.0, 1e7))
       ->capture_default_str();
-  add_duration_option(*command, "--healthy", request->healthy, "How long before the link drops");
+  add_duration_option(*command, "--healthy", request->healthy, "How long before the first loss");
   add_lab_options(*command, request->options);
 }
 

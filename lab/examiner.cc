@@ -149,6 +149,13 @@ Status Examiner::wait_until_serving(Site source) const {
   return wait_for(source, "serving", [](const auto& status) { return status.at("serving"); });
 }
 
+Status Examiner::wait_until_movable(Site source) const {
+  return wait_for(source, "able to hand every shard over", [](const nlohmann::json& status) {
+    auto can = [](const nlohmann::json& shard) { return shard.at("can_hand_over") == true; };
+    return status.at("serving") == true && std::ranges::all_of(status.at("shards"), can);
+  });
+}
+
 Status Examiner::wait_until_caught_up(Site standby) const {
   const Nanos now = workload::boot_time();
   TRY(wait_for(standby, "caught up", [&](const auto& status) { return has_passed(status, now); }));

@@ -46,6 +46,7 @@ class Examiner {
                   const std::function<bool(const nlohmann::json&)>& holds,
                   bool details = false) const;
   Status wait_until_serving(Site source) const;
+  Status wait_until_movable(Site source) const;  // Every shard could be handed over now.
   Status wait_until_caught_up(Site standby) const;
   Status wait_until_protected(Site standby) const;  // Caught up, with every volume.
   Status wait_for_every_copy(Site standby) const;

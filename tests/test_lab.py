@@ -215,7 +215,9 @@ def test_bad_options_are_refused_by_name(lab, options, complaint):
 
 
 def test_demo_keeps_what_crossed_and_says_what_was_lost():
-    story = run(BIN / "tidemark-lab", "demo", rate=300, healthy="5s").stdout
+    story = run(BIN / "tidemark-lab", "demo", rate=300, healthy="2s",
+                set="failover.move_after=5s").stdout
+    assert 0 < story.find("a neighbour serves them") < story.find("The link drops"), story
     assert "The copy is consistent" in story
     kept = re.search(r"Kept: (\d+) of (\d+)", story)
     assert kept and 0 < int(kept[1]) < int(kept[2]), story

@@ -18,6 +18,7 @@ void add_commands(CLI::App& app) {
   add_idle(bench);
   add_promotion(bench);
   add_operations(bench);
+  add_handover(bench);
   add_bulk(bench);
   add_transfer(bench);
   add_codec(bench);

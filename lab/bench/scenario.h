@@ -18,6 +18,7 @@ void add_outage(CLI::App& bench);
 void add_idle(CLI::App& bench);
 void add_promotion(CLI::App& bench);
 void add_operations(CLI::App& bench);
+void add_handover(CLI::App& bench);
 void add_bulk(CLI::App& bench);
 void add_transfer(CLI::App& bench);
 void add_replay(CLI::App& bench);
