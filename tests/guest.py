@@ -67,7 +67,9 @@ class Guest:
     def enable(self, unit: str, wanted_by: str = "multi-user.target") -> None:
         self.add_unit(f"{wanted_by}.d/{unit}.conf", f"[Unit]\nWants={unit}\n")
 
-    def boot(self) -> None:
+    def boot(self, listens_at: tuple[str, int] | None = None) -> None:
+        """`listens_at`: a loopback address, whose port leads to the same one of the guest."""
+        forward = ",hostfwd=tcp:{0}:{1}-:{1}".format(*listens_at) if listens_at else ""
         kernel = KERNEL.with_name(KERNEL.name + KERNELS[self.linux])
         run(ROOT / "tools" / "debian-kernel", kernel, f"linux-image{KERNELS[self.linux]}-amd64")
         script = self._folder / "boot.sh"
@@ -81,7 +83,7 @@ class Guest:
                 ["qemu-system-x86_64", "-accel", "tcg,thread=single", "-smp", "2", "-m", "2G",
                  "-no-reboot", "-display", "none", "-serial", f"file:{self._folder}/console",
                  "-serial", f"unix:{self._folder}/shell",
-                 "-nic", "user,model=virtio-net-pci,ipv6=off",
+                 "-nic", "user,model=virtio-net-pci,ipv6=off" + forward,
                  "-kernel", kernel / "vmlinuz", "-initrd", kernel / "initrd", "-append",
                  f"console=ttyS0 loglevel=1 panic=-1 mitigations=off script={script}", "-virtfs",
                  "local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap"],

@@ -5,6 +5,7 @@ import re
 from guest import ROOT, Guest
 from harness import Lab, run
 
+EXAMPLE = ROOT / "examples" / "dovecot"
 PROXY = "/lib/systemd/systemd-socket-proxyd"
 # Sends its arguments as lines to one of Dovecot's sockets, and prints the answers.
 TALK = r"""
@@ -16,11 +17,11 @@ print <$socket>;
 """
 
 
-def map_from_outside(lab: Lab, guest: Guest) -> None:
-    """Starts a lab of two nodes, with the guest as the host of both. They run outside it, at full
-    speed, and their sockets lead there."""
+def map_on_hosts(lab: Lab, hosts: dict[str, Guest]) -> None:
+    """Starts a lab, with guests as the hosts of these nodes. They run outside, at full speed, and
+    their sockets lead there."""
     text = lab.config.read_text()
-    for node in "east-0", "west-0":
+    for node, guest in hosts.items():
         address = lab.members()[node]["address"] + ":10809"
         text = text.replace(f"[nodes.{node}]", f'[nodes.{node}]\nnbd_address = "{address}"')
         for name, settings in {
@@ -35,22 +36,32 @@ def map_from_outside(lab: Lab, guest: Guest) -> None:
     lab.wait()
 
 
+def map_from_outside(lab: Lab, guest: Guest) -> None:
+    map_on_hosts(lab, {"east-0": guest, "west-0": guest})
+
+
+def install_dovecot(guest: Guest) -> None:
+    for unit in EXAMPLE.glob("*.service"):
+        guest.add_unit(unit.name, unit.read_text())
+    guest.add_file("/etc/dovecot/database.conf", (EXAMPLE / "database.conf").read_text())
+    guest.enable("dovecot@db000.service", wanted_by="tidemark-database@db000.target")
+
+
+def make_file_systems(lab: Lab) -> None:
+    image = lab.scratch / "blank.img"
+    run("mkfs.ext4", "-q", "-b", 4096, image, "64M")
+    for volume in "db000.log", "db000.data":
+        run("nbdcopy", image, lab.exports("east")[volume])
+
+
 class MailHost:
     def __init__(self, lab: Lab, guest: Guest) -> None:
         self.guest = guest
         lab.up(hosts=1, standby_nodes=1, databases=1, volume_size="64MiB", no_start=True)
         map_from_outside(lab, guest)
-        image = lab.scratch / "blank.img"
-        run("mkfs.ext4", "-q", "-b", 4096, image, "64M")
-        for uri in lab.exports("east").values():
-            run("nbdcopy", image, uri)
-
-        example = ROOT / "examples" / "dovecot"
-        for unit in example.glob("*.service"):
-            guest.add_unit(unit.name, unit.read_text())
-        guest.add_file("/etc/dovecot/database.conf", (example / "database.conf").read_text())
+        make_file_systems(lab)
+        install_dovecot(guest)
         guest.add_file("/talk", TALK)
-        guest.enable("dovecot@db000.service", wanted_by="tidemark-database@db000.target")
         guest.boot()
 
     def await_mail_on(self, node: str, export: str = "db000.log") -> None:

@@ -12,37 +12,11 @@ from deployment import Deployment
 from guest import KERNELS, Guest
 from harness import BIN, run, wait_until
 from mail_host import MailHost, map_from_outside
+from postgresql_host import POSTGRESQL, install_postgresql, make_postgresql_images
 
-POSTGRESQL = "/usr/lib/postgresql/15/bin"
 MIB = 1 << 20
 PF_MEMALLOC_NOIO = 0x80000  # Among a process's flags, from PR_SET_IO_FLUSHER.
 KERNEL_ERRORS = "I/O error|EXT4-fs error"
-
-POSTGRESQL_UNITS = {
-    "pg-volumes@.service": """
-[Unit]
-PartOf=tidemark-database@%i.target
-After=tidemark-database@%i.target
-[Service]
-Type=oneshot
-RemainAfterExit=yes
-ExecStart=mount --mkdir /dev/tidemark/%i.log /srv/wal
-ExecStart=mount --mkdir /dev/tidemark/%i.data /srv/data
-ExecStop=umount /srv/wal /srv/data
-""", "pg@.service": f"""
-[Unit]
-Requires=pg-volumes@%i.service
-After=pg-volumes@%i.service tidemark-database@%i.target
-[Service]
-Type=notify
-User=postgres
-RuntimeDirectory=postgresql
-ExecStart={POSTGRESQL}/postgres -D /srv/data/pg -c listen_addresses= -c shared_buffers=1MB
-KillMode=mixed
-KillSignal=SIGINT
-TimeoutSec=infinity
-"""}
-
 
 # Writes 8 MiB while a timer sends it signals.
 SIGNALLED_WRITER = """
@@ -77,19 +51,6 @@ def in_sysfs(volume: str) -> str:
     return f"/sys/block/$(basename $(readlink /dev/tidemark/{volume}))"
 
 
-def make_postgresql_images(folder: Path) -> None:
-    """Here, since initdb takes a minute under emulation."""
-    for name in "log", "data":
-        run("install", "-d", "-o", "postgres", folder / name)
-    data = folder / "data" / "pg"
-    run("runuser", "-u", "postgres", "--", f"{POSTGRESQL}/initdb", "--no-sync", "-A", "trust", "-k",
-        "--no-locale", "--wal-segsize=1", "-D", data, "-X", folder / "log" / "pg")
-    (data / "pg_wal").unlink()
-    (data / "pg_wal").symlink_to("/srv/wal/pg")
-    for name in "log", "data":
-        run("mkfs.ext4", "-q", "-b", 4096, "-d", folder / name, folder / f"{name}.img", "64M")
-
-
 def test_postgresql_boots_rides_through_restarts_and_shuts_down_in_order(guest, group):
     group.scratch.chmod(0o755)
     make_postgresql_images(group.scratch)
@@ -101,9 +62,7 @@ def test_postgresql_boots_rides_through_restarts_and_shuts_down_in_order(guest, 
                  databases=[f"db{n}" for n in range(9)])
     for name in "log", "data":
         shutil.move(group.scratch / f"{name}.img", guest.files / "var/lib/tidemark")
-    for name, text in POSTGRESQL_UNITS.items():
-        guest.add_unit(name, text)
-    guest.enable("pg@pg.service", wanted_by="tidemark-database@pg.target")
+    install_postgresql(guest, "pg")
     guest.boot()
 
     guest.wait_for("systemctl is-active pg@pg")

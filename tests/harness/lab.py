@@ -91,6 +91,13 @@ class Lab:
             return status
         return wait_until(matching, f"{site} to report {expected}", timeout)
 
+    def wait_until_movable(self, source: str = "east") -> None:
+        def movable() -> bool:
+            shards = self.status(source)["shards"].values()
+            assert shards and all(one["serving"] and one["can_hand_over"] for one in shards), shards
+            return True
+        wait_until(movable, "every shard to be ready for a handover")
+
     def isolate_source(self) -> None:
         """Takes the link down, and waits until no channel is left that could deliver later."""
         self.link("down")
