@@ -85,6 +85,7 @@ class Errand {
   Status await_readiness() {
     std::uint64_t least_backlog = UINT64_MAX;
     Nanos deadline{};
+    std::string told;
     for (Nanos tell_at = desk_.now() + kTellInterval / 4;; desk_.sleep(kPollInterval)) {
       TRY(look());
       bool has_progressed = status_.backlog_bytes < least_backlog;
@@ -101,7 +102,7 @@ class Errand {
       if (obstacle.empty()) return {};
       if (has_progressed) deadline = desk_.now() + kPatience;
       if (desk_.now() > deadline) return fail("{}{}", obstacle, causes_of(status_));
-      if (desk_.now() < tell_at) continue;
+      if (desk_.now() < tell_at || std::exchange(told, obstacle) == obstacle) continue;
       tell_at = desk_.now() + kTellInterval;
       events_.on_step("Waiting: " + obstacle);
     }

@@ -38,12 +38,25 @@ const std::string& node_for(const config::Config& config, const admin::SiteStatu
   return has_salvage ? found->second : shard.home.at(site.site);
 }
 
+// A node that hangs is not awaited if its shards are stood in for or handed over: its clients are
+// looking for them.
+admin::Answers ask(Session& session, const std::string& site) {
+  const config::Config& config = session.config();
+  if (config.source_copies > 1) {
+    admin::Survey hasty(session.env(), config, site, 0ns);
+    auto answers = session.await<admin::Answers>([&](auto done) { hasty.ask_afresh(done); });
+    const admin::SiteStatus status = summarize(config, site, answers);
+    if (status.role == wire::Role::kSource && status.absent_shards.empty()) return answers;
+  }
+  return session.desk().ask(site);
+}
+
 // Who can say under which name, and on which node, each shard is exported.
 class Witnesses {
  public:
   Witnesses(Session& session, const std::string& site) : config_(session.config()) {
     const Nanos asked_at = session.desk().now();
-    answers_ = session.desk().ask(site);
+    answers_ = ask(session, site);
     own_ = summarize(config_, site, answers_);
     // Only a node that has taken the call is awaited for this long.
     const bool is_held_up = session.desk().now() - asked_at > wire::kStallGrace / 2;
