@@ -114,4 +114,3 @@ def test_mail_follows_a_move_and_the_loss_of_a_host(lab: Lab, hosts: dict[str, G
     save_on("east-0", "third")
     lab.start("east-1")
     hosts["east-1"].wait_for("! systemctl is-active pg@db003 dovecot@db000")
-    save_on("east-0", "fourth")

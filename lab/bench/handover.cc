@@ -25,6 +25,7 @@ class Handovers {
   }
 
   Result<Figures> measure() {
+    TRY(step("calm", [] { return Status{}; }));
     TRY(step("move", [&] { return move({"move", "--yes"}); }));
     TRY(step("move_home", [&] { return move({"move", "--yes", "--home"}); }));
     TRY(step("loss", [&] { return rig_.lab().wipe(hosts_); }));
@@ -82,8 +83,8 @@ class Handovers {
 }  // namespace
 
 void add_handover(CLI::App& bench) {
-  const Setup defaults{.lab = {.hosts = 6, .standby_nodes = 2},
-                       .load = {.watch_lag = {name_of(kWest)}, .relocate_interval = 100ms},
+  const Setup defaults{.lab = {.hosts = 6, .standby_nodes = 2, .volume_size = "256MiB"},
+                       .load = {.relocate_interval = 100ms},
                        .duration = 2s,
                        .databases_per_host = 400.0 / 60,
                        .fits_few_cores = true};
