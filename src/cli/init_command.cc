@@ -86,6 +86,11 @@ void add_init_command(CLI::App& app) {
   command.add_option("--shards-per-host", plan.shards_per_host, "Each has a journal of its own")
       ->check(CLI::Range(1, 1000))
       ->capture_default_str();
+  command
+      .add_option("--source-copies", plan.source_copies,
+                  "With 2, a neighbour takes over from a lost host")
+      ->check(CLI::Range(1, 2))
+      ->capture_default_str();
   command.add_option("--rack", options->racks, "Hosts that may fail together; repeatable")
       ->type_name("NAME HOST...");
   command

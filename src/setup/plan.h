@@ -36,6 +36,7 @@ struct Plan {
   std::vector<std::string> databases;  // Dealt out to the source's hosts in even runs, in order.
   std::size_t shards_per_host = 1;     // Fewer where a host has fewer databases.
   std::vector<Rack> racks;
+  int source_copies = 2;  // One, where the source has only one host.
   std::string log_size;
   std::string data_size;
   std::vector<Adoption> adoptions;
