@@ -29,6 +29,8 @@ class Move : public testing::Test {
     admin::Desk desk = cluster_->desk();
     auto plan = admin::plan_move(desk, "east", wish);
     if (!plan) return plan.error().message;
+    for (const admin::Move& one : plan->moves)
+      cluster_->oracle().ownership().expect_move(one.shard);
     auto stop_engines = [&](const auto&, const auto& nodes) {
       stopped_on_ = nodes;
       return engines_stop_;
