@@ -13,9 +13,9 @@ from harness import Lab, wait_until
 Report = dict[str, Any]
 
 
-def start(lab: Lab, hosts: int = 3, move_after: str = "never", **options: object) -> None:
+def start(lab: Lab, hosts: int = 3, **options: object) -> None:
     lab.up(hosts=hosts, volume_size="32MiB", journal_size="16MiB", **options,
-           set=["replication.source_copies=2", f"failover.move_after={move_after}"])
+           set="replication.source_copies=2")
 
 
 def await_clients(lab: Lab) -> None:
@@ -66,7 +66,7 @@ def refusal(lab: Lab, *names: str, site: str = "east", **options: Any) -> str:
 
 
 def test_a_host_is_lost_with_its_disks_and_its_replacement_gets_the_shards_back(lab: Lab) -> None:
-    start(lab, hosts=4, move_after="5s")
+    start(lab, hosts=4)
     with under_load(lab) as report:
         lab.wipe("east-0")
         await_served_without(lab, "east-0")
@@ -81,7 +81,7 @@ def test_a_host_is_lost_with_its_disks_and_its_replacement_gets_the_shards_back(
 
 def test_a_rack_of_three_hosts_is_lost(lab: Lab) -> None:
     rack = ["east-0", "east-1", "east-2"]
-    start(lab, hosts=9, racks=3, databases=9, move_after="5s")
+    start(lab, hosts=9, racks=3, databases=9)
     with under_load(lab) as report:
         lab.wipe(*rack)
         await_served_without(lab, *rack)
@@ -93,6 +93,7 @@ def test_every_host_is_drained_rebooted_and_given_its_shards_back(lab: Lab) -> N
     homes = owners(lab)
     with under_load(lab):
         for node in "east-0", "east-1", "east-2":
+            lab.wait_until_movable()
             assert len(move(lab, node)) == 2
             assert move(lab, node) == []
             await_clients(lab)
@@ -105,7 +106,7 @@ def test_every_host_is_drained_rebooted_and_given_its_shards_back(lab: Lab) -> N
 
 
 def test_a_database_that_spans_hosts_loses_its_old_clients_on_both(lab: Lab) -> None:
-    start(lab, split=True, move_after="5s")
+    start(lab, split=True)
     with under_load(lab):
         before = lab.exports("east")
         clients = {volume: lab.connect("east", volume)

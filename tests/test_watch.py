@@ -215,6 +215,12 @@ def test_page_follows_the_group_and_keeps_no_old_answer_on_show(lab, browser):
 
     wait_until(lambda: texts(".host.well b") == NODES, "all hosts")
     assert "A failover now would lose at most" in texts("h1")[0]
+    wait_until(lambda: texts("#shards td")[:2] == ["db000, db003", "east-0"], "the databases")
+    wait_until(lambda: get((host, port), "/serves/db002"), "its own database")
+    with pytest.raises(AssertionError, match="404"):
+        get((host, port), "/serves/db000")
+    wait_until(lambda: re.findall(r'database="(\w+)"', get((host, port), "/metrics"))
+               == ["db002", "db005"], "their metrics")
 
     lab.connect("east", "db000.data").pwrite(os.urandom(30 << 20), 0)
     wait_until(lambda: "left: the backlog shrinks" in texts("#backlog p")[0], "the time left")
@@ -235,10 +241,12 @@ def test_page_follows_the_group_and_keeps_no_old_answer_on_show(lab, browser):
         const host = {name: text, condition: 'silent', notes: [text]};
         draw({health: 'OK', headline: text, state: text, lag: 1, slowest: text, backlog: 0,
               progress: text, wire: 0, shipped: 0, cap: 0, left_behind: [], problems: [text],
-              exposures: [text], sites: [{name: text, role: text, hosts: [host]}]}, []);
+              exposures: [text], sites: [{name: text, role: text, hosts: [host]}],
+              shards: [{name: text, node: text, home: text, databases: [text], handover: text}]},
+             []);
         return [document.body.textContent.split(text).length - 1, document.images.length];
     """, markup)
-    assert shown == [9, 0]
+    assert shown == [13, 0]
 
 
 def test_logs_warn_of_an_outage_but_not_of_a_start(lab):
